@@ -1,0 +1,3 @@
+module github.com/ferrowood/holdfast
+
+go 1.26.8

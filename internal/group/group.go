@@ -1,0 +1,82 @@
+// Package group describes files that share n hosts: the catalog's record of
+// them, their packing list, and the signed statements that let a shelf say
+// what it is when the catalog is gone.
+package group
+
+import (
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+// MaxFiles is the most files in a group. It bounds a packing list, at about
+// 80 bytes a file, and the work of challenging or moving one shelf.
+const MaxFiles = 4096
+
+// ID names a group. It is random, so a catalog that has forgotten a group
+// never gives its name to another.
+type ID [16]byte
+
+// ShelfID names one of a group's n shelves.
+type ShelfID struct {
+	_     struct{} `cbor:",toarray"`
+	Group ID
+	Index int
+}
+
+// Place is where a file lies in its group. The offset is the same on all n
+// shelves, which is why a host needs no index.
+type Place struct {
+	_      struct{} `cbor:",toarray"`
+	Offset int64    // from the start of the shelf's slots; a multiple of slot.Align
+	Entry  slot.Entry
+}
+
+// List is a packing list: a group's files, by rising offset.
+type List []Place
+
+// Mark is a moment in the catalog's history.
+type Mark struct {
+	_ struct{} `cbor:",toarray"`
+	// Generation rises whenever the catalog may have lost its latest writes.
+	// Its low bits are random, so two histories never share one.
+	Generation uint64
+	Revision   int64
+}
+
+// Label is a keeper's order to one host to hold one shelf. It lies at the head
+// of that shelf for life.
+type Label struct {
+	_     struct{} `cbor:",toarray"`
+	Mark  Mark
+	Shelf ShelfID
+	Code  erasure.Code
+	Host  identity.ID
+	Order uint32 // the record's version when the order was given
+}
+
+// Seal says that a group takes no more files, and which ones it holds.
+type Seal struct {
+	_        struct{} `cbor:",toarray"`
+	Mark     Mark
+	Group    ID
+	Contents Contents
+}
+
+// Contents sums up a packing list.
+type Contents struct {
+	_     struct{}  `cbor:",toarray"`
+	List  slot.Hash // BLAKE3 of the encoded list
+	Files int
+	Bytes int64 // of the files, before redundancy
+	End   int64 // offset just past the last slot
+}
+
+// Purpose implements [identity.Statement].
+func (Mark) Purpose() string { return "holdfast mark v1" }
+
+// Purpose implements [identity.Statement].
+func (Label) Purpose() string { return "holdfast label v1" }
+
+// Purpose implements [identity.Statement].
+func (Seal) Purpose() string { return "holdfast seal v1" }

@@ -1,0 +1,43 @@
+// Package settings holds the few numbers that a whole network shares, and the
+// timers that follow from them.
+package settings
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+)
+
+// Deadline is the repair promise: the longest that a slot may take from its
+// loss to a new host. Every policy timer is a fraction of it, so shortening it
+// speeds up a whole swarm.
+type Deadline time.Duration
+
+// DefaultDeadline is the promise made to the chain's operators.
+const DefaultDeadline = Deadline(30 * time.Minute)
+
+// Beat is how often a keeper pings each of its hosts. It is capped, since
+// people wait on a few things that take a beat or two.
+func (d Deadline) Beat() time.Duration { return min(time.Duration(d)/120, 5*time.Second) }
+
+// Grace is how long a host may be silent, or late, before anything is taken.
+func (d Deadline) Grace() time.Duration { return time.Duration(d) / 6 }
+
+// Move is how long one shelf should take to rebuild.
+func (d Deadline) Move() time.Duration { return time.Duration(d) / 20 }
+
+// Network is fixed when a network is made, and is the same on every keeper.
+type Network struct {
+	Code      erasure.Code // for new groups
+	Deadline  Deadline
+	Period    time.Duration // between two challenges of a slot; zero for the default
+	ShelfSize int64         // bytes at which a group is full; zero to let keepers choose
+}
+
+// ProofPeriod returns the time between two challenges of a slot. By default it
+// leaves a third of the deadline for the grace and the rebuild of a slot that
+// was deleted just after it passed.
+func (n Network) ProofPeriod() time.Duration {
+	return cmp.Or(n.Period, time.Duration(n.Deadline)*2/3)
+}

@@ -1,0 +1,229 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+// What a host answers. Every call may be repeated without harm.
+var (
+	// Ping is the heartbeat. Keepers call hosts, not the reverse, since a host
+	// that cannot be called is no use to readers either.
+	Ping = Call[PingRequest, Vitals]{Path: "/v1/ping", From: identity.Keeper, Class: Control}
+	// Probe asks a witness, host or keeper, which of some hosts it can reach.
+	Probe = Call[ProbeRequest, []bool]{Path: "/v1/probe", From: identity.Keeper, Class: Control}
+	// Echo is how a witness finds out.
+	Echo = Call[None, None]{Path: "/v1/echo", Class: Control}
+	// Prove answers a challenge. A missing shelf is NotFound.
+	Prove = Call[Challenge, Answer]{Path: "/v1/prove", From: identity.Keeper, Class: Control, Limit: 16 << 20}
+
+	// OpenShelf makes an empty shelf, on disk before it returns.
+	OpenShelf = Call[identity.Signed[group.Label], None]{Path: "/v1/open", From: identity.Keeper, Class: Control}
+	// PutSlot stores a slot, sent as slot.Head and then the body, on an open
+	// shelf. A missing or sealed shelf is a Conflict.
+	PutSlot = Upload[SlotUpload, None]{Path: "/v1/put", From: identity.Operator, Class: Store}
+	// SealShelf puts the packing list on a shelf and frees what it omits. An
+	// empty list removes the shelf. A missing shelf is NotFound.
+	SealShelf = Call[SealOrder, None]{Path: "/v1/seal", From: identity.Keeper, Class: Control, Limit: 1 << 20}
+	// DropShelf moves a shelf to the trash, if it still has the label named.
+	DropShelf = Call[identity.Signed[Drop], None]{Path: "/v1/drop", From: identity.Keeper, Class: Control}
+
+	// Inventory lists a host's shelves.
+	Inventory = Call[None, []Holding]{Path: "/v1/inventory", From: identity.Keeper, Class: Control, Limit: 16 << 20}
+	// Describe reads out what a shelf says of itself.
+	Describe = Call[group.ShelfID, Description]{Path: "/v1/describe", From: identity.Keeper, Class: Control, Limit: 1 << 20}
+
+	// Rebuild starts a rebuild and returns at once, or refuses as Busy. Good
+	// slots already on the shelf are kept, and a rebuild of it that is under
+	// way goes on with the new label and sources.
+	Rebuild = Call[RebuildOrder, None]{Path: "/v1/rebuild", From: identity.Keeper, Class: Control, Limit: 1 << 20}
+	// AwaitRebuild returns when a rebuild ends or the wait is over. One that
+	// the host does not know, as after a restart, is NotFound.
+	AwaitRebuild = Call[RebuildWait, Progress]{Path: "/v1/rebuild/await", From: identity.Keeper, Class: Control, Limit: 1 << 20}
+	// EndRebuild stops a rebuild, or forgets a finished one. The shelf stays.
+	EndRebuild = Call[group.ShelfID, None]{Path: "/v1/rebuild/end", From: identity.Keeper, Class: Control}
+
+	// Try has a host read from another as any reader would, to test a complaint.
+	Try = Call[Trial, Finding]{Path: "/v1/try", From: identity.Keeper, Class: Control}
+)
+
+// None is an empty message.
+type None struct{}
+
+// Peer is a node's key, and where to find it.
+type Peer struct {
+	_    struct{} `cbor:",toarray"`
+	ID   identity.ID
+	Addr string
+}
+
+// Source is a host that is thought to have one of a group's shelves.
+type Source struct {
+	_     struct{} `cbor:",toarray"`
+	Index int
+	Peer  Peer
+	// Doubtful sources are silent, slow or being replaced: ask them last.
+	Doubtful bool
+}
+
+// PingRequest is usually empty.
+type PingRequest struct {
+	AskMark bool  `cbor:",omitempty"` // and for the revocations
+	News    *News `cbor:",omitempty"`
+}
+
+// News is what a keeper tells its hosts now and then.
+type News struct {
+	Mark     identity.Signed[group.Mark]
+	Keepers  []Peer
+	Deadline settings.Deadline
+	Standing Standing
+	Revoked  *identity.Signed[identity.Revocations] `cbor:",omitempty"`
+}
+
+// Vitals is a host's own account of itself. None of it is proof of anything.
+type Vitals struct {
+	Boot     uint64          // random, and new with each start
+	Free     int64           // bytes that it could still take
+	Up, Down int64           // its link, in bytes a second; zero if unknown
+	Spare    int             // more rebuilds that it would take now
+	Crowded  bool            `cbor:",omitempty"` // it has no link to spare for new stores
+	Leaving  bool            `cbor:",omitempty"`
+	Building []group.ShelfID `cbor:",omitempty"` // rebuilds not yet ended by a keeper
+	Damaged  []group.ShelfID `cbor:",omitempty"` // some shelves that it knows to be damaged
+
+	// On request: the highest mark on any label, seal or news that it has seen.
+	Mark    *SignedMark                            `cbor:",omitempty"`
+	Revoked *identity.Signed[identity.Revocations] `cbor:",omitempty"`
+}
+
+// SignedMark is a mark, on whichever statement brought it.
+type SignedMark struct {
+	Mark  *identity.Signed[group.Mark]  `cbor:",omitempty"`
+	Label *identity.Signed[group.Label] `cbor:",omitempty"`
+	Seal  *identity.Signed[group.Seal]  `cbor:",omitempty"`
+}
+
+// ProbeRequest names at most [MaxProbe] hosts.
+type ProbeRequest struct {
+	Hosts  []Peer
+	Within time.Duration
+}
+
+// MaxProbe is the most hosts in a probe.
+const MaxProbe = 64
+
+// Challenge asks for cells of some slots of one shelf.
+type Challenge struct {
+	Shelf   group.ShelfID
+	Seed    slot.Seed
+	Offsets []int64 // rising; at most MaxChallenge
+	List    bool    // and for a cell of the packing list
+}
+
+// MaxChallenge is the most slots in a challenge.
+const MaxChallenge = 256
+
+// Answer has a proof for each slot of a challenge. An empty proof admits a loss.
+type Answer struct {
+	Proofs [][]byte
+	List   []byte `cbor:",omitempty"`
+}
+
+// Ticket lets one operator put one file's slots in one place.
+type Ticket struct {
+	_        struct{} `cbor:",toarray"`
+	Group    group.ID
+	Place    group.Place
+	Operator identity.ID
+}
+
+// SlotUpload precedes a slot's bytes.
+type SlotUpload struct {
+	_      struct{} `cbor:",toarray"`
+	Ticket identity.Signed[Ticket]
+	Index  int
+}
+
+// SealOrder carries a packing list to a shelf.
+type SealOrder struct {
+	Index int
+	Seal  identity.Signed[group.Seal]
+	List  []byte // encoded
+}
+
+// Drop names the very shelf to drop by its whole label, so that a late or
+// replayed drop cannot hit a shelf that was ordered since.
+type Drop struct {
+	_     struct{} `cbor:",toarray"`
+	Label group.Label
+}
+
+// Purpose implements [identity.Statement].
+func (Ticket) Purpose() string { return "holdfast ticket v1" }
+
+// Purpose implements [identity.Statement].
+func (Drop) Purpose() string { return "holdfast drop v1" }
+
+// Holding is a line of an inventory.
+type Holding struct {
+	_      struct{} `cbor:",toarray"`
+	Shelf  group.ShelfID
+	Order  uint32 // from its label
+	Sealed bool   // a rebuilt shelf is sealed last, when its rebuild has ended
+}
+
+// Description is what a shelf says of itself.
+type Description struct {
+	Label  identity.Signed[group.Label]
+	Seal   *identity.Signed[group.Seal] `cbor:",omitempty"`
+	Places group.List                   // the packing list if sealed; else the slots found on it
+}
+
+// RebuildOrder has a host make one shelf of a sealed group.
+type RebuildOrder struct {
+	Label   identity.Signed[group.Label]
+	Seal    identity.Signed[group.Seal]
+	List    []byte   // encoded
+	Sources []Source // those with the label's own index can be copied from
+	Skip    []int64  // offsets of files known to be wrongly encoded: copy them or do without
+}
+
+// RebuildWait asks how a rebuild is going.
+type RebuildWait struct {
+	Shelf group.ShelfID
+	Wait  time.Duration
+}
+
+// Progress is how far a rebuild has come.
+type Progress struct {
+	Bytes    int64 // of the shelf that are made, or checked and kept
+	Done     bool  // everything but the holes is synced, and the shelf is sealed
+	Spare    int   // as in Vitals
+	Holes    []int64
+	Miscoded []int64 // those holes where k proved slots gave a slot that fails the root
+}
+
+// Trial is a complaint for a host to try for itself.
+type Trial struct {
+	Source Source
+	Group  group.ID
+	Place  group.Place
+	Stripe int64
+	Within time.Duration
+}
+
+// Finding is what a reader made of a host.
+type Finding uint8
+
+// The findings.
+const (
+	Served      Finding = iota // right bytes, in good time
+	Unreachable                // no connection, or the trier's own fault: says nothing
+	Withheld                   // refused, missing, or a trickle
+	Wrong                      // bytes that fail the root
+)

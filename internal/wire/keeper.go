@@ -1,0 +1,192 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+// What a keeper answers. One that cannot act says Unavailable: ask another.
+var (
+	// Hello tells a client the network's settings and its working keepers.
+	Hello = Call[None, Welcome]{Path: "/v1/hello", Class: Control}
+	// Join enrols the calling host, or records its new address. The keeper
+	// pings it there before it believes that.
+	Join = Call[JoinRequest, Welcome]{Path: "/v1/join", Class: Control}
+
+	// Offer begins a store. It goes to the keeper that ranks first for the
+	// content ID, so that those who store one file at once meet there.
+	Offer = Call[OfferRequest, OfferReply]{Path: "/v1/offer", From: identity.Operator, Class: Control}
+	// Renew keeps a ticket alive. A ticket that has lapsed is a Conflict.
+	Renew = Call[TicketID, None]{Path: "/v1/renew", From: identity.Operator, Class: Control}
+	// Replace swaps one host of a file that has a group of its own.
+	Replace = Call[ReplaceRequest, Peer]{Path: "/v1/replace", From: identity.Operator, Class: Control}
+	// Commit has all n slots proved and the entry committed.
+	Commit = Call[TicketID, CommitReply]{Path: "/v1/commit", From: identity.Operator, Class: Control}
+	// Abandon gives a ticket back.
+	Abandon = Call[AbandonRequest, None]{Path: "/v1/abandon", From: identity.Operator, Class: Control}
+
+	// Lookup finds up to MaxLookup files, and answers in the same order.
+	Lookup = Call[LookupRequest, []Whereabouts]{Path: "/v1/lookup", Class: Control, Limit: 16 << 20}
+	// Complain reports a host that served a reader or rebuilder badly.
+	Complain = Call[Complaint, None]{Path: "/v1/complain", Class: Control}
+	// Stat reports on the healthiest entry of one file.
+	Stat = Call[slot.ContentID, FileReport]{Path: "/v1/stat", Class: Control}
+	// Status reports on the swarm.
+	Status = Call[None, SwarmReport]{Path: "/v1/status", Class: Control, Limit: 64 << 20}
+
+	// Revoke adds keys to those that nobody may trust.
+	Revoke = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/revoke", From: identity.Admin, Class: Control, Limit: 1 << 20}
+	// Revoked returns the list so far, or nil.
+	Revoked = Call[None, *identity.Signed[identity.Revocations]]{Path: "/v1/revoked", Class: Control, Limit: 1 << 20}
+)
+
+// Welcome is a keeper's greeting.
+type Welcome struct {
+	Settings settings.Network
+	Keepers  []Peer
+}
+
+// JoinRequest is a host's application. Its ID is the connection's.
+type JoinRequest struct {
+	Addr   string
+	Region string
+}
+
+// OfferRequest describes a file, already encoded with the network's code.
+type OfferRequest struct {
+	Entry slot.Entry
+	Avoid []identity.ID // hosts that have just failed this client
+}
+
+// OfferReply acknowledges the file, has the client wait, or gives it a ticket.
+type OfferReply struct {
+	Stored bool `cbor:",omitempty"` // the swarm has it, and all n slots have just been proved
+	Wait   bool `cbor:",omitempty"` // another client is sending it: offer it again at once
+
+	Ticket identity.Signed[Ticket]
+	ID     TicketID
+	Hosts  []Peer        // by index
+	Lease  time.Duration // the ticket lapses unless it is renewed this often
+	Alone  bool          // the file has a group of its own, so Replace works
+}
+
+// TicketID names a ticket to the keeper that gave it.
+type TicketID struct {
+	_      struct{} `cbor:",toarray"`
+	Group  group.ID
+	Offset int64
+}
+
+// ReplaceRequest names the slot whose host failed.
+type ReplaceRequest struct {
+	Ticket TicketID
+	Index  int
+}
+
+// CommitReply acknowledges a store, unless some first proofs failed. Then the
+// ticket still stands, to be mended or abandoned.
+type CommitReply struct {
+	Stored bool
+	Failed []int `cbor:",omitempty"` // indexes
+}
+
+// AbandonRequest says which slots could not be stored, if that was the reason.
+type AbandonRequest struct {
+	Ticket TicketID
+	Failed []int
+}
+
+// MaxLookup is the most files in a look-up.
+const MaxLookup = 256
+
+// LookupRequest names the files to find.
+type LookupRequest struct {
+	CIDs []slot.ContentID
+	// Fresh has the keeper catch up first, if it can. It is for a reader whose
+	// earlier locations let it down.
+	Fresh bool `cbor:",omitempty"`
+}
+
+// Whereabouts is where one content ID may be had.
+type Whereabouts struct {
+	_         struct{}   `cbor:",toarray"`
+	Locations []Location // healthiest first; any of them may be false
+	Never     bool       // there are none, and the swarm is sure that there never were
+}
+
+// Location is one stored copy of a file.
+type Location struct {
+	_       struct{} `cbor:",toarray"`
+	Group   group.ID
+	Place   group.Place
+	Sources []Source // an index may have none, or several
+}
+
+// Complaint is a reader's word against a host. It only ever starts a trial.
+type Complaint struct {
+	Host    identity.ID
+	Group   group.ID
+	Offset  int64
+	Stripe  int64
+	Finding Finding
+}
+
+// Standing is what the keepers make of a host.
+type Standing string
+
+// The standings.
+const (
+	Good    Standing = "good"
+	Slow    Standing = "slow"    // answers late, so it gets fewer new stores
+	Silent  Standing = "silent"  // not heard from, but inside the grace
+	Gone    Standing = "gone"    // silent past the grace: its shelves move
+	Leaving Standing = "leaving" // asked for its shelves to move
+	Banned  Standing = "banned"  // caught lying, more than once
+)
+
+// FileReport is the health of a file. Its JSON is what `holdfast stat` prints.
+type FileReport struct {
+	CID   slot.ContentID `json:"cid"`
+	Size  int64          `json:"size"`
+	K     int            `json:"k"`
+	N     int            `json:"n"`
+	State string         `json:"state"` // whole, repairing or lost
+	Slots []SlotReport   `json:"slots"`
+}
+
+// SlotReport is the health of one slot.
+type SlotReport struct {
+	Index     int         `json:"index"`
+	Host      identity.ID `json:"host"`
+	State     string      `json:"state"` // held, suspect or lost
+	LastProof time.Time   `json:"last_proof"`
+}
+
+// SwarmReport is the health of the swarm. Its JSON is what `holdfast status` prints.
+type SwarmReport struct {
+	Files         int64        `json:"files"`
+	Bytes         int64        `json:"bytes"`
+	Groups        int64        `json:"groups"`
+	SlotsLost     int64        `json:"slots_lost"`
+	Holes         int64        `json:"holes"` // lost slots that a rebuild could not make
+	Moving        int64        `json:"shelves_moving"`
+	ProofsChecked int64        `json:"proofs_checked"`
+	Keepers       int          `json:"keepers"`
+	Storing       bool         `json:"storing"` // a store would be taken now
+	Sure          bool         `json:"sure"`    // the catalog is known to be complete
+	Warnings      []string     `json:"warnings,omitempty"`
+	Hosts         []HostReport `json:"hosts"`
+}
+
+// HostReport is one host in a [SwarmReport].
+type HostReport struct {
+	ID       identity.ID `json:"id"`
+	Addr     string      `json:"addr"`
+	Region   string      `json:"region"`
+	Standing Standing    `json:"standing"`
+	Shelves  int         `json:"shelves"`
+}
