@@ -5,8 +5,36 @@
 // no two clocks are trusted to agree.
 package identity
 
+import (
+	"encoding/hex"
+	"fmt"
+)
+
 // ID is a node's Ed25519 public key.
 type ID [32]byte
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// Short returns enough of the ID to follow a node through a log.
+func (id ID) Short() string { return hex.EncodeToString(id[:4]) }
+
+// ParseID is the inverse of [ID.String].
+func ParseID(s string) (ID, error) {
+	b, err := hex.DecodeString(s)
+	if err != nil || len(b) != len(ID{}) {
+		return ID{}, fmt.Errorf("%.80q is not an ID: want 64 hexadecimal digits", s)
+	}
+	return ID(b), nil
+}
+
+// MarshalText implements [encoding.TextMarshaler].
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (id *ID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseID(string(text))
+	return err
+}
 
 // Role is what the network's key has certified a node to be.
 type Role uint8
@@ -22,24 +50,24 @@ const (
 	Admin
 )
 
-// Statement is something that can be signed. Its purpose goes into the
-// signature, so one kind of statement never passes for another.
-type Statement interface{ Purpose() string }
+var roleNames = [...]string{Anyone: "anyone", Operator: "operator", Keeper: "keeper", Admin: "admin"}
 
-// Signed is a statement with its signer's certificate and signature.
-type Signed[T Statement] struct {
-	_    struct{} `cbor:",toarray"`
-	Body []byte   // T in deterministic CBOR
-	Cert []byte   // X.509, DER
-	Sig  []byte
+func (r Role) String() string {
+	if int(r) >= len(roleNames) {
+		return fmt.Sprintf("role %d", r)
+	}
+	return roleNames[r]
 }
 
-// Revocations lists the keys that the network no longer trusts. Only the
-// network's key signs one, and a longer list replaces a shorter.
-type Revocations struct {
-	_    struct{} `cbor:",toarray"`
-	Keys []ID
+// Grant is what a certificate says besides the role.
+type Grant struct {
+	Name  string // for people; nothing depends on it
+	Quota int64  // file bytes that an operator may store; zero for no limit
 }
 
-// Purpose implements [Statement].
-func (Revocations) Purpose() string { return "holdfast revocations v1" }
+// Holder is the owner of a checked certificate.
+type Holder struct {
+	ID    ID
+	Role  Role
+	Grant Grant
+}

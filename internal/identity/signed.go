@@ -1,0 +1,76 @@
+package identity
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/codec"
+)
+
+// Statement is something that can be signed. Its purpose goes into the
+// signature, so one kind of statement never passes for another.
+type Statement interface{ Purpose() string }
+
+// Signed is a statement with its signer's certificate and signature.
+type Signed[T Statement] struct {
+	_    struct{} `cbor:",toarray"`
+	Body []byte   // T in deterministic CBOR
+	Cert []byte   // X.509, DER
+	Sig  []byte   // Ed25519, of T's purpose, a zero byte and Body
+}
+
+// Sign signs a statement.
+func Sign[T Statement](self *Self, statement T) Signed[T] {
+	s := Signed[T]{Body: codec.MustMarshal(statement), Cert: slices.Clone(self.cert)}
+	s.Sig = ed25519.Sign(self.key, s.message())
+	return s
+}
+
+// Open returns the statement if a keeper in good standing signed it or, for
+// [Revocations], if the network's key did.
+func (s Signed[T]) Open(trust *Trust) (T, error) {
+	var none T
+	if err := s.verify(trust, authority(none)); err != nil {
+		return none, fmt.Errorf("%s: %w", none.Purpose(), err)
+	}
+	return s.Peek()
+}
+
+// Peek returns the statement without asking who signed it. It is for bytes
+// that were opened once and have been on our own disk since.
+func (s Signed[T]) Peek() (T, error) {
+	var statement, none T
+	if err := codec.UnmarshalCanonical(s.Body, &statement); err != nil {
+		return none, fmt.Errorf("%s: %w", none.Purpose(), err)
+	}
+	return statement, nil
+}
+
+func (s Signed[T]) verify(trust *Trust, want Role) error {
+	signer, err := trust.Identify(s.Cert)
+	switch {
+	case err != nil:
+		return err
+	case signer.Role != want:
+		return fmt.Errorf("signer %s is no %v", signer.ID.Short(), want)
+	case trust.Revoked(signer.ID):
+		return fmt.Errorf("signer %s: %w", signer.ID.Short(), ErrRevoked)
+	case !ed25519.Verify(signer.ID[:], s.message(), s.Sig):
+		return fmt.Errorf("signature is not that of %s", signer.ID.Short())
+	}
+	return nil
+}
+
+func (s Signed[T]) message() []byte {
+	var statement T
+	return slices.Concat([]byte(statement.Purpose()), []byte{0}, s.Body)
+}
+
+// authority returns who may make a statement.
+func authority(statement Statement) Role {
+	if _, ok := statement.(Revocations); ok {
+		return Admin
+	}
+	return Keeper
+}
