@@ -74,9 +74,12 @@ type Trouble struct {
 	Former []HostNum // earlier holders, whose shelves may have what the holes lack
 }
 
-// Miscoded collects the rebuilders that found a file to be wrongly encoded.
+// Miscoded collects the rebuilders that found one slot of a file to be wrongly
+// encoded. It speaks for that slot alone, so false witnesses can cost a file
+// one slot and no more.
 type Miscoded struct {
 	_      struct{} `cbor:",toarray"`
+	Index  int
 	Offset int64
 	By     []HostNum
 }
