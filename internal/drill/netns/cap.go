@@ -1,0 +1,78 @@
+package netns
+
+import (
+	"fmt"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/unit"
+)
+
+// Link is the line of one address. A rate of zero is no limit.
+type Link struct {
+	Addr     netip.Addr
+	Up, Down unit.Rate
+}
+
+const (
+	// mtu is Ethernet's. One of loopback's own 64 KiB packets would fill a slow
+	// link for a third of a second, and hide the cost of headers.
+	mtu = 1500
+	// minQueue leaves room for three connections' first windows of ten packets.
+	minQueue = 32 * mtu
+	// tick is the longest that the kernel's timer may be late. A link may catch
+	// up by this much in one burst.
+	tick = 4 * time.Millisecond
+)
+
+// Cap limits links. A packet waits for its sender's upload and then for its
+// receiver's download, and is dropped if either has more than queue's worth
+// waiting. Other addresses stay unlimited. Call it once, before the
+// connections that it is to slow are made.
+func (n *Network) Cap(links []Link, queue time.Duration) error {
+	// A device shapes only what it sends, so downloads take a turn through a second one.
+	if err := ip(fmt.Sprintf(`link set lo mtu %d gso_max_segs 1 txqueuelen 10000
+		link add name downlinks mtu %[1]d txqueuelen 10000 type ifb
+		link set downlinks up`, mtu)); err != nil {
+		return err
+	}
+	up := shaper{device: "lo", field: "src", fieldAt: 12, queue: queue}
+	down := shaper{device: "downlinks", field: "dst", fieldAt: 16, queue: queue}
+	for _, l := range links {
+		up.add(l.Addr, l.Up)
+		down.add(l.Addr, l.Down)
+	}
+	return tc(up.script() + down.script() + `qdisc add dev lo ingress
+		filter add dev lo ingress protocol ip u32 match u32 0 0 action mirred egress redirect dev downlinks`)
+}
+
+// shaper writes the tc script for one direction: a class for each address,
+// found through a hash table on the address's last byte.
+type shaper struct {
+	device  string
+	field   string // of the IP header
+	fieldAt int    // its offset
+	queue   time.Duration
+	classes []string
+}
+
+func (s *shaper) add(addr netip.Addr, rate unit.Rate) {
+	if rate == 0 {
+		return
+	}
+	class := fmt.Sprintf("1:%x", len(s.classes)+1)
+	burst, limit := rate.In(tick)+2*mtu, max(rate.In(s.queue), minQueue)
+	s.classes = append(s.classes, fmt.Sprintf(
+		"class add dev %s parent 1: classid %s htb rate %dbit burst %d cburst %[4]d quantum %d\n", s.device, class, rate, burst, mtu)+
+		fmt.Sprintf("qdisc add dev %s parent %s bfifo limit %d\n", s.device, class, limit)+
+		fmt.Sprintf("filter add dev %s parent 1: prio 1 protocol ip u32 ht 2:%x: match ip %s %s/32 flowid %s\n",
+			s.device, addr.As4()[3], s.field, addr, class))
+}
+
+func (s *shaper) script() string {
+	return fmt.Sprintf(`qdisc add dev %s root handle 1: htb
+		filter add dev %[1]s parent 1: prio 1 protocol ip handle 2: u32 divisor 256
+		filter add dev %[1]s parent 1: prio 1 protocol ip u32 match u32 0 0 hashkey mask 0xff at %d link 2:
+		`, s.device, s.fieldAt) + strings.Join(s.classes, "")
+}

@@ -1,0 +1,167 @@
+package swarm
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// Role is what a node does.
+type Role string
+
+// The roles.
+const (
+	Host    Role = "host"
+	Keeper  Role = "keeper"
+	Gateway Role = "gateway"
+)
+
+// Node is one node, through all of its restarts. Its methods are safe for
+// concurrent use.
+type Node struct {
+	ID       string         `json:"id"`
+	Role     Role           `json:"role"`
+	Region   string         `json:"region"`
+	Addr     netip.AddrPort `json:"addr"`
+	Dir      string         `json:"dir"`
+	FirstPID int            `json:"pid"`
+	Argv     []string       `json:"argv"`
+
+	mu      sync.Mutex
+	process *process
+	spent   time.Duration // by the processes that the drill has killed
+}
+
+// String returns the name of the node's folder.
+func (n *Node) String() string { return filepath.Base(n.Dir) }
+
+// IP returns the address that the node listens on.
+func (n *Node) IP() netip.Addr { return n.Addr.Addr() }
+
+// URL returns where a gateway serves.
+func (n *Node) URL() string { return "http://" + n.Addr.String() }
+
+// DataDir returns the node's disk: all that it saves but its key and settings.
+func (n *Node) DataDir() string { return filepath.Join(n.Dir, "data") }
+
+// Running reports whether the node has a process, paused or not.
+func (n *Node) Running() bool { return n.current().running() }
+
+// Pause freezes the node. Its kernel still accepts connections.
+func (n *Node) Pause() error { return n.current().pause() }
+
+// Resume wakes a paused node.
+func (n *Node) Resume() error { return n.current().resume() }
+
+// Kill ends the node without warning, if it runs, and waits until it has let
+// go of its port and its files.
+func (n *Node) Kill() error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.kill()
+}
+
+func (n *Node) kill() error {
+	n.spent += n.process.cpu()
+	if err := n.process.kill(); err != nil {
+		return fmt.Errorf("kill %v: %w", n, err)
+	}
+	return nil
+}
+
+// Restart kills the node if it runs, and starts it again. It does not wait for
+// the node to listen: see [Node.AwaitListening].
+func (n *Node) Restart() error { return n.RestartAs(n.Argv) }
+
+// RestartAs is like Restart, with another command this once.
+func (n *Node) RestartAs(argv []string) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if err := n.kill(); err != nil {
+		return err
+	}
+	p, err := spawn(argv, filepath.Join(n.Dir, "drill.log"))
+	if err != nil {
+		return fmt.Errorf("restart %v: %w", n, err)
+	}
+	n.process = p
+	return nil
+}
+
+// AwaitListening returns once the node accepts connections, or has exited.
+func (n *Node) AwaitListening(ctx context.Context) error {
+	return n.current().await(ctx, func() bool {
+		conn, err := net.DialTimeout("tcp", n.Addr.String(), time.Second)
+		if err == nil {
+			conn.Close()
+		}
+		return err == nil
+	})
+}
+
+// CPU returns the processor time that the node has used. It is zero but on Linux.
+func (n *Node) CPU() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.spent + n.process.cpu()
+}
+
+// Memory returns the node's resident anonymous memory, in bytes. It is zero
+// but on Linux.
+func (n *Node) Memory() int64 { return n.current().memory() }
+
+func (n *Node) current() *process {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.process
+}
+
+// WithFlag returns a copy of argv in which flag has this value.
+func WithFlag(argv []string, flag, value string) []string {
+	argv = slices.DeleteFunc(slices.Clone(argv), func(arg string) bool { return strings.HasPrefix(arg, flag+"=") })
+	if i := slices.Index(argv, flag); i >= 0 {
+		argv = slices.Delete(argv, i, min(i+2, len(argv)))
+	}
+	return append(argv, flag, value)
+}
+
+// StartGateway starts an operator's client that reaches the swarm from the
+// address source. It listens on 127.0.0.1, so the drill's own talk with it is
+// neither cut nor capped with source.
+func (s *Swarm) StartGateway(ctx context.Context, source netip.Addr) (*Node, error) {
+	addr, err := freePort()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{Role: Gateway, Addr: addr, Dir: filepath.Join(s.Dir, "operator-"+source.String())}
+	n.Argv = []string{s.Holdfast, "gateway", "--config", s.Config, "--listen", addr.String(), "--source", source.String(), "--open"}
+	if err := os.MkdirAll(n.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	if err := n.Restart(); err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	s.gateways = append(s.gateways, n)
+	s.mu.Unlock()
+	return n, n.AwaitListening(ctx)
+}
+
+// OperatorIP returns the i-th of 250 loopback addresses that dev does not use.
+func OperatorIP(i int) netip.Addr { return netip.AddrFrom4([4]byte{127, 255, 0, byte(1 + i)}) }
+
+func freePort() (netip.AddrPort, error) {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return netip.AddrPort{}, err
+	}
+	defer l.Close()
+	return netip.ParseAddrPort(l.Addr().String())
+}
