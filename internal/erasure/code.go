@@ -2,6 +2,20 @@
 // the stripe back. It knows nothing of files, disks or hosts.
 package erasure
 
+import "fmt"
+
+const (
+	// StripeSize is the bytes of a file in every stripe but the last. It is a
+	// power of two whatever k is, so that a stripe is a whole subtree of the
+	// file's BLAKE3 tree and can be checked alone.
+	StripeSize = 256 << 10
+	// MaxN is the most slots that a file can have.
+	MaxN = 128
+	// symbolAlign is the widest vector that the kernels work on. A symbol that
+	// is not a multiple of it would be finished a byte at a time.
+	symbolAlign = 64
+)
+
 // Kind names a family of codes. The numbers are part of the format.
 type Kind uint8
 
@@ -12,6 +26,26 @@ const (
 	Regenerating Kind = 2
 )
 
+// ParseKind is the inverse of [Kind.String].
+func ParseKind(name string) (Kind, error) {
+	for _, kind := range []Kind{ReedSolomon, Regenerating} {
+		if name == kind.String() {
+			return kind, nil
+		}
+	}
+	return 0, fmt.Errorf("unknown code %q: choose rs or msr", name)
+}
+
+func (k Kind) String() string {
+	switch k {
+	case ReedSolomon:
+		return "rs"
+	case Regenerating:
+		return "msr"
+	}
+	return fmt.Sprintf("kind(%d)", uint8(k))
+}
+
 // Code is everything needed to encode or decode a file.
 type Code struct {
 	_      struct{} `cbor:",toarray"`
@@ -20,4 +54,59 @@ type Code struct {
 	N      int // slots in all
 	D      int // helpers that a rebuild reads from; K for Reed-Solomon
 	Symbol int // bytes in a symbol of a full stripe
+}
+
+// NewCode returns the code of the given kind that turns k blocks into n.
+func NewCode(kind Kind, k, n int) (Code, error) {
+	c := Code{Kind: kind, K: k, N: n, D: k}
+	if err := c.validateShape(); err != nil {
+		return Code{}, err
+	}
+	c.Symbol = c.symbolFor(StripeSize)
+	return c, nil
+}
+
+// Validate reports whether files can be stored under c. The other methods
+// assume that they can.
+func (c Code) Validate() error {
+	if err := c.validateShape(); err != nil {
+		return err
+	}
+	if want := c.symbolFor(StripeSize); c.Symbol != want {
+		return fmt.Errorf("code %v: a symbol has %d bytes, not %d", c, want, c.Symbol)
+	}
+	return nil
+}
+
+func (c Code) validateShape() error {
+	switch {
+	case c.K < 1 || c.N <= c.K || c.N > MaxN:
+		return fmt.Errorf("code %v: choose k and n with 1 <= k < n <= %d", c, MaxN)
+	case c.Kind != ReedSolomon:
+		return fmt.Errorf("code %v: this version has only rs", c)
+	case c.D != c.K:
+		return fmt.Errorf("code %v: a rebuild reads from k helpers, not %d", c, c.D)
+	}
+	return nil
+}
+
+func (c Code) String() string { return fmt.Sprintf("%v %d-of-%d", c.Kind, c.K, c.N) }
+
+// Stripe returns the bytes of a file in a full stripe.
+func (c Code) Stripe() int { return StripeSize }
+
+// Symbols returns the number of equal symbols in a block. A helper's share is
+// as long as one of them.
+func (c Code) Symbols() int { return c.D - c.K + 1 }
+
+// Block returns the length of a full stripe's blocks.
+func (c Code) Block() int { return c.Symbols() * c.Symbol }
+
+// BlockFor returns the length of the blocks of a stripe that holds size bytes.
+// The stripe is padded with zeros to K such blocks.
+func (c Code) BlockFor(size int) int { return c.Symbols() * c.symbolFor(size) }
+
+func (c Code) symbolFor(size int) int {
+	step := c.K * c.Symbols() * symbolAlign
+	return (size + step - 1) / step * symbolAlign
 }

@@ -4,18 +4,48 @@
 package group
 
 import (
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
-// MaxFiles is the most files in a group. It bounds a packing list, at about
-// 80 bytes a file, and the work of challenging or moving one shelf.
+// MaxFiles is the most files in a group. It bounds a packing list, at
+// 89 bytes a file, and the work of challenging or moving one shelf.
 const MaxFiles = 4096
 
 // ID names a group. It is random, so a catalog that has forgotten a group
 // never gives its name to another.
 type ID [16]byte
+
+// NewID returns a name that no group has had.
+func NewID() (id ID) {
+	rand.Read(id[:])
+	return id
+}
+
+// ParseID is the inverse of [ID.String].
+func ParseID(s string) (ID, error) {
+	b, err := hex.DecodeString(s)
+	if err != nil || len(b) != len(ID{}) {
+		return ID{}, fmt.Errorf("group ID %q: want 32 hexadecimal digits", s)
+	}
+	return ID(b), nil
+}
+
+func (id ID) String() string { return hex.EncodeToString(id[:]) }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (id ID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (id *ID) UnmarshalText(text []byte) (err error) {
+	*id, err = ParseID(string(text))
+	return err
+}
 
 // ShelfID names one of a group's n shelves.
 type ShelfID struct {
@@ -23,17 +53,6 @@ type ShelfID struct {
 	Group ID
 	Index int
 }
-
-// Place is where a file lies in its group. The offset is the same on all n
-// shelves, which is why a host needs no index.
-type Place struct {
-	_      struct{} `cbor:",toarray"`
-	Offset int64    // from the start of the shelf's slots; a multiple of slot.Align
-	Entry  slot.Entry
-}
-
-// List is a packing list: a group's files, by rising offset.
-type List []Place
 
 // Mark is a moment in the catalog's history.
 type Mark struct {

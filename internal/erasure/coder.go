@@ -1,0 +1,126 @@
+package erasure
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// ErrTooFew means that too few blocks, or shares, were given.
+var ErrTooFew = errors.New("too few blocks")
+
+// Coder does a code's arithmetic, one stripe at a time. It is safe for
+// concurrent use. It cannot tell a wrong block from a right one: callers check
+// what comes out.
+//
+// Blocks and shares are passed in a slice of N, by index. The first K blocks are
+// the stripe itself. A missing one has length zero; when it is filled in, its
+// capacity is used if that is enough.
+type Coder interface {
+	// Encode overwrites the last N-K blocks with the parity of the first K.
+	Encode(blocks [][]byte) error
+	// Decode fills in those of the first K blocks that are missing, from any K.
+	Decode(blocks [][]byte) error
+	// Restore fills in the block at index, and no other, from any K.
+	Restore(blocks [][]byte, index int) error
+
+	// ShareSize returns the length of a share of a block of the given length.
+	ShareSize(blockLen int) int
+	// Share writes to dst, of ShareSize bytes, what the holder of block number
+	// helper gives towards rebuilding block number target.
+	Share(dst, block []byte, helper, target int) error
+	// Regenerate writes block number target to dst, of a block's length, from
+	// the shares of any D other blocks.
+	Regenerate(dst []byte, shares [][]byte, target int) error
+}
+
+// maxCoders bounds the cache, as peers choose the codes that we are shown.
+const maxCoders = 16
+
+var coders = struct {
+	sync.Mutex
+	byCode map[Code]Coder
+}{byCode: map[Code]Coder{}}
+
+// For returns the coder for c.
+func For(c Code) (Coder, error) {
+	if err := c.Validate(); err != nil {
+		return nil, err
+	}
+	coders.Lock()
+	defer coders.Unlock()
+	if coder, ok := coders.byCode[c]; ok {
+		return coder, nil
+	}
+	coder, err := newReedSolomon(c)
+	if err != nil {
+		return nil, fmt.Errorf("code %v: %w", c, err)
+	}
+	if len(coders.byCode) == maxCoders {
+		clear(coders.byCode)
+	}
+	coders.byCode[c] = coder
+	return coder, nil
+}
+
+// checkParts returns the common length of the blocks or shares that are
+// present, of which there must be at least need.
+func (c Code) checkParts(parts [][]byte, need int) (size int, err error) {
+	if len(parts) != c.N {
+		return 0, fmt.Errorf("code %v was given %d blocks", c, len(parts))
+	}
+	have := 0
+	for _, part := range parts {
+		if len(part) == 0 {
+			continue
+		}
+		if have > 0 && len(part) != size {
+			return 0, fmt.Errorf("blocks of %d and %d bytes in one stripe", size, len(part))
+		}
+		have, size = have+1, len(part)
+	}
+	if have < need {
+		return 0, fmt.Errorf("%w: have %d, need %d", ErrTooFew, have, need)
+	}
+	return size, nil
+}
+
+func (c Code) checkIndex(index int) error {
+	if index < 0 || index >= c.N {
+		return fmt.Errorf("code %v has no block %d", c, index)
+	}
+	return nil
+}
+
+// checkShare checks the arguments of [Coder.Share].
+func (c Code) checkShare(dst, block []byte, helper, target int) error {
+	if err := errors.Join(c.checkIndex(helper), c.checkIndex(target)); err != nil {
+		return err
+	}
+	return c.checkShareSize(len(dst), len(block))
+}
+
+// checkRegenerate checks the arguments of [Coder.Regenerate], and returns a
+// copy of shares without the target's own.
+func (c Code) checkRegenerate(dst []byte, shares [][]byte, target int) ([][]byte, error) {
+	if err := c.checkIndex(target); err != nil {
+		return nil, err
+	}
+	others := slices.Clone(shares)
+	if target < len(others) {
+		others[target] = nil
+	}
+	size, err := c.checkParts(others, c.D)
+	if err != nil {
+		return nil, err
+	}
+	return others, c.checkShareSize(size, len(dst))
+}
+
+func (c Code) checkShareSize(shareLen, blockLen int) error {
+	if shareLen == 0 || shareLen*c.Symbols() != blockLen {
+		return fmt.Errorf("code %v: a share of %d bytes does not go with a block of %d", c, shareLen, blockLen)
+	}
+	return nil
+}

@@ -1,0 +1,64 @@
+package erasure
+
+import "github.com/klauspost/reedsolomon"
+
+// reedSolomon is the systematic Cauchy code: block i, for i >= K, is the sum
+// over j < K of block j divided by (i xor j), in GF(2^8).
+type reedSolomon struct {
+	code Code
+	lib  reedsolomon.Encoder
+}
+
+func newReedSolomon(c Code) (*reedSolomon, error) {
+	lib, err := reedsolomon.New(c.K, c.N-c.K,
+		reedsolomon.WithCauchyMatrix(),
+		reedsolomon.WithMaxGoroutines(1),      // A stripe is too little work to share out.
+		reedsolomon.WithInversionCache(false), // It would keep every subset of hosts for ever.
+	)
+	return &reedSolomon{code: c, lib: lib}, err
+}
+
+func (rs *reedSolomon) Encode(blocks [][]byte) error {
+	if _, err := rs.code.checkParts(blocks, rs.code.N); err != nil {
+		return err
+	}
+	return rs.lib.Encode(blocks)
+}
+
+func (rs *reedSolomon) Decode(blocks [][]byte) error {
+	if _, err := rs.code.checkParts(blocks, rs.code.K); err != nil {
+		return err
+	}
+	return rs.lib.ReconstructData(blocks)
+}
+
+func (rs *reedSolomon) Restore(blocks [][]byte, index int) error {
+	if err := rs.code.checkIndex(index); err != nil {
+		return err
+	}
+	if _, err := rs.code.checkParts(blocks, rs.code.K); err != nil {
+		return err
+	}
+	wanted := make([]bool, rs.code.N)
+	wanted[index] = true
+	return rs.lib.ReconstructSome(blocks, wanted)
+}
+
+func (rs *reedSolomon) ShareSize(blockLen int) int { return blockLen }
+
+func (rs *reedSolomon) Share(dst, block []byte, helper, target int) error {
+	if err := rs.code.checkShare(dst, block, helper, target); err != nil {
+		return err
+	}
+	copy(dst, block)
+	return nil
+}
+
+func (rs *reedSolomon) Regenerate(dst []byte, shares [][]byte, target int) error {
+	blocks, err := rs.code.checkRegenerate(dst, shares, target)
+	if err != nil {
+		return err
+	}
+	blocks[target] = dst[:0]
+	return rs.Restore(blocks, target)
+}

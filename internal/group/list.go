@@ -1,0 +1,139 @@
+package group
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/merkle"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+const (
+	// placeSize is the length of an encoded place. As it is fixed, the length of
+	// a list, and so the shape of its tree, follows from its number of files.
+	placeSize = 8 + slot.EntrySize
+	// MaxListSize is the length of the longest encoded list.
+	MaxListSize = MaxFiles * placeSize
+	// maxOffset is beyond any shelf, and far from overflow.
+	maxOffset = 1 << 48
+)
+
+// Place is where a file lies in its group. The offset is the same on all n
+// shelves, which is why a host needs no index.
+type Place struct {
+	_      struct{} `cbor:",toarray"`
+	Offset int64    // from the start of the shelf's slots; a multiple of slot.Align
+	Entry  slot.Entry
+}
+
+// Validate reports whether a slot could lie at p.
+func (p Place) Validate() error {
+	if p.Offset < 0 || p.Offset >= maxOffset || p.Offset%slot.Align != 0 {
+		return fmt.Errorf("no slot can start at offset %d", p.Offset)
+	}
+	return p.Entry.Validate()
+}
+
+// End returns the offset just past the slot at p.
+func (p Place) End() int64 { return p.Offset + p.Entry.Layout().Span() }
+
+// List is a packing list: a group's files, by rising offset.
+type List []Place
+
+// Validate reports whether l could be a packing list: its places are valid, in
+// order, and do not overlap.
+func (l List) Validate() error {
+	if len(l) > MaxFiles {
+		return fmt.Errorf("packing list of %d files: the most is %d", len(l), MaxFiles)
+	}
+	var end int64
+	for i, p := range l {
+		if err := p.Validate(); err != nil {
+			return fmt.Errorf("packing list, file %d: %w", i, err)
+		}
+		if p.Offset < end {
+			return fmt.Errorf("packing list, file %d: starts at %d, but the one before ends at %d", i, p.Offset, end)
+		}
+		end = p.End()
+	}
+	return nil
+}
+
+// Encode returns the places of a valid list, end to end.
+func (l List) Encode() []byte {
+	b := make([]byte, 0, len(l)*placeSize)
+	for _, p := range l {
+		b = p.Entry.Append(binary.LittleEndian.AppendUint64(b, uint64(p.Offset)))
+	}
+	return b
+}
+
+// DecodeList is the inverse of [List.Encode]. It returns only valid lists.
+func DecodeList(b []byte) (List, error) {
+	if len(b) > MaxListSize || len(b)%placeSize != 0 {
+		return nil, fmt.Errorf("no packing list has %d bytes", len(b))
+	}
+	l := slices.Grow(List(nil), len(b)/placeSize)
+	for place := range slices.Chunk(b, placeSize) {
+		entry, err := slot.DecodeEntry(place[8:])
+		if err != nil {
+			return nil, fmt.Errorf("packing list, file %d: %w", len(l), err)
+		}
+		l = append(l, Place{Offset: int64(binary.LittleEndian.Uint64(place)), Entry: entry})
+	}
+	if err := l.Validate(); err != nil {
+		return nil, err
+	}
+	return l, nil
+}
+
+// Contents sums up a valid list.
+func (l List) Contents() Contents {
+	c := Contents{List: merkle.Sum(l.Encode()), Files: len(l)}
+	for _, p := range l {
+		c.Bytes += p.Entry.Size
+	}
+	if len(l) > 0 {
+		c.End = l[len(l)-1].End()
+	}
+	return c
+}
+
+// At returns the place that starts at offset.
+func (l List) At(offset int64) (Place, bool) {
+	i, ok := slices.BinarySearchFunc(l, offset, func(p Place, offset int64) int { return cmp.Compare(p.Offset, offset) })
+	if !ok {
+		return Place{}, false
+	}
+	return l[i], true
+}
+
+// ProveList answers a challenge to an encoded list with one cell and its path.
+// An empty list has no cells, and an empty proof.
+func ProveList(encoded []byte, seed slot.Seed) []byte {
+	if len(encoded) == 0 {
+		return nil
+	}
+	tree := merkle.NewTree(encoded)
+	proof, _ := tree.AppendProof(nil, listCell(seed, tree.Size)) // Reads from memory do not fail.
+	return proof
+}
+
+// CheckList returns [slot.ErrBadProof] unless proof is what [ProveList] gives
+// for the list that c sums up.
+func CheckList(c Contents, seed slot.Seed, proof []byte) error {
+	ok := c.Files == 0
+	if size := int64(c.Files) * placeSize; size > 0 {
+		proof, ok = merkle.CheckProof(c.List, size, listCell(seed, size), proof)
+	}
+	if !ok || len(proof) > 0 {
+		return slot.ErrBadProof
+	}
+	return nil
+}
+
+func listCell(seed slot.Seed, size int64) int64 {
+	return merkle.Draw([merkle.HashSize]byte{}, seed[:], merkle.Cells(size))
+}
