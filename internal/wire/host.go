@@ -61,6 +61,8 @@ type Peer struct {
 	Addr string
 }
 
+func (p Peer) String() string { return p.ID.Short() + "@" + p.Addr }
+
 // Source is a host that is thought to have one of a group's shelves.
 type Source struct {
 	_     struct{} `cbor:",toarray"`

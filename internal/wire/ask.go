@@ -1,0 +1,71 @@
+package wire
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+)
+
+const (
+	// hedgeAfter is how long a keeper has before the next is asked as well:
+	// a handshake and a call to the other side of the world.
+	hedgeAfter = 750 * time.Millisecond
+	// askTimeout is how long it has in all.
+	askTimeout = 20 * time.Second
+)
+
+// Ask makes a call that any keeper can answer. It tries each once, going on to
+// the next when one cannot be reached, is slow, or says [Unavailable]. If none
+// answers, or ctx ends, the error's code is Unavailable.
+func Ask[Req, Reply any](ctx context.Context, k *Keepers, call Call[Req, Reply], req Req) (Reply, error) {
+	type answer struct {
+		from  int
+		reply Reply
+		err   error
+	}
+	keepers := k.Ranked(k.habit)
+	answers := make(chan answer, len(keepers))
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	reason := errors.New("none is known")
+	for asked, heard := 0, 0; heard < len(keepers); {
+		var hedge <-chan time.Time
+		if asked < len(keepers) {
+			go func(i int) {
+				ctx, cancel := context.WithTimeout(asking, askTimeout)
+				defer cancel()
+				reply, err := call.Do(ctx, k.client, keepers[i], req)
+				answers <- answer{i, reply, err}
+			}(asked)
+			asked++
+			hedge = time.After(hedgeAfter)
+		}
+		select {
+		case <-hedge:
+			if asked < len(keepers) {
+				k.Failed(keepers[asked-1])
+			}
+		case a := <-answers:
+			refusal, refused := errors.AsType[*Error](a.err)
+			if a.err == nil || refused && refusal.Code != Unavailable {
+				k.answered(keepers[a.from])
+				return a.reply, a.err
+			}
+			if ctx.Err() == nil {
+				k.Failed(keepers[a.from])
+			}
+			if _, better := errors.AsType[*Error](reason); !better {
+				reason = a.err
+			}
+			heard++
+		}
+	}
+	var none Reply
+	return none, noKeeper(reason)
+}
+
+func noKeeper(reason error) error {
+	return fmt.Errorf("%w: %w", Errorf(Unavailable, "no keeper could answer"), reason)
+}

@@ -1,0 +1,112 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+)
+
+// dialTimeout covers the handshake too. Callers who are in a hurry say so in
+// their context.
+const dialTimeout = 30 * time.Second
+
+// ClientOptions are all optional.
+type ClientOptions struct {
+	Source netip.Addr // the address that connections come from
+	Pacer  Pacer
+}
+
+// Client makes calls, over connections that it keeps for the next ones. It is
+// safe for concurrent use.
+type Client struct {
+	self   *identity.Self
+	pacer  Pacer
+	dialer net.Dialer
+	idle   pool
+}
+
+// NewClient returns a client that calls as self.
+func NewClient(self *identity.Self, opts ClientOptions) *Client {
+	c := &Client{self: self, pacer: opts.Pacer}
+	if opts.Source.IsValid() {
+		c.dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(opts.Source, 0))
+	}
+	return c
+}
+
+// Self returns whom the client calls as.
+func (c *Client) Self() *identity.Self { return c.self }
+
+// Close closes the idle connections, and the others when their calls end.
+func (c *Client) Close() { c.idle.close() }
+
+// call returns once the peer has begun a reply that is not a refusal.
+func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
+	req := &request{route: rt, to: to, meter: meter{pacer: c.pacer, class: classOf(ctx, rt.class)}}
+	defer req.release()
+	if err := req.prepare(message, body, size); err != nil {
+		return nil, err
+	}
+	res, err := c.deliver(ctx, req)
+	if err != nil {
+		return nil, req.failure(ctx, err)
+	}
+	if res.status == statusRefused {
+		defer res.Close()
+		return nil, res.refusal()
+	}
+	return res, nil
+}
+
+// deliver tries a kept connection, and then a fresh one: the peer may have
+// closed the first, or restarted, since its last use.
+func (c *Client) deliver(ctx context.Context, req *request) (*response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if c.self.Trust().Revoked(req.to.ID) {
+		return nil, identity.ErrRevoked
+	}
+	if conn := c.idle.take(req.to); conn != nil {
+		res, err := conn.roundTrip(ctx, req)
+		if err == nil || req.spent || ctx.Err() != nil {
+			return res, err
+		}
+	}
+	conn, err := c.dial(ctx, req.to)
+	if err != nil {
+		return nil, err
+	}
+	return conn.roundTrip(ctx, req)
+}
+
+func (c *Client) dial(ctx context.Context, to Peer) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	socket, err := c.dialer.DialContext(ctx, "tcp", to.Addr)
+	if err != nil {
+		return nil, err
+	}
+	secure := tls.Client(socket, tlsConfig(c.self, pin(to.ID)))
+	if err := secure.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return newConn(&c.idle, to, socket, secure), nil
+}
+
+func pin(want identity.ID) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		got, err := identity.KeyOf(state.PeerCertificates[0])
+		if err == nil && got != want {
+			return fmt.Errorf("another node, %s, is at that address", got.Short())
+		}
+		return err
+	}
+}

@@ -1,0 +1,147 @@
+package wire
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+)
+
+const (
+	// welcomeLife is how long the list of working keepers is believed.
+	welcomeLife = 10 * time.Second
+	// refreshTimeout is how long a caller waits for a newer list when it could
+	// go on with the old one.
+	refreshTimeout = 2 * time.Second
+	// shunTime is how long a keeper that failed is asked last.
+	shunTime = 5 * time.Second
+)
+
+// Keepers is what a client or a host knows of its network's keepers. It is
+// safe for concurrent use.
+type Keepers struct {
+	client     *Client
+	habit      []byte        // ranks keepers when any will do: random, so that callers spread out
+	refreshing chan struct{} // a lock that can be waited for with a context
+
+	mu      sync.Mutex
+	live    []Peer // as last heard
+	seeds   []Peer
+	failed  map[identity.ID]time.Time
+	welcome *Welcome
+	expires time.Time // of welcome
+}
+
+// NewKeepers starts from some keepers, any one of which can name the rest.
+func NewKeepers(client *Client, seeds []Peer) *Keepers {
+	return &Keepers{
+		client: client, habit: []byte(rand.Text()), refreshing: make(chan struct{}, 1),
+		seeds: slices.Clone(seeds), failed: map[identity.ID]time.Time{},
+	}
+}
+
+// Welcome returns a recent greeting, or an older one if no keeper gives a new
+// one promptly. It fails only if there has never been any.
+func (k *Keepers) Welcome(ctx context.Context) (Welcome, error) {
+	old, fresh := k.cached()
+	switch {
+	case fresh:
+		return *old, nil
+	case old == nil:
+		return k.refresh(ctx)
+	case len(k.refreshing) > 0:
+		return *old, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if welcome, err := k.refresh(ctx); err == nil {
+		return welcome, nil
+	}
+	return *old, nil
+}
+
+func (k *Keepers) cached() (welcome *Welcome, fresh bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.welcome, time.Now().Before(k.expires)
+}
+
+func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
+	select {
+	case k.refreshing <- struct{}{}:
+		defer func() { <-k.refreshing }()
+	case <-ctx.Done():
+		return Welcome{}, noKeeper(ctx.Err())
+	}
+	if welcome, fresh := k.cached(); fresh {
+		return *welcome, nil
+	}
+	welcome, err := Ask(ctx, k, Hello, None{})
+	if err != nil {
+		return Welcome{}, err
+	}
+	k.Learn(welcome.Keepers)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.welcome = &welcome
+	if len(welcome.Keepers) > 0 { // else the keeper is still starting
+		k.expires = time.Now().Add(welcomeLife)
+	}
+	return welcome, nil
+}
+
+// Learn takes a keeper's word for which keepers are working.
+func (k *Keepers) Learn(live []Peer) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(live) > 0 {
+		k.live = slices.Clone(live)
+	}
+}
+
+// Failed puts a keeper last for a while, and has the next [Keepers.Welcome]
+// ask who is still working.
+func (k *Keepers) Failed(keeper Peer) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.failed[keeper.ID], k.expires = time.Now(), time.Time{}
+}
+
+func (k *Keepers) answered(keeper Peer) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.failed, keeper.ID)
+}
+
+// Ranked returns every known keeper, in the order in which to ask about key:
+// the working ones by [identity.Rank], then the other seeds, and last those
+// that have just failed.
+func (k *Keepers) Ranked(key []byte) []Peer {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	var first, last []Peer
+	for _, keeper := range slices.Concat(rank(key, k.live), rank(key, k.seeds)) {
+		switch at, failed := k.failed[keeper.ID]; {
+		case slices.Contains(first, keeper) || slices.Contains(last, keeper):
+		case failed && time.Since(at) < shunTime:
+			last = append(last, keeper)
+		default:
+			first = append(first, keeper)
+		}
+	}
+	return append(first, last...)
+}
+
+func rank(key []byte, peers []Peer) []Peer {
+	ids := make([]identity.ID, len(peers))
+	for i, peer := range peers {
+		ids[i] = peer.ID
+	}
+	ids = identity.Rank(key, ids)
+	return slices.SortedStableFunc(slices.Values(peers), func(a, b Peer) int {
+		return slices.Index(ids, a.ID) - slices.Index(ids, b.ID)
+	})
+}

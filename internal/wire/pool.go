@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"container/list"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// maxIdle leaves a keeper three connections to each of its 1,250 hosts, at
+	// about 30 KiB each.
+	maxIdle        = 4096
+	maxIdlePerPeer = 64
+	// keepIdle is shorter than a server's patience, so that it is nearly
+	// always the client that closes.
+	keepIdle = stallTimeout / 2
+)
+
+// pool holds the connections that are between calls. When it is full, it
+// closes the one that has waited longest.
+type pool struct {
+	mu     sync.Mutex
+	byPeer map[Peer][]*conn // oldest first
+	byAge  list.List        // of *conn, oldest first
+	sweep  *time.Timer      // pending while there are any
+	closed bool
+}
+
+// take returns the connection to a peer that was used last, or nil.
+func (p *pool) take(to Peer) *conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	conns := p.byPeer[to]
+	if len(conns) == 0 {
+		return nil
+	}
+	return p.remove(conns[len(conns)-1])
+}
+
+func (p *pool) put(c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch conns := p.byPeer[c.to]; {
+	case p.closed:
+		c.close()
+		return
+	case len(conns) == maxIdlePerPeer:
+		p.remove(conns[0]).close()
+	case p.byAge.Len() == maxIdle:
+		p.remove(p.oldest()).close()
+	case p.byPeer == nil:
+		p.byPeer = map[Peer][]*conn{}
+	}
+	c.idleSince, c.place = time.Now(), p.byAge.PushBack(c)
+	p.byPeer[c.to] = append(p.byPeer[c.to], c)
+	if p.sweep == nil {
+		p.sweep = time.AfterFunc(keepIdle, p.closeStale)
+	}
+}
+
+func (p *pool) closeStale() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.byAge.Len() > 0 {
+		if left := keepIdle - time.Since(p.oldest().idleSince); left > 0 {
+			p.sweep.Reset(max(left, time.Second))
+			return
+		}
+		p.remove(p.oldest()).close()
+	}
+	p.sweep = nil
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.closed = true
+	for p.byAge.Len() > 0 {
+		p.remove(p.oldest()).close()
+	}
+	if p.sweep != nil {
+		p.sweep.Stop()
+	}
+}
+
+func (p *pool) oldest() *conn { return p.byAge.Front().Value.(*conn) }
+
+func (p *pool) remove(c *conn) *conn {
+	p.byAge.Remove(c.place)
+	p.byPeer[c.to] = slices.DeleteFunc(p.byPeer[c.to], func(other *conn) bool { return other == c })
+	if len(p.byPeer[c.to]) == 0 {
+		delete(p.byPeer, c.to)
+	}
+	return c
+}

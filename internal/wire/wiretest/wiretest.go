@@ -1,0 +1,76 @@
+// Package wiretest runs servers and clients on loopback for the length of a test.
+package wiretest
+
+import (
+	"context"
+	"net"
+	"sync"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Network makes keys that trust one another.
+type Network struct{ Admin *identity.Self }
+
+// NewNetwork returns a network of its own.
+func NewNetwork() Network { return Network{identity.NewNetwork()} }
+
+// Keeper returns a new keeper's key.
+func (n Network) Keeper() *identity.Self { return n.Admin.Issue(identity.Keeper, identity.Grant{}) }
+
+// Operator returns a new operator's key, without a quota.
+func (n Network) Operator() *identity.Self { return n.Admin.Issue(identity.Operator, identity.Grant{}) }
+
+// Anyone returns a new key for a host or a reader.
+func (n Network) Anyone() *identity.Self { return identity.NewAnyone(n.Admin.ID()) }
+
+// Node is a running server. Handlers may be added or replaced at any time.
+type Node struct {
+	Server *wire.Server
+	Peer   wire.Peer
+	// Stop closes the server's connections and waits for its handlers.
+	Stop func()
+}
+
+// Start runs a server, with no handlers yet, on a free port.
+func Start(t testing.TB, self *identity.Self) *Node {
+	t.Helper()
+	return StartOn(t, self, Listen(t), wire.ServerOptions{})
+}
+
+// StartOn is [Start] with a choice of listener and options.
+func StartOn(t testing.TB, self *identity.Self, listener net.Listener, opts wire.ServerOptions) *Node {
+	server := wire.NewServer(self, opts)
+	ctx, cancel := context.WithCancel(context.Background())
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(ctx, listener) }()
+	stop := sync.OnceFunc(func() {
+		cancel()
+		if err := <-served; err != nil {
+			t.Errorf("serve: %v", err)
+		}
+	})
+	t.Cleanup(stop)
+	return &Node{Server: server, Peer: wire.Peer{ID: self.ID(), Addr: listener.Addr().String()}, Stop: stop}
+}
+
+// Listen listens on a free port. Until somebody accepts, it plays a node that
+// has gone silent.
+func Listen(t testing.TB) net.Listener {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { listener.Close() })
+	return listener
+}
+
+// Client returns a client that calls as self.
+func Client(t testing.TB, self *identity.Self) *wire.Client {
+	client := wire.NewClient(self, wire.ClientOptions{})
+	t.Cleanup(client.Close)
+	return client
+}
