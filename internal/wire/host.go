@@ -56,9 +56,9 @@ type None struct{}
 
 // Peer is a node's key, and where to find it.
 type Peer struct {
-	_    struct{} `cbor:",toarray"`
-	ID   identity.ID
-	Addr string
+	_    struct{}    `cbor:",toarray"`
+	ID   identity.ID `toml:"id"`
+	Addr string      `toml:"addr"`
 }
 
 func (p Peer) String() string { return p.ID.Short() + "@" + p.Addr }

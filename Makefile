@@ -1,0 +1,30 @@
+# Needs only Go and make. The programs are static: there is no cgo.
+export CGO_ENABLED = 0
+
+.PHONY: build demo test race lint clean
+
+build:
+	go build -trimpath -o bin/ ./cmd/...
+
+demo: build
+	bin/drill demo
+
+# Some tests build and run the programs, which go's test cache cannot see.
+test:
+	go test -count=1 ./...
+
+# The race detector needs a C compiler. It is of no use on the packages whose
+# tests are about other processes.
+race:
+	CGO_ENABLED=1 go test -race $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill)
+
+lint:
+	@files=$$(gofmt -l .); test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
+	go mod tidy -diff
+	go vet ./...
+	GOOS=darwin go vet ./...
+	GOOS=windows go vet ./...
+	go tool staticcheck ./...
+
+clean:
+	rm -rf bin dist

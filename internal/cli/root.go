@@ -1,0 +1,113 @@
+// Package cli is the holdfast command. Data goes to stdout and messages to
+// stderr, and the exit status says what kind of failure there was.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Main runs the command that os.Args names, and returns its exit status.
+// A first interrupt asks it to stop, and a second one kills it.
+func Main() int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	root, understood := newRoot(), false
+	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
+		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
+		understood = err == nil
+		return err
+	}
+	cmd, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !understood {
+		err = usagef("%v; see `%s --help`", err, cmd.CommandPath())
+	}
+	// Parsing may have stopped short of the flag.
+	complain(cmd, err, wantsJSON(cmd) || !understood && slices.Contains(os.Args, "--json"))
+	return exitStatus[codeOf(err)]
+}
+
+// The headings of the help.
+const (
+	filesGroup = "files"
+	nodesGroup = "nodes"
+)
+
+func newRoot() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "holdfast",
+		Short: "Keep files alive on strangers' machines",
+		Long: `Holdfast keeps files alive on strangers' machines.
+
+Exit status: 0 done, 1 failed, 2 usage, 3 not_found, 4 unavailable, 5 busy, 6 denied.`,
+		Example: `  holdfast dev --dir swarm &
+  export HOLDFAST_CONFIG=swarm/network/operator.toml
+  holdfast put block.dat`,
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.PersistentFlags().Bool("json", false, "print one JSON object a line")
+	addGroup(root, filesGroup, "Files:")
+	addGroup(root, nodesGroup, "Nodes and networks:")
+	root.AddCommand(newVersion())
+	return root
+}
+
+func addGroup(root *cobra.Command, id, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: id, Title: title})
+	for _, cmd := range commands {
+		cmd.GroupID = id
+		root.AddCommand(cmd)
+	}
+}
+
+// exitStatus is part of the interface: scripts rely on it.
+var exitStatus = map[wire.Code]int{
+	wire.Failed: 1, wire.Usage: 2, wire.NotFound: 3, wire.Unavailable: 4, wire.Busy: 5, wire.Denied: 6,
+}
+
+// codeOf returns the code of an error as scripts know it.
+func codeOf(err error) wire.Code {
+	if code := wire.CodeOf(err); exitStatus[code] != 0 {
+		return code
+	}
+	return wire.Failed
+}
+
+// usagef returns the error for bad arguments or a bad config.
+func usagef(format string, args ...any) error { return wire.Errorf(wire.Usage, format, args...) }
+
+// itemized is an error whose particulars a command has already printed, each
+// on the JSON line of its file, so that it needs no line of its own.
+type itemized struct{ error }
+
+func (e itemized) Unwrap() error { return e.error }
+
+// failure is an error in JSON. Embed it in the line of the item that failed.
+type failure struct {
+	Code  wire.Code `json:"code"`
+	Error string    `json:"error"`
+}
+
+func failureOf(err error) failure { return failure{codeOf(err), err.Error()} }
+
+func complain(cmd *cobra.Command, err error, inJSON bool) {
+	fmt.Fprintln(cmd.ErrOrStderr(), "holdfast:", err)
+	if _, printed := errors.AsType[itemized](err); inJSON && !printed {
+		printJSON(cmd, failureOf(err))
+	}
+}

@@ -1,0 +1,115 @@
+// Package config reads and writes the files that people hand to nodes and
+// clients: keys, settings and invitations.
+//
+// A node's folder holds its key, its settings and a lock. All else that the
+// node saves lies under [DataDir], which it must be able to lose.
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/BurntSushi/toml"
+)
+
+// maxFileSize is in bytes: room for some thousands of keepers.
+const maxFileSize = 1 << 20
+
+// Load reads a TOML file into v. A key that v has no place for is an error,
+// since it is most likely a misspelt limit.
+func Load(path string, v any) error {
+	text, err := readFile(path)
+	if err != nil {
+		return err
+	}
+	if err := decode(text, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+func decode(text []byte, v any) error {
+	meta, err := toml.Decode(string(text), v)
+	if unknown := meta.Undecoded(); err == nil && len(unknown) > 0 {
+		return fmt.Errorf("unknown setting %q", unknown[0])
+	}
+	return err
+}
+
+// Save writes v as a TOML file, under a line of comment.
+func Save(path, comment string, v any) error {
+	text := bytes.NewBufferString("# " + comment + "\n")
+	encoder := toml.NewEncoder(text)
+	encoder.Indent = ""
+	if err := encoder.Encode(v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return WriteFile(path, text.Bytes())
+}
+
+func readFile(path string) ([]byte, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	text, err := io.ReadAll(io.LimitReader(f, maxFileSize+1))
+	if len(text) > maxFileSize {
+		return nil, fmt.Errorf("%s is too large to be a key or a settings file", path)
+	}
+	return text, err
+}
+
+// WriteFile replaces a file, readable by its owner alone, so that a crash
+// leaves the old or the new. It leaves alone a file that is right already, so a
+// node can start on a full disk.
+func WriteFile(path string, data []byte) error {
+	if old, err := readFile(path); err == nil && bytes.Equal(old, data) {
+		return nil
+	}
+	dir := filepath.Dir(path)
+	f, err := os.CreateTemp(dir, "."+filepath.Base(path)+"-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(dir)
+}
+
+// MakeDir makes a folder and those above it, durably.
+func MakeDir(dir string) error {
+	parent := filepath.Dir(filepath.Clean(dir))
+	if _, err := os.Stat(dir); !errors.Is(err, os.ErrNotExist) || parent == dir {
+		return err
+	}
+	if err := MakeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, os.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(dir string) error {
+	if runtime.GOOS == "windows" {
+		return nil // It has no such call.
+	}
+	f, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

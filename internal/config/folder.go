@@ -1,0 +1,50 @@
+package config
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+)
+
+// DataDir returns where the node of a folder saves all but its key and settings.
+func DataDir(dir string) string { return filepath.Join(dir, "data") }
+
+// KeyFile returns where a folder's key is.
+func KeyFile(dir string) string { return filepath.Join(dir, "key.pem") }
+
+// LoadKey reads a folder's key.
+func LoadKey(dir string) (*identity.Self, error) {
+	text, err := readFile(KeyFile(dir))
+	if err != nil {
+		return nil, err
+	}
+	self, err := identity.DecodePEM(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", KeyFile(dir), err)
+	}
+	return self, nil
+}
+
+// SaveKey writes a folder's key, and makes the folder if need be.
+func SaveKey(dir string, self *identity.Self) error {
+	if err := MakeDir(dir); err != nil {
+		return err
+	}
+	return WriteFile(KeyFile(dir), self.EncodePEM())
+}
+
+// Lock keeps other processes out of a folder until unlock is called or this
+// process ends. The lock lies outside [DataDir], so it holds whatever becomes
+// of that.
+func Lock(dir string) (unlock func(), err error) {
+	lock := flock.New(filepath.Join(dir, "lock"))
+	if locked, err := lock.TryLock(); err != nil {
+		return nil, err
+	} else if !locked {
+		return nil, fmt.Errorf("another holdfast process is using %s: stop it, or choose another --dir", dir)
+	}
+	return func() { lock.Unlock() }, nil
+}

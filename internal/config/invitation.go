@@ -1,0 +1,88 @@
+package config
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net"
+	"strconv"
+	"strings"
+
+	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Invitation is all that it takes to read from a network or to host for it.
+// It holds no secret.
+type Invitation struct {
+	Network identity.ID `toml:"network" cbor:"1,keyasint"`
+	Keepers []wire.Peer `toml:"keepers" cbor:"2,keyasint"` // any one can name the rest
+}
+
+const invitationPrefix = "holdfast1:"
+
+// Encode returns the invitation as one word, with a checksum, fit to be pasted.
+func (v Invitation) Encode() string {
+	body := base64.RawURLEncoding.EncodeToString(codec.MustMarshal(v))
+	return invitationPrefix + body + checksum(body)
+}
+
+func checksum(body string) string { return fmt.Sprintf(".%08x", crc32.ChecksumIEEE([]byte(body))) }
+
+// LoadInvitation reads an encoded invitation, or the file that holds one.
+func LoadInvitation(textOrPath string) (Invitation, error) {
+	if strings.HasPrefix(textOrPath, invitationPrefix) {
+		return decodeInvitation(textOrPath)
+	}
+	text, err := readFile(textOrPath)
+	if err != nil {
+		return Invitation{}, fmt.Errorf("an invitation begins with %q, or is a file: %w", invitationPrefix, err)
+	}
+	return decodeInvitation(string(text))
+}
+
+func decodeInvitation(text string) (v Invitation, err error) {
+	text, ok := strings.CutPrefix(strings.TrimSpace(text), invitationPrefix)
+	body, _, _ := strings.Cut(text, ".")
+	encoded, err := base64.RawURLEncoding.DecodeString(body)
+	if !ok || err != nil || text != body+checksum(body) || codec.Unmarshal(encoded, &v) != nil {
+		return Invitation{}, errors.New("the invitation is damaged or cut short: copy it again")
+	}
+	return v, v.validate()
+}
+
+func (v Invitation) validate() error {
+	if v.Network == (identity.ID{}) || len(v.Keepers) == 0 {
+		return errors.New("a network and at least one keeper must be named")
+	}
+	for _, keeper := range v.Keepers {
+		if _, _, err := SplitAddr(keeper.Addr); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// SplitAddr splits an address into its name or IP, which may be empty, and its port.
+func SplitAddr(addr string) (host string, port int, err error) {
+	host, digits, splitErr := net.SplitHostPort(addr)
+	number, err := strconv.ParseUint(digits, 10, 16)
+	if splitErr != nil || err != nil {
+		return "", 0, fmt.Errorf("%.100q is not an address like example.org:7400 or 192.0.2.1:7400", addr)
+	}
+	return host, int(number), nil
+}
+
+// ShiftPort returns the address that lies n ports after addr.
+func ShiftPort(addr string, n int) (string, error) {
+	host, port, err := SplitAddr(addr)
+	if err != nil {
+		return "", err
+	}
+	if port == 0 || port+n > 65535 {
+		return "", fmt.Errorf("%s cannot be the first of %d ports in a row", addr, n+1)
+	}
+	return net.JoinHostPort(host, strconv.Itoa(port+n)), nil
+}

@@ -1,0 +1,93 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/unit"
+)
+
+// Keeper is a keeper's settings.
+type Keeper struct {
+	Addr     string   `toml:"addr"`             // where others reach it
+	Listen   string   `toml:"listen,omitempty"` // if that is not where it listens
+	Settings Settings `toml:"settings"`
+	Members  []Member `toml:"members"`
+}
+
+// Member is one of the keepers that embed etcd.
+type Member struct {
+	ID         identity.ID `toml:"id"`
+	Addr       string      `toml:"addr"`
+	PeerAddr   string      `toml:"etcd_peer"`
+	ClientAddr string      `toml:"etcd_client"`
+}
+
+// Settings is [settings.Network] as people write it.
+type Settings struct {
+	Code      string        `toml:"code"`
+	K         int           `toml:"k"`
+	N         int           `toml:"n"`
+	Deadline  unit.Duration `toml:"deadline"`
+	Period    unit.Duration `toml:"period,omitzero"`
+	ShelfSize unit.Size     `toml:"shelf_size,omitzero"`
+}
+
+// DefaultSettings are those of the chain's network.
+var DefaultSettings = Settings{Code: "rs", K: 8, N: 24, Deadline: unit.Duration(settings.DefaultDeadline)}
+
+// minDeadline makes a heartbeat 8 ms, which is as fast as a busy machine can
+// be expected to wake a process.
+const minDeadline = unit.Duration(time.Second)
+
+// Network checks the settings and returns them as the keepers use them.
+func (s Settings) Network() (settings.Network, error) {
+	kind, err := erasure.ParseKind(s.Code)
+	if err != nil {
+		return settings.Network{}, err
+	}
+	code, err := erasure.NewCode(kind, s.K, s.N)
+	if err != nil {
+		return settings.Network{}, err
+	}
+	if s.Deadline < minDeadline {
+		return settings.Network{}, fmt.Errorf("a deadline of %v cannot be kept: choose %v or more", s.Deadline, minDeadline)
+	}
+	return settings.Network{
+		Code: code, Deadline: settings.Deadline(s.Deadline), Period: time.Duration(s.Period), ShelfSize: int64(s.ShelfSize),
+	}, nil
+}
+
+func keeperFile(dir string) string { return filepath.Join(dir, "keeper.toml") }
+
+// LoadKeeper reads the settings in a keeper's folder.
+func LoadKeeper(dir string) (k Keeper, err error) {
+	if err := Load(keeperFile(dir), &k); err != nil {
+		return Keeper{}, err
+	}
+	if err := k.validate(); err != nil {
+		return Keeper{}, fmt.Errorf("%s: %w", keeperFile(dir), err)
+	}
+	return k, nil
+}
+
+func (k Keeper) validate() error {
+	if len(k.Members) == 0 {
+		return errors.New("no members are named")
+	}
+	if _, _, err := SplitAddr(k.Addr); err != nil {
+		return err
+	}
+	_, err := k.Settings.Network()
+	return err
+}
+
+// Save writes the settings into a keeper's folder.
+func (k Keeper) Save(dir string) error {
+	return Save(keeperFile(dir), "A Holdfast keeper. Its settings and members must be the same as every other keeper's.", k)
+}
