@@ -2,10 +2,14 @@ package slot
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"testing"
 
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
 	"github.com/zeebo/blake3"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
@@ -92,4 +96,37 @@ func TestLastKProvedSlotsGiveAnyRangeBack(t *testing.T) {
 			t.Errorf("after the last block: %v", err)
 		}
 	})
+}
+
+func TestSmallestSlotTakesThreeBlocksAndOneRead(t *testing.T) {
+	f := encode(rs(8, 24), randomBytes(64<<10))
+	d := f.shelve(t, 0)
+	must(must(Open(d, shelfStart)).Prove(Seed{1}, 0))
+	if f.Layout().Span() != 12<<10 || d.reads != 1 {
+		t.Errorf("%d bytes, %d reads", f.Layout().Span(), d.reads)
+	}
+}
+
+func TestEncodeRefusesWhatItCannotFinish(t *testing.T) {
+	if _, err := Encode(rs(8, 24), nil, MaxFileSize+1, nil); !errors.Is(err, ErrTooLarge) {
+		t.Errorf("a file that is too large: %v", err)
+	}
+	shrunk := bytes.NewReader(make([]byte, erasure.StripeSize))
+	if _, err := Encode(rs(8, 24), shrunk, erasure.StripeSize+1, nil); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Errorf("a file that shrank: %v", err)
+	}
+}
+
+func TestParseContentIDRefusesOtherKindsOfCID(t *testing.T) {
+	digest := make([]byte, 32)
+	for _, text := range []string{
+		"", "bafkr4i", ContentID{}.String() + "a", strings.Repeat("z", 1000),
+		cid.NewCidV1(cid.Raw, must(multihash.Encode(digest, multihash.SHA2_256))).String(),
+		cid.NewCidV1(cid.DagCBOR, must(multihash.Encode(digest, multihash.BLAKE3))).String(),
+		cid.NewCidV1(cid.Raw, must(multihash.Encode(digest[:20], multihash.BLAKE3))).String(),
+	} {
+		if id, err := ParseContentID(text); err == nil {
+			t.Errorf("%q parsed as %v", text, id)
+		}
+	}
 }

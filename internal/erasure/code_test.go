@@ -1,0 +1,40 @@
+package erasure
+
+import "testing"
+
+func TestValidateRefuses(t *testing.T) {
+	for _, c := range []Code{
+		{},
+		{Kind: 3, K: 8, N: 24, D: 8, Symbol: 32 << 10},
+		{Kind: ReedSolomon, K: 0, N: 24, D: 0, Symbol: 32 << 10},
+		{Kind: ReedSolomon, K: 8, N: 8, D: 8, Symbol: 32 << 10},
+		{Kind: ReedSolomon, K: 8, N: MaxN + 1, D: 8, Symbol: 32 << 10},
+		{Kind: ReedSolomon, K: 8, N: 24, D: 15, Symbol: 4 << 10},
+		{Kind: ReedSolomon, K: 8, N: 24, D: 8, Symbol: 16 << 10},
+	} {
+		if _, err := For(c); err == nil {
+			t.Errorf("%#v passed", c)
+		}
+	}
+}
+
+func TestBlocksHoldTheStripeWithSlightPadding(t *testing.T) {
+	for _, c := range suite {
+		for size := 0; size <= StripeSize; size += 64 {
+			if padding := c.K*c.BlockFor(size) - size; padding < 0 || padding >= c.K*c.Symbols()*symbolAlign {
+				t.Fatalf("%v pads %d bytes with %d", c, size, padding)
+			}
+		}
+		if c.BlockFor(StripeSize) != c.Block() {
+			t.Errorf("%v has two lengths for a full block", c)
+		}
+	}
+}
+
+func TestKindsAreParsed(t *testing.T) {
+	for name, want := range map[string]Kind{"rs": ReedSolomon, "msr": Regenerating, "RS": 0, "": 0} {
+		if got, err := ParseKind(name); got != want || (err == nil) != (want != 0) {
+			t.Errorf("%q: %v, %v", name, got, err)
+		}
+	}
+}
