@@ -19,6 +19,16 @@ type Rate int64
 // Duration is a time, written like 30m.
 type Duration time.Duration
 
+// Common sizes and rates.
+const (
+	KiB Size = 1 << 10
+	MiB Size = 1 << 20
+	GiB Size = 1 << 30
+
+	Kbit Rate = 1e3
+	Mbit Rate = 1e6
+)
+
 // scale lists units, largest first.
 type scale []struct {
 	name string
@@ -101,6 +111,9 @@ func (d *Duration) Set(text string) error {
 
 // BytesPerSecond rounds up, so that a limit never becomes none.
 func (r Rate) BytesPerSecond() int64 { return (int64(r) + 7) / 8 }
+
+// In returns how much passes at this rate in the time d.
+func (r Rate) In(d time.Duration) Size { return Size(float64(r) / 8 * d.Seconds()) }
 
 // Type names a flag's argument.
 func (Size) Type() string     { return "size" }

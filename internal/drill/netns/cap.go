@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/unit"
+	"github.com/ferrowood/holdfast/internal/unit"
 )
 
 // Link is the line of one address. A rate of zero is no limit.

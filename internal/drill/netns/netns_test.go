@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/unit"
+	"github.com/ferrowood/holdfast/internal/unit"
 )
 
 var (

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/unit"
+	"github.com/ferrowood/holdfast/internal/unit"
 )
 
 // Options are the flags of `holdfast dev`. Zero leaves the product's default.
@@ -43,8 +43,8 @@ func (o Options) argv() []string {
 	add("--regions", o.Regions != 0, o.Regions)
 	add("--deadline", o.Deadline != 0, o.Deadline)
 	add("--link", o.Link != 0, o.Link)
-	add("--host-space", o.HostSpace != 0, o.HostSpace.Exact())
-	add("--shelf-size", o.ShelfSize != 0, o.ShelfSize.Exact())
+	add("--host-space", o.HostSpace != 0, o.HostSpace)
+	add("--shelf-size", o.ShelfSize != 0, o.ShelfSize)
 	add("--code", o.Code != "", o.Code)
 	add("--k", o.K != 0, o.K)
 	add("--n", o.N != 0, o.N)

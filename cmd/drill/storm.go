@@ -1,0 +1,88 @@
+package main
+
+import (
+	"log"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ferrowood/holdfast/internal/drill/netns"
+	"github.com/ferrowood/holdfast/internal/drill/storm"
+)
+
+func newStorm(c *common) *cobra.Command {
+	p := storm.Quick()
+	var trueWeight bool
+	cmd := &cobra.Command{
+		Use:   "storm",
+		Short: "Time the healing of a lost region, under load, on links that the kernel caps",
+		Long: `Storm fills a swarm, slows its links, and silences some hosts while operators
+restore, fetch and store. It times every lost slot until a new host holds it.
+It runs in a network namespace of its own, and needs ip, tc and nft.
+
+With --dir the filled swarm is kept, and the next storm there reuses it.`,
+		Example: `  drill storm
+  drill storm --true-weight --dir full
+  drill storm --true-weight --dir full --random 0.05 --over 0`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			network, err := netns.Enter()
+			if err != nil {
+				return err
+			}
+			if trueWeight {
+				rebase(cmd.Flags(), func() { p = storm.TrueWeight() })
+			}
+			p.Holdfast, p.Dir, p.Seed = c.holdfast, c.dir, c.seed
+			report, err := storm.Run(cmd.Context(), p, network, log.New(cmd.ErrOrStderr(), "", log.Ltime))
+			if report != nil {
+				report.Print(cmd.OutOrStdout())
+			}
+			return err
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.BoolVar(&trueWeight, "true-weight", false, "start from the target's storm instead of the defaults shown: 100 hosts, 3m, 1500kbit, weight 6.7, mean 2MiB (23 GB of disk)")
+
+	f.IntVar(&p.Hosts, "hosts", p.Hosts, "number of hosts")
+	f.IntVar(&p.Keepers, "keepers", p.Keepers, "number of keepers")
+	f.IntVar(&p.Regions, "regions", p.Regions, "number of regions")
+	f.DurationVar(&p.Deadline, "deadline", p.Deadline, "the swarm's repair deadline")
+	f.StringVar(&p.Code, "code", p.Code, "rs or msr (default: the product's)")
+	f.IntVar(&p.K, "k", p.K, "slots that give a file back")
+	f.IntVar(&p.N, "n", p.N, "slots of a file")
+	f.Float64Var(&p.Weight, "weight", p.Weight, "each host holds what its link could send in this many `deadlines`")
+	f.Var(&p.MinSize, "min-size", "of a file")
+	f.Var(&p.MeanSize, "mean-size", "of a file")
+	f.Var(&p.ShelfSize, "shelf-size", "at which a group is full; 0 is in proportion to the target's")
+
+	f.Var(&p.Link, "link", "of each host and each restore, up and down")
+	f.DurationVar(&p.Queue, "queue", p.Queue, "how much a link buffers before it drops")
+	f.BoolVar(&p.Unconfigured, "unconfigured", p.Unconfigured, "do not tell the hosts their limits")
+	f.Float64Var(&p.SlowShare, "slow-share", p.SlowShare, "`share` of the hosts that are slow")
+	f.Float64Var(&p.SlowSpeed, "slow-speed", p.SlowSpeed, "their `share` of the usual link")
+
+	f.Float64Var(&p.Calm, "calm", p.Calm, "`deadlines` of calm before the first loss")
+	f.Float64Var(&p.Random, "random", p.Random, "lose this `share` of the hosts, drawn at random, instead of a region")
+	f.Float64Var(&p.Over, "over", p.Over, "`deadlines` over which they leave; 0 is at once")
+	f.Float64Var(&p.GiveUp, "give-up", p.GiveUp, "`deadlines` after which to stop waiting")
+
+	f.IntVar(&p.Restores, "restores", p.Restores, "operators who restore throughout")
+	f.Float64Var(&p.FetchShare, "fetch-share", p.FetchShare, "`share` of the swarm's upload that Zipf fetches take")
+	f.Float64Var(&p.StoreShare, "store-share", p.StoreShare, "`share` of its download that stores are offered at")
+	f.Var(&p.FetchMax, "fetch-max", "of a file that the Zipf fetches ask for")
+	f.Var(&p.StoreMax, "store-max", "of a file that is stored meanwhile")
+	return cmd
+}
+
+// rebase calls preset, which overwrites the flags' variables, and then applies
+// the flags that were given once more.
+func rebase(flags *pflag.FlagSet, preset func()) {
+	given := map[*pflag.Flag]string{}
+	flags.Visit(func(f *pflag.Flag) { given[f] = f.Value.String() })
+	preset()
+	for f, text := range given {
+		f.Value.Set(text) // It has just been printed by the same value.
+	}
+}

@@ -1,0 +1,207 @@
+package storm
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+)
+
+// ledger is the drill's own record of who holds each slot. A slot is lost from
+// the moment that the drill takes its host away, whatever the keepers say. It
+// does no I/O, and is safe for concurrent use.
+type ledger struct {
+	mu       sync.Mutex
+	files    map[string]*holding  // by content ID; nil until the file is first reported
+	departed map[string]time.Time // by host
+	heals    []heal
+	taken    map[string]int // slots moved off each host while it was still there
+}
+
+type holding struct {
+	hosts []string // by index
+	// slotBytes leaves out padding and trees, which would flatter the product's
+	// bytes per lost byte.
+	slotBytes int64
+}
+
+type slotID struct {
+	cid   string
+	index int
+}
+
+type heal struct {
+	slotID
+	bytes int64
+	took  time.Duration
+}
+
+func newLedger() *ledger {
+	return &ledger{files: map[string]*holding{}, departed: map[string]time.Time{}, taken: map[string]int{}}
+}
+
+// expect records that a file has been acknowledged.
+func (l *ledger) expect(cid string) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, known := l.files[cid]; !known {
+		l.files[cid] = nil
+	}
+}
+
+// depart records the loss of a host and all that it holds.
+func (l *ledger) depart(host string, at time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.departed[host] = at
+}
+
+// observe takes in what the keepers had said of a file by now, and reports
+// whether any of its slots has moved.
+func (l *ledger) observe(now time.Time, r swarm.FileReport) (moved bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !isComplete(r) {
+		return false
+	}
+	f := l.files[r.CID]
+	if f == nil {
+		f = &holding{make([]string, r.N), (r.Size + int64(r.K) - 1) / int64(r.K)}
+		for i, s := range r.Slots {
+			f.hosts[i] = s.Host
+		}
+		l.files[r.CID] = f
+	}
+	for i, s := range r.Slots {
+		old := f.hosts[i]
+		lostAt, lost := l.departed[old]
+		switch {
+		case s.Host == old:
+			continue
+		case !lost:
+			l.taken[old]++
+		case s.Held() && !l.isGone(s.Host):
+			l.heals = append(l.heals, heal{slotID{r.CID, i}, f.slotBytes, now.Sub(lostAt)})
+		default:
+			continue // The clock runs on from the first loss.
+		}
+		f.hosts[i], moved = s.Host, true
+	}
+	return moved
+}
+
+// isComplete reports whether r lists n slots, in order.
+func isComplete(r swarm.FileReport) bool {
+	for i, s := range r.Slots {
+		if s.Index != i {
+			return false
+		}
+	}
+	return r.K > 0 && len(r.Slots) == r.N
+}
+
+func (l *ledger) isGone(host string) bool {
+	_, gone := l.departed[host]
+	return gone
+}
+
+// waiting returns the files that have a lost slot, or were never reported.
+// Files on the same hosts come in one batch: they are a group and move
+// together, so it is enough to watch the first.
+func (l *ledger) waiting() [][]string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	batches := map[string][]string{}
+	for cid, f := range l.files {
+		if f == nil {
+			batches[cid] = []string{cid}
+		} else if slices.ContainsFunc(f.hosts, l.isGone) {
+			hosts := strings.Join(f.hosts, " ")
+			batches[hosts] = append(batches[hosts], cid)
+		}
+	}
+	return slices.Collect(maps.Values(batches))
+}
+
+// all returns every file.
+func (l *ledger) all() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Keys(l.files))
+}
+
+// held returns the bytes on each host.
+func (l *ledger) held() map[string]int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	bytes := map[string]int64{}
+	for _, f := range l.files {
+		if f != nil {
+			for _, host := range f.hosts {
+				bytes[host] += f.slotBytes
+			}
+		}
+	}
+	return bytes
+}
+
+// healedOnto returns the slots that were once lost, by the host that has them now.
+func (l *ledger) healedOnto() map[string][]slotID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	slots := map[string][]slotID{}
+	for _, h := range l.heals {
+		if host := l.files[h.cid].hosts[h.index]; !l.isGone(host) {
+			slots[host] = append(slots[host], h.slotID)
+		}
+	}
+	return slots
+}
+
+// robbed counts the hosts that stayed and yet had slots moved away, and those slots.
+func (l *ledger) robbed(except string) (hosts, slots int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for host, n := range l.taken {
+		if host != except {
+			hosts, slots = hosts+1, slots+n
+		}
+	}
+	return hosts, slots
+}
+
+// Healing sums up the losses. A slot that was lost twice counts twice.
+type Healing struct {
+	Lost, Unhealed  int // slots
+	HealedBytes     int64
+	Median, Longest time.Duration // unhealed slots count with their wait so far
+}
+
+func (l *ledger) healing(now time.Time) (h Healing) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var waits []time.Duration
+	for _, heal := range l.heals {
+		waits = append(waits, heal.took)
+		h.HealedBytes += heal.bytes
+	}
+	for _, f := range l.files {
+		if f == nil {
+			continue
+		}
+		for _, host := range f.hosts {
+			if lostAt, lost := l.departed[host]; lost {
+				waits = append(waits, now.Sub(lostAt))
+				h.Unhealed++
+			}
+		}
+	}
+	if h.Lost = len(waits); h.Lost > 0 {
+		slices.Sort(waits)
+		h.Median, h.Longest = waits[h.Lost/2], waits[h.Lost-1]
+	}
+	return h
+}

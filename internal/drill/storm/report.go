@@ -1,0 +1,69 @@
+package storm
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/unit"
+)
+
+// Report holds a storm's figures.
+type Report struct {
+	Params Params
+	Held   int64 // by all hosts, before the calm
+	Left   int   // hosts
+	Healing
+
+	Span       time.Duration // from the first loss to the last heal
+	Wire       int64         // sent from host to host in that span
+	CPU        time.Duration // of all the product's processes, likewise
+	PeakMemory int64         // of any one host, likewise
+
+	Calm, Storm   Service
+	FailedFetches []error
+
+	Banned, RobbedHosts, RobbedSlots int // of honest hosts
+}
+
+// Print writes one figure a line, with the heal time last.
+func (r *Report) Print(w io.Writer) {
+	p := r.Params
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(w, "%-25s %s\n", name+":", fmt.Sprintf(format, args...))
+	}
+	perHost := r.Held / int64(p.Hosts)
+	line("swarm", "%d hosts on %v, deadline %v, %s %d-of-%d, seed %d", p.Hosts, p.Link, p.Deadline, cmp.Or(p.Code, "default code"), p.K, p.N, p.Seed)
+	line("weight", "%.2f deadlines of link (%d MB a host)", ratio(perHost, int64(p.Link.In(p.Deadline))), perHost/1e6)
+	line("loss", "%d hosts over %v: %d slots, of which %d healed (%d MB)", r.Left, p.deadlines(p.Over).Round(time.Second), r.Lost, r.Lost-r.Unhealed, r.HealedBytes/1e6)
+	line("fetch p99 calm", "%s", r.Calm.fetches())
+	line("fetch p99 storm", "%s, %.2f times calm", r.Storm.fetches(), ratio(r.Storm.FetchP99, r.Calm.FetchP99))
+	if n := len(r.FailedFetches); n > 0 {
+		line("failed fetches", "%d, the first: %.300v", n, r.FailedFetches[0])
+	} else {
+		line("failed fetches", "0")
+	}
+	if p.Restores > 0 {
+		line("slowest restore", "%.2f of its link (calm: %.2f)", r.Storm.Restore, r.Calm.Restore)
+	}
+	line("stores acknowledged", "%.2f, %d of %d (calm: %d of %d)", ratio(r.Storm.Acknowledged, r.Storm.Offered), r.Storm.Acknowledged, r.Storm.Offered, r.Calm.Acknowledged, r.Calm.Offered)
+	line("honest hosts banned", "%d", r.Banned)
+	line("honest hosts robbed", "%d, of %d slots", r.RobbedHosts, r.RobbedSlots)
+	line("peak host memory", "%.1f MiB anonymous", ratio(r.PeakMemory, int64(unit.MiB)))
+	line("CPU", "%.0f CPU-s in %.0f s", r.CPU.Seconds(), r.Span.Seconds())
+	line("repair traffic", "%.2f of all hosts' upload", float64(r.Wire)/(p.allLinks()*r.Span.Seconds()))
+	line("wire bytes per lost byte", "%.2f", ratio(r.Wire, r.HealedBytes))
+	line("median heal", "%.1f s", r.Median.Seconds())
+	name := "heal time"
+	if r.Unhealed > 0 {
+		name = "not healed after"
+	}
+	line(name, "%.1f s, %.2f of the deadline", r.Longest.Seconds(), ratio(r.Longest, p.Deadline))
+}
+
+func (s Service) fetches() string {
+	return fmt.Sprintf("%d ms (p50 %d ms, %d fetches)", s.FetchP99.Milliseconds(), s.FetchP50.Milliseconds(), s.Fetches)
+}
+
+func ratio[T ~int | ~int64](a, b T) float64 { return float64(a) / float64(b) }
