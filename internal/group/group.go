@@ -4,6 +4,7 @@
 package group
 
 import (
+	"cmp"
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
@@ -99,3 +100,8 @@ func (Label) Purpose() string { return "holdfast label v1" }
 
 // Purpose implements [identity.Statement].
 func (Seal) Purpose() string { return "holdfast seal v1" }
+
+// Compare orders marks by generation, then revision.
+func (m Mark) Compare(o Mark) int {
+	return cmp.Or(cmp.Compare(m.Generation, o.Generation), cmp.Compare(m.Revision, o.Revision))
+}

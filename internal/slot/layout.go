@@ -53,6 +53,9 @@ func (l Layout) Head() int64 { return EntrySize + l.roots() + l.tree() }
 // Span returns the bytes that a slot takes on a shelf, a multiple of [Align].
 func (l Layout) Span() int64 { return (l.bodyAt() + l.Body() + Align - 1) / Align * Align }
 
+// BodyAt returns where the body starts within that span.
+func (l Layout) BodyAt() int64 { return l.bodyAt() }
+
 func (l Layout) roots() int64 { return int64(l.code.N) * merkle.HashSize }
 func (l Layout) tree() int64  { return treeSize(l.size) }
 

@@ -1,0 +1,162 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Dir returns the folder at path, which is made when a file is first created.
+// It goes by that path every time, so a folder that is erased or swapped under
+// a running host is seen for what it has become.
+func Dir(path string) FS { return dir{path, os.O_RDWR} }
+
+// ReadOnly is like [Dir], but its files cannot be written.
+func ReadOnly(path string) FS { return dir{path, os.O_RDONLY} }
+
+type dir struct {
+	path string
+	mode int
+}
+
+func (d dir) join(name string) string { return filepath.Join(d.path, name) }
+
+func (d dir) Open(name string) (File, error) {
+	f, err := d.open(name, d.mode)
+	if errors.Is(err, fs.ErrPermission) || isAny(err, readOnlyErrors) {
+		// A failing disk is often remounted read-only, and can still serve.
+		f, err = d.open(name, os.O_RDONLY)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+func (d dir) Create(name string) (File, error) {
+	if err := makeDir(d.path); err != nil {
+		return nil, err
+	}
+	f, err := d.open(name, d.mode|os.O_CREATE|os.O_TRUNC)
+	if err != nil {
+		return nil, err
+	}
+	makeSparse(f.File)
+	return f, nil
+}
+
+// open goes through an os.Root, which confines the name, and whose files can
+// be renamed while they are open even on Windows.
+func (d dir) open(name string, flag int) (*file, error) {
+	root, err := os.OpenRoot(d.path)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	f, err := root.OpenFile(name, flag, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	return &file{f, d.join(name)}, nil
+}
+
+// makeDir makes a folder and those above it, durably.
+func makeDir(path string) error {
+	_, err := os.Stat(path)
+	parent := filepath.Dir(path)
+	if !IsMissing(err) || parent == path {
+		return err
+	}
+	if err := makeDir(parent); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func (d dir) List() (map[string]int64, error) {
+	entries, err := os.ReadDir(d.path)
+	if err != nil && !IsMissing(err) {
+		return nil, err
+	}
+	files := make(map[string]int64, len(entries))
+	for _, e := range entries {
+		if e.IsDir() {
+			continue
+		}
+		if info, err := e.Info(); err == nil {
+			files[e.Name()] = allocated(d.join(e.Name()), info)
+		} else if !IsMissing(err) {
+			files[e.Name()] = 0 // Whoever opens it will meet the error.
+		}
+	}
+	return files, nil
+}
+
+func (d dir) Rename(from, to string) error { return os.Rename(d.join(from), d.join(to)) }
+func (d dir) Remove(name string) error     { return os.Remove(d.join(name)) }
+func (d dir) Sync() error                  { return syncDir(d.path) }
+
+func (d dir) Free() (int64, error) {
+	if err := makeDir(d.path); err != nil {
+		return 0, err
+	}
+	return freeSpace(d.path)
+}
+
+type file struct {
+	*os.File
+	path string
+}
+
+func (f *file) Punch(off, n int64) error {
+	info, err := f.Stat()
+	if err != nil || n <= 0 || off >= info.Size() {
+		return err
+	}
+	if err := punch(f.File, off, n); !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	// Without holes the space stays taken, but the bytes must still go.
+	zeros := make([]byte, 64<<10)
+	for end := min(off+n, info.Size()); off < end; off += int64(len(zeros)) {
+		if _, err := f.WriteAt(zeros[:min(end-off, int64(len(zeros)))], off); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *file) NextData(off int64) (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	} else if off >= info.Size() {
+		return 0, io.EOF
+	}
+	return nextData(f.File, off)
+}
+
+func (f *file) Allocated() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return allocated(f.path, info), nil
+}
+
+func (f *file) Linked() error {
+	open, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	named, err := os.Stat(f.path)
+	if err == nil && !os.SameFile(open, named) {
+		return fs.ErrNotExist
+	}
+	return err
+}

@@ -1,0 +1,103 @@
+// Package disk is the little that a host asks of a file system: one flat
+// folder of sparse files. Tests replace it with one that loses power.
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+)
+
+// FS is a folder. Its methods are safe for concurrent use.
+type FS interface {
+	// Open opens a file that exists.
+	Open(name string) (File, error)
+	// Create makes an empty file, in place of any of that name.
+	Create(name string) (File, error)
+	// List returns the folder's files, with the bytes of disk that each takes.
+	List() (map[string]int64, error)
+	Rename(from, to string) error
+	Remove(name string) error
+	// Sync makes the creations, renames and removals so far durable.
+	Sync() error
+	// Free returns how many more bytes the disk would take.
+	Free() (int64, error)
+}
+
+// File is an open, sparse file.
+type File interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Sync() error
+	Truncate(size int64) error
+	// Punch makes a range read as zeros, and gives its space back.
+	Punch(off, n int64) error
+	// NextData skips a hole at off, if the system can tell that there is one.
+	// It returns io.EOF when no data is left.
+	NextData(off int64) (int64, error)
+	// Allocated returns the bytes of disk that the file takes.
+	Allocated() (int64, error)
+	// Linked returns fs.ErrNotExist once the name that the file was opened by
+	// leads elsewhere or nowhere. An open file outlives its name, but not us.
+	Linked() error
+}
+
+// ErrUnsynced marks a failed sync. The kernel may have dropped the writes and
+// called their pages clean, so a later sync that succeeds would prove nothing.
+var ErrUnsynced = errors.New("writes may not have reached the disk")
+
+// WriteFile replaces a file so that a crash leaves the old or the new, whole.
+// It goes through name+TempSuffix, so calls for one name must not overlap.
+func WriteFile(fsys FS, name string, data []byte) error {
+	temp := name + TempSuffix
+	f, err := fsys.Create(temp)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(data, 0); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fsys.Rename(temp, name)
+	}
+	if err != nil {
+		return errors.Join(err, fsys.Remove(temp))
+	}
+	if err := fsys.Sync(); err != nil {
+		return errors.Join(ErrUnsynced, err)
+	}
+	return nil
+}
+
+// TempSuffix ends the name of a file that is worthless after a restart.
+const TempSuffix = ".tmp"
+
+// ReadFile returns the first limit bytes of a file, or all of a shorter one.
+func ReadFile(fsys FS, name string, limit int64) ([]byte, error) {
+	f, err := fsys.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(io.NewSectionReader(f, 0, limit))
+}
+
+// IsFull reports whether err means that the disk, or a quota on it, is full.
+func IsFull(err error) bool { return isAny(err, fullErrors) }
+
+// IsBroken reports whether err means that the disk cannot give the bytes back,
+// as opposed to a passing trouble such as too many open files.
+func IsBroken(err error) bool { return isAny(err, brokenErrors) }
+
+// IsMissing reports whether err means that there is no such file.
+func IsMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }
+
+func isAny(err error, targets []error) bool {
+	for _, target := range targets {
+		if errors.Is(err, target) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,12 @@
+package disk
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func punch(f *os.File, off, n int64) error {
+	// fpunchhole_t is laid out like the start of fstore_t.
+	return os.NewSyscallError("fcntl", unix.FcntlFstore(f.Fd(), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: off, Length: n}))
+}

@@ -1,0 +1,52 @@
+//go:build linux || darwin
+
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+var (
+	fullErrors     = []error{unix.ENOSPC, unix.EDQUOT, unix.EFBIG}
+	brokenErrors   = []error{unix.EIO, unix.EBADMSG, unix.EISDIR}
+	readOnlyErrors = []error{unix.EROFS}
+)
+
+func makeSparse(*os.File) {}
+
+func allocated(_ string, info fs.FileInfo) int64 {
+	return info.Sys().(*syscall.Stat_t).Blocks * 512
+}
+
+func freeSpace(path string) (int64, error) {
+	var s unix.Statfs_t
+	if err := unix.Statfs(path, &s); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return int64(s.Bavail) * int64(s.Bsize), nil
+}
+
+func syncDir(path string) error {
+	d, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer d.Close()
+	return d.Sync()
+}
+
+func nextData(f *os.File, off int64) (int64, error) {
+	next, err := f.Seek(off, unix.SEEK_DATA)
+	if errors.Is(err, unix.ENXIO) {
+		return 0, io.EOF
+	} else if err != nil {
+		return off, nil // This file system cannot tell.
+	}
+	return next, nil
+}

@@ -1,0 +1,62 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/windows"
+)
+
+var (
+	fullErrors     = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED}
+	brokenErrors   = []error{windows.ERROR_CRC, windows.ERROR_FILE_CORRUPT, windows.ERROR_IO_DEVICE}
+	readOnlyErrors = []error{windows.ERROR_WRITE_PROTECT}
+
+	getCompressedFileSize = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetCompressedFileSizeW")
+)
+
+func control(f *os.File, code uint32, in *byte, size uint32) error {
+	var returned uint32
+	return windows.DeviceIoControl(windows.Handle(f.Fd()), code, in, size, nil, 0, &returned, nil)
+}
+
+// makeSparse may fail, as on FAT. Holes then take space, and nothing worse.
+func makeSparse(f *os.File) { _ = control(f, windows.FSCTL_SET_SPARSE, nil, 0) }
+
+func punch(f *os.File, off, n int64) error {
+	span := [2]int64{off, off + n}
+	if control(f, windows.FSCTL_SET_ZERO_DATA, (*byte)(unsafe.Pointer(&span)), uint32(unsafe.Sizeof(span))) != nil {
+		return errors.ErrUnsupported
+	}
+	return nil
+}
+
+func allocated(path string, info fs.FileInfo) int64 {
+	name, err := windows.UTF16PtrFromString(path)
+	if err != nil {
+		return info.Size()
+	}
+	var high uint32
+	low, _, _ := getCompressedFileSize.Call(uintptr(unsafe.Pointer(name)), uintptr(unsafe.Pointer(&high)))
+	if uint32(low) == ^uint32(0) {
+		return info.Size()
+	}
+	return int64(high)<<32 | int64(uint32(low))
+}
+
+func freeSpace(path string) (int64, error) {
+	name, err := windows.UTF16PtrFromString(path)
+	if err != nil {
+		return 0, err
+	}
+	var free uint64
+	err = windows.GetDiskFreeSpaceEx(name, &free, nil, nil)
+	return int64(free), err
+}
+
+// syncDir has nothing to do: NTFS journals names, and a folder cannot be flushed.
+func syncDir(string) error { return nil }
+
+func nextData(_ *os.File, off int64) (int64, error) { return off, nil }

@@ -1,0 +1,207 @@
+package shelf
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+const (
+	// maxSlack is kept back from new slots, under the limit and on the disk,
+	// so that a full host can still seal and mend. It is a dozen full packing
+	// lists, or a thousand short ones.
+	maxSlack = 4 << 20
+
+	// trashLife is counted by the monotonic clock while the host runs, so a
+	// wrong date cannot cut it short.
+	trashLife = 24 * time.Hour
+
+	// fullFor is how long a write that found no room is believed over the
+	// disk's own figure, which knows nothing of quotas.
+	fullFor = 5 * time.Second
+)
+
+// Free returns how many more bytes of slots the store would take. The trash
+// counts as free.
+func (s *Store) Free() int64 {
+	onDisk := s.space.diskFree()
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	return max(0, s.space.room(onDisk, forSlots)+s.space.trashed)
+}
+
+// Used returns the bytes of disk that the shelves take, without the trash.
+func (s *Store) Used() int64 {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	return s.space.used
+}
+
+// EmptyTrash removes the shelves that have lain in the trash for a day.
+func (s *Store) EmptyTrash() {
+	s.space.reserving.Lock()
+	defer s.space.reserving.Unlock()
+	for s.space.removeOldest(trashLife) {
+	}
+}
+
+// need is what room is wanted for.
+type need bool
+
+const (
+	forSlots  need = false
+	forUpkeep need = true // may use the slack
+)
+
+// space keeps the books. It counts what the file system says that each file
+// takes, so holes are free and the leavings of a crash are not.
+type space struct {
+	fs    disk.FS
+	limit int64
+
+	// reserving is held while the trash is emptied, which is too slow for mu.
+	reserving sync.Mutex
+
+	mu        sync.Mutex
+	sizes     map[group.ShelfID]int64
+	used      int64   // the sum of sizes
+	trash     []trash // oldest first
+	trashed   int64   // the sum of its sizes
+	reserved  int64   // for writes under way
+	fullUntil time.Time
+}
+
+type trash struct {
+	name  string
+	size  int64
+	since time.Time
+}
+
+func newSpace(fsys disk.FS, limit int64) *space {
+	return &space{fs: fsys, limit: cmp.Or(limit, math.MaxInt64/2), sizes: map[group.ShelfID]int64{}}
+}
+
+// reserve sets n bytes aside, emptying the trash if it must. The caller books
+// what it has written, and then releases them.
+func (s *space) reserve(n int64, need need) (release func(), err error) {
+	s.reserving.Lock()
+	defer s.reserving.Unlock()
+	for {
+		taken, hopeless := s.take(n, need)
+		if taken {
+			return func() { s.release(n) }, nil
+		} else if hopeless || !s.removeOldest(0) {
+			return nil, ErrFull
+		}
+	}
+}
+
+// take reserves n bytes if they are free. If not, it says whether even an
+// empty trash would leave too few.
+func (s *space) take(n int64, need need) (taken, hopeless bool) {
+	onDisk := s.diskFree()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	room := s.room(onDisk, need)
+	if room < n {
+		return false, room+s.trashed < n
+	}
+	s.reserved += n
+	return true, false
+}
+
+func (s *space) release(n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reserved -= n
+}
+
+// room returns the bytes that are free without emptying the trash.
+func (s *space) room(onDisk int64, need need) int64 {
+	underLimit := s.limit - s.used - s.trashed
+	if need == forSlots {
+		underLimit -= min(maxSlack, s.limit/8)
+		onDisk -= maxSlack
+		if time.Now().Before(s.fullUntil) {
+			onDisk = min(onDisk, 0)
+		}
+	}
+	return min(underLimit, onDisk) - s.reserved
+}
+
+// diskFree takes a disk that cannot tell to be full.
+func (s *space) diskFree() int64 {
+	free, err := s.fs.Free()
+	if err != nil {
+		return 0
+	}
+	return free
+}
+
+// noticeFull takes note if err says that the disk is full, and returns it.
+func (s *space) noticeFull(err error) error {
+	if disk.IsFull(err) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.fullUntil = time.Now().Add(fullFor)
+	}
+	return err
+}
+
+func (s *space) set(id group.ShelfID, size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used += size - s.sizes[id]
+	s.sizes[id] = size
+}
+
+func (s *space) remove(id group.ShelfID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used -= s.sizes[id]
+	delete(s.sizes, id)
+}
+
+func (s *space) shelves() []group.ShelfID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.sizes))
+}
+
+func (s *space) addTrash(name string, size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.trash = append(s.trash, trash{name, size, time.Now()})
+	s.trashed += size
+}
+
+// removeOldest removes the oldest shelf in the trash, if it has lain there for
+// age. The caller holds s.reserving.
+func (s *space) removeOldest(age time.Duration) bool {
+	s.mu.Lock()
+	if len(s.trash) == 0 || time.Since(s.trash[0].since) < age {
+		s.mu.Unlock()
+		return false
+	}
+	oldest := s.trash[0]
+	s.mu.Unlock()
+
+	err := s.fs.Remove(oldest.name)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.trash = s.trash[1:]
+	if err != nil && !disk.IsMissing(err) {
+		s.trash = append(s.trash, oldest) // Let the others go first next time.
+		return false
+	}
+	s.trashed -= oldest.size
+	s.fullUntil = time.Time{}
+	return true
+}

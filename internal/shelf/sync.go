@@ -1,0 +1,72 @@
+package shelf
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+)
+
+// Sync makes all that was written to the shelf durable. After one failure it
+// fails for good, and the shelf counts as damaged.
+func (s *Shelf) Sync() error { return explain(s.ID, s.sync()) }
+
+func (s *Shelf) sync() error {
+	err := s.syncer.sync(s.file)
+	if errors.Is(err, disk.ErrUnsynced) {
+		s.note(syncSpot, err)
+	}
+	return err
+}
+
+// syncer lets the writers of one file share its syncs.
+type syncer struct {
+	begun  atomic.Uint64
+	failed atomic.Pointer[error]
+
+	mu   sync.Mutex
+	done uint64 // the number of the last sync that succeeded
+}
+
+// sync returns once a sync that began after the call has ended, and the file
+// is still the one under the shelf's name.
+func (s *syncer) sync(f disk.File) error {
+	need := s.begun.Load() + 1
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.failure(); err != nil {
+		return err
+	}
+	if s.done >= need {
+		return f.Linked()
+	}
+	n := s.begun.Add(1)
+	if err := s.fail(f.Sync()); err != nil {
+		return err
+	}
+	if err := f.Linked(); err != nil {
+		return err // Ours was a dead file, so this sync is no use to the others.
+	}
+	s.done = n
+	return nil
+}
+
+// fail records the outcome of a sync, if it was an error, and returns it.
+func (s *syncer) fail(err error) error {
+	if err != nil {
+		err = errors.Join(disk.ErrUnsynced, err)
+		s.failed.Store(&err)
+	}
+	return err
+}
+
+func (s *syncer) failure() error {
+	if err := s.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// reset forgets a failure, once the file that it befell is gone.
+func (s *syncer) reset() { s.failed.Store(nil) }

@@ -1,0 +1,92 @@
+package shelf
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+var errStopped = fmt.Errorf("%w: the shelf was sealed or dropped, or the slot was sent again", ErrStale)
+
+// writer is the sole right to write to one place of a shelf. It can be taken
+// away at any time, so nobody waits for a peer that has stalled.
+type writer struct {
+	shelf   *Shelf
+	place   group.Place
+	rebuild bool // it gives way to no upload
+
+	mu      sync.Mutex
+	stopped bool
+}
+
+// claim stops those who write at a place, and returns a new writer for it.
+// The caller holds s.order, and must close the writer.
+func (s *Shelf) claim(place group.Place, rebuild bool) (*writer, error) {
+	if err := s.syncer.failure(); err != nil {
+		return nil, err
+	}
+	s.stopWriters(func(w *writer) bool { return w.overlaps(place) && (rebuild || !w.rebuild) })
+	s.writersMu.Lock()
+	defer s.writersMu.Unlock()
+	if slices.ContainsFunc(s.writers, func(w *writer) bool { return w.overlaps(place) }) {
+		return nil, fmt.Errorf("%w: the slot is being rebuilt", ErrStale)
+	}
+	w := &writer{shelf: s, place: place, rebuild: rebuild}
+	s.writers = append(s.writers, w)
+	return w, nil
+}
+
+// stopWriters returns once the writers that match can write no more.
+func (sh *shared) stopWriters(match func(*writer) bool) {
+	sh.writersMu.Lock()
+	defer sh.writersMu.Unlock()
+	sh.writers = slices.DeleteFunc(sh.writers, func(w *writer) bool {
+		if !match(w) {
+			return false
+		}
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.stopped = true
+		return true
+	})
+}
+
+func (w *writer) overlaps(p group.Place) bool { return extentOf(w.place).overlaps(extentOf(p)) }
+
+// at returns where the writer's place begins in the file.
+func (w *writer) at() int64 { return headSize + w.place.Offset }
+
+// do runs f, unless the writer has been stopped.
+func (w *writer) do(f func() error) error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.stopped {
+		return errStopped
+	}
+	return f()
+}
+
+func (w *writer) WriteAt(p []byte, off int64) (n int, err error) {
+	err = w.do(func() error {
+		n, err = w.shelf.file.WriteAt(p, off)
+		return w.shelf.store.space.noticeFull(err)
+	})
+	return n, err
+}
+
+// confirm syncs, and makes sure that the place was not freed meanwhile.
+func (w *writer) confirm() error {
+	if err := w.shelf.sync(); err != nil {
+		return err
+	}
+	return w.do(func() error { return nil })
+}
+
+// erase gives the place's space back. If it cannot, sealing will.
+func (w *writer) erase() {
+	_ = w.do(func() error { return w.shelf.file.Punch(w.at(), extentOf(w.place).Length) })
+}
+
+func (w *writer) close() { w.shelf.stopWriters(func(o *writer) bool { return o == w }) }
