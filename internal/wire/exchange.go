@@ -48,7 +48,7 @@ func (x *exchange) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	// At the body's end net/http lifts the deadline, to listen for a hang-up.
-	x.guest.SetDeadline(time.Now().Add(stallTimeout))
+	x.guest.SetDeadline(time.Now().Add(min(stallTimeout, x.server.opts.Patience())))
 	n, err := x.request.Body.Read(p[:min(len(p), chunkSize)])
 	x.unread -= int64(n)
 	if err != nil && x.unread > 0 {

@@ -39,6 +39,9 @@ type ServerOptions struct {
 	// MaxConns bounds the connections from all but keepers. One more closes
 	// the stalest connection of the address that has the most.
 	MaxConns int
+	// Patience says how long a request's body may stall, if that is to be less
+	// than the usual two minutes.
+	Patience func() time.Duration
 }
 
 // Caller is who made a call.
@@ -70,6 +73,9 @@ func NewServer(self *identity.Self, opts ServerOptions) *Server {
 	}
 	if opts.MaxConns == 0 {
 		opts.MaxConns = defaultMaxConns
+	}
+	if opts.Patience == nil {
+		opts.Patience = func() time.Duration { return stallTimeout }
 	}
 	return &Server{self: self, opts: opts, large: semaphore.NewWeighted(largeBudget)}
 }

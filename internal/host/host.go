@@ -1,0 +1,162 @@
+// Package host is a volunteer's node. It keeps shelves, proves that it does,
+// serves them to readers, and acts only on what a keeper has signed.
+package host
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/link"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Config describes a host.
+type Config struct {
+	Self    *identity.Self
+	DataDir string
+	Addr    string // where others can reach it
+	Region  string
+	Keepers []wire.Peer // any one of them can name the rest
+
+	Space    int64      // most bytes of disk to use; zero for no limit
+	Up, Down int64      // its link, in bytes a second; zero for no limit
+	Source   netip.Addr // where its own connections come from; optional
+	Log      *slog.Logger
+}
+
+// Host is a host. Make one with [New].
+type Host struct {
+	cfg  Config
+	log  *slog.Logger
+	boot uint64
+
+	store   *shelf.Store
+	memory  *memory
+	link    *link.Link
+	client  *wire.Client
+	server  *wire.Server
+	keepers *wire.Keepers
+
+	uploads   chan struct{} // holds a token for each one under way
+	suspects  chan suspect
+	pinged    chan struct{}
+	marksRead chan struct{} // closed once memory has seen the marks on the shelves
+}
+
+// New opens a host's disk. It starts nothing.
+func New(cfg Config) (*Host, error) { return newOn(disk.Dir(cfg.DataDir), cfg) }
+
+func newOn(fsys disk.FS, cfg Config) (*Host, error) {
+	if cfg.Log == nil {
+		cfg.Log = slog.New(slog.DiscardHandler)
+	}
+	store, err := shelf.Open(fsys, shelf.Options{Space: cfg.Space})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
+	}
+	h := &Host{
+		cfg: cfg, log: cfg.Log, boot: rand.Uint64(),
+		store:     store,
+		memory:    recall(fsys, cfg.Self.Trust(), cfg.Log),
+		link:      link.New(cfg.Up, cfg.Down),
+		uploads:   make(chan struct{}, maxUploads),
+		suspects:  make(chan suspect, maxSuspects),
+		pinged:    make(chan struct{}, 1),
+		marksRead: make(chan struct{}),
+	}
+	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{Source: cfg.Source, Pacer: h.link})
+	h.server = wire.NewServer(cfg.Self, wire.ServerOptions{Pacer: h.link, Log: h.log, Patience: h.patience})
+	h.keepers = wire.NewKeepers(h.client, cfg.Keepers)
+	h.keepers.Learn(h.memory.get().Keepers)
+	h.route()
+	return h, nil
+}
+
+func (h *Host) route() {
+	wire.Ping.Handle(h.server, h.ping)
+	wire.Probe.Handle(h.server, h.probe)
+	wire.Echo.Handle(h.server, echo)
+	wire.Prove.Handle(h.server, h.prove)
+	wire.OpenShelf.Handle(h.server, h.openShelf)
+	wire.PutSlot.Handle(h.server, h.putSlot)
+	wire.SealShelf.Handle(h.server, h.sealShelf)
+	wire.DropShelf.Handle(h.server, h.dropShelf)
+	wire.Inventory.Handle(h.server, h.inventory)
+	wire.Describe.Handle(h.server, h.describe)
+}
+
+// Run serves on listener until ctx ends, which is no error. It returns once all
+// of the host's work has stopped. A host runs only once.
+func (h *Host) Run(ctx context.Context, listener net.Listener) error {
+	ctx, stop := context.WithCancel(ctx)
+	var work sync.WaitGroup
+	for _, task := range []func(context.Context){h.readMarks, h.stayJoined, h.checkSuspects, h.scrub, h.keepHouse} {
+		work.Go(func() { task(ctx) })
+	}
+	err := h.server.Serve(ctx, listener)
+	stop()
+	work.Wait()
+	h.client.Close()
+	h.save()
+	return err
+}
+
+// keepHouse saves the host's memory, at once when that is urgent, and empties
+// the trash.
+func (h *Host) keepHouse(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.memory.urgent:
+		case <-time.After(h.deadline().Grace()):
+		}
+		h.save()
+		h.store.EmptyTrash()
+	}
+}
+
+// save can fail without harm: the keepers will tell the host all of it again.
+func (h *Host) save() {
+	damaged := h.store.Damaged()
+	h.memory.update(func(r *recollection) { r.Damaged = damaged })
+	if err := h.memory.save(); err != nil {
+		h.log.Warn("cannot save the host's memory", "error", err)
+	}
+}
+
+// deadline returns the network's deadline, from which all timers follow.
+func (h *Host) deadline() settings.Deadline {
+	if d := h.memory.get().Deadline; d > 0 {
+		return d
+	}
+	return settings.DefaultDeadline
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// nudge signals on a channel of capacity one, without waiting.
+func nudge(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,170 @@
+package host
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/merkle"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+const (
+	// The file is a recollection in CBOR, after its BLAKE3.
+	memoryFile = "memory"
+	maxMemory  = 4 << 20 // mostly revocations, which fit a message of 1 MiB
+)
+
+// recollection is all that a host keeps besides its shelves. It can do without.
+type recollection struct {
+	Deadline settings.Deadline
+	Keepers  []wire.Peer
+	Revoked  *identity.Signed[identity.Revocations]
+	Mark     *wire.SignedMark // the highest seen
+	Scrubbed group.ShelfID    // the last shelf that the scrub finished
+	Damaged  []group.ShelfID  // to be scrubbed first after a restart
+}
+
+// memory holds a recollection, and writes it down when asked.
+type memory struct {
+	fs     disk.FS
+	trust  *identity.Trust
+	urgent chan struct{} // signals a change that should be saved now
+	saved  []byte        // belongs to the one caller of save
+
+	mu   sync.Mutex
+	now  recollection
+	mark group.Mark // what now.Mark says
+}
+
+// recall reads the memory on a disk, and starts afresh if it cannot.
+func recall(fsys disk.FS, trust *identity.Trust, log *slog.Logger) *memory {
+	m := &memory{fs: fsys, trust: trust, urgent: make(chan struct{}, 1)}
+	data, err := disk.ReadFile(fsys, memoryFile, maxMemory)
+	if err == nil {
+		m.now, err = decodeRecollection(data)
+	}
+	if err != nil && !disk.IsMissing(err) {
+		log.Warn("starting without the host's memory", "error", err)
+	}
+	m.saved = data
+	if m.now.Revoked != nil {
+		_, _ = trust.Revoke(*m.now.Revoked) // It fails only on another network's disk.
+	}
+	m.reopenMark()
+	return m
+}
+
+func decodeRecollection(data []byte) (r recollection, err error) {
+	const n = merkle.HashSize
+	if len(data) < n || merkle.Sum(data[n:]) != [n]byte(data) {
+		return r, errors.New("its checksum is wrong")
+	}
+	if err := codec.Unmarshal(data[n:], &r); err != nil {
+		return recollection{}, err
+	}
+	return r, nil
+}
+
+func (m *memory) save() error {
+	body := codec.MustMarshal(m.get())
+	sum := merkle.Sum(body)
+	data := append(sum[:], body...)
+	if bytes.Equal(data, m.saved) {
+		return nil
+	}
+	err := disk.WriteFile(m.fs, memoryFile, data)
+	if err == nil {
+		m.saved = data
+	}
+	return err
+}
+
+func (m *memory) get() recollection {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.now
+}
+
+func (m *memory) update(change func(*recollection)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.now)
+}
+
+// learn takes a keeper's word for the deadline and the working keepers.
+func (m *memory) learn(deadline settings.Deadline, keepers []wire.Peer) {
+	m.update(func(r *recollection) {
+		if deadline > 0 && deadline != r.Deadline {
+			r.Deadline = deadline
+			nudge(m.urgent)
+		}
+		if len(keepers) > 0 && !slices.Equal(keepers, r.Keepers) {
+			r.Keepers = keepers
+			nudge(m.urgent)
+		}
+	})
+}
+
+// revoke stops trusting some keys, now and after a restart.
+func (m *memory) revoke(signed identity.Signed[identity.Revocations]) error {
+	changed, err := m.trust.Revoke(signed)
+	if changed {
+		m.update(func(r *recollection) { r.Revoked = m.trust.Revocations() })
+		m.reopenMark()
+		nudge(m.urgent)
+	}
+	return err
+}
+
+// see remembers a mark if it is the highest so far, and signed by a keeper that
+// is still trusted. A new revision can wait to be saved; a new generation cannot.
+func (m *memory) see(mark group.Mark, signed wire.SignedMark) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.now.Mark != nil && mark.Compare(m.mark) <= 0 {
+		return
+	}
+	if _, err := openMark(signed, m.trust); err != nil {
+		return
+	}
+	if mark.Generation != m.mark.Generation {
+		nudge(m.urgent)
+	}
+	m.mark, m.now.Mark = mark, &signed
+}
+
+// reopenMark forgets a mark whose signer has been revoked. No keeper would
+// believe it, and it would stand in the way of those that they do believe.
+func (m *memory) reopenMark() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.now.Mark == nil {
+		return
+	}
+	var err error
+	if m.mark, err = openMark(*m.now.Mark, m.trust); err != nil {
+		m.mark, m.now.Mark = group.Mark{}, nil
+	}
+}
+
+func openMark(signed wire.SignedMark, trust *identity.Trust) (group.Mark, error) {
+	switch {
+	case signed.Mark != nil:
+		return signed.Mark.Open(trust)
+	case signed.Label != nil:
+		label, err := signed.Label.Open(trust)
+		return label.Mark, err
+	case signed.Seal != nil:
+		seal, err := signed.Seal.Open(trust)
+		return seal.Mark, err
+	}
+	return group.Mark{}, errors.New("no mark")
+}

@@ -1,0 +1,63 @@
+package host
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// prove answers a challenge, reading in the order of the disk. Each proof has
+// been checked before it is sent, so rot is admitted and never taken for a lie.
+// A passing trouble fails the whole call, which admits nothing.
+func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
+	if len(c.Offsets) > wire.MaxChallenge || !slices.IsSorted(c.Offsets) {
+		return wire.Answer{}, wire.Errorf(wire.Usage, "a challenge has at most %d offsets, rising", wire.MaxChallenge)
+	}
+	sh, err := h.store.Get(c.Shelf)
+	if err != nil {
+		return wire.Answer{}, refusal(err)
+	}
+	defer sh.Close()
+
+	// admit turns a loss into an empty proof, and has it looked into.
+	admit := func(offset int64, err error) error {
+		if shelf.IsLoss(err) {
+			h.suspect(c.Shelf, offset)
+			return ctx.Err()
+		} else if err != nil {
+			return refusal(err)
+		}
+		return ctx.Err()
+	}
+	_, err = sh.Head()
+	if err := admit(noSlot, err); err != nil {
+		return wire.Answer{}, err
+	}
+	answer := wire.Answer{Proofs: make([][]byte, len(c.Offsets))}
+	for i, offset := range c.Offsets {
+		answer.Proofs[i], err = proveSlot(sh, c.Seed, offset)
+		if err := admit(offset, err); err != nil {
+			return wire.Answer{}, err
+		}
+	}
+	if c.List {
+		list, err := sh.List()
+		if err := admit(noSlot, err); err != nil {
+			return wire.Answer{}, err
+		}
+		answer.List = group.ProveList(list, c.Seed)
+	}
+	return answer, nil
+}
+
+func proveSlot(sh *shelf.Shelf, seed slot.Seed, offset int64) ([]byte, error) {
+	stored, err := sh.Slot(offset)
+	if err != nil {
+		return nil, err
+	}
+	return stored.Prove(seed, offset)
+}

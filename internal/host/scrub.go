@@ -1,0 +1,131 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/shelf"
+)
+
+const (
+	// scrubDeadlines is the length of a full pass: a week, by default.
+	scrubDeadlines = 336
+	// scrubRate is a tenth of what a hard disk reads, and 10 TB a week. A host
+	// that needs more to finish in time reads at twice what it needs.
+	scrubRate = 16 << 20
+	// recheckOdds has one damaged shelf read again in six rounds: a deadline.
+	recheckOdds = 6
+
+	// maxSuspects may wait to be checked. More are left to the scrub.
+	maxSuspects = 64
+	// noSlot is the offset to suspect for a shelf's head or packing list alone.
+	noSlot = -1
+)
+
+type suspect struct {
+	shelf  group.ShelfID
+	offset int64
+}
+
+// suspect has a slot checked soon, along with its shelf's head and packing
+// list. Any damage then shows in the vitals. It does not wait.
+func (h *Host) suspect(id group.ShelfID, offset int64) {
+	select {
+	case h.suspects <- suspect{id, offset}:
+	default:
+	}
+}
+
+func (h *Host) checkSuspects(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case s := <-h.suspects:
+			// A popular file with a bad cell must not be read whole for each reader.
+			if !h.isDamaged(s.shelf) {
+				h.examine(ctx, s.shelf, func(sh *shelf.Shelf) error { return sh.Recheck(s.offset) })
+			}
+		}
+	}
+}
+
+func (h *Host) isDamaged(id group.ShelfID) bool { return slices.Contains(h.store.Damaged(), id) }
+
+// scrub reads every shelf once in a pass, spread evenly over it. Now and then
+// it goes back to a damaged one, in case the disk's error was a passing one.
+func (h *Host) scrub(ctx context.Context) {
+	for _, id := range h.memory.get().Damaged {
+		h.scrubShelf(ctx, id)
+	}
+	// It starts a shelf behind, or a host that restarts often would scrub none.
+	owed := 1.0
+	for last := time.Now(); sleep(ctx, h.scrubRound()); {
+		ids, err := h.store.Shelves()
+		if err != nil || len(ids) == 0 {
+			last = time.Now()
+			continue
+		}
+		owed += float64(len(ids)) * time.Since(last).Seconds() / h.scrubPass().Seconds()
+		last = time.Now()
+		for owed = min(owed, float64(len(ids))); owed >= 1 && ctx.Err() == nil; owed-- {
+			h.scrubNext(ctx, ids)
+		}
+		if damaged := h.store.Damaged(); len(damaged) > 0 && rand.N(recheckOdds) == 0 {
+			h.scrubShelf(ctx, sample(damaged, 1)[0])
+		}
+	}
+}
+
+func (h *Host) scrubPass() time.Duration { return scrubDeadlines * time.Duration(h.deadline()) }
+
+// scrubRound is short until the host has heard the network's deadline.
+func (h *Host) scrubRound() time.Duration {
+	if d := h.memory.get().Deadline; d > 0 {
+		return d.Grace()
+	}
+	return time.Second
+}
+
+// scrubNext scrubs the shelf that follows the last one, going round.
+func (h *Host) scrubNext(ctx context.Context, ids []group.ShelfID) {
+	i, found := slices.BinarySearchFunc(ids, h.memory.get().Scrubbed, shelf.Compare)
+	if found {
+		i++
+	}
+	id := ids[i%len(ids)]
+	if h.scrubShelf(ctx, id); ctx.Err() == nil {
+		h.memory.update(func(r *recollection) { r.Scrubbed = id })
+	}
+}
+
+func (h *Host) scrubShelf(ctx context.Context, id group.ShelfID) {
+	rate := max(scrubRate, 2*float64(h.store.Used())/h.scrubPass().Seconds())
+	began, read := time.Now(), 0.0
+	pace := func(n int) error {
+		read += float64(n)
+		sleep(ctx, time.Duration(read/rate*float64(time.Second))-time.Since(began))
+		return ctx.Err()
+	}
+	h.examine(ctx, id, func(sh *shelf.Shelf) error { return sh.Scrub(pace) })
+}
+
+// examine runs a check on a shelf, and logs what it finds.
+func (h *Host) examine(ctx context.Context, id group.ShelfID, check func(*shelf.Shelf) error) {
+	known := h.isDamaged(id)
+	sh, err := h.store.Get(id)
+	if err == nil {
+		err = check(sh)
+		sh.Close()
+	}
+	if !known && h.isDamaged(id) {
+		h.log.Warn("a shelf is damaged; the keepers will have it mended", "group", id.Group, "index", id.Index)
+		nudge(h.memory.urgent)
+	} else if err != nil && !shelf.IsLoss(err) && !errors.Is(err, ctx.Err()) {
+		h.log.Warn("cannot check a shelf", "group", id.Group, "index", id.Index, "error", err)
+	}
+}
