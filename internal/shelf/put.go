@@ -119,10 +119,11 @@ func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) 
 	}
 	defer s.store.fs.Remove(name)
 	defer scratch.Close()
-	if err := s.writeSlot(scratch, 0, head, write); err != nil {
+	// At the same position, since a slot's header is good for that one alone.
+	if err := s.writeSlot(scratch, w.at(), head, write); err != nil {
 		return err
 	}
-	_, err = io.Copy(io.NewOffsetWriter(w, w.at()), io.NewSectionReader(scratch, 0, span))
+	_, err = io.Copy(io.NewOffsetWriter(w, w.at()), io.NewSectionReader(scratch, w.at(), span))
 	return err
 }
 

@@ -173,6 +173,7 @@ func (s *Store) create(id group.ShelfID, label identity.Signed[group.Label], sh 
 func (s *Store) Drop(label group.Label) (dropped bool, err error) {
 	sh, err := s.Get(label.Shelf)
 	if errors.Is(err, ErrMissing) {
+		_ = s.fs.Sync() // A killed process may have left this undone. At worst the shelf comes back.
 		return false, nil
 	} else if err != nil {
 		return false, err

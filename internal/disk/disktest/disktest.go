@@ -1,0 +1,186 @@
+// Package disktest is a [disk.FS] in memory, which can lose power, fill up and
+// fail. Killing a process cannot find a missing sync; this can.
+package disktest
+
+import (
+	"io/fs"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+)
+
+const pageSize = 4096
+
+// Op is the kind of a call on the disk.
+type Op string
+
+// The calls that a [Hook] sees. Write stands for all changes to a file's bytes,
+// and Name for all changes to the folder.
+const (
+	Open    Op = "open"
+	Read    Op = "read"
+	Write   Op = "write"
+	Sync    Op = "sync"
+	Name    Op = "name"
+	SyncDir Op = "sync folder"
+)
+
+// Hook runs before each call, outside all locks. Its error is the call's.
+type Hook func(op Op) error
+
+// FS is a folder in memory.
+type FS struct {
+	mu       sync.Mutex
+	hook     Hook
+	capacity int64
+	names    folder
+	history  []folder // as last synced, then after each change since
+}
+
+type folder map[string]*inode
+
+// New returns an empty folder on a disk without limit.
+func New() *FS { return from(folder{}) }
+
+func from(names folder) *FS {
+	return &FS{capacity: math.MaxInt64 / 2, names: names, history: []folder{maps.Clone(names)}}
+}
+
+// SetHook replaces the hook. Nil is none.
+func (d *FS) SetHook(hook Hook) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.hook = hook
+}
+
+// SetCapacity sets the size of the disk.
+func (d *FS) SetCapacity(bytes int64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.capacity = bytes
+}
+
+// Crash returns what the disk would hold if the power failed now. With a nil
+// rng it forgets all that was not synced. Otherwise the folder stops at any of
+// its unsynced changes, and each unsynced page is old, new, torn or garbage.
+func (d *FS) Crash(rng *rand.Rand) *FS {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	names := d.history[0]
+	if rng != nil {
+		names = d.history[rng.IntN(len(d.history))]
+	}
+	after := folder{}
+	for _, name := range slices.Sorted(maps.Keys(names)) {
+		after[name] = names[name].crash(rng)
+	}
+	return from(after)
+}
+
+// do runs the hook and then, unless that fails, f under the lock.
+func (d *FS) do(op Op, f func() error) error {
+	d.mu.Lock()
+	hook := d.hook
+	d.mu.Unlock()
+	if hook != nil {
+		if err := hook(op); err != nil {
+			return err
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	err := f()
+	if op == Name {
+		d.history = append(d.history, maps.Clone(d.names))
+	}
+	return err
+}
+
+// Open implements [disk.FS].
+func (d *FS) Open(name string) (f disk.File, err error) {
+	err = d.do(Open, func() error {
+		if d.names[name] == nil {
+			return fs.ErrNotExist
+		}
+		f = &file{d, name, d.names[name]}
+		return nil
+	})
+	return f, err
+}
+
+// Create implements [disk.FS].
+func (d *FS) Create(name string) (f disk.File, err error) {
+	err = d.do(Name, func() error {
+		d.names[name] = &inode{now: content{pages: map[int64]*page{}}}
+		f = &file{d, name, d.names[name]}
+		return nil
+	})
+	return f, err
+}
+
+// List implements [disk.FS].
+func (d *FS) List() (map[string]int64, error) {
+	files := map[string]int64{}
+	return files, d.do(Open, func() error {
+		for name, node := range d.names {
+			files[name] = node.allocated()
+		}
+		return nil
+	})
+}
+
+// Rename implements [disk.FS].
+func (d *FS) Rename(from, to string) error {
+	return d.do(Name, func() error {
+		if d.names[from] == nil {
+			return fs.ErrNotExist
+		}
+		d.names[to] = d.names[from]
+		delete(d.names, from)
+		return nil
+	})
+}
+
+// Remove implements [disk.FS].
+func (d *FS) Remove(name string) error {
+	return d.do(Name, func() error {
+		if d.names[name] == nil {
+			return fs.ErrNotExist
+		}
+		delete(d.names, name)
+		return nil
+	})
+}
+
+// Sync implements [disk.FS].
+func (d *FS) Sync() error {
+	return d.do(SyncDir, func() error {
+		d.history = []folder{maps.Clone(d.names)}
+		return nil
+	})
+}
+
+// Free implements [disk.FS].
+func (d *FS) Free() (int64, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return max(0, d.capacity-d.used()), nil
+}
+
+// Used returns the bytes that all files take.
+func (d *FS) Used() int64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.used()
+}
+
+func (d *FS) used() (bytes int64) {
+	for _, node := range d.names {
+		bytes += node.allocated()
+	}
+	return bytes
+}

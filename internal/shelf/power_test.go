@@ -1,0 +1,188 @@
+package shelf
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+)
+
+// promise is what a shelf must hold, given all that has been confirmed.
+type promise struct {
+	order  uint32 // of its label; zero if there is no shelf
+	sealed int64  // revision of its seal; zero if it is open
+	slots  []int
+}
+
+type step struct {
+	name string
+	do   func(*Store) error
+	then promise
+}
+
+// life is all that can be done to a shelf.
+func life(s *shelftest.Shelf) []step {
+	on := func(do func(*Shelf) error) func(*Store) error {
+		return func(store *Store) error {
+			sh, err := store.Get(s.ID)
+			if err != nil {
+				return err
+			}
+			defer sh.Close()
+			return do(sh)
+		}
+	}
+	label := func(order uint32) func(*Store) error {
+		signed := s.SignedLabel(order)
+		return func(store *Store) error { return store.Create(signed) }
+	}
+	put := func(i int) func(*Store) error {
+		return on(func(sh *Shelf) error { return sh.Put(s.Slots[i].Place, s.Slots[i].Head, s.Slots[i].Reader()) })
+	}
+	seal := func(revision int64, slots ...int) func(*Store) error {
+		signed, list := s.Seal(revision, slots...)
+		return on(func(sh *Shelf) error { return sh.Seal(signed, list) })
+	}
+	restore := on(func(sh *Shelf) error {
+		return errors.Join(sh.Restore(s.Slots[1].Place, s.Slots[1].Head, s.Slots[1].Write), sh.Sync())
+	})
+	drop := func(store *Store) error {
+		_, err := store.Drop(s.Label(4))
+		return err
+	}
+	return []step{
+		{"create", label(1), promise{1, 0, nil}},
+		{"put 2", put(2), promise{1, 0, []int{2}}},
+		{"put 0", put(0), promise{1, 0, []int{0, 2}}},
+		{"put 3", put(3), promise{1, 0, []int{0, 2, 3}}},
+		{"seal", seal(2, 0, 1, 2), promise{1, 2, []int{0, 2}}},
+		{"relabel", label(4), promise{4, 2, []int{0, 2}}},
+		{"fill a hole", restore, promise{4, 2, []int{0, 1, 2}}},
+		{"seal again", seal(5, 0, 1, 2), promise{4, 5, []int{0, 1, 2}}},
+		{"seal with a list that ends in the same place", seal(6, 1, 2), promise{4, 6, []int{1, 2}}},
+		{"seal with a shorter list", seal(7, 1), promise{4, 7, []int{1}}},
+		{"drop", drop, promise{}},
+	}
+}
+
+// keeps returns an error unless the disk holds what was promised either before
+// a step or after it, part by part.
+func keeps(fsys *disktest.FS, s *shelftest.Shelf, before, after promise) error {
+	sh, err := must(Open(fsys, Options{})).Get(s.ID)
+	if errors.Is(err, ErrMissing) && (before.order == 0 || after.order == 0) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer sh.Close()
+	head, _, err := sh.Describe()
+	if err != nil {
+		return err
+	}
+	if got := head.Label.Order; got != before.order && got != after.order {
+		return fmt.Errorf("the label has order %d", got)
+	}
+	if got := head.Seal.Mark.Revision; got != before.sealed && got != after.sealed {
+		return fmt.Errorf("the seal has revision %d", got)
+	}
+	for _, i := range before.slots {
+		if err := verifySlot(sh.file, s.ID, s.Slots[i].Place); err != nil && slices.Contains(after.slots, i) {
+			return fmt.Errorf("slot %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
+// crashes runs a step, and calls check with what a power loss could leave
+// before each of its writes and syncs.
+func crashes(fsys *disktest.FS, rng *rand.Rand, tries int, do func(*Store) error, check func(*disktest.FS)) error {
+	fsys.SetHook(func(op disktest.Op) error {
+		if op != disktest.Read && op != disktest.Open {
+			check(fsys.Crash(nil))
+			for range tries {
+				check(fsys.Crash(rng))
+			}
+		}
+		return nil
+	})
+	defer fsys.SetHook(nil)
+	return do(must(Open(fsys, Options{})))
+}
+
+// The power fails at every write of every step. The step is then ordered again,
+// and the power fails at every write of that too, since it is the second failure
+// that finds a shelf with only one good head.
+func TestPowerLossAtEveryWrite(t *testing.T) {
+	s := shelftest.New(keeper, identity.ID{1}, 9000, 300_000, 20_000, 9000)
+	fsys, rng := disktest.New(), rand.New(rand.NewPCG(1, 2))
+	var before promise
+	losses := 0
+	for _, step := range life(s) {
+		check := func(crashed *disktest.FS, before promise) {
+			losses++
+			if err := keeps(crashed, s, before, step.then); err != nil {
+				t.Fatalf("%s: %v", step.name, err)
+			}
+		}
+		err := crashes(fsys, rng, 12, step.do, func(crashed *disktest.FS) {
+			check(crashed, before)
+			err := crashes(crashed, rng, 2, step.do, func(again *disktest.FS) { check(again, before) })
+			if err == nil {
+				check(crashed.Crash(rng), step.then)
+			} else if step.then.sealed > 0 || !errors.Is(err, ErrStale) { // A torn upload keeps its place.
+				t.Fatalf("%s, again: %v", step.name, err)
+			}
+		})
+		if err != nil {
+			t.Fatalf("%s: %v", step.name, err)
+		}
+		check(fsys.Crash(nil), step.then)
+		before = step.then
+	}
+	t.Logf("%d power losses", losses)
+}
+
+// A killed host's writes stay in the page cache, where the next host finds them.
+// It must not confirm them, or build on them, before they are synced.
+func TestKilledAtEveryWriteAndThenPowerLoss(t *testing.T) {
+	s := shelftest.New(keeper, identity.ID{1}, 9000, 30_000, 20_000, 9000)
+	steps, rng := life(s), rand.New(rand.NewPCG(3, 4))
+	var before promise
+	for i, step := range steps {
+		for calls, killed := 0, true; killed; calls++ {
+			fsys := disktest.New()
+			for _, earlier := range steps[:i] {
+				if err := earlier.do(must(Open(fsys, Options{}))); err != nil {
+					t.Fatal(err)
+				}
+			}
+			fsys.SetHook(killAfter(calls))
+			killed = step.do(must(Open(fsys, Options{}))) != nil
+			err := crashes(fsys, rng, 6, step.do, func(crashed *disktest.FS) {
+				if err := keeps(crashed, s, before, step.then); err != nil {
+					t.Fatalf("%s, killed after %d calls, then cut off: %v", step.name, calls, err)
+				}
+			})
+			if err := errors.Join(err, keeps(fsys.Crash(nil), s, step.then, step.then)); err != nil {
+				t.Fatalf("%s, killed after %d calls: %v", step.name, calls, err)
+			}
+		}
+		before = step.then
+	}
+}
+
+func killAfter(calls int) disktest.Hook {
+	return func(op disktest.Op) error {
+		if op != disktest.Read && op != disktest.Open {
+			if calls--; calls < 0 {
+				return errors.New("killed")
+			}
+		}
+		return nil
+	}
+}

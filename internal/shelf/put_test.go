@@ -1,0 +1,174 @@
+package shelf
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+func TestSlotsAreFoundAgainInAnyOrder(t *testing.T) {
+	r := newRig(t, disk.Dir(t.TempDir()), Options{}, 70_000, 0, 600_000, 1, 5000)
+	for _, i := range []int{4, 0, 3, 1} {
+		r.want(nil, r.put(r.Slots[i]))
+	}
+	r = r.restart(r.fs, Options{})
+	r.wantSlots(0, 1, 3, 4)
+	r.wantPlaces(r.List(0, 1, 3, 4))
+}
+
+func TestAFailedUploadGivesItsSpaceBack(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{Space: 8 << 20}, 1<<20)
+	s, free := r.Slots[0], r.store.Free()
+	r.want(slot.ErrDamaged, r.put(s.Spoiled()))
+	r.want(io.ErrUnexpectedEOF, r.shelf.Put(s.Place, s.Head, bytes.NewReader(s.Body[:len(s.Body)-1])))
+	if fsys.Used() != headSize || r.store.Free() != free {
+		t.Errorf("%d bytes are used, and %d of %d free", fsys.Used(), r.store.Free(), free)
+	}
+	r.putAll().wantSlots(0)
+}
+
+func TestAStoredSlotIsNeverOverwritten(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 50_000, 60_000).putAll()
+	r.rot(r.bodyAt(1))
+	fsys.SetHook(func(op disktest.Op) error {
+		if op == disktest.Write {
+			t.Error("the shelf was written to")
+		}
+		return nil
+	})
+	r.want(nil, r.put(r.Slots[0].Spoiled())) // The right slot is there.
+	other := r.Slots[1]
+	other.Offset = 0
+	r.want(ErrStale, r.put(other))
+	r.want(ErrStale, r.put(r.Slots[1])) // What is there is not whole.
+	r.wantSlots(0)
+}
+
+func TestARepeatedUploadIsSynced(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 50_000)
+	r.want(nil, r.restore(r.Slots[0])) // Like a host killed before its sync.
+	r.restart(fsys, Options{}).putAll()
+	r.restart(fsys.Crash(nil), Options{}).wantSlots(0)
+}
+
+func TestSlotsThatDoNotBelongAreRefused(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 5000, 6000)
+	for _, offset := range []int64{-page, 1, maxOffset + page} {
+		s := r.Slots[0]
+		s.Offset = offset
+		r.want(ErrInvalid, r.put(s))
+	}
+	s := r.Slots[0]
+	s.Head = r.Slots[1].Head
+	r.want(ErrInvalid, r.put(s))
+	s = r.Slots[0]
+	s.Entry.Code.N++
+	s.Head.Entry = s.Entry
+	r.want(ErrInvalid, r.put(s))
+}
+
+func TestASecondUploadTakesOverFromAStalledOne(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 1<<20)
+	finish := r.startPut(r.Slots[0].Spoiled())
+	r.putAll()
+	r.want(ErrStale, finish())
+	r.wantSlots(0)
+}
+
+func TestAnUploadCannotDisturbARebuild(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 1<<20)
+	s := r.Slots[0]
+	r.want(nil, r.shelf.Restore(s.Place, s.Head, func(w io.Writer) error {
+		err := s.Write(w)
+		r.want(ErrStale, r.put(s.Spoiled()))
+		return err
+	}))
+	r.wantSlots(0)
+}
+
+func TestAFailedMendLeavesTheGoodCells(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 1<<20).putAll()
+	used := fsys.Used()
+	r.rot(r.bodyAt(0))
+	r.want(slot.ErrDamaged, r.restore(r.Slots[0].Spoiled()))
+	r.rot(r.bodyAt(0))
+	r.wantSlots(0)
+	if fsys.Used() != used {
+		t.Errorf("%d bytes are used, want %d", fsys.Used(), used)
+	}
+}
+
+func TestAFailedSyncIsNeverRetriedIntoASuccess(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 6000)
+	fsys.SetHook(failing(disktest.Sync, syscall.EIO))
+	r.want(disk.ErrUnsynced, r.put(r.Slots[0]))
+	fsys.SetHook(nil)
+
+	r.want(disk.ErrUnsynced, r.put(r.Slots[0]))
+	r.want(disk.ErrUnsynced, r.put(r.Slots[1]))
+	r.want(disk.ErrUnsynced, r.shelf.Seal(r.Seal(2, 0)))
+	r.wantDamaged(true)
+	r.wantSlots() // So a restart cannot confirm it from the page cache either.
+
+	must(r.store.Drop(r.Label(1)))
+	r.create().putAll().wantDamaged(false)
+}
+
+func failing(which disktest.Op, err error) disktest.Hook {
+	return func(op disktest.Op) error {
+		if op == which {
+			return err
+		}
+		return nil
+	}
+}
+
+func TestWritersShareASyncThatBeganAfterTheirWrites(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12)
+	var syncs atomic.Int32
+	fsys.SetHook(func(op disktest.Op) error {
+		if op == disktest.Sync {
+			syncs.Add(1)
+			time.Sleep(20 * time.Millisecond)
+		}
+		return nil
+	})
+	var writers sync.WaitGroup
+	for _, s := range r.Slots {
+		writers.Go(func() {
+			err := r.put(s)
+			after := must(fsys.Crash(nil).Open(fileName(r.ID)))
+			if err := errors.Join(err, verifySlot(after, r.ID, s.Place)); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	writers.Wait()
+	if n := int(syncs.Load()); n >= len(r.Slots) {
+		t.Errorf("%d syncs for %d writers", n, len(r.Slots))
+	}
+}
+
+func TestAnUploadToADeletedShelfIsNotConfirmed(t *testing.T) {
+	r := newRig(t, disk.Dir(t.TempDir()), Options{}, 1<<20)
+	finish := r.startPut(r.Slots[0])
+	r.want(nil, r.fs.Remove(fileName(r.ID)))
+	_, err := r.store.Get(r.ID)
+	r.want(ErrMissing, err)
+	r.want(ErrMissing, finish())
+}
