@@ -1,8 +1,10 @@
 package config
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -36,12 +38,17 @@ func SaveKey(dir string, self *identity.Self) error {
 	return WriteFile(KeyFile(dir), self.EncodePEM())
 }
 
+// lockPatience lets a process that has just been killed finish dying.
+const lockPatience = 2 * time.Second
+
 // Lock keeps other processes out of a folder until unlock is called or this
 // process ends. The lock lies outside [DataDir], so it holds whatever becomes
 // of that.
 func Lock(dir string) (unlock func(), err error) {
 	lock := flock.New(filepath.Join(dir, "lock"))
-	if locked, err := lock.TryLock(); err != nil {
+	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
+	defer cancel()
+	if locked, err := lock.TryLockContext(ctx, lockPatience/100); err != nil && ctx.Err() == nil {
 		return nil, err
 	} else if !locked {
 		return nil, fmt.Errorf("another holdfast process is using %s: stop it, or choose another --dir", dir)

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -16,8 +18,29 @@ type Host struct {
 	Region    string    `toml:"region,omitempty"`
 	Space     unit.Size `toml:"space,omitzero"` // zero for whatever the disk has
 	Link      unit.Rate `toml:"link,omitzero"`  // each way; zero for no limit
+
+	// A folder with a count is no host's: it holds that many hosts' folders.
+	Count   int `toml:"count,omitzero"`
+	Regions int `toml:"regions,omitzero"` // labels to spread them over
+
 	Invitation
 }
+
+// Nth returns the settings of the i-th of a folder's hosts, counting from zero.
+func (h Host) Nth(i int) (nth Host, err error) {
+	nth = h
+	nth.Count, nth.Regions = 0, 0
+	if h.Regions > 0 {
+		nth.Region = fmt.Sprint(cmp.Or(h.Region, "region"), "-", i%h.Regions+1)
+	}
+	if nth.Listen, err = ShiftPort(h.Listen, i); err == nil && h.Advertise != "" {
+		nth.Advertise, err = ShiftPort(h.Advertise, i)
+	}
+	return nth, err
+}
+
+// NthDir returns the folder of the i-th of the hosts in dir.
+func NthDir(dir string, i int) string { return filepath.Join(dir, fmt.Sprint("host-", i+1)) }
 
 // maxRegion is in bytes.
 const maxRegion = 64
@@ -45,6 +68,14 @@ func (h Host) Validate() error {
 	}
 	if len(h.Region) > maxRegion || strings.ContainsFunc(h.Region, unicode.IsControl) {
 		return fmt.Errorf("%.80q is no region: choose a short name like eu-west", h.Region)
+	}
+	if h.Count < 0 || h.Regions < 0 || h.Regions > 0 && h.Count == 0 {
+		return errors.New("a count must be positive, and regions go with a count")
+	}
+	if h.Count > 0 {
+		if _, err := h.Nth(h.Count - 1); err != nil {
+			return err
+		}
 	}
 	return h.validate()
 }

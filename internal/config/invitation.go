@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"net"
-	"strconv"
 	"strings"
 
 	"github.com/ferrowood/holdfast/internal/codec"
@@ -63,26 +61,4 @@ func (v Invitation) validate() error {
 		}
 	}
 	return nil
-}
-
-// SplitAddr splits an address into its name or IP, which may be empty, and its port.
-func SplitAddr(addr string) (host string, port int, err error) {
-	host, digits, splitErr := net.SplitHostPort(addr)
-	number, err := strconv.ParseUint(digits, 10, 16)
-	if splitErr != nil || err != nil {
-		return "", 0, fmt.Errorf("%.100q is not an address like example.org:7400 or 192.0.2.1:7400", addr)
-	}
-	return host, int(number), nil
-}
-
-// ShiftPort returns the address that lies n ports after addr.
-func ShiftPort(addr string, n int) (string, error) {
-	host, port, err := SplitAddr(addr)
-	if err != nil {
-		return "", err
-	}
-	if port == 0 || port+n > 65535 {
-		return "", fmt.Errorf("%s cannot be the first of %d ports in a row", addr, n+1)
-	}
-	return net.JoinHostPort(host, strconv.Itoa(port+n)), nil
 }

@@ -1,0 +1,72 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// AddOperator makes an operator's key, and writes its config to a new file.
+// The keepers need not be told.
+func (n *Network) AddOperator(grant identity.Grant, path string) (identity.ID, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return identity.ID{}, usagef("%s exists already: choose another name", path)
+	}
+	key := n.self.Issue(identity.Operator, grant)
+	return key.ID(), config.Client{Self: key, Invitation: n.Invitation()}.Save(path)
+}
+
+// Revoke has the running network distrust some keys for good. It tries until
+// a keeper has committed that, or ctx ends.
+func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
+	if slices.Contains(ids, n.self.ID()) {
+		return usagef("the network's own key cannot be revoked")
+	}
+	client := wire.NewClient(n.self, wire.ClientOptions{})
+	defer client.Close()
+	keepers := wire.NewKeepers(client, n.record.Keepers)
+	for {
+		err := n.extendRevocations(ctx, keepers, ids)
+		if code := wire.CodeOf(err); code != wire.Conflict && code != wire.Unavailable {
+			return err
+		}
+		select {
+		case <-time.After(rand.N(500 * time.Millisecond)): // so that rivals fall out of step
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", wire.Errorf(wire.Unavailable, "the keys may not be revoked yet: run this again"), err)
+		}
+	}
+}
+
+// extendRevocations signs the keepers' list with ids added. It is a Conflict
+// if another list got there first.
+func (n *Network) extendRevocations(ctx context.Context, keepers *wire.Keepers, ids []identity.ID) error {
+	signed, err := wire.Ask(ctx, keepers, wire.Revoked, wire.None{})
+	if err != nil {
+		return err
+	}
+	var list identity.Revocations
+	if signed != nil {
+		if list, err = signed.Open(n.self.Trust()); err != nil {
+			return err
+		}
+	}
+	listed := len(list.Keys)
+	for _, id := range ids {
+		if !slices.Contains(list.Keys, id) {
+			list.Keys = append(list.Keys, id)
+		}
+	}
+	if len(list.Keys) == listed {
+		return nil
+	}
+	_, err = wire.Ask(ctx, keepers, wire.Revoke, identity.Sign(n.self, list))
+	return err
+}
