@@ -1,0 +1,52 @@
+package cli
+
+import (
+	"errors"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/shelf"
+)
+
+func newInspect() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "inspect --dir DIR",
+		Short: "List and check the slots on a host's disk",
+		Long: `List the slots on a host's disk: where the bytes of each lie, and whether they
+match the file's root. The host may be running. Nothing is changed.`,
+		Example: "  holdfast inspect --dir holdfast --json",
+		Args:    cobra.NoArgs,
+	}
+	dir := addDirFlag(cmd, "the host's `folder`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if _, err := os.Stat(*dir); err != nil {
+			return usagef("%v", err)
+		}
+		if settings, _ := config.LoadHost(*dir); settings.Count > 0 {
+			return usagef("%s holds %d hosts: name one, such as %s", *dir, settings.Count, config.NthDir(*dir, 0))
+		}
+		return inspect(cmd, config.DataDir(*dir))
+	}
+	return cmd
+}
+
+func inspect(cmd *cobra.Command, dataDir string) error {
+	var unreadable []error
+	for slot, err := range shelf.Inspect(dataDir) {
+		if err != nil {
+			unreadable = append(unreadable, err)
+			continue
+		}
+		verdict := "ok"
+		if !slot.OK {
+			verdict = "DAMAGED"
+		}
+		err = printResult(cmd, slot, "%v  slot %-3d %-7s  %s:%d+%d\n", slot.CID, slot.Index, verdict, slot.File, slot.Offset, slot.Length)
+		if err := errors.Join(err, cmd.Context().Err()); err != nil {
+			return err
+		}
+	}
+	return errors.Join(unreadable...)
+}
