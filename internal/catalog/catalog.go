@@ -1,0 +1,138 @@
+// Package catalog is a keeper's view of what all keepers agree on: hosts,
+// groups, and which files lie where.
+//
+// The truth is in etcd. A [Catalog] mirrors all of it in memory, so reads cost
+// no round trip and go on, as hints, when there is no quorum. What has left
+// etcd, the packing lists of rolled-up groups, is in a local index on disk.
+// Memory therefore grows with groups, and never with files.
+//
+// Every write is planned against the mirror, is conditional on that plan still
+// holding and on this keeper's session, and returns once the mirror shows it.
+// One that ends in [ErrNoQuorum] may or may not have happened, and is safe to
+// make again.
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// The ways in which a write fails. [wire.CodeOf] knows them.
+var (
+	// ErrConflict means that the write did not happen, because what it took
+	// for granted is no longer so.
+	ErrConflict error = wire.Errorf(wire.Conflict, "the catalog has changed")
+	// ErrNoQuorum means that the outcome is unknown.
+	ErrNoQuorum error = wire.Errorf(wire.Unavailable, "this keeper is not in touch with a quorum of keepers")
+)
+
+// Options are what a catalog needs from its keeper.
+type Options struct {
+	Etcd     *clientv3.Client
+	Self     wire.Peer
+	Deadline settings.Deadline
+	Log      *slog.Logger
+
+	// OnGroup and OnHost are called by Run, one call at a time, for each record
+	// that is loaded or changed. They may read the catalog, but must not wait
+	// for a write: the mirror stands still until they return. Records vanish
+	// only when etcd goes back in time, and then a new session begins.
+	OnGroup func(*group.Record)
+	OnHost  func(Host)
+}
+
+// Catalog is safe for concurrent use.
+type Catalog struct {
+	opts  Options
+	log   *slog.Logger
+	index *index
+
+	applying sync.Mutex // held while the mirror and the index change together
+	mu       sync.RWMutex
+	state    *state
+	shown    progress
+	session  session
+
+	reload  chan struct{} // asks the mirror to start afresh
+	syncs   chan chan<- error
+	commits chan *commit
+
+	enrolling sync.Mutex // our own AddHost calls would only race each other
+	resting   atomic.Bool
+}
+
+// Open loads what the catalog in dir knew when it was last open.
+func Open(dir string, opts Options) (*Catalog, error) {
+	log := cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
+	index, saved, err := openIndex(dir, log)
+	if err != nil {
+		return nil, err
+	}
+	c := &Catalog{
+		opts:    opts,
+		log:     log,
+		index:   index,
+		state:   newState(),
+		reload:  make(chan struct{}, 1),
+		syncs:   make(chan chan<- error),
+		commits: make(chan *commit),
+	}
+	c.indexRolledUp(c.state.apply(saved, log).groups)
+	return c, nil
+}
+
+// Run follows etcd and keeps a session with it, until ctx ends.
+func (c *Catalog) Run(ctx context.Context) error {
+	c.notify(c.everything())
+	var wg sync.WaitGroup
+	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.keepSession} {
+		wg.Go(func() { loop(ctx) })
+	}
+	wg.Wait()
+	return nil
+}
+
+// Close releases the index. Call it once Run has returned.
+func (c *Catalog) Close() error { return c.index.close() }
+
+// lease is how long a session outlives its keeper, in etcd's whole seconds.
+// The floor lets a session ride out an election.
+func (c *Catalog) lease() time.Duration {
+	return max(time.Duration(c.opts.Deadline)/20, 2*time.Second).Round(time.Second)
+}
+
+// patience is the longest that we wait for one answer from etcd.
+func (c *Catalog) patience() time.Duration { return min(c.lease(), 10*time.Second) }
+
+// retryPause spaces out attempts that fail at once.
+const retryPause = 50 * time.Millisecond
+
+// sleep reports whether ctx is still alive after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}
+
+// noQuorum makes an error from etcd into an [ErrNoQuorum].
+func noQuorum(err error) error {
+	if err == nil || errors.Is(err, ErrNoQuorum) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrNoQuorum, err)
+}

@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// disk is a Pebble database that can be thrown away while it is in use. Writes
+// are not synced: a crash may lose the latest batches, but only whole ones.
+type disk struct {
+	dir  string
+	log  *slog.Logger
+	lock io.Closer // keeps a second process out, so that it cannot wipe ours
+
+	mu sync.RWMutex // held for reading while db is in use
+	db *pebble.DB   // nil if closed
+}
+
+// write sets a key, or with no value deletes it.
+type write struct {
+	key   string
+	value []byte
+}
+
+var errClosed = errors.New("the index is closed")
+
+func openDisk(dir string, log *slog.Logger) (*disk, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, fmt.Errorf("open the index: %w", err)
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(dir, "lock"))
+	if err != nil {
+		return nil, fmt.Errorf("lock the index in %s (is this keeper running already?): %w", dir, err)
+	}
+	d := &disk{dir: filepath.Join(dir, "pebble"), log: log, lock: lock}
+	if err = d.open(); err != nil {
+		log.Error("the index cannot be read; it will be rebuilt from etcd and the shelves", "err", err)
+		err = d.wipe()
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open the index: %w", err), lock.Close())
+	}
+	return d, nil
+}
+
+func (d *disk) open() (err error) {
+	defer func() { // Pebble panics on some kinds of damage.
+		if r := recover(); r != nil {
+			err = fmt.Errorf("%v", r)
+		}
+	}()
+	d.db, err = pebble.Open(d.dir, &pebble.Options{
+		Logger:       pebbleLog{d.log},
+		CacheSize:    32 << 20,
+		MemTableSize: 16 << 20,
+		// The default is to exit. The read that met the damage reports it.
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	})
+	return err
+}
+
+func (d *disk) wipe() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.db != nil {
+		_ = d.db.Close() // Whatever is wrong with it is about to go.
+		d.db = nil
+	}
+	if err := os.RemoveAll(d.dir); err != nil {
+		return err
+	}
+	return d.open()
+}
+
+func (d *disk) close() (err error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.db != nil {
+		err, d.db = d.db.Close(), nil
+	}
+	return errors.Join(err, d.lock.Close())
+}
+
+func (d *disk) use(f func(*pebble.DB) error) error {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if d.db == nil {
+		return errClosed
+	}
+	return f(d.db)
+}
+
+// apply makes all of the writes or none.
+func (d *disk) apply(writes []write) error {
+	return d.use(func(db *pebble.DB) error {
+		b := db.NewBatch()
+		defer b.Close()
+		for _, w := range writes { // These cannot fail on a batch without an index.
+			if w.value == nil {
+				_ = b.Delete([]byte(w.key), nil)
+			} else {
+				_ = b.Set([]byte(w.key), w.value, nil)
+			}
+		}
+		return b.Commit(pebble.NoSync)
+	})
+}
+
+func (d *disk) clear(prefix string) error {
+	return d.use(func(db *pebble.DB) error {
+		return db.DeleteRange([]byte(prefix), []byte(clientv3.GetPrefixRangeEnd(prefix)), pebble.NoSync)
+	})
+}
+
+// scan visits the keys under prefix, without it. A value is good only during its visit.
+func (d *disk) scan(prefix string, visit func(key string, value []byte) error) error {
+	return d.use(func(db *pebble.DB) error {
+		it, err := db.NewIter(&pebble.IterOptions{
+			LowerBound: []byte(prefix),
+			UpperBound: []byte(clientv3.GetPrefixRangeEnd(prefix)),
+		})
+		if err != nil {
+			return err
+		}
+		for ok := it.First(); ok && err == nil; ok = it.Next() {
+			err = visit(string(it.Key()[len(prefix):]), it.Value())
+		}
+		return errors.Join(err, it.Close())
+	})
+}
+
+// pebbleLog passes on Pebble's errors, and not its chatter.
+type pebbleLog struct{ log *slog.Logger }
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l.log.Error("trouble in the index", "err", fmt.Sprintf(format, args...))
+}
+
+func (pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,82 @@
+package catalog
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+// Found is one place where a file lies.
+type Found struct {
+	Group group.ID
+	Place group.Place
+}
+
+// entries holds the files of the groups that are not yet rolled up.
+type entries struct {
+	lists  map[group.ID]group.List
+	bytes  map[group.ID]int64
+	byFile map[slot.ContentID][]spot
+}
+
+type spot struct {
+	group  group.ID
+	offset int64
+}
+
+func newEntries() entries {
+	return entries{
+		lists:  make(map[group.ID]group.List),
+		bytes:  make(map[group.ID]int64),
+		byFile: make(map[slot.ContentID][]spot),
+	}
+}
+
+func (e entries) add(id group.ID, places group.List) {
+	for _, p := range places {
+		if i, taken := search(e.lists[id], p.Offset); !taken {
+			e.lists[id] = slices.Insert(e.lists[id], i, p)
+			e.bytes[id] += p.Entry.Size
+			e.byFile[p.Entry.CID] = append(e.byFile[p.Entry.CID], spot{id, p.Offset})
+		}
+	}
+}
+
+func (e entries) drop(id group.ID) {
+	for _, p := range e.lists[id] {
+		cid := p.Entry.CID
+		e.byFile[cid] = slices.DeleteFunc(e.byFile[cid], func(s spot) bool { return s.group == id })
+		if len(e.byFile[cid]) == 0 {
+			delete(e.byFile, cid)
+		}
+	}
+	delete(e.lists, id)
+	delete(e.bytes, id)
+}
+
+func (e entries) find(cid slot.ContentID) (found []Found) {
+	for _, s := range e.byFile[cid] {
+		place, _ := e.lists[s.group].At(s.offset)
+		found = append(found, Found{s.group, place})
+	}
+	return found
+}
+
+func search(list group.List, offset int64) (i int, taken bool) {
+	return slices.BinarySearchFunc(list, offset, func(p group.Place, offset int64) int {
+		return cmp.Compare(p.Offset, offset)
+	})
+}
+
+// end returns the offset just past a file's slot.
+func end(p group.Place) int64 { return p.Offset + p.Entry.Layout().Span() }
+
+// fit returns where in list a place would go, and whether there is room for it.
+func fit(list group.List, p group.Place) (i int, ok bool) {
+	i, _ = search(list, p.Offset)
+	return i, len(list) < group.MaxFiles &&
+		(i == 0 || end(list[i-1]) <= p.Offset) &&
+		(i == len(list) || end(p) <= list[i].Offset)
+}

@@ -1,0 +1,94 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+// Find returns every place where a file has been committed, as far as this
+// keeper knows. A miss is sure only after a [Catalog.Sync], and only if
+// [Catalog.Unindexed], asked afterwards, is empty.
+func (c *Catalog) Find(cid slot.ContentID) []Found {
+	// Lists enter the index before they leave memory, so looking in the
+	// opposite order cannot miss one that is on the move.
+	c.mu.RLock()
+	found := c.state.entries.find(cid)
+	c.mu.RUnlock()
+
+	for _, r := range c.index.find(cid) {
+		rec, ok := c.Group(r.Group)
+		if f := (Found{r.Group, r.Place}); ok && r.isIn(rec.Contents.List) && !slices.Contains(found, f) {
+			found = append(found, f)
+		}
+	}
+	return found
+}
+
+// Places returns a group's committed files, or false if it is rolled up and
+// this keeper lacks its list. The caller must not change them.
+func (c *Catalog) Places(id group.ID) (group.List, bool) {
+	c.mu.RLock()
+	rec := c.state.group(id).value
+	list := slices.Clone(c.state.entries.lists[id])
+	c.mu.RUnlock()
+
+	switch {
+	case rec == nil:
+		return nil, false
+	case rec.Stage != group.RolledUp || len(list) == rec.Contents.Files:
+		return list, true
+	}
+	return c.index.list(id, rec.Contents.List)
+}
+
+// Unindexed returns the rolled-up groups whose lists this keeper lacks. They
+// are to be fetched from the shelves and given to [Catalog.AddList].
+func (c *Catalog) Unindexed() []group.ID { return c.index.lacking() }
+
+// AddList gives the index a sealed group's packing list, from whatever source:
+// it is checked against the group's record.
+func (c *Catalog) AddList(id group.ID, list group.List) error {
+	c.applying.Lock()
+	defer c.applying.Unlock()
+	rec, ok := c.Group(id)
+	if !ok || rec.Stage == group.Open || list.Contents() != rec.Contents {
+		return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
+	}
+	return c.index.addList(id, list)
+}
+
+// Totals sums up the swarm.
+type Totals struct {
+	Files     int64
+	Bytes     int64 // of the files, before redundancy
+	Groups    int64 // that have seats
+	SlotBytes int64 // on all shelves together
+}
+
+// Totals returns the sums over all groups, open or not.
+func (c *Catalog) Totals() Totals {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	t := c.state.totals
+	for id, list := range c.state.entries.lists {
+		if rec := c.state.group(id).value; rec != nil && rec.Stage == group.Open {
+			t.Files += int64(len(list))
+			t.Bytes += c.state.entries.bytes[id]
+			t.SlotBytes += end(list[len(list)-1]) * int64(rec.Code.N)
+		}
+	}
+	return t
+}
+
+// count adds a record to the totals, or with a negative sign takes it away.
+func (t *Totals) count(rec *group.Record, sign int64) {
+	if len(rec.Seats) > 0 {
+		t.Groups += sign
+	}
+	t.Files += sign * int64(rec.Contents.Files)
+	t.Bytes += sign * rec.Contents.Bytes
+	t.SlotBytes += sign * rec.Contents.End * int64(rec.Code.N)
+}

@@ -1,0 +1,118 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+// Generation is a stretch of the catalog's history in which no write was lost.
+type Generation struct {
+	Number   uint64       // zero if none has been begun
+	Behind   bool         // hosts showed a mark that the catalog did not know
+	Past     []group.Mark // where each earlier generation ended, oldest first
+	Revision int64        `cbor:"-"` // how far this one has come
+}
+
+// maxPast keeps the record under 100 KiB. Hosts hear the present mark every few
+// beats, and one that was away for this many generations costs only a search
+// of the shelves.
+const maxPast = 4096
+
+// Knows reports whether the catalog has all that had been written by mark.
+func (g Generation) Knows(mark group.Mark) bool {
+	if mark.Generation == g.Number {
+		return mark.Revision <= g.Revision
+	}
+	return slices.ContainsFunc(g.Past, func(end group.Mark) bool {
+		return end.Generation == mark.Generation && mark.Revision <= end.Revision
+	})
+}
+
+// next ends g, and begins a generation that is above it and all that it absorbs.
+func (g Generation) next(behind bool, absorb []group.Mark, random uint32) Generation {
+	past := slices.Concat(g.Past, absorb, []group.Mark{{Generation: g.Number, Revision: g.Revision}})
+	slices.SortFunc(past, func(a, b group.Mark) int {
+		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(b.Revision, a.Revision))
+	})
+	past = slices.CompactFunc(past, func(a, b group.Mark) bool { return a.Generation == b.Generation })
+	count := past[len(past)-1].Generation>>32 + 1
+	return Generation{Number: count<<32 | uint64(random), Behind: behind, Past: past[max(0, len(past)-maxPast):]}
+}
+
+// generationRecord ties a generation to the cluster in which it began.
+type generationRecord struct {
+	Generation
+	Cluster uint64
+	// Ended is the generation before, if that ran in this cluster too. Then it
+	// lost nothing, and lasted right up to the write of this record: a revision
+	// that the writer, racing other keepers, could not know.
+	Ended uint64
+}
+
+// settle returns the record as it reads, having been written at a revision.
+func (r generationRecord) settle(written int64) generationRecord {
+	for i, end := range r.Past {
+		if r.Ended != 0 && end.Generation == r.Ended {
+			r.Past[i].Revision = max(end.Revision, written-1)
+		}
+	}
+	return r
+}
+
+// Generation returns the present generation.
+func (c *Catalog) Generation() Generation { return c.generation().value.Generation }
+
+func (c *Catalog) generation() versioned[generationRecord] {
+	return read(c, func(s *state) versioned[generationRecord] {
+		g := s.generation
+		g.value.Revision = s.revision
+		return g
+	})
+}
+
+// Mark returns the moment that the mirror has reached.
+func (c *Catalog) Mark() group.Mark {
+	g := c.Generation()
+	return group.Mark{Generation: g.Number, Revision: g.Revision}
+}
+
+// NewGeneration ends the present generation and begins another, which also
+// knows the marks that it absorbs. It is not needed after etcd has been founded
+// anew: the first keeper to arrive there turns the generation by itself.
+func (c *Catalog) NewGeneration(ctx context.Context, behind bool, absorb ...group.Mark) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		old := c.generation()
+		t.require(stillAt(kindGeneration, old.revision))
+		t.do(c.putGeneration(old.value.next(behind, absorb, rand.Uint32()), old.value.Number))
+		return nil
+	})
+}
+
+func (c *Catalog) putGeneration(g Generation, ended uint64) clientv3.Op {
+	return put(kindGeneration, generationRecord{Generation: g, Cluster: c.shown.now().cluster, Ended: ended})
+}
+
+// turnGeneration ends a generation that began in another cluster, and every
+// session with it. It comes before any session here, because revisions may be
+// about to repeat: under the old number they would vouch for lost writes.
+func (c *Catalog) turnGeneration(ctx context.Context) error {
+	for {
+		old := c.generation()
+		if old.value.Number == 0 || old.value.Cluster == c.shown.now().cluster {
+			return nil
+		}
+		var t txn
+		t.require(stillAt(kindGeneration, old.revision))
+		t.do(c.putGeneration(old.value.next(old.value.Behind, nil, rand.Uint32()), 0))
+		t.do(clientv3.OpDelete(kindKeeper, clientv3.WithPrefix()))
+		if _, err := c.exchange(ctx, t); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Host is the catalog's account of a host.
+type Host struct {
+	_        struct{} `cbor:",toarray"`
+	Num      group.HostNum
+	Peer     wire.Peer
+	Region   string
+	Machine  string        // the address that it was seen to come from
+	Standing wire.Standing // good, gone, leaving or banned: the others are never written
+	SinceMS  int64         // when it took that standing, in Unix time
+	Strikes  int           // losses that it did not admit
+	Keeper   identity.ID   // if set, overrides rendezvous hashing
+	Revision int64         `cbor:"-"` // at which the record was written; set by the catalog
+}
+
+// Hosts returns every host there has been, by rising number.
+func (c *Catalog) Hosts() []Host {
+	hosts := read(c, func(s *state) []Host {
+		return slices.AppendSeq(make([]Host, 0, len(s.hosts)), maps.Values(s.hosts))
+	})
+	slices.SortFunc(hosts, func(a, b Host) int { return cmp.Compare(a.Num, b.Num) })
+	return hosts
+}
+
+// Host returns the host with a number.
+func (c *Catalog) Host(num group.HostNum) (Host, bool) {
+	h := read(c, func(s *state) Host { return s.hosts[num] })
+	return h, h.Num != group.Vacant
+}
+
+// HostByID returns the host with a key.
+func (c *Catalog) HostByID(id identity.ID) (Host, bool) {
+	h := read(c, func(s *state) Host { return s.hosts[s.hostNums[id]] })
+	return h, h.Num != group.Vacant
+}
+
+// AddHost gives a host a number. If its key has one already, nothing changes,
+// and the record that stands is returned.
+func (c *Catalog) AddHost(ctx context.Context, h Host) (Host, error) {
+	c.enrolling.Lock()
+	defer c.enrolling.Unlock()
+	err := c.transact(ctx, func(t *txn, _ uint64) error {
+		// Numbers have no gaps. So if the next is still free, the mirror had
+		// every host, and this key is not among them.
+		h.Num = read(c, func(s *state) group.HostNum { return s.lastHost + 1 })
+		if _, known := c.HostByID(h.Peer.ID); !known {
+			t.require(stillAt(hostKey(h.Num), 0))
+			t.do(put(hostKey(h.Num), h))
+		}
+		return nil
+	})
+	if err != nil {
+		return Host{}, err
+	}
+	h, _ = c.HostByID(h.Peer.ID)
+	return h, nil
+}
+
+// UpdateHost applies change to a host's record, again if it loses a race. An
+// error from change is returned as it is. The number and key cannot change.
+func (c *Catalog) UpdateHost(ctx context.Context, num group.HostNum, change func(*Host) error) (Host, error) {
+	if _, ok := c.Host(num); !ok {
+		if err := c.Sync(ctx); err != nil {
+			return Host{}, err
+		}
+	}
+	err := c.transact(ctx, func(t *txn, _ uint64) error {
+		old, ok := c.Host(num)
+		if !ok {
+			return fmt.Errorf("there is no host %d: %w", num, ErrConflict)
+		}
+		h := old
+		if err := change(&h); err != nil {
+			return err
+		}
+		h.Num, h.Peer.ID = old.Num, old.Peer.ID
+		t.require(stillAt(hostKey(num), old.Revision))
+		t.do(put(hostKey(num), h))
+		return nil
+	})
+	if err != nil {
+		return Host{}, err
+	}
+	h, _ := c.Host(num)
+	return h, nil
+}

@@ -1,0 +1,69 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+)
+
+// A key in etcd is one of these letters and then what the comment lists.
+// Values are CBOR.
+const (
+	kindEntries     = "e" // group ID, first offset: a group.List, usually of one place
+	kindGroup       = "g" // group ID: a group.Record
+	kindHost        = "h" // number: a Host
+	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease
+	kindGeneration  = "n" // a generationRecord
+	kindRevocations = "r" // a signed identity.Revocations
+	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
+)
+
+func entriesPrefix(id group.ID) string { return kindEntries + string(id[:]) }
+func groupKey(id group.ID) string      { return kindGroup + string(id[:]) }
+func keeperKey(id identity.ID) string  { return kindKeeper + string(id[:]) }
+
+func entriesKey(id group.ID, offset int64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(entriesPrefix(id)), uint64(offset)))
+}
+
+func hostKey(num group.HostNum) string {
+	return string(binary.BigEndian.AppendUint32([]byte(kindHost), uint32(num)))
+}
+
+// usageKey has a counter for each keeper, so that keepers never race for one.
+func usageKey(operator, keeper identity.ID) string {
+	return kindUsage + string(operator[:]) + string(keeper[:])
+}
+
+// change is a key of etcd as it was last written.
+type change struct {
+	key      string
+	value    []byte // empty if the key was deleted
+	revision int64
+}
+
+func changeOf(kv *mvccpb.KeyValue) change {
+	return change{key: string(kv.Key), value: kv.Value, revision: kv.ModRevision}
+}
+
+// split returns the key's kind and what follows it.
+func (ch change) split() (kind, name string) {
+	n := min(1, len(ch.key))
+	return ch.key[:n], ch.key[n:]
+}
+
+func (ch change) deleted() bool { return len(ch.value) == 0 }
+
+func put(key string, value any, opts ...clientv3.OpOption) clientv3.Op {
+	return clientv3.OpPut(key, string(codec.MustMarshal(value)), opts...)
+}
+
+// stillAt holds if key was last written at revision; at zero, if it is absent.
+func stillAt(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}

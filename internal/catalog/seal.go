@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"context"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+// Seal fixes a group's packing list: exactly its committed entries, and those
+// of extra, found on its shelves, that lie clear of them. change, if not nil,
+// edits the sealed record in the same write. A group that is sealed already is
+// returned as it is.
+func (c *Catalog) Seal(ctx context.Context, id group.ID, extra group.List, change func(*group.Record)) (*group.Record, error) {
+	// A seal loses to any commit that gets in first, and a busy group always
+	// has one on its way. So after a lost race, take the group from its owner.
+	for attempts := 0; ; {
+		rec, err := c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
+			if old.Stage != group.Open {
+				return errDone
+			}
+			rec.Owner = 0
+			if attempts++; attempts == 1 || old.Owner == 0 {
+				c.planSeal(t, rec, extra, change)
+			}
+			return nil
+		})
+		if err != nil || rec.Stage != group.Open {
+			return rec, err
+		}
+	}
+}
+
+func (c *Catalog) planSeal(t *txn, rec *group.Record, extra group.List, change func(*group.Record)) {
+	c.mu.RLock()
+	list, seen := slices.Clone(c.state.entries.lists[rec.ID]), c.state.revision
+	c.mu.RUnlock()
+	t.require(clientv3.Compare(clientv3.ModRevision(entriesPrefix(rec.ID)), "<", seen+1).WithPrefix())
+
+	var added group.List
+	for _, p := range extra {
+		if !belongs(p, rec) {
+			continue
+		}
+		if i, ok := fit(list, p); ok {
+			list, added = slices.Insert(list, i, p), append(added, p)
+		}
+	}
+	t.putEntries(rec.ID, added)
+	rec.Stage, rec.Contents = group.Sealed, list.Contents()
+	if change != nil {
+		change(rec)
+	}
+}
+
+// belongs reports whether a place could be in a group's packing list at all.
+func belongs(p group.Place, rec *group.Record) bool {
+	return p.Entry.Code == rec.Code && p.Entry.Validate() == nil && p.Offset >= 0 && p.Offset%slot.Align == 0
+}

@@ -1,0 +1,173 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+)
+
+// state is etcd's keys, decoded and cross-referenced. It does no I/O.
+type state struct {
+	// revision is that of the latest record. Keepers coming and going do not
+	// count, so it follows from the keys alone, however they were loaded.
+	revision int64
+
+	// Groups and hosts are never deleted. A group is known in here by its
+	// position in groups: that makes the largest table, shelves, 4 bytes a seat.
+	groups   []versioned[*group.Record]
+	position map[group.ID]uint32
+	shelves  map[group.HostNum][]uint32
+	totals   Totals // all but the files of open groups
+	entries  entries
+
+	hosts    map[group.HostNum]Host
+	hostNums map[identity.ID]group.HostNum
+	lastHost group.HostNum
+
+	keepers     map[identity.ID]Keeper
+	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
+	generation  versioned[generationRecord]
+	revocations versioned[*identity.Signed[identity.Revocations]]
+}
+
+// versioned is a value, with the revision at which it was written.
+type versioned[T any] struct {
+	value    T
+	revision int64
+}
+
+func newState() *state {
+	return &state{
+		position: make(map[group.ID]uint32),
+		shelves:  make(map[group.HostNum][]uint32),
+		entries:  newEntries(),
+		hosts:    make(map[group.HostNum]Host),
+		hostNums: make(map[identity.ID]group.HostNum),
+		keepers:  make(map[identity.ID]Keeper),
+		usage:    make(map[identity.ID]map[identity.ID]versioned[int64]),
+	}
+}
+
+// news is the records that some changes brought.
+type news struct {
+	hosts  []Host
+	groups []*group.Record
+}
+
+// apply takes in changes. It passes over any that make no sense, since one
+// bad record must not stop every keeper.
+func (s *state) apply(changes []change, log *slog.Logger) (n news) {
+	for _, ch := range changes {
+		if err := s.applyOne(ch, &n); err != nil {
+			log.Error("ignoring a record of the catalog", "key", fmt.Sprintf("%q", ch.key), "err", err)
+		}
+	}
+	return n
+}
+
+var errBadKey = errors.New("not one of the catalog's keys")
+
+func (s *state) applyOne(ch change, n *news) error {
+	const groupID, nodeID = len(group.ID{}), len(identity.ID{})
+	kind, name := ch.split()
+	if kind == kindKeeper && len(name) == nodeID {
+		return s.setKeeper(identity.ID([]byte(name)), ch)
+	}
+	if ch.deleted() {
+		return nil // An entry. It stays in memory until the index has its list.
+	}
+	s.revision = max(s.revision, ch.revision)
+	switch {
+	case kind == kindEntries && len(name) > groupID:
+		return decode(ch, func(v versioned[group.List]) { s.entries.add(group.ID([]byte(name)), v.value) })
+	case kind == kindGroup:
+		return decode(ch, func(v versioned[group.Record]) { n.groups = append(n.groups, s.setGroup(v)) })
+	case kind == kindHost:
+		return decode(ch, func(v versioned[Host]) { n.hosts = append(n.hosts, s.setHost(v)) })
+	case kind == kindUsage && len(name) == 2*nodeID:
+		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
+		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
+	case kind == kindGeneration:
+		return decode(ch, func(v versioned[generationRecord]) {
+			s.generation = versioned[generationRecord]{v.value.settle(v.revision), v.revision}
+		})
+	case kind == kindRevocations:
+		return decode(ch, func(v versioned[*identity.Signed[identity.Revocations]]) { s.revocations = v })
+	}
+	return errBadKey
+}
+
+func decode[T any](ch change, use func(versioned[T])) error {
+	v := versioned[T]{revision: ch.revision}
+	if err := codec.Unmarshal(ch.value, &v.value); err != nil {
+		return err
+	}
+	use(v)
+	return nil
+}
+
+func (s *state) setKeeper(id identity.ID, ch change) error {
+	if ch.deleted() {
+		delete(s.keepers, id)
+		return nil
+	}
+	return decode(ch, func(v versioned[Keeper]) { s.keepers[id] = v.value })
+}
+
+func (s *state) setHost(v versioned[Host]) Host {
+	h := v.value
+	h.Revision = v.revision
+	s.hosts[h.Num], s.hostNums[h.Peer.ID] = h, h.Num
+	s.lastHost = max(s.lastHost, h.Num)
+	return h
+}
+
+func (s *state) setUsage(operator, keeper identity.ID, v versioned[int64]) {
+	if s.usage[operator] == nil {
+		s.usage[operator] = make(map[identity.ID]versioned[int64])
+	}
+	s.usage[operator][keeper] = v
+}
+
+func (s *state) setGroup(v versioned[group.Record]) *group.Record {
+	rec := &v.value
+	at, known := s.position[rec.ID]
+	if !known {
+		at = uint32(len(s.groups))
+		s.position[rec.ID] = at
+		s.groups = append(s.groups, versioned[*group.Record]{value: new(group.Record)})
+	}
+	old := s.groups[at].value
+	s.groups[at] = versioned[*group.Record]{rec, v.revision}
+	s.reseat(at, old, rec)
+	s.totals.count(old, -1)
+	s.totals.count(rec, +1)
+	return rec
+}
+
+// reseat touches only the hosts that came or went.
+func (s *state) reseat(at uint32, old, rec *group.Record) {
+	for _, seat := range old.Seats {
+		if rec.IndexOf(seat.Host) < 0 {
+			s.shelves[seat.Host] = slices.DeleteFunc(s.shelves[seat.Host], func(g uint32) bool { return g == at })
+		}
+	}
+	for i, seat := range rec.Seats {
+		if seat.Host != group.Vacant && old.IndexOf(seat.Host) < 0 && rec.IndexOf(seat.Host) == i {
+			s.shelves[seat.Host] = append(s.shelves[seat.Host], at)
+		}
+	}
+}
+
+// group returns a nil record for a group that is not known.
+func (s *state) group(id group.ID) versioned[*group.Record] {
+	if at, ok := s.position[id]; ok {
+		return s.groups[at]
+	}
+	return versioned[*group.Record]{}
+}
