@@ -1,0 +1,165 @@
+package quorum
+
+import (
+	"cmp"
+	"slices"
+)
+
+// status is what a member says of itself.
+type status struct {
+	Roster uint64
+	Phase  phase
+
+	// While idle:
+	Ticket uint64 // names this spell of idleness, in which the disk does not change
+	Log    logEnd
+	Term   uint64 // the highest that its disk has seen
+
+	// Otherwise:
+	Cluster uint64
+	Invited []uint64 // the tickets of those who may follow this founder
+}
+
+type phase uint8
+
+const (
+	silent     phase = iota // it did not answer, or has yet to read its disk
+	idle                    // it has no seat
+	copying                 // it is about to have one
+	leaderless              // its etcd runs, but knows of no leader
+	led                     // its etcd is part of a quorum
+)
+
+// logEnd is the last entry of a raft log. It is zero for an empty disk.
+type logEnd struct{ Term, Index uint64 }
+
+// compare orders logs as raft does in an election: the best of any majority's
+// has every committed write.
+func (l logEnd) compare(m logEnd) int {
+	return cmp.Or(cmp.Compare(l.Term, m.Term), cmp.Compare(l.Index, m.Index))
+}
+
+// verdict is what a member should do next.
+type verdict struct {
+	step  step
+	from  int // the member to copy, for join and follow
+	haste haste
+}
+
+type step uint8
+
+const (
+	wait step = iota
+	join
+	follow
+	found
+	stop // give up our seat, and so become idle
+)
+
+// haste is how long a verdict must stand before it is acted on.
+type haste uint8
+
+const (
+	now       haste = iota
+	soon            // an election's time, lest one late answer topple a cluster
+	patiently       // long enough for the silent to start up
+)
+
+// view is every member's status, in the order of their seats.
+type view []status
+
+// decide is the whole policy.
+func (v view) decide(self int) verdict {
+	switch v[self].Phase {
+	case idle:
+		return v.decideIdle(self)
+	case leaderless:
+		return v.decideLeaderless(self)
+	}
+	return verdict{}
+}
+
+func (v view) decideIdle(self int) verdict {
+	// Look from our own seat onwards, so that joiners spread over the sources.
+	for i := range v {
+		if from := (self + i) % len(v); v[from].Phase == led {
+			return verdict{step: join, from: from}
+		}
+	}
+	if from := slices.IndexFunc(v, func(s status) bool { return s.invites(v[self]) }); from >= 0 {
+		if v[from].Phase == copying {
+			return verdict{} // The founder is still starting.
+		}
+		return verdict{step: follow, from: from}
+	}
+	switch idlers := v.count(func(s status) bool { return s.Phase == idle }); {
+	case idlers < v.majority() || v.best() != self:
+		return verdict{}
+	case idlers < len(v):
+		return verdict{step: found, haste: patiently}
+	}
+	return verdict{step: found}
+}
+
+func (v view) decideLeaderless(self int) verdict {
+	cluster := v[self].Cluster
+	inside := func(s status) bool {
+		invites := func(founder status) bool { return founder.Cluster == cluster && founder.invites(s) }
+		return s.Cluster == cluster || slices.ContainsFunc(v, invites)
+	}
+	var (
+		superseded = v.count(func(s status) bool { return s.Phase == led && !inside(s) }) > 0
+		leftOut    = v.count(func(s status) bool { return s.Phase == led }) > 0
+		voters     = v.count(func(s status) bool { return s.Phase == leaderless && inside(s) })
+		insiders   = v.count(inside)
+		outsiders  = v.count(func(s status) bool { return s.Phase != silent && !inside(s) })
+	)
+	switch {
+	case superseded:
+		return verdict{step: stop}
+	case leftOut || voters >= v.majority():
+		// Raft should put this right. If not, it is stuck behind connections
+		// that a long partition left half dead.
+		return verdict{step: stop, haste: patiently}
+	case insiders < v.majority() && outsiders > 0:
+		// Outsiders cannot join without a quorum, so they need us idle.
+		return verdict{step: stop, haste: soon}
+	}
+	return verdict{}
+}
+
+func (s status) invites(guest status) bool {
+	return guest.Phase == idle && slices.Contains(s.Invited, guest.Ticket)
+}
+
+// best returns the idle member with the best log; of equals, the first.
+func (v view) best() int {
+	best := -1
+	for i, s := range v {
+		if s.Phase == idle && (best < 0 || s.Log.compare(v[best].Log) > 0) {
+			best = i
+		}
+	}
+	return best
+}
+
+// founding returns whom a founder invites, and a term above all of theirs.
+func (v view) founding() (tickets []uint64, term uint64) {
+	for _, s := range v {
+		if s.Phase == idle {
+			tickets, term = append(tickets, s.Ticket), max(term, s.Term, s.Log.Term)
+		}
+	}
+	return tickets, term + 1
+}
+
+func (v view) majority() int { return len(v)/2 + 1 }
+
+func (v view) count(is func(status) bool) (n int) {
+	for _, s := range v {
+		if is(s) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,203 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+)
+
+// Node is a member's own part in the quorum.
+type Node struct {
+	cfg        Config
+	log        *slog.Logger
+	seat       int
+	disk       disk
+	coldStarts chan struct{}
+
+	warnOfRoster sync.Once
+
+	// Only Run's goroutine uses these.
+	peers, clients *port
+	image          image // what the disk holds, while we are idle
+	cold           bool  // our seat came from a founding, and ColdStarts is yet to say so
+
+	// Only Run's goroutine changes these.
+	mu         sync.Mutex
+	status     status
+	server     *server     // nil unless we have a seat
+	invitation *invitation // nil unless we are the founder of its cluster
+}
+
+// New returns the node of a keeper that is one of cfg.Members.
+func New(cfg Config) (*Node, error) {
+	if cfg.seat() < 0 {
+		return nil, fmt.Errorf("keeper %v is not one of the quorum's members", cfg.Self.ID())
+	}
+	return &Node{
+		cfg:        cfg,
+		log:        cfg.logger(),
+		seat:       cfg.seat(),
+		disk:       disk{cfg.Dir},
+		coldStarts: make(chan struct{}, 1),
+	}, nil
+}
+
+// ColdStarts fires when a cluster that this member helped to found has got a
+// leader. Unlike one that was merely joined, it may lack the latest writes of
+// the cluster before it. It also has a new cluster ID, which any client can see.
+func (n *Node) ColdStarts() <-chan struct{} { return n.coldStarts }
+
+// Run keeps this member in the quorum until ctx ends.
+func (n *Node) Run(ctx context.Context) (err error) {
+	// The ports come first: they keep a second process away from the disk.
+	me := n.cfg.Members[n.seat]
+	if n.peers, err = listen(n.cfg, me.PeerAddr); err != nil {
+		return err
+	}
+	defer n.peers.close()
+	if n.clients, err = listen(n.cfg, me.ClientAddr); err != nil {
+		return err
+	}
+	defer n.clients.close()
+	if err := n.disk.prepare(n.cfg.Self); err != nil {
+		return fmt.Errorf("prepare etcd's folder: %w", err)
+	}
+	defer n.leaveSeat()
+
+	n.becomeIdle()
+	for standing := new(standing); ; {
+		n.step(ctx, standing)
+		if !sleep(ctx, n.cfg.election()/8) {
+			return nil
+		}
+	}
+}
+
+// standing is the last verdict, and since when it has been the same.
+type standing struct {
+	verdict verdict
+	since   time.Time
+}
+
+// ripe notes a verdict, and reports whether it has stood for long enough.
+func (s *standing) ripe(v verdict, cfg Config) bool {
+	if v != s.verdict {
+		*s = standing{v, time.Now()}
+	}
+	delay := [...]time.Duration{now: 0, soon: cfg.election(), patiently: cfg.patience()}[v.haste]
+	return v.step != wait && time.Since(s.since) >= delay
+}
+
+func (n *Node) step(ctx context.Context, last *standing) {
+	if n.server != nil {
+		n.tend()
+	}
+	if n.report().Phase == led {
+		*last = standing{}
+		return
+	}
+	view := n.survey(ctx)
+	if v := view.decide(n.seat); last.ripe(v, n.cfg) && ctx.Err() == nil {
+		*last = standing{}
+		if err := n.act(ctx, v, view); err != nil && ctx.Err() == nil {
+			n.log.Warn("could not take a seat in the quorum; trying again", "err", err)
+			sleep(ctx, n.cfg.election()/2)
+		}
+	}
+}
+
+func (n *Node) act(ctx context.Context, v verdict, view view) error {
+	switch v.step {
+	case join, follow:
+		return n.copy(ctx, v, view[v.from].Cluster)
+	case found:
+		return n.found(view)
+	case stop:
+		n.log.Warn("no quorum; giving up this seat to make or join another")
+		n.becomeIdle()
+	}
+	return nil
+}
+
+// tend does the chores of a member with a seat.
+func (n *Node) tend() {
+	if n.server.hasStopped() {
+		n.log.Error("etcd stopped by itself; starting over")
+		n.becomeIdle()
+		return
+	}
+	n.server.shunRevoked()
+	if n.cold && n.server.isLed() {
+		n.cold = false
+		select {
+		case n.coldStarts <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// becomeIdle draws a new ticket. Invitations to the old one are void, because
+// we may have voted since, or our disk may no longer be the one they judged.
+func (n *Node) becomeIdle() {
+	n.leaveSeat()
+	var err error
+	if n.image, err = n.disk.read(); err != nil {
+		n.log.Error("etcd's data is damaged; going on with what could be read", "err", err)
+	}
+	n.publish(status{Phase: idle, Ticket: nonce(), Log: n.image.end(), Term: n.image.Term}, nil, nil)
+}
+
+func (n *Node) leaveSeat() {
+	server := n.server
+	n.publish(status{}, nil, nil)
+	if server != nil {
+		server.stop()
+	}
+}
+
+// takeSeat starts etcd on the staged disk.
+func (n *Node) takeSeat(cluster uint64, inv *invitation) error {
+	server, err := n.start()
+	if err != nil {
+		n.becomeIdle()
+		return err
+	}
+	if inv != nil {
+		inv = inv.openFor(n.cfg.patience())
+	}
+	n.publish(status{Phase: leaderless, Cluster: cluster}, server, inv)
+	return nil
+}
+
+func (n *Node) start() (*server, error) {
+	if err := n.disk.swap(); err != nil {
+		return nil, err
+	}
+	server, err := startServer(n.cfg, n.disk, n.peers, n.clients)
+	if errors.Is(err, errPanicked) {
+		// This disk would win the next founding too, and fail again.
+		err = errors.Join(err, n.disk.setAside())
+	}
+	return server, err
+}
+
+func (n *Node) publish(s status, server *server, inv *invitation) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.status, n.server, n.invitation = s, server, inv
+}
+
+// report returns our status as it is this instant.
+func (n *Node) report() status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s := n.status
+	s.Roster, s.Invited = n.cfg.roster(), n.invitation.tickets()
+	if n.server != nil && n.server.isLed() {
+		s.Phase = led
+	}
+	return s
+}

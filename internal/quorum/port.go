@@ -1,0 +1,138 @@
+package quorum
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+)
+
+const handshakeTimeout = 5 * time.Second
+
+// keepersOnly returns TLS settings for either end of a connection between
+// keepers. admit has the last word on the key at the other end.
+func keepersOnly(self *identity.Self, admit func(identity.ID) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{self.TLSCertificate()},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // We go by the network's key, below, and not by names.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			holder, err := self.Trust().Identify(state.PeerCertificates[0].Raw)
+			switch {
+			case err != nil:
+				return err
+			case holder.Role != identity.Keeper || self.Trust().Revoked(holder.ID):
+				return fmt.Errorf("%v is not a keeper in good standing", holder.ID)
+			}
+			return admit(holder.ID)
+		},
+	}
+}
+
+// port is one of etcd's two listening sockets. It stays bound from one run of
+// etcd to the next, and in between hangs up on everybody.
+type port struct {
+	self     *identity.Self
+	listener net.Listener
+	door     atomic.Pointer[door]
+	guests   sync.Map // *guest to identity.ID
+}
+
+func listen(cfg Config, addr string) (*port, error) {
+	if _, number, err := net.SplitHostPort(addr); err == nil && cfg.Listen.IsValid() {
+		addr = net.JoinHostPort(cfg.Listen.String(), number)
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("open a port for etcd: %w", err)
+	}
+	p := &port{self: cfg.Self, listener: listener}
+	go p.accept()
+	return p, nil
+}
+
+func (p *port) close() { _ = p.listener.Close() }
+
+func (p *port) accept() {
+	for {
+		conn, err := p.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
+			continue
+		}
+		g := &guest{conn, p}
+		secured := tls.Server(g, keepersOnly(p.self, func(id identity.ID) error {
+			p.guests.Store(g, id)
+			return nil
+		}))
+		if d := p.door.Load(); d == nil || !d.admit(secured) {
+			_ = conn.Close()
+		}
+	}
+}
+
+// open returns the listener for one run of etcd.
+func (p *port) open() net.Listener {
+	d := &door{addr: p.listener.Addr(), conns: make(chan net.Conn)}
+	d.open, d.shut = context.WithCancel(context.Background())
+	p.door.Store(d)
+	return d
+}
+
+func (p *port) evictRevoked() {
+	for g, id := range p.guests.Range {
+		if p.self.Trust().Revoked(id.(identity.ID)) {
+			_ = g.(*guest).Close()
+		}
+	}
+}
+
+// guest is a connection that its port keeps track of.
+type guest struct {
+	net.Conn
+	port *port
+}
+
+func (g *guest) Close() error {
+	g.port.guests.Delete(g)
+	return g.Conn.Close()
+}
+
+// door is a [net.Listener] that can be closed without closing its port.
+type door struct {
+	addr  net.Addr
+	conns chan net.Conn
+	open  context.Context
+	shut  context.CancelFunc
+}
+
+func (d *door) admit(conn net.Conn) bool {
+	select {
+	case d.conns <- conn:
+		return true
+	case <-d.open.Done():
+		return false
+	}
+}
+
+func (d *door) Accept() (net.Conn, error) {
+	select {
+	case conn := <-d.conns:
+		return conn, nil
+	case <-d.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (d *door) Close() error   { d.shut(); return nil }
+func (d *door) Addr() net.Addr { return d.addr }

@@ -1,0 +1,109 @@
+// Package quorum runs etcd inside a keeper, and gets it going again after any
+// mix of crashes and old, empty or damaged disks, with no help from a person.
+//
+// Raft trusts its disk, and a member cannot tell that its disk is old. So a
+// member never starts from its own disk as it finds it. It begins idle, asks the
+// others how they are, and takes its seat in one of three ways:
+//
+//   - Join. A quorum is at work without us. One of its members commits a write,
+//     which puts it past all that we ever acknowledged, and sends its database.
+//   - Found. No quorum is at work, a majority is idle, and our log is the best of
+//     theirs. We start a cluster with a new ID on that log, and invite the rest.
+//   - Follow. We are invited, and copy the founder's database and log.
+//
+// Every cluster has all members as voters from its first moment, and a member
+// is in one cluster at a time, so two can never both take writes. A member's
+// disk changes in one rename, so there is no step at which it cannot be killed.
+package quorum
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"hash/fnv"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Member is a keeper that runs etcd.
+type Member struct {
+	Peer       wire.Peer
+	PeerAddr   string // host:port where the other members reach its etcd
+	ClientAddr string // host:port where keepers do
+}
+
+// raftID is a member's number in every cluster.
+func (m Member) raftID() uint64 { return binary.BigEndian.Uint64(m.Peer.ID[:]) }
+
+// Config is the same for [New] and [Dial], which needs no Dir, Client or Listen.
+type Config struct {
+	Dir    string
+	Self   *identity.Self
+	Client *wire.Client
+	// Members must be the same on every keeper. To change it, stop all members,
+	// and start them with the new list: the best of their disks is carried over.
+	Members  []Member
+	Listen   netip.Addr // if set, listen here rather than on our addresses' own host
+	Source   netip.Addr // if set, our connections come from here
+	Deadline settings.Deadline
+	Log      *slog.Logger
+}
+
+// election is how long followers wait for a leader: up to twice this, at random.
+// It fits five times into the shortest session.
+func (c Config) election() time.Duration {
+	return min(max(time.Duration(c.Deadline)/100, 400*time.Millisecond), 1500*time.Millisecond)
+}
+
+// patience is how long a majority waits for the other members before it goes on
+// without them, and so perhaps without the best disk.
+func (c Config) patience() time.Duration {
+	return min(max(time.Duration(c.Deadline)/15, 2*time.Second), 30*time.Second)
+}
+
+func (c Config) logger() *slog.Logger { return cmp.Or(c.Log, slog.New(slog.DiscardHandler)) }
+
+// sourceHost returns Source as it would stand before a colon and a port.
+func (c Config) sourceHost() string {
+	if !c.Source.IsValid() {
+		return ""
+	}
+	return strings.TrimSuffix(netip.AddrPortFrom(c.Source, 0).String(), ":0")
+}
+
+// seat returns our index in Members, or -1.
+func (c Config) seat() int {
+	return slices.IndexFunc(c.Members, func(m Member) bool { return m.Peer.ID == c.Self.ID() })
+}
+
+// roster sums up Members, so that keepers who count majorities differently
+// never found a cluster together.
+func (c Config) roster() uint64 {
+	h := fnv.New64()
+	for _, m := range c.Members {
+		fmt.Fprintln(h, m.Peer.ID, m.PeerAddr)
+	}
+	return h.Sum64()
+}
+
+// nonce returns a random number that is not zero.
+func nonce() uint64 { return rand.Uint64() | 1 }
+
+// sleep reports whether ctx is still alive after d.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

@@ -1,0 +1,199 @@
+// Package quorumtest runs real quorums inside a test.
+package quorumtest
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/quorum"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Deadline gives the shortest timers that there are.
+const Deadline = settings.Deadline(20 * time.Second)
+
+// Cluster is the members of one quorum. Its methods take them by seat.
+type Cluster struct {
+	t       testing.TB
+	Admin   *identity.Self
+	Configs []quorum.Config
+	Nodes   []*quorum.Node // as last started
+	stops   []func()
+}
+
+// New makes keys, addresses and folders for n members, and starts none.
+func New(t testing.TB, n int) *Cluster {
+	c := &Cluster{t: t, Admin: identity.NewNetwork(), Nodes: make([]*quorum.Node, n), stops: make([]func(), n)}
+	members := make([]quorum.Member, n)
+	for i := range members {
+		self, ip := c.NewKeeper(), ownIP()
+		members[i] = quorum.Member{
+			Peer:       wire.Peer{ID: self.ID(), Addr: freeAddr(t, ip)},
+			PeerAddr:   freeAddr(t, ip),
+			ClientAddr: freeAddr(t, ip),
+		}
+		c.Configs = append(c.Configs, quorum.Config{
+			Dir:      filepath.Join(t.TempDir(), "etcd"),
+			Self:     self,
+			Members:  members,
+			Source:   ip,
+			Deadline: Deadline,
+			Log:      slog.New(slog.NewTextHandler(t.Output(), nil)).With("seat", i),
+		})
+	}
+	t.Cleanup(func() { c.Stop(c.All()...) })
+	return c
+}
+
+// Start is [New], with every member started.
+func Start(t testing.TB, n int) *Cluster {
+	c := New(t, n)
+	c.Start(c.All()...)
+	return c
+}
+
+// NewKeeper returns the key of one more keeper.
+func (c *Cluster) NewKeeper() *identity.Self { return c.Admin.Issue(identity.Keeper, identity.Grant{}) }
+
+// All returns every seat.
+func (c *Cluster) All() []int {
+	seats := make([]int, len(c.Configs))
+	for i := range seats {
+		seats[i] = i
+	}
+	return seats
+}
+
+// Start starts members, without waiting for a quorum.
+func (c *Cluster) Start(seats ...int) {
+	for _, i := range seats {
+		node, stop, err := Serve(c.Configs[i])
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		c.Nodes[i] = node
+		c.stops[i] = func() {
+			if err := stop(); err != nil {
+				c.t.Errorf("member %d: %v", i, err)
+			}
+		}
+	}
+}
+
+// Serve runs one member as a keeper would, until stop is called.
+func Serve(cfg quorum.Config) (node *quorum.Node, stop func() error, err error) {
+	cfg.Client = wire.NewClient(cfg.Self, wire.ClientOptions{Source: cfg.Source})
+	if node, err = quorum.New(cfg); err != nil {
+		return nil, nil, err
+	}
+	seat := slices.IndexFunc(cfg.Members, func(m quorum.Member) bool { return m.Peer.ID == cfg.Self.ID() })
+	listener, err := net.Listen("tcp", cfg.Members[seat].Peer.Addr)
+	if err != nil {
+		return nil, nil, err
+	}
+	server := wire.NewServer(cfg.Self, wire.ServerOptions{})
+	node.Register(server)
+
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan error, 2)
+	go func() { done <- server.Serve(ctx, listener) }()
+	go func() { done <- node.Run(ctx) }()
+	return node, func() error {
+		cancel()
+		defer cfg.Client.Close()
+		return errors.Join(<-done, <-done)
+	}, nil
+}
+
+// Stop stops those of the members that run, all at once.
+func (c *Cluster) Stop(seats ...int) {
+	var wg sync.WaitGroup
+	for _, i := range seats {
+		if stop := c.stops[i]; stop != nil {
+			c.stops[i] = nil
+			wg.Go(stop)
+		}
+	}
+	wg.Wait()
+}
+
+// Erase gives stopped members empty disks.
+func (c *Cluster) Erase(seats ...int) {
+	for _, i := range seats {
+		if err := os.RemoveAll(c.Configs[i].Dir); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+// Backup copies a stopped member's disk, and returns what puts the copy back.
+func (c *Cluster) Backup(seat int) (restore func()) {
+	backup := filepath.Join(c.t.TempDir(), "backup")
+	if err := os.CopyFS(backup, os.DirFS(c.Configs[seat].Dir)); err != nil {
+		c.t.Fatal(err)
+	}
+	return func() {
+		c.Erase(seat)
+		if err := os.Rename(backup, c.Configs[seat].Dir); err != nil {
+			c.t.Fatal(err)
+		}
+	}
+}
+
+// Dial returns the client of a keeper that is no member. It uses the members
+// in seats, or else all.
+func (c *Cluster) Dial(self *identity.Self, seats ...int) *clientv3.Client {
+	cfg := quorum.Config{Self: self, Members: c.Configs[0].Members, Deadline: Deadline}
+	if len(seats) > 0 {
+		cfg.Members = nil
+		for _, i := range seats {
+			cfg.Members = append(cfg.Members, c.Configs[0].Members[i])
+		}
+	}
+	client, err := quorum.Dial(cfg, nil)
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	c.t.Cleanup(func() { _ = client.Close() })
+	return client
+}
+
+// ownIP returns a loopback address that nobody else uses, where there are many.
+func ownIP() netip.Addr {
+	if runtime.GOOS != "linux" {
+		return netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	}
+	return netip.AddrFrom4([4]byte{127, byte(128 + rand.IntN(64)), byte(rand.IntN(256)), byte(1 + rand.IntN(254))})
+}
+
+var ports atomic.Uint32
+
+// freeAddr stays below the ports that the system hands to outgoing connections,
+// so that none is taken while its member is stopped.
+func freeAddr(t testing.TB, ip netip.Addr) string {
+	for range 1000 {
+		addr := netip.AddrPortFrom(ip, uint16(20000+ports.Add(1)%10000)).String()
+		if l, err := net.Listen("tcp", addr); err == nil {
+			_ = l.Close()
+			return addr
+		}
+	}
+	t.Fatalf("no free port on %v", ip)
+	return ""
+}
