@@ -70,13 +70,10 @@ func search(list group.List, offset int64) (i int, taken bool) {
 	})
 }
 
-// end returns the offset just past a file's slot.
-func end(p group.Place) int64 { return p.Offset + p.Entry.Layout().Span() }
-
 // fit returns where in list a place would go, and whether there is room for it.
 func fit(list group.List, p group.Place) (i int, ok bool) {
 	i, _ = search(list, p.Offset)
 	return i, len(list) < group.MaxFiles &&
-		(i == 0 || end(list[i-1]) <= p.Offset) &&
-		(i == len(list) || end(p) <= list[i].Offset)
+		(i == 0 || list[i-1].End() <= p.Offset) &&
+		(i == len(list) || p.End() <= list[i].Offset)
 }

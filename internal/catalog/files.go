@@ -77,7 +77,7 @@ func (c *Catalog) Totals() Totals {
 		if rec := c.state.group(id).value; rec != nil && rec.Stage == group.Open {
 			t.Files += int64(len(list))
 			t.Bytes += c.state.entries.bytes[id]
-			t.SlotBytes += end(list[len(list)-1]) * int64(rec.Code.N)
+			t.SlotBytes += list[len(list)-1].End() * int64(rec.Code.N)
 		}
 	}
 	return t

@@ -7,7 +7,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/slot"
 )
 
 // Seal fixes a group's packing list: exactly its committed entries, and those
@@ -58,5 +57,5 @@ func (c *Catalog) planSeal(t *txn, rec *group.Record, extra group.List, change f
 
 // belongs reports whether a place could be in a group's packing list at all.
 func belongs(p group.Place, rec *group.Record) bool {
-	return p.Entry.Code == rec.Code && p.Entry.Validate() == nil && p.Offset >= 0 && p.Offset%slot.Align == 0
+	return p.Entry.Code == rec.Code && p.Validate() == nil
 }

@@ -1,0 +1,262 @@
+package catalog_test
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// twoKeepers share a quorum of one.
+func twoKeepers(t *testing.T) (a, b *keeper) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	return startKeeper(t, c), startKeeper(t, c)
+}
+
+func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
+	a, b := twoKeepers(t)
+	rec, list := a.open(), files(100)
+	check := func() {
+		t.Helper()
+		b.sync()
+		want := catalog.Totals{Files: 100, Bytes: 100 * fileSize, Groups: 1, SlotBytes: 3 * list[99].End()}
+		for _, k := range []*keeper{a, b} {
+			k.wantFiles(rec.ID, list)
+			if k.Totals() != want || k.Usage(operator) != want.Bytes || len(k.Unindexed()) > 0 {
+				t.Fatalf("totals %+v, usage %d, unindexed %v; want %+v", k.Totals(), k.Usage(operator), k.Unindexed(), want)
+			}
+		}
+	}
+	a.commit(rec, list)
+	check()
+
+	wantErr(t, "roll up an open group", a.RollUp(t.Context(), rec.ID), catalog.ErrConflict)
+	sealed, err := b.Seal(t.Context(), rec.ID, nil, nil)
+	must(t, err)
+	if sealed.Stage != group.Sealed || sealed.Contents != list.Contents() {
+		t.Fatalf("sealed as %+v", sealed)
+	}
+	a.sync()
+	check()
+
+	must(t, a.RollUp(t.Context(), rec.ID))
+	check()
+	left, err := a.opts.Etcd.Get(t.Context(), "e", clientv3.WithPrefix(), clientv3.WithCountOnly())
+	if must(t, err); left.Count != 0 {
+		t.Errorf("%d entries are still in etcd", left.Count)
+	}
+}
+
+func TestCommitCanBeRepeatedAndIsChargedOnce(t *testing.T) {
+	a, _ := twoKeepers(t)
+	rec, list := a.open(), files(3)
+	a.commit(rec, slices.Concat(list, list))
+	a.commit(rec, list)
+	a.rollUp(rec.ID)
+	a.commit(rec, list)
+	a.wantFiles(rec.ID, list)
+	if got := a.Usage(operator); got != 3*fileSize {
+		t.Errorf("usage is %d", got)
+	}
+}
+
+func TestCommitNeedsOurOwnUnchangedOpenGroup(t *testing.T) {
+	a, b := twoKeepers(t)
+	ctx, rec, list := t.Context(), a.open(), files(2)
+	a.commit(rec, list[:1])
+	b.sync()
+	wantErr(t, "another keeper's group", b.Commit(ctx, rec, list[1], operator), catalog.ErrConflict)
+	wantErr(t, "a place that is taken", a.Commit(ctx, rec, files(1)[0], operator), catalog.ErrConflict)
+
+	changed, err := b.UpdateGroup(ctx, rec.ID, func(r *group.Record) error { r.Seats[0].Host = 4; return nil })
+	must(t, err)
+	wantErr(t, "a group that has changed", a.Commit(ctx, rec, list[1], operator), catalog.ErrConflict)
+
+	_, err = b.Seal(ctx, rec.ID, nil, nil)
+	must(t, err)
+	wantErr(t, "a sealed group", a.Commit(ctx, changed, list[1], operator), catalog.ErrConflict)
+	a.wantFiles(rec.ID, list[:1])
+}
+
+func TestASealThatRacesCommitsHoldsExactlyThoseAcknowledged(t *testing.T) {
+	a, b := twoKeepers(t)
+	for range 10 {
+		rec, list := a.open(), files(group.MaxFiles)
+		const writers = 8
+		errs, underWay := make([]error, len(list)), make(chan struct{}, len(list))
+		var wg sync.WaitGroup
+		for w := range writers {
+			wg.Go(func() {
+				for i := w; i < len(list); i += writers {
+					errs[i] = a.Commit(t.Context(), rec, list[i], operator)
+					underWay <- struct{}{}
+				}
+			})
+		}
+		<-underWay
+		sealed, err := b.Seal(t.Context(), rec.ID, nil, nil)
+		wg.Wait()
+		must(t, err)
+
+		var acknowledged group.List
+		for i, err := range errs {
+			if err == nil {
+				acknowledged = append(acknowledged, list[i])
+			} else {
+				wantErr(t, "a late commit", err, catalog.ErrConflict)
+			}
+		}
+		if sealed.Contents != acknowledged.Contents() {
+			t.Fatalf("sealed with %d files, but %d were acknowledged", sealed.Contents.Files, len(acknowledged))
+		}
+		b.wantFiles(rec.ID, acknowledged)
+	}
+}
+
+func TestSealTakesAFullGroupOfExtrasButNoneThatClash(t *testing.T) {
+	a, b := twoKeepers(t)
+	rec, list := a.open(), files(group.MaxFiles+10)
+	a.commit(rec, list[:5])
+	misaligned := list[9]
+	misaligned.Offset++
+	extra := slices.Concat(files(3), group.List{misaligned}, list[2:])
+	sealed, err := b.Seal(t.Context(), rec.ID, extra, func(r *group.Record) { r.Seats[0].Since = r.Version })
+	must(t, err)
+	if want := list[:group.MaxFiles]; sealed.Contents != want.Contents() || sealed.Seats[0].Since != 2 {
+		t.Fatalf("sealed as %+v", sealed)
+	}
+	again, err := a.Seal(t.Context(), rec.ID, nil, func(r *group.Record) { r.Seats = nil })
+	if must(t, err); again.Version != sealed.Version || len(again.Seats) != 3 {
+		t.Errorf("a second seal changed the record to %+v", again)
+	}
+	a.wantFiles(rec.ID, list[:group.MaxFiles])
+}
+
+func TestFindNeverMissesAFileThatIsBeingRolledUp(t *testing.T) {
+	a, b := twoKeepers(t)
+	for range 20 {
+		rec, list := a.open(), files(20)
+		a.commit(rec, list)
+		b.sync()
+		var wg sync.WaitGroup
+		wg.Go(func() { a.rollUp(rec.ID) })
+		for done := false; !done; {
+			now, _ := b.Group(rec.ID)
+			done = now.Stage == group.RolledUp
+			b.wantFiles(rec.ID, list)
+		}
+		wg.Wait()
+	}
+}
+
+func TestAdoptedGroupsComeWithTheirLists(t *testing.T) {
+	a, b := twoKeepers(t)
+	list := files(group.MaxFiles)
+	rec := &group.Record{ID: group.NewID(), Code: code, Stage: group.Sealed, Contents: list.Contents(), Seats: seats(1, group.Vacant, 3)}
+	if a.CreateGroup(t.Context(), rec, list[1:]) == nil {
+		t.Fatal("took a list that does not match")
+	}
+	must(t, a.CreateGroup(t.Context(), rec, list))
+	must(t, b.CreateGroup(t.Context(), rec, list))
+	b.wantFiles(rec.ID, list)
+
+	other := rec.Clone()
+	other.Seats[1].Host = 2
+	wantErr(t, "another record under the same ID", b.CreateGroup(t.Context(), other, list), catalog.ErrConflict)
+}
+
+func TestUpdateGroupLosesNoChangeAndKeepsTheReverseIndex(t *testing.T) {
+	a, b := twoKeepers(t)
+	rec := a.open()
+	var wg sync.WaitGroup
+	for i, k := range []*keeper{a, b} {
+		wg.Go(func() {
+			for range 10 {
+				if _, err := k.UpdateGroup(t.Context(), rec.ID, func(r *group.Record) error { r.Seats[i].Host += 10; return nil }); err != nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	wg.Wait()
+	a.sync()
+	if got, _ := a.Group(rec.ID); got.Version != 21 || !slices.Equal(got.Seats, seats(101, 102, 3)) {
+		t.Fatalf("ended as %+v", got)
+	}
+	for host, want := range map[group.HostNum][]group.ID{1: nil, 92: nil, 3: {rec.ID}, 101: {rec.ID}} {
+		if got := a.GroupsOf(host); !slices.Equal(got, want) || a.ShelfCount(host) != len(want) {
+			t.Errorf("host %d is in %v, want %v", host, got, want)
+		}
+	}
+}
+
+func TestUpdateGroupRefuses(t *testing.T) {
+	a, b := twoKeepers(t)
+	ctx, rec := t.Context(), a.open()
+	host, err := a.AddHost(ctx, catalog.Host{Peer: wire.Peer{ID: identity.ID{7}}, Standing: wire.Gone})
+	must(t, err)
+	nothing := func(*group.Record) error { return nil }
+	_, err = a.UpdateGroup(ctx, rec.ID, nothing, host)
+	must(t, err)
+
+	_, err = b.UpdateHost(ctx, host.Num, func(h *catalog.Host) error { h.Standing = wire.Good; return nil })
+	must(t, err)
+	_, err = a.UpdateGroup(ctx, rec.ID, nothing, host)
+	wantErr(t, "a host that came back", err, catalog.ErrConflict)
+	_, err = a.UpdateGroup(ctx, group.NewID(), nothing)
+	wantErr(t, "an unknown group", err, catalog.ErrConflict)
+	mine := errors.New("mine")
+	_, err = a.UpdateGroup(ctx, rec.ID, func(*group.Record) error { return mine })
+	wantErr(t, "a change that fails", err, mine)
+	if _, err = a.UpdateGroup(ctx, rec.ID, func(r *group.Record) error { r.Stage = group.RolledUp; return nil }); err == nil {
+		t.Error("closed a group without sealing it")
+	}
+	if got, _ := a.Group(rec.ID); got.Version != 2 {
+		t.Errorf("version is %d after one write", got.Version)
+	}
+}
+
+func TestEachHostGetsOneNumber(t *testing.T) {
+	a, b := twoKeepers(t)
+	const n = 20
+	var wg sync.WaitGroup
+	for i := range n {
+		for _, k := range []*keeper{a, b} {
+			wg.Go(func() {
+				id := identity.ID{byte(i + 1)}
+				if h, err := k.AddHost(t.Context(), catalog.Host{Peer: wire.Peer{ID: id}}); err != nil || h.Peer.ID != id {
+					t.Errorf("added as %+v, %v", h, err)
+				}
+			})
+		}
+	}
+	wg.Wait()
+	if hosts := a.Hosts(); len(hosts) != n || hosts[n-1].Num != n || !slices.Equal(hosts, b.Hosts()) {
+		t.Errorf("hosts are %+v and %+v", hosts, b.Hosts())
+	}
+}
+
+func TestRevocationsOnlyGrow(t *testing.T) {
+	a, b := twoKeepers(t)
+	admin := identity.NewNetwork()
+	revoke := func(k *keeper, keys ...identity.ID) error {
+		return k.Revoke(t.Context(), identity.Sign(admin, identity.Revocations{Keys: keys}))
+	}
+	x, y, z := identity.ID{1}, identity.ID{2}, identity.ID{3}
+	must(t, revoke(a, x))
+	must(t, revoke(b, x, y))
+	must(t, revoke(a, x))
+	wantErr(t, "a list made from an old copy", revoke(a, x, z), catalog.ErrConflict)
+	if got, err := a.Revocations().Peek(); err != nil || !slices.Equal(got.Keys, []identity.ID{x, y}) {
+		t.Errorf("revoked %v, %v", got.Keys, err)
+	}
+}
