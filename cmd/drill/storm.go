@@ -58,7 +58,7 @@ With --dir the filled swarm is kept, and the next storm there reuses it.`,
 	f.Var(&p.ShelfSize, "shelf-size", "at which a group is full; 0 is in proportion to the target's")
 
 	f.Var(&p.Link, "link", "of each host and each restore, up and down")
-	f.DurationVar(&p.Queue, "queue", p.Queue, "how much a link buffers before it drops")
+	f.Var(&p.Queue, "queue", "that a link buffers before it drops")
 	f.BoolVar(&p.Unconfigured, "unconfigured", p.Unconfigured, "do not tell the hosts their limits")
 	f.Float64Var(&p.SlowShare, "slow-share", p.SlowShare, "`share` of the hosts that are slow")
 	f.Float64Var(&p.SlowSpeed, "slow-speed", p.SlowSpeed, "their `share` of the usual link")

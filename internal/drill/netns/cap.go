@@ -1,6 +1,7 @@
 package netns
 
 import (
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -45,6 +46,22 @@ func (n *Network) Cap(links []Link, queue time.Duration) error {
 	}
 	return tc(up.script() + down.script() + `qdisc add dev lo ingress
 		filter add dev lo ingress protocol ip u32 match u32 0 0 action mirred egress redirect dev downlinks`)
+}
+
+// Overruns counts the packets that the kernel has lost, not for a cap or a
+// cut, but because this machine could not keep up.
+func (n *Network) Overruns() (int64, error) {
+	out, err := run("", "ip", "-json", "-statistics", "link", "show", "lo")
+	if err != nil {
+		return 0, err
+	}
+	var devices [1]struct {
+		Stats64 struct{ RX struct{ Dropped int64 } }
+	}
+	if err := json.Unmarshal(out, &devices); err != nil {
+		return 0, fmt.Errorf("read ip's statistics: %w", err)
+	}
+	return devices[0].Stats64.RX.Dropped, nil
 }
 
 // shaper writes the tc script for one direction: a class for each address,

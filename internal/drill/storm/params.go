@@ -31,10 +31,10 @@ type Params struct {
 	ShelfSize unit.Size // zero for the target's proportion
 
 	Link         unit.Rate
-	Queue        time.Duration // what a link buffers before it drops
-	Unconfigured bool          // hosts are not told their limits
-	SlowShare    float64       // of the hosts
-	SlowSpeed    float64       // of Link
+	Queue        unit.Size // what Link buffers before it drops; a slow one, in proportion
+	Unconfigured bool      // hosts are not told their limits
+	SlowShare    float64   // of the hosts
+	SlowSpeed    float64   // of Link
 
 	Calm   float64 // before the first loss
 	Random float64 // the share of hosts that leaves; zero for one region
@@ -68,15 +68,16 @@ func TrueWeight() Params {
 			K: 8, N: 24, MinSize: 64 * unit.KiB, MeanSize: 2 * unit.MiB,
 		},
 		Weight: 6.7, // 150 GB on 100 Mbit/s and 30 minutes
-		Link:   1500 * unit.Kbit, Queue: 200 * time.Millisecond, SlowShare: 0.05, SlowSpeed: 0.2,
-		Calm: 0.5, Over: 1.0 / 3, GiveUp: 12,
+		Link:   1500 * unit.Kbit, SlowShare: 0.05, SlowSpeed: 0.2,
+		Queue: 192 * unit.KiB, // TCP counts in packets, so this is not scaled: 16 ms of the target's link
+		Calm:  0.5, Over: 1.0 / 3, GiveUp: 12,
 		Restores: 3, FetchShare: 0.02, StoreShare: 0.01, FetchMax: 256 * unit.KiB, StoreMax: 256 * unit.KiB,
 	}
 }
 
 func (p Params) validate() error {
 	switch {
-	case p.Deadline <= 0 || p.Link <= 0 || p.Weight <= 0 || p.Calm <= 0 || p.GiveUp <= 0 || p.Regions <= 0:
+	case p.Deadline <= 0 || p.Link < unit.Kbit || p.Weight <= 0 || p.Calm <= 0 || p.GiveUp <= 0 || p.Regions <= 0:
 		return errors.New("--deadline, --link, --weight, --calm, --give-up and --regions must be above zero")
 	case p.K <= 0 || p.N <= p.K:
 		return errors.New("--k must be above zero and below --n")

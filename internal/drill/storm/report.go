@@ -21,6 +21,8 @@ type Report struct {
 	CPU        time.Duration // of all the product's processes, likewise
 	PeakMemory int64         // of any one host, likewise
 
+	Overruns int64 // packets lost by a machine that could not keep up
+
 	Calm, Storm   Service
 	FailedFetches []error
 
@@ -35,6 +37,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	perHost := r.Held / int64(p.Hosts)
 	line("swarm", "%d hosts on %v, deadline %v, %s %d-of-%d, seed %d", p.Hosts, p.Link, p.Deadline, cmp.Or(p.Code, "default code"), p.K, p.N, p.Seed)
+	if r.Overruns > 0 {
+		line("warning", "this machine was too busy, and lost %d packets that the links would have carried", r.Overruns)
+	}
 	line("weight", "%.2f deadlines of link (%d MB a host)", ratio(perHost, int64(p.Link.In(p.Deadline))), perHost/1e6)
 	line("loss", "%d hosts over %v: %d slots, of which %d healed (%d MB)", r.Left, p.deadlines(p.Over).Round(time.Second), r.Lost, r.Lost-r.Unhealed, r.HealedBytes/1e6)
 	line("fetch p99 calm", "%s", r.Calm.fetches())

@@ -29,7 +29,8 @@ func (r *run) capLinks(ctx context.Context) (err error) {
 	for i := range r.Restores {
 		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: r.Link, Down: r.Link})
 	}
-	if err := r.network.Cap(links, r.Queue); err != nil {
+	queue := time.Duration(ratio(r.Queue, r.Link.In(time.Second)) * float64(time.Second))
+	if err := r.network.Cap(links, queue); err != nil {
 		return err
 	}
 	if r.betweenHosts, err = r.network.Count(swarm.IPs(hosts...), swarm.IPs(hosts...)); err != nil {

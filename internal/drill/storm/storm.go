@@ -141,6 +141,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	report.Healing = r.ledger.healing(healed.at)
 	report.Calm, report.Storm = r.traffic.service(warm.at, calm.at, false), r.traffic.service(calm.at, healed.at, true)
 	report.Calm.Restore, report.Storm.Restore = r.slowestRestore(warm, calm), r.slowestRestore(calm, healed)
+	report.Overruns = healed.overruns - warm.overruns
 	report.FailedFetches = r.traffic.failedFetches()
 	report.Span, report.CPU = healed.at.Sub(calm.at), healed.cpu-calm.cpu
 	report.Wire, report.PeakMemory = healed.wire-calm.wire, r.peakMemory
@@ -174,11 +175,15 @@ type reading struct {
 	at       time.Time
 	cpu      time.Duration
 	wire     int64
+	overruns int64
 	restored []int64 // by each operator
 }
 
 func (r *run) read() (now reading, err error) {
 	now.cpu = r.swarm.CPU()
+	if now.overruns, err = r.network.Overruns(); err != nil {
+		return now, err
+	}
 	now.wire, err = r.betweenHosts.Bytes()
 	now.at = time.Now()
 	for _, operator := range r.restorers {
