@@ -34,6 +34,8 @@ type Node struct {
 	FirstPID int            `json:"pid"`
 	Argv     []string       `json:"argv"`
 
+	env []string // as dev set it; nil for the drill's own
+
 	mu      sync.Mutex
 	process *process
 	spent   time.Duration // by the processes that the drill has killed
@@ -87,7 +89,7 @@ func (n *Node) RestartAs(argv []string) error {
 	if err := n.kill(); err != nil {
 		return err
 	}
-	p, err := spawn(argv, filepath.Join(n.Dir, "drill.log"))
+	p, err := spawn(argv, n.env, filepath.Join(n.Dir, "drill.log"))
 	if err != nil {
 		return fmt.Errorf("restart %v: %w", n, err)
 	}

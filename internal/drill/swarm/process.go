@@ -27,14 +27,14 @@ type process struct {
 }
 
 // spawn starts a child that, on Linux, cannot outlive the drill.
-func spawn(argv []string, log string) (*process, error) {
+func spawn(argv, env []string, log string) (*process, error) {
 	out, err := os.OpenFile(log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
 	}
 	defer out.Close()
 	cmd := exec.Command(argv[0], argv[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = out, out, tiedToParent()
+	cmd.Env, cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = env, out, out, tiedToParent()
 	started, exited := make(chan error), make(chan struct{})
 	go func() {
 		runtime.LockOSThread() // The tie is to this thread.

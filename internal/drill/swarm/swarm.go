@@ -42,7 +42,7 @@ func (o Options) argv() []string {
 	add("--keepers", o.Keepers != 0, o.Keepers)
 	add("--regions", o.Regions != 0, o.Regions)
 	add("--deadline", o.Deadline != 0, o.Deadline)
-	add("--link", o.Link != 0, o.Link)
+	add("--link", true, o.Link) // or a resumed swarm would keep its last
 	add("--host-space", o.HostSpace != 0, o.HostSpace)
 	add("--shelf-size", o.ShelfSize != 0, o.ShelfSize)
 	add("--code", o.Code != "", o.Code)
@@ -89,7 +89,7 @@ func Start(ctx context.Context, o Options) (_ *Swarm, err error) {
 	// The last run's listing must not pass for this one's.
 	listing := filepath.Join(s.Dir, "swarm.json")
 	stale, _ := os.Stat(listing)
-	if s.dev, err = spawn(o.argv(), filepath.Join(s.Dir, "dev.log")); err != nil {
+	if s.dev, err = spawn(o.argv(), nil, filepath.Join(s.Dir, "dev.log")); err != nil {
 		return nil, err
 	}
 	err = s.dev.await(ctx, func() bool {
@@ -123,6 +123,7 @@ func (s *Swarm) read(listing string) error {
 	}
 	for _, n := range s.Nodes {
 		n.process = adopt(n.FirstPID)
+		n.env = n.process.environment()
 	}
 	return nil
 }

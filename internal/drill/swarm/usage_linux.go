@@ -13,41 +13,35 @@ func tiedToParent() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM, Setpgid: true}
 }
 
-func stat(pid int) procfs.ProcStat {
-	proc, err := procfs.NewProc(pid)
-	if err != nil {
-		return procfs.ProcStat{}
+// read returns what /proc says of a process, or zero if it has gone.
+func read[T any](pid int, file func(procfs.Proc) (T, error)) (value T) {
+	if proc, err := procfs.NewProc(pid); err == nil {
+		value, _ = file(proc)
 	}
-	s, _ := proc.Stat()
-	return s
+	return value
 }
 
 // isZombie reports whether all threads have ended, but nobody has waited for them.
 func isZombie(pid int) bool {
-	s := stat(pid)
-	return s.State == "Z" && s.NumThreads <= 1
+	stat := read(pid, procfs.Proc.Stat)
+	return stat.State == "Z" && stat.NumThreads <= 1
 }
 
-func (p *process) cpu() time.Duration {
+// livePID returns a number that names no process once this one has ended.
+func (p *process) livePID() int {
 	if !p.running() {
 		return 0
 	}
-	return time.Duration(stat(p.Pid).CPUTime() * float64(time.Second))
+	return p.Pid
 }
 
-func (p *process) memory() int64 { return int64(p.status().RssAnon) }
+func (p *process) environment() []string { return read(p.livePID(), procfs.Proc.Environ) }
+
+func (p *process) cpu() time.Duration {
+	return time.Duration(read(p.livePID(), procfs.Proc.Stat).CPUTime() * float64(time.Second))
+}
+
+func (p *process) memory() int64 { return int64(read(p.livePID(), procfs.Proc.NewStatus).RssAnon) }
 
 // peakMemory counts mapped files too.
-func (p *process) peakMemory() int64 { return int64(p.status().VmHWM) }
-
-func (p *process) status() procfs.ProcStatus {
-	if !p.running() {
-		return procfs.ProcStatus{}
-	}
-	proc, err := procfs.NewProc(p.Pid)
-	if err != nil {
-		return procfs.ProcStatus{}
-	}
-	s, _ := proc.NewStatus()
-	return s
-}
+func (p *process) peakMemory() int64 { return int64(read(p.livePID(), procfs.Proc.NewStatus).VmHWM) }
