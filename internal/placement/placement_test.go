@@ -1,0 +1,127 @@
+package placement
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+var code = erasure.Code{K: 8, N: 24, D: 8}
+
+// network deals hosts out over machines and regions.
+func network(hosts, machines, regions int) []Host {
+	all := make([]Host, hosts)
+	for i := range all {
+		all[i] = Host{Num: group.HostNum(i + 1), Machine: fmt.Sprint(i % machines), Region: fmt.Sprint(i % regions), Weight: 1}
+	}
+	return all
+}
+
+func TestGroupsKeepTheTightestLimitsThatTheShapeAllows(t *testing.T) {
+	for _, c := range []struct{ hosts, machines, regions, perMachine, perRegion int }{
+		{1000, 1000, 20, 1, 4},
+		{48, 48, 12, 1, 4},
+		{24, 24, 6, 1, 4},
+		{48, 48, 3, 1, 8},
+		{100, 10, 10, 3, 4},
+		{30, 1, 1, 24, 24},
+	} {
+		t.Run(fmt.Sprint(c.hosts, c.machines, c.regions), func(t *testing.T) {
+			hosts := network(c.hosts, c.machines, c.regions)
+			l := Tightest(code, hosts)
+			if l.PerMachine != c.perMachine || l.PerRegion != c.perRegion {
+				t.Fatalf("limits are %+v", l)
+			}
+			pool, rng := NewPool(hosts), rand.New(rand.NewPCG(1, 2))
+			for range 200 {
+				chosen, ok := pool.Fill(rng, l, nil, code.N, nil)
+				nums, machines, regions := map[group.HostNum]int{}, map[string]int{}, map[string]int{}
+				for _, h := range chosen {
+					nums[h.Num]++
+					machines[h.Machine]++
+					regions[h.Region]++
+					if machines[h.Machine] > c.perMachine || regions[h.Region] > c.perRegion {
+						t.Fatalf("too many share with %+v", h)
+					}
+				}
+				if !ok || len(nums) != code.N {
+					t.Fatalf("got %d distinct hosts", len(nums))
+				}
+			}
+		})
+	}
+}
+
+func TestTooFewHostsIsARefusalNotAThinnerGroup(t *testing.T) {
+	hosts := network(48, 48, 12)
+	idle := func(h Host) bool { return h.Num <= 23 }
+	if got, ok := NewPool(hosts).Fill(rand.New(rand.NewPCG(1, 2)), Tightest(code, hosts), nil, code.N, idle); ok {
+		t.Fatalf("filled a group with %d hosts", len(got))
+	}
+}
+
+func TestARushOfNewcomersGetsLittleMoreThanItsShare(t *testing.T) {
+	hosts := network(1000, 1000, 20)
+	for i := range 100 {
+		hosts[i].Newcomer, hosts[i].Weight = true, 1000
+	}
+	chosen, _ := NewPool(hosts).Fill(rand.New(rand.NewPCG(1, 2)), Tightest(code, hosts), nil, code.N, nil)
+	newcomers := 0
+	for _, h := range chosen {
+		if h.Newcomer {
+			newcomers++
+		}
+	}
+	if newcomers != 4 {
+		t.Fatalf("%d newcomers in the group, want 4", newcomers)
+	}
+}
+
+func TestDrawsFollowTheWeights(t *testing.T) {
+	hosts := network(1000, 1000, 1000)
+	hosts[0].Weight = 3
+	// With so few eligible, most draws fall through to the scan, which must be as fair.
+	for _, eligible := range []group.HostNum{2, 1000} {
+		pool, rng, first, second := NewPool(hosts), rand.New(rand.NewPCG(1, 2)), 0.0, 0.0
+		for first+second < 4000 {
+			switch h, _ := pool.Draw(rng, Ideal(code), nil, func(h Host) bool { return h.Num <= eligible }); h.Num {
+			case 1:
+				first++
+			case 2:
+				second++
+			}
+		}
+		if math.Abs(first/second-3) > 0.4 {
+			t.Errorf("with %d eligible, the heavier host was drawn %.2f times as often", eligible, first/second)
+		}
+	}
+}
+
+func TestTheScarcerOfDiskAndLinkSetsTheWeight(t *testing.T) {
+	typical := Typical([]Means{{100, 10}, {100, 0}, {0, 10}, {1 << 60, 1 << 60}})
+	for m, want := range map[Means]float64{
+		{100, 10}: 1, {100, 2}: 0.2, {50, 100}: 0.5, {100, 0}: 1, {0, 10}: 0, {1 << 60, 1 << 60}: 2,
+	} {
+		if got := Weigh(m, typical); got != want {
+			t.Errorf("%+v weighs %v, want %v", m, got, want)
+		}
+	}
+}
+
+func TestShelfSize(t *testing.T) {
+	const link, move = 100e6 / 8, 90 * time.Second
+	if got := ShelfSize(150e9, link, 1.875, move); got != 256<<20 {
+		t.Errorf("at the target: %d", got)
+	}
+	if got := ShelfSize(150e9, link, 8, move); got != link*90/8 {
+		t.Errorf("at the target, with Reed-Solomon: %d", got)
+	}
+	if got := ShelfSize(0, 0, 8, move); got != 2<<20 {
+		t.Errorf("in an empty swarm: %d", got)
+	}
+}

@@ -1,0 +1,73 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+)
+
+// Pool is a set of hosts to draw from. It never changes, so it can be shared.
+type Pool struct {
+	hosts []Host
+	upTo  []float64 // running total of their weights
+}
+
+// NewPool returns a pool of those hosts that have any weight.
+func NewPool(hosts []Host) *Pool {
+	p, total := &Pool{}, 0.0
+	for _, h := range hosts {
+		if h.Weight > 0 {
+			total += h.Weight
+			p.hosts, p.upTo = append(p.hosts, h), append(p.upTo, total)
+		}
+	}
+	return p
+}
+
+// Len returns the number of hosts in the pool.
+func (p *Pool) Len() int { return len(p.hosts) }
+
+// Draw returns a random host that may join those seated and, unless ok is nil,
+// is ok. It fails only if there is none.
+func (p *Pool) Draw(rng *rand.Rand, l Limits, seated []Host, ok func(Host) bool) (Host, bool) {
+	if len(p.hosts) == 0 {
+		return Host{}, false
+	}
+	fits := func(h Host) bool { return (ok == nil || ok(h)) && l.Admits(seated, h) }
+
+	// In a large network nearly every host fits, and a few blind draws do.
+	for range 16 {
+		i, _ := slices.BinarySearch(p.upTo, rng.Float64()*p.upTo[len(p.upTo)-1])
+		if fits(p.hosts[i]) {
+			return p.hosts[i], true
+		}
+	}
+	var chosen Host
+	total := 0.0
+	for _, h := range p.hosts {
+		if fits(h) {
+			if total += h.Weight; rng.Float64()*total <= h.Weight {
+				chosen = h
+			}
+		}
+	}
+	return chosen, total > 0
+}
+
+// Fill returns count hosts that may all join those seated.
+func (p *Pool) Fill(rng *rand.Rand, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
+	// Early draws can shut out later ones when machines span regions.
+	for range 8 {
+		all := slices.Clone(seated)
+		for len(all) < len(seated)+count {
+			h, found := p.Draw(rng, l, all, ok)
+			if !found {
+				break
+			}
+			all = append(all, h)
+		}
+		if len(all) == len(seated)+count {
+			return all[len(seated):], true
+		}
+	}
+	return nil, false
+}
