@@ -1,0 +1,62 @@
+// Package judge decides what a host's answers and silences mean. It does no
+// I/O and reads no clock.
+//
+// Covering for a host is not accusing it. Silence and lateness move shelves,
+// and only after the grace. Only evidence bans.
+package judge
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/settings"
+)
+
+// Time is a moment, told two ways.
+type Time struct {
+	// Real is steady time since 1970. It paces pings and challenges.
+	Real time.Duration
+	// Fair counts only the time in which the keeper was fit to judge. Hosts are
+	// held to it, so a keeper's own trouble counts against nobody.
+	Fair time.Duration
+}
+
+// Clock keeps fair time.
+type Clock struct {
+	deadline settings.Deadline
+	now      Time
+	unfit    time.Duration // length of the present break
+}
+
+// NewClock returns a clock that starts at the given real time.
+func NewClock(d settings.Deadline, real time.Duration) *Clock {
+	return &Clock{deadline: d, now: Time{Real: real}}
+}
+
+// Now returns the time of the last tick.
+func (c *Clock) Now() Time { return c.now }
+
+// Tick moves the clock on, and should be called at least once a beat. A tick
+// that comes much later shows that the keeper was paused or starved.
+//
+// It reports the end of a break so long that hosts could have come and gone
+// unseen. Every host must then be excused.
+func (c *Clock) Tick(real time.Duration, fit bool) (excuse bool) {
+	gap := real - c.now.Real
+	c.now.Real = real
+	if !fit || gap > 3*c.deadline.Beat() {
+		c.unfit += gap
+		return false
+	}
+	c.now.Fair += gap
+	excuse = c.unfit > c.deadline.Grace()/4
+	c.unfit = 0
+	return excuse
+}
+
+// ShouldRest reports whether the keeper has been unfit for so long that it
+// should give its hosts to others.
+func (c *Clock) ShouldRest() bool { return c.unfit > c.deadline.Grace()/2 }
+
+// Blind reports whether a keeper should suspect itself: of its hosts, it misses
+// more than a third that no witness has confirmed to be silent.
+func Blind(hosts, unconfirmed int) bool { return unconfirmed >= 2 && 3*unconfirmed > hosts }

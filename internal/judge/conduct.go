@@ -1,0 +1,106 @@
+package judge
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+// Outcome is how a challenge, or a trial, ended.
+type Outcome uint8
+
+// The outcomes.
+const (
+	Void     Outcome = iota // the keeper could not finish it; it is asked again
+	Excused                 // there was nothing to prove
+	Passed                  // in time or late, inside the grace
+	Admitted                // the host owned up to a loss
+	Stalled                 // no answer in the grace, from a host that was there
+	Lied                    // bytes that fail the root. Honest hosts check before they send
+)
+
+// Loss reports whether the shelf must move.
+func (o Outcome) Loss() bool { return o >= Admitted }
+
+func (o Outcome) String() string {
+	return [...]string{"void", "excused", "passed", "admitted", "stalled", "lied"}[o]
+}
+
+const (
+	// BanAt is how many shelves a host may be caught lying about. Bad memory
+	// can spoil a checked proof once; it will not do so three times unnoticed.
+	BanAt = 3
+	// maxStalls is how many stalls in a row make a host as good as silent, so
+	// that its other shelves need not each wait out a grace.
+	maxStalls = 8
+	// maxLosses is how many recent losses keep new shelves away from a host.
+	maxLosses = 3
+)
+
+type conduct struct {
+	stallsInARow int
+	losses       int
+	lastLoss     time.Duration // real
+}
+
+// Close ends a challenge that [Host.Due] returned.
+func (h *Host) Close(now Time, id group.ID, o Outcome) {
+	s := h.shelves[id]
+	s.open, s.owed = false, o == Void
+	h.open--
+	switch o {
+	case Passed:
+		s.proved, h.stallsInARow = now.Real, 0
+	case Stalled:
+		h.stallsInARow++
+	}
+	if o.Loss() {
+		h.Lost(now)
+	}
+}
+
+// Lost records that one of the host's shelves has failed. Losses seldom come
+// alone, so the others are checked early, unless that has just been done.
+func (h *Host) Lost(now Time) {
+	if now.Real-h.lastLoss > time.Duration(h.deadline) {
+		h.losses = 0
+	}
+	h.losses, h.lastLoss = h.losses+1, now.Real
+	if now.Real-h.lastHurry > h.period/2 {
+		h.Hurry()
+	}
+}
+
+// Returned records that a host that was gone is answering. It keeps what it
+// proves before the shelves have moved.
+func (h *Host) Returned(now Time) {
+	h.stallsInARow = 0
+	h.Excuse(now)
+	h.Hurry()
+}
+
+// Slow reports whether the host should get new shelves only when nobody else
+// can take them: it has lately answered late, or lost several.
+func (h *Host) Slow(now Time) bool {
+	return now.Real < h.lateUntil || h.losses >= maxLosses && now.Real-h.lastLoss < time.Duration(h.deadline)
+}
+
+const (
+	// Triers is how many hosts try a complaint.
+	Triers = 5
+	// triersToConfirm makes framing hard. If one host in fifty is crooked, a
+	// false complaint succeeds less than once in a million.
+	triersToConfirm = 4
+)
+
+// Trial returns the outcome of a complaint, given how many triers got wrong
+// bytes from the host and how many got none in time.
+func Trial(wrong, withheld int) Outcome {
+	switch {
+	case wrong >= triersToConfirm:
+		return Lied
+	case wrong+withheld >= triersToConfirm:
+		return Stalled
+	}
+	return Void
+}

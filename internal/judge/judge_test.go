@@ -1,0 +1,200 @@
+package judge
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/settings"
+)
+
+const deadline = settings.DefaultDeadline
+
+var (
+	network = settings.Network{Deadline: deadline}
+	grace   = deadline.Grace()
+	beat    = deadline.Beat()
+	period  = network.ProofPeriod()
+)
+
+// story plays a keeper with one host, a second at a time.
+type story struct {
+	clock *Clock
+	host  *Host
+}
+
+// scene is how things stand for a while.
+type scene struct {
+	answers   bool      // the host answers pings
+	witnesses Testimony // what they say when it does not
+	unfit     bool      // the keeper has no quorum
+}
+
+var (
+	calm   = scene{answers: true}
+	silent = scene{witnesses: Missed}
+)
+
+func newStory() *story {
+	s := &story{NewClock(deadline, 57*365*24*time.Hour), NewHost(7, network)}
+	s.play(time.Minute, calm, nil)
+	return s
+}
+
+func (s *story) now() Time { return s.clock.Now() }
+
+// play runs a scene for d, or until stop, and returns how long it ran.
+func (s *story) play(d time.Duration, sc scene, stop func() bool) time.Duration {
+	for elapsed := time.Duration(0); elapsed < d; elapsed += time.Second {
+		if s.clock.Tick(s.now().Real+time.Second, !sc.unfit) {
+			s.host.Excuse(s.now())
+		}
+		if s.host.Ping(s.now()) && sc.answers {
+			s.host.Heard(s.now(), s.now())
+		}
+		if s.host.Silent(s.now()) && !sc.answers {
+			s.host.Witnessed(s.now(), sc.witnesses)
+		}
+		if stop != nil && stop() {
+			return elapsed
+		}
+	}
+	return d
+}
+
+func (s *story) gone() bool { return s.host.Gone(s.now()) }
+
+func between(t *testing.T, what string, got, least, most time.Duration) {
+	t.Helper()
+	if got < least || got > most {
+		t.Errorf("%s after %v, want %v to %v", what, got, least, most)
+	}
+}
+
+func TestSilenceMovesShelvesOnlyAfterTheGrace(t *testing.T) {
+	s := newStory()
+	between(t, "gone", s.play(time.Hour, silent, s.gone), grace, grace+3*beat)
+}
+
+func TestShortSilencesDoNotAddUp(t *testing.T) {
+	s := newStory()
+	for range 10 {
+		s.play(grace-time.Second, silent, s.gone)
+		if s.play(time.Minute, calm, s.gone) < time.Minute {
+			t.Fatal("gone, though it was never silent for a grace")
+		}
+	}
+}
+
+func TestAKeeperWithoutWitnessesJudgesNobody(t *testing.T) {
+	s := newStory()
+	if s.play(time.Hour, scene{witnesses: NoWitness}, s.gone) < time.Hour {
+		t.Fatal("gone on one keeper's word")
+	}
+}
+
+func TestAHostThatHidesFromItsKeeperGetsTwoGraces(t *testing.T) {
+	s := newStory()
+	between(t, "gone", s.play(time.Hour, scene{witnesses: Reached}, s.gone), 2*grace, 2*grace+4*beat)
+}
+
+func TestTheKeepersOwnTroubleCountsAgainstNobody(t *testing.T) {
+	for name, trouble := range map[string]func(*story){
+		"no quorum": func(s *story) { s.play(time.Hour, scene{witnesses: Missed, unfit: true}, nil) },
+		"paused":    func(s *story) { s.clock.Tick(s.now().Real+time.Hour, true) },
+	} {
+		s := newStory()
+		s.play(grace*9/10, silent, nil)
+		trouble(s)
+		if s.gone() || !s.clock.ShouldRest() {
+			t.Errorf("%s: gone is %v, and should rest is %v", name, s.gone(), s.clock.ShouldRest())
+		}
+		between(t, name+": gone", s.play(time.Hour, silent, s.gone), grace, grace+3*beat)
+	}
+}
+
+func TestAStallIsALossOnlyFromAHostThatIsThere(t *testing.T) {
+	s := newStory()
+	c := s.host.Open(s.now())
+	expired := func() bool { return s.host.Expired(s.now(), c) }
+	between(t, "expired", s.play(time.Hour, calm, expired), grace, grace+4*beat)
+
+	c = s.host.Open(s.now())
+	s.play(grace*9/10, silent, expired)
+	between(t, "expired, having been away,", s.play(time.Hour, calm, expired), grace, grace*5/4)
+}
+
+func TestAHostCannotBlinkItsWayOutOfAChallenge(t *testing.T) {
+	s := newStory()
+	c, opened := s.host.Open(s.now()), s.now()
+	for !s.host.Expired(s.now(), c) && s.now().Real-opened.Real < time.Hour {
+		s.play(grace/2, silent, nil)
+		s.play(time.Minute, calm, func() bool { return !s.host.Silent(s.now()) })
+	}
+	between(t, "expired", s.now().Real-opened.Real, 2*grace, 3*grace)
+}
+
+func shelves(n int) []group.ID {
+	ids, source := make([]group.ID, n), rand.NewChaCha8([32]byte{})
+	for i := range ids {
+		source.Read(ids[i][:])
+	}
+	return ids
+}
+
+// challenge plays for d, ending each challenge as outcome says.
+func (s *story) challenge(d time.Duration, held []group.ID, outcome func(group.ID) Outcome) {
+	for end := s.now().Real + d; s.now().Real < end; s.play(beat, calm, nil) {
+		for _, id := range s.host.Due(s.now(), held) {
+			s.host.Close(s.now(), id, outcome(id))
+		}
+	}
+}
+
+func TestEveryShelfIsChallengedOnTakeoverAndThenOnceAPeriod(t *testing.T) {
+	s, held, asked := newStory(), shelves(600), map[group.ID][]time.Duration{}
+	pass := func(id group.ID) Outcome {
+		asked[id] = append(asked[id], s.now().Real)
+		return Passed
+	}
+	s.challenge(grace/2+beat, held, pass)
+	if len(asked) != len(held) || !s.host.Settled() {
+		t.Fatalf("%d of %d shelves were asked in half a grace", len(asked), len(held))
+	}
+	clear(asked)
+	s.challenge(3*period, held, pass)
+	for _, id := range held {
+		if len(asked[id]) != 3 {
+			t.Fatalf("asked %d times in three periods", len(asked[id]))
+		}
+		between(t, "asked again", asked[id][1]-asked[id][0], period-beat, period+beat)
+	}
+}
+
+func TestOneLossHasTheOtherShelvesCheckedEarly(t *testing.T) {
+	s, held := newStory(), shelves(100)
+	s.challenge(period, held, func(group.ID) Outcome { return Passed })
+	s.host.Lost(s.now())
+	asked := map[group.ID]bool{}
+	s.challenge(grace/2, held, func(id group.ID) Outcome { asked[id] = true; return Passed })
+	if len(asked) != len(held) || s.host.Slow(s.now()) {
+		t.Fatalf("%d of %d were asked; shunned for one loss: %v", len(asked), len(held), s.host.Slow(s.now()))
+	}
+}
+
+func TestAHostThatStallsOnEverythingIsAsGoodAsSilent(t *testing.T) {
+	s := newStory()
+	s.challenge(beat, shelves(600), func(group.ID) Outcome { return Stalled })
+	if !s.gone() || !s.host.Slow(s.now()) {
+		t.Fatal("it is still in good standing")
+	}
+}
+
+func TestAComplaintNeedsFourOfFiveTriers(t *testing.T) {
+	for found, want := range map[[2]int]Outcome{{5, 0}: Lied, {4, 0}: Lied, {3, 1}: Stalled, {0, 4}: Stalled, {3, 0}: Void, {1, 2}: Void} {
+		if got := Trial(found[0], found[1]); got != want {
+			t.Errorf("%d wrong and %d withheld: %v, want %v", found[0], found[1], got, want)
+		}
+	}
+}

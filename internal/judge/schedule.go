@@ -1,0 +1,135 @@
+package judge
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+// maxOpen bounds the challenges open on one host. It is generous, so that a
+// few stalled ones cannot shield the host's other shelves.
+const maxOpen = 64
+
+type schedule struct {
+	shelves   map[group.ID]*shelf
+	open      int
+	hurry     bool          // every shelf is to be owed a proof
+	lastHurry time.Duration // real
+}
+
+type shelf struct {
+	asked  time.Duration // real
+	proved time.Duration // real; zero if this keeper has not seen it
+	owed   bool          // a proof ahead of its turn
+	open   bool
+	listed bool // scratch, for forgetting shelves that have left
+}
+
+// Hurry has all the host's shelves proved ahead of their turn.
+func (h *Host) Hurry() { h.hurry = true }
+
+// Settled reports whether every shelf has been accounted for since the last hurry.
+func (h *Host) Settled() bool {
+	for _, s := range h.shelves {
+		if s.owed {
+			return false
+		}
+	}
+	return !h.hurry
+}
+
+// Due returns which of the host's shelves to challenge now. Call it once a
+// beat, and [Host.Close] each one that it returns.
+//
+// Every shelf has its turn, a fixed point in the period. Owed shelves are
+// spread over half a grace so as not to swamp the host's link, starting with
+// those whose turn a lost keeper may just have missed.
+func (h *Host) Due(now Time, held []group.ID) []group.ID {
+	h.update(now, held)
+	var due, owed []group.ID
+	for _, id := range held {
+		switch s := h.shelves[id]; {
+		case s.open:
+		case h.untilTurn(id, s.asked) <= now.Real-s.asked:
+			due = append(due, id)
+		case s.owed:
+			owed = append(owed, id)
+		}
+	}
+	from := now.Real - h.deadline.Grace()
+	slices.SortFunc(owed, func(a, b group.ID) int { return cmp.Compare(h.untilTurn(a, from), h.untilTurn(b, from)) })
+	pace := max(8, int(time.Duration(len(held))*h.deadline.Beat()/(h.deadline.Grace()/2))+1)
+	due = append(due, owed[:min(len(owed), max(0, pace-h.open))]...)
+
+	due = due[:min(len(due), maxOpen-h.open)]
+	for _, id := range due {
+		h.shelves[id].asked, h.shelves[id].open = now.Real, true
+	}
+	h.open += len(due)
+	return due
+}
+
+// update brings the list of shelves into line with the catalog's. A new shelf
+// has just passed its first proof, and can wait for its turn.
+func (h *Host) update(now Time, held []group.ID) {
+	for _, id := range held {
+		s := h.shelves[id]
+		if s == nil {
+			s = &shelf{asked: now.Real}
+			h.shelves[id] = s
+		}
+		s.listed, s.owed = true, s.owed || h.hurry
+	}
+	for id, s := range h.shelves {
+		if !s.listed && !s.open {
+			delete(h.shelves, id)
+		}
+		s.listed = false
+	}
+	if h.hurry {
+		h.hurry, h.lastHurry = false, now.Real
+	}
+}
+
+// untilTurn returns how long after t the shelf's next turn comes.
+func (h *Host) untilTurn(id group.ID, t time.Duration) time.Duration {
+	// Group IDs are random already. The odd multiplier spreads one group's hosts.
+	turn := time.Duration((binary.LittleEndian.Uint64(id[:]) + uint64(h.num)*0x9e3779b97f4a7c15) % uint64(h.period))
+	return h.period - ((t-turn)%h.period+h.period)%h.period
+}
+
+// LastProof returns the real time at which the shelf last passed, or zero.
+func (h *Host) LastProof(id group.ID) time.Duration {
+	if s := h.shelves[id]; s != nil {
+		return s.proved
+	}
+	return 0
+}
+
+// Challenge is the timer of one open challenge.
+type Challenge struct {
+	opened  Time
+	absence time.Duration
+}
+
+// Open starts the timer of a challenge.
+func (h *Host) Open(now Time) Challenge { return Challenge{now, h.Absence(now)} }
+
+// Late reports whether a challenge has been open for long enough to be written
+// down, so that another keeper would ask the same one.
+func (h *Host) Late(now Time, c Challenge) bool { return h.overdue(now, c, h.deadline.Grace()/3) }
+
+// Expired reports whether the host has had its grace to answer a challenge.
+func (h *Host) Expired(now Time, c Challenge) bool {
+	return h.overdue(now, c, h.deadline.Grace()+3*h.deadline.Beat())
+}
+
+// overdue holds only against a host that is otherwise there. Time spent silent
+// is forgiven, up to one grace, lest a host blink its way out of answering.
+func (h *Host) overdue(now Time, c Challenge, limit time.Duration) bool {
+	forgiven := min(h.Absence(now)-c.absence, h.deadline.Grace())
+	return !h.Silent(now) && now.Fair-max(c.opened.Fair, h.excused) >= limit+forgiven
+}
