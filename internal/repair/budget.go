@@ -1,0 +1,39 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/settings"
+)
+
+// Cost returns the bytes that a rebuild reads for each that it makes: d shares,
+// each a (d-k+1)th of a block. That is k for Reed-Solomon, where d is k.
+func Cost(code erasure.Code) float64 { return float64(code.D) / float64(code.D-code.K+1) }
+
+// Floor returns the least time in which links that total rate bytes a second
+// could rebuild so many lost bytes.
+func Floor(code erasure.Code, lost, rate int64) time.Duration {
+	const forever = 100 * 365 * 24 * time.Hour
+	return time.Duration(min(forever.Seconds(), float64(lost)*Cost(code)/float64(max(1, rate))) * float64(time.Second))
+}
+
+// Early reports whether to rebuild the shelves of silent hosts before the grace
+// is over, given the floor for all that is lost or at risk. Waiting saves the
+// traffic of every reboot, but a backlog this large marks the start of a storm,
+// and a storm needs the whole deadline.
+func Early(d settings.Deadline, floor time.Duration) bool { return floor > d.Grace() }
+
+// Backoff returns how long to wait after a shelf's nth failed rebuild. It is
+// short at first, as most failures are the new host's. It grows to a grace, so
+// that a file that cannot be rebuilt costs little and is never given up.
+func Backoff(d settings.Deadline, failures int) time.Duration {
+	return min(d.Grace(), d.Beat()<<min(failures, 16)/4)
+}
+
+// Patience returns how long a rebuild that keeps reporting progress may run, on
+// a host whose link takes rate bytes a second. Past that it is a trickle.
+func Patience(d settings.Deadline, code erasure.Code, bytes, rate int64) time.Duration {
+	const sharing = 8 // with its other rebuilds, with readers, and with its helpers' other work
+	return max(time.Duration(d)/3, Floor(code, bytes, rate/sharing))
+}

@@ -1,0 +1,119 @@
+// Package repair decides which shelves need rebuilding, in what order, and how
+// a group's record changes as they fail and are replaced. It does no I/O.
+package repair
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+// Presence is as much of a host's standing as repair cares about.
+type Presence uint8
+
+// The presences.
+const (
+	Here    Presence = iota
+	Silent           // confirmed by witnesses, but inside the grace
+	Leaving          // still serving
+	Gone             // or banned, or never known
+)
+
+// Holder is the state of the host in a seat.
+type Holder struct {
+	Presence Presence
+	SinceMS  int64
+}
+
+// Reason is why a shelf needs work.
+type Reason uint8
+
+// The reasons.
+const (
+	Lost      Reason = iota + 1 // it is gone or damaged
+	Departing                   // it is good, and its host wants to leave
+	Holed                       // it is good, but for some slots
+	AtRisk                      // its host is silent. It may be rebuilt, but not yet change hands
+)
+
+// Need is a shelf that needs work.
+type Need struct {
+	Shelf   group.ShelfID
+	Reason  Reason
+	SinceMS int64
+	Bytes   int64
+	// Margin is how many more of the group's shelves could be lost. Below zero,
+	// its files cannot be read from whole shelves alone.
+	Margin int
+	// Endangered groups go before all others, and do not wait for the grace.
+	Endangered bool
+}
+
+// Needs returns the work that a group needs.
+func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
+	if rec.Stage != group.Open && rec.Contents.Files == 0 {
+		return nil
+	}
+	var needs []Need
+	spare := rec.Code.N - rec.Code.K
+	margin := spare
+	for i, seat := range rec.Seats {
+		reason, since := reasonFor(TroubleOf(rec, i), holder(seat.Host))
+		if reason == 0 {
+			continue
+		}
+		if reason != Departing {
+			margin--
+		}
+		needs = append(needs, Need{Shelf: group.ShelfID{Group: rec.ID, Index: i}, Reason: reason, SinceMS: since, Bytes: rec.Contents.End})
+	}
+	for i := range needs {
+		// The storm in the brief takes over a third of the spare from one group in a thousand.
+		needs[i].Margin, needs[i].Endangered = margin, 3*margin < 2*spare
+	}
+	return needs
+}
+
+func reasonFor(t group.Trouble, h Holder) (Reason, int64) {
+	switch {
+	case t.Kind == group.Lost:
+		return Lost, t.UnixMS
+	case h.Presence == Gone:
+		return Lost, h.SinceMS
+	case h.Presence == Silent:
+		return AtRisk, h.SinceMS
+	case h.Presence == Leaving:
+		return Departing, h.SinceMS
+	case t.Kind == group.Holed:
+		return Holed, t.UnixMS
+	}
+	return 0, 0
+}
+
+// Order returns the order in which to meet needs: groups near k first, then
+// the oldest loss. Among losses less than tie apart the largest shelf goes
+// first, so that a storm ends on small ones.
+func Order(tie time.Duration) func(a, b Need) int {
+	urgency := func(n Need) int {
+		const calm = 1 << 10 // above any margin
+		switch {
+		case n.Endangered:
+			return n.Margin
+		case n.Reason == Departing:
+			return calm + 1
+		}
+		return calm
+	}
+	step := max(1, tie.Milliseconds())
+	return func(a, b Need) int {
+		return cmp.Or(
+			cmp.Compare(urgency(a), urgency(b)),
+			cmp.Compare(a.SinceMS/step, b.SinceMS/step),
+			cmp.Compare(b.Bytes, a.Bytes),
+			bytes.Compare(a.Shelf.Group[:], b.Shelf.Group[:]),
+			cmp.Compare(a.Shelf.Index, b.Shelf.Index),
+		)
+	}
+}

@@ -1,0 +1,172 @@
+package repair
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+var code, _ = erasure.NewCode(erasure.ReedSolomon, 8, 24)
+
+// sealed returns a group of three files, on hosts 1 to 24.
+func sealed(id byte) *group.Record {
+	rec := &group.Record{ID: group.ID{id}, Code: code, Version: 5, Stage: group.RolledUp, Contents: group.Contents{Files: 3, End: 3 << 20}}
+	for i := range code.N {
+		rec.Seats = append(rec.Seats, group.Seat{Host: group.HostNum(i + 1)})
+	}
+	return rec
+}
+
+// goneUpTo has the first hosts gone since the given time.
+func goneUpTo(last group.HostNum, sinceMS int64) func(group.HostNum) Holder {
+	return func(num group.HostNum) Holder {
+		if num <= last {
+			return Holder{Gone, sinceMS}
+		}
+		return Holder{}
+	}
+}
+
+func TestGroupsNearKGoFirstThenTheOldestLoss(t *testing.T) {
+	needs := slices.Concat(
+		Needs(sealed(1), goneUpTo(2, 9000))[:1],
+		Needs(sealed(2), goneUpTo(1, 1000)),
+		Needs(sealed(3), goneUpTo(7, 9000))[:1],
+		Needs(sealed(4), goneUpTo(15, 9900))[:1],
+		Needs(sealed(5), func(group.HostNum) Holder { return Holder{Leaving, 0} })[:1],
+		Needs(sealed(6), goneUpTo(0, 0)),
+	)
+	slices.SortFunc(needs, Order(time.Second))
+	var got []byte
+	for _, n := range needs {
+		got = append(got, n.Shelf.Group[0])
+	}
+	if want := []byte{4, 3, 2, 1, 5}; !slices.Equal(got, want) {
+		t.Fatalf("order is %v, want %v", got, want)
+	}
+}
+
+func TestALateChallengeIsNoLoss(t *testing.T) {
+	rec := sealed(1)
+	Stall(rec, 3, slot.Seed{1})
+	if needs := Needs(rec, goneUpTo(0, 0)); len(needs) != 0 || TroubleOf(rec, 3).Seed != (slot.Seed{1}) {
+		t.Fatalf("needs %v, troubles %v", needs, rec.Troubles)
+	}
+	if Answered(rec, 3); len(rec.Troubles) != 0 {
+		t.Fatalf("troubles %v", rec.Troubles)
+	}
+}
+
+func mustSwap(t *testing.T, rec *group.Record, r Rebuilt, reason Reason, want bool) {
+	t.Helper()
+	r.Order = rec.Version
+	if got, err := Swap(rec, r, Need{Reason: reason}); got != want || err != nil {
+		t.Fatalf("swap of %+v gave %v, %v", r, got, err)
+	}
+}
+
+func TestASeatRefusesStaleOrdersSecondShelvesAndEarlySwaps(t *testing.T) {
+	rec := sealed(1)
+	ordered := rec.Version
+	mustSwap(t, rec, Rebuilt{Host: 30}, Lost, true)
+	for name, c := range map[string]struct {
+		Rebuilt
+		Reason
+	}{
+		"ordered before the last swap": {Rebuilt{Host: 31, Order: ordered}, Lost},
+		"a host with another seat":     {Rebuilt{Host: 2, Order: rec.Version}, Lost},
+		"inside the grace":             {Rebuilt{Host: 31, Order: rec.Version}, AtRisk},
+	} {
+		if _, err := Swap(rec, c.Rebuilt, Need{Reason: c.Reason}); !errors.Is(err, ErrOvertaken) || rec.Seats[0].Host != 30 {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestAFenceHoldsAgainstOrdersThatTheCatalogForgot(t *testing.T) {
+	rec := sealed(1)
+	Fence(rec, 0, 99)
+	if _, err := Swap(rec, Rebuilt{Host: 30, Order: 99}, Need{Reason: Lost}); !errors.Is(err, ErrOvertaken) {
+		t.Fatal(err)
+	}
+	mustSwap(t, rec, Rebuilt{Host: 30}, Lost, true)
+}
+
+func TestHolesStayQueuedAndRememberWhoMayFillThem(t *testing.T) {
+	rec := sealed(1)
+	mustSwap(t, rec, Rebuilt{Host: 30, Holes: []int64{0, 1, 2}}, Lost, false)
+	mustSwap(t, rec, Rebuilt{Host: 30, Holes: []int64{1}}, Lost, true)
+	if needs := Needs(rec, goneUpTo(0, 0)); len(needs) != 1 || needs[0].Reason != Holed || !slices.Equal(TroubleOf(rec, 0).Former, []group.HostNum{1}) {
+		t.Fatalf("needs %v, troubles %v", needs, rec.Troubles)
+	}
+	mustSwap(t, rec, Rebuilt{Host: 31, Holes: []int64{2}}, Holed, false) // it would lose a good slot
+	mustSwap(t, rec, Rebuilt{Host: 30}, Holed, true)
+	if len(rec.Troubles) != 0 {
+		t.Fatalf("troubles %v", rec.Troubles)
+	}
+}
+
+func TestAWrongEncodingTakesThreeRebuildersAndCostsOneSlot(t *testing.T) {
+	rec := sealed(1)
+	for i, host := range []group.HostNum{30, 30, 31, 32} {
+		if WrittenOff(rec, 0) {
+			t.Fatalf("written off after %d rebuilds", i)
+		}
+		mustSwap(t, rec, Rebuilt{Host: host, Holes: []int64{1}, Miscoded: []int64{1}}, Lost, true)
+	}
+	if len(rec.Troubles) != 0 || !Lacks(rec, 0, 1) || Lacks(rec, 1, 1) {
+		t.Fatalf("troubles %v, miscoded %v", rec.Troubles, rec.Miscoded)
+	}
+	// So the three were lying, and the next honest rebuilder puts it right.
+	if mustSwap(t, rec, Rebuilt{Host: 33}, Lost, true); Lacks(rec, 0, 1) {
+		t.Fatalf("miscoded %v", rec.Miscoded)
+	}
+}
+
+func TestSalvageKeepsWhateverMayHaveBeenAcknowledged(t *testing.T) {
+	file := func(offset int64, root byte) group.Place {
+		return group.Place{Offset: offset, Entry: slot.Entry{Size: 64 << 10, Code: code, Root: slot.Hash{root}}}
+	}
+	committed, forgotten, invented := file(0, 1), file(1<<20, 2), file(1<<20+slot.Align, 3)
+	for name, c := range map[string]struct {
+		answered, have, liars int
+		kept, certain         bool
+	}{
+		"on every shelf":                  {24, 24, 0, true, true},
+		"sixteen hosts have deleted it":   {24, 8, 0, true, true},
+		"an upload that barely began":     {24, 7, 0, false, true},
+		"the unheard could make it k":     {22, 6, 0, true, false},
+		"sixteen hosts are gone":          {8, 8, 0, true, false},
+		"liars invent one on top of it":   {24, 15, 9, true, true},
+		"too few answer to rule anything": {16, 0, 0, false, false},
+	} {
+		found := map[int]group.List{}
+		for i := range c.answered {
+			if found[i] = (group.List{committed}); i < c.have {
+				found[i] = append(found[i], forgotten)
+			} else if i < c.have+c.liars {
+				found[i] = append(found[i], invented)
+			}
+		}
+		s := Salvaged(code, group.List{committed}, found)
+		if kept := slices.Equal(s.Extra, group.List{forgotten}); kept != c.kept || !kept && len(s.Extra) > 0 || s.Certain != c.certain {
+			t.Errorf("%s: extra %v, certain %v", name, s.Extra, s.Certain)
+		} else if kept && len(s.Holes) != code.N-c.have {
+			t.Errorf("%s: %d seats have holes", name, len(s.Holes))
+		}
+	}
+}
+
+func TestFloorOfTheBriefsStorm(t *testing.T) {
+	const lost, links = 2000 * 150e9, 38000 * 100e6 / 8
+	for minutes, code := range map[time.Duration]erasure.Code{84: code, 20: {K: 8, N: 24, D: 15}} {
+		if got := Floor(code, lost, links).Round(time.Minute); got != minutes*time.Minute {
+			t.Errorf("d=%d: %v", code.D, got)
+		}
+	}
+}
