@@ -94,6 +94,19 @@ func (c *Catalog) NewGeneration(ctx context.Context, behind bool, absorb ...grou
 	})
 }
 
+// CaughtUp records that a generation that was behind no longer is. It does
+// nothing if another has begun since.
+func (c *Catalog) CaughtUp(ctx context.Context, number uint64) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		if old := c.generation(); old.value.Number == number && old.value.Behind {
+			old.value.Behind = false
+			t.require(stillAt(kindGeneration, old.revision))
+			t.do(c.putGeneration(old.value.Generation, 0))
+		}
+		return nil
+	})
+}
+
 func (c *Catalog) putGeneration(g Generation, ended uint64) clientv3.Op {
 	return put(kindGeneration, generationRecord{Generation: g, Cluster: c.shown.now().cluster, Ended: ended})
 }

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/quorum"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func newKeeper() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "keeper --dir DIR",
+		Short:   "Run a keeper, which keeps the catalog, checks proofs and orders repairs",
+		Example: "  holdfast keeper --dir keeper-1",
+		Args:    cobra.NoArgs,
+	}
+	dir := addDirFlag(cmd, "the keeper's `folder`, as init or keeper add made it")
+	listenAddr := cmd.Flags().String("listen", "", "the `address` to listen on (default: as in its settings)")
+	cmd.AddCommand(newKeeperAdd())
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		settings, err := config.LoadKeeper(*dir)
+		if errors.Is(err, fs.ErrNotExist) {
+			return usagef("%s is not a keeper's folder: copy one that `holdfast init` made", *dir)
+		} else if err != nil {
+			return usagef("%v", err)
+		}
+		settings.Listen = cmp.Or(*listenAddr, settings.Listen, listenAddrFor(settings.Addr))
+		return runKeeper(cmd.Context(), *dir, settings, newLog(cmd))
+	}
+	return cmd
+}
+
+func runKeeper(ctx context.Context, dir string, settings config.Keeper, log *slog.Logger) (err error) {
+	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, Log: log}
+	if cfg.Self, err = config.LoadKey(dir); err != nil {
+		return usagef("%v", err)
+	} else if cfg.Self.Role() != identity.Keeper {
+		return usagef("%s is not a keeper's key", config.KeyFile(dir))
+	}
+	if cfg.Settings, err = settings.Settings.Network(); err != nil {
+		return usagef("%v", err)
+	}
+	for _, m := range settings.Members {
+		cfg.Members = append(cfg.Members, quorum.Member{Peer: wire.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
+	}
+
+	unlock, err := config.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	listener, source, err := listen(settings.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	cfg.Source = source
+	k, err := keeper.New(cfg)
+	if err != nil {
+		return err
+	}
+	log.Info("keeper listening", "id", cfg.Self.ID(), "addr", cfg.Addr)
+	return k.Run(ctx, listener)
+}

@@ -1,0 +1,95 @@
+package keeper
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// A chore is a kind of background work. The keeper's pulse asks for whatever
+// looks undone, again and again, so a chore that fails or finds no room needs
+// no queue and no retry of its own.
+type chore struct {
+	name  string
+	limit int // running at once
+}
+
+type choreKey struct {
+	kind    *chore
+	subject any
+}
+
+// chores owns the keeper's background goroutines.
+type chores struct {
+	ctx context.Context
+	wg  sync.WaitGroup
+
+	mu      sync.Mutex
+	running map[choreKey]bool
+	counts  map[*chore]int
+	failed  recent[choreKey]
+}
+
+func (c *chores) init(ctx context.Context) {
+	c.ctx, c.running, c.counts = ctx, map[choreKey]bool{}, map[*chore]int{}
+}
+
+func (c *chores) wait() { c.wg.Wait() }
+
+// spawn runs f, whose caller bounds how many there are.
+func (c *chores) spawn(f func(context.Context)) { c.wg.Go(func() { f(c.ctx) }) }
+
+// do starts f, unless that chore is at its limit, is already running for this
+// subject, or failed for it within the last beat. It reports whether it did.
+func (k *Keeper) do(kind *chore, subject any, f func(context.Context) error) bool {
+	c, key := &k.chores, choreKey{kind, subject}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.running[key] || c.counts[kind] >= kind.limit || time.Since(c.failed.get(key)) < min(k.deadline.Beat(), time.Second) {
+		return false
+	}
+	c.running[key] = true
+	c.counts[kind]++
+	c.spawn(func(ctx context.Context) {
+		// No chore is worth more than this, and none may hang on a lost quorum.
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(k.deadline))
+		defer cancel()
+		if err := f(ctx); err != nil {
+			c.failed.set(key)
+			k.log.Debug("chore failed", "chore", kind.name, "subject", subject, "error", err)
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(c.running, key)
+		c.counts[kind]--
+	})
+	return true
+}
+
+// recent remembers when things last happened, and forgets the oldest of them.
+type recent[K comparable] struct {
+	mu       sync.Mutex
+	new, old map[K]time.Time
+}
+
+// recentSize keeps a recent under about 10 MiB.
+const recentSize = 1 << 16
+
+func (r *recent[K]) set(key K) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.new == nil || len(r.new) >= recentSize {
+		r.new, r.old = map[K]time.Time{}, r.new
+	}
+	r.new[key] = time.Now()
+}
+
+// get returns the zero time for what it does not remember.
+func (r *recent[K]) get(key K) time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t, ok := r.new[key]; ok {
+		return t
+	}
+	return r.old[key]
+}

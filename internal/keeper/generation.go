@@ -1,0 +1,139 @@
+package keeper
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// survey follows the check that begins each generation of the catalog.
+//
+// A keeper cannot tell by itself that its disk went back in time. So whenever
+// etcd starts from disks, not from a running quorum, a new generation begins,
+// and nobody says not_found until the hosts have shown their shelves.
+type survey struct {
+	coldStarts atomic.Int32 // that no generation has yet been begun for
+	turning    sync.Mutex   // many hosts bring the same unknown mark at once
+
+	// For the keeper's pulse alone.
+	generation uint64
+	began      time.Time
+	done       bool
+}
+
+// complete reports whether every group must have come to light.
+func (s *survey) complete(v *view, network settings.Network) bool {
+	if s.generation != v.generation.Number {
+		s.generation, s.began, s.done = v.generation.Number, time.Now(), false
+	}
+	if s.done || v.session == 0 {
+		return s.done
+	}
+	var heard, unheard int
+	for h := range v.all() {
+		if h.pulse.Surveyed == s.generation {
+			heard++
+		} else if h.record.Standing == wire.Good || h.record.Standing == wire.Leaving {
+			unheard++
+		}
+	}
+	// A file that is still promised is on k honest hosts, so with fewer than k
+	// unheard, one of them has shown it. But a catalog that is behind may not
+	// know of all the hosts, and must give them the grace to join again.
+	k := network.Code.K
+	s.done = heard >= k && unheard < k && (!v.generation.Behind || time.Since(s.began) > network.Deadline.Grace())
+	return s.done
+}
+
+var generationChore = &chore{"record a generation", 1}
+
+// keepGeneration begins a generation when one is due, and records the end of a
+// survey, so that the next one need not wait for hosts to join again.
+func (k *Keeper) keepGeneration(v *view) {
+	_, alive := k.catalog.Session()
+	switch {
+	case alive && (k.survey.coldStarts.Load() > 0 || v.generation.Number == 0):
+		k.do(generationChore, nil, k.beginGeneration)
+	case v.sure && v.generation.Behind:
+		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.CaughtUp(ctx, v.generation.Number) })
+	}
+}
+
+func (k *Keeper) beginGeneration(ctx context.Context) error {
+	k.survey.turning.Lock()
+	defer k.survey.turning.Unlock()
+	starts := k.survey.coldStarts.Load()
+	err := k.catalog.NewGeneration(ctx, k.catalog.Generation().Behind)
+	if err == nil {
+		k.survey.coldStarts.Add(-starts)
+	}
+	return err
+}
+
+// checkMemory compares what a host remembers of the catalog with the catalog.
+func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vitals) error {
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	trust := k.cfg.Self.Trust()
+	if vitals.Revoked != nil {
+		trust.Revoke(*vitals.Revoked) // a false or older list changes nothing
+	}
+	mark, ok := openMark(trust, vitals.Mark)
+	if !ok || k.catalog.Generation().Knows(mark) {
+		return nil
+	}
+	k.survey.turning.Lock()
+	defer k.survey.turning.Unlock()
+	if err := k.catalog.Sync(ctx); err != nil || k.catalog.Generation().Knows(mark) {
+		return err
+	}
+	k.log.Warn("the catalog has gone back in time; catching up from the shelves", "host", h.Peer.ID.Short(), "generation", mark.Generation, "revision", mark.Revision)
+	// The survey finds all that was written in that generation, up to any revision.
+	return k.catalog.NewGeneration(ctx, true, group.Mark{Generation: mark.Generation, Revision: math.MaxInt64})
+}
+
+// openMark returns the mark that a host holds, if a keeper truly signed it.
+func openMark(trust *identity.Trust, m *wire.SignedMark) (group.Mark, bool) {
+	switch {
+	case m == nil:
+	case m.Mark != nil:
+		mark, err := m.Mark.Open(trust)
+		return mark, err == nil
+	case m.Label != nil:
+		label, err := m.Label.Open(trust)
+		return label.Mark, err == nil
+	case m.Seal != nil:
+		seal, err := m.Seal.Open(trust)
+		return seal.Mark, err == nil
+	}
+	return group.Mark{}, false
+}
+
+// knowsAll reports whether the catalog, as this keeper has it now, holds every
+// file that was acknowledged before the call.
+func (k *Keeper) knowsAll(ctx context.Context) bool {
+	v := k.view.Load()
+	if v.session == 0 || !v.sure {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, k.patience()/4)
+	defer cancel()
+	if k.catalog.Sync(ctx) != nil || k.catalog.Generation().Number != v.generation.Number {
+		return false
+	}
+	keepers := k.catalog.Keepers()
+	for id := range k.ledger.unrolledGroups() {
+		if rec, ok := k.catalog.Group(id); ok && orphaned(rec, keepers) {
+			return false
+		}
+	}
+	return len(k.catalog.Unindexed()) == 0
+}

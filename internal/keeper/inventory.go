@@ -1,0 +1,257 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var inventoryChore = &chore{"take an inventory", 64}
+
+// startInventory compares a host's shelves with the catalog: once a period, in
+// each new generation, and whenever there is reason to think that they differ.
+func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
+	w, record, generation := h.watch, h.record, v.generation.Number
+	if w.checked != generation || now.Real < w.nextInventory && h.pulse.Surveyed == generation {
+		return
+	}
+	if k.do(inventoryChore, record.Num, func(ctx context.Context) error {
+		strays, err := k.takeInventory(ctx, record)
+		k.withWatch(record.Num, w, func(h *host, _ judge.Time) {
+			if err == nil {
+				h.pulse.Surveyed = generation
+			}
+		})
+		if settled := err == nil && k.settleStrays(ctx, record, strays); !settled {
+			k.withWatch(record.Num, w, func(_ *host, now judge.Time) {
+				w.nextInventory = min(w.nextInventory, now.Real+k.deadline.Grace()/2)
+			})
+		}
+		return err
+	}) {
+		w.nextInventory = now.Real + k.cfg.Settings.ProofPeriod()
+	}
+}
+
+// takeInventory tells the catalog of every group and seal that the host has and
+// the catalog has forgotten. It returns the host's shelves that have no seat.
+func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (strays []wire.Holding, err error) {
+	holdings, err := ask(ctx, k, k.deadline.Grace()+k.deadline.Beat(), wire.Inventory, h.Peer, wire.None{})
+	if err != nil {
+		return nil, err
+	}
+	// A shelf is ordered only after its record is written. So once we have caught
+	// up, a shelf that the records cannot explain is news.
+	if err := k.catalog.Sync(ctx); err != nil {
+		return nil, err
+	}
+	// Each host starts somewhere else, so that they seldom race for one record.
+	secret.Shuffle(len(holdings), func(i, j int) { holdings[i], holdings[j] = holdings[j], holdings[i] })
+	for _, held := range holdings {
+		rec, err := k.recall(ctx, h, held)
+		if errors.Is(err, errUnsound) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		if rec.IndexOf(h.Num) != held.Shelf.Index {
+			strays = append(strays, held)
+		}
+	}
+	return strays, nil
+}
+
+// recall returns the record of a shelf's group, first bringing it up to date
+// with what the shelf can prove: that the group exists, that it was sealed, and
+// who holds a seat that the catalog has as vacant.
+func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) (*group.Record, error) {
+	id, index := held.Shelf.Group, held.Shelf.Index
+	vacant := func(rec *group.Record) bool {
+		return index >= 0 && index < len(rec.Seats) && rec.Seats[index].Host == group.Vacant && rec.IndexOf(h.Num) < 0
+	}
+	rec, known := k.catalog.Group(id)
+	if known && !vacant(rec) && (rec.Stage != group.Open || !held.Sealed) {
+		return rec, nil
+	}
+	d, err := k.describe(ctx, h.Peer, held.Shelf)
+	if wire.CodeOf(err) == wire.NotFound {
+		err = errUnsound
+	}
+	if err != nil {
+		return nil, err
+	}
+	if !known {
+		if err := k.adopt(ctx, d); err != nil && !errors.Is(err, catalog.ErrConflict) {
+			return nil, err
+		}
+	}
+	if rec, known = k.catalog.Group(id); !known {
+		return nil, catalog.ErrConflict
+	}
+	if rec.Stage == group.Open && d.sealed {
+		if err := k.sealAs(ctx, id, d.places); err != nil {
+			return nil, err
+		}
+	}
+	if !vacant(rec) {
+		return rec, nil
+	}
+	return k.catalog.UpdateGroup(ctx, id, func(rec *group.Record) error {
+		if vacant(rec) {
+			// No fence: if this shelf fails, another that claims the seat may have it.
+			rec.Seats[index].Host = h.Num
+			rec.Version = max(rec.Version, d.label.Order+1)
+		}
+		return nil
+	})
+}
+
+// adopt writes the record of a group that the catalog has never heard of. If it
+// was open it has no owner, and will be salvaged.
+func (k *Keeper) adopt(ctx context.Context, d description) error {
+	rec := &group.Record{ID: d.label.Shelf.Group, Code: d.label.Code, Seats: make([]group.Seat, d.label.Code.N)}
+	var list group.List
+	if d.sealed {
+		rec.Stage, rec.Contents, list = group.RolledUp, d.places.Contents(), d.places
+	}
+	err := k.catalog.CreateGroup(ctx, rec, list)
+	if err == nil {
+		k.log.Info("group recovered from its shelves", "group", rec.ID, "files", len(list))
+	}
+	return err
+}
+
+// description is what a shelf says of itself, as far as that can be checked.
+type description struct {
+	label  group.Label
+	sealed bool
+	places group.List // if sealed, the true packing list; else the host's word
+}
+
+var errUnsound = errors.New("the shelf is not one that a keeper ordered")
+
+func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.ShelfID) (description, error) {
+	reply, err := ask(ctx, k, k.deadline.Grace()+k.deadline.Beat(), wire.Describe, host, shelf)
+	if err != nil {
+		return description{}, err
+	}
+	trust := k.cfg.Self.Trust()
+	label, err := reply.Label.Open(trust)
+	if err != nil || label.Shelf != shelf || label.Host != host.ID || len(reply.Places) > group.MaxFiles {
+		return description{}, errUnsound
+	}
+	d := description{label: label}
+	for _, p := range reply.Places {
+		if p.Validate() == nil {
+			d.places = append(d.places, p)
+		}
+	}
+	if reply.Seal != nil && len(d.places) > 0 {
+		seal, err := reply.Seal.Open(trust)
+		d.sealed = err == nil && seal.Group == shelf.Group && seal.Contents == d.places.Contents()
+	}
+	return d, nil
+}
+
+// settleStrays reports whether every stray has been dropped or given its seat.
+func (k *Keeper) settleStrays(ctx context.Context, h catalog.Host, strays []wire.Holding) bool {
+	settled := true
+	for _, stray := range strays {
+		if err := k.settleStray(ctx, h, stray); err != nil {
+			settled = false
+		}
+	}
+	return settled
+}
+
+// settleStray deals with a shelf that has no seat: the old shelf of a move, the
+// new shelf of one that was called off, or that of one that the catalog forgot.
+// It is dropped only if the seat's own shelf is whole and proves it now.
+func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Holding) error {
+	index := stray.Shelf.Index
+	rec, ok := k.catalog.Group(stray.Shelf.Group)
+	switch {
+	case !ok || rec.IndexOf(h.Num) == index:
+		return nil
+	case rec.Stage != group.Open && rec.Contents.Files == 0:
+		return k.drop(ctx, h, stray.Shelf)
+	case index < 0 || index >= len(rec.Seats):
+		return nil
+	case rec.Stage == group.Open || slices.Contains(k.view.Load().host(h.Num).pulse.Building, stray.Shelf):
+		return errors.New("it is too soon to tell")
+	}
+
+	err := k.confirmSeat(ctx, rec, index, stray.Order)
+	if err == nil {
+		return k.drop(ctx, h, stray.Shelf)
+	}
+	if stray.Sealed && stray.Order >= rec.Seats[index].Since && errors.Is(err, errSeatLost) {
+		d, err := k.describe(ctx, h.Peer, stray.Shelf)
+		if err != nil {
+			return err
+		}
+		return k.takeSeat(ctx, &move{need: repair.Need{Shelf: stray.Shelf}, to: h, order: d.label.Order, limits: k.view.Load().limits.Loosen()}, nil, nil)
+	}
+	return err
+}
+
+var errSeatLost = errors.New("the seat's own shelf is lost")
+
+// confirmSeat has a seat's holder prove its shelf, and then fences the seat
+// against the given order.
+func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, order uint32) error {
+	v := k.view.Load()
+	if need, ok := needOf(rec, index, v.holder); ok && need.Reason == repair.Lost {
+		return errSeatLost
+	}
+	holder, _ := k.catalog.Host(rec.Seats[index].Host)
+	held, _ := holdingOf(rec, holder.Num)
+	q, ok := k.questionFor(rec, index, holder.Peer)
+	if !ok || holder.Standing != wire.Good || !v.host(holder.Num).reachable() || repair.TroubleOf(rec, index).Kind != 0 {
+		return errors.New("the seat's own shelf is in doubt")
+	}
+	proving, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	switch outcome := k.attempt(proving, q); {
+	case outcome.Loss():
+		return errors.Join(errSeatLost, k.recordLoss(ctx, held, outcome))
+	case outcome != judge.Passed:
+		return errors.New("the seat's own shelf did not answer")
+	case order < held.seat.Since:
+		return nil
+	}
+	return k.amend(ctx, held, func(rec *group.Record) { repair.Fence(rec, index, order) }, holder)
+}
+
+// drop signs away a shelf whose label can never take the seat.
+func (k *Keeper) drop(ctx context.Context, h catalog.Host, shelf group.ShelfID) error {
+	d, err := k.describe(ctx, h.Peer, shelf)
+	if err != nil {
+		return err
+	}
+	if err := k.catalog.Sync(ctx); err != nil {
+		return err
+	}
+	rec, ok := k.catalog.Group(shelf.Group)
+	if !ok || rec.Stage == group.Open {
+		return catalog.ErrConflict
+	}
+	if rec.Contents.Files > 0 {
+		if seat := rec.Seats[shelf.Index]; seat.Host == h.Num || seat.Since <= d.label.Order || repair.TroubleOf(rec, shelf.Index).Kind != 0 {
+			return fmt.Errorf("shelf %v may still be needed", shelf)
+		}
+	}
+	if _, err := ask(ctx, k, k.deadline.Grace(), wire.DropShelf, h.Peer, identity.Sign(k.cfg.Self, wire.Drop{Label: d.label})); err != nil {
+		return err
+	}
+	k.log.Info("shelf dropped", "group", shelf.Group, "index", shelf.Index, "host", h.Peer.ID.Short())
+	return nil
+}

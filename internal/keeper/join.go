@@ -1,0 +1,134 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func (k *Keeper) hello(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
+	return k.welcome(), nil
+}
+
+func (k *Keeper) welcome() wire.Welcome {
+	v, w := k.view.Load(), wire.Welcome{Settings: k.cfg.Settings}
+	for _, keeper := range v.keepers {
+		if slices.Contains(v.working, keeper.Peer.ID) {
+			w.Keepers = append(w.Keepers, keeper.Peer)
+		}
+	}
+	return w
+}
+
+// maxLabel bounds what a stranger can have written into the catalog.
+const maxLabel = 128
+
+// join enrols a host, or follows it to a new address.
+func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
+	if _, _, err := net.SplitHostPort(req.Addr); err != nil || len(req.Addr) > maxLabel || len(req.Region) > maxLabel {
+		return wire.Welcome{}, wire.Errorf(wire.Usage, "a host's address must be host:port, and it and the region at most %d bytes", maxLabel)
+	}
+	if k.view.Load().session == 0 {
+		return wire.Welcome{}, errNoQuorum
+	}
+	applicant := catalog.Host{
+		Peer: wire.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region, Machine: machineOf(from),
+		Standing: wire.Good, SinceMS: time.Now().UnixMilli(),
+	}
+	known, enrolled := k.catalog.HostByID(from.ID)
+	// One that is gone and still has shelves must prove them to be good again.
+	starting := !enrolled || known.Standing == wire.Gone && k.catalog.ShelfCount(known.Num) == 0
+	switch {
+	case known.Standing == wire.Banned:
+		return wire.Welcome{}, wire.Errorf(wire.Denied, "this host is banned: it was caught giving wrong bytes %d times", known.Strikes)
+	case !starting && known.Peer == applicant.Peer && known.Region == applicant.Region:
+		return k.welcome(), nil
+	}
+
+	vitals, err := ask(ctx, k, k.patience(), wire.Ping, applicant.Peer, wire.PingRequest{AskMark: true})
+	if err != nil {
+		return wire.Welcome{}, wire.Errorf(wire.Unavailable, "a keeper could not call this host back at %s; open that port, or advertise another address (%v)", req.Addr, err)
+	}
+	// Before anything is written, so that a catalog that is behind knows it first.
+	if err = k.checkMemory(ctx, applicant, vitals); err == nil {
+		err = k.enrol(ctx, applicant, starting)
+	}
+	if err != nil {
+		return wire.Welcome{}, errNoQuorum
+	}
+	k.log.Info("host joined", "host", from.ID.Short(), "addr", req.Addr, "region", req.Region)
+	return k.welcome(), nil
+}
+
+func (k *Keeper) enrol(ctx context.Context, applicant catalog.Host, starting bool) error {
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	known, enrolled := k.catalog.HostByID(applicant.Peer.ID)
+	if !enrolled {
+		_, err := k.catalog.AddHost(ctx, applicant)
+		return err
+	}
+	_, err := k.catalog.UpdateHost(ctx, known.Num, func(h *catalog.Host) error {
+		h.Peer, h.Region, h.Machine = applicant.Peer, applicant.Region, applicant.Machine
+		if starting && h.Standing == wire.Gone {
+			h.Standing, h.SinceMS, h.Keeper = wire.Good, applicant.SinceMS, identity.ID{}
+		}
+		return nil
+	})
+	return err
+}
+
+// machineOf names the machine that a call came from. One IPv6 machine has a
+// whole /64 to choose its addresses in.
+func machineOf(from wire.Caller) string {
+	ip := from.IP.Unmap()
+	if ip.Is6() {
+		prefix, _ := ip.Prefix(64)
+		return prefix.String()
+	}
+	return ip.String()
+}
+
+func (k *Keeper) revoke(ctx context.Context, _ wire.Caller, list identity.Signed[identity.Revocations]) (wire.None, error) {
+	if _, err := list.Open(k.cfg.Self.Trust()); err != nil {
+		return wire.None{}, wire.Errorf(wire.Denied, "%v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	if err := k.catalog.Revoke(ctx, list); errors.Is(err, catalog.ErrConflict) {
+		return wire.None{}, wire.Errorf(wire.Conflict, "other keys were revoked meanwhile; try again")
+	} else if err != nil {
+		return wire.None{}, errNoQuorum
+	}
+	_, err := k.cfg.Self.Trust().Revoke(list)
+	return wire.None{}, err
+}
+
+func (k *Keeper) revoked(ctx context.Context, _ wire.Caller, _ wire.None) (*identity.Signed[identity.Revocations], error) {
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	if k.catalog.Sync(ctx) != nil {
+		return nil, errNoQuorum
+	}
+	return k.catalog.Revocations(), nil
+}
+
+var revokeChore = &chore{"restore the revocations", 1}
+
+// heedRevocations obeys the catalog's list, and gives back to a catalog that
+// has gone back in time the longer one that the hosts remembered.
+func (k *Keeper) heedRevocations() {
+	trust, recorded := k.cfg.Self.Trust(), k.catalog.Revocations()
+	known := trust.Revocations()
+	if recorded != nil && (known == nil || len(recorded.Body) > len(known.Body)) {
+		trust.Revoke(*recorded) // checked when it was recorded
+	} else if known != nil && (recorded == nil || len(known.Body) > len(recorded.Body)) {
+		k.do(revokeChore, nil, func(ctx context.Context) error { return k.catalog.Revoke(ctx, *known) })
+	}
+}

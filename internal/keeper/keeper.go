@@ -1,0 +1,236 @@
+// Package keeper is the node that the chain's operators run. It hands out
+// places, keeps the catalog, challenges hosts and orders repairs. It never
+// carries a file's bytes.
+//
+// Keepers share the work by rendezvous hashing: each host, and each group, has
+// one keeper that looks after it. That is for economy alone. Every change is a
+// conditional write to the catalog, so two keepers that both think a group is
+// theirs waste effort and break nothing.
+//
+// To follow a store, read store.go, desk.go and seal.go. To follow a loss, read
+// watch.go, challenge.go, mover.go and move.go. inventory.go is how the shelves
+// correct a catalog that has gone back in time.
+package keeper
+
+import (
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/quorum"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Config is what a keeper needs to start.
+type Config struct {
+	Self     *identity.Self
+	DataDir  string
+	Addr     string     // where others find it
+	Source   netip.Addr // of its own connections, if that matters
+	Settings settings.Network
+	Members  []quorum.Member // of etcd. This keeper need not be one
+	Log      *slog.Logger
+}
+
+// Keeper is one keeper.
+type Keeper struct {
+	cfg      Config
+	deadline settings.Deadline
+	log      *slog.Logger
+	client   *wire.Client
+	catalog  *catalog.Catalog
+	started  time.Time
+
+	roster roster
+	view   atomic.Pointer[view]
+	ledger ledger
+	desk   desk
+	mover  mover
+	survey survey
+	chores chores
+
+	proofsChecked atomic.Int64
+	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
+	movedProofs   recent[seatOf]        // and each lately moved shelf
+	tried         recent[seatOf]        // when each shelf was last on trial
+	report        cachedReport
+}
+
+// seatOf names a shelf by its holder.
+type seatOf struct {
+	group group.ID
+	host  group.HostNum
+}
+
+// New returns a keeper that is ready to run.
+func New(cfg Config) (*Keeper, error) {
+	if cfg.Self.Role() != identity.Keeper {
+		return nil, errors.New("this key is not a keeper's; use a folder made by `holdfast init` or `holdfast keeper add`")
+	}
+	if err := cfg.Settings.Code.Validate(); err != nil {
+		return nil, err
+	}
+	k := &Keeper{cfg: cfg, deadline: cfg.Settings.Deadline, log: cfg.Log, started: time.Now()}
+	k.roster.init(k.deadline, k.steady())
+	k.view.Store(&view{})
+	k.ledger.init()
+	k.desk.init()
+	k.mover.init()
+	return k, nil
+}
+
+// Run serves on l until ctx ends, and returns once all its work has stopped.
+func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
+	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{Source: k.cfg.Source})
+	defer k.client.Close()
+	server := wire.NewServer(k.cfg.Self, wire.ServerOptions{Log: k.log})
+	g, ctx := errgroup.WithContext(ctx)
+
+	agreement := quorum.Config{
+		Dir: filepath.Join(k.cfg.DataDir, "etcd"), Self: k.cfg.Self, Client: k.client,
+		Members: k.cfg.Members, Listen: k.cfg.Source, Source: k.cfg.Source, Deadline: k.deadline, Log: k.log,
+	}
+	var member *quorum.Node
+	var coldStarts <-chan struct{}
+	if slices.ContainsFunc(k.cfg.Members, func(m quorum.Member) bool { return m.Peer.ID == k.id() }) {
+		var err error
+		if member, err = quorum.New(agreement); err != nil {
+			return err
+		}
+		member.Register(server)
+		coldStarts = member.ColdStarts()
+	}
+	etcd, err := quorum.Dial(agreement, member)
+	if err != nil {
+		return err
+	}
+	defer etcd.Close()
+	k.catalog, err = catalog.Open(filepath.Join(k.cfg.DataDir, "index"), catalog.Options{
+		Etcd: etcd, Self: k.peer(), Deadline: k.deadline, Log: k.log,
+		OnGroup: k.ledger.note, OnHost: k.roster.note,
+	})
+	if err != nil {
+		return fmt.Errorf("open the catalog: %w", err)
+	}
+	defer k.catalog.Close()
+
+	k.chores.init(ctx)
+	defer k.chores.wait()
+	k.handle(server)
+	if member != nil {
+		g.Go(func() error { return member.Run(ctx) })
+	}
+	g.Go(func() error { return k.catalog.Run(ctx) })
+	g.Go(func() error { return server.Serve(ctx, l) })
+	g.Go(func() error { k.keepTime(ctx, coldStarts); return nil })
+	g.Go(func() error { k.keepRepairing(ctx); return nil })
+	return g.Wait()
+}
+
+func (k *Keeper) handle(s *wire.Server) {
+	wire.Hello.Handle(s, k.hello)
+	wire.Join.Handle(s, k.join)
+	wire.Probe.Handle(s, k.probe)
+	wire.Offer.Handle(s, k.offer)
+	wire.Renew.Handle(s, k.renew)
+	wire.Replace.Handle(s, k.replace)
+	wire.Commit.Handle(s, k.commit)
+	wire.Abandon.Handle(s, k.abandon)
+	wire.Lookup.Handle(s, k.lookup)
+	wire.Complain.Handle(s, k.complain)
+	wire.Stat.Handle(s, k.stat)
+	wire.Status.Handle(s, k.status)
+	wire.Revoke.Handle(s, k.revoke)
+	wire.Revoked.Handle(s, k.revoked)
+	gossipCall.Handle(s, k.gossip)
+	lastProofsCall.Handle(s, k.lastProofs)
+	listCall.Handle(s, k.list)
+}
+
+// keepTime is the keeper's pulse. Nothing in it waits on the network: it looks
+// at what is known, and starts chores.
+func (k *Keeper) keepTime(ctx context.Context, coldStarts <-chan struct{}) {
+	ticker := time.NewTicker(k.tick())
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-coldStarts:
+			k.survey.coldStarts.Add(1)
+		case <-ticker.C:
+		}
+		v := k.look()
+		k.keepGeneration(v)
+		k.heedRevocations()
+		k.listenToKeepers(v)
+		k.tidyDesk(v)
+		if v.session != 0 {
+			k.watchHosts(v)
+			k.tendGroups(v)
+		}
+	}
+}
+
+// tick is well under a beat, so that a tick that is beats late means a pause.
+func (k *Keeper) tick() time.Duration { return min(k.deadline.Beat()/2, 250*time.Millisecond) }
+
+// patience is how long to wait for a peer when a client waits for us.
+func (k *Keeper) patience() time.Duration {
+	return min(max(k.deadline.Grace()/2, 2*time.Second), 30*time.Second)
+}
+
+// steady returns the time since 1970, unmoved by later changes to the clock.
+func (k *Keeper) steady() time.Duration {
+	return time.Duration(k.started.UnixNano()) + time.Since(k.started)
+}
+
+func (k *Keeper) id() identity.ID { return k.cfg.Self.ID() }
+func (k *Keeper) peer() wire.Peer { return wire.Peer{ID: k.id(), Addr: k.cfg.Addr} }
+
+// secret draws placements and witnesses that nobody else can foresee. Its
+// source has no state, so it is safe to share.
+var secret = rand.New(secretSource{})
+
+type secretSource struct{}
+
+func (secretSource) Uint64() uint64 { return rand.Uint64() } // the runtime's ChaCha8
+
+func newSeed() (seed [16]byte) {
+	crand.Read(seed[:])
+	return seed
+}
+
+var errNoQuorum = wire.Errorf(wire.Unavailable, "this keeper has no quorum, or is catching up; try another")
+
+// ask makes a call that may take at most timeout.
+func ask[Req, Reply any](ctx context.Context, k *Keeper, timeout time.Duration, call wire.Call[Req, Reply], to wire.Peer, req Req) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return call.Do(ctx, k.client, to, req)
+}
+
+// each runs f for 0 to n-1 at once, and waits for them all.
+func each(n int, f func(i int)) {
+	var wg sync.WaitGroup
+	for i := range n {
+		wg.Go(func() { f(i) })
+	}
+	wg.Wait()
+}

@@ -1,0 +1,252 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/placement"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// move is one shelf on its way to one host.
+type move struct {
+	need     repair.Need
+	to       catalog.Host
+	limits   placement.Limits
+	order    uint32
+	released bool // the host has finished, and its place in the mover is free
+}
+
+var (
+	errCalledOff = errors.New("the seat needs no new shelf")
+	errHoles     = errors.New("the shelf still has holes")
+	errAbandoned = errors.New("the new host did not finish")
+)
+
+// move adds before it drops: the new host rebuilds the shelf and proves it, and
+// only then takes the seat. The old shelf is left for an inventory to find.
+func (k *Keeper) move(ctx context.Context, mv *move) error {
+	if err := k.order(ctx, mv); err != nil {
+		return err
+	}
+	defer k.chores.spawn(func(ctx context.Context) {
+		if k.view.Load().ours(mv.need.Shelf.Group) { // else our successor carries on with it
+			ask(ctx, k, k.deadline.Grace(), wire.EndRebuild, mv.to.Peer, mv.need.Shelf)
+		}
+	})
+	progress, err := k.awaitRebuild(ctx, mv)
+	if err != nil {
+		return err
+	}
+	k.mover.release(mv, progress.Spare)
+	if err := k.awaitGrace(ctx, mv); err != nil {
+		return err
+	}
+	return k.takeSeat(ctx, mv, progress.Holes, progress.Miscoded)
+}
+
+// needOf returns what a seat needs now.
+func needOf(rec *group.Record, index int, holder func(group.HostNum) repair.Holder) (repair.Need, bool) {
+	needs := repair.Needs(rec, holder)
+	i := slices.IndexFunc(needs, func(n repair.Need) bool { return n.Shelf.Index == index })
+	if i < 0 {
+		return repair.Need{}, false
+	}
+	return needs[i], true
+}
+
+// wanted returns what the move's seat needs now, unless the move should stop.
+func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
+	v := k.view.Load()
+	rec, ok := k.catalog.Group(mv.need.Shelf.Group)
+	if !ok || !v.ours(rec.ID) {
+		return nil, repair.Need{}, errCalledOff
+	}
+	need, ok := needOf(rec, mv.need.Shelf.Index, v.holder)
+	if !ok {
+		return nil, repair.Need{}, errCalledOff
+	}
+	return rec, need, nil
+}
+
+func (k *Keeper) order(ctx context.Context, mv *move) error {
+	rec, _, err := k.wanted(mv)
+	if err == nil && rec.Stage == group.Open {
+		if err = k.seal(ctx, rec.ID); err == nil {
+			rec, _, err = k.wanted(mv)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	sealed, err := k.sealOrder(rec)
+	if err != nil {
+		return err
+	}
+	mv.order, mv.need.Bytes = rec.Version, rec.Contents.End
+	sources := slices.DeleteFunc(k.sources(k.view.Load(), rec), func(s wire.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
+	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
+		Label: k.label(rec, mv.need.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
+	})
+	if err != nil && wire.CodeOf(err) != wire.Busy {
+		err = fmt.Errorf("%w: %v", errAbandoned, err)
+	}
+	return err
+}
+
+// awaitRebuild follows a rebuild until it ends, stalls or is no longer wanted.
+func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, error) {
+	wait := wire.RebuildWait{Shelf: mv.need.Shelf, Wait: 2 * k.deadline.Beat()}
+	link := orAssumed(k.view.Load().host(mv.to.Num).pulse.Down)
+	patience := repair.Patience(k.deadline, k.cfg.Settings.Code, mv.need.Bytes, link)
+	began, advanced, made := time.Now(), time.Now(), int64(0)
+	for {
+		pause := time.After(wait.Wait / 2) // a host need not honour the wait
+		p, err := ask(ctx, k, wait.Wait+k.patience()/2, wire.AwaitRebuild, mv.to.Peer, wait)
+		if p.Bytes > made {
+			advanced, made = time.Now(), p.Bytes
+		}
+		_, refused := errors.AsType[*wire.Error](err)
+		switch {
+		case err == nil && p.Done:
+			return p, nil
+		case refused || err != nil && !k.view.Load().host(mv.to.Num).reachable():
+			return p, fmt.Errorf("%w: %v", errAbandoned, err)
+		case time.Since(advanced) > k.deadline.Grace() || time.Since(began) > patience:
+			return p, fmt.Errorf("%w: %d of %d bytes in %v", errAbandoned, made, mv.need.Bytes, time.Since(began).Round(time.Second))
+		}
+		if _, _, err := k.wanted(mv); err != nil {
+			return p, err
+		}
+		select {
+		case <-pause:
+		case <-ctx.Done():
+			return p, ctx.Err()
+		}
+	}
+}
+
+// awaitGrace holds a shelf that was rebuilt early until its seat falls free.
+func (k *Keeper) awaitGrace(ctx context.Context, mv *move) error {
+	for {
+		if _, need, err := k.wanted(mv); err != nil || need.Reason != repair.AtRisk {
+			return err
+		}
+		select {
+		case <-time.After(k.tick()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// takeSeat has a shelf pass its first proof, and puts it in its seat.
+func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64) error {
+	shelf := mv.need.Shelf
+	rec, known := k.catalog.Group(shelf.Group)
+	list, listed := k.catalog.Places(shelf.Group)
+	if !known || !listed || shelf.Index >= len(rec.Seats) {
+		return errNoList
+	}
+	built := repair.Rebuilt{Index: shelf.Index, Host: mv.to.Num, Order: mv.order}
+	q := newQuestion(mv.to.Peer, shelf, nil)
+	q.list = &rec.Contents
+	for _, p := range list {
+		if !slices.Contains(holes, p.Offset) {
+			q.places = append(q.places, p)
+		} else if built.Holes = append(built.Holes, p.Offset); slices.Contains(miscoded, p.Offset) {
+			built.Miscoded = append(built.Miscoded, p.Offset)
+		}
+	}
+	proving, cancel := context.WithTimeout(ctx, k.deadline.Grace())
+	defer cancel()
+	if a, err := k.prove(proving, q); err != nil || a.outcome() != judge.Passed {
+		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.outcome(), err)
+	}
+	return k.swap(ctx, mv, rec.Seats[shelf.Index], built)
+}
+
+// swap is the one write that moves a shelf. It goes by the catalog's records
+// alone, and holds only if those of both hosts are still what it went by.
+func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repair.Rebuilt) error {
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	successor, _ := k.catalog.Host(built.Host)
+	if successor.Standing != wire.Good || successor.Peer.ID != mv.to.Peer.ID {
+		return errAbandoned
+	}
+	unchanged := []catalog.Host{successor}
+	old, known := k.catalog.Host(from.Host)
+	if known && old.Num != successor.Num {
+		unchanged = append(unchanged, old)
+	}
+	v, swapped := k.view.Load(), false
+	rec, err := k.catalog.UpdateGroup(ctx, mv.need.Shelf.Group, func(rec *group.Record) (err error) {
+		need, ok := needOf(rec, built.Index, func(group.HostNum) repair.Holder { return holderOf(old) })
+		if !ok || rec.Seats[built.Index] != from {
+			return errCalledOff
+		}
+		if built.Host != from.Host && !mv.limits.Admits(v.seated(rec, built.Index), v.host(built.Host).Host) {
+			return repair.ErrOvertaken
+		}
+		swapped, err = repair.Swap(rec, built, need)
+		return err
+	}, unchanged...)
+	if err != nil {
+		return err
+	}
+	holes := len(repair.TroubleOf(rec, built.Index).Holes)
+	if swapped {
+		k.movedProofs.set(seatOf{rec.ID, built.Host})
+		k.withWatch(from.Host, nil, func(h *host, _ judge.Time) { h.watch.nextInventory = 0 })
+		k.log.Info("shelf moved", "group", rec.ID, "index", built.Index, "from", old.Peer.ID.Short(), "host", successor.Peer.ID.Short(), "holes", holes)
+	}
+	if !swapped || holes > 0 {
+		return fmt.Errorf("%w: %d of %d files could not be rebuilt", errHoles, len(built.Holes), rec.Contents.Files)
+	}
+	return nil
+}
+
+// release frees a move's host for another, and takes its word on how many.
+func (m *mover) release(mv *move, spare int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if b := m.builders[mv.to.Num]; !mv.released {
+		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, time.Now(), true
+	}
+	m.wake()
+}
+
+// ended records how a move went.
+func (k *Keeper) ended(mv *move, err error) {
+	m, shelf := &k.mover, mv.need.Shelf
+	m.release(mv, 0) // its next ping will tell
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	delete(m.moving, shelf)
+	switch {
+	case err == nil:
+		delete(m.setbacks, shelf)
+		return
+	case errors.Is(err, errCalledOff) || wire.CodeOf(err) == wire.Busy:
+		return
+	}
+	s := m.setbacks[shelf]
+	s.count++
+	s.until = time.Now().Add(repair.Backoff(k.deadline, s.count))
+	if errors.Is(err, errAbandoned) || errors.Is(err, errHoles) {
+		s.hosts = append(s.hosts[max(0, len(s.hosts)-3):], mv.to.Num)
+	}
+	if errors.Is(err, errAbandoned) {
+		m.builders[mv.to.Num].shunned = time.Now().Add(k.deadline.Move())
+	}
+	m.setbacks[shelf] = s
+	k.log.Warn("shelf not healed", "group", shelf.Group, "index", shelf.Index, "host", mv.to.Peer.ID.Short(), "tries", s.count, "error", err)
+}

@@ -1,0 +1,119 @@
+package keeper
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// question is a challenge, with what is needed to check its answer.
+type question struct {
+	host   wire.Peer
+	shelf  group.ShelfID
+	seed   slot.Seed
+	places group.List
+	list   *group.Contents // if the packing list must be proved too
+}
+
+// newQuestion draws fresh cells.
+func newQuestion(host wire.Peer, shelf group.ShelfID, places group.List) question {
+	return question{host: host, shelf: shelf, seed: newSeed(), places: places}
+}
+
+// answer is what came of a question that the host did answer.
+type answer struct {
+	slots, list judge.Outcome
+}
+
+func (a answer) outcome() judge.Outcome { return max(a.slots, a.list) }
+
+// prove puts a question once. An error means that there was no answer to judge.
+func (k *Keeper) prove(ctx context.Context, q question) (answer, error) {
+	parts := slices.Collect(slices.Chunk(q.places, wire.MaxChallenge))
+	if len(parts) == 0 {
+		parts = append(parts, nil)
+	}
+	answers, errs := make([]answer, len(parts)), make([]error, len(parts))
+	each(len(parts), func(i int) {
+		part := q
+		if part.places = parts[i]; i > 0 {
+			part.list = nil
+		}
+		answers[i], errs[i] = k.provePart(ctx, part)
+	})
+	var worst answer
+	for _, a := range answers {
+		worst = answer{max(worst.slots, a.slots), max(worst.list, a.list)}
+	}
+	for _, err := range errs {
+		if err != nil && !worst.slots.Loss() {
+			return answer{}, err
+		}
+	}
+	return worst, nil
+}
+
+func (k *Keeper) provePart(ctx context.Context, q question) (answer, error) {
+	challenge := wire.Challenge{Shelf: q.shelf, Seed: q.seed, List: q.list != nil}
+	for _, p := range q.places {
+		challenge.Offsets = append(challenge.Offsets, p.Offset)
+	}
+	reply, err := wire.Prove.Do(ctx, k.client, q.host, challenge)
+	switch {
+	case wire.CodeOf(err) == wire.NotFound:
+		return answer{slots: judge.Admitted}, nil
+	case err != nil:
+		return answer{}, err
+	case len(reply.Proofs) != len(q.places):
+		return answer{}, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.places))
+	}
+
+	a := answer{slots: judge.Passed}
+	for i, p := range q.places {
+		a.slots = max(a.slots, outcomeOf(reply.Proofs[i], slot.Check(p.Entry, q.shelf.Index, q.seed, p.Offset, reply.Proofs[i])))
+	}
+	if q.list != nil {
+		a.list = outcomeOf(reply.List, group.CheckList(*q.list, q.seed, reply.List))
+	}
+	k.proofsChecked.Add(int64(len(q.places)))
+	return a, nil
+}
+
+func outcomeOf(proof []byte, check error) judge.Outcome {
+	switch {
+	case check == nil:
+		return judge.Passed
+	case len(proof) == 0:
+		return judge.Admitted
+	}
+	return judge.Lied
+}
+
+// proveFile has all n slots of one file proved now, and returns the indexes of
+// those that were not. Failure counts against no host: for a new file the
+// client may have sent nothing, and for an old one its own keeper will see.
+func (k *Keeper) proveFile(ctx context.Context, rec *group.Record, place group.Place) (failed []int) {
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	passed := make([]bool, len(rec.Seats))
+	each(len(rec.Seats), func(i int) {
+		if h, ok := k.catalog.Host(rec.Seats[i].Host); ok {
+			a, err := k.prove(ctx, newQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, group.List{place}))
+			passed[i] = err == nil && a.slots == judge.Passed
+		}
+	})
+	for i, ok := range passed {
+		if !ok {
+			failed = append(failed, i)
+		}
+	}
+	if failed == nil {
+		k.firstProofs.set(wire.TicketID{Group: rec.ID, Offset: place.Offset})
+	}
+	return failed
+}

@@ -1,0 +1,165 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// offer begins a store: it finds the file already there, or being sent by
+// another, or else gives it a place.
+func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+	if err := req.Entry.Validate(); err != nil {
+		return wire.OfferReply{}, wire.Errorf(wire.Usage, "%v", err)
+	}
+	if code := k.cfg.Settings.Code; req.Entry.Code != code {
+		return wire.OfferReply{}, wire.Errorf(wire.Conflict, "this network stores files as %v; encode the file again", code)
+	}
+	v := k.view.Load()
+	if v.session == 0 || !slices.Contains(v.working, k.id()) {
+		return wire.OfferReply{}, errNoQuorum
+	}
+
+	var t *ticket
+	for held := time.After(min(k.deadline.Beat(), time.Second)); t == nil; {
+		copies := k.copiesOf(req.Entry)
+		if k.anyWhole(ctx, copies) {
+			return wire.OfferReply{Stored: true}, nil
+		}
+		var other <-chan struct{}
+		var err error
+		if t, other, err = k.claim(from, req.Entry); err != nil {
+			return wire.OfferReply{}, err
+		} else if t != nil && len(k.copiesOf(req.Entry)) > len(copies) {
+			k.desk.release(t) // another store of it ended between our look and our claim
+			t = nil
+		} else if t == nil {
+			select {
+			case <-other:
+			case <-held:
+				return wire.OfferReply{Wait: true}, nil
+			}
+		}
+	}
+
+	rec, err := k.place(ctx, t, req.Avoid)
+	if err != nil {
+		k.desk.release(t)
+		return wire.OfferReply{}, err
+	}
+	return wire.OfferReply{
+		Ticket: identity.Sign(k.cfg.Self, wire.Ticket{Group: rec.ID, Place: t.place, Operator: from.ID}),
+		ID:     t.id(), Hosts: k.peersOf(rec), Lease: k.patience(), Alone: t.group.alone,
+	}, nil
+}
+
+// copiesOf matches the whole entry, root and all, so a false file under the
+// same content ID is never taken for this one.
+func (k *Keeper) copiesOf(entry slot.Entry) []catalog.Found {
+	return slices.DeleteFunc(k.catalog.Find(entry.CID), func(f catalog.Found) bool { return f.Place.Entry != entry })
+}
+
+// anyWhole reports whether one of the copies proves all its n slots just now.
+func (k *Keeper) anyWhole(ctx context.Context, copies []catalog.Found) bool {
+	v := k.view.Load()
+	return slices.ContainsFunc(copies, func(c catalog.Found) bool {
+		rec, ok := k.catalog.Group(c.Group)
+		return ok && len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, v.holder)) == 0 && k.proveFile(ctx, rec, c.Place) == nil
+	})
+}
+
+func (k *Keeper) peersOf(rec *group.Record) []wire.Peer {
+	peers := make([]wire.Peer, len(rec.Seats))
+	for i, seat := range rec.Seats {
+		h, _ := k.catalog.Host(seat.Host)
+		peers[i] = h.Peer
+	}
+	return peers
+}
+
+func (k *Keeper) renew(_ context.Context, from wire.Caller, id wire.TicketID) (wire.None, error) {
+	_, err := k.desk.renew(from.ID, id, k.patience())
+	return wire.None{}, err
+}
+
+// commit draws cells only now that the client says that it has sent everything,
+// and acknowledges only what the catalog has taken.
+func (k *Keeper) commit(ctx context.Context, from wire.Caller, id wire.TicketID) (wire.CommitReply, error) {
+	t, err := k.desk.renew(from.ID, id, 3*k.patience())
+	if err != nil {
+		return wire.CommitReply{}, err
+	}
+	proved, ok := k.catalog.Group(id.Group)
+	if !ok || proved.Stage != group.Open {
+		k.desk.release(t)
+		return wire.CommitReply{}, errSealed
+	}
+	if failed := k.proveFile(ctx, proved, t.place); failed != nil {
+		_, err := k.desk.renew(from.ID, id, k.patience())
+		return wire.CommitReply{Failed: failed}, err
+	}
+
+	defer k.desk.release(t)
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	for rec := proved; ; {
+		err := k.catalog.Commit(ctx, rec, t.place, from.ID)
+		if err == nil {
+			return wire.CommitReply{Stored: true}, nil
+		} else if !errors.Is(err, catalog.ErrConflict) {
+			return wire.CommitReply{}, errNoQuorum
+		}
+		// A late challenge changes the record too, and that need not undo a store.
+		newer, ok := k.catalog.Group(id.Group)
+		if !ok || newer.Version == rec.Version || newer.Stage != group.Open || !slices.Equal(newer.Seats, proved.Seats) || damaged(newer) {
+			return wire.CommitReply{}, errSealed
+		}
+		rec = newer
+	}
+}
+
+var errSealed = wire.Errorf(wire.Conflict, "the group was sealed before this store ended; offer the file again")
+
+// damaged reports whether any of a group's shelves is known to lack a slot.
+func damaged(rec *group.Record) bool {
+	return slices.ContainsFunc(rec.Troubles, func(t group.Trouble) bool { return t.Kind != group.Stalled })
+}
+
+// abandon takes no client's word against a host. The client avoids that host by
+// itself, when it offers the file again.
+func (k *Keeper) abandon(_ context.Context, from wire.Caller, req wire.AbandonRequest) (wire.None, error) {
+	if t, err := k.desk.renew(from.ID, req.Ticket, 0); err == nil {
+		k.desk.release(t)
+	}
+	return wire.None{}, nil
+}
+
+// replace gives a file that is alone in its group another host for one slot.
+func (k *Keeper) replace(ctx context.Context, from wire.Caller, req wire.ReplaceRequest) (wire.Peer, error) {
+	t, err := k.desk.renew(from.ID, req.Ticket, 3*k.patience())
+	if err != nil {
+		return wire.Peer{}, err
+	}
+	rec, ok := k.catalog.Group(req.Ticket.Group)
+	if !ok || !t.group.alone || req.Index < 0 || req.Index >= len(rec.Seats) {
+		return wire.Peer{}, wire.Errorf(wire.Usage, "only a file in a group of its own can have a host replaced")
+	}
+	t.group.reseating.Lock()
+	defer t.group.reseating.Unlock()
+	// Without a bound, a client could draw again until it had hosts of its own.
+	if len(t.group.refused) >= rec.Code.N-rec.Code.K {
+		return wire.Peer{}, wire.Errorf(wire.Conflict, "too many of this store's hosts have failed; offer the file again")
+	}
+	if rec, err = k.furnish(ctx, t.group, nil, []int{req.Index}); err != nil {
+		return wire.Peer{}, err
+	}
+	return k.peersOf(rec)[req.Index], nil
+}

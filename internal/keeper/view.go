@@ -1,0 +1,187 @@
+package keeper
+
+import (
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/placement"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// view is the swarm as it looked at the last tick. It never changes, so anyone
+// may read it without a lock. It guides choices; what must be true is checked
+// again in the write to the catalog.
+type view struct {
+	self       identity.ID
+	session    uint64 // zero while this keeper may not write
+	generation catalog.Generation
+	sure       bool // the hosts have shown that the catalog knows of all their groups
+	keepers    []catalog.Keeper
+	working    []identity.ID
+
+	hosts   []hostState // by number
+	limits  placement.Limits
+	pool    *placement.Pool // the hosts that are answering and have room
+	typical placement.Means
+}
+
+type hostState struct {
+	placement.Host
+	record  catalog.Host
+	keeper  identity.ID
+	pulse   pulse
+	pulseAt time.Time
+}
+
+// standing is the catalog's verdict on a host or, failing one, its keeper's.
+func (h *hostState) standing() wire.Standing {
+	switch {
+	case h.Num == group.Vacant:
+		return wire.Gone
+	case h.record.Standing != wire.Good:
+		return h.record.Standing
+	case h.pulse.Standing == "":
+		return wire.Silent
+	}
+	return h.pulse.Standing
+}
+
+// answering reports whether the host may be given new shelves.
+func (h *hostState) answering() bool { return h.standing() == wire.Good || h.standing() == wire.Slow }
+
+// reachable reports whether the host, whatever its standing, is there to be read.
+func (h *hostState) reachable() bool {
+	return h.pulse.Standing == wire.Good || h.pulse.Standing == wire.Slow
+}
+
+func (v *view) add(h hostState) {
+	if missing := int(h.Num) + 1 - len(v.hosts); missing > 0 {
+		v.hosts = append(v.hosts, make([]hostState, missing)...)
+	}
+	v.hosts[h.Num] = h
+}
+
+// host returns a vacant host for a number that the view lacks.
+func (v *view) host(num group.HostNum) *hostState {
+	if int(num) >= len(v.hosts) {
+		return &hostState{}
+	}
+	return &v.hosts[num]
+}
+
+func (v *view) all() iter.Seq[*hostState] {
+	return func(yield func(*hostState) bool) {
+		for i := range v.hosts {
+			if h := &v.hosts[i]; h.Num != group.Vacant && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// shape returns the hosts that make up the network, answering just now or not.
+func (v *view) shape() []placement.Host {
+	var hosts []placement.Host
+	for h := range v.all() {
+		if h.record.Standing == wire.Good {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	return hosts
+}
+
+// weigh makes the pool.
+func (v *view) weigh() {
+	var answering []*hostState
+	var means []placement.Means
+	for h := range v.all() {
+		if h.answering() {
+			answering, means = append(answering, h), append(means, placement.Means{Free: h.pulse.Free, Up: h.pulse.Up})
+		}
+	}
+	v.typical = placement.Typical(means)
+	hosts := make([]placement.Host, len(answering))
+	for i, h := range answering {
+		h.Weight = placement.Weigh(means[i], v.typical)
+		hosts[i] = h.Host
+	}
+	v.pool = placement.NewPool(hosts)
+}
+
+// seated returns the hosts that placement must reckon with in filling one of a
+// group's seats: those in its other seats, unless they are on their way out.
+func (v *view) seated(rec *group.Record, except int) []placement.Host {
+	var hosts []placement.Host
+	for i, seat := range rec.Seats {
+		if h := v.host(seat.Host); i != except && h.Num != group.Vacant && h.record.Standing == wire.Good {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	return hosts
+}
+
+// sample returns up to n random hosts that are answering well and are ok.
+func (v *view) sample(n int, ok func(*hostState) bool) []*hostState {
+	var hosts []*hostState
+	for h := range v.all() {
+		if h.standing() == wire.Good && ok(h) {
+			hosts = append(hosts, h)
+		}
+	}
+	secret.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts[:min(n, len(hosts))]
+}
+
+func (v *view) keeperOfHost(h catalog.Host) identity.ID {
+	if slices.Contains(v.working, h.Keeper) {
+		return h.Keeper
+	}
+	return identity.First(h.Peer.ID[:], v.working)
+}
+
+// ours reports whether this keeper looks after a sealed or orphaned group.
+func (v *view) ours(id group.ID) bool { return identity.First(id[:], v.working) == v.self }
+
+// orphaned reports whether a group is open, and its keeper's session is over.
+func orphaned(rec *group.Record, keepers []catalog.Keeper) bool {
+	return rec.Stage == group.Open && !slices.ContainsFunc(keepers, func(k catalog.Keeper) bool { return k.Session == rec.Owner })
+}
+
+// others returns the other live keepers.
+func (v *view) others() []wire.Peer {
+	var peers []wire.Peer
+	for _, k := range v.keepers {
+		if k.Peer.ID != v.self {
+			peers = append(peers, k.Peer)
+		}
+	}
+	return peers
+}
+
+// holder tells repair about the host in a seat.
+func (v *view) holder(num group.HostNum) repair.Holder {
+	h := v.host(num)
+	if num != group.Vacant && h.Num == group.Vacant {
+		return repair.Holder{} // it joined since the last tick
+	}
+	if holder := holderOf(h.record); holder.Presence != repair.Here || !h.pulse.Missed {
+		return holder
+	}
+	return repair.Holder{Presence: repair.Silent, SinceMS: h.pulse.SilentMS}
+}
+
+// holderOf goes by the catalog's record alone. The zero record is a vacant seat's.
+func holderOf(h catalog.Host) repair.Holder {
+	switch h.Standing {
+	case wire.Good:
+		return repair.Holder{}
+	case wire.Leaving:
+		return repair.Holder{Presence: repair.Leaving, SinceMS: h.SinceMS}
+	}
+	return repair.Holder{Presence: repair.Gone, SinceMS: h.SinceMS}
+}

@@ -1,0 +1,222 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// watch is how the keeper follows one of its own hosts. The roster's lock guards it.
+type watch struct {
+	file    *judge.Host
+	boot    uint64
+	checked uint64 // the generation in which its mark was checked
+
+	told          wire.Standing
+	toldAt        time.Duration
+	lastRound     time.Duration // of challenges
+	nextInventory time.Duration
+	witness       identity.ID // a keeper that reached it when we could not
+	returning     bool        // it was gone, and is proving what it still has
+}
+
+var (
+	standingChore = &chore{"record a standing", 64}
+	damageChore   = &chore{"record damage", 64}
+)
+
+// maxClaims bounds how much of a host's own word is kept or acted on at a time.
+const maxClaims = 16
+
+func (w *watch) takePulse(now judge.Time, p *pulse) {
+	switch silent := w.file.Silent(now); {
+	case silent:
+		// A silence that the last keeper saw begin keeps its date.
+		if p.Standing != wire.Silent {
+			p.Standing, p.SilentMS = wire.Silent, w.file.SilentSince().Milliseconds()
+		}
+		p.Missed = p.Missed || w.file.Testimony() == judge.Missed
+	case !w.file.Met():
+	case w.file.Slow(now):
+		p.Standing, p.Missed = wire.Slow, false
+	default:
+		p.Standing, p.Missed = wire.Good, false
+	}
+}
+
+// watchHosts starts whatever is due for each of our hosts.
+func (k *Keeper) watchHosts(v *view) {
+	r := &k.roster
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := r.clock.Now()
+	var watched, unconfirmed int
+	var silent []catalog.Host
+	for _, h := range r.hosts {
+		w := h.watch
+		retired := h.record.Standing == wire.Gone || h.record.Standing == wire.Banned
+		if w == nil || retired && k.catalog.ShelfCount(h.record.Num) == 0 {
+			continue // if it comes back, it will join
+		}
+		if w.file.Ping(now) {
+			k.startPing(v, h, now)
+		}
+		if !retired {
+			watched++
+		}
+		switch {
+		case w.file.Silent(now):
+			w.returning = false
+			if !retired {
+				silent = append(silent, h.record)
+				if t := w.file.Testimony(); t == judge.Reached || t == judge.NoWitness {
+					unconfirmed++
+				}
+			}
+		case w.file.Met() && h.record.Standing != wire.Banned:
+			k.startChallenges(h, now)
+			k.startInventory(v, h, now)
+		}
+		if !r.blind {
+			k.reviewStanding(h, now)
+		}
+	}
+	r.blind = judge.Blind(watched, unconfirmed)
+	k.startWitnessing(v, silent, now)
+	k.restOrWake(v, r.blind && r.clock.ShouldRest())
+}
+
+func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
+	w, record := h.watch, h.record
+	// Our news would overwrite the host's mark, so none goes before that is checked.
+	req := wire.PingRequest{AskMark: w.checked != v.generation.Number}
+	standing := v.host(record.Num).standing()
+	tell := !req.AskMark && (standing != w.told || now.Real-w.toldAt > 10*k.deadline.Beat())
+	if tell {
+		w.told, w.toldAt = standing, now.Real
+	}
+	k.chores.spawn(func(ctx context.Context) {
+		if tell {
+			req.News = &wire.News{
+				Mark: identity.Sign(k.cfg.Self, k.catalog.Mark()), Keepers: k.welcome().Keepers,
+				Deadline: k.deadline, Standing: standing, Revoked: k.cfg.Self.Trust().Revocations(),
+			}
+		}
+		sent := time.Now()
+		vitals, err := ask(ctx, k, k.deadline.Grace()+k.deadline.Beat(), wire.Ping, record.Peer, req)
+		if err != nil {
+			return
+		}
+		k.withWatch(record.Num, w, func(h *host, heard judge.Time) { k.heard(h, heard, now, sent, vitals) })
+		if req.AskMark && k.checkMemory(ctx, record, vitals) == nil {
+			k.withWatch(record.Num, w, func(*host, judge.Time) { w.checked = v.generation.Number })
+		}
+	})
+}
+
+// heard takes in the answer to a ping.
+func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wire.Vitals) {
+	w, p := h.watch, &h.pulse
+	w.file.Heard(now, asked)
+	if sent.Before(h.pulseAt) {
+		return // overtaken by a later ping
+	}
+	if w.boot != 0 && w.boot != vitals.Boot {
+		w.file.Hurry() // it may have come back with another disk
+		w.nextInventory = 0
+	}
+	w.boot, h.pulseAt = vitals.Boot, sent
+	p.Free, p.Up, p.Down, p.Crowded = max(0, vitals.Free), plausible(vitals.Up), plausible(vitals.Down), vitals.Crowded
+	p.Spare, p.Building = vitals.Spare, vitals.Building[:min(len(vitals.Building), maxClaims)]
+
+	num := h.record.Num
+	for _, shelf := range vitals.Damaged[:min(len(vitals.Damaged), maxClaims)] {
+		k.do(damageChore, shelf, func(ctx context.Context) error { return k.recordDamage(ctx, num, shelf, sent) })
+	}
+	switch {
+	case vitals.Leaving && h.record.Standing == wire.Good:
+		k.setStanding(h.record, wire.Leaving, time.Now().UnixMilli())
+	case !vitals.Leaving && h.record.Standing == wire.Leaving:
+		k.setStanding(h.record, wire.Good, time.Now().UnixMilli())
+	}
+}
+
+// plausible keeps a claimed rate between unknown and 10 Gbit/s.
+func plausible(rate int64) int64 { return min(max(0, rate), 10e9/8) }
+
+// reviewStanding moves a host between good and gone.
+func (k *Keeper) reviewStanding(h *host, now judge.Time) {
+	w, record := h.watch, h.record
+	switch record.Standing {
+	case wire.Good, wire.Leaving:
+		w.returning = false
+		if w.file.OutOfReach(now) && w.witness != (identity.ID{}) && record.Keeper != k.id() {
+			k.handOver(record, w.witness) // once only, or a host could pass itself round for ever
+		} else if w.file.Gone(now) {
+			since := h.pulse.SilentMS
+			if !w.file.Silent(now) {
+				since = now.Real.Milliseconds() - k.deadline.Grace().Milliseconds()
+			}
+			k.setStanding(record, wire.Gone, since)
+		}
+	case wire.Gone:
+		if !w.file.Met() || w.file.Silent(now) {
+			return
+		}
+		if !w.returning {
+			w.returning = true
+			w.file.Returned(now)
+			w.nextInventory = 0
+		} else if w.file.Settled() && !w.file.Gone(now) {
+			k.setStanding(record, wire.Good, time.Now().UnixMilli())
+		}
+	}
+}
+
+func (k *Keeper) setStanding(h catalog.Host, to wire.Standing, sinceMS int64) {
+	k.changeHost(h, func(h *catalog.Host) { h.Standing, h.SinceMS = to, sinceMS }, "host changed standing", "standing", to)
+}
+
+func (k *Keeper) handOver(h catalog.Host, to identity.ID) {
+	k.changeHost(h, func(h *catalog.Host) { h.Keeper = to }, "host handed to a keeper that can reach it", "keeper", to.Short())
+}
+
+// changeHost makes a change that was decided on seen, unless that is out of date.
+func (k *Keeper) changeHost(seen catalog.Host, change func(*catalog.Host), what string, details ...any) {
+	k.do(standingChore, seen.Num, func(ctx context.Context) error {
+		// A verdict that cannot be written now must not land when it is stale.
+		ctx, cancel := context.WithTimeout(ctx, k.patience())
+		defer cancel()
+		_, err := k.catalog.UpdateHost(ctx, seen.Num, func(h *catalog.Host) error {
+			if h.Revision != seen.Revision {
+				return catalog.ErrConflict
+			}
+			change(h)
+			return nil
+		})
+		if err == nil {
+			k.log.Info(what, slices.Concat([]any{"host", seen.Peer.ID.Short()}, details)...)
+		}
+		return err
+	})
+}
+
+// strike records that a host was caught lying, and bans it if that is a habit.
+func (k *Keeper) strike(ctx context.Context, num group.HostNum) error {
+	h, err := k.catalog.UpdateHost(ctx, num, func(h *catalog.Host) error {
+		if h.Strikes++; h.Strikes >= judge.BanAt && h.Standing != wire.Banned {
+			h.Standing, h.SinceMS = wire.Banned, time.Now().UnixMilli()
+		}
+		return nil
+	})
+	if err == nil {
+		k.log.Warn("host caught lying", "host", h.Peer.ID.Short(), "strikes", h.Strikes, "standing", h.Standing)
+	}
+	return err
+}

@@ -1,0 +1,193 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var (
+	witnessChore = &chore{"ask witnesses", 1}
+	restChore    = &chore{"rest or wake", 1}
+)
+
+// startWitnessing asks others whether they can reach the hosts that we cannot.
+func (k *Keeper) startWitnessing(v *view, silent []catalog.Host, asked judge.Time) {
+	if len(silent) == 0 {
+		return
+	}
+	k.do(witnessChore, nil, func(ctx context.Context) error {
+		pause := time.After(k.deadline.Beat()) // refusals come back at once
+		batches := slices.Collect(slices.Chunk(silent, wire.MaxProbe))
+		each(len(batches), func(i int) { k.askWitnesses(ctx, v, batches[i], asked) })
+		select {
+		case <-pause:
+		case <-ctx.Done():
+		}
+		return nil
+	})
+}
+
+// askWitnesses believes any keeper that has reached a host. Hosts are asked
+// only if no keeper answers, and as they may lie, their majority decides.
+func (k *Keeper) askWitnesses(ctx context.Context, v *view, silent []catalog.Host, asked judge.Time) {
+	keepers := slices.DeleteFunc(v.others(), func(p wire.Peer) bool { return !slices.Contains(v.working, p.ID) })
+	secret.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
+	answered, reachedBy := k.probeThrough(ctx, keepers[:min(2, len(keepers))], silent)
+	byKeepers := answered > 0
+	if !byKeepers {
+		var hosts []wire.Peer
+		for _, h := range k.view.Load().sample(5, func(*hostState) bool { return true }) {
+			hosts = append(hosts, h.record.Peer)
+		}
+		answered, reachedBy = k.probeThrough(ctx, hosts, silent)
+	}
+	for i, record := range silent {
+		testimony, witness := judge.Missed, identity.ID{}
+		switch {
+		case answered == 0:
+			testimony = judge.NoWitness
+		case byKeepers && len(reachedBy[i]) > 0:
+			testimony, witness = judge.Reached, reachedBy[i][0]
+		case 2*len(reachedBy[i]) >= answered:
+			testimony = judge.Reached
+		}
+		k.withWatch(record.Num, nil, func(h *host, _ judge.Time) {
+			h.watch.file.Witnessed(asked, testimony)
+			h.watch.witness = witness
+		})
+	}
+}
+
+// probeThrough returns how many witnesses answered, and which reached each host.
+func (k *Keeper) probeThrough(ctx context.Context, witnesses []wire.Peer, hosts []catalog.Host) (answered int, reachedBy [][]identity.ID) {
+	req := wire.ProbeRequest{Within: 2 * k.deadline.Beat()}
+	for _, h := range hosts {
+		req.Hosts = append(req.Hosts, h.Peer)
+	}
+	replies := make([][]bool, len(witnesses))
+	each(len(witnesses), func(i int) { replies[i], _ = ask(ctx, k, 2*req.Within, wire.Probe, witnesses[i], req) })
+
+	reachedBy = make([][]identity.ID, len(hosts))
+	for i, reply := range replies {
+		if len(reply) != len(hosts) {
+			continue
+		}
+		answered++
+		for j, reached := range reply {
+			if reached {
+				reachedBy[j] = append(reachedBy[j], witnesses[i].ID)
+			}
+		}
+	}
+	return answered, reachedBy
+}
+
+// probe is this keeper's testimony for another.
+func (k *Keeper) probe(ctx context.Context, _ wire.Caller, req wire.ProbeRequest) ([]bool, error) {
+	if len(req.Hosts) > wire.MaxProbe {
+		return nil, wire.Errorf(wire.Usage, "a probe names at most %d hosts", wire.MaxProbe)
+	}
+	reached := make([]bool, len(req.Hosts))
+	each(len(reached), func(i int) {
+		_, err := ask(ctx, k, min(req.Within, k.deadline.Grace()), wire.Ping, req.Hosts[i], wire.PingRequest{})
+		reached[i] = err == nil
+	})
+	return reached, nil
+}
+
+// restOrWake gives up our share of the work when we cannot reach hosts that
+// others can, and takes it back once we reach them again.
+func (k *Keeper) restOrWake(v *view, shouldRest bool) {
+	resting := slices.ContainsFunc(v.keepers, func(keeper catalog.Keeper) bool { return keeper.Peer.ID == k.id() && keeper.Resting })
+	switch {
+	case resting:
+		k.do(restChore, nil, k.tryWaking)
+	case shouldRest && len(v.working) > 1:
+		k.do(restChore, nil, func(ctx context.Context) error {
+			k.log.Warn("cut off from many hosts; giving them to the other keepers")
+			return k.catalog.SetResting(ctx, true)
+		})
+	}
+}
+
+func (k *Keeper) tryWaking(ctx context.Context) error {
+	hosts := k.view.Load().sample(32, func(*hostState) bool { return true })
+	var reached atomic.Int32
+	each(len(hosts), func(i int) {
+		if _, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Ping, hosts[i].record.Peer, wire.PingRequest{}); err == nil {
+			reached.Add(1)
+		}
+	})
+	// Stricter than the third that made it rest, so that it does not waver.
+	if missed := len(hosts) - int(reached.Load()); 8*missed > len(hosts) {
+		return wire.Errorf(wire.Unavailable, "%d of %d hosts are still out of reach", missed, len(hosts))
+	}
+	k.log.Info("hosts are in reach again; taking a share of the work")
+	return k.catalog.SetResting(ctx, false)
+}
+
+// Keepers tell each other of their hosts directly. In etcd, it would be 8,000
+// writes a second at the target.
+var (
+	gossipCall  = wire.Call[wire.None, gossip]{Path: "/v1/keepers/gossip", From: identity.Keeper, Limit: 64 << 20}
+	gossipChore = &chore{"gossip", 256}
+)
+
+type gossip struct {
+	Generation    uint64 // gives the hosts' numbers their meaning
+	Pulses        []pulse
+	ProofsChecked int64
+}
+
+func (k *Keeper) gossip(context.Context, wire.Caller, wire.None) (gossip, error) {
+	v := k.view.Load()
+	g := gossip{Generation: v.generation.Number, ProofsChecked: k.proofsChecked.Load()}
+	for h := range v.all() {
+		if h.keeper == k.id() && h.pulse.Standing != "" {
+			p := h.pulse
+			p.AgeOfVitals = time.Since(h.pulseAt)
+			g.Pulses = append(g.Pulses, p)
+		}
+	}
+	return g, nil
+}
+
+func (k *Keeper) listenToKeepers(v *view) {
+	for _, keeper := range v.others() {
+		k.do(gossipChore, keeper.ID, func(ctx context.Context) error {
+			next := time.After(min(k.deadline.Beat(), time.Second))
+			g, err := ask(ctx, k, 4*k.deadline.Beat(), gossipCall, keeper, wire.None{})
+			if err != nil {
+				return err
+			}
+			k.report.proofsOf.Store(keeper.ID, g.ProofsChecked)
+			if g.Generation == k.view.Load().generation.Number {
+				k.roster.hear(keeper.ID, g.Pulses)
+			}
+			select {
+			case <-next:
+			case <-ctx.Done():
+			}
+			return nil
+		})
+	}
+}
+
+// hear takes in a keeper's word on those hosts that are indeed its own.
+func (r *roster) hear(from identity.ID, pulses []pulse) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range pulses {
+		if h := r.hosts[p.Num]; h != nil && h.keeper == from {
+			p.Surveyed = max(p.Surveyed, h.pulse.Surveyed)
+			h.pulse, h.pulseAt = p, time.Now().Add(-p.AgeOfVitals)
+		}
+	}
+}
