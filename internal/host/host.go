@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/disk"
@@ -51,6 +52,8 @@ type Host struct {
 	suspects  chan suspect
 	pinged    chan struct{}
 	marksRead chan struct{} // closed once memory has seen the marks on the shelves
+
+	damageRecalled atomic.Bool // the store has been shown the damage known before the start
 }
 
 // New opens a host's disk. It starts nothing.
@@ -128,8 +131,10 @@ func (h *Host) keepHouse(ctx context.Context) {
 
 // save can fail without harm: the keepers will tell the host all of it again.
 func (h *Host) save() {
-	damaged := h.store.Damaged()
-	h.memory.update(func(r *recollection) { r.Damaged = damaged })
+	if h.damageRecalled.Load() {
+		damaged := h.store.Damaged()
+		h.memory.update(func(r *recollection) { r.Damaged = damaged })
+	}
 	if err := h.memory.save(); err != nil {
 		h.log.Warn("cannot save the host's memory", "error", err)
 	}

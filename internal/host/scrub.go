@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// scrubDeadlines is the length of a full pass: a week, by default.
-	scrubDeadlines = 336
 	// scrubRate is a tenth of what a hard disk reads, and 10 TB a week. A host
 	// that needs more to finish in time reads at twice what it needs.
 	scrubRate = 16 << 20
@@ -62,6 +60,8 @@ func (h *Host) scrub(ctx context.Context) {
 	for _, id := range h.memory.get().Damaged {
 		h.scrubShelf(ctx, id)
 	}
+	h.damageRecalled.Store(ctx.Err() == nil)
+
 	// It starts a shelf behind, or a host that restarts often would scrub none.
 	owed := 1.0
 	for last := time.Now(); sleep(ctx, h.scrubRound()); {
@@ -70,7 +70,7 @@ func (h *Host) scrub(ctx context.Context) {
 			last = time.Now()
 			continue
 		}
-		owed += float64(len(ids)) * time.Since(last).Seconds() / h.scrubPass().Seconds()
+		owed += float64(len(ids)) * time.Since(last).Seconds() / h.deadline().Scrub().Seconds()
 		last = time.Now()
 		for owed = min(owed, float64(len(ids))); owed >= 1 && ctx.Err() == nil; owed-- {
 			h.scrubNext(ctx, ids)
@@ -80,8 +80,6 @@ func (h *Host) scrub(ctx context.Context) {
 		}
 	}
 }
-
-func (h *Host) scrubPass() time.Duration { return scrubDeadlines * time.Duration(h.deadline()) }
 
 // scrubRound is short until the host has heard the network's deadline.
 func (h *Host) scrubRound() time.Duration {
@@ -104,7 +102,7 @@ func (h *Host) scrubNext(ctx context.Context, ids []group.ShelfID) {
 }
 
 func (h *Host) scrubShelf(ctx context.Context, id group.ShelfID) {
-	rate := max(scrubRate, 2*float64(h.store.Used())/h.scrubPass().Seconds())
+	rate := max(scrubRate, 2*float64(h.store.Used())/h.deadline().Scrub().Seconds())
 	began, read := time.Now(), 0.0
 	pace := func(n int) error {
 		read += float64(n)

@@ -27,6 +27,9 @@ func (d Deadline) Grace() time.Duration { return time.Duration(d) / 6 }
 // Move is how long one shelf should take to rebuild.
 func (d Deadline) Move() time.Duration { return time.Duration(d) / 20 }
 
+// Scrub is how long a host takes to read all of its disk: a week, by default.
+func (d Deadline) Scrub() time.Duration { return 336 * time.Duration(d) }
+
 // Network is fixed when a network is made, and is the same on every keeper.
 type Network struct {
 	Code      erasure.Code // for new groups

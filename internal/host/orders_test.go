@@ -1,0 +1,95 @@
+package host
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+func TestAShelfsLifeWithPowerLostAfterEachConfirmation(t *testing.T) {
+	r, fsys := newRig(t, time.Hour), disktest.New()
+	r.restartOn(fsys)
+	cutPower := func() {
+		fsys = fsys.Crash(nil)
+		r.restartOn(fsys)
+	}
+	wantShelf := func(s *shelftest.Shelf, sealed bool, slots ...int) {
+		t.Helper()
+		d, err := order(r, wire.Describe, s.ID)
+		if err != nil || (d.Seal != nil) != sealed || !slices.Equal(d.Places, s.List(slots...)) {
+			t.Fatalf("described with %d places and seal %v: %v", len(d.Places), d.Seal != nil, err)
+		}
+		want := []wire.Holding{{Shelf: s.ID, Order: 1, Sealed: sealed}}
+		if got, err := order(r, wire.Inventory, wire.None{}); !slices.Equal(got, want) {
+			t.Fatalf("inventory: %v, %v", got, err)
+		}
+	}
+
+	s := r.open(0, 70_000, 900_000)
+	cutPower()
+	wantShelf(s, false)
+	r.want("", r.put(s, s.Slots[2]))
+	r.want("", r.put(s, s.Slots[0]))
+	cutPower()
+	wantShelf(s, false, 0, 2)
+	r.wantProofs(s, "+-+-")
+
+	r.want("", r.put(s, s.Slots[1]))
+	r.want("", r.seal(s, 2, 0, 1, 2))
+	cutPower()
+	wantShelf(s, true, 0, 1, 2)
+	r.wantProofs(s, "++++")
+	r.want(wire.Conflict, r.put(s, s.Slots[1]))
+
+	r.want("", errOf(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)}))))
+	cutPower()
+	r.wantProofs(s, "not_found")
+	r.want(wire.NotFound, r.seal(s, 2, 0, 1, 2))
+	r.want(wire.Conflict, r.put(s, s.Slots[1]))
+}
+
+func TestOrdersNeedOurKeepersSignatureAndOurName(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.stock(5000)
+	for _, signer := range []*identity.Self{r.operator, r.network.Anyone(), wiretest.NewNetwork().Keeper()} {
+		forged := *s
+		forged.Keeper = signer
+		r.want(wire.Denied, errOf(order(r, wire.OpenShelf, forged.SignedLabel(9))))
+		r.want(wire.Denied, r.seal(&forged, 9))
+		r.want(wire.Denied, errOf(order(r, wire.DropShelf, identity.Sign(signer, wire.Drop{Label: s.Label(1)}))))
+	}
+	others := *s
+	others.Host = r.operator.ID()
+	r.want(wire.Denied, errOf(order(r, wire.OpenShelf, others.SignedLabel(5))))
+	r.want(wire.Denied, errOf(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: others.Label(1)}))))
+
+	r.wantProofs(s, "++")
+	if mark := must(openMark(*r.vitals().Mark, r.keeper.Trust())); mark.Revision != 5 {
+		t.Errorf("the mark is %+v, not the highest that a keeper signed", mark)
+	}
+}
+
+func TestAShelfOutlivesTheRevocationOfItsSigner(t *testing.T) {
+	r := newRig(t, time.Hour)
+	honest := r.keeper
+	r.keeper = r.network.Keeper()
+	s := r.stock(5000)
+	revoked := identity.Sign(r.network.Admin, identity.Revocations{Keys: []identity.ID{r.keeper.ID()}})
+	r.keeper = honest
+	must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Revoked: &revoked}}))
+	r.restart()
+
+	r.wantProofs(s, "++")
+	r.want(wire.Denied, errOf(order(r, wire.OpenShelf, s.SignedLabel(9))))
+	if v := r.vitals(); v.Mark != nil || v.Revoked == nil {
+		t.Errorf("mark %v, revocations %v", v.Mark, v.Revoked)
+	}
+	r.want("", errOf(order(r, wire.DropShelf, identity.Sign(honest, wire.Drop{Label: s.Label(1)}))))
+	r.wantProofs(s, "not_found")
+}

@@ -1,0 +1,112 @@
+package host
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/merkle"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+func TestAHostThatIsNotPingedJoinsAgain(t *testing.T) {
+	r := newRig(t, time.Second)
+	r.await("three joins", func() bool { return r.joins.Load() >= 3 })
+}
+
+func TestAHostFindsAKeeperThatItOnlyHeardOf(t *testing.T) {
+	r := newRig(t, time.Hour)
+	r.await("the first join", func() bool { return r.host.memory.get().Deadline > 0 })
+	joined, refusals := make(chan string, 1), 2
+	heir := wiretest.Start(t, r.network.Keeper())
+	wire.Join.Handle(heir.Server, func(_ context.Context, _ wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
+		if refusals--; refusals >= 0 {
+			return wire.Welcome{}, wire.Errorf(wire.Unavailable, "still starting")
+		}
+		joined <- req.Addr
+		return wire.Welcome{}, nil
+	})
+	must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Keepers: []wire.Peer{heir.Peer}}}))
+	r.keeperNode.Stop()
+	r.restart()
+	if addr := <-joined; addr != r.peer.Addr || r.host.deadline() != settings.Deadline(time.Hour) {
+		t.Errorf("joined as %s, with deadline %v", addr, r.host.deadline())
+	}
+}
+
+func TestTheHighestMarkIsRemembered(t *testing.T) {
+	r := newRig(t, time.Hour)
+	wantMark := func(generation uint64, revision int64) {
+		t.Helper()
+		if got := must(openMark(*r.vitals().Mark, r.keeper.Trust())); got != (group.Mark{Generation: generation, Revision: revision}) {
+			t.Fatalf("the mark is %+v", got)
+		}
+	}
+	tell := func(signer *identity.Self, generation uint64, revision int64) {
+		mark := identity.Sign(signer, group.Mark{Generation: generation, Revision: revision})
+		must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Mark: mark}}))
+	}
+	r.stock(5000)
+	r.stop()
+	if err := os.WriteFile(filepath.Join(r.cfg.DataDir, memoryFile), []byte("rubbish"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	r.restart()
+	wantMark(1, 2) // from the seal
+
+	tell(r.keeper, 1, 50)
+	tell(r.keeper, 1, 40)
+	tell(r.operator, 9, 9)
+	wantMark(1, 50)
+
+	tell(r.keeper, 2, 3)
+	r.await("a new generation to be saved at once", func() bool {
+		return recall(disk.Dir(r.cfg.DataDir), r.keeper.Trust(), r.host.log).mark.Generation == 2
+	})
+	r.restart()
+	wantMark(2, 3)
+}
+
+func TestAProbeTellsWhoAnswers(t *testing.T) {
+	r := newRig(t, time.Hour)
+	silent := wire.Peer{ID: r.operator.ID(), Addr: wiretest.Listen(t).Addr().String()}
+	impostor := wire.Peer{ID: r.operator.ID(), Addr: r.peer.Addr}
+	got, err := order(r, wire.Probe, wire.ProbeRequest{Hosts: []wire.Peer{silent, r.peer, impostor}, Within: time.Second})
+	if !slices.Equal(got, []bool{false, true, false}) {
+		t.Errorf("reached %v: %v", got, err)
+	}
+}
+
+func FuzzRecall(f *testing.F) {
+	self := wiretest.NewNetwork().Keeper()
+	seed, quiet := disktest.New(), slog.New(slog.DiscardHandler)
+	m := recall(seed, self.Trust(), quiet)
+	mark := identity.Sign(self, group.Mark{Generation: 1})
+	m.see(group.Mark{Generation: 1}, wire.SignedMark{Mark: &mark})
+	m.learn(settings.DefaultDeadline, []wire.Peer{{Addr: "keeper:1"}})
+	if err := m.save(); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(must(disk.ReadFile(seed, memoryFile, maxMemory))[merkle.HashSize:])
+	f.Fuzz(func(t *testing.T, body []byte) {
+		fsys, sum := disktest.New(), merkle.Sum(body)
+		if err := disk.WriteFile(fsys, memoryFile, append(sum[:], body...)); err != nil {
+			t.Fatal(err)
+		}
+		if signed := recall(fsys, self.Trust(), quiet).get().Mark; signed != nil {
+			if _, err := openMark(*signed, self.Trust()); err != nil {
+				t.Errorf("recalled a mark that nobody signed: %v", err)
+			}
+		}
+	})
+}

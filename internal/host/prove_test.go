@@ -1,0 +1,131 @@
+package host
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func overwrite(file string, at, n int64) error {
+	f := must(os.OpenFile(file, os.O_RDWR, 0))
+	defer f.Close()
+	old := make([]byte, n)
+	must(f.ReadAt(old, at))
+	for i := range old {
+		old[i] ^= 0xff
+	}
+	return errOf(f.WriteAt(old, at))
+}
+
+func (r *rig) awaitDamage(s *shelftest.Shelf) {
+	r.t.Helper()
+	r.await("a report of damage", func() bool { return slices.Contains(r.vitals().Damaged, s.ID) })
+}
+
+func TestHarmDoneBehindTheHostsBackIsAdmitted(t *testing.T) {
+	r := newRig(t, time.Hour)
+	for _, c := range []struct {
+		want string
+		harm func(middle shelf.Report) error
+	}{
+		{"+-++", func(m shelf.Report) error { return overwrite(m.File, m.Offset, m.Length) }},
+		{"+---", func(m shelf.Report) error { return os.Truncate(m.File, m.Offset) }},
+		{"+++-", func(m shelf.Report) error { return overwrite(m.File, 0, 8192) }},
+		{"----", func(m shelf.Report) error { return os.WriteFile(m.File, bytes.Repeat([]byte{1}, 1<<20), 0) }},
+		{"not_found", func(m shelf.Report) error { return os.Remove(m.File) }},
+	} {
+		s := r.stock(5000, 300_000, 7000)
+		r.wantProofs(s, "++++")
+		held := must(r.host.store.Get(s.ID)) // as a slow reader would
+		if err := c.harm(r.locate(s, 1)); err != nil {
+			t.Fatal(err)
+		}
+		r.wantProofs(s, c.want)
+		held.Close()
+		if c.want != "not_found" {
+			r.awaitDamage(s)
+		}
+	}
+	r.restart()
+	if got := must(order(r, wire.Inventory, wire.None{})); len(got) != 2 {
+		t.Errorf("want the two shelves that have heads, got %v", got)
+	}
+}
+
+func TestAPassingTroubleAdmitsNothing(t *testing.T) {
+	r, fsys := newRig(t, time.Hour), disktest.New()
+	r.restartOn(fsys)
+	s := r.stock(5000)
+	fail := func(which disktest.Op, err error) {
+		fsys.SetHook(func(op disktest.Op) error {
+			if op == which {
+				return err
+			}
+			return nil
+		})
+	}
+	for op, err := range map[disktest.Op]error{disktest.Open: syscall.EMFILE, disktest.Read: syscall.ENOMEM} {
+		fail(op, err)
+		r.wantProofs(s, "unavailable")
+		r.want(wire.Unavailable, errOf(order(r, wire.Inventory, wire.None{})))
+	}
+	fsys.SetHook(nil)
+	r.wantProofs(s, "++")
+	if damaged := r.vitals().Damaged; len(damaged) > 0 {
+		t.Errorf("damaged: %v", damaged)
+	}
+}
+
+func TestAnOversizedChallengeIsRefused(t *testing.T) {
+	r := newRig(t, time.Hour)
+	c := wire.Challenge{Shelf: r.open().ID, Offsets: make([]int64, wire.MaxChallenge+1)}
+	r.want(wire.Usage, errOf(order(r, wire.Prove, c)))
+}
+
+func TestTheScrubFindsOneRottenByteOnEveryShelf(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 3*time.Millisecond) // A pass takes a second.
+	var want []group.ShelfID
+	for range 5 {
+		s := r.stock(5000, 300_000)
+		at := r.locate(s, 1)
+		if err := overwrite(at.File, at.Offset+at.Length/2, 1); err != nil {
+			t.Fatal(err)
+		}
+		want = append(want, s.ID)
+	}
+	r.stock(300_000)
+	slices.SortFunc(want, shelf.Compare)
+	r.await("the scrub", func() bool { return slices.Equal(r.vitals().Damaged, want) })
+}
+
+func TestTheScrubAndItsFindingsOutliveARestart(t *testing.T) {
+	r := newRig(t, time.Hour)
+	r.await("the deadline to be known", func() bool { return r.host.memory.get().Deadline > 0 })
+	r.restart() // Now the host's own scrub is ten minutes off.
+	shelves := []*shelftest.Shelf{r.stock(5000), r.stock(5000), r.stock(5000)}
+	slices.SortFunc(shelves, func(a, b *shelftest.Shelf) int { return shelf.Compare(a.ID, b.ID) })
+	for _, s := range shelves {
+		at := r.locate(s, 0)
+		if err := overwrite(at.File, at.Offset, 1); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var want []group.ShelfID
+	for _, s := range shelves {
+		r.await("the scrub to begin", r.host.damageRecalled.Load)
+		r.host.scrubNext(t.Context(), must(r.host.store.Shelves()))
+		r.restart()
+		want = append(want, s.ID)
+		r.await("the same findings", func() bool { return slices.Equal(r.vitals().Damaged, want) })
+	}
+}

@@ -1,0 +1,197 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// rig is a running host, with a keeper and an operator for a test to play.
+type rig struct {
+	t       *testing.T
+	network wiretest.Network
+	cfg     Config
+	host    *Host
+	peer    wire.Peer
+	stop    func()
+
+	keeper, operator     *identity.Self
+	asKeeper, asOperator *wire.Client
+	keeperNode           *wiretest.Node
+	joins                atomic.Int32
+}
+
+// newRig starts a host on a real folder, in a network with some deadline.
+func newRig(t *testing.T, deadline time.Duration) *rig {
+	r := &rig{t: t, network: wiretest.NewNetwork()}
+	r.keeper, r.operator = r.network.Keeper(), r.network.Operator()
+	r.asKeeper, r.asOperator = wiretest.Client(t, r.keeper), wiretest.Client(t, r.operator)
+	r.keeperNode = wiretest.Start(t, r.keeper)
+	wire.Join.Handle(r.keeperNode.Server, func(context.Context, wire.Caller, wire.JoinRequest) (wire.Welcome, error) {
+		r.joins.Add(1)
+		return wire.Welcome{
+			Settings: settings.Network{Deadline: settings.Deadline(deadline)},
+			Keepers:  []wire.Peer{r.keeperNode.Peer},
+		}, nil
+	})
+	r.cfg = Config{Self: r.network.Anyone(), DataDir: t.TempDir(), Keepers: []wire.Peer{r.keeperNode.Peer}}
+	r.start(disk.Dir(r.cfg.DataDir))
+	return r
+}
+
+// start runs the host as a new process would: with only its key and its disk.
+func (r *rig) start(fsys disk.FS) {
+	listener := wiretest.Listen(r.t)
+	r.cfg.Self, r.cfg.Addr = must(identity.DecodePEM(r.cfg.Self.EncodePEM())), listener.Addr().String()
+	h := must(newOn(fsys, r.cfg))
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		if err := h.Run(ctx, listener); err != nil {
+			r.t.Error(err)
+		}
+	}()
+	r.host, r.peer = h, wire.Peer{ID: r.cfg.Self.ID(), Addr: r.cfg.Addr}
+	r.stop = func() { cancel(); <-done }
+	r.t.Cleanup(r.stop)
+}
+
+func (r *rig) restart() { r.restartOn(disk.Dir(r.cfg.DataDir)) }
+
+func (r *rig) restartOn(fsys disk.FS) {
+	r.stop()
+	r.start(fsys)
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// order makes a call as the keeper.
+func order[Req, Reply any](r *rig, call wire.Call[Req, Reply], req Req) (Reply, error) {
+	return call.Do(r.t.Context(), r.asKeeper, r.peer, req)
+}
+
+func errOf[T any](_ T, err error) error { return err }
+
+func (r *rig) want(code wire.Code, err error) {
+	r.t.Helper()
+	if wire.CodeOf(err) != code {
+		r.t.Fatalf("got code %q, want %q: %v", wire.CodeOf(err), code, err)
+	}
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.t.Helper()
+	for end := time.Now().Add(30 * time.Second); !done(); time.Sleep(2 * time.Millisecond) {
+		if time.Now().After(end) {
+			r.t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+func (r *rig) vitals() wire.Vitals { return must(order(r, wire.Ping, wire.PingRequest{AskMark: true})) }
+
+// open has the host make an empty shelf.
+func (r *rig) open(sizes ...int64) *shelftest.Shelf {
+	r.t.Helper()
+	s := shelftest.New(r.keeper, r.peer.ID, sizes...)
+	r.want("", errOf(order(r, wire.OpenShelf, s.SignedLabel(1))))
+	return s
+}
+
+// stock has the host make a shelf, take all its slots, and seal it.
+func (r *rig) stock(sizes ...int64) *shelftest.Shelf {
+	r.t.Helper()
+	s := r.open(sizes...)
+	var all []int
+	for i := range sizes {
+		r.want("", r.put(s, s.Slots[i]))
+		all = append(all, i)
+	}
+	r.want("", r.seal(s, 2, all...))
+	return s
+}
+
+func (r *rig) seal(s *shelftest.Shelf, revision int64, slots ...int) error {
+	seal, list := s.Seal(revision, slots...)
+	return errOf(order(r, wire.SealShelf, wire.SealOrder{Index: s.ID.Index, Seal: seal, List: list}))
+}
+
+func (r *rig) ticket(s *shelftest.Shelf, sl shelftest.Slot) wire.Ticket {
+	return wire.Ticket{Group: s.ID.Group, Place: sl.Place, Operator: r.operator.ID()}
+}
+
+func (r *rig) put(s *shelftest.Shelf, sl shelftest.Slot) error {
+	return r.upload(r.t.Context(), identity.Sign(r.keeper, r.ticket(s, sl)), sl, sl.Reader())
+}
+
+func (r *rig) upload(ctx context.Context, ticket identity.Signed[wire.Ticket], sl shelftest.Slot, body io.Reader) error {
+	head, req := sl.Head.Encode(), wire.SlotUpload{Ticket: ticket, Index: shelftest.Index}
+	body = io.MultiReader(bytes.NewReader(head), body)
+	return errOf(wire.PutSlot.Do(ctx, r.asOperator, r.peer, req, body, int64(len(head)+len(sl.Body))))
+}
+
+// challenge returns a mark for each slot and then for the list: + for a right
+// proof, - for an admitted loss and ! for a wrong proof. Or it returns the code
+// of the host's refusal.
+func (r *rig) challenge(s *shelftest.Shelf) string {
+	c := wire.Challenge{Shelf: s.ID, Seed: slot.Seed{1}, List: true}
+	var list group.List
+	for _, sl := range s.Slots {
+		c.Offsets, list = append(c.Offsets, sl.Offset), append(list, sl.Place)
+	}
+	answer, err := order(r, wire.Prove, c)
+	if err != nil {
+		return string(wire.CodeOf(err))
+	}
+	mark := func(proof []byte, err error) string {
+		if err == nil {
+			return "+"
+		} else if len(proof) == 0 {
+			return "-"
+		}
+		return "!"
+	}
+	var marks string
+	for i, proof := range answer.Proofs {
+		marks += mark(proof, slot.Check(list[i].Entry, s.ID.Index, c.Seed, list[i].Offset, proof))
+	}
+	return marks + mark(answer.List, group.CheckList(list.Contents(), c.Seed, answer.List))
+}
+
+func (r *rig) wantProofs(s *shelftest.Shelf, want string) {
+	r.t.Helper()
+	if got := r.challenge(s); got != want {
+		r.t.Fatalf("challenge: got %q, want %q", got, want)
+	}
+}
+
+// locate finds a slot on the disk, as a vandal would.
+func (r *rig) locate(s *shelftest.Shelf, i int) shelf.Report {
+	r.t.Helper()
+	for report, err := range shelf.Inspect(r.cfg.DataDir) {
+		if err == nil && report.Group == s.ID.Group && report.CID == s.Slots[i].Entry.CID {
+			return report
+		}
+	}
+	r.t.Fatalf("slot %d is not on the disk", i)
+	panic("unreachable")
+}

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func TestTicketsAreChecked(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(300_000)
+	sl := s.Slots[0]
+	try := func(signer *identity.Self, change func(*wire.Ticket)) error {
+		ticket := r.ticket(s, sl)
+		change(&ticket)
+		return r.upload(t.Context(), identity.Sign(signer, ticket), sl, sl.Reader())
+	}
+	r.want(wire.Denied, try(r.operator, func(*wire.Ticket) {}))
+	r.want(wire.Denied, try(r.keeper, func(t *wire.Ticket) { t.Operator = r.keeper.ID() }))
+	r.want(wire.Conflict, try(r.keeper, func(t *wire.Ticket) { t.Group[0]++ }))
+	r.want(wire.Usage, try(r.keeper, func(t *wire.Ticket) { t.Place.Offset = 1 }))
+	r.want(wire.Usage, try(r.keeper, func(t *wire.Ticket) { t.Place.Offset = 1 << 44 }))
+	r.want(wire.Usage, try(r.keeper, func(t *wire.Ticket) { t.Place.Entry.Root[0]++ }))
+	r.want(wire.Usage, r.put(s, sl.Spoiled()))
+	r.wantProofs(s, "--")
+}
+
+func TestAReplayedTicketHarmsNothing(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(900_000)
+	r.want("", r.put(s, s.Slots[0]))
+	r.want("", r.put(s, s.Slots[0].Spoiled()))
+	if !r.locate(s, 0).OK {
+		t.Error("the slot was overwritten")
+	}
+}
+
+func TestAFullDiskIsBusy(t *testing.T) {
+	r, fsys := newRig(t, time.Hour), disktest.New()
+	r.restartOn(fsys)
+	s := r.open(5000, 6000)
+	r.want("", r.put(s, s.Slots[0]))
+	fsys.SetCapacity(fsys.Used())
+	r.want(wire.Busy, r.put(s, s.Slots[1]))
+	r.want(wire.Busy, errOf(order(r, wire.OpenShelf, shelftest.New(r.keeper, r.peer.ID).SignedLabel(1))))
+	if free := r.vitals().Free; free != 0 {
+		t.Errorf("%d bytes are said to be free", free)
+	}
+	r.wantProofs(s, "+--")
+}
+
+// stall blocks until its context ends.
+type stall struct{ context.Context }
+
+func (s stall) Read([]byte) (int, error) {
+	<-s.Done()
+	return 0, s.Err()
+}
+
+func TestStalledUploadsAreBoundedAndCutOff(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, 6*time.Second)
+	s := r.open(slices.Repeat([]int64{400_000}, maxUploads+1)...)
+	empty := r.host.store.Used()
+	ctx, hangUp := context.WithCancel(t.Context())
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	defer hangUp()
+	for _, sl := range s.Slots[:maxUploads] {
+		body := io.MultiReader(io.LimitReader(sl.Reader(), 199_000), stall{ctx})
+		uploads.Go(func() { _ = r.upload(ctx, identity.Sign(r.keeper, r.ticket(s, sl)), sl, body) })
+	}
+	r.await("the uploads to begin", func() bool { return len(r.host.uploads) == maxUploads })
+	r.want(wire.Busy, r.put(s, s.Slots[maxUploads]))
+
+	r.await("the uploads to be cut off", func() bool { return len(r.host.uploads) == 0 })
+	// A file system may keep a block or two of its own for a file that had holes.
+	if used := r.host.store.Used(); used > empty+16<<10 {
+		t.Errorf("%d bytes are still used", used)
+	}
+	r.want("", r.put(s, s.Slots[0]))
+}
+
+func TestProofsAndPingsDoNotWaitForAStuckSync(t *testing.T) {
+	r, fsys := newRig(t, time.Hour), disktest.New()
+	r.restartOn(fsys)
+	s := r.open(5000, 6000)
+	r.want("", r.put(s, s.Slots[0]))
+
+	stuck, release := make(chan struct{}, 1), make(chan struct{})
+	fsys.SetHook(func(op disktest.Op) error {
+		if op == disktest.Sync {
+			nudge(stuck)
+			<-release
+		}
+		return nil
+	})
+	var writes sync.WaitGroup
+	defer writes.Wait()
+	defer close(release)
+	writes.Go(func() { _ = r.put(s, s.Slots[1]) })
+	writes.Go(func() { _ = r.seal(s, 2, 0, 1) })
+	<-stuck
+	for range 20 {
+		r.vitals()
+		if got := r.challenge(s); got[0] != '+' {
+			t.Fatalf("challenge: %q", got)
+		}
+	}
+}
