@@ -54,21 +54,26 @@ func chooseBlock(o Options) (b Block, err error) {
 }
 
 func (b Block) checkFree(o Options) error {
-	addrs := []netip.AddrPort{b.gateway()}
-	for i := range o.Keepers {
-		for port := range uint16(admin.MemberPorts) {
-			addrs = append(addrs, netip.AddrPortFrom(b.keeper(i).Addr(), b.keeper(i).Port()+port))
-		}
-	}
-	for i := range o.Hosts {
-		addrs = append(addrs, b.host(i))
-	}
-	for _, addr := range addrs {
+	for _, addr := range b.addrs(o.Keepers, o.Hosts) {
 		if err := canListen(addr); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// addrs returns every address that a swarm listens on.
+func (b Block) addrs(keepers, hosts int) []netip.AddrPort {
+	addrs := []netip.AddrPort{b.gateway()}
+	for i := range keepers {
+		for port := range uint16(admin.MemberPorts) {
+			addrs = append(addrs, netip.AddrPortFrom(b.keeper(i).Addr(), b.keeper(i).Port()+port))
+		}
+	}
+	for i := range hosts {
+		addrs = append(addrs, b.host(i))
+	}
+	return addrs
 }
 
 func canListen(addr netip.AddrPort) error {

@@ -18,6 +18,10 @@ type Revocations struct {
 // Purpose implements [Statement].
 func (Revocations) Purpose() string { return "holdfast revocations v1" }
 
+// maxChecked is the most certificates remembered: several times the target's
+// operators. A bound is needed since one signed certificate has many encodings.
+const maxChecked = 1 << 14
+
 // Trust is a network's public key, and the keys that it has revoked. It is
 // safe for concurrent use.
 type Trust struct {
@@ -27,7 +31,7 @@ type Trust struct {
 	list    *Signed[Revocations]
 	listed  int // keys in list
 	revoked map[ID]bool
-	checked map[string]Holder // by certificate; only the network's key can add one
+	checked map[string]Holder // by certificate; none of Anyone, which cost nothing to make
 }
 
 // NewTrust returns the trust of a node that has heard of no revocations.
@@ -49,6 +53,9 @@ func (t *Trust) Identify(cert []byte) (Holder, error) {
 	holder, err := readCert(cert, t.network)
 	if err == nil && holder.Role != Anyone {
 		t.mu.Lock()
+		if len(t.checked) == maxChecked {
+			clear(t.checked)
+		}
 		t.checked[string(cert)] = holder
 		t.mu.Unlock()
 	}

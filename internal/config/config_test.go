@@ -1,0 +1,116 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var invitation = Invitation{
+	Network: identity.ID{1},
+	Keepers: []wire.Peer{{ID: identity.ID{2}, Addr: "k.example.org:7400"}, {ID: identity.ID{3}, Addr: "[2001:db8::1]:7400"}},
+}
+
+func TestAnInvitationWithAnySlipIsRefused(t *testing.T) {
+	text := invitation.Encode()
+	if got, err := LoadInvitation(text); err != nil || !reflect.DeepEqual(got, invitation) {
+		t.Fatalf("got %v, %v", got, err)
+	}
+	for i := range text {
+		for _, slip := range []string{text[:i], text[:i] + string(text[i]^1) + text[i+1:]} {
+			if _, err := decodeInvitation(slip); err == nil {
+				t.Errorf("accepted %s", slip)
+			}
+		}
+	}
+}
+
+func TestAClientsKeyMustBeOfItsNetwork(t *testing.T) {
+	path, admin := filepath.Join(t.TempDir(), "client.toml"), identity.NewNetwork()
+	saved := Client{admin.Issue(identity.Operator, identity.Grant{}), Invitation{admin.ID(), invitation.Keepers}}
+	load := func() (Client, error) {
+		if err := saved.Save(path); err != nil {
+			t.Fatal(err)
+		}
+		return LoadClient(path)
+	}
+	if got, err := load(); err != nil || got.Self.ID() != saved.Self.ID() || !reflect.DeepEqual(got.Invitation, saved.Invitation) {
+		t.Errorf("an operator: got %v, %v", got, err)
+	}
+	saved.Invitation = invitation
+	if _, err := load(); err == nil {
+		t.Error("loaded another network's key")
+	}
+	saved.Self = nil
+	if got, err := load(); err != nil || got.Self.Role() != identity.Anyone || got.Self.Trust().Network() != invitation.Network {
+		t.Errorf("a reader: got %v, %v", got, err)
+	}
+}
+
+func TestAMisspeltLimitIsAnError(t *testing.T) {
+	dir, saved := t.TempDir(), Host{Listen: ":7500", Space: 150e9, Link: 100e6, Invitation: invitation}
+	if err := saved.Save(dir); err != nil {
+		t.Fatal(err)
+	}
+	if got, err := LoadHost(dir); err != nil || !reflect.DeepEqual(got, saved) {
+		t.Fatalf("got %v, %v", got, err)
+	}
+	text, _ := os.ReadFile(hostFile(dir))
+	os.WriteFile(hostFile(dir), []byte(strings.Replace(string(text), "space =", "spaec =", 1)), 0o600)
+	if _, err := LoadHost(dir); err == nil || !strings.Contains(err.Error(), "spaec") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestWithPort(t *testing.T) {
+	for addr, want := range map[string]string{
+		"k1": "k1:9", "k1:1": "k1:1", ":1": ":1", "192.0.2.1": "192.0.2.1:9", "::1": "[::1]:9", "[::1]:1": "[::1]:1",
+	} {
+		if got := WithPort(addr, 9); got != want {
+			t.Errorf("%s: got %s, want %s", addr, got, want)
+		}
+	}
+}
+
+func TestNthHost(t *testing.T) {
+	got, err := Host{Listen: ":7500", Advertise: "h:9000", Count: 9, Regions: 4}.Nth(5)
+	if want := (Host{Listen: ":7505", Advertise: "h:9005", Region: "region-2"}); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func FuzzInvitation(f *testing.F) {
+	body, _, _ := strings.Cut(strings.TrimPrefix(invitation.Encode(), invitationPrefix), ".")
+	f.Add(body)
+	f.Fuzz(func(t *testing.T, body string) {
+		if first, err := decodeInvitation(invitationPrefix + body + checksum(body)); err == nil {
+			if second, err := decodeInvitation(first.Encode()); err != nil || !reflect.DeepEqual(first, second) {
+				t.Errorf("%v became %v, %v", first, second, err)
+			}
+		}
+	})
+}
+
+func FuzzSettingsFiles(f *testing.F) {
+	f.Add([]byte("addr = 'k:1'\n[settings]\ncode = 'rs'\nk = 8\nn = 24\ndeadline = '30m'\n[[members]]\naddr = 'k:1'"))
+	f.Add([]byte("listen = ':1'\nspace = '1GB'\ncount = 3\nnetwork = '" + invitation.Network.String() + "'\n[[keepers]]\naddr = 'k:1'"))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var keeper Keeper
+		if decode(text, &keeper) == nil && keeper.validate() == nil {
+			if network, _ := keeper.Settings.Network(); network.Code.Validate() != nil || network.Deadline.Beat() <= 0 {
+				t.Errorf("accepted %+v", network)
+			}
+		}
+		var host Host
+		if decode(text, &host) == nil && host.Validate() == nil && host.Count > 0 {
+			if _, err := host.Nth(host.Count / 2); err != nil {
+				t.Errorf("accepted %+v: %v", host, err)
+			}
+		}
+	})
+}

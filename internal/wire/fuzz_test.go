@@ -1,0 +1,100 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/codec"
+)
+
+func (Call[Req, Reply]) types() []reflect.Type {
+	return []reflect.Type{reflect.TypeFor[Req](), reflect.TypeFor[Reply]()}
+}
+func (u Upload[Req, Reply]) types() []reflect.Type { return Call[Req, Reply](u).types() }
+func (d Download[Req]) types() []reflect.Type      { return Call[Req, None](d).types() }
+
+// messageTypes returns all that a peer can make us decode.
+func messageTypes() []reflect.Type {
+	types := []reflect.Type{reflect.TypeFor[Error](), reflect.TypeFor[Ticket](), reflect.TypeFor[Drop]()}
+	for _, call := range []interface{ types() []reflect.Type }{
+		Ping, Probe, Echo, Prove, OpenShelf, PutSlot, SealShelf, DropShelf, Inventory, Describe, Rebuild, AwaitRebuild, EndRebuild, Try,
+		Hello, Join, Offer, Renew, Replace, Commit, Abandon, Lookup, Complain, Stat, Status, Revoke, Revoked,
+	} {
+		types = append(types, call.types()...)
+	}
+	return types
+}
+
+// fill gives every field under v a value other than zero.
+func fill(v reflect.Value) {
+	switch {
+	case !v.CanSet():
+	case v.Type() == reflect.TypeFor[time.Time]():
+		v.Set(reflect.ValueOf(time.Unix(1e9, 1).UTC()))
+	case v.CanInt():
+		v.SetInt(-7)
+	case v.CanUint():
+		v.SetUint(7)
+	case v.CanFloat():
+		v.SetFloat(0.5)
+	case v.Kind() == reflect.Bool:
+		v.SetBool(true)
+	case v.Kind() == reflect.String:
+		v.SetString("text")
+	case v.Kind() == reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem())
+	case v.Kind() == reflect.Struct:
+		for i := range v.NumField() {
+			fill(v.Field(i))
+		}
+	case v.Kind() == reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
+		fallthrough
+	case v.Kind() == reflect.Array:
+		for i := range v.Len() {
+			fill(v.Index(i))
+		}
+	}
+}
+
+func filled(t reflect.Type) any {
+	v := reflect.New(t)
+	fill(v.Elem())
+	return v.Interface()
+}
+
+func decodeAs(t reflect.Type, data []byte) (any, error) {
+	v := reflect.New(t).Interface()
+	return v, readMessage(bytes.NewReader(data), int64(len(data)), v)
+}
+
+func TestEveryFieldOfEveryMessageArrives(t *testing.T) {
+	for _, typ := range messageTypes() {
+		sent := filled(typ)
+		if got, err := decodeAs(typ, codec.MustMarshal(sent)); err != nil || !reflect.DeepEqual(got, sent) {
+			t.Errorf("sent %+v\n got %+v, %v", sent, got, err)
+		}
+	}
+}
+
+// FuzzMessages checks that whatever decodes can be passed on unchanged.
+func FuzzMessages(f *testing.F) {
+	types := messageTypes()
+	for i, typ := range types {
+		f.Add(uint8(i), codec.MustMarshal(filled(typ)))
+	}
+	f.Fuzz(func(t *testing.T, which uint8, data []byte) {
+		typ := types[int(which)%len(types)]
+		first, err := decodeAs(typ, data)
+		if err != nil {
+			return
+		}
+		passed := codec.MustMarshal(first)
+		if second, err := decodeAs(typ, passed); err != nil || !bytes.Equal(codec.MustMarshal(second), passed) {
+			t.Errorf("%+v became %+v, %v", first, second, err)
+		}
+	})
+}
