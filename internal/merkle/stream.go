@@ -75,9 +75,9 @@ func resize(b []byte, length int) []byte {
 	return b[:length]
 }
 
-// RangeReader checks a stream from [Tree.WriteRange].
+// RangeReader checks a stream from [Tree.WriteRange], or a tree where it lies.
 type RangeReader struct {
-	r     io.Reader
+	from  Tree
 	root  [HashSize]byte
 	shape shape
 	first int64 // the stream's first leaf
@@ -96,8 +96,19 @@ type checked struct {
 // NewRangeReader reads a stream that starts at from, in the size bytes that
 // hash to root.
 func NewRangeReader(r io.Reader, root [HashSize]byte, size, from int64) *RangeReader {
-	s := shape(size)
-	return &RangeReader{r: r, root: root, shape: s, first: from / leafSize, at: from, pages: make([]checked, s.levels())}
+	return Tree{Size: size, Data: inOrder{r}, Outboard: inOrder{r}}.ReadRange(root, from)
+}
+
+// inOrder stands in for a tree, given a stream that has its parts in the order
+// that they are asked for.
+type inOrder struct{ r io.Reader }
+
+func (o inOrder) ReadAt(p []byte, _ int64) (int, error) { return io.ReadFull(o.r, p) }
+
+// ReadRange reads the tree's own data, starting at from, and checks it against root.
+func (t Tree) ReadRange(root [HashSize]byte, from int64) *RangeReader {
+	s := shape(t.Size)
+	return &RangeReader{from: t, root: root, shape: s, first: from / leafSize, at: from, pages: make([]checked, s.levels())}
 }
 
 // Fill reads the next len(p) bytes, which mean nothing if it fails. After
@@ -148,7 +159,7 @@ func (r *RangeReader) readLeaf(p []byte, leaf int64) (good bool, err error) {
 			}
 		}
 	}
-	if _, err := io.ReadFull(r.r, p); err != nil {
+	if err := ReadAt(r.from.Data, p, leaf*leafSize); err != nil {
 		return false, err
 	}
 	return r.expects(leaf, 0, r.shape.hashLeaf(leaf, p)), nil
@@ -156,10 +167,10 @@ func (r *RangeReader) readLeaf(p []byte, leaf int64) (good bool, err error) {
 
 func (r *RangeReader) readPage(leaf int64, level int) error {
 	number, _ := above(leaf, level)
-	_, length := r.shape.page(level, number)
+	offset, length := r.shape.page(level, number)
 	page := &r.pages[level]
 	page.bytes = resize(page.bytes, length)
-	if _, err := io.ReadFull(r.r, page.bytes); err != nil {
+	if err := ReadAt(r.from.Outboard, page.bytes, offset); err != nil {
 		return err
 	}
 	page.good = r.expects(leaf, level+1, r.shape.hashPage(level, page.bytes))

@@ -1,0 +1,190 @@
+package gather
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Fetch writes the bytes in [from, to) of a file to w, and returns how many it
+// wrote. All of them were first checked against the content ID, so after an
+// error the caller may go on from there, with another location if it has one.
+// The error is [ErrTooFew], [ErrFalse], or that of ctx or w.
+func (g *Gatherer) Fetch(ctx context.Context, loc wire.Location, w io.Writer, from, to int64) (written int64, err error) {
+	entry := loc.Place.Entry
+	if err := entry.Validate(); err != nil {
+		return 0, fmt.Errorf("%w: %w", ErrFalse, err)
+	}
+	if from < 0 || from > to || to > entry.Size {
+		return 0, wire.Errorf(wire.Usage, "a file of %d bytes has no bytes %d to %d", entry.Size, from, to)
+	}
+	r, err := g.newRun(loc.Group, entry.Code, func() []wire.Source { return loc.Sources })
+	if err != nil {
+		return 0, err
+	}
+	f := newFetch(r, loc.Place)
+	if entry.Size == 0 {
+		_, err := f.verifier()
+		return 0, err
+	} else if from == to {
+		return 0, nil
+	}
+	written, err = f.copy(ctx, w, from, to)
+	if err != nil {
+		return written, cmp.Or(context.Cause(ctx), err)
+	}
+	return written, nil
+}
+
+// fetch is a run over one file.
+type fetch struct {
+	*run
+	file     *file
+	verifier func() (*slot.Verifier, error)
+}
+
+func newFetch(r *run, place group.Place) *fetch {
+	f := &fetch{run: r, file: newFile(place)}
+	var verifier *slot.Verifier
+	var err error
+	prepare := once(func() { verifier, err = f.newVerifier() })
+	f.verifier = func() (*slot.Verifier, error) { prepare(); return verifier, err }
+	return f
+}
+
+func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written int64, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	defer cancel()
+	f.shareHeads(ctx, f.file)
+	if f.needsTree() {
+		beside.Go(func() { f.file.head() })
+	}
+
+	stripes := f.file.stripes(from/erasure.StripeSize, (to-1)/erasure.StripeSize+1)
+	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), f.readBatch) {
+		for _, data := range batch.stripes {
+			skip := (from + written) % erasure.StripeSize
+			n, err := w.Write((*data)[skip:min(int64(len(*data)), skip+to-from-written)])
+			stripeBuffers.Put(data)
+			if written += int64(n); err != nil {
+				cancel()
+				return written, err
+			}
+		}
+		if batch.err != nil {
+			cancel()
+			return written, batch.err
+		}
+	}
+	return written, nil
+}
+
+// needsTree reports whether it takes more than the content ID to check a stripe.
+func (f *fetch) needsTree() bool { return f.file.layout.Stripes() > 1 }
+
+func (f *fetch) newVerifier() (*slot.Verifier, error) {
+	var tree []byte
+	if f.needsTree() {
+		head := f.file.head()
+		if head == nil {
+			return nil, errNoHead
+		}
+		tree = head.Tree
+	}
+	v, err := slot.NewVerifier(f.file.Entry.CID, f.file.Entry.Size, tree)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrFalse, err)
+	}
+	return v, nil
+}
+
+var errNoHead = fmt.Errorf("%w: none gave the file's head", ErrTooFew)
+
+// fetched is the checked stripes of a batch, up to the first that failed.
+type fetched struct {
+	stripes []*[]byte // from stripeBuffers
+	err     error
+}
+
+var stripeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// readBatch tries ever more careful ways on the stripes that fail the content ID.
+// If even proved blocks do, the parity may have been wrongly encoded; but if the
+// proved data blocks do, those are the file that was stored.
+func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
+	first := batch[0].number
+	good := make([]*[]byte, len(batch))
+	unproved := make([][]claim, len(batch))
+	suspects := suspects{}
+	defer f.confront(ctx, blocks(f.code), suspects)
+	result := func(err error) fetched {
+		if i := slices.Index(good, nil); i >= 0 {
+			return fetched{good[:i], err}
+		}
+		return fetched{good, nil}
+	}
+
+	for _, q := range []query{blocks(f.code), proved(f.code, noTarget), provedData(f.code, noTarget)} {
+		if q.checked() && f.file.head() == nil {
+			return result(errNoHead)
+		}
+		rows := f.race(ctx, q, batch)
+		batch = nil
+		for _, w := range rows {
+			i := w.number - first
+			if !q.satisfies(w) && (q.checked() || f.liarsCaught() == 0) {
+				return result(fmt.Errorf("%w: %d of the %d blocks needed for stripe %d", ErrTooFew, w.has.count(), q.need, w.number))
+			}
+			data, err := f.decode(w)
+			switch {
+			case err != nil:
+				return result(err)
+			case data != nil:
+				good[i] = data
+				f.compare(blocks(f.code), unproved[i], w, suspects)
+			case !q.checked():
+				unproved[i] = claimsIn(w)
+				fallthrough
+			default:
+				batch = append(batch, w.stripe)
+			}
+		}
+		if len(batch) == 0 {
+			return result(nil)
+		}
+	}
+	return result(fmt.Errorf("%w: stripe %d", ErrFalse, batch[0].number))
+}
+
+// decode returns the stripe that a row gives, or nil if that is not the content.
+func (f *fetch) decode(w *row) (*[]byte, error) {
+	verifier, err := f.verifier()
+	if err != nil || w.has.count() < f.code.K {
+		return nil, err
+	}
+	blocks := slices.Clone(w.pieces)
+	if err := f.coder.Decode(blocks); err != nil {
+		return nil, err
+	}
+	data := stripeBuffers.Get().(*[]byte)
+	*data = slices.Grow((*data)[:0], f.code.K*w.blockLen())
+	for _, block := range blocks[:f.code.K] {
+		*data = append(*data, block...)
+	}
+	_, length, _, _ := f.file.layout.Stripe(w.number)
+	if *data = (*data)[:length]; verifier.Check(w.number, *data) != nil {
+		stripeBuffers.Put(data)
+		return nil, nil
+	}
+	return data, nil
+}

@@ -1,0 +1,71 @@
+package gather
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Until it has measured, an inflow assumes a poor link. The guess weighs as
+// little as one short request.
+const (
+	guessedRate    = 250e3 // bytes a second: 2 Mbit/s
+	guessedLatency = 200 * time.Millisecond
+	keep           = 0.9 // of the past, at each new sample
+)
+
+// inflow measures what all of a gatherer's requests receive together. It is
+// how we tell a slow source from a slow link of our own.
+type inflow struct {
+	received atomic.Int64 // bytes, ever
+	requests atomic.Int64 // under way
+	born     time.Time
+	heard    atomic.Int64 // nanoseconds from then to the last byte
+
+	mu             sync.Mutex
+	bytes, seconds float64 // decaying sums, whose ratio is the rate
+	latency        time.Duration
+}
+
+func newInflow() *inflow {
+	seconds := guessedLatency.Seconds()
+	return &inflow{born: time.Now(), bytes: guessedRate * seconds, seconds: seconds, latency: guessedLatency}
+}
+
+func (f *inflow) count(bytes int) {
+	f.received.Add(int64(bytes))
+	f.heard.Store(int64(time.Since(f.born)))
+}
+
+// answered records how long a request waited for its first byte.
+func (f *inflow) answered(after time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.latency = time.Duration(keep*float64(f.latency) + (1-keep)*float64(after))
+}
+
+// finished records what arrived, from all sources, in the life of one request.
+// Only requests that finish are samples, so tricklers cannot lower the bar.
+func (f *inflow) finished(bytes int64, took time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.bytes = keep*f.bytes + float64(bytes)
+	f.seconds = keep*f.seconds + took.Seconds()
+}
+
+// outlook is what a request may expect of our link.
+type outlook struct {
+	latency time.Duration
+	rate    float64       // bytes a second, with the link shared evenly
+	quiet   time.Duration // since anyone sent us anything
+}
+
+func (f *inflow) outlook() outlook {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return outlook{
+		latency: f.latency,
+		rate:    f.bytes / f.seconds / float64(max(f.requests.Load(), 1)),
+		quiet:   time.Since(f.born) - time.Duration(f.heard.Load()),
+	}
+}

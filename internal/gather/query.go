@@ -1,0 +1,125 @@
+package gather
+
+import (
+	"bytes"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// query says what to read for each stripe, and how much of it is enough.
+type query struct {
+	form   wire.Form
+	need   int                    // pieces, of distinct indexes
+	target int                    // an index whose piece is enough by itself, or noTarget
+	admits func(wire.Source) bool // nil for every source
+	hasty  bool                   // the caller has another way, so a source that stalls is not waited for
+}
+
+const noTarget = -1
+
+func heads() query { return query{form: wire.Heads, need: 1, target: noTarget} }
+
+func blocks(c erasure.Code) query { return query{form: wire.Blocks, need: c.K, target: noTarget} }
+
+func shares(c erasure.Code, target int) query {
+	return query{form: wire.Shares, need: c.D, target: target, hasty: c.D > c.K}
+}
+
+func proved(c erasure.Code, target int) query {
+	return query{form: wire.ProvedBlocks, need: c.K, target: target}
+}
+
+// provedData leaves parity aside, as it may be wrongly encoded.
+func provedData(c erasure.Code, target int) query {
+	q := proved(c, target)
+	q.admits = func(s wire.Source) bool { return s.Index < c.K || s.Index == target }
+	return q
+}
+
+func provedBy(source wire.Source) query {
+	return query{
+		form: wire.ProvedBlocks, need: 1, target: noTarget, hasty: true,
+		admits: func(s wire.Source) bool { return s == source },
+	}
+}
+
+// checked reports whether each piece is checked against the root as it comes.
+func (q query) checked() bool { return q.form == wire.ProvedBlocks || q.form == wire.Heads }
+
+func (q query) enough(have *indexes) bool {
+	return have.count() >= q.need || q.target != noTarget && have.has(q.target)
+}
+
+func (q query) satisfies(w *row) bool { return q.enough(&w.has) }
+
+// message returns the request for some stripes, by rising offset, of one shelf.
+func (r *run) message(q query, index int, stripes []stripe) wire.ReadRequest {
+	req := wire.ReadRequest{Shelf: group.ShelfID{Group: r.group, Index: index}, Form: q.form}
+	if q.form == wire.Shares {
+		req.Target = q.target
+	}
+	for i, s := range stripes {
+		if i == 0 || stripes[i-1] != (stripe{s.file, s.number - 1}) {
+			req.Spans = append(req.Spans, wire.Span{Offset: s.file.Offset, Root: [8]byte(s.file.Entry.Root[:]), From: s.number})
+		}
+		req.Spans[len(req.Spans)-1].To = s.number + 1
+	}
+	return req
+}
+
+// partSize returns the length of a usual piece, without its proof.
+func (r *run) partSize(q query, s stripe) int {
+	switch q.form {
+	case wire.Heads:
+		return int(s.file.layout.Head())
+	case wire.Shares:
+		return r.coder.ShareSize(s.blockLen())
+	}
+	return s.blockLen()
+}
+
+// pieceSize returns the length of one source's piece, without its proof.
+func (r *run) pieceSize(q query, s stripe, index int) int64 {
+	if index == q.target {
+		return int64(s.blockLen())
+	}
+	return int64(r.partSize(q, s))
+}
+
+// maxProof is more than a proof adds to a block: a few pages of the slot's tree,
+// and the rest of the two leaves in which the block begins and ends.
+const maxProof = 64 << 10
+
+// check checks as much of a piece as its form allows, and strips its proof. It
+// returns nil for a wrong one.
+func (r *run) check(q query, s stripe, index int, piece []byte) []byte {
+	var err error
+	switch {
+	case q.form == wire.ProvedBlocks:
+		piece, err = slot.NewProvedReader(bytes.NewReader(piece), *s.file.head(), index, s.number, s.number+1).Next(nil)
+	case int64(len(piece)) != r.pieceSize(q, s, index):
+		return nil
+	case q.form == wire.Heads:
+		_, err = slot.ReadHead(bytes.NewReader(piece), s.file.Entry)
+	}
+	if err != nil {
+		return nil
+	}
+	return piece
+}
+
+// headIn returns the head in a row of heads, or nil.
+func headIn(w *row) *slot.Head {
+	for _, piece := range w.pieces {
+		if piece == nil {
+			continue
+		}
+		if head, err := slot.ReadHead(bytes.NewReader(piece), w.file.Entry); err == nil {
+			return &head
+		}
+	}
+	return nil
+}

@@ -1,0 +1,207 @@
+package gather
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// What a source costs for being what it is, on the scale of costFailed.
+const (
+	costParity   = 0.75 // it must be decoded: outweighed by a queue of three reads
+	costDoubtful = 4
+	costChance   = 0.5 // at most, at random, so that readers spread over equals
+	costOfCopy   = -6  // copying moves the fewest bytes, even from a doubtful source
+)
+
+// race reads one batch. Only the goroutine in [run.race] touches it.
+type race struct {
+	*run
+	query
+	rows     []*row
+	runners  []*runner // the most promising first
+	requests []*request
+	events   chan event
+	over     chan struct{}
+	alarms   int // see dueByLink
+}
+
+// runner is a source in a race.
+type runner struct {
+	*wire.Source
+	cost  float64
+	out   bool       // it failed, and is asked no more
+	asked []*request // by row; nil where it has not been asked
+}
+
+// race returns a row for each stripe, as full as the sources could make it. It
+// returns when every row has enough pieces or no hope of them, or ctx ends.
+func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
+	c := &race{run: r, query: q, events: make(chan event, 64), over: make(chan struct{})}
+	for _, s := range stripes {
+		c.rows = append(c.rows, newRow(s, r.code.N))
+	}
+	for _, source := range r.usable(q) {
+		c.runners = append(c.runners, &runner{Source: &source, cost: c.costOf(source), asked: make([]*request, len(stripes))})
+	}
+	defer c.finish(ctx)
+
+	started := time.Now()
+	review := time.NewTimer(jitter)
+	defer review.Stop()
+	for open := c.recruit(ctx); open; {
+		select {
+		case e := <-c.events:
+			if c.apply(e) {
+				open = c.recruit(ctx)
+			} else {
+				open = slices.ContainsFunc(c.rows, func(w *row) bool { return !w.hopeless && !q.satisfies(w) })
+			}
+		case now := <-review.C:
+			c.review(now)
+			open = c.recruit(ctx)
+			review.Reset(min(jitter/2+now.Sub(started)/8, time.Second))
+		case <-ctx.Done():
+			open = false
+		}
+	}
+	return c.rows
+}
+
+func (c *race) costOf(s wire.Source) float64 {
+	record, queue := c.memory.cost(s.Peer.ID, time.Now())
+	cost := record + queue + costChance*rand.Float64()
+	if s.Doubtful {
+		cost += costDoubtful
+	}
+	switch {
+	case s.Index == c.target && cost+costOfCopy < 0:
+		return math.Inf(-1)
+	case s.Index == c.target:
+		return math.Inf(1) // never in between, where it would make those before it needless
+	case s.Index >= c.code.K && c.form == wire.Blocks:
+		return cost + costParity
+	}
+	return cost
+}
+
+// recruit asks more sources wherever those that are on time cannot fill a row.
+// It reports whether any row is still worth waiting for.
+func (c *race) recruit(ctx context.Context) (open bool) {
+	slices.SortStableFunc(c.runners, func(a, b *runner) int { return cmp.Compare(a.cost, b.cost) })
+	wanted := make([][]int, len(c.runners))
+	for i, w := range c.rows {
+		if c.satisfies(w) {
+			continue
+		}
+		sure, possible := c.prospects(i)
+		if w.hopeless = !c.enough(&possible); w.hopeless {
+			continue
+		}
+		open = true
+		for j, runner := range c.runners {
+			if !c.enough(&sure) && !runner.out && runner.asked[i] == nil && sure.add(runner.Index) {
+				wanted[j] = append(wanted[j], i)
+			}
+		}
+	}
+	for j, rows := range wanted {
+		if len(rows) > 0 {
+			c.ask(ctx, c.runners[j], rows)
+		}
+	}
+	return open
+}
+
+// prospects returns the indexes that a row should soon have, and those that it
+// could have at best.
+func (c *race) prospects(row int) (sure, possible indexes) {
+	sure, possible = c.rows[row].has, c.rows[row].has
+	for _, runner := range c.runners {
+		switch q := runner.asked[row]; {
+		case runner.out:
+		case q == nil:
+			possible.add(runner.Index)
+		case !q.owes(row):
+		case q.lateness < lateBy:
+			sure.add(runner.Index)
+			possible.add(runner.Index)
+		case q.lateness < stalledBy || !c.hasty:
+			possible.add(runner.Index)
+		}
+	}
+	return sure, possible
+}
+
+// apply records an event, and reports whether it was a setback.
+func (c *race) apply(e event) bool {
+	q := e.request
+	if q.runner.out {
+		return false
+	}
+	if e.err != nil {
+		c.fail(q, e.err)
+		return true
+	}
+	row := q.rows[q.next]
+	if q.next++; q.next == len(q.rows) {
+		q.ended = time.Now()
+	}
+	if e.piece == nil {
+		q.withheld = cmp.Or(q.withheld, c.rows[row])
+		return true
+	}
+	c.rows[row].put(q.runner.Source, e.piece)
+	return false
+}
+
+// review marks requests as late, and ends those that have exhausted our patience.
+func (c *race) review(now time.Time) {
+	link, alarm := c.inflow.outlook(), false
+	for _, q := range c.requests {
+		if !q.running() {
+			continue
+		}
+		p := q.progress(now)
+		if p.exhausts(c.options.Patience, link) {
+			c.giveUpOn(q.runner.Peer.ID)
+			c.fail(q, context.DeadlineExceeded)
+			continue
+		}
+		due, byPeers := c.due(q, now, link)
+		lateness := p.heading(link) / due
+		if lateness < lateBy && p.hushed(link, c.alarms) {
+			lateness, byPeers = lateBy, false
+		}
+		if lateness >= lateBy && q.lateness < lateBy {
+			q.runner.cost += costSlowest
+			alarm = alarm || !byPeers
+		}
+		q.lateness = max(q.lateness, lateness)
+	}
+	if alarm {
+		c.alarms++
+	}
+}
+
+// due returns the seconds that a request should take, and whether it was its
+// peers that said so. They are the better witness, but most may be in league.
+func (c *race) due(q *request, now time.Time, link outlook) (seconds float64, byPeers bool) {
+	var peers []progress
+	for _, other := range c.requests {
+		if other != q && !other.runner.out && other.lateness < lateBy {
+			peers = append(peers, other.progress(now))
+		}
+	}
+	p := q.progress(now)
+	byLink := p.dueByLink(link, c.alarms)
+	if due, ok := p.dueByPeers(peers); ok && due < byLink {
+		return max(due, time.Millisecond.Seconds()), true
+	}
+	return byLink, false
+}

@@ -1,0 +1,168 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Shelf is where slots are remade.
+type Shelf interface {
+	// Slot opens what is left of a slot.
+	Slot(offset int64) (*slot.Stored, error)
+	// Restore keeps the body that write gives it, or fails with
+	// [slot.ErrDamaged] if that does not match the slot's root.
+	Restore(place group.Place, head slot.Head, write func(body io.Writer) error) error
+}
+
+// Job names the slots to remake on one shelf.
+type Job struct {
+	ID     group.ShelfID
+	Shelf  Shelf
+	Places group.List // valid, and all under one code
+	// Sources is asked afresh for each batch. Those of the shelf's own index are
+	// copied from.
+	Sources func() []wire.Source
+	// Wrote is told of each block written, even one that must be written again.
+	Wrote func(bytes int)
+}
+
+// Gaps lists the slots that could not be made, by offset.
+type Gaps struct {
+	Holes    []int64
+	Miscoded []int64 // those holes where k proved slots gave a slot that fails the root
+}
+
+// Remake makes a job's slots from other hosts. What they cannot supply leaves a
+// gap and holds up no other slot. An error is the shelf's own, or that of ctx.
+func (g *Gatherer) Remake(ctx context.Context, job Job) (Gaps, error) {
+	if len(job.Places) == 0 {
+		return Gaps{}, nil
+	}
+	r, err := g.newRun(job.ID.Group, job.Places[0].Entry.Code, job.Sources)
+	if err != nil {
+		return Gaps{}, err
+	}
+	ctx, cancel := context.WithCancel(wire.WithClass(ctx, wire.Repair))
+	defer cancel()
+	m := &remake{run: r, Job: job}
+	for files := m.files(ctx); len(files) > 0; {
+		if files, err = m.pass(ctx, files); err != nil {
+			return Gaps{}, err
+		}
+	}
+	return m.gaps, nil
+}
+
+// remake is a run over the files of a shelf.
+type remake struct {
+	*run
+	Job
+	gaps Gaps
+}
+
+func (m *remake) files(ctx context.Context) []*file {
+	files := make([]*file, len(m.Places))
+	first, bytes := 0, int64(0)
+	for i, place := range m.Places {
+		files[i] = newFile(place)
+		bytes += files[i].layout.Head()
+		if i+1 == len(files) || i+1-first == wire.MaxSpans || bytes >= batchBytes/int64(m.code.K) {
+			m.shareHeads(ctx, files[first:i+1]...)
+			first, bytes = i+1, 0
+		}
+	}
+	return files
+}
+
+// pass makes files the quick way, from unproved shares, and carefully any that
+// then fails its root. Once that has caught a liar, what was read ahead is
+// likely spoiled too: it returns the files that are left, for a fresh pass.
+func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err error) {
+	quick := shares(m.code, m.ID.Index)
+	blocks := m.stream(ctx, files, quick, proved(m.code, m.ID.Index))
+	defer blocks.stop()
+	blocks.fill() // The first heads come with the first batch.
+	for i, f := range files {
+		var claims [][]claim // by stripe
+		err := m.write(f, blocks, func(w *row, q query) {
+			if claims = append(claims, nil); !q.checked() {
+				claims[w.number] = claimsIn(w)
+			}
+		})
+		liars := m.liarsCaught()
+		if errors.Is(err, slot.ErrDamaged) {
+			err = m.redo(ctx, f, quick, claims)
+		}
+		if err := m.settle(ctx, f, err); err != nil {
+			return nil, err
+		}
+		if m.liarsCaught() > liars {
+			return files[i+1:], nil
+		}
+	}
+	return nil, nil
+}
+
+var errMiscoded = errors.New("the file was wrongly encoded")
+
+// redo makes a slot from proved blocks, and finds whose claims spoiled it.
+func (m *remake) redo(ctx context.Context, f *file, quick query, claims [][]claim) error {
+	found := suspects{}
+	defer m.confront(ctx, quick, found)
+	// A copy comes second here, as only k blocks show what the helpers owed.
+	blocks := m.stream(ctx, []*file{f}, proved(m.code, noTarget), proved(m.code, m.ID.Index))
+	defer blocks.stop()
+	err := m.write(f, blocks, func(w *row, _ query) { m.compare(quick, claims[w.number], w, found) })
+	if !errors.Is(err, slot.ErrDamaged) {
+		return err
+	}
+
+	data := m.stream(ctx, []*file{f}, provedData(m.code, m.ID.Index))
+	defer data.stop()
+	if err = m.write(f, data, func(*row, query) {}); errors.Is(err, slot.ErrDamaged) || errors.Is(err, ErrTooFew) {
+		return errMiscoded
+	}
+	return err
+}
+
+// settle records how a file ended, and returns an error that must end the run.
+func (m *remake) settle(ctx context.Context, f *file, err error) error {
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case errors.Is(err, errMiscoded):
+		m.gaps.Miscoded = append(m.gaps.Miscoded, f.Offset)
+	case !errors.Is(err, ErrTooFew):
+		return err
+	}
+	m.gaps.Holes = append(m.gaps.Holes, f.Offset)
+	return nil
+}
+
+// write restores one slot from a stream, and shows each row to seen.
+func (m *remake) write(f *file, blocks *stream, seen func(*row, query)) error {
+	defer blocks.leave(f)
+	head := f.head()
+	if head == nil {
+		return ErrTooFew
+	}
+	return m.Shelf.Restore(f.Place, *head, func(body io.Writer) error {
+		for range f.layout.Stripes() {
+			next := blocks.next()
+			if next.err != nil {
+				return next.err
+			}
+			seen(next.row, next.query)
+			if _, err := body.Write(next.block); err != nil {
+				return err
+			}
+			m.Wrote(len(next.block))
+		}
+		return nil
+	})
+}

@@ -1,0 +1,108 @@
+package gather
+
+import (
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// run is one fetch or one rebuild.
+type run struct {
+	*Gatherer
+	group   group.ID
+	code    erasure.Code
+	coder   erasure.Coder
+	sources func() []wire.Source
+
+	mu        sync.Mutex
+	liars     map[identity.ID]bool // may serve only what can be checked
+	exhausted map[identity.ID]bool // have had all our patience once
+}
+
+func (g *Gatherer) newRun(id group.ID, code erasure.Code, sources func() []wire.Source) (*run, error) {
+	coder, err := erasure.For(code)
+	if err != nil {
+		return nil, err
+	}
+	return &run{
+		Gatherer: g, group: id, code: code, coder: coder, sources: sources,
+		liars: map[identity.ID]bool{}, exhausted: map[identity.ID]bool{},
+	}, nil
+}
+
+// usable returns the sources that may be asked for q.
+func (r *run) usable(q query) []wire.Source {
+	sources := slices.Clone(r.sources())
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.DeleteFunc(sources, func(s wire.Source) bool {
+		return s.Index < 0 || s.Index >= r.code.N || q.admits != nil && !q.admits(s) ||
+			r.exhausted[s.Peer.ID] || r.liars[s.Peer.ID] && !q.checked()
+	})
+}
+
+// giveUpOn keeps one silent host from costing a long wait in every batch.
+func (r *run) giveUpOn(host identity.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.exhausted[host] = true
+}
+
+// restore returns any block of a stripe, given a row that has it or k others.
+func (r *run) restore(w *row, index int) ([]byte, error) {
+	if w.has.has(index) {
+		return w.pieces[index], nil
+	}
+	blocks := slices.Clone(w.pieces)
+	err := r.coder.Restore(blocks, index)
+	return blocks[index], err
+}
+
+func (r *run) complain(host identity.ID, at stripe, finding wire.Finding) {
+	if r.options.Complain != nil && r.memory.mayComplain(host, finding, time.Now()) {
+		r.options.Complain(wire.Complaint{
+			Host: host, Group: r.group, Offset: at.file.Offset, Stripe: at.number, Finding: finding,
+		})
+	}
+}
+
+// lookahead is how many batches are under way at once. The second keeps the
+// link full while the first waits for its last source.
+const lookahead = 2
+
+// readAhead yields read's result for each batch, in order, while it reads the
+// next few. It returns only once no call of read is left.
+func readAhead[B, T any](ctx context.Context, batches iter.Seq[B], read func(context.Context, B) T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		var reading sync.WaitGroup
+		defer reading.Wait()
+		defer cancel()
+
+		var queue []chan T
+		for batch := range batches {
+			var ready []T
+			if len(queue) == lookahead {
+				ready, queue = []T{<-queue[0]}, queue[1:]
+			}
+			result := make(chan T, 1)
+			reading.Go(func() { result <- read(ctx, batch) })
+			queue = append(queue, result)
+			if ready != nil && !yield(ready[0]) {
+				return
+			}
+		}
+		for _, result := range queue {
+			if !yield(<-result) {
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package gather
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// made is one block of the slot being remade, and where it came from.
+type made struct {
+	block []byte
+	err   error
+	row   *row
+	query query
+}
+
+// stream hands out the blocks of some files, in order.
+type stream struct {
+	pull  func() ([]made, bool)
+	stop  func()
+	ready []made
+	left  map[*file]bool // nothing more of these is wanted
+}
+
+// stream starts to make blocks, each by the first of the ways that can.
+func (m *remake) stream(ctx context.Context, files []*file, ways ...query) *stream {
+	s := &stream{left: map[*file]bool{}}
+	wanted := func(yield func(stripe) bool) {
+		for _, f := range files {
+			for n := int64(0); n < f.layout.Stripes() && !s.left[f]; n++ {
+				if !yield(stripe{f, n}) {
+					return
+				}
+			}
+		}
+	}
+	s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], wanted), func(ctx context.Context, batch []stripe) []made {
+		return m.makeBatch(ctx, batch, ways)
+	}))
+	return s
+}
+
+func (s *stream) leave(f *file) { s.left[f] = true }
+
+func (s *stream) fill() {
+	if len(s.ready) == 0 {
+		s.ready, _ = s.pull()
+	}
+}
+
+// next returns the next block that is wanted. There must be one.
+func (s *stream) next() made {
+	for {
+		s.fill()
+		next := s.ready[0]
+		s.ready[0], s.ready = made{}, s.ready[1:]
+		if !s.left[next.row.file] {
+			return next
+		}
+	}
+}
+
+func (m *remake) makeBatch(ctx context.Context, batch []stripe, ways []query) []made {
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { batch[len(batch)-1].file.head() })
+
+	blocks := m.salvage(batch)
+	for _, q := range ways {
+		var lacking []*made
+		var stripes []stripe
+		for i, s := range batch {
+			if blocks[i].err != nil && (!q.checked() || s.file.head() != nil) {
+				lacking, stripes = append(lacking, &blocks[i]), append(stripes, s)
+			}
+		}
+		for i, w := range m.race(ctx, q, stripes) {
+			if q.satisfies(w) {
+				*lacking[i] = m.makeBlock(q, w)
+			}
+		}
+	}
+	return blocks
+}
+
+// salvage starts a batch off with the good blocks that are on the shelf already.
+func (m *remake) salvage(batch []stripe) []made {
+	blocks := make([]made, len(batch))
+	var stored *slot.Stored
+	for i, s := range batch {
+		if i == 0 || s.file != batch[i-1].file {
+			stored, _ = m.Shelf.Slot(s.file.Offset) // Mostly there is none.
+		}
+		blocks[i] = made{err: ErrTooFew, row: &row{stripe: s}}
+		if stored != nil && stored.Entry == s.file.Entry {
+			if block, err := stored.Blocks(s.number, s.number+1).Next(nil); err == nil {
+				blocks[i].block, blocks[i].err = block, nil
+			}
+		}
+	}
+	return blocks
+}
+
+func (m *remake) makeBlock(q query, w *row) made {
+	b := made{row: w, query: q}
+	if q.form == wire.Shares && !w.has.has(q.target) {
+		b.block = make([]byte, w.blockLen())
+		b.err = m.coder.Regenerate(b.block, w.pieces, q.target)
+	} else {
+		b.block, b.err = m.restore(w, m.ID.Index)
+	}
+	return b
+}

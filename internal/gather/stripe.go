@@ -1,0 +1,137 @@
+package gather
+
+import (
+	"context"
+	"iter"
+	"math/bits"
+	"sync/atomic"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// file is a file of a run.
+type file struct {
+	group.Place
+	layout slot.Layout
+	// head waits for the file's head, and returns nil if no source served it.
+	// It is read at the first call.
+	head func() *slot.Head
+}
+
+func newFile(p group.Place) *file { return &file{Place: p, layout: p.Entry.Layout()} }
+
+// stripe is one stripe of one file.
+type stripe struct {
+	file   *file
+	number int64
+}
+
+func (s stripe) blockLen() int {
+	_, _, _, n := s.file.layout.Stripe(s.number)
+	return n
+}
+
+// stripes yields a file's stripes in [from, to).
+func (f *file) stripes(from, to int64) iter.Seq[stripe] {
+	return func(yield func(stripe) bool) {
+		for n := from; n < to && yield(stripe{f, n}); n++ {
+		}
+	}
+}
+
+// batchBytes is what a batch asks of all its sources together: under the default
+// code 256 KiB of each, at which a request's own cost no longer shows.
+const batchBytes = 2 << 20
+
+// batches cuts a run of stripes into batches, for a query.
+func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
+	return func(yield func([]stripe) bool) {
+		var batch []stripe
+		var bytes int
+		for s := range stripes {
+			batch, bytes = append(batch, s), bytes+q.need*r.partSize(q, s)
+			if bytes >= batchBytes || len(batch) == wire.MaxSpans {
+				if !yield(batch) {
+					return
+				}
+				batch, bytes = nil, 0
+			}
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+}
+
+// shareHeads has the heads of some files read together, from one source unless
+// it fails, when the first of them is wanted.
+func (r *run) shareHeads(ctx context.Context, files ...*file) {
+	found := make([]*slot.Head, len(files))
+	read := once(func() {
+		firsts := make([]stripe, len(files))
+		for i, f := range files {
+			firsts[i] = stripe{file: f}
+		}
+		for i, w := range r.race(ctx, heads(), firsts) {
+			found[i] = headIn(w)
+		}
+	})
+	for i, f := range files {
+		f.head = func() *slot.Head { read(); return found[i] }
+	}
+}
+
+// once is [sync.OnceFunc] for an f that waits on the network. Its other callers
+// wait on a channel, which unlike a mutex lets a simulated clock run.
+func once(f func()) func() {
+	var started atomic.Bool
+	done := make(chan struct{})
+	return func() {
+		if started.CompareAndSwap(false, true) {
+			f()
+			close(done)
+		}
+		<-done
+	}
+}
+
+// row collects the pieces of one stripe.
+type row struct {
+	stripe
+	pieces   [][]byte       // by index
+	from     []*wire.Source // by index
+	has      indexes
+	hopeless bool // the race could not fill it
+}
+
+func newRow(s stripe, n int) *row {
+	return &row{stripe: s, pieces: make([][]byte, n), from: make([]*wire.Source, n)}
+}
+
+func (w *row) put(source *wire.Source, piece []byte) {
+	if w.has.add(source.Index) {
+		w.pieces[source.Index], w.from[source.Index] = piece, source
+	}
+}
+
+// indexes is a set of slot indexes.
+type indexes [erasure.MaxN / 64]uint64
+
+func (s *indexes) has(i int) bool { return s[i/64]&(1<<(i%64)) != 0 }
+
+// add reports whether i is new to the set.
+func (s *indexes) add(i int) bool {
+	had := s.has(i)
+	s[i/64] |= 1 << (i % 64)
+	return !had
+}
+
+func (s *indexes) count() (n int) {
+	for _, word := range s {
+		n += bits.OnesCount64(word)
+	}
+	return n
+}

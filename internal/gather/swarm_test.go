@@ -1,0 +1,394 @@
+package gather
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/merkle"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+const (
+	kib  = 1 << 10
+	mib  = 1 << 20
+	mbit = 1e6 / 8
+)
+
+// swarm is one group's hosts on a simulated network, under a fake clock. The
+// hosts run the real [Reply] over real slots.
+type swarm struct {
+	t      *testing.T
+	code   erasure.Code
+	files  [][]byte
+	places group.List
+	hosts  []*host
+	down   link          // our own
+	delay  time.Duration // a round trip
+	*Gatherer
+
+	mu         sync.Mutex
+	requests   []wire.ReadRequest
+	complaints []wire.Complaint
+}
+
+// host is honest until a test says otherwise.
+type host struct {
+	wire.Source
+	shelf  *memShelf
+	up     link
+	load   int
+	dead   bool // refuses connections
+	silent bool // drops packets
+	// lie may change a piece, or return nil to withhold it.
+	lie func(req wire.ReadRequest, offset, stripe int64, piece []byte) []byte
+	// hangAfter is the bytes that it sends in all before it hangs, if positive.
+	hangAfter int
+
+	sent, failed int // under swarm.mu
+}
+
+// simulate runs a test under each code, with 24 hosts that hold files of these sizes.
+func simulate(t *testing.T, sizes []int, test func(*testing.T, *swarm)) {
+	t.Parallel()
+	for _, kind := range []erasure.Kind{erasure.ReedSolomon} {
+		t.Run(kind.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				code, err := erasure.NewCode(kind, 8, 24)
+				must(t, err)
+				s := newSwarm(t, code)
+				for _, size := range sizes {
+					s.store(size, nil)
+				}
+				test(t, s)
+				s.settle()
+				if n := s.inflow.requests.Load(); n != 0 {
+					t.Errorf("%d requests were left running", n)
+				}
+			})
+		})
+	}
+}
+
+func newSwarm(t *testing.T, code erasure.Code) *swarm {
+	s := &swarm{t: t, code: code, delay: time.Millisecond, down: link{rate: 1000 * mbit}}
+	for i := range code.N {
+		s.addHost(i, &memShelf{index: i})
+	}
+	s.forget()
+	return s
+}
+
+func (s *swarm) addHost(index int, shelf *memShelf) *host {
+	h := &host{shelf: shelf, up: link{rate: 100 * mbit}}
+	h.Index, h.Peer.ID = index, identity.ID{byte(len(s.hosts))}
+	s.hosts = append(s.hosts, h)
+	return h
+}
+
+// forget gives the swarm a gatherer that knows nothing, and clears the counts.
+func (s *swarm) forget() {
+	s.recount()
+	s.Gatherer = over(s, Options{Complain: func(c wire.Complaint) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.complaints = append(s.complaints, c)
+	}})
+}
+
+func (s *swarm) recount() {
+	s.settle()
+	s.requests, s.complaints = nil, nil
+	for _, h := range s.hosts {
+		h.sent = 0
+	}
+}
+
+// settle waits out every probation.
+func (s *swarm) settle() {
+	time.Sleep(3 * probation)
+	synctest.Wait()
+}
+
+// store adds a file to every shelf. spoil may change its slots, or its head,
+// before the root is computed, as a dishonest operator could.
+func (s *swarm) store(size int, spoil func(head *slot.Head, bodies [][]byte)) int {
+	data := make([]byte, size)
+	rand.NewChaCha8([32]byte{byte(len(s.files)), byte(len(s.files) >> 8)}).Read(data)
+	bodies := make([][]byte, s.code.N)
+	head, err := slot.Encode(s.code, bytes.NewReader(data), int64(size), func(blocks [][]byte) error {
+		for i, block := range blocks {
+			bodies[i] = append(bodies[i], block...)
+		}
+		return nil
+	})
+	must(s.t, err)
+	if spoil != nil {
+		spoil(&head, bodies)
+		reroot(&head, bodies)
+	}
+	place := group.Place{Entry: head.Entry}
+	if len(s.places) > 0 {
+		place.Offset = s.places[len(s.places)-1].End()
+	}
+	for i, body := range bodies {
+		must(s.t, slot.Write(s.hosts[i].shelf, place.Offset, head, i, bytes.NewReader(body)))
+	}
+	s.files, s.places = append(s.files, data), append(s.places, place)
+	return len(s.files) - 1
+}
+
+// reroot commits a head to other bodies, following docs/format.md.
+func reroot(head *slot.Head, bodies [][]byte) {
+	var roots []byte
+	for i, body := range bodies {
+		head.Roots[i] = merkle.Sum(body)
+		roots = append(roots, head.Roots[i][:]...)
+	}
+	claim := head.Entry.Append(nil)[:slot.EntrySize-merkle.HashSize]
+	rootsHash, treeHash := merkle.Sum(roots), merkle.Sum(head.Tree)
+	head.Root = merkle.Sum(slices.Concat([]byte("holdfast root v1"), claim, rootsHash[:], treeHash[:]))
+}
+
+// rot flips a bit in one block on a shelf.
+func (s *swarm) rot(shelf *memShelf, file int, stripe int64) {
+	stored, err := shelf.Slot(s.places[file].Offset)
+	must(s.t, err)
+	_, _, at, _ := stored.Entry.Layout().Stripe(stripe)
+	shelf.bytes[stored.BodyAt()+at] ^= 1
+}
+
+// lose wipes one slot from a shelf.
+func (s *swarm) lose(shelf *memShelf, file int) {
+	clear(shelf.bytes[s.places[file].Offset:s.places[file].End()])
+}
+
+func (s *swarm) sources() (sources []wire.Source) {
+	for _, h := range s.hosts {
+		sources = append(sources, h.Source)
+	}
+	return sources
+}
+
+// sent returns the bytes that some hosts have sent.
+func (s *swarm) sent(hosts ...*host) (n int) {
+	s.settle()
+	for _, h := range hosts {
+		n += h.sent
+	}
+	return n
+}
+
+// accused returns the hosts complained of with a finding, by their number.
+func (s *swarm) accused(finding wire.Finding) (hosts []int) {
+	s.settle()
+	for _, c := range s.complaints {
+		if c.Finding == finding {
+			hosts = append(hosts, int(c.Host[0]))
+		}
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+var errRefused = errors.New("connection refused")
+
+func (s *swarm) reach(ctx context.Context, h *host) error {
+	if h.silent {
+		<-ctx.Done()
+	}
+	if err := sleep(ctx, s.delay); err != nil || !h.dead {
+		return err
+	}
+	return errRefused
+}
+
+func (s *swarm) answers(ctx context.Context, peer wire.Peer) bool {
+	return s.reach(ctx, s.hosts[peer.ID[0]]) == nil
+}
+
+func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
+	h := s.hosts[peer.ID[0]]
+	s.mu.Lock()
+	s.requests = append(s.requests, req)
+	s.mu.Unlock()
+	if err := s.reach(ctx, h); err != nil {
+		return nil, err
+	}
+	if h.shelf == nil {
+		return nil, wire.Errorf(wire.NotFound, "no such shelf")
+	}
+	var out flushed
+	reply := Reply{Slot: h.shelf.Slot, Load: h.load, Failed: func(int64, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		h.failed++
+	}}
+	if err := reply.Send(&out, req); err != nil {
+		return nil, err
+	}
+	return io.NopCloser(&transfer{ctx: ctx, swarm: s, host: h, left: h.tamper(req, out.Bytes()), first: out.at}), nil
+}
+
+// flushed notes how much of a reply was sent ahead of the rest.
+type flushed struct {
+	bytes.Buffer
+	at int
+}
+
+func (f *flushed) Flush() error { f.at = f.Len(); return nil }
+
+func (h *host) tamper(req wire.ReadRequest, reply []byte) []byte {
+	if h.lie == nil {
+		return reply
+	}
+	out, in := []byte{reply[0]}, bytes.NewReader(reply[1:])
+	for _, span := range req.Spans {
+		for n := span.From; n < span.To; n++ {
+			piece, _ := readPiece(in, mib)
+			if piece != nil {
+				piece = h.lie(req, span.Offset, n, piece)
+			}
+			out = append(binary.BigEndian.AppendUint32(out, uint32(len(piece))), piece...)
+		}
+	}
+	return append(out, reply[len(reply)-in.Len():]...)
+}
+
+// flipIn returns a lie that spoils every piece of some forms.
+func flipIn(forms ...wire.Form) func(wire.ReadRequest, int64, int64, []byte) []byte {
+	return func(req wire.ReadRequest, _, _ int64, piece []byte) []byte {
+		if slices.Contains(forms, req.Form) {
+			piece[len(piece)/2] ^= byte(1 + req.Shelf.Index)
+		}
+		return piece
+	}
+}
+
+var allForms = []wire.Form{wire.Blocks, wire.ProvedBlocks, wire.Shares, wire.Heads}
+
+// transfer moves a reply over the host's link and then ours, in the chunks in
+// which a host that paces itself sends it.
+type transfer struct {
+	ctx           context.Context
+	swarm         *swarm
+	host          *host
+	first         int
+	left, arrived []byte
+}
+
+func (x *transfer) Read(p []byte) (int, error) {
+	if len(x.arrived) == 0 && len(x.left) == 0 {
+		return 0, io.EOF
+	} else if len(x.arrived) == 0 {
+		if err := x.move(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(p, x.arrived)
+	x.arrived = x.arrived[n:]
+	return n, nil
+}
+
+func (x *transfer) move() error {
+	h, n := x.host, min(len(x.left), burst, max(int(x.host.up.rate), 1))
+	if x.first > 0 {
+		n, x.first = x.first, 0
+	}
+	x.swarm.mu.Lock()
+	hangs := h.hangAfter > 0 && h.sent+n > h.hangAfter
+	x.swarm.mu.Unlock()
+	if hangs {
+		<-x.ctx.Done()
+	}
+	if err := h.up.carry(x.ctx, n); err != nil {
+		return err
+	}
+	x.swarm.mu.Lock()
+	h.sent += n
+	x.swarm.mu.Unlock()
+	x.arrived, x.left = x.left[:n], x.left[n:]
+	return x.swarm.down.carry(x.ctx, n)
+}
+
+// link carries chunks one after another, at so many bytes a second.
+type link struct {
+	rate float64
+	mu   sync.Mutex
+	free time.Time
+}
+
+func (l *link) carry(ctx context.Context, n int) error {
+	l.mu.Lock()
+	wait := max(time.Until(l.free), 0) + time.Duration(float64(n)/l.rate*float64(time.Second))
+	l.free = time.Now().Add(wait)
+	l.mu.Unlock()
+	return sleep(ctx, wait)
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// memShelf is a [Shelf] in memory.
+type memShelf struct {
+	index  int
+	broken error // fails every Restore
+
+	mu    sync.RWMutex
+	bytes []byte
+}
+
+func (m *memShelf) WriteAt(p []byte, at int64) (int, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.bytes = append(m.bytes, make([]byte, max(0, int(at)+len(p)-len(m.bytes)))...)
+	return copy(m.bytes[at:], p), nil
+}
+
+func (m *memShelf) ReadAt(p []byte, at int64) (int, error) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return bytes.NewReader(m.bytes).ReadAt(p, at)
+}
+
+func (m *memShelf) Slot(offset int64) (*slot.Stored, error) {
+	if offset < 0 {
+		return nil, slot.ErrAbsent
+	}
+	return slot.Open(m, offset)
+}
+
+func (m *memShelf) Restore(place group.Place, head slot.Head, write func(io.Writer) error) error {
+	var body bytes.Buffer
+	if err := errors.Join(write(&body), m.broken); err != nil {
+		return err
+	}
+	if merkle.Sum(body.Bytes()) != head.Roots[m.index] {
+		return slot.ErrDamaged
+	}
+	return slot.Write(m, place.Offset, head, m.index, &body)
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

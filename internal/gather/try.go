@@ -1,0 +1,135 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Try tests a complaint. It reads the batch around the stripe as a rebuilder and
+// a reader would, and only then with proofs, so the host cannot know a trial in
+// time to behave. Each of those reads, and that of the head, has trial.Within.
+//
+// Bytes that an honest host would have checked and held back are [wire.Wrong].
+// A piece that it lacks, or a read that brings none, is [wire.Withheld]. A host
+// that is merely slow is judged on the pieces that it had time for.
+func (g *Gatherer) Try(ctx context.Context, trial wire.Trial) wire.Finding {
+	entry, index := trial.Place.Entry, trial.Source.Index
+	if entry.Validate() != nil || index < 0 || index >= entry.Code.N {
+		return wire.Unreachable
+	}
+	// A gatherer of its own, which complains to nobody and colours no other read.
+	r, err := over(g.network, Options{}).newRun(trial.Group, entry.Code, nil)
+	if err != nil {
+		return wire.Unreachable
+	}
+	t := &hearing{run: r, Trial: trial, file: newFile(trial.Place)}
+	t.hear(ctx)
+	switch {
+	case t.wrong || t.isLiar(t.Source.Peer.ID):
+		return wire.Wrong
+	case ctx.Err() != nil, t.silent && !t.answers(ctx):
+		return wire.Unreachable
+	case t.silent || t.withheld:
+		return wire.Withheld
+	}
+	return wire.Served
+}
+
+// hearing is a trial under way.
+type hearing struct {
+	*run
+	wire.Trial
+	file *file
+
+	wrong, withheld bool
+	silent          bool // a read failed, and it may be our own doing or the network's
+}
+
+func (t *hearing) hear(ctx context.Context) {
+	target := (t.Source.Index + 1 + rand.IntN(max(t.code.N-1, 1))) % t.code.N
+	asRebuilder, asReader := shares(t.code, target), blocks(t.code)
+	batch := t.batchAround(asReader)
+	unproved := [][]*row{
+		t.ask(wire.WithClass(ctx, wire.Repair), asRebuilder, t.batchAround(asRebuilder)),
+		t.ask(ctx, asReader, batch),
+	}
+
+	var head *slot.Head
+	if rows := t.ask(ctx, heads(), []stripe{{file: t.file}}); len(rows) > 0 {
+		head = headIn(rows[0])
+	}
+	if head == nil {
+		return
+	}
+	t.file.head = func() *slot.Head { return head }
+	for _, proof := range t.ask(ctx, provedBy(t.Source), batch) {
+		for i, q := range []query{asRebuilder, asReader} {
+			if at := slices.IndexFunc(unproved[i], func(w *row) bool { return w.stripe == proof.stripe }); at >= 0 {
+				t.wrong = t.wrong || t.contradicts(proof, q, claimsIn(unproved[i][at])[0])
+			}
+		}
+	}
+}
+
+// batchAround returns the batch in which a run over the whole file would read
+// the trial's stripe. An empty file has none.
+func (t *hearing) batchAround(q query) (batch []stripe) {
+	for batch = range t.batches(q, t.file.stripes(0, t.file.layout.Stripes())) {
+		if batch[len(batch)-1].number >= t.Stripe {
+			break
+		}
+	}
+	return batch
+}
+
+// ask makes one read, and returns a row for each piece that came.
+func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*row) {
+	if len(stripes) == 0 || t.silent {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, t.Within)
+	defer cancel()
+	var m meter
+	t.begin(&m, t.Source)
+	err := t.read(ctx, &m, t.Source, q, stripes, func(piece []byte) bool {
+		if piece == nil {
+			t.withheld = true
+		} else {
+			w := newRow(stripes[0], t.code.N)
+			w.put(&t.Source, piece)
+			rows = append(rows, w)
+		}
+		stripes = stripes[1:]
+		return true
+	})
+	_, refused := errors.AsType[*wire.Error](err)
+	switch {
+	case errors.Is(err, errWrong):
+		t.wrong = true
+	case refused:
+		t.withheld = true
+	case err != nil && (ctx.Err() == nil || !steady(&m, t.Within)):
+		t.silent = true
+	}
+	return rows
+}
+
+// steady reports whether a read that ran out of time was slow rather than
+// stalled: it brought more than a trickle, and not all at the start.
+func steady(m *meter, within time.Duration) bool {
+	trickle := max(burst/2, int64(within.Seconds()*leastRate))
+	return m.got.Load() > trickle && time.Duration(m.heard.Load()) > within/4
+}
+
+// answers tells a host that holds back from one that is not there.
+func (t *hearing) answers(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, t.Within)
+	defer cancel()
+	return t.network.answers(ctx, t.Source.Peer)
+}

@@ -1,0 +1,94 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// probation is how long a request that was overtaken has to show its next piece,
+// before we complain of its host. A race is often over much too soon to tell a
+// host that stalls from one that blinked.
+const probation = 3 * time.Second
+
+// fail takes a request's source out of the race.
+func (c *race) fail(q *request, err error) {
+	host, row := q.runner.Peer.ID, c.rows[q.rows[q.next]]
+	q.runner.out = true
+	q.cancel()
+	c.memory.charge(host, costFailed, time.Now())
+	if errors.Is(err, errWrong) {
+		c.caught(host, row.stripe)
+	} else if _, refused := errors.AsType[*wire.Error](err); refused || q.answered.Load() {
+		q.withheld = row
+	}
+}
+
+// finish ends a race's requests, and draws what lessons it can from them.
+func (c *race) finish(ctx context.Context) {
+	close(c.over)
+	now, link := time.Now(), c.inflow.outlook()
+	won := !slices.ContainsFunc(c.rows, func(w *row) bool { return !c.satisfies(w) })
+	for _, q := range c.requests {
+		if !q.runner.out {
+			c.remember(q, now, link)
+		}
+		if won && !q.runner.Doubtful && ctx.Err() == nil {
+			c.blame(q)
+		} else {
+			q.cancel()
+		}
+	}
+}
+
+// remember records how a request did beside its peers.
+func (c *race) remember(q *request, now time.Time, link outlook) {
+	host := q.runner.Peer.ID
+	if q.running() && q.lateness >= lateBy {
+		c.memory.timed(host, max(q.lateness, c.slowness(q, now, link)), now)
+	} else if !q.running() {
+		c.memory.timed(host, c.slowness(q, now, link), now)
+	}
+	if q.withheld != nil {
+		c.memory.charge(host, costLacking, now)
+	}
+}
+
+// slowness returns how many times its due a request took, or would have taken.
+func (c *race) slowness(q *request, now time.Time, link outlook) float64 {
+	p := q.progress(now)
+	due, _ := c.due(q, now, link)
+	took := p.age.Seconds() * float64(p.size) / float64(min(max(p.got, 1), p.size))
+	slack := (jitter + link.latency).Seconds()
+	return (took + slack) / (due + slack)
+}
+
+// blame ends a request, and complains if its host held back what others served.
+func (c *race) blame(q *request) {
+	if q.withheld != nil && !c.isLiar(q.runner.Peer.ID) {
+		c.complain(q.runner.Peer.ID, q.withheld.stripe, wire.Withheld)
+	} else if q.running() && q.lateness >= lateBy {
+		go c.run.watch(q, c.rows[q.rows[q.next]].stripe)
+		return
+	}
+	q.cancel()
+}
+
+// watch gives an overtaken request its probation. A host that is not there at
+// all draws no complaint: its keeper sees that better than we can.
+func (r *run) watch(q *request, at stripe) {
+	defer q.cancel()
+	select {
+	case <-q.gone:
+		return
+	case <-time.After(probation):
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), probation)
+	defer cancel()
+	if r.network.answers(ctx, q.runner.Peer) {
+		r.complain(q.runner.Peer.ID, at, wire.Withheld)
+	}
+}

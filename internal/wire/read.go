@@ -1,0 +1,42 @@
+package wire
+
+import "github.com/ferrowood/holdfast/internal/group"
+
+// ReadShelf streams pieces of one shelf to anyone. A missing shelf is NotFound.
+//
+// The reply is one byte, the number of other reads that the host is serving,
+// and then every piece asked for, in order: a big-endian uint32 length and as
+// many bytes. A length of zero says that the host lacks that piece, or found it
+// damaged: an honest host checks what it sends.
+var ReadShelf = Download[ReadRequest]{Path: "/v1/read", Class: Read}
+
+// Form is what a piece of a read is.
+type Form uint8
+
+// The forms.
+const (
+	Blocks       Form = iota // a stripe's block
+	ProvedBlocks             // the block, with what ties it to the slot's root
+	Shares                   // the block's share for rebuilding Target; from Target itself, the block
+	Heads                    // the file's head, as its piece 0
+)
+
+// ReadRequest names at most [MaxSpans] spans, which are read in one sweep.
+type ReadRequest struct {
+	_      struct{} `cbor:",toarray"`
+	Shelf  group.ShelfID
+	Form   Form
+	Target int // an index; for Shares only
+	Spans  []Span
+}
+
+// MaxSpans is the most spans in a read.
+const MaxSpans = 256
+
+// Span is some consecutive stripes of one file.
+type Span struct {
+	_        struct{} `cbor:",toarray"`
+	Offset   int64
+	Root     [8]byte // begins the entry's root, so a stale reader never gets another file
+	From, To int64   // To is excluded
+}
