@@ -155,7 +155,7 @@ func TestFetchFailsInBoundedTimeWithOneMoreBad(t *testing.T) {
 			}
 		}
 		s.hosts[s.code.N-1].silent = true
-		if took := s.wantFetchError(0, ErrTooFew); took > 5*s.options.Patience {
+		if took := s.wantFetchError(0, ErrTooFew); took > 5*patience {
 			t.Errorf("gave up only after %v", took)
 		}
 	})
@@ -286,7 +286,7 @@ func TestSourcesThatVanishMidStreamAreSwapped(t *testing.T) {
 		for i, h := range s.hosts[:s.code.N-s.code.K] {
 			h.hangAfter = (i + 1) * 50 * kib
 		}
-		if took := s.fetch(0); took > s.options.Patience/2 {
+		if took := s.fetch(0); took > patience/2 {
 			t.Errorf("took %v: it waited for hosts that others could replace", took)
 		}
 	})

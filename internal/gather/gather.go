@@ -13,11 +13,9 @@
 package gather
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -31,14 +29,11 @@ var (
 	ErrFalse = errors.New("the stored file is not the content that its ID names")
 )
 
-// Options are the settings of a [Gatherer]. All are optional.
+// Options are the settings of a [Gatherer].
 type Options struct {
-	// Complain is told of hosts that lie, or that withhold what others serve,
+	// Complain, if not nil, is told of hosts that lie, or that withhold what others serve,
 	// at most once a minute for each. It must not block.
 	Complain func(wire.Complaint)
-	// Patience is how long a silent source is waited for when there is no other
-	// to ask: 20 seconds by default.
-	Patience time.Duration
 }
 
 // Gatherer reads from hosts, and remembers how they did. It is safe for
@@ -56,7 +51,6 @@ func New(client *wire.Client, options Options) *Gatherer {
 }
 
 func over(n network, options Options) *Gatherer {
-	options.Patience = cmp.Or(options.Patience, 20*time.Second)
 	return &Gatherer{
 		network: n,
 		options: options,
@@ -64,6 +58,9 @@ func over(n network, options Options) *Gatherer {
 		inflow:  newInflow(),
 	}
 }
+
+// Received returns the bytes that hosts have sent it so far.
+func (g *Gatherer) Received() int64 { return g.inflow.received.Load() }
 
 // network is all that a gatherer asks of hosts.
 type network interface {

@@ -12,6 +12,10 @@ const (
 	guessedRate    = 250e3 // bytes a second: 2 Mbit/s
 	guessedLatency = 200 * time.Millisecond
 	keep           = 0.9 // of the past, at each new sample
+
+	// One slow host that is all we are reading from must not set the standard.
+	worstRate = guessedRate / 2
+	worstJump = 4 // times the latency so far
 )
 
 // inflow measures what all of a gatherer's requests receive together. It is
@@ -41,11 +45,11 @@ func (f *inflow) count(bytes int) {
 func (f *inflow) answered(after time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	after = min(after, worstJump*f.latency+jitter)
 	f.latency = time.Duration(keep*float64(f.latency) + (1-keep)*float64(after))
 }
 
 // finished records what arrived, from all sources, in the life of one request.
-// Only requests that finish are samples, so tricklers cannot lower the bar.
 func (f *inflow) finished(bytes int64, took time.Duration) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -65,7 +69,7 @@ func (f *inflow) outlook() outlook {
 	defer f.mu.Unlock()
 	return outlook{
 		latency: f.latency,
-		rate:    f.bytes / f.seconds / float64(max(f.requests.Load(), 1)),
+		rate:    max(f.bytes/f.seconds, worstRate) / float64(max(f.requests.Load(), 1)),
 		quiet:   time.Since(f.born) - time.Duration(f.heard.Load()),
 	}
 }

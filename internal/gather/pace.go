@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -20,6 +21,7 @@ const (
 
 	// With nobody else to ask, a source is waited for until it has sent nothing
 	// for a while, or less than leastRate on the whole.
+	patience  = 20 * time.Second
 	leastRate = 512 // bytes a second
 )
 
@@ -28,6 +30,10 @@ type progress struct {
 	size, got int64
 	age       time.Duration // up to its end, if it has ended
 	quiet     time.Duration // since its last byte
+	// wave counts the alarms that came before it with no peer to bear them out.
+	// If spare sources are late too the trouble is likely ours, so each wave
+	// gets more time.
+	wave int
 }
 
 // heading returns the seconds that a request will take at its pace so far. It
@@ -38,34 +44,43 @@ func (p progress) heading(link outlook) float64 {
 	return age.Seconds() * float64(p.size) / float64(min(p.got+burst, p.size))
 }
 
-// dueByPeers returns the seconds that p would take at the pace of the median of
-// its peers, or false if none of them has a pace yet.
-func (p progress) dueByPeers(peers []progress) (float64, bool) {
-	var times []float64
+// dueByPeers returns the seconds that p would take at the pace of its peers:
+// of those that have begun, or, as they may all have stalled since, of those
+// that are done. It is infinite if there are none.
+func (p progress) dueByPeers(peers []progress) float64 {
+	var begun, done []float64
 	for _, q := range peers {
-		if q.got > 0 {
-			times = append(times, q.age.Seconds()*float64(max(p.size, q.size))/float64(min(q.got, q.size)))
+		if q.got == 0 {
+			continue
+		}
+		seconds := q.age.Seconds() * float64(max(p.size, q.size)) / float64(min(q.got, q.size))
+		if begun = append(begun, seconds); q.got >= q.size {
+			done = append(done, seconds)
 		}
 	}
+	return min(typical(begun, len(peers)), typical(done, len(peers)))
+}
+
+// typical returns the median of the times of some out of all peers, stretched
+// because the rest may be queued behind them on our own link.
+func typical(times []float64, all int) float64 {
 	if len(times) == 0 {
-		return 0, false
+		return math.Inf(1)
 	}
 	slices.Sort(times)
-	// Those that have had nothing yet may be queued behind those that have.
-	return times[len(times)/2] * float64(len(peers)+1) / float64(len(times)+1), true
+	return times[len(times)/2] * float64(all+1) / float64(len(times)+1)
 }
 
 // dueByLink returns the seconds that p should take on our link, as we know it,
-// with room for that knowledge to be stale. Each time that it alone has made us
-// ask spare sources (alarms), we believe it half as much.
-func (p progress) dueByLink(link outlook, alarms int) float64 {
-	return float64(int(2)<<min(alarms, 16)) * float64(p.size) / link.rate
+// with room for that knowledge to be stale.
+func (p progress) dueByLink(link outlook) float64 {
+	return math.Ldexp(2*float64(p.size)/link.rate, p.wave)
 }
 
 // hushed reports whether a request has long had no byte, while our link had
 // nothing else to do. That takes no knowledge of speeds, which a new gatherer lacks.
-func (p progress) hushed(link outlook, alarms int) bool {
-	return min(p.quiet, link.quiet) > hush*time.Duration(1+alarms)+3*link.latency
+func (p progress) hushed(link outlook) bool {
+	return min(p.quiet, link.quiet) > hush*time.Duration(1+p.wave)+3*link.latency
 }
 
 // exhausts reports whether a request is not worth waiting for even as a last resort.

@@ -55,6 +55,14 @@ func (q query) enough(have *indexes) bool {
 
 func (q query) satisfies(w *row) bool { return q.enough(&w.has) }
 
+// worth returns how many bytes of a slot one piece goes towards making.
+func (q query) worth(s stripe, index int) int {
+	if index == q.target {
+		return s.blockLen()
+	}
+	return s.blockLen() / q.need
+}
+
 // message returns the request for some stripes, by rising offset, of one shelf.
 func (r *run) message(q query, index int, stripes []stripe) wire.ReadRequest {
 	req := wire.ReadRequest{Shelf: group.ShelfID{Group: r.group, Index: index}, Form: q.form}

@@ -13,9 +13,9 @@ import (
 
 // What a source costs for being what it is, on the scale of costFailed.
 const (
-	costParity   = 0.75 // it must be decoded: outweighed by a queue of three reads
+	costParity   = 1 // it must be decoded: outweighed by a queue of four reads
 	costDoubtful = 4
-	costChance   = 0.5 // at most, at random, so that readers spread over equals
+	costChance   = 0.4 // at most, at random, so that readers spread over equals
 	costOfCopy   = -6  // copying moves the fewest bytes, even from a doubtful source
 )
 
@@ -28,7 +28,7 @@ type race struct {
 	requests []*request
 	events   chan event
 	over     chan struct{}
-	alarms   int // see dueByLink
+	wave     int // of the next request
 }
 
 // runner is a source in a race.
@@ -54,7 +54,7 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	started := time.Now()
 	review := time.NewTimer(jitter)
 	defer review.Stop()
-	for open := c.recruit(ctx); open; {
+	for open := ctx.Err() == nil && c.recruit(ctx); open; {
 		select {
 		case e := <-c.events:
 			if c.apply(e) {
@@ -157,35 +157,37 @@ func (c *race) apply(e event) bool {
 		return true
 	}
 	c.rows[row].put(q.runner.Source, e.piece)
+	if c.progress != nil && c.form != wire.Heads {
+		c.progress(c.worth(c.rows[row].stripe, q.runner.Index))
+	}
 	return false
 }
 
 // review marks requests as late, and ends those that have exhausted our patience.
 func (c *race) review(now time.Time) {
-	link, alarm := c.inflow.outlook(), false
+	link := c.inflow.outlook()
 	for _, q := range c.requests {
 		if !q.running() {
 			continue
 		}
 		p := q.progress(now)
-		if p.exhausts(c.options.Patience, link) {
+		if p.exhausts(c.patience, link) {
 			c.giveUpOn(q.runner.Peer.ID)
 			c.fail(q, context.DeadlineExceeded)
 			continue
 		}
 		due, byPeers := c.due(q, now, link)
 		lateness := p.heading(link) / due
-		if lateness < lateBy && p.hushed(link, c.alarms) {
+		if lateness < lateBy && p.hushed(link) {
 			lateness, byPeers = lateBy, false
 		}
 		if lateness >= lateBy && q.lateness < lateBy {
 			q.runner.cost += costSlowest
-			alarm = alarm || !byPeers
+			if !byPeers {
+				c.wave = max(c.wave, q.wave+1)
+			}
 		}
 		q.lateness = max(q.lateness, lateness)
-	}
-	if alarm {
-		c.alarms++
 	}
 }
 
@@ -199,8 +201,8 @@ func (c *race) due(q *request, now time.Time, link outlook) (seconds float64, by
 		}
 	}
 	p := q.progress(now)
-	byLink := p.dueByLink(link, c.alarms)
-	if due, ok := p.dueByPeers(peers); ok && due < byLink {
+	byLink := p.dueByLink(link)
+	if due := p.dueByPeers(peers); due < byLink {
 		return max(due, time.Millisecond.Seconds()), true
 	}
 	return byLink, false

@@ -1,9 +1,11 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -27,8 +29,11 @@ type Job struct {
 	// Sources is asked afresh for each batch. Those of the shelf's own index are
 	// copied from.
 	Sources func() []wire.Source
-	// Wrote is told of each block written, even one that must be written again.
-	Wrote func(bytes int)
+	// Progress is told, as pieces arrive, how many bytes of slots they are worth.
+	// Work that must be done again counts again.
+	Progress func(bytes int)
+	// Patience, if not zero, shortens the wait for a silent source that is needed.
+	Patience time.Duration
 }
 
 // Gaps lists the slots that could not be made, by offset.
@@ -47,6 +52,7 @@ func (g *Gatherer) Remake(ctx context.Context, job Job) (Gaps, error) {
 	if err != nil {
 		return Gaps{}, err
 	}
+	r.progress, r.patience = job.Progress, min(cmp.Or(job.Patience, patience), patience)
 	ctx, cancel := context.WithCancel(wire.WithClass(ctx, wire.Repair))
 	defer cancel()
 	m := &remake{run: r, Job: job}
@@ -161,7 +167,6 @@ func (m *remake) write(f *file, blocks *stream, seen func(*row, query)) error {
 			if _, err := body.Write(next.block); err != nil {
 				return err
 			}
-			m.Wrote(len(next.block))
 		}
 		return nil
 	})

@@ -21,6 +21,7 @@ type request struct {
 	runner *runner
 	rows   []int // rising
 	size   int64 // bytes of all the pieces, nearly
+	wave   int   // as in progress
 	cancel context.CancelFunc
 	gone   chan struct{} // closed when its goroutine is
 
@@ -47,12 +48,12 @@ func (q *request) progress(now time.Time) progress {
 		return progress{size: max(got, 1), got: got, age: q.ended.Sub(q.started)}
 	}
 	age := now.Sub(q.started)
-	return progress{size: q.size, got: q.got.Load(), age: age, quiet: age - time.Duration(q.heard.Load())}
+	return progress{size: q.size, got: q.got.Load(), age: age, quiet: age - time.Duration(q.heard.Load()), wave: q.wave}
 }
 
 // ask starts a request. It may outlive ctx, but not by more than its probation.
 func (c *race) ask(ctx context.Context, runner *runner, rows []int) {
-	q := &request{runner: runner, rows: rows, gone: make(chan struct{})}
+	q := &request{runner: runner, rows: rows, wave: c.wave, gone: make(chan struct{})}
 	ctx, q.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	stripes := make([]stripe, len(rows))
 	for i, row := range rows {

@@ -16,10 +16,12 @@ import (
 // run is one fetch or one rebuild.
 type run struct {
 	*Gatherer
-	group   group.ID
-	code    erasure.Code
-	coder   erasure.Coder
-	sources func() []wire.Source
+	group    group.ID
+	code     erasure.Code
+	coder    erasure.Coder
+	sources  func() []wire.Source
+	patience time.Duration
+	progress func(bytes int) // nil, or as in Job
 
 	mu        sync.Mutex
 	liars     map[identity.ID]bool // may serve only what can be checked
@@ -32,7 +34,7 @@ func (g *Gatherer) newRun(id group.ID, code erasure.Code, sources func() []wire.
 		return nil, err
 	}
 	return &run{
-		Gatherer: g, group: id, code: code, coder: coder, sources: sources,
+		Gatherer: g, group: id, code: code, coder: coder, sources: sources, patience: patience,
 		liars: map[identity.ID]bool{}, exhausted: map[identity.ID]bool{},
 	}, nil
 }
@@ -76,6 +78,10 @@ func (r *run) complain(host identity.ID, at stripe, finding wire.Finding) {
 // lookahead is how many batches are under way at once. The second keeps the
 // link full while the first waits for its last source.
 const lookahead = 2
+
+// MaxMemory is about the most that the batches of one fetch or rebuild take:
+// those under way, and the one being written out.
+const MaxMemory = (lookahead + 1) * batchBytes
 
 // readAhead yields read's result for each batch, in order, while it reads the
 // next few. It returns only once no call of read is left.

@@ -98,6 +98,7 @@ func (m *remake) salvage(batch []stripe) []made {
 		if stored != nil && stored.Entry == s.file.Entry {
 			if block, err := stored.Blocks(s.number, s.number+1).Next(nil); err == nil {
 				blocks[i].block, blocks[i].err = block, nil
+				m.Progress(len(block))
 			}
 		}
 	}

@@ -14,8 +14,10 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/link"
+	"github.com/ferrowood/holdfast/internal/rebuild"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -48,6 +50,11 @@ type Host struct {
 	server  *wire.Server
 	keepers *wire.Keepers
 
+	gatherer   *gather.Gatherer
+	rebuilder  *rebuild.Rebuilder
+	reads      atomic.Int32 // being served
+	complaints chan wire.Complaint
+
 	uploads   chan struct{} // holds a token for each one under way
 	suspects  chan suspect
 	pinged    chan struct{}
@@ -76,11 +83,15 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		suspects:  make(chan suspect, maxSuspects),
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
+
+		complaints: make(chan wire.Complaint, maxComplaints),
 	}
 	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{Source: cfg.Source, Pacer: h.link})
 	h.server = wire.NewServer(cfg.Self, wire.ServerOptions{Pacer: h.link, Log: h.log, Patience: h.patience})
 	h.keepers = wire.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.memory.get().Keepers)
+	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain})
+	h.rebuilder = rebuild.New(rebuild.Config{Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log})
 	h.route()
 	return h, nil
 }
@@ -96,6 +107,11 @@ func (h *Host) route() {
 	wire.DropShelf.Handle(h.server, h.dropShelf)
 	wire.Inventory.Handle(h.server, h.inventory)
 	wire.Describe.Handle(h.server, h.describe)
+	wire.ReadShelf.Handle(h.server, h.readShelf)
+	wire.Rebuild.Handle(h.server, h.startRebuild)
+	wire.AwaitRebuild.Handle(h.server, h.awaitRebuild)
+	wire.EndRebuild.Handle(h.server, h.endRebuild)
+	wire.Try.Handle(h.server, h.try)
 }
 
 // Run serves on listener until ctx ends, which is no error. It returns once all
@@ -103,7 +119,9 @@ func (h *Host) route() {
 func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	var work sync.WaitGroup
-	for _, task := range []func(context.Context){h.readMarks, h.stayJoined, h.checkSuspects, h.scrub, h.keepHouse} {
+	for _, task := range []func(context.Context){
+		h.readMarks, h.stayJoined, h.checkSuspects, h.scrub, h.keepHouse, h.rebuilder.Run, h.sendComplaints,
+	} {
 		work.Go(func() { task(ctx) })
 	}
 	err := h.server.Serve(ctx, listener)

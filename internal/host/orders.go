@@ -127,8 +127,8 @@ func (h *Host) describe(_ context.Context, _ wire.Caller, id group.ShelfID) (wir
 func refusal(err error) error {
 	code := wire.Unavailable
 	switch {
-	case err == nil:
-		return nil
+	case err == nil, wire.CodeOf(err) != wire.Failed:
+		return err
 	case errors.Is(err, shelf.ErrFull):
 		return &wire.Error{Code: wire.Busy, Message: err.Error(), RetryAfter: time.Second}
 	case errors.Is(err, shelf.ErrStale):

@@ -192,7 +192,6 @@ type RebuildOrder struct {
 	Seal    identity.Signed[group.Seal]
 	List    []byte   // encoded
 	Sources []Source // those with the label's own index can be copied from
-	Skip    []int64  // offsets of files known to be wrongly encoded: copy them or do without
 }
 
 // RebuildWait asks how a rebuild is going.
@@ -203,7 +202,7 @@ type RebuildWait struct {
 
 // Progress is how far a rebuild has come.
 type Progress struct {
-	Bytes    int64 // of the shelf that are made, or checked and kept
+	Bytes    int64 // of slots gathered, or checked and kept; work done twice counts twice
 	Done     bool  // everything but the holes is synced, and the shelf is sealed
 	Spare    int   // as in Vitals
 	Holes    []int64

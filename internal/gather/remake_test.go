@@ -1,0 +1,265 @@
+package gather
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// remade is the outcome of a rebuild.
+type remade struct {
+	Gaps
+	took  time.Duration
+	ratio float64 // bytes that hosts sent for each byte of the slots' bodies
+}
+
+// remake makes the shelf of a host that has left, and checks every slot of it.
+func (s *swarm) remake(index int, sources ...wire.Source) remade {
+	s.t.Helper()
+	return s.remakeOn(&memShelf{index: index}, sources...)
+}
+
+func (s *swarm) remakeOn(shelf *memShelf, extra ...wire.Source) remade {
+	s.t.Helper()
+	started := time.Now()
+	gaps, err := s.Remake(s.t.Context(), s.job(shelf, extra...))
+	must(s.t, err)
+	r := remade{Gaps: gaps, took: time.Since(started)}
+	var bodies int64
+	for file, place := range s.places {
+		bodies += place.Entry.Layout().Body()
+		stored, err := shelf.Slot(place.Offset)
+		if err == nil {
+			err = stored.Verify()
+		}
+		if hole := slices.Contains(gaps.Holes, place.Offset); hole != (err != nil) {
+			s.t.Errorf("file %d: listed as a hole: %v, but its check gives: %v", file, hole, err)
+		}
+	}
+	r.ratio = float64(s.sent(s.hosts...)) / float64(bodies)
+	return r
+}
+
+func (s *swarm) job(shelf *memShelf, extra ...wire.Source) Job {
+	sources := append(slices.Delete(s.sources()[:s.code.N], shelf.index, shelf.index+1), extra...)
+	return Job{
+		ID: group.ShelfID{Index: shelf.index}, Shelf: shelf, Places: s.places,
+		Sources: func() []wire.Source { return sources }, Progress: func(int) {},
+	}
+}
+
+func (s *swarm) wantGaps(r remade, holes, miscoded []int) {
+	s.t.Helper()
+	offsets := func(files []int) (offsets []int64) {
+		for _, file := range files {
+			offsets = append(offsets, s.places[file].Offset)
+		}
+		return offsets
+	}
+	if !slices.Equal(r.Holes, offsets(holes)) || !slices.Equal(r.Miscoded, offsets(miscoded)) {
+		s.t.Errorf("got %+v, want holes at %v and miscoded at %v", r.Gaps, offsets(holes), offsets(miscoded))
+	}
+}
+
+// floor returns the fewest bytes that helpers can send for each byte rebuilt.
+func (s *swarm) floor() float64 { return float64(s.code.D) / float64(s.code.Symbols()) }
+
+var mixed = []int{0, 1, 64 * kib, 3*mib + 5, 0, 300 * kib, 64 * kib, 2 * mib}
+
+func TestRemakesAnyShelf(t *testing.T) {
+	simulate(t, mixed, func(t *testing.T, s *swarm) {
+		for _, index := range []int{0, s.code.K - 1, s.code.K, s.code.N - 1} {
+			s.forget()
+			r := s.remake(index)
+			if s.wantGaps(r, nil, nil); r.ratio > 1.02*s.floor() {
+				t.Errorf("shelf %d took %.3f bytes a byte, want %.3f", index, r.ratio, s.floor())
+			}
+		}
+	})
+}
+
+func TestRemakeOfOnlyEmptyFiles(t *testing.T) {
+	simulate(t, []int{0}, func(t *testing.T, s *swarm) { s.wantGaps(s.remake(3), nil, nil) })
+}
+
+func TestSmallFilesShareOneRequestToEachHelper(t *testing.T) {
+	simulate(t, slices.Repeat([]int{64 * kib}, 30), func(t *testing.T, s *swarm) {
+		r := s.remake(0)
+		if s.wantGaps(r, nil, nil); len(s.requests) != s.code.D+1 {
+			t.Errorf("%d requests, want one for each helper and one for the heads", len(s.requests))
+		}
+	})
+}
+
+func TestRemakeSurvivesAnyBadMinusK(t *testing.T) {
+	eachFault(t, mixed, func(t *testing.T, s *swarm) {
+		r := s.remake(0) // Host 0 is one of the bad.
+		s.wantGaps(r, nil, nil)
+		t.Logf("%v, %.2f bytes a byte", r.took, r.ratio)
+	})
+}
+
+func TestRemakeCopiesWhereItCan(t *testing.T) {
+	simulate(t, mixed, func(t *testing.T, s *swarm) {
+		old := s.hosts[5]
+		old.Doubtful = true
+		if r := s.remake(5, old.Source); r.ratio > 1.02 {
+			t.Errorf("a copy took %.2f bytes a byte", r.ratio)
+		}
+
+		s.forget()
+		s.lose(old.shelf, 2)
+		s.rot(old.shelf, 3, 4)
+		r := s.remake(5, old.Source)
+		if s.wantGaps(r, nil, nil); r.ratio > 1.1+s.floor()/16 {
+			t.Errorf("a copy with a slot and a cell missing took %.2f bytes a byte", r.ratio)
+		}
+	})
+}
+
+func TestRemakeDoesWithoutABadCopy(t *testing.T) {
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, mixed, func(t *testing.T, s *swarm) {
+				fault(s.hosts[5])
+				r := s.remake(5, s.hosts[5].Source)
+				if s.wantGaps(r, nil, nil); r.took > patience/2 {
+					t.Errorf("took %v", r.took)
+				}
+			})
+		})
+	}
+}
+
+func TestACopyIsWaitedForWhenNothingElseWillDo(t *testing.T) {
+	simulate(t, mixed, func(t *testing.T, s *swarm) {
+		for _, h := range s.hosts[1:] {
+			h.dead = true
+		}
+		s.hosts[0].up.rate = 20 * kib
+		s.wantGaps(s.remake(0, s.hosts[0].Source), nil, nil)
+	})
+}
+
+func TestMendingReadsOnlyTheStripesThatRotted(t *testing.T) {
+	simulate(t, []int{4 * mib}, func(t *testing.T, s *swarm) {
+		own := s.hosts[0].shelf
+		s.rot(own, 0, 9)
+		// Nobody else has stripe 2, so only what is left of the slot can supply it.
+		for _, h := range s.hosts[1:] {
+			s.rot(h.shelf, 0, 2)
+		}
+		r := s.remakeOn(own)
+		if s.wantGaps(r, nil, nil); r.ratio > 1.1*s.floor()/16 {
+			t.Errorf("one stripe in 16 took %.2f bytes for each of the slot", r.ratio)
+		}
+	})
+}
+
+// leave kills all hosts but the first n after host 0.
+func (s *swarm) leave(n int) {
+	for _, h := range s.hosts[1+n:] {
+		h.dead = true
+	}
+}
+
+func TestALiarIsNamedAndCostsOneSlowerSlot(t *testing.T) {
+	simulate(t, slices.Repeat([]int{mib}, 40), func(t *testing.T, s *swarm) {
+		for _, h := range s.hosts[1+s.code.D:] {
+			h.Doubtful = true // so that the liar is sure to be asked
+		}
+		s.hosts[3].lie = flipIn(wire.Shares)
+		r := s.remake(0)
+		s.wantGaps(r, nil, nil)
+		if got := s.accused(wire.Wrong); !slices.Equal(got, []int{3}) {
+			t.Errorf("complained of %v, want host 3", got)
+		}
+		for _, req := range s.requests {
+			if req.Form == wire.ProvedBlocks && (len(req.Spans) > 1 || req.Spans[0].Offset != 0) {
+				t.Fatalf("read with proofs beyond the first file: %+v", req)
+			}
+		}
+	})
+}
+
+func TestAHoleHoldsUpNoOtherFile(t *testing.T) {
+	simulate(t, mixed, func(t *testing.T, s *swarm) {
+		s.leave(s.code.K)
+		s.lose(s.hosts[1].shelf, 2)
+		s.rot(s.hosts[2].shelf, 3, 7)
+		for _, h := range s.hosts {
+			s.lose(h.shelf, 4)
+		}
+		s.wantGaps(s.remake(0), []int{2, 3, 4}, nil)
+	})
+}
+
+func TestSilentHostsAreWaitedForOnlyOnce(t *testing.T) {
+	simulate(t, slices.Repeat([]int{2 * mib}, 12), func(t *testing.T, s *swarm) {
+		s.leave(s.code.K)
+		s.hosts[1].silent = true
+		if r := s.remake(0); len(r.Holes) != len(s.places) || r.took > 2*patience {
+			t.Errorf("%d holes after %v", len(r.Holes), r.took)
+		}
+	})
+}
+
+func TestMiscodedFilesBlameNoHost(t *testing.T) {
+	simulate(t, []int{mib}, func(t *testing.T, s *swarm) {
+		own := s.store(mib, func(_ *slot.Head, bodies [][]byte) { bodies[20][5]++ })
+		others := s.store(mib, func(_ *slot.Head, bodies [][]byte) {
+			for _, body := range bodies[s.code.K:20] {
+				body[5]++
+			}
+		})
+		s.store(mib, nil)
+		for _, h := range s.hosts[:s.code.K] {
+			h.Doubtful = true // so that the wrong parity is tried first
+		}
+		s.wantGaps(s.remake(20), []int{own}, []int{own})
+		if got := s.accused(wire.Wrong); got != nil {
+			t.Errorf("blamed %v for files %d and %d", got, own, others)
+		}
+
+		s.forget()
+		s.hosts[20].Doubtful = true
+		s.wantGaps(s.remake(20, s.hosts[20].Source), nil, nil)
+	})
+}
+
+func TestAFailingDiskIsAnErrorAndNoHole(t *testing.T) {
+	simulate(t, mixed, func(t *testing.T, s *swarm) {
+		gaps, err := s.Remake(t.Context(), s.job(&memShelf{broken: io.ErrShortWrite}))
+		if !errors.Is(err, io.ErrShortWrite) || gaps.Holes != nil {
+			t.Errorf("got %+v, %v", gaps, err)
+		}
+	})
+}
+
+func TestProgressShowsLongBeforeABatchIsDone(t *testing.T) {
+	simulate(t, []int{8 * mib}, func(t *testing.T, s *swarm) {
+		s.down.rate = 2 * mbit
+		shelf := new(memShelf)
+		job := s.job(shelf)
+		var progress atomic.Int64
+		job.Progress = func(bytes int) { progress.Add(int64(bytes)) }
+		time.AfterFunc(2*time.Second, func() {
+			if progress.Load() == 0 {
+				t.Error("no progress after 2 s")
+			}
+		})
+		_, err := s.Remake(t.Context(), job)
+		must(t, err)
+		if got := progress.Load(); got < mib*99/100 || got > mib*11/10 || !bytes.Equal(shelf.bytes, s.hosts[0].shelf.bytes) {
+			t.Errorf("progress of %d bytes for a slot of %d, or another slot than was lost", got, mib)
+		}
+	})
+}

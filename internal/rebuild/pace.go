@@ -1,0 +1,58 @@
+package rebuild
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/gather"
+)
+
+const (
+	// usualAtOnce keeps the link full while one rebuild syncs and another waits
+	// for a straggler. More would only make each one slower.
+	usualAtOnce = 3
+	// Small shelves on a fast link spend their time on round trips and syncs.
+	// The host then takes more, up to mostAtOnce, while its link is under idleShare.
+	mostAtOnce = 8
+	idleShare  = 0.5
+
+	// maxMemory is for the batches of all rebuilds. The collector may double it.
+	maxMemory = usualAtOnce * gather.MaxMemory
+	// maxUncollected keeps a heartbeat short, if keepers order and never return.
+	maxUncollected = 64
+)
+
+// load is the work in hand.
+type load struct {
+	running, uncollected int
+	memory               int64
+}
+
+// pace decides how many rebuilds may run at once. It does no I/O.
+type pace struct {
+	extra    int // beyond usualAtOnce
+	at       time.Time
+	received int64
+	full     bool // it had all the rebuilds that it would take, at that time
+}
+
+func (p *pace) spare(l load) int {
+	if l.uncollected >= maxUncollected {
+		return 0
+	}
+	byMemory := int((maxMemory - l.memory) / gather.MaxMemory)
+	return max(min(usualAtOnce+p.extra-l.running, byMemory), 0)
+}
+
+// observe takes the bytes received so far, on a link of down bytes a second. One
+// more rebuild is allowed only if those that were allowed left the link idle.
+func (p *pace) observe(now time.Time, l load, received, down int64) {
+	idle := float64(received-p.received) < idleShare*float64(down)*now.Sub(p.at).Seconds()
+	full := l.running >= usualAtOnce+p.extra
+	switch {
+	case idle && full && p.full:
+		p.extra = min(p.extra+1, mostAtOnce-usualAtOnce)
+	case !idle || l.running == 0:
+		p.extra = max(p.extra-1, 0)
+	}
+	p.at, p.received, p.full = now, received, full
+}
