@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+const (
+	// memoryBudget bounds what all stores together hold, in bytes. The garbage
+	// collector may double it.
+	memoryBudget = 80 << 20
+	// smallSlots is the most that a file's n slots may take to be encoded once
+	// and kept in memory: a 2 MiB file with the default code.
+	smallSlots = 6 << 20
+)
+
+// cargo is a file made ready to send.
+type cargo struct {
+	entry  slot.Entry
+	head   []byte   // what every slot starts with
+	bodies [][]byte // the rest, by index; nil for a large file, which is encoded again
+	file   io.ReaderAt
+}
+
+// isSmall reports whether a file's slots are kept in memory.
+func isSmall(e slot.Entry) bool { return int64(e.Code.N)*e.Layout().Body() <= smallSlots }
+
+// memoryFor estimates what a store of e holds: the slots or their queues, a
+// stripe, and the head as each pass builds it.
+func memoryFor(e slot.Entry) int64 {
+	layout := e.Layout()
+	perSlot := (feedDepth + 3) * int64(e.Code.Block())
+	if isSmall(e) {
+		perSlot = layout.Body() + min(layout.Body(), int64(e.Code.Block()))
+	}
+	return min(int64(e.Code.N)*perSlot+3*layout.Head(), memoryBudget)
+}
+
+// load reads a file for the first time, to find its content ID and root.
+func load(ctx context.Context, code erasure.Code, file io.ReaderAt, size int64) (*cargo, error) {
+	c := &cargo{entry: slot.Entry{Size: size, Code: code}, file: file}
+	var keep func([][]byte) error
+	if isSmall(c.entry) {
+		c.bodies = make([][]byte, code.N)
+		for i := range c.bodies {
+			c.bodies[i] = make([]byte, 0, c.entry.Layout().Body())
+		}
+		keep = func(blocks [][]byte) error {
+			for i, block := range blocks {
+				c.bodies[i] = append(c.bodies[i], block...)
+			}
+			return nil
+		}
+	}
+	head, err := c.encode(ctx, keep)
+	if err != nil {
+		return nil, err
+	}
+	c.entry, c.head = head.Entry, head.Encode()
+	return c, nil
+}
+
+// replay encodes a large file again, and checks that it is the same file.
+func (c *cargo) replay(ctx context.Context, emit func(blocks [][]byte) error) error {
+	head, err := c.encode(ctx, emit)
+	if err == nil && head.Entry != c.entry {
+		return ErrChanged
+	}
+	return err
+}
+
+func (c *cargo) encode(ctx context.Context, emit func(blocks [][]byte) error) (slot.Head, error) {
+	r := contextReader{ctx, io.NewSectionReader(c.file, 0, c.entry.Size)}
+	head, err := slot.Encode(c.entry.Code, r, c.entry.Size, emit)
+	if shrank(err) {
+		return head, ErrChanged
+	} else if err != nil {
+		return head, fmt.Errorf("read the file: %w", err)
+	}
+	return head, nil
+}
+
+// slotSize is how many bytes each host is sent.
+func (c *cargo) slotSize() int64 { return int64(len(c.head)) + c.entry.Layout().Body() }

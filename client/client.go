@@ -1,0 +1,160 @@
+// Package client stores files in a Holdfast swarm and fetches them by content ID.
+//
+// A store that returns nil is acknowledged: every slot is on a distinct host
+// that has passed a proof. A fetch writes only bytes that it has checked against
+// the content ID. Every error has a kind; see [CodeOf].
+//
+// Both retry by themselves. A store that the swarm is too busy for waits until
+// its context's deadline, or for half a minute at most if there is none.
+package client
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// MaxFileSize is the size of the largest file, in bytes.
+const MaxFileSize = slot.MaxFileSize
+
+type (
+	// ContentID names a file by the BLAKE3 of its bytes. As text it is a CIDv1.
+	ContentID = slot.ContentID
+	// FileReport is the health of a file.
+	FileReport = wire.FileReport
+	// SlotReport is the health of one of a file's slots.
+	SlotReport = wire.SlotReport
+	// SwarmReport is the health of the swarm.
+	SwarmReport = wire.SwarmReport
+	// HostReport is what the keepers make of one host.
+	HostReport = wire.HostReport
+)
+
+// ParseContentID reads the text form of a content ID.
+func ParseContentID(s string) (ContentID, error) {
+	cid, err := slot.ParseContentID(s)
+	if err != nil {
+		return cid, wire.Errorf(Usage, "%v", err)
+	}
+	return cid, nil
+}
+
+// Client is a connection to one swarm. It is safe for concurrent use, and
+// should be shared: concurrent calls pool connections, look-ups and memory.
+type Client struct {
+	operator bool
+	wire     *wire.Client
+	keepers  *wire.Keepers
+	gatherer *gather.Gatherer
+	throttle throttle
+	memory   *semaphore.Weighted // bytes that stores may hold; see memoryBudget
+	lookups  lookups
+	errands  errands
+
+	deadline atomic.Int64 // the network's, once a keeper has told it
+	timingOf func(settings.Deadline) timing
+
+	life context.Context // of work that no single call owns
+	end  context.CancelFunc
+}
+
+// An Option changes how [Open] sets a client up.
+type Option func(*options)
+
+type options struct {
+	source netip.Addr
+	rate   int64
+}
+
+// WithSource makes every connection from the given local address.
+func WithSource(addr netip.Addr) Option { return func(o *options) { o.source = addr } }
+
+// WithRate limits the bytes a second that all stores together send (slots, so
+// three times the files' size by default), and that all fetches together
+// deliver. Zero is no limit.
+func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.rate = bytesPerSecond } }
+
+// Open returns a client for the swarm that a config file describes. It makes
+// no connection yet. A config without an operator's key can only read.
+func Open(configPath string, opts ...Option) (*Client, error) {
+	cfg, err := config.LoadClient(configPath)
+	if err != nil {
+		return nil, wire.Errorf(Usage, "%v", err)
+	}
+	return newClient(cfg.Self, cfg.Keepers, opts...), nil
+}
+
+func newClient(self *identity.Self, keepers []wire.Peer, opts ...Option) *Client {
+	var o options
+	for _, opt := range opts {
+		opt(&o)
+	}
+	c := &Client{
+		operator: self.Role() == identity.Operator,
+		throttle: newThrottle(o.rate),
+		memory:   semaphore.NewWeighted(memoryBudget),
+		timingOf: timingOf,
+	}
+	c.wire = wire.NewClient(self, wire.ClientOptions{Source: o.source})
+	c.keepers = wire.NewKeepers(c.wire, keepers)
+	c.gatherer = gather.New(c.wire, gather.Options{Complain: c.complain})
+	c.deadline.Store(int64(settings.DefaultDeadline))
+	c.life, c.end = context.WithCancel(context.Background())
+	return c
+}
+
+// Close gives complaints about hosts a moment to reach a keeper, and then
+// closes the client's connections. Other calls must have returned.
+func (c *Client) Close() error {
+	c.errands.flush(flushTime)
+	c.end()
+	c.wire.Close()
+	return nil
+}
+
+// Stat reports on the slots of a file.
+func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
+	return ask(ctx, c, wire.Stat, cid)
+}
+
+// Status reports on the swarm.
+func (c *Client) Status(ctx context.Context) (SwarmReport, error) {
+	return ask(ctx, c, wire.Status, wire.None{})
+}
+
+// ask puts a question to any keeper, and again for a moment if none can answer.
+func ask[Req, Reply any](ctx context.Context, c *Client, call wire.Call[Req, Reply], req Req) (Reply, error) {
+	t := c.timing()
+	ctx, cancel := context.WithTimeout(ctx, t.limit)
+	defer cancel()
+	retry := t.briefly()
+	for {
+		reply, err := wire.Ask(ctx, c.keepers, call, req)
+		if CodeOf(err) != Unavailable || !retry(ctx) {
+			return reply, err
+		}
+	}
+}
+
+// welcome returns the network's settings. They are cached.
+func (c *Client) welcome(ctx context.Context) (settings.Network, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timing().answer)
+	defer cancel()
+	w, err := c.keepers.Welcome(ctx)
+	if err != nil {
+		return settings.Network{}, err
+	}
+	c.deadline.Store(int64(w.Settings.Deadline))
+	return w.Settings, nil
+}
+
+func (c *Client) timing() timing { return c.timingOf(settings.Deadline(c.deadline.Load())) }

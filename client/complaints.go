@@ -1,0 +1,67 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+const (
+	// maxComplaints is how many complaints may be on their way. More are
+	// dropped: a bad host will earn another.
+	maxComplaints = 16
+	// flushTime is how long Close waits for them.
+	flushTime = 500 * time.Millisecond
+)
+
+// errands runs calls that no caller waits for.
+type errands struct {
+	mu      sync.Mutex
+	running int
+	idle    chan struct{} // closed when running falls to zero
+}
+
+// start runs f in the background, unless limit errands are running already.
+func (e *errands) start(limit int, f func()) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.running >= limit {
+		return
+	}
+	if e.running++; e.running == 1 {
+		e.idle = make(chan struct{})
+	}
+	go func() {
+		f()
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		if e.running--; e.running == 0 {
+			close(e.idle)
+		}
+	}()
+}
+
+// flush waits for the running errands, for d at most.
+func (e *errands) flush(d time.Duration) {
+	e.mu.Lock()
+	idle := e.idle
+	e.mu.Unlock()
+	if idle == nil {
+		return
+	}
+	select {
+	case <-idle:
+	case <-time.After(d):
+	}
+}
+
+// complain tells a keeper of a host that served badly, without delaying the read.
+func (c *Client) complain(complaint wire.Complaint) {
+	c.errands.start(maxComplaints, func() {
+		ctx, cancel := context.WithTimeout(c.life, c.timing().answer)
+		defer cancel()
+		_, _ = wire.Ask(ctx, c.keepers, wire.Complain, complaint) // Nothing of ours depends on it.
+	})
+}

@@ -1,0 +1,198 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// maxVolleys is how often slots are sent under one ticket.
+const maxVolleys = 4
+
+var errUnproved = errors.New("it failed its first proof")
+
+// delivery is the life of one ticket.
+type delivery struct {
+	*store
+	keeper wire.Peer
+	offer  wire.OfferReply
+	watch  *stallWatch
+}
+
+// deliver sends the slots and has them committed. Nil is the acknowledgement.
+// Any other outcome gives the ticket back.
+func (s *store) deliver(ctx context.Context, keeper wire.Peer, offer wire.OfferReply) error {
+	n := s.cargo.entry.Code.N
+	if len(offer.Hosts) != n {
+		return wire.Errorf(Unavailable, "keeper %s named %d hosts for %d slots", keeper.Addr, len(offer.Hosts), n)
+	}
+	d := &delivery{s, keeper, offer, newStallWatch(n, s.timing.patience, s.stalls)}
+	failed, err := d.run(ctx)
+	if err == nil && len(failed) == 0 {
+		return nil
+	}
+	blamed := culprits(failed, n)
+	d.abandon(ctx, blamed)
+	if err != nil {
+		return err
+	}
+	return d.blame(failed, blamed)
+}
+
+// run returns no failures and no error only if the keeper says Stored.
+func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
+	ticket, lapse := context.WithCancelCause(ctx)
+	defer lapse(nil)
+	go d.renew(ticket, lapse)
+
+	indexes := make([]int, len(d.offer.Hosts))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	for volleys := 1; ; volleys++ {
+		failed, err = d.send(ticket, indexes)
+		if ticket.Err() != nil {
+			return nil, context.Cause(ticket)
+		}
+		if err == nil && len(failed) == 0 {
+			// Not under the ticket's context: committing it makes it lapse.
+			failed, err = d.commit(ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if len(failed) == 0 || volleys == maxVolleys || !d.mend(ticket, failed, volleys) {
+			return failed, nil
+		}
+		indexes = slices.Sorted(maps.Keys(failed))
+	}
+}
+
+// renew keeps the ticket alive until ctx ends, which a stalled send soon brings
+// about. It calls lapse if the ticket is surely dead, so that no more is sent in vain.
+func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
+	lease := max(d.offer.Lease, d.timing.pause)
+	renewed := time.Now()
+	for sleep(ctx, lease/4) == nil {
+		call, cancel := context.WithTimeout(ctx, lease)
+		_, err := wire.Renew.Do(call, d.client.wire, d.keeper, d.offer.ID)
+		cancel()
+		switch {
+		case err == nil:
+			renewed = time.Now()
+		case wire.CodeOf(err) == wire.Conflict:
+			lapse(err)
+		case ctx.Err() == nil && time.Since(renewed) > max(lease, d.timing.patience):
+			d.client.keepers.Failed(d.keeper)
+			lapse(because(err, Unavailable, "keeper %s was lost in mid-store", d.keeper.Addr))
+		}
+	}
+}
+
+func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
+	if err := d.options.unchanged(); err != nil {
+		return nil, err
+	}
+	reply, err := attend(ctx, d.store, d.keeper, wire.Commit, d.offer.ID)
+	if err != nil || reply.Stored {
+		return nil, err
+	}
+	failed := map[int]error{}
+	for _, i := range reply.Failed {
+		if i >= 0 && i < len(d.offer.Hosts) {
+			failed[i] = errUnproved
+		}
+	}
+	if len(failed) == 0 {
+		return nil, wire.Errorf(wire.Conflict, "keeper %s did not commit the file", d.keeper.Addr)
+	}
+	return failed, nil
+}
+
+// mendable reports whether a slot that failed so may yet be stored under this ticket.
+func (d *delivery) mendable(err error) bool { return d.offer.Alone || wire.CodeOf(err) == Busy }
+
+// mend makes the failed slots ready to be sent again, and reports whether it
+// could. A busy host is waited for. In a group of its own, a file swaps the
+// hosts that failed, and those that stay busy.
+func (d *delivery) mend(ctx context.Context, failed map[int]error, volleys int) bool {
+	var swap []int
+	var wait time.Duration
+	for i, err := range failed {
+		switch {
+		case !d.mendable(err):
+			return false
+		case wire.CodeOf(err) == Busy && (volleys == 1 || !d.offer.Alone):
+			wait = max(wait, d.timing.backoff(volleys, min(RetryAfter(err), d.timing.brief)))
+		default:
+			swap = append(swap, i)
+		}
+	}
+	if 2*len(swap) > len(d.offer.Hosts) {
+		return false // The fault is ours, or the ticket's.
+	}
+	for _, i := range swap {
+		host, err := attend(ctx, d.store, d.keeper, wire.Replace, wire.ReplaceRequest{Ticket: d.offer.ID, Index: i})
+		if err != nil {
+			return false
+		}
+		d.avoid(d.offer.Hosts[i].ID)
+		d.offer.Hosts[i] = host
+	}
+	return sleep(ctx, wait) == nil
+}
+
+// culprits returns the indexes of the hosts that are to blame for a failed
+// delivery. When most fail, it is not their fault.
+func culprits(failed map[int]error, n int) []int {
+	var blamed []int
+	for i, err := range failed {
+		if !errors.Is(err, errCutShort) {
+			blamed = append(blamed, i)
+		}
+	}
+	if 2*len(blamed) > n {
+		return nil
+	}
+	slices.Sort(blamed)
+	return blamed
+}
+
+// blame makes the store's next offer wiser, and names a host that failed.
+func (d *delivery) blame(failed map[int]error, blamed []int) error {
+	for _, i := range blamed {
+		d.avoid(d.offer.Hosts[i].ID)
+	}
+	var example error
+	stalled, busy := false, true
+	for i, err := range failed {
+		stalled, busy = stalled || errors.Is(err, errStalled), busy && wire.CodeOf(err) == Busy
+		if !errors.Is(err, errCutShort) {
+			example = because(err, Busy, "host %s did not take its slot", d.offer.Hosts[i].Addr)
+		}
+	}
+	if stalled {
+		d.stalls++
+	}
+	if busy {
+		return fmt.Errorf("%w: %w", errCrowded, example)
+	}
+	return example
+}
+
+// abandon frees the ticket's place and those who wait on it, even when the
+// caller has gone. If it fails, the ticket lapses by itself.
+func (d *delivery) abandon(ctx context.Context, failed []int) {
+	within := d.timing.brief
+	if ctx.Err() != nil {
+		within = flushTime
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), within)
+	defer cancel()
+	_, _ = wire.Abandon.Do(ctx, d.client.wire, d.keeper, wire.AbandonRequest{Ticket: d.offer.ID, Failed: failed})
+}

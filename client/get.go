@@ -1,0 +1,131 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Get writes a file to w. Every byte is checked against cid before it is
+// written, so after an error w holds a true, if short, start of the file.
+func (c *Client) Get(ctx context.Context, cid ContentID, w io.Writer) error {
+	return c.GetRange(ctx, cid, w, 0, math.MaxInt64)
+}
+
+// GetRange is [Client.Get] for the bytes from one offset up to, and not
+// including, another. Whatever of that lies past the file's end is left out.
+func (c *Client) GetRange(ctx context.Context, cid ContentID, w io.Writer, from, to int64) error {
+	if from < 0 || to < from {
+		return wire.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
+	}
+	return c.newSearch(cid).copy(ctx, w, from, to, anySize)
+}
+
+// File is a file that has been found, and whose size is proved. It is for
+// callers that need the size first. It is not safe for concurrent use.
+type File struct {
+	search *search
+	size   int64
+	tail   []byte // the last stripe
+}
+
+// Find finds a file and reads its last stripe, since only that proves its size.
+// The stripe is kept, so Find and a copy together read no byte twice.
+func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
+	f := &File{search: c.newSearch(cid)}
+	err := f.search.run(ctx, func(loc wire.Location) (bool, error) {
+		var tail bytes.Buffer
+		size := loc.Place.Entry.Size
+		_, err := c.gatherer.Fetch(ctx, loc, &tail, lastStripe(size), size)
+		f.size, f.tail = size, tail.Bytes()
+		return false, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// Size returns the length of the file in bytes.
+func (f *File) Size() int64 { return f.size }
+
+// CopyRange is [Client.GetRange] for this file.
+func (f *File) CopyRange(ctx context.Context, w io.Writer, from, to int64) error {
+	if from < 0 || to < from {
+		return wire.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
+	}
+	to = min(to, f.size)
+	tailAt := f.size - int64(len(f.tail))
+	if end := min(to, tailAt); from < end {
+		if err := f.search.copy(ctx, w, from, end, f.size); err != nil {
+			return err
+		}
+	}
+	if from = max(from, tailAt); from < to {
+		_, err := f.search.client.sink(ctx, w).Write(f.tail[from-tailAt : to-tailAt])
+		return err
+	}
+	return nil
+}
+
+// lastStripe returns the offset at which a file's last stripe starts.
+func lastStripe(size int64) int64 {
+	return max(size-1, 0) / erasure.StripeSize * erasure.StripeSize
+}
+
+// anySize stands for a size that is not known yet.
+const anySize = -1
+
+// copy writes a range to w, each location going on where the last one failed.
+func (s *search) copy(ctx context.Context, w io.Writer, from, to, size int64) error {
+	out := s.client.sink(ctx, w)
+	err := s.run(ctx, func(loc wire.Location) (bool, error) {
+		claimed := loc.Place.Entry.Size
+		if size != anySize && claimed != size {
+			return false, errFalseSize
+		}
+		if from >= claimed {
+			// There is nothing to write, if the size is true. The last byte shows that.
+			_, err := s.client.gatherer.Fetch(ctx, loc, io.Discard, max(claimed-1, 0), claimed)
+			return false, err
+		}
+		n, err := s.client.gatherer.Fetch(ctx, loc, out, from, min(to, claimed))
+		from += n
+		if out.err != nil {
+			return false, nil // Not the location's fault, and no other would help.
+		}
+		return n > 0, err
+	})
+	if out.err != nil {
+		return interrupted(ctx, out.err)
+	}
+	return err
+}
+
+// sink is the caller's writer, held to the rate limit. It keeps its error, which
+// must not pass for the swarm's.
+type sink struct {
+	ctx    context.Context
+	client *Client
+	w      io.Writer
+	err    error
+}
+
+func (c *Client) sink(ctx context.Context, w io.Writer) *sink {
+	return &sink{ctx: ctx, client: c, w: w}
+}
+
+func (s *sink) Write(p []byte) (written int, _ error) {
+	for written < len(p) && s.err == nil {
+		var n int
+		if n, s.err = admit(s.ctx, s.client.throttle.down, len(p)-written); s.err == nil {
+			n, s.err = s.w.Write(p[written : written+n])
+			written += n
+		}
+	}
+	return written, s.err
+}

@@ -1,0 +1,222 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func mustGet(t *testing.T, c *Client, cid ContentID, want []byte) {
+	t.Helper()
+	var got bytes.Buffer
+	if err := c.Get(t.Context(), cid, &got); err != nil || !bytes.Equal(got.Bytes(), want) {
+		t.Errorf("got %d bytes and %v, want the file's %d", got.Len(), err, len(want))
+	}
+}
+
+// answerWith has every keeper answer every look-up through f.
+func (s *swarm) answerWith(f func(keeper int, fresh bool) wire.Whereabouts) {
+	for i, k := range s.keepers {
+		wire.Lookup.Handle(k.Server, func(_ context.Context, _ wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
+			return slices.Repeat([]wire.Whereabouts{f(i, req.Fresh)}, len(req.CIDs)), nil
+		})
+	}
+}
+
+func (s *swarm) location(cid ContentID) wire.Location {
+	defer s.lock()()
+	return s.stored[cid][0]
+}
+
+func at(locations ...wire.Location) wire.Whereabouts { return wire.Whereabouts{Locations: locations} }
+
+func TestRanges(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	const size = 600 << 10
+	c, data := s.client(patient), randomFile(size)
+	cid := s.mustPut(c, data)
+	file, err := c.Find(t.Context(), cid)
+	if err != nil || file.Size() != size {
+		t.Fatalf("found %v, %v", file, err)
+	}
+	edges := []int64{0, 1, 256 << 10, 512<<10 - 1, 512 << 10, size - 1, size, size + 7}
+	for i, from := range edges {
+		for _, to := range edges[i:] {
+			var direct, found bytes.Buffer
+			err := errors.Join(c.GetRange(t.Context(), cid, &direct, from, to), file.CopyRange(t.Context(), &found, from, to))
+			want := data[min(from, size):min(to, size)]
+			if err != nil || !bytes.Equal(direct.Bytes(), want) || !bytes.Equal(found.Bytes(), want) {
+				t.Errorf("%d to %d: got %d and %d bytes, %v", from, to, direct.Len(), found.Len(), err)
+			}
+		}
+	}
+	wantCode(t, c.GetRange(t.Context(), cid, io.Discard, 5, 4), Usage)
+}
+
+func TestNotFoundTakesAKeeperThatIsSure(t *testing.T) {
+	s := newSwarm(t, 3, 0)
+	c := s.client(patient)
+	wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
+
+	s.answerWith(func(int, bool) wire.Whereabouts { return wire.Whereabouts{} })
+	wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
+
+	s.answerWith(func(keeper int, fresh bool) wire.Whereabouts { return wire.Whereabouts{Never: keeper == 1 && fresh} })
+	wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
+}
+
+func TestOneKeeperThatKnowsIsEnough(t *testing.T) {
+	s := newSwarm(t, 3, testN)
+	c, data := s.client(patient), randomFile(small)
+	loc := s.location(s.mustPut(c, data))
+	stale := loc
+	stale.Sources = loc.Sources[:testK-1]
+	for _, others := range []wire.Whereabouts{{}, at(stale)} {
+		s.answerWith(func(keeper int, fresh bool) wire.Whereabouts {
+			if keeper == 2 && fresh {
+				return at(loc)
+			}
+			return others
+		})
+		mustGet(t, c, loc.Place.Entry.CID, data)
+	}
+}
+
+func TestFalseLocationsAreOnlyADelay(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, data := s.client(patient), randomFile(small)
+	loc := s.location(s.mustPut(c, data))
+	cid := loc.Place.Entry.CID
+	other := s.location(s.mustPut(c, randomFile(10)))
+	renamed, empty, invalid := other, loc, loc
+	renamed.Place.Entry.CID, empty.Place.Entry.Size, invalid.Place.Entry.Code.K = cid, 0, 0
+
+	s.answerWith(func(int, bool) wire.Whereabouts { return at(other, renamed, empty, invalid) })
+	var got bytes.Buffer
+	wantCode(t, c.Get(t.Context(), cid, &got), Unavailable)
+	wantCode(t, c.GetRange(t.Context(), cid, &got, 50, 60), Unavailable)
+	_, err := c.Find(t.Context(), cid)
+	if wantCode(t, err, Unavailable); got.Len() > 0 {
+		t.Fatalf("wrote %d bytes of another file", got.Len())
+	}
+
+	s.answerWith(func(int, bool) wire.Whereabouts { return at(other, renamed, empty, invalid, loc) })
+	mustGet(t, c, cid, data)
+}
+
+func TestReadResumesAtAnotherLocation(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, data := s.client(patient), randomFile(large)
+	loc := s.location(s.mustPut(c, data))
+	front, back := loc, loc
+	front.Sources, back.Sources = loc.Sources[:testK], loc.Sources[testK:]
+	for i, host := range s.hosts {
+		wire.ReadShelf.Handle(host.Server, s.readShelf(host, func(stripe int64) bool { return (stripe < 8) == (i >= testK) }))
+	}
+	s.answerWith(func(_ int, fresh bool) wire.Whereabouts {
+		if fresh {
+			return at(back)
+		}
+		return at(front)
+	})
+	mustGet(t, c, loc.Place.Entry.CID, data)
+}
+
+func TestTooFewHostsIsUnavailableWhateverKeepersSayNext(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, data := s.client(patient), randomFile(small)
+	loc := s.location(s.mustPut(c, data))
+	for _, host := range s.hosts[:testN-testK] {
+		host.Stop()
+	}
+	mustGet(t, c, loc.Place.Entry.CID, data)
+
+	s.hosts[testN-testK].Stop()
+	s.answerWith(func(_ int, fresh bool) wire.Whereabouts {
+		if fresh {
+			return wire.Whereabouts{Never: true}
+		}
+		return at(loc)
+	})
+	wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
+
+func TestWritersErrorIsNotTheSwarms(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, full := s.client(patient), errors.New("disk full")
+	err := c.Get(t.Context(), s.mustPut(c, randomFile(small)), writerFunc(func([]byte) (int, error) { return 0, full }))
+	if wantCode(t, err, Failed); !errors.Is(err, full) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestLookupsShareCallsOnlyWhenTheyWouldWait(t *testing.T) {
+	s := newSwarm(t, 1, 0)
+	c := s.client(patient)
+	const readers = 50
+	var calls, asked atomic.Int32
+	wire.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
+		calls.Add(1)
+		asked.Add(int32(len(req.CIDs)))
+		for waiting := 0; int(asked.Load())+waiting < readers && sleep(ctx, time.Millisecond) == nil; {
+			c.lookups.mu.Lock()
+			waiting = len(c.lookups.queue)
+			c.lookups.mu.Unlock()
+		}
+		found := make([]wire.Whereabouts, len(req.CIDs))
+		for i, cid := range req.CIDs {
+			found[i].Never = cid[0]%2 == 0
+		}
+		return found, nil
+	})
+	var wg sync.WaitGroup
+	for i := range byte(readers) {
+		wg.Go(func() {
+			if a := c.lookUp(t.Context(), ContentID{i}); a.err != nil || a.Never != (i%2 == 0) {
+				t.Errorf("reader %d got %+v", i, a)
+			}
+		})
+	}
+	wg.Wait()
+	if calls.Load() > maxBatches+1 {
+		t.Fatalf("%d calls for %d readers", calls.Load(), readers)
+	}
+}
+
+func TestLiarIsReported(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c := s.client(patient)
+	heard := make(chan wire.Complaint, 1)
+	wire.Complain.Handle(s.keepers[0].Server, func(_ context.Context, _ wire.Caller, complaint wire.Complaint) (wire.None, error) {
+		heard <- complaint
+		return wire.None{}, nil
+	})
+	data := randomFile(small)
+	loc := s.location(s.mustPut(c, data))
+	liar := s.hosts[0]
+	wire.ReadShelf.Handle(liar.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+		return s.readShelf(liar, nil)(ctx, from, req, writerFunc(func(p []byte) (int, error) {
+			p[len(p)/2]++
+			return w.Write(p)
+		}))
+	})
+	loc.Sources = loc.Sources[:testK] // so that the liar must be asked
+	s.answerWith(func(int, bool) wire.Whereabouts { return at(loc) })
+	wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
+	c.errands.flush(patient)
+	if len(heard) == 0 || (<-heard).Host != liar.Peer.ID {
+		t.Fatal("no keeper heard of the liar")
+	}
+}

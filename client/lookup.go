@@ -1,0 +1,126 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+const (
+	// maxBatches is how many look-ups may be on the wire. Questions that arrive
+	// meanwhile share the next one, so batching never delays a lone reader.
+	maxBatches = 4
+	// maxSecondOpinions is how many keepers a reader in trouble asks at once.
+	maxSecondOpinions = 5
+)
+
+// answer is what one keeper said of one file.
+type answer struct {
+	wire.Whereabouts
+	err error
+}
+
+type question struct {
+	cid   ContentID
+	reply chan answer
+}
+
+// lookups is the queue of questions. It is as long as the callers are many.
+type lookups struct {
+	mu      sync.Mutex
+	queue   []question
+	batches int
+}
+
+// lookUp asks any keeper where a file is.
+func (c *Client) lookUp(ctx context.Context, cid ContentID) answer {
+	q := question{cid, make(chan answer, 1)}
+	if c.lookups.add(q) {
+		go c.sendBatches()
+	}
+	select {
+	case a := <-q.reply:
+		return a
+	case <-ctx.Done():
+		return answer{err: ctx.Err()}
+	}
+}
+
+// add queues q, and reports whether the caller must start a sender.
+func (l *lookups) add(q question) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.queue = append(l.queue, q)
+	if l.batches == maxBatches {
+		return false
+	}
+	l.batches++
+	return true
+}
+
+// next takes a batch. If there is none, the sender must end.
+func (l *lookups) next() []question {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	n := min(len(l.queue), wire.MaxLookup)
+	if n == 0 {
+		l.batches--
+	}
+	batch := l.queue[:n:n]
+	l.queue = l.queue[n:]
+	return batch
+}
+
+func (c *Client) sendBatches() {
+	for batch := c.lookups.next(); len(batch) > 0; batch = c.lookups.next() {
+		req := wire.LookupRequest{CIDs: make([]ContentID, len(batch))}
+		for i, q := range batch {
+			req.CIDs[i] = q.cid
+		}
+		ctx, cancel := context.WithTimeout(c.life, c.timing().answer)
+		found, err := wire.Ask(ctx, c.keepers, wire.Lookup, req)
+		cancel()
+		for i, q := range batch {
+			q.reply <- answerAt(found, i, err)
+		}
+	}
+}
+
+func answerAt(found []wire.Whereabouts, i int, err error) answer {
+	if err != nil {
+		return answer{err: err}
+	}
+	if i >= len(found) {
+		return answer{err: wire.Errorf(Unavailable, "a keeper left the file out of its answer")}
+	}
+	return answer{Whereabouts: found[i]}
+}
+
+// secondOpinions has several keepers catch up and say where a file is, and
+// yields their answers as they come.
+func (c *Client) secondOpinions(ctx context.Context, cid ContentID) iter.Seq[answer] {
+	return func(yield func(answer) bool) {
+		ctx, cancel := context.WithTimeout(ctx, c.timing().answer)
+		defer cancel()
+		// The config may name only some keepers. If none tells of more, those will do.
+		_, _ = c.welcome(ctx)
+		keepers := c.keepers.Ranked(cid[:])
+		keepers = keepers[:min(len(keepers), maxSecondOpinions)]
+
+		answers := make(chan answer, len(keepers))
+		req := wire.LookupRequest{CIDs: []ContentID{cid}, Fresh: true}
+		for _, keeper := range keepers {
+			go func() {
+				found, err := wire.Lookup.Do(ctx, c.wire, keeper, req)
+				answers <- answerAt(found, 0, fromKeeper(keeper, err))
+			}()
+		}
+		for range keepers {
+			if !yield(<-answers) {
+				return
+			}
+		}
+	}
+}

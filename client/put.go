@@ -1,0 +1,142 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// A PutOption changes one store.
+type PutOption func(*putOptions)
+
+type putOptions struct {
+	progress  func(done, size int64)
+	unchanged func() error
+}
+
+// WithProgress has f told now and then how much of the file has been sent. The
+// count falls back when a store must start again. f must not block.
+func WithProgress(f func(done, size int64)) PutOption {
+	return func(o *putOptions) { o.progress = f }
+}
+
+// Put stores the first size bytes of r, and returns their content ID once the
+// swarm has acknowledged them. Storing a file again is cheap, and harmless.
+//
+// A large file is read more than once. If it reads differently, Put returns
+// [ErrChanged].
+func (c *Client) Put(ctx context.Context, r io.ReaderAt, size int64, opts ...PutOption) (ContentID, error) {
+	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }}
+	for _, opt := range opts {
+		opt(&o)
+	}
+	if err := c.mayStore(size); err != nil {
+		return ContentID{}, err
+	}
+	s := &store{client: c, options: o}
+	return s.run(ctx, r, size)
+}
+
+// PutFile stores the file at path as [Client.Put] does, and returns its size too.
+// A pipe or a device is read as by [Client.PutStream].
+func (c *Client) PutFile(ctx context.Context, path string, opts ...PutOption) (ContentID, int64, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return ContentID{}, 0, err
+	}
+	defer f.Close()
+	before, err := f.Stat()
+	if err != nil {
+		return ContentID{}, 0, err
+	}
+	if !before.Mode().IsRegular() {
+		return c.PutStream(ctx, f, opts...)
+	}
+	watch := func(o *putOptions) { o.unchanged = func() error { return unchanged(f, before) } }
+	cid, err := c.Put(ctx, f, before.Size(), append([]PutOption{watch}, opts...)...)
+	return cid, before.Size(), err
+}
+
+// unchanged catches what hashing cannot: a file that grew, or that was written
+// to during the only pass over it.
+func unchanged(f *os.File, before fs.FileInfo) error {
+	now, err := f.Stat()
+	if err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
+		return ErrChanged
+	}
+	return err
+}
+
+// spoolInMemory is the most of a stream that is kept off the disk.
+const spoolInMemory = 512 << 10
+
+// PutStream stores all that r yields as [Client.Put] does, and returns its size
+// too. Nothing can be sent before everything is hashed, so a long stream passes
+// through a file in [os.TempDir].
+func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) (ContentID, int64, error) {
+	if err := c.mayStore(0); err != nil {
+		return ContentID{}, 0, err
+	}
+	r = contextReader{ctx, r}
+	var start bytes.Buffer
+	size, err := start.ReadFrom(io.LimitReader(r, spoolInMemory))
+	if err != nil {
+		return ContentID{}, 0, fmt.Errorf("read the file: %w", err)
+	}
+	if size < spoolInMemory {
+		cid, err := c.Put(ctx, bytes.NewReader(start.Bytes()), size, opts...)
+		return cid, size, err
+	}
+
+	spool, err := os.CreateTemp("", "holdfast-spool-")
+	if err != nil {
+		return ContentID{}, 0, fmt.Errorf("spool the file (TMPDIR says where): %w", err)
+	}
+	// A file without a name is gone even after a crash. Windows does not allow one.
+	if os.Remove(spool.Name()) != nil {
+		defer os.Remove(spool.Name())
+	}
+	defer spool.Close()
+	if size, err = io.Copy(spool, io.LimitReader(io.MultiReader(&start, r), MaxFileSize+1)); err != nil {
+		return ContentID{}, 0, fmt.Errorf("spool the file (TMPDIR says where): %w", err)
+	}
+	cid, err := c.Put(ctx, spool, size, opts...)
+	return cid, size, err
+}
+
+// mayStore refuses what no keeper needs to be asked about.
+func (c *Client) mayStore(size int64) error {
+	switch {
+	case size < 0:
+		return wire.Errorf(Usage, "a file cannot have %d bytes", size)
+	case size > MaxFileSize:
+		return ErrTooLarge
+	case !c.operator:
+		return wire.Errorf(Denied, "this config can only read: storing takes one with an operator's key")
+	}
+	return nil
+}
+
+// contextReader ends a long read soon after its context.
+type contextReader struct {
+	ctx context.Context
+	r   io.Reader
+}
+
+func (r contextReader) Read(p []byte) (int, error) {
+	if err := r.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return r.r.Read(p)
+}
+
+// shrank reports whether a file ended before its size.
+func shrank(err error) bool {
+	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+}

@@ -1,0 +1,327 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"lukechampine.com/blake3"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func TestRoundTrip(t *testing.T) {
+	s := newSwarm(t, 3, testN)
+	c := s.client(patient)
+	if isSmall(slot.Entry{Size: large, Code: s.code}) || !isSmall(slot.Entry{Size: small, Code: s.code}) {
+		t.Fatal("the tests' sizes no longer cover both ways of sending")
+	}
+	for _, size := range []int{0, 1, small, 256 << 10, spoolInMemory, 1<<20 + 1, large} {
+		data := randomFile(size)
+		cid, n, err := c.PutStream(t.Context(), iotest.HalfReader(bytes.NewReader(data)))
+		if err != nil || n != int64(size) || cid != blake3.Sum256(data) {
+			t.Fatalf("put of %d bytes gave %v, %d, %v", size, cid, n, err)
+		}
+		var got bytes.Buffer
+		if err := c.Get(t.Context(), cid, &got); err != nil || !bytes.Equal(got.Bytes(), data) {
+			t.Fatalf("get of %d bytes gave %d, %v", size, got.Len(), err)
+		}
+	}
+}
+
+type readerAtFunc func([]byte, int64) (int, error)
+
+func (f readerAtFunc) ReadAt(p []byte, at int64) (int, error) { return f(p, at) }
+
+func TestRefusedBeforeAnythingIsRead(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	untouchable := readerAtFunc(func([]byte, int64) (int, error) { panic("read") })
+	if _, err := s.client(patient).Put(t.Context(), untouchable, MaxFileSize+1); !errors.Is(err, ErrTooLarge) {
+		t.Fatalf("a file over the limit gave %v", err)
+	}
+	_, err := s.clientAs(s.network.Anyone(), patient).Put(t.Context(), untouchable, 1)
+	wantCode(t, err, Denied)
+}
+
+func TestFileThatChangesBetweenPassesIsNotAcknowledged(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	data, passes := randomFile(large), 0
+	fickle := readerAtFunc(func(p []byte, at int64) (int, error) {
+		if at == 0 {
+			passes++
+			data[large/2] = byte(passes)
+		}
+		return bytes.NewReader(data).ReadAt(p, at)
+	})
+	if _, err := s.client(patient).Put(t.Context(), fickle, large); !errors.Is(err, ErrChanged) {
+		t.Fatalf("got %v", err)
+	}
+	defer s.lock()()
+	if len(s.stored) != 0 || len(s.abandons) != 1 || s.abandons[0].Failed != nil {
+		t.Fatalf("stored %d files, and abandoned %v: want one ticket given back, blaming no host", len(s.stored), s.abandons)
+	}
+}
+
+func TestFileThatGrowsIsNotAcknowledged(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	path := filepath.Join(t.TempDir(), "log")
+	if err := os.WriteFile(path, randomFile(small), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+		if err := os.Truncate(path, small+1); err != nil {
+			t.Error(err)
+		}
+		return s.offer(ctx, from, req)
+	})
+	if _, _, err := s.client(patient).PutFile(t.Context(), path); !errors.Is(err, ErrChanged) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// badHosts are the ways in which a host can fail a store.
+var badHosts = map[string]putSlotFunc{
+	"refuses": func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
+		return wire.None{}, wire.Errorf(wire.Denied, "no")
+	},
+	"stays busy": func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
+		return wire.None{}, &wire.Error{Code: wire.Busy, Message: "later", RetryAfter: time.Hour}
+	},
+	"keeps nothing": func(_ context.Context, _ wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
+		_, err := io.Copy(io.Discard, body)
+		return wire.None{}, err
+	},
+	"stops reading": func(ctx context.Context, _ wire.Caller, _ wire.SlotUpload, _ io.Reader) (wire.None, error) {
+		<-ctx.Done()
+		return wire.None{}, ctx.Err()
+	},
+	"never answers": func(ctx context.Context, _ wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
+		_, _ = io.Copy(io.Discard, body)
+		<-ctx.Done()
+		return wire.None{}, ctx.Err()
+	},
+}
+
+func patienceFor(name string) time.Duration {
+	if name == "stops reading" || name == "never answers" {
+		return impatient
+	}
+	return patient
+}
+
+func TestBadHostIsAvoided(t *testing.T) {
+	t.Parallel()
+	for name, handler := range badHosts {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, testN+1)
+			wire.PutSlot.Handle(s.hosts[3].Server, handler)
+			s.mustPut(s.client(patienceFor(name)), randomFile(small))
+			defer s.lock()()
+			if !slices.Contains(s.abandons[0].Failed, 3) || !slices.Contains(s.offers[1].Avoid, s.hosts[3].Peer.ID) {
+				t.Fatalf("blamed %v and avoided %v", s.abandons[0].Failed, s.offers[1].Avoid)
+			}
+		})
+	}
+}
+
+func TestBadHostIsSwappedInAGroupOfOne(t *testing.T) {
+	t.Parallel()
+	for name, handler := range badHosts {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, 2*testN)
+			s.alone = true
+			wire.PutSlot.Handle(s.hosts[3].Server, handler)
+			s.mustPut(s.client(patienceFor(name)), randomFile(large))
+			defer s.lock()()
+			for host, n := range s.uploads {
+				if n != 1 || len(s.offers) != 1 {
+					t.Fatalf("host %s was sent %d slots, in %d offers", host.Short(), n, len(s.offers))
+				}
+			}
+		})
+	}
+}
+
+func TestSlowHostIsWaitedForWhenThereIsNoOther(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	slow := s.hosts[0]
+	wire.PutSlot.Handle(slow.Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+		if err := sleep(ctx, impatient*3/2); err != nil {
+			return wire.None{}, err
+		}
+		return s.putSlot(slow)(ctx, from, req, body)
+	})
+	s.mustPut(s.client(impatient), randomFile(small))
+	defer s.lock()()
+	if s.renewals == 0 {
+		t.Fatal("the ticket was never renewed")
+	}
+}
+
+func TestBusyHostIsWaitedForUnderTheSameTicket(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	var calls atomic.Int32
+	wire.PutSlot.Handle(s.hosts[1].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+		if calls.Add(1) < 3 {
+			return wire.None{}, wire.Errorf(wire.Busy, "later")
+		}
+		return s.putSlot(s.hosts[1])(ctx, from, req, body)
+	})
+	s.mustPut(s.client(patient), randomFile(large))
+	defer s.lock()()
+	if len(s.offers) != 1 || s.uploads[s.hosts[0].Peer.ID] != 1 {
+		t.Fatalf("%d offers, and uploads %v", len(s.offers), s.uploads)
+	}
+}
+
+func TestTooFewHostsIsBusy(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	s.hosts[2].Stop()
+	c := s.client(patient)
+	_, err := put(t.Context(), c, randomFile(small))
+	wantCode(t, err, Busy)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+	defer cancel()
+	_, err = put(ctx, c, randomFile(small))
+	wantCode(t, err, Busy)
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("gave up before the caller's deadline: %v", err)
+	}
+}
+
+func TestNoKeeperIsUnavailable(t *testing.T) {
+	s := newSwarm(t, 2, 0)
+	s.keepers[0].Stop()
+	s.keepers[1].Stop()
+	c := s.client(patient)
+	_, err := put(t.Context(), c, nil)
+	wantCode(t, err, Unavailable)
+	wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
+	_, err = c.Status(t.Context())
+	wantCode(t, err, Unavailable)
+}
+
+func TestOfferGoesDownTheRanking(t *testing.T) {
+	s := newSwarm(t, 3, testN)
+	data := randomFile(small)
+	c, keepers := s.client(impatient), s.ranked(blake3.Sum256(data))
+	if _, err := c.welcome(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	var asked [2]atomic.Bool
+	wire.Hello.Handle(keepers[0].Server, hang[wire.None, wire.Welcome])
+	wire.Offer.Handle(keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+		asked[0].Store(true)
+		return hang[wire.OfferRequest, wire.OfferReply](ctx, from, req)
+	})
+	wire.Offer.Handle(keepers[1].Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+		asked[1].Store(true)
+		return wire.OfferReply{}, wire.Errorf(wire.Unavailable, "no quorum")
+	})
+	s.mustPut(c, data)
+	if !asked[0].Load() || !asked[1].Load() {
+		t.Fatal("a keeper that ranks higher was passed over")
+	}
+}
+
+func hang[Req, Reply any](ctx context.Context, _ wire.Caller, _ Req) (reply Reply, _ error) {
+	<-ctx.Done()
+	return reply, ctx.Err()
+}
+
+func TestLostAcknowledgementIsFoundByOfferingAgain(t *testing.T) {
+	s := newSwarm(t, 2, testN)
+	data := randomFile(small)
+	first := s.ranked(blake3.Sum256(data))[0]
+	wire.Commit.Handle(first.Server, func(ctx context.Context, from wire.Caller, id wire.TicketID) (wire.CommitReply, error) {
+		_, _ = s.commit(ctx, from, id)
+		go first.Stop()
+		return hang[wire.TicketID, wire.CommitReply](ctx, from, id)
+	})
+	s.mustPut(s.client(patient), data)
+}
+
+func TestNothingButStoredAcknowledges(t *testing.T) {
+	t.Parallel()
+	for name, reply := range map[string]wire.CommitReply{"empty": {}, "out of range": {Failed: []int{-1, testN}}, "all failed": {Failed: []int{0, 1, 2, 3, 4}}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, testN)
+			wire.Commit.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.TicketID) (wire.CommitReply, error) {
+				return reply, nil
+			})
+			_, err := put(t.Context(), s.client(patient), randomFile(small))
+			wantCode(t, err, Busy)
+		})
+	}
+}
+
+func TestWaiterTakesOver(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	var offers atomic.Int32
+	wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+		if offers.Add(1) <= 2 {
+			// Together longer than the client's limit, and each longer than its patience.
+			return wire.OfferReply{Wait: true}, sleep(ctx, 600*time.Millisecond)
+		}
+		return s.offer(ctx, from, req)
+	})
+	s.mustPut(s.client(impatient), randomFile(small))
+}
+
+func TestLapsedTicketStopsTheSend(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	var lapsed atomic.Bool
+	wire.PutSlot.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+		if !lapsed.Load() {
+			return hang[wire.SlotUpload, wire.None](ctx, from, req)
+		}
+		return s.putSlot(s.hosts[0])(ctx, from, req, body)
+	})
+	wire.Renew.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.TicketID) (wire.None, error) {
+		if lapsed.Swap(true) {
+			return wire.None{}, nil
+		}
+		return wire.None{}, wire.Errorf(wire.Conflict, "lapsed")
+	})
+	s.mustPut(s.client(time.Hour), randomFile(small))
+	defer s.lock()()
+	if last := s.offers[len(s.offers)-1]; !slices.Equal(last.Avoid, []identity.ID(nil)) {
+		t.Fatalf("a host was blamed for the keeper's doing: %v", last.Avoid)
+	}
+}
+
+func TestOverQuotaIsNotRetried(t *testing.T) {
+	s := newSwarm(t, 2, testN)
+	var offers atomic.Int32
+	for _, k := range s.keepers {
+		wire.Offer.Handle(k.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+			offers.Add(1)
+			return wire.OfferReply{}, wire.Errorf(wire.Denied, "over quota")
+		})
+	}
+	_, err := put(t.Context(), s.client(patient), randomFile(small))
+	if wantCode(t, err, Denied); offers.Load() != 1 {
+		t.Fatalf("%d offers", offers.Load())
+	}
+}
+
+func TestRateHoldsStoresBack(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	const rate = 1 << 20
+	began := time.Now()
+	s.mustPut(s.client(patient, WithRate(rate)), randomFile(small))
+	if least := time.Second * (small*testN/testK - rate/20) / rate; time.Since(began) < least {
+		t.Fatalf("took %v, and the limit allows no less than %v", time.Since(began), least)
+	}
+}

@@ -1,0 +1,133 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// maxFruitless is how many rounds of look-ups may show new locations that then
+// yield no byte, before a fetch gives up.
+const maxFruitless = 4
+
+var errFalseSize = errors.New("the entry has a false size")
+
+// A reader reads what it still needs from one location. It reports whether it
+// got further, which matters only with an error.
+type reader func(wire.Location) (advanced bool, err error)
+
+// search finds the locations of one file, until one of them serves.
+type search struct {
+	client *Client
+	cid    ContentID
+	served *wire.Location // the last that did, to be tried first
+
+	tried     []wire.Location // those that failed where the reader now stands
+	fruitless int
+	never     bool  // a keeper is sure that there is no such file
+	readErr   error // the latest from a location
+	lookErr   error // the latest from a keeper, unless one has answered
+	answered  bool
+}
+
+func (c *Client) newSearch(cid ContentID) *search { return &search{client: c, cid: cid} }
+
+// run gives locations to read until it returns nil.
+func (s *search) run(ctx context.Context, read reader) error {
+	*s = search{client: s.client, cid: s.cid, served: s.served}
+	retry := s.client.timing().briefly()
+	var first answer
+	if s.served != nil {
+		first.Locations = []wire.Location{*s.served}
+	} else {
+		first = s.client.lookUp(ctx, s.cid)
+	}
+	if done, _ := s.try(ctx, first, read); done {
+		return nil
+	}
+	for ctx.Err() == nil && !s.never && s.fruitless < maxFruitless {
+		anyNew := false
+		for a := range s.client.secondOpinions(ctx, s.cid) {
+			done, isNew := s.try(ctx, a, read)
+			if done {
+				return nil
+			}
+			if anyNew = isNew; isNew || s.never {
+				break // The other answers are stale by now.
+			}
+		}
+		if anyNew {
+			s.fruitless++
+		} else if s.never || s.answered && s.readErr != nil || !retry(ctx) {
+			break
+		}
+	}
+	return interrupted(ctx, s.failure())
+}
+
+// try reads from those locations in an answer that have not failed already.
+func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew bool) {
+	if a.err != nil {
+		s.lookErr = a.err
+		return false, false
+	}
+	s.answered = true
+	// A location, once seen, outweighs any keeper's word that there is none.
+	s.never = a.Never && len(a.Locations) == 0 && s.readErr == nil
+	for _, loc := range a.Locations {
+		if ctx.Err() != nil || !s.worthTrying(loc) {
+			continue
+		}
+		anyNew = true
+		advanced, err := read(loc)
+		if err == nil {
+			s.served = &loc
+			return true, true
+		}
+		if s.readErr = err; advanced {
+			// Hosts come and go during a long read, so all is worth another try.
+			s.tried, s.fruitless = nil, 0
+		} else {
+			s.tried = append(s.tried, loc)
+		}
+	}
+	return false, anyNew
+}
+
+// worthTrying reports whether loc is of this file, and has a source that no
+// failed location had.
+func (s *search) worthTrying(loc wire.Location) bool {
+	if entry := loc.Place.Entry; entry.CID != s.cid || entry.Validate() != nil {
+		return false
+	}
+	return !slices.ContainsFunc(s.tried, func(old wire.Location) bool { return covers(old, loc) })
+}
+
+func covers(old, loc wire.Location) bool {
+	if old.Group != loc.Group || old.Place != loc.Place {
+		return false
+	}
+	for _, source := range loc.Sources {
+		same := func(o wire.Source) bool { return o.Index == source.Index && o.Peer == source.Peer }
+		if !slices.ContainsFunc(old.Sources, same) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *search) failure() error {
+	switch {
+	case s.never:
+		return wire.Errorf(NotFound, "the swarm has never acknowledged %v", s.cid)
+	case s.readErr != nil:
+		return because(s.readErr, Unavailable, "%v cannot be read now; try again when hosts are back", s.cid)
+	case s.answered:
+		return wire.Errorf(Unavailable, "no keeper knows of %v, but none can be sure yet; try again later", s.cid)
+	case CodeOf(s.lookErr) == Denied:
+		return s.lookErr
+	}
+	return because(s.lookErr, Unavailable, "look up %v", s.cid)
+}

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var (
+	errStalled = errors.New("it stalled, or is far slower than the others")
+	// errCutShort ends a slot through no fault of its host.
+	errCutShort = errors.New("cut short")
+)
+
+// volley is one try at sending some slots of a file, all at once.
+type volley struct {
+	*delivery
+	feeds   map[int]*feed // by index
+	ended   chan outcome
+	reading atomic.Bool // the encoder is at work, and not waiting for a host
+}
+
+type outcome struct {
+	index int
+	err   error
+}
+
+// send sends the given slots, and returns the errors of those that failed, by
+// index. Its own error is for what no other host would cure.
+func (d *delivery) send(ctx context.Context, indexes []int) (map[int]error, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	v := &volley{delivery: d, feeds: make(map[int]*feed, len(indexes)), ended: make(chan outcome, len(indexes))}
+	for _, i := range indexes {
+		v.feeds[i] = newFeed(ctx, d.cargo, i, d.client.throttle.up)
+		d.watch.restart(i)
+		go v.upload(i, v.feeds[i])
+	}
+	encoded := make(chan error, 1)
+	go func() {
+		err := v.encode(ctx)
+		if encoded <- err; err != nil {
+			cancel()
+		}
+	}()
+	failed := v.await()
+	return failed, <-encoded
+}
+
+func (v *volley) upload(index int, f *feed) {
+	req := wire.SlotUpload{Ticket: v.offer.Ticket, Index: index}
+	_, err := wire.PutSlot.Do(f.ctx, v.client.wire, v.offer.Hosts[index], req, f, v.cargo.slotSize())
+	if err != nil && f.ctx.Err() != nil {
+		err = context.Cause(f.ctx)
+	}
+	f.stop(nil)
+	v.ended <- outcome{index, err}
+}
+
+// encode fills the feeds of a large file, for as long as any of them runs.
+func (v *volley) encode(ctx context.Context) error {
+	if v.cargo.bodies != nil {
+		return nil
+	}
+	v.reading.Store(true)
+	defer v.reading.Store(false)
+	err := v.cargo.replay(ctx, func(blocks [][]byte) error {
+		v.reading.Store(false)
+		defer v.reading.Store(true)
+		wanted := false
+		for i, f := range v.feeds {
+			wanted = f.push(blocks[i]) || wanted
+		}
+		if !wanted {
+			return errCutShort
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errCutShort) {
+		return err
+	}
+	for _, f := range v.feeds {
+		close(f.queue)
+	}
+	return nil
+}
+
+// await collects the outcomes, and stops the slots that are not worth waiting for.
+func (v *volley) await() map[int]error {
+	failed := map[int]error{}
+	running := make(map[int]*feed, len(v.feeds))
+	for i, f := range v.feeds {
+		running[i] = f
+	}
+	// Time is counted in ticks, so that a pause of this process blames no host.
+	interval := min(v.timing.patience/20, 100*time.Millisecond)
+	tick := time.NewTicker(interval)
+	defer tick.Stop()
+	var doomed <-chan time.Time
+	for len(running) > 0 {
+		select {
+		case o := <-v.ended:
+			delete(running, o.index)
+			if o.err == nil {
+				continue
+			}
+			failed[o.index] = o.err
+			if doomed == nil && !v.mendable(o.err) {
+				// Linger, to learn of the other bad hosts too and avoid them all at once.
+				doomed = time.After(2 * interval)
+			}
+		case <-doomed:
+			for _, f := range running {
+				f.stop(errCutShort)
+			}
+		case <-tick.C:
+			for _, i := range v.watch.observe(interval, v.strides(running), v.reading.Load()) {
+				running[i].stop(errStalled)
+			}
+			v.report(running)
+		}
+	}
+	return failed
+}
+
+func (v *volley) strides(running map[int]*feed) []stride {
+	strides := make([]stride, len(v.offer.Hosts))
+	for i, f := range running {
+		strides[i] = stride{sent: f.sent.Load(), pending: !f.starved.Load()}
+	}
+	return strides
+}
+
+func (v *volley) report(running map[int]*feed) {
+	var left int64
+	for _, f := range running {
+		left += v.cargo.slotSize() - f.sent.Load()
+	}
+	size := v.cargo.entry.Size
+	share := float64(left) / float64(v.cargo.slotSize()*int64(len(v.offer.Hosts)))
+	v.options.progress(size-int64(share*float64(size)), size)
+}

@@ -1,0 +1,90 @@
+package client
+
+import "time"
+
+const (
+	// slowness is how many times slower than most of its group a host may be.
+	slowness = 8
+	// hiddenBytes is how much of a stream the socket buffers at its two ends
+	// can swallow. While they drain, a sender sees no progress.
+	hiddenBytes = 8 << 20
+	// slowestLink is the rate, in bytes a second, at which they must drain.
+	slowestLink = 64 << 10
+	// maxDrain is the longest that they excuse one host. The others, who wait
+	// with it, hang up after two idle minutes.
+	maxDrain = time.Minute
+)
+
+// stride is a look at one slot on its way to a host.
+type stride struct {
+	sent    int64 // bytes handed to the connection
+	pending bool  // it is the host's turn: it has bytes to take, or an answer to give
+}
+
+// stallWatch decides when to stop waiting for a host. A slow link at the
+// client's end slows every slot alike, so hosts are measured against each
+// other, and against the clock only when nothing moves at all. It does no I/O.
+type stallWatch struct {
+	patience time.Duration
+	leeway   time.Duration // multiplies every allowance; a plain number
+
+	shared time.Duration // spent on the file as a whole
+	idle   time.Duration // since anything moved
+	slots  []slotWatch
+}
+
+type slotWatch struct {
+	last  stride
+	held  time.Duration // spent keeping the others waiting
+	still time.Duration // the part of that since it last moved
+}
+
+// newStallWatch watches n slots. Every allowance doubles for each time that the
+// store has already given up on hosts, so a slow but honest swarm gets there.
+func newStallWatch(n int, patience time.Duration, stalls int) *stallWatch {
+	return &stallWatch{patience: patience, leeway: 1 << min(stalls, 6), slots: make([]slotWatch, n)}
+}
+
+// observe accounts for the time since the last look, and returns the indexes
+// of the slots to give up on. reading says that the client itself is what the
+// slots are waiting for.
+func (w *stallWatch) observe(elapsed time.Duration, now []stride, reading bool) (stalled []int) {
+	var pending int
+	var furthest int64
+	w.idle += elapsed
+	for i, s := range now {
+		if s != w.slots[i].last {
+			w.slots[i].last, w.slots[i].still, w.idle = s, 0, 0
+		}
+		if s.pending {
+			pending++
+		}
+		furthest = max(furthest, s.sent)
+	}
+	stragglers := !reading && 2*pending <= len(now)
+	if !stragglers {
+		w.shared += elapsed
+	}
+	for i, s := range now {
+		if s.pending && stragglers {
+			w.slots[i].held += elapsed
+			w.slots[i].still += elapsed
+		}
+		if s.pending && w.overdue(w.slots[i], furthest) {
+			stalled = append(stalled, i)
+		}
+	}
+	return stalled
+}
+
+func (w *stallWatch) overdue(s slotWatch, furthest int64) bool {
+	hidden := min(furthest, hiddenBytes)
+	draining := time.Duration(float64(w.shared) * float64(hidden+1) / float64(furthest+1))
+	trickles := s.held > w.leeway*(w.patience+slowness*w.shared)
+	stopped := s.still > w.leeway*(w.patience+min(slowness*draining, maxDrain))
+	allStopped := w.idle > w.leeway*(4*w.patience+time.Duration(hidden)*time.Second/slowestLink)
+	return trickles || stopped || allStopped
+}
+
+// restart forgets a slot's past, as it is about to be sent afresh.
+func (w *stallWatch) restart(index int) { w.slots[index], w.idle = slotWatch{}, 0 }

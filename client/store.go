@@ -1,0 +1,202 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// maxAvoid is how many hosts an offer asks to be spared.
+const maxAvoid = 64
+
+var (
+	errCrowded = errors.New("the hosts are busy")
+	errSilent  = errors.New("it has gone silent")
+)
+
+// store is one call of Put: it offers a file until a keeper says Stored.
+// Offering again is always safe, since keepers know a duplicate.
+type store struct {
+	client  *Client
+	options putOptions
+	timing  timing
+	cargo   *cargo
+
+	shunned []identity.ID // hosts that have failed this store
+	stalls  int           // tickets that were given up for slow hosts
+	heard   bool          // a keeper has answered an offer
+	setback error         // the latest reason why the file is not stored yet
+}
+
+func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, error) {
+	network, err := s.network(ctx)
+	if err != nil {
+		return ContentID{}, err
+	}
+	s.timing = s.client.timing()
+	memory := memoryFor(slot.Entry{Size: size, Code: network.Code})
+	if err := s.client.memory.Acquire(ctx, memory); err != nil {
+		return ContentID{}, interrupted(ctx, wire.Errorf(Busy, "earlier stores were still under way"))
+	}
+	defer s.client.memory.Release(memory)
+
+	if s.cargo, err = load(ctx, network.Code, r, size); err == nil {
+		err = s.options.unchanged()
+	}
+	if err == nil {
+		err = s.persist(ctx)
+	}
+	switch {
+	case err == nil:
+		s.options.progress(size, size)
+		return s.cargo.entry.CID, nil
+	case ctx.Err() != nil:
+		return ContentID{}, interrupted(ctx, s.lastSetback())
+	}
+	return ContentID{}, err
+}
+
+// network returns the settings, waiting for a keeper until the caller's
+// deadline, or only briefly if there is none.
+func (s *store) network(ctx context.Context) (settings.Network, error) {
+	t := s.client.timing()
+	if deadline, ok := ctx.Deadline(); ok {
+		t.brief = max(t.brief, time.Until(deadline))
+	}
+	end := time.Now().Add(t.brief)
+	for tries := 0; ; tries++ {
+		network, err := s.client.welcome(ctx)
+		if err == nil {
+			return network, network.Code.Validate()
+		}
+		if CodeOf(err) != Unavailable || time.Now().After(end) || sleep(ctx, s.client.timing().backoff(tries, 0)) != nil {
+			return network, interrupted(ctx, err)
+		}
+	}
+}
+
+// persist offers the file until it is acknowledged, or resolve runs out.
+func (s *store) persist(ctx context.Context) error {
+	_, bounded := ctx.Deadline()
+	resolve := resolve{timing: s.timing, bounded: bounded}
+	for {
+		asked := time.Now()
+		keeper, reply, err := s.offerToAny(ctx)
+		var next step
+		switch {
+		case err != nil:
+			next = resolve.refused(err, time.Since(asked), len(s.shunned) > 0)
+		case reply.Stored:
+			return nil
+		case reply.Wait:
+			err = wire.Errorf(Busy, "another operator was still sending the same file")
+			next = resolve.waited(time.Since(asked))
+		default:
+			if err = s.deliver(ctx, keeper, reply); err == nil {
+				return nil
+			}
+			next = resolve.fumbled(err, time.Since(asked))
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if s.setback = err; next.giveUp {
+			return s.lastSetback()
+		}
+		if next.forgive {
+			s.shunned = nil
+		}
+		if err := sleep(ctx, next.pause); err != nil {
+			return err
+		}
+	}
+}
+
+// lastSetback returns why the file is not stored, in the caller's terms.
+func (s *store) lastSetback() error {
+	switch {
+	case wire.CodeOf(s.setback) == wire.Conflict:
+		return because(s.setback, Busy, "the swarm kept changing under the store; try again later")
+	case s.setback != nil:
+		return s.setback
+	case s.heard || s.cargo == nil:
+		return wire.Errorf(Busy, "the file was still on its way")
+	}
+	return wire.Errorf(Unavailable, "no keeper had answered")
+}
+
+// offerToAny asks keepers in the order that all clients agree on for this file,
+// until one can act.
+func (s *store) offerToAny(ctx context.Context) (keeper wire.Peer, reply wire.OfferReply, err error) {
+	if _, err := s.client.welcome(ctx); err != nil { // It also renews the list of keepers.
+		return keeper, reply, err
+	}
+	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned}
+	err = wire.Errorf(Unavailable, "no keeper is known; check the config")
+	for _, keeper = range s.client.keepers.Ranked(req.Entry.CID[:]) {
+		if reply, err = attend(ctx, s, keeper, wire.Offer, req); CodeOf(err) != Unavailable {
+			s.heard = true
+			break
+		}
+	}
+	return keeper, reply, err
+}
+
+func (s *store) avoid(host identity.ID) {
+	if !slices.Contains(s.shunned, host) {
+		s.shunned = append(s.shunned[max(0, len(s.shunned)-maxAvoid+1):], host)
+	}
+}
+
+// attend makes a call that a keeper may rightly hold for long, while it waits on
+// hosts or on another client. A timeout could not tell that from a dead keeper,
+// so the keeper is greeted now and then, and given up when that goes unanswered.
+func attend[Req, Reply any](ctx context.Context, s *store, keeper wire.Peer, call wire.Call[Req, Reply], req Req) (Reply, error) {
+	held, cancel := context.WithTimeout(ctx, s.timing.call)
+	defer cancel()
+	held, giveUp := context.WithCancelCause(held)
+	defer giveUp(nil)
+	greeter := time.AfterFunc(s.timing.patience/4, func() {
+		for s.greets(held, keeper) && sleep(held, s.timing.patience/2) == nil {
+		}
+		giveUp(errSilent)
+	})
+	defer greeter.Stop()
+
+	reply, err := call.Do(held, s.client.wire, keeper, req)
+	if ctx.Err() == nil && (!answered(err) || CodeOf(err) == Unavailable) {
+		s.client.keepers.Failed(keeper)
+	}
+	if !answered(err) && held.Err() != nil {
+		err = context.Cause(held)
+	}
+	return reply, fromKeeper(keeper, err)
+}
+
+func (s *store) greets(ctx context.Context, keeper wire.Peer) bool {
+	ctx, cancel := context.WithTimeout(ctx, s.timing.patience*3/4)
+	defer cancel()
+	_, err := wire.Hello.Do(ctx, s.client.wire, keeper, wire.None{})
+	return answered(err)
+}
+
+// interrupted explains a call whose context ended while it was held up for the
+// given reason. A timeout takes the reason's code.
+func interrupted(ctx context.Context, reason error) error {
+	switch err := ctx.Err(); {
+	case err == nil:
+		return reason
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("timed out (%w): %w", err, reason)
+	default:
+		return err
+	}
+}

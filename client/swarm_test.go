@@ -1,0 +1,310 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+const (
+	testK, testN = 2, 5
+	small        = 100 << 10
+	large        = 3<<20 + 12345 // too large to be kept in memory with this code
+)
+
+// swarm is real servers that play keepers and hosts. They behave well, until a
+// test replaces a handler.
+type swarm struct {
+	t       testing.TB
+	network wiretest.Network
+	code    erasure.Code
+	signer  *identity.Self
+	keepers []*wiretest.Node
+	hosts   []*wiretest.Node // the first testN are chosen unless avoided
+
+	mu       sync.Mutex
+	alone    bool
+	tickets  map[group.ID]*grant
+	slots    map[slotKey]disk
+	stored   map[ContentID][]wire.Location
+	uploads  map[identity.ID]int
+	offers   []wire.OfferRequest
+	abandons []wire.AbandonRequest
+	renewals int
+}
+
+type grant struct {
+	entry slot.Entry
+	hosts []wire.Peer
+}
+
+type slotKey struct {
+	host  identity.ID
+	shelf group.ShelfID
+}
+
+type disk []byte
+
+func (d disk) WriteAt(p []byte, at int64) (int, error) { return copy(d[at:], p), nil }
+
+func newSwarm(t *testing.T, keepers, hosts int) *swarm {
+	t.Parallel()
+	return startSwarm(t, keepers, hosts)
+}
+
+func startSwarm(t testing.TB, keepers, hosts int) *swarm {
+	code, err := erasure.NewCode(erasure.ReedSolomon, testK, testN)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := &swarm{
+		t: t, network: wiretest.NewNetwork(), code: code,
+		tickets: map[group.ID]*grant{}, slots: map[slotKey]disk{},
+		stored: map[ContentID][]wire.Location{}, uploads: map[identity.ID]int{},
+	}
+	s.signer = s.network.Keeper()
+	for range hosts {
+		host := wiretest.Start(t, s.network.Anyone())
+		wire.PutSlot.Handle(host.Server, s.putSlot(host))
+		wire.ReadShelf.Handle(host.Server, s.readShelf(host, nil))
+		wire.Echo.Handle(host.Server, func(context.Context, wire.Caller, wire.None) (wire.None, error) { return wire.None{}, nil })
+		s.hosts = append(s.hosts, host)
+	}
+	for range keepers {
+		s.keepers = append(s.keepers, wiretest.Start(t, s.network.Keeper()))
+	}
+	for _, k := range s.keepers {
+		wire.Hello.Handle(k.Server, s.hello)
+		wire.Offer.Handle(k.Server, s.offer)
+		wire.Renew.Handle(k.Server, s.renew)
+		wire.Replace.Handle(k.Server, s.replace)
+		wire.Commit.Handle(k.Server, s.commit)
+		wire.Abandon.Handle(k.Server, s.abandon)
+		wire.Lookup.Handle(k.Server, s.lookup)
+	}
+	return s
+}
+
+// client returns an operator's client that loses patience quickly with a
+// refusal, and with silence only if the test is about that.
+func (s *swarm) client(patience time.Duration, opts ...Option) *Client {
+	return s.clientAs(s.network.Operator(), patience, opts...)
+}
+
+const (
+	patient   = time.Minute
+	impatient = 400 * time.Millisecond
+)
+
+func (s *swarm) clientAs(self *identity.Self, patience time.Duration, opts ...Option) *Client {
+	c := newClient(self, peers(s.keepers), opts...)
+	c.timingOf = func(settings.Deadline) timing {
+		return timing{
+			pause: 2 * time.Millisecond, brief: 100 * time.Millisecond, limit: time.Second,
+			patience: patience, answer: time.Minute, call: time.Minute,
+		}
+	}
+	s.t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func peers(nodes []*wiretest.Node) []wire.Peer {
+	var peers []wire.Peer
+	for _, n := range nodes {
+		peers = append(peers, n.Peer)
+	}
+	return peers
+}
+
+// ranked returns the keepers in the order in which they are offered cid.
+func (s *swarm) ranked(cid ContentID) []*wiretest.Node {
+	var nodes []*wiretest.Node
+	for _, p := range wire.NewKeepers(nil, peers(s.keepers)).Ranked(cid[:]) {
+		nodes = append(nodes, s.keepers[slices.Index(peers(s.keepers), p)])
+	}
+	return nodes
+}
+
+func (s *swarm) lock() func() {
+	s.mu.Lock()
+	return s.mu.Unlock
+}
+
+func (s *swarm) hello(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
+	return wire.Welcome{Settings: settings.Network{Code: s.code, Deadline: settings.DefaultDeadline}, Keepers: peers(s.keepers)}, nil
+}
+
+func (s *swarm) offer(_ context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+	defer s.lock()()
+	s.offers = append(s.offers, req)
+	if len(s.stored[req.Entry.CID]) > 0 {
+		return wire.OfferReply{Stored: true}, nil
+	}
+	hosts := slices.DeleteFunc(peers(s.hosts), func(p wire.Peer) bool { return slices.Contains(req.Avoid, p.ID) })
+	if len(hosts) < testN {
+		return wire.OfferReply{}, wire.Errorf(wire.Busy, "only %d hosts", len(hosts))
+	}
+	id := group.NewID()
+	s.tickets[id] = &grant{req.Entry, slices.Clone(hosts[:testN])}
+	return wire.OfferReply{
+		Ticket: identity.Sign(s.signer, wire.Ticket{Group: id, Place: group.Place{Entry: req.Entry}, Operator: from.ID}),
+		ID:     wire.TicketID{Group: id}, Hosts: hosts[:testN], Lease: 200 * time.Millisecond, Alone: s.alone,
+	}, nil
+}
+
+func (s *swarm) renew(context.Context, wire.Caller, wire.TicketID) (wire.None, error) {
+	defer s.lock()()
+	s.renewals++
+	return wire.None{}, nil
+}
+
+func (s *swarm) replace(_ context.Context, _ wire.Caller, req wire.ReplaceRequest) (wire.Peer, error) {
+	defer s.lock()()
+	g := s.tickets[req.Ticket.Group]
+	for _, spare := range peers(s.hosts[testN:]) {
+		if !slices.Contains(g.hosts, spare) {
+			g.hosts[req.Index] = spare
+			return spare, nil
+		}
+	}
+	return wire.Peer{}, wire.Errorf(wire.Busy, "no spare host")
+}
+
+func (s *swarm) commit(_ context.Context, _ wire.Caller, id wire.TicketID) (reply wire.CommitReply, _ error) {
+	defer s.lock()()
+	g := s.tickets[id.Group]
+	loc := wire.Location{Group: id.Group, Place: group.Place{Entry: g.entry}}
+	for i, host := range g.hosts {
+		if s.slots[slotKey{host.ID, group.ShelfID{Group: id.Group, Index: i}}] == nil {
+			reply.Failed = append(reply.Failed, i)
+		}
+		loc.Sources = append(loc.Sources, wire.Source{Index: i, Peer: host})
+	}
+	if reply.Stored = reply.Failed == nil; reply.Stored {
+		s.stored[g.entry.CID] = append(s.stored[g.entry.CID], loc)
+	}
+	return reply, nil
+}
+
+func (s *swarm) abandon(_ context.Context, _ wire.Caller, req wire.AbandonRequest) (wire.None, error) {
+	defer s.lock()()
+	s.abandons = append(s.abandons, req)
+	return wire.None{}, nil
+}
+
+func (s *swarm) lookup(_ context.Context, _ wire.Caller, req wire.LookupRequest) (found []wire.Whereabouts, _ error) {
+	defer s.lock()()
+	for _, cid := range req.CIDs {
+		found = append(found, wire.Whereabouts{Locations: s.stored[cid], Never: len(s.stored[cid]) == 0})
+	}
+	return found, nil
+}
+
+type putSlotFunc = func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error)
+
+func (s *swarm) putSlot(host *wiretest.Node) putSlotFunc {
+	return func(_ context.Context, _ wire.Caller, req wire.SlotUpload, body io.Reader) (none wire.None, _ error) {
+		ticket, err := req.Ticket.Peek()
+		if err != nil {
+			return none, err
+		}
+		head, err := slot.ReadHead(body, ticket.Place.Entry)
+		if err != nil {
+			return none, err
+		}
+		d := make(disk, head.Layout().Span())
+		if err := slot.Write(d, 0, head, req.Index, body); err != nil {
+			return none, wire.Errorf(wire.Usage, "%v", err)
+		}
+		defer s.lock()()
+		s.uploads[host.Peer.ID]++
+		s.slots[slotKey{host.Peer.ID, group.ShelfID{Group: ticket.Group, Index: req.Index}}] = d
+		return none, nil
+	}
+}
+
+// readShelf serves a host's slots, without the stripes that lacks names.
+func (s *swarm) readShelf(host *wiretest.Node, lacks func(stripe int64) bool) func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
+	return func(_ context.Context, _ wire.Caller, req wire.ReadRequest, w io.Writer) error {
+		unlock := s.lock()
+		stored, err := slot.Open(bytes.NewReader(s.slots[slotKey{host.Peer.ID, req.Shelf}]), 0)
+		unlock()
+		if err != nil {
+			return wire.Errorf(wire.NotFound, "no such shelf")
+		}
+		reply := []byte{0}
+		for _, span := range req.Spans {
+			for i := span.From; i < span.To; i++ {
+				var piece []byte
+				if req.Form == wire.Heads || lacks == nil || !lacks(i) {
+					piece = pieceOf(stored, req.Form, i)
+				}
+				reply = append(binary.BigEndian.AppendUint32(reply, uint32(len(piece))), piece...)
+			}
+		}
+		_, err = w.Write(reply)
+		return err
+	}
+}
+
+func pieceOf(stored *slot.Stored, form wire.Form, stripe int64) []byte {
+	var piece bytes.Buffer
+	switch form {
+	case wire.Heads:
+		head, _ := stored.Head()
+		return head.Encode()
+	case wire.ProvedBlocks:
+		_ = stored.WriteProved(&piece, stripe, stripe+1)
+	default:
+		from, to := stored.Entry.Layout().BodyRange(stripe, stripe+1)
+		_, _ = piece.ReadFrom(io.NewSectionReader(stored.Body(), from, to-from))
+	}
+	return piece.Bytes()
+}
+
+func randomFile(size int) []byte {
+	data := make([]byte, size)
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], uint64(size))
+	_, _ = rand.NewChaCha8(seed).Read(data)
+	return data
+}
+
+func put(ctx context.Context, c *Client, data []byte) (ContentID, error) {
+	return c.Put(ctx, bytes.NewReader(data), int64(len(data)))
+}
+
+// mustPut stores data, and checks that the keepers really committed it.
+func (s *swarm) mustPut(c *Client, data []byte) ContentID {
+	s.t.Helper()
+	cid, err := put(s.t.Context(), c, data)
+	if err != nil {
+		s.t.Fatalf("put: %v", err)
+	}
+	defer s.lock()()
+	if len(s.stored[cid]) != 1 {
+		s.t.Fatalf("the file was acknowledged with %d committed copies", len(s.stored[cid]))
+	}
+	return cid
+}
+
+func wantCode(t *testing.T, err error, want Code) {
+	t.Helper()
+	if got := CodeOf(err); got != want {
+		t.Fatalf("got code %q (%v), want %q", got, err, want)
+	}
+}

@@ -1,0 +1,32 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// throttle holds the limits of [WithRate]. Nil limiters let everything pass.
+type throttle struct{ up, down *rate.Limiter }
+
+func newThrottle(bytesPerSecond int64) throttle {
+	if bytesPerSecond <= 0 {
+		return throttle{}
+	}
+	burst := int(min(max(bytesPerSecond/20, 1<<10), 1<<20))
+	return throttle{
+		up:   rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
+		down: rate.NewLimiter(rate.Limit(bytesPerSecond), burst),
+	}
+}
+
+// admit waits until some of n bytes may pass, and returns how many.
+func admit(ctx context.Context, l *rate.Limiter, n int) (int, error) {
+	if l == nil {
+		return n, nil
+	}
+	n = min(n, l.Burst())
+	// Not WaitN, which fails early, and obscurely, when a deadline is near.
+	return n, sleep(ctx, l.ReserveN(time.Now(), n).Delay())
+}

@@ -1,0 +1,62 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/settings"
+)
+
+// timing is how long a client waits for things. It follows the network's
+// deadline, within bounds that suit real links and a person at a terminal.
+type timing struct {
+	pause    time.Duration // the first pause between two tries; later ones double
+	brief    time.Duration // for a refusal that waiting is unlikely to cure
+	patience time.Duration // for a peer that should answer at once
+	answer   time.Duration // for any keeper at all to answer a question
+	limit    time.Duration // for a busy swarm, when the caller set no deadline
+	call     time.Duration // for a keeper that is alive, and waiting on hosts
+}
+
+func timingOf(d settings.Deadline) timing {
+	return timing{
+		pause:    50 * time.Millisecond,
+		brief:    min(max(3*d.Beat(), time.Second), 3*time.Second),
+		patience: max(2*d.Beat(), 2*time.Second),
+		answer:   max(2*d.Beat(), 5*time.Second),
+		limit:    min(max(d.Grace(), 5*time.Second), 30*time.Second),
+		call:     max(d.Grace(), 30*time.Second),
+	}
+}
+
+// backoff returns the pause after the nth failure in a row, counted from zero.
+// It is at least what the peer asked for, and jittered so that clients that
+// were refused together do not return together.
+func (t timing) backoff(n int, asked time.Duration) time.Duration {
+	d := max(min(t.pause<<min(n, 10), t.brief/2), min(asked, t.limit/2))
+	return d + rand.N(d/2+1)
+}
+
+// sleep waits for d, or returns ctx's error.
+func sleep(ctx context.Context, d time.Duration) error {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// briefly returns a function that pauses before another try, and reports false
+// instead once the brief time is over.
+func (t timing) briefly() func(context.Context) bool {
+	end, tries := time.Now().Add(t.brief), 0
+	return func(ctx context.Context) bool {
+		left := time.Until(end)
+		tries++
+		return left > 0 && sleep(ctx, min(left, t.backoff(tries, 0))) == nil
+	}
+}
