@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+// immutable is the caching of a file: a content ID never names other bytes.
+const immutable = "public, max-age=31536000, immutable"
+
+func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
+	cid, err := client.ParseContentID(r.PathValue("cid"))
+	if err != nil {
+		g.fail(w, r, err)
+		return
+	}
+	etag := `"` + cid.String() + `"`
+	if hasTag(r.Header.Get("If-None-Match"), etag) {
+		w.Header().Set("ETag", etag)
+		w.Header().Set("Cache-Control", immutable)
+		w.WriteHeader(http.StatusNotModified)
+		return
+	}
+	if !g.enter(w, r, g.downloads, client.Unavailable) {
+		return
+	}
+	defer func() { <-g.downloads }()
+
+	file, err := g.swarm.Find(r.Context(), cid)
+	if err != nil {
+		g.fail(w, r, err)
+		return
+	}
+	ranges := r.Header.Get("Range")
+	if unless := r.Header.Get("If-Range"); unless != "" && unless != etag {
+		ranges = ""
+	}
+	part := partOf(ranges, file.Size())
+	if part.status == http.StatusRequestedRangeNotSatisfiable {
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes */%d", file.Size()))
+		refuse(w, part.status, client.Usage, fmt.Sprintf("the file has only %d bytes", file.Size()))
+		return
+	}
+	g.send(&download{w: w, idle: g.config.Idle, etag: etag, part: part, size: file.Size()}, r, file)
+}
+
+func (g *Gateway) send(d *download, r *http.Request, file File) {
+	var err error
+	if r.Method != http.MethodHead {
+		err = file.CopyRange(r.Context(), d, d.part.from, d.part.to)
+	}
+	switch {
+	case err == nil:
+		d.begin()
+	case !d.begun:
+		g.fail(d.w, r, err)
+	default:
+		if r.Context().Err() == nil {
+			g.config.Log.Warn("read broke off", "path", r.URL.Path, "err", err)
+		}
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// hasTag reports whether a list of entity tags has the given one, weak or strong.
+func hasTag(list, etag string) bool {
+	for tag := range strings.SplitSeq(list, ",") {
+		if strings.TrimPrefix(strings.TrimSpace(tag), "W/") == etag {
+			return true
+		}
+	}
+	return false
+}
+
+// download is a response that commits to success only with its first byte.
+type download struct {
+	w     http.ResponseWriter
+	idle  time.Duration
+	etag  string
+	part  part
+	size  int64
+	begun bool
+}
+
+func (d *download) begin() {
+	if d.begun {
+		return
+	}
+	d.begun = true
+	h := d.w.Header()
+	// Anyone's bytes are served from this origin, so no browser may run them.
+	h.Set("Content-Type", "application/octet-stream")
+	h.Set("X-Content-Type-Options", "nosniff")
+	h.Set("Content-Length", strconv.FormatInt(d.part.to-d.part.from, 10))
+	h.Set("Accept-Ranges", "bytes")
+	h.Set("ETag", d.etag)
+	h.Set("Cache-Control", immutable)
+	if d.part.status == http.StatusPartialContent {
+		h.Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", d.part.from, d.part.to-1, d.size))
+	}
+	d.w.WriteHeader(d.part.status)
+}
+
+func (d *download) Write(p []byte) (int, error) {
+	d.begin()
+	_ = http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(d.idle)) // Only a test's recorder lacks deadlines.
+	return d.w.Write(p)
+}
