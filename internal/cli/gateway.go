@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/gateway"
+)
+
+func newGateway() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "gateway",
+		Short: "Let plain HTTP clients store and fetch files",
+		Long: `Let plain HTTP clients store and fetch files.
+
+Anyone who can reach the gateway may GET /ipfs/CID, with Range. POST /files stores
+under the config's operator key, and so takes --token-file or --open. Uploads pass
+through TMPDIR. /openapi.yaml describes it all. For HTTPS, put a proxy in front.`,
+		Example: `  holdfast gateway --listen 127.0.0.1:8080 --token-file token &
+  curl -H "Authorization: Bearer $(cat token)" -X POST -T block.dat http://127.0.0.1:8080/files`,
+		Args: cobra.NoArgs,
+	}
+	var (
+		config   = addConfigFlag(cmd)
+		settings gateway.Config
+		source   netip.Addr
+	)
+	listen := cmd.Flags().String("listen", "127.0.0.1:8080", "the `address` to serve HTTP on")
+	tokenFile := cmd.Flags().String("token-file", "", "a `file` with the bearer token that stores must send")
+	cmd.Flags().BoolVar(&settings.Open, "open", false, "let anyone store, without a token")
+	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 4 GiB of TMPDIR")
+	cmd.Flags().TextVar(&source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")
+	cmd.MarkFlagsMutuallyExclusive("open", "token-file")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if settings.MaxUploads < 1 {
+			return usagef("--max-uploads must be 1 or more; to take none, give neither --token-file nor --open")
+		}
+		if settings.Token, err = readToken(*tokenFile); err != nil {
+			return err
+		}
+		c, err := openClient(config, client.WithSource(source))
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		listener, err := net.Listen("tcp", *listen)
+		if err != nil {
+			return err
+		}
+		settings.Log = newLog(cmd)
+		settings.Log.Info("gateway is listening", "addr", listener.Addr().String(), "stores", settings.Open || settings.Token != "")
+		return gateway.New(gateway.Through(c), settings).Serve(cmd.Context(), listener)
+	}
+	return cmd
+}
+
+// readToken takes the token from a file, since anyone can read a command line.
+func readToken(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", usagef("read the token: %v", err)
+	}
+	token := strings.TrimSpace(string(text))
+	if token == "" {
+		return "", usagef("%s is empty; make a token with `openssl rand -hex 32`", path)
+	}
+	return token, nil
+}

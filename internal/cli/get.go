@@ -1,0 +1,109 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/bulk"
+)
+
+func newGet() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "get {CID [-o FILE] | --list FILE --into DIR}",
+		Short: "Fetch a file, or all the files of a list",
+		Long: `Fetch a file, or all the files of a list that "holdfast put" printed.
+
+Every byte is checked against its content ID before it is written, and a file gets
+its name only when it is whole.
+
+After an interruption, run the same --list again: files that are right are kept,
+and a large one goes on from where it stopped.`,
+		Example: `  holdfast get bafkr4if... -o block.dat
+  holdfast get --list old-blocks.list --into old-blocks/`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addTransferFlags(cmd)
+	output := cmd.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
+	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
+	into := cmd.Flags().String("into", "", "the `folder` to restore the list's files under")
+	cmd.MarkFlagsRequiredTogether("list", "into")
+	cmd.MarkFlagsMutuallyExclusive("list", "output")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if (len(args) == 1) == (*list != "") || *list != "" && *into == "" {
+			return usagef("give either a content ID, or --list and --into; see `holdfast get --help`")
+		}
+		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			if *list != "" {
+				return getList(ctx, cmd, bulk.From(c), *list, *into, flags.quiet)
+			}
+			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
+		})
+	}
+	return cmd
+}
+
+func getOne(ctx context.Context, cmd *cobra.Command, source bulk.Source, id, path string, quiet bool) error {
+	cid, err := client.ParseContentID(id)
+	if err != nil {
+		return err
+	}
+	toStdout := path == "" || path == "-"
+	var progress bulk.Progress
+	bar := showProgress(cmd, &progress, quiet || toStdout && isTerminal(cmd.OutOrStdout()))
+	defer bar.close()
+	if toStdout {
+		if _, err = bulk.Copy(ctx, source, cid, cmd.OutOrStdout(), &progress); err != nil && progress.Moved.Load() > 0 {
+			return itemized{err} // A line of JSON would pass for more of the file.
+		}
+		return err
+	}
+	result := bulk.Result{Path: path, CID: cid}
+	if result.Size, err = bulk.Save(ctx, source, cid, path, &progress); err != nil || !wantsJSON(cmd) {
+		return err
+	}
+	return printJSON(cmd, result)
+}
+
+func getList(ctx context.Context, cmd *cobra.Command, source bulk.Source, list, into string, quiet bool) error {
+	items, err := readList(cmd, list)
+	if err != nil {
+		return err
+	}
+	job := &bulk.Restore{Source: source}
+	bar := showProgress(cmd, &job.Progress, quiet)
+	defer bar.close()
+	var failed failures
+	job.Report = func(r bulk.Result) {
+		if err := printFile(cmd, r); r.Err == nil {
+			r.Err = err
+		}
+		if r.Err != nil {
+			failed.tell(cmd.ErrOrStderr(), r.Path, r.Err, job.Progress.Files.Load())
+		}
+	}
+	if err := job.Run(ctx, items, into); err != nil {
+		return err
+	}
+	return failed.err(job.Progress.Files.Load())
+}
+
+func readList(cmd *cobra.Command, path string) ([]bulk.Item, error) {
+	r := cmd.InOrStdin()
+	if path != bulk.Stdin {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, usagef("read the list: %v", err)
+		}
+		defer f.Close()
+		r = f
+	}
+	items, unstored, err := bulk.ReadList(r)
+	for _, path := range unstored {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping a line for %s: it records a store that failed\n", path)
+	}
+	return items, err
+}

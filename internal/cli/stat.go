@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+func newStat() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "stat CID...",
+		Short:   "Show where a file's slots are, and when each last passed a proof",
+		Example: `  holdfast stat bafkr4if...`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	config := addConfigFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
+		c, err := openClient(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		var failed failures
+		for _, id := range ids {
+			if err := stat(cmd, c, id); err != nil {
+				failed.tell(cmd.ErrOrStderr(), id, err, int64(len(ids)))
+			}
+		}
+		return failed.err(int64(len(ids)))
+	}
+	return cmd
+}
+
+func stat(cmd *cobra.Command, c *client.Client, id string) error {
+	var report client.FileReport
+	cid, err := client.ParseContentID(id)
+	if err == nil {
+		report, err = c.Stat(cmd.Context(), cid)
+	}
+	switch {
+	case err == nil:
+		return printResult(cmd, report, "%s", describeFile(report, time.Now()))
+	case wantsJSON(cmd):
+		return errors.Join(err, printJSON(cmd, struct {
+			CID string `json:"cid"`
+			failure
+		}{id, failureOf(err)}))
+	}
+	return err
+}
+
+func describeFile(r client.FileReport, now time.Time) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%v\n%s: %d bytes in %d slots, any %d of which give it back\n", r.CID, r.State, r.Size, r.N, r.K)
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "  SLOT\tHOST\tSTATE\tLAST PROOF")
+	for _, s := range r.Slots {
+		proved := "not known"
+		if !s.LastProof.IsZero() {
+			proved = fmt.Sprintf("%v ago", max(now.Sub(s.LastProof), 0).Round(time.Second))
+		}
+		fmt.Fprintf(table, "  %d\t%s\t%s\t%s\n", s.Index, s.Host.Short(), s.State, proved)
+	}
+	table.Flush()
+	return text.String()
+}

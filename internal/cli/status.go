@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func newStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the swarm",
+		Example: `  holdfast status
+  holdfast status --json | jq '.hosts[] | select(.standing != "good")'`,
+		Args: cobra.NoArgs,
+	}
+	config := addConfigFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := openClient(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		report, err := c.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if report.Hosts == nil {
+			report.Hosts = []client.HostReport{} // Scripts expect a list, and not null.
+		}
+		return printResult(cmd, report, "%s", describeSwarm(report))
+	}
+	return cmd
+}
+
+func describeSwarm(r client.SwarmReport) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Files\t%d (% .1f) in %d groups\n", r.Files, decor.SizeB1024(r.Bytes), r.Groups)
+	fmt.Fprintf(table, "Slots lost\t%d, of which %d cannot be rebuilt now; %d shelves are moving\n", r.SlotsLost, r.Holes, r.Moving)
+	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
+	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)
+	fmt.Fprintf(table, "Hosts\t%d\n", len(r.Hosts))
+	if r.Storing {
+		fmt.Fprintln(table, "Stores\tare taken")
+	} else {
+		fmt.Fprintln(table, "Stores\tare refused for now")
+	}
+	table.Flush()
+	describeRegions(&text, r.Hosts)
+	if !r.Sure {
+		fmt.Fprintln(&text, "Warning: the catalog is catching up, so these figures may be low.")
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(&text, "Warning:", warning)
+	}
+	return text.String()
+}
+
+// describeRegions counts hosts by region and standing.
+func describeRegions(w io.Writer, hosts []client.HostReport) {
+	standings := []wire.Standing{wire.Good, wire.Slow, wire.Silent, wire.Gone, wire.Leaving, wire.Banned}
+	regions := map[string]map[wire.Standing]int{}
+	for _, host := range hosts {
+		if regions[host.Region] == nil {
+			regions[host.Region] = map[wire.Standing]int{}
+		}
+		regions[host.Region][host.Standing]++
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "\nREGION")
+	for _, standing := range standings {
+		fmt.Fprint(table, "\t", strings.ToUpper(string(standing)))
+	}
+	for _, region := range slices.Sorted(maps.Keys(regions)) {
+		// A host chooses its label, which must not steer the terminal.
+		fmt.Fprint(table, "\n", strings.Trim(fmt.Sprintf("%q", region), `"`))
+		for _, standing := range standings {
+			fmt.Fprint(table, "\t", regions[region][standing])
+		}
+	}
+	fmt.Fprintln(table)
+	table.Flush()
+}
