@@ -205,10 +205,12 @@ func (k *Keeper) recordDamage(ctx context.Context, num group.HostNum, shelf grou
 	}
 	held, ok := holdingOf(rec, num)
 	switch {
-	case !ok || held.shelf != shelf || repair.TroubleOf(rec, shelf.Index).Kind == group.Holed:
-		return nil // it is being rebuilt or mended, and either checks every slot
 	case slices.Contains(k.view.Load().host(num).pulse.Building, shelf):
 		return nil
+	case rec.IndexOf(num) != shelf.Index:
+		return k.dropHeadless(ctx, num, rec, shelf)
+	case !ok || repair.TroubleOf(rec, shelf.Index).Kind == group.Holed:
+		return nil // it is being replaced or mended already
 	case repair.WrittenOff(rec, shelf.Index): // which the host may be taking for damage
 		return k.amend(ctx, held, func(rec *group.Record) { repair.Doubt(rec, shelf.Index, nil, time.Now().UnixMilli()) })
 	}

@@ -249,9 +249,29 @@ func (k *Keeper) drop(ctx context.Context, h catalog.Host, shelf group.ShelfID) 
 			return fmt.Errorf("shelf %v may still be needed", shelf)
 		}
 	}
-	if _, err := ask(ctx, k, k.deadline.Grace(), wire.DropShelf, h.Peer, identity.Sign(k.cfg.Self, wire.Drop{Label: d.label})); err != nil {
-		return err
+	return k.sendDrop(ctx, h, d.label)
+}
+
+// dropHeadless drops a stray that has lost its label, and so is in no
+// inventory. The drop names a label that was never given, so it can hit no
+// shelf that has one.
+func (k *Keeper) dropHeadless(ctx context.Context, num group.HostNum, rec *group.Record, shelf group.ShelfID) error {
+	h, _ := k.catalog.Host(num)
+	if _, err := k.describe(ctx, h.Peer, shelf); wire.CodeOf(err) != wire.NotFound {
+		return errors.New("it is for an inventory to settle")
 	}
-	k.log.Info("shelf dropped", "group", shelf.Group, "index", shelf.Index, "host", h.Peer.ID.Short())
-	return nil
+	if shelf.Index >= 0 && shelf.Index < len(rec.Seats) {
+		if err := k.confirmSeat(ctx, rec, shelf.Index, 0); err != nil {
+			return err
+		}
+	}
+	return k.sendDrop(ctx, h, group.Label{Shelf: shelf, Code: rec.Code, Host: h.Peer.ID})
+}
+
+func (k *Keeper) sendDrop(ctx context.Context, h catalog.Host, label group.Label) error {
+	_, err := ask(ctx, k, k.deadline.Grace(), wire.DropShelf, h.Peer, identity.Sign(k.cfg.Self, wire.Drop{Label: label}))
+	if err == nil {
+		k.log.Info("shelf dropped", "group", label.Shelf.Group, "index", label.Shelf.Index, "host", h.Peer.ID.Short())
+	}
+	return err
 }

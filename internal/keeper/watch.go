@@ -32,7 +32,7 @@ var (
 )
 
 // maxClaims bounds how much of a host's own word is kept or acted on at a time.
-const maxClaims = 16
+const maxClaims = 64
 
 func (w *watch) takePulse(now judge.Time, p *pulse) {
 	switch silent := w.file.Silent(now); {

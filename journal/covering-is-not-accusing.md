@@ -1,0 +1,40 @@
+# Covering for a host is not accusing it
+
+## The problem
+A slow host and a liar look alike, and with a 30-minute promise we cannot wait days to tell them apart, as Storj does.
+Codex does not try: two missed proofs cost the slot and the stake. Done here, that would feed a storm, since repair
+traffic makes honest hosts late, and evicting them makes more repair traffic.
+
+## Options
+- **One score for everything.** Then enough lateness equals a lie, and a big host is ruined by a short outage. Storj
+  began there and split its score in three.
+- **Never act without proof of a lie.** Then a host that deletes everything and stays silent keeps its slots for ever.
+- **Two separate questions.** *Does the file need another copy?* is answered quickly, and blames nobody. *Is the host a
+  liar?* needs bytes that fail the root. Chosen.
+
+## The choice, and the traps in it (`internal/judge`)
+**Honest hosts check their own proofs** and admit a loss rather than send a bad one. So a wrong proof is evidence, and
+three of them ban. Rot never does.
+
+**Fair time.** Hosts are held to a clock that stops whenever the keeper has no quorum, is paused, or misses more than a
+third of its hosts without witnesses agreeing. After a long stop the grace starts again: otherwise two short silences,
+either side of the keeper's own absence, would add up to one long one.
+
+**Keepers call hosts,** not the reverse. A heartbeat *from* a host shows that it can dial out, which is no use to a
+reader. It also means that a change of keeper needs nothing from the host.
+
+**A cut connection outlasts the cut.** TCP backs off by doubling, so a silence of 0.8 of the grace can look like 1.6. But
+giving up on a request would be unfair to a host that is only slow. So old attempts stay open, and new ones join them.
+
+**A late challenge stays the same challenge,** and is written to the catalog, or a host could stall until it was asked
+for cells that it has. Time spent silent is forgiven, but only one grace of it, or a host could blink for ever.
+
+**A new keeper starts the grace again.** It cannot know that the host did not come back while nobody was looking. That
+costs one more grace, a sixth of the deadline, and the loss keeps its date for the order of repairs.
+
+**A complaint is tried by five hosts, and four must agree.** With two of three, and one host in a hundred crooked, a false
+complaint would succeed once in 3,400 tries, and anyone may complain. With four of five it is once in 20 million.
+
+**A wrong encoding is believed for one slot only.** The first sketch wrote off the *file* once three rebuilders blamed
+its encoding. With 1% of hosts lying and 2.4 million moves a day, three liars in a row would have happened twice a day.
+Now they can cost a file one slot, until that shelf next moves.

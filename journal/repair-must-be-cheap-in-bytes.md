@@ -1,0 +1,36 @@
+# Repair must be cheap in bytes
+
+## The problem
+A region of 2,000 hosts takes 300 TB with it, and the other 38,000 have 30 minutes and 100 Mbit/s each to make it again.
+We knew from arithmetic, before there was any code, that the code decides this and no scheduler can. The *floor* is the
+lost bytes, times the bytes read for each byte rebuilt, over the sum of the surviving links (`repair.Floor`; its test
+holds two of the rows below).
+
+## Options
+Closed form, for 2 PB on 40,000 hosts in about a million groups placed at random.
+
+| code | disk a host | read per byte rebuilt | floor | odds of losing any file if 15% / 20% go at once |
+|---|---|---|---|---|
+| 3 copies | 150 GB | 1 | 11 min | certain / certain |
+| Reed-Solomon 10 of 20 | 100 GB | 10 | 70 min | certain / certain |
+| Reed-Solomon 29 of 80 (Storj) | 138 GB | 29 | 281 min | 5e-18 / 3e-12 |
+| Reed-Solomon 8 of 24 | 150 GB | 8 | 84 min | 1e-3 / 9e-2 |
+| the same, one decode serving all of a file's lost slots | 150 GB | 5.1 | 54 min | 1e-3 / 9e-2 |
+| regenerating 8 of 20, 15 helpers | 125 GB | 1.875 | 16 min | 0.4 / certain |
+| regenerating 8 of 24, 15 helpers | 150 GB | 1.875 | 20 min | 1e-3 / 9e-2 |
+
+Waiting for several losses before repairing, as Storj and Sia do, spreads one decode over many slots. The promise of 30
+minutes rules that out.
+
+## The choice
+8 of 24, with a product-matrix regenerating code as the goal. It is the only row that heals inside the deadline and
+keeps every file through a loss three times the brief's storm.
+
+Reed-Solomon 8 of 24 was built first, so that there is an honest baseline to measure against. Its storm is in
+[README.md](README.md). The format was fixed for both codes at once: a block is a row of equal symbols, of which
+Reed-Solomon has one, and a group names its code. Rebuilds are written in terms of *shares* from *d* helpers, where a
+Reed-Solomon share is the whole block and d is k, so the second code needs no second path.
+
+## What it costs
+Three times the file's size on disk, and 24 connections and 24 syncs for every store. A slot that has quietly lost a few
+cells is not found quickly by any code: see the README's limits.
