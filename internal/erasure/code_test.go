@@ -38,3 +38,17 @@ func TestKindsAreParsed(t *testing.T) {
 		}
 	}
 }
+
+func TestCacheStaysWithinItsLimit(t *testing.T) {
+	c, built := cache[int, int]{limit: 4}, 0
+	for key := range 100 {
+		for range 2 {
+			if got := c.get(key, func() int { built++; return -key }); got != -key {
+				t.Fatalf("key %d gave %d", key, got)
+			}
+		}
+	}
+	if built != 100 || len(c.values) != 4 {
+		t.Errorf("built %d values, and kept %d", built, len(c.values))
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 )
 
 // ErrTooFew means that too few blocks, or shares, were given.
@@ -35,33 +34,15 @@ type Coder interface {
 	Regenerate(dst []byte, shares [][]byte, target int) error
 }
 
-// maxCoders bounds the cache, as peers choose the codes that we are shown.
-const maxCoders = 16
-
-var coders = struct {
-	sync.Mutex
-	byCode map[Code]Coder
-}{byCode: map[Code]Coder{}}
+// coders is bounded, as peers choose the codes that we are shown.
+var coders = cache[Code, Coder]{limit: 16}
 
 // For returns the coder for c.
 func For(c Code) (Coder, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	coders.Lock()
-	defer coders.Unlock()
-	if coder, ok := coders.byCode[c]; ok {
-		return coder, nil
-	}
-	coder, err := newReedSolomon(c)
-	if err != nil {
-		return nil, fmt.Errorf("code %v: %w", c, err)
-	}
-	if len(coders.byCode) == maxCoders {
-		clear(coders.byCode)
-	}
-	coders.byCode[c] = coder
-	return coder, nil
+	return coders.get(c, func() Coder { return newReedSolomon(c) }), nil
 }
 
 // checkParts returns the common length of the blocks or shares that are

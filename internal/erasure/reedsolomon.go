@@ -5,31 +5,33 @@ import "github.com/klauspost/reedsolomon"
 // reedSolomon is the systematic Cauchy code: block i, for i >= K, is the sum
 // over j < K of block j divided by (i xor j), in GF(2^8).
 type reedSolomon struct {
-	code Code
-	lib  reedsolomon.Encoder
+	code    Code
+	parity  kernel
+	decoder reedsolomon.Encoder
 }
 
-func newReedSolomon(c Code) (*reedSolomon, error) {
-	lib, err := reedsolomon.New(c.K, c.N-c.K,
-		reedsolomon.WithCauchyMatrix(),
-		reedsolomon.WithMaxGoroutines(1),      // A stripe is too little work to share out.
-		reedsolomon.WithInversionCache(false), // It would keep every subset of hosts for ever.
-	)
-	return &reedSolomon{code: c, lib: lib}, err
+func newReedSolomon(c Code) *reedSolomon {
+	m := newMatrix(c.N-c.K, c.K)
+	for i, row := range m {
+		for j := range row {
+			row[j] = reedsolomon.Inv(byte((c.K + i) ^ j))
+		}
+	}
+	return &reedSolomon{code: c, parity: newKernel(m), decoder: newLibrary(m)}
 }
 
 func (rs *reedSolomon) Encode(blocks [][]byte) error {
 	if _, err := rs.code.checkParts(blocks, rs.code.N); err != nil {
 		return err
 	}
-	return rs.lib.Encode(blocks)
+	return rs.parity.apply(blocks[rs.code.K:], blocks[:rs.code.K])
 }
 
 func (rs *reedSolomon) Decode(blocks [][]byte) error {
 	if _, err := rs.code.checkParts(blocks, rs.code.K); err != nil {
 		return err
 	}
-	return rs.lib.ReconstructData(blocks)
+	return rs.decoder.ReconstructData(blocks)
 }
 
 func (rs *reedSolomon) Restore(blocks [][]byte, index int) error {
@@ -41,7 +43,7 @@ func (rs *reedSolomon) Restore(blocks [][]byte, index int) error {
 	}
 	wanted := make([]bool, rs.code.N)
 	wanted[index] = true
-	return rs.lib.ReconstructSome(blocks, wanted)
+	return rs.decoder.ReconstructSome(blocks, wanted)
 }
 
 func (rs *reedSolomon) ShareSize(blockLen int) int { return blockLen }
