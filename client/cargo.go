@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/bits"
+	"sync"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -23,7 +25,27 @@ type cargo struct {
 	entry  slot.Entry
 	head   []byte   // what every slot starts with
 	bodies [][]byte // the rest, by index; nil for a large file, which is encoded again
+	buffer *[]byte  // that the bodies lie in
 	file   io.ReaderAt
+}
+
+// buffers are reused, by powers of two: left to the garbage collector, a run of
+// small files takes several times the memory that it holds.
+var buffers [bits.UintSize]sync.Pool
+
+func borrow(size int) *[]byte {
+	class := bits.Len(uint(max(size-1, 0)))
+	if buffer, ok := buffers[class].Get().(*[]byte); ok {
+		return buffer
+	}
+	return new(make([]byte, 1<<class))
+}
+
+// release gives the cargo's memory back. No feed may still be reading it.
+func (c *cargo) release() {
+	if c.buffer != nil {
+		buffers[bits.Len(uint(len(*c.buffer)-1))].Put(c.buffer)
+	}
 }
 
 // isSmall reports whether a file's slots are kept in memory.
@@ -45,9 +67,10 @@ func load(ctx context.Context, code erasure.Code, file io.ReaderAt, size int64) 
 	c := &cargo{entry: slot.Entry{Size: size, Code: code}, file: file}
 	var keep func([][]byte) error
 	if isSmall(c.entry) {
-		c.bodies = make([][]byte, code.N)
+		body := int(c.entry.Layout().Body())
+		c.bodies, c.buffer = make([][]byte, code.N), borrow(code.N*body)
 		for i := range c.bodies {
-			c.bodies[i] = make([]byte, 0, c.entry.Layout().Body())
+			c.bodies[i] = (*c.buffer)[i*body : i*body : (i+1)*body]
 		}
 		keep = func(blocks [][]byte) error {
 			for i, block := range blocks {

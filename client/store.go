@@ -49,6 +49,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	defer s.client.memory.Release(memory)
 
 	if s.cargo, err = load(ctx, network.Code, r, size); err == nil {
+		defer s.cargo.release()
 		err = s.options.unchanged()
 	}
 	if err == nil {
