@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -68,3 +69,25 @@ func fromKeeper(keeper wire.Peer, err error) error {
 	}
 	return because(err, Unavailable, "keeper %s does not answer", keeper.Addr)
 }
+
+// interrupted returns the reason why a call got no further, or, if its context
+// has ended, an error that says so and wraps the context's. A timeout keeps the
+// reason's code, since that is what the caller waited on in vain.
+func interrupted(ctx context.Context, reason error) error {
+	switch err := ctx.Err(); {
+	case err == nil:
+		return reason
+	case errors.Is(err, context.DeadlineExceeded):
+		return fmt.Errorf("%w: %w", reworded{err, "timed out"}, reason)
+	default:
+		return reworded{err, "interrupted"}
+	}
+}
+
+type reworded struct {
+	error
+	text string
+}
+
+func (e reworded) Error() string { return e.text }
+func (e reworded) Unwrap() error { return e.error }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"math"
@@ -100,10 +101,7 @@ func (s *search) copy(ctx context.Context, w io.Writer, from, to, size int64) er
 		}
 		return n > 0, err
 	})
-	if out.err != nil {
-		return interrupted(ctx, out.err)
-	}
-	return err
+	return cmp.Or(out.err, err)
 }
 
 // sink is the caller's writer, held to the rate limit. It keeps its error, which
@@ -121,11 +119,13 @@ func (c *Client) sink(ctx context.Context, w io.Writer) *sink {
 
 func (s *sink) Write(p []byte) (written int, _ error) {
 	for written < len(p) && s.err == nil {
-		var n int
-		if n, s.err = admit(s.ctx, s.client.throttle.down, len(p)-written); s.err == nil {
-			n, s.err = s.w.Write(p[written : written+n])
-			written += n
+		n, err := admit(s.ctx, s.client.throttle.down, len(p)-written)
+		if err != nil {
+			s.err = interrupted(s.ctx, errUnfinished)
+			break
 		}
+		n, s.err = s.w.Write(p[written : written+n])
+		written += n
 	}
 	return written, s.err
 }

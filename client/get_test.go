@@ -220,3 +220,26 @@ func TestLiarIsReported(t *testing.T) {
 		t.Fatal("no keeper heard of the liar")
 	}
 }
+
+func TestTimeoutIsUnavailable(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	cid := s.mustPut(s.client(patient), randomFile(small))
+	timesOut := func(c *Client) {
+		t.Helper()
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		err := c.Get(ctx, cid, io.Discard)
+		if wantCode(t, err, Unavailable); !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	timesOut(s.client(patient, WithRate(1<<10)))
+	for _, host := range s.hosts {
+		wire.ReadShelf.Handle(host.Server, func(ctx context.Context, _ wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
+			return sleep(ctx, time.Hour)
+		})
+	}
+	timesOut(s.client(patient))
+	wire.Lookup.Handle(s.keepers[0].Server, hang[wire.LookupRequest, []wire.Whereabouts])
+	timesOut(s.client(patient))
+}

@@ -36,6 +36,9 @@ type lookups struct {
 
 // lookUp asks any keeper where a file is.
 func (c *Client) lookUp(ctx context.Context, cid ContentID) answer {
+	if ctx.Err() != nil {
+		return answer{err: ctx.Err()}
+	}
 	q := question{cid, make(chan answer, 1)}
 	if c.lookups.add(q) {
 		go c.sendBatches()

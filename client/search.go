@@ -12,7 +12,11 @@ import (
 // yield no byte, before a fetch gives up.
 const maxFruitless = 4
 
-var errFalseSize = errors.New("the entry has a false size")
+var (
+	errFalseSize  = errors.New("the entry has a false size")
+	errNoAnswer   = wire.Errorf(Unavailable, "no keeper answered; check the network, and the keepers' addresses in the config")
+	errUnfinished = wire.Errorf(Unavailable, "the file had not arrived yet")
+)
 
 // A reader reads what it still needs from one location. It reports whether it
 // got further, which matters only with an error.
@@ -122,10 +126,14 @@ func (s *search) failure() error {
 	switch {
 	case s.never:
 		return wire.Errorf(NotFound, "the swarm has never acknowledged %v", s.cid)
+	case errors.Is(s.readErr, context.DeadlineExceeded):
+		return errUnfinished
 	case s.readErr != nil:
 		return because(s.readErr, Unavailable, "%v cannot be read now; try again when hosts are back", s.cid)
 	case s.answered:
 		return wire.Errorf(Unavailable, "no keeper knows of %v, but none can be sure yet; try again later", s.cid)
+	case errors.Is(s.lookErr, context.DeadlineExceeded):
+		return errNoAnswer
 	case CodeOf(s.lookErr) == Denied:
 		return s.lookErr
 	}

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -131,7 +130,7 @@ func (s *store) lastSetback() error {
 	case s.heard || s.cargo == nil:
 		return wire.Errorf(Busy, "the file was still on its way")
 	}
-	return wire.Errorf(Unavailable, "no keeper had answered")
+	return errNoAnswer
 }
 
 // offerToAny asks keepers in the order that all clients agree on for this file,
@@ -187,17 +186,4 @@ func (s *store) greets(ctx context.Context, keeper wire.Peer) bool {
 	defer cancel()
 	_, err := wire.Hello.Do(ctx, s.client.wire, keeper, wire.None{})
 	return answered(err)
-}
-
-// interrupted explains a call whose context ended while it was held up for the
-// given reason. A timeout takes the reason's code.
-func interrupted(ctx context.Context, reason error) error {
-	switch err := ctx.Err(); {
-	case err == nil:
-		return reason
-	case errors.Is(err, context.DeadlineExceeded):
-		return fmt.Errorf("timed out (%w): %w", err, reason)
-	default:
-		return err
-	}
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -72,9 +73,9 @@ func (f *failures) add(name string, err error) {
 }
 
 // tell says at once that an item failed, unless it is the only one: then the
-// command's own error says it.
+// command's own error says it. What an interrupt cuts short is only counted.
 func (f *failures) tell(w io.Writer, name string, err error, total int64) {
-	if f.add(name, err); total > 1 {
+	if f.add(name, err); total > 1 && !errors.Is(err, context.Canceled) {
 		fmt.Fprintf(w, "holdfast: %s: %v\n", name, err)
 	}
 }
@@ -87,7 +88,7 @@ func (f *failures) err(total int64) error {
 	case total == 1:
 		return itemized{f.first}
 	}
-	message := fmt.Sprintf("%d of %d failed:", f.count, total)
+	message := fmt.Sprintf("%d of %d were not done:", f.count, total)
 	for _, name := range f.names {
 		message += "\n  " + name
 	}

@@ -34,11 +34,12 @@ through TMPDIR. /openapi.yaml describes it all. For HTTPS, put a proxy in front.
 	tokenFile := cmd.Flags().String("token-file", "", "a `file` with the bearer token that stores must send")
 	cmd.Flags().BoolVar(&settings.Open, "open", false, "let anyone store, without a token")
 	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 4 GiB of TMPDIR")
+	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 6 MiB of memory")
 	cmd.Flags().TextVar(&source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")
 	cmd.MarkFlagsMutuallyExclusive("open", "token-file")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if settings.MaxUploads < 1 {
-			return usagef("--max-uploads must be 1 or more; to take none, give neither --token-file nor --open")
+		if min(settings.MaxUploads, settings.MaxDownloads) < 1 {
+			return usagef("--max-uploads and --max-downloads must be 1 or more; to take no uploads, give neither --token-file nor --open")
 		}
 		if settings.Token, err = readToken(*tokenFile); err != nil {
 			return err

@@ -51,8 +51,11 @@ func (t through) Find(ctx context.Context, cid client.ContentID) (File, error) {
 	return t.c.Find(ctx, cid)
 }
 
-// DefaultMaxUploads is the default of [Config.MaxUploads].
-const DefaultMaxUploads = 64
+// The default bounds on transfers at once.
+const (
+	DefaultMaxUploads   = 64  // each spools up to 4 GiB to disk
+	DefaultMaxDownloads = 256 // each holds up to 6 MiB of memory
+)
 
 // Config says who may store, and how much goes on at once. With neither a token
 // nor Open, the gateway only reads.
@@ -60,8 +63,8 @@ type Config struct {
 	Token string // the bearer token for stores
 	Open  bool   // anyone may store
 
-	MaxUploads   int           // at once, each spooling up to 4 GiB to disk
-	MaxDownloads int           // at once; default 512
+	MaxUploads   int
+	MaxDownloads int
 	Queue        time.Duration // that a request waits for its turn before it is refused; default 5 s
 	Idle         time.Duration // after which a transfer that does not move is ended; default a minute
 	Log          *slog.Logger
@@ -86,7 +89,7 @@ func New(swarm Swarm, config Config) *Gateway {
 		config:    config,
 		mux:       http.NewServeMux(),
 		uploads:   make(chan struct{}, cmp.Or(config.MaxUploads, DefaultMaxUploads)),
-		downloads: make(chan struct{}, cmp.Or(config.MaxDownloads, 512)),
+		downloads: make(chan struct{}, cmp.Or(config.MaxDownloads, DefaultMaxDownloads)),
 	}
 	g.mux.HandleFunc("POST /files", g.store)
 	g.mux.HandleFunc("GET /ipfs/{cid}", g.fetch) // and HEAD
