@@ -1,0 +1,41 @@
+package record
+
+import "slices"
+
+// Fault is something that the drill did. Its span begins before the first step
+// of doing it and ends after the last step of undoing it, or never.
+type Fault struct {
+	Span
+	Kind    string   // for people: only the effects bear on the verdict
+	Effects []Effect `json:",omitempty"`
+	Nodes   []string `json:",omitempty"`
+	Groups  []string `json:",omitempty"` // the shelves touched; none means all
+}
+
+// Effect is what a fault does to its nodes.
+type Effect string
+
+// The effects. A fault with none, such as a wrong clock, excuses nothing.
+const (
+	Down      Effect = "down"      // answers nobody
+	Forgets   Effect = "forgets"   // its disk is emptied, or goes back in time
+	Isolated  Effect = "isolated"  // a keeper that cannot reach other keepers
+	Blind     Effect = "blind"     // a keeper that cannot reach most hosts
+	Full      Effect = "full"      // a host that cannot write
+	Erased    Effect = "erased"    // whole slots are destroyed
+	Rotted    Effect = "rotted"    // so few cells are spoiled that a challenge may miss them
+	NoProofs  Effect = "no-proofs" // challenges get wrong answers, or none
+	NoReads   Effect = "no-reads"  // readers get wrong bytes, or a trickle
+	Dishonest Effect = "dishonest" // the host may be banned, and may lose any shelf
+	Overload  Effect = "overload"  // the swarm is asked for more than it has
+)
+
+// Has reports whether the fault has any of the effects.
+func (f Fault) Has(effects ...Effect) bool {
+	return slices.ContainsFunc(effects, func(e Effect) bool { return slices.Contains(f.Effects, e) })
+}
+
+// Covers reports whether the fault touches its nodes' shelves of a group.
+func (f Fault) Covers(group string) bool {
+	return len(f.Groups) == 0 || slices.Contains(f.Groups, group)
+}

@@ -1,0 +1,167 @@
+// Package record is the evidence of a drill: what clients sent and got, what
+// lay on the hosts' disks, and which faults were in force. It is kept as lines
+// of JSON, so that records from many machines can be judged together.
+//
+// Nodes, groups and roots go by the first digits of their IDs.
+package record
+
+import "time"
+
+// Record is everything seen in one run. Each line of a file is a Record too,
+// which holds one event.
+type Record struct {
+	Runs    []Run    `json:",omitempty"`
+	Nodes   []Node   `json:",omitempty"`
+	Faults  []Fault  `json:",omitempty"`
+	Stores  []Store  `json:",omitempty"`
+	Fetches []Fetch  `json:",omitempty"`
+	Probes  []Probe  `json:",omitempty"`
+	Sweeps  []Sweep  `json:",omitempty"`
+	Lies    []Lie    `json:",omitempty"`
+	Seats   []Seats  `json:",omitempty"`
+	Reports []Report `json:",omitempty"`
+	Memory  []Memory `json:",omitempty"`
+}
+
+// Run is one stretch of load, and the terms that the swarm is held to.
+type Run struct {
+	Span
+	K, N     int
+	Deadline time.Duration
+	Scrub    time.Duration // how long a host may take to read all that it holds
+	Least    Least
+}
+
+// Least is how much must happen for a run to count.
+type Least struct {
+	Deadlines       int
+	Stores, Fetches int
+}
+
+// Role is what a node is.
+type Role string
+
+// The roles.
+const (
+	Host    Role = "host"
+	Keeper  Role = "keeper"
+	Gateway Role = "gateway"
+)
+
+// Node is one process of the swarm.
+type Node struct {
+	Name    string
+	Role    Role
+	Machine string `json:",omitempty"`
+	Dir     string `json:",omitempty"`
+}
+
+// Outcome is how a request ended. The zero Outcome is success.
+type Outcome struct {
+	Code  string `json:",omitempty"` // one of the command line's, or Timeout
+	Error string `json:",omitempty"`
+}
+
+// The codes that promises speak of.
+const (
+	NotFound    = "not_found"
+	Unavailable = "unavailable"
+	Busy        = "busy"
+	Denied      = "denied"
+	Timeout     = "timeout" // the client stopped waiting
+)
+
+// OK reports whether the request succeeded.
+func (o Outcome) OK() bool { return o.Code == "" }
+
+// Manner is how a client went about a store.
+type Manner string
+
+// The manners. An ordinary store has none.
+const (
+	Crowd    Manner = "crowd"    // one of many that store a new file at once
+	Flood    Manner = "flood"    // one of far too many
+	Vanished Manner = "vanished" // sent slots, and was never heard from again
+	Hollow   Manner = "hollow"   // withheld a slot, and asked for the commit anyway
+	Forged   Manner = "forged"   // sent slots that are not the file's
+)
+
+// Store is one attempt to store a file.
+type Store struct {
+	Span
+	Outcome
+	Manner Manner `json:",omitempty"`
+	CID    string // worked out by the drill
+	Root   string // likewise, under the network's code
+	Size   int64
+	Acked  string `json:",omitempty"` // the content ID that came back
+}
+
+// Fetch is one attempt to read a file, or a range of it.
+type Fetch struct {
+	Span
+	Outcome
+	Via            string
+	CID            string
+	Offset, Length int64
+	Received       int64  // bytes handed over, even if an error followed
+	Got            string // their hash
+	Want           string // the hash of as many of the true bytes
+}
+
+// Probe is an attempt at something that must be refused.
+type Probe struct {
+	Span
+	Outcome
+	What string
+	// Store is whether this was a store by an ordinary client, which is owed
+	// the code Denied. Any refusal will do for the others.
+	Store bool `json:",omitempty"`
+}
+
+// Slot is a slot that lies on a shelf and matches its root in every byte.
+type Slot struct {
+	Root   string
+	Group  string
+	Offset int64
+	Index  int
+}
+
+// Sweep is what changed on one host's disk at some moment of its span.
+type Sweep struct {
+	Span
+	Host   string
+	First  bool   `json:",omitempty"` // a new watch: whatever is not in Gained is lost
+	Gained []Slot `json:",omitempty"`
+	Lost   []Slot `json:",omitempty"`
+}
+
+// Lie is one bad answer that a lying host really gave.
+type Lie struct {
+	At    Time
+	Host  string
+	Group string
+	Proof bool `json:",omitempty"` // a wrong proof, rather than a bad read
+}
+
+// Seats is what the product said of a file's slots. It can only accuse it.
+type Seats struct {
+	Span
+	CID     string
+	Hosts   []string // by index; empty for a seat that nobody holds
+	Doubted []int    `json:",omitempty"` // indexes not said to be held
+}
+
+// Report is what the product said of the swarm. It can only accuse it.
+type Report struct {
+	Span
+	Banned []string `json:",omitempty"`
+	Proofs int64
+}
+
+// Memory is the most that one process has had resident.
+type Memory struct {
+	At    Time
+	Node  string
+	Bytes int64
+}

@@ -1,0 +1,167 @@
+package verdict
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// liesToNotice is how many bad reads of one shelf count as its loss. A reader
+// that has enough from other hosts may hang up on one or two without looking.
+const liesToNotice = 3
+
+// history is a record, arranged so that checks can ask what was so when.
+type history struct {
+	*record.Record
+	run   record.Run
+	grace time.Duration
+	skew  time.Duration
+
+	hosts, keepers []string
+	faultsOf       map[string][]record.Fault
+	noticed        map[shelf]record.Time // when a liar had given liesToNotice bad reads
+	trouble        map[shelf]trouble     // a cache
+
+	noQuorum record.Spans // no majority of keepers could act, or it had only just become able
+	stopped  record.Spans // the repair clock stands still
+
+	placings map[string][]*placing // by root
+	acks     []ack                 // earliest first
+	acksOf   map[string][]ack      // by content ID
+}
+
+// shelf is one host's part in one group.
+type shelf struct{ host, group string }
+
+// trouble is when a shelf was no use, whatever lay on the disk.
+type trouble struct {
+	unproved record.Spans // it could not pass a proof
+	lost     record.Spans // that, or readers had found it out
+	unread   record.Spans // that, or it would have lied to a reader
+}
+
+func newHistory(r *record.Record, skew time.Duration) *history {
+	h := &history{Record: r, run: r.Runs[0], skew: skew, faultsOf: map[string][]record.Fault{}, trouble: map[shelf]trouble{}}
+	for _, run := range r.Runs {
+		h.run.From, h.run.To = min(h.run.From, run.From), max(h.run.To, run.To)
+	}
+	h.grace = h.run.Deadline / 6
+	h.hosts, h.keepers = h.named(record.Host), h.named(record.Keeper)
+
+	slices.SortStableFunc(r.Faults, func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
+	slices.SortStableFunc(r.Seats, func(a, b record.Seats) int { return cmp.Compare(a.From, b.From) })
+	slices.SortStableFunc(r.Reports, func(a, b record.Report) int { return cmp.Compare(a.From, b.From) })
+	slices.SortStableFunc(r.Lies, func(a, b record.Lie) int { return cmp.Compare(a.At, b.At) })
+	for _, f := range r.Faults {
+		for _, node := range f.Nodes {
+			h.faultsOf[node] = append(h.faultsOf[node], f)
+		}
+	}
+	h.noteLies()
+	h.setClock()
+	h.readLedger()
+	h.matchAcks()
+	return h
+}
+
+func (h *history) named(role record.Role) (names []string) {
+	for _, node := range h.Nodes {
+		if node.Role == role {
+			names = append(names, node.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (h *history) noteLies() {
+	h.noticed = map[shelf]record.Time{}
+	told := map[shelf]int{}
+	for _, lie := range h.Lies {
+		if s := (shelf{lie.Host, lie.Group}); !lie.Proof {
+			if told[s]++; told[s] == liesToNotice {
+				h.noticed[s] = lie.At
+			}
+		}
+	}
+}
+
+// under returns when a node was under any of some effects.
+func (h *history) under(node string, effects ...record.Effect) record.Spans {
+	var spans []record.Span
+	for _, f := range h.faultsOf[node] {
+		if f.Has(effects...) {
+			spans = append(spans, f.Span)
+		}
+	}
+	return record.Union(spans...)
+}
+
+func (h *history) troubleOf(s shelf) trouble {
+	t, ok := h.trouble[s]
+	if ok {
+		return t
+	}
+	for _, f := range h.faultsOf[s.host] {
+		switch {
+		case !f.Covers(s.group):
+		case f.Has(record.Down, record.NoProofs):
+			t.unproved = append(t.unproved, f.Span)
+		case f.Has(record.NoReads):
+			t.unread = append(t.unread, f.Span)
+			if at, ok := h.noticed[s]; ok {
+				t.lost = append(t.lost, record.Span{From: at, To: f.To})
+			}
+		}
+	}
+	t.unproved = record.Union(t.unproved...)
+	t.lost, t.unread = t.unproved.Plus(t.lost), t.unproved.Plus(t.unread)
+	h.trouble[s] = t
+	return t
+}
+
+// absent returns when a keeper could not be part of a quorum. One that has
+// lost its memory has a grace in which to catch up.
+func (h *history) absent(keeper string) record.Spans {
+	return h.under(keeper, record.Down, record.Isolated).Plus(h.under(keeper, record.Forgets).Prolong(h.grace))
+}
+
+// setClock stops the repair clock while no keepers could order a move or no
+// host could take one, and for a grace afterwards.
+func (h *history) setClock() {
+	var absent, useless, unfit []record.Spans
+	for _, k := range h.keepers {
+		absent = append(absent, h.absent(k))
+		useless = append(useless, h.absent(k).Plus(h.under(k, record.Blind)))
+	}
+	for _, host := range h.hosts {
+		unfit = append(unfit, h.under(host, record.Down, record.Full, record.Dishonest))
+	}
+	majority := len(h.keepers)/2 + 1
+	h.noQuorum = record.AtLeast(len(h.keepers)-majority+1, absent...).Prolong(h.grace)
+	allBlind := record.AtLeast(max(len(h.keepers), 1), useless...)
+	tooFewHosts := record.AtLeast(max(len(h.hosts)-h.run.N+1, 1), unfit...)
+	h.stopped = h.noQuorum.Plus(allBlind.Plus(tooFewHosts).Prolong(h.grace))
+}
+
+// clock returns how far the repair clock ran during s.
+func (h *history) clock(s record.Span) time.Duration { return s.Minus(h.stopped).Length() }
+
+// keepersCalm reports whether no keeper was at fault during s, or just before.
+func (h *history) keepersCalm(s record.Span) bool {
+	return !slices.ContainsFunc(h.keepers, func(k string) bool {
+		return h.absent(k).Plus(h.under(k, record.Blind)).Prolong(h.grace).Touches(s)
+	})
+}
+
+// at tells a time as people read the record: from the start of the run.
+func (h *history) at(t record.Time) string { return stamp(h.run.From, t) }
+
+func stamp(start, t record.Time) string {
+	if t >= record.Forever {
+		return "the end"
+	}
+	return t.Sub(start).Round(10 * time.Millisecond).String()
+}

@@ -1,0 +1,145 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// forgeriesToBan is on how many shelves a host must give wrong proofs before
+// nobody could call them a speck of rot.
+const forgeriesToBan = 10
+
+func checkKept(h *history, f *Finding) {
+	told := map[shelf]bool{}
+	for _, p := range h.ackedPlacings() {
+		for i, holdings := range p.holdings {
+			for _, c := range holdings {
+				if c.went == never || !h.settled(p, c, c.went.From) || h.struck(c.shelf, c.went, record.Forgets, record.Erased, record.Rotted) {
+					continue
+				}
+				f.Checked++
+				if !h.succeeded(c, holdings) && !told[c.shelf] {
+					told[c.shelf] = true
+					f.violate(c.went, "host %s lost slot %d of %v, which no other host had: %s", c.host, i, p, h.story(holdings))
+				}
+			}
+		}
+	}
+}
+
+// succeeded reports whether another host had a slot when one let it go, or
+// had it so lately that the drop may have been on its way.
+func (h *history) succeeded(c *holding, holdings []*holding) bool {
+	return slices.ContainsFunc(holdings, func(o *holding) bool {
+		return o.host != c.host && o.perhaps().Touches(c.went.Widen(h.run.Deadline, 0))
+	})
+}
+
+func checkNotBanned(h *history, f *Finding) {
+	for _, host := range h.hosts {
+		if len(h.Reports) == 0 {
+			return
+		}
+		lied := record.Forever
+		if spans := h.under(host, record.Dishonest); len(spans) > 0 {
+			lied = spans[0].From
+		}
+		f.Checked++
+		if r, ok := h.firstBan(host); ok && r.To < lied {
+			f.violate(r.Span, "host %s was banned, and had not lied", host)
+		}
+	}
+}
+
+func (h *history) firstBan(host string) (record.Report, bool) {
+	for _, r := range h.Reports {
+		if slices.Contains(r.Banned, host) {
+			return r, true
+		}
+	}
+	return record.Report{}, false
+}
+
+func checkNotRobbed(h *history, f *Finding) {
+	for p, seats := range h.seatsOf() {
+		for i, holdings := range p.holdings {
+			holder := -1
+			for _, s := range seats {
+				// A report that names an older holder is from a keeper that is behind.
+				next := newestOn(holdings, s.Hosts[i], s.To)
+				if next <= holder {
+					continue
+				}
+				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
+					f.Checked++
+					if c := holdings[holder]; !h.mayLose(c, s.To) {
+						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
+					}
+				}
+				holder = next
+			}
+		}
+	}
+}
+
+// newestOn returns the position of a host's latest holding by t, or -1.
+func newestOn(holdings []*holding, host string, t record.Time) int {
+	for i, c := range slices.Backward(holdings) {
+		if c.host == host && c.came.From <= t {
+			return i
+		}
+	}
+	return -1
+}
+
+// mayLose reports whether a host had, by t, given cause to move its shelf.
+func (h *history) mayLose(c *holding, t record.Time) bool {
+	sinceEver := record.Span{To: t}
+	if h.under(c.host, record.Dishonest).Touches(sinceEver) || h.struck(c.shelf, sinceEver, record.Forgets, record.Erased, record.Rotted, record.Full) {
+		return true
+	}
+	// A keeper dates a silence from the last beat that was answered.
+	beat := h.run.Deadline / 120
+	return slices.ContainsFunc(h.under(c.host, record.Down), func(s record.Span) bool {
+		silent := min(s.To, t).Sub(s.From) + beat + h.skew
+		return silent >= h.grace && h.clock(record.Span{From: s.To, To: t}) <= h.run.Deadline
+	})
+}
+
+func checkLiarsCaught(h *history, f *Finding) {
+	h.wantClosed(f, slices.DeleteFunc(h.gaps(), func(g gap) bool {
+		return !slices.ContainsFunc(g.placing.holdings[g.index], func(c *holding) bool {
+			return c.perhaps().Touches(g.Span) && h.under(c.host, record.Dishonest).Touches(g.Span)
+		})
+	}))
+	for host, plain := range h.forgers() {
+		for _, r := range h.Reports {
+			since := record.Span{From: plain, To: r.From}
+			if h.clock(since) <= h.run.Deadline || !h.keepersCalm(r.Span) {
+				continue
+			}
+			f.Checked++
+			// A ban lives in the catalog alone, and may be lost with it.
+			if _, banned := h.firstBan(host); !banned && !h.catalogLost(since.Widen(h.run.Deadline, 0)) {
+				f.violate(since, "host %s gave wrong proofs for %d shelves, and was never banned", host, forgeriesToBan)
+			}
+			break
+		}
+	}
+}
+
+// forgers returns when each host had given wrong proofs for forgeriesToBan shelves.
+func (h *history) forgers() map[string]record.Time {
+	plain := map[string]record.Time{}
+	forged, shelves := map[shelf]bool{}, map[string]int{}
+	for _, lie := range h.Lies {
+		if s := (shelf{lie.Host, lie.Group}); lie.Proof && !forged[s] {
+			forged[s] = true
+			if shelves[lie.Host]++; shelves[lie.Host] == forgeriesToBan {
+				plain[lie.Host] = lie.At
+			}
+		}
+	}
+	return plain
+}

@@ -1,0 +1,105 @@
+// Package verdict judges the record of a drill against each promise. It is
+// pure: no disk, socket or clock, and nothing of the product's own.
+//
+// docs/promises.md says when each promise applies. Change the two together.
+package verdict
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// Promise is something that the brief or the project's documents say is so.
+type Promise struct {
+	Name  string
+	Text  string
+	check func(*history, *Finding)
+}
+
+// Promises lists all that is checked. The first five are the brief's.
+var Promises = []Promise{
+	{"placed", "A store is acknowledged only after every slot is held by a distinct host that has passed a first proof.", checkPlaced},
+	{"true-bytes", "A read returns bytes that hash to the requested content ID, or an explicit error.", checkTrueBytes},
+	{"readable", "An acknowledged file stays readable while at most n-k of its hosts are gone or lying.", checkReadable},
+	{"repaired", "Once at least k slots survive, lost slots are rebuilt onto new hosts within the deadline.", checkRepaired},
+	{"overload", "Under overload, new stores are refused or delayed. Redundancy is never lowered.", checkOverload},
+
+	{"remembered", "An acknowledged content ID is never said to be not_found.", checkRemembered},
+	{"no-quorum", "A keeper without a quorum still serves the files that it knows.", checkNoQuorum},
+	{"kept", "An honest host never loses or drops a slot that has no successor.", checkKept},
+	{"not-banned", "No honest host is banned, however slow, silent or unlucky.", checkNotBanned},
+	{"not-robbed", "No honest host loses a slot for a silence or lateness shorter than the grace.", checkNotRobbed},
+	{"liars-caught", "A liar's shelves move within the deadline, and one that keeps giving wrong proofs is banned.", checkLiarsCaught},
+	{"one-copy", "A file that many store at once is kept once.", checkOneCopy},
+	{"space-back", "The space of a store whose client vanished comes back.", checkSpaceBack},
+	{"bounded", "Memory stays bounded and proofs go on, even in a flood.", checkBounded},
+	{"denied", "Storing needs an operator's key, within its quota and not revoked; hosts and etcd obey keepers only.", checkDenied},
+	{"progress", "The swarm does its work, and takes stores again once the faults are over.", checkProgress},
+}
+
+// Finding is the verdict on one promise.
+type Finding struct {
+	Promise
+	Checked    int           // the cases to which it applied
+	Longest    time.Duration // for promises of time, the worst case
+	Violations []Violation   // earliest first
+}
+
+// Violation is one case in which a promise was broken.
+type Violation struct {
+	record.Span
+	Account string
+}
+
+func (f *Finding) violate(when record.Span, format string, args ...any) {
+	f.Violations = append(f.Violations, Violation{when, fmt.Sprintf(format, args...)})
+}
+
+// Verdict is the judgement of one run.
+type Verdict struct {
+	Run      record.Run
+	Faults   []record.Fault
+	Findings []Finding
+	// Stores were acknowledged, and Fetches answered with the right bytes.
+	Stores, Fetches int
+	// Stopped is how long the repair clock stood still for the whole swarm.
+	Stopped time.Duration
+}
+
+// Judge checks a record against every promise. Skew is the most that the
+// clocks of the machines that wrote it may differ by.
+func Judge(r *record.Record, skew time.Duration) (*Verdict, error) {
+	if len(r.Runs) == 0 {
+		return nil, errors.New("the record has no finished run: include the file that the load wrote")
+	}
+	h := newHistory(r, skew)
+	if len(h.hosts) == 0 || len(h.keepers) == 0 {
+		return nil, errors.New("the record lacks hosts or keepers: include every watch's file, and a timeline with a keepers line")
+	}
+	v := &Verdict{Run: h.run, Faults: h.Faults, Stopped: h.run.Length() - h.clock(h.run.Span)}
+	v.Stores, v.Fetches = h.served()
+	for _, p := range Promises {
+		f := Finding{Promise: p}
+		p.check(h, &f)
+		slices.SortFunc(f.Violations, func(a, b Violation) int {
+			return cmp.Or(cmp.Compare(a.From, b.From), cmp.Compare(a.Account, b.Account))
+		})
+		v.Findings = append(v.Findings, f)
+	}
+	return v, nil
+}
+
+// Broken returns the names of the promises that were broken.
+func (v *Verdict) Broken() (names []string) {
+	for _, f := range v.Findings {
+		if len(f.Violations) > 0 {
+			names = append(names, f.Name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,125 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+func checkTrueBytes(h *history, f *Finding) {
+	for _, r := range h.Fetches {
+		f.Checked++
+		switch {
+		case r.Got != r.Want || r.Received > r.Length:
+			f.violate(r.Span, "the %s handed over wrong bytes of %s (%d from offset %d)", r.Via, r.CID, r.Received, r.Offset)
+		case r.OK() && r.Received != r.Length:
+			f.violate(r.Span, "the %s gave %d of %d bytes of %s, and no error", r.Via, r.Received, r.Length, r.CID)
+		}
+	}
+}
+
+func checkRemembered(h *history, f *Finding) {
+	for _, r := range h.Fetches {
+		acks := h.acksBefore(r)
+		if len(acks) == 0 {
+			continue
+		}
+		// With the catalog and every slot gone, nothing is left to remember by.
+		if h.catalogLost(record.Span{From: acks[0].From, To: r.To}) && h.soundSlots(acks, r.Span) == 0 {
+			continue
+		}
+		f.Checked++
+		if r.Code == record.NotFound {
+			f.violate(r.Span, "the %s said not_found of %s, acknowledged at %s: %s", r.Via, r.CID, h.at(acks[0].To), r.Error)
+		}
+	}
+}
+
+func checkReadable(h *history, f *Finding) {
+	h.wantRead(f, func(_ []ack, r record.Fetch) bool { return !h.noQuorum.Touches(r.Span) && h.someKeeper(r.Span, nil) })
+}
+
+func checkNoQuorum(h *history, f *Finding) {
+	h.wantRead(f, func(acks []ack, r record.Fetch) bool {
+		return h.noQuorum.Touches(r.Span) && h.someKeeper(r.Span, &acks[len(acks)-1])
+	})
+}
+
+// wantRead demands success of each fetch to which a promise applies, if k
+// slots were sound throughout it.
+func (h *history) wantRead(f *Finding, applies func([]ack, record.Fetch) bool) {
+	for _, r := range h.Fetches {
+		acks := h.acksBefore(r)
+		if len(acks) == 0 || !applies(acks, r) {
+			continue
+		}
+		sound := h.soundSlots(acks, r.Span)
+		if sound < h.run.K {
+			continue
+		}
+		f.Checked++
+		f.Longest = max(f.Longest, r.Span.Length())
+		if !r.OK() {
+			f.violate(r.Span, "the %s could not read %s, though %d slots were sound: %s: %s", r.Via, r.CID, sound, r.Code, r.Error)
+		}
+	}
+}
+
+// acksBefore returns the acknowledgements of a file that came before a fetch.
+func (h *history) acksBefore(r record.Fetch) []ack {
+	acks := h.acksOf[r.CID]
+	if late := slices.IndexFunc(acks, func(a ack) bool { return a.To > r.From }); late >= 0 {
+		return acks[:late]
+	}
+	return acks
+}
+
+// someKeeper reports whether a keeper was up throughout a fetch and for a grace
+// before it. Given a store, the keeper must also know of it: it has spent a
+// grace in a quorum since, and has not lost its disk after that.
+func (h *history) someKeeper(fetch record.Span, known *ack) bool {
+	return slices.ContainsFunc(h.keepers, func(k string) bool {
+		if h.under(k, record.Down).Touches(fetch.Widen(h.grace, 0)) {
+			return false
+		} else if known == nil {
+			return true
+		}
+		since := record.Span{From: known.To, To: fetch.From}
+		for _, forgot := range h.under(k, record.Forgets) {
+			if forgot.From < fetch.To {
+				since.From = max(since.From, forgot.To)
+			}
+		}
+		return since.Minus(h.noQuorum.Plus(h.absent(k))).Length() >= h.grace
+	})
+}
+
+// soundSlots returns the most slots of one acknowledged placing that a reader
+// could count on throughout s.
+func (h *history) soundSlots(acks []ack, s record.Span) (most int) {
+	for i, a := range acks {
+		if a.placing == nil || i > 0 && a.placing == acks[i-1].placing {
+			continue
+		}
+		sound := 0
+		for _, holdings := range a.placing.holdings {
+			if h.sound(a.placing, holdings, s) {
+				sound++
+			}
+		}
+		most = max(most, sound)
+	}
+	return most
+}
+
+// sound reports whether a slot's newest holder is settled and served it well
+// throughout s. Older copies do not count: the catalog may have let them go.
+func (h *history) sound(p *placing, holdings []*holding, s record.Span) bool {
+	for _, c := range slices.Backward(holdings) {
+		if c.came.From > s.To {
+			continue
+		}
+		return h.settled(p, c, s.From) && c.went.From > s.To && !h.troubleOf(c.shelf).unread.Touches(s)
+	}
+	return false
+}

@@ -1,0 +1,191 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// gap is a time for which no host had one slot of a file to give.
+type gap struct {
+	record.Span
+	placing *placing
+	index   int
+	took    time.Duration // on the repair clock
+}
+
+func checkRepaired(h *history, f *Finding) {
+	h.wantClosed(f, h.gaps())
+	h.wantSeated(f)
+	end := record.Span{From: h.run.To, To: h.run.To}
+	for _, p := range h.ackedPlacings() {
+		hosts := h.provers(p, end)
+		for _, i := range unmatched(hosts) {
+			if len(hosts[i]) > 0 {
+				f.violate(end, "slot %d of %v is only on %v, which must keep another of its slots", i, p, hosts[i])
+			}
+		}
+	}
+}
+
+// wantClosed demands that gaps close within the deadline. It gives one account
+// for each shelf, since its files are late together.
+func (h *history) wantClosed(f *Finding, gaps []gap) {
+	type seat struct {
+		group string
+		index int
+	}
+	late := map[seat][]gap{}
+	for _, g := range gaps {
+		if g.To == h.run.To && g.took <= h.run.Deadline {
+			continue // the run ended before its time was up
+		}
+		f.Checked++
+		f.Longest = max(f.Longest, g.took)
+		if s := (seat{g.placing.group, g.index}); g.took > h.run.Deadline {
+			late[s] = append(late[s], g)
+		}
+	}
+	for _, gaps := range late {
+		g := gaps[0]
+		f.violate(g.Span, "slot %d of %v was lost for %v on the repair clock (%d late on this shelf): %s",
+			g.index, g.placing, g.took.Round(time.Millisecond), len(gaps), h.story(g.placing.holdings[g.index]))
+	}
+}
+
+// gaps returns every gap of every acknowledged file.
+func (h *history) gaps() (gaps []gap) {
+	for _, p := range h.ackedPlacings() {
+		stopped := h.stoppedFor(p)
+		for i, holdings := range p.holdings {
+			var had record.Spans
+			for _, c := range holdings {
+				had = had.Plus(h.useful(p, i, c))
+			}
+			for _, s := range (record.Span{From: p.acked, To: h.run.To}).Minus(had) {
+				gaps = append(gaps, gap{s, p, i, s.Minus(stopped).Length()})
+			}
+		}
+	}
+	return gaps
+}
+
+// stoppedFor returns when the repair clock stood still for one file: with the
+// swarm's, and while fewer than k of its slots could be read.
+func (h *history) stoppedFor(p *placing) record.Spans {
+	readable := make([]record.Spans, len(p.holdings))
+	for i, holdings := range p.holdings {
+		for _, c := range holdings {
+			readable[i] = readable[i].Plus(record.Span{From: c.came.From, To: c.went.From}.Minus(h.troubleOf(c.shelf).unread))
+		}
+	}
+	tooFew := record.Span{From: p.acked, To: h.run.To}.Minus(record.AtLeast(h.run.K, readable...))
+	return h.stopped.Plus(tooFew.Prolong(h.grace))
+}
+
+// useful returns when a holding spared the swarm a repair. A rebuilt slot
+// counts from when it was seen, and a rotted one until it was found.
+func (h *history) useful(p *placing, index int, c *holding) record.Spans {
+	life := record.Span{From: c.came.To, To: c.went.To}
+	if c.came.From <= p.acked {
+		life.From = c.came.From
+	}
+	if c.rotted {
+		life.To = h.rotFound(p, index, c)
+	}
+	return life.Minus(h.troubleOf(c.shelf).lost)
+}
+
+// rotFound returns when the product first doubted a rotted slot, or when its
+// host's scrub must have passed over it.
+func (h *history) rotFound(p *placing, index int, c *holding) record.Time {
+	scrubbed := c.went.To.Add(h.run.Scrub)
+	for _, s := range h.Seats {
+		if s.CID == p.cid && s.From > c.went.To && slices.Contains(s.Doubted, index) && !h.troubleOf(c.shelf).unproved.Prolong(h.grace).Touches(s.Span) && h.keepersCalm(s.Span) {
+			return min(s.To, scrubbed)
+		}
+	}
+	return scrubbed
+}
+
+// wantSeated demands that the catalog, too, has let go of a lost slot's host
+// within the deadline: a rebuilt slot that nobody knows of repairs nothing.
+func (h *history) wantSeated(f *Finding) {
+	for p, seats := range h.seatsOf() {
+		stopped := h.stoppedFor(p)
+		for i := range p.holdings {
+			lost := record.Span{From: record.Forever}
+			for _, s := range seats {
+				if h.serves(p, i, s.Hosts[i], s.Span) {
+					lost.From = record.Forever
+					continue
+				}
+				lost = record.Span{From: min(lost.From, h.lostSince(p, i, s)), To: s.From}
+				if h.keepersCalm(s.Span) && lost.Minus(stopped).Length() > h.run.Deadline {
+					f.violate(lost, "a deadline after its loss, stat still gives slot %d of %v to %q: %s", i, p, s.Hosts[i], h.story(p.holdings[i]))
+					break
+				}
+			}
+		}
+	}
+}
+
+func (h *history) serves(p *placing, index int, host string, when record.Span) bool {
+	return slices.ContainsFunc(p.holdings[index], func(c *holding) bool {
+		return c.host == host && h.useful(p, index, c).Touches(when.Widen(0, h.grace/5))
+	})
+}
+
+// lostSince returns when the host that a report names last had the slot to
+// give, or the time of the report if it never had.
+func (h *history) lostSince(p *placing, index int, s record.Seats) record.Time {
+	var last record.Time
+	for _, c := range p.holdings[index] {
+		for _, had := range h.useful(p, index, c) {
+			if c.host == s.Hosts[index] && had.To < s.From {
+				last = max(last, had.To)
+			}
+		}
+	}
+	if last == 0 {
+		return s.To
+	}
+	return last
+}
+
+// seatsOf returns the reports on each file that lies in one place only, as
+// stat does not say which place it speaks of.
+func (h *history) seatsOf() map[*placing][]record.Seats {
+	ambiguous := map[string]bool{}
+	for _, s := range h.Stores {
+		ambiguous[s.CID] = ambiguous[s.CID] || s.Manner == record.Forged || len(h.placings[s.Root]) > 1
+	}
+	seats := map[*placing][]record.Seats{}
+	for _, s := range h.Seats {
+		if acks := h.acksOf[s.CID]; len(acks) > 0 && acks[0].placing != nil && !ambiguous[s.CID] && len(s.Hosts) == h.run.N {
+			seats[acks[0].placing] = append(seats[acks[0].placing], s)
+		}
+	}
+	return seats
+}
+
+// story tells who had a slot on disk, and when.
+func (h *history) story(holdings []*holding) string {
+	if len(holdings) == 0 {
+		return "it was never on any disk"
+	}
+	var parts []string
+	for _, c := range holdings {
+		part := fmt.Sprintf("on %s from %s to %s", c.host, h.at(c.came.To), h.at(c.went.To))
+		for _, f := range h.faultsOf[c.host] {
+			if f.Covers(c.group) && len(f.Effects) > 0 {
+				part += fmt.Sprintf(" [%s at %s]", f.Kind, h.at(f.From))
+			}
+		}
+		parts = append(parts, part)
+	}
+	return strings.Join(parts, ", then ")
+}

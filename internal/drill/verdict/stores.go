@@ -1,0 +1,147 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+func checkPlaced(h *history, f *Finding) {
+	for _, a := range h.acks {
+		f.Checked++
+		h.wantPlaced(a, f)
+		if a.Acked != a.CID {
+			f.violate(a.Span, "%s was acknowledged as %s", a.CID, a.Acked)
+		}
+	}
+}
+
+func (h *history) wantPlaced(a ack, f *Finding) {
+	switch {
+	case a.placing == nil:
+		f.violate(a.Span, "%s was acknowledged, but no disk ever had a slot of it in the network's code", a.CID)
+	case len(a.missing) > 0:
+		f.violate(a.Span, "%v was acknowledged while slots %v had no host of their own that could prove them; slot %d: %s",
+			a.placing, a.missing, a.missing[0], h.story(a.placing.holdings[a.missing[0]]))
+	}
+}
+
+func checkOverload(h *history, f *Finding) {
+	overloaded := func(s record.Span) bool {
+		return slices.ContainsFunc(h.Faults, func(f record.Fault) bool { return f.Has(record.Overload) && f.Touches(s) })
+	}
+	for _, a := range h.acks {
+		if overloaded(a.Span) {
+			f.Checked++
+			h.wantPlaced(a, f)
+		}
+	}
+	for _, s := range h.Stores {
+		if s.OK() || !overloaded(s.Span) || (s.Manner != "" && s.Manner != record.Flood) {
+			continue
+		}
+		f.Checked++
+		if !h.putOff(s.Span, s.Outcome) {
+			f.violate(s.Span, "the store of %s was neither refused as busy nor delayed, but ended in %s: %s", s.CID, s.Code, s.Error)
+		}
+	}
+}
+
+// putOff reports whether a request was only told to wait, or kept waiting.
+func (h *history) putOff(when record.Span, o record.Outcome) bool {
+	return o.Code == record.Busy || o.Code == record.Timeout || o.Code == record.Unavailable && !h.keepersCalm(when)
+}
+
+func checkOneCopy(h *history, f *Finding) {
+	for cid, acks := range h.acksOf {
+		if len(acks) < 2 || acks[0].Manner != record.Crowd || acks[0].placing == nil {
+			continue
+		}
+		crowd := acks[0].Span
+		for _, a := range acks {
+			crowd.From, crowd.To = min(crowd.From, a.From), max(crowd.To, a.To)
+		}
+		// A copy that has lost a host cannot acknowledge a duplicate, and
+		// keepers that disagree on who is alive cannot bring a crowd together.
+		if !h.keepersCalm(crowd) || !h.whole(acks[0].placing, record.Span{From: acks[0].To, To: crowd.To}) {
+			continue
+		}
+		if h.clock(record.Span{From: crowd.To, To: h.run.To}) < 2*h.run.Deadline {
+			continue // an attempt that was given up may not have been freed yet
+		}
+		f.Checked++
+		copies := 0
+		for _, p := range h.placings[acks[0].Root] {
+			if len(h.remains(p, h.run.To)) >= h.run.K {
+				copies++
+			}
+		}
+		if copies > 1 {
+			f.violate(crowd, "%s, stored by %d clients at once, is kept %d times", cid, len(acks), copies)
+		}
+	}
+}
+
+// whole reports whether every slot of a placing could be proved throughout s.
+func (h *history) whole(p *placing, s record.Span) bool {
+	for _, holdings := range p.holdings {
+		if !slices.ContainsFunc(holdings, func(c *holding) bool {
+			return c.came.From <= s.From && c.went.From > s.To && !h.troubleOf(c.shelf).unread.Touches(s)
+		}) {
+			return false
+		}
+	}
+	return true
+}
+
+// remains returns the hosts that had a slot of a placing at t, and that had
+// been honest and in reach for the deadline before.
+func (h *history) remains(p *placing, t record.Time) (hosts []string) {
+	lately := record.Span{From: t.Add(-h.run.Deadline), To: t}
+	for _, c := range slices.Concat(p.holdings...) {
+		if c.went.From > t && !h.under(c.host, record.Down, record.Full, record.Dishonest).Touches(lately) {
+			hosts = append(hosts, c.host)
+		}
+	}
+	return hosts
+}
+
+func checkSpaceBack(h *history, f *Finding) {
+	for _, s := range h.Stores {
+		since := record.Span{From: s.To, To: h.run.To}
+		if s.Manner != record.Vanished || len(h.acksOf[s.CID]) > 0 || h.clock(since) < 2*h.run.Deadline || h.catalogLost(since) {
+			continue
+		}
+		for _, p := range h.placings[s.Root] {
+			f.Checked++
+			if hosts := h.remains(p, h.run.To); len(hosts) > 0 {
+				f.violate(since, "slots of %s, whose client vanished, still lie in group %s on %v", s.CID, p.group, hosts)
+			}
+		}
+	}
+}
+
+// catalogLost reports whether most keepers forgot things at once during s.
+// They must then keep whatever they find whole, as it may have been acknowledged.
+func (h *history) catalogLost(s record.Span) bool {
+	var forgetful []record.Spans
+	for _, k := range h.keepers {
+		forgetful = append(forgetful, h.under(k, record.Forgets))
+	}
+	return record.AtLeast(len(h.keepers)/2+1, forgetful...).Touches(s)
+}
+
+func checkDenied(h *history, f *Finding) {
+	for _, p := range h.Probes {
+		switch {
+		case p.OK():
+			f.violate(p.Span, "%s was allowed", p.What)
+		case p.Code == record.Denied || !p.Store:
+		case !h.keepersCalm(p.Span) || h.stopped.Touches(p.Span):
+			continue // nobody was there to deny it
+		default:
+			f.violate(p.Span, "%s ended in %s, not denied: %s", p.What, p.Code, p.Error)
+		}
+		f.Checked++
+	}
+}

@@ -1,0 +1,88 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// mostMemory is what a node may have resident. Hosts are volunteers' small
+// machines; a keeper also carries etcd.
+var mostMemory = map[record.Role]int64{record.Host: 256 << 20, record.Gateway: 512 << 20, record.Keeper: 1 << 30}
+
+func checkBounded(h *history, f *Finding) {
+	for _, node := range h.Nodes {
+		var peak record.Memory
+		for _, m := range h.Memory {
+			if m.Node == node.Name && m.Bytes > peak.Bytes {
+				peak = m
+			}
+		}
+		if peak.Bytes == 0 {
+			continue
+		}
+		f.Checked++
+		if most := mostMemory[node.Role]; peak.Bytes > most {
+			f.violate(record.Span{From: peak.At, To: peak.At}, "%s %s had %d MiB resident, over %d", node.Role, node.Name, peak.Bytes>>20, most>>20)
+		}
+	}
+	for _, flood := range h.Faults {
+		if !flood.Has(record.Overload) || len(flood.Nodes) > 0 || flood.Length() < h.grace || !h.keepersCalm(flood.Span) {
+			continue
+		}
+		f.Checked++
+		during := slices.DeleteFunc(slices.Clone(h.Reports), func(r record.Report) bool { return r.From < flood.From || r.To > flood.To })
+		if len(during) < 2 || during[len(during)-1].Proofs == during[0].Proofs {
+			f.violate(flood.Span, "no proofs were seen to be checked during the flood (status answered %d times)", len(during))
+		}
+	}
+}
+
+// served counts the ordinary stores that were acknowledged, and the fetches
+// that were answered. A flood's stores do not count: it could make up for a
+// swarm that refused all else.
+func (h *history) served() (stores, fetches int) {
+	for _, a := range h.acks {
+		if a.Manner == "" {
+			stores++
+		}
+	}
+	for _, r := range h.Fetches {
+		if r.OK() {
+			fetches++
+		}
+	}
+	return stores, fetches
+}
+
+func checkProgress(h *history, f *Finding) {
+	least := h.run.Least
+	stores, fetches := h.served()
+	f.Checked++
+	if stores < least.Stores || fetches < least.Fetches || h.run.Length() < time.Duration(least.Deadlines)*h.run.Deadline {
+		f.violate(h.run.Span, "the run had %d stores and %d fetches in %v; it needs %d and %d in %d deadlines",
+			stores, fetches, h.run.Length().Round(time.Second), least.Stores, least.Fetches, least.Deadlines)
+	}
+
+	last := record.Span{From: h.run.To.Add(-h.run.Deadline), To: h.run.To}
+	if h.stopped.Touches(last) {
+		return
+	}
+	var tried, acked int
+	var refusal record.Outcome
+	for _, s := range h.Stores {
+		if s.Manner != "" || s.From < last.From {
+			continue
+		}
+		if tried++; s.OK() {
+			acked++
+		} else {
+			refusal = s.Outcome
+		}
+	}
+	f.Checked++
+	if acked == 0 || acked < tried*9/10 {
+		f.violate(last, "only %d of the last deadline's %d stores were acknowledged: %s: %s", acked, tried, refusal.Code, refusal.Error)
+	}
+}
