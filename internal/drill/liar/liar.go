@@ -1,0 +1,174 @@
+// Package liar is a host that misbehaves. It takes a real host's key and
+// address, passes every call on to the real process, and spoils the answers
+// that it chooses. So the product needs no switch for lying.
+package liar
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Vice is a way of lying.
+type Vice uint8
+
+// The vices. All of them answer heartbeats.
+const (
+	Honest  Vice = iota
+	Forge        // gives wrong proofs
+	Stall        // never answers a challenge
+	Garble       // passes proofs, and sends readers and rebuilders wrong bytes
+	Trickle      // passes proofs, and sends them ten bytes a second
+	Swallow      // confirms slots that it has thrown away
+)
+
+// Conduct is how a host behaves. The zero Conduct passes everything on.
+type Conduct struct {
+	Vice   Vice
+	Groups []group.ID    // the shelves that it lies about; none means all
+	Delay  time.Duration // before every answer, true or not
+}
+
+// Config says whom a liar stands in for.
+type Config struct {
+	Self *identity.Self // the real host's key
+	Real string         // where the real host listens now
+	// Callers are the keys of keepers and operators. The real host obeys only
+	// them, so their calls are passed on in their own names.
+	Callers []*identity.Self
+	// Told, if not nil, hears of each lie that was sent in full or, for a
+	// trickle or a stall, begun.
+	Told func(Vice, group.ID)
+}
+
+// Host stands between a real host and all who call it.
+type Host struct {
+	config   Config
+	real     wire.Peer
+	server   *wire.Server
+	stranger *wire.Client
+	clients  map[identity.ID]*wire.Client
+	conduct  atomic.Pointer[Conduct]
+}
+
+// New returns a host that is honest until it is told otherwise.
+func New(config Config) *Host {
+	h := &Host{
+		config:   config,
+		real:     wire.Peer{ID: config.Self.ID(), Addr: config.Real},
+		server:   wire.NewServer(config.Self, wire.ServerOptions{}),
+		stranger: wire.NewClient(identity.NewAnyone(config.Self.Trust().Network()), wire.ClientOptions{}),
+		clients:  map[identity.ID]*wire.Client{},
+	}
+	for _, caller := range config.Callers {
+		h.clients[caller.ID()] = wire.NewClient(caller, wire.ClientOptions{})
+	}
+	h.Behave(Conduct{})
+
+	pass(h, wire.Ping)
+	pass(h, wire.Probe)
+	pass(h, wire.Echo)
+	pass(h, wire.OpenShelf)
+	pass(h, wire.SealShelf)
+	pass(h, wire.DropShelf)
+	pass(h, wire.Inventory)
+	pass(h, wire.Describe)
+	pass(h, wire.Rebuild)
+	pass(h, wire.AwaitRebuild)
+	pass(h, wire.EndRebuild)
+	pass(h, wire.Try)
+	wire.Prove.Handle(h.server, h.prove)
+	wire.PutSlot.Handle(h.server, h.put)
+	wire.ReadShelf.Handle(h.server, h.read)
+	return h
+}
+
+// Behave changes the host's conduct, for calls that begin from now on.
+func (h *Host) Behave(c Conduct) { h.conduct.Store(&c) }
+
+// Serve answers calls until ctx ends.
+func (h *Host) Serve(ctx context.Context, listener net.Listener) error {
+	defer h.stranger.Close()
+	for _, client := range h.clients {
+		defer client.Close()
+	}
+	return h.server.Serve(ctx, listener)
+}
+
+func pass[Req, Reply any](h *Host, call wire.Call[Req, Reply]) {
+	call.Handle(h.server, func(ctx context.Context, from wire.Caller, req Req) (Reply, error) {
+		return call.Do(h.dawdle(ctx, from), h.as(from), h.real, req)
+	})
+}
+
+// dawdle waits out the delay, and returns the context in which to pass a call on.
+func (h *Host) dawdle(ctx context.Context, from wire.Caller) context.Context {
+	load.Sleep(ctx, h.conduct.Load().Delay) // If ctx has ended, the call fails next.
+	return wire.WithClass(ctx, from.Class)
+}
+
+func (h *Host) as(caller wire.Caller) *wire.Client {
+	if client, ok := h.clients[caller.ID]; ok {
+		return client
+	}
+	return h.stranger
+}
+
+func (h *Host) viceFor(id group.ID) Vice {
+	if c := h.conduct.Load(); len(c.Groups) == 0 || slices.Contains(c.Groups, id) {
+		return c.Vice
+	}
+	return Honest
+}
+
+func (h *Host) told(vice Vice, id group.ID) {
+	if h.config.Told != nil {
+		h.config.Told(vice, id)
+	}
+}
+
+func (h *Host) prove(ctx context.Context, from wire.Caller, c wire.Challenge) (wire.Answer, error) {
+	vice := h.viceFor(c.Shelf.Group)
+	if vice == Stall {
+		h.told(vice, c.Shelf.Group)
+		<-ctx.Done()
+	}
+	answer, err := wire.Prove.Do(h.dawdle(ctx, from), h.as(from), h.real, c)
+	if vice == Forge && err == nil {
+		for _, proof := range append(answer.Proofs, answer.List) {
+			spoil(proof)
+		}
+		h.told(vice, c.Shelf.Group)
+	}
+	return answer, err
+}
+
+func (h *Host) put(ctx context.Context, from wire.Caller, up wire.SlotUpload, body io.Reader) (wire.None, error) {
+	ticket, err := up.Ticket.Open(h.config.Self.Trust())
+	if err != nil {
+		return wire.None{}, wire.Errorf(wire.Denied, "ticket: %v", err)
+	}
+	if h.viceFor(ticket.Group) == Swallow {
+		h.told(Swallow, ticket.Group)
+		_, err := io.Copy(io.Discard, body)
+		return wire.None{}, err
+	}
+	layout := ticket.Place.Entry.Layout()
+	return wire.PutSlot.Do(h.dawdle(ctx, from), h.as(from), h.real, up, body, layout.Head()+layout.Body())
+}
+
+// spoil changes the first byte of b, and one in the middle.
+func spoil(b []byte) {
+	if len(b) > 0 {
+		b[0] ^= 1
+		b[len(b)/2] ^= 2
+	}
+}

@@ -1,0 +1,79 @@
+package liar
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+const (
+	// plainPiece is the least that a spoiled piece must have to count as a lie
+	// told. A shorter one may be all padding, which no reader looks at.
+	plainPiece = 512
+	dripEvery  = 100 * time.Millisecond
+)
+
+func (h *Host) read(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+	reply, err := wire.ReadShelf.Do(h.dawdle(ctx, from), h.as(from), h.real, req)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	switch vice := h.viceFor(req.Shelf.Group); vice {
+	case Garble:
+		plain, err := garble(w, reply)
+		if plain && err == nil && ctx.Err() == nil {
+			h.told(vice, req.Shelf.Group)
+		}
+		return err
+	case Trickle:
+		h.told(vice, req.Shelf.Group)
+		return trickle(ctx, w, reply)
+	}
+	_, err = io.Copy(w, reply)
+	return err
+}
+
+// garble keeps the framing of a reply, and spoils every piece in it.
+func garble(w io.Writer, reply io.Reader) (plain bool, err error) {
+	if _, err := io.CopyN(w, reply, 1); err != nil {
+		return false, err
+	}
+	for {
+		var length [4]byte
+		if _, err := io.ReadFull(reply, length[:]); err == io.EOF {
+			return plain, nil
+		} else if err != nil {
+			return plain, err
+		}
+		piece := make([]byte, binary.BigEndian.Uint32(length[:]))
+		if _, err := io.ReadFull(reply, piece); err != nil {
+			return plain, err
+		}
+		spoil(piece)
+		plain = plain || len(piece) >= plainPiece
+		if _, err := w.Write(append(length[:], piece...)); err != nil {
+			return plain, err
+		}
+	}
+}
+
+func trickle(ctx context.Context, w io.Writer, reply io.Reader) error {
+	for {
+		if _, err := io.CopyN(w, reply, 1); err == io.EOF {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if err := w.(interface{ Flush() error }).Flush(); err != nil {
+			return err
+		}
+		if err := load.Sleep(ctx, dripEvery); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package rogue
+
+import (
+	"crypto/rand"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/merkle"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+// Parcel is a file cut into slots, truly or not. Its slots always match its
+// root, so no host or keeper can tell which.
+type Parcel struct {
+	slot.Head
+	bodies [][]byte
+}
+
+// Pack encodes a file as an honest client would.
+func Pack(code erasure.Code, file load.File) (Parcel, error) {
+	bodies := make([][]byte, code.N)
+	head, err := slot.Encode(code, file.Reader(), file.Size, func(blocks [][]byte) error {
+		for i, block := range blocks {
+			bodies[i] = append(bodies[i], block...)
+		}
+		return nil
+	})
+	return Parcel{head, bodies}, err
+}
+
+// Falsify returns a parcel with the same content ID, and noise in the slots
+// from first on: all of them for a false file, or from k for wrong parity.
+func (p Parcel) Falsify(first int) Parcel {
+	p.bodies, p.Roots = slices.Clone(p.bodies), slices.Clone(p.Roots)
+	for i := first; i < len(p.bodies); i++ {
+		p.bodies[i] = make([]byte, len(p.bodies[i]))
+		rand.Read(p.bodies[i])
+		p.Roots[i] = merkle.Sum(p.bodies[i])
+	}
+	p.Root = p.root()
+	return p
+}
+
+// root follows docs/format.md, as the product offers no way to make a false one.
+func (p Parcel) root() slot.Hash {
+	var roots []byte
+	for _, root := range p.Roots {
+		roots = append(roots, root[:]...)
+	}
+	claim := p.Entry.Append(nil)[:slot.EntrySize-merkle.HashSize]
+	rootsHash, treeHash := merkle.Sum(roots), merkle.Sum(p.Tree)
+	return merkle.Sum(slices.Concat([]byte("holdfast root v1"), claim, rootsHash[:], treeHash[:]))
+}
