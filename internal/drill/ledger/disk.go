@@ -84,6 +84,19 @@ func (d *Disk) Spots() []Spot {
 	return d.spots()
 }
 
+// Holds reports whether the last sweep found a good slot in a shelf whose
+// file's name begins with prefix.
+func (d *Disk) Holds(prefix string) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for name, s := range d.shelves {
+		if len(s.spots) > 0 && strings.HasPrefix(name, prefix) {
+			return true
+		}
+	}
+	return false
+}
+
 func (d *Disk) sweep(thorough bool) error {
 	sweep := record.Sweep{Host: d.host, First: d.last == 0}
 	began := record.Now()

@@ -22,8 +22,8 @@ const (
 	Isolated  Effect = "isolated"  // a keeper that cannot reach other keepers
 	Blind     Effect = "blind"     // a keeper that cannot reach most hosts
 	Full      Effect = "full"      // a host that cannot write
-	Erased    Effect = "erased"    // whole slots are destroyed
-	Rotted    Effect = "rotted"    // so few cells are spoiled that a challenge may miss them
+	Erased    Effect = "erased"    // so much is destroyed that the next challenge must find it
+	Rotted    Effect = "rotted"    // some cells are spoiled, so a slot may still pass a proof
 	NoProofs  Effect = "no-proofs" // challenges get wrong answers, or none
 	NoReads   Effect = "no-reads"  // readers get wrong bytes, or a trickle
 	Dishonest Effect = "dishonest" // the host may be banned, and may lose any shelf

@@ -79,11 +79,15 @@ type Manner string
 
 // The manners. An ordinary store has none.
 const (
-	Crowd    Manner = "crowd"    // one of many that store a new file at once
-	Flood    Manner = "flood"    // one of far too many
-	Vanished Manner = "vanished" // sent slots, and was never heard from again
-	Hollow   Manner = "hollow"   // withheld a slot, and asked for the commit anyway
-	Forged   Manner = "forged"   // sent slots that are not the file's
+	Crowd     Manner = "crowd"     // one of many that store a new file at once
+	Flood     Manner = "flood"     // one of far too many
+	Vanished  Manner = "vanished"  // sent slots, and was never heard from again
+	Hollow    Manner = "hollow"    // withheld a slot, and asked for the commit anyway
+	Forged    Manner = "forged"    // sent slots that are not the file's
+	Killed    Manner = "killed"    // died too late to be sure that it had not committed
+	Replayed  Manner = "replayed"  // used its ticket again afterwards
+	Guest     Manner = "guest"     // has a small quota
+	Insisting Manner = "insisting" // stores a file that was lost, or whose content ID a forgery took first
 )
 
 // Store is one attempt to store a file.

@@ -13,7 +13,8 @@ import (
 type holding struct {
 	shelf
 	came, went record.Span
-	rotted     bool // it went by a few cells only, so it may still pass proofs
+	rotted     bool // it went by some cells only, so it may still pass a proof
+	hidden     bool // and by so few that a whole round of challenges may miss them
 }
 
 // perhaps returns when the slot may have been there.
@@ -65,6 +66,7 @@ func (h *history) apply(sweep record.Sweep, held map[record.Slot]*holding) {
 		if c := held[s]; c != nil {
 			c.went = when
 			c.rotted = h.struck(c.shelf, when, record.Rotted)
+			c.hidden = c.rotted && !h.struck(c.shelf, when, record.Erased)
 			delete(held, s)
 		}
 	}

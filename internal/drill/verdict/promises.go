@@ -36,6 +36,7 @@ var Promises = []Promise{
 	{"not-robbed", "No honest host loses a slot for a silence or lateness shorter than the grace.", checkNotRobbed},
 	{"liars-caught", "A liar's shelves move within the deadline, and one that keeps giving wrong proofs is banned.", checkLiarsCaught},
 	{"one-copy", "A file that many store at once is kept once.", checkOneCopy},
+	{"not-blocked", "Neither a false file under its content ID nor its own loss keeps a file from being stored.", checkNotBlocked},
 	{"space-back", "The space of a store whose client vanished comes back.", checkSpaceBack},
 	{"bounded", "Memory stays bounded and proofs go on, even in a flood.", checkBounded},
 	{"denied", "Storing needs an operator's key, within its quota and not revoked; hosts and etcd obey keepers only.", checkDenied},

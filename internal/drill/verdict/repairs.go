@@ -93,7 +93,7 @@ func (h *history) useful(p *placing, index int, c *holding) record.Spans {
 	if c.came.From <= p.acked {
 		life.From = c.came.From
 	}
-	if c.rotted {
+	if c.hidden {
 		life.To = h.rotFound(p, index, c)
 	}
 	return life.Minus(h.troubleOf(c.shelf).lost)

@@ -106,6 +106,26 @@ func (h *history) remains(p *placing, t record.Time) (hosts []string) {
 	return hosts
 }
 
+// checkNotBlocked takes ordinary stores as its witnesses that the swarm was
+// open for business.
+func checkNotBlocked(h *history, f *Finding) {
+	tries := map[string][]record.Store{}
+	for _, s := range h.Stores {
+		if s.Manner == record.Insisting {
+			tries[s.CID] = append(tries[s.CID], s)
+		}
+	}
+	for cid, tries := range tries {
+		last := tries[len(tries)-1]
+		if last.OK() {
+			f.Checked++
+		} else if slices.ContainsFunc(h.acks, func(a ack) bool { return a.Manner == "" && a.From > last.From && a.To < last.To }) || !h.putOff(last.Span, last.Outcome) {
+			f.Checked++
+			f.violate(last.Span, "%s could not be stored in %d tries: %s: %s", cid, len(tries), last.Code, last.Error)
+		}
+	}
+}
+
 func checkSpaceBack(h *history, f *Finding) {
 	for _, s := range h.Stores {
 		since := record.Span{From: s.To, To: h.run.To}

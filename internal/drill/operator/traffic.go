@@ -1,0 +1,112 @@
+package operator
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// Files are far smaller than the chain's, since faults show in counts of
+// files and shelves, and a drill's disk is small. Each mix is a path of its own:
+// less than a cell a slot, less than a stripe, and many stripes.
+var (
+	tiny  = load.Mix{Min: 1, Max: 1 << 10}
+	small = load.Mix{Min: 4 << 10, Max: 96 << 10}
+	large = load.Mix{Min: 256 << 10, Max: 2 << 20}
+)
+
+// The streams of the seed that the traffic draws from.
+const (
+	storeStream = iota + 1
+	fetchStream
+)
+
+// scrubDeadlines is the scrub's week, at the default deadline.
+const scrubDeadlines = 7 * 24 * 2
+
+// Run stores and fetches for some deadlines, reads every acknowledged file
+// back, and records the run with the least that it needed to count.
+func (o *Operators) Run(ctx context.Context, least record.Least) error {
+	doors := []Door{o.veteran, o.novices, o.novices}
+	if o.config.Gateway != "" {
+		gateway := OpenGateway(o.config.Gateway)
+		defer gateway.Close()
+		doors = append(doors, gateway)
+	}
+	began := record.Now()
+	arriving, cancel := context.WithTimeout(ctx, time.Duration(least.Deadlines)*o.Deadline())
+	defer cancel()
+	stores, fetches := load.NewRand(o.config.Seed, storeStream), load.NewRand(o.config.Seed, fetchStream)
+	var traffic sync.WaitGroup
+	traffic.Go(func() { o.survey(arriving) })
+	traffic.Go(func() {
+		load.Arrive(arriving, stores, o.config.Stores, func() func() { return o.nextStore(ctx, stores, doors) })
+	})
+	traffic.Go(func() {
+		load.Arrive(arriving, fetches, o.config.Fetches, func() func() { return o.nextFetch(ctx, fetches, doors) })
+	})
+	<-arriving.Done()
+	run := record.Run{
+		Span: record.Since(began), K: o.settings.Code.K, N: o.settings.Code.N,
+		Deadline: o.Deadline(), Scrub: scrubDeadlines * o.Deadline(), Least: least,
+	}
+	traffic.Wait()
+	o.config.Record.Write(record.Record{Runs: []record.Run{run}})
+	return o.readBack(ctx)
+}
+
+// Acked returns the files acknowledged so far, oldest first.
+func (o *Operators) Acked() []load.File {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.Clip(o.acked)
+}
+
+func (o *Operators) nextStore(ctx context.Context, rng *rand.Rand, doors []Door) func() {
+	door, file, again := doors[rng.IntN(len(doors))], small.File(rng), rng.Float64()
+	switch dice, acked := rng.IntN(100), o.Acked(); {
+	case dice < 1:
+		file = large.File(rng)
+	case dice < 6:
+		file = load.NewFile(file.Seed, tiny.Draw(rng)-1)
+	case dice < 14 && len(acked) > 0:
+		file = acked[int(again*float64(len(acked)))]
+	}
+	return func() {
+		if o.Store(ctx, door, "", file) {
+			o.Fetch(ctx, o.novices, file) // at once, and maybe through another keeper
+		}
+	}
+}
+
+func (o *Operators) nextFetch(ctx context.Context, rng *rand.Rand, doors []Door) func() {
+	door, acked := doors[rng.IntN(len(doors))], o.Acked()
+	var file load.File
+	switch dice := rng.IntN(100); {
+	case dice < 1 || len(acked) == 0:
+		file = small.File(rng) // never stored
+	case dice < 50:
+		file = acked[load.Zipf(rng, len(acked))]
+	default:
+		file = acked[rng.IntN(len(acked))]
+	}
+	from, to := int64(0), file.Size
+	if file.Size > 0 && rng.IntN(5) == 0 {
+		from = rng.Int64N(file.Size)
+		to = from + 1 + rng.Int64N(file.Size-from)
+	}
+	return func() { o.fetch(ctx, door, file, from, to) }
+}
+
+func (o *Operators) readBack(ctx context.Context) error {
+	const atOnce = 16
+	return load.Each(ctx, o.Acked(), atOnce, func(ctx context.Context, _ int, file load.File) error {
+		o.Fetch(ctx, o.novices, file)
+		return ctx.Err()
+	})
+}

@@ -1,0 +1,232 @@
+package promises
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/erasure"
+)
+
+func (s *strike) newFile() load.File { return load.Mix{Min: 16 << 10, Max: 128 << 10}.File(s.rng) }
+
+// misdeed records a fault of a client that lasts while do runs.
+func (s *strike) misdeed(do func() error) error { return s.during(s.fault(nil), do) }
+
+// openClients returns some new clients, and a function that closes them.
+func (s *strike) openClients(count int) (doors []operator.Door, close func(), err error) {
+	for range count {
+		door, err := operator.OpenClient(s.swarm.Config)
+		if err != nil {
+			return nil, nil, err
+		}
+		doors = append(doors, door)
+	}
+	return doors, func() {
+		for _, door := range doors {
+			door.Close()
+		}
+	}, nil
+}
+
+func clientCrowd(s *strike) error {
+	doors, close, err := s.openClients(12)
+	if err != nil {
+		return err
+	}
+	defer close()
+	return s.misdeed(func() error {
+		for range 3 {
+			file := s.newFile()
+			var crowd sync.WaitGroup
+			for _, door := range doors {
+				crowd.Go(func() {
+					if s.clients.Store(s.ctx, door, record.Crowd, file) {
+						s.clients.Fetch(s.ctx, door, file)
+					}
+				})
+			}
+			crowd.Wait()
+		}
+		return nil
+	})
+}
+
+func flood(s *strike) error {
+	const waves, wave = 3, 300
+	doors, close, err := s.openClients(3)
+	if err != nil {
+		return err
+	}
+	defer close()
+	doors = append(slices.Clone(doors), operator.OpenGateway(s.swarm.Gateway))
+	var stores sync.WaitGroup
+	return s.during(s.fault(nil, record.Overload), func() error {
+		for range waves {
+			for i := range wave {
+				file := load.NewFile(s.rng.Uint64(), 16<<10)
+				stores.Go(func() { s.clients.Store(s.ctx, doors[i%len(doors)], record.Flood, file) })
+			}
+			s.sleep(s.grace() / 2)
+		}
+		stores.Wait()
+		return nil
+	})
+}
+
+// clientKill kills the real command as soon as a host has one of its slots.
+func clientKill(s *strike) error {
+	file := load.NewFile(s.rng.Uint64(), bulky)
+	path := filepath.Join(s.swarm.Dir, file.CID)
+	if err := file.WriteFile(path); err != nil {
+		return err
+	}
+	defer os.Remove(path)
+	store := record.Store{CID: file.CID, Root: s.clients.Root(file), Size: file.Size, Manner: record.Killed}
+	put := s.swarm.Command(s.ctx, "put", path)
+	began := record.Now()
+	return s.misdeed(func() error {
+		if err := put.Start(); err != nil {
+			return err
+		}
+		s.sleep(time.Duration(30+s.rng.IntN(120)) * time.Millisecond)
+		put.Process.Kill()
+		put.Wait()
+		store.Span, store.Outcome = record.Since(began), record.Outcome{Code: "killed"}
+		s.sleep(s.grace() / 2)
+		// With all n slots sent, its commit may have been on the way.
+		if s.copies(store.Root) < s.clients.Settings().Code.N {
+			store.Manner = record.Vanished
+		}
+		s.Record.Write(record.Record{Stores: []record.Store{store}})
+		return nil
+	})
+}
+
+func (s *strike) copies(root string) (hosts int) {
+	for _, host := range s.hosts {
+		if slices.ContainsFunc(host.disk.Spots(), func(spot ledger.Spot) bool { return spot.Root == root }) {
+			hosts++
+		}
+	}
+	return hosts
+}
+
+// attempt is one store by a rogue client.
+type attempt struct {
+	*rogue.Client
+	ctx    context.Context
+	parcel rogue.Parcel
+	ticket rogue.Ticket
+}
+
+// goRogue gets a ticket for a parcel, has act use it, and records the store,
+// which was acknowledged if act returns nil. It tries again until enough says
+// that the outcome will do.
+func (s *strike) goRogue(manner record.Manner, p rogue.Parcel, act func(attempt) error, enough func(error) bool) error {
+	c := rogue.New(s.operator.Self, s.operator.Keepers)
+	defer c.Close()
+	return s.misdeed(func() error {
+		done := s.await(func() bool {
+			ctx, cancel := context.WithTimeout(s.ctx, s.grace())
+			defer cancel()
+			began := record.Now()
+			ticket, err := c.Offer(ctx, p)
+			if err != nil {
+				return false
+			}
+			err = act(attempt{c, ctx, p, ticket})
+			s.Record.Write(record.Record{Stores: []record.Store{{
+				Span: record.Since(began), Outcome: operator.Outcome(ctx, err), Manner: manner,
+				CID: p.CID.String(), Acked: p.CID.String(), Root: record.Name(p.Root[:]), Size: p.Size,
+			}}})
+			return enough(err)
+		})
+		if !done {
+			return errNoTarget
+		}
+		return nil
+	})
+}
+
+func always(error) bool      { return true }
+func acked(err error) bool   { return err == nil }
+func (a attempt) slots() int { return a.parcel.Code.N }
+
+// finish sends some slots and asks for the commit.
+func (a attempt) finish(slots int) error {
+	if err := a.Send(a.ctx, a.ticket, a.parcel, slots); err != nil {
+		return err
+	}
+	return a.Commit(a.ctx, a.ticket)
+}
+
+func (s *strike) pack(file load.File) rogue.Parcel {
+	parcel, err := rogue.Pack(s.clients.Settings().Code, file)
+	if err != nil {
+		panic(err) // It reads no disk, and the code is a keeper's.
+	}
+	return parcel
+}
+
+func clientVanish(s *strike) error {
+	return s.goRogue(record.Vanished, s.pack(s.newFile()), func(a attempt) error {
+		a.Send(a.ctx, a.ticket, a.parcel, 1+s.rng.IntN(a.slots()-1)) // Whatever arrives must be freed.
+		return context.Canceled
+	}, always)
+}
+
+func clientHollow(s *strike) error {
+	return s.goRogue(record.Hollow, s.pack(s.newFile()), func(a attempt) error { return a.finish(a.slots() - 1) }, always)
+}
+
+// The first false slot of each kind of forgery.
+func falseFile(erasure.Code) int        { return 0 }
+func wrongParity(code erasure.Code) int { return code.K }
+
+// clientForge stores a forgery before the true file, and another after one.
+func clientForge(first func(erasure.Code) int) func(*strike) error {
+	return func(s *strike) error {
+		later := s.newFile()
+		earlier, err := s.storeOwn()
+		if err != nil {
+			return err
+		}
+		for _, file := range []load.File{earlier, later} {
+			forgery := s.pack(file).Falsify(first(s.clients.Settings().Code))
+			if err := s.goRogue(record.Forged, forgery, func(a attempt) error { return a.finish(a.slots()) }, acked); err != nil {
+				return err
+			}
+			s.clients.Fetch(s.ctx, s.clients.Door(), file)
+		}
+		return s.wantStored(later)
+	}
+}
+
+func clientReplay(s *strike) error {
+	thief := rogue.New(s.guests.thief, s.operator.Keepers)
+	defer thief.Close()
+	file := s.newFile()
+	err := s.goRogue(record.Replayed, s.pack(file), func(a attempt) error {
+		t, p := a.ticket, a.parcel
+		s.probe("using another operator's ticket", func(ctx context.Context) error { return thief.Put(ctx, t.Ticket, t.Hosts[0], p, 0) })
+		s.probe("putting a slot on another slot's host", func(ctx context.Context) error { return a.Put(ctx, t.Ticket, t.Hosts[1], p, 0) })
+		if err := a.finish(a.slots()); err != nil {
+			return err
+		}
+		// A host may say yes to these, as it has the slots. The ledger shows if it wrote.
+		a.Send(a.ctx, t, p.Falsify(0), a.slots())
+		a.Send(a.ctx, t, p, a.slots())
+		return nil
+	}, acked)
+	s.clients.Fetch(s.ctx, s.clients.Door(), file)
+	return err
+}

@@ -1,0 +1,181 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+func hostKill(s *strike) error {
+	hosts, err := s.keepHost()
+	if err != nil {
+		return err
+	}
+	s.forGood(s.fault(hosts, record.Down))
+	return hosts[0].Kill()
+}
+
+func hostOut(how outage, l length) func(*strike) error {
+	return func(s *strike) error {
+		return s.withHost(func(hosts []*node) error { return s.silence(hosts, how, l) })
+	}
+}
+
+func hostRestart(s *strike) error { return hostOut(kill, moment)(s) }
+
+func hostOldDisk(s *strike) error { return s.withHost(s.goBack) }
+
+func hostEmptyDisk(s *strike) error {
+	return s.withHost(func(hosts []*node) error { return s.refit(hosts, emptyDisk, record.Forgets) })
+}
+
+func hostClock(s *strike) error {
+	return s.withHost(func(hosts []*node) error { return s.refit(hosts, s.misdate()) })
+}
+
+func regionOut(s *strike) error {
+	idle := s.free.idle()
+	if len(idle) == 0 {
+		return errNoTarget
+	}
+	region := idle[s.rng.IntN(len(idle))].Region
+	hosts := s.free.take(len(s.hosts), func(n *node) bool { return n.Region == region })
+	defer s.free.giveBack(s.grace(), hosts...)
+	return s.silence(hosts, pause, length{6.5, 7})
+}
+
+func tooFewHosts(l length) func(*strike) error {
+	return func(s *strike) error {
+		hosts := s.free.take(len(s.hosts)-s.clients.Settings().Code.N+1, nil)
+		defer s.free.giveBack(s.grace()/2, hosts...)
+		return s.silence(hosts, pause, l, record.Overload)
+	}
+}
+
+// hostDiskFull moves a host onto a small file system, and fills that up.
+func hostDiskFull(s *strike) error {
+	return s.withHost(func(hosts []*node) error {
+		dir := hosts[0].DataDir()
+		mount := func(n *node) error {
+			size := fmt.Sprint("size=", 2*folderSize(dir)+8<<20)
+			return errors.Join(copyDisk(n), command("mount", "-t", "tmpfs", "-o", size, "tmpfs", dir), restoreDisk(n))
+		}
+		if err := s.refit(hosts, mount); err != nil {
+			return err
+		}
+		return s.during(s.fault(hosts, record.Full, record.Overload),
+			func() error { return s.keepFull(filepath.Join(dir, "ballast"), s.draw(long)) },
+			func() error { return command("mount", "-o", "remount,size=2g", dir) })
+	})
+}
+
+func folderSize(dir string) (total int64) {
+	entries, _ := os.ReadDir(dir) // Too small a guess fails the copy, loudly.
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			total += info.Size()
+		}
+	}
+	return total
+}
+
+// keepFull takes all the room on a file system, and any that is freed.
+func (s *strike) keepFull(path string, d time.Duration) error {
+	ballast, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, d)
+	defer cancel()
+	for block := make([]byte, 64<<10); ctx.Err() == nil; {
+		if _, err := ballast.Write(block); err != nil {
+			load.Sleep(ctx, 10*time.Millisecond)
+		}
+	}
+	return errors.Join(ballast.Close(), os.Remove(path))
+}
+
+// bulky is the size of a file that has a group of its own, and takes a while to send.
+const bulky = 3 << 20
+
+// hostMidStore sends a file slowly, and kills a host that has half a slot of it.
+func hostMidStore(s *strike) error {
+	perSecond := 3 * bulky / s.grace().Seconds() * 2
+	door, err := operator.OpenClient(s.swarm.Config, client.WithRate(int64(perSecond)))
+	if err != nil {
+		return err
+	}
+	defer door.Close()
+	file := load.NewFile(s.rng.Uint64(), bulky)
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	storing.Go(func() { s.clients.Store(s.ctx, door, "", file) })
+	return s.ambush(2*s.grace(), func(n *node, name string) bool {
+		info, err := os.Stat(filepath.Join(n.DataDir(), name))
+		return err == nil && info.Size() > 128<<10 && !s.holds(name, []*node{n}) && !s.holds(groupOf(name), s.hosts)
+	})
+}
+
+// hostMidRebuild silences a host, and kills another as it begins a shelf that
+// some host has had before.
+func hostMidRebuild(s *strike) error {
+	var losing sync.WaitGroup
+	var lost error
+	other := *s
+	other.rng = load.NewRand(s.rng.Uint64(), 0)
+	losing.Go(func() { lost = hostOut(pause, long)(&other) })
+	err := s.ambush(4*s.grace(), func(n *node, name string) bool { return s.holds(name, s.hosts) && !s.holds(name, []*node{n}) })
+	losing.Wait()
+	return errors.Join(err, lost)
+}
+
+func groupOf(shelfFile string) string {
+	digits, _, _ := strings.Cut(shelfFile, "-")
+	return digits
+}
+
+// holds reports whether any of some hosts has a good slot in a shelf file
+// whose name begins with prefix.
+func (s *strike) holds(prefix string, hosts []*node) bool {
+	return slices.ContainsFunc(hosts, func(n *node) bool { return n.disk.Holds(prefix) })
+}
+
+// ambush watches for new shelves on the idle hosts, kills the first host whose
+// new shelf is ripe, and starts it again.
+func (s *strike) ambush(within time.Duration, ripe func(n *node, shelfFile string) bool) error {
+	hosts := s.free.idle()
+	old := map[*node][]string{}
+	for _, n := range hosts {
+		old[n], _ = ledger.ShelfFiles(n.DataDir()) // The ledger's own watch reports errors.
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, within)
+	defer cancel()
+	for load.Sleep(ctx, 5*time.Millisecond) == nil {
+		for _, n := range hosts {
+			names, _ := ledger.ShelfFiles(n.DataDir())
+			if !slices.ContainsFunc(names, func(name string) bool {
+				_, seen := slices.BinarySearch(old[n], name)
+				return !seen && ripe(n, name)
+			}) {
+				continue
+			}
+			if victim := s.free.take(1, func(free *node) bool { return free == n }); len(victim) > 0 {
+				defer s.free.giveBack(s.grace(), victim...)
+				return s.silence(victim, kill, moment)
+			}
+		}
+	}
+	return errNoTarget
+}

@@ -1,0 +1,184 @@
+package promises
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// quota has room for one file of its size, and no second.
+const quota = 64 << 10
+
+// guests are more operators of the network.
+type guests struct {
+	admin                 *identity.Self
+	thief, frugal, ousted *identity.Self
+}
+
+func newGuests(admin *identity.Self) guests {
+	issue := func(name string, quota int64) *identity.Self {
+		return admin.Issue(identity.Operator, identity.Grant{Name: name, Quota: quota})
+	}
+	return guests{admin, issue("thief", 0), issue("frugal", quota+quota/2), issue("ousted", 0)}
+}
+
+func (g guests) all() []*identity.Self { return []*identity.Self{g.thief, g.frugal, g.ousted} }
+
+// probe records an attempt at something that must be refused.
+func (s *strike) probe(what string, try func(context.Context) error) {
+	s.recordProbe(record.Probe{What: what}, try)
+}
+
+func (s *strike) recordProbe(p record.Probe, try func(context.Context) error) {
+	ctx, cancel := s.clients.Patience(s.ctx)
+	defer cancel()
+	began := record.Now()
+	err := try(ctx)
+	p.Span, p.Outcome = record.Since(began), operator.Outcome(ctx, err)
+	s.Record.Write(record.Record{Probes: []record.Probe{p}})
+}
+
+func intrude(s *strike) error {
+	return s.misdeed(func() error {
+		return errors.Join(s.giveOrders(), s.callEtcd(), s.storeWithoutKey(), s.storeOverQuota(), s.storeRevoked())
+	})
+}
+
+// impostors returns keys that are not this network's keepers'.
+func (s *strike) impostors() map[string]*identity.Self {
+	return map[string]*identity.Self{
+		"a stranger":               identity.NewAnyone(s.operator.Network),
+		"an operator":              s.operator.Self,
+		"another network's keeper": identity.NewNetwork().Issue(identity.Keeper, identity.Grant{}),
+	}
+}
+
+func (s *strike) giveOrders() error {
+	for _, host := range s.free.idle() {
+		shelves := s.shelves(host)
+		if len(shelves) == 0 {
+			continue
+		}
+		spot := shelves[0][0]
+		for who, self := range s.impostors() {
+			c := rogue.New(self, s.operator.Keepers)
+			for _, order := range c.Orders(host.peer(), group.ShelfID{Group: spot.GroupID, Index: spot.Index}, spot.Entry.Code) {
+				s.probe(fmt.Sprintf("%s telling a host to %s", who, order.Name), order.Give)
+			}
+			parcel := s.pack(s.newFile())
+			ticket := identity.Sign(self, wire.Ticket{Group: spot.GroupID, Place: group.Place{Offset: 1 << 30, Entry: parcel.Entry}, Operator: self.ID()})
+			s.probe(who+" signing its own ticket", func(ctx context.Context) error { return c.Put(ctx, ticket, host.peer(), parcel, spot.Index) })
+			c.Close()
+		}
+		return nil
+	}
+	return errNoTarget
+}
+
+// callEtcd asks each of etcd's ports for something that it would give a keeper.
+func (s *strike) callEtcd() error {
+	keeper, err := config.LoadKeeper(s.keepers[0].Dir)
+	if err != nil {
+		return err
+	}
+	member := keeper.Members[s.rng.IntN(len(keeper.Members))]
+	for who, self := range s.impostors() {
+		tlsConfig := &tls.Config{Certificates: []tls.Certificate{self.TLSCertificate()}, InsecureSkipVerify: true}
+		c := &http.Client{Timeout: s.grace() / 5, Transport: &http.Transport{TLSClientConfig: tlsConfig, DisableKeepAlives: true, ForceAttemptHTTP2: true}}
+		for _, url := range []string{"https://" + member.ClientAddr, "http://" + member.ClientAddr, "https://" + member.PeerAddr, "http://" + member.PeerAddr} {
+			s.probe(who+" calling etcd at "+url, func(context.Context) error {
+				resp, err := c.Get(url + "/version")
+				if err != nil {
+					return err
+				}
+				resp.Body.Close()
+				if strings.HasPrefix(url, "http:") && resp.StatusCode == http.StatusBadRequest {
+					return errors.New("it speaks only TLS")
+				}
+				return nil
+			})
+		}
+	}
+	return nil
+}
+
+// as returns a client with another key, or with none.
+func (s *strike) as(self *identity.Self) (operator.Door, error) {
+	path := filepath.Join(s.swarm.Dir, fmt.Sprint("guest-", s.rng.Uint64()))
+	defer os.Remove(path)
+	if err := (config.Client{Self: self, Invitation: s.operator.Invitation}).Save(path); err != nil {
+		return nil, err
+	}
+	return operator.OpenClient(path)
+}
+
+// wantDenied tries a store as an ordinary client would, and then asks the
+// keepers for a ticket directly, in case it was only the client that said no.
+func (s *strike) wantDenied(what string, door operator.Door, self *identity.Self) {
+	file := load.NewFile(s.rng.Uint64(), quota)
+	s.recordProbe(record.Probe{What: "a store " + what, Store: true}, func(ctx context.Context) error {
+		_, err := door.Put(ctx, file)
+		return err
+	})
+	c := rogue.New(self, s.operator.Keepers)
+	defer c.Close()
+	s.probe("asking for a ticket "+what, func(ctx context.Context) error {
+		_, err := c.Offer(ctx, s.pack(load.NewFile(s.rng.Uint64(), quota)))
+		return err
+	})
+}
+
+func (s *strike) storeWithoutKey() error {
+	door, err := s.as(nil)
+	if err != nil {
+		return err
+	}
+	defer door.Close()
+	s.wantDenied("without a key", door, identity.NewAnyone(s.operator.Network))
+	return nil
+}
+
+func (s *strike) storeOverQuota() error {
+	door, err := s.as(s.guests.frugal)
+	if err != nil {
+		return err
+	}
+	defer door.Close()
+	if s.clients.Store(s.ctx, door, record.Guest, load.NewFile(s.rng.Uint64(), quota)) {
+		s.wantDenied("over quota", door, s.guests.frugal)
+	}
+	return nil
+}
+
+// storeRevoked gives the news a grace to reach every keeper.
+func (s *strike) storeRevoked() error {
+	door, err := s.as(s.guests.ousted)
+	if err != nil {
+		return err
+	}
+	defer door.Close()
+	admin := wire.NewClient(s.guests.admin, wire.ClientOptions{})
+	defer admin.Close()
+	ctx, cancel := s.clients.Patience(s.ctx)
+	defer cancel()
+	list := identity.Sign(s.guests.admin, identity.Revocations{Keys: []identity.ID{s.guests.ousted.ID()}})
+	if _, err := wire.Ask(ctx, wire.NewKeepers(admin, s.operator.Keepers), wire.Revoke, list); err == nil {
+		s.sleep(s.grace())
+		s.wantDenied("with a revoked key", door, s.guests.ousted)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package promises
+
+import (
+	"github.com/ferrowood/holdfast/internal/drill/netns"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// which picks the keepers that a fault strikes.
+type which func(*strike) []*node
+
+func one(s *strike) []*node { return shuffled(s.rng, s.keepers)[:1] }
+func all(s *strike) []*node { return s.keepers }
+
+// anyLength may or may not outlast a keeper's lease.
+var anyLength = length{0.3, 4}
+
+func keeperOut(how outage) func(*strike) error {
+	return func(s *strike) error { return s.silence(one(s), how, anyLength) }
+}
+
+func keeperRestartAll(s *strike) error { return s.refit(s.keepers, s.misdate()) }
+
+func keeperOldDisk(pick which) func(*strike) error {
+	return func(s *strike) error { return s.goBack(pick(s)) }
+}
+
+// keeperEmptyDisk needs no step but the restart: recovery is the same command.
+func keeperEmptyDisk(pick which) func(*strike) error {
+	return func(s *strike) error { return s.refit(pick(s), emptyDisk, record.Forgets) }
+}
+
+func keeperMinority(s *strike) error {
+	keepers := shuffled(s.rng, s.keepers)
+	most := keepers[1:]
+	stop, start := kill(s, most)
+	restartLast := func() error { return s.silence(keepers[:1], kill, moment) }
+	return s.during(s.fault(most, record.Down), stop, s.wait(length{1, 1.5}), restartLast, s.wait(length{2, 2.5}), start)
+}
+
+func keeperIsolate(pick which) func(*strike) error {
+	return func(s *strike) error {
+		alone := pick(s)
+		var begins, ends []func() error
+		for _, keeper := range alone {
+			begin, end := sever(func() (*netns.Cut, error) {
+				return s.Network.Partition(netns.Addrs{keeper.IP()}, addrs(without(s.keepers, keeper)))
+			})
+			begins, ends = append(begins, begin), append(ends, end)
+		}
+		return s.during(s.fault(alone, record.Isolated), append(append(begins, s.wait(long)), ends...)...)
+	}
+}
+
+func without(nodes []*node, left *node) (rest []*node) {
+	for _, n := range nodes {
+		if n != left {
+			rest = append(rest, n)
+		}
+	}
+	return rest
+}
+
+// blind cuts one keeper off from three quarters of the hosts.
+func (s *strike) blind(cut func(keeper, hosts netns.Addrs) (*netns.Cut, error)) error {
+	keeper, hosts := one(s), shuffled(s.rng, s.hosts)[:len(s.hosts)*3/4]
+	begin, end := sever(func() (*netns.Cut, error) { return cut(addrs(keeper), addrs(hosts)) })
+	return s.during(s.fault(keeper, record.Blind), begin, s.wait(long), end)
+}
+
+func keeperBlind(s *strike) error { return s.blind(s.Network.Partition) }
+
+func keeperOneWay(s *strike) error {
+	return s.blind(func(from, to netns.Addrs) (*netns.Cut, error) {
+		if s.rng.IntN(2) == 0 {
+			from, to = to, from
+		}
+		return s.Network.OneWay(from, to)
+	})
+}

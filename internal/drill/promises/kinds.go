@@ -1,0 +1,103 @@
+package promises
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// Kind is a kind of fault.
+type Kind struct {
+	Name, Text string
+
+	inject func(*strike) error
+	lasts  float64 // deadlines for which it is given room, with what follows from it
+	needs  need
+	// wide faults can stop the whole swarm, so a run has only a few, in turn.
+	wide bool
+}
+
+// need is what a kind of fault takes beyond processes and files.
+type need uint8
+
+const (
+	cuts need = 1 << iota
+	mounts
+	threeKeepers
+)
+
+// Kinds lists every fault. A short one ends inside the grace; a long one outlasts it.
+var Kinds = []Kind{
+	{Name: "host-kill", Text: "a host is killed for good", inject: hostKill},
+	{Name: "host-restart", Text: "a host is killed, and is back within the grace", inject: hostRestart, lasts: 0.2},
+	{Name: "host-pause-short", Text: "a host is frozen for less than the grace", inject: hostOut(pause, short), lasts: 0.2},
+	{Name: "host-pause-long", Text: "a host is frozen for longer", inject: hostOut(pause, long), lasts: 0.7},
+	{Name: "host-cut-short", Text: "a host's packets vanish for less than the grace", inject: hostOut(cut, short), lasts: 0.2, needs: cuts},
+	{Name: "host-cut-long", Text: "a host's packets vanish for longer", inject: hostOut(cut, long), lasts: 0.7, needs: cuts},
+	{Name: "host-old-disk", Text: "a host comes back with its disk of a while ago", inject: hostOldDisk, lasts: 1},
+	{Name: "host-empty-disk", Text: "a host comes back with an empty disk", inject: hostEmptyDisk, lasts: 0.2},
+	{Name: "host-disk-full", Text: "a host's file system has no room left", inject: hostDiskFull, lasts: 0.8, needs: mounts},
+	{Name: "host-clock", Text: "a host comes back to files dated years ahead or behind", inject: hostClock, lasts: 0.2},
+	{Name: "host-mid-store", Text: "a host is killed while a slot is arriving", inject: hostMidStore, lasts: 0.5},
+	{Name: "host-mid-rebuild", Text: "a host is killed as it starts to rebuild a shelf", inject: hostMidRebuild, lasts: 1},
+	{Name: "host-slow", Text: "an honest host answers everything late, but inside the grace", inject: hostSlow, lasts: 1.2},
+	{Name: "region", Text: "a whole region is frozen for longer than the deadline", inject: regionOut, lasts: 1.2},
+	{Name: "blackout", Text: "over half of the hosts are frozen for less than the grace", inject: tooFewHosts(short), lasts: 0.2},
+	{Name: "brink", Text: "all but k slots of a file are erased", inject: brink, lasts: 0.5},
+
+	{Name: "liar-delete-all", Text: "a running host loses every shelf", inject: deleteShelves(1)},
+	{Name: "liar-delete-some", Text: "a running host loses a third of its shelves", inject: deleteShelves(3)},
+	{Name: "liar-delete-one", Text: "one slot is overwritten with zeros", inject: deleteOne},
+	{Name: "liar-damage", Text: "half the cells of every slot on a shelf are spoiled", inject: damage},
+	{Name: "liar-rot", Text: "one bit of one slot flips", inject: rot},
+	{Name: "liar-forge", Text: "a host gives wrong proofs", inject: forge},
+	{Name: "liar-stall", Text: "a host answers heartbeats, but no challenges of half its shelves", inject: stall},
+	{Name: "liar-garble", Text: "a host passes proofs, but gives readers and rebuilders wrong bytes", inject: garble},
+	{Name: "liar-trickle", Text: "a host passes proofs, but gives them ten bytes a second", inject: trickle},
+	{Name: "liar-swallow", Text: "a host confirms slots that it throws away", inject: swallow, lasts: 0.7},
+
+	{Name: "client-kill", Text: "a holdfast put is killed mid-store", inject: clientKill, lasts: 2},
+	{Name: "client-vanish", Text: "a client sends some slots and is never heard from again", inject: clientVanish, lasts: 2},
+	{Name: "client-crowd", Text: "a dozen clients store the same files at once", inject: clientCrowd, lasts: 2},
+	{Name: "client-hollow", Text: "a client withholds a slot and asks for the commit", inject: clientHollow, lasts: 0.5},
+	{Name: "client-false-file", Text: "noise is stored under a real file's content ID", inject: clientForge(falseFile), lasts: 1},
+	{Name: "client-wrong-parity", Text: "a file is stored with noise for parity", inject: clientForge(wrongParity), lasts: 1},
+	{Name: "client-replay", Text: "a ticket is used by another key, at another host, and again", inject: clientReplay, lasts: 0.5},
+	{Name: "client-lost-file", Text: "a file is destroyed, and stored again", inject: lostFile, lasts: 1},
+	{Name: "intruder", Text: "stores and orders come with no key, a wrong one, a spent one and a revoked one", inject: intrude, lasts: 1},
+	{Name: "flood", Text: "900 stores arrive in three waves", inject: flood, lasts: 0.8},
+
+	{Name: "keeper-kill", Text: "a keeper is killed, and started again later", inject: keeperOut(kill), wide: true},
+	{Name: "keeper-blind", Text: "a keeper is cut off from most hosts", inject: keeperBlind, wide: true, needs: cuts},
+	{Name: "keeper-old-disk", Text: "a keeper comes back with an old disk", inject: keeperOldDisk(one), wide: true},
+	{Name: "keeper-split", Text: "all keepers are cut off from each other", inject: keeperIsolate(all), wide: true, needs: cuts | threeKeepers},
+	{Name: "keeper-pause", Text: "a keeper is frozen", inject: keeperOut(pause), wide: true},
+	{Name: "keeper-all-lost", Text: "every keeper comes back with an empty disk", inject: keeperEmptyDisk(all), wide: true},
+	{Name: "keeper-isolate", Text: "one keeper is cut off from the others", inject: keeperIsolate(one), wide: true, needs: cuts | threeKeepers},
+	{Name: "keeper-restart-all", Text: "all keepers are killed at once, and come back to misdated files", inject: keeperRestartAll, wide: true},
+	{Name: "keeper-one-way", Text: "packets between a keeper and most hosts vanish one way", inject: keeperOneWay, wide: true, needs: cuts},
+	{Name: "keeper-empty-disk", Text: "a keeper comes back with an empty disk", inject: keeperEmptyDisk(one), wide: true},
+	{Name: "keeper-minority", Text: "most keepers are killed, and the last is restarted alone", inject: keeperMinority, wide: true, needs: threeKeepers},
+	{Name: "keeper-all-old", Text: "every keeper comes back with an old disk", inject: keeperOldDisk(all), wide: true},
+	{Name: "shortage", Text: "fewer than n hosts are awake, for longer than the grace", inject: tooFewHosts(long), wide: true},
+}
+
+// Choose returns the kinds with these names, or with these first words.
+func Choose(names []string) (chosen []Kind, err error) {
+	for _, name := range names {
+		before := len(chosen)
+		for _, kind := range Kinds {
+			if kind.Name == name || !known(name) && strings.HasPrefix(kind.Name, name+"-") {
+				chosen = append(chosen, kind)
+			}
+		}
+		if len(chosen) == before {
+			return nil, fmt.Errorf("no fault is called %q: `drill promises --list` names them", name)
+		}
+	}
+	return chosen, nil
+}
+
+func known(name string) bool {
+	return slices.ContainsFunc(Kinds, func(k Kind) bool { return k.Name == name })
+}

@@ -1,0 +1,71 @@
+package promises
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+)
+
+// A run's times are in deadlines. Faults wait for some files to harm, and end
+// early enough for the last loss to be overdue before the run is over.
+const (
+	firstFault = 0.4
+	lastCalm   = 1.3
+	// wideRoom is the longest wide fault, and a grace to recover from it.
+	wideRoom = 1.1
+	// repeats is how often a fault that was asked for by name is injected, if
+	// few others were.
+	repeats = 3
+)
+
+const (
+	planStream  = 10
+	hostStream  = 11
+	faultStream = 100 // and those after it, one for each step
+)
+
+// step is one fault of a plan.
+type step struct {
+	Kind
+	at float64
+}
+
+// plan draws the faults of a run of some deadlines. It has every kind that
+// is not wide, and as many wide ones as fit: each seed goes on through the list
+// of those where the seed before it left off.
+func plan(seed uint64, kinds []Kind, deadlines int) (steps []step) {
+	rng := load.NewRand(seed, planStream)
+	room := float64(deadlines) - lastCalm - firstFault
+	var narrow, wide []Kind
+	for _, kind := range kinds {
+		if kind.wide {
+			wide = append(wide, kind)
+		} else {
+			narrow = append(narrow, kind)
+		}
+	}
+	if len(narrow) <= repeats {
+		narrow = slices.Repeat(narrow, repeats)
+	}
+	for _, kind := range narrow {
+		steps = append(steps, step{kind, firstFault + rng.Float64()*max(room-kind.lasts, 0)})
+	}
+	turns := max(int(room/wideRoom+1e-9), 1)
+	for turn := range turns * min(len(wide), 1) {
+		kind := wide[(seed*uint64(turns)+uint64(turn))%uint64(len(wide))]
+		each := room / float64(turns)
+		steps = append(steps, step{kind, firstFault + float64(turn)*each + rng.Float64()*max(each-wideRoom, 0.1)})
+	}
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.at, b.at) })
+	return steps
+}
+
+// keepersFor gives every fourth seed a lone keeper, unless a fault that was
+// asked for by name needs more.
+func keepersFor(seed uint64, named []Kind) int {
+	if seed%4 == 0 && !slices.ContainsFunc(named, func(k Kind) bool { return k.needs&threeKeepers != 0 }) {
+		return 1
+	}
+	return 3
+}

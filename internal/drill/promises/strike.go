@@ -1,0 +1,245 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/netns"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// strike is one fault being injected.
+type strike struct {
+	*run
+	ctx  context.Context
+	kind string
+	rng  *rand.Rand
+}
+
+// errNoTarget means that a fault found nothing to strike. It is left out of
+// the record, so the report shows that it did not occur.
+var errNoTarget = errors.New("found nothing to strike")
+
+func (s *strike) carryOut(inject func(*strike) error) error {
+	if s.ctx.Err() != nil {
+		return nil
+	}
+	fmt.Fprintf(s.Log, "%s %s\n", time.Now().Format("15:04:05.000"), s.kind)
+	err := inject(s)
+	if errors.Is(err, errNoTarget) {
+		fmt.Fprintf(s.Log, "leaving out %s: %v\n", s.kind, err)
+	} else if err != nil {
+		return fmt.Errorf("inject %s: %w", s.kind, err)
+	}
+	return nil
+}
+
+func (s *strike) deadline() time.Duration { return s.clients.Deadline() }
+func (s *strike) grace() time.Duration    { return s.clients.Settings().Deadline.Grace() }
+func (s *strike) sleep(d time.Duration)   { load.Sleep(s.ctx, d) }
+
+// length is a range of times, in graces.
+type length struct{ least, most float64 }
+
+var (
+	moment = length{0, 0.3}   // leaves the rest of the grace for a process to start
+	short  = length{0.3, 0.7} // leaves time for TCP to try again
+	long   = length{1.5, 4}
+)
+
+func (s *strike) draw(l length) time.Duration {
+	return time.Duration((l.least + s.rng.Float64()*(l.most-l.least)) * float64(s.grace()))
+}
+
+// wait returns a step that lets a drawn time pass.
+func (s *strike) wait(l length) func() error {
+	d := s.draw(l)
+	return func() error {
+		s.sleep(d)
+		return nil
+	}
+}
+
+// fault returns what to record of this strike on some nodes.
+func (s *strike) fault(nodes []*node, effects ...record.Effect) record.Fault {
+	f := record.Fault{Kind: s.kind, Effects: effects}
+	for _, n := range nodes {
+		f.Nodes = append(f.Nodes, n.name)
+	}
+	return f
+}
+
+// during takes some steps, and records a fault that lasts as long as they do.
+func (s *strike) during(f record.Fault, steps ...func() error) (err error) {
+	began := record.Now()
+	for _, step := range steps {
+		if err = step(); err != nil {
+			return err
+		}
+	}
+	f.Span = record.Since(began)
+	s.Record.Write(record.Record{Faults: []record.Fault{f}})
+	return nil
+}
+
+// forGood records a fault that begins now and never ends.
+func (s *strike) forGood(f record.Fault) {
+	f.Span = record.Span{From: record.Now(), To: record.Forever}
+	s.Record.Write(record.Record{Faults: []record.Fault{f}})
+}
+
+// withHost gives use a host of its own. If use keeps it, no other fault gets it.
+func (s *strike) withHost(use func([]*node) error) error {
+	hosts, err := s.keepHost()
+	if err != nil {
+		return err
+	}
+	defer s.free.giveBack(s.grace(), hosts...)
+	return use(hosts)
+}
+
+// keepHost takes a host that has slots out of the pool for good.
+func (s *strike) keepHost() (hosts []*node, err error) {
+	s.await(func() bool {
+		hosts = s.free.take(1, func(n *node) bool { return len(n.disk.Spots()) > 0 })
+		return len(hosts) > 0
+	})
+	if len(hosts) == 0 {
+		return nil, errNoTarget
+	}
+	return hosts, nil
+}
+
+// await tries something until it works, for up to two graces.
+func (s *strike) await(try func() bool) bool {
+	for giveUp := time.Now().Add(2 * s.grace()); !try(); s.sleep(s.grace() / 20) {
+		if s.ctx.Err() != nil || time.Now().After(giveUp) {
+			return false
+		}
+	}
+	return true
+}
+
+// each returns a step that does something to all of some nodes at once.
+func each(nodes []*node, do func(*node) error) func() error {
+	return func() error {
+		errs := make([]error, len(nodes))
+		var all sync.WaitGroup
+		for i, n := range nodes {
+			all.Go(func() { errs[i] = do(n) })
+		}
+		all.Wait()
+		return errors.Join(errs...)
+	}
+}
+
+// outage is a way to silence nodes. It returns the steps that begin and end it.
+type outage func(*strike, []*node) (begin, end func() error)
+
+func pause(_ *strike, nodes []*node) (begin, end func() error) {
+	return each(nodes, (*node).Pause), each(nodes, (*node).Resume)
+}
+
+func kill(s *strike, nodes []*node) (begin, end func() error) {
+	return each(nodes, (*node).Kill), each(nodes, func(n *node) error {
+		if err := n.Restart(); err != nil {
+			return err
+		}
+		return n.AwaitListening(s.ctx)
+	})
+}
+
+func cut(s *strike, nodes []*node) (begin, end func() error) {
+	return sever(func() (*netns.Cut, error) { return s.Network.Isolate(addrs(nodes)...) })
+}
+
+func sever(make func() (*netns.Cut, error)) (begin, end func() error) {
+	var c *netns.Cut
+	return func() (err error) {
+		c, err = make()
+		return err
+	}, func() error { return c.Mend() }
+}
+
+func addrs(nodes []*node) (ips netns.Addrs) {
+	for _, n := range nodes {
+		ips = append(ips, n.IP())
+	}
+	return ips
+}
+
+// silence has nodes answer nobody for a while.
+func (s *strike) silence(nodes []*node, how outage, l length, effects ...record.Effect) error {
+	begin, end := how(s, nodes)
+	return s.during(s.fault(nodes, append(effects, record.Down)...), begin, s.wait(l), end)
+}
+
+// refit kills nodes, changes their disks and starts them again.
+func (s *strike) refit(nodes []*node, change func(*node) error, effects ...record.Effect) error {
+	stop, start := kill(s, nodes)
+	alter := each(nodes, func(n *node) error {
+		if n.disk == nil {
+			return change(n)
+		}
+		return n.disk.Alter(func([]ledger.Spot) error { return change(n) })
+	})
+	return s.during(s.fault(nodes, append(effects, record.Down)...), stop, alter, s.wait(moment), start)
+}
+
+// goBack copies the disks of frozen nodes, lets them work on, and then has them
+// come back with the copies.
+func (s *strike) goBack(nodes []*node) error {
+	freeze, thaw := pause(s, nodes)
+	settle := func() error { return load.Sleep(s.ctx, 20*time.Millisecond) } // A signal takes a moment to land.
+	if err := s.during(s.fault(nodes, record.Down), freeze, settle, each(nodes, copyDisk), thaw); err != nil {
+		return err
+	}
+	s.sleep(s.draw(long))
+	return s.refit(nodes, restoreDisk, record.Forgets)
+}
+
+func spare(n *node) string { return n.DataDir() + ".copy" }
+
+func copyDisk(n *node) error { return command("cp", "-Rp", n.DataDir(), spare(n)) }
+
+// emptyDisk keeps the folder itself, which may be a mount point.
+func emptyDisk(n *node) error {
+	entries, err := os.ReadDir(n.DataDir())
+	for _, entry := range entries {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(n.DataDir(), entry.Name())))
+	}
+	return err
+}
+
+func restoreDisk(n *node) error {
+	return errors.Join(emptyDisk(n), command("cp", "-Rp", spare(n)+"/.", n.DataDir()), os.RemoveAll(spare(n)))
+}
+
+// misdate returns a change that dates every file years ahead or behind. It is
+// what a node would find had its clock been wrong until now. One machine has one
+// clock, and Go reads it where no preloaded library can bend it.
+func (s *strike) misdate() func(*node) error {
+	wrong := time.Now().AddDate(10*(2*s.rng.IntN(2)-1), 0, 0)
+	return func(n *node) error {
+		return filepath.WalkDir(n.DataDir(), func(path string, _ fs.DirEntry, err error) error {
+			return errors.Join(err, os.Chtimes(path, wrong, wrong))
+		})
+	}
+}
+
+func command(name string, args ...string) error {
+	if said, err := exec.Command(name, args...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", name, err, said)
+	}
+	return nil
+}

@@ -1,0 +1,193 @@
+package promises
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/slot"
+)
+
+// sureDamage is how many half-spoiled slots a shelf needs for one round of
+// challenges to miss them all less than once in a million times.
+const sureDamage = 20
+
+// tamper spoils some slots behind a host's back, and records which shelves.
+func (s *strike) tamper(host *node, spots []ledger.Spot, spoil func(ledger.Spot) error, effects ...record.Effect) error {
+	if len(spots) == 0 {
+		return errNoTarget
+	}
+	f := s.fault([]*node{host}, effects...)
+	for _, spot := range spots {
+		f.Groups = append(f.Groups, spot.Group)
+	}
+	f.Groups = slices.Compact(f.Groups)
+	return s.during(f, func() error {
+		return host.disk.Alter(func([]ledger.Spot) error {
+			for _, spot := range spots {
+				// The host may just have dropped the shelf.
+				if err := spoil(spot); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// shelves returns a host's slots of acknowledged files, shelf by shelf.
+func (s *strike) shelves(host *node) (shelves [][]ledger.Spot) {
+	acked := map[string]bool{}
+	for _, file := range s.clients.Acked() {
+		acked[file.CID] = true
+	}
+	for _, spot := range host.disk.Spots() {
+		switch last := len(shelves) - 1; {
+		case !acked[spot.Entry.CID.String()] || spot.Cells() == 0:
+		case last >= 0 && shelves[last][0].Path == spot.Path:
+			shelves[last] = append(shelves[last], spot)
+		default:
+			shelves = append(shelves, []ledger.Spot{spot})
+		}
+	}
+	return shelves
+}
+
+// deleteShelves deletes one in every few shelves of a running host.
+func deleteShelves(every int) func(*strike) error {
+	return func(s *strike) error {
+		hosts, err := s.keepHost()
+		if err != nil {
+			return err
+		}
+		var firsts []ledger.Spot
+		for some := range slices.Chunk(s.shelves(hosts[0]), every) {
+			firsts = append(firsts, some[0][0])
+		}
+		// Frozen, it cannot prove a slot that the ledger has not seen.
+		freeze, thaw := pause(s, hosts)
+		return s.during(s.fault(hosts, record.Down), freeze, func() error {
+			defer thaw()
+			return s.tamper(hosts[0], firsts, func(spot ledger.Spot) error { return os.Remove(spot.Path) }, record.Erased, record.Dishonest)
+		})
+	}
+}
+
+// speck spoils one slot of a host, which stays honest.
+func (s *strike) speck(suits func(ledger.Spot) bool, spoil func(ledger.Spot) error, effect record.Effect) error {
+	return s.withHost(func(hosts []*node) error {
+		spots := shuffled(s.rng, slices.Concat(s.shelves(hosts[0])...))
+		i := max(slices.IndexFunc(spots, suits), 0)
+		if len(spots) == 0 {
+			return errNoTarget
+		}
+		s.clients.Follow(spots[i].Entry.CID)
+		return s.tamper(hosts[0], spots[i:i+1], spoil, effect)
+	})
+}
+
+func deleteOne(s *strike) error {
+	return s.speck(func(ledger.Spot) bool { return true }, ledger.Spot.Erase, record.Erased)
+}
+
+func rot(s *strike) error {
+	return s.speck(func(spot ledger.Spot) bool { return spot.Cells() >= 4 },
+		func(spot ledger.Spot) error { return spot.Rot(s.rng.Int64N(spot.Cells())) }, record.Rotted)
+}
+
+func damage(s *strike) error {
+	hosts, err := s.keepHost()
+	if err != nil {
+		return err
+	}
+	var fullest []ledger.Spot
+	for _, shelf := range s.shelves(hosts[0]) {
+		if len(shelf) > len(fullest) {
+			fullest = shelf
+		}
+	}
+	effects := []record.Effect{record.Rotted, record.Dishonest}
+	if len(fullest) >= sureDamage {
+		effects = append(effects, record.Erased)
+	}
+	return s.tamper(hosts[0], fullest, func(spot ledger.Spot) error {
+		var cells []int64
+		for cell := int64(0); cell < spot.Cells(); cell += 2 {
+			cells = append(cells, cell)
+		}
+		return spot.Rot(cells...)
+	}, effects...)
+}
+
+// storeOwn stores a new file, and waits for the ledger to see it.
+func (s *strike) storeOwn() (load.File, error) {
+	file := s.newFile()
+	if !s.await(func() bool { return s.clients.Store(s.ctx, s.clients.Door(), "", file) }) {
+		return file, errNoTarget
+	}
+	s.sleep(s.grace() / 5)
+	return file, nil
+}
+
+// eraseAllBut erases the slots of a file, but for those on a few idle hosts.
+func (s *strike) eraseAllBut(keep int, file load.File) error {
+	cid, err := slot.ParseContentID(file.CID)
+	if err != nil {
+		return err
+	}
+	s.clients.Follow(cid)
+	idle := s.free.idle()
+	for _, host := range shuffled(s.rng, s.hosts) {
+		spots := slices.DeleteFunc(host.disk.Spots(), func(spot ledger.Spot) bool { return spot.Entry.CID != cid })
+		if len(spots) == 0 {
+			continue
+		} else if keep > 0 && slices.Contains(idle, host) {
+			keep--
+		} else if err := s.tamper(host, spots, ledger.Spot.Erase, record.Erased); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func brink(s *strike) error {
+	file, err := s.storeOwn()
+	if err != nil {
+		return err
+	}
+	if err := s.eraseAllBut(s.clients.Settings().Code.K, file); err != nil {
+		return err
+	}
+	for range 5 {
+		s.clients.Fetch(s.ctx, s.clients.Door(), file)
+		s.sleep(s.grace() / 5)
+	}
+	return nil
+}
+
+func lostFile(s *strike) error {
+	file, err := s.storeOwn()
+	if err != nil {
+		return err
+	}
+	if err := s.eraseAllBut(s.rng.IntN(s.clients.Settings().Code.K), file); err != nil {
+		return err
+	}
+	s.clients.Fetch(s.ctx, s.clients.Door(), file)
+	return s.wantStored(file)
+}
+
+// wantStored stores a file that nothing may keep from being stored, and reads it.
+func (s *strike) wantStored(file load.File) error {
+	for range 3 {
+		if s.clients.Store(s.ctx, s.clients.Door(), record.Insisting, file) {
+			break
+		}
+	}
+	s.clients.Fetch(s.ctx, s.clients.Door(), file)
+	return nil
+}

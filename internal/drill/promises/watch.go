@@ -1,0 +1,75 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/identity"
+)
+
+// NameOf returns what the record calls the node with this key.
+func NameOf(self *identity.Self) string {
+	id := self.ID()
+	return record.Name(id[:])
+}
+
+func newDisk(name, dir string, out *record.Writer) *ledger.Disk {
+	return ledger.NewDisk(name, config.DataDir(dir), func(s record.Sweep) { out.Write(record.Record{Sweeps: []record.Sweep{s}}) })
+}
+
+// Watch keeps the ledgers of all the hosts under a folder until ctx ends. It
+// only reads their disks, and only writes the record.
+func Watch(ctx context.Context, dir, machine string, out *record.Writer) error {
+	hosts, err := findHosts(dir)
+	if err != nil {
+		return err
+	}
+	var disks []*ledger.Disk
+	for _, dir := range hosts {
+		self, err := config.LoadKey(dir)
+		if err != nil {
+			return err
+		}
+		out.Write(record.Record{Nodes: []record.Node{{Name: NameOf(self), Role: record.Host, Machine: machine, Dir: dir}}})
+		disks = append(disks, newDisk(NameOf(self), dir, out))
+	}
+	watches, ctx := errgroup.WithContext(ctx)
+	for _, disk := range disks {
+		watches.Go(func() error { return disk.Watch(ctx) })
+	}
+	watches.Go(func() error { // The record must outlast a power cut too.
+		for load.Sleep(ctx, 100*time.Millisecond) == nil {
+			if err := out.Sync(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return watches.Wait()
+}
+
+func findHosts(dir string) (hosts []string, err error) {
+	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		if _, err := config.LoadHost(path); err != nil {
+			return nil
+		}
+		hosts = append(hosts, path)
+		return fs.SkipDir
+	})
+	if err == nil && len(hosts) == 0 {
+		err = fmt.Errorf("no host's folder is under %s: start the hosts first", dir)
+	}
+	return hosts, err
+}
