@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -33,6 +34,9 @@ type common struct {
 	seed     uint64
 }
 
+// withoutHoldfast marks a command that does not run the binary.
+var withoutHoldfast = map[string]string{"holdfast": "unused"}
+
 func newRoot() *cobra.Command {
 	c := new(common)
 	root := &cobra.Command{
@@ -47,7 +51,7 @@ func newRoot() *cobra.Command {
 	flags.StringVar(&c.holdfast, "holdfast", "", "the `binary` to drill (default: the one beside drill)")
 	flags.StringVar(&c.dir, "dir", "", "keep the swarm in this `folder` (default: a temporary one)")
 	flags.Uint64Var(&c.seed, "seed", 0, "decides the data, the traffic and the faults (default: a fresh one)")
-	root.AddCommand(newDemo(c), newFiles(c), newStorm(c))
+	root.AddCommand(newDemo(c), newFiles(c), newStorm(c), newPromises(c))
 	return root
 }
 
@@ -55,7 +59,7 @@ func (c *common) settle(cmd *cobra.Command) error {
 	if !cmd.Flags().Changed("seed") {
 		c.seed = rand.Uint64N(1e9) // short enough to type
 	}
-	if cmd.Name() == "help" {
+	if cmd.Name() == "help" || maps.Equal(cmd.Annotations, withoutHoldfast) {
 		return nil
 	}
 	if c.holdfast == "" {
