@@ -1,0 +1,72 @@
+package liar
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+func TestVices(t *testing.T) {
+	network := wiretest.NewNetwork()
+	self, keeper := network.Anyone(), network.Keeper()
+	proof, reply := []byte("proof"), []byte("\x00\x00\x00\x00\x05piece")
+	real := wiretest.Start(t, self)
+	wire.Prove.Handle(real.Server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
+		return wire.Answer{Proofs: [][]byte{proof}}, nil
+	})
+	wire.ReadShelf.Handle(real.Server, func(_ context.Context, _ wire.Caller, _ wire.ReadRequest, w io.Writer) error {
+		_, err := w.Write(reply)
+		return err
+	})
+
+	host := New(Config{Self: self, Real: real.Peer.Addr, Callers: []*identity.Self{keeper}})
+	listener := wiretest.Listen(t)
+	var serving sync.WaitGroup
+	serving.Go(func() { host.Serve(t.Context(), listener) })
+	t.Cleanup(serving.Wait)
+	client, peer := wiretest.Client(t, keeper), wire.Peer{ID: self.ID(), Addr: listener.Addr().String()}
+
+	// Only an answer that must not come is given a time limit.
+	within := func(comes bool) context.Context {
+		if comes {
+			return t.Context()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		t.Cleanup(cancel)
+		return ctx
+	}
+	for _, c := range []struct {
+		conduct       Conduct
+		proves, reads bool
+	}{
+		{Conduct{}, true, true},
+		{Conduct{Vice: Forge}, false, true},
+		{Conduct{Vice: Forge, Groups: []group.ID{{1}}}, true, true},
+		{Conduct{Vice: Stall}, false, true},
+		{Conduct{Vice: Garble}, true, false},
+		{Conduct{Vice: Trickle}, true, false},
+	} {
+		host.Behave(c.conduct)
+		answer, err := wire.Prove.Do(within(c.conduct.Vice != Stall), client, peer, wire.Challenge{})
+		if proves := err == nil && bytes.Equal(answer.Proofs[0], proof); proves != c.proves {
+			t.Errorf("%+v: proof %q, %v", c.conduct, answer.Proofs, err)
+		}
+		var got []byte
+		stream, err := wire.ReadShelf.Do(within(c.conduct.Vice != Trickle), client, peer, wire.ReadRequest{})
+		if err == nil {
+			got, err = io.ReadAll(stream)
+			stream.Close()
+		}
+		if bytes.Equal(got, reply) != c.reads || c.conduct.Vice == Garble && len(got) != len(reply) {
+			t.Errorf("%+v: read %q, %v", c.conduct, got, err)
+		}
+	}
+}

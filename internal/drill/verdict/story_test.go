@@ -1,0 +1,112 @@
+package verdict
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// story writes the record of a small run: a deadline of 30 s and so a grace of
+// 5 s, hosts a to e, keeper k, and one file in 2-of-3 slots. Times are seconds.
+type story struct{ record.Record }
+
+func at(seconds float64) record.Time { return record.Time((1000 + seconds) * float64(time.Second)) }
+
+func span(from, to float64) record.Span { return record.Span{From: at(from), To: at(to)} }
+
+const (
+	end     = 150
+	forGood = 1e6
+)
+
+var ok = record.Outcome{}
+
+func failed(code string) record.Outcome { return record.Outcome{Code: code, Error: "no"} }
+
+// newStory has the file stored on a, b and c at 10 s, and other work at the end.
+func newStory() *story {
+	s := new(story)
+	s.Runs = []record.Run{{
+		Span: span(0, end), K: 2, N: 3, Deadline: 30 * time.Second, Scrub: time.Hour,
+		Least: record.Least{Deadlines: 5, Stores: 2, Fetches: 1},
+	}}
+	for _, host := range []string{"a", "b", "c", "d", "e", "x", "y", "z"} {
+		s.Nodes = append(s.Nodes, record.Node{Name: host, Role: record.Host})
+	}
+	s.Nodes = append(s.Nodes, record.Node{Name: "k", Role: record.Keeper})
+	s.place("file", "g", 10, "a", "b", "c")
+	s.store("file", "", 10, ok)
+	s.place("late", "h", 140, "x", "y", "z")
+	s.store("late", "", 140, ok)
+	s.fetch(11, ok)
+	return s
+}
+
+func (s *story) place(root, group string, t float64, hosts ...string) {
+	for i, host := range hosts {
+		if host != "" {
+			s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t-0.5, t-0.3), Host: host, Gained: []record.Slot{{Root: root, Group: group, Index: i}}})
+		}
+	}
+}
+
+func (s *story) store(cid string, manner record.Manner, t float64, o record.Outcome) {
+	s.Stores = append(s.Stores, record.Store{Span: span(t-1, t), Outcome: o, Manner: manner, CID: cid, Root: cid, Acked: cid})
+}
+
+func (s *story) fetch(t float64, o record.Outcome) *record.Fetch {
+	f := record.Fetch{Span: span(t, t+0.5), Outcome: o, CID: "file", Length: 9}
+	if o.OK() {
+		f.Received = f.Length
+	}
+	s.Fetches = append(s.Fetches, f)
+	return &s.Fetches[len(s.Fetches)-1]
+}
+
+func (s *story) fault(node string, from, to float64, effects ...record.Effect) {
+	f := record.Fault{Span: span(from, to), Kind: "test", Effects: effects}
+	if node != "" {
+		f.Nodes = []string{node}
+	}
+	s.Faults = append(s.Faults, f)
+}
+
+func (s *story) gain(host string, index int, t float64) {
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t-0.2, t), Host: host, Gained: []record.Slot{{Root: "file", Group: "g", Index: index}}})
+}
+
+func (s *story) lose(host string, index int, t float64) {
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t-0.2, t), Host: host, Lost: []record.Slot{{Root: "file", Group: "g", Index: index}}})
+}
+
+// spoil has the drill destroy the slot that a host was first given.
+func (s *story) spoil(host string, t float64, effects ...record.Effect) {
+	s.fault(host, t-0.1, t, effects...)
+	s.lose(host, int(host[0]-'a'), t)
+}
+
+func (s *story) seats(t float64, hosts ...string) *record.Seats {
+	s.Seats = append(s.Seats, record.Seats{Span: span(t, t+0.01), CID: "file", Hosts: hosts})
+	return &s.Seats[len(s.Seats)-1]
+}
+
+func (s *story) report(t float64, proofs int64, banned ...string) {
+	s.Reports = append(s.Reports, record.Report{Span: span(t, t+0.01), Proofs: proofs, Banned: banned})
+}
+
+func (s *story) lies(host string, t float64, count int) {
+	for range count {
+		s.Lies = append(s.Lies, record.Lie{At: at(t), Host: host, Group: "g"})
+	}
+}
+
+func (s *story) forgeries(host string, t float64) {
+	s.fault(host, t, forGood, record.NoProofs, record.Dishonest)
+	for i := range forgeriesToBan {
+		s.Lies = append(s.Lies, record.Lie{At: at(t), Host: host, Group: string(rune('A' + i)), Proof: true})
+	}
+}
+
+func (s *story) moreKeepers() {
+	s.Nodes = append(s.Nodes, record.Node{Name: "l", Role: record.Keeper}, record.Node{Name: "m", Role: record.Keeper})
+}

@@ -1,0 +1,256 @@
+package verdict
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+const (
+	down      = record.Down
+	dishonest = record.Dishonest
+)
+
+// Most cases come in pairs: one just inside a promise, and one just outside.
+var cases = []struct {
+	name   string
+	broken string
+	tell   func(*story)
+}{
+	{"nothing goes wrong", "", func(*story) {}},
+
+	{"acknowledged with a slot missing", "placed repaired", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "")
+		s.store("new", "", 20, ok)
+	}},
+	{"acknowledged before the last slot came", "placed", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "")
+		s.place("new", "g", 21, "", "", "c")
+		s.store("new", "", 20, ok)
+	}},
+	{"two slots on one host", "placed repaired", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "b")
+		s.store("new", "", 20, ok)
+	}},
+	{"two half attempts make no whole", "placed repaired", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "")
+		s.place("new", "other", 20, "", "d", "c")
+		s.store("new", "", 20, ok)
+	}},
+	{"a duplicate leans on a host that is frozen", "placed", func(s *story) {
+		s.fault("a", 20, 24, down)
+		s.store("file", "", 23, ok)
+	}},
+	{"a duplicate waits for it", "", func(s *story) {
+		s.fault("a", 20, 24, down)
+		s.store("file", "", 24.5, ok)
+	}},
+
+	{"wrong bytes", "true-bytes", func(s *story) { s.fetch(20, ok).Got = "other" }},
+	{"too few bytes and no error", "true-bytes", func(s *story) { s.fetch(20, ok).Received-- }},
+	{"wrong bytes before an error", "true-bytes", func(s *story) { s.fetch(5, failed("failed")).Got = "other" }},
+
+	{"unreadable with n-k hosts gone", "readable", func(s *story) {
+		s.fault("a", 19, 22, down)
+		s.fetch(20, failed(record.Timeout))
+	}},
+	{"unreadable with one more lying", "", func(s *story) {
+		s.fault("a", 19, 22, down)
+		s.fault("b", 19, 22, record.NoReads)
+		s.fetch(20, failed(record.Unavailable))
+	}},
+	{"unreadable with no keeper", "", func(s *story) {
+		s.fault("k", 19, 22, down)
+		s.fetch(20, failed(record.Unavailable))
+	}},
+	{"not found with no keeper", "remembered", func(s *story) {
+		s.fault("k", 19, 20, down, record.Forgets)
+		s.fetch(20, failed(record.NotFound))
+	}},
+	{"not found before the acknowledgement", "", func(s *story) { s.fetch(9.8, failed(record.NotFound)) }},
+	{"a keeper alone refuses a file that it knows", "no-quorum", func(s *story) {
+		s.moreKeepers()
+		s.fault("l", 16, 40, down)
+		s.fault("m", 16, 40, down)
+		s.fetch(20, failed(record.Unavailable))
+	}},
+	{"or one that it may not know", "", func(s *story) {
+		s.moreKeepers()
+		s.fault("l", 14, 40, down)
+		s.fault("m", 14, 40, down)
+		s.fetch(20, failed(record.Unavailable))
+	}},
+
+	{"rebuilt in time", "", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.gain("d", 0, 49.9)
+	}},
+	{"rebuilt late", "repaired", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.gain("d", 0, 50.1)
+	}},
+	{"never rebuilt", "repaired", func(s *story) { s.spoil("a", 20, record.Erased) }},
+	{"rebuilt on a host that has another slot", "repaired", func(s *story) {
+		s.spoil("a", 20, record.Erased)
+		s.gain("b", 0, 30)
+	}},
+	{"rebuilt, and never given the seat", "repaired", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.gain("d", 0, 30)
+		s.seats(51, "a", "b", "c")
+	}},
+	{"the clock stops for a lone keeper, and a grace", "", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.fault("k", 25, 35, down)
+		s.gain("d", 0, 64.9)
+	}},
+	{"and no longer", "repaired", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.fault("k", 25, 35, down)
+		s.gain("d", 0, 65.1)
+	}},
+	{"it does not stop for one keeper of three", "repaired", func(s *story) {
+		s.moreKeepers()
+		s.fault("a", 20, forGood, down)
+		s.fault("k", 25, 35, down)
+		s.gain("d", 0, 50.1)
+	}},
+	{"fewer than k survive", "", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.fault("b", 20, forGood, down)
+	}},
+	{"until a host comes back", "repaired", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.fault("b", 20, 60, down)
+	}},
+	{"rot that nobody has found", "", func(s *story) { s.spoil("a", 20, record.Rotted) }},
+	{"rot that was found", "repaired", func(s *story) {
+		s.spoil("a", 20, record.Rotted)
+		s.seats(60, "a", "b", "c").Doubted = []int{0}
+	}},
+	{"rot that the scrub must have found", "repaired", func(s *story) {
+		s.Runs[0].Scrub = s.Runs[0].Deadline
+		s.spoil("a", 20, record.Rotted)
+	}},
+
+	{"a flood is refused", "", func(s *story) {
+		s.fault("", 20, 22, record.Overload)
+		s.store("new", record.Flood, 21, failed(record.Busy))
+	}},
+	{"a flood is fumbled", "overload", func(s *story) {
+		s.fault("", 20, 22, record.Overload)
+		s.store("new", record.Flood, 21, failed("failed"))
+	}},
+	{"a flood is stored in a thinner code", "placed overload", func(s *story) {
+		s.fault("", 20, 22, record.Overload)
+		s.store("new", record.Flood, 21, ok)
+	}},
+	{"proofs stop in a flood", "bounded", func(s *story) {
+		s.fault("", 20, 28, record.Overload)
+		s.report(21, 7)
+		s.report(27, 7)
+	}},
+	{"memory swells", "bounded", func(s *story) { s.Memory = []record.Memory{{Node: "a", Bytes: 257 << 20}} }},
+
+	{"dropped before it was added", "kept", func(s *story) {
+		s.lose("a", 0, 20)
+		s.gain("d", 0, 21)
+	}},
+	{"a power cut takes a slot", "kept", func(s *story) {
+		s.fault("a", 18, 20, down)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: record.Span{To: at(20)}, Host: "a", First: true})
+		s.gain("d", 0, 25)
+	}},
+	{"banned for silence", "not-banned", func(s *story) {
+		s.fault("d", 20, 60, down)
+		s.report(50, 0, "d")
+	}},
+	{"moved after a silence of a grace", "", func(s *story) { s.moved(25) }},
+	{"moved after a shorter one", "not-robbed", func(s *story) { s.moved(24.5) }},
+	{"a keeper that is behind robs nobody", "", func(s *story) {
+		s.moved(25)
+		s.seats(28, "a", "b", "c")
+	}},
+
+	{"a liar that two readers met", "", func(s *story) {
+		s.fault("a", 20, forGood, record.NoReads, dishonest)
+		s.lies("a", 30, 2)
+	}},
+	{"a liar that three met", "repaired liars-caught", func(s *story) {
+		s.fault("a", 20, forGood, record.NoReads, dishonest)
+		s.lies("a", 30, 3)
+	}},
+	{"a forger is banned", "", func(s *story) {
+		s.forgeries("d", 20)
+		s.report(51, 0, "d")
+	}},
+	{"a forger is not", "liars-caught", func(s *story) {
+		s.forgeries("d", 20)
+		s.report(51, 0)
+	}},
+
+	{"a crowd's file is kept twice", "one-copy", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "c")
+		s.place("new", "other", 20, "c", "d", "e")
+		s.store("new", record.Crowd, 20, ok)
+		s.store("new", record.Crowd, 20, ok)
+	}},
+	{"a lost file cannot be stored again", "not-blocked", func(s *story) { s.store("new", record.Insisting, 20, failed("failed")) }},
+	{"a vanished client's slots stay", "space-back", func(s *story) {
+		s.place("new", "g", 20, "a", "", "")
+		s.store("new", record.Vanished, 20, failed("failed"))
+	}},
+	{"an intruder gets in", "denied", func(s *story) { s.Probes = []record.Probe{{Span: span(20, 21)}} }},
+	{"an intruder is told to try later", "denied", func(s *story) {
+		s.Probes = []record.Probe{{Span: span(20, 21), Outcome: failed(record.Busy), Store: true}}
+	}},
+	{"too little is done", "progress", func(s *story) { s.Runs[0].Least.Fetches = 2 }},
+	{"stores never resume", "progress", func(s *story) {
+		s.store("new", "", 141, failed(record.Busy))
+		s.store("new", "", 142, failed(record.Busy))
+	}},
+}
+
+// moved has a go silent at 20 s, and d sit in its seat at 26 s.
+func (s *story) moved(back float64) {
+	s.fault("a", 20, back, down)
+	s.seats(19, "a", "b", "c")
+	s.gain("d", 0, 23)
+	s.seats(26, "d", "b", "c")
+	s.lose("a", 0, 30)
+}
+
+func TestVerdicts(t *testing.T) {
+	everBroken := map[string]bool{}
+	for _, c := range cases {
+		t.Run(c.name, func(t *testing.T) {
+			s := newStory()
+			c.tell(s)
+			v, err := Judge(&s.Record, 0)
+			if err != nil {
+				t.Fatal(err)
+			}
+			if !slices.Equal(v.Broken(), strings.Fields(c.broken)) {
+				var account strings.Builder
+				v.Explain(&account, 5)
+				t.Errorf("want %q broken, but it %s", c.broken, &account)
+			}
+			for _, name := range v.Broken() {
+				everBroken[name] = true
+			}
+		})
+	}
+	for _, p := range Promises {
+		if !everBroken[p.Name] {
+			t.Errorf("no case shows that %s can be broken", p.Name)
+		}
+	}
+}
+
+func TestAnEmptyRecordDoesNotPass(t *testing.T) {
+	if _, err := Judge(new(record.Record), 0); err == nil {
+		t.Error("judged a record with no run")
+	}
+}
