@@ -33,7 +33,7 @@ type step struct {
 
 // plan draws the faults of a run of some deadlines. It has every kind that
 // is not wide, and as many wide ones as fit: each seed goes on through the list
-// of those where the seed before it left off.
+// of those where the last with as many keepers left off.
 func plan(seed uint64, kinds []Kind, deadlines int) (steps []step) {
 	rng := load.NewRand(seed, planStream)
 	room := float64(deadlines) - lastCalm - firstFault
@@ -53,7 +53,7 @@ func plan(seed uint64, kinds []Kind, deadlines int) (steps []step) {
 	}
 	turns := max(int(room/wideRoom+1e-9), 1)
 	for turn := range turns * min(len(wide), 1) {
-		kind := wide[(seed*uint64(turns)+uint64(turn))%uint64(len(wide))]
+		kind := wide[(ordinal(seed)*uint64(turns)+uint64(turn))%uint64(len(wide))]
 		each := room / float64(turns)
 		steps = append(steps, step{kind, firstFault + float64(turn)*each + rng.Float64()*max(each-wideRoom, 0.1)})
 	}
@@ -61,10 +61,21 @@ func plan(seed uint64, kinds []Kind, deadlines int) (steps []step) {
 	return steps
 }
 
-// keepersFor gives every fourth seed a lone keeper, unless a fault that was
-// asked for by name needs more.
+// loneEvery is how often a seed has a lone keeper rather than three.
+const loneEvery = 4
+
+// ordinal counts the seeds with a lone keeper, and the others, apart.
+func ordinal(seed uint64) uint64 {
+	if seed%loneEvery == 0 {
+		return seed / loneEvery
+	}
+	return seed - seed/loneEvery
+}
+
+// keepersFor returns a seed's keepers: three, if a fault that was asked for by
+// name needs them.
 func keepersFor(seed uint64, named []Kind) int {
-	if seed%4 == 0 && !slices.ContainsFunc(named, func(k Kind) bool { return k.needs&threeKeepers != 0 }) {
+	if seed%loneEvery == 0 && !slices.ContainsFunc(named, func(k Kind) bool { return k.needs&threeKeepers != 0 }) {
 		return 1
 	}
 	return 3

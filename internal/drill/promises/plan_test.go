@@ -5,10 +5,10 @@ import (
 	"testing"
 )
 
-func TestAnyDozenSeedsLeaveNoFaultOut(t *testing.T) {
+func TestAnyEightSeedsLeaveNoFaultOut(t *testing.T) {
 	for first := range uint64(200) {
 		seen := map[string]bool{}
-		for seed := first; seed < first+12; seed++ {
+		for seed := first; seed < first+8; seed++ {
 			lone := keepersFor(seed, nil) == 1
 			kinds := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.needs&threeKeepers != 0 && lone })
 			for _, step := range plan(seed, kinds, 5) {
@@ -20,7 +20,7 @@ func TestAnyDozenSeedsLeaveNoFaultOut(t *testing.T) {
 		}
 		for _, kind := range Kinds {
 			if !seen[kind.Name] {
-				t.Errorf("the dozen seeds from %d lack %s", first, kind.Name)
+				t.Errorf("the eight seeds from %d lack %s", first, kind.Name)
 			}
 		}
 	}
