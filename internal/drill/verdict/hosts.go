@@ -73,7 +73,7 @@ func checkNotRobbed(h *history, f *Finding) {
 				}
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
-					if c := holdings[holder]; !h.mayLose(c, s.To) {
+					if c := holdings[holder]; !h.mayLose(c, s.To) && !h.holed(c.shelf, i, s.To) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
@@ -105,6 +105,20 @@ func (h *history) mayLose(c *holding, t record.Time) bool {
 		silent := min(s.To, t).Sub(s.From) + beat + h.skew
 		return silent >= h.grace && h.clock(record.Span{From: s.To, To: t}) <= h.run.Deadline
 	})
+}
+
+// holed reports whether a shelf had, by t, never been given the slot of some
+// file of its group. A hole is a lost slot, so another host may be asked to try.
+func (h *history) holed(s shelf, index int, t record.Time) bool {
+	for _, store := range h.Stores {
+		for _, p := range h.placings[store.Root] {
+			committed := store.OK() && (store.Manner == record.Forged || p.acked != 0)
+			if committed && p.group == s.group && newestOn(p.holdings[index], s.host, t) < 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func checkLiarsCaught(h *history, f *Finding) {

@@ -19,7 +19,7 @@ func (v *Verdict) Summary() string {
 	}
 	repaired := v.Findings[slices.IndexFunc(v.Findings, func(f Finding) bool { return f.Name == "repaired" })]
 	return fmt.Sprintf("%s: %d stores and %d fetches in %v, %d faults, %d slots lost, the slowest back in %v",
-		outcome, v.Stores, v.Fetches, v.Run.Length().Round(time.Second), len(v.Faults), repaired.Checked, repaired.Longest.Round(100*time.Millisecond))
+		outcome, v.Stores, v.Fetches, v.Run.Length().Round(time.Second), len(gathered(v.Faults)), repaired.Checked, repaired.Longest.Round(100*time.Millisecond))
 }
 
 // Explain writes the whole verdict, with up to most violations of each promise.
@@ -36,7 +36,7 @@ func (v *Verdict) Explain(w io.Writer, most int) {
 		fmt.Fprintf(table, "%s\t%d\t%d\t%s\n", f.Name, f.Checked, len(f.Violations), longest)
 	}
 	fmt.Fprintln(table, "\nfault\tfrom\tto\tnodes")
-	for _, f := range v.Faults {
+	for _, f := range gathered(v.Faults) {
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", f.Kind, stamp(v.Run.From, f.From), stamp(v.Run.From, f.To), few(f.Nodes))
 	}
 	table.Flush()
@@ -53,6 +53,18 @@ func (v *Verdict) Explain(w io.Writer, most int) {
 			fmt.Fprintf(w, "  and %d more\n", more)
 		}
 	}
+}
+
+// gathered joins the parts of a fault that struck its nodes one by one.
+func gathered(faults []record.Fault) (joined []record.Fault) {
+	for _, f := range faults {
+		if last := len(joined) - 1; last >= 0 && joined[last].Kind == f.Kind && f.Length() < time.Second && joined[last].Widen(0, time.Second).Touches(f.Span) {
+			joined[last].To, joined[last].Nodes = max(joined[last].To, f.To), slices.Compact(slices.Concat(joined[last].Nodes, f.Nodes))
+		} else {
+			joined = append(joined, f)
+		}
+	}
+	return joined
 }
 
 func (v *Verdict) inForce(when record.Span) string {

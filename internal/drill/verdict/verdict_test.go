@@ -169,6 +169,11 @@ var cases = []struct {
 	}},
 	{"moved after a silence of a grace", "", func(s *story) { s.moved(25) }},
 	{"moved after a shorter one", "not-robbed", func(s *story) { s.moved(24.5) }},
+	{"moved because it has a hole", "", func(s *story) {
+		s.place("forgery", "g", 12, "", "b", "c")
+		s.store("forgery", record.Forged, 12, ok)
+		s.moved(21)
+	}},
 	{"a keeper that is behind robs nobody", "", func(s *story) {
 		s.moved(25)
 		s.seats(28, "a", "b", "c")
