@@ -1,0 +1,159 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+func TestNothingIsAcknowledgedUntilEverySlotIsProved(t *testing.T) {
+	s := newSwarm(t)
+	bodies := make([][]byte, s.code.N)
+	head, err := slot.Encode(s.code, bytes.NewReader(random(5000)), 5000, func(blocks [][]byte) error {
+		for i, block := range blocks {
+			bodies[i] = append(bodies[i], block...)
+		}
+		return nil
+	})
+	s.must(err)
+	c, ctx := wiretest.Client(t, s.operator), t.Context()
+	var offer wire.OfferReply
+	s.await("a ticket", func() bool {
+		offer, err = wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: head.Entry})
+		return err == nil && !offer.Wait
+	})
+	if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: head.Entry}); err != nil || !again.Wait {
+		t.Fatalf("a second offer of the same file got %+v, %v", again, err)
+	}
+	if _, err := wire.Commit.Do(ctx, wiretest.Client(t, s.network.Operator()), s.keeper.peer(), offer.ID); wire.CodeOf(err) != wire.Conflict {
+		t.Fatalf("another operator's commit got %v", err)
+	}
+
+	unsent := []int{0, 1, 2, 3}
+	for i, host := range offer.Hosts {
+		if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || reply.Stored || !slices.Equal(reply.Failed, unsent[i:]) {
+			t.Fatalf("with %d slots sent, a commit got %+v, %v", i, reply, err)
+		}
+		sent := slices.Concat(head.Encode(), bodies[i])
+		_, err := wire.PutSlot.Do(ctx, c, host, wire.SlotUpload{Ticket: offer.Ticket, Index: i}, bytes.NewReader(sent), int64(len(sent)))
+		s.must(err)
+	}
+	if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
+		t.Fatalf("with every slot sent, a commit got %+v, %v", reply, err)
+	}
+}
+
+func TestAQuotaIsKept(t *testing.T) {
+	s := newSwarm(t)
+	self := s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 1500})
+	c, first := s.clientOf(self), random(1000)
+	for i, want := range []client.Code{"", "", client.Denied} { // a duplicate is free
+		data := [][]byte{first, first, random(1000)}[i]
+		if _, err := c.Put(t.Context(), bytes.NewReader(data), 1000); client.CodeOf(err) != want {
+			t.Fatalf("store %d: %v", i, err)
+		}
+	}
+}
+
+func TestAnOldShelfIsDroppedOnceItsSuccessorHasTheSeat(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(100_000)
+	away := s.awaitWhole(f)[0]
+	away.stop()
+	successor := s.awaitWhole(f, away)[0]
+	if len(s.shelvesOn(away)) != 1 || len(s.shelvesOn(successor)) != 1 {
+		t.Fatalf("shelves are %v and %v", s.shelvesOn(away), s.shelvesOn(successor))
+	}
+	s.start(away)
+	s.await("the old shelf to be dropped", func() bool { return len(s.shelvesOn(away)) == 0 })
+	s.awaitFile(f)
+}
+
+func TestALateChallengeOutlivesItsKeeper(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(100_000)
+	staller := s.awaitWhole(f)[0]
+	staller.stop()
+
+	var mu sync.Mutex
+	var seeds []slot.Seed
+	asked := func() []slot.Seed {
+		mu.Lock()
+		defer mu.Unlock()
+		return slices.Clone(seeds)
+	}
+	fake := wiretest.StartOn(t, staller.self, s.listen(staller), wire.ServerOptions{})
+	wire.Prove.Handle(fake.Server, func(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
+		mu.Lock()
+		seeds = append(seeds, c.Seed)
+		mu.Unlock()
+		<-ctx.Done()
+		return wire.Answer{}, ctx.Err()
+	})
+	wire.Ping.Handle(fake.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
+		return wire.Vitals{Boot: 1}, nil
+	})
+
+	// A slot on a host that answers pings is suspect once its challenge is written down.
+	s.await("the challenge to be late", func() bool {
+		return len(asked()) >= 2 && s.standing(staller) != wire.Silent && s.holders(f)[0] != staller
+	})
+	s.keeper.stop()
+	s.start(s.keeper)
+	s.awaitWhole(f, staller)
+	if all := asked(); len(slices.Compact(all)) != 1 {
+		t.Fatalf("the host was given a choice of %d challenges", len(slices.Compact(all)))
+	}
+	if s.standing(staller) == wire.Banned {
+		t.Fatal("stalling is no evidence, but the host is banned")
+	}
+}
+
+func TestAKeeperWithAnOldDiskCatchesUpFromTheShelves(t *testing.T) {
+	s := newSwarm(t)
+	before := s.put(100_000)
+	first := s.awaitWhole(before)
+	s.keeper.stop()
+	restore := s.backup(s.keeper)
+	s.start(s.keeper)
+
+	// It will forget a move, a sealed group, and a group that is still open.
+	first[0].stop()
+	s.awaitWhole(before, first[0])
+	files := []file{before, s.put(3 << 20), s.put(1000)}
+	s.keeper.stop()
+	restore()
+	s.start(s.keeper)
+
+	for _, f := range slices.Backward(files) {
+		s.awaitFile(f)
+	}
+	s.awaitWhole(before, first[0])
+	s.await("a miss to be sure", func() bool {
+		_, err := s.client.Stat(t.Context(), client.ContentID{1})
+		return client.CodeOf(err) == client.NotFound
+	})
+}
+
+func TestAKeeperWithAnEmptyDiskGetsEveryFileBack(t *testing.T) {
+	s := newSwarm(t)
+	files := []file{s.put(0), s.put(3 << 20), s.put(1000)}
+	s.keeper.stop()
+	s.must(os.RemoveAll(s.keeper.dir))
+	dead := s.hosts[0]
+	dead.stop()
+	s.start(s.keeper)
+	for _, f := range files {
+		s.awaitFile(f)
+		s.awaitWhole(f, dead)
+	}
+}

@@ -1,0 +1,221 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/quorum"
+	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// swarm is one keeper and seven hosts, storing 2 of 4, inside the test's process.
+type swarm struct {
+	*testing.T
+	network  wiretest.Network
+	code     erasure.Code
+	keeper   *node
+	hosts    []*node
+	operator *identity.Self
+	client   *client.Client
+}
+
+// node is a keeper or a host that can be stopped, and started again.
+type node struct {
+	self *identity.Self
+	addr string
+	dir  string
+	run  func(context.Context, net.Listener) error
+	stop func()
+}
+
+func (n *node) peer() wire.Peer { return wire.Peer{ID: n.self.ID(), Addr: n.addr} }
+
+func newSwarm(t *testing.T) *swarm {
+	t.Parallel()
+	q := quorumtest.New(t, 1).Configs[0]
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	s := &swarm{T: t, network: wiretest.NewNetwork(), code: code}
+	log := slog.New(slog.NewTextHandler(t.Output(), nil))
+
+	k := &node{self: s.network.Keeper(), addr: q.Members[0].Peer.Addr, dir: t.TempDir()}
+	members := []quorum.Member{{Peer: k.peer(), PeerAddr: q.Members[0].PeerAddr, ClientAddr: q.Members[0].ClientAddr}}
+	k.run = func(ctx context.Context, l net.Listener) error {
+		node, err := keeper.New(keeper.Config{
+			Self: k.self, DataDir: k.dir, Addr: k.addr, Members: members, Log: log,
+			Settings: settings.Network{Code: code, Deadline: quorumtest.Deadline},
+		})
+		if err != nil {
+			return err
+		}
+		return node.Run(ctx, l)
+	}
+	s.keeper = s.start(k)
+
+	ip, _, _ := net.SplitHostPort(k.addr)
+	for range 7 {
+		h := &node{self: s.network.Anyone(), addr: net.JoinHostPort(ip, "0"), dir: t.TempDir()}
+		h.run = func(ctx context.Context, l net.Listener) error {
+			node, err := host.New(host.Config{Self: h.self, DataDir: h.dir, Addr: h.addr, Keepers: []wire.Peer{k.peer()}})
+			if err != nil {
+				return err
+			}
+			return node.Run(ctx, l)
+		}
+		s.hosts = append(s.hosts, s.start(h))
+	}
+	s.operator = s.network.Operator()
+	s.client = s.clientOf(s.operator)
+	s.await("all hosts to be good", func() bool {
+		status, _ := s.client.Status(t.Context())
+		return status.Sure && len(status.Hosts) == len(s.hosts) && !slices.ContainsFunc(status.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good })
+	})
+	return s
+}
+
+func (s *swarm) listen(n *node) net.Listener {
+	l, err := net.Listen("tcp", n.addr)
+	s.must(err)
+	n.addr = l.Addr().String()
+	return l
+}
+
+func (s *swarm) start(n *node) *node {
+	l, done := s.listen(n), make(chan error)
+	ctx, cancel := context.WithCancel(context.Background())
+	go func() { done <- n.run(ctx, l) }()
+	n.stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			s.Errorf("node %s: %v", n.addr, err)
+		}
+	})
+	s.Cleanup(n.stop)
+	return n
+}
+
+func (s *swarm) clientOf(self *identity.Self) *client.Client {
+	path := filepath.Join(s.TempDir(), "client.toml")
+	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.ID(), Keepers: []wire.Peer{s.keeper.peer()}}}.Save(path))
+	c, err := client.Open(path)
+	s.must(err)
+	s.Cleanup(func() { c.Close() })
+	return c
+}
+
+func (s *swarm) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+// await waits for something that must happen. How soon is for the drills to judge.
+func (s *swarm) await(what string, happened func() bool) {
+	s.Helper()
+	for end := time.Now().Add(2 * time.Minute); !happened(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(end) {
+			s.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+type file struct {
+	cid  client.ContentID
+	data []byte
+}
+
+func random(size int) []byte {
+	data := make([]byte, size)
+	rand.Read(data)
+	return data
+}
+
+func (s *swarm) put(size int) file {
+	s.Helper()
+	ctx, cancel := context.WithTimeout(s.Context(), time.Minute)
+	defer cancel()
+	data := random(size)
+	cid, err := s.client.Put(ctx, bytes.NewReader(data), int64(size))
+	s.must(err)
+	return file{cid, data}
+}
+
+// awaitFile waits until f can be fetched, and never hears that it is not there.
+func (s *swarm) awaitFile(f file) {
+	s.Helper()
+	s.await(fmt.Sprint("file ", f.cid), func() bool {
+		var got bytes.Buffer
+		err := s.client.Get(s.Context(), f.cid, &got)
+		if client.CodeOf(err) == client.NotFound || err == nil && !bytes.Equal(got.Bytes(), f.data) {
+			s.Fatalf("file %v: %d bytes, %v", f.cid, got.Len(), err)
+		}
+		return err == nil
+	})
+}
+
+// holders returns the hosts that the keeper says hold f, with nil for a slot
+// that is not held.
+func (s *swarm) holders(f file) []*node {
+	report, _ := s.client.Stat(s.Context(), f.cid)
+	holders := make([]*node, s.code.N)
+	for i, slot := range report.Slots {
+		if at := slices.IndexFunc(s.hosts, func(h *node) bool { return h.self.ID() == slot.Host }); at >= 0 && slot.State == "held" {
+			holders[i] = s.hosts[at]
+		}
+	}
+	return holders
+}
+
+// awaitWhole waits until every slot of f is held, by others than those named.
+func (s *swarm) awaitWhole(f file, without ...*node) (holders []*node) {
+	s.Helper()
+	s.await("the file to be whole", func() bool {
+		holders = s.holders(f)
+		return !slices.ContainsFunc(holders, func(h *node) bool { return h == nil || slices.Contains(without, h) })
+	})
+	return holders
+}
+
+func (s *swarm) standing(n *node) wire.Standing {
+	var status wire.SwarmReport
+	s.await("a status", func() bool {
+		var err error
+		status, err = s.client.Status(s.Context())
+		return err == nil
+	})
+	return status.Hosts[slices.IndexFunc(status.Hosts, func(h wire.HostReport) bool { return h.ID == n.self.ID() })].Standing
+}
+
+// backup copies a stopped node's disk, and returns what puts the copy back.
+func (s *swarm) backup(n *node) (restore func()) {
+	saved := s.TempDir()
+	s.must(os.CopyFS(saved, os.DirFS(n.dir)))
+	return func() {
+		s.must(os.RemoveAll(n.dir))
+		s.must(os.CopyFS(n.dir, os.DirFS(saved)))
+	}
+}
+
+func (s *swarm) shelvesOn(n *node) []string {
+	names, _ := filepath.Glob(filepath.Join(n.dir, "*.shelf"))
+	return names
+}
