@@ -43,7 +43,7 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make a client for etcd: %w", err)
 	}
-	go l.watch(client) // Until the client is closed.
+	go l.watch(client.Ctx(), client.KV) // Until the client is closed.
 	return client, nil
 }
 
@@ -88,7 +88,7 @@ func (l *line) connect(ctx context.Context, m Member) (net.Conn, error) {
 			return nil
 		}),
 	}
-	if source := l.cfg.Source; source.IsValid() {
+	if source := l.cfg.source(); source.IsValid() {
 		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice(), Zone: source.Zone()}
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", m.ClientAddr)
@@ -102,10 +102,10 @@ func (l *line) connect(ctx context.Context, m Member) (net.Conn, error) {
 }
 
 // watch keeps asking the member at the other end whether it has a leader.
-func (l *line) watch(client *clientv3.Client) {
-	for sleep(client.Ctx(), l.cfg.election()/4) {
-		ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(client.Ctx()), l.cfg.election())
-		_, err := client.Get(ctx, "?", clientv3.WithSerializable(), clientv3.WithCountOnly())
+func (l *line) watch(ctx context.Context, kv clientv3.KV) {
+	for sleep(ctx, l.cfg.election()/4) {
+		ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), l.cfg.election())
+		_, err := kv.Get(ctx, "?", clientv3.WithSerializable(), clientv3.WithCountOnly())
 		cancel()
 		l.note(err == nil)
 	}

@@ -35,12 +35,11 @@ func (n *Node) found(view view) error {
 	// clock makes the later history win. A wrong clock only loses that nicety.
 	img.Term = max(term, uint64(max(time.Now().Unix(), 0)))
 
-	was, inv := n.status, &invitation{guests: guests, image: img}
+	inv := &invitation{guests: guests, image: img}
 	n.publish(status{Phase: copying, Cluster: img.Cluster}, nil, inv)
 	if err := n.disk.stage(img, n.cfg.Members[n.seat], func(path string) error {
 		return refoundDatabase(path, img.database, n.cfg.Members)
 	}); err != nil {
-		n.publish(was, nil, nil)
 		return fmt.Errorf("found a cluster: %w", err)
 	}
 	n.log.Info("founding the quorum", "present", len(guests), "members", len(view), "index", img.end().Index)

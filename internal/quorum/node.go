@@ -102,10 +102,19 @@ func (n *Node) step(ctx context.Context, last *standing) {
 	view := n.survey(ctx)
 	if v := view.decide(n.seat); last.ripe(v, n.cfg) && ctx.Err() == nil {
 		*last = standing{}
-		if err := n.act(ctx, v, view); err != nil && ctx.Err() == nil {
-			n.log.Warn("could not take a seat in the quorum; trying again", "err", err)
-			sleep(ctx, n.cfg.election()/2)
+		if err := n.act(ctx, v, view); err != nil {
+			n.standBack(ctx, err)
 		}
+	}
+}
+
+// standBack is for a member that cannot run etcd, its disk being full, say. It
+// keeps silent for so long that the others stop waiting for it to be founder.
+func (n *Node) standBack(ctx context.Context, err error) {
+	n.log.Error("cannot start etcd; will try again", "dir", n.cfg.Dir, "err", err)
+	n.leaveSeat()
+	if sleep(ctx, 2*n.cfg.patience()) {
+		n.becomeIdle()
 	}
 }
 
@@ -162,7 +171,6 @@ func (n *Node) leaveSeat() {
 func (n *Node) takeSeat(cluster uint64, inv *invitation) error {
 	server, err := n.start()
 	if err != nil {
-		n.becomeIdle()
 		return err
 	}
 	if inv != nil {

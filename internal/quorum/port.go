@@ -47,8 +47,8 @@ type port struct {
 }
 
 func listen(cfg Config, addr string) (*port, error) {
-	if _, number, err := net.SplitHostPort(addr); err == nil && cfg.Listen.IsValid() {
-		addr = net.JoinHostPort(cfg.Listen.String(), number)
+	if _, number, err := net.SplitHostPort(addr); err == nil {
+		addr = hostOf(cfg.Listen) + ":" + number
 	}
 	listener, err := net.Listen("tcp", addr)
 	if err != nil {

@@ -52,8 +52,8 @@ type Config struct {
 	// Members must be the same on every keeper. To change it, stop all members,
 	// and start them with the new list: the best of their disks is carried over.
 	Members  []Member
-	Listen   netip.Addr // if set, listen here rather than on our addresses' own host
-	Source   netip.Addr // if set, our connections come from here
+	Listen   netip.Addr // if not set, all of this machine's addresses
+	Source   netip.Addr // of our own connections; if not set, Listen
 	Deadline settings.Deadline
 	Log      *slog.Logger
 }
@@ -72,12 +72,14 @@ func (c Config) patience() time.Duration {
 
 func (c Config) logger() *slog.Logger { return cmp.Or(c.Log, slog.New(slog.DiscardHandler)) }
 
-// sourceHost returns Source as it would stand before a colon and a port.
-func (c Config) sourceHost() string {
-	if !c.Source.IsValid() {
+func (c Config) source() netip.Addr { return cmp.Or(c.Source, c.Listen) }
+
+// hostOf returns an address as it stands before a colon and a port.
+func hostOf(addr netip.Addr) string {
+	if !addr.IsValid() {
 		return ""
 	}
-	return strings.TrimSuffix(netip.AddrPortFrom(c.Source, 0).String(), ":0")
+	return strings.TrimSuffix(netip.AddrPortFrom(addr, 0).String(), ":0")
 }
 
 // seat returns our index in Members, or -1.

@@ -2,8 +2,11 @@ package quorum_test
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"testing"
@@ -140,5 +143,172 @@ func TestAMemberWithAnOldOrEmptyDiskJoinsARunningQuorum(t *testing.T) {
 			t.Error("a join was reported as a cold start")
 		}
 		l.write(5)
+	}
+}
+
+func TestTheBestDiskWinsWhenAllStartAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		n          int
+		old, empty []int
+	}{
+		"one old":          {3, []int{0}, nil},
+		"two old":          {3, []int{0, 1}, nil},
+		"two empty":        {3, nil, []int{0, 2}},
+		"all but one of 5": {5, []int{0, 1}, []int{2, 4}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := quorumtest.New(t, c.n)
+			cluster.BePatient()
+			all, l := cluster.All(), newLedger(t, cluster)
+			cluster.Start(all...)
+			l.write(5)
+			cluster.Stop(all...)
+			var restores []func()
+			for _, seat := range c.old {
+				restores = append(restores, cluster.Backup(seat))
+			}
+			cluster.Start(all...)
+			l.write(5)
+			l.check(all...)
+			cluster.Stop(all...)
+			for _, restore := range restores {
+				restore()
+			}
+			cluster.Erase(c.empty...)
+			cluster.Start(all...)
+			l.check(all...)
+		})
+	}
+}
+
+// In raft alone, the old disk and the one that lags would elect the latter.
+func TestAnOldDiskCannotSideWithOneThatLags(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.New(t, 3)
+	c.BePatient()
+	c.Start(c.All()...)
+	l := newLedger(t, c)
+	l.write(5)
+	l.check(c.All()...)
+	c.Stop(0)
+	restore := c.Backup(0)
+	c.Start(0)
+	l.check(0)
+	c.Stop(1)
+	l.write(5)
+	c.Stop(0, 2)
+	restore()
+
+	c.Start(0, 1)
+	time.Sleep(4 * time.Second) // Time enough for an election.
+	c.Start(2)
+	l.check(c.All()...)
+}
+
+func TestASurvivorCarriesTheDataWhenTheOthersComeBackEmpty(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.New(t, 3)
+	c.BePatient()
+	c.Start(c.All()...)
+	l := newLedger(t, c)
+	l.write(5)
+	l.check(c.All()...)
+	c.Stop(0, 1)
+	c.Erase(0, 1)
+	c.Start(0, 1)
+	l.check(c.All()...)
+}
+
+func TestAMajorityGoesOnWithoutTheRestButAMinorityNever(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.New(t, 5)
+	l := newLedger(t, c)
+	c.Start(3, 4)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second) // Twice their patience.
+	defer cancel()
+	if _, err := l.client.Put(ctx, "split", "brain"); err == nil {
+		t.Fatal("two members of five took a write")
+	}
+	c.Start(2)
+	l.write(5)
+	c.Start(0, 1) // Two join at once.
+	l.check(c.All()...)
+	c.Stop(3, 4)
+	l.write(5)
+	l.check(0, 1, 2)
+}
+
+func TestTheLaterHistoryWinsOverADiskThatTurnsUp(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 3)
+	newLedger(t, c).write(50)
+	c.Stop(c.All()...)
+	c.Erase(0, 1)
+
+	c.Start(0, 1)
+	l := newLedger(t, c)
+	l.write(1)
+	l.keys = append(l.keys, "later")
+	retry(t, "write", func(ctx context.Context) error { _, err := l.client.Put(ctx, "later", "history"); return err })
+	c.Stop(0, 1)
+	c.Start(c.All()...)
+	l.check(c.All()...)
+}
+
+func TestALoneMemberGrowsIntoThree(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.New(t, 3)
+	c.BePatient()
+	members := c.Configs[2].Members
+	c.Configs[2].Members = members[2:]
+	c.Start(2)
+	l := newLedger(t, c)
+	l.write(5)
+	c.Stop(2)
+
+	c.Configs[2].Members = members
+	c.Start(c.All()...)
+	l.check(c.All()...)
+}
+
+func TestALoneMemberStartsWhateverIsLeftOfItsDisk(t *testing.T) {
+	t.Parallel()
+	noise := func(data []byte) []byte { rand.Read(data); return data }
+	for name, c := range map[string]struct {
+		files  string
+		damage func([]byte) []byte
+		keeps  bool // the writes, which a clean stop has left in the database
+	}{
+		"log of noise":          {"wal/*.wal", func([]byte) []byte { return noise(make([]byte, 4096)) }, true},
+		"log with a rotten bit": {"wal/*.wal", func(b []byte) []byte { b[200] ^= 1; return b[:1<<16] }, true},
+		"log cut short":         {"wal/*.wal", func(b []byte) []byte { return b[:300] }, true},
+		"database of noise":     {"snap/db", noise, false},
+		"pages of noise":        {"snap/db", func(b []byte) []byte { noise(b[2*os.Getpagesize():]); return b }, false},
+		"database cut short":    {"snap/db", func(b []byte) []byte { return b[:2*os.Getpagesize()] }, false},
+		"database of no bytes":  {"snap/db", func([]byte) []byte { return nil }, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := quorumtest.Start(t, 1)
+			l := newLedger(t, cluster)
+			l.write(20)
+			cluster.Stop(0)
+			paths, _ := filepath.Glob(filepath.Join(cluster.Configs[0].Dir, "current", "member", c.files))
+			if len(paths) != 1 {
+				t.Fatalf("the files to damage are %v", paths)
+			}
+			data, err := os.ReadFile(paths[0])
+			if err = errors.Join(err, os.WriteFile(paths[0], c.damage(data), 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			if !c.keeps {
+				l.keys = nil
+			}
+			cluster.Start(0)
+			l.write(1)
+			l.check(0)
+		})
 	}
 }

@@ -85,7 +85,7 @@ func etcdConfig(cfg Config, d disk) config.ServerConfig {
 			TrustedCAFile: d.networkFile(),
 			ServerName:    identity.KeeperDNSName,
 			MinVersion:    tls.VersionTLS13,
-			LocalAddr:     cfg.sourceHost(),
+			LocalAddr:     hostOf(cfg.source()),
 		},
 
 		TickMs:                     uint(cfg.election().Milliseconds() / electionTicks),
@@ -144,6 +144,26 @@ func (s *server) shunRevoked() {
 // has it. A member that was idle before the call never saw that entry, so the
 // database is then ahead of all that the member acknowledged or voted for.
 func (s *server) barrier(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, s.cfg.patience())
+	defer cancel()
+	// What is sent to a leader that has just died is lost without a word. So
+	// keep trying, without giving up on the tries that are merely slow.
+	passed, pass := context.WithCancel(context.Background())
+	defer pass()
+	for s.isLed() && ctx.Err() == nil {
+		go func() {
+			if s.commitNothing(ctx) == nil {
+				pass()
+			}
+		}()
+		if !sleep(passed, s.cfg.election()/4) {
+			return nil
+		}
+	}
+	return errors.New("no write could be committed")
+}
+
+func (s *server) commitNothing(ctx context.Context) error {
 	if _, err := s.etcd.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_GET}); err != nil {
 		return err
 	}

@@ -102,7 +102,11 @@ func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
 	n.publish(status{Phase: copying, Cluster: cluster}, nil, nil)
 	if err := n.download(ctx, from, req); err != nil {
 		n.publish(was, nil, nil) // The disk is as it was, so the ticket still holds.
-		return fmt.Errorf("copy etcd's data from keeper %v: %w", from.ID.Short(), err)
+		if ctx.Err() == nil {
+			n.log.Warn("could not copy etcd's data; will try again", "from", from.ID.Short(), "err", err)
+		}
+		sleep(ctx, n.cfg.election()/2)
+		return nil
 	}
 	n.cold = v.step == follow
 	n.log.Info("taking a seat in the quorum", "from", from.ID.Short(), "founding", n.cold)

@@ -52,7 +52,7 @@ func New(t testing.TB, n int) *Cluster {
 			Dir:      filepath.Join(t.TempDir(), "etcd"),
 			Self:     self,
 			Members:  members,
-			Source:   ip,
+			Listen:   ip,
 			Deadline: Deadline,
 			Log:      slog.New(slog.NewTextHandler(t.Output(), nil)).With("seat", i),
 		})
@@ -66,6 +66,14 @@ func Start(t testing.TB, n int) *Cluster {
 	c := New(t, n)
 	c.Start(c.All()...)
 	return c
+}
+
+// BePatient has a majority wait ten seconds, not two, for the other members. It
+// is for tests that need all of them to be heard even on a busy machine.
+func (c *Cluster) BePatient() {
+	for i := range c.Configs {
+		c.Configs[i].Deadline = settings.Deadline(150 * time.Second)
+	}
 }
 
 // NewKeeper returns the key of one more keeper.
@@ -98,7 +106,7 @@ func (c *Cluster) Start(seats ...int) {
 
 // Serve runs one member as a keeper would, until stop is called.
 func Serve(cfg quorum.Config) (node *quorum.Node, stop func() error, err error) {
-	cfg.Client = wire.NewClient(cfg.Self, wire.ClientOptions{Source: cfg.Source})
+	cfg.Client = wire.NewClient(cfg.Self, wire.ClientOptions{Source: cfg.Listen})
 	if node, err = quorum.New(cfg); err != nil {
 		return nil, nil, err
 	}
