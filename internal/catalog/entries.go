@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/group"
@@ -65,9 +64,7 @@ func (e entries) find(cid slot.ContentID) (found []Found) {
 }
 
 func search(list group.List, offset int64) (i int, taken bool) {
-	return slices.BinarySearchFunc(list, offset, func(p group.Place, offset int64) int {
-		return cmp.Compare(p.Offset, offset)
-	})
+	return slices.BinarySearchFunc(list, group.Place{Offset: offset}, byOffset)
 }
 
 // fit returns where in list a place would go, and whether there is room for it.

@@ -10,7 +10,7 @@ import (
 
 // Find returns every place where a file has been committed, as far as this
 // keeper knows. A miss is sure only after a [Catalog.Sync], and only if
-// [Catalog.Unindexed], asked afterwards, is empty.
+// [Catalog.Unindexed] is empty both before and after.
 func (c *Catalog) Find(cid slot.ContentID) []Found {
 	// Lists enter the index before they leave memory, so looking in the
 	// opposite order cannot miss one that is on the move.
@@ -54,7 +54,7 @@ func (c *Catalog) AddList(id group.ID, list group.List) error {
 	c.applying.Lock()
 	defer c.applying.Unlock()
 	rec, ok := c.Group(id)
-	if !ok || rec.Stage == group.Open || list.Contents() != rec.Contents {
+	if !ok || rec.Stage == group.Open || !matches(list, rec) {
 		return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
 	}
 	return c.index.addList(id, list)

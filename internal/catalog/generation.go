@@ -65,6 +65,12 @@ func (r generationRecord) settle(written int64) generationRecord {
 	return r
 }
 
+// inherited reports whether the generation began in another cluster. Until it
+// has been turned, nothing may be concluded from the mirror, nor written.
+func (s *state) inherited() bool {
+	return s.generation.value.Number != 0 && s.generation.value.Cluster != s.cluster
+}
+
 // Generation returns the present generation.
 func (c *Catalog) Generation() Generation { return c.generation().value.Generation }
 
@@ -108,7 +114,8 @@ func (c *Catalog) CaughtUp(ctx context.Context, number uint64) error {
 }
 
 func (c *Catalog) putGeneration(g Generation, ended uint64) clientv3.Op {
-	return put(kindGeneration, generationRecord{Generation: g, Cluster: c.shown.now().cluster, Ended: ended})
+	cluster := read(c, func(s *state) uint64 { return s.cluster })
+	return put(kindGeneration, generationRecord{Generation: g, Cluster: cluster, Ended: ended})
 }
 
 // turnGeneration ends a generation that began in another cluster, and every
@@ -117,7 +124,7 @@ func (c *Catalog) putGeneration(g Generation, ended uint64) clientv3.Op {
 func (c *Catalog) turnGeneration(ctx context.Context) error {
 	for {
 		old := c.generation()
-		if old.value.Number == 0 || old.value.Cluster == c.shown.now().cluster {
+		if !read(c, (*state).inherited) {
 			return nil
 		}
 		var t txn

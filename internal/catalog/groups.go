@@ -61,7 +61,7 @@ func (c *Catalog) ShelfCount(num group.HostNum) int {
 // the shelves already sealed comes with its packing list; a rolled-up one may
 // do without. If the ID is taken by any other record, it is an [ErrConflict].
 func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group.List) error {
-	if needed := rec.Stage == group.Sealed && rec.Contents.Files > 0; (needed || len(list) > 0) && list.Contents() != rec.Contents {
+	if needed := rec.Stage == group.Sealed && rec.Contents.Files > 0; (needed || len(list) > 0) && !matches(list, rec) {
 		return fmt.Errorf("create group %v: the packing list does not match the record", rec.ID)
 	}
 	err := c.transact(ctx, func(t *txn, _ uint64) error {
@@ -82,6 +82,10 @@ func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group
 		return c.AddList(rec.ID, list)
 	}
 	return err
+}
+
+func matches(list group.List, rec *group.Record) bool {
+	return list.Validate() == nil && list.Contents() == rec.Contents
 }
 
 // UpdateGroup applies change to a copy of a group's record, whose Version has
@@ -166,6 +170,6 @@ func (c *Catalog) rewrite(ctx context.Context, id group.ID, edit func(t *txn, ol
 // has room for a full packing list but not for a write for each of its files.
 func (t *txn) putEntries(id group.ID, places group.List) {
 	if len(places) > 0 {
-		t.do(put(entriesKey(id, places[0].Offset), places))
+		t.do(clientv3.OpPut(entriesKey(id, places[0].Offset), string(places.Encode())))
 	}
 }

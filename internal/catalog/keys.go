@@ -12,9 +12,9 @@ import (
 )
 
 // A key in etcd is one of these letters and then what the comment lists.
-// Values are CBOR.
+// Values are CBOR, but for entries.
 const (
-	kindEntries     = "e" // group ID, first offset: a group.List, usually of one place
+	kindEntries     = "e" // group ID, first offset: an encoded group.List, usually of one place
 	kindGroup       = "g" // group ID: a group.Record
 	kindHost        = "h" // number: a Host
 	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease

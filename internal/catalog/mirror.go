@@ -48,6 +48,7 @@ func (c *Catalog) load(ctx context.Context) error {
 	}
 	at := positionOf(all.Header)
 	fresh := newState()
+	fresh.cluster = at.cluster
 	n := fresh.apply(changes, c.log)
 	if !at.follows(c.shown.now()) {
 		c.session.end()
@@ -142,7 +143,7 @@ func (c *Catalog) indexRolledUp(groups []*group.Record) {
 			continue
 		}
 		list := c.state.entries.lists[rec.ID]
-		if len(list) != rec.Contents.Files || list.Contents() != rec.Contents || c.index.addList(rec.ID, list) != nil {
+		if len(list) == 0 || !matches(list, rec) || c.index.addList(rec.ID, list) != nil {
 			c.index.want(rec.ID, rec.Contents.List)
 		}
 	}

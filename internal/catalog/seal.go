@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -14,15 +15,16 @@ import (
 // edits the sealed record in the same write. A group that is sealed already is
 // returned as it is.
 func (c *Catalog) Seal(ctx context.Context, id group.ID, extra group.List, change func(*group.Record)) (*group.Record, error) {
-	// A seal loses to any commit that gets in first, and a busy group always
-	// has one on its way. So after a lost race, take the group from its owner.
+	// A seal loses to any commit that gets in first, and a busy group always has
+	// one on its way. So after a few lost races, take the group from its owner.
+	const races = 3
 	for attempts := 0; ; {
 		rec, err := c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
 			if old.Stage != group.Open {
 				return errDone
 			}
 			rec.Owner = 0
-			if attempts++; attempts == 1 || old.Owner == 0 {
+			if attempts++; attempts <= races || old.Owner == 0 {
 				c.planSeal(t, rec, extra, change)
 			}
 			return nil
@@ -40,7 +42,7 @@ func (c *Catalog) planSeal(t *txn, rec *group.Record, extra group.List, change f
 	t.require(clientv3.Compare(clientv3.ModRevision(entriesPrefix(rec.ID)), "<", seen+1).WithPrefix())
 
 	var added group.List
-	for _, p := range extra {
+	for _, p := range slices.SortedStableFunc(slices.Values(extra), byOffset) {
 		if !belongs(p, rec) {
 			continue
 		}
@@ -54,6 +56,8 @@ func (c *Catalog) planSeal(t *txn, rec *group.Record, extra group.List, change f
 		change(rec)
 	}
 }
+
+func byOffset(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) }
 
 // belongs reports whether a place could be in a group's packing list at all.
 func belongs(p group.Place, rec *group.Record) bool {

@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -36,15 +35,11 @@ func (c *Catalog) Keepers() []Keeper {
 // been reported dead never comes back.
 func (c *Catalog) Session() (uint64, bool) {
 	id, left := c.session.left()
-	if left <= 0 || c.presence().Session != id {
+	present := read(c, func(s *state) bool { return s.keepers[c.opts.Self.ID].Session == id && !s.inherited() })
+	if left <= 0 || !present {
 		return 0, false
 	}
 	return id, true
-}
-
-// presence returns what the other keepers see of this one.
-func (c *Catalog) presence() Keeper {
-	return read(c, func(s *state) Keeper { return s.keepers[c.opts.Self.ID] })
 }
 
 // SetResting tells the other keepers whether to look after our hosts. If it
@@ -56,7 +51,7 @@ func (c *Catalog) SetResting(ctx context.Context, resting bool) error {
 
 func (c *Catalog) reannounce(ctx context.Context) error {
 	return c.transact(ctx, func(t *txn, session uint64) error {
-		if c.presence().Resting != c.resting.Load() {
+		if read(c, func(s *state) bool { return s.keepers[c.opts.Self.ID].Resting }) != c.resting.Load() {
 			t.do(c.announce(session))
 		}
 		return nil
@@ -81,12 +76,18 @@ func (s *session) left() (uint64, time.Duration) {
 	return s.id, time.Until(s.until)
 }
 
-// extend begins a new session or lengthens the present one, but never revives it.
+func (s *session) begin(id uint64, until time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.id, s.until = id, until
+}
+
+// extend lengthens a session, but never revives it.
 func (s *session) extend(id uint64, until time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if id != s.id || time.Until(s.until) > 0 {
-		s.id, s.until = id, until
+	if id == s.id && time.Until(s.until) > 0 && until.After(s.until) {
+		s.until = until
 	}
 }
 
@@ -105,8 +106,8 @@ func (c *Catalog) keepSession(ctx context.Context) {
 			continue
 		}
 		c.log.Info("began a session")
-		if err := c.holdSession(ctx); ctx.Err() == nil {
-			c.log.Warn("lost the session", "err", err)
+		if c.holdSession(ctx); ctx.Err() == nil {
+			c.log.Warn("lost the session: this keeper was paused or cut off, or there was no quorum")
 		}
 	}
 }
@@ -130,7 +131,7 @@ func (c *Catalog) beginSession(ctx context.Context) error {
 	if _, err := c.exchange(ctx, txn{writes: []clientv3.Op{c.announce(uint64(lease.ID))}}); err != nil {
 		return err
 	}
-	c.session.extend(uint64(lease.ID), until)
+	c.session.begin(uint64(lease.ID), until)
 	return nil
 }
 
@@ -138,31 +139,36 @@ func (c *Catalog) beginSession(ctx context.Context) error {
 // last. The margin is for clocks that run at different speeds.
 func (c *Catalog) vouchUntil() time.Time { return time.Now().Add(c.lease() * 19 / 20) }
 
-// holdSession renews the session until it ends, and returns the last failure.
-func (c *Catalog) holdSession(ctx context.Context) (err error) {
-	// Renewing often leaves nearly all of the lease for riding out trouble.
-	interval := min(c.lease()/10, time.Second)
-	for sleep(ctx, interval) {
+// holdSession renews the session until it ends. Renewals are frequent, and do
+// not wait for each other, so that all but a tenth of the lease is there for
+// riding out a lost request, an election or a busy machine.
+func (c *Catalog) holdSession(ctx context.Context) {
+	var renewals sync.WaitGroup
+	defer renewals.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer c.session.end()
+	for sleep(ctx, min(c.lease()/10, time.Second)) {
 		id, alive := c.Session()
 		if !alive {
-			break
+			return
 		}
-		if err = c.renew(ctx, id); errors.Is(err, rpctypes.ErrLeaseNotFound) {
-			break
-		}
+		renewals.Go(func() {
+			if err := c.renew(ctx, id); err != nil {
+				c.log.Debug("could not renew the session", "err", err)
+			}
+		})
 	}
-	c.session.end()
-	return err
 }
 
 // renew counts only once a quorum has answered too: a deposed leader will renew
 // a lease, and a mirror that has stopped must not pass for a live one.
 func (c *Catalog) renew(ctx context.Context, id uint64) error {
-	ctx, cancel := context.WithTimeout(ctx, c.patience()/3) // So that one lost request is not the end.
+	ctx, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
 	until := c.vouchUntil()
 	if _, err := c.opts.Etcd.KeepAliveOnce(clientv3.WithRequireLeader(ctx), clientv3.LeaseID(id)); err != nil {
-		return err
+		return errors.Join(err, c.catchUp(ctx)) // If etcd has forgotten us, this finds out.
 	}
 	if err := c.catchUp(ctx); err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 // state is etcd's keys, decoded and cross-referenced. It does no I/O.
 type state struct {
+	cluster uint64 // that it was loaded from; zero if from our own disk
 	// revision is that of the latest record. Keepers coming and going do not
 	// count, so it follows from the keys alone, however they were loaded.
 	revision int64
@@ -84,7 +85,9 @@ func (s *state) applyOne(ch change, n *news) error {
 	s.revision = max(s.revision, ch.revision)
 	switch {
 	case kind == kindEntries && len(name) > groupID:
-		return decode(ch, func(v versioned[group.List]) { s.entries.add(group.ID([]byte(name)), v.value) })
+		list, err := group.DecodeList(ch.value)
+		s.entries.add(group.ID([]byte(name)), list)
+		return err
 	case kind == kindGroup:
 		return decode(ch, func(v versioned[group.Record]) { n.groups = append(n.groups, s.setGroup(v)) })
 	case kind == kindHost:

@@ -76,8 +76,10 @@ func (c *Catalog) exchange(ctx context.Context, t txn) (succeeded bool, err erro
 	}
 	at := positionOf(reply.Header)
 	if before != (position{}) && !at.follows(before) {
-		c.session.end()
-		signal(c.reload)
+		if c.shown.now() == before { // Or else it may have reloaded meanwhile.
+			c.session.end()
+			signal(c.reload)
+		}
 		return false, noQuorum(errReload)
 	}
 	return reply.Succeeded, c.shown.await(ctx, at)
@@ -102,6 +104,9 @@ func (c *Catalog) serveSyncs(ctx context.Context) {
 	const most = 1 << 16
 	for waiting := range batches(ctx, c.syncs, most) {
 		err := c.catchUp(ctx)
+		if err == nil && read(c, (*state).inherited) {
+			err = noQuorum(errReload)
+		}
 		for _, done := range waiting {
 			done <- err
 		}
