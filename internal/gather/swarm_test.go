@@ -30,7 +30,7 @@ const (
 // swarm is one group's hosts on a simulated network, under a fake clock. The
 // hosts run the real [Reply] over real slots.
 type swarm struct {
-	t      *testing.T
+	t      testing.TB
 	code   erasure.Code
 	files  [][]byte
 	places group.List
@@ -69,6 +69,7 @@ func simulate(t *testing.T, sizes []int, test func(*testing.T, *swarm)) {
 				code, err := erasure.NewCode(kind, 8, 24)
 				must(t, err)
 				s := newSwarm(t, code)
+				s.forget()
 				for _, size := range sizes {
 					s.store(size, nil)
 				}
@@ -82,12 +83,11 @@ func simulate(t *testing.T, sizes []int, test func(*testing.T, *swarm)) {
 	}
 }
 
-func newSwarm(t *testing.T, code erasure.Code) *swarm {
+func newSwarm(t testing.TB, code erasure.Code) *swarm {
 	s := &swarm{t: t, code: code, delay: time.Millisecond, down: link{rate: 1000 * mbit}}
 	for i := range code.N {
 		s.addHost(i, &memShelf{index: i})
 	}
-	s.forget()
 	return s
 }
 
@@ -130,7 +130,7 @@ func (s *swarm) store(size int, spoil func(head *slot.Head, bodies [][]byte)) in
 	bodies := make([][]byte, s.code.N)
 	head, err := slot.Encode(s.code, bytes.NewReader(data), int64(size), func(blocks [][]byte) error {
 		for i, block := range blocks {
-			bodies[i] = append(bodies[i], block...)
+			bodies[i] = append(slices.Grow(bodies[i], size/s.code.K-len(bodies[i])+kib), block...)
 		}
 		return nil
 	})
@@ -358,7 +358,10 @@ type memShelf struct {
 func (m *memShelf) WriteAt(p []byte, at int64) (int, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.bytes = append(m.bytes, make([]byte, max(0, int(at)+len(p)-len(m.bytes)))...)
+	if end := int(at) + len(p); end > cap(m.bytes) {
+		m.bytes = append(make([]byte, 0, 4*end), m.bytes...)
+	}
+	m.bytes = m.bytes[:max(len(m.bytes), int(at)+len(p))]
 	return copy(m.bytes[at:], p), nil
 }
 

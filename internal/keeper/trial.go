@@ -92,7 +92,7 @@ func (k *Keeper) askTriers(ctx context.Context, accused catalog.Host, trial wire
 	each(judge.Triers, func(i int) {
 		findings[i] = wire.Unreachable
 		for j := i; j < len(triers) && findings[i] == wire.Unreachable; j += judge.Triers {
-			if f, err := ask(ctx, k, 2*trial.Within, wire.Try, triers[j].record.Peer, trial); err == nil {
+			if f, err := ask(ctx, k, wire.TrialSteps*trial.Within, wire.Try, triers[j].record.Peer, trial); err == nil {
 				findings[i] = f
 			}
 		}

@@ -215,8 +215,11 @@ type Trial struct {
 	Group  group.ID
 	Place  group.Place
 	Stripe int64
-	Within time.Duration
+	Within time.Duration // for each of its steps
 }
+
+// TrialSteps is the most calls that a trial makes, one after another.
+const TrialSteps = 5
 
 // Finding is what a reader made of a host.
 type Finding uint8

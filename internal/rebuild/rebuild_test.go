@@ -1,0 +1,179 @@
+package rebuild
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var sizes = []int64{0, 1000, 600 << 10, 64 << 10}
+
+func TestARebuildIsKeptUntilAKeeperEndsIt(t *testing.T) {
+	r := newRig(t, sizes...)
+	r.wantWhole(r.rebuild())
+	r.wantWhole(r.await(0))
+	if got := r.Building(); !slices.Equal(got, []group.ShelfID{shelfOf(0)}) || r.Spare() != usualAtOnce {
+		t.Errorf("building %v with %d to spare", got, r.Spare())
+	}
+	r.End(shelfOf(0))
+	r.want(wire.NotFound, errOf(r.await(0)))
+	if got := must(r.store.Shelves()); len(got) != 1 || len(r.Building()) != 0 {
+		t.Errorf("after the end: shelves %v, building %v", got, r.Building())
+	}
+}
+
+func TestGoodSlotsAreKept(t *testing.T) {
+	r := newRig(t, sizes...)
+	r.wantWhole(r.rebuild())
+	r.startOn(r.disk)
+	r.sources = nil
+	r.wantWhole(r.rebuild())
+}
+
+func TestHolesAreReportedAndFilledLater(t *testing.T) {
+	r := newRig(t, sizes...)
+	all := r.sources
+	r.sources = all[:r.code.K-1]
+	// An empty file is all head, which one source can give.
+	want := []int64{r.places[1].Offset, r.places[2].Offset, r.places[3].Offset}
+	if p := must(r.rebuild()); !p.Done || !slices.Equal(p.Holes, want) || p.Miscoded != nil {
+		t.Fatalf("got %+v, want holes at %v", p, want)
+	}
+	r.sources = all
+	r.wantWhole(r.rebuild())
+}
+
+func TestARebuildUnderWayTakesANewOrder(t *testing.T) {
+	r := newRig(t, sizes...)
+	few := r.order(0, 1)
+	few.Sources = few.Sources[:1]
+	r.want("", r.Start(few))
+	r.want("", r.Start(r.order(0, 2)))
+	if err := r.Start(few); !errors.Is(err, shelf.ErrStale) {
+		t.Errorf("an older order gave %v", err)
+	}
+	r.open()
+	r.wantWhole(r.await(0))
+	sh := must(r.store.Get(shelfOf(0)))
+	defer sh.Close()
+	if order := must(sh.Head()).Label.Order; order != 2 {
+		t.Errorf("the shelf has the label of order %d", order)
+	}
+}
+
+func TestTheHostSetsItsOwnPace(t *testing.T) {
+	r := newRig(t, sizes...)
+	for n := range usualAtOnce {
+		r.want("", r.Start(r.order(n, 1)))
+	}
+	r.want(wire.Busy, r.Start(r.order(99, 1)))
+	r.want("", r.Start(r.order(0, 1))) // A repeated order is no new work.
+	if p := must(r.Await(t.Context(), wire.RebuildWait{Shelf: shelfOf(0)})); p.Done || p.Spare != 0 {
+		t.Errorf("got %+v while the helpers hold back", p)
+	}
+	r.End(shelfOf(1))
+	r.want("", r.Start(r.order(99, 1)))
+}
+
+func TestRoomIsCountedOverAllRebuilds(t *testing.T) {
+	r := newRig(t, sizes...)
+	r.disk.SetCapacity(1 << 30)
+	r.disk.SetCapacity(1<<30 - r.store.Free() + spanOf(r.places)*3/2)
+	r.want("", r.Start(r.order(0, 1)))
+	r.want(wire.Busy, r.Start(r.order(1, 1)))
+	r.open()
+	r.wantWhole(r.await(0))
+	r.wantWhole(r.rebuild()) // It needs no room for what it has.
+}
+
+func TestOrdersWhosePartsDisagreeAreRefused(t *testing.T) {
+	r := newRig(t, sizes...)
+	otherSeal, shortList := r.order(0, 1), r.order(0, 1)
+	otherSeal.Seal, shortList.List = r.order(1, 1).Seal, r.places[1:].Encode()
+	r.code.N++
+	for _, o := range []wire.RebuildOrder{{}, otherSeal, shortList, r.order(0, 1)} {
+		r.want(wire.Usage, r.Start(o))
+	}
+}
+
+func TestWorkThatNoKeeperAsksAboutIsForgotten(t *testing.T) {
+	r := newRig(t, sizes...)
+	r.deadline = 50 * time.Millisecond
+	r.startOn(r.disk)
+	r.want("", r.Start(r.order(0, 1)))
+	for end := time.Now().Add(time.Minute); len(r.Building()) > 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the rebuild is still there")
+		}
+	}
+}
+
+// At each call on the disk in turn, the disk fails for good and the power goes.
+// The rebuild must fail rather than report holes, and the next must finish it.
+func TestADiskThatFailsAtAnyPoint(t *testing.T) {
+	r := newRig(t, sizes...)
+	errBroken := errors.New("the disk is unplugged")
+	for failAt := int64(1); ; failAt++ {
+		r.startOn(disktest.New())
+		var calls atomic.Int64
+		r.disk.SetHook(func(op disktest.Op) error {
+			if op != disktest.Read && calls.Add(1) >= failAt {
+				return errBroken
+			}
+			return nil
+		})
+		p, err := r.rebuild()
+		if calls.Load() < failAt {
+			r.wantWhole(p, err)
+			return
+		} else if !errors.Is(err, errBroken) || p.Done {
+			t.Fatalf("failure at call %d: got %+v, %v", failAt, p, err)
+		}
+		r.startOn(r.disk.Crash(rand.New(rand.NewPCG(1, uint64(failAt)))))
+		r.wantWhole(r.rebuild())
+	}
+}
+
+func TestPace(t *testing.T) {
+	const down = 1000
+	var p pace
+	var now time.Time
+	var received int64
+	// run keeps the host as full as it allows, while it receives at some rate.
+	run := func(rate, memoryEach int64) (l load) {
+		for range 20 {
+			for l = (load{}); p.spare(l) > 0; l.running++ {
+				l.memory += memoryEach
+			}
+			now, received = now.Add(time.Second), received+rate
+			p.observe(now, l, received, down)
+		}
+		return l
+	}
+	for _, c := range []struct {
+		name         string
+		rate, memory int64
+		want         int
+	}{
+		{"a full link", down, 1, usualAtOnce},
+		{"an idle link", down / 4, 1, mostAtOnce},
+		{"an idle link, but large shelves", down / 4, gather.MaxMemory, usualAtOnce},
+		{"a full link again", down, 1, usualAtOnce},
+	} {
+		if got := run(c.rate, c.memory).running; got != c.want {
+			t.Errorf("%s: %d at once, want %d", c.name, got, c.want)
+		}
+	}
+	if got := p.spare(load{uncollected: maxUncollected}); got != 0 {
+		t.Errorf("%d to spare though no keeper collects", got)
+	}
+}

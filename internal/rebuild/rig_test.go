@@ -1,0 +1,178 @@
+package rebuild
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// rig is a rebuilder on a disk in memory, and helpers on loopback. The helpers
+// hold the same files for whatever group they are asked about.
+type rig struct {
+	t            *testing.T
+	keeper, self *identity.Self
+	code         erasure.Code
+	places       group.List
+	sources      []wire.Source
+	deadline     time.Duration
+
+	gate chan struct{} // helpers answer only once it is closed
+	open func()
+
+	disk  *disktest.FS
+	store *shelf.Store
+	stop  func()
+	*Rebuilder
+}
+
+// buffer is a helper's shelf.
+type buffer []byte
+
+func (b buffer) WriteAt(p []byte, at int64) (int, error) { return copy(b[at:], p), nil }
+
+func newRig(t *testing.T, sizes ...int64) *rig {
+	network := wiretest.NewNetwork()
+	r := &rig{t: t, keeper: network.Keeper(), self: network.Anyone(), deadline: time.Hour, gate: make(chan struct{})}
+	r.code, r.open = must(erasure.NewCode(erasure.ReedSolomon, 3, 7)), sync.OnceFunc(func() { close(r.gate) })
+	shelves := make([]buffer, r.code.N)
+	for _, size := range sizes {
+		r.addFile(shelves, size)
+	}
+	for index := 1; index < r.code.N; index++ {
+		node := wiretest.Start(t, network.Anyone())
+		wire.ReadShelf.Handle(node.Server, r.helper(shelves[index]))
+		r.sources = append(r.sources, wire.Source{Index: index, Peer: node.Peer})
+	}
+	r.startOn(disktest.New())
+	return r
+}
+
+// addFile adds a file of random bytes to every shelf.
+func (r *rig) addFile(shelves []buffer, size int64) {
+	bodies := make([]bytes.Buffer, r.code.N)
+	head := must(slot.Encode(r.code, rand.NewChaCha8([32]byte{byte(len(r.places))}), size, func(blocks [][]byte) error {
+		for i, block := range blocks {
+			bodies[i].Write(block)
+		}
+		return nil
+	}))
+	place := group.Place{Offset: int64(len(shelves[0])), Entry: head.Entry}
+	for i := range shelves {
+		shelves[i] = append(shelves[i], make([]byte, head.Layout().Span())...)
+		must(0, slot.Write(shelves[i], place.Offset, head, i, &bodies[i]))
+	}
+	r.places = append(r.places, place)
+}
+
+func (r *rig) helper(sh buffer) func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
+	return func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+		if from.Class != wire.Repair {
+			r.t.Errorf("a rebuild read in class %d", from.Class)
+		}
+		select {
+		case <-r.gate:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		reply := gather.Reply{
+			Slot:   func(offset int64) (*slot.Stored, error) { return slot.Open(bytes.NewReader(sh), offset) },
+			Failed: func(_ int64, err error) { r.t.Error(err) },
+		}
+		return reply.Send(w, req)
+	}
+}
+
+// startOn starts the rebuilder afresh, as a new process would.
+func (r *rig) startOn(disk *disktest.FS) {
+	if r.stop != nil {
+		r.stop()
+	}
+	deadline := settings.Deadline(r.deadline)
+	r.disk, r.store = disk, must(shelf.Open(disk, shelf.Options{}))
+	rebuilder := New(Config{
+		Store: r.store, Gatherer: gather.New(wiretest.Client(r.t, r.self), gather.Options{}),
+		Deadline: func() settings.Deadline { return deadline }, Down: func() int64 { return 0 },
+		Log: slog.New(slog.DiscardHandler),
+	})
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { rebuilder.Run(ctx) })
+	r.Rebuilder, r.stop = rebuilder, func() { cancel(); running.Wait() }
+	r.t.Cleanup(r.stop)
+}
+
+func shelfOf(n int) group.ShelfID { return group.ShelfID{Group: group.ID{byte(n)}} }
+
+// order returns an order for shelf 0 of group number n.
+func (r *rig) order(n int, version uint32) wire.RebuildOrder {
+	id := shelfOf(n)
+	return wire.RebuildOrder{
+		Label:   identity.Sign(r.keeper, group.Label{Shelf: id, Code: r.code, Host: r.self.ID(), Order: version}),
+		Seal:    identity.Sign(r.keeper, group.Seal{Group: id.Group, Contents: r.places.Contents()}),
+		List:    r.places.Encode(),
+		Sources: r.sources,
+	}
+}
+
+func (r *rig) await(n int) (wire.Progress, error) {
+	return r.Await(r.t.Context(), wire.RebuildWait{Shelf: shelfOf(n), Wait: time.Minute})
+}
+
+// rebuild has group 0's shelf rebuilt, and returns how that went.
+func (r *rig) rebuild() (wire.Progress, error) {
+	r.open()
+	if err := r.Start(r.order(0, 1)); err != nil {
+		return wire.Progress{}, err
+	}
+	return r.await(0)
+}
+
+// wantWhole checks that a rebuild is done, and that its shelf outlives the power.
+func (r *rig) wantWhole(p wire.Progress, err error) {
+	r.t.Helper()
+	if err != nil || !p.Done || p.Holes != nil {
+		r.t.Fatalf("got %+v, %v", p, err)
+	}
+	sh := must(must(shelf.Open(r.disk.Crash(nil), shelf.Options{})).Get(shelfOf(0)))
+	defer sh.Close()
+	if list := must(sh.List()); !bytes.Equal(list, r.places.Encode()) {
+		r.t.Error("the shelf is not sealed with its list")
+	}
+	for _, place := range r.places {
+		if err := sh.Check(place); err != nil {
+			r.t.Errorf("slot at %d: %v", place.Offset, err)
+		}
+	}
+}
+
+func (r *rig) want(code wire.Code, err error) {
+	r.t.Helper()
+	if wire.CodeOf(err) != code {
+		r.t.Fatalf("got code %q, want %q: %v", wire.CodeOf(err), code, err)
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func errOf[T any](_ T, err error) error { return err }
