@@ -76,7 +76,9 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 func (c *race) costOf(s wire.Source) float64 {
 	record, queue := c.memory.cost(s.Peer.ID, time.Now())
 	cost := record + queue + costChance*rand.Float64()
-	if s.Doubtful {
+	if s.Silent {
+		cost += costFailed
+	} else if s.Doubtful {
 		cost += costDoubtful
 	}
 	switch {

@@ -139,6 +139,18 @@ func TestRemakeDoesWithoutABadCopy(t *testing.T) {
 	}
 }
 
+func TestRemakeDoesNotWaitToCopyFromASilentHost(t *testing.T) {
+	simulate(t, mixed, func(t *testing.T, s *swarm) {
+		alone := s.remake(5).took
+		s.forget()
+		old := s.hosts[5]
+		old.silent, old.Doubtful, old.Silent = true, true, true
+		if took := s.remake(5, old.Source).took; took > alone*5/4 {
+			t.Errorf("took %v, against %v with no such source", took, alone)
+		}
+	})
+}
+
 func TestACopyIsWaitedForWhenNothingElseWillDo(t *testing.T) {
 	simulate(t, mixed, func(t *testing.T, s *swarm) {
 		for _, h := range s.hosts[1:] {

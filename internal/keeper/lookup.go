@@ -96,9 +96,11 @@ func (k *Keeper) sources(v *view, rec *group.Record) []wire.Source {
 	for i := range rec.Seats {
 		for j, num := range holdersOf(rec, i) {
 			if h, ok := k.catalog.Host(num); ok {
-				sound := j == 0 && repair.TroubleOf(rec, i).Kind == 0 && v.host(num).pulse.Standing == wire.Good &&
+				pulse := v.host(num).pulse.Standing
+				sound := j == 0 && repair.TroubleOf(rec, i).Kind == 0 && pulse == wire.Good &&
 					(h.Standing == wire.Good || h.Standing == wire.Leaving)
-				sources = append(sources, wire.Source{Index: i, Peer: h.Peer, Doubtful: !sound})
+				silent := pulse == wire.Silent || h.Standing == wire.Gone
+				sources = append(sources, wire.Source{Index: i, Peer: h.Peer, Doubtful: !sound, Silent: silent})
 			}
 		}
 	}

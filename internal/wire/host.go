@@ -70,6 +70,8 @@ type Source struct {
 	Peer  Peer
 	// Doubtful sources are silent, slow or being replaced: ask them last.
 	Doubtful bool
+	// Silent ones do not even answer their keeper, so are not worth trying for a copy.
+	Silent bool
 }
 
 // PingRequest is usually empty.
