@@ -77,11 +77,13 @@ func (p progress) dueByLink(link outlook) float64 {
 	return math.Ldexp(2*float64(p.size)/link.rate, p.wave)
 }
 
-// hushed reports whether a request has long had no byte, while our link had
-// nothing else to do. That takes no knowledge of speeds, which a new gatherer lacks.
-func (p progress) hushed(link outlook) bool {
-	return min(p.quiet, link.quiet) > hush*time.Duration(1+p.wave)+3*link.latency
-}
+// hushed reports whether a request has long had no byte. That takes no knowledge
+// of speeds, which a new gatherer lacks, but means little unless the link is idle.
+func (p progress) hushed(link outlook) bool { return p.quiet > link.long(p.wave) }
+
+func (l outlook) idle(wave int) bool { return l.quiet > l.long(wave) }
+
+func (l outlook) long(wave int) time.Duration { return hush*time.Duration(1+wave) + 3*l.latency }
 
 // exhausts reports whether a request is not worth waiting for even as a last resort.
 func (p progress) exhausts(patience time.Duration, link outlook) bool {

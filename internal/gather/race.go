@@ -180,7 +180,9 @@ func (c *race) review(now time.Time) {
 		}
 		due, byPeers := c.due(q, now, link)
 		lateness := p.heading(link) / due
-		if lateness < lateBy && p.hushed(link) {
+		// A copy has no peers to be late beside, and its host is often the one that left.
+		lostCopy := q.runner.Index == c.target && !q.answered.Load() && p.hushed(link)
+		if lateness < lateBy && (lostCopy || p.hushed(link) && link.idle(p.wave)) {
 			lateness, byPeers = lateBy, false
 		}
 		if lateness >= lateBy && q.lateness < lateBy {

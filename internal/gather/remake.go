@@ -89,7 +89,7 @@ func (m *remake) files(ctx context.Context) []*file {
 // then fails its root. Once that has caught a liar, what was read ahead is
 // likely spoiled too: it returns the files that are left, for a fresh pass.
 func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err error) {
-	quick := shares(m.code, m.ID.Index)
+	quick, liars := shares(m.code, m.ID.Index), m.liarsCaught()
 	blocks := m.stream(ctx, files, quick, proved(m.code, m.ID.Index))
 	defer blocks.stop()
 	blocks.fill() // The first heads come with the first batch.
@@ -100,14 +100,14 @@ func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err err
 				claims[w.number] = claimsIn(w)
 			}
 		})
-		liars := m.liarsCaught()
-		if errors.Is(err, slot.ErrDamaged) {
+		spoiled := errors.Is(err, slot.ErrDamaged)
+		if spoiled {
 			err = m.redo(ctx, f, quick, claims)
 		}
 		if err := m.settle(ctx, f, err); err != nil {
 			return nil, err
 		}
-		if m.liarsCaught() > liars {
+		if spoiled && m.liarsCaught() > liars {
 			return files[i+1:], nil
 		}
 	}

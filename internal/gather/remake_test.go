@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -148,6 +149,28 @@ func TestRemakeDoesNotWaitToCopyFromASilentHost(t *testing.T) {
 		if took := s.remake(5, old.Source).took; took > alone*5/4 {
 			t.Errorf("took %v, against %v with no such source", took, alone)
 		}
+	})
+}
+
+func TestADeadCopyIsNoticedOnABusyLink(t *testing.T) {
+	simulate(t, []int{400 * kib, 4 * mib}, func(t *testing.T, s *swarm) {
+		s.down.rate = 2 * mbit
+		var other sync.WaitGroup
+		defer other.Wait()
+		other.Go(func() { s.fetch(1) })
+		s.hosts[20].silent = true
+		job := s.job(&memShelf{index: 20}, s.hosts[20].Source)
+		job.Places = job.Places[:1]
+		other.Go(func() {
+			time.Sleep(4 * hush)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if !slices.ContainsFunc(s.requests, func(r wire.ReadRequest) bool { return r.Form == wire.Shares && r.Shelf.Index != 20 }) {
+				t.Error("no helper has been asked yet")
+			}
+		})
+		_, err := s.Remake(t.Context(), job)
+		must(t, err)
 	})
 }
 
