@@ -63,6 +63,8 @@ With --dir the filled swarm is kept, and the next storm there reuses it.`,
 	f.Float64Var(&p.SlowShare, "slow-share", p.SlowShare, "`share` of the hosts that are slow")
 	f.Float64Var(&p.SlowSpeed, "slow-speed", p.SlowSpeed, "their `share` of the usual link")
 
+	f.BoolVar(&p.Liar, "liar", p.Liar, "one host sends rebuilders wrong shares (needs a holdfast that speaks this drill's protocol)")
+
 	f.Float64Var(&p.Calm, "calm", p.Calm, "`deadlines` of calm before the first loss")
 	f.Float64Var(&p.Random, "random", p.Random, "lose this `share` of the hosts, drawn at random, instead of a region")
 	f.Float64Var(&p.Over, "over", p.Over, "`deadlines` over which they leave; 0 is at once")

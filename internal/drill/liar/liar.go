@@ -22,12 +22,13 @@ type Vice uint8
 
 // The vices. All of them answer heartbeats.
 const (
-	Honest  Vice = iota
-	Forge        // gives wrong proofs
-	Stall        // never answers a challenge
-	Garble       // passes proofs, and sends readers and rebuilders wrong bytes
-	Trickle      // passes proofs, and sends them ten bytes a second
-	Swallow      // confirms slots that it has thrown away
+	Honest   Vice = iota
+	Forge         // gives wrong proofs
+	Stall         // never answers a challenge
+	Garble        // passes proofs, and sends readers and rebuilders wrong bytes
+	Trickle       // passes proofs, and sends them ten bytes a second
+	Swallow       // confirms slots that it has thrown away
+	Sabotage      // sends wrong bytes to rebuilders alone
 )
 
 // Conduct is how a host behaves. The zero Conduct passes everything on.

@@ -23,14 +23,14 @@ func (h *Host) read(ctx context.Context, from wire.Caller, req wire.ReadRequest,
 		return err
 	}
 	defer reply.Close()
-	switch vice := h.viceFor(req.Shelf.Group); vice {
-	case Garble:
+	switch vice := h.viceFor(req.Shelf.Group); {
+	case vice == Garble, vice == Sabotage && req.Form == wire.Shares:
 		plain, err := garble(w, reply)
 		if plain && err == nil && ctx.Err() == nil {
 			h.told(vice, req.Shelf.Group)
 		}
 		return err
-	case Trickle:
+	case vice == Trickle:
 		h.told(vice, req.Shelf.Group)
 		return trickle(ctx, w, reply)
 	}

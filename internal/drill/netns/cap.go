@@ -29,8 +29,8 @@ const (
 
 // Cap limits links. A packet waits for its sender's upload and then for its
 // receiver's download, and is dropped if either has more than queue's worth
-// waiting. Other addresses stay unlimited. Call it once, before the
-// connections that it is to slow are made.
+// waiting. Other addresses stay unlimited, and so does anyone's traffic with
+// 127.0.0.1, which is the drill's. Call it once.
 func (n *Network) Cap(links []Link, queue time.Duration) error {
 	// A device shapes only what it sends, so downloads take a turn through a second one.
 	if err := ip(fmt.Sprintf(`link set lo mtu %d gso_max_segs 1 txqueuelen 10000
@@ -65,7 +65,8 @@ func (n *Network) Overruns() (int64, error) {
 }
 
 // shaper writes the tc script for one direction: a class for each address,
-// found through a hash table on the address's last byte.
+// found through a hash table on the address's last byte. Class 1:0 is htb's
+// way round all queues.
 type shaper struct {
 	device  string
 	field   string // of the IP header
@@ -89,6 +90,8 @@ func (s *shaper) add(addr netip.Addr, rate unit.Rate) {
 
 func (s *shaper) script() string {
 	return fmt.Sprintf(`qdisc add dev %s root handle 1: htb
+		filter add dev %[1]s parent 1: prio 1 protocol ip u32 match ip src 127.0.0.1/32 flowid 1:0
+		filter add dev %[1]s parent 1: prio 1 protocol ip u32 match ip dst 127.0.0.1/32 flowid 1:0
 		filter add dev %[1]s parent 1: prio 1 protocol ip handle 2: u32 divisor 256
 		filter add dev %[1]s parent 1: prio 1 protocol ip u32 match u32 0 0 hashkey mask 0xff at %d link 2:
 		`, s.device, s.fieldAt) + strings.Join(s.classes, "")

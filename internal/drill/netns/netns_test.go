@@ -104,6 +104,11 @@ func TestCapsHoldBothWaysAndAreCounted(t *testing.T) {
 			t.Logf("%s took %v", name, took)
 		}
 	}
+	start := time.Now()
+	send(capped, netip.MustParseAddr("127.0.0.1"), 100*size)
+	if took := time.Since(start); took >= 50*least {
+		t.Errorf("the drill's own traffic took %v, as if it were capped", took)
+	}
 	if got := must(counter.Bytes()); got <= size || got >= 2*size {
 		t.Errorf("counted %d bytes for one flow of %d", got, size)
 	}

@@ -75,12 +75,14 @@ func (l *ledger) observe(now time.Time, r swarm.FileReport) (moved bool) {
 		}
 		l.files[r.CID] = f
 	}
+	otherCopy := l.isOtherCopy(f, r)
 	for i, s := range r.Slots {
 		old := f.hosts[i]
 		lostAt, lost := l.departed[old]
 		switch {
 		case s.Host == old:
 			continue
+		case !lost && otherCopy:
 		case !lost:
 			l.taken[old]++
 		case s.Held() && !l.isGone(s.Host):
@@ -91,6 +93,19 @@ func (l *ledger) observe(now time.Time, r swarm.FileReport) (moved bool) {
 		f.hosts[i], moved = s.Host, true
 	}
 	return moved
+}
+
+// isOtherCopy reports whether over two thirds of the hosts have changed at once,
+// though they stayed. A store that was retried can leave two copies, and stat
+// shows whichever is healthier.
+func (l *ledger) isOtherCopy(f *holding, r swarm.FileReport) bool {
+	changed := 0
+	for i, s := range r.Slots {
+		if s.Host != f.hosts[i] && !l.isGone(f.hosts[i]) {
+			changed++
+		}
+	}
+	return changed > r.N*2/3
 }
 
 // isComplete reports whether r lists n slots, in order.

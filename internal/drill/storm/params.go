@@ -2,7 +2,6 @@ package storm
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math"
 	"time"
@@ -48,8 +47,7 @@ type Params struct {
 	// percent of slow links, spent on large files, would be a dozen samples.
 	FetchMax, StoreMax unit.Size
 
-	// Corrupt, if set, turns one host that stays into a liar, before the calm.
-	Corrupt func(context.Context, *swarm.Node) error
+	Liar bool // one host that stays sends rebuilders wrong shares
 }
 
 // Quick is a light storm that is over in about a minute, on 1 GB of disk.

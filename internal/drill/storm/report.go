@@ -27,6 +27,8 @@ type Report struct {
 	FailedFetches []error
 
 	Banned, RobbedHosts, RobbedSlots int // of honest hosts
+	Lies                             int64
+	LiarBanned                       bool
 }
 
 // Print writes one figure a line, with the heal time last.
@@ -53,6 +55,9 @@ func (r *Report) Print(w io.Writer) {
 		line("slowest restore", "%.2f of its link (calm: %.2f)", r.Storm.Restore, r.Calm.Restore)
 	}
 	line("stores acknowledged", "%.2f, %d of %d (calm: %d of %d)", ratio(r.Storm.Acknowledged, r.Storm.Offered), r.Storm.Acknowledged, r.Storm.Offered, r.Calm.Acknowledged, r.Calm.Offered)
+	if p.Liar {
+		line("liar", "%d wrong replies, banned: %v", r.Lies, r.LiarBanned)
+	}
 	line("honest hosts banned", "%d", r.Banned)
 	line("honest hosts robbed", "%d, of %d slots", r.RobbedHosts, r.RobbedSlots)
 	line("peak host memory", "%.1f MiB anonymous", ratio(r.PeakMemory, int64(unit.MiB)))

@@ -17,11 +17,11 @@ import (
 // The hosts' addresses are known only once they run.
 func (r *run) capLinks(ctx context.Context) (err error) {
 	hosts := r.swarm.Hosts()
-	slow := draw(r.rand(slowStream), hosts, r.shareOfHosts(r.SlowShare))
+	r.slow = draw(r.rand(slowStream), hosts, r.shareOfHosts(r.SlowShare))
 	var links []netns.Link
 	for _, h := range hosts {
 		rate := r.Link
-		if slices.Contains(slow, h) {
+		if slices.Contains(r.slow, h) {
 			rate = r.slowLink()
 		}
 		links = append(links, netns.Link{Addr: h.IP(), Up: rate, Down: rate})
@@ -37,7 +37,7 @@ func (r *run) capLinks(ctx context.Context) (err error) {
 		return err
 	}
 	if !r.Unconfigured {
-		for _, h := range slow {
+		for _, h := range r.slow {
 			if err := h.RestartAs(swarm.WithFlag(h.Argv, "--link", r.slowLink().String())); err != nil {
 				return err
 			}
@@ -98,16 +98,6 @@ func (r *run) chooseVictims() ([]*swarm.Node, error) {
 	// Some region is at least average, so one is always left.
 	regions := slices.DeleteFunc(r.swarm.Regions(), func(hosts []*swarm.Node) bool { return mean(hosts...) < least })
 	return regions[rng.IntN(len(regions))], nil
-}
-
-func (r *run) corrupt(ctx context.Context) error {
-	if r.Corrupt == nil {
-		return nil
-	}
-	staying := slices.DeleteFunc(r.swarm.Hosts(), func(h *swarm.Node) bool { return slices.Contains(r.victims, h) })
-	liar := draw(r.rand(liarStream), staying, 1)[0]
-	r.liar = liar.ID
-	return r.Corrupt(ctx, liar)
 }
 
 // leave takes the victims away, evenly spaced.

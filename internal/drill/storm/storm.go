@@ -43,8 +43,10 @@ type run struct {
 	files        []load.File // acknowledged before the calm
 	swarm        *swarm.Swarm
 	restorers    []*load.Gateway
+	slow         []*swarm.Node
 	victims      []*swarm.Node
 	liar         string // its ID, if there is one
+	lies         atomic.Int64
 	betweenHosts netns.Counter
 
 	ledger     *ledger
@@ -88,6 +90,13 @@ func Run(ctx context.Context, p Params, network *netns.Network, log *log.Logger)
 	if err := r.prepare(ctx); err != nil {
 		return nil, err
 	}
+	if p.Liar {
+		stop, err := r.corrupt(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("make a host lie: %w", err)
+		}
+		defer stop()
+	}
 	report, err := r.measure(ctx)
 	if err != nil {
 		return nil, err
@@ -103,10 +112,8 @@ func (r *run) prepare(ctx context.Context) (err error) {
 	if err := r.settle(ctx); err != nil {
 		return err
 	}
-	if r.victims, err = r.chooseVictims(); err != nil {
-		return err
-	}
-	return r.corrupt(ctx)
+	r.victims, err = r.chooseVictims()
+	return err
 }
 
 // measure plays the traffic through a warm-up, the calm and the storm.
@@ -207,6 +214,7 @@ func (r *run) judge(ctx context.Context, report *Report) error {
 	errs := []error{err, r.census(ctx), r.confirm(ctx), r.traffic.wrongBytes()}
 	report.Banned = len(slices.DeleteFunc(status.Standing("banned"), func(id string) bool { return id == r.liar }))
 	report.RobbedHosts, report.RobbedSlots = r.ledger.robbed(r.liar)
+	report.Lies, report.LiarBanned = r.lies.Load(), slices.Contains(status.Standing("banned"), r.liar)
 	if report.Lost == 0 {
 		errs = append(errs, errors.New("the hosts that left held nothing"))
 	}
@@ -214,7 +222,7 @@ func (r *run) judge(ctx context.Context, report *Report) error {
 		errs = append(errs, fmt.Errorf("gave up on %d slots after %v deadlines", report.Unhealed, r.GiveUp))
 	}
 	for _, n := range r.swarm.Nodes {
-		if !n.Running() && !slices.Contains(r.victims, n) && n.ID != r.liar {
+		if !n.Running() && !slices.Contains(r.victims, n) {
 			errs = append(errs, fmt.Errorf("%v died of itself; run with --dir to keep its log", n))
 		}
 	}

@@ -76,6 +76,15 @@ func TestASlotMovedOffAHostThatStaysIsRobbed(t *testing.T) {
 	wantHealing(t, l, 20, 1, 1, 10)
 }
 
+func TestASecondCopyRobsNobody(t *testing.T) {
+	l := newLedger()
+	l.observe(at(0), on("f", "a b c"))
+	l.observe(at(1), on("f", "d e a"))
+	if hosts, _ := l.robbed(""); hosts != 0 {
+		t.Errorf("%d hosts robbed", hosts)
+	}
+}
+
 func TestWaitingFilesComeByGroup(t *testing.T) {
 	l := newLedger()
 	for cid, hosts := range map[string]string{"f": "a b c", "g": "a b c", "h": "b a c", "safe": "b c d"} {
