@@ -92,20 +92,16 @@ func lines[T any](t *testing.T, o *outcome) (all []T) {
 // patience is for things that have no deadline of their own, on a slow machine.
 const patience = 2 * time.Minute
 
-// before waits for lacking to return nil, and ends the test if it still
-// returns an error when asked after the deadline.
+// before ends the test unless lacking, asked before the deadline, returns nil.
 func before(t *testing.T, deadline time.Time, lacking func() error) {
 	t.Helper()
-	for {
-		late := time.Now().After(deadline)
-		err := lacking()
-		if err == nil {
+	err := errors.New("it had passed before the first look")
+	for ; time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+		if err = lacking(); err == nil {
 			return
-		} else if late {
-			t.Fatal(errors.Join(errors.New("out of time"), err))
 		}
-		time.Sleep(min(100*time.Millisecond, time.Until(deadline)))
 	}
+	t.Fatalf("missed the deadline: %v", err)
 }
 
 func check(t *testing.T, err error) {
