@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -38,7 +39,7 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 		return wire.Welcome{}, errNoQuorum
 	}
 	applicant := catalog.Host{
-		Peer: wire.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region, Machine: machineOf(from),
+		Peer: wire.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region, Machine: machineOf(from.IP, req.Addr),
 		Standing: wire.Good, SinceMS: time.Now().UnixMilli(),
 	}
 	known, enrolled := k.catalog.HostByID(from.ID)
@@ -85,9 +86,12 @@ func (k *Keeper) enrol(ctx context.Context, applicant catalog.Host, starting boo
 }
 
 // machineOf names the machine that a call came from. One IPv6 machine has a
-// whole /64 to choose its addresses in.
-func machineOf(from wire.Caller) string {
-	ip := from.IP.Unmap()
+// whole /64 to choose its addresses in. Our own machine may call us over
+// loopback, and must not count as another than the one that other keepers see.
+func machineOf(ip netip.Addr, advertised string) string {
+	if public, err := netip.ParseAddrPort(advertised); err == nil && ip.IsLoopback() && !public.Addr().IsLoopback() {
+		ip = public.Addr().Unmap()
+	}
 	if ip.Is6() {
 		prefix, _ := ip.Prefix(64)
 		return prefix.String()
