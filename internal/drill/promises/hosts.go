@@ -124,7 +124,7 @@ func hostMidStore(s *strike) error {
 	storing.Go(func() { s.clients.Store(s.ctx, door, "", file) })
 	return s.ambush(2*s.grace(), func(n *node, name string) bool {
 		info, err := os.Stat(filepath.Join(n.DataDir(), name))
-		return err == nil && info.Size() > 128<<10 && !s.holds(name, []*node{n}) && !s.holds(groupOf(name), s.hosts)
+		return err == nil && info.Size() > 128<<10 && !n.disk.Holds(name) && !s.holds(groupOf(name))
 	})
 }
 
@@ -136,7 +136,7 @@ func hostMidRebuild(s *strike) error {
 	other := *s
 	other.rng = load.NewRand(s.rng.Uint64(), 0)
 	losing.Go(func() { lost = hostOut(pause, long)(&other) })
-	err := s.ambush(4*s.grace(), func(n *node, name string) bool { return s.holds(name, s.hosts) && !s.holds(name, []*node{n}) })
+	err := s.ambush(4*s.grace(), func(n *node, name string) bool { return !n.disk.Holds(name) && s.holds(name) })
 	losing.Wait()
 	return errors.Join(err, lost)
 }
@@ -146,29 +146,24 @@ func groupOf(shelfFile string) string {
 	return digits
 }
 
-// holds reports whether any of some hosts has a good slot in a shelf file
+// holds reports whether any host has a good slot in a shelf file
 // whose name begins with prefix.
-func (s *strike) holds(prefix string, hosts []*node) bool {
-	return slices.ContainsFunc(hosts, func(n *node) bool { return n.disk.Holds(prefix) })
+func (s *strike) holds(prefix string) bool {
+	return slices.ContainsFunc(s.hosts, func(n *node) bool { return n.disk.Holds(prefix) })
 }
 
 // ambush watches for new shelves on the idle hosts, kills the first host whose
 // new shelf is ripe, and starts it again.
 func (s *strike) ambush(within time.Duration, ripe func(n *node, shelfFile string) bool) error {
-	hosts := s.free.idle()
-	old := map[*node][]string{}
-	for _, n := range hosts {
-		old[n], _ = ledger.ShelfFiles(n.DataDir()) // The ledger's own watch reports errors.
-	}
 	ctx, cancel := context.WithTimeout(s.ctx, within)
 	defer cancel()
+	watched := map[*node]*arrivals{}
+	for _, n := range s.free.idle() {
+		watched[n] = &arrivals{dir: n.DataDir()}
+	}
 	for load.Sleep(ctx, 5*time.Millisecond) == nil {
-		for _, n := range hosts {
-			names, _ := ledger.ShelfFiles(n.DataDir())
-			if !slices.ContainsFunc(names, func(name string) bool {
-				_, seen := slices.BinarySearch(old[n], name)
-				return !seen && ripe(n, name)
-			}) {
+		for n, shelves := range watched {
+			if !slices.ContainsFunc(shelves.lately(), func(name string) bool { return ripe(n, name) }) {
 				continue
 			}
 			if victim := s.free.take(1, func(free *node) bool { return free == n }); len(victim) > 0 {
@@ -178,4 +173,25 @@ func (s *strike) ambush(within time.Duration, ripe func(n *node, shelfFile strin
 		}
 	}
 	return errNoTarget
+}
+
+// arrivals follows the shelves that appear in a folder. It ignores errors,
+// which the ledger's own watch reports.
+type arrivals struct {
+	dir        string
+	changed    time.Time
+	all, fresh []string
+}
+
+// lately returns the shelves that came last.
+func (a *arrivals) lately() []string {
+	if info, err := os.Stat(a.dir); err == nil && !info.ModTime().Equal(a.changed) {
+		names, _ := ledger.ShelfFiles(a.dir)
+		fresh := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(a.all, name) })
+		if !a.changed.IsZero() && len(fresh) > 0 {
+			a.fresh = fresh
+		}
+		a.changed, a.all = info.ModTime(), names
+	}
+	return a.fresh
 }

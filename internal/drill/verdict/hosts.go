@@ -73,7 +73,7 @@ func checkNotRobbed(h *history, f *Finding) {
 				}
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
-					if c := holdings[holder]; !h.mayLose(c, s.To) && !h.holed(c.shelf, i, s.To) {
+					if c := holdings[holder]; !h.mayLose(c, s.To) && !h.holed(c.shelf, i, s.To) && !h.twinned(c, holdings[next], s.To) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
@@ -112,13 +112,23 @@ func (h *history) mayLose(c *holding, t record.Time) bool {
 func (h *history) holed(s shelf, index int, t record.Time) bool {
 	for _, store := range h.Stores {
 		for _, p := range h.placings[store.Root] {
-			committed := store.OK() && (store.Manner == record.Forged || p.acked != 0)
-			if committed && p.group == s.group && newestOn(p.holdings[index], s.host, t) < 0 {
+			if p.group != s.group || newestOn(p.holdings[index], s.host, t) >= 0 {
+				continue
+			}
+			// A catalog that was lost cannot tell a half-sent file from a half-lost one.
+			if store.OK() && (store.Manner == record.Forged || p.acked != 0) || h.catalogLost(record.Span{From: store.From, To: t}) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// twinned reports whether the catalog was lost while two hosts both had a slot.
+// Nothing on their shelves says which had the seat.
+func (h *history) twinned(older, newer *holding, t record.Time) bool {
+	both := record.Span{From: newer.came.From, To: min(older.went.To, t)}
+	return h.catalogLost(both)
 }
 
 func checkLiarsCaught(h *history, f *Finding) {

@@ -58,8 +58,11 @@ func (v *Verdict) Explain(w io.Writer, most int) {
 // gathered joins the parts of a fault that struck its nodes one by one.
 func gathered(faults []record.Fault) (joined []record.Fault) {
 	for _, f := range faults {
-		if last := len(joined) - 1; last >= 0 && joined[last].Kind == f.Kind && f.Length() < time.Second && joined[last].Widen(0, time.Second).Touches(f.Span) {
-			joined[last].To, joined[last].Nodes = max(joined[last].To, f.To), slices.Compact(slices.Concat(joined[last].Nodes, f.Nodes))
+		i := slices.IndexFunc(joined, func(o record.Fault) bool {
+			return o.Kind == f.Kind && f.Length() < time.Second && o.Widen(0, time.Second).Touches(f.Span)
+		})
+		if i >= 0 {
+			joined[i].To, joined[i].Nodes = max(joined[i].To, f.To), slices.Compact(slices.Concat(joined[i].Nodes, f.Nodes))
 		} else {
 			joined = append(joined, f)
 		}

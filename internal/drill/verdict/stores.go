@@ -66,17 +66,16 @@ func checkOneCopy(h *history, f *Finding) {
 		if !h.keepersCalm(crowd) || !h.whole(acks[0].placing, record.Span{From: acks[0].To, To: crowd.To}) {
 			continue
 		}
-		if h.clock(record.Span{From: crowd.To, To: h.run.To}) < 2*h.run.Deadline {
-			continue // an attempt that was given up may not have been freed yet
-		}
-		f.Checked++
 		copies := 0
 		for _, p := range h.placings[acks[0].Root] {
 			if len(h.remains(p, h.run.To)) >= h.run.K {
 				copies++
 			}
 		}
-		if copies > 1 {
+		if copies > 1 && !h.freedBy(record.Span{From: crowd.To, To: h.run.To}) {
+			continue
+		}
+		if f.Checked++; copies > 1 {
 			f.violate(crowd, "%s, stored by %d clients at once, is kept %d times", cid, len(acks), copies)
 		}
 	}
@@ -129,16 +128,25 @@ func checkNotBlocked(h *history, f *Finding) {
 func checkSpaceBack(h *history, f *Finding) {
 	for _, s := range h.Stores {
 		since := record.Span{From: s.To, To: h.run.To}
-		if s.Manner != record.Vanished || len(h.acksOf[s.CID]) > 0 || h.clock(since) < 2*h.run.Deadline || h.catalogLost(since) {
+		if s.Manner != record.Vanished || len(h.acksOf[s.CID]) > 0 {
 			continue
 		}
 		for _, p := range h.placings[s.Root] {
-			f.Checked++
-			if hosts := h.remains(p, h.run.To); len(hosts) > 0 {
+			hosts := h.remains(p, h.run.To)
+			if len(hosts) > 0 && !h.freedBy(since) {
+				continue
+			}
+			if f.Checked++; len(hosts) > 0 {
 				f.violate(since, "slots of %s, whose client vanished, still lie in group %s on %v", s.CID, p.group, hosts)
 			}
 		}
 	}
+}
+
+// freedBy reports whether a store that was given up as s began must have been
+// freed by its end.
+func (h *history) freedBy(s record.Span) bool {
+	return h.clock(s) >= 2*h.run.Deadline && !h.catalogLost(s)
 }
 
 // catalogLost reports whether most keepers forgot things at once during s.

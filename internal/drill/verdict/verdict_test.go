@@ -174,6 +174,14 @@ var cases = []struct {
 		s.store("forgery", record.Forged, 12, ok)
 		s.moved(21)
 	}},
+	{"moved as the catalog was lost, with both shelves there", "", func(s *story) {
+		s.fault("k", 24, 24.5, down, record.Forgets)
+		s.moved(21)
+	}},
+	{"moved after it was lost", "not-robbed", func(s *story) {
+		s.fault("k", 21, 21.5, down, record.Forgets)
+		s.moved(21)
+	}},
 	{"a keeper that is behind robs nobody", "", func(s *story) {
 		s.moved(25)
 		s.seats(28, "a", "b", "c")
