@@ -133,7 +133,7 @@ func look(path string, was *shelf, thorough bool) (*shelf, error) {
 	var trusted []Spot
 	if was != nil {
 		if os.SameFile(info, was.info) && info.Size() == was.info.Size() && info.ModTime().Equal(was.info.ModTime()) {
-			if was.settled && !thorough {
+			if was.settled {
 				return was, nil
 			}
 			s.changed, s.settled = was.changed, record.Now().Sub(was.changed) > settleTime

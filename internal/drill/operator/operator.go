@@ -135,7 +135,7 @@ func Outcome(ctx context.Context, err error) record.Outcome {
 	switch {
 	case err == nil:
 		return record.Outcome{}
-	case code == string(client.Failed) && ctx.Err() != nil:
+	case ctx.Err() != nil && (code == string(client.Failed) || code == record.Unavailable):
 		code = record.Timeout
 	}
 	return record.Outcome{Code: code, Error: fmt.Sprintf("%.400v", err)}

@@ -120,9 +120,9 @@ func (s *strike) keepHost() (hosts []*node, err error) {
 	return hosts, nil
 }
 
-// await tries something until it works, for up to two graces.
+// await tries something until it works, for up to a deadline.
 func (s *strike) await(try func() bool) bool {
-	for giveUp := time.Now().Add(2 * s.grace()); !try(); s.sleep(s.grace() / 20) {
+	for giveUp := time.Now().Add(s.deadline()); !try(); s.sleep(s.grace() / 20) {
 		if s.ctx.Err() != nil || time.Now().After(giveUp) {
 			return false
 		}

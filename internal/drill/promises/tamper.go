@@ -141,13 +141,16 @@ func (s *strike) eraseAllBut(keep int, file load.File) error {
 	}
 	s.clients.Follow(cid)
 	idle := s.free.idle()
+	kept := map[string]int{} // by group: a store that was tried again has been in several
 	for _, host := range shuffled(s.rng, s.hosts) {
-		spots := slices.DeleteFunc(host.disk.Spots(), func(spot ledger.Spot) bool { return spot.Entry.CID != cid })
-		if len(spots) == 0 {
-			continue
-		} else if keep > 0 && slices.Contains(idle, host) {
-			keep--
-		} else if err := s.tamper(host, spots, ledger.Spot.Erase, record.Erased); err != nil {
+		doomed := slices.DeleteFunc(host.disk.Spots(), func(spot ledger.Spot) bool {
+			if spot.Entry.CID == cid && kept[spot.Group] < keep && slices.Contains(idle, host) {
+				kept[spot.Group]++
+				return true
+			}
+			return spot.Entry.CID != cid
+		})
+		if err := s.tamper(host, doomed, ledger.Spot.Erase, record.Erased); err != nil && !errors.Is(err, errNoTarget) {
 			return err
 		}
 	}

@@ -15,7 +15,7 @@ func checkKept(h *history, f *Finding) {
 	for _, p := range h.ackedPlacings() {
 		for i, holdings := range p.holdings {
 			for _, c := range holdings {
-				if c.went == never || !h.settled(p, c, c.went.From) || h.struck(c.shelf, c.went, record.Forgets, record.Erased, record.Rotted) {
+				if c.went == never || !h.settled(p, c, c.went.From) || c.destroyed {
 					continue
 				}
 				f.Checked++
@@ -73,7 +73,7 @@ func checkNotRobbed(h *history, f *Finding) {
 				}
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
-					if c := holdings[holder]; !h.mayLose(c, s.To) && !h.holed(c.shelf, i, s.To) && !h.twinned(c, holdings[next], s.To) {
+					if c := holdings[holder]; !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
@@ -107,21 +107,34 @@ func (h *history) mayLose(c *holding, t record.Time) bool {
 	})
 }
 
-// holed reports whether a shelf had, by t, never been given the slot of some
-// file of its group. A hole is a lost slot, so another host may be asked to try.
-func (h *history) holed(s shelf, index int, t record.Time) bool {
+// holed reports whether a holding's shelf lacked the slot of some other file of
+// its group at t, or had within the deadline. A hole is a lost slot, so another
+// host may be asked to try.
+func (h *history) holed(c *holding, index int, t record.Time) bool {
 	for _, store := range h.Stores {
 		for _, p := range h.placings[store.Root] {
-			if p.group != s.group || newestOn(p.holdings[index], s.host, t) >= 0 {
-				continue
-			}
-			// A catalog that was lost cannot tell a half-sent file from a half-lost one.
-			if store.OK() && (store.Manner == record.Forged || p.acked != 0) || h.catalogLost(record.Span{From: store.From, To: t}) {
+			if p.group == c.group && h.lacked(c, p, index, t) && h.mayBeListed(p, store, t) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+func (h *history) lacked(c *holding, p *placing, index int, t record.Time) bool {
+	i := newestOn(p.holdings[index], c.host, t)
+	if i < 0 {
+		return true
+	}
+	filled := p.holdings[index][i].came
+	late := filled.From > max(c.came.To, p.began).Add(h.grace/2)
+	return late && h.clock(record.Span{From: filled.To, To: t}) <= h.run.Deadline
+}
+
+// mayBeListed reports whether a placing had a right to be in its packing list.
+// A catalog that was lost cannot tell a half-sent file from a half-lost one.
+func (h *history) mayBeListed(p *placing, store record.Store, t record.Time) bool {
+	return p.acked != 0 || store.Manner == record.Forged || h.catalogLost(record.Span{From: store.From, To: t})
 }
 
 // twinned reports whether the catalog was lost while two hosts both had a slot.

@@ -13,6 +13,7 @@ import (
 type holding struct {
 	shelf
 	came, went record.Span
+	destroyed  bool // the drill took it
 	rotted     bool // it went by some cells only, so it may still pass a proof
 	hidden     bool // and by so few that a whole round of challenges may miss them
 }
@@ -25,6 +26,7 @@ func (c *holding) perhaps() record.Span { return record.Span{From: c.came.From, 
 type placing struct {
 	group    string
 	offset   int64
+	began    record.Time  // when its first slot was seen
 	holdings [][]*holding // by index, oldest first
 
 	cid   string
@@ -65,6 +67,7 @@ func (h *history) apply(sweep record.Sweep, held map[record.Slot]*holding) {
 	for _, s := range lost {
 		if c := held[s]; c != nil {
 			c.went = when
+			c.destroyed = h.struck(c.shelf, when, record.Forgets, record.Erased, record.Rotted)
 			c.rotted = h.struck(c.shelf, when, record.Rotted)
 			c.hidden = c.rotted && !h.struck(c.shelf, when, record.Erased)
 			delete(held, s)
@@ -74,6 +77,7 @@ func (h *history) apply(sweep record.Sweep, held map[record.Slot]*holding) {
 		if held[s] == nil && s.Index >= 0 && s.Index < h.run.N {
 			held[s] = &holding{shelf: shelf{sweep.Host, s.Group}, came: when, went: never}
 			p := h.placingOf(s)
+			p.began = cmp.Or(p.began, when.To)
 			p.holdings[s.Index] = append(p.holdings[s.Index], held[s])
 		}
 	}
@@ -111,8 +115,8 @@ func (h *history) placingOf(s record.Slot) *placing {
 }
 
 // matchAcks finds the placing behind each honest store that was acknowledged:
-// the most complete then, and of those the one that lasted. The others are
-// attempts that were given up.
+// the most complete then, of those the one that lasted, and of those the
+// newest. The others are attempts that were given up.
 func (h *history) matchAcks() {
 	h.acksOf = map[string][]ack{}
 	slices.SortStableFunc(h.Stores, func(a, b record.Store) int { return cmp.Compare(a.To, b.To) })
@@ -123,7 +127,7 @@ func (h *history) matchAcks() {
 		best := ack{Store: s, missing: unmatched(make([][]string, h.run.N))}
 		for _, p := range h.placings[s.Root] {
 			missing := unmatched(h.provers(p, s.Span))
-			if best.placing == nil || cmp.Or(cmp.Compare(len(best.missing), len(missing)), cmp.Compare(p.lasted(), best.placing.lasted())) > 0 {
+			if best.placing == nil || cmp.Or(cmp.Compare(len(best.missing), len(missing)), cmp.Compare(p.lasted(), best.placing.lasted())) >= 0 {
 				best.placing, best.missing = p, missing
 			}
 		}
@@ -135,13 +139,15 @@ func (h *history) matchAcks() {
 	}
 }
 
-// lasted returns the last moment at which most of a placing's slots existed.
+// lasted returns when the swarm itself let most of a placing's slots go.
 func (p *placing) lasted() record.Time {
 	var last []record.Time
 	for _, holdings := range p.holdings {
 		var end record.Time
 		for _, c := range holdings {
-			end = max(end, c.went.To)
+			if end = max(end, c.went.To); c.destroyed {
+				end = record.Forever
+			}
 		}
 		last = append(last, end)
 	}

@@ -1,7 +1,6 @@
 package verdict
 
 import (
-	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
@@ -28,13 +27,25 @@ func checkBounded(h *history, f *Finding) {
 		}
 	}
 	for _, flood := range h.Faults {
-		if !flood.Has(record.Overload) || len(flood.Nodes) > 0 || flood.Length() < h.grace || !h.keepersCalm(flood.Span) {
-			continue
+		if flood.Has(record.Overload) && len(flood.Nodes) == 0 {
+			h.wantProofs(flood.Span, f)
 		}
-		f.Checked++
-		during := slices.DeleteFunc(slices.Clone(h.Reports), func(r record.Report) bool { return r.From < flood.From || r.To > flood.To })
-		if len(during) < 2 || during[len(during)-1].Proofs == during[0].Proofs {
-			f.violate(flood.Span, "no proofs were seen to be checked during the flood (status answered %d times)", len(during))
+	}
+}
+
+// wantProofs demands that the count of proofs rises in each grace of a flood.
+// It is a sum over the live keepers, so it may fall too.
+func (h *history) wantProofs(flood record.Span, f *Finding) {
+	var rose []record.Span
+	for i, r := range h.Reports {
+		if i > 0 && r.Proofs > h.Reports[i-1].Proofs {
+			rose = append(rose, r.Span)
+		}
+	}
+	f.Checked++
+	for _, idle := range flood.Minus(record.Union(rose...)) {
+		if idle.Length() > h.grace && h.keepersCalm(idle) && !h.stopped.Touches(idle) {
+			f.violate(idle, "no proof was seen to be checked for %v of a flood", idle.Length().Round(time.Millisecond))
 		}
 	}
 }
