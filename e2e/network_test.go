@@ -16,10 +16,10 @@ import (
 )
 
 // freePorts returns the first of count free ports in a row, below those that
-// the system hands out.
+// the system hands out and those that other swarms use.
 func freePorts(count int) int {
 	for {
-		first, free := 10000+rand.N(20000), 0
+		first, free := 2000+rand.N(7000), 0
 		for ; free < count; free++ {
 			listener, err := net.Listen("tcp", fmt.Sprint(":", first+free))
 			if err != nil {
