@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
@@ -20,8 +21,7 @@ func newPromises(c *common) *cobra.Command {
 	o := promises.Full()
 	batch := promises.Batch{Parallel: 1}
 	var list, short, inside bool
-	var seeds string
-	var faults []string
+	var seeds, faults string
 	cmd := &cobra.Command{
 		Use:   "promises",
 		Short: "Check every promise while nodes crash, lie, stall and forget",
@@ -41,8 +41,8 @@ Without root or user namespaces it leaves out the faults that need them, and say
 			if short {
 				rebase(cmd.Flags(), func() { o = promises.Short() })
 			}
-			if len(faults) > 0 {
-				if o.Faults, err = promises.Choose(faults); err != nil {
+			if faults != "" {
+				if o.Faults, err = promises.Choose(strings.Split(faults, ",")); err != nil {
 					return err
 				}
 			}
@@ -65,7 +65,7 @@ Without root or user namespaces it leaves out the faults that need them, and say
 	f.StringVar(&seeds, "seeds", "", "run these `seeds`, such as 1-50,77, instead of --seed")
 	f.IntVar(&batch.Parallel, "parallel", batch.Parallel, "seeds at once; each takes about two cores and 1 GB of disk")
 	f.BoolVar(&batch.Keep, "keep", false, "keep the records of seeds that pass, too")
-	f.StringSliceVar(&faults, "faults", nil, "inject only these `kinds`, or families such as liar (default: all)")
+	f.StringVar(&faults, "faults", "", "inject only these `kinds`, or families such as liar (default: all)")
 	f.IntVar(&o.Swarm.Hosts, "hosts", o.Swarm.Hosts, "number of hosts")
 	f.IntVar(&o.Swarm.Keepers, "keepers", 0, "number of keepers (default: one for every fourth seed, else three)")
 	f.DurationVar(&o.Swarm.Deadline, "deadline", o.Swarm.Deadline, "the swarm's repair deadline")
