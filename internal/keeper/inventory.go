@@ -198,7 +198,8 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Hol
 		if err != nil {
 			return err
 		}
-		return k.takeSeat(ctx, &move{need: repair.Need{Shelf: stray.Shelf}, to: h, order: d.label.Order, limits: k.view.Load().limits.Loosen()}, nil, nil)
+		made := &repair.Move{Need: repair.Need{Shelf: stray.Shelf}, To: h.Num, Limits: k.view.Load().limits}
+		return k.takeSeat(ctx, &move{Move: made, to: h, order: d.label.Order}, nil, nil)
 	}
 	return err
 }

@@ -91,7 +91,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.view.Store(&view{})
 	k.ledger.init()
 	k.desk.init()
-	k.mover.init()
+	k.mover.init(k.deadline)
 	return k, nil
 }
 

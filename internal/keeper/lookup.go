@@ -94,7 +94,7 @@ func (v *view) slotState(rec *group.Record, index int, offset int64) string {
 func (k *Keeper) sources(v *view, rec *group.Record) []wire.Source {
 	sources := make([]wire.Source, 0, len(rec.Seats))
 	for i := range rec.Seats {
-		for j, num := range holdersOf(rec, i) {
+		for j, num := range repair.Holders(rec, i) {
 			if h, ok := k.catalog.Host(num); ok {
 				pulse := v.host(num).pulse.Standing
 				sound := j == 0 && repair.TroubleOf(rec, i).Kind == 0 && pulse == wire.Good &&

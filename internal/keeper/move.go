@@ -10,18 +10,15 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
-	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// move is one shelf on its way to one host.
+// move is a move under way.
 type move struct {
-	need     repair.Need
-	to       catalog.Host
-	limits   placement.Limits
-	order    uint32
-	released bool // the host has finished, and its place in the mover is free
+	*repair.Move
+	to    catalog.Host
+	order uint32 // on its label
 }
 
 var (
@@ -37,8 +34,8 @@ func (k *Keeper) move(ctx context.Context, mv *move) error {
 		return err
 	}
 	defer k.chores.spawn(func(ctx context.Context) {
-		if k.view.Load().ours(mv.need.Shelf.Group) { // else our successor carries on with it
-			ask(ctx, k, k.deadline.Grace(), wire.EndRebuild, mv.to.Peer, mv.need.Shelf)
+		if k.view.Load().ours(mv.Shelf.Group) { // else our successor carries on with it
+			ask(ctx, k, k.deadline.Grace(), wire.EndRebuild, mv.to.Peer, mv.Shelf)
 		}
 	})
 	progress, err := k.awaitRebuild(ctx, mv)
@@ -65,11 +62,11 @@ func needOf(rec *group.Record, index int, holder func(group.HostNum) repair.Hold
 // wanted returns what the move's seat needs now, unless the move should stop.
 func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
 	v := k.view.Load()
-	rec, ok := k.catalog.Group(mv.need.Shelf.Group)
+	rec, ok := k.catalog.Group(mv.Shelf.Group)
 	if !ok || !v.ours(rec.ID) {
 		return nil, repair.Need{}, errCalledOff
 	}
-	need, ok := needOf(rec, mv.need.Shelf.Index, v.holder)
+	need, ok := needOf(rec, mv.Shelf.Index, v.holder)
 	if !ok {
 		return nil, repair.Need{}, errCalledOff
 	}
@@ -90,10 +87,10 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
-	mv.order, mv.need.Bytes = rec.Version, rec.Contents.End
+	mv.order, mv.Bytes = rec.Version, rec.Contents.End
 	sources := slices.DeleteFunc(k.sources(k.view.Load(), rec), func(s wire.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
 	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
-		Label: k.label(rec, mv.need.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
+		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 	})
 	if err != nil && wire.CodeOf(err) != wire.Busy {
 		err = fmt.Errorf("%w: %v", errAbandoned, err)
@@ -103,9 +100,9 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 
 // awaitRebuild follows a rebuild until it ends, stalls or is no longer wanted.
 func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, error) {
-	wait := wire.RebuildWait{Shelf: mv.need.Shelf, Wait: 2 * k.deadline.Beat()}
+	wait := wire.RebuildWait{Shelf: mv.Shelf, Wait: 2 * k.deadline.Beat()}
 	link := orAssumed(k.view.Load().host(mv.to.Num).pulse.Down)
-	patience := repair.Patience(k.deadline, k.cfg.Settings.Code, mv.need.Bytes, link)
+	patience := repair.Patience(k.deadline, k.cfg.Settings.Code, mv.Bytes, link)
 	began, advanced, made := time.Now(), time.Now(), int64(0)
 	for {
 		pause := time.After(wait.Wait / 2) // a host need not honour the wait
@@ -120,7 +117,7 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 		case refused || err != nil && !k.view.Load().host(mv.to.Num).reachable():
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
 		case time.Since(advanced) > k.deadline.Grace() || time.Since(began) > patience:
-			return p, fmt.Errorf("%w: %d of %d bytes in %v", errAbandoned, made, mv.need.Bytes, time.Since(began).Round(time.Second))
+			return p, fmt.Errorf("%w: %d of %d bytes in %v", errAbandoned, made, mv.Bytes, time.Since(began).Round(time.Second))
 		}
 		if _, _, err := k.wanted(mv); err != nil {
 			return p, err
@@ -149,7 +146,7 @@ func (k *Keeper) awaitGrace(ctx context.Context, mv *move) error {
 
 // takeSeat has a shelf pass its first proof, and puts it in its seat.
 func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64) error {
-	shelf := mv.need.Shelf
+	shelf := mv.Shelf
 	rec, known := k.catalog.Group(shelf.Group)
 	list, listed := k.catalog.Places(shelf.Group)
 	if !known || !listed || shelf.Index >= len(rec.Seats) {
@@ -188,12 +185,12 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 		unchanged = append(unchanged, old)
 	}
 	v, swapped := k.view.Load(), false
-	rec, err := k.catalog.UpdateGroup(ctx, mv.need.Shelf.Group, func(rec *group.Record) (err error) {
+	rec, err := k.catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
 		need, ok := needOf(rec, built.Index, func(group.HostNum) repair.Holder { return holderOf(old) })
 		if !ok || rec.Seats[built.Index] != from {
 			return errCalledOff
 		}
-		if built.Host != from.Host && !mv.limits.Admits(v.seated(rec, built.Index), v.host(built.Host).Host) {
+		if built.Host != from.Host && !mv.Limits.Admits(v.swarm.Seated(rec, built.Index), v.host(built.Host).Host) {
 			return repair.ErrOvertaken
 		}
 		swapped, err = repair.Swap(rec, built, need)
@@ -212,41 +209,4 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 		return fmt.Errorf("%w: %d of %d files could not be rebuilt", errHoles, len(built.Holes), rec.Contents.Files)
 	}
 	return nil
-}
-
-// release frees a move's host for another, and takes its word on how many.
-func (m *mover) release(mv *move, spare int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if b := m.builders[mv.to.Num]; !mv.released {
-		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, time.Now(), true
-	}
-	m.wake()
-}
-
-// ended records how a move went.
-func (k *Keeper) ended(mv *move, err error) {
-	m, shelf := &k.mover, mv.need.Shelf
-	m.release(mv, 0) // its next ping will tell
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	delete(m.moving, shelf)
-	switch {
-	case err == nil:
-		delete(m.setbacks, shelf)
-		return
-	case errors.Is(err, errCalledOff) || wire.CodeOf(err) == wire.Busy:
-		return
-	}
-	s := m.setbacks[shelf]
-	s.count++
-	s.until = time.Now().Add(repair.Backoff(k.deadline, s.count))
-	if errors.Is(err, errAbandoned) || errors.Is(err, errHoles) {
-		s.hosts = append(s.hosts[max(0, len(s.hosts)-3):], mv.to.Num)
-	}
-	if errors.Is(err, errAbandoned) {
-		m.builders[mv.to.Num].shunned = time.Now().Add(k.deadline.Move())
-	}
-	m.setbacks[shelf] = s
-	k.log.Warn("shelf not healed", "group", shelf.Group, "index", shelf.Index, "host", mv.to.Peer.ID.Short(), "tries", s.count, "error", err)
 }

@@ -201,7 +201,7 @@ func (k *Keeper) reseat(rec *group.Record, g *openGroup, w *wish, seats []int) e
 		for _, seat := range rec.Seats {
 			except = append(except, seat.Host)
 		}
-		hosts, _, ok := w.draw(v, v.seated(rec, i), 1, except)
+		hosts, _, ok := w.draw(v, v.swarm.Seated(rec, i), 1, except)
 		if !ok {
 			return k.tooFewHosts(v)
 		}

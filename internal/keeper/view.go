@@ -28,6 +28,7 @@ type view struct {
 	limits  placement.Limits
 	pool    *placement.Pool // the hosts that are answering and have room
 	typical placement.Means
+	swarm   repair.Swarm
 }
 
 type hostState struct {
@@ -95,7 +96,7 @@ func (v *view) shape() []placement.Host {
 	return hosts
 }
 
-// weigh makes the pool.
+// weigh works out what placement and repair need to know.
 func (v *view) weigh() {
 	var answering []*hostState
 	var means []placement.Means
@@ -111,18 +112,14 @@ func (v *view) weigh() {
 		hosts[i] = h.Host
 	}
 	v.pool = placement.NewPool(hosts)
-}
 
-// seated returns the hosts that placement must reckon with in filling one of a
-// group's seats: those in its other seats, unless they are on their way out.
-func (v *view) seated(rec *group.Record, except int) []placement.Host {
-	var hosts []placement.Host
-	for i, seat := range rec.Seats {
-		if h := v.host(seat.Host); i != except && h.Num != group.Vacant && h.record.Standing == wire.Good {
-			hosts = append(hosts, h.Host)
+	v.swarm = repair.Swarm{Hosts: make([]repair.Host, len(v.hosts)), Pool: v.pool, Limits: v.limits}
+	for h := range v.all() {
+		v.swarm.Hosts[h.Num] = repair.Host{
+			Host: h.Host, Member: h.record.Standing == wire.Good, Reachable: h.reachable(), Slow: h.pulse.Standing == wire.Slow,
+			Free: h.pulse.Free, Spare: h.pulse.Spare, Building: h.pulse.Building, AsOf: h.pulseAt,
 		}
 	}
-	return hosts
 }
 
 // sample returns up to n random hosts that are answering well and are ok.

@@ -24,13 +24,6 @@ func Floor(code erasure.Code, lost, rate int64) time.Duration {
 // and a storm needs the whole deadline.
 func Early(d settings.Deadline, floor time.Duration) bool { return floor > d.Grace() }
 
-// Backoff returns how long to wait after a shelf's nth failed rebuild. It is
-// short at first, as most failures are the new host's. It grows to a grace, so
-// that a file that cannot be rebuilt costs little and is never given up.
-func Backoff(d settings.Deadline, failures int) time.Duration {
-	return min(d.Grace(), d.Beat()<<min(failures, 16)/4)
-}
-
 // Patience returns how long a rebuild that keeps reporting progress may run, on
 // a host whose link takes rate bytes a second. Past that it is a trickle.
 func Patience(d settings.Deadline, code erasure.Code, bytes, rate int64) time.Duration {

@@ -1,0 +1,154 @@
+package repair
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/placement"
+	"github.com/ferrowood/holdfast/internal/settings"
+)
+
+// maxMovesPerHost keeps a host that boasts of its link from drawing every move.
+const maxMovesPerHost = 8
+
+// Planner matches the shelves that need rebuilding with the hosts that have
+// link to spare. Nothing in it need be saved: the needs follow from the
+// catalog, and the hosts say what they are already building.
+type Planner struct {
+	deadline settings.Deadline
+	rng      *rand.Rand
+	moving   map[group.ShelfID]group.HostNum
+	setbacks map[group.ShelfID]setback
+	builders map[group.HostNum]*builder
+}
+
+// Move is one shelf on its way to one host, which may be its holder.
+type Move struct {
+	Need
+	To     group.HostNum
+	Limits placement.Limits // to check again when it takes its seat
+
+	released bool
+}
+
+// setback is the history of a shelf whose rebuilds have not put it right.
+type setback struct {
+	count int
+	until time.Time
+	hosts []group.HostNum // the last few that failed
+}
+
+// builder is what we know of a host's capacity for rebuilds.
+type builder struct {
+	spare   int
+	asOf    time.Time // its word from before this is out of date
+	moves   int       // that we have given it
+	shunned time.Time // until when it gets none, having abandoned one
+}
+
+func (b *builder) ready(now time.Time) bool {
+	return b.spare > 0 && b.moves < maxMovesPerHost && !now.Before(b.shunned)
+}
+
+// NewPlanner returns a planner that draws hosts with rng, which must be secret
+// outside tests, or a host could arrange to get the groups that it wants.
+func NewPlanner(d settings.Deadline, rng *rand.Rand) *Planner {
+	return &Planner{
+		deadline: d, rng: rng,
+		moving: map[group.ShelfID]group.HostNum{}, setbacks: map[group.ShelfID]setback{}, builders: map[group.HostNum]*builder{},
+	}
+}
+
+// Queue returns the needs to meet, in order. Those of silent hosts are among
+// them only if it is time to start early, or their group is endangered.
+func (p *Planner) Queue(now time.Time, needs []Need, early bool) []Need {
+	maps.DeleteFunc(p.setbacks, func(_ group.ShelfID, s setback) bool { return now.Sub(s.until) > time.Duration(p.deadline) })
+	needs = slices.DeleteFunc(needs, func(n Need) bool { return n.Reason == AtRisk && !early && !n.Endangered })
+	slices.SortFunc(needs, Order(p.deadline.Move()))
+	return needs
+}
+
+// Dispatch returns the moves to start now, and the rest of the queue. Each move
+// must be followed by a call of [Planner.End].
+func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move, rest []Need) {
+	if len(queue) == 0 {
+		return nil, nil
+	}
+	r := p.newRound(now, s)
+	rest = queue[:0]
+	for i, need := range queue {
+		if r.capacity <= 0 && len(r.unfollowed) == 0 {
+			return moves, append(rest, queue[i:]...)
+		}
+		if _, ok := p.moving[need.Shelf]; ok {
+			continue
+		}
+		begun := r.unfollowed[need.Shelf]
+		delete(r.unfollowed, need.Shelf)
+		mv := r.plan(need, begun)
+		if mv == nil {
+			rest = append(rest, need)
+			continue
+		}
+		b := p.builders[mv.To]
+		if b.moves++; mv.To != begun {
+			b.spare, b.asOf = b.spare-1, now
+			r.capacity--
+		}
+		p.moving[need.Shelf] = mv.To
+		moves = append(moves, mv)
+	}
+	return moves, rest
+}
+
+// Release records that a move's host has done its part, and would take spare more.
+func (p *Planner) Release(now time.Time, mv *Move, spare int) {
+	if b := p.builders[mv.To]; !mv.released {
+		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, now, true
+	}
+}
+
+// Ending is how a move ended.
+type Ending uint8
+
+// The endings.
+const (
+	Healed    Ending = iota
+	CalledOff        // no longer wanted, or its host was busy after all
+	Hindered         // by something other than its host
+	Unhealed         // its host finished, with holes
+	Abandoned        // its host did not finish, or failed its first proof
+)
+
+// End records how a move went, and returns how many have now failed in a row.
+func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
+	p.Release(now, mv, 0) // its next word will tell
+	delete(p.moving, mv.Shelf)
+	s := p.setbacks[mv.Shelf]
+	switch how {
+	case Healed:
+		delete(p.setbacks, mv.Shelf)
+		return 0
+	case CalledOff:
+		return s.count
+	case Abandoned:
+		p.builders[mv.To].shunned = now.Add(p.deadline.Move())
+		fallthrough
+	case Unhealed:
+		s.hosts = append(s.hosts[max(0, len(s.hosts)-3):], mv.To)
+	}
+	s.count++
+	s.until = now.Add(backoff(p.deadline, s.count))
+	p.setbacks[mv.Shelf] = s
+	return s.count
+}
+
+// backoff returns how long to wait after a shelf's nth failed rebuild. It is
+// short at first, as most failures are the new host's. It grows to a grace, so
+// that a file that cannot be rebuilt costs little and is never given up.
+func backoff(d settings.Deadline, failures int) time.Duration {
+	return min(d.Grace(), d.Beat()<<min(failures, 16)/4)
+}

@@ -1,0 +1,133 @@
+package repair
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/placement"
+	"github.com/ferrowood/holdfast/internal/settings"
+)
+
+// world has groups on hosts 1 to 24, of which host 1 is gone, and some more hosts.
+type world struct {
+	*Planner
+	now    time.Time
+	hosts  []Host
+	groups map[group.ID]*group.Record
+}
+
+func newWorld(hosts, groups int) *world {
+	w := &world{
+		Planner: NewPlanner(settings.DefaultDeadline, rand.New(rand.NewPCG(1, 2))),
+		now:     time.Unix(1e9, 0), hosts: make([]Host, hosts+1), groups: map[group.ID]*group.Record{},
+	}
+	for i := 1; i <= hosts; i++ {
+		w.hosts[i] = Host{
+			Host:   placement.Host{Num: group.HostNum(i), Machine: fmt.Sprint(i), Region: fmt.Sprint(i), Weight: 1},
+			Member: i > 1, Reachable: i > 1, Free: 1 << 30, Spare: 2, AsOf: w.now,
+		}
+	}
+	for i := range groups {
+		w.groups[group.ID{byte(i)}] = sealed(byte(i))
+	}
+	return w
+}
+
+func (w *world) dispatch() []*Move {
+	s := Swarm{Hosts: w.hosts, Limits: placement.Ideal(code), Complete: true}
+	s.Group = func(id group.ID) (*group.Record, bool) { return w.groups[id], w.groups[id] != nil }
+	var answering []placement.Host
+	for _, h := range w.hosts {
+		if h.answering() {
+			answering = append(answering, h.Host)
+		}
+	}
+	s.Pool = placement.NewPool(answering)
+	var needs []Need
+	for _, rec := range w.groups {
+		needs = append(needs, Needs(rec, func(num group.HostNum) Holder {
+			if !w.hosts[num].Member {
+				return Holder{Presence: Gone}
+			}
+			return Holder{}
+		})...)
+	}
+	moves, _ := w.Dispatch(w.now, s, w.Queue(w.now, needs, false))
+	return moves
+}
+
+// wait lets time pass, after which every host says again what it has to spare.
+func (w *world) wait(d time.Duration) {
+	w.now = w.now.Add(d)
+	for i := range w.hosts {
+		w.hosts[i].AsOf = w.now
+	}
+}
+
+func (w *world) wantOneMoveTo(t *testing.T, to group.HostNum) *Move {
+	t.Helper()
+	moves := w.dispatch()
+	if len(moves) != 1 || moves[0].To != to {
+		t.Fatalf("got %d moves (%+v), want one to host %d", len(moves), moves, to)
+	}
+	return moves[0]
+}
+
+func TestAHostIsNeverHandedMoreThanItAskedFor(t *testing.T) {
+	w := newWorld(27, 20)
+	w.hosts[27].Spare = 1000
+	moves := w.dispatch()
+	given := map[group.HostNum]int{}
+	for _, mv := range moves {
+		given[mv.To]++
+	}
+	if len(given) != 3 || given[25] != 2 || given[26] != 2 || given[27] != maxMovesPerHost || len(w.dispatch()) != 0 {
+		t.Fatalf("moves by host: %v", given)
+	}
+	w.Release(w.now, moves[0], 1)
+	w.wantOneMoveTo(t, moves[0].To)
+}
+
+func TestLoadNeverLoosensPlacementButShapeDoes(t *testing.T) {
+	w := newWorld(26, 1)
+	w.hosts[25].Spare, w.hosts[26].Machine = 0, w.hosts[2].Machine
+	if moves := w.dispatch(); len(moves) != 0 {
+		t.Fatalf("settled for %+v", moves[0])
+	}
+	w.hosts[25].Member = false
+	w.wantOneMoveTo(t, 26)
+}
+
+func TestANewKeeperPicksUpARebuildWhereItIs(t *testing.T) {
+	w := newWorld(100, 1)
+	w.hosts[77].Spare, w.hosts[77].Building = 0, []group.ShelfID{{}}
+	w.wantOneMoveTo(t, 77)
+}
+
+func TestAnAbandonedMoveGoesToAnotherHost(t *testing.T) {
+	w := newWorld(26, 1)
+	first := w.dispatch()[0]
+	w.End(w.now, first, Abandoned)
+	w.wait(time.Minute)
+	w.wantOneMoveTo(t, 25+26-first.To)
+}
+
+func TestHolesAreTheHoldersToFillButNotForEver(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	Doubt(w.groups[group.ID{}], 0, []int64{0}, 1)
+	for _, to := range []group.HostNum{1, 1, 25, 1} {
+		w.End(w.now, w.wantOneMoveTo(t, to), Unhealed)
+		w.wait(5 * time.Minute)
+	}
+}
+
+func TestWithNoOtherHostALostShelfIsMendedInPlace(t *testing.T) {
+	w := newWorld(24, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	Lose(w.groups[group.ID{}], 4, 1)
+	w.wantOneMoveTo(t, 5)
+}

@@ -1,0 +1,113 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/placement"
+)
+
+// round is one pass of a planner over its queue.
+type round struct {
+	*Planner
+	Swarm
+	now      time.Time
+	idle     *placement.Pool // the hosts that would take a move
+	capacity int             // how many they would take in all
+	// unfollowed holds the rebuilds that some earlier keeper ordered.
+	unfollowed map[group.ShelfID]group.HostNum
+}
+
+func (p *Planner) newRound(now time.Time, s Swarm) *round {
+	r := &round{Planner: p, Swarm: s, now: now, unfollowed: map[group.ShelfID]group.HostNum{}}
+	var idle []placement.Host
+	for _, h := range s.Hosts {
+		if !h.answering() {
+			continue
+		}
+		b := p.builders[h.Num]
+		if b == nil {
+			b = &builder{}
+			p.builders[h.Num] = b
+		}
+		if h.AsOf.After(b.asOf) {
+			b.spare, b.asOf = h.Spare, h.AsOf
+		}
+		if b.ready(now) {
+			idle, r.capacity = append(idle, h.Host), r.capacity+min(b.spare, maxMovesPerHost)
+		}
+		for _, shelf := range h.Building {
+			if _, followed := p.moving[shelf]; followed {
+				continue
+			} else if _, ours := s.Group(shelf.Group); ours {
+				r.unfollowed[shelf] = h.Num
+			}
+		}
+	}
+	r.idle = placement.NewPool(idle)
+	return r
+}
+
+// plan returns the move that meets a need, or nil if the need must wait. begun
+// is a host that says that it has begun on the shelf, if there is one.
+func (r *round) plan(need Need, begun group.HostNum) *Move {
+	index, past := need.Shelf.Index, r.setbacks[need.Shelf]
+	if begun != group.Vacant && r.builders[begun].moves >= maxMovesPerHost {
+		begun = group.Vacant
+	}
+	if r.now.Before(past.until) || r.capacity <= 0 && begun == group.Vacant {
+		return nil
+	}
+	rec, ok := r.Group(need.Shelf.Group)
+	if !ok || index >= len(rec.Seats) || !r.canRebuild(rec, index) {
+		return nil
+	}
+	holder := r.host(rec.Seats[index].Host)
+	switch {
+	case holder.Num == group.Vacant && !r.Complete:
+		return nil // its holder may be about to join
+	case need.Reason == Holed && (past.count%3 != 2 || need.Margin < 0):
+		// Holes are the holder's to fill. But it may be the holder that is at
+		// fault, so every third try is another's, while the group has slots to spare.
+	default:
+		if mv, exists := r.elsewhere(need, rec, begun); exists {
+			return mv
+		}
+	}
+	if holder.answering() && (begun == holder.Num || r.builders[holder.Num].ready(r.now)) {
+		return &Move{Need: need, To: holder.Num}
+	}
+	return nil
+}
+
+// elsewhere looks for a new host. It waits for the best kind that exists, busy
+// or not: only the swarm's shape, never its load, makes it settle for less.
+func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv *Move, exists bool) {
+	seated := r.Seated(rec, need.Shelf.Index)
+	for i, seat := range rec.Seats {
+		if to, ok := r.moving[group.ShelfID{Group: rec.ID, Index: i}]; ok && to != seat.Host {
+			seated = append(seated, r.host(to).Host)
+		}
+	}
+	fits := func(h placement.Host) bool { return rec.IndexOf(h.Num) < 0 && r.host(h.Num).Free >= need.Bytes }
+	well := func(h placement.Host) bool {
+		return fits(h) && !r.host(h.Num).Slow && !slices.Contains(r.setbacks[need.Shelf].hosts, h.Num)
+	}
+	if h := r.host(begun).Host; begun != group.Vacant && well(h) && r.Limits.Admits(seated, h) {
+		return &Move{Need: need, To: begun, Limits: r.Limits}, true
+	}
+	limits := r.Limits
+	for range rec.Code.N {
+		for _, kind := range []func(placement.Host) bool{well, fits} {
+			ready := func(h placement.Host) bool { return r.builders[h.Num].ready(r.now) && kind(h) }
+			if h, ok := r.idle.Draw(r.rng, limits, seated, ready); ok {
+				return &Move{Need: need, To: h.Num, Limits: limits}, true
+			} else if _, exists := r.Pool.Draw(r.rng, limits, seated, kind); exists {
+				return nil, true
+			}
+		}
+		limits = limits.Loosen()
+	}
+	return nil, false
+}

@@ -1,0 +1,73 @@
+package repair
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/placement"
+)
+
+// Swarm is what a [Planner] knows of the world at one moment.
+type Swarm struct {
+	Hosts  []Host          // by number, with gaps
+	Pool   *placement.Pool // the hosts that are answering
+	Limits placement.Limits
+	// Group returns the record of a group that this planner may work on now.
+	Group func(group.ID) (*group.Record, bool)
+	// Complete is set once no more hosts are expected to claim vacant seats.
+	Complete bool
+}
+
+// Host is what a [Planner] knows of a host.
+type Host struct {
+	placement.Host
+	Member    bool // neither gone, banned nor leaving
+	Reachable bool // whatever its standing, it is there to be read
+	Slow      bool
+
+	// Its own word, as of a time.
+	Free     int64
+	Spare    int // more rebuilds that it would take
+	Building []group.ShelfID
+	AsOf     time.Time
+}
+
+func (h Host) answering() bool { return h.Member && h.Reachable }
+
+func (s Swarm) host(num group.HostNum) Host {
+	if int(num) >= len(s.Hosts) {
+		return Host{}
+	}
+	return s.Hosts[num]
+}
+
+// Seated returns the hosts that placement must reckon with in filling one of a
+// group's seats: those in its other seats, unless they are on their way out.
+func (s Swarm) Seated(rec *group.Record, except int) []placement.Host {
+	hosts := make([]placement.Host, 0, len(rec.Seats))
+	for i, seat := range rec.Seats {
+		if h := s.host(seat.Host); i != except && h.Member {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	return hosts
+}
+
+// canRebuild reports whether enough of a group's shelves are in reach to try.
+func (s Swarm) canRebuild(rec *group.Record, index int) bool {
+	inReach := 0
+	for i := range rec.Seats {
+		if slices.ContainsFunc(Holders(rec, i), func(num group.HostNum) bool { return s.host(num).Reachable }) {
+			if inReach++; i == index || inReach >= rec.Code.K {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Holders returns the hosts that may have some of a seat's slots, its own first.
+func Holders(rec *group.Record, index int) []group.HostNum {
+	return append([]group.HostNum{rec.Seats[index].Host}, TroubleOf(rec, index).Former...)
+}
