@@ -38,7 +38,7 @@ type File struct {
 // The stripe is kept, so Find and a copy together read no byte twice.
 func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
 	f := &File{search: c.newSearch(cid)}
-	err := f.search.run(ctx, func(loc wire.Location) (bool, error) {
+	err := f.search.run(ctx, func(ctx context.Context, loc wire.Location) (bool, error) {
 		var tail bytes.Buffer
 		size := loc.Place.Entry.Size
 		_, err := c.gatherer.Fetch(ctx, loc, &tail, lastStripe(size), size)
@@ -84,7 +84,7 @@ const anySize = -1
 // copy writes a range to w, each location going on where the last one failed.
 func (s *search) copy(ctx context.Context, w io.Writer, from, to, size int64) error {
 	out := s.client.sink(ctx, w)
-	err := s.run(ctx, func(loc wire.Location) (bool, error) {
+	err := s.run(ctx, func(ctx context.Context, loc wire.Location) (bool, error) {
 		claimed := loc.Place.Entry.Size
 		if size != anySize && claimed != size {
 			return false, errFalseSize

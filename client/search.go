@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -11,6 +12,11 @@ import (
 // maxFruitless is how many rounds of look-ups may show new locations that then
 // yield no byte, before a fetch gives up.
 const maxFruitless = 4
+
+// firstTurn is how long one of several locations is read before the next has a
+// go. Turns double each round. A false one, on hosts that trickle, could
+// otherwise keep a reader from the true one for ever.
+const firstTurn = time.Second
 
 var (
 	errFalseSize  = errors.New("the entry has a false size")
@@ -20,7 +26,7 @@ var (
 
 // A reader reads what it still needs from one location. It reports whether it
 // got further, which matters only with an error.
-type reader func(wire.Location) (advanced bool, err error)
+type reader func(context.Context, wire.Location) (advanced bool, err error)
 
 // search finds the locations of one file, until one of them serves.
 type search struct {
@@ -80,21 +86,30 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 	s.answered = true
 	// A location, once seen, outweighs any keeper's word that there is none.
 	s.never = a.Never && len(a.Locations) == 0 && s.readErr == nil
-	for _, loc := range a.Locations {
-		if ctx.Err() != nil || !s.worthTrying(loc) {
-			continue
+	queue := slices.DeleteFunc(slices.Clone(a.Locations), func(loc wire.Location) bool { return !s.worthTrying(loc) })
+	anyNew = len(queue) > 0
+	for turns := 0; len(queue) > 0 && ctx.Err() == nil; turns++ {
+		loc := queue[0]
+		queue = queue[1:]
+		turn, cancel := ctx, func() {}
+		if len(queue) > 0 {
+			turn, cancel = context.WithTimeout(ctx, firstTurn<<min(turns/(len(queue)+1), 16))
 		}
-		anyNew = true
-		advanced, err := read(loc)
-		if err == nil {
+		advanced, err := read(turn, loc)
+		overtime := turn.Err() != nil
+		cancel()
+		switch {
+		case err == nil:
 			s.served = &loc
 			return true, true
-		}
-		if s.readErr = err; advanced {
+		case advanced:
 			// Hosts come and go during a long read, so all is worth another try.
 			s.tried, s.fruitless = nil, 0
-		} else {
+		case !overtime:
 			s.tried = append(s.tried, loc)
+		}
+		if s.readErr = err; overtime {
+			queue = append(queue, loc)
 		}
 	}
 	return false, anyNew
