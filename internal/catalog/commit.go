@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"slices"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // maxCommits is the most commits in a transaction. Each adds at most two
@@ -18,16 +21,25 @@ const maxCommits = 40
 type commit struct {
 	rec      *group.Record
 	place    group.Place
-	operator identity.ID
+	operator Operator
 	refusal  error
 	done     chan error
 }
+
+// Operator is who pays for a file.
+type Operator struct {
+	ID    identity.ID
+	Quota int64 // bytes; zero for no limit
+}
+
+// ErrOverQuota means that a commit would take its operator past its quota.
+var ErrOverQuota error = wire.Errorf(wire.Denied, "over quota; ask the network's admin for more")
 
 // Commit enters a file in the catalog, and charges it to an operator. It is an
 // [ErrConflict] unless the group is open, owned by our session, and still at
 // rec's version. Committing the same place again changes nothing and succeeds,
 // whatever has become of the group since.
-func (c *Catalog) Commit(ctx context.Context, rec *group.Record, place group.Place, operator identity.ID) error {
+func (c *Catalog) Commit(ctx context.Context, rec *group.Record, place group.Place, operator Operator) error {
 	if !belongs(place, rec) {
 		return fmt.Errorf("file %v has no valid place in group %v", place.Entry.CID, rec.ID)
 	}
@@ -53,7 +65,7 @@ func (c *Catalog) planCommits(t *txn, session uint64, batch []*commit) {
 		state:   c.state,
 		session: session,
 		added:   make(map[group.ID]group.List),
-		charged: make(map[identity.ID]int64),
+		charged: make(map[Operator]int64),
 	}
 	for _, request := range batch {
 		request.refusal = p.add(request)
@@ -74,7 +86,7 @@ type commitPlan struct {
 	state   *state
 	session uint64
 	added   map[group.ID]group.List
-	charged map[identity.ID]int64
+	charged map[Operator]int64
 }
 
 func (p *commitPlan) add(request *commit) error {
@@ -92,6 +104,9 @@ func (p *commitPlan) add(request *commit) error {
 	if !fitsCommitted || !fitsAdded || len(committed)+len(p.added[id]) >= group.MaxFiles {
 		return fmt.Errorf("group %v has no room at offset %d: %w", id, place.Offset, ErrConflict)
 	}
+	if op := request.operator; op.Quota > 0 && p.state.used(op.ID)+p.charged[op]+place.Entry.Size > op.Quota {
+		return ErrOverQuota
+	}
 	p.added[id] = slices.Insert(p.added[id], i, place)
 	p.charged[request.operator] += place.Entry.Size
 	return nil
@@ -108,8 +123,12 @@ func (p *commitPlan) write(t *txn, self identity.ID) {
 		}
 	}
 	for operator, bytes := range p.charged {
-		key, used := usageKey(operator, self), p.state.usage[operator][self]
-		t.require(stillAt(key, used.revision))
+		key, used := usageKey(operator.ID, self), p.state.usage[operator.ID][self]
+		if operator.Quota > 0 { // Other keepers may be charging it too.
+			t.require(clientv3.Compare(clientv3.ModRevision(usagePrefix(operator.ID)), "<", p.state.revision+1).WithPrefix())
+		} else {
+			t.require(stillAt(key, used.revision))
+		}
 		t.do(put(key, used.value+bytes))
 	}
 }

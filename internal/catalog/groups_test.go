@@ -2,8 +2,10 @@ package catalog_test
 
 import (
 	"errors"
+	"reflect"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -31,8 +33,8 @@ func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
 		want := catalog.Totals{Files: 100, Bytes: 100 * fileSize, Groups: 1, SlotBytes: 3 * list[99].End()}
 		for _, k := range []*keeper{a, b} {
 			k.wantFiles(rec.ID, list)
-			if k.Totals() != want || k.Usage(operator) != want.Bytes || len(k.Unindexed()) > 0 {
-				t.Fatalf("totals %+v, usage %d, unindexed %v; want %+v", k.Totals(), k.Usage(operator), k.Unindexed(), want)
+			if k.Totals() != want || k.Usage(operator.ID) != want.Bytes || len(k.Unindexed()) > 0 {
+				t.Fatalf("totals %+v, usage %d, unindexed %v; want %+v", k.Totals(), k.Usage(operator.ID), k.Unindexed(), want)
 			}
 		}
 	}
@@ -64,7 +66,7 @@ func TestCommitCanBeRepeatedAndIsChargedOnce(t *testing.T) {
 	a.rollUp(rec.ID)
 	a.commit(rec, list)
 	a.wantFiles(rec.ID, list)
-	if got := a.Usage(operator); got != 3*fileSize {
+	if got := a.Usage(operator.ID); got != 3*fileSize {
 		t.Errorf("usage is %d", got)
 	}
 }
@@ -240,7 +242,7 @@ func TestEachHostGetsOneNumber(t *testing.T) {
 		}
 	}
 	wg.Wait()
-	if hosts := a.Hosts(); len(hosts) != n || hosts[n-1].Num != n || !slices.Equal(hosts, b.Hosts()) {
+	if hosts := a.Hosts(); len(hosts) != n || hosts[n-1].Num != n || !reflect.DeepEqual(hosts, b.Hosts()) {
 		t.Errorf("hosts are %+v and %+v", hosts, b.Hosts())
 	}
 }
@@ -258,5 +260,26 @@ func TestRevocationsOnlyGrow(t *testing.T) {
 	wantErr(t, "a list made from an old copy", revoke(a, x, z), catalog.ErrConflict)
 	if got, err := a.Revocations().Peek(); err != nil || !slices.Equal(got.Keys, []identity.ID{x, y}) {
 		t.Errorf("revoked %v, %v", got.Keys, err)
+	}
+}
+
+func TestKeepersTogetherCannotOverspendAQuota(t *testing.T) {
+	a, b := twoKeepers(t)
+	limited := catalog.Operator{ID: identity.ID{2}, Quota: 5*fileSize + 1}
+	var stored atomic.Int32
+	var wg sync.WaitGroup
+	for k, rec := range map[*keeper]*group.Record{a: a.open(), b: b.open()} {
+		for _, place := range files(20) {
+			wg.Go(func() {
+				if err := k.Commit(t.Context(), rec, place, limited); err == nil {
+					stored.Add(1)
+				} else {
+					wantErr(t, "a commit past the quota", err, catalog.ErrOverQuota)
+				}
+			})
+		}
+	}
+	if wg.Wait(); stored.Load() != 5 {
+		t.Errorf("%d files were committed, and the quota has room for 5", stored.Load())
 	}
 }

@@ -23,7 +23,20 @@ type Host struct {
 	SinceMS  int64         // when it took that standing, in Unix time
 	Strikes  int           // losses that it did not admit
 	Keeper   identity.ID   // if set, overrides rendezvous hashing
-	Revision int64         `cbor:"-"` // at which the record was written; set by the catalog
+
+	Charges     []Charge // complaints against it that are still to be tried
+	Convictions int      // recent ones that it lost
+	ConvictedMS int64    // when it last did
+
+	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
+}
+
+// Charge names a stripe that a host is said to serve badly.
+type Charge struct {
+	_      struct{} `cbor:",toarray"`
+	Group  group.ID
+	Offset int64
+	Stripe int64
 }
 
 // Hosts returns every host there has been, by rising number.
@@ -83,6 +96,7 @@ func (c *Catalog) UpdateHost(ctx context.Context, num group.HostNum, change func
 			return fmt.Errorf("there is no host %d: %w", num, ErrConflict)
 		}
 		h := old
+		h.Charges = slices.Clone(old.Charges)
 		if err := change(&h); err != nil {
 			return err
 		}

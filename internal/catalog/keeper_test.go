@@ -85,7 +85,7 @@ var code = func() erasure.Code {
 	return code
 }()
 
-var operator = identity.ID{1}
+var operator = catalog.Operator{ID: identity.ID{1}}
 
 func seats(hosts ...group.HostNum) (seats []group.Seat) {
 	for _, h := range hosts {

@@ -37,8 +37,10 @@ func hostKey(num group.HostNum) string {
 
 // usageKey has a counter for each keeper, so that keepers never race for one.
 func usageKey(operator, keeper identity.ID) string {
-	return kindUsage + string(operator[:]) + string(keeper[:])
+	return usagePrefix(operator) + string(keeper[:])
 }
+
+func usagePrefix(operator identity.ID) string { return kindUsage + string(operator[:]) }
 
 // change is a key of etcd as it was last written.
 type change struct {

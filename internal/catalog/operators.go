@@ -10,12 +10,14 @@ import (
 
 // Usage returns the bytes that an operator has had committed, before redundancy.
 func (c *Catalog) Usage(operator identity.ID) int64 {
-	return read(c, func(s *state) (sum int64) {
-		for _, bytes := range s.usage[operator] {
-			sum += bytes.value
-		}
-		return sum
-	})
+	return read(c, func(s *state) int64 { return s.used(operator) })
+}
+
+func (s *state) used(operator identity.ID) (sum int64) {
+	for _, bytes := range s.usage[operator] {
+		sum += bytes.value
+	}
+	return sum
 }
 
 // Revocations returns the longest list of revoked keys so far, or nil.

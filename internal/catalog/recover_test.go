@@ -35,7 +35,7 @@ func TestAKeeperWithoutAQuorumGivesHintsFromItsDisk(t *testing.T) {
 
 	var heard sync.Map
 	k.opts.OnGroup = func(rec *group.Record) { heard.Store(rec.ID, true) }
-	k.opts.OnHost = func(h catalog.Host) { heard.Store(h, true) }
+	k.opts.OnHost = func(h catalog.Host) { heard.Store(h.Peer, true) }
 	k.start()
 	k.wantFiles(open.ID, openFiles)
 	k.wantFiles(rolled.ID, rolledFiles)

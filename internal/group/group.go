@@ -75,6 +75,12 @@ type Label struct {
 	Order uint32 // the record's version when the order was given
 }
 
+// Compare orders two labels for one seat by when they were given. Generations
+// come first, since a record's version can go back along with the catalog.
+func (l Label) Compare(other Label) int {
+	return cmp.Or(cmp.Compare(l.Mark.Generation, other.Mark.Generation), cmp.Compare(l.Order, other.Order))
+}
+
 // Seal says that a group takes no more files, and which ones it holds.
 type Seal struct {
 	_        struct{} `cbor:",toarray"`

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/settings"
 )
 
 // Outcome is how a challenge, or a trial, ended.
@@ -39,6 +40,7 @@ const (
 
 type conduct struct {
 	stallsInARow int
+	lastStall    time.Duration // real
 	losses       int
 	lastLoss     time.Duration // real
 }
@@ -52,7 +54,7 @@ func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	case Passed:
 		s.proved, h.stallsInARow = now.Real, 0
 	case Stalled:
-		h.stallsInARow++
+		h.stallsInARow, h.lastStall = h.stallsInARow+1, now.Real
 	}
 	if o.Loss() {
 		h.Lost(now)
@@ -66,7 +68,7 @@ func (h *Host) Lost(now Time) {
 		h.losses = 0
 	}
 	h.losses, h.lastLoss = h.losses+1, now.Real
-	if now.Real-h.lastHurry > h.period/2 {
+	if now.Real-h.lastHurry > 2*h.deadline.Grace() {
 		h.Hurry()
 	}
 }
@@ -93,14 +95,30 @@ const (
 	triersToConfirm = 4
 )
 
-// Trial returns the outcome of a complaint, given how many triers got wrong
-// bytes from the host and how many got none in time.
-func Trial(wrong, withheld int) Outcome {
+// Trial returns the outcome of a complaint, given how many triers were served,
+// got nothing in time, and got wrong bytes. It is Void while the triers who
+// could not say might yet have confirmed it.
+func Trial(served, withheld, wrong int) Outcome {
 	switch {
 	case wrong >= triersToConfirm:
 		return Lied
 	case wrong+withheld >= triersToConfirm:
 		return Stalled
+	case served > Triers-triersToConfirm:
+		return Passed
 	}
 	return Void
+}
+
+// DismissAt is how many trials a host may lose before all its shelves move.
+// That is no ban: a host can be made to fail its readers by flooding it.
+const DismissAt = 3
+
+// OnProbation reports whether a host that last lost a trial so long ago should
+// still get new shelves only when nobody else can take them.
+func OnProbation(d settings.Deadline, convictions int, ago time.Duration) bool {
+	if convictions >= DismissAt {
+		return ago < 48*time.Duration(d)
+	}
+	return convictions > 0 && ago < 2*time.Duration(d)
 }

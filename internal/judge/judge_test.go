@@ -192,9 +192,11 @@ func TestAHostThatStallsOnEverythingIsAsGoodAsSilent(t *testing.T) {
 }
 
 func TestAComplaintNeedsFourOfFiveTriers(t *testing.T) {
-	for found, want := range map[[2]int]Outcome{{5, 0}: Lied, {4, 0}: Lied, {3, 1}: Stalled, {0, 4}: Stalled, {3, 0}: Void, {1, 2}: Void} {
-		if got := Trial(found[0], found[1]); got != want {
-			t.Errorf("%d wrong and %d withheld: %v, want %v", found[0], found[1], got, want)
+	for found, want := range map[[3]int]Outcome{
+		{0, 0, 5}: Lied, {1, 0, 4}: Lied, {1, 1, 3}: Stalled, {0, 4, 0}: Stalled, {2, 0, 3}: Passed, {1, 0, 3}: Void, {0, 2, 1}: Void,
+	} {
+		if got := Trial(found[0], found[1], found[2]); got != want {
+			t.Errorf("served, withheld and wrong %v: %v, want %v", found, got, want)
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (h *Host) Settled() bool {
 //
 // Every shelf has its turn, a fixed point in the period. Owed shelves are
 // spread over half a grace so as not to swamp the host's link, starting with
-// those whose turn a lost keeper may just have missed.
+// those whose turn a lost keeper may have missed or left open.
 func (h *Host) Due(now Time, held []group.ID) []group.ID {
 	h.update(now, held)
 	var due, owed []group.ID
@@ -59,9 +59,12 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 			owed = append(owed, id)
 		}
 	}
-	from := now.Real - h.deadline.Grace()
+	from := now.Real - 2*h.deadline.Grace()
 	slices.SortFunc(owed, func(a, b group.ID) int { return cmp.Compare(h.untilTurn(a, from), h.untilTurn(b, from)) })
 	pace := max(8, int(time.Duration(len(held))*h.deadline.Beat()/(h.deadline.Grace()/2))+1)
+	if h.lastStall != 0 && now.Real-h.lastStall < h.deadline.Grace() {
+		pace = maxOpen // or each few stalled shelves would shield the rest for a grace
+	}
 	due = append(due, owed[:min(len(owed), max(0, pace-h.open))]...)
 
 	due = due[:min(len(due), maxOpen-h.open)]

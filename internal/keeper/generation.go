@@ -96,8 +96,18 @@ func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vi
 		return err
 	}
 	k.log.Warn("the catalog has gone back in time; catching up from the shelves", "host", h.Peer.ID.Short(), "generation", mark.Generation, "revision", mark.Revision)
-	// The survey finds all that was written in that generation, up to any revision.
-	return k.catalog.NewGeneration(ctx, true, group.Mark{Generation: mark.Generation, Revision: math.MaxInt64})
+	return k.catalog.NewGeneration(ctx, true, wholeOf(mark))
+}
+
+// forgotten reports whether the catalog may lack what was written around a mark.
+func forgotten(g catalog.Generation, mark group.Mark) bool {
+	return !g.Knows(mark) || g.Knows(wholeOf(mark))
+}
+
+// wholeOf stands for all of a lost generation. A survey finds whatever was
+// written in it, up to any revision.
+func wholeOf(mark group.Mark) group.Mark {
+	return group.Mark{Generation: mark.Generation, Revision: math.MaxInt64}
 }
 
 // openMark returns the mark that a host holds, if a keeper truly signed it.

@@ -106,9 +106,7 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 	}
 	return k.catalog.UpdateGroup(ctx, id, func(rec *group.Record) error {
 		if vacant(rec) {
-			// No fence: if this shelf fails, another that claims the seat may have it.
-			rec.Seats[index].Host = h.Num
-			rec.Version = max(rec.Version, d.label.Order+1)
+			repair.Reclaim(rec, h.Num, d.label, d.sealed)
 		}
 		return nil
 	})
@@ -185,34 +183,63 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Hol
 		return k.drop(ctx, h, stray.Shelf)
 	case index < 0 || index >= len(rec.Seats):
 		return nil
-	case rec.Stage == group.Open || slices.Contains(k.view.Load().host(h.Num).pulse.Building, stray.Shelf):
-		return errors.New("it is too soon to tell")
+	case slices.Contains(k.view.Load().host(h.Num).pulse.Building, stray.Shelf):
+		return errors.New("it is being built")
 	}
-
-	err := k.confirmSeat(ctx, rec, index, stray.Order)
-	if err == nil {
-		return k.drop(ctx, h, stray.Shelf)
-	}
-	if stray.Sealed && stray.Order >= rec.Seats[index].Since && errors.Is(err, errSeatLost) {
-		d, err := k.describe(ctx, h.Peer, stray.Shelf)
-		if err != nil {
+	if stray.Order >= rec.Seats[index].Since && (stray.Sealed || rec.Stage == group.Open) {
+		if reclaimed, err := k.reclaim(ctx, h, rec, stray.Shelf); reclaimed || err != nil {
 			return err
 		}
-		made := &repair.Move{Need: repair.Need{Shelf: stray.Shelf}, To: h.Num, Limits: k.view.Load().limits}
-		return k.takeSeat(ctx, &move{Move: made, to: h, order: d.label.Order}, nil, nil)
 	}
-	return err
+	if rec.Stage == group.Open || !k.view.Load().sure {
+		return errors.New("it is too soon to tell")
+	}
+	if err := k.confirmSeat(ctx, rec, index, stray.Order); err != nil {
+		return err
+	}
+	return k.drop(ctx, h, stray.Shelf)
 }
 
-var errSeatLost = errors.New("the seat's own shelf is lost")
+// reclaim gives a stray its seat, if it was ordered in a stretch of history that
+// the catalog has lost, and later than the shelf that the catalog has there.
+func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, shelf group.ShelfID) (bool, error) {
+	stray, err := k.describe(ctx, h.Peer, shelf)
+	if err != nil || !forgotten(k.catalog.Generation(), stray.label.Mark) || rec.IndexOf(h.Num) >= 0 {
+		return false, err
+	}
+	seat := rec.Seats[shelf.Index]
+	if holder := k.view.Load().host(seat.Host); holder.reachable() {
+		seated, err := k.describe(ctx, holder.record.Peer, shelf)
+		if err == nil && !stray.supersedes(seated) {
+			return false, nil
+		}
+	}
+	_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+		if shelf.Index >= len(rec.Seats) || rec.Seats[shelf.Index] != seat || stray.label.Order < seat.Since || rec.IndexOf(h.Num) >= 0 {
+			return catalog.ErrConflict
+		}
+		repair.Reclaim(rec, h.Num, stray.label, stray.sealed)
+		return nil
+	})
+	if err == nil {
+		k.withWatch(h.Num, nil, func(h *host, _ judge.Time) { h.watch.file.Hurry() })
+		k.log.Info("move recovered from its shelf", "group", rec.ID, "index", shelf.Index, "host", h.Peer.ID.Short())
+	}
+	return err == nil, err
+}
+
+// supersedes prefers the later of two shelves for a seat, unless it was never finished.
+func (d description) supersedes(other description) bool {
+	if d.sealed != other.sealed {
+		return d.sealed
+	}
+	return d.label.Compare(other.label) > 0
+}
 
 // confirmSeat has a seat's holder prove its shelf, and then fences the seat
 // against the given order.
 func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, order uint32) error {
 	v := k.view.Load()
-	if need, ok := needOf(rec, index, v.holder); ok && need.Reason == repair.Lost {
-		return errSeatLost
-	}
 	holder, _ := k.catalog.Host(rec.Seats[index].Host)
 	held, _ := holdingOf(rec, holder.Num)
 	q, ok := k.questionFor(rec, index, holder.Peer)
@@ -223,7 +250,7 @@ func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, 
 	defer cancel()
 	switch outcome := k.attempt(proving, q); {
 	case outcome.Loss():
-		return errors.Join(errSeatLost, k.recordLoss(ctx, held, outcome))
+		return errors.Join(errors.New("the seat's own shelf is lost"), k.recordLoss(ctx, held, outcome))
 	case outcome != judge.Passed:
 		return errors.New("the seat's own shelf did not answer")
 	case order < held.seat.Since:

@@ -69,6 +69,7 @@ type Keeper struct {
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs   recent[seatOf]        // and each lately moved shelf
 	tried         recent[seatOf]        // when each shelf was last on trial
+	trying        sync.Map              // the shelves on trial now
 	report        cachedReport
 }
 

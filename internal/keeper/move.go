@@ -67,7 +67,7 @@ func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
 		return nil, repair.Need{}, errCalledOff
 	}
 	need, ok := needOf(rec, mv.Shelf.Index, v.holder)
-	if !ok {
+	if !ok || !mv.Meets(need) {
 		return nil, repair.Need{}, errCalledOff
 	}
 	return rec, need, nil
@@ -82,6 +82,11 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	}
 	if err != nil {
 		return err
+	}
+	if mv.Claimed {
+		if d, err := k.describe(ctx, mv.to.Peer, mv.Shelf); err != nil || d.label.Order < rec.Seats[mv.Shelf.Index].Since {
+			return fmt.Errorf("%w: it has no standing order for the shelf that it claims", errAbandoned)
+		}
 	}
 	sealed, err := k.sealOrder(rec)
 	if err != nil {
@@ -187,7 +192,7 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 	v, swapped := k.view.Load(), false
 	rec, err := k.catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
 		need, ok := needOf(rec, built.Index, func(group.HostNum) repair.Holder { return holderOf(old) })
-		if !ok || rec.Seats[built.Index] != from {
+		if !ok || !mv.Meets(need) || rec.Seats[built.Index] != from {
 			return errCalledOff
 		}
 		if built.Host != from.Host && !mv.Limits.Admits(v.swarm.Seated(rec, built.Index), v.host(built.Host).Host) {

@@ -135,6 +135,9 @@ func (k *Keeper) stateOf(h *host) hostState {
 	// A day at the default deadline: long enough for a tenth of the hosts to leave.
 	probation := 48 * time.Duration(k.deadline)
 	s := hostState{record: h.record, keeper: h.keeper, pulse: h.pulse, pulseAt: h.pulseAt}
+	if s.pulse.Standing == wire.Good && judge.OnProbation(k.deadline, h.record.Convictions, time.Since(time.UnixMilli(h.record.ConvictedMS))) {
+		s.pulse.Standing = wire.Slow
+	}
 	s.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
 		Newcomer: time.Since(time.UnixMilli(h.record.SinceMS)) < probation,

@@ -79,6 +79,7 @@ func (k *Keeper) tendGroups(v *view) {
 			// Its record was written after the store that wanted it gave up.
 			k.do(closeChore, id, func(ctx context.Context) error { return k.seal(ctx, id) })
 		case !v.ours(id):
+		case rec.Stage == group.Open && rec.IndexOf(group.Vacant) >= 0 && !v.sure:
 		case orphaned(rec, k.catalog.Keepers()):
 			k.do(salvageChore, id, func(ctx context.Context) error { return k.salvage(ctx, rec, p) })
 		case rec.Stage == group.Sealed:

@@ -28,6 +28,11 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 		return wire.OfferReply{}, errNoQuorum
 	}
 
+	// The commit is what keeps a quota. This spares an upload that it would refuse.
+	if from.Grant.Quota > 0 && k.catalog.Sync(ctx) != nil {
+		return wire.OfferReply{}, errNoQuorum
+	}
+
 	var t *ticket
 	for held := time.After(min(k.deadline.Beat(), time.Second)); t == nil; {
 		copies := k.copiesOf(req.Entry)
@@ -111,9 +116,9 @@ func (k *Keeper) commit(ctx context.Context, from wire.Caller, id wire.TicketID)
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
 	for rec := proved; ; {
-		err := k.catalog.Commit(ctx, rec, t.place, from.ID)
-		if err == nil {
-			return wire.CommitReply{Stored: true}, nil
+		err := k.catalog.Commit(ctx, rec, t.place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota})
+		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
+			return wire.CommitReply{Stored: err == nil}, err
 		} else if !errors.Is(err, catalog.ErrConflict) {
 			return wire.CommitReply{}, errNoQuorum
 		}

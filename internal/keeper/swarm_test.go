@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -60,7 +61,7 @@ func newSwarm(t *testing.T) *swarm {
 	members := []quorum.Member{{Peer: k.peer(), PeerAddr: q.Members[0].PeerAddr, ClientAddr: q.Members[0].ClientAddr}}
 	k.run = func(ctx context.Context, l net.Listener) error {
 		node, err := keeper.New(keeper.Config{
-			Self: k.self, DataDir: k.dir, Addr: k.addr, Members: members, Log: log,
+			Self: k.self, DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: members, Log: log,
 			Settings: settings.Network{Code: code, Deadline: quorumtest.Deadline},
 		})
 		if err != nil {
@@ -99,14 +100,17 @@ func (s *swarm) listen(n *node) net.Listener {
 }
 
 func (s *swarm) start(n *node) *node {
-	l, done := s.listen(n), make(chan error)
+	l, done := s.listen(n), make(chan struct{})
 	ctx, cancel := context.WithCancel(context.Background())
-	go func() { done <- n.run(ctx, l) }()
-	n.stop = sync.OnceFunc(func() {
-		cancel()
-		if err := <-done; err != nil {
+	go func() {
+		defer close(done)
+		if err := n.run(ctx, l); err != nil {
 			s.Errorf("node %s: %v", n.addr, err)
 		}
+	}()
+	n.stop = sync.OnceFunc(func() {
+		cancel()
+		<-done
 	})
 	s.Cleanup(n.stop)
 	return n
@@ -132,7 +136,7 @@ func (s *swarm) must(err error) {
 func (s *swarm) await(what string, happened func() bool) {
 	s.Helper()
 	for end := time.Now().Add(2 * time.Minute); !happened(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(end) {
+		if time.Now().After(end) || s.Failed() {
 			s.Fatalf("gave up waiting for %s", what)
 		}
 	}

@@ -2,6 +2,8 @@ package keeper
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
@@ -13,67 +15,134 @@ import (
 )
 
 var (
-	trialChore   = &chore{"try a complaint", 32}
+	trialChore = &chore{"try a complaint", 32}
+	// Apart from the others, so that a flood of complaints cannot hold these up.
+	chargeChore  = &chore{"try a charge", 64}
 	forwardChore = &chore{"pass a complaint on", 32}
 )
 
 // complain takes anyone's word against a host, and so proves nothing by it. It
 // has the matter tried by hosts, as a liar may be good to keepers alone.
 func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint) (wire.None, error) {
+	v := k.view.Load()
+	if v.session == 0 {
+		return wire.None{}, errNoQuorum
+	}
 	accused, ok := k.catalog.HostByID(c.Host)
 	if !ok {
 		return wire.None{}, nil
 	}
-	v, subject := k.view.Load(), seatOf{c.Group, accused.Num}
-	if time.Since(k.tried.get(subject)) < k.deadline.Grace()/2 {
-		return wire.None{}, nil
-	}
 	// Only its own keeper knows whether the host was there throughout a trial.
-	keeper := v.host(accused.Num).keeper
+	keeper, charge := v.host(accused.Num).keeper, catalog.Charge{Group: c.Group, Offset: c.Offset, Stripe: c.Stripe}
 	if keeper == k.id() {
-		k.do(trialChore, subject, func(ctx context.Context) error { return k.try(ctx, accused, c) })
+		k.startTrial(trialChore, accused, charge)
 	}
 	for _, other := range v.others() {
 		if other.ID == keeper && from.Role != identity.Keeper {
-			k.do(forwardChore, subject, func(ctx context.Context) error {
-				_, err := ask(ctx, k, k.patience(), wire.Complain, other, c)
-				return err
+			k.do(forwardChore, seatOf{c.Group, accused.Num}, func(ctx context.Context) error {
+				if _, err := ask(ctx, k, k.patience()/2, wire.Complain, other, c); err != nil {
+					return k.charge(ctx, accused, charge) // for whoever takes over
+				}
+				return nil
 			})
 		}
 	}
 	return wire.None{}, nil
 }
 
-func (k *Keeper) try(ctx context.Context, accused catalog.Host, c wire.Complaint) error {
+// startTrials takes up the charges that stand against one of our hosts.
+func (k *Keeper) startTrials(h catalog.Host) {
+	for _, charge := range h.Charges {
+		k.startTrial(chargeChore, h, charge)
+	}
+}
+
+func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge) {
+	subject := seatOf{c.Group, accused.Num}
+	if time.Since(k.tried.get(subject)) < k.deadline.Grace()/2 {
+		return
+	}
+	k.do(kind, subject, func(ctx context.Context) error {
+		if _, running := k.trying.LoadOrStore(subject, true); running {
+			return nil
+		}
+		defer k.trying.Delete(subject)
+		return k.try(ctx, accused, c)
+	})
+}
+
+// trialOf returns the trial of a charge, unless the host does not owe that stripe.
+func (k *Keeper) trialOf(accused catalog.Host, c catalog.Charge) (wire.Trial, holding, bool) {
 	rec, ok := k.catalog.Group(c.Group)
 	if !ok {
-		return nil
+		return wire.Trial{}, holding{}, false
 	}
 	held, holds := holdingOf(rec, accused.Num)
 	list, _ := k.catalog.Places(c.Group)
 	place, listed := list.At(c.Offset)
-	if !holds || !listed || repair.Lacks(rec, held.shelf.Index, c.Offset) || c.Stripe < 0 || c.Stripe >= int64(place.Entry.Layout().Stripes()) {
-		return nil
+	if !holds || !listed || repair.Lacks(rec, held.shelf.Index, c.Offset) || c.Stripe < 0 || c.Stripe >= place.Entry.Layout().Stripes() {
+		return wire.Trial{}, holding{}, false
 	}
-	before, there := k.absence(accused.Num)
-	if !there {
-		return nil
-	}
-	defer k.tried.set(seatOf{c.Group, accused.Num})
-
-	wrong, withheld := k.askTriers(ctx, accused, wire.Trial{
+	return wire.Trial{
 		Source: wire.Source{Index: held.shelf.Index, Peer: accused.Peer},
 		Group:  c.Group, Place: place, Stripe: c.Stripe, Within: k.deadline.Grace() + 3*k.deadline.Beat(),
+	}, held, true
+}
+
+var errMistrial = errors.New("the trial could not be judged")
+
+// try sees a charge through. One that takes long, or cannot be judged now, is
+// written down, so that it outlives this keeper and the host's absence.
+func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge) error {
+	trial, held, ok := k.trialOf(accused, c)
+	if !ok {
+		return k.dismiss(ctx, accused.Num, c)
+	}
+	late := time.AfterFunc(k.deadline.Grace()/6, func() { k.charge(ctx, accused, c) })
+	outcome := k.hear(ctx, accused, trial)
+	late.Stop()
+	if outcome == judge.Void {
+		return errors.Join(errMistrial, k.charge(ctx, accused, c))
+	}
+	k.tried.set(seatOf{c.Group, accused.Num})
+	if outcome == judge.Stalled && k.ownsUp(ctx, accused, held) {
+		outcome = judge.Admitted
+	}
+	if outcome.Loss() {
+		k.withWatch(accused.Num, nil, func(h *host, now judge.Time) { h.watch.file.Lost(now) })
+		if err := k.recordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
+			return k.convict(ctx, accused.Num)
+		} else if err != nil && !errors.Is(err, catalog.ErrConflict) {
+			return err
+		}
+	}
+	return k.dismiss(ctx, accused.Num, c)
+}
+
+// hear has random hosts read from the accused. One that can say nothing is replaced.
+func (k *Keeper) hear(ctx context.Context, accused catalog.Host, trial wire.Trial) judge.Outcome {
+	before, there := k.absence(accused.Num)
+	if !there {
+		return judge.Void
+	}
+	triers := k.view.Load().sample(2*judge.Triers, func(h *hostState) bool { return h.Num != accused.Num })
+	findings := make([]wire.Finding, judge.Triers)
+	each(judge.Triers, func(i int) {
+		findings[i] = wire.Unreachable
+		for j := i; j < len(triers) && findings[i] == wire.Unreachable; j += judge.Triers {
+			if f, err := ask(ctx, k, wire.TrialSteps*trial.Within, wire.Try, triers[j].record.Peer, trial); err == nil {
+				findings[i] = f
+			}
+		}
 	})
+	count := map[wire.Finding]int{}
+	for _, f := range findings {
+		count[f]++
+	}
 	if after, there := k.absence(accused.Num); !there || after != before {
-		withheld = 0 // silence is judged on its own
+		count[wire.Withheld] = 0 // silence is judged on its own
 	}
-	outcome := judge.Trial(wrong, withheld)
-	if !outcome.Loss() {
-		return nil
-	}
-	k.withWatch(accused.Num, nil, func(h *host, now judge.Time) { h.watch.file.Lost(now) })
-	return k.recordLoss(ctx, held, outcome)
+	return judge.Trial(count[wire.Served], count[wire.Withheld], count[wire.Wrong])
 }
 
 // absence returns how long one of our hosts has been silent in all, and whether
@@ -85,25 +154,92 @@ func (k *Keeper) absence(num group.HostNum) (total time.Duration, there bool) {
 	return total, there
 }
 
-// askTriers counts what random hosts find. One that can say nothing is replaced.
-func (k *Keeper) askTriers(ctx context.Context, accused catalog.Host, trial wire.Trial) (wrong, withheld int) {
-	triers := k.view.Load().sample(2*judge.Triers, func(h *hostState) bool { return h.Num != accused.Num })
-	findings := make([]wire.Finding, judge.Triers)
-	each(judge.Triers, func(i int) {
-		findings[i] = wire.Unreachable
-		for j := i; j < len(triers) && findings[i] == wire.Unreachable; j += judge.Triers {
-			if f, err := ask(ctx, k, wire.TrialSteps*trial.Within, wire.Try, triers[j].record.Peer, trial); err == nil {
-				findings[i] = f
-			}
-		}
-	})
-	for _, f := range findings {
-		switch f {
-		case wire.Wrong:
-			wrong++
-		case wire.Withheld:
-			withheld++
+// ownsUp tells a host that has lost what it withheld from one that keeps it
+// back. An honest one admits it when challenged, or reports the damage that the
+// triers ran into within a few beats, and then the shelf is lost already.
+func (k *Keeper) ownsUp(ctx context.Context, accused catalog.Host, held holding) bool {
+	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Beat())
+	defer cancel()
+	if rec, ok := k.catalog.Group(held.shelf.Group); ok {
+		if q, ok := k.questionFor(rec, held.shelf.Index, accused.Peer); ok && k.attempt(ctx, q) == judge.Admitted {
+			return true
 		}
 	}
-	return wrong, withheld
+	<-ctx.Done()
+	return false
+}
+
+// maxCharges bounds what strangers' complaints can add to a host's record.
+const maxCharges = 2 * judge.DismissAt
+
+func (k *Keeper) charge(ctx context.Context, accused catalog.Host, c catalog.Charge) error {
+	if _, _, ok := k.trialOf(accused, c); !ok {
+		return nil
+	}
+	return k.editCharges(ctx, accused.Num, func(charges []catalog.Charge) []catalog.Charge {
+		if len(charges) >= maxCharges || slices.ContainsFunc(charges, func(old catalog.Charge) bool { return old.Group == c.Group }) {
+			return charges
+		}
+		return append(charges, c)
+	})
+}
+
+func (k *Keeper) dismiss(ctx context.Context, num group.HostNum, c catalog.Charge) error {
+	return k.editCharges(ctx, num, func(charges []catalog.Charge) []catalog.Charge {
+		return slices.DeleteFunc(charges, func(old catalog.Charge) bool { return old == c })
+	})
+}
+
+// editCharges writes only if edit changes something, as most trials leave no trace.
+func (k *Keeper) editCharges(ctx context.Context, num group.HostNum, edit func([]catalog.Charge) []catalog.Charge) error {
+	if h, _ := k.catalog.Host(num); slices.Equal(h.Charges, edit(slices.Clone(h.Charges))) {
+		return nil
+	}
+	_, err := k.catalog.UpdateHost(ctx, num, func(h *catalog.Host) error {
+		h.Charges = edit(h.Charges)
+		return nil
+	})
+	return err
+}
+
+// convict records that a host has failed readers on a shelf that it can prove.
+// Challenges would show nothing on its other shelves, so some of those are tried
+// too. If they go the same way it is as good as gone.
+func (k *Keeper) convict(ctx context.Context, num group.HostNum) error {
+	now := time.Now()
+	h, err := k.catalog.UpdateHost(ctx, num, func(h *catalog.Host) error {
+		if !judge.OnProbation(k.deadline, 1, now.Sub(time.UnixMilli(h.ConvictedMS))) {
+			h.Convictions = 0
+		}
+		h.Convictions, h.ConvictedMS = h.Convictions+1, now.UnixMilli()
+		if h.Charges = k.topUpCharges(*h); h.Convictions >= judge.DismissAt && h.Standing == wire.Good {
+			h.Standing, h.SinceMS, h.Charges = wire.Gone, now.UnixMilli(), nil
+		}
+		return nil
+	})
+	if err == nil {
+		k.log.Warn("host failed its readers", "host", h.Peer.ID.Short(), "convictions", h.Convictions, "standing", h.Standing)
+	}
+	return err
+}
+
+// topUpCharges returns the charges that still stand, with random ones added.
+func (k *Keeper) topUpCharges(h catalog.Host) []catalog.Charge {
+	stands := func(c catalog.Charge) bool { _, _, ok := k.trialOf(h, c); return ok }
+	charges := slices.DeleteFunc(slices.Clone(h.Charges), func(c catalog.Charge) bool { return !stands(c) })
+	groups := k.catalog.GroupsOf(h.Num)
+	for _, i := range secret.Perm(len(groups)) {
+		list, _ := k.catalog.Places(groups[i])
+		if len(charges) >= judge.DismissAt {
+			break
+		} else if len(list) == 0 || slices.ContainsFunc(charges, func(c catalog.Charge) bool { return c.Group == groups[i] }) {
+			continue
+		}
+		place := list[secret.IntN(len(list))]
+		c := catalog.Charge{Group: groups[i], Offset: place.Offset, Stripe: secret.Int64N(max(1, place.Entry.Layout().Stripes()))}
+		if stands(c) {
+			charges = append(charges, c)
+		}
+	}
+	return charges
 }

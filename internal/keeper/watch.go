@@ -82,6 +82,7 @@ func (k *Keeper) watchHosts(v *view) {
 		case w.file.Met() && h.record.Standing != wire.Banned:
 			k.startChallenges(h, now)
 			k.startInventory(v, h, now)
+			k.startTrials(h.record)
 		}
 		if !r.blind {
 			k.reviewStanding(h, now)
@@ -166,7 +167,9 @@ func (k *Keeper) reviewStanding(h *host, now judge.Time) {
 			k.setStanding(record, wire.Gone, since)
 		}
 	case wire.Gone:
-		if !w.file.Met() || w.file.Silent(now) {
+		// Proofs cannot restore one that was dismissed for failing its readers.
+		dismissed := record.Convictions >= judge.DismissAt && record.ConvictedMS >= record.SinceMS
+		if !w.file.Met() || w.file.Silent(now) || dismissed {
 			return
 		}
 		if !w.returning {

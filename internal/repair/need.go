@@ -41,6 +41,7 @@ const (
 // Need is a shelf that needs work.
 type Need struct {
 	Shelf   group.ShelfID
+	Holder  group.HostNum
 	Reason  Reason
 	SinceMS int64
 	Bytes   int64
@@ -67,7 +68,7 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 		if reason != Departing {
 			margin--
 		}
-		needs = append(needs, Need{Shelf: group.ShelfID{Group: rec.ID, Index: i}, Reason: reason, SinceMS: since, Bytes: rec.Contents.End})
+		needs = append(needs, Need{Shelf: group.ShelfID{Group: rec.ID, Index: i}, Holder: seat.Host, Reason: reason, SinceMS: since, Bytes: rec.Contents.End})
 	}
 	for i := range needs {
 		// The storm in the brief takes over a third of the spare from one group in a thousand.

@@ -14,6 +14,11 @@ import (
 // maxMovesPerHost keeps a host that boasts of its link from drawing every move.
 const maxMovesPerHost = 8
 
+// maxBlame is when a holder's holes become another host's to try. A mend that
+// leaves holes counts two. One that is abandoned counts one, as that may have
+// been the keeper's doing.
+const maxBlame = 4
+
 // Planner matches the shelves that need rebuilding with the hosts that have
 // link to spare. Nothing in it need be saved: the needs follow from the
 // catalog, and the hosts say what they are already building.
@@ -30,13 +35,23 @@ type Move struct {
 	Need
 	To     group.HostNum
 	Limits placement.Limits // to check again when it takes its seat
+	// Claimed means that the host was not drawn, but says that it has begun
+	// already. It must show the order, or it could choose its own groups.
+	Claimed bool
 
 	released bool
+}
+
+// Meets reports whether the move is still the answer to what its seat needs. A
+// holder that has come back is asked to fill its own holes first.
+func (mv *Move) Meets(now Need) bool {
+	return now.Holder == mv.Holder && (now.Reason != Holed || mv.Reason == Holed || mv.To == mv.Holder)
 }
 
 // setback is the history of a shelf whose rebuilds have not put it right.
 type setback struct {
 	count int
+	blame int // of the holder, for mending in vain; see maxBlame
 	until time.Time
 	hosts []group.HostNum // the last few that failed
 }
@@ -49,9 +64,10 @@ type builder struct {
 	shunned time.Time // until when it gets none, having abandoned one
 }
 
-func (b *builder) ready(now time.Time) bool {
-	return b.spare > 0 && b.moves < maxMovesPerHost && !now.Before(b.shunned)
+func (b *builder) trusted(now time.Time) bool {
+	return b.moves < maxMovesPerHost && !now.Before(b.shunned)
 }
+func (b *builder) ready(now time.Time) bool { return b.spare > 0 && b.trusted(now) }
 
 // NewPlanner returns a planner that draws hosts with rng, which must be secret
 // outside tests, or a host could arrange to get the groups that it wants.
@@ -134,14 +150,23 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 		return 0
 	case CalledOff:
 		return s.count
-	case Abandoned:
-		p.builders[mv.To].shunned = now.Add(p.deadline.Move())
-		fallthrough
-	case Unhealed:
-		s.hosts = append(s.hosts[max(0, len(s.hosts)-3):], mv.To)
 	}
 	s.count++
-	s.until = now.Add(backoff(p.deadline, s.count))
+	wait, blame := backoff(p.deadline, s.count), 0
+	switch how {
+	case Abandoned:
+		p.builders[mv.To].shunned, blame = now.Add(p.deadline.Move()), 1
+	case Unhealed: // It had every source to choose from, so there is no hurry.
+		wait, blame = max(wait, min(p.deadline.Grace()*time.Duration(s.count)/4, p.deadline.Grace())), 2
+	}
+	if s.until = now.Add(wait); blame > 0 {
+		s.hosts = append(s.hosts[max(0, len(s.hosts)-3):], mv.To)
+		if mv.To == mv.Holder {
+			s.blame += blame
+		} else if how == Unhealed {
+			s.blame = 0 // another host could do no better
+		}
+	}
 	p.setbacks[mv.Shelf] = s
 	return s.count
 }

@@ -53,23 +53,22 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 // is a host that says that it has begun on the shelf, if there is one.
 func (r *round) plan(need Need, begun group.HostNum) *Move {
 	index, past := need.Shelf.Index, r.setbacks[need.Shelf]
-	if begun != group.Vacant && r.builders[begun].moves >= maxMovesPerHost {
+	if begun != group.Vacant && !r.builders[begun].trusted(r.now) {
 		begun = group.Vacant
 	}
 	if r.now.Before(past.until) || r.capacity <= 0 && begun == group.Vacant {
 		return nil
 	}
 	rec, ok := r.Group(need.Shelf.Group)
-	if !ok || index >= len(rec.Seats) || !r.canRebuild(rec, index) {
+	if !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) {
 		return nil
 	}
-	holder := r.host(rec.Seats[index].Host)
+	holder := r.host(need.Holder)
 	switch {
-	case holder.Num == group.Vacant && !r.Complete:
-		return nil // its holder may be about to join
-	case need.Reason == Holed && (past.count%3 != 2 || need.Margin < 0):
-		// Holes are the holder's to fill. But it may be the holder that is at
-		// fault, so every third try is another's, while the group has slots to spare.
+	case rec.IndexOf(group.Vacant) >= 0 && !r.Complete:
+		return nil // a holder may be about to join, and must not be given another seat
+	case need.Reason == Holed && (need.Margin < 0 || !r.holderHasFailed(need)):
+		// Holes are the holder's to fill, and nobody's if too few slots are left.
 	default:
 		if mv, exists := r.elsewhere(need, rec, begun); exists {
 			return mv
@@ -79,6 +78,17 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 		return &Move{Need: need, To: holder.Num}
 	}
 	return nil
+}
+
+// holderHasFailed reports whether a holder has had its chance to fill its holes:
+// it has tried in vain, or has for long said that it is too busy to.
+func (r *round) holderHasFailed(need Need) bool {
+	past := r.setbacks[need.Shelf]
+	if past.blame >= maxBlame {
+		return true
+	}
+	waited := min(r.now.Sub(time.UnixMilli(need.SinceMS)), r.now.Sub(past.until))
+	return waited > 3*r.deadline.Grace() && r.host(need.Holder).answering() && !r.builders[need.Holder].ready(r.now)
 }
 
 // elsewhere looks for a new host. It waits for the best kind that exists, busy
@@ -95,7 +105,7 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 		return fits(h) && !r.host(h.Num).Slow && !slices.Contains(r.setbacks[need.Shelf].hosts, h.Num)
 	}
 	if h := r.host(begun).Host; begun != group.Vacant && well(h) && r.Limits.Admits(seated, h) {
-		return &Move{Need: need, To: begun, Limits: r.Limits}, true
+		return &Move{Need: need, To: begun, Limits: r.Limits, Claimed: true}, true
 	}
 	limits := r.Limits
 	for range rec.Code.N {

@@ -2,7 +2,6 @@ package shelf
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -166,7 +165,7 @@ func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label) 
 		return err
 	case label.Code != head.Label.Code:
 		return fmt.Errorf("a label of another code %w", ErrInvalid)
-	case compareLabels(label, head.Label) < 0:
+	case label.Compare(head.Label) < 0:
 		return fmt.Errorf("%w: the shelf has a later label", ErrStale)
 	}
 	if label == head.Label && head.twin {
@@ -182,10 +181,4 @@ func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label) 
 	s.measure()
 	// The process that made the file may have been killed before it did this.
 	return s.syncer.fail(s.store.fs.Sync())
-}
-
-// compareLabels puts generations first, since a record's version can go back
-// along with the catalog.
-func compareLabels(a, b group.Label) int {
-	return cmp.Or(cmp.Compare(a.Mark.Generation, b.Mark.Generation), cmp.Compare(a.Order, b.Order))
 }
