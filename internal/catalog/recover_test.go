@@ -39,7 +39,7 @@ func TestAKeeperWithoutAQuorumGivesHintsFromItsDisk(t *testing.T) {
 	k.start()
 	k.wantFiles(open.ID, openFiles)
 	k.wantFiles(rolled.ID, rolledFiles)
-	for _, record := range []any{open.ID, rolled.ID, host} {
+	for _, record := range []any{open.ID, rolled.ID, host.Peer} {
 		await(t, "news of a saved record", func() bool { _, ok := heard.Load(record); return ok })
 	}
 	if _, alive := k.Session(); alive || len(k.Keepers()) > 0 {
