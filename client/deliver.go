@@ -37,7 +37,7 @@ func (s *store) deliver(ctx context.Context, keeper wire.Peer, offer wire.OfferR
 		return nil
 	}
 	blamed := culprits(failed, n)
-	d.abandon(ctx, blamed)
+	d.abandon(ctx, blamed, err)
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
 			renewed = time.Now()
 		case wire.CodeOf(err) == wire.Conflict:
 			lapse(err)
-		case ctx.Err() == nil && time.Since(renewed) > max(lease, d.timing.patience):
+		case ctx.Err() == nil && time.Since(renewed) > max(lease, d.timing.silence):
 			d.client.keepers.Failed(d.keeper)
 			lapse(because(err, Unavailable, "keeper %s was lost in mid-store", d.keeper.Addr))
 		}
@@ -187,10 +187,10 @@ func (d *delivery) blame(failed map[int]error, blamed []int) error {
 
 // abandon frees the ticket's place and those who wait on it, even when the
 // caller has gone. If it fails, the ticket lapses by itself.
-func (d *delivery) abandon(ctx context.Context, failed []int) {
-	within := d.timing.brief
-	if ctx.Err() != nil {
-		within = flushTime
+func (d *delivery) abandon(ctx context.Context, failed []int, reason error) {
+	within := d.timing.silence
+	if ctx.Err() != nil || CodeOf(reason) == Unavailable {
+		within = flushTime // The caller is leaving, or the keeper is not likely to hear.
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), within)
 	defer cancel()

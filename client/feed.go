@@ -24,8 +24,9 @@ type feed struct {
 	ring   [feedDepth + 2][]byte
 	pushed int
 
-	sent    atomic.Int64
-	starved atomic.Bool // the connection is waiting for the encoder
+	sent      atomic.Int64
+	starved   atomic.Bool // the connection is waiting for the encoder
+	throttled atomic.Bool // or for the rate limit
 }
 
 // newFeed starts a slot with what the cargo has of it in memory.
@@ -62,7 +63,9 @@ func (f *feed) Read(p []byte) (int, error) {
 			return 0, err
 		}
 	}
+	f.throttled.Store(f.limit != nil)
 	n, err := admit(f.ctx, f.limit, min(len(p), len(f.rest)))
+	f.throttled.Store(false)
 	if err != nil {
 		return 0, err
 	}

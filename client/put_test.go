@@ -127,8 +127,9 @@ func TestBadHostIsAvoided(t *testing.T) {
 			wire.PutSlot.Handle(s.hosts[3].Server, handler)
 			s.mustPut(s.client(patienceFor(name)), randomFile(small))
 			defer s.lock()()
-			if !slices.Contains(s.abandons[0].Failed, 3) || !slices.Contains(s.offers[1].Avoid, s.hosts[3].Peer.ID) {
-				t.Fatalf("blamed %v and avoided %v", s.abandons[0].Failed, s.offers[1].Avoid)
+			blamed := slices.ContainsFunc(s.abandons, func(a wire.AbandonRequest) bool { return slices.Contains(a.Failed, 3) })
+			if avoided := s.offers[len(s.offers)-1].Avoid; !blamed || !slices.Contains(avoided, s.hosts[3].Peer.ID) {
+				t.Fatalf("abandoned %v and avoided %v", s.abandons, avoided)
 			}
 		})
 	}
@@ -155,6 +156,7 @@ func TestBadHostIsSwappedInAGroupOfOne(t *testing.T) {
 func TestSlowHostIsWaitedForWhenThereIsNoOther(t *testing.T) {
 	s := newSwarm(t, 1, testN)
 	slow := s.hosts[0]
+	s.lease = impatient
 	wire.PutSlot.Handle(slow.Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
 		if err := sleep(ctx, impatient*3/2); err != nil {
 			return wire.None{}, err
@@ -215,24 +217,42 @@ func TestNoKeeperIsUnavailable(t *testing.T) {
 func TestOfferGoesDownTheRanking(t *testing.T) {
 	s := newSwarm(t, 3, testN)
 	data := randomFile(small)
-	c, keepers := s.client(impatient), s.ranked(blake3.Sum256(data))
-	if _, err := c.welcome(t.Context()); err != nil {
-		t.Fatal(err)
+	cid := ContentID(blake3.Sum256(data))
+	keepers, asked := s.ranked(cid), make(chan int, 100)
+	for rank, k := range keepers[:2] {
+		wire.Offer.Handle(k.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+			asked <- rank
+			return wire.OfferReply{}, wire.Errorf(wire.Unavailable, "no quorum")
+		})
 	}
-	var asked [2]atomic.Bool
-	wire.Hello.Handle(keepers[0].Server, hang[wire.None, wire.Welcome])
-	wire.Offer.Handle(keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
-		asked[0].Store(true)
-		return hang[wire.OfferRequest, wire.OfferReply](ctx, from, req)
-	})
-	wire.Offer.Handle(keepers[1].Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
-		asked[1].Store(true)
-		return wire.OfferReply{}, wire.Errorf(wire.Unavailable, "no quorum")
-	})
-	s.mustPut(c, data)
-	if !asked[0].Load() || !asked[1].Load() {
-		t.Fatal("a keeper that ranks higher was passed over")
+	// A keeper that is late with its greeting is moved down, so start from a prompt one.
+	var c *Client
+	for c == nil || !slices.Equal(c.keepers.Ranked(cid[:]), peers(keepers)) {
+		c = s.client(patient)
+		if _, err := c.welcome(t.Context()); err != nil {
+			t.Fatal(err)
+		}
 	}
+	if s.mustPut(c, data); len(asked) != 2 || <-asked != 0 || <-asked != 1 {
+		t.Fatal("the keepers were not asked once each, by rank")
+	}
+}
+
+func TestKeeperThatFallsSilentIsLeft(t *testing.T) {
+	s := newSwarm(t, 2, testN)
+	s.silence = impatient
+	var silenced atomic.Bool
+	for _, k := range s.keepers {
+		wire.Offer.Handle(k.Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+			if !silenced.Swap(true) {
+				wire.Hello.Handle(k.Server, hang[wire.None, wire.Welcome])
+				wire.Offer.Handle(k.Server, hang[wire.OfferRequest, wire.OfferReply])
+				return hang[wire.OfferRequest, wire.OfferReply](ctx, from, req)
+			}
+			return s.offer(ctx, from, req)
+		})
+	}
+	s.mustPut(s.client(patient), randomFile(small))
 }
 
 func hang[Req, Reply any](ctx context.Context, _ wire.Caller, _ Req) (reply Reply, _ error) {
@@ -271,25 +291,30 @@ func TestWaiterTakesOver(t *testing.T) {
 	var offers atomic.Int32
 	wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
 		if offers.Add(1) <= 2 {
-			// Together longer than the client's limit, and each longer than its patience.
+			// Each is longer than a keeper may be silent.
 			return wire.OfferReply{Wait: true}, sleep(ctx, 600*time.Millisecond)
 		}
 		return s.offer(ctx, from, req)
 	})
-	s.mustPut(s.client(impatient), randomFile(small))
+	s.silence = impatient
+	s.mustPut(s.client(patient), randomFile(small))
 }
 
 func TestLapsedTicketStopsTheSend(t *testing.T) {
 	s := newSwarm(t, 1, testN)
-	var lapsed atomic.Bool
+	s.lease = impatient
+	abandoned := func() bool {
+		defer s.lock()()
+		return len(s.abandons) > 0
+	}
 	wire.PutSlot.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
-		if !lapsed.Load() {
+		if !abandoned() {
 			return hang[wire.SlotUpload, wire.None](ctx, from, req)
 		}
 		return s.putSlot(s.hosts[0])(ctx, from, req, body)
 	})
 	wire.Renew.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.TicketID) (wire.None, error) {
-		if lapsed.Swap(true) {
+		if abandoned() {
 			return wire.None{}, nil
 		}
 		return wire.None{}, wire.Errorf(wire.Conflict, "lapsed")
@@ -323,5 +348,19 @@ func TestRateHoldsStoresBack(t *testing.T) {
 	s.mustPut(s.client(patient, WithRate(rate)), randomFile(small))
 	if least := time.Second * (small*testN/testK - rate/20) / rate; time.Since(began) < least {
 		t.Fatalf("took %v, and the limit allows no less than %v", time.Since(began), least)
+	}
+}
+
+func TestWaitingForTheRateLimitIsNoStall(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	const rate = 1 << 20
+	c := s.client(impatient, WithRate(rate))
+	for range 5 * impatient * 20 / time.Second { // Other stores have booked the link for that long.
+		c.throttle.up.ReserveN(time.Now(), rate/20)
+	}
+	s.mustPut(c, randomFile(1<<10))
+	defer s.lock()()
+	if len(s.offers) != 1 {
+		t.Fatalf("it took %d offers", len(s.offers))
 	}
 }

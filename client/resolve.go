@@ -65,7 +65,7 @@ func (r *resolve) waited(took time.Duration) step {
 
 // fumbled follows a ticket that came to nothing in the given time.
 func (r *resolve) fumbled(err error, took time.Duration) step {
-	if errors.Is(err, errCrowded) {
+	if errors.Is(err, errCrowded) && r.fumbles > 0 { // Other hosts always get one chance.
 		r.refusing += took
 	}
 	// Refusals between tickets still add up: a ticket alone is no progress.

@@ -117,7 +117,8 @@ func (v *volley) await() map[int]error {
 				f.stop(errCutShort)
 			}
 		case <-tick.C:
-			for _, i := range v.watch.observe(interval, v.strides(running), v.reading.Load()) {
+			strides, ourTurn := v.look(running)
+			for _, i := range v.watch.observe(interval, strides, ourTurn) {
 				running[i].stop(errStalled)
 			}
 			v.report(running)
@@ -126,12 +127,15 @@ func (v *volley) await() map[int]error {
 	return failed
 }
 
-func (v *volley) strides(running map[int]*feed) []stride {
-	strides := make([]stride, len(v.offer.Hosts))
+// look returns where each slot stands, and whether any waits for this client.
+func (v *volley) look(running map[int]*feed) (strides []stride, ourTurn bool) {
+	strides, ourTurn = make([]stride, len(v.offer.Hosts)), v.reading.Load()
 	for i, f := range running {
-		strides[i] = stride{sent: f.sent.Load(), pending: !f.starved.Load()}
+		throttled := f.throttled.Load()
+		strides[i] = stride{sent: f.sent.Load(), pending: !f.starved.Load() && !throttled}
+		ourTurn = ourTurn || throttled
 	}
-	return strides
+	return strides, ourTurn
 }
 
 func (v *volley) report(running map[int]*feed) {

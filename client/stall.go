@@ -8,10 +8,10 @@ const (
 	// hiddenBytes is how much of a stream the socket buffers at its two ends
 	// can swallow. While they drain, a sender sees no progress.
 	hiddenBytes = 8 << 20
-	// slowestLink is the rate, in bytes a second, at which they must drain.
+	// slowestLink is the rate, in bytes a second, at which all n must drain.
 	slowestLink = 64 << 10
-	// maxDrain is the longest that they excuse one host. The others, who wait
-	// with it, hang up after two idle minutes.
+	// maxDrain is the longest that they excuse. The other hosts, who wait
+	// too, hang up after two idle minutes.
 	maxDrain = time.Minute
 )
 
@@ -46,9 +46,9 @@ func newStallWatch(n int, patience time.Duration, stalls int) *stallWatch {
 }
 
 // observe accounts for the time since the last look, and returns the indexes
-// of the slots to give up on. reading says that the client itself is what the
-// slots are waiting for.
-func (w *stallWatch) observe(elapsed time.Duration, now []stride, reading bool) (stalled []int) {
+// of the slots to give up on. ourTurn says that the client's own disk or rate
+// limit is what the slots are waiting for.
+func (w *stallWatch) observe(elapsed time.Duration, now []stride, ourTurn bool) (stalled []int) {
 	var pending int
 	var furthest int64
 	w.idle += elapsed
@@ -61,7 +61,10 @@ func (w *stallWatch) observe(elapsed time.Duration, now []stride, reading bool) 
 		}
 		furthest = max(furthest, s.sent)
 	}
-	stragglers := !reading && 2*pending <= len(now)
+	if ourTurn {
+		w.idle = 0
+	}
+	stragglers := !ourTurn && 2*pending <= len(now)
 	if !stragglers {
 		w.shared += elapsed
 	}
@@ -82,7 +85,8 @@ func (w *stallWatch) overdue(s slotWatch, furthest int64) bool {
 	draining := time.Duration(float64(w.shared) * float64(hidden+1) / float64(furthest+1))
 	trickles := s.held > w.leeway*(w.patience+slowness*w.shared)
 	stopped := s.still > w.leeway*(w.patience+min(slowness*draining, maxDrain))
-	allStopped := w.idle > w.leeway*(4*w.patience+time.Duration(hidden)*time.Second/slowestLink)
+	atWorst := time.Duration(hidden*int64(len(w.slots))) * time.Second / slowestLink
+	allStopped := w.idle > w.leeway*(4*w.patience+min(atWorst, maxDrain))
 	return trickles || stopped || allStopped
 }
 

@@ -164,8 +164,8 @@ func attend[Req, Reply any](ctx context.Context, s *store, keeper wire.Peer, cal
 	defer cancel()
 	held, giveUp := context.WithCancelCause(held)
 	defer giveUp(nil)
-	greeter := time.AfterFunc(s.timing.patience/4, func() {
-		for s.greets(held, keeper) && sleep(held, s.timing.patience/2) == nil {
+	greeter := time.AfterFunc(s.timing.silence/4, func() {
+		for s.greets(held, keeper) && sleep(held, s.timing.silence/2) == nil {
 		}
 		giveUp(errSilent)
 	})
@@ -182,7 +182,7 @@ func attend[Req, Reply any](ctx context.Context, s *store, keeper wire.Peer, cal
 }
 
 func (s *store) greets(ctx context.Context, keeper wire.Peer) bool {
-	ctx, cancel := context.WithTimeout(ctx, s.timing.patience*3/4)
+	ctx, cancel := context.WithTimeout(ctx, s.timing.silence*3/4)
 	defer cancel()
 	_, err := wire.Hello.Do(ctx, s.client.wire, keeper, wire.None{})
 	return answered(err)

@@ -36,6 +36,8 @@ type swarm struct {
 	keepers []*wiretest.Node
 	hosts   []*wiretest.Node // the first testN are chosen unless avoided
 
+	lease, silence time.Duration // long, unless the test is about them
+
 	mu       sync.Mutex
 	alone    bool
 	tickets  map[group.ID]*grant
@@ -72,7 +74,7 @@ func startSwarm(t testing.TB, keepers, hosts int) *swarm {
 		t.Fatal(err)
 	}
 	s := &swarm{
-		t: t, network: wiretest.NewNetwork(), code: code,
+		t: t, network: wiretest.NewNetwork(), code: code, lease: patient, silence: patient,
 		tickets: map[group.ID]*grant{}, slots: map[slotKey]disk{},
 		stored: map[ContentID][]wire.Location{}, uploads: map[identity.ID]int{},
 	}
@@ -100,7 +102,7 @@ func startSwarm(t testing.TB, keepers, hosts int) *swarm {
 }
 
 // client returns an operator's client that loses patience quickly with a
-// refusal, and with silence only if the test is about that.
+// refusal, and with a host only if the test is about that.
 func (s *swarm) client(patience time.Duration, opts ...Option) *Client {
 	return s.clientAs(s.network.Operator(), patience, opts...)
 }
@@ -115,7 +117,7 @@ func (s *swarm) clientAs(self *identity.Self, patience time.Duration, opts ...Op
 	c.timingOf = func(settings.Deadline) timing {
 		return timing{
 			pause: 2 * time.Millisecond, brief: 100 * time.Millisecond, limit: time.Second,
-			patience: patience, answer: time.Minute, call: time.Minute,
+			patience: patience, silence: s.silence, answer: time.Minute, call: time.Minute,
 		}
 	}
 	s.t.Cleanup(func() { c.Close() })
@@ -162,7 +164,7 @@ func (s *swarm) offer(_ context.Context, from wire.Caller, req wire.OfferRequest
 	s.tickets[id] = &grant{req.Entry, slices.Clone(hosts[:testN])}
 	return wire.OfferReply{
 		Ticket: identity.Sign(s.signer, wire.Ticket{Group: id, Place: group.Place{Entry: req.Entry}, Operator: from.ID}),
-		ID:     wire.TicketID{Group: id}, Hosts: hosts[:testN], Lease: 200 * time.Millisecond, Alone: s.alone,
+		ID:     wire.TicketID{Group: id}, Hosts: hosts[:testN], Lease: s.lease, Alone: s.alone,
 	}, nil
 }
 
@@ -291,7 +293,9 @@ func put(ctx context.Context, c *Client, data []byte) (ContentID, error) {
 // mustPut stores data, and checks that the keepers really committed it.
 func (s *swarm) mustPut(c *Client, data []byte) ContentID {
 	s.t.Helper()
-	cid, err := put(s.t.Context(), c, data)
+	ctx, cancel := context.WithTimeout(s.t.Context(), patient)
+	defer cancel()
+	cid, err := put(ctx, c, data)
 	if err != nil {
 		s.t.Fatalf("put: %v", err)
 	}

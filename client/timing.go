@@ -13,7 +13,8 @@ import (
 type timing struct {
 	pause    time.Duration // the first pause between two tries; later ones double
 	brief    time.Duration // for a refusal that waiting is unlikely to cure
-	patience time.Duration // for a peer that should answer at once
+	patience time.Duration // for a host that holds up the others
+	silence  time.Duration // for one keeper that should answer at once
 	answer   time.Duration // for any keeper at all to answer a question
 	limit    time.Duration // for a busy swarm, when the caller set no deadline
 	call     time.Duration // for a keeper that is alive, and waiting on hosts
@@ -24,6 +25,7 @@ func timingOf(d settings.Deadline) timing {
 		pause:    50 * time.Millisecond,
 		brief:    min(max(3*d.Beat(), time.Second), 3*time.Second),
 		patience: max(2*d.Beat(), 2*time.Second),
+		silence:  max(2*d.Beat(), 2*time.Second),
 		answer:   max(2*d.Beat(), 5*time.Second),
 		limit:    min(max(d.Grace(), 5*time.Second), 30*time.Second),
 		call:     max(d.Grace(), 30*time.Second),
