@@ -14,10 +14,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// storeWidth is how many stores are in flight. The client holds large ones back
-// to stay within its memory.
-const storeWidth = 32
-
 // Stdin is the path that stands for standard input.
 const Stdin = "-"
 
@@ -59,9 +55,16 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 	for _, path := range paths {
 		uploads = append(uploads, s.expand(ctx, path)...)
 	}
-	each(uploads, storeWidth, func(u upload) {
+	window := newWindow()
+	each(uploads, widest, func(u upload) {
 		defer u.tally.finish()
-		result := s.put(ctx, u)
+		result := Result{Path: u.name, Err: u.err}
+		if u.err == nil {
+			result.Err = window.through(func() (err error) {
+				result.CID, result.Size, err = s.put(ctx, u)
+				return err
+			})
+		}
 		if s.report(result) != nil || result.Err != nil || !s.Remove || u.path == Stdin {
 			return
 		}
@@ -116,20 +119,15 @@ func (s *Store) upload(path, name string, info fs.FileInfo, err error) upload {
 	return u
 }
 
-func (s *Store) put(ctx context.Context, u upload) Result {
-	r := Result{Path: u.name, Err: u.err}
+func (s *Store) put(ctx context.Context, u upload) (client.ContentID, int64, error) {
 	progress := client.WithProgress(func(done, size int64) {
 		u.tally.setSize(size)
 		u.tally.moveTo(done)
 	})
-	switch {
-	case u.err != nil:
-	case u.path == Stdin:
-		r.CID, r.Size, r.Err = s.Sink.PutStream(ctx, interruptible(ctx, s.Stdin), progress)
-	default:
-		r.CID, r.Size, r.Err = s.Sink.PutFile(ctx, u.path, progress)
+	if u.path == Stdin {
+		return s.Sink.PutStream(ctx, interruptible(ctx, s.Stdin), progress)
 	}
-	return r
+	return s.Sink.PutFile(ctx, u.path, progress)
 }
 
 // interruptible returns a reader that ends with ctx even while r blocks, as a
