@@ -42,6 +42,7 @@ type Operators struct {
 
 	mu       sync.Mutex
 	acked    []load.File
+	cold     []load.File // acknowledged too, but kept out of the traffic
 	followed []slot.ContentID
 }
 
@@ -103,9 +104,11 @@ func (o *Operators) Store(ctx context.Context, door Door, manner record.Manner, 
 	acked, err := door.Put(ctx, file)
 	s.Span, s.Outcome, s.Acked = record.Since(began), Outcome(ctx, err), acked
 	o.config.Record.Write(record.Record{Stores: []record.Store{s}})
-	if s.OK() {
-		o.mu.Lock()
-		defer o.mu.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if s.OK() && manner == record.Cold {
+		o.cold = append(o.cold, file)
+	} else if s.OK() {
 		o.acked = append(o.acked, file)
 	}
 	return s.OK()

@@ -75,6 +75,12 @@ func (o *Operators) followGroups(ctx context.Context, files []load.File, seen ma
 	return len(cids)
 }
 
+// Stat returns what a keeper says of a file. It is for aiming faults.
+func (o *Operators) Stat(ctx context.Context, cid slot.ContentID) (wire.FileReport, error) {
+	report, _, err := ask(ctx, o, wire.Stat, cid)
+	return report, err
+}
+
 func (o *Operators) askSeats(ctx context.Context, cid slot.ContentID) error {
 	report, when, err := ask(ctx, o, wire.Stat, cid)
 	if err != nil {

@@ -105,7 +105,10 @@ func (o *Operators) nextFetch(ctx context.Context, rng *rand.Rand, doors []Door)
 
 func (o *Operators) readBack(ctx context.Context) error {
 	const atOnce = 16
-	return load.Each(ctx, o.Acked(), atOnce, func(ctx context.Context, _ int, file load.File) error {
+	o.mu.Lock()
+	files := slices.Concat(o.acked, o.cold)
+	o.mu.Unlock()
+	return load.Each(ctx, files, atOnce, func(ctx context.Context, _ int, file load.File) error {
 		o.Fetch(ctx, o.novices, file)
 		return ctx.Err()
 	})

@@ -196,7 +196,7 @@ func wrongParity(code erasure.Code) int { return code.K }
 func clientForge(first func(erasure.Code) int) func(*strike) error {
 	return func(s *strike) error {
 		later := s.newFile()
-		earlier, err := s.storeOwn()
+		earlier, _, err := s.storeOwn("")
 		if err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ var Kinds = []Kind{
 
 	{Name: "liar-delete-all", Text: "a running host loses every shelf", inject: deleteShelves(1)},
 	{Name: "liar-delete-some", Text: "a running host loses a third of its shelves", inject: deleteShelves(3)},
-	{Name: "liar-delete-one", Text: "one slot is overwritten with zeros", inject: deleteOne},
+	{Name: "liar-delete-one", Text: "a slot that nobody reads is erased, just after a challenge", inject: deleteOne, lasts: 0.7},
 	{Name: "liar-damage", Text: "half the cells of every slot on a shelf are spoiled", inject: damage},
 	{Name: "liar-rot", Text: "one bit of one slot flips", inject: rot},
 	{Name: "liar-forge", Text: "a host gives wrong proofs", inject: forge},

@@ -5,11 +5,13 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // sureDamage is how many half-spoiled slots a shelf needs for one round of
@@ -77,26 +79,40 @@ func deleteShelves(every int) func(*strike) error {
 	}
 }
 
-// speck spoils one slot of a host, which stays honest.
-func (s *strike) speck(suits func(ledger.Spot) bool, spoil func(ledger.Spot) error, effect record.Effect) error {
-	return s.withHost(func(hosts []*node) error {
-		spots := shuffled(s.rng, slices.Concat(s.shelves(hosts[0])...))
-		i := max(slices.IndexFunc(spots, suits), 0)
-		if len(spots) == 0 {
-			return errNoTarget
-		}
-		s.clients.Follow(spots[i].Entry.CID)
-		return s.tamper(hosts[0], spots[i:i+1], spoil, effect)
-	})
-}
-
+// deleteOne is the worst case for a keeper: it erases a slot that no reader
+// will miss, just after that has passed a challenge.
 func deleteOne(s *strike) error {
-	return s.speck(func(ledger.Spot) bool { return true }, ledger.Spot.Erase, record.Erased)
+	_, cid, err := s.storeOwn(record.Cold)
+	if err != nil {
+		return err
+	}
+	stored := time.Now()
+	var hosts []*node
+	s.await(func() bool {
+		report, _ := s.clients.Stat(s.ctx, cid) // Without one, there is no host yet.
+		hosts = s.free.take(1, func(n *node) bool {
+			return slices.ContainsFunc(report.Slots, func(r wire.SlotReport) bool { return r.Host == n.self.ID() && r.LastProof.After(stored) })
+		})
+		return len(hosts) > 0
+	})
+	if len(hosts) == 0 {
+		return errNoTarget
+	}
+	defer s.free.giveBack(s.grace(), hosts...)
+	spots := slices.DeleteFunc(hosts[0].disk.Spots(), func(spot ledger.Spot) bool { return spot.Entry.CID != cid })
+	return s.tamper(hosts[0], spots, ledger.Spot.Erase, record.Erased)
 }
 
 func rot(s *strike) error {
-	return s.speck(func(spot ledger.Spot) bool { return spot.Cells() >= 4 },
-		func(spot ledger.Spot) error { return spot.Rot(s.rng.Int64N(spot.Cells())) }, record.Rotted)
+	return s.withHost(func(hosts []*node) error {
+		spots := shuffled(s.rng, slices.Concat(s.shelves(hosts[0])...))
+		i := slices.IndexFunc(spots, func(spot ledger.Spot) bool { return spot.Cells() > 1 })
+		if i < 0 {
+			return errNoTarget
+		}
+		s.clients.Follow(spots[i].Entry.CID)
+		return s.tamper(hosts[0], spots[i:i+1], func(spot ledger.Spot) error { return spot.Rot(s.rng.Int64N(spot.Cells())) }, record.Rotted)
+	})
 }
 
 func damage(s *strike) error {
@@ -123,23 +139,24 @@ func damage(s *strike) error {
 	}, effects...)
 }
 
-// storeOwn stores a new file, and waits for the ledger to see it.
-func (s *strike) storeOwn() (load.File, error) {
+// storeOwn stores a new file, has the survey follow it, and waits for the
+// ledger to see it.
+func (s *strike) storeOwn(manner record.Manner) (load.File, slot.ContentID, error) {
 	file := s.newFile()
-	if !s.await(func() bool { return s.clients.Store(s.ctx, s.clients.Door(), "", file) }) {
-		return file, errNoTarget
+	cid, err := slot.ParseContentID(file.CID)
+	if err != nil {
+		return file, cid, err
 	}
+	if !s.await(func() bool { return s.clients.Store(s.ctx, s.clients.Door(), manner, file) }) {
+		return file, cid, errNoTarget
+	}
+	s.clients.Follow(cid)
 	s.sleep(s.grace() / 5)
-	return file, nil
+	return file, cid, nil
 }
 
 // eraseAllBut erases the slots of a file, but for those on a few idle hosts.
-func (s *strike) eraseAllBut(keep int, file load.File) error {
-	cid, err := slot.ParseContentID(file.CID)
-	if err != nil {
-		return err
-	}
-	s.clients.Follow(cid)
+func (s *strike) eraseAllBut(keep int, cid slot.ContentID) error {
 	idle := s.free.idle()
 	kept := map[string]int{} // by group: a store that was tried again has been in several
 	for _, host := range shuffled(s.rng, s.hosts) {
@@ -158,11 +175,11 @@ func (s *strike) eraseAllBut(keep int, file load.File) error {
 }
 
 func brink(s *strike) error {
-	file, err := s.storeOwn()
+	file, cid, err := s.storeOwn("")
 	if err != nil {
 		return err
 	}
-	if err := s.eraseAllBut(s.clients.Settings().Code.K, file); err != nil {
+	if err := s.eraseAllBut(s.clients.Settings().Code.K, cid); err != nil {
 		return err
 	}
 	for range 5 {
@@ -173,11 +190,11 @@ func brink(s *strike) error {
 }
 
 func lostFile(s *strike) error {
-	file, err := s.storeOwn()
+	file, cid, err := s.storeOwn("")
 	if err != nil {
 		return err
 	}
-	if err := s.eraseAllBut(s.rng.IntN(s.clients.Settings().Code.K), file); err != nil {
+	if err := s.eraseAllBut(s.rng.IntN(s.clients.Settings().Code.K), cid); err != nil {
 		return err
 	}
 	s.clients.Fetch(s.ctx, s.clients.Door(), file)

@@ -86,6 +86,7 @@ const (
 	Forged    Manner = "forged"    // sent slots that are not the file's
 	Killed    Manner = "killed"    // died too late to be sure that it had not committed
 	Replayed  Manner = "replayed"  // used its ticket again afterwards
+	Cold      Manner = "cold"      // stores a file that nobody reads until the end
 	Guest     Manner = "guest"     // has a small quota
 	Insisting Manner = "insisting" // stores a file that was lost, or whose content ID a forgery took first
 )
