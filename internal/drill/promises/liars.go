@@ -19,7 +19,10 @@ func (s *strike) possess() ([]*node, *liar.Host, error) {
 		return nil, nil, err
 	}
 	host := hosts[0]
-	hidden := netip.AddrPortFrom(host.IP(), host.Addr.Port()+1).String()
+	hidden, err := freeAddr(host.IP())
+	if err != nil {
+		return nil, nil, err
+	}
 	mask := liar.New(liar.Config{Self: host.self, Real: hidden, Callers: s.callers(), Told: func(vice liar.Vice, id group.ID) {
 		if vice != liar.Stall && vice != liar.Swallow {
 			s.Record.Write(record.Record{Lies: []record.Lie{{At: record.Now(), Host: host.name, Group: record.Name(id[:]), Proof: vice == liar.Forge}}})
@@ -37,6 +40,14 @@ func (s *strike) possess() ([]*node, *liar.Host, error) {
 		}
 		return err
 	})
+}
+
+func freeAddr(ip netip.Addr) (string, error) {
+	listener, err := net.Listen("tcp", netip.AddrPortFrom(ip, 0).String())
+	if err != nil {
+		return "", err
+	}
+	return listener.Addr().String(), listener.Close()
 }
 
 func answers(addr string) bool {
