@@ -10,8 +10,9 @@ demo: build
 	bin/drill demo
 
 # Some tests build and run the programs, which go's test cache cannot see.
-test:
+test: build
 	go test -count=1 ./...
+	bin/drill promises --short --seed 1
 
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes.

@@ -2,7 +2,6 @@ package promises
 
 import (
 	"net"
-	"net/netip"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/liar"
@@ -19,10 +18,11 @@ func (s *strike) possess() ([]*node, *liar.Host, error) {
 		return nil, nil, err
 	}
 	host := hosts[0]
-	hidden, err := freeAddr(host.IP())
+	port, err := swarm.FreePort(host.IP())
 	if err != nil {
 		return nil, nil, err
 	}
+	hidden := port.String()
 	mask := liar.New(liar.Config{Self: host.self, Real: hidden, Callers: s.callers(), Told: func(vice liar.Vice, id group.ID) {
 		if vice != liar.Stall && vice != liar.Swallow {
 			s.Record.Write(record.Record{Lies: []record.Lie{{At: record.Now(), Host: host.name, Group: record.Name(id[:]), Proof: vice == liar.Forge}}})
@@ -40,14 +40,6 @@ func (s *strike) possess() ([]*node, *liar.Host, error) {
 		}
 		return err
 	})
-}
-
-func freeAddr(ip netip.Addr) (string, error) {
-	listener, err := net.Listen("tcp", netip.AddrPortFrom(ip, 0).String())
-	if err != nil {
-		return "", err
-	}
-	return listener.Addr().String(), listener.Close()
 }
 
 func answers(addr string) bool {

@@ -138,7 +138,7 @@ func WithFlag(argv []string, flag, value string) []string {
 // address source. It listens on 127.0.0.1, so the drill's own talk with it is
 // neither cut nor capped with source.
 func (s *Swarm) StartGateway(ctx context.Context, source netip.Addr) (*Node, error) {
-	addr, err := freePort()
+	addr, err := FreePort(netip.AddrFrom4([4]byte{127, 0, 0, 1}))
 	if err != nil {
 		return nil, err
 	}
@@ -159,8 +159,9 @@ func (s *Swarm) StartGateway(ctx context.Context, source netip.Addr) (*Node, err
 // OperatorIP returns the i-th of 250 loopback addresses that dev does not use.
 func OperatorIP(i int) netip.Addr { return netip.AddrFrom4([4]byte{127, 255, 0, byte(1 + i)}) }
 
-func freePort() (netip.AddrPort, error) {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+// FreePort returns an address at ip on which nothing listens.
+func FreePort(ip netip.Addr) (netip.AddrPort, error) {
+	l, err := net.Listen("tcp", netip.AddrPortFrom(ip, 0).String())
 	if err != nil {
 		return netip.AddrPort{}, err
 	}
