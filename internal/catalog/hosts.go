@@ -21,7 +21,8 @@ type Host struct {
 	Machine  string        // the address that it was seen to come from
 	Standing wire.Standing // good, gone, leaving or banned: the others are never written
 	SinceMS  int64         // when it took that standing, in Unix time
-	Strikes  int           // losses that it did not admit
+	Strikes  int           // recent lies
+	StruckMS int64         // when it told the last
 	Keeper   identity.ID   // if set, overrides rendezvous hashing
 
 	Charges     []Charge // complaints against it that are still to be tried

@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -15,6 +16,25 @@ import (
 // edits the sealed record in the same write. A group that is sealed already is
 // returned as it is.
 func (c *Catalog) Seal(ctx context.Context, id group.ID, extra group.List, change func(*group.Record)) (*group.Record, error) {
+	return c.seal(ctx, id, extra, change, func(*group.Record) error { return nil })
+}
+
+// SealOwned seals a group with its committed entries alone. Those are known to
+// be all only while its owner's session lives, as none outlasts a loss of
+// writes; otherwise it is an [ErrConflict].
+func (c *Catalog) SealOwned(ctx context.Context, id group.ID) error {
+	var owner uint64 // as first seen, since sealing may take the group from it
+	_, err := c.seal(ctx, id, nil, nil, func(old *group.Record) error {
+		owner = cmp.Or(owner, old.Owner)
+		if !slices.ContainsFunc(c.Keepers(), func(k Keeper) bool { return k.Session == owner }) {
+			return fmt.Errorf("group %v has lost its keeper: %w", id, ErrConflict)
+		}
+		return nil
+	})
+	return err
+}
+
+func (c *Catalog) seal(ctx context.Context, id group.ID, extra group.List, change func(*group.Record), allow func(*group.Record) error) (*group.Record, error) {
 	// A seal loses to any commit that gets in first, and a busy group always has
 	// one on its way. So after a few lost races, take the group from its owner.
 	const races = 3
@@ -22,6 +42,8 @@ func (c *Catalog) Seal(ctx context.Context, id group.ID, extra group.List, chang
 		rec, err := c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
 			if old.Stage != group.Open {
 				return errDone
+			} else if err := allow(old); err != nil {
+				return err
 			}
 			rec.Owner = 0
 			if attempts++; attempts <= races || old.Owner == 0 {

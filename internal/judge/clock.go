@@ -57,6 +57,32 @@ func (c *Clock) Tick(real time.Duration, fit bool) (excuse bool) {
 // should give its hosts to others.
 func (c *Clock) ShouldRest() bool { return c.unfit > c.deadline.Grace()/2 }
 
-// Blind reports whether a keeper should suspect itself: of its hosts, it misses
-// more than a third that no witness has confirmed to be silent.
-func Blind(hosts, unconfirmed int) bool { return unconfirmed >= 2 && 3*unconfirmed > hosts }
+// Reach tallies how many of a keeper's hosts it misses although no witness has
+// confirmed their silence.
+type Reach struct {
+	machines    map[string][2]int // hosts in all, and those so missed
+	unconfirmed int
+}
+
+// Count adds a host, with the latest testimony on it.
+func (r *Reach) Count(machine string, t Testimony) {
+	if r.machines == nil {
+		r.machines = map[string][2]int{}
+	}
+	tally := r.machines[machine]
+	if tally[0]++; t == Reached || t == NoWitness {
+		tally[1]++
+		r.unconfirmed++
+	}
+	r.machines[machine] = tally
+}
+
+// Blind reports whether the keeper should suspect itself: it misses more than a
+// third. Each machine counts once, or one with many keys could stop the clock.
+func (r *Reach) Blind() bool {
+	missed := 0.0
+	for _, tally := range r.machines {
+		missed += float64(tally[1]) / float64(tally[0])
+	}
+	return r.unconfirmed >= 2 && 3*missed > float64(len(r.machines))
+}

@@ -28,8 +28,8 @@ func (o Outcome) String() string {
 }
 
 const (
-	// BanAt is how many shelves a host may be caught lying about. Bad memory
-	// can spoil a checked proof once; it will not do so three times unnoticed.
+	// BanAt is how many shelves a host may be caught lying about, each
+	// within a day of the last. Bad memory can spoil a checked proof, but seldom.
 	BanAt = 3
 	// maxStalls is how many stalls in a row make a host as good as silent, so
 	// that its other shelves need not each wait out a grace.
@@ -118,7 +118,7 @@ const DismissAt = 3
 // still get new shelves only when nobody else can take them.
 func OnProbation(d settings.Deadline, convictions int, ago time.Duration) bool {
 	if convictions >= DismissAt {
-		return ago < 48*time.Duration(d)
+		return ago < d.Day()
 	}
 	return convictions > 0 && ago < 2*time.Duration(d)
 }

@@ -200,3 +200,21 @@ func TestAComplaintNeedsFourOfFiveTriers(t *testing.T) {
 		}
 	}
 }
+
+func TestOneMachineCannotBlindAKeeper(t *testing.T) {
+	var r Reach
+	for _, machine := range []string{"a", "b", "c", "d"} {
+		r.Count(machine, NotAsked)
+	}
+	for range 100 {
+		r.Count("many keys", Reached)
+		r.Count("dead", Missed)
+	}
+	if r.Blind() {
+		t.Fatal("blind, though it misses one machine in six")
+	}
+	r.Count("e", NoWitness)
+	if r.Count("f", Reached); !r.Blind() {
+		t.Fatal("not blind, though it misses three machines in eight")
+	}
+}

@@ -121,9 +121,10 @@ func (k *Keeper) awaitAnswer(ctx context.Context, w *watch, held holding, q ques
 	outcomes, open, began := make(chan judge.Outcome), 0, time.Time{}
 	attempt := func() {
 		open, began = open+1, time.Now()
+		q := q
 		k.chores.spawn(func(context.Context) {
 			select {
-			case outcomes <- k.attempt(ctx, q):
+			case outcomes <- k.attempt(ctx, held, q):
 			case <-ctx.Done():
 			}
 		})
@@ -161,22 +162,25 @@ func (k *Keeper) awaitAnswer(ctx context.Context, w *watch, held holding, q ques
 }
 
 // attempt puts a question once, and returns Void if it got no answer.
-func (k *Keeper) attempt(ctx context.Context, q question) judge.Outcome {
+func (k *Keeper) attempt(ctx context.Context, held holding, q question) judge.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Grace())
 	defer cancel()
 	a, err := k.prove(ctx, q)
-	if err == nil && a.slots == judge.Passed && a.list == judge.Admitted {
-		// We have the list ourselves, so it is simply put back.
-		if rec, ok := k.catalog.Group(q.shelf.Group); ok {
-			if order, err := k.sealOrder(rec); err == nil && k.sendList(ctx, order, rec, q.shelf.Index, q.host) == nil {
-				return judge.Passed
-			}
-		}
+	if err == nil && a.slots == judge.Passed && a.list.Loss() {
+		err = k.doubt(ctx, held) // a mend puts the list back, and no slot need move for that
 	}
 	if err != nil {
 		return judge.Void
 	}
-	return a.outcome()
+	return a.slots
+}
+
+// doubt has a shelf mended by its holder.
+func (k *Keeper) doubt(ctx context.Context, held holding) error {
+	if rec, ok := k.catalog.Group(held.shelf.Group); ok && repair.TroubleOf(rec, held.shelf.Index).Kind == group.Holed {
+		return nil
+	}
+	return k.amend(ctx, held, func(rec *group.Record) { repair.Doubt(rec, held.shelf.Index, nil, time.Now().UnixMilli()) })
 }
 
 // recordLoss gives a shelf up for lost, as of the last time that it passed.
@@ -212,7 +216,7 @@ func (k *Keeper) recordDamage(ctx context.Context, num group.HostNum, shelf grou
 	case !ok || repair.TroubleOf(rec, shelf.Index).Kind == group.Holed:
 		return nil // it is being replaced or mended already
 	case repair.WrittenOff(rec, shelf.Index): // which the host may be taking for damage
-		return k.amend(ctx, held, func(rec *group.Record) { repair.Doubt(rec, shelf.Index, nil, time.Now().UnixMilli()) })
+		return k.doubt(ctx, held)
 	}
 	if err := k.recordLoss(ctx, held, judge.Admitted); err != nil {
 		return err

@@ -182,7 +182,7 @@ func (k *Keeper) tidyDesk(v *view) {
 			delete(d.groups, id)
 		case g.tickets == 0 && (g.closed || now.Sub(g.lastUsed) > k.deadline.Grace()):
 			g.closed = true
-			k.do(closeChore, id, func(ctx context.Context) error { return k.seal(ctx, id) })
+			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
 		}
 	}
 	for t := range d.tickets {

@@ -25,14 +25,15 @@ type survey struct {
 
 	// For the keeper's pulse alone.
 	generation uint64
-	began      time.Time
+	began      time.Duration // fair time at which hosts were last coming in
+	heard      int           // hosts, at that time
 	done       bool
 }
 
 // complete reports whether every group must have come to light.
-func (s *survey) complete(v *view, network settings.Network) bool {
+func (s *survey) complete(v *view, now time.Duration, network settings.Network) bool {
 	if s.generation != v.generation.Number {
-		s.generation, s.began, s.done = v.generation.Number, time.Now(), false
+		s.generation, s.began, s.heard, s.done = v.generation.Number, now, 0, false
 	}
 	if s.done || v.session == 0 {
 		return s.done
@@ -47,9 +48,13 @@ func (s *survey) complete(v *view, network settings.Network) bool {
 	}
 	// A file that is still promised is on k honest hosts, so with fewer than k
 	// unheard, one of them has shown it. But a catalog that is behind may not
-	// know of all the hosts, and must give them the grace to join again.
+	// know of all the hosts, and must give them the grace to join again,
+	// counted from when they stopped coming faster than newcomers do.
 	k := network.Code.K
-	s.done = heard >= k && unheard < k && (!v.generation.Behind || time.Since(s.began) > network.Deadline.Grace())
+	if heard > s.heard+s.heard/100 {
+		s.began, s.heard = now, heard
+	}
+	s.done = heard >= k && unheard < k && (!v.generation.Behind || now-s.began > network.Deadline.Grace())
 	return s.done
 }
 
@@ -145,5 +150,8 @@ func (k *Keeper) knowsAll(ctx context.Context) bool {
 			return false
 		}
 	}
-	return len(k.catalog.Unindexed()) == 0
+	return k.indexed()
 }
+
+// indexed must hold both before and after a miss, for it to mean anything.
+func (k *Keeper) indexed() bool { return len(k.catalog.Unindexed()) == 0 }

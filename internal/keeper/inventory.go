@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -141,16 +142,18 @@ func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.Shelf
 	if err != nil {
 		return description{}, err
 	}
-	trust := k.cfg.Self.Trust()
-	label, err := reply.Label.Open(trust)
-	if err != nil || label.Shelf != shelf || label.Host != host.ID || len(reply.Places) > group.MaxFiles {
+	if len(reply.Places) > group.MaxFiles {
 		return description{}, errUnsound
 	}
-	d := description{label: label}
+	var d description
 	for _, p := range reply.Places {
 		if p.Validate() == nil {
 			d.places = append(d.places, p)
 		}
+	}
+	trust := k.cfg.Self.Trust()
+	if d.label, err = reply.Label.Open(trust); err != nil || d.label.Shelf != shelf || d.label.Host != host.ID {
+		return description{places: d.places}, errUnsound // as when its signer has been revoked
 	}
 	if reply.Seal != nil && len(d.places) > 0 {
 		seal, err := reply.Seal.Open(trust)
@@ -186,15 +189,20 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Hol
 	case slices.Contains(k.view.Load().host(h.Num).pulse.Building, stray.Shelf):
 		return errors.New("it is being built")
 	}
-	if stray.Order >= rec.Seats[index].Since && (stray.Sealed || rec.Stage == group.Open) {
-		if reclaimed, err := k.reclaim(ctx, h, rec, stray.Shelf); reclaimed || err != nil {
+	// The inventory is only the host's word. From here on, its label is.
+	d, err := k.describe(ctx, h.Peer, stray.Shelf)
+	if err != nil {
+		return err
+	}
+	if d.label.Order >= rec.Seats[index].Since && (d.sealed || rec.Stage == group.Open) {
+		if reclaimed, err := k.reclaim(ctx, h, rec, d); reclaimed || err != nil {
 			return err
 		}
 	}
 	if rec.Stage == group.Open || !k.view.Load().sure {
 		return errors.New("it is too soon to tell")
 	}
-	if err := k.confirmSeat(ctx, rec, index, stray.Order); err != nil {
+	if err := k.confirmSeat(ctx, rec, index, d.label.Order); err != nil {
 		return err
 	}
 	return k.drop(ctx, h, stray.Shelf)
@@ -202,11 +210,11 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Hol
 
 // reclaim gives a stray its seat, if it was ordered in a stretch of history that
 // the catalog has lost, and later than the shelf that the catalog has there.
-func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, shelf group.ShelfID) (bool, error) {
-	stray, err := k.describe(ctx, h.Peer, shelf)
-	if err != nil || !forgotten(k.catalog.Generation(), stray.label.Mark) || rec.IndexOf(h.Num) >= 0 {
-		return false, err
+func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, stray description) (bool, error) {
+	if !forgotten(k.catalog.Generation(), stray.label.Mark) || rec.IndexOf(h.Num) >= 0 {
+		return false, nil
 	}
+	shelf := stray.label.Shelf
 	seat := rec.Seats[shelf.Index]
 	if holder := k.view.Load().host(seat.Host); holder.reachable() {
 		seated, err := k.describe(ctx, holder.record.Peer, shelf)
@@ -214,7 +222,7 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 			return false, nil
 		}
 	}
-	_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+	_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
 		if shelf.Index >= len(rec.Seats) || rec.Seats[shelf.Index] != seat || stray.label.Order < seat.Since || rec.IndexOf(h.Num) >= 0 {
 			return catalog.ErrConflict
 		}
@@ -248,7 +256,7 @@ func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, 
 	}
 	proving, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
-	switch outcome := k.attempt(proving, q); {
+	switch outcome := k.attempt(proving, held, q); {
 	case outcome.Loss():
 		return errors.Join(errors.New("the seat's own shelf is lost"), k.recordLoss(ctx, held, outcome))
 	case outcome != judge.Passed:
@@ -272,6 +280,9 @@ func (k *Keeper) drop(ctx context.Context, h catalog.Host, shelf group.ShelfID) 
 	if !ok || rec.Stage == group.Open {
 		return catalog.ErrConflict
 	}
+	if list, _ := k.catalog.Places(rec.ID); d.sealed && slices.ContainsFunc(d.places, func(p group.Place) bool { return !slices.Contains(list, p) }) {
+		return fmt.Errorf("shelf %v was sealed with files that the catalog lacks", shelf)
+	}
 	if rec.Contents.Files > 0 {
 		if seat := rec.Seats[shelf.Index]; seat.Host == h.Num || seat.Since <= d.label.Order || repair.TroubleOf(rec, shelf.Index).Kind != 0 {
 			return fmt.Errorf("shelf %v may still be needed", shelf)
@@ -284,6 +295,10 @@ func (k *Keeper) drop(ctx context.Context, h catalog.Host, shelf group.ShelfID) 
 // inventory. The drop names a label that was never given, so it can hit no
 // shelf that has one.
 func (k *Keeper) dropHeadless(ctx context.Context, num group.HostNum, rec *group.Record, shelf group.ShelfID) error {
+	if time.Since(k.headless.get(num)) < k.deadline.Grace() {
+		return nil // it costs another host a proof, on this one's word
+	}
+	k.headless.set(num)
 	h, _ := k.catalog.Host(num)
 	if _, err := k.describe(ctx, h.Peer, shelf); wire.CodeOf(err) != wire.NotFound {
 		return errors.New("it is for an inventory to settle")

@@ -68,7 +68,8 @@ type Keeper struct {
 	proofsChecked atomic.Int64
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs   recent[seatOf]        // and each lately moved shelf
-	tried         recent[seatOf]        // when each shelf was last on trial
+	tried         recent[accusation]    // when each was last tried
+	headless      recent[group.HostNum] // when each host last had a shelf without a label looked into
 	trying        sync.Map              // the shelves on trial now
 	report        cachedReport
 }

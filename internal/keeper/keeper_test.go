@@ -3,12 +3,15 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"math"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -155,5 +158,46 @@ func TestAKeeperWithAnEmptyDiskGetsEveryFileBack(t *testing.T) {
 	for _, f := range files {
 		s.awaitFile(f)
 		s.awaitWhole(f, dead)
+	}
+}
+
+// A stranger learns a group's ID from any look-up, and may say what it likes of it.
+func TestAStrangersClaimsHoldUpNoRepair(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(3 << 20) // in a group of its own, so sealed at once
+	first, self := s.awaitWhole(f), s.network.Anyone()
+	c := wiretest.Client(t, self)
+	found, err := wire.Lookup.Do(t.Context(), c, s.keeper.peer(), wire.LookupRequest{CIDs: []slot.ContentID{f.cid}})
+	s.must(err)
+	vitals, holdings := wire.Vitals{Boot: 1, Free: 1 << 30}, []wire.Holding{}
+	for i := range s.code.N {
+		shelf := group.ShelfID{Group: found[0].Locations[0].Group, Index: i}
+		if holdings = append(holdings, wire.Holding{Shelf: shelf, Order: math.MaxUint32 - 1, Sealed: true}); i%2 == 0 {
+			vitals.Building, vitals.Damaged = append(vitals.Building, shelf), append(vitals.Damaged, shelf)
+		}
+	}
+
+	stranger := wiretest.Start(t, self)
+	var inventories, orders atomic.Int32
+	wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) { return vitals, nil })
+	wire.Inventory.Handle(stranger.Server, func(context.Context, wire.Caller, wire.None) ([]wire.Holding, error) {
+		inventories.Add(1)
+		return holdings, nil
+	})
+	wire.Rebuild.Handle(stranger.Server, func(context.Context, wire.Caller, wire.RebuildOrder) (wire.None, error) {
+		orders.Add(1)
+		return wire.None{}, wire.Errorf(wire.Busy, "no")
+	})
+	s.await("the stranger to be looked over", func() bool {
+		wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+		return inventories.Load() >= 2
+	})
+
+	for i := range 2 {
+		first[i].stop()
+		s.awaitWhole(f, first[:i+1]...)
+	}
+	if orders.Load() > 0 {
+		t.Fatalf("the stranger, which has no link to spare, was given %d orders", orders.Load())
 	}
 }

@@ -31,7 +31,7 @@ func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupReque
 		if req.Fresh || len(found[i]) == 0 {
 			found[i] = k.catalog.Find(cid)
 		}
-		reply[i].Never = complete && len(found[i]) == 0
+		reply[i].Never = complete && len(found[i]) == 0 && k.indexed()
 		for _, c := range k.healthiestFirst(v, found[i]) {
 			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sources(v, c.record)})
 		}

@@ -76,7 +76,7 @@ func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
 func (k *Keeper) order(ctx context.Context, mv *move) error {
 	rec, _, err := k.wanted(mv)
 	if err == nil && rec.Stage == group.Open {
-		if err = k.seal(ctx, rec.ID); err == nil {
+		if err = k.catalog.SealOwned(ctx, rec.ID); err == nil {
 			rec, _, err = k.wanted(mv)
 		}
 	}
@@ -97,7 +97,7 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
 		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 	})
-	if err != nil && wire.CodeOf(err) != wire.Busy {
+	if err != nil && (wire.CodeOf(err) != wire.Busy || mv.Claimed) {
 		err = fmt.Errorf("%w: %v", errAbandoned, err)
 	}
 	return err

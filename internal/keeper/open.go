@@ -50,7 +50,9 @@ func (w *wish) draw(v *view, seated []placement.Host, count int, except []group.
 func (k *Keeper) place(ctx context.Context, t *ticket, avoid []identity.ID) (*group.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*k.patience())
 	defer cancel()
-	w := &wish{room: t.place.Entry.Layout().Span(), avoid: avoid}
+	// With no bound, one client could choose the hosts of a group that others share.
+	code := k.cfg.Settings.Code
+	w := &wish{room: t.place.Entry.Layout().Span(), avoid: avoid[max(0, len(avoid)-(code.N-code.K)):]}
 	size := k.shelfSize(k.view.Load())
 	alone := 2*w.room >= size
 	if !alone {
@@ -69,7 +71,7 @@ func (k *Keeper) place(ctx context.Context, t *ticket, avoid []identity.ID) (*gr
 	}
 
 	v := k.view.Load()
-	hosts, pinch, ok := w.draw(v, nil, k.cfg.Settings.Code.N, nil)
+	hosts, pinch, ok := w.draw(v, nil, code.N, nil)
 	if !alone && (!ok || pinch || !k.desk.makeRoom()) {
 		// A new group would be no better than those that are open.
 		if rec := k.share(t, w, true); rec != nil {

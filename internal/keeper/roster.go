@@ -35,6 +35,10 @@ type host struct {
 	watch   *watch    // set while it is ours
 }
 
+func (h *host) retired() bool {
+	return h.record.Standing == wire.Gone || h.record.Standing == wire.Banned
+}
+
 // pulse is the part of a host's state that every keeper needs.
 type pulse struct {
 	_           struct{} `cbor:",toarray"`
@@ -64,6 +68,9 @@ func (r *roster) note(record catalog.Host) {
 		h = &host{pulse: pulse{Num: record.Num}}
 		r.hosts[record.Num] = h
 	}
+	if h.retired() && h.watch == nil {
+		h.pulse = pulse{Num: record.Num} // so that none of its old silence is held against it
+	}
 	h.record, h.keeper, r.changed = record, identity.ID{}, true
 }
 
@@ -91,7 +98,8 @@ func (k *Keeper) look() *view {
 		if reshare || h.keeper == (identity.ID{}) {
 			h.keeper = v.keeperOfHost(h.record)
 		}
-		switch ours := h.keeper == k.id(); {
+		// A retired host with no shelves is not watched. If it comes back, it will join.
+		switch ours := h.keeper == k.id() && (!h.retired() || k.catalog.ShelfCount(num) > 0); {
 		case !ours:
 			h.watch = nil
 		case h.watch == nil:
@@ -110,7 +118,7 @@ func (k *Keeper) look() *view {
 		r.changed, r.lastLimit = false, time.Now()
 	}
 	v.weigh()
-	v.sure = k.survey.complete(v, k.cfg.Settings)
+	v.sure = k.survey.complete(v, now.Fair, k.cfg.Settings)
 	k.view.Store(v)
 	return v
 }
@@ -132,15 +140,13 @@ func working(keepers []catalog.Keeper) []identity.ID {
 }
 
 func (k *Keeper) stateOf(h *host) hostState {
-	// A day at the default deadline: long enough for a tenth of the hosts to leave.
-	probation := 48 * time.Duration(k.deadline)
 	s := hostState{record: h.record, keeper: h.keeper, pulse: h.pulse, pulseAt: h.pulseAt}
 	if s.pulse.Standing == wire.Good && judge.OnProbation(k.deadline, h.record.Convictions, time.Since(time.UnixMilli(h.record.ConvictedMS))) {
 		s.pulse.Standing = wire.Slow
 	}
 	s.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
-		Newcomer: time.Since(time.UnixMilli(h.record.SinceMS)) < probation,
+		Newcomer: time.Since(time.UnixMilli(h.record.SinceMS)) < k.deadline.Day(),
 	}
 	return s
 }

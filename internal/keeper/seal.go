@@ -24,11 +24,13 @@ type ledger struct {
 	troubled map[group.ID]bool      // with a trouble or a vacant seat
 }
 
-// progress is how far this keeper has come in rolling a group up. One chore at
-// a time uses it.
+// progress is how far this keeper has come in rolling a group up.
 type progress struct {
-	orphanedAt time.Time
-	listed     map[int]group.HostNum // the seats whose holders have proved the list
+	orphanedAt time.Time // belongs to the salvage chore
+
+	mu      sync.Mutex
+	listed  map[holding]bool      // the shelves that have proved the list
+	failing map[holding]time.Time // since when the others, though in reach, have not
 }
 
 func (l *ledger) init() {
@@ -42,7 +44,7 @@ func (l *ledger) note(rec *group.Record) {
 	if rec.Stage == group.RolledUp {
 		delete(l.unrolled, rec.ID)
 	} else if l.unrolled[rec.ID] == nil {
-		l.unrolled[rec.ID] = &progress{listed: map[int]group.HostNum{}}
+		l.unrolled[rec.ID] = &progress{listed: map[holding]bool{}, failing: map[holding]time.Time{}}
 	}
 	if damaged(rec) || rec.IndexOf(group.Vacant) >= 0 {
 		l.troubled[rec.ID] = true
@@ -66,6 +68,7 @@ func (l *ledger) troubledGroups() map[group.ID]bool {
 var (
 	salvageChore = &chore{"seal an orphaned group", 32}
 	rollUpChore  = &chore{"roll a group up", 32}
+	listChore    = &chore{"send a packing list", 1024}
 	indexChore   = &chore{"fetch packing lists", 1}
 )
 
@@ -77,25 +80,16 @@ func (k *Keeper) tendGroups(v *view) {
 		case !ok:
 		case rec.Stage == group.Open && rec.Owner == v.session && !k.desk.has(id):
 			// Its record was written after the store that wanted it gave up.
-			k.do(closeChore, id, func(ctx context.Context) error { return k.seal(ctx, id) })
+			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
 		case !v.ours(id):
-		case rec.Stage == group.Open && rec.IndexOf(group.Vacant) >= 0 && !v.sure:
+		case rec.Stage == group.Open && !v.sure: // some shelf may yet show that it was sealed
 		case orphaned(rec, k.catalog.Keepers()):
 			k.do(salvageChore, id, func(ctx context.Context) error { return k.salvage(ctx, rec, p) })
 		case rec.Stage == group.Sealed:
-			k.do(rollUpChore, id, func(ctx context.Context) error { return k.rollUp(ctx, rec, p) })
+			k.rollUp(v, rec, p)
 		}
 	}
 	k.do(indexChore, nil, k.fetchLists)
-}
-
-// seal closes a group whose keeper is alive, and whose entries are therefore
-// all in the catalog.
-func (k *Keeper) seal(ctx context.Context, id group.ID) error {
-	ctx, cancel := context.WithTimeout(ctx, k.patience())
-	defer cancel()
-	_, err := k.catalog.Seal(ctx, id, nil, nil)
-	return err
 }
 
 // salvage closes a group whose keeper has died. The catalog may have lost its
@@ -113,7 +107,7 @@ func (k *Keeper) salvage(ctx context.Context, rec *group.Record, p *progress) er
 	// While k shelves keep the promise, k will answer. If they never do, the
 	// group is closed after a day, so that the swarm can be sure of a miss again.
 	waited := time.Since(p.orphanedAt)
-	if !s.Certain && (len(found) < rec.Code.K || waited < k.deadline.Grace()) && waited < 48*time.Duration(k.deadline) {
+	if !s.Certain && (len(found) < rec.Code.K || waited < k.deadline.Grace()) && waited < k.deadline.Day() {
 		return fmt.Errorf("only %d shelves have answered", len(found))
 	}
 	_, err := k.catalog.Seal(ctx, rec.ID, s.Extra, func(rec *group.Record) {
@@ -155,7 +149,7 @@ func (k *Keeper) describeAll(ctx context.Context, rec *group.Record) (found map[
 		switch {
 		case err == nil && d.sealed:
 			sealed = d.places
-		case err == nil || wire.CodeOf(err) == wire.NotFound:
+		case err == nil || errors.Is(err, errUnsound) || wire.CodeOf(err) == wire.NotFound:
 			found[i] = d.places
 		}
 	})
@@ -164,45 +158,56 @@ func (k *Keeper) describeAll(ctx context.Context, rec *group.Record) (found map[
 
 // rollUp puts a sealed group's packing list on its shelves. Once all n have
 // proved it, its entries can leave etcd.
-func (k *Keeper) rollUp(ctx context.Context, rec *group.Record, p *progress) error {
-	v := k.view.Load()
-	var due []int
-	for i, seat := range rec.Seats {
-		if p.listed[i] != seat.Host && v.host(seat.Host).reachable() && repair.TroubleOf(rec, i).Kind != group.Lost {
-			due = append(due, i)
+func (k *Keeper) rollUp(v *view, rec *group.Record, p *progress) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	empty, waiting := rec.Contents.Files == 0, false
+	order := sync.OnceValues(func() (wire.SealOrder, error) { return k.sealOrder(rec) })
+	for _, seat := range rec.Seats {
+		host := v.host(seat.Host)
+		held, ok := holdingOf(rec, seat.Host)
+		switch {
+		case p.listed[held]:
+		case !ok || !host.reachable():
+			delete(p.failing, held)
+			waiting = waiting || !empty // an empty group's shelf can turn up as a stray
+		default:
+			waiting = true
+			// A few lanes to each host, so that one that stalls holds up only its own.
+			lane := [2]uint32{uint32(seat.Host), uint32(rec.ID[0] % 8)}
+			k.do(listChore, lane, func(ctx context.Context) error {
+				return k.noteList(ctx, p, held, k.sendList(ctx, order, rec, held.shelf.Index, host.record.Peer), empty)
+			})
 		}
 	}
-	if len(due) > 0 {
-		order, err := k.sealOrder(rec)
-		if err != nil {
-			return err
-		}
-		errs := make([]error, len(due))
-		each(len(due), func(j int) {
-			ctx, cancel := context.WithTimeout(ctx, 2*k.deadline.Grace())
-			defer cancel()
-			errs[j] = k.sendList(ctx, order, rec, due[j], v.host(rec.Seats[due[j]].Host).record.Peer)
-		})
-		for j, i := range due {
-			if errs[j] == nil {
-				p.listed[i] = rec.Seats[i].Host
-			}
-		}
+	if !waiting {
+		k.do(rollUpChore, rec.ID, func(ctx context.Context) error { return k.finishRollUp(ctx, rec) })
 	}
+}
 
+// noteList records whether a shelf took its list. One that goes on failing to
+// is asked to mend itself, which ends in a move if it will not.
+func (k *Keeper) noteList(ctx context.Context, p *progress, held holding, err error, optional bool) error {
+	p.mu.Lock()
+	p.listed[held] = err == nil || optional
+	if p.failing[held].IsZero() {
+		p.failing[held] = time.Now()
+	}
+	overdue := !p.listed[held] && time.Since(p.failing[held]) > 2*k.deadline.Grace()
+	p.mu.Unlock()
+	if overdue {
+		return errors.Join(err, k.doubt(ctx, held))
+	}
+	return err
+}
+
+func (k *Keeper) finishRollUp(ctx context.Context, rec *group.Record) error {
 	if rec.Contents.Files == 0 {
-		// Nothing to keep. Shelves that missed the order turn up as strays.
 		if _, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
 			rec.Seats, rec.Troubles = nil, nil
 			return nil
 		}); err != nil {
 			return err
-		}
-	} else {
-		for i, seat := range rec.Seats {
-			if seat.Host == group.Vacant || p.listed[i] != seat.Host {
-				return fmt.Errorf("shelf %d has not proved the packing list", i)
-			}
 		}
 	}
 	return k.catalog.RollUp(ctx, rec.ID)
@@ -221,7 +226,13 @@ func (k *Keeper) sealOrder(rec *group.Record) (wire.SealOrder, error) {
 }
 
 // sendList puts the packing list on one shelf, and has it proved.
-func (k *Keeper) sendList(ctx context.Context, order wire.SealOrder, rec *group.Record, index int, host wire.Peer) error {
+func (k *Keeper) sendList(ctx context.Context, signed func() (wire.SealOrder, error), rec *group.Record, index int, host wire.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*k.deadline.Grace())
+	defer cancel()
+	order, err := signed()
+	if err != nil {
+		return err
+	}
 	order.Index = index
 	if _, err := wire.SealShelf.Do(ctx, k.client, host, order); err != nil || rec.Contents.Files == 0 {
 		return err

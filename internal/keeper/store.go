@@ -102,6 +102,10 @@ func (k *Keeper) commit(ctx context.Context, from wire.Caller, id wire.TicketID)
 	if err != nil {
 		return wire.CommitReply{}, err
 	}
+	if t.group.alone { // so that the hosts that are proved are those that stay
+		t.group.reseating.Lock()
+		defer t.group.reseating.Unlock()
+	}
 	proved, ok := k.catalog.Group(id.Group)
 	if !ok || proved.Stage != group.Open {
 		k.desk.release(t)

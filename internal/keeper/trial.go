@@ -21,6 +21,11 @@ var (
 	forwardChore = &chore{"pass a complaint on", 32}
 )
 
+type accusation struct {
+	host   group.HostNum
+	charge catalog.Charge
+}
+
 // complain takes anyone's word against a host, and so proves nothing by it. It
 // has the matter tried by hosts, as a liar may be good to keepers alone.
 func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint) (wire.None, error) {
@@ -59,7 +64,7 @@ func (k *Keeper) startTrials(h catalog.Host) {
 
 func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge) {
 	subject := seatOf{c.Group, accused.Num}
-	if time.Since(k.tried.get(subject)) < k.deadline.Grace()/2 {
+	if time.Since(k.tried.get(accusation{accused.Num, c})) < k.deadline.Grace()/2 {
 		return
 	}
 	k.do(kind, subject, func(ctx context.Context) error {
@@ -104,7 +109,7 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 	if outcome == judge.Void {
 		return errors.Join(errMistrial, k.charge(ctx, accused, c))
 	}
-	k.tried.set(seatOf{c.Group, accused.Num})
+	k.tried.set(accusation{accused.Num, c})
 	if outcome == judge.Stalled && k.ownsUp(ctx, accused, held) {
 		outcome = judge.Admitted
 	}
@@ -139,8 +144,8 @@ func (k *Keeper) hear(ctx context.Context, accused catalog.Host, trial wire.Tria
 	for _, f := range findings {
 		count[f]++
 	}
-	if after, there := k.absence(accused.Num); !there || after != before {
-		count[wire.Withheld] = 0 // silence is judged on its own
+	if after, there := k.absence(accused.Num); !there || after-before > k.deadline.Grace()/3 {
+		count[wire.Withheld] = 0 // silence is judged on its own, and a shorter one leaves time to answer
 	}
 	return judge.Trial(count[wire.Served], count[wire.Withheld], count[wire.Wrong])
 }
@@ -161,7 +166,7 @@ func (k *Keeper) ownsUp(ctx context.Context, accused catalog.Host, held holding)
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Beat())
 	defer cancel()
 	if rec, ok := k.catalog.Group(held.shelf.Group); ok {
-		if q, ok := k.questionFor(rec, held.shelf.Index, accused.Peer); ok && k.attempt(ctx, q) == judge.Admitted {
+		if q, ok := k.questionFor(rec, held.shelf.Index, accused.Peer); ok && k.attempt(ctx, held, q) == judge.Admitted {
 			return true
 		}
 	}

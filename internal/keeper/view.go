@@ -122,7 +122,8 @@ func (v *view) weigh() {
 	}
 }
 
-// sample returns up to n random hosts that are answering well and are ok.
+// sample returns up to n random hosts that are answering well and are ok. As
+// far as can be they are on different machines, since keys cost nothing.
 func (v *view) sample(n int, ok func(*hostState) bool) []*hostState {
 	var hosts []*hostState
 	for h := range v.all() {
@@ -131,7 +132,19 @@ func (v *view) sample(n int, ok func(*hostState) bool) []*hostState {
 		}
 	}
 	secret.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	return hosts[:min(n, len(hosts))]
+	var first, again []*hostState
+	seen := map[string]bool{}
+	for _, h := range hosts {
+		if !seen[h.Machine] {
+			first, seen[h.Machine] = append(first, h), true
+		} else {
+			again = append(again, h)
+		}
+		if len(first) == n {
+			break
+		}
+	}
+	return append(first, again...)[:min(n, len(hosts))]
 }
 
 func (v *view) keeperOfHost(h catalog.Host) identity.ID {

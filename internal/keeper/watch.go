@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ type watch struct {
 
 var (
 	standingChore = &chore{"record a standing", 64}
-	damageChore   = &chore{"record damage", 64}
+	damageChore   = &chore{"record damage", 256}
 )
 
 // maxClaims bounds how much of a host's own word is kept or acted on at a time.
@@ -56,28 +57,25 @@ func (k *Keeper) watchHosts(v *view) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := r.clock.Now()
-	var watched, unconfirmed int
+	var reach judge.Reach
 	var silent []catalog.Host
 	for _, h := range r.hosts {
 		w := h.watch
-		retired := h.record.Standing == wire.Gone || h.record.Standing == wire.Banned
-		if w == nil || retired && k.catalog.ShelfCount(h.record.Num) == 0 {
-			continue // if it comes back, it will join
+		if w == nil {
+			continue
 		}
+		retired := h.retired()
 		if w.file.Ping(now) {
 			k.startPing(v, h, now)
 		}
 		if !retired {
-			watched++
+			reach.Count(h.record.Machine, w.file.Testimony())
 		}
 		switch {
 		case w.file.Silent(now):
 			w.returning = false
 			if !retired {
 				silent = append(silent, h.record)
-				if t := w.file.Testimony(); t == judge.Reached || t == judge.NoWitness {
-					unconfirmed++
-				}
 			}
 		case w.file.Met() && h.record.Standing != wire.Banned:
 			k.startChallenges(h, now)
@@ -88,7 +86,7 @@ func (k *Keeper) watchHosts(v *view) {
 			k.reviewStanding(h, now)
 		}
 	}
-	r.blind = judge.Blind(watched, unconfirmed)
+	r.blind = reach.Blind()
 	k.startWitnessing(v, silent, now)
 	k.restOrWake(v, r.blind && r.clock.ShouldRest())
 }
@@ -137,8 +135,12 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 	p.Spare, p.Building = vitals.Spare, vitals.Building[:min(len(vitals.Building), maxClaims)]
 
 	num := h.record.Num
-	for _, shelf := range vitals.Damaged[:min(len(vitals.Damaged), maxClaims)] {
-		k.do(damageChore, shelf, func(ctx context.Context) error { return k.recordDamage(ctx, num, shelf, sent) })
+	if damaged := vitals.Damaged[:min(len(vitals.Damaged), maxClaims)]; len(damaged) > 0 {
+		k.do(damageChore, num, func(ctx context.Context) error {
+			errs := make([]error, len(damaged))
+			each(len(damaged), func(i int) { errs[i] = k.recordDamage(ctx, num, damaged[i], sent) })
+			return errors.Join(errs...)
+		})
 	}
 	switch {
 	case vitals.Leaving && h.record.Standing == wire.Good:
@@ -213,6 +215,10 @@ func (k *Keeper) changeHost(seen catalog.Host, change func(*catalog.Host), what 
 // strike records that a host was caught lying, and bans it if that is a habit.
 func (k *Keeper) strike(ctx context.Context, num group.HostNum) error {
 	h, err := k.catalog.UpdateHost(ctx, num, func(h *catalog.Host) error {
+		if time.Since(time.UnixMilli(h.StruckMS)) > k.deadline.Day() {
+			h.Strikes = 0
+		}
+		h.StruckMS = time.Now().UnixMilli()
 		if h.Strikes++; h.Strikes >= judge.BanAt && h.Standing != wire.Banned {
 			h.Standing, h.SinceMS = wire.Banned, time.Now().UnixMilli()
 		}

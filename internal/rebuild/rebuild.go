@@ -79,7 +79,9 @@ func (r *Rebuilder) Start(signed wire.RebuildOrder) error {
 	defer r.admitting.Unlock()
 	old := r.job(o.shelf)
 	if old == nil || old.ended() {
-		if err := r.admit(o); err != nil {
+		// Going over a finished shelf for a new keeper takes no link.
+		finished := old != nil && old.err == nil && len(old.gaps.Holes) == 0
+		if err := r.admit(o, finished); err != nil {
 			return err
 		}
 	}
@@ -100,11 +102,11 @@ func (r *Rebuilder) Start(signed wire.RebuildOrder) error {
 }
 
 // admit refuses an order unless there is link and room for it.
-func (r *Rebuilder) admit(o *order) error {
+func (r *Rebuilder) admit(o *order, finished bool) error {
 	if r.stopped {
 		return wire.Errorf(wire.Unavailable, "the host is stopping")
 	}
-	if r.Spare() == 0 {
+	if r.Spare() == 0 && !finished {
 		return &wire.Error{Code: wire.Busy, Message: "the host has all the rebuilds that it can take", RetryAfter: r.cfg.Deadline().Beat()}
 	}
 	need := o.lacking(r.cfg.Store)

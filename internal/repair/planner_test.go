@@ -131,3 +131,13 @@ func TestWithNoOtherHostALostShelfIsMendedInPlace(t *testing.T) {
 	Lose(w.groups[group.ID{}], 4, 1)
 	w.wantOneMoveTo(t, 5)
 }
+
+func TestAHolderThatIsAlwaysBusyDoesNotKeepItsHoles(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	Doubt(w.groups[group.ID{}], 0, []int64{0}, 1)
+	for _, to := range []group.HostNum{1, 1, 1, 25} {
+		w.End(w.now, w.wantOneMoveTo(t, to), CalledOff)
+		w.wait(4 * time.Minute)
+	}
+}

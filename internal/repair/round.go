@@ -81,14 +81,17 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 }
 
 // holderHasFailed reports whether a holder has had its chance to fill its holes:
-// it has tried in vain, or has for long said that it is too busy to.
+// it has tried in vain, or has been too busy to for two graces.
 func (r *round) holderHasFailed(need Need) bool {
 	past := r.setbacks[need.Shelf]
 	if past.blame >= maxBlame {
 		return true
 	}
-	waited := min(r.now.Sub(time.UnixMilli(need.SinceMS)), r.now.Sub(past.until))
-	return waited > 3*r.deadline.Grace() && r.host(need.Holder).answering() && !r.builders[need.Holder].ready(r.now)
+	if past.until.IsZero() {
+		past.until = r.now // its first chance
+		r.setbacks[need.Shelf] = past
+	}
+	return r.now.Sub(past.until) > 2*r.deadline.Grace()
 }
 
 // elsewhere looks for a new host. It waits for the best kind that exists, busy

@@ -19,6 +19,10 @@ type Salvage struct {
 	Certain bool
 }
 
+// farthest is the highest offset believed of fewer than k shelves. A liar could
+// otherwise make a group's shelves too long for any host to take.
+const farthest = 256 << 20
+
 // Salvaged weighs the slots found on those of a group's shelves that answered,
 // by seat. An acknowledged file was on all n, and is promised while k keep it.
 func Salvaged(code erasure.Code, committed group.List, found map[int]group.List) Salvage {
@@ -33,7 +37,7 @@ func Salvaged(code erasure.Code, committed group.List, found map[int]group.List)
 	unheard := code.N - len(found)
 	var candidates group.List
 	for p, seats := range seen {
-		if len(seats)+unheard >= code.K {
+		if len(seats) >= code.K || len(seats)+unheard >= code.K && p.Offset <= farthest {
 			candidates = append(candidates, p)
 		}
 	}

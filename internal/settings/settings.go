@@ -30,6 +30,9 @@ func (d Deadline) Move() time.Duration { return time.Duration(d) / 20 }
 // Scrub is how long a host takes to read all of its disk: a week, by default.
 func (d Deadline) Scrub() time.Duration { return 336 * time.Duration(d) }
 
+// Day is a day at the default deadline: the time for which conduct is remembered.
+func (d Deadline) Day() time.Duration { return 48 * time.Duration(d) }
+
 // Network is fixed when a network is made, and is the same on every keeper.
 type Network struct {
 	Code      erasure.Code // for new groups
