@@ -14,6 +14,9 @@ const (
 	// symbolAlign is the widest vector that the kernels work on. A symbol that
 	// is not a multiple of it would be finished a byte at a time.
 	symbolAlign = 64
+	// maxSymbols bounds the symbols in a block, and with that a stripe's padding
+	// (under 32*32*64 bytes) and the work that a peer's choice of code can cause.
+	maxSymbols = 32
 )
 
 // Kind names a family of codes. The numbers are part of the format.
@@ -56,9 +59,20 @@ type Code struct {
 	Symbol int // bytes in a symbol of a full stripe
 }
 
-// NewCode returns the code of the given kind that turns k blocks into n.
+// NewCode returns the code of the given kind that turns k blocks into n, with
+// the fewest helpers that the kind allows: k, or 2k-1 if it is regenerating.
 func NewCode(kind Kind, k, n int) (Code, error) {
-	c := Code{Kind: kind, K: k, N: n, D: k}
+	c := Code{Kind: kind, K: k, N: n}
+	if kind == Regenerating {
+		return c.WithHelpers(2*k - 1)
+	}
+	return c.WithHelpers(k)
+}
+
+// WithHelpers returns c with d helpers. A rebuild then moves d/(d-k+1) bytes for
+// each that it makes, but needs d slots to have survived to be that cheap.
+func (c Code) WithHelpers(d int) (Code, error) {
+	c.D = d
 	if err := c.validateShape(); err != nil {
 		return Code{}, err
 	}
@@ -82,15 +96,35 @@ func (c Code) validateShape() error {
 	switch {
 	case c.K < 1 || c.N <= c.K || c.N > MaxN:
 		return fmt.Errorf("code %v: choose k and n with 1 <= k < n <= %d", c, MaxN)
+	case c.Kind == Regenerating:
+		return c.validateRegenerating()
 	case c.Kind != ReedSolomon:
-		return fmt.Errorf("code %v: this version has only rs", c)
+		return fmt.Errorf("code %v: this version has only rs and msr", c)
 	case c.D != c.K:
 		return fmt.Errorf("code %v: a rebuild reads from k helpers, not %d", c, c.D)
 	}
 	return nil
 }
 
-func (c Code) String() string { return fmt.Sprintf("%v %d-of-%d", c.Kind, c.K, c.N) }
+func (c Code) validateRegenerating() error {
+	if c.D < 2*c.K-1 || c.D >= c.N {
+		return fmt.Errorf("code %v: needs 2k-1 <= d < n; choose an n of 2k or more, or rs", c)
+	}
+	if c.Symbols() > maxSymbols {
+		return fmt.Errorf("code %v: needs d-k < %d; choose a lower k, or rs", c, maxSymbols)
+	}
+	if most := newProductMatrix(c).maxBlocks(); c.N > most {
+		return fmt.Errorf("code %v: GF(256) has room for only n=%d with that k and d; a power of two for k avoids this", c, most)
+	}
+	return nil
+}
+
+func (c Code) String() string {
+	if c.Kind == Regenerating {
+		return fmt.Sprintf("%v %d-of-%d d=%d", c.Kind, c.K, c.N, c.D)
+	}
+	return fmt.Sprintf("%v %d-of-%d", c.Kind, c.K, c.N)
+}
 
 // Stripe returns the bytes of a file in a full stripe.
 func (c Code) Stripe() int { return StripeSize }

@@ -11,6 +11,8 @@ func TestValidateRefuses(t *testing.T) {
 		{Kind: ReedSolomon, K: 8, N: MaxN + 1, D: 8, Symbol: 32 << 10},
 		{Kind: ReedSolomon, K: 8, N: 24, D: 15, Symbol: 4 << 10},
 		{Kind: ReedSolomon, K: 8, N: 24, D: 8, Symbol: 16 << 10},
+		{Kind: Regenerating, K: 8, N: 24, D: 8, Symbol: 32 << 10},
+		{Kind: Regenerating, K: 8, N: 15, D: 15, Symbol: 4 << 10},
 	} {
 		if _, err := For(c); err == nil {
 			t.Errorf("%#v passed", c)
@@ -36,6 +38,30 @@ func TestKindsAreParsed(t *testing.T) {
 		if got, err := ParseKind(name); got != want || (err == nil) != (want != 0) {
 			t.Errorf("%q: %v, %v", name, got, err)
 		}
+	}
+}
+
+func TestRegeneratingCodeIsValidExactlyWhenItsLambdasDiffer(t *testing.T) {
+	for k := 1; k <= maxSymbols; k++ {
+		for alpha := k; alpha <= maxSymbols; alpha++ {
+			nodes, step := 1, plainPow(2, alpha)
+			for lambda := step; lambda != 1; lambda = plainMul(lambda, step) {
+				nodes++
+			}
+			d, zeros := alpha+k-1, alpha+1-k
+			for n := d + 1; n <= MaxN; n++ {
+				if _, err := (Code{Kind: Regenerating, K: k, N: n}).WithHelpers(d); (err == nil) != (n+zeros <= nodes) {
+					t.Fatalf("k=%d n=%d d=%d, with %d different lambdas: %v", k, n, d, nodes, err)
+				}
+			}
+		}
+	}
+}
+
+func TestDefaultRegeneratingCode(t *testing.T) {
+	c := must(NewCode(Regenerating, 8, 24))
+	if c.D != 15 || c.Symbol != 4<<10 || c.Block() != 32<<10 || must(For(c)).ShareSize(c.Block()) != 4<<10 {
+		t.Errorf("%#v", c)
 	}
 }
 

@@ -42,7 +42,12 @@ func For(c Code) (Coder, error) {
 	if err := c.Validate(); err != nil {
 		return nil, err
 	}
-	return coders.get(c, func() Coder { return newReedSolomon(c) }), nil
+	return coders.get(c, func() Coder {
+		if c.Kind == Regenerating {
+			return regenerating{c, newProductMatrix(c)}
+		}
+		return newReedSolomon(c)
+	}), nil
 }
 
 // checkParts returns the common length of the blocks or shares that are

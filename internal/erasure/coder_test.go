@@ -19,8 +19,15 @@ func must[T any](v T, err error) T {
 
 func rs(k, n int) Code { return must(NewCode(ReedSolomon, k, n)) }
 
-// suite has the codes that every test here runs on.
-var suite = []Code{rs(8, 24), rs(1, 2), rs(2, 4), rs(3, 5), rs(4, 12), rs(10, 30), rs(16, 48), rs(43, 128)}
+func msr(k, n, d int) Code { return must(Code{Kind: Regenerating, K: k, N: n}.WithHelpers(d)) }
+
+// suite has the codes that every test here runs on. Two of the regenerating ones
+// use every point that the field has for them.
+var suite = []Code{
+	rs(8, 24), rs(1, 2), rs(2, 4), rs(3, 5), rs(4, 12), rs(10, 30), rs(16, 48), rs(43, 128),
+	msr(8, 24, 15), msr(8, 24, 19), msr(8, 24, 23), msr(1, 2, 1), msr(1, 4, 3), msr(2, 4, 3), msr(3, 7, 6),
+	msr(4, 12, 7), msr(10, 50, 19), msr(8, 80, 19), msr(16, 48, 31), msr(32, 128, 63),
+}
 
 // stripe is an encoded stripe of random bytes.
 type stripe struct {
@@ -207,4 +214,18 @@ func TestCodersAreSharedSafely(t *testing.T) {
 		}
 		wg.Wait()
 	}
+}
+
+// FuzzAnyValidCode stands for the codes that a peer may name and the suite lacks.
+func FuzzAnyValidCode(f *testing.F) {
+	f.Add(uint8(Regenerating), uint8(5), uint8(13), uint8(11), uint64(0))
+	f.Fuzz(func(t *testing.T, kind, k, n, d uint8, seed uint64) {
+		c, err := Code{Kind: Kind(kind), K: int(k), N: int(n)}.WithHelpers(int(d))
+		if err != nil {
+			return
+		}
+		s, order := newStripe(c, 1), rand.New(rand.NewPCG(seed, 0)).Perm(c.N)
+		s.mustDecode(t, order[:c.K])
+		s.mustRegenerate(t, order[1:1+c.D], order[0])
+	})
 }

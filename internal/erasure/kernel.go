@@ -22,8 +22,39 @@ func newMatrix(rows, columns int) matrix {
 // and takes up to three times as long.
 const tileSide = 10
 
-// kernel multiplies symbols by a matrix, a tile of it at a time.
-type kernel []tile
+// tileWorth is the least output, in bytes, for which tiles repay the
+// microsecond or two that each takes to set up. A small file may be the only one
+// ever to use its matrix.
+const tileWorth = 4 << 10
+
+// kernel multiplies symbols by a matrix. It is safe for concurrent use.
+type kernel struct {
+	matrix matrix
+	once   sync.Once
+	tiles  []tile
+}
+
+func newKernel(m matrix) *kernel { return &kernel{matrix: m} }
+
+// apply overwrites out with the matrix times in. All have one length.
+func (k *kernel) apply(out, in [][]byte) error {
+	if len(out)*len(out[0]) < tileWorth {
+		k.applyByTerms(out, in)
+		return nil
+	}
+	k.once.Do(func() { k.tiles = tilesOf(k.matrix) })
+	return k.applyByTiles(out, in)
+}
+
+func (k *kernel) applyByTerms(out, in [][]byte) {
+	var lib reedsolomon.LowLevel
+	for i, row := range k.matrix {
+		lib.GalMulSlice(row[0], in[0], out[i])
+		for j := 1; j < len(row); j++ {
+			lib.GalMulSliceXor(row[j], in[j], out[i])
+		}
+	}
+}
 
 type tile struct {
 	rows, columns span
@@ -43,17 +74,17 @@ func spans(n int) iter.Seq[span] {
 	}
 }
 
-func newKernel(m matrix) (k kernel) {
+func tilesOf(m matrix) (tiles []tile) {
 	for rows := range spans(len(m)) {
 		for columns := range spans(len(m[0])) {
 			part := make(matrix, rows.len())
 			for i := range part {
 				part[i] = m[rows.from+i][columns.from:columns.to]
 			}
-			k = append(k, tile{rows, columns, newLibrary(part)})
+			tiles = append(tiles, tile{rows, columns, newLibrary(part)})
 		}
 	}
-	return k
+	return tiles
 }
 
 // newLibrary returns the library's encoder whose parity is m times its data.
@@ -69,11 +100,10 @@ func newLibrary(m matrix) reedsolomon.Encoder {
 	return lib
 }
 
-// apply overwrites out with the matrix times in. All have one length.
-func (k kernel) apply(out, in [][]byte) error {
+func (k *kernel) applyByTiles(out, in [][]byte) error {
 	room := tileRooms.Get().(*tileRoom)
 	defer tileRooms.Put(room)
-	for _, t := range k {
+	for _, t := range k.tiles {
 		sums := out[t.rows.from:t.rows.to]
 		products := sums
 		if t.columns.from > 0 {

@@ -6,7 +6,7 @@ import "github.com/klauspost/reedsolomon"
 // over j < K of block j divided by (i xor j), in GF(2^8).
 type reedSolomon struct {
 	code    Code
-	parity  kernel
+	parity  *kernel
 	decoder reedsolomon.Encoder
 }
 

@@ -29,6 +29,10 @@ func must[T any](v T, err error) T {
 
 func rs(k, n int) erasure.Code { return must(erasure.NewCode(erasure.ReedSolomon, k, n)) }
 
+func msr(k, n, d int) erasure.Code {
+	return must(erasure.Code{Kind: erasure.Regenerating, K: k, N: n}.WithHelpers(d))
+}
+
 func randomBytes(size int) []byte {
 	b := make([]byte, size)
 	rand.NewChaCha8([32]byte{byte(size)}).Read(b)

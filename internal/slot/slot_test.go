@@ -19,7 +19,10 @@ import (
 // whose blocks do and do not line up with the leaves of a slot's tree.
 func everyShape(t *testing.T, test func(t *testing.T, f file)) {
 	const stripe = erasure.StripeSize
-	for _, code := range []erasure.Code{rs(8, 24), rs(1, 2), rs(2, 4), rs(3, 5), rs(10, 30), rs(16, 48), rs(43, 128)} {
+	for _, code := range []erasure.Code{
+		rs(8, 24), rs(1, 2), rs(2, 4), rs(3, 5), rs(10, 30), rs(16, 48), rs(43, 128),
+		msr(8, 24, 15), msr(8, 24, 19), msr(16, 48, 31),
+	} {
 		for _, size := range []int{0, 1, 513, 8 << 10, 64 << 10, 128<<10 + 1, stripe - 1, stripe, stripe + 1, 3 * stripe, 9*stripe + 777} {
 			t.Run(fmt.Sprintf("%v/%d", code, size), func(t *testing.T) { test(t, encode(code, randomBytes(size))) })
 		}
@@ -94,6 +97,30 @@ func TestLastKProvedSlotsGiveAnyRangeBack(t *testing.T) {
 		}
 		if _, err := readers[code.N-1].Next(nil); err != io.EOF {
 			t.Errorf("after the last block: %v", err)
+		}
+	})
+}
+
+func TestSlotIsRebuiltFromShares(t *testing.T) {
+	everyShape(t, func(t *testing.T, f file) {
+		l, coder, target, d := f.Layout(), must(erasure.For(f.Code)), f.Code.N-1, new(disk)
+		w := must(NewWriter(d, shelfStart, f.Head, target))
+		for stripe := range l.Stripes() {
+			_, _, offset, length := l.Stripe(stripe)
+			shares, block := make([][]byte, f.Code.N), make([]byte, length)
+			for i := target - f.Code.D; i < target; i++ {
+				shares[i] = make([]byte, coder.ShareSize(length))
+				if err := coder.Share(shares[i], f.bodies[i][offset:][:length], i, target); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if err := coder.Regenerate(block, shares, target); err != nil {
+				t.Fatal(err)
+			}
+			must(w.Write(block))
+		}
+		if err := w.Close(); err != nil || !bytes.Equal(d.bytes, f.shelve(t, target).bytes) {
+			t.Errorf("the slot came back changed: %v", err)
 		}
 	})
 }
