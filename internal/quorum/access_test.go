@@ -3,12 +3,15 @@ package quorum_test
 import (
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -42,7 +45,7 @@ func TestOnlyKeepersReachEtcd(t *testing.T) {
 	c := quorumtest.Start(t, 1)
 	newLedger(t, c).write(1)
 	revoked := c.NewKeeper()
-	revoke(t, c, revoked)
+	revoke(t, c, 0, revoked.ID())
 	for name, visitor := range map[string]struct {
 		key     *identity.Self
 		welcome bool
@@ -68,7 +71,7 @@ func TestARevokedKeeperLosesTheConnectionsItHas(t *testing.T) {
 	write := func(ctx context.Context) error { _, err := client.Put(ctx, "key", "value"); return err }
 	retry(t, "write", write)
 
-	revoke(t, c, key)
+	revoke(t, c, 0, key.ID())
 	for start := time.Now(); ; {
 		ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(t.Context()), time.Second)
 		err := write(ctx)
@@ -81,9 +84,34 @@ func TestARevokedKeeperLosesTheConnectionsItHas(t *testing.T) {
 	newLedger(t, c).write(1)
 }
 
-func revoke(t *testing.T, c *quorumtest.Cluster, key *identity.Self) {
-	list := identity.Sign(c.Admin, identity.Revocations{Keys: []identity.ID{key.ID()}})
-	if _, err := c.Configs[0].Self.Trust().Revoke(list); err != nil {
+// A member that shuns the others is as good as cut off from them.
+func TestClientsLeaveAMemberThatIsCutOff(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 3)
+	newLedger(t, c).check(c.All()...)
+	ledgers := make([]*ledger, 20) // They pick members at random.
+	for i := range ledgers {
+		ledgers[i] = newLedger(t, c)
+		ledgers[i].write(1)
+	}
+	revoke(t, c, 2, c.Configs[0].Self.ID(), c.Configs[1].Self.ID())
+
+	pinned := c.Dial(c.NewKeeper(), 2)
+	retry(t, "see the member lose its leader", func(ctx context.Context) error {
+		if _, err := pinned.Put(ctx, "key", "value"); !errors.Is(err, rpctypes.ErrNoLeader) {
+			return fmt.Errorf("a write ended in %v", err)
+		}
+		return nil
+	})
+	for _, l := range ledgers {
+		l.write(1)
+	}
+}
+
+// revoke tells one member of some revocations.
+func revoke(t *testing.T, c *quorumtest.Cluster, seat int, keys ...identity.ID) {
+	list := identity.Sign(c.Admin, identity.Revocations{Keys: keys})
+	if _, err := c.Configs[seat].Self.Trust().Revoke(list); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -109,8 +137,10 @@ func TestEtcdConnectsFromItsOwnAddress(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer client.Close()
+	go client.Get(t.Context(), "key") // It dials only when it has something to ask.
 
 	for _, l := range listeners {
+		_ = l.(*net.TCPListener).SetDeadline(time.Now().Add(eventually))
 		for range 8 {
 			conn, err := l.Accept()
 			if err != nil {

@@ -7,9 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"sync"
+	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -28,7 +29,8 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 	if len(cfg.Members) == 0 {
 		return nil, errors.New("the quorum has no members")
 	}
-	l := &line{cfg: cfg, node: node, next: rand.IntN(len(cfg.Members))}
+	l := &line{cfg: cfg, node: node}
+	l.next.Store(rand.Uint32())
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: []string{"http://" + identity.KeeperDNSName}, // Only a name: the line dials, and does the TLS.
 		Logger:    zap.NewNop(),
@@ -51,12 +53,20 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 type line struct {
 	cfg  Config
 	node *Node
+	next atomic.Uint32 // counts tries, to go round the members
+	conn atomic.Pointer[call]
+}
 
-	mu    sync.Mutex
-	next  int      // the member to try next
-	conn  net.Conn // nil if we have hung up
-	home  bool     // conn is to our own member
-	heard time.Time
+// call is a connection that knows whether the other end has said anything.
+type call struct {
+	*tls.Conn
+	home  bool // it is to our own member
+	heard atomic.Bool
+}
+
+func (c *call) Read(p []byte) (int, error) {
+	defer c.heard.Store(true)
+	return c.Conn.Read(p)
 }
 
 func (l *line) homeIsLed() bool { return l.node != nil && l.node.report().Phase == led }
@@ -64,10 +74,7 @@ func (l *line) homeIsLed() bool { return l.node != nil && l.node.report().Phase 
 // dial prefers our own member, which no partition can take from us.
 func (l *line) dial(ctx context.Context, _ string) (conn net.Conn, err error) {
 	for range l.cfg.Members {
-		l.mu.Lock()
-		seat := l.next
-		l.next = (l.next + 1) % len(l.cfg.Members)
-		l.mu.Unlock()
+		seat := int(l.next.Add(1) % uint32(len(l.cfg.Members)))
 		if l.homeIsLed() {
 			seat = l.node.seat
 		}
@@ -95,30 +102,29 @@ func (l *line) connect(ctx context.Context, m Member) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.conn, l.home, l.heard = conn.(*tls.Conn).NetConn(), m.Peer.ID == l.cfg.Self.ID(), time.Now()
-	return conn, nil
+	c := &call{Conn: conn.(*tls.Conn), home: m.Peer.ID == l.cfg.Self.ID()}
+	l.conn.Store(c)
+	return c, nil
 }
 
-// watch keeps asking the member at the other end whether it has a leader.
+// watch hangs up on a member that has been no use for the time of an election.
 func (l *line) watch(ctx context.Context, kv clientv3.KV) {
-	for sleep(ctx, l.cfg.election()/4) {
-		ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), l.cfg.election())
-		_, err := kv.Get(ctx, "?", clientv3.WithSerializable(), clientv3.WithCountOnly())
-		cancel()
-		l.note(err == nil)
+	for useful := time.Now(); sleep(ctx, l.cfg.election()/4); {
+		if c := l.conn.Load(); c == nil || l.probe(ctx, kv, c) || c != l.conn.Load() {
+			useful = time.Now()
+		} else if time.Since(useful) > l.cfg.election() && l.conn.CompareAndSwap(c, nil) {
+			_ = c.NetConn().Close() // With no farewell, which could block.
+		}
 	}
 }
 
-func (l *line) note(answered bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case answered, l.home && l.homeIsLed(): // Our own member can only be busy.
-		l.heard = time.Now()
-	case l.conn != nil && time.Since(l.heard) > l.cfg.election():
-		_ = l.conn.Close()
-		l.conn = nil
-	}
+// probe reports whether the member has a leader, or is at worst too busy to
+// say: the answer may be queued behind a copy of the whole catalog.
+func (l *line) probe(ctx context.Context, kv clientv3.KV, c *call) bool {
+	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), l.cfg.election())
+	defer cancel()
+	c.heard.Store(false)
+	// In a transaction, because a plain read is retried until the error is lost.
+	_, err := kv.Txn(ctx).Then(clientv3.OpGet("?", clientv3.WithSerializable())).Commit()
+	return err == nil || c.home && l.homeIsLed() || c.heard.Load() && !errors.Is(err, rpctypes.ErrNoLeader)
 }
