@@ -106,7 +106,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 
 	agreement := quorum.Config{
 		Dir: filepath.Join(k.cfg.DataDir, "etcd"), Self: k.cfg.Self, Client: k.client,
-		Members: k.cfg.Members, Listen: k.cfg.Source, Source: k.cfg.Source, Deadline: k.deadline, Log: k.log,
+		Members: k.cfg.Members, Listen: k.cfg.Source, Deadline: k.deadline, Log: k.log,
 	}
 	var member *quorum.Node
 	var coldStarts <-chan struct{}

@@ -95,7 +95,7 @@ func (l *line) connect(ctx context.Context, m Member) (net.Conn, error) {
 			return nil
 		}),
 	}
-	if source := l.cfg.source(); source.IsValid() {
+	if source := l.cfg.Listen; source.IsValid() {
 		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice(), Zone: source.Zone()}
 	}
 	conn, err := dialer.DialContext(ctx, "tcp", m.ClientAddr)

@@ -12,8 +12,9 @@
 //   - Follow. We are invited, and copy the founder's database and log.
 //
 // Every cluster has all members as voters from its first moment, and a member
-// is in one cluster at a time, so two can never both take writes. A member's
-// disk changes in one rename, so there is no step at which it cannot be killed.
+// is in one cluster at a time, so two can never both take writes. A new disk
+// is laid out beside the old and renamed into place, so a member can be killed
+// at any step. journal/keeper-with-an-old-disk.md has the reasoning.
 package quorum
 
 import (
@@ -44,7 +45,7 @@ type Member struct {
 // raftID is a member's number in every cluster.
 func (m Member) raftID() uint64 { return binary.BigEndian.Uint64(m.Peer.ID[:]) }
 
-// Config is the same for [New] and [Dial], which needs no Dir, Client or Listen.
+// Config is the same for [New] and [Dial], which needs no Dir or Client.
 type Config struct {
 	Dir    string
 	Self   *identity.Self
@@ -52,8 +53,7 @@ type Config struct {
 	// Members must be the same on every keeper. To change it, stop all members,
 	// and start them with the new list: the best of their disks is carried over.
 	Members  []Member
-	Listen   netip.Addr // if not set, all of this machine's addresses
-	Source   netip.Addr // of our own connections; if not set, Listen
+	Listen   netip.Addr // where we listen and connect from; if not set, any address
 	Deadline settings.Deadline
 	Log      *slog.Logger
 }
@@ -71,8 +71,6 @@ func (c Config) patience() time.Duration {
 }
 
 func (c Config) logger() *slog.Logger { return cmp.Or(c.Log, slog.New(slog.DiscardHandler)) }
-
-func (c Config) source() netip.Addr { return cmp.Or(c.Source, c.Listen) }
 
 // hostOf returns an address as it stands before a colon and a port.
 func hostOf(addr netip.Addr) string {

@@ -85,7 +85,7 @@ func etcdConfig(cfg Config, d disk) config.ServerConfig {
 			TrustedCAFile: d.networkFile(),
 			ServerName:    identity.KeeperDNSName,
 			MinVersion:    tls.VersionTLS13,
-			LocalAddr:     hostOf(cfg.source()),
+			LocalAddr:     hostOf(cfg.Listen),
 		},
 
 		TickMs:                     uint(cfg.election().Milliseconds() / electionTicks),
