@@ -19,6 +19,9 @@ const (
 	costOfCopy   = -6  // copying moves the fewest bytes, even from a doubtful source
 )
 
+// reviewEvery is the longest between two reviews of a race.
+const reviewEvery = time.Second
+
 // race reads one batch. Only the goroutine in [run.race] touches it.
 type race struct {
 	*run
@@ -29,6 +32,8 @@ type race struct {
 	events   chan event
 	over     chan struct{}
 	wave     int // of the next request
+	reviewed time.Time
+	paused   time.Duration // in all: time in which we ourselves were not running
 }
 
 // runner is a source in a race.
@@ -52,6 +57,7 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	defer c.finish(ctx)
 
 	started := time.Now()
+	c.reviewed = started
 	review := time.NewTimer(jitter)
 	defer review.Stop()
 	for open := ctx.Err() == nil && c.recruit(ctx); open; {
@@ -62,10 +68,11 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 			} else {
 				open = slices.ContainsFunc(c.rows, func(w *row) bool { return !w.hopeless && !q.satisfies(w) })
 			}
-		case now := <-review.C:
+		case <-review.C:
+			now := time.Now()
 			c.review(now)
 			open = c.recruit(ctx)
-			review.Reset(min(jitter/2+now.Sub(started)/8, time.Second))
+			review.Reset(min(jitter/2+now.Sub(started)/8, reviewEvery))
 		case <-ctx.Done():
 			open = false
 		}
@@ -167,13 +174,18 @@ func (c *race) apply(e event) bool {
 
 // review marks requests as late, and ends those that have exhausted our patience.
 func (c *race) review(now time.Time) {
+	gap := now.Sub(c.reviewed)
+	if c.reviewed = now; gap > 2*reviewEvery {
+		c.paused += gap // The hosts are not to blame, and their bytes may be waiting.
+		return
+	}
 	link := c.inflow.outlook()
 	for _, q := range c.requests {
 		if !q.running() {
 			continue
 		}
 		p := q.progress(now)
-		if p.exhausts(c.patience, link) {
+		if p.exhausts(c.patience+c.paused, link) {
 			c.giveUpOn(q.runner.Peer.ID)
 			c.fail(q, context.DeadlineExceeded)
 			continue
