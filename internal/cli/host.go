@@ -36,6 +36,7 @@ host is a process with a folder under DIR, the next port, and limits of its own.
 	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
 	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")
 	flags.Var(&settings.Link, "link", "the most to upload, and to download (default no limit)")
+	flags.Var(&settings.DiskSpeed, "disk-speed", "what the disk reads in a second (default 150MB, as a hard disk does)")
 	flags.IntVar(&settings.Count, "count", 0, "run this many hosts")
 	flags.IntVar(&settings.Regions, "regions", 0, "with --count, spread them over this many labels")
 
@@ -96,7 +97,7 @@ func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Lo
 	link := settings.Link.BytesPerSecond()
 	cfg := host.Config{
 		DataDir: config.DataDir(dir), Addr: settings.Advertise, Region: settings.Region, Keepers: settings.Keepers,
-		Space: int64(settings.Space), Up: link, Down: link, Log: log,
+		Space: int64(settings.Space), Up: link, Down: link, Disk: int64(settings.DiskSpeed), Log: log,
 	}
 	if cfg.Self, err = hostKey(dir, settings.Network); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/vbauerster/mpb/v8/decor"
@@ -47,6 +48,7 @@ func describeSwarm(r client.SwarmReport) string {
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Files\t%d (% .1f) in %d groups\n", r.Files, decor.SizeB1024(r.Bytes), r.Groups)
 	fmt.Fprintf(table, "Slots lost\t%d, of which %d cannot be rebuilt now; %d shelves are moving\n", r.SlotsLost, r.Holes, r.Moving)
+	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
 	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)
 	fmt.Fprintf(table, "Hosts\t%d\n", len(r.Hosts))
@@ -65,6 +67,8 @@ func describeSwarm(r client.SwarmReport) string {
 	}
 	return text.String()
 }
+
+func roundSeconds(s float64) time.Duration { return time.Duration(s+0.5) * time.Second }
 
 // describeRegions counts hosts by region and standing.
 func describeRegions(w io.Writer, hosts []client.HostReport) {

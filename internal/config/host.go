@@ -16,8 +16,9 @@ type Host struct {
 	Listen    string    `toml:"listen"`
 	Advertise string    `toml:"advertise,omitempty"` // where others reach it, if it cannot tell
 	Region    string    `toml:"region,omitempty"`
-	Space     unit.Size `toml:"space,omitzero"` // zero for whatever the disk has
-	Link      unit.Rate `toml:"link,omitzero"`  // each way; zero for no limit
+	Space     unit.Size `toml:"space,omitzero"`      // zero for whatever the disk has
+	Link      unit.Rate `toml:"link,omitzero"`       // each way; zero for no limit
+	DiskSpeed unit.Size `toml:"disk_speed,omitzero"` // read in a second; zero if unknown
 
 	// A folder with a count is no host's: it holds that many hosts' folders.
 	Count   int `toml:"count,omitzero"`

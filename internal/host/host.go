@@ -33,6 +33,7 @@ type Config struct {
 
 	Space    int64      // most bytes of disk to use; zero for no limit
 	Up, Down int64      // its link, in bytes a second; zero for no limit
+	Disk     int64      // bytes a second that its disk reads; zero if unknown
 	Source   netip.Addr // where its own connections come from; optional
 	Log      *slog.Logger
 }

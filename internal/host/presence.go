@@ -98,7 +98,7 @@ func (h *Host) ping(ctx context.Context, _ wire.Caller, req wire.PingRequest) (w
 }
 
 func (h *Host) vitals() wire.Vitals {
-	v := wire.Vitals{Boot: h.boot, Free: max(h.store.Free()-h.rebuilder.Owed(), 0), Crowded: h.link.Crowded()}
+	v := wire.Vitals{Boot: h.boot, Disk: h.cfg.Disk, Free: max(h.store.Free()-h.rebuilder.Owed(), 0), Crowded: h.link.Crowded()}
 	v.Up, v.Down = h.link.Rates()
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()
 	v.Damaged = sample(h.store.Damaged(), maxDamaged)

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -106,7 +107,7 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 // awaitRebuild follows a rebuild until it ends, stalls or is no longer wanted.
 func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, error) {
 	wait := wire.RebuildWait{Shelf: mv.Shelf, Wait: 2 * k.deadline.Beat()}
-	link := orAssumed(k.view.Load().host(mv.to.Num).pulse.Down)
+	link := cmp.Or(k.view.Load().host(mv.to.Num).pulse.Down, assumedLink)
 	patience := repair.Patience(k.deadline, k.cfg.Settings.Code, mv.Bytes, link)
 	began, advanced, made := time.Now(), time.Now(), int64(0)
 	for {

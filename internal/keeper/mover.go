@@ -13,9 +13,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// assumedLink stands in for a link of unknown speed: 100 Mbit/s, in bytes a second.
-const assumedLink = 100e6 / 8
-
 // mover lets the planner be shared by the moves that it has started.
 type mover struct {
 	kick chan struct{}
@@ -88,29 +85,11 @@ func (k *Keeper) plan(v *view) []repair.Need {
 	for _, n := range needs {
 		backlog += n.Bytes
 	}
-	early := repair.Early(k.deadline, repair.Floor(k.cfg.Settings.Code, backlog, v.links()))
+	early := repair.Early(k.deadline, repair.Floor(k.cfg.Settings.Code, backlog, v.capacity.links))
 	needs = slices.DeleteFunc(needs, func(n repair.Need) bool { return !v.ours(n.Shelf.Group) })
 	k.mover.mu.Lock()
 	defer k.mover.mu.Unlock()
 	return k.mover.planner.Queue(time.Now(), needs, early)
-}
-
-// links returns the bytes a second that the answering hosts can pass among them.
-func (v *view) links() int64 {
-	var up, down int64
-	for h := range v.all() {
-		if h.answering() {
-			up, down = up+orAssumed(h.pulse.Up), down+orAssumed(h.pulse.Down)
-		}
-	}
-	return min(up, down)
-}
-
-func orAssumed(rate int64) int64 {
-	if rate == 0 {
-		return assumedLink
-	}
-	return rate
 }
 
 // dispatch starts what moves it can, and returns the rest of the queue.

@@ -53,6 +53,11 @@ func (k *Keeper) place(ctx context.Context, t *ticket, avoid []identity.ID) (*gr
 	// With no bound, one client could choose the hosts of a group that others share.
 	code := k.cfg.Settings.Code
 	w := &wish{room: t.place.Entry.Layout().Span(), avoid: avoid[max(0, len(avoid)-(code.N-code.K)):]}
+	if v := k.view.Load(); v.pool.Len() >= code.N { // else that is the better thing to say
+		if err := k.admit(v, w.room); err != nil {
+			return nil, err
+		}
+	}
 	size := k.shelfSize(k.view.Load())
 	alone := 2*w.room >= size
 	if !alone {
@@ -96,7 +101,7 @@ func (k *Keeper) shelfSize(v *view) int64 {
 	if size := k.cfg.Settings.ShelfSize; size > 0 {
 		return size
 	}
-	held := k.catalog.Totals().SlotBytes / int64(max(1, v.pool.Len()))
+	held := v.holdings.Bytes / int64(max(1, v.pool.Len()))
 	return placement.ShelfSize(held, v.typical.Up, repair.Cost(k.cfg.Settings.Code), k.deadline.Move())
 }
 

@@ -119,6 +119,10 @@ func (k *Keeper) reportOn(v *view) wire.SwarmReport {
 	}
 	_, _, r.Storing = (&wish{room: slot.Align}).draw(v, nil, code.N, nil)
 	k.countLosses(v, &r)
+	r.Deadline, r.StormHeal = time.Duration(k.deadline).Seconds(), repair.Forecast(k.cfg.Settings, v.holdings).Seconds()
+	if err := k.admit(v, slot.Align); err != nil && r.Storing {
+		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
+	}
 
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))

@@ -49,6 +49,7 @@ type pulse struct {
 	Surveyed    uint64 // the generation in which its inventory was last taken
 	Free        int64
 	Up, Down    int64
+	Disk        int64
 	Spare       int
 	Crowded     bool
 	Building    []group.ShelfID
@@ -118,6 +119,8 @@ func (k *Keeper) look() *view {
 		r.changed, r.lastLimit = false, time.Now()
 	}
 	v.weigh()
+	v.capacity = v.measure()
+	v.holdings = k.holdings(v)
 	v.sure = k.survey.complete(v, now.Fair, k.cfg.Settings)
 	k.view.Store(v)
 	return v

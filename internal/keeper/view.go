@@ -24,11 +24,13 @@ type view struct {
 	keepers    []catalog.Keeper
 	working    []identity.ID
 
-	hosts   []hostState // by number
-	limits  placement.Limits
-	pool    *placement.Pool // the hosts that are answering and have room
-	typical placement.Means
-	swarm   repair.Swarm
+	hosts    []hostState // by number
+	limits   placement.Limits
+	pool     *placement.Pool // the hosts that are answering and have room
+	typical  placement.Means
+	capacity capacity
+	holdings repair.Holdings
+	swarm    repair.Swarm
 }
 
 type hostState struct {

@@ -132,6 +132,7 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 	}
 	w.boot, h.pulseAt = vitals.Boot, sent
 	p.Free, p.Up, p.Down, p.Crowded = max(0, vitals.Free), plausible(vitals.Up), plausible(vitals.Down), vitals.Crowded
+	p.Disk = max(0, vitals.Disk)
 	p.Spare, p.Building = vitals.Spare, vitals.Building[:min(len(vitals.Building), maxClaims)]
 
 	num := h.record.Num

@@ -14,8 +14,7 @@ func Cost(code erasure.Code) float64 { return float64(code.D) / float64(code.D-c
 // Floor returns the least time in which links that total rate bytes a second
 // could rebuild so many lost bytes.
 func Floor(code erasure.Code, lost, rate int64) time.Duration {
-	const forever = 100 * 365 * 24 * time.Hour
-	return time.Duration(min(forever.Seconds(), float64(lost)*Cost(code)/float64(max(1, rate))) * float64(time.Second))
+	return seconds(float64(lost)*Cost(code), float64(rate))
 }
 
 // Early reports whether to rebuild the shelves of silent hosts before the grace

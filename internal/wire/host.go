@@ -94,6 +94,7 @@ type Vitals struct {
 	Boot     uint64          // random, and new with each start
 	Free     int64           // bytes that it could still take
 	Up, Down int64           // its link, in bytes a second; zero if unknown
+	Disk     int64           `cbor:",omitempty"` // bytes a second that it reads; zero if unknown
 	Spare    int             // more rebuilds that it would take now
 	Crowded  bool            `cbor:",omitempty"` // it has no link to spare for new stores
 	Leaving  bool            `cbor:",omitempty"`

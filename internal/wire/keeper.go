@@ -175,6 +175,8 @@ type SwarmReport struct {
 	Holes         int64        `json:"holes"` // lost slots that a rebuild could not make
 	Moving        int64        `json:"shelves_moving"`
 	ProofsChecked int64        `json:"proofs_checked"`
+	Deadline      float64      `json:"deadline_seconds"`
+	StormHeal     float64      `json:"storm_heal_seconds"` // if 5% of the hosts left now, over a third of the deadline
 	Keepers       int          `json:"keepers"`
 	Storing       bool         `json:"storing"` // a store would be taken now
 	Sure          bool         `json:"sure"`    // the catalog is known to be complete

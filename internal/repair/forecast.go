@@ -1,0 +1,64 @@
+package repair
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/settings"
+)
+
+// Holdings is what a swarm holds, and what its hosts have to heal it with.
+type Holdings struct {
+	Bytes int64 // on all shelves together
+	Slots int64
+	Links int64 // bytes a second that all the hosts could pass among them
+	Disks int64 // bytes a second that all their disks could read
+}
+
+// The brief's storm: a twentieth of the hosts, leaving over a third of the deadline.
+const (
+	stormShare = 0.05
+	stormSpan  = 1.0 / 3
+)
+
+const (
+	// proofBytes is a proof on the wire: a cell, its path, and its share of the headers.
+	proofBytes = 1800
+	// slotBytes is what each rebuilt slot moves besides its shares: its head and first proof.
+	slotBytes = 3000
+	// inefficiency is how much longer than its floor a storm takes. Readers and
+	// stores keep part of each link, and the last shelves cannot fill it.
+	inefficiency = 1.3
+)
+
+// Forecast returns the longest that a slot would wait, from its loss, if the
+// brief's storm began now. The last host to leave waits longest: for the whole
+// backlog, less the head start that the repairs had on it.
+func Forecast(network settings.Network, h Holdings) time.Duration {
+	d, code := network.Deadline, network.Code
+	lost, surviving := stormShare*float64(h.Bytes), 1-stormShare
+	proofs := float64(h.Slots) * proofBytes / network.ProofPeriod().Seconds()
+	byLinks := seconds(lost*Cost(code)+stormShare*float64(h.Slots)*slotBytes, surviving*(float64(h.Links)-proofs))
+	byDisks := seconds(lost*float64(code.D), surviving*float64(h.Disks)) // a helper reads a whole block for each share
+
+	noticed := time.Duration(d) / 15
+	backlog := time.Duration(inefficiency*float64(max(byLinks, byDisks))) - time.Duration(stormSpan*float64(d))
+	return max(d.Grace()+d.Move(), noticed+backlog)
+}
+
+// Admits reports whether a swarm may take more files.
+func Admits(network settings.Network, h Holdings) bool {
+	return Forecast(network, h) < time.Duration(network.Deadline)
+}
+
+// With returns the holdings with one more file, whose slots take span bytes each.
+func (h Holdings) With(code erasure.Code, span int64) Holdings {
+	h.Bytes, h.Slots = h.Bytes+span*int64(code.N), h.Slots+int64(code.N)
+	return h
+}
+
+// seconds returns how long some bytes take at a rate, or ten years if that is less.
+func seconds(bytes, rate float64) time.Duration {
+	const forever = 10 * 365 * 24 * time.Hour
+	return time.Duration(min(forever.Seconds(), bytes/max(1, rate)) * float64(time.Second))
+}
