@@ -39,7 +39,7 @@ type Settings struct {
 }
 
 // DefaultSettings are those of the chain's network.
-var DefaultSettings = Settings{Code: "rs", K: 8, N: 24, Deadline: unit.Duration(settings.DefaultDeadline)}
+var DefaultSettings = Settings{Code: "msr", K: 8, N: 24, Deadline: unit.Duration(settings.DefaultDeadline)}
 
 // minDeadline makes a heartbeat 8 ms, which is as fast as a busy machine can
 // be expected to wake a process.
