@@ -80,7 +80,7 @@ func newPromisesJudge() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:         "judge RECORD...",
 		Short:       "Judge records against every promise",
-		Example:     "  drill promises judge load.jsonl */watch.jsonl --faults timeline.txt --skew 100ms",
+		Example:     "  drill promises judge load.jsonl */watch.jsonl --faults timeline.txt --skew 1s",
 		Annotations: withoutHoldfast,
 		Args:        cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
@@ -105,7 +105,7 @@ func newPromisesJudge() *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&timeline, "faults", "", "the timeline `file` of faults that were injected from outside")
-	cmd.Flags().DurationVar(&skew, "skew", 0, "the most that the machines' clocks differed by when the records began")
+	cmd.Flags().DurationVar(&skew, "skew", 0, "the most that the machines' clocks, or the timeline's times, may be off by")
 	cmd.Flags().IntVar(&most, "most", 10, "violations to show of each promise")
 	return cmd
 }

@@ -80,9 +80,16 @@ func (s *strike) fault(nodes []*node, effects ...record.Effect) record.Fault {
 }
 
 // during takes some steps, and records a fault that lasts as long as they do.
+// The first begins it and the last ends it.
 func (s *strike) during(f record.Fault, steps ...func() error) (err error) {
 	began := record.Now()
-	for _, step := range steps {
+	for i, step := range steps {
+		if i == 1 {
+			f.Firm.From = record.Now()
+		}
+		if i > 0 {
+			f.Firm.To = record.Now()
+		}
 		if err = step(); err != nil {
 			return err
 		}

@@ -6,6 +6,8 @@ import "slices"
 // of doing it and ends after the last step of undoing it, or never.
 type Fault struct {
 	Span
+	// Firm is when it was surely in force, if doing and undoing it took time.
+	Firm    Span     `json:",omitzero"`
 	Kind    string   // for people: only the effects bear on the verdict
 	Effects []Effect `json:",omitempty"`
 	Nodes   []string `json:",omitempty"`
@@ -27,6 +29,7 @@ const (
 	NoProofs  Effect = "no-proofs" // challenges get wrong answers, or none
 	NoReads   Effect = "no-reads"  // readers get wrong bytes, or a trickle
 	Dishonest Effect = "dishonest" // the host may be banned, and may lose any shelf
+	Unwatched Effect = "unwatched" // its watch fails with it, and may miss its last writes
 	Overload  Effect = "overload"  // the swarm is asked for more than it has
 )
 

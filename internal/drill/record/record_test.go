@@ -62,7 +62,7 @@ func TestTimeline(t *testing.T) {
 	if err := r.AddTimeline(strings.NewReader("keepers m1 # a comment\n\n1.5 - forgets m1 b\n")); err != nil {
 		t.Fatal(err)
 	}
-	want := []Fault{{Span: Span{1.5e9, Forever}, Kind: "forgets", Effects: []Effect{Down, Forgets}, Nodes: []string{"a", "b", "keeper@m1"}}}
+	want := []Fault{{Span: Span{1.5e9, Forever}, Kind: "forgets", Effects: []Effect{Down, Unwatched, Forgets}, Nodes: []string{"a", "b", "keeper@m1"}}}
 	if !reflect.DeepEqual(r.Faults, want) {
 		t.Errorf("got %+v", r.Faults)
 	}

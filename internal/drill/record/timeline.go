@@ -13,8 +13,8 @@ import (
 
 // outsideFaults are the kinds that a timeline may name.
 var outsideFaults = map[string][]Effect{
-	"down":     {Down},
-	"forgets":  {Down, Forgets},
+	"down":     {Down, Unwatched},
+	"forgets":  {Down, Unwatched, Forgets},
 	"isolated": {Isolated},
 	"blind":    {Blind},
 	"full":     {Full},

@@ -37,9 +37,9 @@ type shelf struct{ host, group string }
 
 // trouble is when a shelf was no use, whatever lay on the disk.
 type trouble struct {
-	unproved record.Spans // it could not pass a proof
-	lost     record.Spans // that, or readers had found it out
-	unread   record.Spans // that, or it would have lied to a reader
+	unproved record.Spans // it surely could not pass a proof
+	lost     record.Spans // it perhaps could not, or readers had found it out
+	unread   record.Spans // it perhaps could not, or would have lied to a reader
 }
 
 func newHistory(r *record.Record, skew time.Duration) *history {
@@ -108,7 +108,8 @@ func (h *history) troubleOf(s shelf) trouble {
 		switch {
 		case !f.Covers(s.group):
 		case f.Has(record.Down, record.NoProofs):
-			t.unproved = append(t.unproved, f.Span)
+			t.unproved = append(t.unproved, cmp.Or(f.Firm, f.Span).Widen(-h.skew, -h.skew))
+			t.lost, t.unread = append(t.lost, f.Span), append(t.unread, f.Span)
 		case f.Has(record.NoReads):
 			t.unread = append(t.unread, f.Span)
 			if at, ok := h.noticed[s]; ok {
@@ -116,8 +117,7 @@ func (h *history) troubleOf(s shelf) trouble {
 			}
 		}
 	}
-	t.unproved = record.Union(t.unproved...)
-	t.lost, t.unread = t.unproved.Plus(t.lost), t.unproved.Plus(t.unread)
+	t = trouble{record.Union(t.unproved...), record.Union(t.lost...), record.Union(t.unread...)}
 	h.trouble[s] = t
 	return t
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
@@ -126,7 +127,7 @@ func (h *history) matchAcks() {
 		}
 		best := ack{Store: s, missing: unmatched(make([][]string, h.run.N))}
 		for _, p := range h.placings[s.Root] {
-			missing := unmatched(h.provers(p, s.Span))
+			missing := unmatched(h.withUnseen(h.provers(p, s.Span), s.Span))
 			if best.placing == nil || cmp.Or(cmp.Compare(len(best.missing), len(missing)), cmp.Compare(p.lasted(), best.placing.lasted())) >= 0 {
 				best.placing, best.missing = p, missing
 			}
@@ -172,6 +173,20 @@ func (h *history) provers(p *placing, store record.Span) [][]string {
 		}
 	}
 	return hosts
+}
+
+// withUnseen lets any slot be on a host whose watch failed around the time of a
+// store, and so could not tell.
+func (h *history) withUnseen(provers [][]string, store record.Span) [][]string {
+	const lag = time.Second // from a write until the watch has synced its record
+	for _, f := range h.Faults {
+		if failed := (record.Span{From: f.From, To: f.From}); f.Has(record.Unwatched) && failed.Widen(lag+h.skew, h.skew).Touches(store) {
+			for i := range provers {
+				provers[i] = append(provers[i], f.Nodes...)
+			}
+		}
+	}
+	return provers
 }
 
 // unmatched gives each index a host of its own from its candidates, as far as

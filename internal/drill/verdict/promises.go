@@ -73,7 +73,7 @@ type Verdict struct {
 }
 
 // Judge checks a record against every promise. Skew is the most that the
-// clocks of the machines that wrote it may differ by.
+// times in it may be off by, as when several machines wrote it.
 func Judge(r *record.Record, skew time.Duration) (*Verdict, error) {
 	if len(r.Runs) == 0 {
 		return nil, errors.New("the record has no finished run: include the file that the load wrote")

@@ -43,6 +43,17 @@ var cases = []struct {
 		s.fault("a", 20, 24, down)
 		s.store("file", "", 23, ok)
 	}},
+	{"or on one that was being woken", "", func(s *story) {
+		s.fault("a", 20, 24, down)
+		s.Faults[0].Firm = span(20.1, 22.9)
+		s.store("file", "", 23, ok)
+	}},
+	{"a slot may have gone down with its watch", "", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "")
+		s.store("new", "", 20, ok)
+		s.fault("d", 20.1, forGood, down, record.Unwatched)
+		s.place("new", "g", 30, "", "", "e")
+	}},
 	{"a duplicate waits for it", "", func(s *story) {
 		s.fault("a", 20, 24, down)
 		s.store("file", "", 24.5, ok)
