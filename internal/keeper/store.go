@@ -28,9 +28,12 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 		return wire.OfferReply{}, errNoQuorum
 	}
 
-	// The commit is what keeps a quota. This spares an upload that it would refuse.
-	if from.Grant.Quota > 0 && k.catalog.Sync(ctx) != nil {
+	// Another keeper may just have revoked this key, or charged its quota.
+	if k.catalog.Sync(ctx) != nil {
 		return wire.OfferReply{}, errNoQuorum
+	}
+	if k.heedRevocations(); k.cfg.Self.Trust().Revoked(from.ID) {
+		return wire.OfferReply{}, wire.Errorf(wire.Denied, "this key has been revoked; ask the network's admin for another")
 	}
 
 	var t *ticket
