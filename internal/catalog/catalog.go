@@ -97,11 +97,21 @@ func Open(dir string, opts Options) (*Catalog, error) {
 func (c *Catalog) Run(ctx context.Context) error {
 	c.notify(c.everything())
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.keepSession} {
+	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.keepSession, c.keepFlushing} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()
 	return nil
+}
+
+// keepFlushing bounds what a keeper that is killed, and comes back without a
+// quorum, has forgotten. Pebble would keep it in a buffer until that filled.
+func (c *Catalog) keepFlushing(ctx context.Context) {
+	for sleep(ctx, min(c.opts.Deadline.Beat(), time.Second)) {
+		if err := c.index.disk.flush(); err != nil {
+			c.log.Warn("cannot sync the index", "err", err)
+		}
+	}
 }
 
 // Close releases the index. Call it once Run has returned.

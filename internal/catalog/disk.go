@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,7 @@ import (
 )
 
 // disk is a Pebble database that can be thrown away while it is in use. Writes
-// are not synced: a crash may lose the latest batches, but only whole ones.
+// are synced only now and then: a crash may lose the latest batches, but only whole ones.
 type disk struct {
 	dir  string
 	log  *slog.Logger
@@ -23,6 +24,8 @@ type disk struct {
 
 	mu sync.RWMutex // held for reading while db is in use
 	db *pebble.DB   // nil if closed
+
+	dirty atomic.Bool // there are writes to flush
 }
 
 // write sets a key, or with no value deletes it.
@@ -111,8 +114,17 @@ func (d *disk) apply(writes []write) error {
 				_ = b.Set([]byte(w.key), w.value, nil)
 			}
 		}
+		defer d.dirty.Store(true)
 		return b.Commit(pebble.NoSync)
 	})
+}
+
+// flush syncs what has been written since the last flush, if anything has.
+func (d *disk) flush() error {
+	if !d.dirty.Swap(false) {
+		return nil
+	}
+	return d.use(func(db *pebble.DB) error { return db.LogData(nil, pebble.Sync) })
 }
 
 func (d *disk) clear(prefix string) error {

@@ -215,7 +215,11 @@ func (k *Keeper) recordDamage(ctx context.Context, num group.HostNum, shelf grou
 		return k.dropHeadless(ctx, num, rec, shelf)
 	case !ok || repair.TroubleOf(rec, shelf.Index).Kind == group.Holed:
 		return nil // it is being replaced or mended already
-	case repair.WrittenOff(rec, shelf.Index): // which the host may be taking for damage
+	case repair.WrittenOff(rec, shelf.Index):
+		// The host takes such a slot for damage too, and no mend will change that.
+		if time.Since(k.movedProofs.get(seatOf{shelf.Group, num})) < time.Duration(k.deadline)/2 {
+			return nil
+		}
 		return k.doubt(ctx, held)
 	}
 	if err := k.recordLoss(ctx, held, judge.Admitted); err != nil {

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -194,7 +195,7 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Hol
 	if err != nil {
 		return err
 	}
-	if d.label.Order >= rec.Seats[index].Since && (d.sealed || rec.Stage == group.Open) {
+	if d.label.Order >= rec.Seats[index].Since {
 		if reclaimed, err := k.reclaim(ctx, h, rec, d); reclaimed || err != nil {
 			return err
 		}
@@ -216,13 +217,16 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	}
 	shelf := stray.label.Shelf
 	seat := rec.Seats[shelf.Index]
+	seated, err := description{}, errors.New("the seat's own shelf is out of reach")
 	if holder := k.view.Load().host(seat.Host); holder.reachable() {
-		seated, err := k.describe(ctx, holder.record.Peer, shelf)
-		if err == nil && !stray.supersedes(seated) {
-			return false, nil
-		}
+		seated, err = k.describe(ctx, holder.record.Peer, shelf)
 	}
-	_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+	if unknown := err != nil && wire.CodeOf(err) != wire.NotFound; unknown && !stray.sealed {
+		return false, err
+	} else if err == nil && !stray.supersedes(seated) {
+		return false, nil
+	}
+	_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
 		if shelf.Index >= len(rec.Seats) || rec.Seats[shelf.Index] != seat || stray.label.Order < seat.Since || rec.IndexOf(h.Num) >= 0 {
 			return catalog.ErrConflict
 		}
@@ -236,12 +240,13 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	return err == nil, err
 }
 
-// supersedes prefers the later of two shelves for a seat, unless it was never finished.
+// supersedes prefers the later of two shelves for a seat. But one without a
+// seal may never have been filled, so it goes by what is on it.
 func (d description) supersedes(other description) bool {
 	if d.sealed != other.sealed {
 		return d.sealed
 	}
-	return d.label.Compare(other.label) > 0
+	return cmp.Or(cmp.Compare(len(d.places), len(other.places)), d.label.Compare(other.label)) > 0
 }
 
 // confirmSeat has a seat's holder prove its shelf, and then fences the seat

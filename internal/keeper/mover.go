@@ -47,7 +47,8 @@ func (k *Keeper) keepRepairing(ctx context.Context) {
 		case <-k.mover.kick:
 		}
 		v := k.view.Load()
-		if v.session == 0 {
+		// Until the hosts have shown their shelves, a seat may only seem to be lost.
+		if v.session == 0 || !v.surveyed {
 			continue
 		}
 		if began := time.Now(); began.After(nextPlan) {
@@ -95,7 +96,6 @@ func (k *Keeper) plan(v *view) []repair.Need {
 // dispatch starts what moves it can, and returns the rest of the queue.
 func (k *Keeper) dispatch(v *view, queue []repair.Need) []repair.Need {
 	swarm := v.swarm
-	swarm.Complete = v.sure
 	swarm.Group = func(id group.ID) (*group.Record, bool) {
 		rec, ok := k.catalog.Group(id)
 		return rec, ok && v.ours(id) && !orphaned(rec, v.keepers)

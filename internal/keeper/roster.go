@@ -122,6 +122,7 @@ func (k *Keeper) look() *view {
 	v.capacity = v.measure()
 	v.holdings = k.holdings(v)
 	v.sure = k.survey.complete(v, now.Fair, k.cfg.Settings)
+	v.surveyed = v.sure || now.Fair-k.survey.began > 2*k.deadline.Grace()
 	k.view.Store(v)
 	return v
 }

@@ -21,6 +21,7 @@ type view struct {
 	session    uint64 // zero while this keeper may not write
 	generation catalog.Generation
 	sure       bool // the hosts have shown that the catalog knows of all their groups
+	surveyed   bool // they have, or have had their time to
 	keepers    []catalog.Keeper
 	working    []identity.ID
 

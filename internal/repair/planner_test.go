@@ -37,7 +37,7 @@ func newWorld(hosts, groups int) *world {
 }
 
 func (w *world) dispatch() []*Move {
-	s := Swarm{Hosts: w.hosts, Limits: placement.Ideal(code), Complete: true}
+	s := Swarm{Hosts: w.hosts, Limits: placement.Ideal(code)}
 	s.Group = func(id group.ID) (*group.Record, bool) { return w.groups[id], w.groups[id] != nil }
 	var answering []placement.Host
 	for _, h := range w.hosts {

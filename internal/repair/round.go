@@ -64,12 +64,8 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 		return nil
 	}
 	holder := r.host(need.Holder)
-	switch {
-	case rec.IndexOf(group.Vacant) >= 0 && !r.Complete:
-		return nil // a holder may be about to join, and must not be given another seat
-	case need.Reason == Holed && (need.Margin < 0 || !r.holderHasFailed(need)):
-		// Holes are the holder's to fill, and nobody's if too few slots are left.
-	default:
+	// Holes are the holder's to fill, and nobody else's if too few slots are left.
+	if need.Reason != Holed || need.Margin >= 0 && r.holderHasFailed(need) {
 		if mv, exists := r.elsewhere(need, rec, begun); exists {
 			return mv
 		}

@@ -15,8 +15,6 @@ type Swarm struct {
 	Limits placement.Limits
 	// Group returns the record of a group that this planner may work on now.
 	Group func(group.ID) (*group.Record, bool)
-	// Complete is set once no more hosts are expected to claim vacant seats.
-	Complete bool
 }
 
 // Host is what a [Planner] knows of a host.
