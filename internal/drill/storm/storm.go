@@ -128,8 +128,9 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	defer operators.Wait()
 	defer stop()
 
-	r.log.Printf("calm for %v", r.deadlines(r.Calm).Round(time.Second))
-	warm, err := r.pass(ctx, r.deadlines(r.Calm)/5) // Connections are still being made.
+	r.log.Printf("warming up, then calm for %v", r.deadlines(r.Calm).Round(time.Second))
+	// At first connections are being made, and a restore reads megabytes ahead.
+	warm, err := r.pass(ctx, r.deadlines(r.Calm)/2)
 	if err != nil {
 		return nil, err
 	}
