@@ -68,7 +68,7 @@ func TrueWeight() Params {
 		Weight: 6.7, // 150 GB on 100 Mbit/s and 30 minutes
 		Link:   1500 * unit.Kbit, SlowShare: 0.05, SlowSpeed: 0.2,
 		Queue: 192 * unit.KiB, // TCP counts in packets, so this is not scaled: 16 ms of the target's link
-		Calm:  0.5, Over: 1.0 / 3, GiveUp: 12,
+		Calm:  0.5, Over: 1.0 / 3, GiveUp: 20,
 		Restores: 3, FetchShare: 0.02, StoreShare: 0.01, FetchMax: 256 * unit.KiB, StoreMax: 256 * unit.KiB,
 	}
 }
