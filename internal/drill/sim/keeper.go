@@ -1,0 +1,168 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/repair"
+)
+
+// planningPause is how long a keeper lets its queue age for each seat in the
+// backlog: it plans for a tenth of its time, at about two microseconds a seat.
+const planningPause = 20 * time.Microsecond
+
+// keeper runs a planner for its share of the groups, as package keeper does.
+type keeper struct {
+	*world
+	planner  *repair.Planner
+	troubled []int // groups
+	queue    []repair.Need
+	nextPlan time.Duration
+
+	planned []*repair.Move // and not yet ordered
+	moves   []move
+}
+
+// move is a move under way.
+type move struct {
+	*repair.Move
+	seat     seat
+	order    uint32
+	began    time.Duration
+	owed     float64 // bytes of the shelf that are yet to be made
+	released bool    // its host is free for another
+	ended    bool
+	how      repair.Ending
+}
+
+func newKeeper(w *world, number int) *keeper {
+	return &keeper{world: w, planner: repair.NewPlanner(w.deadline, rand.New(rand.NewPCG(w.Seed, uint64(1+number))))}
+}
+
+func (w *world) holder(num group.HostNum) repair.Holder { return w.holders[num] }
+
+func (w *world) record(id group.ID) (*group.Record, bool) { return &w.groups[numberOf(id)].Record, true }
+
+func (k *keeper) dispatch() {
+	if k.now >= k.nextPlan {
+		k.plan()
+	}
+	swarm := k.swarm
+	swarm.Group, swarm.Complete = k.record, true
+	k.planned, k.queue = k.planner.Dispatch(k.wallTime(), swarm, k.queue)
+}
+
+func (k *keeper) plan() {
+	needs := k.queue[:0]
+	k.troubled = slices.DeleteFunc(k.troubled, func(number int) bool {
+		g := &k.groups[number]
+		if g.listed = k.worthPlanning(g); g.listed {
+			needs = append(needs, repair.Needs(&g.Record, k.holder)...)
+		}
+		return !g.listed
+	})
+	k.queue = k.planner.Queue(k.wallTime(), needs, k.early)
+	k.nextPlan = k.now + time.Duration(k.backlog)*planningPause
+}
+
+// order puts the planned moves to their hosts, which may have taken another
+// keeper's since they last spoke.
+func (k *keeper) order() {
+	for _, planned := range k.planned {
+		s, to := seatOf(planned.Shelf), k.hosts[planned.To]
+		g := &k.groups[s.group()]
+		k.stir(to)
+		if busy := to.building == rebuildsAtOnce; busy || g.wanting&s.bit() == 0 {
+			k.planner.End(k.wallTime(), planned, repair.CalledOff)
+			k.report.Refused++
+			continue
+		}
+		to.building++
+		g.moving |= s.bit()
+		k.moves = append(k.moves, move{Move: planned, seat: s, order: g.Version, began: k.now, owed: float64(planned.Bytes)})
+	}
+}
+
+// collect ends the moves that can end, and writes the records.
+func (k *keeper) collect() {
+	for i := range k.moves {
+		mv := &k.moves[i]
+		if mv.how, mv.ended = k.outcome(mv); mv.ended {
+			k.planner.End(k.wallTime(), mv.Move, mv.how)
+		}
+	}
+}
+
+func (k *keeper) outcome(mv *move) (how repair.Ending, ended bool) {
+	g := &k.groups[mv.seat.group()]
+	switch {
+	case g.wanting&mv.seat.bit() == 0:
+		return repair.CalledOff, true
+	case !k.swarm.Hosts[mv.To].Reachable:
+		return repair.Abandoned, true
+	case mv.owed > 0:
+		return repair.Abandoned, k.now-mv.began > repair.Patience(k.deadline, k.Code, mv.Bytes, k.hosts[mv.To].rate)
+	case g.lost&mv.seat.bit() == 0 || k.links[mv.To].rate == 0:
+		return 0, false // It waits out the grace, or for its first proof.
+	}
+	return k.swap(&g.Record, mv), true
+}
+
+func (k *keeper) swap(rec *group.Record, mv *move) repair.Ending {
+	needs, to := repair.Needs(rec, k.holder), k.swarm.Hosts[mv.To]
+	i := slices.IndexFunc(needs, func(n repair.Need) bool { return n.Shelf == mv.Shelf })
+	switch {
+	case i < 0 || !mv.Meets(needs[i]):
+		return repair.CalledOff
+	case !to.Member:
+		return repair.Abandoned
+	case mv.To != mv.Holder && !mv.Limits.Admits(k.swarm.Seated(rec, mv.Shelf.Index), to.Host):
+		return repair.Hindered
+	}
+	rec.Version++
+	if swapped, _ := repair.Swap(rec, repair.Rebuilt{Index: mv.Shelf.Index, Host: mv.To, Order: mv.order}, needs[i]); !swapped {
+		return repair.Hindered
+	}
+	return repair.Healed
+}
+
+// settle passes on to the hosts what [keeper.collect] has decided.
+func (k *keeper) settle() {
+	kept := k.moves[:0]
+	for _, mv := range k.moves {
+		if to := k.hosts[mv.To]; !mv.released && (mv.ended || mv.owed <= 0) {
+			mv.released, to.building = true, to.building-1
+			k.stir(to)
+			if !mv.ended {
+				k.planner.Release(k.wallTime(), mv.Move, rebuildsAtOnce-to.building)
+			}
+		}
+		if !mv.ended {
+			kept = append(kept, mv)
+			continue
+		}
+		k.groups[mv.seat.group()].moving &^= mv.seat.bit()
+		if mv.how == repair.Healed {
+			k.changeHands(mv.seat, k.hosts[mv.Holder], k.hosts[mv.To])
+		} else {
+			k.report.Wasted++
+			k.list(mv.seat.group())
+		}
+	}
+	k.moves = kept
+}
+
+// changeHands gives a seat to the host that has rebuilt its shelf.
+func (w *world) changeHands(s seat, from, to *host) {
+	if w.noteMove(s, from) {
+		w.absent[s.group()]--
+	}
+	delete(from.dropped, s)
+	w.groups[s.group()].dropped &^= s.bit()
+	w.hold(from, -1)
+	w.stir(from)
+	w.give(s, to)
+	w.review(s, w.holders[to.num].Presence)
+}
