@@ -17,12 +17,12 @@ const maxSeats = 64
 // seat is a group's number and an index, in four bytes: there are 24 million.
 type seat uint32
 
-func seatAt(g, index int) seat      { return seat(g*maxSeats + index) }
-func seatOf(s group.ShelfID) seat   { return seatAt(numberOf(s.Group), s.Index) }
-func (s seat) group() int           { return int(s / maxSeats) }
-func (s seat) index() int           { return int(s % maxSeats) }
-func (s seat) bit() uint64          { return 1 << s.index() }
-func numberOf(id group.ID) int      { return int(binary.BigEndian.Uint32(id[12:])) }
+func seatAt(g, index int) seat    { return seat(g*maxSeats + index) }
+func seatOf(s group.ShelfID) seat { return seatAt(numberOf(s.Group), s.Index) }
+func (s seat) group() int         { return int(s / maxSeats) }
+func (s seat) index() int         { return int(s % maxSeats) }
+func (s seat) bit() uint64        { return 1 << s.index() }
+func numberOf(id group.ID) int    { return int(binary.BigEndian.Uint32(id[12:])) }
 
 // groupState is a group's record, and sets of its seats that spare us from
 // asking the policies about a million groups at every step.

@@ -43,7 +43,9 @@ func newKeeper(w *world, number int) *keeper {
 
 func (w *world) holder(num group.HostNum) repair.Holder { return w.holders[num] }
 
-func (w *world) record(id group.ID) (*group.Record, bool) { return &w.groups[numberOf(id)].Record, true }
+func (w *world) record(id group.ID) (*group.Record, bool) {
+	return &w.groups[numberOf(id)].Record, true
+}
 
 func (k *keeper) dispatch() {
 	if k.now >= k.nextPlan {

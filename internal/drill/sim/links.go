@@ -2,7 +2,6 @@ package sim
 
 import (
 	"time"
-
 )
 
 // link is a host's line, as a fluid: no packets, no round trips, no disk.

@@ -114,13 +114,17 @@ func (p Params) fileShare() float64 { return float64(p.K) / float64(p.N) }
 // slotBytes is what the full swarm holds.
 func (p Params) slotBytes() float64 { return p.allLinks() * p.deadlines(p.Weight).Seconds() }
 
+// FullShelf returns the size at which groups are sealed. Keepers that know of no
+// link cannot size shelves for one. The target's 256 MiB are an 84th of what its
+// link sends in a deadline.
+func (p Params) FullShelf() unit.Size {
+	return cmp.Or(p.ShelfSize, max(p.Link.In(p.Deadline)/84, 256*unit.KiB))
+}
+
 // swarm returns the options for a swarm whose hosts are told of this link.
 func (p Params) swarm(link unit.Rate) swarm.Options {
-	// Keepers that know of no link cannot size shelves for one. The target's
-	// 256 MiB are an 84th of what its link sends in a deadline.
-	shelfSize := cmp.Or(p.ShelfSize, max(p.Link.In(p.Deadline)/84, 256*unit.KiB))
 	return swarm.Options{
 		Holdfast: p.Holdfast, Dir: p.Dir, Hosts: p.Hosts, Keepers: p.Keepers, Regions: p.Regions,
-		Deadline: p.Deadline, Link: link, ShelfSize: shelfSize, Code: p.Code, K: p.K, N: p.N,
+		Deadline: p.Deadline, Link: link, ShelfSize: p.FullShelf(), Code: p.Code, K: p.K, N: p.N,
 	}
 }
