@@ -52,7 +52,7 @@ func (k *keeper) dispatch() {
 		k.plan()
 	}
 	swarm := k.swarm
-	swarm.Group, swarm.Complete = k.record, true
+	swarm.Group = k.record
 	k.planned, k.queue = k.planner.Dispatch(k.wallTime(), swarm, k.queue)
 }
 

@@ -77,7 +77,7 @@ func Run(ctx context.Context, p Params, progress func(*Report)) (*Report, error)
 	nextDay := epoch + p.days(1)
 	for steps := 0; w.now < w.end || w.unsettled() && w.now < w.end+giveUp*p.Deadline; steps++ {
 		if ctx.Err() != nil {
-			return w.tally(), fmt.Errorf("stopped after %.1f days: %w", w.report.Days, ctx.Err())
+			return w.tally(), fmt.Errorf("stopped after %.1f days: %w", w.day(), ctx.Err())
 		}
 		if steps%weighEvery == 0 {
 			w.weigh()
