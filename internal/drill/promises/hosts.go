@@ -122,9 +122,9 @@ func hostMidStore(s *strike) error {
 	var storing sync.WaitGroup
 	defer storing.Wait()
 	storing.Go(func() { s.clients.Store(s.ctx, door, "", file) })
-	return s.ambush(2*s.grace(), func(n *node, name string) bool {
+	return s.ambush(3*s.grace(), func(n *node, name string) bool {
 		info, err := os.Stat(filepath.Join(n.DataDir(), name))
-		return err == nil && info.Size() > 128<<10 && !n.disk.Holds(name) && !s.holds(groupOf(name))
+		return err == nil && info.Size() > 128<<10 && !s.holds(groupOf(name))
 	})
 }
 
@@ -136,7 +136,7 @@ func hostMidRebuild(s *strike) error {
 	other := *s
 	other.rng = load.NewRand(s.rng.Uint64(), 0)
 	losing.Go(func() { lost = hostOut(pause, long)(&other) })
-	err := s.ambush(4*s.grace(), func(n *node, name string) bool { return !n.disk.Holds(name) && s.holds(name) })
+	err := s.ambush(4*s.grace(), func(_ *node, name string) bool { return s.holds(name) })
 	losing.Wait()
 	return errors.Join(err, lost)
 }
@@ -153,17 +153,17 @@ func (s *strike) holds(prefix string) bool {
 }
 
 // ambush watches for new shelves on the idle hosts, kills the first host whose
-// new shelf is ripe, and starts it again.
+// empty new shelf is ripe, and starts it again.
 func (s *strike) ambush(within time.Duration, ripe func(n *node, shelfFile string) bool) error {
 	ctx, cancel := context.WithTimeout(s.ctx, within)
 	defer cancel()
 	watched := map[*node]*arrivals{}
 	for _, n := range s.free.idle() {
-		watched[n] = &arrivals{dir: n.DataDir()}
+		watched[n] = &arrivals{host: n}
 	}
-	for load.Sleep(ctx, 5*time.Millisecond) == nil {
+	for load.Sleep(ctx, 10*time.Millisecond) == nil {
 		for n, shelves := range watched {
-			if !slices.ContainsFunc(shelves.lately(), func(name string) bool { return ripe(n, name) }) {
+			if !slices.ContainsFunc(shelves.empty(), func(name string) bool { return ripe(n, name) }) {
 				continue
 			}
 			if victim := s.free.take(1, func(free *node) bool { return free == n }); len(victim) > 0 {
@@ -175,23 +175,25 @@ func (s *strike) ambush(within time.Duration, ripe func(n *node, shelfFile strin
 	return errNoTarget
 }
 
-// arrivals follows the shelves that appear in a folder. It ignores errors,
-// which the ledger's own watch reports.
+// arrivals follows the shelves that appear on a host. It ignores errors, which
+// the ledger's own watch reports.
 type arrivals struct {
-	dir        string
+	host       *node
 	changed    time.Time
 	all, fresh []string
 }
 
-// lately returns the shelves that came last.
-func (a *arrivals) lately() []string {
-	if info, err := os.Stat(a.dir); err == nil && !info.ModTime().Equal(a.changed) {
-		names, _ := ledger.ShelfFiles(a.dir)
-		fresh := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(a.all, name) })
-		if !a.changed.IsZero() && len(fresh) > 0 {
-			a.fresh = fresh
+// empty returns the shelves that have appeared, and have no good slot yet.
+func (a *arrivals) empty() []string {
+	if info, err := os.Stat(a.host.DataDir()); err == nil && !info.ModTime().Equal(a.changed) {
+		names, _ := ledger.ShelfFiles(a.host.DataDir())
+		for _, name := range names {
+			if !a.changed.IsZero() && !slices.Contains(a.all, name) {
+				a.fresh = append(a.fresh, name)
+			}
 		}
 		a.changed, a.all = info.ModTime(), names
 	}
+	a.fresh = slices.DeleteFunc(a.fresh, a.host.disk.Holds)
 	return a.fresh
 }
