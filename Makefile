@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build demo test race lint clean
+.PHONY: build demo test promises race lint clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -13,6 +13,11 @@ demo: build
 test: build
 	go test -count=1 ./...
 	bin/drill promises --short --seed 1
+
+# Every fault of hosts, liars and clients, with three keepers and then with one,
+# on a swarm that two cores can carry. It takes a little over five minutes.
+promises: build
+	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4
 
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -104,7 +105,10 @@ func (s Spot) rewrite(at, length int64, change func([]byte)) error {
 	}
 	b := make([]byte, length)
 	n, err := file.ReadAt(b, at)
-	if n > 0 { // The file may end before the slot's padding does.
+	if err == io.EOF { // The file may end in the slot's padding, or have just been cut back.
+		err = nil
+	}
+	if err == nil {
 		change(b)
 		_, err = file.WriteAt(b[:n], at)
 	}

@@ -132,9 +132,10 @@ func (h *history) lacked(c *holding, p *placing, index int, t record.Time) bool 
 }
 
 // mayBeListed reports whether a placing had a right to be in its packing list.
-// A catalog that was lost cannot tell a half-sent file from a half-lost one.
+// A keeper that seals another's group cannot tell a half-sent file from a
+// half-lost one.
 func (h *history) mayBeListed(p *placing, store record.Store, t record.Time) bool {
-	return p.acked != 0 || store.Manner == record.Forged || h.catalogLost(record.Span{From: store.From, To: t})
+	return p.acked != 0 || store.Manner == record.Forged || !h.keepersCalm(record.Span{From: store.From, To: t})
 }
 
 // twinned reports whether the catalog was lost while two hosts both had a slot.
