@@ -175,6 +175,7 @@ type SwarmReport struct {
 	Holes         int64        `json:"holes"` // lost slots that a rebuild could not make
 	Moving        int64        `json:"shelves_moving"`
 	ProofsChecked int64        `json:"proofs_checked"`
+	ProofLag      float64      `json:"proof_lag_seconds"` // how far the slowest keeper is behind with its challenges
 	Deadline      float64      `json:"deadline_seconds"`
 	StormHeal     float64      `json:"storm_heal_seconds"` // if 5% of the hosts left now, over a third of the deadline
 	Keepers       int          `json:"keepers"`
