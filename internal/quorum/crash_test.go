@@ -194,6 +194,24 @@ func TestNoAcknowledgedWriteIsLostToCrashesAndAMinorityOfBadDisks(t *testing.T) 
 	}
 }
 
+// The last tenth of a second's writes are in the log alone.
+func TestWritesAcknowledgedJustBeforeEveryMemberIsKilledSurvive(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{1, 3} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			t.Parallel()
+			c := quorumtest.New(t, n)
+			p, l := startProcesses(t, c), newLedger(t, c)
+			for range 3 {
+				l.write(20)
+				p.kill(c.All()...)
+				p.start(c.All()...)
+			}
+			l.check(c.All()...)
+		})
+	}
+}
+
 func TestAClientLeavesAPausedMember(t *testing.T) {
 	t.Parallel()
 	c := quorumtest.New(t, 3)

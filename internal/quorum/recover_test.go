@@ -146,6 +146,18 @@ func TestAMemberWithAnOldOrEmptyDiskJoinsARunningQuorum(t *testing.T) {
 	}
 }
 
+// Its database could lack a write that the joiner acknowledged and then forgot.
+func TestAMemberThatHasJustLostItsQuorumGivesNoCopy(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 3)
+	newLedger(t, c).check(c.All()...)
+	retry(t, "copy with a quorum", c.Nodes[0].GiveCopy)
+	c.Stop(1, 2)
+	if err := c.Nodes[0].GiveCopy(t.Context()); err == nil {
+		t.Error("it gave one")
+	}
+}
+
 func TestTheBestDiskWinsWhenAllStartAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct {
