@@ -148,29 +148,28 @@ func (c *Catalog) holdSession(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.session.end()
-	for sleep(ctx, min(c.lease()/10, time.Second)) {
-		id, alive := c.Session()
-		if !alive {
-			return
-		}
+	for id, alive := c.Session(); alive; id, alive = c.Session() {
 		renewals.Go(func() {
 			if err := c.renew(ctx, id); err != nil {
 				c.log.Debug("could not renew the session", "err", err)
 			}
 		})
+		if !sleep(ctx, min(c.lease()/10, time.Second)) {
+			return
+		}
 	}
 }
 
-// renew counts only once a quorum has answered too: a deposed leader will renew
-// a lease, and a mirror that has stopped must not pass for a live one.
+// renew counts only once the mirror has caught up too, so that one that has
+// stopped never passes for a live one.
 func (c *Catalog) renew(ctx context.Context, id uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, c.patience())
 	defer cancel()
 	until := c.vouchUntil()
-	if _, err := c.opts.Etcd.KeepAliveOnce(clientv3.WithRequireLeader(ctx), clientv3.LeaseID(id)); err != nil {
-		return errors.Join(err, c.catchUp(ctx)) // If etcd has forgotten us, this finds out.
-	}
-	if err := c.catchUp(ctx); err != nil {
+	caughtUp := make(chan error, 1)
+	go func() { caughtUp <- c.catchUp(ctx) }()
+	_, err := c.opts.Etcd.KeepAliveOnce(clientv3.WithRequireLeader(ctx), clientv3.LeaseID(id))
+	if err = errors.Join(err, <-caughtUp); err != nil {
 		return err
 	}
 	c.session.extend(id, until)
