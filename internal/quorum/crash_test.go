@@ -250,3 +250,40 @@ func TestAPausedMemberLeavesAClusterThatWasSuperseded(t *testing.T) {
 		t.Error("the cluster was never founded anew")
 	}
 }
+
+// The leader must then send a snapshot, to a member whose log we wrote by hand.
+func TestAMemberPausedPastTheLeadersLogCatchesUp(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.New(t, 3)
+	c.BePatient()
+	p, l := startProcesses(t, c), newLedger(t, c)
+	l.write(1)
+	l.check(c.All()...)
+	p.signal(syscall.SIGSTOP, 2)
+	client := c.Dial(c.NewKeeper(), 0)
+	filling, cancel := context.WithTimeout(t.Context(), eventually)
+	defer cancel()
+	var wg sync.WaitGroup
+	for range 200 {
+		wg.Go(func() {
+			for written := 0; written < 60 && filling.Err() == nil; { // etcd keeps 5,000 entries.
+				ctx, cancel := context.WithTimeout(filling, 5*time.Second)
+				if _, err := client.Put(ctx, "filler", ""); err == nil {
+					written++
+				}
+				cancel()
+			}
+		})
+	}
+	if wg.Wait(); filling.Err() != nil {
+		t.Fatal("two members of three took too few writes")
+	}
+	p.signal(syscall.SIGCONT, 2)
+	l.write(5)
+	l.check(2)
+
+	p.kill(c.All()...)
+	c.Erase(0, 1)
+	p.start(c.All()...)
+	l.check(c.All()...)
+}
