@@ -13,7 +13,7 @@ type Pool struct {
 
 // NewPool returns a pool of those hosts that have any weight.
 func NewPool(hosts []Host) *Pool {
-	p, total := &Pool{}, 0.0
+	p, total := &Pool{make([]Host, 0, len(hosts)), make([]float64, 0, len(hosts))}, 0.0
 	for _, h := range hosts {
 		if h.Weight > 0 {
 			total += h.Weight
@@ -21,6 +21,17 @@ func NewPool(hosts []Host) *Pool {
 		}
 	}
 	return p
+}
+
+// Only returns a pool of those of its hosts that are ok.
+func (p *Pool) Only(ok func(Host) bool) *Pool {
+	var hosts []Host
+	for _, h := range p.hosts {
+		if ok(h) {
+			hosts = append(hosts, h)
+		}
+	}
+	return NewPool(hosts)
 }
 
 // Len returns the number of hosts in the pool.

@@ -27,7 +27,7 @@ type Planner struct {
 	rng      *rand.Rand
 	moving   map[group.ShelfID]group.HostNum
 	setbacks map[group.ShelfID]setback
-	builders map[group.HostNum]*builder
+	builders []builder // by number
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -74,7 +74,7 @@ func (b *builder) ready(now time.Time) bool { return b.spare > 0 && b.trusted(no
 func NewPlanner(d settings.Deadline, rng *rand.Rand) *Planner {
 	return &Planner{
 		deadline: d, rng: rng,
-		moving: map[group.ShelfID]group.HostNum{}, setbacks: map[group.ShelfID]setback{}, builders: map[group.HostNum]*builder{},
+		moving: map[group.ShelfID]group.HostNum{}, setbacks: map[group.ShelfID]setback{},
 	}
 }
 
@@ -96,7 +96,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 	r := p.newRound(now, s)
 	rest = queue[:0]
 	for i, need := range queue {
-		if r.capacity <= 0 && len(r.unfollowed) == 0 {
+		if r.spent() && len(r.unfollowed) == 0 {
 			return moves, append(rest, queue[i:]...)
 		}
 		if _, ok := p.moving[need.Shelf]; ok {
@@ -109,11 +109,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 			rest = append(rest, need)
 			continue
 		}
-		b := p.builders[mv.To]
-		if b.moves++; mv.To != begun {
-			b.spare, b.asOf = b.spare-1, now
-			r.capacity--
-		}
+		r.assign(mv.To, mv.To == begun)
 		p.moving[need.Shelf] = mv.To
 		moves = append(moves, mv)
 	}
@@ -122,7 +118,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 
 // Release records that a move's host has done its part, and would take spare more.
 func (p *Planner) Release(now time.Time, mv *Move, spare int) {
-	if b := p.builders[mv.To]; !mv.released {
+	if b := &p.builders[mv.To]; !mv.released {
 		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, now, true
 	}
 }

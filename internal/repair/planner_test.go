@@ -17,6 +17,7 @@ type world struct {
 	now    time.Time
 	hosts  []Host
 	groups map[group.ID]*group.Record
+	looks  int // at a record, by the planner
 }
 
 func newWorld(hosts, groups int) *world {
@@ -38,7 +39,10 @@ func newWorld(hosts, groups int) *world {
 
 func (w *world) dispatch() []*Move {
 	s := Swarm{Hosts: w.hosts, Limits: placement.Ideal(code)}
-	s.Group = func(id group.ID) (*group.Record, bool) { return w.groups[id], w.groups[id] != nil }
+	s.Group = func(id group.ID) (*group.Record, bool) {
+		w.looks++
+		return w.groups[id], w.groups[id] != nil
+	}
 	var answering []placement.Host
 	for _, h := range w.hosts {
 		if h.answering() {
@@ -140,4 +144,19 @@ func TestAHolderThatIsAlwaysBusyDoesNotKeepItsHoles(t *testing.T) {
 		w.End(w.now, w.wantOneMoveTo(t, to), CalledOff)
 		w.wait(4 * time.Minute)
 	}
+}
+
+func TestIdleHostsThatSuitNobodyAreNotOfferedTheWholeQueue(t *testing.T) {
+	const hosts, groups = 10_000, 200
+	w := newWorld(hosts, groups)
+	for i := range w.hosts {
+		w.hosts[i].Free = 0
+	}
+	w.hosts[hosts].Free, w.hosts[hosts].Spare = 1<<30, 0
+	if moves := w.dispatch(); len(moves) != 0 || w.looks > groups/4 {
+		t.Errorf("with the only fit host busy, got %d moves after looking at %d groups", len(moves), w.looks)
+	}
+	w.hosts[hosts].Spare = 1
+	w.wait(time.Second)
+	w.wantOneMoveTo(t, hosts)
 }

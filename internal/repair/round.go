@@ -8,34 +8,43 @@ import (
 	"github.com/ferrowood/holdfast/internal/placement"
 )
 
+// A round ends once its fruitless searches for an idle host have cost maxSearch,
+// a few milliseconds. Otherwise a handful of idle hosts that suit nobody would
+// be offered each of a storm's million needs. The unit is a look at one host.
+const (
+	maxSearch  = 1 << 18
+	searchCost = 64 // besides the hosts looked at
+)
+
 // round is one pass of a planner over its queue.
 type round struct {
 	*Planner
 	Swarm
 	now      time.Time
-	idle     *placement.Pool // the hosts that would take a move
-	capacity int             // how many they would take in all
+	idle     int             // hosts in the pool that would take a move
+	capacity int             // how many moves all hosts would take
+	among    *placement.Pool // the idle hosts, and at most as many others
+	searched int
 	// unfollowed holds the rebuilds that some earlier keeper ordered.
 	unfollowed map[group.ShelfID]group.HostNum
 }
 
 func (p *Planner) newRound(now time.Time, s Swarm) *round {
-	r := &round{Planner: p, Swarm: s, now: now, unfollowed: map[group.ShelfID]group.HostNum{}}
-	var idle []placement.Host
-	for _, h := range s.Hosts {
+	r := &round{Planner: p, Swarm: s, now: now, among: s.Pool, unfollowed: map[group.ShelfID]group.HostNum{}}
+	p.builders = append(p.builders, make([]builder, max(0, len(s.Hosts)-len(p.builders)))...)
+	for num := range s.Hosts {
+		h, b := &s.Hosts[num], &p.builders[num]
 		if !h.answering() {
 			continue
-		}
-		b := p.builders[h.Num]
-		if b == nil {
-			b = &builder{}
-			p.builders[h.Num] = b
 		}
 		if h.AsOf.After(b.asOf) {
 			b.spare, b.asOf = h.Spare, h.AsOf
 		}
 		if b.ready(now) {
-			idle, r.capacity = append(idle, h.Host), r.capacity+min(b.spare, maxMovesPerHost)
+			r.capacity += min(b.spare, maxMovesPerHost-b.moves)
+		}
+		if b.ready(now) && h.Weight > 0 {
+			r.idle++
 		}
 		for _, shelf := range h.Building {
 			if _, followed := p.moving[shelf]; followed {
@@ -45,9 +54,41 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 			}
 		}
 	}
-	r.idle = placement.NewPool(idle)
 	return r
 }
+
+func (r *round) isIdle(h placement.Host) bool {
+	return r.builders[h.Num].ready(r.now) && r.Hosts[h.Num].answering()
+}
+
+// drawIdle keeps draws cheap as a storm uses the hosts up, by leaving the busy
+// ones out whenever they have become the majority.
+func (r *round) drawIdle(limits placement.Limits, seated []placement.Host, ok func(placement.Host) bool) (placement.Host, bool) {
+	if r.among.Len() > 2*r.idle {
+		r.among = r.among.Only(r.isIdle)
+	}
+	h, found := r.among.Draw(r.rng, limits, seated, func(h placement.Host) bool { return r.isIdle(h) && ok(h) })
+	if !found {
+		r.searched += searchCost + r.among.Len()
+	}
+	return h, found
+}
+
+// assign counts a move against its host. One that it has begun takes no more of its link.
+func (r *round) assign(to group.HostNum, begun bool) {
+	b := &r.builders[to]
+	wasIdle := b.ready(r.now) && r.Hosts[to].Weight > 0
+	if b.moves++; !begun {
+		b.spare, b.asOf = b.spare-1, r.now
+		r.capacity--
+	}
+	if wasIdle && !b.ready(r.now) {
+		r.idle--
+	}
+}
+
+// spent reports whether the round can start no more moves of its own choosing.
+func (r *round) spent() bool { return r.capacity <= 0 || r.searched > maxSearch }
 
 // plan returns the move that meets a need, or nil if the need must wait. begun
 // is a host that says that it has begun on the shelf, if there is one.
@@ -56,7 +97,7 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 	if begun != group.Vacant && !r.builders[begun].trusted(r.now) {
 		begun = group.Vacant
 	}
-	if r.now.Before(past.until) || r.capacity <= 0 && begun == group.Vacant {
+	if r.now.Before(past.until) || r.spent() && begun == group.Vacant {
 		return nil
 	}
 	rec, ok := r.Group(need.Shelf.Group)
@@ -109,8 +150,7 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 	limits := r.Limits
 	for range rec.Code.N {
 		for _, kind := range []func(placement.Host) bool{well, fits} {
-			ready := func(h placement.Host) bool { return r.builders[h.Num].ready(r.now) && kind(h) }
-			if h, ok := r.idle.Draw(r.rng, limits, seated, ready); ok {
+			if h, ok := r.drawIdle(limits, seated, kind); ok {
 				return &Move{Need: need, To: h.Num, Limits: limits}, true
 			} else if _, exists := r.Pool.Draw(r.rng, limits, seated, kind); exists {
 				return nil, true
