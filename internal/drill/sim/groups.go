@@ -62,6 +62,7 @@ func (w *world) populate() error {
 		}
 		w.open(g, hosts)
 	}
+	w.takePulses()
 	return nil
 }
 
@@ -123,14 +124,8 @@ func (w *world) worthPlanning(g *groupState) bool {
 
 // reviewBacklog asks whether to start on the shelves of silent hosts.
 func (w *world) reviewBacklog() {
-	var links int64
-	for _, h := range w.hosts {
-		if h != nil && w.answering(h) {
-			links += h.rate
-		}
-	}
 	was := w.early
-	w.early = repair.Early(w.deadline, repair.Floor(w.Code, int64(w.backlog)*int64(w.ShelfSize), links))
+	w.early = repair.Early(w.deadline, repair.Floor(w.Code, int64(w.backlog)*int64(w.ShelfSize), w.capacity))
 	if !w.early || was {
 		return
 	}

@@ -21,9 +21,8 @@ type host struct {
 	rate   int64 // of its link, in bytes a second
 	joined time.Duration
 
-	seats    []seat // use [world.seatsOf]
-	held     int    // how many of them are still its own
-	building int
+	seats    []seat  // use [world.seatsOf]
+	held     int     // how many of them are still its own
 	slotTime float64 // shelves held, times seconds, up to counted
 	counted  time.Duration
 
@@ -55,12 +54,13 @@ func (w *world) join(region int, slow bool) *host {
 		w.addNumber()
 	}
 	w.hosts[h.num], w.holders[h.num] = h, repair.Holder{}
-	w.links[h.num] = link{rate: float64(h.rate) * w.Usable}
+	w.links[h.num] = link{rate: float64(h.rate) * w.Usable, helping: w.links[h.num].helping}
 	w.swarm.Hosts[h.num] = repair.Host{
 		Host:   placement.Host{Num: h.num, Machine: strconv.Itoa(int(h.num)), Region: regionName(region), Newcomer: true},
 		Member: true, Reachable: true,
 	}
 	w.stir(h)
+	w.capacity += h.rate
 	return h
 }
 
@@ -118,14 +118,14 @@ func (w *world) stir(h *host) {
 	}
 }
 
-// takePulses tells the planners what the hosts would say of themselves now.
+// takePulses has the hosts speak of themselves. Planners hear of it a step later.
 func (w *world) takePulses() {
 	// A planner heeds only a word that is later than its own last dealings.
 	asOf := w.wallTime().Add(time.Nanosecond)
 	for _, h := range w.stirred {
 		if h.stirred = false; h.up() {
 			seen := &w.swarm.Hosts[h.num]
-			seen.Free, seen.Spare, seen.AsOf = w.means(h).Free, rebuildsAtOnce-h.building, asOf
+			seen.Free, seen.Spare, seen.AsOf = w.means(h).Free, w.spare(h.num), asOf
 			seen.Weight = placement.Weigh(w.means(h), w.typical)
 		}
 	}
@@ -133,7 +133,8 @@ func (w *world) takePulses() {
 }
 
 func (w *world) means(h *host) placement.Means {
-	return placement.Means{Free: int64(w.Space) - int64(h.held+h.building)*int64(w.ShelfSize), Up: h.rate}
+	shelves := int64(h.held) + int64(w.links[h.num].building)
+	return placement.Means{Free: int64(w.Space) - shelves*int64(w.ShelfSize), Up: h.rate}
 }
 
 // weigh does for the whole swarm what a keeper does at every tick.

@@ -28,13 +28,12 @@ type keeper struct {
 // move is a move under way.
 type move struct {
 	*repair.Move
-	seat     seat
-	order    uint32
-	began    time.Duration
-	owed     float64 // bytes of the shelf that are yet to be made
-	released bool    // its host is free for another
-	ended    bool
-	how      repair.Ending
+	rebuild
+	seat  seat
+	order uint32
+	began time.Duration
+	ended bool
+	how   repair.Ending
 }
 
 func newKeeper(w *world, number int) *keeper {
@@ -65,9 +64,12 @@ func (k *keeper) plan() {
 		}
 		return !g.listed
 	})
+	needs = slices.DeleteFunc(needs, func(n repair.Need) bool { return k.isMoving(seatOf(n.Shelf)) })
 	k.queue = k.planner.Queue(k.wallTime(), needs, k.early)
 	k.nextPlan = k.now + time.Duration(k.backlog)*planningPause
 }
+
+func (w *world) isMoving(s seat) bool { return w.groups[s.group()].moving&s.bit() != 0 }
 
 // order puts the planned moves to their hosts, which may have taken another
 // keeper's since they last spoke.
@@ -76,14 +78,13 @@ func (k *keeper) order() {
 		s, to := seatOf(planned.Shelf), k.hosts[planned.To]
 		g := &k.groups[s.group()]
 		k.stir(to)
-		if busy := to.building == rebuildsAtOnce; busy || g.wanting&s.bit() == 0 {
+		if busy := k.spare(to.num) == 0; busy || g.wanting&s.bit() == 0 {
 			k.planner.End(k.wallTime(), planned, repair.CalledOff)
 			k.report.Refused++
 			continue
 		}
-		to.building++
 		g.moving |= s.bit()
-		k.moves = append(k.moves, move{Move: planned, seat: s, order: g.Version, began: k.now, owed: float64(planned.Bytes)})
+		k.moves = append(k.moves, move{Move: planned, rebuild: k.begin(s, to.num), seat: s, order: g.Version, began: k.now})
 	}
 }
 
@@ -91,6 +92,9 @@ func (k *keeper) order() {
 func (k *keeper) collect() {
 	for i := range k.moves {
 		mv := &k.moves[i]
+		if mv.owed == 0 {
+			k.planner.Release(k.wallTime(), mv.Move, k.spare(mv.To))
+		}
 		if mv.how, mv.ended = k.outcome(mv); mv.ended {
 			k.planner.End(k.wallTime(), mv.Move, mv.how)
 		}
@@ -134,12 +138,11 @@ func (k *keeper) swap(rec *group.Record, mv *move) repair.Ending {
 func (k *keeper) settle() {
 	kept := k.moves[:0]
 	for _, mv := range k.moves {
-		if to := k.hosts[mv.To]; !mv.released && (mv.ended || mv.owed <= 0) {
-			mv.released, to.building = true, to.building-1
-			k.stir(to)
-			if !mv.ended {
-				k.planner.Release(k.wallTime(), mv.Move, rebuildsAtOnce-to.building)
-			}
+		if mv.ended && mv.owed > 0 {
+			k.stop(&mv.rebuild)
+		}
+		if mv.owed == 0 {
+			k.stir(k.hosts[mv.To])
 		}
 		if !mv.ended {
 			kept = append(kept, mv)

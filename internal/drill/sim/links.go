@@ -2,19 +2,29 @@ package sim
 
 import (
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
 )
 
 // link is a host's line, as a fluid: no packets, no round trips, no disk.
 type link struct {
-	rate           float64 // bytes a second that repair may use, each way; zero while it is down
-	up, down       flow
-	sent, received float64
+	rate              float64 // bytes a second that repair may use, each way; zero while it is down
+	helping, building int32   // rebuilds that may read from it, and its own
+	up, down          flow
+	sent, received    float64
 }
 
 // flow is one direction of a link, during one step.
 type flow struct {
 	left  float64 // bytes
-	users int     // rebuilds that have yet to take their part
+	users int32   // rebuilds that have yet to take their part
+}
+
+// rebuild is a host's work on one shelf.
+type rebuild struct {
+	builder group.HostNum
+	helpers []group.HostNum
+	owed    float64 // bytes of the shelf that are yet to be made
 }
 
 // offer returns the next user's even part. What it leaves goes to the others.
@@ -23,38 +33,43 @@ func (f *flow) offer() float64 {
 	return f.left / float64(f.users+1)
 }
 
-// carry advances every rebuild. No link passes more than its rate.
-func (w *world) carry(length time.Duration) {
-	for i := range w.links {
-		l := &w.links[i]
-		l.up = flow{left: l.rate * length.Seconds()}
-		l.down = l.up
-	}
-	w.eachRebuild(func(_ *move, to *link, helpers []*link) {
-		to.down.users++
-		for _, l := range helpers {
-			l.up.users++
+// begin starts a rebuild. Holders that have dropped their shelves are no help.
+func (w *world) begin(s seat, builder group.HostNum) rebuild {
+	g := &w.groups[s.group()]
+	r := rebuild{builder: builder, helpers: make([]group.HostNum, 0, len(g.Seats)), owed: float64(g.Contents.End)}
+	for index, seat := range g.Seats {
+		if (g.dropped|s.bit())>>index&1 == 0 {
+			r.helpers = append(r.helpers, seat.Host)
+			w.links[seat.Host].helping++
 		}
-	})
-	w.eachRebuild(w.advance)
+	}
+	w.links[builder].building++
+	return r
 }
 
-func (w *world) eachRebuild(f func(mv *move, to *link, helpers []*link)) {
-	helpers := make([]*link, 0, w.Code.N)
+// stop ends a rebuild, finished or not.
+func (w *world) stop(r *rebuild) {
+	for _, num := range r.helpers {
+		w.links[num].helping--
+	}
+	w.links[r.builder].building--
+	r.owed, r.helpers = 0, nil
+}
+
+func (w *world) spare(num group.HostNum) int { return rebuildsAtOnce - int(w.links[num].building) }
+
+// carry advances every rebuild. No link passes more than its rate.
+func (w *world) carry(length time.Duration) {
+	seconds := length.Seconds()
+	for i := range w.links {
+		l := &w.links[i]
+		l.up, l.down = flow{l.rate * seconds, l.helping}, flow{l.rate * seconds, l.building}
+	}
 	for _, k := range w.keepers {
 		for i := range k.moves {
-			mv := &k.moves[i]
-			if mv.owed <= 0 {
-				continue
+			if r := &k.moves[i].rebuild; r.owed > 0 {
+				w.advance(r)
 			}
-			g := &w.groups[mv.seat.group()]
-			helpers = helpers[:0]
-			for index, seat := range g.Seats {
-				if l := &w.links[seat.Host]; l.rate > 0 && (g.dropped|mv.seat.bit())>>index&1 == 0 {
-					helpers = append(helpers, l)
-				}
-			}
-			f(mv, &w.links[mv.To], helpers)
 		}
 	}
 }
@@ -62,28 +77,31 @@ func (w *world) eachRebuild(f func(mv *move, to *link, helpers []*link)) {
 // advance gives one rebuild its part of a step. Each stripe takes an equal share
 // from d helpers, but not always the same d: a rebuilder leans on the idle ones.
 // With fewer than d in reach, it reads k whole blocks.
-func (w *world) advance(mv *move, to *link, helpers []*link) {
+func (w *world) advance(r *rebuild) {
+	var buffer [maxSeats]float64
+	offers, inReach := buffer[:len(r.helpers)], 0
+	for i, num := range r.helpers {
+		if offers[i] = w.links[num].up.offer(); w.links[num].rate > 0 {
+			inReach++
+		}
+	}
 	d, share := w.Code.D, 1/float64(w.Code.D-w.Code.K+1)
-	if len(helpers) < d {
+	if inReach < d {
 		d, share = w.Code.K, 1
 	}
-	var buffer [maxSeats]float64
-	offers := buffer[:len(helpers)]
-	for i, l := range helpers {
-		offers[i] = l.up.offer()
-	}
-	each, offered := level(offers, d, min(mv.owed*share, to.down.offer()/float64(d)))
+	to := &w.links[r.builder]
+	each, offered := level(offers, d, min(r.owed*share, to.down.offer()/float64(d)))
 	if each <= 0 {
 		return
 	}
 	total := each * float64(d)
-	for i, l := range helpers {
-		part := min(offers[i], each) * (total / offered)
+	for i, num := range r.helpers {
+		l, part := &w.links[num], min(offers[i], each)*(total/offered)
 		l.up.left, l.sent = l.up.left-part, l.sent+part
 	}
 	to.down.left, to.received = to.down.left-total, to.received+total
-	if mv.owed -= each / share; mv.owed < 1 {
-		mv.owed = 0
+	if r.owed -= each / share; r.owed < 1 {
+		w.stop(r)
 	}
 }
 

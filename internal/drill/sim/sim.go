@@ -49,15 +49,16 @@ type world struct {
 	storm  *storm  // the latest
 
 	// What the keepers believe, and are doing about it.
-	groups  []groupState
-	holders []repair.Holder
-	swarm   repair.Swarm
-	typical placement.Means
-	watched []*host
-	stirred []*host // those whose vitals have changed since their last ping
-	backlog int     // seats that want a shelf
-	early   bool
-	keepers []*keeper
+	groups   []groupState
+	holders  []repair.Holder
+	swarm    repair.Swarm
+	typical  placement.Means
+	watched  []*host
+	stirred  []*host // those whose vitals have changed since their last ping
+	backlog  int     // seats that want a shelf
+	capacity int64   // of the links of the hosts that are answering, in bytes a second
+	early    bool
+	keepers  []*keeper
 
 	report Report
 }
@@ -108,12 +109,12 @@ func (w *world) step() {
 	for _, k := range w.keepers {
 		k.settle()
 	}
-	w.takePulses()
 	w.reviewBacklog()
 	w.eachKeeper((*keeper).dispatch)
 	for _, k := range w.keepers {
 		k.order()
 	}
+	w.takePulses()
 	w.reviewStorm()
 }
 

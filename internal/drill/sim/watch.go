@@ -155,7 +155,13 @@ func (w *world) reviewStanding(h *host, now judge.Time) {
 // publish tells repair what the judge makes of a host.
 func (w *world) publish(h *host, now judge.Time) {
 	file, seen := h.watch.file, &w.swarm.Hosts[h.num]
+	if seen.Member && seen.Reachable {
+		w.capacity -= h.rate
+	}
 	seen.Member, seen.Reachable, seen.Slow = h.standing == good, !file.Silent(now), file.Slow(now)
+	if seen.Member && seen.Reachable {
+		w.capacity += h.rate
+	}
 
 	holder := repair.Holder{}
 	if !seen.Reachable {
@@ -175,7 +181,7 @@ func (w *world) publish(h *host, now judge.Time) {
 // unwatch closes a host's file if there is nothing more to see.
 func (w *world) unwatch(h *host, now judge.Time) bool {
 	if h.left {
-		done := h.standing != good && h.held == 0 && h.building == 0
+		done := h.standing != good && h.held == 0 && w.links[h.num].building == 0
 		if done {
 			w.forget(h)
 		}
