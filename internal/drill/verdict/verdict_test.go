@@ -39,6 +39,14 @@ var cases = []struct {
 		s.place("new", "other", 20, "", "d", "c")
 		s.store("new", "", 20, ok)
 	}},
+	{"an attempt that was given up is freed after the drill has erased the file", "", func(s *story) {
+		s.place("file", "other", 9.9, "x", "y", "z")
+		s.spoil("a", 20, record.Erased)
+		s.spoil("b", 20, record.Erased)
+		for i, host := range []string{"x", "y", "z"} {
+			s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(25, 25.2), Host: host, Lost: []record.Slot{{Root: "file", Group: "other", Index: i}}})
+		}
+	}},
 	{"a duplicate leans on a host that is frozen", "placed", func(s *story) {
 		s.fault("a", 20, 24, down)
 		s.store("file", "", 23, ok)
@@ -183,6 +191,17 @@ var cases = []struct {
 	{"moved because it has a hole", "", func(s *story) {
 		s.place("forgery", "g", 12, "", "b", "c")
 		s.store("forgery", record.Forged, 12, ok)
+		s.moved(21)
+	}},
+	{"moved for want of a slot that was never acknowledged", "not-robbed", func(s *story) {
+		s.place("half", "g", 12, "", "b", "c")
+		s.store("half", "", 12, failed(record.Busy))
+		s.moved(21)
+	}},
+	{"unless its keeper died", "", func(s *story) {
+		s.place("half", "g", 12, "", "b", "c")
+		s.store("half", "", 12, failed(record.Busy))
+		s.fault("k", 12, 13, down)
 		s.moved(21)
 	}},
 	{"moved as the catalog was lost, with both shelves there", "", func(s *story) {

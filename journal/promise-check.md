@@ -1,0 +1,73 @@
+# Check the promises from outside, by the bytes on the disks
+
+**The problem.** A swarm that is failing says that it is well: the keeper that forgot a slot also reports on it. Unit tests
+share their author's idea of what can go wrong. We needed a check that shares neither. `drill promises` was written from the
+brief and the design by someone who had not read the keeper, and [docs/promises.md](../docs/promises.md) was written before
+the first full run had ended. This page has what it cost, whether it can fail, what it found, and where it was wrong itself.
+
+## Choices
+| question | chosen | instead of | why |
+|---|---|---|---|
+| who says that a slot exists | a ledger that reads every shelf's bytes, five times a second | `stat`, or `holdfast inspect` | the first is the accused; the second is the host's own code, and reads everything each time. The ledger reads only files whose stamp has changed |
+| when to judge | afterwards, from a record, with pure functions | assertions during the run | a check that turns out wrong is mended and the *same* record judged again. Records from many machines are just more files |
+| how to lie | a proxy with a real host's key, in front of it | switches in the host | the product's binary cannot misbehave, and the liar passes real proofs |
+| how many faults | all 36 of hosts, liars and clients in each seed, and 3 of the 13 that can stop the swarm | a few at random | most bugs below took two faults at once |
+
+A seed takes just under three minutes. Four at once, with Reed-Solomon, used 2.1 cores each.
+A seed has about 1,400 ordinary stores, 10,000 fetches and 12,000 to 33,000 slots lost, if only for a moment.
+
+## Can it fail?
+One bug for each of the brief's promises, planted in a copy. Each ran `--short --hosts 20 --seed 1` with the faults shown,
+beside the same run without the bug, which passed.
+
+| promise | planted | faults | caught as |
+|---|---|---|---|
+| 1 | the keeper commits if only one first proof fails | client-hollow, liar-swallow | `placed`: 21 of 283 acknowledgements |
+| 2 | a file's first stripe is not checked | liar-garble | `true-bytes`: 339 of 2,109 fetches |
+| 3 | a look-up names only the first 2k hosts | brink | `readable`: 15 of 2,107 fetches |
+| 4 | the proof period is doubled | liar-stall, liar-delete-one | **missed**, then `repaired`: 27.5 s, of a deadline of 20 |
+| 5 | in a flood a host sheds slots, and the keeper overlooks it | flood | `overload`: 457 of 2,765 stores |
+
+The miss was the most useful. The drill erased a slot at random, but its own load reads every file, so the loss was likely
+to be found by a reader or a duplicate store long before a challenge: the slowest repair took 18.9 s. An archive's files are
+not read for years. `liar-delete-one` now erases a slot of a file that nobody reads, just after it has passed a challenge.
+Without the bug that heals in 13.6 s: one period, and a rebuild.
+
+## What it found
+In the first 19 runs, of ten seeds on four versions, no fetch returned a wrong byte, no store was acknowledged early, no acknowledged
+file was `not_found`, and no honest host was banned. But:
+
+| promise | what happened | it took |
+|---|---|---|
+| `readable` | a file with 22 sound slots timed out on every fetch. A forgery lay under its content ID, and the reader never went on to the true entry | a forgery, and a trickler |
+| `readable` | files of the groups that were open stayed unknown for 15 s, three graces | a lone keeper's disk lost, with hosts silent |
+| `no-quorum` | a keeper did not know of a file committed 12 s earlier: its copy of the catalog was not synced | killed, and restarted alone |
+| `repaired` | a trickler kept a shelf for 88 s. A trial was lost with its keeper and never repeated, and a shelf was even moved back to the liar | a trickler, and a keeper paused or cut off |
+| `repaired` | a staller's shelves moved after 30.8 s | two changes of keeper |
+| `not-robbed` | recovery seated an **empty** leftover shelf, rebuilt it with holes, and dropped the whole one | every keeper's disk lost |
+| `not-robbed` | an old catalog believed its own seats over later shelves, and began repairs before it had asked the hosts | every keeper's disk old |
+| `not-robbed` | whole shelves changed hands because a mend had failed for the *keeper's* reasons | a dead keeper's open group |
+| `denied` | a second store 90 ms after the first overran the quota, which was checked against a copy that lagged | three keepers |
+| `bounded` | no proofs for 5.7 s of a flood, while a file that could not be rebuilt was tried on host after host | a flood and a lost file, on an overloaded machine |
+
+The logs of one failed seed also showed a shelf with a forged file being mended three times a second, for ever. No promise
+covers that, and the drill would not have seen it.
+
+## Where the check was wrong
+Each was mended, and the old records were judged again, to see that the robberies above still showed.
+
+| it said | but | now |
+|---|---|---|
+| an honest host was robbed | its shelf had a hole, where a forged or half-sent file could not be rebuilt. The design calls a hole a lost slot, and wants several rebuilders to try | a shelf that lacked a listed slot within the deadline may move |
+| the same, after the catalog was lost | two hosts had the shelf, and nothing on them says which had the seat | either may keep it, if both had it at the time |
+| a host dropped an acknowledged slot | the store had been tried in three groups, and the drill had erased too much of the right one and judged a wrong one | it erases each placing by itself, and judges the one that the swarm kept |
+| a store in a flood was not "refused or delayed" | it had waited for all of its 15 s, and the client calls that `unavailable` | that is a delay. In return proofs must go on in *every* grace of a flood, not at some point of it |
+| a duplicate was acknowledged while a host was cut off | the cut had ended, but the command that ended it had not returned | a store is accused only by the time in which a fault was surely in force |
+| a slot was never stored | its machine's watch died 20 ms later | a store within a second of that may count on the machine |
+
+## What it cannot see
+- A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn
+  that kind of bug into one that lasts.
+- A wrong clock, a power cut, or the scrub: see docs/promises.md.
+- `one-copy` and `space-back` apply about once a seed, since other faults excuse them. Run `--faults client` for more.
+- A host that garbles only what it sends to rebuilders is `drill storm`'s.
