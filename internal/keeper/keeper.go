@@ -65,6 +65,8 @@ type Keeper struct {
 	survey survey
 	chores chores
 
+	chronicle chronicle
+
 	proofsChecked atomic.Int64
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs   recent[seatOf]        // and each lately moved shelf
@@ -142,6 +144,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	g.Go(func() error { return server.Serve(ctx, l) })
 	g.Go(func() error { k.keepTime(ctx, coldStarts); return nil })
 	g.Go(func() error { k.keepRepairing(ctx); return nil })
+	g.Go(func() error { k.keepHistory(ctx); return nil })
 	return g.Wait()
 }
 
@@ -158,6 +161,9 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.Complain.Handle(s, k.complain)
 	wire.Stat.Handle(s, k.stat)
 	wire.Status.Handle(s, k.status)
+	wire.Overview.Handle(s, k.overview)
+	wire.ListHosts.Handle(s, k.listHosts)
+	wire.StatHost.Handle(s, k.statHost)
 	wire.Revoke.Handle(s, k.revoke)
 	wire.Revoked.Handle(s, k.revoked)
 	gossipCall.Handle(s, k.gossip)

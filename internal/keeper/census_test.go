@@ -1,0 +1,118 @@
+package keeper
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/placement"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func TestAHoleCountsAgainstItsOwnFileAlone(t *testing.T) {
+	rec := &group.Record{Code: erasure.Code{K: 2, N: 5}, Troubles: []group.Trouble{
+		{Index: 2, Kind: group.Holed, Holes: []int64{0, 4096}},
+		{Index: 3, Kind: group.Holed, Holes: []int64{0}},
+	}}
+	var needs []repair.Need
+	for i, reason := range []repair.Reason{repair.Lost, repair.AtRisk, repair.Holed, repair.Holed} {
+		needs = append(needs, repair.Need{Shelf: group.ShelfID{Index: i}, Reason: reason})
+	}
+	var o wire.SwarmOverview
+	countGroup(&o, rec, 10, needs)
+	countGroup(&o, &group.Record{Code: rec.Code}, 100, nil)
+	if !slices.Equal(o.Spare, []int64{1, 8, 0, 100}) || o.Unreadable != 1 || o.Now.Lost != 13 || o.Now.AtRisk != 10 {
+		t.Errorf("got %v to spare, %d unreadable, %+v", o.Spare, o.Unreadable, o.Now)
+	}
+}
+
+// fullSwarm has 40,000 hosts with as many long labels as they like. The last
+// 2,000 share one, and are silent.
+func fullSwarm() *view {
+	v := new(view)
+	for num := range group.HostNum(40_000) {
+		region, standing := fmt.Sprintf("%064d", num%5000), wire.Good
+		if num >= 38_000 {
+			region, standing = "storm", wire.Silent
+		}
+		peer := wire.Peer{ID: identity.ID{byte(num >> 8), byte(num)}, Addr: fmt.Sprintf("10.0.%d.%d:7500", num>>8, num&255)}
+		v.add(hostState{
+			Host: placement.Host{Num: num + 1, Region: region}, record: catalog.Host{Peer: peer, Standing: wire.Good}, pulse: pulse{Standing: standing},
+		})
+	}
+	return v
+}
+
+func TestAnOverviewDoesNotGrowWithTheSwarm(t *testing.T) {
+	var o wire.SwarmOverview
+	var c chronicle
+	countHosts(fullSwarm(), &o)
+	for i := range int64(5000) {
+		o.History = c.record(wire.Sample{UnixMS: 1e12 + 500*i, Lost: 72e6, AtRisk: 72e6, Oldest: time.Hour, Floor: time.Hour, ProofRate: 1.2e6}, time.Second)
+	}
+	if o.Hosts.Total() != 40_000 || o.Regions[0].Name != "storm" || len(o.Regions)+o.MoreRegions != 5001 {
+		t.Errorf("got %v in %d+%d regions, first %q", o.Hosts, len(o.Regions), o.MoreRegions, o.Regions[0].Name)
+	}
+	if span := o.History[len(o.History)-1].UnixMS - o.History[0].UnixMS; len(o.History) != wire.MaxSamples || span < (wire.MaxSamples-2)*1000 {
+		t.Errorf("the history has %d samples over %d ms", len(o.History), span)
+	}
+	if size := len(codec.MustMarshal(o)); size > 20<<10 {
+		t.Errorf("it takes %d bytes", size)
+	}
+}
+
+func TestPickHosts(t *testing.T) {
+	v, storm := fullSwarm(), "storm"
+	for _, c := range []struct {
+		query         wire.HostQuery
+		total, onPage int
+		first         string
+	}{
+		{wire.HostQuery{}, 40_000, wire.HostsAPage, "10.0.148.112"}, // the first silent one
+		{wire.HostQuery{Standing: wire.Good, Page: 1}, 38_000, wire.HostsAPage, "10.0.0.50"},
+		{wire.HostQuery{Region: &storm, Page: 40}, 2000, 0, ""},
+		{wire.HostQuery{Prefix: "0102"}, 1, 1, "10.0.1.2"},
+		{wire.HostQuery{Prefix: "10.0.7.", Page: 5}, 256, 6, "10.0.7.250"},
+		{wire.HostQuery{Page: -1}, 40_000, 0, ""},
+	} {
+		page, total := pickHosts(v, c.query)
+		if total != c.total || len(page) != c.onPage || len(page) > 0 && !strings.HasPrefix(page[0].record.Peer.Addr, c.first+":") {
+			t.Errorf("%+v picked %d, with %d on the page", c.query, total, len(page))
+		}
+	}
+}
+
+func TestTheProofRateOutlivesKeepersComingAndGoing(t *testing.T) {
+	var m proofMeter
+	a, b := identity.ID{1}, identity.ID{2}
+	for i, step := range []struct {
+		totals map[identity.ID]int64
+		want   float64
+	}{
+		{map[identity.ID]int64{a: 5000}, 0},
+		{map[identity.ID]int64{a: 5600, b: 1e9}, 10},      // b is first heard of
+		{map[identity.ID]int64{a: 6200, b: 1e9 + 60}, 11}, // both work
+		{map[identity.ID]int64{a: 6800, b: 3}, 10},        // b has started again
+		{map[identity.ID]int64{a: 7400}, 10},              // and died
+	} {
+		if got := m.rate(time.Unix(60*int64(i), 0), step.totals, time.Second); got != step.want {
+			t.Errorf("step %d: %v a second, want %v", i, got, step.want)
+		}
+	}
+}
+
+func BenchmarkCountHosts(b *testing.B) {
+	v := fullSwarm()
+	for b.Loop() {
+		countHosts(v, new(wire.SwarmOverview))
+		pickHosts(v, wire.HostQuery{})
+	}
+}
