@@ -34,7 +34,7 @@ func (k *Keeper) countFiles(v *view, now time.Time, o *wire.SwarmOverview) {
 		}
 	}
 	code := k.cfg.Settings.Code
-	o.Now.Floor = repair.Floor(code, bytes, v.links())
+	o.Now.Floor = repair.Floor(code, bytes, v.capacity.links)
 	o.Spare = make([]int64, code.N-code.K+1)
 	for rec := range k.catalog.Groups() {
 		countGroup(o, rec, int64(k.contentsOf(rec).Files), needs[rec.ID])
