@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"net"
 	"net/netip"
 	"os"
@@ -9,7 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/dashboard"
 	"github.com/ferrowood/holdfast/internal/gateway"
+	"github.com/ferrowood/holdfast/internal/metrics"
+	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func newGateway() *cobra.Command {
@@ -20,7 +25,8 @@ func newGateway() *cobra.Command {
 
 Anyone who can reach the gateway may GET /ipfs/CID, with Range. POST /files stores
 under the config's operator key, and so takes --token-file or --open. Uploads pass
-through TMPDIR. /openapi.yaml describes it all. For HTTPS, put a proxy in front.`,
+through TMPDIR. /openapi.yaml describes it all, and / is the dashboard. For HTTPS,
+put a proxy in front.`,
 		Example: `  holdfast gateway --listen 127.0.0.1:8080 --token-file token &
   curl -H "Authorization: Bearer $(cat token)" -X POST -T block.dat http://127.0.0.1:8080/files`,
 		Args: cobra.NoArgs,
@@ -29,6 +35,7 @@ through TMPDIR. /openapi.yaml describes it all. For HTTPS, put a proxy in front.
 		config   = addConfigFlag(cmd)
 		settings gateway.Config
 		source   netip.Addr
+		watching watchFlags
 	)
 	listen := cmd.Flags().String("listen", "127.0.0.1:8080", "the `address` to serve HTTP on")
 	tokenFile := cmd.Flags().String("token-file", "", "a `file` with the bearer token that stores must send")
@@ -36,6 +43,8 @@ through TMPDIR. /openapi.yaml describes it all. For HTTPS, put a proxy in front.
 	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 4 GiB of TMPDIR")
 	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 6 MiB of memory")
 	cmd.Flags().TextVar(&source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")
+	cmd.Flags().BoolVar(&watching.dashboard, "dashboard", true, "show the swarm's health, with its hosts' addresses, at /")
+	addMetricsFlag(cmd, &watching.metrics)
 	cmd.MarkFlagsMutuallyExclusive("open", "token-file")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if min(settings.MaxUploads, settings.MaxDownloads) < 1 {
@@ -49,15 +58,57 @@ through TMPDIR. /openapi.yaml describes it all. For HTTPS, put a proxy in front.
 			return err
 		}
 		defer c.Close()
+		keepers, hangUp, err := callKeepers(config, source)
+		if err != nil {
+			return err
+		}
+		defer hangUp()
 		listener, err := net.Listen("tcp", *listen)
 		if err != nil {
 			return err
 		}
 		settings.Log = newLog(cmd)
 		settings.Log.Info("gateway is listening", "addr", listener.Addr().String(), "stores", settings.Open || settings.Token != "")
-		return gateway.New(gateway.Through(c), settings).Serve(cmd.Context(), listener)
+		return watching.serve(cmd.Context(), listener, gateway.Through(c), keepers, settings)
 	}
 	return cmd
+}
+
+// watchFlags are the ways in which a gateway lets the swarm and itself be watched.
+type watchFlags struct {
+	dashboard bool
+	metrics   string
+}
+
+func (f watchFlags) serve(ctx context.Context, l net.Listener, swarm gateway.Swarm, keepers *wire.Keepers, settings gateway.Config) error {
+	counts := metrics.NewGateway()
+	if f.metrics != "" {
+		settings.Count = counts.Count
+	}
+	g := gateway.New(swarm, settings)
+	if f.dashboard {
+		g.Mount(dashboard.Prefix, dashboard.New(dashboard.Through(keepers)))
+	}
+	// A keeper without a quorum will do: it still says where files are.
+	ready := func(ctx context.Context) error {
+		_, err := wire.Ask(ctx, keepers, wire.Lookup, wire.LookupRequest{})
+		return err
+	}
+	return monitored(ctx, f.metrics, counts.Node(ready), func(ctx context.Context) error { return g.Serve(ctx, l) })
+}
+
+// callKeepers is for the questions that the public client does not ask.
+func callKeepers(flag *configFlag, source netip.Addr) (keepers *wire.Keepers, hangUp func(), err error) {
+	path, err := flag.path()
+	if err != nil {
+		return nil, nil, err
+	}
+	cfg, err := config.LoadClient(path)
+	if err != nil {
+		return nil, nil, usagef("%v", err)
+	}
+	caller := wire.NewClient(cfg.Self, wire.ClientOptions{Source: source})
+	return wire.NewKeepers(caller, cfg.Keepers), caller.Close, nil
 }
 
 // readToken takes the token from a file, since anyone can read a command line.

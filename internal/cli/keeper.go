@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/metrics"
 	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -25,6 +26,8 @@ func newKeeper() *cobra.Command {
 	}
 	dir := addDirFlag(cmd, "the keeper's `folder`, as init or keeper add made it")
 	listenAddr := cmd.Flags().String("listen", "", "the `address` to listen on (default: as in its settings)")
+	var metricsAddr string
+	addMetricsFlag(cmd, &metricsAddr)
 	cmd.AddCommand(newKeeperAdd())
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -35,12 +38,12 @@ func newKeeper() *cobra.Command {
 			return usagef("%v", err)
 		}
 		settings.Listen = cmp.Or(*listenAddr, settings.Listen, listenAddrFor(settings.Addr))
-		return runKeeper(cmd.Context(), *dir, settings, newLog(cmd))
+		return runKeeper(cmd.Context(), *dir, settings, metricsAddr, newLog(cmd))
 	}
 	return cmd
 }
 
-func runKeeper(ctx context.Context, dir string, settings config.Keeper, log *slog.Logger) (err error) {
+func runKeeper(ctx context.Context, dir string, settings config.Keeper, metricsAddr string, log *slog.Logger) (err error) {
 	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, Log: log}
 	if cfg.Self, err = config.LoadKey(dir); err != nil {
 		return usagef("%v", err)
@@ -70,5 +73,5 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, log *slo
 		return err
 	}
 	log.Info("keeper listening", "id", cfg.Self.ID(), "addr", cfg.Addr)
-	return k.Run(ctx, listener)
+	return monitored(ctx, metricsAddr, metrics.OfKeeper(k), func(ctx context.Context) error { return k.Run(ctx, listener) })
 }

@@ -3,8 +3,6 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
-	"log/slog"
-	"os"
 
 	"github.com/spf13/cobra"
 )
@@ -28,16 +26,4 @@ func printResult(cmd *cobra.Command, v any, format string, args ...any) error {
 	}
 	_, err := fmt.Fprintf(cmd.OutOrStdout(), format, args...)
 	return err
-}
-
-// newLog returns the log of a command that keeps running. HOLDFAST_LOG sets
-// its level: debug, info (the default), warn or error.
-func newLog(cmd *cobra.Command) *slog.Logger {
-	var level slog.Level
-	level.UnmarshalText([]byte(os.Getenv("HOLDFAST_LOG")))
-	options := &slog.HandlerOptions{Level: level}
-	if wantsJSON(cmd) {
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
-	}
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 }

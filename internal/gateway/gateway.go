@@ -68,6 +68,9 @@ type Config struct {
 	Queue        time.Duration // that a request waits for its turn before it is refused; default 5 s
 	Idle         time.Duration // after which a transfer that does not move is ended; default a minute
 	Log          *slog.Logger
+
+	// Count, if set, wraps the handlers of the routes "store" and "fetch".
+	Count func(route string, next http.Handler) http.Handler
 }
 
 // Gateway is an [http.Handler].
@@ -91,8 +94,8 @@ func New(swarm Swarm, config Config) *Gateway {
 		uploads:   make(chan struct{}, cmp.Or(config.MaxUploads, DefaultMaxUploads)),
 		downloads: make(chan struct{}, cmp.Or(config.MaxDownloads, DefaultMaxDownloads)),
 	}
-	g.mux.HandleFunc("POST /files", g.store)
-	g.mux.HandleFunc("GET /ipfs/{cid}", g.fetch) // and HEAD
+	g.mux.Handle("POST /files", g.counted("store", g.store))
+	g.mux.Handle("GET /ipfs/{cid}", g.counted("fetch", g.fetch)) // and HEAD
 	g.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(w, "ok\n")
 	})
@@ -101,6 +104,19 @@ func New(swarm Swarm, config Config) *Gateway {
 		_, _ = w.Write(openAPI)
 	})
 	return g
+}
+
+func (g *Gateway) counted(route string, handler http.HandlerFunc) http.Handler {
+	if g.config.Count == nil {
+		return handler
+	}
+	return g.config.Count(route, handler)
+}
+
+// Mount has pages answer for the root, and for everything under a prefix.
+func (g *Gateway) Mount(prefix string, pages http.Handler) {
+	g.mux.Handle("/{$}", pages)
+	g.mux.Handle(prefix, pages)
 }
 
 func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.mux.ServeHTTP(w, r) }

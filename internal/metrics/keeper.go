@@ -1,0 +1,76 @@
+package metrics
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Keeper is what monitoring asks of a keeper.
+type Keeper interface {
+	Ready(context.Context) error
+	Readings(context.Context) keeper.Readings
+}
+
+// OfKeeper reports the whole swarm as well as the keeper, so that any one
+// keeper is enough to raise an alarm. Take the max of swarm figures, not the sum.
+func OfKeeper(k Keeper) Node {
+	return Node{"keeper", k.Ready, []prometheus.Collector{collect(func(ctx context.Context, r report) {
+		readings := k.Readings(ctx)
+		r.counter("keeper_proofs_checked_total", "Proofs that this keeper has checked.", float64(readings.ProofsChecked))
+		if o := readings.Swarm; o != nil {
+			r.files(o)
+			r.repair(o)
+			r.nodes(o)
+		}
+	})}}
+}
+
+func (r report) files(o *wire.SwarmOverview) {
+	r.gauge("swarm_files", "Files stored.", float64(o.Report.Files))
+	r.gauge("swarm_bytes", "Their size, before redundancy.", float64(o.Report.Bytes))
+	r.gauge("swarm_groups", "Groups that they are in.", float64(o.Report.Groups))
+	r.gauge("swarm_storing", "Whether a store would be taken now.", oneIf(o.Report.Storing))
+	r.gauge("swarm_sure", "Whether the catalog is known to be complete.", oneIf(o.Report.Sure))
+	r.gauge("swarm_files_unreadable", "Files with fewer than k slots in reach.", float64(o.Unreadable))
+	full := o.Settings.Code.N - o.Settings.Code.K
+	least := full
+	for spare, files := range o.Spare {
+		r.gauge("swarm_files_by_spare", "Files by how many more slots each could lose.", float64(files), "spare", strconv.Itoa(spare))
+		if files > 0 {
+			least = min(least, spare)
+		}
+	}
+	r.gauge("swarm_least_spare_slots", "Slots that the weakest readable file could still lose.", float64(least))
+	r.gauge("swarm_full_spare_slots", "Slots that a whole file could lose: n-k.", float64(full))
+}
+
+func (r report) repair(o *wire.SwarmOverview) {
+	r.gauge("swarm_slots_lost", "Slots waiting to be rebuilt.", float64(o.Now.Lost))
+	r.gauge("swarm_slots_at_risk", "Slots on silent hosts, inside the grace.", float64(o.Now.AtRisk))
+	r.gauge("swarm_holes", "Lost slots that a rebuild could not make.", float64(o.Report.Holes))
+	r.gauge("swarm_shelves_moving", "Shelves being rebuilt now.", float64(o.Report.Moving))
+	r.gauge("swarm_oldest_loss_seconds", "Age of the oldest loss that is not yet repaired.", o.Now.Oldest.Seconds())
+	r.gauge("swarm_repair_floor_seconds", "The least time that the links need for the backlog.", o.Now.Floor.Seconds())
+	r.gauge("swarm_deadline_seconds", "The repair promise.", time.Duration(o.Settings.Deadline).Seconds())
+	r.gauge("swarm_proof_lag_seconds", "How far the slowest keeper is behind with its challenges.", o.Report.ProofLag)
+}
+
+// nodes has no label for regions: hosts choose them, and could make series without end.
+func (r report) nodes(o *wire.SwarmOverview) {
+	for _, standing := range wire.Standings {
+		r.gauge("swarm_hosts", "Hosts by standing.", float64(o.Hosts[standing]), "standing", string(standing))
+	}
+	var down, resting float64
+	for _, k := range o.Keepers {
+		down, resting = down+oneIf(k.Down), resting+oneIf(k.Resting)
+	}
+	r.gauge("swarm_keepers", "Keepers that are running.", float64(o.Report.Keepers))
+	r.gauge("swarm_keepers_resting", "Keepers that are cut off from many hosts, and have given them up.", resting)
+	r.gauge("swarm_members_down", "Members that are not running.", down)
+}
