@@ -92,6 +92,7 @@ var faults = map[string]func(*host){
 	"hanging":   func(h *host) { h.hangAfter = 1 },
 	"lying":     func(h *host) { h.lie = flipIn(allForms...) },
 	"sly":       func(h *host) { h.lie = flipIn(wire.Blocks, wire.Shares) },
+	"forging":   func(h *host) { h.lie, h.unsigned = flipIn(wire.Blocks, wire.Shares), true },
 	"withholding": func(h *host) {
 		h.lie = func(wire.ReadRequest, int64, int64, []byte) []byte { return nil }
 	},
@@ -123,7 +124,7 @@ func eachFault(t *testing.T, sizes []int, test func(*testing.T, *swarm)) {
 				}
 				test(t, s)
 				for _, c := range s.complaints {
-					if int(c.Host[0]) >= s.code.N-s.code.K {
+					if s.number(c.Host) >= s.code.N-s.code.K {
 						t.Errorf("complained of an honest host: %+v", c)
 					}
 				}

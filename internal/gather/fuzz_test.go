@@ -14,7 +14,7 @@ import (
 
 // tiny returns a swarm with one file of two stripes, and a request for it.
 func tiny(f *testing.F) (*swarm, wire.ReadRequest) {
-	code, err := erasure.NewCode(erasure.ReedSolomon, 8, 16)
+	code, err := erasure.NewCode(erasure.Regenerating, 8, 16)
 	must(f, err)
 	s := newSwarm(f, code)
 	s.store(erasure.StripeSize+100, nil)
@@ -23,7 +23,7 @@ func tiny(f *testing.F) (*swarm, wire.ReadRequest) {
 
 func (h *host) reply(req wire.ReadRequest) ([]byte, error) {
 	var out bytes.Buffer
-	err := (&Reply{Slot: h.shelf.Slot, Failed: func(int64, error) {}}).Send(&out, req)
+	err := (&Reply{Self: h.self, Slot: h.shelf.Slot, Failed: func(int64, error) {}}).Send(&out, req)
 	return out.Bytes(), err
 }
 
@@ -51,6 +51,10 @@ func FuzzRequest(f *testing.F) {
 				_, err := readPiece(in, mib)
 				must(t, err)
 			}
+		}
+		if req.Form == wire.Shares {
+			_, err := readPiece(in, wire.SignatureSize)
+			must(t, err)
 		}
 		must(t, readEnd(in))
 	})

@@ -13,8 +13,8 @@ import (
 // claim is what a source sent for a stripe, unproved, boiled down so that the
 // claims of a whole slot can be kept until its root shows whether all were true.
 type claim struct {
-	source *wire.Source
-	sum    uint64
+	*delivery
+	sum uint64
 }
 
 // claimSeed is secret, so no host can aim for a sum.
@@ -22,9 +22,9 @@ var claimSeed = maphash.MakeSeed()
 
 func claimsIn(w *row) []claim {
 	claims := make([]claim, 0, w.has.count())
-	for index, source := range w.from {
-		if source != nil {
-			claims = append(claims, claim{source, maphash.Bytes(claimSeed, w.pieces[index])})
+	for index, from := range w.from {
+		if from != nil {
+			claims = append(claims, claim{from, maphash.Bytes(claimSeed, w.pieces[index])})
 		}
 	}
 	return claims
@@ -33,16 +33,18 @@ func claimsIn(w *row) []claim {
 // contradicts reports whether a row of proved blocks shows a claim, made in
 // answer to q, to be wrong. A row that cannot tell does not.
 func (r *run) contradicts(proof *row, q query, c claim) bool {
-	block, err := r.restore(proof, c.source.Index)
-	if err != nil {
-		return false
-	}
-	piece := block
-	if q.form == wire.Shares && c.source.Index != q.target {
-		piece = make([]byte, r.coder.ShareSize(len(block)))
-		err = r.coder.Share(piece, block, c.source.Index, q.target)
-	}
+	piece, err := r.owed(proof, q, c.source.Index)
 	return err == nil && maphash.Bytes(claimSeed, piece) != c.sum
+}
+
+// owed returns the true answer to q of one index, given a row of proved blocks.
+func (r *run) owed(proof *row, q query, index int) ([]byte, error) {
+	block, err := r.restore(proof, index)
+	if err != nil || q.form != wire.Shares || index == q.target {
+		return block, err
+	}
+	share := make([]byte, r.coder.ShareSize(len(block)))
+	return share, r.coder.Share(share, block, index, q.target)
 }
 
 // suspects holds, for each host, one claim that seems to be wrong.
@@ -72,22 +74,22 @@ func (r *run) confront(ctx context.Context, q query, found suspects) {
 			continue
 		}
 		asking.Go(func() {
-			own := r.race(ctx, provedBy(*s.source), []stripe{s.at})[0]
+			own := r.race(ctx, provedBy(s.source), []stripe{s.at})[0]
 			if own.has.count() > 0 && r.contradicts(own, q, s.claim) || own.has.count() == 0 && ctx.Err() == nil {
-				r.caught(host, s.at)
+				r.caught(host, s.at, s.evidence.Load())
 			}
 		})
 	}
 	asking.Wait()
 }
 
-// caught deals with a host that sent wrong bytes.
-func (r *run) caught(host identity.ID, at stripe) {
+// caught deals with a host that sent wrong bytes, and may have signed for them.
+func (r *run) caught(host identity.ID, at stripe, evidence *wire.Evidence) {
 	r.mu.Lock()
 	r.liars[host] = true
 	r.mu.Unlock()
 	r.memory.charge(host, costLied, time.Now())
-	r.complain(host, at, wire.Wrong)
+	r.complain(host, at, wire.Wrong, evidence)
 }
 
 func (r *run) isLiar(host identity.ID) bool {

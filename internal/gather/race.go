@@ -38,7 +38,7 @@ type race struct {
 
 // runner is a source in a race.
 type runner struct {
-	*wire.Source
+	wire.Source
 	cost  float64
 	out   bool       // it failed, and is asked no more
 	asked []*request // by row; nil where it has not been asked
@@ -52,7 +52,7 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 		c.rows = append(c.rows, newRow(s, r.code.N))
 	}
 	for _, source := range r.usable(q) {
-		c.runners = append(c.runners, &runner{Source: &source, cost: c.costOf(source), asked: make([]*request, len(stripes))})
+		c.runners = append(c.runners, &runner{Source: source, cost: c.costOf(source), asked: make([]*request, len(stripes))})
 	}
 	defer c.finish(ctx)
 
@@ -165,7 +165,7 @@ func (c *race) apply(e event) bool {
 		q.withheld = cmp.Or(q.withheld, c.rows[row])
 		return true
 	}
-	c.rows[row].put(q.runner.Source, e.piece)
+	c.rows[row].put(q.delivery, e.piece)
 	if c.progress != nil && c.form != wire.Heads {
 		c.progress(c.worth(c.rows[row].stripe, q.runner.Index))
 	}

@@ -208,9 +208,7 @@ func (s *swarm) leave(n int) {
 
 func TestALiarIsNamedAndCostsOneSlowerSlot(t *testing.T) {
 	simulate(t, slices.Repeat([]int{mib}, 40), func(t *testing.T, s *swarm) {
-		for _, h := range s.hosts[1+s.code.D:] {
-			h.Doubtful = true // so that the liar is sure to be asked
-		}
+		s.firstHelpers()
 		s.hosts[3].lie = flipIn(wire.Shares)
 		r := s.remake(0)
 		s.wantGaps(r, nil, nil)

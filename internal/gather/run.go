@@ -67,10 +67,10 @@ func (r *run) restore(w *row, index int) ([]byte, error) {
 	return blocks[index], err
 }
 
-func (r *run) complain(host identity.ID, at stripe, finding wire.Finding) {
+func (r *run) complain(host identity.ID, at stripe, finding wire.Finding, evidence *wire.Evidence) {
 	if r.options.Complain != nil && r.memory.mayComplain(host, finding, time.Now()) {
 		r.options.Complain(wire.Complaint{
-			Host: host, Group: r.group, Offset: at.file.Offset, Stripe: at.number, Finding: finding,
+			Host: host, Group: r.group, Offset: at.file.Offset, Stripe: at.number, Finding: finding, Evidence: evidence,
 		})
 	}
 }

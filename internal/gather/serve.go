@@ -6,12 +6,15 @@ import (
 	"math"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // Reply is a host's side of [wire.ReadShelf], for one request.
 type Reply struct {
+	// Self signs for shares.
+	Self *identity.Self
 	// Slot opens the slot at an offset of the shelf asked for.
 	Slot func(offset int64) (*slot.Stored, error)
 	// Failed is told of each slot that could not be served in full, and why.
@@ -21,6 +24,7 @@ type Reply struct {
 
 	w            io.Writer
 	block, share []byte
+	receipt      wire.Receipt
 }
 
 // maxPieces bounds the work of one request. Our own ask for at most a batch.
@@ -33,7 +37,7 @@ func (r *Reply) Send(w io.Writer, req wire.ReadRequest) error {
 	if err != nil {
 		return err
 	}
-	r.w = w
+	r.w, r.receipt = w, wire.Receipt{Index: req.Shelf.Index, Target: req.Target}
 	if _, err := w.Write([]byte{byte(min(r.Load, math.MaxUint8))}); err != nil {
 		return err
 	}
@@ -47,6 +51,9 @@ func (r *Reply) Send(w io.Writer, req wire.ReadRequest) error {
 		if err := r.sendSpan(req, span); err != nil {
 			return err
 		}
+	}
+	if req.Form == wire.Shares {
+		return r.sendPiece(identity.Signature(r.Self, r.receipt))
 	}
 	return nil
 }
@@ -65,19 +72,22 @@ func countPieces(req wire.ReadRequest) (n int64, err error) {
 }
 
 func (r *Reply) sendSpan(req wire.ReadRequest, span wire.Span) error {
-	next, failure := r.open(req, span)
+	var next func(n int64) ([]byte, error)
+	stored, failure := r.Slot(span.Offset)
+	if failure == nil && [8]byte(stored.Entry.Root[:]) == span.Root {
+		next, failure = r.pieces(req, span, stored)
+	}
 	for n := span.From; n < span.To; n++ {
 		var piece []byte
 		if next != nil {
 			var err error
 			if piece, err = next(n); err != nil {
 				piece, failure = nil, err
+			} else if req.Form == wire.Shares {
+				r.receipt.Add(stored.Entry.Root, n, piece)
 			}
 		}
-		if _, err := r.w.Write(binary.BigEndian.AppendUint32(nil, uint32(len(piece)))); err != nil {
-			return err
-		}
-		if _, err := r.w.Write(piece); err != nil {
+		if err := r.sendPiece(piece); err != nil {
 			return err
 		}
 	}
@@ -87,13 +97,18 @@ func (r *Reply) sendSpan(req wire.ReadRequest, span wire.Span) error {
 	return nil
 }
 
-// open returns what makes a span's pieces, to be called for each in turn. It is
-// nil if the shelf does not hold what the span names.
-func (r *Reply) open(req wire.ReadRequest, span wire.Span) (func(n int64) ([]byte, error), error) {
-	stored, err := r.Slot(span.Offset)
-	if err != nil || [8]byte(stored.Entry.Root[:]) != span.Root {
-		return nil, err
+func (r *Reply) sendPiece(piece []byte) error {
+	_, err := r.w.Write(binary.BigEndian.AppendUint32(nil, uint32(len(piece))))
+	if err == nil {
+		_, err = r.w.Write(piece)
 	}
+	return err
+}
+
+// pieces returns what makes a span's pieces, to be called for each in turn. It
+// is nil if the slot has no such pieces. Each comes from a block that was just
+// checked against the root, so an honest host never signs for its rot.
+func (r *Reply) pieces(req wire.ReadRequest, span wire.Span, stored *slot.Stored) (func(n int64) ([]byte, error), error) {
 	code := stored.Entry.Code
 	switch {
 	case req.Form == wire.Heads:

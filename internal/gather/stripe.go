@@ -101,19 +101,19 @@ func once(f func()) func() {
 // row collects the pieces of one stripe.
 type row struct {
 	stripe
-	pieces   [][]byte       // by index
-	from     []*wire.Source // by index
+	pieces   [][]byte    // by index
+	from     []*delivery // by index
 	has      indexes
 	hopeless bool // the race could not fill it
 }
 
 func newRow(s stripe, n int) *row {
-	return &row{stripe: s, pieces: make([][]byte, n), from: make([]*wire.Source, n)}
+	return &row{stripe: s, pieces: make([][]byte, n), from: make([]*delivery, n)}
 }
 
-func (w *row) put(source *wire.Source, piece []byte) {
-	if w.has.add(source.Index) {
-		w.pieces[source.Index], w.from[source.Index] = piece, source
+func (w *row) put(from *delivery, piece []byte) {
+	if index := from.source.Index; w.has.add(index) {
+		w.pieces[index], w.from[index] = piece, from
 	}
 }
 

@@ -47,6 +47,7 @@ type swarm struct {
 // host is honest until a test says otherwise.
 type host struct {
 	wire.Source
+	self   *identity.Self
 	shelf  *memShelf
 	up     link
 	load   int
@@ -54,6 +55,8 @@ type host struct {
 	silent bool // drops packets
 	// lie may change a piece, or return nil to withhold it.
 	lie func(req wire.ReadRequest, offset, stripe int64, piece []byte) []byte
+	// unsigned has a liar keep the signature of the true shares.
+	unsigned bool
 	// hangAfter is the bytes that it sends in all before it hangs, if positive.
 	hangAfter int
 
@@ -63,7 +66,7 @@ type host struct {
 // simulate runs a test under each code, with 24 hosts that hold files of these sizes.
 func simulate(t *testing.T, sizes []int, test func(*testing.T, *swarm)) {
 	t.Parallel()
-	for _, kind := range []erasure.Kind{erasure.ReedSolomon} {
+	for _, kind := range []erasure.Kind{erasure.ReedSolomon, erasure.Regenerating} {
 		t.Run(kind.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				code, err := erasure.NewCode(kind, 8, 24)
@@ -93,9 +96,15 @@ func newSwarm(t testing.TB, code erasure.Code) *swarm {
 
 func (s *swarm) addHost(index int, shelf *memShelf) *host {
 	h := &host{shelf: shelf, up: link{rate: 100 * mbit}}
-	h.Index, h.Peer.ID = index, identity.ID{byte(len(s.hosts))}
+	h.self = identity.NewAnyone(identity.ID{})
+	h.Index, h.Peer.ID = index, h.self.ID()
 	s.hosts = append(s.hosts, h)
 	return h
+}
+
+// number returns a host's place in s.hosts.
+func (s *swarm) number(id identity.ID) int {
+	return slices.IndexFunc(s.hosts, func(h *host) bool { return h.Peer.ID == id })
 }
 
 // forget gives the swarm a gatherer that knows nothing, and clears the counts.
@@ -196,7 +205,7 @@ func (s *swarm) accused(finding wire.Finding) (hosts []int) {
 	s.settle()
 	for _, c := range s.complaints {
 		if c.Finding == finding {
-			hosts = append(hosts, int(c.Host[0]))
+			hosts = append(hosts, s.number(c.Host))
 		}
 	}
 	slices.Sort(hosts)
@@ -216,11 +225,11 @@ func (s *swarm) reach(ctx context.Context, h *host) error {
 }
 
 func (s *swarm) answers(ctx context.Context, peer wire.Peer) bool {
-	return s.reach(ctx, s.hosts[peer.ID[0]]) == nil
+	return s.reach(ctx, s.hosts[s.number(peer.ID)]) == nil
 }
 
 func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
-	h := s.hosts[peer.ID[0]]
+	h := s.hosts[s.number(peer.ID)]
 	s.mu.Lock()
 	s.requests = append(s.requests, req)
 	s.mu.Unlock()
@@ -231,7 +240,7 @@ func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) 
 		return nil, wire.Errorf(wire.NotFound, "no such shelf")
 	}
 	var out flushed
-	reply := Reply{Slot: h.shelf.Slot, Load: h.load, Failed: func(int64, error) {
+	reply := Reply{Self: h.self, Slot: h.shelf.Slot, Load: h.load, Failed: func(int64, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		h.failed++
@@ -255,14 +264,21 @@ func (h *host) tamper(req wire.ReadRequest, reply []byte) []byte {
 		return reply
 	}
 	out, in := []byte{reply[0]}, bytes.NewReader(reply[1:])
+	receipt := wire.Receipt{Index: h.Index, Target: req.Target}
 	for _, span := range req.Spans {
 		for n := span.From; n < span.To; n++ {
 			piece, _ := readPiece(in, mib)
 			if piece != nil {
 				piece = h.lie(req, span.Offset, n, piece)
 			}
+			if stored, err := h.shelf.Slot(span.Offset); err == nil && piece != nil {
+				receipt.Add(stored.Entry.Root, n, piece)
+			}
 			out = append(binary.BigEndian.AppendUint32(out, uint32(len(piece))), piece...)
 		}
+	}
+	if req.Form == wire.Shares && !h.unsigned {
+		copy(reply[len(reply)-wire.SignatureSize:], identity.Signature(h.self, receipt))
 	}
 	return append(out, reply[len(reply)-in.Len():]...)
 }

@@ -18,6 +18,9 @@ import (
 // Bytes that an honest host would have checked and held back are [wire.Wrong].
 // A piece that it lacks, or a read that brings none, is [wire.Withheld]. A host
 // that is merely slow is judged on the pieces that it had time for.
+//
+// So that it need not be caught in the act, a host is also [wire.Wrong] if the
+// trial's evidence shows that it signed for a share that its block does not give.
 func (g *Gatherer) Try(ctx context.Context, trial wire.Trial) wire.Finding {
 	entry, index := trial.Place.Entry, trial.Source.Index
 	if entry.Validate() != nil || index < 0 || index >= entry.Code.N {
@@ -60,21 +63,35 @@ func (t *hearing) hear(ctx context.Context) {
 		t.ask(ctx, asReader, batch),
 	}
 
-	var head *slot.Head
-	if rows := t.ask(ctx, heads(), []stripe{{file: t.file}}); len(rows) > 0 {
-		head = headIn(rows[0])
-	}
-	if head == nil {
-		return
-	}
-	t.file.head = func() *slot.Head { return head }
-	for _, proof := range t.ask(ctx, provedBy(t.Source), batch) {
+	for _, proof := range t.askProofs(ctx, batch) {
+		t.wrong = t.wrong || t.belies(proof)
 		for i, q := range []query{asRebuilder, asReader} {
 			if at := slices.IndexFunc(unproved[i], func(w *row) bool { return w.stripe == proof.stripe }); at >= 0 {
 				t.wrong = t.wrong || t.contradicts(proof, q, claimsIn(unproved[i][at])[0])
 			}
 		}
 	}
+}
+
+// belies reports whether a proved block shows that the host signed for a wrong share.
+func (t *hearing) belies(proof *row) bool {
+	signed, ok := t.Evidence.Digest(t.Source, t.Place.Entry.Root, proof.number)
+	if !ok {
+		return false
+	}
+	share, err := t.owed(proof, shares(t.code, t.Evidence.Receipt.Target), t.Source.Index)
+	return err == nil && wire.DigestOf(share) != signed
+}
+
+// askProofs reads the file's head, and then some blocks with their proofs.
+func (t *hearing) askProofs(ctx context.Context, stripes []stripe) []*row {
+	rows := t.ask(ctx, heads(), []stripe{{file: t.file}})
+	if len(rows) == 0 {
+		return nil
+	}
+	head := headIn(rows[0])
+	t.file.head = func() *slot.Head { return head }
+	return t.ask(ctx, provedBy(t.Source), stripes)
 }
 
 // batchAround returns the batch in which a run over the whole file would read
@@ -95,14 +112,13 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.Within)
 	defer cancel()
-	var m meter
-	t.begin(&m, t.Source)
-	err := t.read(ctx, &m, t.Source, q, stripes, func(piece []byte) bool {
+	d := t.begin(t.Source)
+	err := t.read(ctx, d, q, stripes, func(piece []byte) bool {
 		if piece == nil {
 			t.withheld = true
 		} else {
 			w := newRow(stripes[0], t.code.N)
-			w.put(&t.Source, piece)
+			w.put(d, piece)
 			rows = append(rows, w)
 		}
 		stripes = stripes[1:]
@@ -114,7 +130,7 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 		t.wrong = true
 	case refused:
 		t.withheld = true
-	case err != nil && (ctx.Err() == nil || !steady(&m, t.Within)):
+	case err != nil && (ctx.Err() == nil || !steady(d, t.Within)):
 		t.silent = true
 	}
 	return rows
@@ -122,9 +138,9 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 
 // steady reports whether a read that ran out of time was slow rather than
 // stalled: it brought more than a trickle, and not all at the start.
-func steady(m *meter, within time.Duration) bool {
+func steady(d *delivery, within time.Duration) bool {
 	trickle := max(burst/2, int64(within.Seconds()*leastRate))
-	return m.got.Load() > trickle && time.Duration(m.heard.Load()) > within/4
+	return d.got.Load() > trickle && time.Duration(d.heard.Load()) > within/4
 }
 
 // answers tells a host that holds back from one that is not there.

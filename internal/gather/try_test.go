@@ -48,6 +48,7 @@ func TestTrials(t *testing.T) {
 		{"garbling", fault("garbling"), wire.Wrong},
 		{"lying to readers", only(wire.Blocks), wire.Wrong},
 		{"lying to rebuilders", only(wire.Shares), wire.Wrong},
+		{"signing for other shares", fault("forging"), wire.Wrong},
 		{"lying in proofs", only(wire.ProvedBlocks), wire.Wrong},
 		{"lying in heads", only(wire.Heads), wire.Wrong},
 	}

@@ -21,7 +21,7 @@ func (c *race) fail(q *request, err error) {
 	q.cancel()
 	c.memory.charge(host, costFailed, time.Now())
 	if errors.Is(err, errWrong) {
-		c.caught(host, row.stripe)
+		c.caught(host, row.stripe, nil)
 	} else if _, refused := errors.AsType[*wire.Error](err); refused || q.answered.Load() {
 		q.withheld = row
 	}
@@ -69,7 +69,7 @@ func (c *race) slowness(q *request, now time.Time, link outlook) float64 {
 // blame ends a request, and complains if its host held back what others served.
 func (c *race) blame(q *request) {
 	if q.withheld != nil && !c.isLiar(q.runner.Peer.ID) {
-		c.complain(q.runner.Peer.ID, q.withheld.stripe, wire.Withheld)
+		c.complain(q.runner.Peer.ID, q.withheld.stripe, wire.Withheld, nil)
 	} else if q.running() && q.lateness >= lateBy {
 		go c.run.watch(q, c.rows[q.rows[q.next]].stripe)
 		return
@@ -89,6 +89,6 @@ func (r *run) watch(q *request, at stripe) {
 	ctx, cancel := context.WithTimeout(context.Background(), probation)
 	defer cancel()
 	if r.network.answers(ctx, q.runner.Peer) {
-		r.complain(q.runner.Peer.ID, at, wire.Withheld)
+		r.complain(q.runner.Peer.ID, at, wire.Withheld, nil)
 	}
 }

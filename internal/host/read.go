@@ -20,7 +20,7 @@ func (h *Host) readShelf(_ context.Context, _ wire.Caller, req wire.ReadRequest,
 	others := h.reads.Add(1) - 1
 	defer h.reads.Add(-1)
 
-	reply := gather.Reply{Slot: sh.Slot, Load: int(others), Failed: func(offset int64, err error) {
+	reply := gather.Reply{Self: h.cfg.Self, Slot: sh.Slot, Load: int(others), Failed: func(offset int64, err error) {
 		if shelf.IsLoss(err) {
 			h.suspect(req.Shelf, offset)
 		}

@@ -62,6 +62,17 @@ func (s Signed[T]) verify(trust *Trust, want Role) error {
 	return nil
 }
 
+// Signature returns a node's bare signature of a statement. It is for those who
+// know both the signer and the statement already, and carries no authority.
+func Signature[T Statement](self *Self, statement T) []byte {
+	return ed25519.Sign(self.key, Signed[T]{Body: codec.MustMarshal(statement)}.message())
+}
+
+// IsSignature reports whether sig is what [Signature] gives for that signer.
+func IsSignature[T Statement](sig []byte, signer ID, statement T) bool {
+	return ed25519.Verify(signer[:], Signed[T]{Body: codec.MustMarshal(statement)}.message(), sig)
+}
+
 func (s Signed[T]) message() []byte {
 	var statement T
 	return slices.Concat([]byte(statement.Purpose()), []byte{0}, s.Body)

@@ -40,7 +40,7 @@ func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint)
 	// Only its own keeper knows whether the host was there throughout a trial.
 	keeper, charge := v.host(accused.Num).keeper, catalog.Charge{Group: c.Group, Offset: c.Offset, Stripe: c.Stripe}
 	if keeper == k.id() {
-		k.startTrial(trialChore, accused, charge)
+		k.startTrial(trialChore, accused, charge, c.Evidence)
 	}
 	for _, other := range v.others() {
 		if other.ID == keeper && from.Role != identity.Keeper {
@@ -58,11 +58,11 @@ func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint)
 // startTrials takes up the charges that stand against one of our hosts.
 func (k *Keeper) startTrials(h catalog.Host) {
 	for _, charge := range h.Charges {
-		k.startTrial(chargeChore, h, charge)
+		k.startTrial(chargeChore, h, charge, nil)
 	}
 }
 
-func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge) {
+func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge, evidence *wire.Evidence) {
 	subject := seatOf{c.Group, accused.Num}
 	if time.Since(k.tried.get(accusation{accused.Num, c})) < k.deadline.Grace()/2 {
 		return
@@ -72,7 +72,7 @@ func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge)
 			return nil
 		}
 		defer k.trying.Delete(subject)
-		return k.try(ctx, accused, c)
+		return k.try(ctx, accused, c, evidence)
 	})
 }
 
@@ -98,11 +98,12 @@ var errMistrial = errors.New("the trial could not be judged")
 
 // try sees a charge through. One that takes long, or cannot be judged now, is
 // written down, so that it outlives this keeper and the host's absence.
-func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge) error {
+func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge, evidence *wire.Evidence) error {
 	trial, held, ok := k.trialOf(accused, c)
 	if !ok {
 		return k.dismiss(ctx, accused.Num, c)
 	}
+	trial.Evidence = evidence // for the triers to check: that takes a block of the file
 	late := time.AfterFunc(k.deadline.Grace()/6, func() { k.charge(ctx, accused, c) })
 	outcome := k.hear(ctx, accused, trial)
 	late.Stop()

@@ -49,14 +49,15 @@ func (b buffer) WriteAt(p []byte, at int64) (int, error) { return copy(b[at:], p
 func newRig(t *testing.T, sizes ...int64) *rig {
 	network := wiretest.NewNetwork()
 	r := &rig{t: t, keeper: network.Keeper(), self: network.Anyone(), deadline: time.Hour, gate: make(chan struct{})}
-	r.code, r.open = must(erasure.NewCode(erasure.ReedSolomon, 3, 7)), sync.OnceFunc(func() { close(r.gate) })
+	r.code, r.open = must(erasure.NewCode(erasure.Regenerating, 3, 7)), sync.OnceFunc(func() { close(r.gate) })
 	shelves := make([]buffer, r.code.N)
 	for _, size := range sizes {
 		r.addFile(shelves, size)
 	}
 	for index := 1; index < r.code.N; index++ {
-		node := wiretest.Start(t, network.Anyone())
-		wire.ReadShelf.Handle(node.Server, r.helper(shelves[index]))
+		self := network.Anyone()
+		node := wiretest.Start(t, self)
+		wire.ReadShelf.Handle(node.Server, r.helper(self, shelves[index]))
 		r.sources = append(r.sources, wire.Source{Index: index, Peer: node.Peer})
 	}
 	r.startOn(disktest.New())
@@ -80,7 +81,7 @@ func (r *rig) addFile(shelves []buffer, size int64) {
 	r.places = append(r.places, place)
 }
 
-func (r *rig) helper(sh buffer) func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
+func (r *rig) helper(self *identity.Self, sh buffer) func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
 	return func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
 		if from.Class != wire.Repair {
 			r.t.Errorf("a rebuild read in class %d", from.Class)
@@ -91,6 +92,7 @@ func (r *rig) helper(sh buffer) func(context.Context, wire.Caller, wire.ReadRequ
 			return ctx.Err()
 		}
 		reply := gather.Reply{
+			Self:   self,
 			Slot:   func(offset int64) (*slot.Stored, error) { return slot.Open(bytes.NewReader(sh), offset) },
 			Failed: func(_ int64, err error) { r.t.Error(err) },
 		}

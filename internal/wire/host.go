@@ -219,6 +219,8 @@ type Trial struct {
 	Place  group.Place
 	Stripe int64
 	Within time.Duration // for each of its steps
+	// Evidence is the complaint's, unchecked.
+	Evidence *Evidence `cbor:",omitempty"`
 }
 
 // TrialSteps is the most calls that a trial makes, one after another.

@@ -133,6 +133,8 @@ type Complaint struct {
 	Offset  int64
 	Stripe  int64
 	Finding Finding
+	// Evidence, if a rebuilder has it, is the host's own word for the wrong share.
+	Evidence *Evidence `cbor:",omitempty"`
 }
 
 // Standing is what the keepers make of a host.

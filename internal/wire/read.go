@@ -7,7 +7,8 @@ import "github.com/ferrowood/holdfast/internal/group"
 // The reply is one byte, the number of other reads that the host is serving,
 // and then every piece asked for, in order: a big-endian uint32 length and as
 // many bytes. A length of zero says that the host lacks that piece, or found it
-// damaged: an honest host checks what it sends.
+// damaged: an honest host checks what it sends. A reply of [Shares] ends with one
+// more piece: the host's signature of their [Receipt].
 var ReadShelf = Download[ReadRequest]{Path: "/v1/read", Class: Read}
 
 // Form is what a piece of a read is.

@@ -1,0 +1,149 @@
+package gather
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// errWrong marks a reply that no honest host would send.
+var errWrong = errors.New("wrong bytes")
+
+// delivery is the account of one reply, which others may watch as it comes.
+type delivery struct {
+	source  wire.Source
+	started time.Time
+	before  int64 // the inflow's count at the start
+
+	answered atomic.Bool
+	got      atomic.Int64
+	heard    atomic.Int64                  // nanoseconds from the start to the last byte
+	evidence atomic.Pointer[wire.Evidence] // once the host has signed for its shares
+}
+
+// metered reads a reply, and counts it.
+type metered struct {
+	io.Reader
+	*delivery
+	inflow *inflow
+}
+
+func (m metered) Read(p []byte) (int, error) {
+	n, err := m.Reader.Read(p)
+	if n > 0 {
+		m.got.Add(int64(n))
+		m.heard.Store(int64(time.Since(m.started)))
+		m.inflow.count(n)
+	}
+	return n, err
+}
+
+// begin counts a request as under way, until the [run.read] that must follow returns.
+func (r *run) begin(source wire.Source) *delivery {
+	r.inflow.requests.Add(1)
+	r.memory.with(source.Peer.ID, func(h *impression) { h.asked++ })
+	return &delivery{source: source, started: time.Now(), before: r.inflow.received.Load()}
+}
+
+// read yields a source's piece for each stripe, or nil where it has none.
+func (r *run) read(ctx context.Context, d *delivery, q query, stripes []stripe, yield func([]byte) bool) error {
+	host, index := d.source.Peer, d.source.Index
+	defer r.inflow.requests.Add(-1)
+	defer r.memory.with(host.ID, func(h *impression) { h.asked-- })
+
+	body, err := r.network.read(ctx, host, r.message(q, index, stripes))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if err := r.readLoad(body, d); err != nil {
+		return err
+	}
+	reply, receipt := metered{body, d, r.inflow}, wire.Receipt{Index: index, Target: q.target}
+	for i, s := range stripes {
+		piece, err := readPiece(reply, r.pieceSize(q, s, index)+maxProof)
+		if piece != nil {
+			if q.form == wire.Shares {
+				receipt.Add(s.file.Entry.Root, s.number, piece)
+			}
+			if piece = r.check(q, s, index, piece); piece == nil {
+				r.caught(host.ID, s, nil) // Its other pieces may still be of use.
+			}
+		}
+		// The race may end with the last piece, so that counts only with what
+		// follows: the signature, and the end, which frees the connection.
+		if err == nil && i == len(stripes)-1 {
+			err = r.readClose(body, d, q, receipt)
+		}
+		if err != nil || !yield(piece) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) readLoad(body io.Reader, d *delivery) error {
+	var load [1]byte
+	if _, err := io.ReadFull(body, load[:]); err != nil {
+		return err
+	}
+	d.answered.Store(true)
+	r.inflow.answered(time.Since(d.started))
+	r.memory.with(d.source.Peer.ID, func(h *impression) { h.load = fading{float64(load[0]), time.Now()} })
+	return nil
+}
+
+func (r *run) readClose(body io.Reader, d *delivery, q query, receipt wire.Receipt) error {
+	if q.form == wire.Shares {
+		sig, err := readPiece(body, wire.SignatureSize)
+		if err != nil {
+			return err
+		}
+		if !identity.IsSignature(sig, d.source.Peer.ID, receipt) {
+			return fmt.Errorf("%w: the signature is not for the shares that were sent", errWrong)
+		}
+		d.evidence.Store(&wire.Evidence{Receipt: receipt, Sig: sig})
+	}
+	if err := readEnd(body); err != nil {
+		return err
+	}
+	r.inflow.finished(r.inflow.received.Load()-d.before, time.Since(d.started))
+	return nil
+}
+
+// readPiece reads the next piece of a reply, or nil if the host lacks it.
+func readPiece(r io.Reader, limit int64) ([]byte, error) {
+	var length [4]byte
+	if _, err := io.ReadFull(r, length[:]); err != nil {
+		return nil, err
+	}
+	n := int64(binary.BigEndian.Uint32(length[:]))
+	if n == 0 {
+		return nil, nil
+	} else if n > limit {
+		return nil, fmt.Errorf("%w: a piece of %d bytes, where %d is the most", errWrong, n, limit)
+	}
+	piece := make([]byte, n)
+	if _, err := io.ReadFull(r, piece); err != nil {
+		return nil, err
+	}
+	return piece, nil
+}
+
+func readEnd(r io.Reader) error {
+	switch _, err := io.ReadFull(r, make([]byte, 1)); err {
+	case io.EOF:
+		return nil
+	case nil:
+		return fmt.Errorf("%w: more than was asked for", errWrong)
+	default:
+		return err
+	}
+}
