@@ -348,10 +348,17 @@ type link struct {
 
 func (l *link) carry(ctx context.Context, n int) error {
 	l.mu.Lock()
-	wait := max(time.Until(l.free), 0) + time.Duration(float64(n)/l.rate*float64(time.Second))
+	turn := time.Duration(float64(n) / l.rate * float64(time.Second))
+	wait := max(time.Until(l.free), 0) + turn
 	l.free = time.Now().Add(wait)
 	l.mu.Unlock()
-	return sleep(ctx, wait)
+	err := sleep(ctx, wait)
+	if err != nil {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.free = l.free.Add(-turn)
+	}
+	return err
 }
 
 func sleep(ctx context.Context, d time.Duration) error {

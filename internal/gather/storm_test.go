@@ -1,0 +1,167 @@
+package gather
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var (
+	stormHosts = flag.Int("storm.hosts", 40, "hosts in the simulated storm, of which one in 20 is slow")
+	stormLink  = flag.Float64("storm.mbit", 1.5, "their links")
+	stormFiles = flag.Int("storm.files", 3, "files of 1 MiB on each shelf")
+	stormEach  = flag.Int("storm.shelves", 9, "shelves to rebuild, for each host")
+)
+
+// peer is a host in a storm: a helper of others, and a rebuilder itself. All
+// groups hold the same files, so it can serve any shelf from the swarm's.
+type peer struct {
+	storm    *storm
+	self     *identity.Self
+	up, down link
+	reads    atomic.Int32
+	sent     atomic.Int64
+}
+
+type storm struct {
+	*swarm
+	peers map[identity.ID]*peer
+}
+
+// overhead is what a request's HTTP heads and their packets cost.
+const overhead = 400
+
+func (p *peer) answers(context.Context, wire.Peer) bool { return true }
+
+func (p *peer) read(ctx context.Context, to wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
+	if err := sleep(ctx, p.storm.delay); err != nil {
+		return nil, err
+	}
+	helper := p.storm.peers[to.ID]
+	helper.sent.Add(overhead)
+	var out flushed
+	reply := Reply{Self: helper.self, Slot: p.storm.hosts[req.Shelf.Index].shelf.Slot, Load: int(helper.reads.Load())}
+	if err := reply.Send(&out, req); err != nil {
+		return nil, err
+	}
+	helper.reads.Add(1)
+	done := sync.OnceFunc(func() { helper.reads.Add(-1) })
+	chunks := slices.Collect(slices.Chunk(out.Bytes()[out.at:], burst))
+	if out.at > 0 {
+		chunks = slices.Insert(chunks, 0, out.Bytes()[:out.at])
+	}
+	sent := make(chan []byte, len(chunks)) // the sockets' buffers
+	go func() {
+		defer close(sent)
+		defer done()
+		for _, chunk := range chunks {
+			if helper.up.carry(ctx, len(chunk)) != nil {
+				return
+			}
+			helper.sent.Add(int64(len(chunk)))
+			sent <- chunk
+		}
+	}()
+	return io.NopCloser(&arrival{ctx: ctx, sent: sent, over: &p.down}), nil
+}
+
+type arrival struct {
+	ctx  context.Context
+	sent chan []byte
+	over *link
+	bytes.Reader
+}
+
+func (a *arrival) Read(p []byte) (int, error) {
+	if a.Len() == 0 {
+		chunk := <-a.sent
+		if a.ctx.Err() != nil || chunk != nil && a.over.carry(a.ctx, len(chunk)) != nil {
+			return 0, a.ctx.Err()
+		}
+		a.Reset(chunk)
+	}
+	return a.Reader.Read(p)
+}
+
+// Every host rebuilds three shelves at a time while it helps the others. The
+// flags scale it up, for the figures in journal/choosing-sources.md.
+func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		code, err := erasure.NewCode(erasure.Regenerating, 8, 24)
+		must(t, err)
+		s := &storm{swarm: newSwarm(t, code), peers: map[identity.ID]*peer{}}
+		s.delay = 30 * time.Millisecond
+		for range *stormFiles {
+			s.store(mib, nil)
+		}
+		var ids []identity.ID
+		var links float64
+		for i := range *stormHosts {
+			rate := *stormLink * mbit
+			if i%20 == 0 {
+				rate /= 5
+			}
+			p := &peer{storm: s, self: identity.NewAnyone(identity.ID{}), up: link{rate: rate}, down: link{rate: rate}}
+			s.peers[p.self.ID()], ids, links = p, append(ids, p.self.ID()), links+rate
+		}
+
+		shelves := *stormHosts * *stormEach
+		var taken, made atomic.Int64
+		var work sync.WaitGroup
+		var most time.Duration // until nine shelves in ten are made, while links can still be full
+		started := time.Now()
+		for id, p := range s.peers {
+			g := over(p, Options{})
+			for range 3 {
+				work.Go(func() {
+					for taken.Add(1) <= int64(shelves) {
+						gaps, err := g.Remake(t.Context(), s.jobAmong(ids, id))
+						if err != nil || gaps.Holes != nil {
+							t.Errorf("%+v, %v", gaps, err)
+						}
+						if made.Add(1) == int64(shelves*9/10) {
+							most = time.Since(started)
+						}
+					}
+				})
+			}
+		}
+		work.Wait()
+		took := time.Since(started)
+		s.settle()
+
+		lost, sent := float64(shelves**stormFiles*mib/code.K), 0.0
+		for _, p := range s.peers {
+			sent += float64(p.sent.Load())
+		}
+		floor := lost * s.floor() / links
+		t.Logf("%.3f bytes a byte; nine in ten after %.2f times their floor, all after %.2f", sent/lost, most.Seconds()/floor/0.9, took.Seconds()/floor)
+		if sent/lost > 1.1*s.floor() {
+			t.Errorf("%.3f bytes a byte: more than a tenth was wasted", sent/lost)
+		}
+	})
+}
+
+// jobAmong returns the rebuild of a shelf whose helpers are drawn at random.
+func (s *storm) jobAmong(ids []identity.ID, builder identity.ID) Job {
+	var sources []wire.Source
+	for _, i := range rand.Perm(len(ids)) {
+		if ids[i] != builder && len(sources) < s.code.N-1 {
+			sources = append(sources, wire.Source{Index: 1 + len(sources), Peer: wire.Peer{ID: ids[i]}})
+		}
+	}
+	return Job{Shelf: new(memShelf), Places: s.places, Sources: func() []wire.Source { return sources }, Progress: func(int) {}}
+}
