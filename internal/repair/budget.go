@@ -26,6 +26,6 @@ func Early(d settings.Deadline, floor time.Duration) bool { return floor > d.Gra
 // Patience returns how long a rebuild that keeps reporting progress may run, on
 // a host whose link takes rate bytes a second. Past that it is a trickle.
 func Patience(d settings.Deadline, code erasure.Code, bytes, rate int64) time.Duration {
-	const sharing = 8 // with its other rebuilds, with readers, and with its helpers' other work
-	return max(time.Duration(d)/3, Floor(code, bytes, rate/sharing))
+	const sharing = 12 // with its other rebuilds, with readers, and with its helpers' other work
+	return max(time.Duration(d)/2, Floor(code, bytes, rate/sharing))
 }
