@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/shelf"
@@ -17,6 +18,7 @@ import (
 // job is the rebuild of one shelf.
 type job struct {
 	shelf  group.ShelfID
+	code   erasure.Code
 	span   int64 // bytes of all its slots
 	memory int64 // the most that its batches take
 	cancel context.CancelFunc
@@ -33,8 +35,8 @@ type job struct {
 
 func startJob(cfg Config, o *order) *job {
 	ctx, cancel := context.WithCancel(context.Background())
-	j := &job{shelf: o.shelf, span: spanOf(o.places), cancel: cancel, done: make(chan struct{}), order: o, attended: time.Now()}
-	j.memory = min(j.span*int64(o.code.K), gather.MaxMemory)
+	j := &job{shelf: o.shelf, code: o.code, span: spanOf(o.places), cancel: cancel, done: make(chan struct{}), order: o, attended: time.Now()}
+	j.memory = min(j.traffic(j.span), gather.MaxMemory)
 	go func() {
 		defer close(j.done)
 		defer cancel()
@@ -182,4 +184,16 @@ func (j *job) owed() int64 {
 		return 0
 	}
 	return max(j.span-j.bytes.Load(), 0)
+}
+
+// traffic returns the bytes of shares that it takes to make so many of slots.
+func (j *job) traffic(bytes int64) int64 { return bytes * int64(j.code.D) / int64(j.code.Symbols()) }
+
+// backlog returns how long the rest of the job would take on a link of its own,
+// or zero if the link is unknown.
+func (j *job) backlog(down int64) time.Duration {
+	if down == 0 {
+		return 0
+	}
+	return time.Duration(float64(j.traffic(j.owed())) / float64(down) * float64(time.Second))
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/settings"
 )
 
 const (
@@ -25,17 +26,22 @@ const (
 type load struct {
 	running, uncollected int
 	memory               int64
+	down                 int64         // the link, in bytes a second; zero if unknown
+	backlog              time.Duration // that the link needs for what they have yet to read
 }
 
 // pace decides how many rebuilds may run at once. It does no I/O.
 type pace struct {
-	extra    int // beyond usualAtOnce
+	extra     int   // beyond usualAtOnce
+	lastBytes int64 // that the latest rebuild had to read
+
 	at       time.Time
 	received int64
 	full     bool // it had all the rebuilds that it would take, at that time
 }
 
-func (p *pace) spare(l load) int {
+// room returns how many more rebuilds the host can take at all.
+func (p *pace) room(l load) int {
 	if l.uncollected >= maxUncollected {
 		return 0
 	}
@@ -43,10 +49,26 @@ func (p *pace) spare(l load) int {
 	return max(min(usualAtOnce+p.extra-l.running, byMemory), 0)
 }
 
-// observe takes the bytes received so far, on a link of down bytes a second. One
-// more rebuild is allowed only if those that were allowed left the link idle.
-func (p *pace) observe(now time.Time, l load, received, down int64) {
-	idle := float64(received-p.received) < idleShare*float64(down)*now.Sub(p.at).Seconds()
+// spare returns how many of those it asks for: no more than it could start on
+// within a move's time, as a slow host that queued shelves up would be the last
+// to heal them. It guesses that they will be like the last.
+func (p *pace) spare(l load, deadline settings.Deadline) int {
+	left := deadline.Move() - l.backlog
+	switch {
+	case l.down == 0:
+		return p.room(l)
+	case left < 0:
+		return 0
+	case p.lastBytes == 0:
+		return min(p.room(l), 1)
+	}
+	return min(p.room(l), 1+int(left.Seconds()*float64(l.down)/float64(p.lastBytes)))
+}
+
+// observe takes the bytes received so far. One more
+// rebuild is allowed only if those that were allowed left the link idle.
+func (p *pace) observe(now time.Time, l load, received int64) {
+	idle := float64(received-p.received) < idleShare*float64(l.down)*now.Sub(p.at).Seconds()
 	full := l.running >= usualAtOnce+p.extra
 	switch {
 	case idle && full && p.full:

@@ -97,7 +97,7 @@ func (r *Rebuilder) Start(signed wire.RebuildOrder) error {
 	j := startJob(r.cfg, o)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.jobs[o.shelf] = j
+	r.jobs[o.shelf], r.pace.lastBytes = j, j.traffic(j.span)
 	return nil
 }
 
@@ -106,7 +106,7 @@ func (r *Rebuilder) admit(o *order, finished bool) error {
 	if r.stopped {
 		return wire.Errorf(wire.Unavailable, "the host is stopping")
 	}
-	if r.Spare() == 0 && !finished {
+	if r.room() == 0 && !finished {
 		return &wire.Error{Code: wire.Busy, Message: "the host has all the rebuilds that it can take", RetryAfter: r.cfg.Deadline().Beat()}
 	}
 	need := o.lacking(r.cfg.Store)
@@ -168,9 +168,18 @@ func (r *Rebuilder) Building() []group.ShelfID {
 
 // Spare returns how many more rebuilds the host would take now.
 func (r *Rebuilder) Spare() int {
+	deadline, down := r.cfg.Deadline(), r.cfg.Down()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.pace.spare(r.load())
+	return r.pace.spare(r.load(down), deadline)
+}
+
+// room may be more than Spare: a keeper that acts on what we said a moment ago
+// must not be refused because the shelves turn out to be large.
+func (r *Rebuilder) room() int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pace.room(r.load(0))
 }
 
 // Owed returns the bytes of disk that the rebuilds under way have yet to fill.
@@ -185,17 +194,19 @@ func (r *Rebuilder) measure(now time.Time) {
 	received, down := r.cfg.Gatherer.Received(), r.cfg.Down()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.pace.observe(now, r.load(), received, down)
+	r.pace.observe(now, r.load(down), received)
 }
 
 // load sums up the jobs. The caller holds r.mu.
-func (r *Rebuilder) load() (l load) {
+func (r *Rebuilder) load(down int64) load {
+	l := load{down: down}
 	for _, j := range r.jobs {
 		if j.ended() {
 			l.uncollected++
 		} else {
 			l.running++
 			l.memory += j.memory
+			l.backlog += j.backlog(down)
 		}
 	}
 	return l

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/disk/disktest"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -151,11 +152,11 @@ func TestPace(t *testing.T) {
 	// run keeps the host as full as it allows, while it receives at some rate.
 	run := func(rate, memoryEach int64) (l load) {
 		for range 20 {
-			for l = (load{}); p.spare(l) > 0; l.running++ {
+			for l = (load{down: down}); p.room(l) > 0; l.running++ {
 				l.memory += memoryEach
 			}
 			now, received = now.Add(time.Second), received+rate
-			p.observe(now, l, received, down)
+			p.observe(now, l, received)
 		}
 		return l
 	}
@@ -173,7 +174,25 @@ func TestPace(t *testing.T) {
 			t.Errorf("%s: %d at once, want %d", c.name, got, c.want)
 		}
 	}
-	if got := p.spare(load{uncollected: maxUncollected}); got != 0 {
-		t.Errorf("%d to spare though no keeper collects", got)
+}
+
+func TestASlowHostAsksForLess(t *testing.T) {
+	const shelf, usual = 480 << 20, 100e6 / 8 // 40 s of the link, and a move has 90
+	for _, c := range []struct {
+		name string
+		last int64
+		load load
+		want int
+	}{
+		{"unknown link", 0, load{}, usualAtOnce},
+		{"first rebuild", 0, load{down: usual}, 1},
+		{"usual link", shelf, load{down: usual}, usualAtOnce},
+		{"a fifth of it", shelf, load{down: usual / 5}, 1},
+		{"that, and at work", shelf, load{down: usual / 5, running: 1, backlog: 2 * time.Minute}, 0},
+		{"no keeper collects", 0, load{uncollected: maxUncollected}, 0},
+	} {
+		if got := (&pace{lastBytes: c.last}).spare(c.load, settings.DefaultDeadline); got != c.want {
+			t.Errorf("%s: %d to spare, want %d", c.name, got, c.want)
+		}
 	}
 }
