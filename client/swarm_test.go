@@ -248,7 +248,7 @@ func (s *swarm) readShelf(host *wiretest.Node, lacks func(stripe int64) bool) fu
 		if err != nil {
 			return wire.Errorf(wire.NotFound, "no such shelf")
 		}
-		reply := []byte{0}
+		reply := make([]byte, len(wire.Load{}))
 		for _, span := range req.Spans {
 			for i := span.From; i < span.To; i++ {
 				var piece []byte

@@ -90,13 +90,13 @@ func (r *run) read(ctx context.Context, d *delivery, q query, stripes []stripe, 
 }
 
 func (r *run) readLoad(body io.Reader, d *delivery) error {
-	var load [1]byte
+	var load wire.Load
 	if _, err := io.ReadFull(body, load[:]); err != nil {
 		return err
 	}
 	d.answered.Store(true)
 	r.inflow.answered(time.Since(d.started))
-	r.memory.with(d.source.Peer.ID, func(h *impression) { h.load = fading{float64(load[0]), time.Now()} })
+	r.memory.told(d.source.Peer.ID, load, time.Now())
 	return nil
 }
 

@@ -239,6 +239,7 @@ func TestComplainsOfHostsThatHoldBackButNotOfTheAbsent(t *testing.T) {
 		for i, fault := range []string{"trickling", "hanging", "withholding", "emptied", "dead", "silent"} {
 			faults[fault](s.hosts[i])
 		}
+		s.hosts[6].up.rate = 2 * kib // slow, which is no offence
 		s.fetch(0)
 		if got := s.accused(wire.Withheld); !slices.Equal(got, []int{0, 1, 2, 3}) {
 			t.Errorf("complained of %v, want hosts 0 to 3", got)

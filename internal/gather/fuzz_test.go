@@ -45,7 +45,7 @@ func FuzzRequest(f *testing.F) {
 			}
 			return
 		}
-		in := bytes.NewReader(reply[1:])
+		in := bytes.NewReader(reply[len(wire.Load{}):])
 		for _, span := range req.Spans {
 			for range span.To - span.From {
 				_, err := readPiece(in, mib)
@@ -66,6 +66,8 @@ type canned []byte
 func (c canned) read(context.Context, wire.Peer, wire.ReadRequest) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(c)), nil
 }
+
+func (canned) load(context.Context, wire.Peer) (wire.Load, error) { return wire.Load{}, nil }
 
 func (canned) answers(context.Context, wire.Peer) bool { return true }
 

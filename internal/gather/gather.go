@@ -65,6 +65,7 @@ func (g *Gatherer) Received() int64 { return g.inflow.received.Load() }
 // network is all that a gatherer asks of hosts.
 type network interface {
 	read(context.Context, wire.Peer, wire.ReadRequest) (io.ReadCloser, error)
+	load(context.Context, wire.Peer) (wire.Load, error)
 	answers(context.Context, wire.Peer) bool
 }
 
@@ -72,6 +73,10 @@ type wired struct{ client *wire.Client }
 
 func (w wired) read(ctx context.Context, host wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
 	return wire.ReadShelf.Do(ctx, w.client, host, req)
+}
+
+func (w wired) load(ctx context.Context, host wire.Peer) (wire.Load, error) {
+	return wire.AskLoad.Do(ctx, w.client, host, wire.None{})
 }
 
 func (w wired) answers(ctx context.Context, host wire.Peer) bool {

@@ -3,6 +3,7 @@ package gather
 import (
 	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,6 +42,7 @@ func (f fading) read(now time.Time, halfLife time.Duration) float64 {
 type impression struct {
 	cost       fading
 	load       fading                    // reads that it said it was serving
+	logUp      float64                   // its link, as it said; zero if unknown
 	asked      int                       // our own requests to it, not yet ended
 	complained [wire.Wrong + 1]time.Time // by finding
 }
@@ -71,16 +73,36 @@ func (m *memory) makeRoom() {
 	}
 }
 
-// cost returns what a host's record costs it, and what its queue does.
-func (m *memory) cost(id identity.ID, now time.Time) (record, queue float64) {
+// costs returns the cost of each source: for its record, its queue and its link.
+func (m *memory) costs(sources []wire.Source, now time.Time) []float64 {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	h := m.hosts[id]
-	if h == nil {
-		return 0, 0
+	var links []float64
+	for _, s := range sources {
+		if h := m.hosts[s.Peer.ID]; h != nil && h.logUp > 0 {
+			links = append(links, h.logUp)
+		}
 	}
-	load := max(h.load.read(now, loadHalfLife), float64(h.asked))
-	return h.cost.read(now, costHalfLife), math.Log2(1 + load/loadPerDouble)
+	slices.Sort(links)
+	costs := make([]float64, len(sources))
+	for i, s := range sources {
+		h := m.hosts[s.Peer.ID]
+		if h == nil {
+			continue
+		}
+		load := max(h.load.read(now, loadHalfLife), float64(h.asked))
+		costs[i] = h.cost.read(now, costHalfLife) + math.Log2(1+load/loadPerDouble)
+		if h.logUp > 0 {
+			// Only a link below the median counts, so a boast gains nothing.
+			costs[i] += min(max(links[len(links)/2]-h.logUp, 0), costSlowest)
+		}
+	}
+	return costs
+}
+
+// told records what a host said of itself.
+func (m *memory) told(id identity.ID, load wire.Load, now time.Time) {
+	m.with(id, func(h *impression) { h.load, h.logUp = fading{float64(load.Reads()), now}, load.LogUp() })
 }
 
 // timed records that a host took so many times as long as it should have.

@@ -85,9 +85,12 @@ func (l outlook) idle(wave int) bool { return l.quiet > l.long(wave) }
 
 func (l outlook) long(wave int) time.Duration { return hush*time.Duration(1+wave) + 3*l.latency }
 
+// trickle reports whether some bytes are too few for the time that they took.
+func trickle(bytes int64, took time.Duration) bool { return float64(bytes) < leastRate*took.Seconds() }
+
 // exhausts reports whether a request is not worth waiting for even as a last resort.
 func (p progress) exhausts(patience time.Duration, link outlook) bool {
 	// On a crowded link of our own, each request waits for a burst of every other.
 	patience += 4*link.latency + time.Duration(2*burst/link.rate*float64(time.Second))
-	return p.quiet > patience || p.age > patience+time.Duration(p.got)*time.Second/leastRate
+	return p.quiet > patience || trickle(p.got, p.age-patience)
 }

@@ -51,8 +51,10 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	for _, s := range stripes {
 		c.rows = append(c.rows, newRow(s, r.code.N))
 	}
-	for _, source := range r.usable(q) {
-		c.runners = append(c.runners, &runner{Source: source, cost: c.costOf(source), asked: make([]*request, len(stripes))})
+	sources := r.usable(q)
+	costs := r.memory.costs(sources, time.Now())
+	for i, source := range sources {
+		c.runners = append(c.runners, &runner{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(stripes))})
 	}
 	defer c.finish(ctx)
 
@@ -80,9 +82,8 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	return c.rows
 }
 
-func (c *race) costOf(s wire.Source) float64 {
-	record, queue := c.memory.cost(s.Peer.ID, time.Now())
-	cost := record + queue + costChance*rand.Float64()
+func (c *race) costOf(s wire.Source, remembered float64) float64 {
+	cost := remembered + costChance*rand.Float64()
 	if s.Silent {
 		cost += costFailed
 	} else if s.Doubtful {

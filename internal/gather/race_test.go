@@ -13,7 +13,7 @@ func TestOurOwnPauseCountsAgainstNoHost(t *testing.T) {
 		now := time.Now()
 		c := &race{run: r, query: blocks(s.code), over: make(chan struct{}), reviewed: now}
 		c.rows = []*row{newRow(stripe{file: newFile(s.places[0])}, s.code.N)}
-		host := &runner{Source: &s.hosts[0].Source, asked: make([]*request, 1)}
+		host := &runner{Source: s.hosts[0].Source, asked: make([]*request, 1)}
 		c.ask(t.Context(), host, []int{0})
 		defer c.finish(t.Context())
 

@@ -53,8 +53,12 @@ func (g *Gatherer) Remake(ctx context.Context, job Job) (Gaps, error) {
 		return Gaps{}, err
 	}
 	r.progress, r.patience = job.Progress, min(cmp.Or(job.Patience, patience), patience)
-	ctx, cancel := context.WithCancel(wire.WithClass(ctx, wire.Repair))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	if r.worthSurveying(job.Places) {
+		r.survey(ctx)
+	}
+	ctx = wire.WithClass(ctx, wire.Repair)
 	m := &remake{run: r, Job: job}
 	for files := m.files(ctx); len(files) > 0; {
 		if files, err = m.pass(ctx, files); err != nil {

@@ -3,7 +3,6 @@ package gather
 import (
 	"encoding/binary"
 	"io"
-	"math"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -19,8 +18,7 @@ type Reply struct {
 	Slot func(offset int64) (*slot.Stored, error)
 	// Failed is told of each slot that could not be served in full, and why.
 	Failed func(offset int64, err error)
-	// Load is the number of other reads that the host is serving.
-	Load int
+	Load   wire.Load
 
 	w            io.Writer
 	block, share []byte
@@ -38,7 +36,7 @@ func (r *Reply) Send(w io.Writer, req wire.ReadRequest) error {
 		return err
 	}
 	r.w, r.receipt = w, wire.Receipt{Index: req.Shelf.Index, Target: req.Target}
-	if _, err := w.Write([]byte{byte(min(r.Load, math.MaxUint8))}); err != nil {
+	if _, err := w.Write(r.Load[:]); err != nil {
 		return err
 	}
 	if f, ok := w.(interface{ Flush() error }); ok && pieces > 1 {

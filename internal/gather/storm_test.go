@@ -45,6 +45,14 @@ const overhead = 400
 
 func (p *peer) answers(context.Context, wire.Peer) bool { return true }
 
+func (p *peer) ownLoad() wire.Load { return wire.NewLoad(int(p.reads.Load()), int64(p.up.rate)) }
+
+func (p *peer) load(ctx context.Context, to wire.Peer) (wire.Load, error) {
+	helper := p.storm.peers[to.ID]
+	helper.sent.Add(overhead)
+	return helper.ownLoad(), sleep(ctx, p.storm.delay)
+}
+
 func (p *peer) read(ctx context.Context, to wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
 	if err := sleep(ctx, p.storm.delay); err != nil {
 		return nil, err
@@ -52,7 +60,7 @@ func (p *peer) read(ctx context.Context, to wire.Peer, req wire.ReadRequest) (io
 	helper := p.storm.peers[to.ID]
 	helper.sent.Add(overhead)
 	var out flushed
-	reply := Reply{Self: helper.self, Slot: p.storm.hosts[req.Shelf.Index].shelf.Slot, Load: int(helper.reads.Load())}
+	reply := Reply{Self: helper.self, Slot: p.storm.hosts[req.Shelf.Index].shelf.Slot, Load: helper.ownLoad()}
 	if err := reply.Send(&out, req); err != nil {
 		return nil, err
 	}
@@ -95,7 +103,7 @@ func (a *arrival) Read(p []byte) (int, error) {
 	return a.Reader.Read(p)
 }
 
-// Every host rebuilds three shelves at a time while it helps the others. The
+// Every host rebuilds three shelves at a time, or one if it is slow, while it helps the others. The
 // flags scale it up, for the figures in journal/choosing-sources.md.
 func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 	t.Parallel()
@@ -125,7 +133,7 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 		started := time.Now()
 		for id, p := range s.peers {
 			g := over(p, Options{})
-			for range 3 {
+			for range max(int(3*p.down.rate/(*stormLink*mbit)), 1) {
 				work.Go(func() {
 					for taken.Add(1) <= int64(shelves) {
 						gaps, err := g.Remake(t.Context(), s.jobAmong(ids, id))

@@ -51,8 +51,9 @@ type host struct {
 	shelf  *memShelf
 	up     link
 	load   int
-	dead   bool // refuses connections
-	silent bool // drops packets
+	saidUp int64 // its link, by its own word
+	dead   bool  // refuses connections
+	silent bool  // drops packets
 	// lie may change a piece, or return nil to withhold it.
 	lie func(req wire.ReadRequest, offset, stripe int64, piece []byte) []byte
 	// unsigned has a liar keep the signature of the true shares.
@@ -228,6 +229,13 @@ func (s *swarm) answers(ctx context.Context, peer wire.Peer) bool {
 	return s.reach(ctx, s.hosts[s.number(peer.ID)]) == nil
 }
 
+func (s *swarm) load(ctx context.Context, peer wire.Peer) (wire.Load, error) {
+	h := s.hosts[s.number(peer.ID)]
+	return h.ownLoad(), s.reach(ctx, h)
+}
+
+func (h *host) ownLoad() wire.Load { return wire.NewLoad(h.load, h.saidUp) }
+
 func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
 	h := s.hosts[s.number(peer.ID)]
 	s.mu.Lock()
@@ -240,7 +248,7 @@ func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) 
 		return nil, wire.Errorf(wire.NotFound, "no such shelf")
 	}
 	var out flushed
-	reply := Reply{Self: h.self, Slot: h.shelf.Slot, Load: h.load, Failed: func(int64, error) {
+	reply := Reply{Self: h.self, Slot: h.shelf.Slot, Load: h.ownLoad(), Failed: func(int64, error) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		h.failed++
@@ -263,7 +271,7 @@ func (h *host) tamper(req wire.ReadRequest, reply []byte) []byte {
 	if h.lie == nil {
 		return reply
 	}
-	out, in := []byte{reply[0]}, bytes.NewReader(reply[1:])
+	out, in := slices.Clone(reply[:len(wire.Load{})]), bytes.NewReader(reply[len(wire.Load{}):])
 	receipt := wire.Receipt{Index: h.Index, Target: req.Target}
 	for _, span := range req.Spans {
 		for n := span.From; n < span.To; n++ {

@@ -139,8 +139,7 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 // steady reports whether a read that ran out of time was slow rather than
 // stalled: it brought more than a trickle, and not all at the start.
 func steady(d *delivery, within time.Duration) bool {
-	trickle := max(burst/2, int64(within.Seconds()*leastRate))
-	return d.got.Load() > trickle && time.Duration(d.heard.Load()) > within/4
+	return !trickle(d.got.Load(), within) && time.Duration(d.heard.Load()) > within/4
 }
 
 // answers tells a host that holds back from one that is not there.

@@ -33,6 +33,7 @@ func TestTrials(t *testing.T) {
 	}{
 		{"honest", func(*swarm, *host) {}, wire.Served},
 		{"slow", func(_ *swarm, h *host) { h.up.rate = 4 * kib }, wire.Served},
+		{"slow and swamped", func(_ *swarm, h *host) { h.up.rate = 700 }, wire.Served},
 		{"far away", func(s *swarm, _ *host) { s.delay = within * 9 / 10 }, wire.Served},
 		{"rotten elsewhere", func(s *swarm, h *host) { s.rot(h.shelf, 0, 0) }, wire.Served},
 		{"rotten", func(s *swarm, h *host) { s.rot(h.shelf, file, stripe) }, wire.Withheld},

@@ -77,10 +77,12 @@ func (c *race) blame(q *request) {
 	q.cancel()
 }
 
-// watch gives an overtaken request its probation. A host that is not there at
-// all draws no complaint: its keeper sees that better than we can.
+// watch gives an overtaken request its probation. A host that is only slow draws
+// no complaint, as a trial would load it further. Nor does one that is not there
+// at all: its keeper sees that better than we can.
 func (r *run) watch(q *request, at stripe) {
 	defer q.cancel()
+	before := q.got.Load()
 	select {
 	case <-q.gone:
 		return
@@ -88,7 +90,7 @@ func (r *run) watch(q *request, at stripe) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), probation)
 	defer cancel()
-	if r.network.answers(ctx, q.runner.Peer) {
+	if trickle(q.got.Load()-before, probation) && r.network.answers(ctx, q.runner.Peer) {
 		r.complain(q.runner.Peer.ID, at, wire.Withheld, nil)
 	}
 }

@@ -109,6 +109,7 @@ func (h *Host) route() {
 	wire.Inventory.Handle(h.server, h.inventory)
 	wire.Describe.Handle(h.server, h.describe)
 	wire.ReadShelf.Handle(h.server, h.readShelf)
+	wire.AskLoad.Handle(h.server, h.askLoad)
 	wire.Rebuild.Handle(h.server, h.startRebuild)
 	wire.AwaitRebuild.Handle(h.server, h.awaitRebuild)
 	wire.EndRebuild.Handle(h.server, h.endRebuild)

@@ -17,13 +17,23 @@ func (h *Host) readShelf(_ context.Context, _ wire.Caller, req wire.ReadRequest,
 		return refusal(err)
 	}
 	defer sh.Close()
-	others := h.reads.Add(1) - 1
+	load := h.load()
+	h.reads.Add(1)
 	defer h.reads.Add(-1)
 
-	reply := gather.Reply{Self: h.cfg.Self, Slot: sh.Slot, Load: int(others), Failed: func(offset int64, err error) {
+	reply := gather.Reply{Self: h.cfg.Self, Slot: sh.Slot, Load: load, Failed: func(offset int64, err error) {
 		if shelf.IsLoss(err) {
 			h.suspect(req.Shelf, offset)
 		}
 	}}
 	return reply.Send(w, req)
+}
+
+func (h *Host) askLoad(context.Context, wire.Caller, wire.None) (wire.Load, error) {
+	return h.load(), nil
+}
+
+func (h *Host) load() wire.Load {
+	up, _ := h.link.Rates()
+	return wire.NewLoad(int(h.reads.Load()), up)
 }

@@ -43,7 +43,7 @@ func TestAShelfMovesPastALiarWhoIsReported(t *testing.T) {
 	})
 	liar := wiretest.Start(t, old.network.Anyone())
 	wire.ReadShelf.Handle(liar.Server, func(_ context.Context, _ wire.Caller, _ wire.ReadRequest, w io.Writer) error {
-		return errOf(w.Write([]byte{0, 0xff, 0xff, 0xff, 0xff}))
+		return errOf(w.Write([]byte{0, 0, 0xff, 0xff, 0xff, 0xff}))
 	})
 	wait := wire.RebuildWait{Shelf: s.ID, Wait: time.Minute}
 

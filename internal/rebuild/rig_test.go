@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,15 +26,16 @@ import (
 // rig is a rebuilder on a disk in memory, and helpers on loopback. The helpers
 // hold the same files for whatever group they are asked about.
 type rig struct {
-	t            *testing.T
+	t            testing.TB
 	keeper, self *identity.Self
 	code         erasure.Code
 	places       group.List
 	sources      []wire.Source
 	deadline     time.Duration
 
-	gate chan struct{} // helpers answer only once it is closed
-	open func()
+	traffic atomic.Int64  // bytes through the helpers' sockets, both ways
+	gate    chan struct{} // helpers answer only once it is closed
+	open    func()
 
 	disk  *disktest.FS
 	store *shelf.Store
@@ -46,17 +48,22 @@ type buffer []byte
 
 func (b buffer) WriteAt(p []byte, at int64) (int, error) { return copy(b[at:], p), nil }
 
-func newRig(t *testing.T, sizes ...int64) *rig {
+func newRig(t testing.TB, sizes ...int64) *rig {
+	return newRigFor(t, must(erasure.NewCode(erasure.Regenerating, 3, 7)), sizes...)
+}
+
+func newRigFor(t testing.TB, code erasure.Code, sizes ...int64) *rig {
 	network := wiretest.NewNetwork()
 	r := &rig{t: t, keeper: network.Keeper(), self: network.Anyone(), deadline: time.Hour, gate: make(chan struct{})}
-	r.code, r.open = must(erasure.NewCode(erasure.Regenerating, 3, 7)), sync.OnceFunc(func() { close(r.gate) })
+	r.code, r.open = code, sync.OnceFunc(func() { close(r.gate) })
 	shelves := make([]buffer, r.code.N)
 	for _, size := range sizes {
 		r.addFile(shelves, size)
 	}
 	for index := 1; index < r.code.N; index++ {
 		self := network.Anyone()
-		node := wiretest.Start(t, self)
+		node := wiretest.StartOn(t, self, counting{wiretest.Listen(t), &r.traffic}, wire.ServerOptions{})
+		wire.AskLoad.Handle(node.Server, func(context.Context, wire.Caller, wire.None) (wire.Load, error) { return wire.Load{}, nil })
 		wire.ReadShelf.Handle(node.Server, r.helper(self, shelves[index]))
 		r.sources = append(r.sources, wire.Source{Index: index, Peer: node.Peer})
 	}
@@ -67,7 +74,7 @@ func newRig(t *testing.T, sizes ...int64) *rig {
 // addFile adds a file of random bytes to every shelf.
 func (r *rig) addFile(shelves []buffer, size int64) {
 	bodies := make([]bytes.Buffer, r.code.N)
-	head := must(slot.Encode(r.code, rand.NewChaCha8([32]byte{byte(len(r.places))}), size, func(blocks [][]byte) error {
+	head := must(slot.Encode(r.code, rand.NewChaCha8([32]byte{byte(len(r.places)), byte(len(r.places) >> 8)}), size, func(blocks [][]byte) error {
 		for i, block := range blocks {
 			bodies[i].Write(block)
 		}

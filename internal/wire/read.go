@@ -1,15 +1,37 @@
 package wire
 
-import "github.com/ferrowood/holdfast/internal/group"
+import (
+	"math"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
 
 // ReadShelf streams pieces of one shelf to anyone. A missing shelf is NotFound.
 //
-// The reply is one byte, the number of other reads that the host is serving,
-// and then every piece asked for, in order: a big-endian uint32 length and as
+// The reply is a [Load], and then every piece asked for, in order: a big-endian uint32 length and as
 // many bytes. A length of zero says that the host lacks that piece, or found it
 // damaged: an honest host checks what it sends. A reply of [Shares] ends with one
 // more piece: the host's signature of their [Receipt].
 var ReadShelf = Download[ReadRequest]{Path: "/v1/read", Class: Read}
+
+// AskLoad lets a rebuilder choose its helpers before it reads from any.
+var AskLoad = Call[None, Load]{Path: "/v1/load", Class: Control}
+
+// Load is a host's own word on how soon it can serve a read. It takes two bytes:
+// the number of other reads that it is serving, and eight times the log2 of its
+// upload in bytes a second, or zero if it does not know that.
+type Load [2]byte
+
+// NewLoad rounds a host's figures to a load.
+func NewLoad(reads int, up int64) Load {
+	return Load{byte(min(reads, math.MaxUint8)), byte(min(8*math.Log2(float64(max(up, 1))), math.MaxUint8))}
+}
+
+// Reads returns the number of other reads.
+func (l Load) Reads() int { return int(l[0]) }
+
+// LogUp returns the log2 of the upload, or zero.
+func (l Load) LogUp() float64 { return float64(l[1]) / 8 }
 
 // Form is what a piece of a read is.
 type Form uint8

@@ -17,7 +17,7 @@ import (
 func TestVices(t *testing.T) {
 	network := wiretest.NewNetwork()
 	self, keeper := network.Anyone(), network.Keeper()
-	proof, reply := []byte("proof"), []byte("\x00\x00\x00\x00\x05piece")
+	proof, reply := []byte("\x00proof"), []byte("\x00\x00\x00\x00\x00\x05piece")
 	real := wiretest.Start(t, self)
 	wire.Prove.Handle(real.Server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
 		return wire.Answer{Proofs: [][]byte{proof}}, nil

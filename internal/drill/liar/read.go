@@ -40,7 +40,7 @@ func (h *Host) read(ctx context.Context, from wire.Caller, req wire.ReadRequest,
 
 // garble keeps the framing of a reply, and spoils every piece in it.
 func garble(w io.Writer, reply io.Reader) (plain bool, err error) {
-	if _, err := io.CopyN(w, reply, 1); err != nil {
+	if _, err := io.CopyN(w, reply, int64(len(wire.Load{}))); err != nil {
 		return false, err
 	}
 	for {

@@ -1,0 +1,75 @@
+package gather
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// leastSurveyed is the fewest bytes of shares for which a survey is worth its
+// own 15 KB or so.
+const leastSurveyed = 192 << 10
+
+func (r *run) worthSurveying(places group.List) bool {
+	var bytes int64
+	for _, p := range places {
+		bytes += p.Entry.Layout().Body()
+	}
+	return bytes*int64(r.code.D)/int64(r.code.Symbols()) >= leastSurveyed
+}
+
+// survey asks the sources of a rebuild how busy they are. A rebuild of one batch
+// has no other way to choose idle helpers: what it remembers of their queues is
+// stale, and in a large swarm it has never met them.
+//
+// It waits for enough answers to rebuild from, and then as long again. Whoever
+// has not answered by then counts as swamped until it does, so a host that has
+// just left is passed over too.
+func (r *run) survey(ctx context.Context) {
+	waiting := map[wire.Peer]bool{}
+	sources := r.sources()
+	answers := make(chan answer, len(sources))
+	for _, s := range sources {
+		if !s.Silent && !waiting[s.Peer] {
+			waiting[s.Peer] = true
+			go func() { answers <- r.askLoad(ctx, s.Peer) }()
+		}
+	}
+	started, heard := time.Now(), 0
+	enough := time.NewTimer(hush)
+	defer enough.Stop()
+	for len(waiting) > 0 {
+		select {
+		case a := <-answers:
+			if delete(waiting, a.host); a.ok {
+				heard++
+			}
+			if took := time.Since(started); a.ok && heard == r.code.D {
+				enough.Reset(min(took+jitter, hush-took))
+			}
+		case <-enough.C:
+			for host := range waiting {
+				r.memory.with(host.ID, func(h *impression) { h.load = fading{math.MaxUint8, time.Now()} })
+			}
+			return
+		}
+	}
+}
+
+type answer struct {
+	host wire.Peer
+	ok   bool
+}
+
+func (r *run) askLoad(ctx context.Context, host wire.Peer) answer {
+	ctx, cancel := context.WithTimeout(ctx, r.patience)
+	defer cancel()
+	load, err := r.network.load(ctx, host)
+	if err == nil {
+		r.memory.told(host.ID, load, time.Now())
+	}
+	return answer{host, err == nil}
+}
