@@ -11,9 +11,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/repair"
 )
 
-// rebuildsAtOnce is how many a host takes, as package rebuild has it for large shelves.
-const rebuildsAtOnce = 3
-
 // host is one volunteer, alone on its machine.
 type host struct {
 	num    group.HostNum

@@ -141,9 +141,7 @@ func (k *keeper) settle() {
 		if mv.ended && mv.owed > 0 {
 			k.stop(&mv.rebuild)
 		}
-		if mv.owed == 0 {
-			k.stir(k.hosts[mv.To])
-		}
+		k.stir(k.hosts[mv.To])
 		if !mv.ended {
 			kept = append(kept, mv)
 			continue

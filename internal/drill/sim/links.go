@@ -4,12 +4,14 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/repair"
 )
 
 // link is a host's line, as a fluid: no packets, no round trips, no disk.
 type link struct {
 	rate              float64 // bytes a second that repair may use, each way; zero while it is down
 	helping, building int32   // rebuilds that may read from it, and its own
+	owed              float64 // by its own rebuilds
 	up, down          flow
 	sent, received    float64
 }
@@ -44,6 +46,7 @@ func (w *world) begin(s seat, builder group.HostNum) rebuild {
 		}
 	}
 	w.links[builder].building++
+	w.links[builder].owed += r.owed
 	return r
 }
 
@@ -53,10 +56,19 @@ func (w *world) stop(r *rebuild) {
 		w.links[num].helping--
 	}
 	w.links[r.builder].building--
+	w.links[r.builder].owed -= r.owed
 	r.owed, r.helpers = 0, nil
 }
 
-func (w *world) spare(num group.HostNum) int { return rebuildsAtOnce - int(w.links[num].building) }
+// spare returns how many more rebuilds a host would take. It follows the rule of
+// package rebuild for large shelves: three, or none once it has a move's work in hand.
+func (w *world) spare(num group.HostNum) int {
+	l := &w.links[num]
+	if l.building > 0 && l.owed*repair.Cost(w.Code) > float64(w.hosts[num].rate)*w.deadline.Move().Seconds() {
+		return 0
+	}
+	return 3 - int(l.building)
+}
 
 // carry advances every rebuild. No link passes more than its rate.
 func (w *world) carry(length time.Duration) {
@@ -100,6 +112,7 @@ func (w *world) advance(r *rebuild) {
 		l.up.left, l.sent = l.up.left-part, l.sent+part
 	}
 	to.down.left, to.received = to.down.left-total, to.received+total
+	to.owed -= each / share
 	if r.owed -= each / share; r.owed < 1 {
 		w.stop(r)
 	}
