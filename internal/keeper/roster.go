@@ -152,6 +152,7 @@ func (k *Keeper) stateOf(h *host) hostState {
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
 		Newcomer: time.Since(time.UnixMilli(h.record.SinceMS)) < k.deadline.Day(),
 	}
+	s.shelves = k.catalog.ShelfCount(s.Num)
 	return s
 }
 

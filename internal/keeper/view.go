@@ -37,6 +37,7 @@ type view struct {
 type hostState struct {
 	placement.Host
 	record  catalog.Host
+	shelves int
 	keeper  identity.ID
 	pulse   pulse
 	pulseAt time.Time
@@ -105,7 +106,7 @@ func (v *view) weigh() {
 	var means []placement.Means
 	for h := range v.all() {
 		if h.answering() {
-			answering, means = append(answering, h), append(means, placement.Means{Free: h.pulse.Free, Up: h.pulse.Up})
+			answering, means = append(answering, h), append(means, placement.Means{Free: h.pulse.Free, Up: h.pulse.Up, Shelves: h.shelves})
 		}
 	}
 	v.typical = placement.Typical(means)

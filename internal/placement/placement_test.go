@@ -103,12 +103,23 @@ func TestDrawsFollowTheWeights(t *testing.T) {
 }
 
 func TestTheScarcerOfDiskAndLinkSetsTheWeight(t *testing.T) {
-	typical := Typical([]Means{{100, 10}, {100, 0}, {0, 10}, {1 << 60, 1 << 60}})
+	typical := Typical([]Means{{100, 10, 0}, {100, 0, 0}, {0, 10, 0}, {1 << 60, 1 << 60, 0}})
 	for m, want := range map[Means]float64{
-		{100, 10}: 1, {100, 2}: 0.2, {50, 100}: 0.5, {100, 0}: 1, {0, 10}: 0, {1 << 60, 1 << 60}: 2,
+		{100, 10, 0}: 1, {100, 2, 0}: 0.2, {50, 100, 0}: 0.5, {100, 0, 0}: 1, {0, 10, 0}: 0, {1 << 60, 1 << 60, 0}: 2,
 	} {
 		if got := Weigh(m, typical); got != want {
 			t.Errorf("%+v weighs %v, want %v", m, got, want)
+		}
+	}
+}
+
+func TestAHostStopsFillingSoonAfterItsLinksPartOfTheShelves(t *testing.T) {
+	typical := Typical([]Means{{100, 10, 0}, {100, 10, 1200}, {100, 20, 400}})
+	for m, want := range map[Means]float64{
+		{100, 10, 400}: 1, {100, 10, 450}: 0.5, {100, 10, 1200}: 0.02, {100, 20, 800}: 1, {100, 1000, 1200}: 0.02,
+	} {
+		if got := Weigh(m, typical); got != want {
+			t.Errorf("%+v weighs %v beside %+v, want %v", m, got, typical, want)
 		}
 	}
 }

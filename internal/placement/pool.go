@@ -37,6 +37,14 @@ func (p *Pool) Only(ok func(Host) bool) *Pool {
 // Len returns the number of hosts in the pool.
 func (p *Pool) Len() int { return len(p.hosts) }
 
+// Weight returns the sum of its hosts' weights.
+func (p *Pool) Weight() float64 {
+	if len(p.upTo) == 0 {
+		return 0
+	}
+	return p.upTo[len(p.upTo)-1]
+}
+
 // Draw returns a random host that may join those seated and, unless ok is nil,
 // is ok. It fails only if there is none.
 func (p *Pool) Draw(rng *rand.Rand, l Limits, seated []Host, ok func(Host) bool) (Host, bool) {
@@ -47,7 +55,7 @@ func (p *Pool) Draw(rng *rand.Rand, l Limits, seated []Host, ok func(Host) bool)
 
 	// In a large network nearly every host fits, and a few blind draws do.
 	for range 16 {
-		i, _ := slices.BinarySearch(p.upTo, rng.Float64()*p.upTo[len(p.upTo)-1])
+		i, _ := slices.BinarySearch(p.upTo, rng.Float64()*p.Weight())
 		if fits(p.hosts[i]) {
 			return p.hosts[i], true
 		}

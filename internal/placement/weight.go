@@ -5,13 +5,15 @@ import (
 	"time"
 )
 
-// Means is what a host says that it has.
+// Means is what a host says that it has, and what it is known to hold.
 type Means struct {
-	Free int64 // bytes
-	Up   int64 // bytes a second; zero if unknown
+	Free    int64 // bytes
+	Up      int64 // bytes a second; zero if unknown
+	Shelves int
 }
 
-// Typical returns the median of each figure, over the hosts that give one.
+// Typical returns the median disk and link, over the hosts that give them, and
+// the shelves that such a link would bear if all links bore the same load.
 func Typical(all []Means) Means {
 	median := func(figure func(Means) int64) int64 {
 		var known []int64
@@ -26,10 +28,16 @@ func Typical(all []Means) Means {
 		slices.Sort(known)
 		return known[len(known)/2]
 	}
-	return Means{
+	typical := Means{
 		Free: median(func(m Means) int64 { return m.Free }),
 		Up:   median(func(m Means) int64 { return m.Up }),
 	}
+	var shelves, links float64
+	for _, m := range all {
+		shelves, links = shelves+float64(m.Shelves), links+m.link(typical)
+	}
+	typical.Shelves = int(shelves / max(1, links))
+	return typical
 }
 
 // Weigh returns a host's share of new shelves, where a typical host's is one.
@@ -43,7 +51,26 @@ func Weigh(m, typical Means) float64 {
 	if m.Up > 0 {
 		weight = min(weight, float64(m.Up)/float64(typical.Up))
 	}
-	return weight
+	return weight * m.room(typical)
+}
+
+// link returns a host's link in typical ones. An unknown one is taken for typical.
+func (m Means) link(typical Means) float64 {
+	if m.Up <= 0 || typical.Up <= 0 {
+		return 1
+	}
+	return min(2, float64(m.Up)/float64(typical.Up))
+}
+
+// room falls from one, for a host with its link's part of all shelves, to almost
+// nothing a quarter beyond that. Under churn the oldest hosts would otherwise
+// come to hold most shelves, and a storm would wait on their links alone. It is
+// never zero, as a loaded host is better than none.
+func (m Means) room(typical Means) float64 {
+	const chance = 24 // shelves that a host may be ahead by, in a young swarm
+	fair := float64(typical.Shelves) * m.link(typical)
+	excess := (float64(m.Shelves) - fair) / max(fair/4, chance)
+	return min(1, max(0.02, 1-excess))
 }
 
 const (
