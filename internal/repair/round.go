@@ -21,9 +21,9 @@ type round struct {
 	*Planner
 	Swarm
 	now      time.Time
-	idle     int             // hosts in the pool that would take a move
-	capacity int             // how many moves all hosts would take
-	among    *placement.Pool // the idle hosts, and at most as many others
+	idle     float64         // the weight of the hosts that would take a move
+	capacity int             // how many they would take in all
+	among    *placement.Pool // the idle hosts, and some others
 	searched int
 	// unfollowed holds the rebuilds that some earlier keeper ordered.
 	unfollowed map[group.ShelfID]group.HostNum
@@ -41,10 +41,7 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 			b.spare, b.asOf = h.Spare, h.AsOf
 		}
 		if b.ready(now) {
-			r.capacity += min(b.spare, maxMovesPerHost-b.moves)
-		}
-		if b.ready(now) && h.Weight > 0 {
-			r.idle++
+			r.idle, r.capacity = r.idle+h.Weight, r.capacity+min(b.spare, maxMovesPerHost-b.moves)
 		}
 		for _, shelf := range h.Building {
 			if _, followed := p.moving[shelf]; followed {
@@ -62,10 +59,11 @@ func (r *round) isIdle(h placement.Host) bool {
 }
 
 // drawIdle keeps draws cheap as a storm uses the hosts up, by leaving the busy
-// ones out whenever they have become the majority.
+// ones out whenever they have most of the weight.
 func (r *round) drawIdle(limits placement.Limits, seated []placement.Host, ok func(placement.Host) bool) (placement.Host, bool) {
-	if r.among.Len() > 2*r.idle {
+	if r.among.Weight() > 2*r.idle {
 		r.among = r.among.Only(r.isIdle)
+		r.idle = r.among.Weight()
 	}
 	h, found := r.among.Draw(r.rng, limits, seated, func(h placement.Host) bool { return r.isIdle(h) && ok(h) })
 	if !found {
@@ -77,13 +75,13 @@ func (r *round) drawIdle(limits placement.Limits, seated []placement.Host, ok fu
 // assign counts a move against its host. One that it has begun takes no more of its link.
 func (r *round) assign(to group.HostNum, begun bool) {
 	b := &r.builders[to]
-	wasIdle := b.ready(r.now) && r.Hosts[to].Weight > 0
+	wasIdle := b.ready(r.now)
 	if b.moves++; !begun {
 		b.spare, b.asOf = b.spare-1, r.now
 		r.capacity--
 	}
 	if wasIdle && !b.ready(r.now) {
-		r.idle--
+		r.idle = max(0, r.idle-r.Hosts[to].Weight)
 	}
 }
 

@@ -131,7 +131,7 @@ func (w *world) takePulses() {
 
 func (w *world) means(h *host) placement.Means {
 	shelves := int64(h.held) + int64(w.links[h.num].building)
-	return placement.Means{Free: int64(w.Space) - shelves*int64(w.ShelfSize), Up: h.rate}
+	return placement.Means{Free: int64(w.Space) - shelves*int64(w.ShelfSize), Up: h.rate, Shelves: h.held}
 }
 
 // weigh does for the whole swarm what a keeper does at every tick.

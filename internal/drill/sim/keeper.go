@@ -10,8 +10,8 @@ import (
 )
 
 // planningPause is how long a keeper lets its queue age for each seat in the
-// backlog: it plans for a tenth of its time, at about two microseconds a seat.
-const planningPause = 20 * time.Microsecond
+// backlog: it plans for a tenth of its time, at about four microseconds a seat.
+const planningPause = 40 * time.Microsecond
 
 // keeper runs a planner for its share of the groups, as package keeper does.
 type keeper struct {
@@ -57,19 +57,18 @@ func (k *keeper) dispatch() {
 
 func (k *keeper) plan() {
 	needs := k.queue[:0]
+	slices.Sort(k.troubled) // into the order of memory
 	k.troubled = slices.DeleteFunc(k.troubled, func(number int) bool {
 		g := &k.groups[number]
 		if g.listed = k.worthPlanning(g); g.listed {
-			needs = append(needs, repair.Needs(&g.Record, k.holder)...)
+			moving := func(n repair.Need) bool { return g.moving&seatOf(n.Shelf).bit() != 0 }
+			needs = append(needs, slices.DeleteFunc(repair.Needs(&g.Record, k.holder), moving)...)
 		}
 		return !g.listed
 	})
-	needs = slices.DeleteFunc(needs, func(n repair.Need) bool { return k.isMoving(seatOf(n.Shelf)) })
 	k.queue = k.planner.Queue(k.wallTime(), needs, k.early)
 	k.nextPlan = k.now + time.Duration(k.backlog)*planningPause
 }
-
-func (w *world) isMoving(s seat) bool { return w.groups[s.group()].moving&s.bit() != 0 }
 
 // order puts the planned moves to their hosts, which may have taken another
 // keeper's since they last spoke.

@@ -51,7 +51,7 @@ func Target() Params {
 		ShelfSize: 250e6, Files: 60, Space: 300e9,
 		Link: 100 * unit.Mbit, Spread: 1, SlowShare: 0.05, SlowSpeed: 0.2, Usable: 0.85,
 		Churn: 0.1, Reboots: 1.0 / 7, Outages: 0.005, Cheats: 0.001, Spells: 0.002,
-		FirstStorm: 0.1, StormEvery: 7, Over: 1.0 / 3,
+		FirstStorm: 0.1, StormEvery: 9.9, Over: 1.0 / 3,
 	}
 }
 
