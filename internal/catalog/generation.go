@@ -89,13 +89,14 @@ func (c *Catalog) Mark() group.Mark {
 }
 
 // NewGeneration ends the present generation and begins another, which also
-// knows the marks that it absorbs. It is not needed after etcd has been founded
+// knows the marks that it absorbs, and stays behind until [Catalog.CaughtUp].
+// It is not needed after etcd has been founded
 // anew: the first keeper to arrive there turns the generation by itself.
 func (c *Catalog) NewGeneration(ctx context.Context, behind bool, absorb ...group.Mark) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
 		old := c.generation()
 		t.require(stillAt(kindGeneration, old.revision))
-		t.do(c.putGeneration(old.value.next(behind, absorb, rand.Uint32()), old.value.Number))
+		t.do(c.putGeneration(old.value.next(behind || old.value.Behind, absorb, rand.Uint32()), old.value.Number))
 		return nil
 	})
 }

@@ -32,7 +32,7 @@ var (
 // Options are the settings of a [Gatherer].
 type Options struct {
 	// Complain, if not nil, is told of hosts that lie, or that withhold what others serve,
-	// at most once a minute for each. It must not block.
+	// at most once in five seconds for each. It must not block.
 	Complain func(wire.Complaint)
 }
 

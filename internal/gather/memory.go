@@ -24,7 +24,7 @@ const (
 	costHalfLife   = 2 * time.Minute // so that a host that recovers is tried again
 	loadHalfLife   = 5 * time.Second // its queue changes far sooner than its nature
 	loadPerDouble  = 4               // reads in its queue that double its time
-	complaintEvery = time.Minute     // of one host
+	complaintEvery = 5 * time.Second // of one host; the last may have met a keeper without a quorum
 	maxRemembered  = 4096            // hosts: under 1 MiB
 )
 

@@ -36,7 +36,7 @@ func (c *race) finish(ctx context.Context) {
 		if !q.runner.out {
 			c.remember(q, now, link)
 		}
-		if won && !q.runner.Doubtful && ctx.Err() == nil {
+		if won && !q.runner.Silent && ctx.Err() == nil {
 			c.blame(q)
 		} else {
 			q.cancel()

@@ -115,7 +115,8 @@ func Trial(served, withheld, wrong int) Outcome {
 const DismissAt = 3
 
 // OnProbation reports whether a host that last lost a trial so long ago should
-// still get new shelves only when nobody else can take them.
+// still get new shelves only when nobody else can take them or, if it was
+// dismissed, not at all.
 func OnProbation(d settings.Deadline, convictions int, ago time.Duration) bool {
 	if convictions >= DismissAt {
 		return ago < d.Day()

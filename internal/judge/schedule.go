@@ -62,8 +62,10 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 	from := now.Real - 2*h.deadline.Grace()
 	slices.SortFunc(owed, func(a, b group.ID) int { return cmp.Compare(h.untilTurn(a, from), h.untilTurn(b, from)) })
 	pace := max(8, int(time.Duration(len(held))*h.deadline.Beat()/(h.deadline.Grace()/2))+1)
-	if h.lastStall != 0 && now.Real-h.lastStall < h.deadline.Grace() {
-		pace = maxOpen // or each few stalled shelves would shield the rest for a grace
+	if h.lastStall != 0 && now.Real-h.lastStall < h.deadline.Grace() && now.Real >= h.lateUntil {
+		// Or each few stalled shelves would shield the rest for a grace. But a host
+		// whose pings are late too is swamped, and more would only make it worse.
+		pace = maxOpen
 	}
 	due = append(due, owed[:min(len(owed), max(0, pace-h.open))]...)
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
@@ -20,23 +19,30 @@ import (
 // etcd starts from disks, not from a running quorum, a new generation begins,
 // and nobody says not_found until the hosts have shown their shelves.
 type survey struct {
-	coldStarts atomic.Int32 // that no generation has yet been begun for
-	turning    sync.Mutex   // many hosts bring the same unknown mark at once
+	absorbing sync.Mutex // many hosts bring the same unknown mark at once
 
 	// For the keeper's pulse alone.
 	generation uint64
-	began      time.Duration // fair time at which hosts were last coming in
+	began      time.Duration // in fair time
+	rush       time.Duration // when hosts were last coming in faster than newcomers do
 	heard      int           // hosts, at that time
 	done       bool
 }
 
-// complete reports whether every group must have come to light.
-func (s *survey) complete(v *view, now time.Duration, network settings.Network) bool {
+// mostSurvey is how many graces a catalog that is behind waits for hosts that
+// are there but slow. Each of a survey's four steps may take them nearly one.
+const mostSurvey = 4
+
+// update reports whether every group must have come to light, and whether
+// repairs have waited for that as long as they can.
+func (s *survey) update(v *view, now time.Duration, network settings.Network) (sure, over bool) {
 	if s.generation != v.generation.Number {
-		s.generation, s.began, s.heard, s.done = v.generation.Number, now, 0, false
+		s.generation, s.began, s.rush, s.heard, s.done = v.generation.Number, now, now, 0, false
 	}
+	grace := network.Deadline.Grace()
+	over = now-s.began > mostSurvey*grace
 	if s.done || v.session == 0 {
-		return s.done
+		return s.done, s.done || over
 	}
 	var heard, unheard int
 	for h := range v.all() {
@@ -46,16 +52,18 @@ func (s *survey) complete(v *view, now time.Duration, network settings.Network) 
 			unheard++
 		}
 	}
-	// A file that is still promised is on k honest hosts, so with fewer than k
-	// unheard, one of them has shown it. But a catalog that is behind may not
-	// know of all the hosts, and must give them the grace to join again,
-	// counted from when they stopped coming faster than newcomers do.
-	k := network.Code.K
 	if heard > s.heard+s.heard/100 {
-		s.began, s.heard = now, heard
+		s.rush, s.heard = now, heard
 	}
-	s.done = heard >= k && unheard < k && (!v.generation.Behind || now-s.began > network.Deadline.Grace())
-	return s.done
+	// A file that is still promised is on k honest hosts, so with fewer than k
+	// unheard, one of them has shown it.
+	s.done = heard >= network.Code.K && unheard < network.Code.K
+	if v.generation.Behind {
+		// But this catalog may not know of all the hosts, nor of the seats of those
+		// that it does. It gives them the grace to join again, and time to be heard.
+		s.done = s.done && now-s.rush > grace && (unheard == 0 || over)
+	}
+	return s.done, s.done || over
 }
 
 var generationChore = &chore{"record a generation", 1}
@@ -65,22 +73,11 @@ var generationChore = &chore{"record a generation", 1}
 func (k *Keeper) keepGeneration(v *view) {
 	_, alive := k.catalog.Session()
 	switch {
-	case alive && (k.survey.coldStarts.Load() > 0 || v.generation.Number == 0):
-		k.do(generationChore, nil, k.beginGeneration)
+	case alive && v.generation.Number == 0: // The catalog begins the later ones by itself.
+		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.NewGeneration(ctx, false) })
 	case v.sure && v.generation.Behind:
 		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.CaughtUp(ctx, v.generation.Number) })
 	}
-}
-
-func (k *Keeper) beginGeneration(ctx context.Context) error {
-	k.survey.turning.Lock()
-	defer k.survey.turning.Unlock()
-	starts := k.survey.coldStarts.Load()
-	err := k.catalog.NewGeneration(ctx, k.catalog.Generation().Behind)
-	if err == nil {
-		k.survey.coldStarts.Add(-starts)
-	}
-	return err
 }
 
 // checkMemory compares what a host remembers of the catalog with the catalog.
@@ -95,8 +92,8 @@ func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vi
 	if !ok || k.catalog.Generation().Knows(mark) {
 		return nil
 	}
-	k.survey.turning.Lock()
-	defer k.survey.turning.Unlock()
+	k.survey.absorbing.Lock()
+	defer k.survey.absorbing.Unlock()
 	if err := k.catalog.Sync(ctx); err != nil || k.catalog.Generation().Knows(mark) {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
@@ -18,6 +19,9 @@ import (
 
 var inventoryChore = &chore{"take an inventory", 64}
 
+// shelvesAtOnce keeps a host that is slow to answer from costing that much for each shelf.
+const shelvesAtOnce = 32
+
 // startInventory compares a host's shelves with the catalog: once a period, in
 // each new generation, and whenever there is reason to think that they differ.
 func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
@@ -27,16 +31,15 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 	}
 	if k.do(inventoryChore, record.Num, func(ctx context.Context) error {
 		strays, err := k.takeInventory(ctx, record)
-		k.withWatch(record.Num, w, func(h *host, _ judge.Time) {
+		settled := err == nil && eachOf(strays, shelvesAtOnce, func(stray wire.Holding) error { return k.settleStray(ctx, record, stray) }) == nil
+		k.withWatch(record.Num, w, func(h *host, now judge.Time) {
 			if err == nil {
 				h.pulse.Surveyed = generation
 			}
-		})
-		if settled := err == nil && k.settleStrays(ctx, record, strays); !settled {
-			k.withWatch(record.Num, w, func(_ *host, now judge.Time) {
+			if !settled {
 				w.nextInventory = min(w.nextInventory, now.Real+k.deadline.Grace()/2)
-			})
-		}
+			}
+		})
 		return err
 	}) {
 		w.nextInventory = now.Real + k.cfg.Settings.ProofPeriod()
@@ -57,18 +60,19 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (strays []wi
 	}
 	// Each host starts somewhere else, so that they seldom race for one record.
 	secret.Shuffle(len(holdings), func(i, j int) { holdings[i], holdings[j] = holdings[j], holdings[i] })
-	for _, held := range holdings {
+	var mu sync.Mutex
+	err = eachOf(holdings, shelvesAtOnce, func(held wire.Holding) error {
 		rec, err := k.recall(ctx, h, held)
 		if errors.Is(err, errUnsound) {
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		if rec.IndexOf(h.Num) != held.Shelf.Index {
+			return nil
+		} else if err == nil && rec.IndexOf(h.Num) != held.Shelf.Index {
+			mu.Lock()
+			defer mu.Unlock()
 			strays = append(strays, held)
 		}
-	}
-	return strays, nil
+		return err
+	})
+	return strays, err
 }
 
 // recall returns the record of a shelf's group, first bringing it up to date
@@ -163,17 +167,6 @@ func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.Shelf
 	return d, nil
 }
 
-// settleStrays reports whether every stray has been dropped or given its seat.
-func (k *Keeper) settleStrays(ctx context.Context, h catalog.Host, strays []wire.Holding) bool {
-	settled := true
-	for _, stray := range strays {
-		if err := k.settleStray(ctx, h, stray); err != nil {
-			settled = false
-		}
-	}
-	return settled
-}
-
 // settleStray deals with a shelf that has no seat: the old shelf of a move, the
 // new shelf of one that was called off, or that of one that the catalog forgot.
 // It is dropped only if the seat's own shelf is whole and proves it now.
@@ -204,6 +197,10 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Hol
 		return errors.New("it is too soon to tell")
 	}
 	if err := k.confirmSeat(ctx, rec, index, d.label.Order); err != nil {
+		if !d.sealed && d.label.Order < rec.Seats[index].Since {
+			// It may be kept for long, so have it free what the packing list omits.
+			k.sendList(ctx, func() (wire.SealOrder, error) { return k.sealOrder(rec) }, rec, index, h.Peer)
+		}
 		return err
 	}
 	return k.drop(ctx, h, stray.Shelf)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -48,11 +49,13 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 	switch {
 	case known.Standing == wire.Banned:
 		return wire.Welcome{}, wire.Errorf(wire.Denied, "this host is banned: it was caught giving wrong bytes %d times", known.Strikes)
+	case enrolled && starting && known.Convictions >= judge.DismissAt && judge.OnProbation(k.deadline, known.Convictions, time.Since(time.UnixMilli(known.ConvictedMS))):
+		return wire.Welcome{}, wire.Errorf(wire.Denied, "this host was dismissed because it failed its readers again and again; check its link and disk. It may join again after %v", k.deadline.Day())
 	case !starting && known.Peer == applicant.Peer && known.Region == applicant.Region:
 		return k.welcome(), nil
 	}
 
-	vitals, err := ask(ctx, k, k.patience(), wire.Ping, applicant.Peer, wire.PingRequest{AskMark: true})
+	vitals, err := ask(ctx, k, k.deadline.Grace(), wire.Ping, applicant.Peer, wire.PingRequest{AskMark: true})
 	if err != nil {
 		return wire.Welcome{}, wire.Errorf(wire.Unavailable, "a keeper could not call this host back at %s; open that port, or advertise another address (%v)", req.Addr, err)
 	}

@@ -111,14 +111,12 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 		Members: k.cfg.Members, Listen: k.cfg.Source, Deadline: k.deadline, Log: k.log,
 	}
 	var member *quorum.Node
-	var coldStarts <-chan struct{}
 	if slices.ContainsFunc(k.cfg.Members, func(m quorum.Member) bool { return m.Peer.ID == k.id() }) {
 		var err error
 		if member, err = quorum.New(agreement); err != nil {
 			return err
 		}
 		member.Register(server)
-		coldStarts = member.ColdStarts()
 	}
 	etcd, err := quorum.Dial(agreement, member)
 	if err != nil {
@@ -142,7 +140,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	}
 	g.Go(func() error { return k.catalog.Run(ctx) })
 	g.Go(func() error { return server.Serve(ctx, l) })
-	g.Go(func() error { k.keepTime(ctx, coldStarts); return nil })
+	g.Go(func() error { k.keepTime(ctx); return nil })
 	g.Go(func() error { k.keepRepairing(ctx); return nil })
 	g.Go(func() error { k.keepHistory(ctx); return nil })
 	return g.Wait()
@@ -173,15 +171,13 @@ func (k *Keeper) handle(s *wire.Server) {
 
 // keepTime is the keeper's pulse. Nothing in it waits on the network: it looks
 // at what is known, and starts chores.
-func (k *Keeper) keepTime(ctx context.Context, coldStarts <-chan struct{}) {
+func (k *Keeper) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(k.tick())
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-coldStarts:
-			k.survey.coldStarts.Add(1)
 		case <-ticker.C:
 		}
 		v := k.look()
@@ -232,6 +228,16 @@ func ask[Req, Reply any](ctx context.Context, k *Keeper, timeout time.Duration, 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return call.Do(ctx, k.client, to, req)
+}
+
+// eachOf runs f on all the items, so many at a time.
+func eachOf[T any](items []T, atOnce int, f func(T) error) error {
+	var g errgroup.Group
+	g.SetLimit(atOnce)
+	for _, item := range items {
+		g.Go(func() error { return f(item) })
+	}
+	return g.Wait()
 }
 
 // each runs f for 0 to n-1 at once, and waits for them all.

@@ -31,6 +31,9 @@ func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupReque
 		if req.Fresh || len(found[i]) == 0 {
 			found[i] = k.catalog.Find(cid)
 		}
+		if req.Fresh && !complete {
+			found[i] = append(found[i], k.glimpsed(cid)...)
+		}
 		reply[i].Never = complete && len(found[i]) == 0 && k.indexed()
 		for _, c := range k.healthiestFirst(v, found[i]) {
 			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sources(v, c.record)})

@@ -173,7 +173,12 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 	if a, err := k.prove(proving, q); err != nil || a.outcome() != judge.Passed {
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.outcome(), err)
 	}
-	return k.swap(ctx, mv, rec.Seats[shelf.Index], built)
+	// Either host's record may change for reasons that are nothing to the move.
+	for tries := 1; ; tries++ {
+		if err := k.swap(ctx, mv, rec.Seats[shelf.Index], built); !errors.Is(err, catalog.ErrConflict) || tries == 5 {
+			return err
+		}
+	}
 }
 
 // swap is the one write that moves a shelf. It goes by the catalog's records

@@ -79,7 +79,7 @@ func (r *roster) note(record catalog.Host) {
 func (k *Keeper) look() *view {
 	last := k.view.Load()
 	v := &view{self: k.id(), keepers: k.catalog.Keepers(), generation: k.catalog.Generation(), limits: last.limits}
-	if session, ok := k.catalog.Session(); ok && v.generation.Number != 0 && k.survey.coldStarts.Load() == 0 {
+	if session, ok := k.catalog.Session(); ok && v.generation.Number != 0 {
 		v.session = session
 	}
 	v.working = working(v.keepers)
@@ -121,8 +121,7 @@ func (k *Keeper) look() *view {
 	v.weigh()
 	v.capacity = v.measure()
 	v.holdings = k.holdings(v)
-	v.sure = k.survey.complete(v, now.Fair, k.cfg.Settings)
-	v.surveyed = v.sure || now.Fair-k.survey.began > 2*k.deadline.Grace()
+	v.sure, v.surveyed = k.survey.update(v, now.Fair, k.cfg.Settings)
 	k.view.Store(v)
 	return v
 }

@@ -9,10 +9,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -28,9 +30,10 @@ type ledger struct {
 type progress struct {
 	orphanedAt time.Time // belongs to the salvage chore
 
-	mu      sync.Mutex
-	listed  map[holding]bool      // the shelves that have proved the list
-	failing map[holding]time.Time // since when the others, though in reach, have not
+	mu       sync.Mutex
+	glimpsed map[group.Place]bool  // on the shelves of an orphan, and perhaps in no catalog
+	listed   map[holding]bool      // the shelves that have proved the list
+	failing  map[holding]time.Time // since when the others, though in reach, have not
 }
 
 func (l *ledger) init() {
@@ -44,7 +47,7 @@ func (l *ledger) note(rec *group.Record) {
 	if rec.Stage == group.RolledUp {
 		delete(l.unrolled, rec.ID)
 	} else if l.unrolled[rec.ID] == nil {
-		l.unrolled[rec.ID] = &progress{listed: map[holding]bool{}, failing: map[holding]time.Time{}}
+		l.unrolled[rec.ID] = &progress{glimpsed: map[group.Place]bool{}, listed: map[holding]bool{}, failing: map[holding]time.Time{}}
 	}
 	if damaged(rec) || rec.IndexOf(group.Vacant) >= 0 {
 		l.troubled[rec.ID] = true
@@ -65,6 +68,33 @@ func (l *ledger) troubledGroups() map[group.ID]bool {
 	return maps.Clone(l.troubled)
 }
 
+func (p *progress) glimpse(places group.List) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, place := range places {
+		if len(p.glimpsed) < 4*group.MaxFiles {
+			p.glimpsed[place] = true
+		}
+	}
+}
+
+// glimpsed returns where a file has been seen in groups that are yet to be
+// salvaged. Readers check what they get, so they need not wait for that.
+func (k *Keeper) glimpsed(cid slot.ContentID) (found []catalog.Found) {
+	for id, p := range k.ledger.unrolledGroups() {
+		if rec, ok := k.catalog.Group(id); ok && rec.Stage == group.Open {
+			p.mu.Lock()
+			for place := range p.glimpsed {
+				if place.Entry.CID == cid {
+					found = append(found, catalog.Found{Group: id, Place: place})
+				}
+			}
+			p.mu.Unlock()
+		}
+	}
+	return found
+}
+
 var (
 	salvageChore = &chore{"seal an orphaned group", 32}
 	rollUpChore  = &chore{"roll a group up", 32}
@@ -82,7 +112,6 @@ func (k *Keeper) tendGroups(v *view) {
 			// Its record was written after the store that wanted it gave up.
 			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
 		case !v.ours(id):
-		case rec.Stage == group.Open && !v.sure: // some shelf may yet show that it was sealed
 		case orphaned(rec, k.catalog.Keepers()):
 			k.do(salvageChore, id, func(ctx context.Context) error { return k.salvage(ctx, rec, p) })
 		case rec.Stage == group.Sealed:
@@ -98,9 +127,13 @@ func (k *Keeper) salvage(ctx context.Context, rec *group.Record, p *progress) er
 	if p.orphanedAt.IsZero() {
 		p.orphanedAt = time.Now()
 	}
-	found, sealed := k.describeAll(ctx, rec)
+	sure := k.view.Load().sure
+	found, sealed := k.describeAll(ctx, rec, p)
 	if sealed != nil {
 		return k.sealAs(ctx, rec.ID, sealed)
+	}
+	if !sure {
+		return errors.New("some shelf may yet show that the group was sealed")
 	}
 	committed, _ := k.catalog.Places(rec.ID)
 	s := repair.Salvaged(rec.Code, committed, found)
@@ -135,7 +168,7 @@ func (k *Keeper) sealAs(ctx context.Context, id group.ID, list group.List) error
 
 // describeAll returns the slots on each of a group's shelves that answers, or
 // the packing list, if any of them has a true one.
-func (k *Keeper) describeAll(ctx context.Context, rec *group.Record) (found map[int]group.List, sealed group.List) {
+func (k *Keeper) describeAll(ctx context.Context, rec *group.Record, p *progress) (found map[int]group.List, sealed group.List) {
 	v, found := k.view.Load(), map[int]group.List{}
 	var mu sync.Mutex
 	each(len(rec.Seats), func(i int) {
@@ -144,6 +177,7 @@ func (k *Keeper) describeAll(ctx context.Context, rec *group.Record) (found map[
 			return
 		}
 		d, err := k.describe(ctx, h.record.Peer, group.ShelfID{Group: rec.ID, Index: i})
+		p.glimpse(d.places)
 		mu.Lock()
 		defer mu.Unlock()
 		switch {
