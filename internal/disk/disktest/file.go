@@ -1,6 +1,7 @@
 package disktest
 
 import (
+	"bytes"
 	"io"
 	"io/fs"
 	"maps"
@@ -67,11 +68,7 @@ func tear(rng *rand.Rand, old, next *page) *page {
 		copy(torn[:cut], next.clone()[:])
 		return torn
 	default:
-		garbage := new(page)
-		for i := range garbage {
-			garbage[i] = byte(cut + i)
-		}
-		return garbage
+		return (*page)(bytes.Repeat([]byte{byte(cut), byte(cut >> 8), 0xde, 0xad}, pageSize/4))
 	}
 }
 
