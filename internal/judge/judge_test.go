@@ -218,3 +218,29 @@ func TestOneMachineCannotBlindAKeeper(t *testing.T) {
 		t.Fatal("not blind, though it misses three machines in eight")
 	}
 }
+
+// Proofs take three fifths of this host's link, which its answers share evenly.
+func TestASlowLinkIsNotSwampedIntoStalling(t *testing.T) {
+	s, held := newStory(), shelves(280)
+	perBeat := float64(len(held)) * float64(beat) / float64(period) / 0.6
+	left, timers, answered := map[group.ID]float64{}, map[group.ID]Challenge{}, 0
+	for range 3 * period / beat {
+		for _, id := range s.host.Due(s.now(), held) {
+			left[id], timers[id] = 1, s.host.Open(s.now())
+		}
+		s.play(beat, calm, nil)
+		share := perBeat / float64(len(left))
+		for id := range left {
+			if left[id] -= share; s.host.Again(s.now(), timers[id], timers[id].opened.Real) {
+				t.Fatal("a challenge waited so long that it was asked again")
+			} else if left[id] <= 0 {
+				s.host.Close(s.now(), id, Passed)
+				delete(left, id)
+				answered++
+			}
+		}
+	}
+	if answered < 3*len(held) {
+		t.Fatalf("%d proofs of %d shelves in three periods", answered, len(held))
+	}
+}

@@ -54,8 +54,12 @@ const (
 // them, because a connection that was cut takes long to notice that it is not.
 func (h *Host) Ping(now Time) bool {
 	pause := h.deadline.Beat()
-	if h.waiting {
+	// Inside the grace a short return must not be missed, or two silences would
+	// be taken for one.
+	if h.silence(now) > h.deadline.Grace()+2*pause {
 		pause = max(2*pause, h.deadline.Grace()/10)
+	} else if h.waiting {
+		pause *= 2
 	}
 	if h.lastPing != 0 && now.Real-h.lastPing < pause {
 		return false

@@ -44,15 +44,18 @@ func (h *Host) Settled() bool {
 // Due returns which of the host's shelves to challenge now. Call it once a
 // beat, and [Host.Close] each one that it returns.
 //
-// Every shelf has its turn, a fixed point in the period. Owed shelves are
-// spread over half a grace so as not to swamp the host's link, starting with
-// those whose turn a lost keeper may have missed or left open.
+// Every shelf has its turn, a fixed point in the period. Owed shelves come
+// after those, starting with the ones whose turn a lost keeper may have missed or left open.
 func (h *Host) Due(now Time, held []group.ID) []group.ID {
 	h.update(now, held)
 	var due, owed []group.ID
+	fresh := 0 // open, and not for so long that the host seems to be sitting on them
 	for _, id := range held {
 		switch s := h.shelves[id]; {
 		case s.open:
+			if now.Real-s.asked < h.deadline.Grace()/2 {
+				fresh++
+			}
 		case h.untilTurn(id, s.asked) <= now.Real-s.asked:
 			due = append(due, id)
 		case s.owed:
@@ -61,20 +64,27 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 	}
 	from := now.Real - 2*h.deadline.Grace()
 	slices.SortFunc(owed, func(a, b group.ID) int { return cmp.Compare(h.untilTurn(a, from), h.untilTurn(b, from)) })
-	pace := max(8, int(time.Duration(len(held))*h.deadline.Beat()/(h.deadline.Grace()/2))+1)
-	if h.lastStall != 0 && now.Real-h.lastStall < h.deadline.Grace() && now.Real >= h.lateUntil {
-		// Or each few stalled shelves would shield the rest for a grace. But a host
-		// whose pings are late too is swamped, and more would only make it worse.
-		pace = maxOpen
-	}
-	due = append(due, owed[:min(len(owed), max(0, pace-h.open))]...)
-
-	due = due[:min(len(due), maxOpen-h.open)]
+	slices.SortFunc(due, func(a, b group.ID) int { return cmp.Compare(h.shelves[a].asked, h.shelves[b].asked) })
+	room := min(h.window(now, len(held))-fresh, maxOpen-h.open)
+	due = append(due, owed...)
+	due = due[:min(len(due), max(0, room))]
 	for _, id := range due {
 		h.shelves[id].asked, h.shelves[id].open = now.Real, true
 	}
 	h.open += len(due)
 	return due
+}
+
+// window returns how many challenges may be under way at once: a twelfth of a
+// period's work, which a link that can keep up at all clears in a third of the
+// grace. What waits beyond that waits here, and counts against nobody.
+func (h *Host) window(now Time, shelves int) int {
+	// A few stalled shelves must not shield the rest. But a host whose pings are
+	// late too is swamped, and more would only make it worse.
+	if h.lastStall != 0 && now.Real-h.lastStall < h.deadline.Grace() && now.Real >= h.lateUntil {
+		return maxOpen
+	}
+	return max(8, shelves/12)
 }
 
 // update brings the list of shelves into line with the catalog's. A new shelf
@@ -122,6 +132,17 @@ type Challenge struct {
 
 // Open starts the timer of a challenge.
 func (h *Host) Open(now Time) Challenge { return Challenge{now, h.Absence(now)} }
+
+// Again reports whether to ask a challenge once more, beside an attempt that has
+// hung since the given real time. After a silence its connection may be dead.
+// Otherwise it is more likely queued, and a second would only queue behind it.
+func (h *Host) Again(now Time, c Challenge, since time.Duration) bool {
+	wait := h.deadline.Grace() * 2 / 3
+	if h.Absence(now) > c.absence && now.Real >= h.lateUntil {
+		wait /= 2
+	}
+	return now.Real-since > wait
+}
 
 // Late reports whether a challenge has been open for long enough to be written
 // down, so that another keeper would ask the same one.

@@ -118,9 +118,9 @@ func (k *Keeper) awaitAnswer(ctx context.Context, w *watch, held holding, q ques
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	outcomes, open, began := make(chan judge.Outcome), 0, time.Time{}
+	outcomes, open, began := make(chan judge.Outcome), 0, time.Duration(0)
 	attempt := func() {
-		open, began = open+1, time.Now()
+		open, began = open+1, k.steady()
 		q := q
 		k.chores.spawn(func(context.Context) {
 			select {
@@ -142,9 +142,10 @@ func (k *Keeper) awaitAnswer(ctx context.Context, w *watch, held holding, q ques
 			continue
 		case <-beat.C:
 		}
-		var isLate, expired, silent, gone bool
+		var isLate, expired, again, silent, gone bool
 		ours := k.withWatch(num, w, func(h *host, now judge.Time) {
 			isLate, expired, silent = w.file.Late(now, timer), w.file.Expired(now, timer), w.file.Silent(now)
+			again = w.file.Again(now, timer, began)
 			gone, q.host = silent && h.record.Standing == wire.Gone, h.record.Peer
 		})
 		switch {
@@ -155,7 +156,7 @@ func (k *Keeper) awaitAnswer(ctx context.Context, w *watch, held holding, q ques
 		case isLate:
 			late()
 		}
-		if !silent && (open == 0 || time.Since(began) > k.deadline.Grace()/3) {
+		if !silent && (open == 0 || again) {
 			attempt()
 		}
 	}
