@@ -232,6 +232,18 @@ func TestRestoreResumes(t *testing.T) {
 	}
 }
 
+func TestRestoreResumesAfterAnOutage(t *testing.T) {
+	big := strings.Repeat("x", worthResuming+100)
+	dir, m := t.TempDir(), &memory{reach: worthResuming, failure: wire.Errorf(wire.Unavailable, "too few")}
+	item := Item{Path: "big", CID: m.add(big)}
+	restore(t, m, dir, item)
+	m.failure = nil
+	restore(t, m, dir, item)
+	if wantTree(t, dir, tree{"big": big}); m.fetched.Load() != int64(len(big)) {
+		t.Fatalf("fetched %d bytes of a file of %d", m.fetched.Load(), len(big))
+	}
+}
+
 func TestFailedFetchLeavesNothing(t *testing.T) {
 	dir, m := tree{"out": "old"}.write(t), &memory{reach: 10}
 	cid := m.add(strings.Repeat("x", worthResuming))

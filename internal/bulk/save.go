@@ -89,10 +89,16 @@ func (p part) fetch(ctx context.Context, file File) error {
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = p.root.Rename(hidden, p.name)
 	}
-	if err != nil && !(p.resumable && errors.Is(err, context.Canceled)) {
+	if err != nil && !p.worthKeeping(err) {
 		_ = p.root.Remove(hidden) // The first error is the one to tell.
 	}
 	return err
+}
+
+// worthKeeping reports whether a fetch that failed should leave its start for
+// the next run: it was interrupted, or it had come far when the swarm fell out of reach.
+func (p part) worthKeeping(err error) bool {
+	return p.resumable && (errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && p.tally.done >= worthResuming)
 }
 
 // fill makes f the whole file, going on from what an earlier run left in it.
