@@ -30,6 +30,7 @@ func TestMain(m *testing.M) {
 	if holdfast, err = exec.LookPath(filepath.Join(dir, "holdfast")); err != nil {
 		panic(err)
 	}
+	os.Setenv("HOLDFAST_UPNP", "off")
 	m.Run()
 }
 

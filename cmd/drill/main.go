@@ -17,6 +17,7 @@ import (
 )
 
 func main() {
+	os.Setenv("HOLDFAST_UPNP", "off") // for every host that a drill starts
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRoot().ExecuteContext(ctx)
 	stop()

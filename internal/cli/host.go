@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"net"
 	"os"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +17,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/fleet"
 	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/reach"
+	"github.com/ferrowood/holdfast/internal/volunteer"
 )
 
 func newHost() *cobra.Command {
@@ -23,7 +28,10 @@ func newHost() *cobra.Command {
 		Long: `Run a host, which lends this machine's disk to a network.
 
 Flags are saved in DIR, so the next start needs only --dir. With --count, each
-host is a process with a folder under DIR, the next port, and limits of its own.`,
+host is a process with a folder under DIR, the next port, and limits of its own.
+
+A host behind a router asks it to forward the port, by UPnP, unless it is given
+--no-upnp or --count, or HOLDFAST_UPNP is "off". Stop it with Ctrl-C at any time.`,
 		Example: `  holdfast host --dir holdfast --join holdfast1:... --space 150GB --link 100mbit
   holdfast host --dir hosts --join invitation.txt --count 40 --regions 10`,
 		Args: cobra.NoArgs,
@@ -32,16 +40,22 @@ host is a process with a folder under DIR, the next port, and limits of its own.
 	flags := cmd.Flags()
 	invitation := flags.String("join", "", "the network's `invitation`, or a file that holds it")
 	flags.StringVar(&settings.Listen, "listen", settings.Listen, "the `address` to listen on")
-	flags.StringVar(&settings.Advertise, "advertise", "", "the `address` at which others reach it (default: this machine's)")
+	flags.StringVar(&settings.Advertise, "advertise", "", "the `address` at which others reach it (default: found, and followed as it changes)")
+	flags.BoolVar(&settings.NoUPnP, "no-upnp", false, "never ask a router to forward the port")
 	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
 	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")
 	flags.Var(&settings.Link, "link", "the most to upload, and to download (default no limit)")
+	flags.Var(&settings.Up, "up", "the most to upload (default --link)")
+	flags.Var(&settings.Down, "down", "the most to download (default --link)")
 	flags.Var(&settings.DiskSpeed, "disk-speed", "what the disk reads in a second (default 150MB, as a hard disk does)")
 	flags.IntVar(&settings.Count, "count", 0, "run this many hosts")
 	flags.IntVar(&settings.Regions, "regions", 0, "with --count, spread them over this many labels")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if saved, err := config.LoadHost(*dir); err == nil {
+			if flags.Changed("link") {
+				saved.Up, saved.Down = 0, 0 // or they would overrule it unseen
+			}
 			underlay(cmd, func() { settings = saved })
 			if (saved.Count == 0) != (settings.Count == 0) {
 				return usagef("a folder is for one host or for a --count of them, and %s cannot change: choose another --dir", *dir)
@@ -56,6 +70,7 @@ host is a process with a folder under DIR, the next port, and limits of its own.
 		}
 		return runHostFolder(cmd.Context(), *dir, settings, newLog(cmd))
 	}
+	cmd.AddCommand(newHostStatus(), newHostLeave())
 	return cmd
 }
 
@@ -94,10 +109,11 @@ func runHostFolder(ctx context.Context, dir string, settings config.Host, log *s
 }
 
 func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Logger) (err error) {
-	link := settings.Link.BytesPerSecond()
+	folder := volunteer.Folder(dir)
 	cfg := host.Config{
-		DataDir: config.DataDir(dir), Addr: settings.Advertise, Region: settings.Region, Keepers: settings.Keepers,
-		Space: int64(settings.Space), Up: link, Down: link, Disk: int64(settings.DiskSpeed), Log: log,
+		DataDir: config.DataDir(dir), Region: settings.Region, Keepers: settings.Keepers,
+		Space: int64(settings.Space), Disk: int64(settings.DiskSpeed), Leaving: folder.Leaving, Log: log,
+		Up: cmp.Or(settings.Up, settings.Link).BytesPerSecond(), Down: cmp.Or(settings.Down, settings.Link).BytesPerSecond(),
 	}
 	if cfg.Self, err = hostKey(dir, settings.Network); err != nil {
 		return err
@@ -110,16 +126,27 @@ func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Lo
 		return err
 	}
 	defer listener.Close()
-	if cfg.Source = source; cfg.Addr == "" {
-		if cfg.Addr, err = reachableAt(listener, settings.Keepers); err != nil {
-			return err
-		}
-	}
+	locator := reach.New(reach.Config{
+		Listening: listener.Addr().(*net.TCPAddr).AddrPort(), Advertise: settings.Advertise, Keepers: settings.Keepers,
+		UPnP: !settings.NoUPnP && os.Getenv("HOLDFAST_UPNP") != "off", Log: log,
+	})
+	cfg.Source, cfg.Locate = source, locator.Locate
 	h, err := host.New(cfg)
 	if err != nil {
 		return err
 	}
-	log.Info("host listening", "id", cfg.Self.ID(), "addr", cfg.Addr)
+	log.Info("host listening", "id", cfg.Self.ID(), "addr", listener.Addr().String(), "leaving", folder.Leaving())
+
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	beside.Go(func() { locator.Run(ctx) })
+	beside.Go(func() {
+		if err := folder.Serve(ctx, h.Status); err != nil {
+			log.Warn("this disk cannot hold a socket, so `holdfast host status` will take the host to be stopped", "error", err)
+		}
+	})
 	return h.Run(ctx, listener)
 }
 

@@ -4,9 +4,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-
-	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // listen also returns the address for the node's own connections to come from:
@@ -33,42 +30,4 @@ func listenAddrFor(addr string) string {
 		}
 	}
 	return ":" + port
-}
-
-// reachableAt returns the address at which others can call a listener.
-func reachableAt(listener net.Listener, keepers []wire.Peer) (string, error) {
-	host, port, err := net.SplitHostPort(listener.Addr().String())
-	if config.IsWildcard(host) {
-		if host, err = thisMachine(keepers, routeTo); err != nil {
-			return "", fmt.Errorf("cannot tell this machine's address: %w; give it with --advertise", err)
-		}
-	}
-	return net.JoinHostPort(host, port), err
-}
-
-// thisMachine returns the IP that leads to some keeper. Loopback is of no use
-// to others, but shows that the keeper's name is this machine's own.
-func thisMachine(keepers []wire.Peer, routeTo func(addr string) (net.IP, error)) (name string, err error) {
-	for _, keeper := range keepers {
-		var ip net.IP
-		if ip, err = routeTo(keeper.Addr); ip.IsLoopback() {
-			name, _, _ = net.SplitHostPort(keeper.Addr)
-		} else if err == nil {
-			return ip.String(), nil
-		}
-	}
-	if name != "" {
-		return name, nil
-	}
-	return "", err
-}
-
-// routeTo returns the IP that packets to addr would come from. It sends none.
-func routeTo(addr string) (net.IP, error) {
-	conn, err := net.Dial("udp", addr)
-	if err != nil {
-		return nil, err
-	}
-	defer conn.Close()
-	return conn.LocalAddr().(*net.UDPAddr).IP, nil
 }

@@ -79,7 +79,7 @@ func TestWithPort(t *testing.T) {
 
 func TestNthHost(t *testing.T) {
 	got, err := Host{Listen: ":7500", Advertise: "h:9000", Count: 9, Regions: 4}.Nth(5)
-	if want := (Host{Listen: ":7505", Advertise: "h:9005", Region: "region-2"}); err != nil || !reflect.DeepEqual(got, want) {
+	if want := (Host{Listen: ":7505", NoUPnP: true, Advertise: "h:9005", Region: "region-2"}); err != nil || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, %v", got, err)
 	}
 }

@@ -15,9 +15,12 @@ import (
 type Host struct {
 	Listen    string    `toml:"listen"`
 	Advertise string    `toml:"advertise,omitempty"` // where others reach it, if it cannot tell
+	NoUPnP    bool      `toml:"no_upnp,omitempty"`   // never ask a router to forward the port
 	Region    string    `toml:"region,omitempty"`
 	Space     unit.Size `toml:"space,omitzero"`      // zero for whatever the disk has
 	Link      unit.Rate `toml:"link,omitzero"`       // each way; zero for no limit
+	Up        unit.Rate `toml:"up,omitzero"`         // overrides Link
+	Down      unit.Rate `toml:"down,omitzero"`       // overrides Link
 	DiskSpeed unit.Size `toml:"disk_speed,omitzero"` // read in a second; zero if unknown
 
 	// A folder with a count is no host's: it holds that many hosts' folders.
@@ -30,7 +33,7 @@ type Host struct {
 // Nth returns the settings of the i-th of a folder's hosts, counting from zero.
 func (h Host) Nth(i int) (nth Host, err error) {
 	nth = h
-	nth.Count, nth.Regions = 0, 0
+	nth.Count, nth.Regions, nth.NoUPnP = 0, 0, true
 	if h.Regions > 0 {
 		nth.Region = fmt.Sprint(cmp.Or(h.Region, "region"), "-", i%h.Regions+1)
 	}

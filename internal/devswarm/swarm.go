@@ -168,7 +168,7 @@ func (s *swarm) describeNodes() {
 		n := &Node{Role: roleHost, Region: fmt.Sprint("region-", i%s.Regions+1), Addr: s.Block.host(i), Dir: config.NthDir(s.dir, i)}
 		n.Argv = []string{
 			s.holdfast, "host", "--dir", n.Dir, "--join", s.network.InvitationFile(), "--listen", n.Addr.String(),
-			"--region", n.Region, "--space", s.HostSpace.String(), "--link", s.Link.String(),
+			"--region", n.Region, "--space", s.HostSpace.String(), "--link", s.Link.String(), "--no-upnp",
 		}
 		s.hosts = append(s.hosts, n)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/link"
+	"github.com/ferrowood/holdfast/internal/reach"
 	"github.com/ferrowood/holdfast/internal/rebuild"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/shelf"
@@ -27,7 +28,7 @@ import (
 type Config struct {
 	Self    *identity.Self
 	DataDir string
-	Addr    string // where others can reach it
+	Addr    string // where others can reach it, unless Locate is set
 	Region  string
 	Keepers []wire.Peer // any one of them can name the rest
 
@@ -36,13 +37,19 @@ type Config struct {
 	Disk     int64      // bytes a second that its disk reads; zero if unknown
 	Source   netip.Addr // where its own connections come from; optional
 	Log      *slog.Logger
+
+	// Locate is asked before each join, with the IP that a keeper sees. Optional.
+	Locate func(ctx context.Context, seen netip.Addr) (reach.Address, error)
+	// Leaving says whether the owner wants the shelves moved. Optional.
+	Leaving func() bool
 }
 
 // Host is a host. Make one with [New].
 type Host struct {
-	cfg  Config
-	log  *slog.Logger
-	boot uint64
+	cfg     Config
+	log     *slog.Logger
+	boot    uint64
+	started time.Time
 
 	store   *shelf.Store
 	memory  *memory
@@ -50,6 +57,7 @@ type Host struct {
 	client  *wire.Client
 	server  *wire.Server
 	keepers *wire.Keepers
+	contact contact
 
 	gatherer   *gather.Gatherer
 	rebuilder  *rebuild.Rebuilder
@@ -57,6 +65,7 @@ type Host struct {
 	complaints chan wire.Complaint
 
 	uploads   chan struct{} // holds a token for each one under way
+	verifiers verifiers
 	suspects  chan suspect
 	pinged    chan struct{}
 	marksRead chan struct{} // closed once memory has seen the marks on the shelves
@@ -76,11 +85,12 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
 	}
 	h := &Host{
-		cfg: cfg, log: cfg.Log, boot: rand.Uint64(),
+		cfg: cfg, log: cfg.Log, boot: rand.Uint64(), started: time.Now(),
 		store:     store,
 		memory:    recall(fsys, cfg.Self.Trust(), cfg.Log),
 		link:      link.New(cfg.Up, cfg.Down),
 		uploads:   make(chan struct{}, maxUploads),
+		verifiers: newVerifiers(),
 		suspects:  make(chan suspect, maxSuspects),
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
@@ -102,6 +112,7 @@ func (h *Host) route() {
 	wire.Probe.Handle(h.server, h.probe)
 	wire.Echo.Handle(h.server, echo)
 	wire.Prove.Handle(h.server, h.prove)
+	wire.Verify.Handle(h.server, h.verify)
 	wire.OpenShelf.Handle(h.server, h.openShelf)
 	wire.PutSlot.Handle(h.server, h.putSlot)
 	wire.SealShelf.Handle(h.server, h.sealShelf)

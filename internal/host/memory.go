@@ -62,6 +62,13 @@ func recall(fsys disk.FS, trust *identity.Trust, log *slog.Logger) *memory {
 	return m
 }
 
+// KnownKeepers returns the keepers that the host in a folder last heard of, if any.
+func KnownKeepers(dataDir string) []wire.Peer {
+	data, _ := disk.ReadFile(disk.ReadOnly(dataDir), memoryFile, maxMemory)
+	r, _ := decodeRecollection(data)
+	return r.Keepers
+}
+
 func decodeRecollection(data []byte) (r recollection, err error) {
 	const n = merkle.HashSize
 	if len(data) < n || merkle.Sum(data[n:]) != [n]byte(data) {

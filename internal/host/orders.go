@@ -39,7 +39,7 @@ func (h *Host) openSeal(signed identity.Signed[group.Seal]) (group.Seal, error) 
 }
 
 func (h *Host) openShelf(_ context.Context, _ wire.Caller, signed identity.Signed[group.Label]) (wire.None, error) {
-	if _, err := h.openLabel(signed); err != nil {
+	if err := h.acceptLabel(signed); err != nil {
 		return wire.None{}, err
 	}
 	return wire.None{}, refusal(h.store.Create(signed))

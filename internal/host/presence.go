@@ -12,79 +12,16 @@ import (
 )
 
 const (
-	// forgottenAfter is the beats without a ping after which a host joins again.
-	forgottenAfter = 4
-	// A join that fails is tried again after a wait that doubles from
-	// firstRetry to two beats, or to lastRetry while the beat is unknown.
-	firstRetry = 50 * time.Millisecond
-	lastRetry  = 2 * time.Second
-	// joinTimeout allows for a few silent keepers, and for the ping back.
-	joinTimeout = 10 * time.Second
-
 	maxProbeTime = time.Minute
 	// maxDamaged keeps a ping's reply to one packet.
 	maxDamaged = 48
 )
 
-// stayJoined joins at the start, as the address may be new, and again whenever
-// the keepers seem to have forgotten the host.
-func (h *Host) stayJoined(ctx context.Context) {
-	for h.join(ctx) && h.awaitSilence(ctx) {
-	}
-}
-
-// join tries until it succeeds. It returns false if ctx ends first.
-func (h *Host) join(ctx context.Context) bool {
-	for wait := firstRetry; ; {
-		err := h.joinOnce(ctx)
-		if err == nil {
-			h.log.Info("joined the swarm", "addr", h.cfg.Addr)
-			return true
-		} else if wait == firstRetry && ctx.Err() == nil {
-			h.log.Warn("cannot join the swarm yet; trying on", "error", err)
-		}
-		if !sleep(ctx, wait/2+rand.N(wait)) {
-			return false
-		}
-		longest := lastRetry
-		if d := h.memory.get().Deadline; d > 0 {
-			longest = max(2*d.Beat(), 2*firstRetry)
-		}
-		wait = min(2*wait, longest)
-	}
-}
-
-func (h *Host) joinOnce(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
-	defer cancel()
-	welcome, err := wire.Ask(ctx, h.keepers, wire.Join, wire.JoinRequest{Addr: h.cfg.Addr, Region: h.cfg.Region})
-	if err == nil {
-		h.keepers.Learn(welcome.Keepers)
-		h.memory.learn(welcome.Settings.Deadline, welcome.Keepers)
-	}
-	return err
-}
-
-// awaitSilence returns true once the pings have stopped, and false if ctx ends.
-func (h *Host) awaitSilence(ctx context.Context) bool {
-	for {
-		// With jitter, or all the hosts of a dead keeper would call at once.
-		beat := h.deadline().Beat()
-		select {
-		case <-ctx.Done():
-			return false
-		case <-h.pinged:
-		case <-time.After(forgottenAfter*beat + rand.N(beat/2+1)):
-			return true
-		}
-	}
-}
-
 func (h *Host) ping(ctx context.Context, _ wire.Caller, req wire.PingRequest) (wire.Vitals, error) {
 	if req.News != nil {
 		h.hear(*req.News)
 	}
-	nudge(h.pinged)
+	h.notePing(req.News)
 	vitals := h.vitals()
 	if req.AskMark {
 		select {
@@ -101,6 +38,7 @@ func (h *Host) vitals() wire.Vitals {
 	v := wire.Vitals{Boot: h.boot, Disk: h.cfg.Disk, Free: max(h.store.Free()-h.rebuilder.Owed(), 0), Crowded: h.link.Crowded()}
 	v.Up, v.Down = h.link.Rates()
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()
+	v.Leaving = h.leaving()
 	v.Damaged = sample(h.store.Damaged(), maxDamaged)
 	return v
 }

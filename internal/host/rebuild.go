@@ -11,7 +11,7 @@ import (
 const maxComplaints = 32
 
 func (h *Host) startRebuild(_ context.Context, _ wire.Caller, order wire.RebuildOrder) (wire.None, error) {
-	if _, err := h.openLabel(order.Label); err != nil {
+	if err := h.acceptLabel(order.Label); err != nil {
 		return wire.None{}, err
 	}
 	if _, err := h.openSeal(order.Seal); err != nil {

@@ -14,8 +14,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-func (k *Keeper) hello(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
-	return k.welcome(), nil
+func (k *Keeper) hello(_ context.Context, from wire.Caller, _ wire.None) (wire.Welcome, error) {
+	w := k.welcome()
+	w.Seen = from.IP.String()
+	return w, nil
 }
 
 func (k *Keeper) welcome() wire.Welcome {
@@ -57,7 +59,7 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 
 	vitals, err := ask(ctx, k, k.deadline.Grace(), wire.Ping, applicant.Peer, wire.PingRequest{AskMark: true})
 	if err != nil {
-		return wire.Welcome{}, wire.Errorf(wire.Unavailable, "a keeper could not call this host back at %s; open that port, or advertise another address (%v)", req.Addr, err)
+		return wire.Welcome{}, wire.NoCallBack(req.Addr, err)
 	}
 	// Before anything is written, so that a catalog that is behind knows it first.
 	if err = k.checkMemory(ctx, applicant, vitals); err == nil {

@@ -149,6 +149,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 func (k *Keeper) handle(s *wire.Server) {
 	wire.Hello.Handle(s, k.hello)
 	wire.Join.Handle(s, k.join)
+	wire.AccountOf.Handle(s, k.account)
 	wire.Probe.Handle(s, k.probe)
 	wire.Offer.Handle(s, k.offer)
 	wire.Renew.Handle(s, k.renew)

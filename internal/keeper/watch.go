@@ -104,7 +104,7 @@ func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
 		if tell {
 			req.News = &wire.News{
 				Mark: identity.Sign(k.cfg.Self, k.catalog.Mark()), Keepers: k.welcome().Keepers,
-				Deadline: k.deadline, Standing: standing, Revoked: k.cfg.Self.Trust().Revocations(),
+				Deadline: k.deadline, Standing: standing, Conduct: k.conductOf(record), Revoked: k.cfg.Self.Trust().Revocations(),
 			}
 		}
 		sent := time.Now()

@@ -43,12 +43,19 @@ func (s *Store) Used() int64 {
 	return s.space.used
 }
 
-// EmptyTrash removes the shelves that have lain in the trash for a day.
+// EmptyTrash removes the shelves that have lain in the trash for a day, and
+// any that a lowered limit has no room for.
 func (s *Store) EmptyTrash() {
 	s.space.reserving.Lock()
 	defer s.space.reserving.Unlock()
-	for s.space.removeOldest(trashLife) {
+	for s.space.removeOldest(trashLife) || s.space.overLimit() && s.space.removeOldest(0) {
 	}
+}
+
+func (s *space) overLimit() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used+s.trashed > s.limit
 }
 
 // need is what room is wanted for.

@@ -27,6 +27,13 @@ type Error struct {
 	Code       Code
 	Message    string
 	RetryAfter time.Duration `cbor:",omitempty"`
+	Cause      string        `cbor:",omitempty"` // a name, for the few that a caller tells apart
+}
+
+// Is matches errors by their cause, which survives the wire.
+func (e *Error) Is(target error) bool {
+	other, ok := target.(*Error)
+	return ok && e.Cause != "" && e.Cause == other.Cause
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -20,6 +20,8 @@ var (
 	Echo = Call[None, None]{Path: "/v1/echo", Class: Control}
 	// Prove answers a challenge. A missing shelf is NotFound.
 	Prove = Call[Challenge, Answer]{Path: "/v1/prove", From: identity.Keeper, Class: Control, Limit: 16 << 20}
+	// Verify is an operator's own challenge. It takes its turn, or is Busy.
+	Verify = Call[Challenge, Answer]{Path: "/v1/verify", From: identity.Operator, Class: Read, Limit: 1 << 20}
 
 	// OpenShelf makes an empty shelf, on disk before it returns.
 	OpenShelf = Call[identity.Signed[group.Label], None]{Path: "/v1/open", From: identity.Keeper, Class: Control}
@@ -86,6 +88,7 @@ type News struct {
 	Keepers  []Peer
 	Deadline settings.Deadline
 	Standing Standing
+	Conduct  Conduct
 	Revoked  *identity.Signed[identity.Revocations] `cbor:",omitempty"`
 }
 

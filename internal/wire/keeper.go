@@ -48,6 +48,7 @@ var (
 type Welcome struct {
 	Settings settings.Network
 	Keepers  []Peer
+	Seen     string `cbor:",omitempty"` // the IP address that a Hello came from
 }
 
 // JoinRequest is a host's application. Its ID is the connection's.

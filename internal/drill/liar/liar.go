@@ -87,6 +87,7 @@ func New(config Config) *Host {
 	pass(h, wire.EndRebuild)
 	pass(h, wire.Try)
 	pass(h, wire.AskLoad)
+	pass(h, wire.Verify)
 	wire.Prove.Handle(h.server, h.prove)
 	wire.PutSlot.Handle(h.server, h.put)
 	wire.ReadShelf.Handle(h.server, h.read)

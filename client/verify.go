@@ -1,0 +1,168 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+const (
+	// verifyBatch is how many files share their challenges. A dead host costs
+	// one timeout for each batch.
+	verifyBatch = 4 * wire.MaxLookup
+	// sampleWidth is how many stripes are read at once.
+	sampleWidth = 16
+)
+
+// Verdict is what [Client.Verify] found of one file.
+type Verdict struct {
+	CID      ContentID      `json:"cid"`
+	K        int            `json:"k"`
+	N        int            `json:"n"`
+	Proved   int            `json:"proved"` // slots, each by a different host
+	Unproved []UnprovedSlot `json:"unproved,omitempty"`
+	// Err is nil if all n slots were proved, [Failed] if the file can still be
+	// read, and otherwise [Unavailable] or [NotFound].
+	Err error `json:"-"`
+}
+
+// UnprovedSlot is a slot that gave no good proof.
+type UnprovedSlot struct {
+	Index  int         `json:"index"`
+	Host   identity.ID `json:"host,omitzero"`
+	Reason string      `json:"reason"`
+}
+
+// Depth is how far [Client.Verify] goes.
+type Depth int
+
+const (
+	// ProofsAndSample also reads one random stripe of each file, of at most
+	// 256 KiB, and checks it against the content ID. A proof shows only that a
+	// host has what was stored, and anyone with a key can store other bytes
+	// under a content ID that they know.
+	ProofsAndSample Depth = iota
+	// ProofsOnly reads no stripe.
+	ProofsOnly
+)
+
+// Verify has every slot of some files proved now, and yields a verdict for each
+// file, in order. It draws the cells and checks the proofs itself: keepers only
+// say where to ask. It takes an operator's key.
+func (c *Client) Verify(ctx context.Context, cids []ContentID, depth Depth) iter.Seq[Verdict] {
+	return func(yield func(Verdict) bool) {
+		for batch := range slices.Chunk(cids, verifyBatch) {
+			for _, verdict := range c.verifyBatch(ctx, batch, depth) {
+				if verdict.Err != nil {
+					verdict.Err = interrupted(ctx, verdict.Err)
+				}
+				if !yield(verdict) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// verifyBatch tries each file's locations in turn, until one is whole.
+func (c *Client) verifyBatch(ctx context.Context, cids []ContentID, depth Depth) []Verdict {
+	verdicts, locations := c.locateAll(ctx, cids)
+	for {
+		var copies []*storedCopy
+		for i := range verdicts {
+			if verdicts[i].Err != nil && len(locations[i]) > 0 {
+				copies, locations[i] = append(copies, newStoredCopy(i, locations[i][0])), locations[i][1:]
+			}
+		}
+		if len(copies) == 0 {
+			return verdicts
+		}
+		c.challengeAll(ctx, copies)
+		var sampling errgroup.Group
+		sampling.SetLimit(sampleWidth)
+		for _, stored := range copies {
+			sampling.Go(func() error {
+				if v, best := c.judge(ctx, stored, depth), &verdicts[stored.file]; best.N == 0 || v.compare(*best) > 0 {
+					*best = v
+				}
+				return nil
+			})
+		}
+		sampling.Wait()
+	}
+}
+
+// locateAll returns each file's locations, and its verdict if none is tried.
+func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Verdict, locations [][]wire.Location) {
+	for some := range slices.Chunk(cids, wire.MaxLookup) {
+		found, err := c.lookUpAfresh(ctx, some)
+		for i, cid := range some {
+			a := answerAt(found, i, err)
+			s := search{cid: cid, never: a.Never, answered: true}
+			verdicts = append(verdicts, Verdict{CID: cid, Err: cmp.Or(a.err, s.failure())})
+			locations = append(locations, slices.DeleteFunc(a.Locations, func(loc wire.Location) bool { return !s.worthTrying(loc) }))
+		}
+	}
+	return verdicts, locations
+}
+
+// lookUpAfresh gives a keeper that is unsure of a miss a moment to become sure.
+func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]wire.Whereabouts, error) {
+	if !c.operator {
+		return nil, wire.Errorf(Denied, "hosts give proofs only to operators, and this config has no operator's key: use one from `holdfast operator add`")
+	}
+	_, _ = c.welcome(ctx) // For its timers. If it fails, so will the look-up.
+	unsure := func(w wire.Whereabouts) bool { return len(w.Locations) == 0 && !w.Never }
+	for retry := c.timing().briefly(); ; {
+		found, err := ask(ctx, c, wire.Lookup, wire.LookupRequest{CIDs: cids, Fresh: true})
+		if err != nil || !slices.ContainsFunc(found, unsure) || !retry(ctx) {
+			return found, err
+		}
+	}
+}
+
+func (c *Client) judge(ctx context.Context, stored *storedCopy, depth Depth) Verdict {
+	entry := stored.Place.Entry
+	v := Verdict{CID: entry.CID, K: entry.Code.K, N: entry.Code.N}
+	for _, s := range stored.slots {
+		if s.Reason == "" {
+			v.Proved++
+		} else {
+			v.Unproved = append(v.Unproved, s)
+		}
+	}
+	if v.Proved < v.K {
+		v.Err = wire.Errorf(Unavailable, "only %d of its %d slots were proved, and it takes %d to read it: check your connection and `holdfast status`, and store it again if you have it", v.Proved, v.N, v.K)
+	} else if err := c.sample(ctx, stored.Location, depth); err != nil {
+		v.Err = because(err, Unavailable, "its slots were proved, but a sample of them did not give its content: verify it again, and store it again if you have it")
+	} else if v.Proved < v.N {
+		v.Err = wire.Errorf(Failed, "%d of its %d slots were proved. It can be read, and lost slots are rebuilt: verify it again later", v.Proved, v.N)
+	}
+	return v
+}
+
+// sample also ties the file's tree to both its root and its content ID, as every fetch does.
+func (c *Client) sample(ctx context.Context, loc wire.Location, depth Depth) error {
+	if depth == ProofsOnly {
+		return nil
+	}
+	size := loc.Place.Entry.Size
+	from := lastStripe(1 + rand.Int64N(max(size, 1)))
+	_, err := c.gatherer.Fetch(ctx, loc, io.Discard, from, min(from+erasure.StripeSize, size))
+	return err
+}
+
+// compare orders verdicts on one file from worst to best.
+func (v Verdict) compare(other Verdict) int {
+	rank := func(v Verdict) int { return slices.Index([]Code{Failed, ""}, CodeOf(v.Err)) }
+	return cmp.Or(cmp.Compare(rank(v), rank(other)), cmp.Compare(v.Proved, other.Proved))
+}

@@ -1,0 +1,119 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/merkle"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// proveWith has a host answer challenges, for the seed that it makes of theirs.
+func (s *swarm) proveWith(host *wiretest.Node, seedOf func(slot.Seed) slot.Seed) {
+	wire.Verify.Handle(host.Server, func(_ context.Context, _ wire.Caller, q wire.Challenge) (a wire.Answer, _ error) {
+		defer s.lock()()
+		stored, err := slot.Open(bytes.NewReader(s.slots[slotKey{host.Peer.ID, q.Shelf}]), 0)
+		if err != nil {
+			return a, wire.Errorf(wire.NotFound, "no such shelf")
+		}
+		for _, offset := range q.Offsets {
+			proof, _ := stored.Prove(seedOf(q.Seed), offset)
+			a.Proofs = append(a.Proofs, proof)
+		}
+		return a, nil
+	})
+}
+
+func newProvingSwarm(t *testing.T) (*swarm, *Client) {
+	s := newSwarm(t, 1, testN)
+	for _, host := range s.hosts {
+		s.proveWith(host, func(seed slot.Seed) slot.Seed { return seed })
+	}
+	return s, s.client(patient)
+}
+
+func verifyOne(t *testing.T, c *Client, cid ContentID, depth Depth) Verdict {
+	return slices.Collect(c.Verify(t.Context(), []ContentID{cid}, depth))[0]
+}
+
+func TestVerifyBelievesNeitherHostsNorKeepers(t *testing.T) {
+	s, c := newProvingSwarm(t)
+	cid := s.mustPut(c, randomFile(large))
+	if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil || v.Proved != testN {
+		t.Fatalf("%+v", v)
+	}
+
+	// One host has kept only the answer to an old challenge. The keeper names
+	// another twice, and leaves a third out.
+	s.proveWith(s.hosts[0], func(slot.Seed) slot.Seed { return slot.Seed{} })
+	unlock := s.lock()
+	loc := &s.stored[cid][0]
+	loc.Sources[2].Peer, loc.Sources = loc.Sources[1].Peer, loc.Sources[:testN-1]
+	unlock()
+	var v Verdict
+	for range 3 { // One draw in 1,500 picks the old cell again.
+		if v = verifyOne(t, c, cid, ProofsOnly); v.Proved == testK {
+			break
+		}
+	}
+	var reasons []string
+	for _, s := range v.Unproved {
+		reasons = append(reasons, s.Reason)
+	}
+	if wantCode(t, v.Err, Failed); !slices.Equal(reasons, []string{wrongProof, heldTwice, noHolder}) {
+		t.Errorf("%+v", v)
+	}
+}
+
+func TestVerifySeesThroughAFalseEntry(t *testing.T) {
+	s, c := newProvingSwarm(t)
+	cid := s.mustPut(c, randomFile(small))
+
+	// Other bytes, under a root that claims this content ID, and with good proofs.
+	unlock := s.lock()
+	forged := s.stored[cid][0]
+	forged.Group = group.NewID()
+	var bodies [testN]bytes.Buffer
+	head, err := slot.Encode(s.code, bytes.NewReader(make([]byte, small)), small, func(blocks [][]byte) error {
+		for i, block := range blocks {
+			bodies[i].Write(block)
+		}
+		return nil
+	})
+	head.CID = cid
+	head.Root = rootOf(head)
+	forged.Place.Entry = head.Entry
+	for _, source := range forged.Sources {
+		d := make(disk, head.Layout().Span())
+		if err == nil {
+			err = slot.Write(d, 0, head, source.Index, &bodies[source.Index])
+		}
+		s.slots[slotKey{source.Peer.ID, group.ShelfID{Group: forged.Group, Index: source.Index}}] = d
+	}
+	genuine := s.stored[cid][0]
+	s.stored[cid] = []wire.Location{forged}
+	unlock()
+	if err != nil {
+		t.Fatal(err)
+	}
+	wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, "")
+	wantCode(t, verifyOne(t, c, cid, ProofsAndSample).Err, Unavailable)
+
+	unlock = s.lock()
+	s.stored[cid] = []wire.Location{forged, genuine}
+	unlock()
+	wantCode(t, verifyOne(t, c, cid, ProofsAndSample).Err, "")
+}
+
+// rootOf follows docs/format.md, as a forger would.
+func rootOf(h slot.Head) slot.Hash {
+	encoded := h.Encode()
+	claim, roots := encoded[:slot.EntrySize-merkle.HashSize], encoded[slot.EntrySize:][:len(h.Roots)*merkle.HashSize]
+	rootsHash, treeHash := merkle.Sum(roots), merkle.Sum(h.Tree)
+	return merkle.Sum(slices.Concat([]byte("holdfast root v1"), claim, rootsHash[:], treeHash[:]))
+}

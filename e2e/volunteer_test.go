@@ -1,0 +1,124 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/volunteer"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func (d dev) invitation() string { return filepath.Join(d.Dir, "network", "invitation.txt") }
+
+// awaitReport returns the first status of a host that is ok.
+func awaitReport(t *testing.T, dir string, ok func(volunteer.Report) bool) (r volunteer.Report) {
+	t.Helper()
+	before(t, time.Now().Add(patience), func() error {
+		got := want(t, done, "host", "status", "--json", "--dir", dir)
+		if r = lines[volunteer.Report](t, got)[0]; !ok(r) {
+			return fmt.Errorf("not the status wanted: %v", got)
+		}
+		return nil
+	})
+	return r
+}
+
+func standing(s wire.Standing) func(volunteer.Report) bool {
+	return func(r volunteer.Report) bool { return r.Account != nil && r.Account.Standing == s }
+}
+
+func warns(of string) func(volunteer.Report) bool {
+	return func(r volunteer.Report) bool { return strings.Contains(strings.Join(r.Warnings, "\n"), of) }
+}
+
+func TestLeaving(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 4, K: 2, N: 4, Deadline: 3 * time.Minute})
+	files, leaver := someFiles(20, 1000, 300<<10, 1<<20), d.Hosts()[0]
+	d.put(files...)
+
+	// With nobody to take its shelves, it is never safe.
+	want(t, done, "host", "leave", "--no-wait", "--dir", leaver.Dir)
+	if r := awaitReport(t, leaver.Dir, warns("too few other hosts")); r.Safe || r.Account.Seats == 0 {
+		t.Fatalf("%+v", r)
+	}
+	want(t, done, "host", "leave", "--cancel", "--dir", leaver.Dir)
+	awaitReport(t, leaver.Dir, standing(wire.Good))
+
+	// The wish is taken while it is stopped, and holds after a crash.
+	d.kill(leaver)
+	want(t, done, "host", "leave", "--no-wait", "--dir", leaver.Dir)
+	awaitReport(t, leaver.Dir, warns("the host is not running"))
+	check(t, leaver.Restart())
+	awaitReport(t, leaver.Dir, standing(wire.Leaving))
+
+	start(t, "host", t.TempDir(), "--join", d.invitation(), "--listen", fmt.Sprint("127.0.0.1:", freePorts(1)))
+	if r := lines[volunteer.Report](t, want(t, done, "host", "leave", "--json", "--dir", leaver.Dir))[0]; !r.Safe {
+		t.Fatalf("%+v", r)
+	}
+	d.kill(leaver)
+	for _, f := range files {
+		want(t, done, "verify", "--config", d.Config, f.CID)
+	}
+}
+
+func TestAHostThatCannotBeCalledIsToldWhatToDo(t *testing.T) {
+	t.Parallel()
+	d, port := startDev(t, swarm.Options{Hosts: 4, K: 2, N: 4, Deadline: time.Minute}), freePorts(1)
+	// Too long a path for a socket's name.
+	dir, listen := filepath.Join(t.TempDir(), strings.Repeat("deep", 30)), fmt.Sprint("127.0.0.1:", port)
+	stop := start(t, "host", dir, "--join", d.invitation(), "--listen", listen, "--advertise", "127.0.0.1:1", "--link", "80mbit", "--up", "8mbit")
+	before(t, time.Now().Add(patience), func() error { _, err := os.Stat(filepath.Join(dir, "socket")); return err })
+	r := awaitReport(t, dir, warns(fmt.Sprint("cannot call this host at 127.0.0.1:1. What to do: check that --advertise leads to this machine's TCP port ", port)))
+	if r.Account != nil || r.Running.Up.Limit != 1e6 || r.Running.Down.Limit != 1e7 {
+		t.Errorf("%+v, %+v", r, r.Running)
+	}
+
+	stop()
+	start(t, "host", dir, "--advertise", "")
+	awaitReport(t, dir, func(r volunteer.Report) bool {
+		return standing(wire.Good)(r) && len(r.Warnings) == 0 && r.Running.Addr == listen
+	})
+}
+
+func TestVerifyNamesTheSlotsThatFail(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 4, K: 2, N: 4})
+	files := someFiles(21, 0, 1000, 900<<10)
+	d.put(files...)
+	type line struct {
+		Code     string
+		Proved   int
+		Unproved []struct {
+			Index        int
+			Host, Reason string
+		}
+	}
+	verify := func(status int, args ...string) []line {
+		t.Helper()
+		return lines[line](t, want(t, status, append([]string{"verify", "--json", "--config", d.Config}, args...)...))
+	}
+	if got := verify(done, files[0].CID, files[1].CID, files[2].CID); len(got) != 3 || slices.ContainsFunc(got, func(l line) bool { return l.Proved != 4 }) {
+		t.Fatalf("%+v", got)
+	}
+	verify(notFound, someFiles(22, 10)[0].CID)
+	want(t, denied, "verify", "--config", filepath.Join(d.Dir, "network", "reader.toml"), files[1].CID)
+
+	// With two hosts down, the third cannot mend its slot behind the test's back.
+	hosts := d.holders(files[2])
+	d.kill(hosts[0])
+	if got := verify(failed, files[2].CID)[0]; got.Proved != 3 || got.Unproved[0].Host != hosts[0].ID {
+		t.Errorf("%+v", got)
+	}
+	d.kill(hosts[1])
+	d.overwrite(hosts[2], files[2], 2, 1<<30)
+	if got := verify(unavailable, files[2].CID)[0]; got.Proved != 1 || got.Unproved[2].Reason != "its host has lost it" {
+		t.Errorf("%+v", got)
+	}
+}

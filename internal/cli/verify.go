@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/bulk"
+	"github.com/ferrowood/holdfast/internal/unit"
+)
+
+func newVerify() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify {--list FILE | CID...}",
+		Short: "Have every slot of some files proved now, and check the proofs here",
+		Long: `Have every slot of some files proved now, and check the proofs here.
+
+Each host is asked for random cells, a few KiB a slot. One random stripe of each
+file, of at most 256 KiB, is also read, to show that what they hold is the content
+that the ID names. It takes an operator's key.
+
+It exits 0 only if every slot was proved. A file that lacks some but can be read
+is "failed", and one that cannot be read is "unavailable".`,
+		Example: `  holdfast verify --list old-blocks.list`,
+	}
+	config := addConfigFlag(cmd)
+	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
+	proofsOnly := cmd.Flags().Bool("proofs-only", false, "read no stripe")
+	var timeout unit.Duration
+	cmd.Flags().Var(&timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		items, err := namedFiles(cmd, *list, args)
+		if err != nil {
+			return err
+		}
+		c, err := openClient(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		ctx, depth := cmd.Context(), client.ProofsAndSample
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Duration(timeout))
+			defer cancel()
+		}
+		if *proofsOnly {
+			depth = client.ProofsOnly
+		}
+		return verify(ctx, cmd, c, items, depth)
+	}
+	return cmd
+}
+
+// namedFiles returns the files of a list, or those of some content IDs.
+func namedFiles(cmd *cobra.Command, list string, ids []string) (items []bulk.Item, err error) {
+	if (len(ids) > 0) == (list != "") {
+		return nil, usagef("give either --list or some content IDs; see `%s --help`", cmd.CommandPath())
+	}
+	if list != "" {
+		if items, err = readList(cmd, list); err == nil && len(items) == 0 {
+			err = usagef("%s names no file: give the list that `holdfast put` printed", list)
+		}
+		return items, err
+	}
+	for _, id := range ids {
+		cid, err := client.ParseContentID(id)
+		if err != nil {
+			return nil, err
+		}
+		items = append(items, bulk.Item{Path: id, CID: cid})
+	}
+	return items, nil
+}
+
+func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, items []bulk.Item, depth client.Depth) error {
+	cids := make([]client.ContentID, len(items))
+	for i, item := range items {
+		cids[i] = item.CID
+	}
+	var failed failures
+	total, slots := int64(len(items)), 0
+	for verdict := range c.Verify(ctx, cids, depth) {
+		path := items[0].Path
+		if client.CodeOf(verdict.Err) == client.Denied {
+			return verdict.Err // The same for every file.
+		} else if errors.Is(verdict.Err, context.Canceled) {
+			return fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total)
+		} else if err := printVerdict(cmd, path, verdict); err != nil {
+			return err
+		}
+		if items, slots = items[1:], slots+verdict.Proved; verdict.Err != nil {
+			failed.tell(cmd.ErrOrStderr(), path, verdict.Err, total)
+		}
+	}
+	if failed.count == 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "All %d slots were proved.\n", slots)
+	}
+	return failed.err(total)
+}
+
+func printVerdict(cmd *cobra.Command, path string, v client.Verdict) error {
+	line := struct {
+		Path string `json:"path"`
+		client.Verdict
+		*failure
+	}{Path: path, Verdict: v}
+	word, details := "ok", ""
+	if v.Err != nil {
+		line.failure, word = new(failureOf(v.Err)), "FAILED"
+	}
+	for _, s := range v.Unproved {
+		details += fmt.Sprintf("        slot %d on %s: %s\n", s.Index, s.Host.Short(), s.Reason)
+	}
+	return printResult(cmd, line, "%-6s  %d/%d  %s\n%s", word, v.Proved, v.N, path, details)
+}

@@ -1,0 +1,172 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/reach"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+const (
+	// forgottenAfter is the beats without a ping after which a host joins again.
+	forgottenAfter = 4
+	// A join that fails is tried again after a wait that doubles from
+	// firstRetry to two beats, or to lastRetry while the beat is unknown.
+	firstRetry = 50 * time.Millisecond
+	lastRetry  = 2 * time.Second
+	// joinTimeout allows for a few silent keepers, and for the ping back.
+	joinTimeout = 10 * time.Second
+)
+
+// contact is how things stand between the host and the keepers.
+type contact struct {
+	mu       sync.Mutex
+	address  reach.Address // the last that it joined, or tried to join, with
+	pingedAt time.Time
+	trouble  *trouble // nil while pings come
+	news     wire.News
+}
+
+// trouble is why the keepers are not in touch.
+type trouble struct{ what, advice string }
+
+// stayJoined joins at the start, and again whenever the pings stop: the keepers
+// may have forgotten the host, or its address may have changed.
+func (h *Host) stayJoined(ctx context.Context) {
+	for h.join(ctx) {
+		joined := time.Now()
+		if !h.awaitSilence(ctx) {
+			return
+		}
+		// A keeper does not call back an address that it already has.
+		if !h.pingedSince(joined) {
+			h.worry(wire.ErrNoCallBack)
+		}
+	}
+}
+
+// join tries until it succeeds. It returns false if ctx ends first.
+func (h *Host) join(ctx context.Context) bool {
+	for wait := firstRetry; ; {
+		err := h.joinOnce(ctx)
+		if err == nil {
+			return true
+		} else if ctx.Err() == nil {
+			h.worry(err)
+		}
+		if !sleep(ctx, wait/2+rand.N(wait)) {
+			return false
+		}
+		longest := lastRetry
+		if d := h.memory.get().Deadline; d > 0 {
+			longest = max(2*d.Beat(), 2*firstRetry)
+		}
+		wait = min(2*wait, longest)
+	}
+}
+
+func (h *Host) joinOnce(ctx context.Context) error {
+	address, err := h.locate(ctx)
+	if err != nil {
+		return err
+	}
+	h.contact.mu.Lock()
+	h.contact.address = address
+	h.contact.mu.Unlock()
+
+	asked := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	welcome, err := wire.Ask(ctx, h.keepers, wire.Join, wire.JoinRequest{Addr: address.Addr, Region: h.cfg.Region})
+	if errors.Is(err, context.DeadlineExceeded) && !h.pingedSince(asked) {
+		// A firewall that drops the call back keeps the keeper waiting for longer than we do.
+		return errors.Join(err, wire.ErrNoCallBack)
+	} else if err != nil {
+		return err
+	}
+	h.keepers.Learn(welcome.Keepers)
+	h.memory.learn(welcome.Settings.Deadline, welcome.Keepers)
+	h.log.Info("joined the swarm", "addr", address.Addr)
+	return nil
+}
+
+func (h *Host) pingedSince(t time.Time) bool {
+	h.contact.mu.Lock()
+	defer h.contact.mu.Unlock()
+	return h.contact.pingedAt.After(t)
+}
+
+func (h *Host) locate(ctx context.Context) (reach.Address, error) {
+	if h.cfg.Locate == nil {
+		return reach.Address{Addr: h.cfg.Addr, Advice: "open that port"}, nil
+	}
+	asking, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	welcome, err := wire.Ask(asking, h.keepers, wire.Hello, wire.None{})
+	if err != nil {
+		return reach.Address{}, err
+	}
+	seen, _ := netip.ParseAddr(welcome.Seen) // Without it, the machine's own address is tried.
+	return h.cfg.Locate(ctx, seen)
+}
+
+// awaitSilence returns true once the pings have stopped, and false if ctx ends.
+func (h *Host) awaitSilence(ctx context.Context) bool {
+	for {
+		// With jitter, or all the hosts of a dead keeper would call at once.
+		beat := h.deadline().Beat()
+		select {
+		case <-ctx.Done():
+			return false
+		case <-h.pinged:
+		case <-time.After(forgottenAfter*beat + rand.N(beat/2+1)):
+			return true
+		}
+	}
+}
+
+// worry tells the owner why the host is out of touch, once for each piece of advice.
+func (h *Host) worry(err error) {
+	c := &h.contact
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	t := trouble{err.Error(), "if this machine is online, just wait; the host keeps trying"}
+	switch {
+	case errors.Is(err, wire.ErrNoCallBack):
+		t = trouble{"the keepers cannot call this host at " + c.address.Addr, c.address.Advice}
+	case wire.CodeOf(err) == wire.Denied:
+		t.advice = "`holdfast host status` says more"
+	}
+	if c.trouble == nil || c.trouble.advice != t.advice {
+		h.log.Warn("out of touch with the swarm", "why", t.what, "advice", t.advice, "error", err)
+	}
+	c.trouble = &t
+}
+
+// notePing warns the owner of any turn for the worse in the news.
+func (h *Host) notePing(news *wire.News) {
+	c := &h.contact
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pingedAt, c.trouble = time.Now(), nil
+	nudge(h.pinged)
+	if news == nil {
+		return
+	}
+	if news.Standing != cmp.Or(c.news.Standing, wire.Good) && news.Standing != wire.Silent {
+		h.log.Info("standing changed; `holdfast host status` says why", "standing", news.Standing)
+	}
+	if news.Conduct.Strikes > c.news.Conduct.Strikes {
+		h.log.Warn("this host gave wrong bytes, and more of that will ban it; test its memory and disk", "strikes", news.Conduct.Strikes, "ban_at", news.Conduct.BanAt)
+	}
+	if news.Conduct.Convictions > c.news.Conduct.Convictions {
+		h.log.Warn("this host failed its readers, and more of that will move its shelves; set --up to what its link truly gives", "convictions", news.Conduct.Convictions, "dismiss_at", news.Conduct.DismissAt)
+	}
+	c.news = *news
+}

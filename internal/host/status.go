@@ -1,0 +1,62 @@
+package host
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Status is what only a running host can tell its owner.
+type Status struct {
+	Addr      string    `json:"addr"`
+	StartedAt time.Time `json:"started"`
+	PingedAt  time.Time `json:"last_ping,omitzero"`
+	Trouble   string    `json:"trouble,omitempty"` // why it is out of touch with the keepers
+	Advice    string    `json:"advice,omitempty"`  // what to do about that
+
+	Free     int64 `json:"bytes_free"` // that it would still take
+	Damaged  int   `json:"shelves_damaged"`
+	Building int   `json:"shelves_building"`
+	Up       Flow  `json:"up"`
+	Down     Flow  `json:"down"`
+}
+
+// Flow is one direction of the host's link.
+type Flow struct {
+	Limit int64 `json:"limit"` // bytes a second, given or found; zero for none
+}
+
+// Status may be called at any time.
+func (h *Host) Status() Status {
+	vitals := h.vitals()
+	s := Status{StartedAt: h.started, Free: vitals.Free, Damaged: len(h.store.Damaged()), Building: len(vitals.Building)}
+	s.Up.Limit, s.Down.Limit = h.link.Rates()
+
+	c := &h.contact
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s.Addr, s.PingedAt = c.address.Addr, c.pingedAt
+	if c.trouble != nil {
+		s.Trouble, s.Advice = c.trouble.what, c.trouble.advice
+	}
+	return s
+}
+
+func (h *Host) leaving() bool { return h.cfg.Leaving != nil && h.cfg.Leaving() }
+
+// acceptLabel refuses a new shelf while the host is leaving. A keeper may not
+// have heard yet, and a disk that was called safe to erase must stay so.
+func (h *Host) acceptLabel(signed identity.Signed[group.Label]) error {
+	label, err := h.openLabel(signed)
+	if err != nil || !h.leaving() {
+		return err
+	}
+	sh, err := h.store.Get(label.Shelf)
+	if err != nil {
+		return wire.Errorf(wire.Busy, "this host is leaving")
+	}
+	sh.Close()
+	return nil
+}

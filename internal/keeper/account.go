@@ -1,0 +1,62 @@
+package keeper
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// account tells a host how it stands. A volunteer may erase a disk on the
+// strength of it, so it says whether the catalog is sure.
+func (k *Keeper) account(ctx context.Context, from wire.Caller, req wire.AccountRequest) (wire.Account, error) {
+	sure := k.knowsAll(ctx)
+	v := k.view.Load()
+	h, enrolled := k.catalog.HostByID(from.ID)
+	switch {
+	case v.session == 0:
+		return wire.Account{}, errNoQuorum
+	case !enrolled:
+		return wire.Account{}, wire.Errorf(wire.NotFound, "this host has not joined")
+	}
+	a := wire.Account{
+		Standing: h.Standing, Conduct: k.conductOf(h), Seats: k.catalog.ShelfCount(h.Num), Sure: sure, Grace: k.deadline.Grace(),
+	}
+	if seen := v.host(h.Num); h.Standing == wire.Good && seen.record.Standing == wire.Good {
+		a.Standing = seen.standing()
+	}
+	for _, shelf := range req.Shelves {
+		if rec, ok := k.catalog.Group(shelf.Group); ok && v.countsOn(h.Num, rec, shelf.Index) {
+			a.Needed++
+		}
+	}
+	a.NoHeirs = h.Standing == wire.Leaving && len(v.shape()) < k.cfg.Settings.Code.N
+	return a, nil
+}
+
+// countsOn reports whether a group would be the worse for losing the shelf that
+// a host has for one of its seats.
+func (v *view) countsOn(num group.HostNum, rec *group.Record, index int) bool {
+	if index < 0 || index >= len(rec.Seats) {
+		return false
+	}
+	holder := rec.Seats[index].Host
+	return holder == num || repair.TroubleOf(rec, index).Kind != 0 || !v.host(holder).reachable() || v.holder(holder).Presence == repair.Gone
+}
+
+// conductOf leaves out what time has wiped, which the record keeps until the
+// next offence.
+func (k *Keeper) conductOf(h catalog.Host) wire.Conduct {
+	c := wire.Conduct{BanAt: judge.BanAt, DismissAt: judge.DismissAt}
+	if h.Standing == wire.Banned || time.Since(time.UnixMilli(h.StruckMS)) <= k.deadline.Day() {
+		c.Strikes = h.Strikes
+	}
+	if judge.OnProbation(k.deadline, h.Convictions, time.Since(time.UnixMilli(h.ConvictedMS))) {
+		c.Convictions = h.Convictions
+	}
+	return c
+}

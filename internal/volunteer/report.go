@@ -1,0 +1,91 @@
+package volunteer
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// askTime is how long a person waits for the keepers' account.
+const askTime = 10 * time.Second
+
+// Report is all that is known of a host. Its JSON is what `holdfast host status` prints.
+type Report struct {
+	Dir     string      `json:"dir"`
+	ID      identity.ID `json:"id"`
+	Shelves int         `json:"shelves"`
+	Used    int64       `json:"bytes_used"` // of the disk, the trash included
+	Trash   int64       `json:"bytes_trash"`
+	Space   int64       `json:"space"` // zero for no limit
+
+	Running *host.Status  `json:"running"` // nil if it is not
+	Account *wire.Account `json:"account"` // nil if the keepers gave none
+	Why     string        `json:"why"`     // it has that standing, or no account
+
+	Leaving  bool     `json:"leaving"`
+	Safe     bool     `json:"safe_to_switch_off"` // for good
+	Warnings []string `json:"warnings,omitempty"`
+}
+
+// Report asks the host's disk, the host if it is running, and the keepers. Only
+// a folder that cannot be read is an error.
+func (f Folder) Report(ctx context.Context) (Report, error) {
+	settings, err := config.LoadHost(string(f))
+	if err != nil {
+		return Report{}, err
+	}
+	self, err := config.LoadKey(string(f))
+	if err != nil {
+		return Report{}, err
+	}
+	// In this order: once it is leaving, no shelf can come that the list lacks.
+	r := Report{Dir: string(f), ID: self.ID(), Space: int64(settings.Space), Leaving: f.Leaving(), Running: f.running()}
+	usage, err := shelf.Measure(config.DataDir(string(f)))
+	if err != nil {
+		return Report{}, err
+	}
+	r.Shelves, r.Used, r.Trash = len(usage.Shelves), usage.Total, usage.Trash
+
+	client := wire.NewClient(self, wire.ClientOptions{})
+	defer client.Close()
+	keepers := wire.NewKeepers(client, settings.Keepers)
+	keepers.Learn(host.KnownKeepers(config.DataDir(string(f))))
+	r.conclude(askAccount(ctx, keepers, r.Leaving, usage.Shelves))
+	return r, nil
+}
+
+// askAccount names the shelves only once they can make a difference, and are few.
+func askAccount(ctx context.Context, keepers *wire.Keepers, leaving bool, shelves []group.ShelfID) (wire.Account, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	account, err := wire.Ask(ctx, keepers, wire.AccountOf, wire.AccountRequest{})
+	if err != nil || !leaving || account.Seats > 0 || len(shelves) == 0 {
+		return account, err
+	}
+	if len(shelves) > codec.MaxElements {
+		account.Needed = len(shelves)
+		return account, nil
+	}
+	return wire.Ask(ctx, keepers, wire.AccountOf, wire.AccountRequest{Shelves: shelves})
+}
+
+// conclude takes in the keepers' answer.
+func (r *Report) conclude(account wire.Account, err error) {
+	switch {
+	case err == nil:
+		r.Account, r.Why = &account, why(account)
+		r.Safe = r.Leaving && account.Sure && account.Seats == 0 && account.Needed == 0
+	case wire.CodeOf(err) == wire.NotFound:
+		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0
+	default:
+		r.Why = err.Error()
+	}
+	r.Warnings = r.warnings()
+}

@@ -1,0 +1,39 @@
+package volunteer
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func TestWhatTheOwnerIsTold(t *testing.T) {
+	running, leaving := Report{Running: new(host.Status)}, Report{Running: new(host.Status), Leaving: true, Shelves: 2}
+	for want, c := range map[string]struct {
+		Report
+		account wire.Account
+		err     error
+	}{
+		"wrong bytes 2 times lately, and is banned at 3":  {running, wire.Account{Standing: wire.Good, Conduct: wire.Conduct{Strikes: 2, BanAt: 3}}, nil},
+		"readers 1 time lately, and loses its shelves at": {running, wire.Account{Standing: wire.Slow, Conduct: wire.Conduct{Convictions: 1, DismissAt: 3}}, nil},
+		"banned: it gave wrong bytes 3 times":             {running, wire.Account{Standing: wire.Banned, Conduct: wire.Conduct{Strikes: 3}}, nil},
+		"gone: it did not answer for 5m":                  {running, wire.Account{Standing: wire.Gone, Grace: 5 * time.Minute, Sure: true, Conduct: wire.Conduct{DismissAt: 3}}, nil},
+		"1.5GB used of 1GB":                               {Report{Used: 15e8, Space: 1e9}, wire.Account{}, nil},
+
+		"Keep it running: 2 shelves have yet to move":  {leaving, wire.Account{Seats: 2, Sure: true}, nil},
+		"Keep it running: 1 shelf has moved to hosts":  {leaving, wire.Account{Needed: 1, Sure: true}, nil},
+		"Keep it running: the keepers are catching up": {leaving, wire.Account{}, nil},
+		"Keep it running: no keeper":                   {leaving, wire.Account{}, errors.New("no keeper")},
+		// Keepers that have lost their disks do not know it either.
+		"Keep it running: it has not joined": {leaving, wire.Account{}, wire.Errorf(wire.NotFound, "")},
+		"It is safe to switch off":           {leaving, wire.Account{Sure: true}, nil},
+	} {
+		c.conclude(c.account, c.err)
+		if got := c.Describe(time.Now()); !strings.Contains(got, want) || c.Safe != strings.Contains(want, "safe") {
+			t.Errorf("want %q; safe is %v, and it says:\n%s", want, c.Safe, got)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package volunteer
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// why explains a standing, and what follows from it.
+func why(a wire.Account) string {
+	grace := unit.Duration(a.Grace.Round(time.Second))
+	switch {
+	case a.Standing == wire.Banned:
+		return fmt.Sprintf("it gave wrong bytes %s. Test this machine's memory and disk, then join again in a new folder", count(a.Strikes, "time", "times"))
+	case a.Standing == wire.Gone && a.Convictions >= a.DismissAt:
+		return "it kept failing its readers, so its shelves move to others. That is no ban: check its link and disk, and it may start afresh in a day"
+	case a.Standing == wire.Gone:
+		return fmt.Sprintf("it did not answer for %v, so its shelves move to others. That is no ban: once back, it keeps what has not moved", grace)
+	case a.Standing == wire.Silent:
+		return fmt.Sprintf("the keepers cannot reach it. Nothing is taken from a host that is back within %v", grace)
+	case a.Standing == wire.Leaving:
+		return "you asked for its shelves to move to others"
+	case a.Standing == wire.Slow && a.Convictions > 0:
+		return "it lately failed its readers, so it gets fewer new shelves for a while"
+	case a.Standing == wire.Slow:
+		return "it lately answered late or lost shelves, so it gets fewer new ones for a while. That never leads to a ban"
+	}
+	return "it answers the keepers in time"
+}
+
+// warnings returns what the owner should act on.
+func (r *Report) warnings() (all []string) {
+	warn := func(when bool, format string, args ...any) {
+		if when {
+			all = append(all, fmt.Sprintf(format, args...))
+		}
+	}
+	if a := r.Account; a != nil && a.Standing != wire.Banned {
+		warn(a.Strikes > 0, "it has given wrong bytes %s lately, and is banned at %d. Faulty memory does that: test it, and run `holdfast inspect`", count(a.Strikes, "time", "times"), a.BanAt)
+		warn(a.Convictions > 0 && a.Convictions < a.DismissAt, "it has failed its readers %s lately, and loses its shelves at %d. Set --up to what the link truly gives", count(a.Convictions, "time", "times"), a.DismissAt)
+		warn(a.NoHeirs && a.Seats > 0, "too few other hosts are there to take its shelves. Keep it running until more join")
+	}
+	if s := r.Running; s != nil {
+		warn(s.Trouble != "", "%s. What to do: %s", s.Trouble, s.Advice)
+		warn(s.Damaged > 0, "damage was found on %s, which others will rebuild. That is not held against you, but check the disk", count(s.Damaged, "shelf", "shelves"))
+	}
+	warn(r.Running == nil && !r.Safe, "the host is not running. Start it with `holdfast host --dir %s`", r.Dir)
+	warn(r.Space > 0 && r.Used-r.Trash > r.Space && !r.Leaving, "it held more than --space before that was lowered, and takes nothing new. To get the space back, run `holdfast host leave`, and cancel once enough has moved")
+	return all
+}
+
+// Progress says how far leaving has come.
+func (r Report) Progress() string {
+	switch a := r.Account; {
+	case r.Safe:
+		return "It is safe to switch off: the swarm needs nothing that this host has. You may delete " + r.Dir
+	case a == nil:
+		return "Keep it running: " + r.Why
+	case a.Seats > 0:
+		return "Keep it running: " + count(a.Seats, "shelf has", "shelves have") + " yet to move"
+	case a.Needed > 0:
+		return "Keep it running: " + count(a.Needed, "shelf has", "shelves have") + " moved to hosts that cannot yet serve every slot"
+	}
+	return "Keep it running: the keepers are catching up, and cannot be sure yet"
+}
+
+// Describe returns the report for a person to read.
+func (r Report) Describe(now time.Time) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	line := func(name, format string, args ...any) { fmt.Fprintf(table, name+"\t"+format+"\n", args...) }
+	ago := func(t time.Time) unit.Duration { return unit.Duration(max(now.Sub(t), time.Second).Round(time.Second)) }
+
+	s, standing := r.Running, wire.Standing("unknown")
+	if line("Host", "%s in %s", r.ID.Short(), r.Dir); s != nil && s.Trouble == "" && !s.PingedAt.IsZero() {
+		line("Address", "%s, where a keeper reached it %v ago", s.Addr, ago(s.PingedAt))
+	} else if s != nil && s.Addr != "" {
+		line("Address", "%s, not reached", s.Addr)
+	}
+	if r.Account != nil {
+		standing = r.Account.Standing
+	}
+	line("Standing", "%s: %s", standing, r.Why)
+	line("Holds", "%s", r.holdings())
+	line("Space", "%s", r.space())
+	if s != nil {
+		line("Upload", "%s", pace(s.Up))
+		line("Download", "%s", pace(s.Down))
+	}
+	if r.Leaving {
+		line("Leaving", "%s", r.Progress())
+	}
+	for _, warning := range r.Warnings {
+		line("WARNING", "%s", warning)
+	}
+	table.Flush()
+	return text.String()
+}
+
+func (r Report) holdings() string {
+	text := count(r.Shelves, "shelf", "shelves")
+	if r.Running != nil && r.Running.Building > 0 {
+		text += fmt.Sprintf(", %d of them still being rebuilt", r.Running.Building)
+	}
+	return text
+}
+
+func (r Report) space() string {
+	text := bytes(r.Used) + " used"
+	if r.Space > 0 {
+		text += " of " + unit.Size(r.Space).String()
+	}
+	if r.Trash > 0 {
+		text += ", of which " + bytes(r.Trash) + " is trash that goes within a day"
+	}
+	if r.Running != nil && !r.Leaving {
+		text += "; room for " + bytes(r.Running.Free) + " more"
+	}
+	return text
+}
+
+func pace(f host.Flow) string {
+	if f.Limit == 0 {
+		return "no limit given, or met yet"
+	}
+	return fmt.Sprintf("at most %.4gmbit", float64(f.Limit)*8/1e6)
+}
+
+// bytes uses powers of ten, as disks and providers do.
+func bytes(n int64) string {
+	size, units := float64(n), []string{"B", "kB", "MB", "GB", "TB", "PB"}
+	for ; size >= 999.5 && len(units) > 1; size /= 1000 {
+		units = units[1:]
+	}
+	return fmt.Sprintf("%.3g%s", size, units[0])
+}
+
+func count(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprint(n, " ", many)
+}
