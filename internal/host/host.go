@@ -33,7 +33,7 @@ type Config struct {
 	Keepers []wire.Peer // any one of them can name the rest
 
 	Space    int64      // most bytes of disk to use; zero for no limit
-	Up, Down int64      // its link, in bytes a second; zero for no limit
+	Up, Down int64      // its link, in bytes a second; zero to have it find the limit
 	Disk     int64      // bytes a second that its disk reads; zero if unknown
 	Source   netip.Addr // where its own connections come from; optional
 	Log      *slog.Logger
@@ -97,7 +97,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 
 		complaints: make(chan wire.Complaint, maxComplaints),
 	}
-	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{Source: cfg.Source, Pacer: h.link})
+	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial})
 	h.server = wire.NewServer(cfg.Self, wire.ServerOptions{Pacer: h.link, Log: h.log, Patience: h.patience})
 	h.keepers = wire.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.memory.get().Keepers)
@@ -133,11 +133,11 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
-		h.readMarks, h.stayJoined, h.checkSuspects, h.scrub, h.keepHouse, h.rebuilder.Run, h.sendComplaints,
+		h.readMarks, h.stayJoined, h.checkSuspects, h.scrub, h.keepHouse, h.findLimits, h.rebuilder.Run, h.sendComplaints,
 	} {
 		work.Go(func() { task(ctx) })
 	}
-	err := h.server.Serve(ctx, listener)
+	err := h.server.Serve(ctx, h.link.Listen(listener))
 	stop()
 	work.Wait()
 	h.client.Close()
@@ -169,6 +169,19 @@ func (h *Host) save() {
 	if err := h.memory.save(); err != nil {
 		h.log.Warn("cannot save the host's memory", "error", err)
 	}
+}
+
+// findLimits times the way to a keeper, whose own link carries no files and so
+// has no queue to confuse with ours.
+func (h *Host) findLimits(ctx context.Context) {
+	id := h.cfg.Self.ID()
+	sounder := link.NewSounder(h.client, h.cfg.Source, func() (wire.Peer, bool) {
+		if keepers := h.keepers.Ranked(id[:]); len(keepers) > 0 {
+			return keepers[0], true
+		}
+		return wire.Peer{}, false
+	})
+	h.link.FindLimits(ctx, sounder.Queues)
 }
 
 // deadline returns the network's deadline, from which all timers follow.

@@ -146,8 +146,13 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	return g.Wait()
 }
 
+func tellTime(context.Context, wire.Caller, wire.None) (int64, error) {
+	return time.Now().UnixNano(), nil
+}
+
 func (k *Keeper) handle(s *wire.Server) {
 	wire.Hello.Handle(s, k.hello)
+	wire.Clock.Handle(s, tellTime)
 	wire.Join.Handle(s, k.join)
 	wire.AccountOf.Handle(s, k.account)
 	wire.Probe.Handle(s, k.probe)

@@ -107,8 +107,11 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 // awaitRebuild follows a rebuild until it ends, stalls or is no longer wanted.
 func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, error) {
 	wait := wire.RebuildWait{Shelf: mv.Shelf, Wait: 2 * k.deadline.Beat()}
-	link := cmp.Or(k.view.Load().host(mv.to.Num).pulse.Down, assumedLink)
-	patience := repair.Patience(k.deadline, k.cfg.Settings.Code, mv.Bytes, link)
+	patience := func() time.Duration {
+		// A host that was not told its limits finds them only once it is busy.
+		pulse := k.view.Load().host(mv.to.Num).pulse
+		return repair.Patience(k.deadline, k.cfg.Settings.Code, mv.Bytes, cmp.Or(pulse.Down, pulse.Up, assumedLink))
+	}
 	began, advanced, made := time.Now(), time.Now(), int64(0)
 	for {
 		pause := time.After(wait.Wait / 2) // a host need not honour the wait
@@ -122,7 +125,7 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 			return p, nil
 		case refused || err != nil && !k.view.Load().host(mv.to.Num).reachable():
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
-		case time.Since(advanced) > k.deadline.Grace() || time.Since(began) > patience:
+		case time.Since(advanced) > k.deadline.Grace() || time.Since(began) > patience():
 			return p, fmt.Errorf("%w: %d of %d bytes in %v", errAbandoned, made, mv.Bytes, time.Since(began).Round(time.Second))
 		}
 		if _, _, err := k.wanted(mv); err != nil {

@@ -1,76 +1,96 @@
-// Package link keeps a host's traffic under the limits of its link.
+// Package link shares a host's link among the classes of its traffic.
+//
+// The kernel and the modem know only one queue, in which a proof waits behind
+// all the repair traffic before it. So the host stays a little under its limit,
+// which keeps that queue empty, and does the queueing here, where it can choose
+// who goes next. journal/sharing-a-link.md has the measurements.
 package link
 
 import (
 	"context"
-	"sync"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-const (
-	// burst is how much idle time may be made up for, to cover late timers.
-	burst = 20 * time.Millisecond
-	// crowdedAt is the queue at which a store would wait too long.
-	crowdedAt = 2 * time.Second
-)
+// slight is how many bytes a call may move between two turns in the queue: a
+// request, a heartbeat or the length before a block. They are still paid for.
+const slight = 600
 
-// Link is a [wire.Pacer] that serves each direction in order of arrival.
-// Control traffic is counted, but never waits.
-type Link struct{ up, down direction }
-
-// New returns a link with limits in bytes a second. Zero is no limit.
-func New(up, down int64) *Link {
-	return &Link{up: direction{rate: up}, down: direction{rate: down}}
+// Link is a [wire.Shaper]. It is safe for concurrent use.
+type Link struct {
+	up, down *direction
+	sockets  sockets // only while a limit may change
 }
 
-// Send implements [wire.Pacer].
-func (l *Link) Send(ctx context.Context, class wire.Class, n int) error {
-	return l.up.wait(ctx, class, n)
-}
-
-// Receive implements [wire.Pacer].
-func (l *Link) Receive(ctx context.Context, class wire.Class, n int) error {
-	return l.down.wait(ctx, class, n)
-}
+// New returns a link with limits in bytes a second. A direction whose limit is
+// zero has none until [Link.FindLimits] finds one.
+func New(up, down int64) *Link { return &Link{up: newDirection(up), down: newDirection(down)} }
 
 // Rates returns the limits, in bytes a second, or zero where none is known.
-func (l *Link) Rates() (up, down int64) { return l.up.rate, l.down.rate }
+func (l *Link) Rates() (up, down int64) { return l.up.known.Load(), l.down.known.Load() }
 
-// Crowded reports whether the link has nothing to spare for new stores.
-func (l *Link) Crowded() bool { return l.down.book(0) > crowdedAt }
+// Busy returns the part of each direction that was used in the last seconds,
+// from 0 to 1. A direction with no limit is never busy.
+func (l *Link) Busy() (up, down float64) { return l.up.busy(), l.down.busy() }
 
-type direction struct {
-	rate int64
+// Crowded reports whether stores already get too little of the link for the
+// host to want more of them.
+func (l *Link) Crowded() bool { return l.down.crowded() }
 
-	mu   sync.Mutex
-	free time.Time // when all that has been booked will have passed
+// Pieces implements [wire.Shaper].
+func (l *Link) Pieces() (send, receive int) { return l.up.piece(), l.down.piece() }
+
+// Call implements [wire.Shaper].
+func (l *Link) Call() wire.Pacer {
+	c := &call{up: flow{way: l.up}, down: flow{way: l.down}}
+	if l.window(dialWindow) == minWindow {
+		c.down.waste = tightWaste
+	}
+	return c
 }
 
-// book puts n bytes at the end of the queue, and returns how long it is to their turn.
-func (d *direction) book(n int) time.Duration {
-	if d.rate == 0 {
-		return 0
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	now := time.Now()
-	wait := max(d.free.Sub(now), -burst)
-	d.free = now.Add(wait + time.Duration(int64(n)*int64(time.Second)/d.rate))
-	return wait
+// Send implements [wire.Pacer], for a call of one piece.
+func (l *Link) Send(ctx context.Context, class wire.Class, n int) error {
+	return l.Call().Send(ctx, class, n)
 }
 
-func (d *direction) wait(ctx context.Context, class wire.Class, n int) error {
-	wait := d.book(n)
-	if wait <= 0 || class == wire.Control {
+// Receive implements [wire.Pacer], for a call of one piece.
+func (l *Link) Receive(ctx context.Context, class wire.Class, n int) error {
+	return l.Call().Receive(ctx, class, n)
+}
+
+type call struct{ up, down flow }
+
+func (c *call) Send(ctx context.Context, class wire.Class, n int) error {
+	err := c.up.pass(ctx, class, n)
+	if err == nil {
+		c.down.way.acknowledge(acks(n, c.up.way.piece()))
+	}
+	return err
+}
+
+// Receive holds back the next read. That fills the socket's buffer and closes
+// its window, which is the only way to slow a sender.
+func (c *call) Receive(ctx context.Context, class wire.Class, n int) error {
+	c.up.way.acknowledge(acks(n, c.down.way.piece()))
+	return c.down.pass(ctx, class, n)
+}
+
+// flow is one direction of one call.
+type flow struct {
+	way      *direction
+	waste    float64 // for each byte
+	moved    int
+	unqueued int // since its last turn
+}
+
+func (f *flow) pass(ctx context.Context, class wire.Class, n int) error {
+	lane, bytes := laneOf(class, f.moved), onWire(n, f.way.piece())+f.waste*float64(n)
+	f.moved += n
+	if f.unqueued += n; f.unqueued <= slight {
+		f.way.charge(lane, bytes)
 		return nil
 	}
-	select {
-	case <-time.After(wait):
-		return nil
-	case <-ctx.Done():
-		d.book(-n)
-		return ctx.Err()
-	}
+	f.unqueued = 0
+	return f.way.wait(ctx, lane, bytes)
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -20,6 +21,8 @@ const dialTimeout = 30 * time.Second
 type ClientOptions struct {
 	Source netip.Addr // the address that connections come from
 	Pacer  Pacer
+	// Prepare sets the options of each socket before it connects.
+	Prepare func(syscall.RawConn)
 }
 
 // Client makes calls, over connections that it keeps for the next ones. It is
@@ -34,6 +37,12 @@ type Client struct {
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	c := &Client{self: self, pacer: opts.Pacer}
+	if opts.Prepare != nil {
+		c.dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+			opts.Prepare(socket)
+			return nil
+		}
+	}
 	if opts.Source.IsValid() {
 		c.dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(opts.Source, 0))
 	}
@@ -48,7 +57,7 @@ func (c *Client) Close() { c.idle.close() }
 
 // call returns once the peer has begun a reply that is not a refusal.
 func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
-	req := &request{route: rt, to: to, meter: meter{pacer: c.pacer, class: classOf(ctx, rt.class)}}
+	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class))}
 	defer req.release()
 	if err := req.prepare(message, body, size); err != nil {
 		return nil, err

@@ -56,10 +56,7 @@ func (c *conn) roundTrip(ctx context.Context, req *request) (*response, error) {
 }
 
 func (c *conn) converse(ctx context.Context, req *request) (*http.Response, error) {
-	if err := req.meter.send(ctx, len(req.opening)); err != nil {
-		return nil, err
-	}
-	if _, err := c.secure.Write(req.opening); err != nil {
+	if err := req.meter.writeTo(ctx, c.secure, req.opening); err != nil {
 		return nil, err
 	}
 	head, err := c.readHead()

@@ -31,7 +31,7 @@ func newExchange(s *Server, w http.ResponseWriter, r *http.Request) *exchange {
 	w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // net/http would work them out
 	return &exchange{
 		ctx: r.Context(), server: s, guest: r.Context().Value(guestKey{}).(*guest), request: r, out: w,
-		meter: meter{pacer: s.opts.Pacer}, unread: r.ContentLength,
+		meter: newMeter(s.opts.Pacer, Control), unread: r.ContentLength,
 	}
 }
 
@@ -49,7 +49,7 @@ func (x *exchange) Read(p []byte) (int, error) {
 	}
 	// At the body's end net/http lifts the deadline, to listen for a hang-up.
 	x.guest.SetDeadline(time.Now().Add(min(stallTimeout, x.server.opts.Patience())))
-	n, err := x.request.Body.Read(p[:min(len(p), chunkSize)])
+	n, err := x.request.Body.Read(x.meter.limit(p))
 	x.unread -= int64(n)
 	if err != nil && x.unread > 0 {
 		return n, notEOF(err)
@@ -134,12 +134,13 @@ func (x *exchange) begin(status int) {
 }
 
 func (x *exchange) send(chunk []byte) error {
-	if err := x.meter.send(x.ctx, len(chunk)); err != nil {
-		return err
-	}
-	x.guest.SetWriteDeadline(time.Now().Add(stallTimeout))
-	_, err := x.out.Write(chunk)
-	return err
+	return x.meter.write(x.ctx, chunk, func(piece []byte, more bool) error {
+		x.guest.SetWriteDeadline(time.Now().Add(stallTimeout))
+		if _, err := x.out.Write(piece); err != nil || !more {
+			return err
+		}
+		return http.NewResponseController(x.out).Flush()
+	})
 }
 
 // abort breaks the connection, so that the caller cannot mistake the part of

@@ -17,6 +17,10 @@ var (
 	// pings it there before it believes that.
 	Join = Call[JoinRequest, Welcome]{Path: "/v1/join", Class: Control}
 
+	// Clock tells the keeper's time, in nanoseconds. Hosts use how it advances
+	// to measure the queues on their links; what it reads does not matter.
+	Clock = Call[None, int64]{Path: "/v1/clock", Class: Control}
+
 	// Offer begins a store. It goes to the keeper that ranks first for the
 	// content ID, so that those who store one file at once meet there.
 	Offer = Call[OfferRequest, OfferReply]{Path: "/v1/offer", From: identity.Operator, Class: Control}

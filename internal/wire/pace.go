@@ -1,6 +1,9 @@
 package wire
 
-import "context"
+import (
+	"context"
+	"io"
+)
 
 // Class is the kind of traffic that a call is, for sharing out a host's link.
 type Class uint8
@@ -19,6 +22,16 @@ const (
 type Pacer interface {
 	Send(ctx context.Context, class Class, n int) error
 	Receive(ctx context.Context, class Class, n int) error
+}
+
+// Shaper is a [Pacer] that tells calls apart, and chooses how finely they are
+// cut. A whole chunk would hold a slow link for half a second.
+type Shaper interface {
+	Pacer
+	// Call returns the pacer for one call.
+	Call() Pacer
+	// Pieces returns the most bytes to send, and to receive, at once.
+	Pieces() (send, receive int)
 }
 
 // MaxPiece is the most bytes that a [Pacer] is asked for at once.
@@ -51,8 +64,54 @@ func classOf(ctx context.Context, usual Class) Class {
 // piece each way also pays for the head.
 type meter struct {
 	pacer          Pacer
+	shaper         Shaper // if the pacer came from one
 	class          Class
 	sent, received bool
+}
+
+func newMeter(pacer Pacer, class Class) meter {
+	if shaper, ok := pacer.(Shaper); ok {
+		return meter{pacer: shaper.Call(), shaper: shaper, class: class}
+	}
+	return meter{pacer: pacer, class: class}
+}
+
+func (m *meter) pieces() (send, receive int) {
+	if m.shaper == nil {
+		return chunkSize, chunkSize
+	}
+	send, receive = m.shaper.Pieces()
+	return min(send, chunkSize), min(receive, chunkSize)
+}
+
+// write sends p a piece at a time. It tells w if more of p is to follow.
+func (m *meter) write(ctx context.Context, p []byte, w func(piece []byte, more bool) error) error {
+	for more := true; more; {
+		size, _ := m.pieces()
+		piece := p[:min(len(p), size)]
+		p, more = p[len(piece):], len(p) > size
+		if err := m.send(ctx, len(piece)); err != nil {
+			return localError{err}
+		}
+		if err := w(piece, more); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeTo is write for a writer with no buffer.
+func (m *meter) writeTo(ctx context.Context, w io.Writer, p []byte) error {
+	return m.write(ctx, p, func(piece []byte, _ bool) error {
+		_, err := w.Write(piece)
+		return err
+	})
+}
+
+// limit cuts p down to what may be received at once.
+func (m *meter) limit(p []byte) []byte {
+	_, size := m.pieces()
+	return p[:min(len(p), size)]
 }
 
 func (m *meter) send(ctx context.Context, n int) error {

@@ -68,10 +68,7 @@ func (r *request) sendRest(ctx context.Context, w io.Writer) error {
 			return err
 		}
 		r.message, r.size = r.message[n:], r.size-int64(more)
-		if err := r.meter.send(ctx, n+more); err != nil {
-			return localError{err}
-		}
-		if _, err := w.Write(r.chunk[:n+more]); err != nil {
+		if err := r.meter.writeTo(ctx, w, r.chunk[:n+more]); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ func (r *response) Read(p []byte) (int, error) {
 	if r.err != nil {
 		return 0, r.err
 	}
-	n, err := r.body.Read(p[:min(len(p), chunkSize)])
+	n, err := r.body.Read(r.req.meter.limit(p))
 	if paceErr := r.req.meter.receive(r.ctx, n); paceErr != nil {
 		err = paceErr
 	}

@@ -1,0 +1,33 @@
+package link
+
+// Limits are quoted in bytes on an Ethernet. These figures turn the bytes of a
+// call into those, and were checked against the kernel's counts.
+const (
+	payload = 1448 // bytes of a full TCP segment with timestamps
+	headers = 66   // Ethernet, IP and TCP; also the size of an acknowledgement
+	framing = 32   // of a piece, by TLS and HTTP
+	// httpBuffer is net/http's. A larger piece goes out in two writes, and so
+	// ends in two part-filled packets.
+	httpBuffer = 4096
+	// handshake is about what each side sends to open a TLS connection: a key
+	// share of 1.2 KB, a certificate, and seven packets' headers.
+	handshake = 2400
+	// tightWaste is what a window of three packets costs. It is shut most of the
+	// time, so its sender probes it, and resends what seems to have been lost.
+	tightWaste = 0.03
+)
+
+// onWire returns what n bytes take of their own direction, in pieces of a size.
+func onWire(n, piece int) float64 {
+	perPiece := float64(framing)
+	if piece > httpBuffer {
+		perPiece += framing + headers
+	}
+	return float64(n) * (1 + float64(headers)/payload + perPiece/float64(piece))
+}
+
+// acks returns what they take of the other direction: an acknowledgement for
+// every second packet, and one for the pause after each piece.
+func acks(n, piece int) float64 {
+	return float64(n) * headers * (0.5/payload + 1/float64(piece))
+}

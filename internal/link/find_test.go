@@ -1,0 +1,185 @@
+package link
+
+import (
+	"context"
+	"fmt"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// modem is one direction of a real link: a queue of up to 300 ms, which then
+// holds its senders back, as TCP would.
+type modem struct {
+	mu   sync.Mutex
+	rate float64
+	free time.Time
+}
+
+func (m *modem) carry(bytes float64) (queue time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	queue = max(0, time.Until(m.free))
+	m.free = time.Now().Add(queue + time.Duration(bytes/m.rate*float64(time.Second)))
+	return queue
+}
+
+func (m *modem) setRate(rate float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.rate = rate
+}
+
+// line is a link whose limits the host was not told.
+type line struct {
+	*traffic
+	modems [2]*modem
+}
+
+func newLine(tr *traffic, up, down float64) *line {
+	l := &line{tr, [2]*modem{{rate: up}, {rate: down}}}
+	tr.streams.Go(func() {
+		tr.FindLimits(tr.ctx, func(context.Context) (up, down time.Duration, err error) {
+			return l.modems[0].carry(0), l.modems[1].carry(0), nil
+		})
+	})
+	return l
+}
+
+func (l *line) delay() time.Duration { return l.modems[0].carry(0) + l.modems[1].carry(0) }
+
+// push moves up to demand bytes a second one way.
+func (l *line) push(way int, demand float64) {
+	d, counts := l.Link.up, &l.traffic.up
+	if way == 1 {
+		d, counts = l.Link.down, &l.traffic.down
+	}
+	l.streams.Go(func() {
+		for l.ctx.Err() == nil {
+			began, n := time.Now(), float64(min(d.piece(), 16<<10))
+			if d.wait(l.ctx, repair, n) == nil {
+				counts[wire.Repair].Add(int64(n))
+				time.Sleep(l.modems[way].carry(n) - 300*time.Millisecond)
+				time.Sleep(time.Duration(n/demand*float64(time.Second)) - time.Since(began))
+			}
+		}
+	})
+}
+
+func (l *line) meanDelay(span time.Duration) (seconds float64) {
+	for range 100 {
+		time.Sleep(span / 100)
+		seconds += l.delay().Seconds() / 100
+	}
+	return seconds
+}
+
+const greedy = 1e12
+
+// tolerated is the queue, in seconds, that the finder puts up with.
+func tolerated(rate int64) float64 { return jitter.Seconds() + fewPackets/float64(rate) }
+
+func TestBothLimitsAreFound(t *testing.T) {
+	for _, rates := range [][2]int64{{1 * mbit, 1 * mbit}, {2 * mbit, 40 * mbit}, {50 * mbit, 50 * mbit}} {
+		t.Run(fmt.Sprint(rates), func(t *testing.T) {
+			simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+				l := newLine(tr, float64(rates[0]), float64(rates[1]))
+				l.push(0, greedy)
+				l.push(1, greedy)
+				time.Sleep(40 * time.Second)
+				within(t, "the delay", l.meanDelay(40*time.Second), 0, tolerated(rates[0])+tolerated(rates[1]))
+				within(t, "up", sharesOf(&tr.up, rates[0], 20*time.Second)[wire.Repair], 0.88, 1.01)
+				within(t, "down", sharesOf(&tr.down, rates[1], 20*time.Second)[wire.Repair], 0.88, 1.01)
+				up, down := tr.Rates()
+				within(t, "the rate found up", float64(up)/float64(rates[0]), 0.9, 1.08)
+				within(t, "the rate found down", float64(down)/float64(rates[1]), 0.9, 1.08)
+			})
+		})
+	}
+}
+
+func TestTheDirectionThatIsNotFullGoesFree(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+		l := newLine(tr, 2*mbit, 50*mbit)
+		l.push(0, greedy)
+		l.push(1, 10*mbit)
+		time.Sleep(30 * time.Second)
+		within(t, "down", sharesOf(&tr.down, 10*mbit, time.Minute)[wire.Repair], 0.97, 1.01)
+		if _, down := tr.Rates(); down != 0 {
+			t.Errorf("it claims a limit of %d", down)
+		}
+	})
+}
+
+func TestALimitThatChangesIsFollowed(t *testing.T) {
+	simulate(t, 0, 10*mbit, func(t *testing.T, tr *traffic) {
+		l := newLine(tr, 8*mbit, 10*mbit)
+		l.push(0, greedy)
+		for _, rate := range []int64{8 * mbit, 1 * mbit, 20 * mbit} {
+			l.modems[0].setRate(float64(rate))
+			time.Sleep(time.Minute)
+			within(t, "the delay", l.meanDelay(20*time.Second), 0, tolerated(rate)+2*payload/float64(rate)+0.02)
+			within(t, "up", sharesOf(&tr.up, rate, 20*time.Second)[wire.Repair], 0.88, 1.01)
+			up, down := tr.Rates()
+			within(t, "the rate found", float64(up)/float64(rate), 0.9, 1.08)
+			within(t, "the rate given", float64(down), 10*mbit, 10*mbit)
+		}
+	})
+}
+
+func TestALinkWithNoQueueIsNeverPaced(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+		l := newLine(tr, 100*mbit, 100*mbit)
+		l.push(0, 20*mbit)
+		for range 10 {
+			time.Sleep(5 * time.Second)
+			l.modems[0].carry(100 * mbit / 5) // somebody else's burst
+			if limit := tr.Link.up.limit.Load(); limit != 0 {
+				t.Fatalf("paced to %d", limit)
+			}
+		}
+	})
+}
+
+func TestSomebodyElsesQueueDoesNotChokeTheHost(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+		began := time.Now()
+		tr.streams.Go(func() {
+			tr.FindLimits(tr.ctx, func(context.Context) (up, down time.Duration, err error) {
+				if time.Since(began) < 5*time.Second {
+					return 0, 0, nil
+				}
+				return 200 * time.Millisecond, 0, nil
+			})
+		})
+		(&line{tr, [2]*modem{{rate: greedy}}}).push(0, 10*mbit)
+		time.Sleep(2 * time.Minute)
+		within(t, "up", sharesOf(&tr.up, 10*mbit, time.Minute)[wire.Repair], 0.4, 1)
+	})
+}
+
+func only(p wire.Peer) func() (wire.Peer, bool) { return func() (wire.Peer, bool) { return p, true } }
+
+// tellTime answers after a wait, by a clock that is an hour slow.
+func tellTime(wait time.Duration) func(context.Context, wire.Caller, wire.None) (int64, error) {
+	return func(context.Context, wire.Caller, wire.None) (int64, error) {
+		time.Sleep(wait)
+		return time.Now().Add(-time.Hour).UnixNano(), nil
+	}
+}
+
+func TestABusyKeeperIsNotTakenForAFullLink(t *testing.T) {
+	keys := wiretest.NewNetwork()
+	far := wiretest.Start(t, keys.Keeper())
+	sounder := NewSounder(wiretest.Client(t, keys.Anyone()), netip.Addr{}, only(far.Peer))
+	for _, wait := range []time.Duration{0, time.Second} {
+		wire.Clock.Handle(far.Server, tellTime(wait))
+		if up, down, err := sounder.Queues(t.Context()); err != nil || up+down > time.Second/2 {
+			t.Errorf("queues of %v and %v: %v", up, down, err)
+		}
+	}
+}

@@ -1,0 +1,89 @@
+# Sharing a link
+
+## The problem
+The first version had a plain rate limit: first come, first served, at 100% of the limit, in chunks of 64 KiB. In a light
+storm (40 hosts on 1.5 Mbit/s, Reed-Solomon) fetch p99 rose to 10 times calm, and an honest host lost a slot. Headers
+were not counted, so the real queue stood in the kernel, where a proof waits behind everything.
+
+## How it was measured
+`BenchmarkStorm` in `internal/link` caps one host both ways with `tc htb` (1,500-byte packets, BBR, a queue of 250 ms, or
+1 s at 1.5 Mbit/s). The host sends to 16 rebuilders and pulls 32 streams from 16 helpers, while it is pinged and asked for
+8 KiB three times a second. Each figure is one run of 30 s after 20 s, on a machine that others kept at a load of 40 to
+100, so small differences are noise. There is no delay on the path, as this kernel has no `netem`.
+
+| Mbit/s up / down | | repair, % of limit up / down | ping, ms: median / p95 | 8 KiB read, ms: median / p95 | dropped coming down |
+|---|---|---|---|---|---|
+| 1.5 | plain | 88 / 82 | 1,735 / 5,274 | 6,114 / 7,802 | 40% |
+| | **now** | 78 / 84 | 79 / 352 | 129 / 598 | 0 |
+| 10 | plain | 84 / 94 | 250 / 700 | 434 / 1,436 | 33% |
+| | **now** | 84 / 86 | 17 / 49 | 23 / 57 | 0 |
+| 4 / 40 | plain | 70 / 88 | 209 / 419 | 551 / 1,024 | 9% |
+| | **now** | 62 / 91 | 10 / 25 | 30 / 44 | 0 |
+| 100 | plain | 42 / 94 | 222 / 246 | 220 / 246 | 0.7% |
+| | **now** | 89 / 90 | 5 / 16 | 9 / 22 | 0 |
+
+At 1.5 Mbit/s the short reads themselves take 8% of the upload, and 8 KiB needs 46 ms on an empty link. With four long
+reads added at 10 Mbit/s, reads settle at 27% and repair keeps 59%, and the short read takes 40 ms.
+
+In the light storm, an early form of this scheduler beside the plain one (one run each, at the same time) gave a fetch p99
+of 1.2 s against 7.3 s, a heal time of 52 s against 57 s, and no slot taken from an honest host. That was still 2.8 times
+calm, from about 50 fetches, and the aim is 2.
+
+## The choices
+**Weights, not priorities.** Five lanes share each direction by fair queueing, so none starves and none leaves the link
+idle. A fixed weight cannot give a read most of the link *and* leave repair most of it under heavy reads. So reads have
+credit: they take about four fifths for up to 11 s, and then fall back to their floor. A read's first 32 KiB have a lane of their own.
+
+**Small pieces.** A chunk holds 1 Mbit/s for half a second. Calls are now cut into 4 ms of link, and at least two packets.
+
+**Count what the kernel counts.** My first guess was one acknowledgement for two packets, 2.3%. The kernel showed 5.2% at
+1.5 Mbit/s, 3.2% at 10 and 1.9% at 100, because each pause after a piece costs one more. Together with part-filled packets
+that ate the whole margin: the wire ran at 99.9%, and a queue that had once formed never drained. They are charged to the
+*other* direction, which on a 4 / 40 link is a large part of the upload.
+
+**Narrow receive windows on slow links.** Reading slowly holds a sender back only once its window is full, so all windows
+together are a burst. At 10 Mbit/s the median ping was 135 ms with the system's windows and 62 ms with 15 ms of link each;
+in a later, gentler set-up 24 ms with 15 ms and 1 ms with 5. Too narrow fails too: windows of two packets got only 65% of
+1.5 Mbit/s. They are now 8 ms and at least three packets, and from 65 Mbit/s up they are left to the system.
+`TCP_NOTSENT_LOWAT` is set so that paced bytes do not pile up and leave later; its gain was not measured apart.
+
+## What did not help
+What remains is the download's queue at 1.5 Mbit/s, where 32 windows of three packets are already 0.7 s of link. Each trial
+had the mean of that queue as its figure, against 240 to 335 ms without it:
+
+| idea | queue |
+|---|---|
+| pay for a window before sending the request that will fill it | 322 to 432 ms |
+| serve the streams in random order, as their windows might be opening in step | 304 ms |
+| let a stream read one, two or four windows at a turn | 179 to 212 ms, but at 100 Mbit/s short calls slipped through unpaced |
+| Reno instead of BBR (on top of the first idea) | 428 ms |
+| charge 3%, 5% or 8% more for each byte received | 84, 62, 28 ms |
+
+I had looked for bursts, and the cause was once more a wire at 99 to 100%: a window that is mostly shut gets probed, and its
+data resent. The 3% stayed.
+
+## Finding a limit that nobody gave
+A rate alone cannot tell a full link from a slow peer, so the sign is a queue that stands. Until one does, nothing is paced.
+
+I first timed a TCP handshake to a keeper, which gives the two directions' queues as one sum. The host cut both and raised
+them one at a time. That passed its simulation and failed on the kernel: the innocent direction was cut again with each
+queue in the other, and stayed at 5% to 70% of its link. Now the keeper tells the time, which splits the sum, and each
+direction has a simple search of its own. The handshake remains as a check that the delay is not a wait for a CPU.
+
+| Mbit/s, not told (30 s, after 25) | found, % up / down | repair, % up / down | ping, ms: median / p95 |
+|---|---|---|---|
+| 1.5 | 79 / 86 | 78 / 66 | 231 / 575 |
+| 10 | 96 / 92 | 85 / 89 | 46 / 268 |
+| 4 / 40 | 110 / 100 | 70 / 87 | 13 / 74 |
+| 100 | none needed / 96 | 90 / 85 | 5 / 39 |
+
+With no limits given, the light storm at first did not heal at all, with either scheduler. The keeper took such hosts for
+fast ones, and gave up on each rebuild before it could end. It now goes by the limits as the host finds them. The storm then
+healed in 0.87 of the deadline (one run, on a later build), with fetch p99 at 5.8 times calm. Giving the limit is still better.
+
+## Not known
+- Narrow windows under real delay. By arithmetic, 32 streams fill the link up to a round trip of 250 ms, but a lone copy from
+  one host does not: at 100 ms it gets about a sixth of a 20 Mbit/s link.
+- 1 Gbit/s holds in simulated time. Under `htb` here it gave 90% down but only 55% up (68% without `TCP_NOTSENT_LOWAT`), and
+  the plain limit 33%, in runs of 4 s. I have not found out why.
+- macOS and Windows build, and were not run.
