@@ -34,7 +34,7 @@ not read for years. `liar-delete-one` now erases a slot of a file that nobody re
 Without the bug that heals in 13.6 s: one period, and a rebuild.
 
 ## What it found
-In the first 19 runs, of ten seeds on four versions, no fetch returned a wrong byte, no store was acknowledged early, no acknowledged
+In the first 23 runs, of ten seeds on five versions, no fetch returned a wrong byte, no store was acknowledged early, no acknowledged
 file was `not_found`, and no honest host was banned. But:
 
 | promise | what happened | it took |
@@ -43,12 +43,15 @@ file was `not_found`, and no honest host was banned. But:
 | `readable` | files of the groups that were open stayed unknown for 15 s, three graces | a lone keeper's disk lost, with hosts silent |
 | `no-quorum` | a keeper did not know of a file committed 12 s earlier: its copy of the catalog was not synced | killed, and restarted alone |
 | `repaired` | a trickler kept a shelf for 88 s. A trial was lost with its keeper and never repeated, and a shelf was even moved back to the liar | a trickler, and a keeper paused or cut off |
+| `repaired` | a seat went back to a convicted trickler, and stayed there, though its successor's shelf was on disk | every keeper's disk old, and a file that could not be rebuilt |
 | `repaired` | a staller's shelves moved after 30.8 s | two changes of keeper |
 | `not-robbed` | recovery seated an **empty** leftover shelf, rebuilt it with holes, and dropped the whole one | every keeper's disk lost |
 | `not-robbed` | an old catalog believed its own seats over later shelves, and began repairs before it had asked the hosts | every keeper's disk old |
 | `not-robbed` | whole shelves changed hands because a mend had failed for the *keeper's* reasons | a dead keeper's open group |
 | `denied` | a second store 90 ms after the first overran the quota, which was checked against a copy that lagged | three keepers |
 | `bounded` | no proofs for 5.7 s of a flood, while a file that could not be rebuilt was tried on host after host | a flood and a lost file, on an overloaded machine |
+
+Once the earlier of these were mended, each of the 49 faults passed alone, on a small swarm. Mixed seeds still failed.
 
 The logs of one failed seed also showed a shelf with a forged file being mended three times a second, for ever. No promise
 covers that, and the drill would not have seen it.
