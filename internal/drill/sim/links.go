@@ -77,7 +77,8 @@ func (w *world) carry(length time.Duration) {
 		l := &w.links[i]
 		l.up, l.down = flow{l.rate * seconds, l.helping}, flow{l.rate * seconds, l.building}
 	}
-	for _, k := range w.keepers {
+	for _, turn := range w.rng.Perm(len(w.keepers)) {
+		k := w.keepers[turn]
 		for i := range k.moves {
 			if r := &k.moves[i].rebuild; r.owed > 0 {
 				w.advance(r)

@@ -111,8 +111,8 @@ func (w *world) step() {
 	}
 	w.reviewBacklog()
 	w.eachKeeper((*keeper).dispatch)
-	for _, k := range w.keepers {
-		k.order()
+	for _, i := range w.rng.Perm(len(w.keepers)) { // so that none wins every race for a host
+		w.keepers[i].order()
 	}
 	w.takePulses()
 	w.reviewStorm()
