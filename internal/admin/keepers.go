@@ -3,6 +3,7 @@ package admin
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -33,21 +34,21 @@ func (n *Network) AddKeeper(addr string) (int, error) {
 // Change rewrites the settings in every keeper's folder. It is for a network
 // whose keepers run from those very folders, and are all stopped.
 func (n *Network) Change(settings config.Settings) error {
-	n.record.Settings = settings
-	if err := n.record.validate(); err != nil {
-		return usagef("%v", err)
-	}
-	for i := range n.record.Keepers {
-		if err := n.record.keeper(i).Save(n.KeeperDir(i)); err != nil {
-			return err
-		}
-	}
-	return n.publish()
+	r := n.record
+	r.Settings = settings
+	return n.rewrite(r)
 }
 
 func (n *Network) enrol(addr string) *identity.Self {
 	key := n.self.Issue(identity.Keeper, identity.Grant{})
-	n.record.Keepers = append(n.record.Keepers, wire.Peer{ID: key.ID(), Addr: config.WithPort(addr, config.KeeperPort)})
+	k := keeper{wire.Peer{ID: key.ID(), Addr: config.WithPort(addr, config.KeeperPort)}, 1}
+	if len(n.record.Keepers) > 0 {
+		k.Number += n.record.Keepers[len(n.record.Keepers)-1].Number
+	}
+	for exists(filepath.Join(n.dir, k.folder())) { // A removed keeper's may still be in use.
+		k.Number++
+	}
+	n.record.Keepers = append(n.record.Keepers, k)
 	return key
 }
 

@@ -4,6 +4,7 @@
 package admin
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -28,9 +29,16 @@ type Network struct {
 // record is the folder's own account of the network.
 type record struct {
 	Settings config.Settings `toml:"settings"`
-	Keepers  []wire.Peer     `toml:"keepers"` // the members come first
+	Keepers  []keeper        `toml:"keepers"` // the members come first
 	Members  int             `toml:"members"`
 }
+
+type keeper struct {
+	wire.Peer
+	Number int `toml:"number"` // names its folder, whichever keepers are removed
+}
+
+func (k keeper) folder() string { return fmt.Sprint("keeper-", k.Number) }
 
 // Init makes a network in dir, with a keeper at each address. The first
 // members of them embed etcd; zero means as many as is of use.
@@ -67,8 +75,10 @@ func Init(dir string, settings config.Settings, addrs []string, members int) (*N
 }
 
 // Exists reports whether dir holds a network.
-func Exists(dir string) bool {
-	_, err := os.Stat(recordFile(dir))
+func Exists(dir string) bool { return exists(recordFile(dir)) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
 	return err == nil
 }
 
@@ -79,6 +89,9 @@ func Open(dir string) (n *Network, err error) {
 		return nil, usagef("%s is not the folder that `holdfast init` made", dir)
 	} else if err != nil {
 		return nil, usagef("%v", err)
+	}
+	for i, k := range n.record.Keepers {
+		n.record.Keepers[i].Number = cmp.Or(k.Number, i+1) // A record from before keepers could be removed has none.
 	}
 	if err := n.record.validate(); err != nil {
 		return nil, usagef("%s: %v", recordFile(dir), err)
@@ -105,14 +118,18 @@ func (n *Network) publish() error {
 
 // Invitation returns what hosts and readers need.
 func (n *Network) Invitation() config.Invitation {
-	return config.Invitation{Network: n.self.ID(), Keepers: n.record.Keepers}
+	invitation := config.Invitation{Network: n.self.ID()}
+	for _, k := range n.record.Keepers {
+		invitation.Keepers = append(invitation.Keepers, k.Peer)
+	}
+	return invitation
 }
 
 // Members returns how many of the first keepers embed etcd.
 func (n *Network) Members() int { return n.record.Members }
 
 // KeeperDir returns the folder to run the i-th keeper from, counting from zero.
-func (n *Network) KeeperDir(i int) string { return filepath.Join(n.dir, fmt.Sprint("keeper-", i+1)) }
+func (n *Network) KeeperDir(i int) string { return filepath.Join(n.dir, n.record.Keepers[i].folder()) }
 
 // OperatorConfig returns the path of the first operator's config.
 func (n *Network) OperatorConfig() string { return n.ConfigOf(firstOperator) }

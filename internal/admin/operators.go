@@ -31,7 +31,7 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	}
 	client := wire.NewClient(n.self, wire.ClientOptions{})
 	defer client.Close()
-	keepers := wire.NewKeepers(client, n.record.Keepers)
+	keepers := wire.NewKeepers(client, n.Invitation().Keepers)
 	for {
 		err := n.extendRevocations(ctx, keepers, ids)
 		if code := wire.CodeOf(err); code != wire.Conflict && code != wire.Unavailable {

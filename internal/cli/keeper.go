@@ -28,7 +28,7 @@ func newKeeper() *cobra.Command {
 	listenAddr := cmd.Flags().String("listen", "", "the `address` to listen on (default: as in its settings)")
 	var metricsAddr string
 	addMetricsFlag(cmd, &metricsAddr)
-	cmd.AddCommand(newKeeperAdd())
+	cmd.AddCommand(newKeeperAdd(), newKeeperRemove(), newKeeperMembers())
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		settings, err := config.LoadKeeper(*dir)
