@@ -29,7 +29,7 @@ var (
 // calm is the chain's network at its full size, with every list as long as it may be.
 func calm() wire.SwarmOverview {
 	o := wire.SwarmOverview{
-		Report:   wire.SwarmReport{Files: 60e6, Bytes: 2e15, Keepers: 32, Storing: true, Sure: true},
+		Report:   wire.SwarmReport{Files: 60e6, Bytes: 2e15, Keepers: 32, StormHeal: 1380, ProofLag: 1.5, Storing: true, Sure: true},
 		Settings: settings.Network{Code: erasure.Code{K: 8, N: 24}, Deadline: settings.DefaultDeadline},
 		Spare:    append(make([]int64, 16), 60e6), Hosts: wire.Headcount{wire.Good: 40_000}, MoreRegions: 12,
 		Regions: []wire.Region{{Name: hostile, Hosts: wire.Headcount{wire.Good: 1}}, {Hosts: wire.Headcount{wire.Good: 1}}},
@@ -50,6 +50,7 @@ func calm() wire.SwarmOverview {
 // storm is that network, ten minutes after a region dropped.
 func storm() wire.SwarmOverview {
 	o := calm()
+	o.Age = 25 * time.Second
 	copy(o.Spare[9:], []int64{1, 12_000, 250_000, 1_400_000, 5_200_000, 13_400_000, 22_100_000, 17_637_999})
 	o.Hosts = wire.Headcount{wire.Good: 38_000, wire.Silent: 1000, wire.Gone: 1000}
 	for i := range int64(41) {
@@ -130,7 +131,7 @@ func get(t *testing.T, url string, status int) string {
 	if err != nil || reply.StatusCode != status {
 		t.Fatalf("%s: %s, %v\n%s", url, reply.Status, err, body)
 	}
-	return string(body)
+	return strings.ReplaceAll(string(body), noBreak, " ")
 }
 
 var allPages = []string{"/", Prefix + "hosts", Prefix + "hosts/" + someHost.ID.String(), Prefix + "files/" + someFile.String()}
@@ -143,6 +144,9 @@ func TestPages(t *testing.T) {
 		want   string
 	}{
 		{allPages[0], 200, "72,000,000 slots lost or on silent hosts, with 20 min of the deadline left. The weakest file could lose 9 more slots."},
+		{allPages[0], 200, "would heal in</dt><dd>23 min"},
+		{allPages[0], 200, "lag <b>1.5 s"},
+		{allPages[0], 200, "These figures are 25 s old"},
 		{allPages[1] + "?page=3", 200, "101 to 150"},
 		{allPages[2], 200, "100 Mbit/s up"},
 		{allPages[3], 200, "23 of its 24 slots are held"},
@@ -198,7 +202,7 @@ func TestFormats(t *testing.T) {
 		count(-123456): "-123,456", count(int64(1000)): "1,000", brief(999.7): "1k", brief(17_637_999): "18M", brief(0.25): "0.2",
 		size(1536): "1.5 KiB", size(2e15): "1.8 PiB", span(0): "0 s", span(30 * time.Minute): "30 min", span(72 * time.Hour): "3 days",
 	} {
-		if got != want {
+		if strings.ReplaceAll(got, noBreak, " ") != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

@@ -47,6 +47,9 @@ func rate(bytesPerSecond int64) string {
 	return scaled(8*float64(bytesPerSecond), 1000, " bit/s", " kbit/s", " Mbit/s", " Gbit/s")
 }
 
+// noBreak keeps a unit on the line of its number.
+const noBreak = "\u00a0"
+
 func scaled(n, step float64, units ...string) string {
 	for n >= 999.5 && len(units) > 1 {
 		n, units = n/step, units[1:]
@@ -55,7 +58,7 @@ func scaled(n, step float64, units ...string) string {
 	if n < 10 {
 		decimals = 1
 	}
-	return strings.TrimSuffix(strconv.FormatFloat(n, 'f', decimals, 64), ".0") + units[0]
+	return strings.TrimSuffix(strconv.FormatFloat(n, 'f', decimals, 64), ".0") + strings.ReplaceAll(units[0], " ", noBreak)
 }
 
 // span writes a time in the one unit that suits it.

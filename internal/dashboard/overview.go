@@ -12,13 +12,14 @@ import (
 
 type overviewPage struct {
 	wire.SwarmOverview
-	Verdict  verdict
-	Deadline time.Duration
-	Lag      time.Duration // of proofs
-	Bars     []bar
+	Verdict   verdict
+	Deadline  time.Duration
+	Lag       time.Duration // of proofs
+	StormHeal time.Duration
+	Bars      []bar
 
-	Backlog, Age, Proofs chart
-	ProofsNeeded         float64 // a second, to challenge every slot once a period
+	Backlog, Oldest, Proofs chart
+	ProofsNeeded            float64 // a second, to challenge every slot once a period
 }
 
 func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
@@ -28,7 +29,7 @@ func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
 	}
 	p := overviewPage{
 		SwarmOverview: o, Verdict: judge(o), Deadline: time.Duration(o.Settings.Deadline), Bars: bars(o),
-		Lag:          inSeconds(o.Report.ProofLag),
+		Lag: inSeconds(o.Report.ProofLag), StormHeal: inSeconds(o.Report.StormHeal),
 		ProofsNeeded: float64(o.Report.Files) * float64(o.Settings.Code.N) / o.Settings.ProofPeriod().Seconds(),
 	}
 	// By name, so that a region keeps its place as its trouble comes and goes.
@@ -42,7 +43,7 @@ func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
 	rate := func(s wire.Sample) float64 { return s.ProofRate }
 	seconds := func(s float64) string { return span(inSeconds(s)) }
 	p.Backlog = plot("Slots to rebuild, over time", o.History, brief, rule{}, trace{"silent", all}, trace{"lost", lost})
-	p.Age = plot("Age of the oldest loss, over time", o.History, seconds, rule{"deadline", p.Deadline.Seconds()}, trace{"plain", age})
+	p.Oldest = plot("Age of the oldest loss, over time", o.History, seconds, rule{"deadline", p.Deadline.Seconds()}, trace{"plain", age})
 	p.Proofs = plot("Proofs checked a second, over time", o.History, brief, rule{"needed", p.ProofsNeeded}, trace{"plain", rate})
 	return p, nil
 }

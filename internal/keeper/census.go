@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -17,28 +18,45 @@ import (
 // noFile is an offset at which no slot lies, for asking about a whole shelf.
 const noFile = -1
 
-// countFiles works out the backlog, and how near to loss each file is.
-func (k *Keeper) countFiles(v *view, now time.Time, o *wire.SwarmOverview) {
-	needs := map[group.ID][]repair.Need{}
-	var bytes int64
-	for _, need := range k.needs(v) {
-		if need.Reason == repair.Departing {
-			continue
+// countFiles works out how near to loss each file is, and the backlog, whose
+// bytes it returns.
+func countFiles(v *view, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *wire.SwarmOverview) (backlog int64) {
+	here := make([]bool, len(v.hosts)) // so that a whole group costs next to nothing
+	for h := range v.all() {
+		here[h.Num] = v.seeming(h.Num).Presence == repair.Here
+	}
+	away := func(s group.Seat) bool { return int(s.Host) >= len(here) || !here[s.Host] }
+
+	o.Spare = make([]int64, o.Settings.Code.N-o.Settings.Code.K+1)
+	for rec := range groups {
+		var needs []repair.Need
+		if len(rec.Troubles) > 0 || slices.ContainsFunc(rec.Seats, away) {
+			needs = repair.Needs(rec, v.seeming)
 		}
-		needs[need.Shelf.Group] = append(needs[need.Shelf.Group], need)
-		if need.Reason != repair.Holed {
-			bytes += need.Bytes
-		}
-		if need.SinceMS > 0 { // A seat that nobody is known to have held has no date.
-			o.Now.Oldest = max(o.Now.Oldest, now.Sub(time.UnixMilli(need.SinceMS)))
+		held := contents(rec)
+		countGroup(o, rec, int64(held.Files), needs)
+		for _, need := range needs {
+			if need.Reason == repair.Lost || need.Reason == repair.AtRisk {
+				backlog += held.End
+			}
+			// A seat that nobody is known to have held has no date.
+			if need.Reason != repair.Departing && need.SinceMS > 0 && held.Files > 0 {
+				o.Now.Oldest = max(o.Now.Oldest, now.Sub(time.UnixMilli(need.SinceMS)))
+			}
 		}
 	}
-	code := k.cfg.Settings.Code
-	o.Now.Floor = repair.Floor(code, bytes, v.capacity.links)
-	o.Spare = make([]int64, code.N-code.K+1)
-	for rec := range k.catalog.Groups() {
-		countGroup(o, rec, int64(k.contentsOf(rec).Files), needs[rec.ID])
+	return backlog
+}
+
+// seeming is [view.holder] without the benefit of the doubt. Repair waits for
+// witnesses to a silence, and when every host is silent there are none: that
+// must not look like calm.
+func (v *view) seeming(num group.HostNum) repair.Holder {
+	holder, h := v.holder(num), v.host(num)
+	if holder.Presence != repair.Gone && h.pulse.Standing == wire.Silent {
+		return repair.Holder{Presence: repair.Silent, SinceMS: h.pulse.SilentMS}
 	}
+	return holder
 }
 
 // countGroup adds the files of one group, whose needs are given, to o.
@@ -62,7 +80,9 @@ func countGroup(o *wire.SwarmOverview, rec *group.Record, files int64, needs []r
 		if spare < 0 {
 			o.Unreadable += files
 		} else if files > 0 {
-			o.Spare = append(o.Spare, make([]int64, max(0, spare+1-len(o.Spare)))...) // A group names its own code.
+			for len(o.Spare) <= spare { // A group names its own code.
+				o.Spare = append(o.Spare, 0)
+			}
 			o.Spare[spare] += files
 		}
 	}

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -106,6 +107,47 @@ func TestTheProofRateOutlivesKeepersComingAndGoing(t *testing.T) {
 		if got := m.rate(time.Unix(60*int64(i), 0), step.totals, time.Second); got != step.want {
 			t.Errorf("step %d: %v a second, want %v", i, got, step.want)
 		}
+	}
+}
+
+// someGroups seats count groups of 60 files on random hosts of the full swarm.
+func someGroups(count int) []*group.Record {
+	rng, groups := rand.New(rand.NewPCG(1, 1)), make([]*group.Record, count)
+	for i := range groups {
+		groups[i] = &group.Record{Code: erasure.Code{K: 8, N: 24}, Stage: group.RolledUp, Contents: group.Contents{Files: 60, End: 1000}, Seats: make([]group.Seat, 24)}
+		for j := range groups[i].Seats {
+			groups[i].Seats[j].Host = 1 + group.HostNum(rng.IntN(40_000))
+		}
+	}
+	return groups
+}
+
+func sealedContents(rec *group.Record) group.Contents { return rec.Contents }
+
+func TestASilenceThatNobodyWitnessedIsNoCalm(t *testing.T) {
+	v, now := fullSwarm(), time.Now()
+	for h := range v.all() {
+		h.pulse = pulse{Standing: wire.Silent, SilentMS: now.Add(-time.Minute).UnixMilli()}
+	}
+	var o wire.SwarmOverview
+	backlog := countFiles(v, now, slices.Values(someGroups(10)), sealedContents, &o)
+	if o.Unreadable != 600 || o.Now.AtRisk != 600*24 || o.Now.Oldest.Truncate(time.Second) != time.Minute || backlog != 240_000 {
+		t.Errorf("got %d unreadable, %+v, %d bytes", o.Unreadable, o.Now, backlog)
+	}
+}
+
+// The chain's network at its full size: 60 million files.
+func BenchmarkCountFiles(b *testing.B) {
+	groups, storm, calm := someGroups(1_000_000), fullSwarm(), fullSwarm()
+	for h := range calm.all() {
+		h.pulse.Standing = wire.Good
+	}
+	for name, v := range map[string]*view{"calm": calm, "storm": storm} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				countFiles(v, time.Now(), slices.Values(groups), sealedContents, new(wire.SwarmOverview))
+			}
+		})
 	}
 }
 

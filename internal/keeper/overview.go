@@ -9,30 +9,36 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 const (
 	// overviewLife is how long callers share an overview.
-	overviewLife = time.Second
+	overviewLife = 500 * time.Millisecond
 	// overviewRest keeps overviews to a twentieth of a core, whoever asks. In a
 	// great storm they are slow to make, and the keeper has better things to do.
 	overviewRest = 20
+	// overviewWait is how long a caller waits for a new one before it takes the last.
+	overviewWait = 500 * time.Millisecond
 )
 
 // chronicle is the last overview, and the samples taken before it. It is not
 // saved: history that must last belongs in Prometheus.
 type chronicle struct {
-	mu      sync.Mutex
-	last    wire.SwarmOverview
-	stale   time.Time
+	mu     sync.Mutex
+	last   wire.SwarmOverview
+	stale  time.Time
+	making chan struct{} // closed when the next is ready; nil unless one is being made
+
+	// Only its maker uses these.
 	history []wire.Sample
 	meter   proofMeter
 }
 
 // sampleEvery spreads the history over two deadlines.
 func (k *Keeper) sampleEvery() time.Duration {
-	return max(2*time.Duration(k.deadline)/wire.MaxSamples, overviewLife)
+	return max(2*time.Duration(k.deadline)/wire.MaxSamples, time.Second)
 }
 
 // keepHistory takes samples while nobody is looking, so that whoever opens the
@@ -48,30 +54,57 @@ func (k *Keeper) keepHistory(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) overview(ctx context.Context, _ wire.Caller, _ wire.None) (wire.SwarmOverview, error) {
+func (k *Keeper) overview(context.Context, wire.Caller, wire.None) (wire.SwarmOverview, error) {
+	v, c := k.view.Load(), &k.chronicle
+	if v.session == 0 {
+		return wire.SwarmOverview{}, errNoQuorum
+	}
+	if made := k.renewOverview(v); made != nil {
+		select {
+		case <-made:
+		case <-time.After(overviewWait):
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	o := c.last
+	if o.History == nil {
+		return o, errNoQuorum
+	}
+	o.Age = time.Since(time.UnixMilli(o.Now.UnixMS))
+	return o, nil
+}
+
+// renewOverview has a new one made, and returns nil if the last will do.
+func (k *Keeper) renewOverview(v *view) (made <-chan struct{}) {
 	c := &k.chronicle
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	v := k.view.Load()
-	if v.session == 0 {
-		return wire.SwarmOverview{}, errNoQuorum
-	} else if time.Now().Before(c.stale) {
-		return c.last, nil
+	if c.making == nil && time.Now().After(c.stale) {
+		c.making = make(chan struct{})
+		k.chores.spawn(func(context.Context) {
+			began := time.Now()
+			o := k.makeOverview(v, began)
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			close(c.making)
+			c.last, c.making, c.stale = o, nil, began.Add(max(overviewLife, overviewRest*time.Since(began)))
+		})
 	}
-	report, err := k.status(context.WithoutCancel(ctx), wire.Caller{}, wire.None{}) // Others will share it.
-	if err != nil {
-		return wire.SwarmOverview{}, err
-	}
-	report.Hosts = nil
+	return c.making
+}
 
-	began := time.Now()
-	o := wire.SwarmOverview{Report: report, Settings: k.cfg.Settings, Keepers: k.keeperReports(v)}
-	k.countFiles(v, began, &o)
+func (k *Keeper) makeOverview(v *view, now time.Time) wire.SwarmOverview {
+	o := wire.SwarmOverview{Report: k.reportOn(v), Settings: k.cfg.Settings, Keepers: k.keeperReports(v)}
+	r, totals := &o.Report, k.catalog.Totals()
+	r.Hosts, r.Sure, r.Files, r.Bytes, r.Groups = nil, v.sure, totals.Files, totals.Bytes, totals.Groups
+
+	backlog := countFiles(v, now, k.catalog.Groups(), k.contentsOf, &o)
+	o.Now.Floor = repair.Floor(k.cfg.Settings.Code, backlog, v.capacity.links)
 	countHosts(v, &o)
-	o.Now.UnixMS, o.Now.ProofRate = began.UnixMilli(), c.meter.rate(began, k.proofTotals(v), k.sampleEvery())
-	o.History = c.record(o.Now, k.sampleEvery())
-	c.last, c.stale = o, time.Now().Add(max(overviewLife, overviewRest*time.Since(began)))
-	return o, nil
+	o.Now.UnixMS, o.Now.ProofRate = now.UnixMilli(), k.chronicle.meter.rate(now, k.proofTotals(v), k.sampleEvery())
+	o.History = k.chronicle.record(o.Now, k.sampleEvery())
+	return o
 }
 
 // record keeps the first sample of each period, and returns them all up to now.

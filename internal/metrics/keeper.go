@@ -57,6 +57,7 @@ func (r report) repair(o *wire.SwarmOverview) {
 	r.gauge("swarm_shelves_moving", "Shelves being rebuilt now.", float64(o.Report.Moving))
 	r.gauge("swarm_oldest_loss_seconds", "Age of the oldest loss that is not yet repaired.", o.Now.Oldest.Seconds())
 	r.gauge("swarm_repair_floor_seconds", "The least time that the links need for the backlog.", o.Now.Floor.Seconds())
+	r.gauge("swarm_storm_heal_seconds", "How long repair would take if 5% of the hosts left now.", o.Report.StormHeal)
 	r.gauge("swarm_deadline_seconds", "The repair promise.", time.Duration(o.Settings.Deadline).Seconds())
 	r.gauge("swarm_proof_lag_seconds", "How far the slowest keeper is behind with its challenges.", o.Report.ProofLag)
 }

@@ -20,7 +20,7 @@ var (
 
 // The bounds on those replies.
 const (
-	MaxRegions = 48  // in an overview
+	MaxRegions = 24  // in an overview
 	MaxSamples = 240 // in its history
 	HostsAPage = 50
 	MaxShelves = 48 // in a host's detail
@@ -33,6 +33,7 @@ var Standings = []Standing{Good, Slow, Leaving, Silent, Gone, Banned}
 type SwarmOverview struct {
 	Report   SwarmReport // without its hosts
 	Settings settings.Network
+	Age      time.Duration // when it was sent. In a great storm a keeper makes few
 	Now      Sample
 	History  []Sample // oldest first, ending with Now; it begins when that keeper did
 

@@ -1,0 +1,21 @@
+# One image for every role. See "In a container" in docs/keepers.md.
+FROM --platform=$BUILDPLATFORM golang:1.26 AS build
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+ARG TARGETOS TARGETARCH
+RUN CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -ldflags='-s -w' -o /image/holdfast ./cmd/holdfast \
+ && mkdir /image/data /image/tmp
+
+# The program is static and trusts only its network's key, so it needs nothing else.
+FROM scratch
+COPY --from=build /image/holdfast /holdfast
+COPY --from=build --chown=65532:65532 /image/data /data
+COPY --from=build --chown=65532:65532 /image/tmp /tmp
+USER 65532:65532
+VOLUME /data
+# A keeper, a host, a gateway.
+EXPOSE 7400-7402 7500 8080
+ENTRYPOINT ["/holdfast"]
+CMD ["--help"]

@@ -1,0 +1,102 @@
+# Alerts for those who run keepers. docs/runbook.md says what to do about each.
+#
+# Every keeper reports the whole swarm, so each rule takes the max or min over
+# them. The waits suit the default deadline of 30 minutes.
+groups:
+  - name: holdfast-history
+    rules:
+      - alert: FilesUnreadable
+        expr: min(holdfast_swarm_files_unreadable) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} files have too few slots in reach to be read"
+          runbook: docs/runbook.md#files-are-close-to-loss
+      - alert: FilesCloseToLoss
+        expr: 3 * max(holdfast_swarm_least_spare_slots) < max(holdfast_swarm_full_spare_slots)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Some files have lost over two thirds of their spare slots
+          runbook: docs/runbook.md#files-are-close-to-loss
+      - alert: RepairLate
+        expr: min(holdfast_swarm_oldest_loss_seconds) > max(holdfast_swarm_deadline_seconds)
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A slot has been lost for {{ $value | humanizeDuration }}, which breaks the repair promise"
+          runbook: docs/runbook.md#a-region-drops
+      - alert: SlotsCannotBeRebuilt
+        expr: min(holdfast_swarm_holes) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} slots could not be rebuilt"
+          runbook: docs/runbook.md#files-are-close-to-loss
+      - alert: ManyHostsSilent
+        expr: min(holdfast_swarm_hosts{standing="silent"}) / max(holdfast_swarm_hosts{standing="good"}) > 0.02
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "For every good host, {{ $value | humanize }} are silent"
+          runbook: docs/runbook.md#a-region-drops
+      - alert: StormWouldHealLate
+        expr: min(holdfast_swarm_storm_heal_seconds) > 0.9 * max(holdfast_swarm_deadline_seconds)
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "If 5% of the hosts left now, repair would take {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#stores-are-refused
+      - alert: StoresRefused
+        expr: max(holdfast_swarm_storing) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: The swarm takes no new files
+          runbook: docs/runbook.md#stores-are-refused
+      - alert: ProofsBehind
+        expr: max(holdfast_swarm_proof_lag_seconds) > max(holdfast_swarm_deadline_seconds) / 12
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A keeper is {{ $value | humanizeDuration }} behind with its challenges"
+          runbook: docs/runbook.md#stores-are-refused
+
+  - name: holdfast-nodes
+    rules:
+      # Without a quorum the rules above have nothing to go on, so this one stands in for them all.
+      - alert: NoQuorum
+        expr: absent(holdfast_ready{role="keeper"} == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: No keeper has a quorum, so nothing is stored or repaired
+          runbook: docs/runbook.md#a-keeper-dies
+      - alert: MemberDown
+        expr: min(holdfast_swarm_members_down) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Members that are down: {{ $value }}"
+          runbook: docs/runbook.md#a-keeper-dies
+      - alert: KeeperCutOff
+        expr: min(holdfast_swarm_keepers_resting) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: A keeper cannot reach hosts that the others can
+          runbook: docs/runbook.md#a-keeper-dies
+      - alert: CatalogIncomplete
+        expr: max(holdfast_swarm_sure) == 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: The keepers are still not sure that they know of every file
+          runbook: docs/runbook.md#all-keepers-are-lost
+      - alert: NodeNotReady
+        expr: holdfast_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.role }} at {{ $labels.instance }} cannot do its job; its /readyz says why"
+          runbook: docs/runbook.md#a-keeper-dies

@@ -1,0 +1,31 @@
+# For promtool test rules, which the tests of internal/metrics run.
+rule_files: [alerts.yml]
+tests:
+  - name: one keeper's word raises no alarm, but that of all does
+    input_series:
+      - {series: 'holdfast_swarm_oldest_loss_seconds{instance="a"}', values: 0+60x40}
+      - {series: 'holdfast_swarm_oldest_loss_seconds{instance="b"}', values: 9999x40}
+      - {series: 'holdfast_swarm_deadline_seconds{instance="a"}', values: 1800x40}
+    alert_rule_test:
+      - {eval_time: 30m, alertname: RepairLate}
+      - eval_time: 35m
+        alertname: RepairLate
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A slot has been lost for 35m 0s, which breaks the repair promise
+              runbook: docs/runbook.md#a-region-drops
+  - name: keepers that cannot be scraped count as having no quorum
+    input_series:
+      - {series: 'holdfast_ready{role="keeper", instance="a"}', values: 1x10 stale}
+      - {series: 'holdfast_ready{role="keeper", instance="b"}', values: 0x20}
+      - {series: 'holdfast_ready{role="gateway", instance="c"}', values: 1x20}
+    alert_rule_test:
+      - {eval_time: 9m, alertname: NoQuorum}
+      - eval_time: 14m
+        alertname: NoQuorum
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: No keeper has a quorum, so nothing is stored or repaired
+              runbook: docs/runbook.md#a-keeper-dies
