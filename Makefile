@@ -1,10 +1,20 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build demo test promises race lint clean
+.PHONY: build dist demo test promises race lint clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
+
+# The same commit and Go release give the same bytes.
+PLATFORMS = linux-amd64 linux-arm64 darwin-amd64 darwin-arm64 windows-amd64
+dist:
+	rm -rf dist
+	for p in $(PLATFORMS); do \
+		export GOOS=$${p%-*} GOARCH=$${p#*-}; \
+		go build -trimpath -ldflags='-s -w' -o dist/holdfast-$$p$$(go env GOEXE) ./cmd/holdfast || exit; \
+	done
+	cd dist && $$(command -v sha256sum || echo shasum -a 256) holdfast-* > SHA256SUMS
 
 demo: build
 	bin/drill demo

@@ -2,10 +2,11 @@
 rule_files: [alerts.yml]
 tests:
   - name: one keeper's word raises no alarm, but that of all does
+    interval: 1m
     input_series:
       - {series: 'holdfast_swarm_oldest_loss_seconds{instance="a"}', values: 0+60x40}
-      - {series: 'holdfast_swarm_oldest_loss_seconds{instance="b"}', values: 9999x40}
-      - {series: 'holdfast_swarm_deadline_seconds{instance="a"}', values: 1800x40}
+      - {series: 'holdfast_swarm_oldest_loss_seconds{instance="b"}', values: 9999+0x40}
+      - {series: 'holdfast_swarm_deadline_seconds{instance="a"}', values: 1800+0x40}
     alert_rule_test:
       - {eval_time: 30m, alertname: RepairLate}
       - eval_time: 35m
@@ -16,10 +17,11 @@ tests:
               summary: A slot has been lost for 35m 0s, which breaks the repair promise
               runbook: docs/runbook.md#a-region-drops
   - name: keepers that cannot be scraped count as having no quorum
+    interval: 1m
     input_series:
-      - {series: 'holdfast_ready{role="keeper", instance="a"}', values: 1x10 stale}
-      - {series: 'holdfast_ready{role="keeper", instance="b"}', values: 0x20}
-      - {series: 'holdfast_ready{role="gateway", instance="c"}', values: 1x20}
+      - {series: 'holdfast_ready{role="keeper", instance="a"}', values: 1+0x10 stale}
+      - {series: 'holdfast_ready{role="keeper", instance="b"}', values: 0+0x20}
+      - {series: 'holdfast_ready{role="gateway", instance="c"}', values: 1+0x20}
     alert_rule_test:
       - {eval_time: 9m, alertname: NoQuorum}
       - eval_time: 14m

@@ -1,0 +1,123 @@
+//go:build unix
+
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+)
+
+func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
+
+func TestTheKeepersGuide(t *testing.T) {
+	t.Parallel()
+	needTools(t, "curl")
+	port := freePorts(20)
+	output := guide{path: "docs/keepers.md", swap: []string{
+		"init --dir", "init --k 2 --n 4 --deadline 30s --dir",
+		"k1.example.org", loopback(port), "k2.example.org", loopback(port + 3), "k3.example.org", loopback(port + 6), "k4.example.org", loopback(port + 9),
+		"localhost:9740", loopback(port + 12), ":9740", loopback(port + 12), "127.0.0.1:8080", loopback(port + 13), ":7500", loopback(port + 14),
+	}}.run(t)
+	if !strings.Contains(output, `"level":"INFO","msg":"keeper listening"`) {
+		t.Error("--log json wrote no JSON")
+	}
+}
+
+func TestTheRunbook(t *testing.T) {
+	t.Parallel()
+	needTools(t, "curl")
+	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Keepers: 3, Deadline: 30 * time.Second})
+	file := someFiles(20, 100<<10)[0]
+	d.put(file)
+	env := []string{"HOLDFAST_CONFIG=" + d.Config, "cid=" + file.CID, "dashboard=" + d.Dashboard, fmt.Sprint("region=", d.holders(file)[0].FirstPID)}
+	for i, keeper := range d.Keepers() {
+		env = append(env, fmt.Sprintf("keeper%d=%d", i+1, keeper.FirstPID))
+	}
+	dir, metrics := filepath.Join(d.Dir, "network"), loopback(freePorts(1))
+	guide{path: "docs/runbook.md", dir: dir, env: env, swap: []string{"localhost:9740", metrics, ":9740", metrics}}.run(t)
+
+	fetched, err := os.Open(filepath.Join(dir, "block.dat"))
+	check(t, err)
+	defer fetched.Close()
+	check(t, file.Check(fetched))
+}
+
+// awaitPage waits until a page answers with a status, and has every text.
+func awaitPage(t *testing.T, url string, status int, texts ...string) {
+	t.Helper()
+	before(t, time.Now().Add(patience), func() error {
+		reply, err := http.Get(url)
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		page, err := io.ReadAll(reply.Body)
+		for _, text := range texts {
+			if reply.StatusCode != status || !strings.Contains(string(page), text) {
+				return fmt.Errorf("%s: want %d and %q, got %s\n%s", url, status, text, reply.Status, page)
+			}
+		}
+		return err
+	})
+}
+
+func TestTheDashboardFollowsALoss(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 4, K: 2, N: 4, Keepers: 3, Deadline: time.Minute})
+	file := someFiles(21, 100<<10)[0]
+	d.put(file)
+	holders, pages := d.holders(file), d.Dashboard+"/dashboard/"
+	awaitPage(t, d.Dashboard, 200, "<h1>The history is safe</h1>", "could lose any 2")
+	awaitPage(t, pages+"find?q="+file.CID, 200, "4 of its 4 slots are held", holders[3].ID)
+	for _, host := range holders { // Each has its own keeper, which alone knows of its proofs.
+		awaitPage(t, pages+"hosts/"+host.ID, 200, "in good standing", host.Addr.String(), `key held`)
+	}
+	awaitPage(t, pages+"files/"+someFiles(22, 1)[0].CID, 404, "never stored")
+
+	d.kill(holders[0])
+	awaitPage(t, d.Dashboard, 200, "safe, and healing", "could lose 1 more slot.")
+	awaitPage(t, pages+"hosts?region="+holders[0].Region, 200, "1 host in", holders[0].Addr.String())
+	d.kill(holders[1:]...)
+	awaitPage(t, d.Dashboard, 200, "1 file cannot be read now")
+	d.kill(d.Keepers()[1:]...)
+	awaitPage(t, d.Dashboard, 503, "No keeper can say")
+}
+
+func TestOneMemberBecomesThree(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(13)
+	admin := filepath.Join(root, "network")
+	folder := func(i int) string { return filepath.Join(admin, fmt.Sprint("keeper-", i)) }
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port))
+	stop := start(t, "keeper", folder(1))
+	start(t, "host", filepath.Join(root, "hosts"), "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+9), "--count", "4")
+	alice := operator{t, lines[struct{ Config string }](t, want(t, done, "operator", "add", "--json", "--dir", admin, "--quota", "1MiB", "alice"))[0].Config}
+	files := someFiles(23, 600<<10, 600<<10)
+	alice.awaitStoring(1, 4)
+	alice.put(files[0])
+
+	want(t, usage, "keeper", "members", "--dir", admin, "3")
+	want(t, done, "keeper", "add", "--dir", admin, loopback(port+3))
+	want(t, done, "keeper", "add", "--dir", admin, loopback(port+6))
+	want(t, done, "keeper", "members", "--dir", admin, "3")
+	stop()
+	stop = start(t, "keeper", folder(1))
+	start(t, "keeper", folder(2))
+	start(t, "keeper", folder(3))
+	alice.awaitStoring(3, 4)
+	// The shelves know nothing of quotas, so this catalog is the old one, carried over.
+	alice.tryPut(denied, files[1:])
+
+	stop()
+	reader := operator{t, filepath.Join(admin, "reader.toml")}
+	reader.awaitStoring(2, 4)
+	reader.get(files[0])
+}
