@@ -22,6 +22,7 @@ type schedule struct {
 
 type shelf struct {
 	asked  time.Duration // real
+	due    time.Duration // real; when the challenge last asked fell due
 	proved time.Duration // real; zero if this keeper has not seen it
 	owed   bool          // a proof ahead of its turn
 	open   bool
@@ -57,9 +58,9 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 				fresh++
 			}
 		case h.untilTurn(id, s.asked) <= now.Real-s.asked:
-			due = append(due, id)
+			due, s.due = append(due, id), s.asked+h.untilTurn(id, s.asked)
 		case s.owed:
-			owed = append(owed, id)
+			owed, s.due = append(owed, id), now.Real
 		}
 	}
 	from := now.Real - 2*h.deadline.Grace()
@@ -86,6 +87,9 @@ func (h *Host) window(now Time, shelves int) int {
 	}
 	return max(8, shelves/12)
 }
+
+// DueSince returns the real time at which an open challenge fell due.
+func (h *Host) DueSince(id group.ID) time.Duration { return h.shelves[id].due }
 
 // update brings the list of shelves into line with the catalog's. A new shelf
 // has just passed its first proof, and can wait for its turn.

@@ -43,12 +43,19 @@ func (k *Keeper) holdings(v *view) repair.Holdings {
 }
 
 // admit refuses a file that would leave the swarm holding more than it could
-// heal in time. The file's redundancy is never what gives.
+// prove, or heal in time. The file's redundancy is never what gives.
 func (k *Keeper) admit(v *view, span int64) error {
+	if k.behind(v.proofLag) {
+		return &wire.Error{Code: wire.Busy, RetryAfter: k.deadline.Beat(), Message: lagWarning(v.proofLag)}
+	}
 	network := k.cfg.Settings
 	if after := v.holdings.With(network.Code, span); !repair.Admits(network, after) {
 		return &wire.Error{Code: wire.Busy, RetryAfter: k.deadline.Beat(), Message: "the swarm is full: with this file, losing a region would take " +
 			repair.Forecast(network, after).Round(time.Second).String() + " to heal, which is past the deadline; it needs more hosts or faster links"}
 	}
 	return nil
+}
+
+func lagWarning(lag time.Duration) string {
+	return "a keeper is " + lag.Round(time.Second).String() + " behind on proofs, so stores must wait; if this lasts, add keepers"
 }

@@ -22,10 +22,10 @@ func (k *Keeper) startChallenges(h *host, now judge.Time) {
 	}
 	w.lastRound = now.Real
 	for _, id := range w.file.Due(now, k.catalog.GroupsOf(record.Num)) {
-		k.chores.spawn(func(ctx context.Context) {
-			outcome := k.challenge(ctx, record, w, id)
+		k.summon(summons{due: w.file.DueSince(id), hear: func(ctx context.Context, place *hearing) {
+			outcome := k.challenge(ctx, place, record, w, id)
 			k.withWatch(record.Num, w, func(_ *host, now judge.Time) { w.file.Close(now, id, outcome) })
-		})
+		}})
 	}
 }
 
@@ -71,7 +71,7 @@ func (k *Keeper) questionFor(rec *group.Record, index int, host wire.Peer) (ques
 }
 
 // challenge sees one challenge of one shelf through, and records a loss.
-func (k *Keeper) challenge(ctx context.Context, host catalog.Host, w *watch, id group.ID) judge.Outcome {
+func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Host, w *watch, id group.ID) judge.Outcome {
 	rec, ok := k.catalog.Group(id)
 	if !ok {
 		return judge.Excused
@@ -92,7 +92,7 @@ func (k *Keeper) challenge(ctx context.Context, host catalog.Host, w *watch, id 
 	written := owed != slot.Seed{}
 	q.seed = cmp.Or(owed, q.seed)
 
-	outcome := k.awaitAnswer(ctx, w, held, q, func() {
+	outcome := k.awaitAnswer(ctx, place, w, held, q, func() {
 		written = written || k.amend(ctx, held, func(rec *group.Record) { repair.Stall(rec, held.shelf.Index, q.seed) }) == nil
 	})
 	var err error
@@ -110,7 +110,7 @@ func (k *Keeper) challenge(ctx context.Context, host catalog.Host, w *watch, id 
 // awaitAnswer asks the same question until the host answers or its grace is up,
 // calling late while it is late. An attempt that hangs is left open, since the
 // host may only be slow, and another joins it, since the connection may be dead.
-func (k *Keeper) awaitAnswer(ctx context.Context, w *watch, held holding, q question, late func()) judge.Outcome {
+func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held holding, q question, late func()) judge.Outcome {
 	num := held.seat.Host
 	var timer judge.Challenge
 	if !k.withWatch(num, w, func(_ *host, now judge.Time) { timer = w.file.Open(now) }) {
@@ -137,6 +137,7 @@ func (k *Keeper) awaitAnswer(ctx context.Context, w *watch, held holding, q ques
 			return judge.Void
 		case outcome := <-outcomes:
 			if open--; outcome != judge.Void {
+				k.docket.noteAnswer(place)
 				return outcome
 			}
 			continue
@@ -148,9 +149,16 @@ func (k *Keeper) awaitAnswer(ctx context.Context, w *watch, held holding, q ques
 			again = w.file.Again(now, timer, began)
 			gone, q.host = silent && h.record.Standing == wire.Gone, h.record.Peer
 		})
+		// A host that keeps us waiting must not keep others out. But while this
+		// keeper is behind, the answer may be waiting for it.
+		overtaken := k.docket.overtaken(place, k.deadline.Beat())
+		if overtaken || silent || isLate {
+			place.leave()
+		}
 		switch {
 		case !ours || gone:
 			return judge.Void
+		case !overtaken && k.behind(k.docket.lag(k.steady())):
 		case expired:
 			return judge.Stalled
 		case isLate:

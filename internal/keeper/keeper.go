@@ -22,6 +22,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -61,12 +62,14 @@ type Keeper struct {
 	view   atomic.Pointer[view]
 	ledger ledger
 	desk   desk
+	docket docket
 	mover  mover
 	survey survey
 	chores chores
 
 	chronicle chronicle
 
+	checking      chan struct{} // has a token for each answer being checked
 	proofsChecked atomic.Int64
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs   recent[seatOf]        // and each lately moved shelf
@@ -95,6 +98,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.view.Store(&view{})
 	k.ledger.init()
 	k.desk.init()
+	k.docket.room, k.checking = maxHearings, make(chan struct{}, runtime.GOMAXPROCS(0))
 	k.mover.init(k.deadline)
 	return k, nil
 }

@@ -82,6 +82,7 @@ func (k *Keeper) gatherLastProofs(ctx context.Context, v *view, file wire.Ticket
 // cachedReport lets any number of callers share one report for each view.
 type cachedReport struct {
 	proofsOf sync.Map // each other keeper's running total, by ID
+	lagOf    sync.Map // and how far behind it is
 
 	mu     sync.Mutex
 	view   *view
@@ -120,7 +121,9 @@ func (k *Keeper) reportOn(v *view) wire.SwarmReport {
 	_, _, r.Storing = (&wish{room: slot.Align}).draw(v, nil, code.N, nil)
 	k.countLosses(v, &r)
 	r.Deadline, r.StormHeal = time.Duration(k.deadline).Seconds(), repair.Forecast(k.cfg.Settings, v.holdings).Seconds()
-	if err := k.admit(v, slot.Align); err != nil && r.Storing {
+	if r.ProofLag = v.proofLag.Seconds(); k.behind(v.proofLag) {
+		r.Storing, r.Warnings = false, append(r.Warnings, lagWarning(v.proofLag))
+	} else if err := k.admit(v, slot.Align); err != nil && r.Storing {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
 	}
 

@@ -82,7 +82,10 @@ func (k *Keeper) look() *view {
 	if session, ok := k.catalog.Session(); ok && v.generation.Number != 0 {
 		v.session = session
 	}
-	v.working = working(v.keepers)
+	v.working, v.proofLag = working(v.keepers), k.proofLag(v)
+	if k.behind(v.proofLag) && !k.behind(last.proofLag) {
+		k.log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.proofLag, "ours", k.docket.lag(k.steady()))
+	}
 
 	r := &k.roster
 	r.mu.Lock()

@@ -24,6 +24,7 @@ type view struct {
 	surveyed   bool // they have, or have had their time to
 	keepers    []catalog.Keeper
 	working    []identity.ID
+	proofLag   time.Duration // of the slowest keeper
 
 	hosts    []hostState // by number
 	limits   placement.Limits

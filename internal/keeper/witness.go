@@ -144,11 +144,12 @@ type gossip struct {
 	Generation    uint64 // gives the hosts' numbers their meaning
 	Pulses        []pulse
 	ProofsChecked int64
+	ProofLag      time.Duration
 }
 
 func (k *Keeper) gossip(context.Context, wire.Caller, wire.None) (gossip, error) {
 	v := k.view.Load()
-	g := gossip{Generation: v.generation.Number, ProofsChecked: k.proofsChecked.Load()}
+	g := gossip{Generation: v.generation.Number, ProofsChecked: k.proofsChecked.Load(), ProofLag: k.docket.lag(k.steady())}
 	for h := range v.all() {
 		if h.keeper == k.id() && h.pulse.Standing != "" {
 			p := h.pulse
@@ -168,6 +169,7 @@ func (k *Keeper) listenToKeepers(v *view) {
 				return err
 			}
 			k.report.proofsOf.Store(keeper.ID, g.ProofsChecked)
+			k.report.lagOf.Store(keeper.ID, g.ProofLag)
 			if g.Generation == k.view.Load().generation.Number {
 				k.roster.hear(keeper.ID, g.Pulses)
 			}
