@@ -48,6 +48,9 @@ func (c *Catalog) Places(id group.ID) (group.List, bool) {
 // are to be fetched from the shelves and given to [Catalog.AddList].
 func (c *Catalog) Unindexed() []group.ID { return c.index.lacking() }
 
+// Indexed reports whether [Catalog.Unindexed] is empty, without listing it.
+func (c *Catalog) Indexed() bool { return c.index.complete() }
+
 // AddList gives the index a sealed group's packing list, from whatever source:
 // it is checked against the group's record.
 func (c *Catalog) AddList(id group.ID, list group.List) error {

@@ -52,6 +52,17 @@ func (c *Catalog) GroupsOf(num group.HostNum) []group.ID {
 	})
 }
 
+// RecordsOf returns the records of those groups, which the caller must not change.
+func (c *Catalog) RecordsOf(num group.HostNum) []*group.Record {
+	return read(c, func(s *state) []*group.Record {
+		records := make([]*group.Record, len(s.shelves[num]))
+		for i, at := range s.shelves[num] {
+			records[i] = s.groups[at].value
+		}
+		return records
+	})
+}
+
 // ShelfCount returns the number of groups in which a host has a seat.
 func (c *Catalog) ShelfCount(num group.HostNum) int {
 	return read(c, func(s *state) int { return len(s.shelves[num]) })

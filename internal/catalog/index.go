@@ -137,6 +137,12 @@ func (x *index) holds(id group.ID, hash slot.Hash) bool {
 	return x.held[id] == hash
 }
 
+func (x *index) complete() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return len(x.wanted) == 0
+}
+
 func (x *index) lacking() []group.ID {
 	x.mu.Lock()
 	defer x.mu.Unlock()

@@ -142,7 +142,7 @@ func (k *Keeper) knowsAll(ctx context.Context) bool {
 		return false
 	}
 	keepers := k.catalog.Keepers()
-	for id := range k.ledger.unrolledGroups() {
+	for id := range k.ledger.openGroups() {
 		if rec, ok := k.catalog.Group(id); ok && orphaned(rec, keepers) {
 			return false
 		}
@@ -151,4 +151,4 @@ func (k *Keeper) knowsAll(ctx context.Context) bool {
 }
 
 // indexed must hold both before and after a miss, for it to mean anything.
-func (k *Keeper) indexed() bool { return len(k.catalog.Unindexed()) == 0 }
+func (k *Keeper) indexed() bool { return k.catalog.Indexed() }

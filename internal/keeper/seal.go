@@ -23,7 +23,8 @@ import (
 type ledger struct {
 	mu       sync.Mutex
 	unrolled map[group.ID]*progress // open or sealed
-	troubled map[group.ID]bool      // with a trouble or a vacant seat
+	open     map[group.ID]bool
+	troubled map[group.ID]bool // with a trouble or a vacant seat
 }
 
 // progress is how far this keeper has come in rolling a group up.
@@ -37,7 +38,7 @@ type progress struct {
 }
 
 func (l *ledger) init() {
-	l.unrolled, l.troubled = map[group.ID]*progress{}, map[group.ID]bool{}
+	l.unrolled, l.open, l.troubled = map[group.ID]*progress{}, map[group.ID]bool{}, map[group.ID]bool{}
 }
 
 // note takes in a group's record from the catalog.
@@ -49,17 +50,39 @@ func (l *ledger) note(rec *group.Record) {
 	} else if l.unrolled[rec.ID] == nil {
 		l.unrolled[rec.ID] = &progress{glimpsed: map[group.Place]bool{}, listed: map[holding]bool{}, failing: map[holding]time.Time{}}
 	}
-	if damaged(rec) || rec.IndexOf(group.Vacant) >= 0 {
-		l.troubled[rec.ID] = true
+	include(l.open, rec.ID, rec.Stage == group.Open)
+	include(l.troubled, rec.ID, damaged(rec) || rec.IndexOf(group.Vacant) >= 0)
+}
+
+func include(set map[group.ID]bool, id group.ID, in bool) {
+	if in {
+		set[id] = true
 	} else {
-		delete(l.troubled, rec.ID)
+		delete(set, id)
 	}
 }
 
-func (l *ledger) unrolledGroups() map[group.ID]*progress {
+// toTend returns the groups that are open, and those of ours that are sealed.
+func (l *ledger) toTend(v *view) map[group.ID]*progress {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return maps.Clone(l.unrolled)
+	groups := map[group.ID]*progress{}
+	for id, p := range l.unrolled {
+		if l.open[id] || v.ours(id) {
+			groups[id] = p
+		}
+	}
+	return groups
+}
+
+func (l *ledger) openGroups() map[group.ID]*progress {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	groups := make(map[group.ID]*progress, len(l.open))
+	for id := range l.open {
+		groups[id] = l.unrolled[id]
+	}
+	return groups
 }
 
 func (l *ledger) troubledGroups() map[group.ID]bool {
@@ -81,7 +104,7 @@ func (p *progress) glimpse(places group.List) {
 // glimpsed returns where a file has been seen in groups that are yet to be
 // salvaged. Readers check what they get, so they need not wait for that.
 func (k *Keeper) glimpsed(cid slot.ContentID) (found []catalog.Found) {
-	for id, p := range k.ledger.unrolledGroups() {
+	for id, p := range k.ledger.openGroups() {
 		if rec, ok := k.catalog.Group(id); ok && rec.Stage == group.Open {
 			p.mu.Lock()
 			for place := range p.glimpsed {
@@ -104,7 +127,7 @@ var (
 
 // tendGroups moves our groups along: from open to sealed to rolled up.
 func (k *Keeper) tendGroups(v *view) {
-	for id, p := range k.ledger.unrolledGroups() {
+	for id, p := range k.ledger.toTend(v) {
 		rec, ok := k.catalog.Group(id)
 		switch {
 		case !ok:
@@ -112,13 +135,15 @@ func (k *Keeper) tendGroups(v *view) {
 			// Its record was written after the store that wanted it gave up.
 			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
 		case !v.ours(id):
-		case orphaned(rec, k.catalog.Keepers()):
+		case orphaned(rec, v.keepers) && orphaned(rec, k.catalog.Keepers()): // its keeper may be newer than v
 			k.do(salvageChore, id, func(ctx context.Context) error { return k.salvage(ctx, rec, p) })
 		case rec.Stage == group.Sealed:
 			k.rollUp(v, rec, p)
 		}
 	}
-	k.do(indexChore, nil, k.fetchLists)
+	if !k.indexed() {
+		k.do(indexChore, nil, k.fetchLists)
+	}
 }
 
 // salvage closes a group whose keeper has died. The catalog may have lost its
@@ -292,7 +317,7 @@ func (k *Keeper) list(_ context.Context, _ wire.Caller, id group.ID) (group.List
 // fetchLists fills the gaps in our index, left by groups that were rolled up
 // while we were away.
 func (k *Keeper) fetchLists(ctx context.Context) error {
-	const workers = 32
+	const workers = 256 // a million lists in 15 minutes, at 200 ms each
 	missing := k.catalog.Unindexed()
 	errs := make([]error, min(workers, len(missing)))
 	each(len(errs), func(w int) {
