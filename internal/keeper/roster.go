@@ -17,13 +17,13 @@ import (
 // roster is what the keeper knows of every host, beyond the catalog. None of
 // it is saved: a few beats bring it all back.
 type roster struct {
-	mu        sync.Mutex
-	clock     *judge.Clock
-	hosts     map[group.HostNum]*host
-	working   []identity.ID // the keepers among whom the hosts were last shared out
-	changed   bool          // a host's record has, since the last view
-	blind     bool
-	lastLimit time.Time // when the placement limits were worked out
+	mu      sync.Mutex
+	clock   *judge.Clock
+	hosts   map[group.HostNum]*host
+	watched []*host       // those with a watch
+	working []identity.ID // the keepers among whom the hosts were last shared out
+	changed bool          // a host's record has, since the last view
+	blind   bool
 }
 
 // host is one line of the roster. The roster's lock guards it.
@@ -72,28 +72,78 @@ func (r *roster) note(record catalog.Host) {
 	if h.retired() && h.watch == nil {
 		h.pulse = pulse{Num: record.Num} // so that none of its old silence is held against it
 	}
-	h.record, h.keeper, r.changed = record, identity.ID{}, true
+	if record.Keeper != h.record.Keeper {
+		h.keeper = identity.ID{}
+	}
+	h.record, r.changed = record, true
 }
 
-// look moves the keeper's clock on, shares out the hosts, and publishes a view.
+// countCost is the time for which each host in the swarm lets a view's hosts be
+// kept. Counting one takes about a fiftieth of that.
+const countCost = 50 * time.Microsecond
+
+// look moves the keeper's clock on, and publishes a view. A small swarm's hosts
+// are counted again at every tick, and 40,000 every two seconds.
 func (k *Keeper) look() *view {
 	last := k.view.Load()
-	v := &view{self: k.id(), keepers: k.catalog.Keepers(), generation: k.catalog.Generation(), limits: last.limits}
+	v := *last
+	v.self, v.session, v.keepers, v.generation = k.id(), 0, k.catalog.Keepers(), k.catalog.Generation()
 	if session, ok := k.catalog.Session(); ok && v.generation.Number != 0 {
 		v.session = session
 	}
-	v.working, v.proofLag = working(v.keepers), k.proofLag(v)
+	v.working, v.proofLag = working(v.keepers), k.proofLag(&v)
 	if k.behind(v.proofLag) && !k.behind(last.proofLag) {
 		k.log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.proofLag, "ours", k.docket.lag(k.steady()))
 	}
 
+	now := k.roster.tick(k.steady(), v.session != 0)
+	stale := now.Real-last.counted >= min(time.Duration(len(last.hosts))*countCost, k.deadline.Beat()/2)
+	if stale || v.session != last.session || v.generation.Number != last.generation.Number || !slices.Equal(v.working, last.working) {
+		k.count(&v, last, now)
+	}
+	v.holdings = k.holdings(&v)
+	k.view.Store(&v)
+	return &v
+}
+
+// tick moves the clock on, and takes the pulse of our own hosts.
+func (r *roster) tick(real time.Duration, fit bool) judge.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	excuse := r.clock.Tick(real, fit && !r.blind)
+	now := r.clock.Now()
+	for _, h := range r.watched {
+		if excuse {
+			h.watch.file.Excuse(now)
+		}
+		h.watch.takePulse(now, &h.pulse)
+	}
+	return now
+}
+
+// count works out afresh all that a view says of hosts.
+func (k *Keeper) count(v, last *view, now judge.Time) {
+	v.counted, v.hosts, v.holders, v.own = now.Real, make([]hostState, 0, len(last.hosts)), nil, nil
+	// Newcomers come of age without any record changing.
+	if changed := k.shareOut(v); changed || now.Real-v.limited > k.deadline.Grace() {
+		v.limits, v.limited = placement.Tightest(k.cfg.Settings.Code, v.shape()), now.Real
+	}
+	for _, num := range v.own {
+		v.hosts[num].date(last.host(num), now.Real)
+	}
+	v.weigh()
+	v.capacity = v.measure()
+	v.sure, v.surveyed = k.survey.update(v, now.Fair, k.cfg.Settings)
+}
+
+// shareOut gives each host its keeper, and adds it to v. It reports whether any
+// host's record has changed since it last did.
+func (k *Keeper) shareOut(v *view) (changed bool) {
 	r := &k.roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	excuse := r.clock.Tick(k.steady(), v.session != 0 && !r.blind)
-	now := r.clock.Now()
-	reshare := !slices.Equal(r.working, v.working)
-	r.working = v.working
+	reshare, wall := !slices.Equal(r.working, v.working), time.Now()
+	changed, r.changed, r.working, r.watched = r.changed, false, v.working, nil
 	for num, h := range r.hosts {
 		if record, ok := k.catalog.Host(num); !ok || record.Peer.ID != h.record.Peer.ID {
 			delete(r.hosts, num) // the catalog has gone back to before it joined
@@ -103,30 +153,14 @@ func (k *Keeper) look() *view {
 			h.keeper = v.keeperOfHost(h.record)
 		}
 		// A retired host with no shelves is not watched. If it comes back, it will join.
-		switch ours := h.keeper == k.id() && (!h.retired() || k.catalog.ShelfCount(num) > 0); {
-		case !ours:
+		if ours := h.keeper == v.self && (!h.retired() || k.catalog.ShelfCount(num) > 0); !ours {
 			h.watch = nil
-		case h.watch == nil:
+		} else if r.watched = append(r.watched, h); h.watch == nil {
 			h.watch = &watch{file: judge.NewHost(num, k.cfg.Settings)}
-		case excuse:
-			h.watch.file.Excuse(now)
 		}
-		if h.watch != nil {
-			h.watch.takePulse(now, &h.pulse)
-		}
-		v.add(k.stateOf(h))
+		v.add(k.stateOf(h, wall))
 	}
-	// Newcomers come of age without any record changing.
-	if r.changed || time.Since(r.lastLimit) > k.deadline.Grace() {
-		v.limits = placement.Tightest(k.cfg.Settings.Code, v.shape())
-		r.changed, r.lastLimit = false, time.Now()
-	}
-	v.weigh()
-	v.capacity = v.measure()
-	v.holdings = k.holdings(v)
-	v.sure, v.surveyed = k.survey.update(v, now.Fair, k.cfg.Settings)
-	k.view.Store(v)
-	return v
+	return changed
 }
 
 // working returns the keepers that take a share of the work. If all are
@@ -145,14 +179,14 @@ func working(keepers []catalog.Keeper) []identity.ID {
 	return awake
 }
 
-func (k *Keeper) stateOf(h *host) hostState {
+func (k *Keeper) stateOf(h *host, now time.Time) hostState {
 	s := hostState{record: h.record, keeper: h.keeper, pulse: h.pulse, pulseAt: h.pulseAt}
-	if s.pulse.Standing == wire.Good && judge.OnProbation(k.deadline, h.record.Convictions, time.Since(time.UnixMilli(h.record.ConvictedMS))) {
+	if s.pulse.Standing == wire.Good && judge.OnProbation(k.deadline, h.record.Convictions, now.Sub(time.UnixMilli(h.record.ConvictedMS))) {
 		s.pulse.Standing = wire.Slow
 	}
 	s.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
-		Newcomer: time.Since(time.UnixMilli(h.record.SinceMS)) < k.deadline.Day(),
+		Newcomer: now.Sub(time.UnixMilli(h.record.SinceMS)) < k.deadline.Day(),
 	}
 	s.shelves = k.catalog.ShelfCount(s.Num)
 	return s

@@ -25,13 +25,18 @@ type view struct {
 	keepers    []catalog.Keeper
 	working    []identity.ID
 	proofLag   time.Duration // of the slowest keeper
+	holdings   repair.Holdings
 
-	hosts    []hostState // by number
+	// The rest may be older, by up to half a beat. Times are steady ones.
+	counted  time.Duration
+	hosts    []hostState     // by number
+	holders  []repair.Holder // by number; a storm reads them by the million
+	own      []group.HostNum // the hosts that this keeper looks after
 	limits   placement.Limits
+	limited  time.Duration   // when the limits were worked out
 	pool     *placement.Pool // the hosts that are answering and have room
 	typical  placement.Means
 	capacity capacity
-	holdings repair.Holdings
 	swarm    repair.Swarm
 }
 
@@ -42,6 +47,15 @@ type hostState struct {
 	keeper  identity.ID
 	pulse   pulse
 	pulseAt time.Time
+	dated   time.Duration // if it is ours, the first count that had this pulse
+}
+
+// date notes whether there is news of the host since the last count.
+func (h *hostState) date(last *hostState, now time.Duration) {
+	h.dated = now
+	if h.keeper == last.keeper && h.pulseAt.Equal(last.pulseAt) && h.pulse.Standing == last.pulse.Standing && h.pulse.Surveyed == last.pulse.Surveyed {
+		h.dated = last.dated
+	}
 }
 
 // standing is the catalog's verdict on a host or, failing one, its keeper's.
@@ -68,8 +82,12 @@ func (h *hostState) reachable() bool {
 func (v *view) add(h hostState) {
 	if missing := int(h.Num) + 1 - len(v.hosts); missing > 0 {
 		v.hosts = append(v.hosts, make([]hostState, missing)...)
+		v.holders = append(v.holders, make([]repair.Holder, missing)...)
 	}
-	v.hosts[h.Num] = h
+	v.hosts[h.Num], v.holders[h.Num] = h, h.holder()
+	if h.keeper == v.self {
+		v.own = append(v.own, h.Num)
+	}
 }
 
 // host returns a vacant host for a number that the view lacks.
@@ -92,7 +110,7 @@ func (v *view) all() iter.Seq[*hostState] {
 
 // shape returns the hosts that make up the network, answering just now or not.
 func (v *view) shape() []placement.Host {
-	var hosts []placement.Host
+	hosts := make([]placement.Host, 0, len(v.hosts))
 	for h := range v.all() {
 		if h.record.Standing == wire.Good {
 			hosts = append(hosts, h.Host)
@@ -103,8 +121,7 @@ func (v *view) shape() []placement.Host {
 
 // weigh works out what placement and repair need to know.
 func (v *view) weigh() {
-	var answering []*hostState
-	var means []placement.Means
+	answering, means := make([]*hostState, 0, len(v.hosts)), make([]placement.Means, 0, len(v.hosts))
 	for h := range v.all() {
 		if h.answering() {
 			answering, means = append(answering, h), append(means, placement.Means{Free: h.pulse.Free, Up: h.pulse.Up, Shelves: h.shelves})
@@ -180,10 +197,16 @@ func (v *view) others() []wire.Peer {
 
 // holder tells repair about the host in a seat.
 func (v *view) holder(num group.HostNum) repair.Holder {
-	h := v.host(num)
-	if num != group.Vacant && h.Num == group.Vacant {
-		return repair.Holder{} // it joined since the last tick
+	switch {
+	case num == group.Vacant:
+		return holderOf(catalog.Host{})
+	case int(num) >= len(v.holders):
+		return repair.Holder{} // it joined since the last count
 	}
+	return v.holders[num]
+}
+
+func (h *hostState) holder() repair.Holder {
 	if holder := holderOf(h.record); holder.Presence != repair.Here || !h.pulse.Missed {
 		return holder
 	}

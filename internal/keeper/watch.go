@@ -16,6 +16,7 @@ import (
 // watch is how the keeper follows one of its own hosts. The roster's lock guards it.
 type watch struct {
 	file    *judge.Host
+	greeted bool // it has been pinged
 	boot    uint64
 	checked uint64 // the generation in which its mark was checked
 
@@ -31,6 +32,11 @@ var (
 	standingChore = &chore{"record a standing", 64}
 	damageChore   = &chore{"record damage", 256}
 )
+
+// maxGreetings is how many hosts get their first ping in one tick. A keeper that
+// takes over thousands would else spend seconds on handshakes, all timed as the
+// hosts' answers, and go on pinging and challenging them all in the same tick.
+const maxGreetings = 128
 
 // maxClaims bounds how much of a host's own word is kept or acted on at a time.
 const maxClaims = 64
@@ -59,10 +65,14 @@ func (k *Keeper) watchHosts(v *view) {
 	now := r.clock.Now()
 	var reach judge.Reach
 	var silent []catalog.Host
-	for _, h := range r.hosts {
+	greetings := maxGreetings
+	for _, h := range r.watched {
 		w := h.watch
-		if w == nil {
-			continue
+		if !w.greeted {
+			if greetings--; greetings < 0 {
+				continue
+			}
+			w.greeted = true
 		}
 		retired := h.retired()
 		if w.file.Ping(now) {
