@@ -33,7 +33,8 @@ func (m *mover) wake() {
 }
 
 // keepRepairing works out what is needed every so often, and hands it out
-// whenever a host may have come free.
+// whenever a host may have come free. In a great storm both are slow, and must
+// leave time for the moves themselves.
 func (k *Keeper) keepRepairing(ctx context.Context) {
 	ticker := time.NewTicker(k.tick())
 	defer ticker.Stop()
@@ -53,41 +54,58 @@ func (k *Keeper) keepRepairing(ctx context.Context) {
 		}
 		if began := time.Now(); began.After(nextPlan) {
 			queue = k.plan(v)
-			// In a great storm planning is slow, and must leave time for doing.
 			nextPlan = time.Now().Add(max(k.tick()/2, 10*time.Since(began)))
 		}
+		began := time.Now()
 		queue = k.dispatch(v, queue)
+		time.Sleep(min(4*time.Since(began), k.tick()))
 	}
 }
 
 // needs returns all the work that the swarm's groups need, ours or not.
 func (k *Keeper) needs(v *view) []repair.Need {
-	ids := k.ledger.troubledGroups()
-	for h := range v.all() {
-		if v.holder(h.Num).Presence != repair.Here {
-			for _, id := range k.catalog.GroupsOf(h.Num) {
-				ids[id] = true
+	needs, _ := k.needsAmong(v, func(group.ID) bool { return true })
+	return needs
+}
+
+// needsAmong returns the work that some groups need, and the bytes of all the
+// shelves that need any, which are much quicker to sum than to list.
+func (k *Keeper) needsAmong(v *view, wanted func(group.ID) bool) (needs []repair.Need, backlog int64) {
+	here := func(num group.HostNum) bool { return v.holder(num).Presence == repair.Here }
+	troubled := k.ledger.troubledGroups()
+	for id := range troubled {
+		if rec, ok := k.catalog.Group(id); ok {
+			all := repair.Needs(rec, v.holder)
+			if backlog += int64(len(all)) * rec.Contents.End; wanted(id) {
+				needs = append(needs, all...)
 			}
 		}
 	}
-	var needs []repair.Need
-	for id := range ids {
-		if rec, ok := k.catalog.Group(id); ok {
-			needs = append(needs, repair.Needs(rec, v.holder)...)
+	for i := range v.holders {
+		num := group.HostNum(i)
+		if num == group.Vacant || here(num) {
+			continue
+		}
+		for _, rec := range k.catalog.RecordsOf(num) {
+			if troubled[rec.ID] {
+				continue
+			}
+			if backlog += rec.Contents.End; !wanted(rec.ID) {
+				continue
+			}
+			// A group is met once for each absent holder, and counted at the first.
+			if first := slices.IndexFunc(rec.Seats, func(s group.Seat) bool { return !here(s.Host) }); rec.Seats[first].Host == num {
+				needs = append(needs, repair.Needs(rec, v.holder)...)
+			}
 		}
 	}
-	return needs
+	return needs, backlog
 }
 
 // plan returns our share of the needs, in the order in which to meet them.
 func (k *Keeper) plan(v *view) []repair.Need {
-	needs := k.needs(v)
-	var backlog int64
-	for _, n := range needs {
-		backlog += n.Bytes
-	}
+	needs, backlog := k.needsAmong(v, v.ours)
 	early := repair.Early(k.deadline, repair.Floor(k.cfg.Settings.Code, backlog, v.capacity.links))
-	needs = slices.DeleteFunc(needs, func(n repair.Need) bool { return !v.ours(n.Shelf.Group) })
 	k.mover.mu.Lock()
 	defer k.mover.mu.Unlock()
 	return k.mover.planner.Queue(time.Now(), needs, early)
@@ -97,8 +115,11 @@ func (k *Keeper) plan(v *view) []repair.Need {
 func (k *Keeper) dispatch(v *view, queue []repair.Need) []repair.Need {
 	swarm := v.swarm
 	swarm.Group = func(id group.ID) (*group.Record, bool) {
+		if !v.ours(id) {
+			return nil, false
+		}
 		rec, ok := k.catalog.Group(id)
-		return rec, ok && v.ours(id) && !orphaned(rec, v.keepers)
+		return rec, ok && !orphaned(rec, v.keepers)
 	}
 	k.mover.mu.Lock()
 	defer k.mover.mu.Unlock()
