@@ -116,9 +116,7 @@ func (k *Keeper) behind(lag time.Duration) bool { return lag > k.deadline.Move()
 func (k *Keeper) proofLag(v *view) time.Duration {
 	lag := k.docket.lag(k.steady())
 	for _, keeper := range v.others() {
-		if theirs, ok := k.report.lagOf.Load(keeper.ID); ok {
-			lag = max(lag, theirs.(time.Duration))
-		}
+		lag = max(lag, k.report.heardFrom(keeper.ID).ProofLag)
 	}
 	return lag
 }

@@ -82,11 +82,18 @@ func (k *Keeper) gatherLastProofs(ctx context.Context, v *view, file wire.Ticket
 // cachedReport lets any number of callers share one report for each view.
 type cachedReport struct {
 	proofsOf sync.Map // each other keeper's running total, by ID
-	lagOf    sync.Map // and how far behind it is
+	heard    sync.Map // and its last gossip, less the pulses
 
 	mu     sync.Mutex
 	view   *view
 	report wire.SwarmReport
+	keep   time.Time // in a great storm a report is slow to make, and outlives its view
+}
+
+func (c *cachedReport) heardFrom(keeper identity.ID) gossip {
+	last, _ := c.heard.Load(keeper)
+	g, _ := last.(gossip)
+	return g
 }
 
 func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.SwarmReport, error) {
@@ -97,8 +104,9 @@ func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.S
 	sure := k.knowsAll(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.view != v {
+	if began := time.Now(); c.view != v && began.After(c.keep) {
 		c.view, c.report = v, k.reportOn(v)
+		c.keep = time.Now().Add(10 * time.Since(began))
 	}
 	r, totals := c.report, k.catalog.Totals()
 	r.Sure, r.Files, r.Bytes, r.Groups = sure, totals.Files, totals.Bytes, totals.Groups
