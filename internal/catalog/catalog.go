@@ -65,12 +65,12 @@ type Catalog struct {
 	shown    progress
 	session  session
 
-	reload  chan struct{} // asks the mirror to start afresh
-	syncs   chan chan<- error
-	commits chan *commit
+	reload     chan struct{} // asks the mirror to start afresh
+	syncs      chan chan<- error
+	commits    chan *commit
+	enrolments chan enrolment
 
-	enrolling sync.Mutex // our own AddHost calls would only race each other
-	resting   atomic.Bool
+	resting atomic.Bool
 }
 
 // Open loads what the catalog in dir knew when it was last open.
@@ -81,13 +81,14 @@ func Open(dir string, opts Options) (*Catalog, error) {
 		return nil, err
 	}
 	c := &Catalog{
-		opts:    opts,
-		log:     log,
-		index:   index,
-		state:   newState(),
-		reload:  make(chan struct{}, 1),
-		syncs:   make(chan chan<- error),
-		commits: make(chan *commit),
+		opts:       opts,
+		log:        log,
+		index:      index,
+		state:      newState(),
+		reload:     make(chan struct{}, 1),
+		syncs:      make(chan chan<- error),
+		commits:    make(chan *commit),
+		enrolments: make(chan enrolment),
 	}
 	c.indexRolledUp(c.state.apply(saved, log).groups)
 	return c, nil
@@ -97,7 +98,7 @@ func Open(dir string, opts Options) (*Catalog, error) {
 func (c *Catalog) Run(ctx context.Context) error {
 	c.notify(c.everything())
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.keepSession, c.keepFlushing} {
+	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.serveEnrolments, c.keepSession, c.keepFlushing} {
 		wg.Go(func() { loop(ctx) })
 	}
 	wg.Wait()

@@ -61,26 +61,55 @@ func (c *Catalog) HostByID(id identity.ID) (Host, bool) {
 	return h, h.Num != group.Vacant
 }
 
+// maxEnrolments is the most hosts in a transaction, where etcd allows 128 conditions.
+const maxEnrolments = 100
+
+// enrolment is a call of [Catalog.AddHost] that waits its turn.
+type enrolment struct {
+	host Host
+	done chan error
+}
+
 // AddHost gives a host a number. If its key has one already, nothing changes,
 // and the record that stands is returned.
 func (c *Catalog) AddHost(ctx context.Context, h Host) (Host, error) {
-	c.enrolling.Lock()
-	defer c.enrolling.Unlock()
-	err := c.transact(ctx, func(t *txn, _ uint64) error {
-		// Numbers have no gaps. So if the next is still free, the mirror had
-		// every host, and this key is not among them.
-		h.Num = read(c, func(s *state) group.HostNum { return s.lastHost + 1 })
-		if _, known := c.HostByID(h.Peer.ID); !known {
-			t.require(stillAt(hostKey(h.Num), 0))
-			t.do(put(hostKey(h.Num), h))
-		}
-		return nil
-	})
-	if err != nil {
+	request := enrolment{h, make(chan error, 1)}
+	if err := submit(ctx, c.enrolments, request, request.done); err != nil {
 		return Host{}, err
 	}
 	h, _ = c.HostByID(h.Peer.ID)
 	return h, nil
+}
+
+// serveEnrolments numbers many hosts at once, since all keepers race for the
+// next number, and only one wins in each round trip.
+func (c *Catalog) serveEnrolments(ctx context.Context) {
+	for batch := range batches(ctx, c.enrolments, maxEnrolments) {
+		err := c.transact(ctx, func(t *txn, _ uint64) error {
+			c.planEnrolments(t, batch)
+			return nil
+		})
+		for _, request := range batch {
+			request.done <- err
+		}
+	}
+}
+
+// planEnrolments relies on numbers having no gaps. If the next is still free,
+// the mirror had every host, and these keys are not among them.
+func (c *Catalog) planEnrolments(t *txn, batch []enrolment) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	added := map[identity.ID]bool{}
+	for _, request := range batch {
+		h := request.host
+		if _, known := c.state.hostNums[h.Peer.ID]; !known && !added[h.Peer.ID] {
+			added[h.Peer.ID] = true
+			h.Num = c.state.lastHost + group.HostNum(len(added))
+			t.require(stillAt(hostKey(h.Num), 0))
+			t.do(put(hostKey(h.Num), h))
+		}
+	}
 }
 
 // UpdateHost applies change to a host's record, again if it loses a race. An
