@@ -24,6 +24,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
+// maxIdle connections are enough for the rebuilds under way. In a large swarm
+// the next has other helpers, and each one kept costs both ends memory.
+const maxIdle = 256
+
 // Config describes a host.
 type Config struct {
 	Self    *identity.Self
@@ -97,7 +101,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 
 		complaints: make(chan wire.Complaint, maxComplaints),
 	}
-	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial})
+	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial})
 	h.server = wire.NewServer(cfg.Self, wire.ServerOptions{Pacer: h.link, Log: h.log, Patience: h.patience})
 	h.keepers = wire.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.memory.get().Keepers)

@@ -38,6 +38,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
+// maxIdle connections must outnumber a keeper's hosts. It pings them in turn, so
+// with fewer, each would be closed just before it was needed. With its server's,
+// they still fit a limit of 20,000 open files.
+const maxIdle = 12_000
+
 // Config is what a keeper needs to start.
 type Config struct {
 	Self     *identity.Self
@@ -105,7 +110,7 @@ func New(cfg Config) (*Keeper, error) {
 
 // Run serves on l until ctx ends, and returns once all its work has stopped.
 func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
-	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{Source: k.cfg.Source})
+	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Source: k.cfg.Source})
 	defer k.client.Close()
 	server := wire.NewServer(k.cfg.Self, wire.ServerOptions{Log: k.log})
 	g, ctx := errgroup.WithContext(ctx)

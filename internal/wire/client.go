@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -19,8 +20,9 @@ const dialTimeout = 30 * time.Second
 
 // ClientOptions are all optional.
 type ClientOptions struct {
-	Source netip.Addr // the address that connections come from
-	Pacer  Pacer
+	Source  netip.Addr // the address that connections come from
+	Pacer   Pacer
+	MaxIdle int // connections kept between calls
 	// Prepare sets the options of each socket before it connects.
 	Prepare func(syscall.RawConn)
 }
@@ -36,7 +38,7 @@ type Client struct {
 
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
-	c := &Client{self: self, pacer: opts.Pacer}
+	c := &Client{self: self, pacer: opts.Pacer, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
 	if opts.Prepare != nil {
 		c.dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 			opts.Prepare(socket)

@@ -8,9 +8,8 @@ import (
 )
 
 const (
-	// maxIdle leaves a keeper three connections to each of its 1,250 hosts, at
-	// about 30 KiB each.
-	maxIdle        = 4096
+	// defaultMaxIdle is 120 MiB, at about 30 KiB a connection.
+	defaultMaxIdle = 4096
 	maxIdlePerPeer = 64
 	// keepIdle is shorter than a server's patience, so that it is nearly
 	// always the client that closes.
@@ -20,6 +19,8 @@ const (
 // pool holds the connections that are between calls. When it is full, it
 // closes the one that has waited longest.
 type pool struct {
+	room int
+
 	mu     sync.Mutex
 	byPeer map[Peer][]*conn // oldest first
 	byAge  list.List        // of *conn, oldest first
@@ -47,7 +48,7 @@ func (p *pool) put(c *conn) {
 		return
 	case len(conns) == maxIdlePerPeer:
 		p.remove(conns[0]).close()
-	case p.byAge.Len() == maxIdle:
+	case p.byAge.Len() == p.room:
 		p.remove(p.oldest()).close()
 	case p.byPeer == nil:
 		p.byPeer = map[Peer][]*conn{}
