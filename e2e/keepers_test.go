@@ -3,10 +3,13 @@
 package e2e
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -120,4 +123,42 @@ func TestOneMemberBecomesThree(t *testing.T) {
 	reader := operator{t, filepath.Join(admin, "reader.toml")}
 	reader.awaitStoring(2, 4)
 	reader.get(files[0])
+}
+
+func TestEveryRoleSaysWhetherItIsReady(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(15)
+	admin, hosts := filepath.Join(root, "network"), filepath.Join(root, "hosts")
+	keeper, lastHost, gateway, files := "http://"+loopback(port+7), "http://"+loopback(port+11), "http://"+loopback(port+12), "http://"+loopback(port+13)
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port))
+	start(t, "host", hosts, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "4", "--metrics", loopback(port+8), "--log", "json")
+	alice := operator{t, filepath.Join(admin, "operator.toml")}
+	serving := exec.CommandContext(t.Context(), holdfast, "gateway", "--config", alice.config, "--listen", loopback(port+13), "--metrics", loopback(port+12), "--dashboard=false")
+	check(t, serving.Start())
+	t.Cleanup(func() { serving.Wait() })
+	for _, node := range []string{lastHost, gateway} {
+		awaitPage(t, node+"/healthz", 200, "ok")
+		awaitPage(t, node+"/readyz", 503, "keeper")
+	}
+
+	stop := start(t, "keeper", filepath.Join(admin, "keeper-1"), "--metrics", loopback(port+7))
+	alice.awaitStoring(1, 4)
+	file := someFiles(24, 1000)[0]
+	alice.put(file)
+	awaitPage(t, files+"/ipfs/"+file.CID, 200, "")
+	awaitPage(t, files, 404, "")
+	awaitPage(t, keeper+"/metrics", 200, `holdfast_ready{role="keeper"} 1`, `holdfast_swarm_files_by_spare{spare="2"} 1`)
+	awaitPage(t, lastHost+"/metrics", 200, `holdfast_ready{role="host"} 1`, `holdfast_host_standing{standing="good"} 1`, "holdfast_host_shelves 1")
+	awaitPage(t, gateway+"/metrics", 200, `holdfast_ready{role="gateway"} 1`, `holdfast_gateway_requests_total{code="200",route="fetch"} 1`)
+
+	stop()
+	awaitPage(t, lastHost+"/readyz", 503, "keeper")
+	awaitPage(t, gateway+"/readyz", 503, "keeper")
+	log, err := os.ReadFile(filepath.Join(hosts, "host-4", "log"))
+	check(t, err)
+	for line := range bytes.Lines(log) {
+		if !json.Valid(line) {
+			t.Errorf("a host logged %q", line)
+		}
+	}
 }

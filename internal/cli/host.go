@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/fleet"
 	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/metrics"
 	"github.com/ferrowood/holdfast/internal/reach"
 	"github.com/ferrowood/holdfast/internal/volunteer"
 )
@@ -48,6 +49,7 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	flags.Var(&settings.Up, "up", "the most to upload (default --link)")
 	flags.Var(&settings.Down, "down", "the most to download (default --link)")
 	flags.Var(&settings.DiskSpeed, "disk-speed", "what the disk reads in a second (default 150MB, as a hard disk does)")
+	addMetricsFlag(cmd, &settings.Metrics)
 	flags.IntVar(&settings.Count, "count", 0, "run this many hosts")
 	flags.IntVar(&settings.Regions, "regions", 0, "with --count, spread them over this many labels")
 
@@ -147,7 +149,7 @@ func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Lo
 			log.Warn("this disk cannot hold a socket, so `holdfast host status` will take the host to be stopped", "error", err)
 		}
 	})
-	return h.Run(ctx, listener)
+	return monitored(ctx, settings.Metrics, metrics.OfHost(h), func(ctx context.Context) error { return h.Run(ctx, listener) })
 }
 
 // hostKey returns the folder's key, which it makes on the first start.
@@ -178,7 +180,7 @@ func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.L
 		if err != nil {
 			return err
 		}
-		if last, err = startHost(hosts, config.NthDir(dir, i), nth); err != nil {
+		if last, err = startHost(hosts, config.NthDir(dir, i), nth, log); err != nil {
 			return err
 		}
 		log.Info("host started", "dir", config.NthDir(dir, i), "listen", nth.Listen, "pid", last.PID())
@@ -191,7 +193,7 @@ func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.L
 	}
 }
 
-func startHost(hosts *fleet.Fleet, dir string, settings config.Host) (*fleet.Process, error) {
+func startHost(hosts *fleet.Fleet, dir string, settings config.Host, log *slog.Logger) (*fleet.Process, error) {
 	holdfast, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -202,5 +204,5 @@ func startHost(hosts *fleet.Fleet, dir string, settings config.Host) (*fleet.Pro
 	if err := settings.Save(dir); err != nil {
 		return nil, err
 	}
-	return hosts.Start(dir, []string{holdfast, "host", "--dir", dir}, fleet.FewThreads)
+	return hosts.Start(dir, append([]string{holdfast, "host", "--dir", dir}, logFlags(log)...), fleet.FewThreads)
 }

@@ -16,6 +16,7 @@ type Host struct {
 	Listen    string    `toml:"listen"`
 	Advertise string    `toml:"advertise,omitempty"` // where others reach it, if it cannot tell
 	NoUPnP    bool      `toml:"no_upnp,omitempty"`   // never ask a router to forward the port
+	Metrics   string    `toml:"metrics,omitempty"`   // where it shows itself to monitoring, if anywhere
 	Region    string    `toml:"region,omitempty"`
 	Space     unit.Size `toml:"space,omitzero"`      // zero for whatever the disk has
 	Link      unit.Rate `toml:"link,omitzero"`       // each way; zero for no limit
@@ -39,6 +40,9 @@ func (h Host) Nth(i int) (nth Host, err error) {
 	}
 	if nth.Listen, err = ShiftPort(h.Listen, i); err == nil && h.Advertise != "" {
 		nth.Advertise, err = ShiftPort(h.Advertise, i)
+	}
+	if err == nil && h.Metrics != "" {
+		nth.Metrics, err = ShiftPort(h.Metrics, i)
 	}
 	return nth, err
 }
@@ -68,6 +72,9 @@ func (h Host) Validate() error {
 		return err
 	}
 	if _, _, err := SplitAddr(h.Advertise); err != nil && h.Advertise != "" {
+		return err
+	}
+	if _, _, err := SplitAddr(h.Metrics); err != nil && h.Metrics != "" {
 		return err
 	}
 	if len(h.Region) > maxRegion || strings.ContainsFunc(h.Region, unicode.IsControl) {

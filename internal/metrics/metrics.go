@@ -42,7 +42,7 @@ func (n Node) Handler() http.Handler {
 	}))
 
 	mux := http.NewServeMux()
-	// A compressor would take a megabyte of a host's memory to save a few kilobytes.
+	// A scrape is a few kilobytes: not worth a compressor's share of a host's memory.
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "ok\n") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
@@ -79,7 +79,8 @@ func (c collect) Collect(to chan<- prometheus.Metric) {
 	c(ctx, to)
 }
 
-// report takes figures. Their labels are given as name, value, name, value.
+// report takes figures. Their labels are given as name, value, name, value,
+// and are never a peer's words.
 type report chan<- prometheus.Metric
 
 func (r report) gauge(name, help string, value float64, labels ...string) {
@@ -95,10 +96,7 @@ func (r report) add(kind prometheus.ValueType, name, help string, value float64,
 	for i := 0; i < len(labels); i += 2 {
 		pairs[labels[i]] = labels[i+1]
 	}
-	// Only a label that is not UTF-8 can fail, and a host's must not spoil the rest.
-	if metric, err := prometheus.NewConstMetric(prometheus.NewDesc("holdfast_"+name, help, nil, pairs), kind, value); err == nil {
-		r <- metric
-	}
+	r <- prometheus.MustNewConstMetric(prometheus.NewDesc("holdfast_"+name, help, nil, pairs), kind, value)
 }
 
 func oneIf(b bool) float64 {

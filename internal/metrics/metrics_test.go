@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -70,6 +71,17 @@ func TestAKeeperWithoutAQuorumDoesNotSpeakForTheSwarm(t *testing.T) {
 	if text := want(t, alone, "/metrics", 200, `holdfast_ready{role="keeper"} 0`, "holdfast_keeper_proofs_checked_total 7"); strings.Contains(text, "holdfast_swarm") {
 		t.Error(text)
 	}
+}
+
+type fakeHost struct{ fakeKeeper }
+
+func (fakeHost) Readings() host.Readings {
+	return host.Readings{Status: host.Status{PingedAt: time.Unix(99, 0), Up: host.Flow{Limit: 1000}}, Standing: wire.Slow, Shelves: 3}
+}
+
+func TestAHost(t *testing.T) {
+	want(t, OfHost(fakeHost{}), "/metrics", 200, "holdfast_host_shelves 3", `holdfast_host_standing{standing="slow"} 1`, `holdfast_host_standing{standing="good"} 0`,
+		`holdfast_host_link_limit_bytes_per_second{direction="up"} 1000`, "holdfast_host_last_ping_timestamp_seconds 99")
 }
 
 // busyGateway has answered one fetch, and broken another off.
@@ -150,7 +162,7 @@ func TestPromtoolAcceptsItAll(t *testing.T) {
 	}
 	promtool("", "check", "config", deploy+"prometheus.yml") // and its rules
 	promtool("", "test", "rules", deploy+"alerts_test.yml")
-	for _, node := range []Node{inAStorm, busyGateway(t)} {
+	for _, node := range []Node{inAStorm, OfHost(fakeHost{}), busyGateway(t)} {
 		promtool(want(t, node, "/metrics", 200), "check", "metrics")
 	}
 }
