@@ -43,6 +43,5 @@ func (n *Node) found(view view) error {
 		return fmt.Errorf("found a cluster: %w", err)
 	}
 	n.log.Info("founding the quorum", "present", len(guests), "members", len(view), "index", img.end().Index)
-	n.cold = true
 	return n.takeSeat(img.Cluster, inv)
 }

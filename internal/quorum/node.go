@@ -11,18 +11,16 @@ import (
 
 // Node is a member's own part in the quorum.
 type Node struct {
-	cfg        Config
-	log        *slog.Logger
-	seat       int
-	disk       disk
-	coldStarts chan struct{}
+	cfg  Config
+	log  *slog.Logger
+	seat int
+	disk disk
 
 	warnOfRoster sync.Once
 
 	// Only Run's goroutine uses these.
 	peers, clients *port
 	image          image // what the disk holds, while we are idle
-	cold           bool  // our seat came from a founding, and ColdStarts is yet to say so
 
 	// Only Run's goroutine changes these.
 	mu         sync.Mutex
@@ -37,18 +35,12 @@ func New(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("keeper %v is not one of the quorum's members", cfg.Self.ID())
 	}
 	return &Node{
-		cfg:        cfg,
-		log:        cfg.logger(),
-		seat:       cfg.seat(),
-		disk:       disk{cfg.Dir},
-		coldStarts: make(chan struct{}, 1),
+		cfg:  cfg,
+		log:  cfg.logger(),
+		seat: cfg.seat(),
+		disk: disk{cfg.Dir},
 	}, nil
 }
-
-// ColdStarts fires when a cluster that this member helped to found has got a
-// leader. Unlike one that was merely joined, it may lack the latest writes of
-// the cluster before it. It also has a new cluster ID, which any client can see.
-func (n *Node) ColdStarts() <-chan struct{} { return n.coldStarts }
 
 // Run keeps this member in the quorum until ctx ends.
 func (n *Node) Run(ctx context.Context) (err error) {
@@ -139,13 +131,6 @@ func (n *Node) tend() {
 		return
 	}
 	n.server.shunRevoked()
-	if n.cold && n.server.isLed() {
-		n.cold = false
-		select {
-		case n.coldStarts <- struct{}{}:
-		default:
-		}
-	}
 }
 
 // becomeIdle draws a new ticket. Invitations to the old one are void, because

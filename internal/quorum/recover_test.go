@@ -7,14 +7,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 )
 
@@ -106,17 +104,9 @@ func TestRestartingEveryMemberKeepsWritesUnderANewClusterID(t *testing.T) {
 			if l.check(c.All()...) == first {
 				t.Error("the cluster ID is the same, so clients cannot tell that writes may be lost")
 			}
-			retry(t, "hear of the cold start", func(context.Context) error {
-				if !slices.ContainsFunc(c.Nodes, startedCold) {
-					return errors.New("no member has reported one")
-				}
-				return nil
-			})
 		})
 	}
 }
-
-func startedCold(n *quorum.Node) bool { return len(n.ColdStarts()) > 0 }
 
 func TestAMemberWithAnOldOrEmptyDiskJoinsARunningQuorum(t *testing.T) {
 	t.Parallel()
@@ -138,9 +128,6 @@ func TestAMemberWithAnOldOrEmptyDiskJoinsARunningQuorum(t *testing.T) {
 		c.Start(turn.seat)
 		if l.check(c.All()...) != cluster {
 			t.Fatal("the quorum was founded anew, though it never stopped")
-		}
-		if startedCold(c.Nodes[turn.seat]) {
-			t.Error("a join was reported as a cold start")
 		}
 		l.write(5)
 	}

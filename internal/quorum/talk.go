@@ -108,8 +108,7 @@ func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
 		sleep(ctx, n.cfg.election()/2)
 		return nil
 	}
-	n.cold = v.step == follow
-	n.log.Info("taking a seat in the quorum", "from", from.ID.Short(), "founding", n.cold)
+	n.log.Info("taking a seat in the quorum", "from", from.ID.Short(), "founding", v.step == follow)
 	return n.takeSeat(cluster, nil)
 }
 
