@@ -61,13 +61,15 @@ func (w *world) stop(r *rebuild) {
 }
 
 // spare returns how many more rebuilds a host would take. It follows the rule of
-// package rebuild for large shelves: three, or none once it has a move's work in hand.
+// package rebuild for large shelves: three at once, and no more than it could
+// start on within a move's time.
 func (w *world) spare(num group.HostNum) int {
 	l := &w.links[num]
-	if l.building > 0 && l.owed*repair.Cost(w.Code) > float64(w.hosts[num].rate)*w.deadline.Move().Seconds() {
+	left := float64(w.hosts[num].rate)*w.deadline.Move().Seconds()/repair.Cost(w.Code) - l.owed
+	if left < 0 {
 		return 0
 	}
-	return 3 - int(l.building)
+	return min(3-int(l.building), 1+int(left/float64(w.ShelfSize)))
 }
 
 // carry advances every rebuild. No link passes more than its rate.
