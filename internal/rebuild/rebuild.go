@@ -101,12 +101,13 @@ func (r *Rebuilder) Start(signed wire.RebuildOrder) error {
 	return nil
 }
 
-// admit refuses an order unless there is link and room for it.
+// admit refuses an order unless there is link and room for it. Every keeper
+// hears the same offer, and several may take it up.
 func (r *Rebuilder) admit(o *order, finished bool) error {
 	if r.stopped {
 		return wire.Errorf(wire.Unavailable, "the host is stopping")
 	}
-	if r.room() == 0 && !finished {
+	if r.Spare() == 0 && !finished {
 		return &wire.Error{Code: wire.Busy, Message: "the host has all the rebuilds that it can take", RetryAfter: r.cfg.Deadline().Beat()}
 	}
 	need := o.lacking(r.cfg.Store)
@@ -172,14 +173,6 @@ func (r *Rebuilder) Spare() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.pace.spare(r.load(down), deadline)
-}
-
-// room may be more than Spare: a keeper that acts on what we said a moment ago
-// must not be refused because the shelves turn out to be large.
-func (r *Rebuilder) room() int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.pace.room(r.load(0))
 }
 
 // Owed returns the bytes of disk that the rebuilds under way have yet to fill.

@@ -85,6 +85,13 @@ func TestTheHostSetsItsOwnPace(t *testing.T) {
 	r.want("", r.Start(r.order(99, 1)))
 }
 
+func TestASlowHostRefusesTheSecondKeeperThatTakesUpItsOffer(t *testing.T) {
+	r := newRig(t, sizes...)
+	r.down.Store(10)
+	r.want("", r.Start(r.order(0, 1)))
+	r.want(wire.Busy, r.Start(r.order(1, 1)))
+}
+
 func TestRoomIsCountedOverAllRebuilds(t *testing.T) {
 	r := newRig(t, sizes...)
 	r.disk.SetCapacity(1 << 30)

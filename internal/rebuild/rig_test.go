@@ -34,6 +34,7 @@ type rig struct {
 	deadline     time.Duration
 
 	traffic atomic.Int64  // bytes through the helpers' sockets, both ways
+	down    atomic.Int64  // the link that the host thinks it has; zero if unknown
 	gate    chan struct{} // helpers answer only once it is closed
 	open    func()
 
@@ -116,7 +117,7 @@ func (r *rig) startOn(disk *disktest.FS) {
 	r.disk, r.store = disk, must(shelf.Open(disk, shelf.Options{}))
 	rebuilder := New(Config{
 		Store: r.store, Gatherer: gather.New(wiretest.Client(r.t, r.self), gather.Options{}),
-		Deadline: func() settings.Deadline { return deadline }, Down: func() int64 { return 0 },
+		Deadline: func() settings.Deadline { return deadline }, Down: r.down.Load,
 		Log: slog.New(slog.DiscardHandler),
 	})
 	ctx, cancel := context.WithCancel(context.Background())
