@@ -20,7 +20,9 @@ func newStorm(c *common) *cobra.Command {
 restore, fetch and store. It times every lost slot until a new host holds it.
 It runs in a network namespace of its own, and needs ip, tc and nft.
 
-With --dir the filled swarm is kept, and the next storm there reuses it.`,
+With --dir the filled swarm is kept, and the next storm there reuses it.
+
+The commands below are the same storm in pieces, for a swarm on many machines.`,
 		Example: `  drill storm
   drill storm --true-weight --dir full
   drill storm --true-weight --dir full --random 0.05 --over 0`,
@@ -75,6 +77,7 @@ With --dir the filled swarm is kept, and the next storm there reuses it.`,
 	f.Float64Var(&p.StoreShare, "store-share", p.StoreShare, "`share` of its download that stores are offered at")
 	f.Var(&p.FetchMax, "fetch-max", "of a file that the Zipf fetches ask for")
 	f.Var(&p.StoreMax, "store-max", "of a file that is stored meanwhile")
+	cmd.AddCommand(newStormFill(c), newStormPlay(c), newStormWatch(c), newStormSample(), newStormLie(c), newStormJudge())
 	return cmd
 }
 

@@ -26,6 +26,7 @@ type holding struct {
 	// slotBytes leaves out padding and trees, which would flatter the product's
 	// bytes per lost byte.
 	slotBytes int64
+	files     int // that it stands for
 }
 
 type slotID struct {
@@ -36,6 +37,7 @@ type slotID struct {
 type heal struct {
 	slotID
 	bytes int64
+	files int
 	took  time.Duration
 }
 
@@ -62,6 +64,11 @@ func (l *ledger) depart(host string, at time.Time) {
 // observe takes in what the keepers had said of a file by now, and reports
 // whether any of its slots has moved.
 func (l *ledger) observe(now time.Time, r swarm.FileReport) (moved bool) {
+	return l.observeGroup(now, r, 1)
+}
+
+// observeGroup is observe for a report that stands for several files.
+func (l *ledger) observeGroup(now time.Time, r swarm.FileReport, files int) (moved bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !isComplete(r) {
@@ -69,7 +76,7 @@ func (l *ledger) observe(now time.Time, r swarm.FileReport) (moved bool) {
 	}
 	f := l.files[r.CID]
 	if f == nil {
-		f = &holding{make([]string, r.N), (r.Size + int64(r.K) - 1) / int64(r.K)}
+		f = &holding{make([]string, r.N), (r.Size + int64(r.K) - 1) / int64(r.K), files}
 		for i, s := range r.Slots {
 			f.hosts[i] = s.Host
 		}
@@ -84,9 +91,9 @@ func (l *ledger) observe(now time.Time, r swarm.FileReport) (moved bool) {
 			continue
 		case !lost && otherCopy:
 		case !lost:
-			l.taken[old]++
+			l.taken[old] += f.files
 		case s.Held() && !l.isGone(s.Host):
-			l.heals = append(l.heals, heal{slotID{r.CID, i}, f.slotBytes, now.Sub(lostAt)})
+			l.heals = append(l.heals, heal{slotID{r.CID, i}, f.slotBytes, f.files, now.Sub(lostAt)})
 		default:
 			continue // The clock runs on from the first loss.
 		}
@@ -163,6 +170,14 @@ func (l *ledger) held() map[string]int64 {
 	return bytes
 }
 
+// total returns the bytes on all hosts.
+func (l *ledger) total() (bytes int64) {
+	for _, held := range l.held() {
+		bytes += held
+	}
+	return bytes
+}
+
 // healedOnto returns the slots that were once lost, by the host that has them now.
 func (l *ledger) healedOnto() map[string][]slotID {
 	l.mu.Lock()
@@ -177,11 +192,11 @@ func (l *ledger) healedOnto() map[string][]slotID {
 }
 
 // robbed counts the hosts that stayed and yet had slots moved away, and those slots.
-func (l *ledger) robbed(except string) (hosts, slots int) {
+func (l *ledger) robbed(except ...string) (hosts, slots int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for host, n := range l.taken {
-		if host != except {
+		if !slices.Contains(except, host) {
 			hosts, slots = hosts+1, slots+n
 		}
 	}
@@ -200,7 +215,7 @@ func (l *ledger) healing(now time.Time) (h Healing) {
 	defer l.mu.Unlock()
 	var waits []time.Duration
 	for _, heal := range l.heals {
-		waits = append(waits, heal.took)
+		waits = append(waits, slices.Repeat([]time.Duration{heal.took}, heal.files)...)
 		h.HealedBytes += heal.bytes
 	}
 	for _, f := range l.files {
@@ -209,8 +224,8 @@ func (l *ledger) healing(now time.Time) (h Healing) {
 		}
 		for _, host := range f.hosts {
 			if lostAt, lost := l.departed[host]; lost {
-				waits = append(waits, now.Sub(lostAt))
-				h.Unhealed++
+				waits = append(waits, slices.Repeat([]time.Duration{now.Sub(lostAt)}, f.files)...)
+				h.Unhealed += f.files
 			}
 		}
 	}

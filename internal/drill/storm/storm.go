@@ -118,10 +118,7 @@ func (r *run) prepare(ctx context.Context) (err error) {
 
 // measure plays the traffic through a warm-up, the calm and the storm.
 func (r *run) measure(ctx context.Context) (*Report, error) {
-	report := &Report{Params: r.Params, Left: len(r.victims)}
-	for _, bytes := range r.ledger.held() {
-		report.Held += bytes
-	}
+	report := &Report{Params: r.Params, Left: len(r.victims), Held: r.ledger.total()}
 	playing, stop := context.WithCancel(ctx)
 	var operators sync.WaitGroup
 	operators.Go(func() { r.play(playing) })
