@@ -177,6 +177,7 @@ func TestTheWorstNewsComesFirst(t *testing.T) {
 		want   verdict
 	}{
 		{func() {}, verdict{Tone: safe, Headline: "The history is safe"}},
+		{func() { o.Now.AtRisk = 1e6 }, verdict{Tone: safe, Headline: "The history is safe"}},
 		{func() { o = storm() }, verdict{Tone: healing, Headline: "The history is safe, and healing"}},
 		{func() { o.Report.Sure = false }, verdict{Tone: unknown, Headline: "Too soon to say"}},
 		{func() { o.Now.Oldest = 31 * time.Minute }, verdict{Tone: danger, Headline: "Repair is late"}},

@@ -38,10 +38,15 @@ func toneOf(spare, full int) tone {
 	return healing
 }
 
+// routine is the share of slots that may await repair in a calm. A large network
+// is never without some: a tenth of the hosts a day, for ten minutes each, is 0.07%.
+const routine = 0.005
+
 // judge says whether the history is safe. The worst news comes first.
 func judge(o wire.SwarmOverview) verdict {
 	code, deadline := o.Settings.Code, time.Duration(o.Settings.Deadline)
 	full, least := code.N-code.K, slices.IndexFunc(o.Spare, func(files int64) bool { return files > 0 })
+	backlog := o.Now.Lost + o.Now.AtRisk
 	weakest := fmt.Sprintf("The weakest file could lose %s.", counted(least, "more slot"))
 	switch {
 	case !o.Report.Sure && o.Report.Files == 0:
@@ -58,10 +63,11 @@ func judge(o wire.SwarmOverview) verdict {
 		return verdict{unknown, "Too soon to say", "The catalog is catching up with the hosts, so these figures may be low."}
 	case least < 0:
 		return verdict{unknown, "Nothing is stored yet", "Store a file with holdfast put, and it will show here."}
-	case o.Now.Lost+o.Now.AtRisk > 0:
+	case float64(backlog) > routine*float64(o.Report.Files)*float64(code.N):
 		return verdict{healing, "The history is safe, and healing",
-			fmt.Sprintf("%s lost or on silent hosts, with %s of the deadline left. %s",
-				counted(o.Now.Lost+o.Now.AtRisk, "slot"), span(deadline-o.Now.Oldest), weakest)}
+			fmt.Sprintf("%s lost or on silent hosts, with %s of the deadline left. %s", counted(backlog, "slot"), span(deadline-o.Now.Oldest), weakest)}
+	case backlog > 0:
+		return verdict{safe, "The history is safe", fmt.Sprintf("Routine repair has %s in hand. %s", counted(backlog, "slot"), weakest)}
 	}
 	return verdict{safe, "The history is safe", fmt.Sprintf("Every file has all its slots, and could lose any %d of them.", least)}
 }

@@ -55,11 +55,11 @@ func fullSwarm() *view {
 func TestAnOverviewDoesNotGrowWithTheSwarm(t *testing.T) {
 	var o wire.SwarmOverview
 	var c chronicle
-	countHosts(fullSwarm(), &o)
+	countHosts(fullSwarm(), func(h *hostState) bool { return h.Num <= 100 }, &o)
 	for i := range int64(5000) {
 		o.History = c.record(wire.Sample{UnixMS: 1e12 + 500*i, Lost: 72e6, AtRisk: 72e6, Oldest: time.Hour, Floor: time.Hour, ProofRate: 1.2e6}, time.Second)
 	}
-	if o.Hosts.Total() != 40_000 || o.Regions[0].Name != "storm" || len(o.Regions)+o.MoreRegions != 5001 {
+	if o.Hosts.Total() != 39_900 || o.FormerHosts != 100 || o.Regions[0].Name != "storm" || len(o.Regions)+o.MoreRegions != 5001 {
 		t.Errorf("got %v in %d+%d regions, first %q", o.Hosts, len(o.Regions), o.MoreRegions, o.Regions[0].Name)
 	}
 	if span := o.History[len(o.History)-1].UnixMS - o.History[0].UnixMS; len(o.History) != wire.MaxSamples || span < (wire.MaxSamples-2)*1000 {
@@ -154,7 +154,7 @@ func BenchmarkCountFiles(b *testing.B) {
 func BenchmarkCountHosts(b *testing.B) {
 	v := fullSwarm()
 	for b.Loop() {
-		countHosts(v, new(wire.SwarmOverview))
+		countHosts(v, func(*hostState) bool { return false }, new(wire.SwarmOverview))
 		pickHosts(v, wire.HostQuery{})
 	}
 }

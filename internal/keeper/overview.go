@@ -101,7 +101,7 @@ func (k *Keeper) makeOverview(v *view, now time.Time) wire.SwarmOverview {
 
 	backlog := countFiles(v, now, k.catalog.Groups(), k.contentsOf, &o)
 	o.Now.Floor = repair.Floor(k.cfg.Settings.Code, backlog, v.capacity.links)
-	countHosts(v, &o)
+	countHosts(v, k.isFormer, &o)
 	o.Now.UnixMS, o.Now.ProofRate = now.UnixMilli(), k.chronicle.meter.rate(now, k.proofTotals(v), k.sampleEvery())
 	o.History = k.chronicle.record(o.Now, k.sampleEvery())
 	return o
@@ -117,20 +117,30 @@ func (c *chronicle) record(now wire.Sample, period time.Duration) []wire.Sample 
 	return all
 }
 
-func countHosts(v *view, o *wire.SwarmOverview) {
+// isFormer reports whether a host is old news. The catalog forgets none, so at a
+// tenth a day the hosts that have left would soon outnumber the rest.
+func (k *Keeper) isFormer(h *hostState) bool {
+	return (h.record.Standing == wire.Gone || h.record.Standing == wire.Banned) &&
+		time.Since(time.UnixMilli(h.record.SinceMS)) > wire.MaxSamples*k.sampleEvery() && k.catalog.ShelfCount(h.Num) == 0
+}
+
+func countHosts(v *view, isFormer func(*hostState) bool, o *wire.SwarmOverview) {
 	o.Hosts = wire.Headcount{}
 	regions := map[string]wire.Headcount{}
 	for h := range v.all() {
+		if isFormer(h) {
+			o.FormerHosts++
+			continue
+		}
 		if regions[h.Region] == nil {
 			regions[h.Region] = wire.Headcount{}
 		}
 		regions[h.Region][h.standing()]++
 		o.Hosts[h.standing()]++
 	}
-	// Hosts that are gone stay in the catalog for ever, so silence says more.
 	names := slices.SortedFunc(maps.Keys(regions), func(a, b string) int {
 		x, y := regions[a], regions[b]
-		return cmp.Or(y[wire.Silent]-x[wire.Silent], y[wire.Gone]-x[wire.Gone], y[wire.Good]-x[wire.Good], cmp.Compare(a, b))
+		return cmp.Or(y[wire.Silent]+y[wire.Gone]-x[wire.Silent]-x[wire.Gone], y[wire.Good]-x[wire.Good], cmp.Compare(a, b))
 	})
 	o.MoreRegions = max(0, len(names)-wire.MaxRegions)
 	for _, name := range names[:len(names)-o.MoreRegions] {

@@ -65,7 +65,7 @@ func (r report) repair(o *wire.SwarmOverview) {
 // nodes has no label for regions: hosts choose them, and could make series without end.
 func (r report) nodes(o *wire.SwarmOverview) {
 	for _, standing := range wire.Standings {
-		r.gauge("swarm_hosts", "Hosts by standing.", float64(o.Hosts[standing]), "standing", string(standing))
+		r.gauge("swarm_hosts", "Hosts by standing, less those that left long ago.", float64(o.Hosts[standing]), "standing", string(standing))
 	}
 	var down, resting float64
 	for _, k := range o.Keepers {

@@ -43,6 +43,7 @@ type SwarmOverview struct {
 	Unreadable int64 // files with fewer than k slots in reach
 
 	Hosts       Headcount
+	FormerHosts int      // not counted elsewhere: gone or banned for longer than a full history, and holding nothing
 	Regions     []Region // the most troubled first
 	MoreRegions int      // that were left out
 	Keepers     []KeeperReport

@@ -6,7 +6,8 @@ const pulse = document.getElementById("pulse");
 let lastHeard = new Date();
 
 // morph changes only what differs, so that focus, a selection or a click in
-// progress survives an update.
+// progress survives an update. It pairs children by position: put what comes
+// and goes last in its parent.
 function morph(old, fresh) {
   if (old.nodeName !== fresh.nodeName) return old.replaceWith(fresh);
   if (old.isEqualNode(fresh)) return;
