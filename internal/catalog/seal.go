@@ -34,6 +34,18 @@ func (c *Catalog) SealOwned(ctx context.Context, id group.ID) error {
 	return err
 }
 
+// SealWithin is [Catalog.SealOwned] for a group that has lost its owner, but
+// was opened in the generation given, which must still be the present one.
+func (c *Catalog) SealWithin(ctx context.Context, id group.ID, generation uint64) error {
+	_, err := c.seal(ctx, id, nil, nil, func(*group.Record) error {
+		if c.Generation().Number != generation {
+			return fmt.Errorf("a new generation has begun: %w", ErrConflict)
+		}
+		return nil
+	})
+	return err
+}
+
 func (c *Catalog) seal(ctx context.Context, id group.ID, extra group.List, change func(*group.Record), allow func(*group.Record) error) (*group.Record, error) {
 	// A seal loses to any commit that gets in first, and a busy group always has
 	// one on its way. So after a few lost races, take the group from its owner.

@@ -8,8 +8,8 @@
 // theirs waste effort and break nothing.
 //
 // To follow a store, read store.go, desk.go and seal.go. To follow a loss, read
-// watch.go, challenge.go, mover.go and move.go. inventory.go is how the shelves
-// correct a catalog that has gone back in time.
+// watch.go, challenge.go, mover.go and move.go. inventory.go and salvage.go are
+// how the shelves correct a catalog that has gone back in time.
 package keeper
 
 import (

@@ -4,125 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
-	"github.com/ferrowood/holdfast/internal/repair"
-	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// ledger lists the groups that are not at rest, so that nothing has to walk a
-// million records to find them.
-type ledger struct {
-	mu       sync.Mutex
-	unrolled map[group.ID]*progress // open or sealed
-	open     map[group.ID]bool
-	troubled map[group.ID]bool // with a trouble or a vacant seat
-}
-
-// progress is how far this keeper has come in rolling a group up.
-type progress struct {
-	orphanedAt time.Time // belongs to the salvage chore
-
-	mu       sync.Mutex
-	glimpsed map[group.Place]bool  // on the shelves of an orphan, and perhaps in no catalog
-	listed   map[holding]bool      // the shelves that have proved the list
-	failing  map[holding]time.Time // since when the others, though in reach, have not
-}
-
-func (l *ledger) init() {
-	l.unrolled, l.open, l.troubled = map[group.ID]*progress{}, map[group.ID]bool{}, map[group.ID]bool{}
-}
-
-// note takes in a group's record from the catalog.
-func (l *ledger) note(rec *group.Record) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if rec.Stage == group.RolledUp {
-		delete(l.unrolled, rec.ID)
-	} else if l.unrolled[rec.ID] == nil {
-		l.unrolled[rec.ID] = &progress{glimpsed: map[group.Place]bool{}, listed: map[holding]bool{}, failing: map[holding]time.Time{}}
-	}
-	include(l.open, rec.ID, rec.Stage == group.Open)
-	include(l.troubled, rec.ID, damaged(rec) || rec.IndexOf(group.Vacant) >= 0)
-}
-
-func include(set map[group.ID]bool, id group.ID, in bool) {
-	if in {
-		set[id] = true
-	} else {
-		delete(set, id)
-	}
-}
-
-// toTend returns the groups that are open, and those of ours that are sealed.
-func (l *ledger) toTend(v *view) map[group.ID]*progress {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	groups := map[group.ID]*progress{}
-	for id, p := range l.unrolled {
-		if l.open[id] || v.ours(id) {
-			groups[id] = p
-		}
-	}
-	return groups
-}
-
-func (l *ledger) openGroups() map[group.ID]*progress {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	groups := make(map[group.ID]*progress, len(l.open))
-	for id := range l.open {
-		groups[id] = l.unrolled[id]
-	}
-	return groups
-}
-
-func (l *ledger) troubledGroups() map[group.ID]bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return maps.Clone(l.troubled)
-}
-
-func (p *progress) glimpse(places group.List) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for _, place := range places {
-		if len(p.glimpsed) < 4*group.MaxFiles {
-			p.glimpsed[place] = true
-		}
-	}
-}
-
-// glimpsed returns where a file has been seen in groups that are yet to be
-// salvaged. Readers check what they get, so they need not wait for that.
-func (k *Keeper) glimpsed(cid slot.ContentID) (found []catalog.Found) {
-	for id, p := range k.ledger.openGroups() {
-		if rec, ok := k.catalog.Group(id); ok && rec.Stage == group.Open {
-			p.mu.Lock()
-			for place := range p.glimpsed {
-				if place.Entry.CID == cid {
-					found = append(found, catalog.Found{Group: id, Place: place})
-				}
-			}
-			p.mu.Unlock()
-		}
-	}
-	return found
-}
-
 var (
-	salvageChore = &chore{"seal an orphaned group", 32}
-	rollUpChore  = &chore{"roll a group up", 32}
-	listChore    = &chore{"send a packing list", 1024}
-	indexChore   = &chore{"fetch packing lists", 1}
+	rollUpChore = &chore{"roll a group up", 32}
+	listChore   = &chore{"send a packing list", 1024}
+	indexChore  = &chore{"fetch packing lists", 1}
 )
 
 // tendGroups moves our groups along: from open to sealed to rolled up.
@@ -134,85 +29,15 @@ func (k *Keeper) tendGroups(v *view) {
 		case rec.Stage == group.Open && rec.Owner == v.session && !k.desk.has(id):
 			// Its record was written after the store that wanted it gave up.
 			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
-		case !v.ours(id):
 		case orphaned(rec, v.keepers) && orphaned(rec, k.catalog.Keepers()): // its keeper may be newer than v
-			k.do(salvageChore, id, func(ctx context.Context) error { return k.salvage(ctx, rec, p) })
-		case rec.Stage == group.Sealed:
+			k.tendOrphan(v, rec, p)
+		case rec.Stage == group.Sealed && v.ours(id):
 			k.rollUp(v, rec, p)
 		}
 	}
 	if !k.indexed() {
 		k.do(indexChore, nil, k.fetchLists)
 	}
-}
-
-// salvage closes a group whose keeper has died. The catalog may have lost its
-// last writes along with that keeper, so the shelves are asked what they hold.
-func (k *Keeper) salvage(ctx context.Context, rec *group.Record, p *progress) error {
-	if p.orphanedAt.IsZero() {
-		p.orphanedAt = time.Now()
-	}
-	sure := k.view.Load().sure
-	found, sealed := k.describeAll(ctx, rec, p)
-	if sealed != nil {
-		return k.sealAs(ctx, rec.ID, sealed)
-	}
-	if !sure {
-		return errors.New("some shelf may yet show that the group was sealed")
-	}
-	committed, _ := k.catalog.Places(rec.ID)
-	s := repair.Salvaged(rec.Code, committed, found)
-	// While k shelves keep the promise, k will answer. If they never do, the
-	// group is closed after a day, so that the swarm can be sure of a miss again.
-	waited := time.Since(p.orphanedAt)
-	if !s.Certain && (len(found) < rec.Code.K || waited < k.deadline.Grace()) && waited < k.deadline.Day() {
-		return fmt.Errorf("only %d shelves have answered", len(found))
-	}
-	_, err := k.catalog.Seal(ctx, rec.ID, s.Extra, func(rec *group.Record) {
-		for index := range rec.Seats {
-			if holes := s.Holes[index]; holes != nil {
-				repair.Doubt(rec, index, holes, time.Now().UnixMilli())
-			}
-		}
-	})
-	if err == nil {
-		k.log.Info("sealed a dead keeper's group", "group", rec.ID, "committed", len(committed), "salvaged", len(s.Extra))
-	}
-	return err
-}
-
-// sealAs closes a group that the shelves show was sealed once before.
-func (k *Keeper) sealAs(ctx context.Context, id group.ID, list group.List) error {
-	committed, _ := k.catalog.Places(id)
-	_, err := k.catalog.Seal(ctx, id, slices.DeleteFunc(list, func(p group.Place) bool {
-		_, ok := committed.At(p.Offset)
-		return ok
-	}), nil)
-	return err
-}
-
-// describeAll returns the slots on each of a group's shelves that answers, or
-// the packing list, if any of them has a true one.
-func (k *Keeper) describeAll(ctx context.Context, rec *group.Record, p *progress) (found map[int]group.List, sealed group.List) {
-	v, found := k.view.Load(), map[int]group.List{}
-	var mu sync.Mutex
-	each(len(rec.Seats), func(i int) {
-		h := v.host(rec.Seats[i].Host)
-		if !h.reachable() {
-			return
-		}
-		d, err := k.describe(ctx, h.record.Peer, group.ShelfID{Group: rec.ID, Index: i})
-		p.glimpse(d.places)
-		mu.Lock()
-		defer mu.Unlock()
-		switch {
-		case err == nil && d.sealed:
-			sealed = d.places
-		case err == nil || errors.Is(err, errUnsound) || wire.CodeOf(err) == wire.NotFound:
-			found[i] = d.places
-		}
-	})
-	return found, sealed
 }
 
 // rollUp puts a sealed group's packing list on its shelves. Once all n have

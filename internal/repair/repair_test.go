@@ -153,7 +153,10 @@ func TestSalvageKeepsWhateverMayHaveBeenAcknowledged(t *testing.T) {
 				found[i] = append(found[i], invented)
 			}
 		}
-		s := Salvaged(code, group.List{committed}, found)
+		if s := Salvaged(code, group.List{committed}, found, true); c.have > 0 && !slices.Equal(s.Extra, group.List{forgotten}) {
+			t.Errorf("%s, with history lost: extra %v", name, s.Extra)
+		}
+		s := Salvaged(code, group.List{committed}, found, false)
 		if kept := slices.Equal(s.Extra, group.List{forgotten}); kept != c.kept || !kept && len(s.Extra) > 0 || s.Certain != c.certain {
 			t.Errorf("%s: extra %v, certain %v", name, s.Extra, s.Certain)
 		} else if kept && len(s.Holes) != code.N-c.have {

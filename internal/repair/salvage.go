@@ -25,7 +25,11 @@ const farthest = 256 << 20
 
 // Salvaged weighs the slots found on those of a group's shelves that answered,
 // by seat. An acknowledged file was on all n, and is promised while k keep it.
-func Salvaged(code erasure.Code, committed group.List, found map[int]group.List) Salvage {
+//
+// Where the catalog is known to have lost writes, even the remains of a file are
+// kept. It is then reported lost, rather than never stored, and comes back if
+// its other hosts do. Two shelves must show it, or any one liar could invent it.
+func Salvaged(code erasure.Code, committed group.List, found map[int]group.List, lostHistory bool) Salvage {
 	seen := map[group.Place][]int{}
 	for index, list := range found {
 		for _, p := range list {
@@ -37,7 +41,8 @@ func Salvaged(code erasure.Code, committed group.List, found map[int]group.List)
 	unheard := code.N - len(found)
 	var candidates group.List
 	for p, seats := range seen {
-		if len(seats) >= code.K || len(seats)+unheard >= code.K && p.Offset <= farthest {
+		doubtful := len(seats)+unheard >= code.K || lostHistory && len(seats) >= 2
+		if len(seats) >= code.K || doubtful && p.Offset <= farthest {
 			candidates = append(candidates, p)
 		}
 	}
@@ -54,7 +59,7 @@ func Salvaged(code erasure.Code, committed group.List, found map[int]group.List)
 			continue
 		}
 		taken, s.Extra = slices.Insert(taken, at, p), append(s.Extra, p)
-		s.Certain = s.Certain && len(seen[p]) >= code.K
+		s.Certain = s.Certain && (len(seen[p]) >= code.K || lostHistory && len(seen[p]) >= 2)
 		for index := range code.N {
 			if !slices.Contains(seen[p], index) {
 				s.Holes[index] = append(s.Holes[index], p.Offset)

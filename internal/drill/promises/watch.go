@@ -62,7 +62,7 @@ func findHosts(dir string) (hosts []string, err error) {
 		if err != nil || !entry.IsDir() {
 			return err
 		}
-		if _, err := config.LoadHost(path); err != nil {
+		if host, err := config.LoadHost(path); err != nil || host.Count > 0 { // which holds other hosts
 			return nil
 		}
 		hosts = append(hosts, path)

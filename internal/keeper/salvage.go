@@ -1,0 +1,119 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var (
+	describeChore = &chore{"look over an orphan's shelf", 512}
+	salvageChore  = &chore{"seal an orphaned group", 32}
+)
+
+// tendOrphan closes an open group whose keeper has died. The catalog may have
+// lost its last writes along with that keeper, so the shelves are asked what
+// they hold. While it is behind, every keeper asks, to have hints for readers.
+func (k *Keeper) tendOrphan(v *view, rec *group.Record, p *progress) {
+	if !v.ours(rec.ID) && !v.generation.Behind {
+		return
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.orphanedAt.IsZero() {
+		p.orphanedAt = time.Now()
+	}
+	shown := map[int]description{}
+	for i, seat := range rec.Seats {
+		held, host := holding{group.ShelfID{Group: rec.ID, Index: i}, seat}, v.host(seat.Host)
+		if d, ok := p.described[held]; ok {
+			shown[i] = d
+		} else if host.reachable() {
+			// Once only: the host reads the whole shelf to answer.
+			k.do(describeChore, held, func(ctx context.Context) error { return k.lookOver(ctx, p, held, host.record.Peer) })
+		}
+	}
+	if waited := time.Since(p.orphanedAt); v.ours(rec.ID) {
+		k.do(salvageChore, rec.ID, func(ctx context.Context) error { return k.salvage(ctx, v, rec, shown, waited) })
+	}
+}
+
+func (k *Keeper) lookOver(ctx context.Context, p *progress, held holding, host wire.Peer) error {
+	d, err := k.describe(ctx, host, held.shelf)
+	if err != nil && !errors.Is(err, errUnsound) && wire.CodeOf(err) != wire.NotFound {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.described[held] = d
+	return nil
+}
+
+// salvage seals an orphan, if what its shelves have shown is enough to go by.
+func (k *Keeper) salvage(ctx context.Context, v *view, rec *group.Record, shown map[int]description, waited time.Duration) error {
+	found, lostHistory := map[int]group.List{}, false
+	for index, d := range shown {
+		switch {
+		case d.sealed:
+			return k.sealAs(ctx, rec.ID, d.places)
+		case d.label.Mark.Generation == v.generation.Number:
+			return k.catalog.SealWithin(ctx, rec.ID, v.generation.Number) // so no write to it was lost
+		case d.label.Mark.Generation != 0 && forgotten(v.generation, d.label.Mark):
+			lostHistory = true
+		}
+		found[index] = d.places
+	}
+	committed, _ := k.catalog.Places(rec.ID)
+	s := repair.Salvaged(rec.Code, committed, found, lostHistory)
+	// While k shelves keep the promise, k will answer. If they never do, the
+	// group is closed after a day, so that the swarm can be sure of a miss again.
+	enough := s.Certain || len(found) >= rec.Code.K && waited > k.deadline.Grace() || waited > k.deadline.Day()
+	if !enough || !v.sure { // until then, some shelf may yet show that it was sealed
+		return nil
+	}
+	_, err := k.catalog.Seal(ctx, rec.ID, s.Extra, func(rec *group.Record) {
+		for index := range rec.Seats {
+			if holes := s.Holes[index]; holes != nil {
+				repair.Doubt(rec, index, holes, time.Now().UnixMilli())
+			}
+		}
+	})
+	if err == nil {
+		k.log.Info("sealed a dead keeper's group", "group", rec.ID, "committed", len(committed), "salvaged", len(s.Extra))
+	}
+	return err
+}
+
+// sealAs closes a group that the shelves show was sealed once before.
+func (k *Keeper) sealAs(ctx context.Context, id group.ID, list group.List) error {
+	committed, _ := k.catalog.Places(id)
+	_, err := k.catalog.Seal(ctx, id, slices.DeleteFunc(slices.Clone(list), func(p group.Place) bool {
+		_, ok := committed.At(p.Offset)
+		return ok
+	}), nil)
+	return err
+}
+
+// glimpsed returns where a file has been seen in groups that are yet to be
+// salvaged. Readers check what they get, so they need not wait for that.
+func (k *Keeper) glimpsed(cid slot.ContentID) (found []catalog.Found) {
+	for id, p := range k.ledger.openGroups() {
+		p.mu.Lock()
+		for _, d := range p.described {
+			for _, place := range d.places {
+				if f := (catalog.Found{Group: id, Place: place}); place.Entry.CID == cid && !slices.Contains(found, f) {
+					found = append(found, f)
+				}
+			}
+		}
+		p.mu.Unlock()
+	}
+	return found
+}
