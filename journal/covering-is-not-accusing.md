@@ -38,3 +38,23 @@ complaint would succeed once in 3,400 tries, and anyone may complain. With four 
 **A wrong encoding is believed for one slot only.** The first sketch wrote off the *file* once three rebuilders blamed
 its encoding. With 1% of hosts lying and 2.4 million moves a day, three liars in a row would have happened twice a day.
 Now they can cost a file one slot, until that shelf next moves.
+
+## What failed
+- **A slow link was taken for a staller.** In the first storm at true weight all five slow hosts lost their shelves as
+  "stalled" (2,030 slots), beginning before any host had left. Proofs take about 60% of such a link. I allowed 64 open
+  challenges, so that stalled ones could shield nothing, and asked each again after a third of the grace: every answer was
+  then late, and asked three times. Now a twelfth of a period's work is open at once, and the rest queues at the keeper.
+- **A trickler lost one shelf a complaint,** and kept the others for 88 s of a 30 s deadline, since its proofs all passed. Now a
+  slow trial is written down, a conviction has three more shelves tried, and three convictions dismiss the host for a day.
+  That is not a ban, because anyone can make a host fail its readers by flooding it.
+- **Two short silences ran together.** A silent host was pinged ten times a grace, and the simulator found one that came back
+  between two pings. It is now every two beats. A shorter return than that is still missed.
+- **I believed a host's own word twice too often.** The order number in its inventory went into a fence, so one stranger
+  could wrap a group's version and stop its repairs for good. And its claim to be building a shelf won it the move, so it
+  could choose its groups. A reviewer reproduced both. Both now go by the signed label.
+- **Keys were counted, not machines.** One machine could supply four triers, or make its keeper think itself blind.
+
+## Left open
+A lone slot that is deleted just after its challenge, by a host that then stalls, takes a period and a grace to catch: 0.85 of
+the deadline. If its keeper also dies just before that grace ends, the successor gives a whole grace again, and the total is
+about 1.1 deadlines. Crediting the time already waited would rob a slow host whose answer went to the dead keeper.

@@ -20,14 +20,29 @@ does the recovering, a shelf at a time (`keeper/inventory.go`):
 - A signed label for a group that the catalog lacks: the group is recorded, with vacant seats.
 - A shelf whose seat is vacant: it takes it.
 - A signed seal on a group that the catalog has as open: the group is sealed with that list.
-- A shelf with no seat, whose seat's holder fails a proof: it takes the seat if it passes its own.
+- A shelf with no seat, ordered in the lost stretch of history and later than the seat's own: it takes the seat.
 
-And *every* open group whose keeper has died is sealed from its entries **and** its shelves (`repair.Salvaged`), whether
-or not anything looks wrong. A file that is on k shelves is kept, acknowledged or not. So the catalog may lose its last
-writes at no cost, and option 3's gap does not matter. Marks are still kept, for one thing: an unknown one tells the
-keeper that there may be hosts it has never heard of, so it waits a grace for them before it says `not_found`.
+And an open group whose keeper has died is sealed from its entries **and** its shelves (`repair.Salvaged`) whenever etcd
+has started from disks since it was opened, whether or not anything looks wrong. A file that is on k shelves is kept,
+acknowledged or not. So the catalog may lose its last writes at no cost, and option 3's gap does not matter. Marks are
+still kept, for one thing: an unknown one tells the keeper that it is *behind*, and that there may be hosts it has never
+heard of. It then waits for them before it says `not_found`, answers `stat` or starts a repair.
 
 After losing every keeper's disk, the command is therefore the usual one: `holdfast keeper --dir DIR`.
+
+## What failed
+The idea held. Nearly every detail of the first version did not, and it was `drill promises` and a review that showed it.
+
+| I assumed | but | now |
+|---|---|---|
+| the first shelf to claim a vacant seat will do, since a bad one fails its challenge | an empty leftover claimed it, and the whole shelf was then dropped as a stray | sealed beats unsealed, then fuller, then later |
+| a forgotten move mends itself: the old seat fails, and repair does the rest | repair went to a third host, and dropped the true holder's shelf | the later label takes the seat, and repairs wait for the survey |
+| a flag in the generation can say "behind" | two keepers began generations at once, and the second cleared it. Repairs began 1.3 s after a total loss | only the end of a survey clears it |
+| readers can wait for the salvage | it waits for silent hosts, and files with 21 sound slots were unknown for three graces | what the shelves show is served as hints at once |
+| asking the shelves again each beat is cheap | a host reads a whole open shelf to answer | each is asked once |
+| salvage *every* dead keeper's group, to have one path | it kept the slots of clients that had vanished, for good | not if the group was opened in the present generation |
+| a file on fewer than k shelves was never acknowledged | it was, and 17 hosts had just lost it too. Salvage freed the rest, and the swarm would have said `not_found` | when history is known to be lost, two shelves keep a file, as a hole |
+| a keeper that is sealing its own group needs no salvage | etcd could be founded anew between its decision and its write | the write itself checks that the owner's session lives |
 
 ## What it costs
 - After any start from disks, misses are `unavailable` until all but k-1 hosts have shown their shelves.
