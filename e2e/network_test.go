@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,11 +16,17 @@ import (
 	"github.com/ferrowood/holdfast/internal/fleet"
 )
 
+// A test may be slow to listen on its ports, so each gets those after the last one's.
+var (
+	firstPort  = rand.N(7000)
+	portsGiven atomic.Int32
+)
+
 // freePorts returns the first of count free ports in a row, below those that
 // the system hands out and those that other swarms use.
 func freePorts(count int) int {
 	for {
-		first, free := 2000+rand.N(7000), 0
+		first, free := 2000+(firstPort+int(portsGiven.Add(int32(count)))-count)%7000, 0
 		for ; free < count; free++ {
 			listener, err := net.Listen("tcp", fmt.Sprint(":", first+free))
 			if err != nil {

@@ -33,7 +33,7 @@ Run on the same DIR again, it resumes that swarm, changed by any flags given.`,
 		underlay(cmd, func() { o = saved })
 		log := newLog(cmd)
 		return devswarm.Run(cmd.Context(), *dir, o, log, func(swarm devswarm.Listing) {
-			log.Info("ready; interrupt to stop", "gateway", swarm.Gateway)
+			log.Info("ready; interrupt to stop", "gateway", swarm.Gateway, "dashboard", swarm.Dashboard)
 			printResult(cmd, swarm, "export %s=%q\n", configVariable, swarm.Config)
 		})
 	}
