@@ -23,11 +23,12 @@ func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 func TestTheKeepersGuide(t *testing.T) {
 	t.Parallel()
 	needTools(t, "curl")
-	port := freePorts(20)
+	port := freePorts(21)
 	output := guide{path: "docs/keepers.md", swap: []string{
 		"init --dir", "init --k 2 --n 4 --deadline 30s --dir",
 		"k1.example.org", loopback(port), "k2.example.org", loopback(port + 3), "k3.example.org", loopback(port + 6), "k4.example.org", loopback(port + 9),
 		"localhost:9740", loopback(port + 12), ":9740", loopback(port + 12), "127.0.0.1:8080", loopback(port + 13), ":7500", loopback(port + 14),
+		":9742", loopback(port + 19), ":9743", loopback(port + 20),
 	}}.run(t)
 	if !strings.Contains(output, `"level":"INFO","msg":"keeper listening"`) {
 		t.Error("--log json wrote no JSON")
