@@ -59,6 +59,7 @@ type Catalog struct {
 	log   *slog.Logger
 	index *index
 
+	adding   sync.Mutex // taken before applying
 	applying sync.Mutex // held while the mirror and the index change together
 	mu       sync.RWMutex
 	state    *state
@@ -69,6 +70,7 @@ type Catalog struct {
 	syncs      chan chan<- error
 	commits    chan *commit
 	enrolments chan enrolment
+	parcels    chan *parcel
 
 	resting atomic.Bool
 }
@@ -84,13 +86,14 @@ func Open(dir string, opts Options) (*Catalog, error) {
 		opts:       opts,
 		log:        log,
 		index:      index,
-		state:      newState(),
+		state:      saved,
 		reload:     make(chan struct{}, 1),
 		syncs:      make(chan chan<- error),
 		commits:    make(chan *commit),
 		enrolments: make(chan enrolment),
+		parcels:    make(chan *parcel),
 	}
-	c.indexRolledUp(c.state.apply(saved, log).groups)
+	c.indexRolledUp(c.everything().groups)
 	return c, nil
 }
 
@@ -100,6 +103,9 @@ func (c *Catalog) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.serveEnrolments, c.keepSession, c.keepFlushing} {
 		wg.Go(func() { loop(ctx) })
+	}
+	for range couriers {
+		wg.Go(func() { c.serveParcels(ctx) })
 	}
 	wg.Wait()
 	return nil

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 )
@@ -28,10 +29,11 @@ type disk struct {
 	dirty atomic.Bool // there are writes to flush
 }
 
-// write sets a key, or with no value deletes it.
+// write sets a key or adds to its value. With no value it deletes it.
 type write struct {
 	key   string
 	value []byte
+	add   bool
 }
 
 var errClosed = errors.New("the index is closed")
@@ -61,14 +63,28 @@ func (d *disk) open() (err error) {
 			err = fmt.Errorf("%v", r)
 		}
 	}()
-	d.db, err = pebble.Open(d.dir, &pebble.Options{
-		Logger:       pebbleLog{d.log},
-		CacheSize:    32 << 20,
-		MemTableSize: 16 << 20,
+	d.db, err = pebble.Open(d.dir, d.options())
+	return err
+}
+
+// options suit keys that come in random order, and values that are hashes.
+func (d *disk) options() *pebble.Options {
+	o := &pebble.Options{
+		Logger:             pebbleLog{d.log},
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		CacheSize:          128 << 20, // the filters of 60 million files take 72 MiB
+		MemTableSize:       64 << 20,
+		LBaseMaxBytes:      256 << 20,
 		// The default is to exit. The read that met the damage reports it.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
-	})
-	return err
+	}
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and every level below
+	// With one kind of key to a table, compacting one kind leaves the others be.
+	o.Experimental.SpanPolicyFunc = func(from []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{}, []byte(clientv3.GetPrefixRangeEnd(string(from[:min(1, len(from))]))), nil
+	}
+	return o
 }
 
 func (d *disk) wipe() error {
@@ -108,9 +124,12 @@ func (d *disk) apply(writes []write) error {
 		b := db.NewBatch()
 		defer b.Close()
 		for _, w := range writes { // These cannot fail on a batch without an index.
-			if w.value == nil {
+			switch {
+			case w.value == nil:
 				_ = b.Delete([]byte(w.key), nil)
-			} else {
+			case w.add:
+				_ = b.Merge([]byte(w.key), w.value, nil)
+			default:
 				_ = b.Set([]byte(w.key), w.value, nil)
 			}
 		}
@@ -127,9 +146,20 @@ func (d *disk) flush() error {
 	return d.use(func(db *pebble.DB) error { return db.LogData(nil, pebble.Sync) })
 }
 
-func (d *disk) clear(prefix string) error {
+func (d *disk) clear(from, to string) error {
+	return d.use(func(db *pebble.DB) error { return db.DeleteRange([]byte(from), []byte(to), pebble.NoSync) })
+}
+
+// get visits a key's value, if it has one. That is good only during the visit.
+func (d *disk) get(key string, visit func(value []byte) error) error {
 	return d.use(func(db *pebble.DB) error {
-		return db.DeleteRange([]byte(prefix), []byte(clientv3.GetPrefixRangeEnd(prefix)), pebble.NoSync)
+		value, closer, err := db.Get([]byte(key))
+		if errors.Is(err, pebble.ErrNotFound) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		return errors.Join(visit(value), closer.Close())
 	})
 }
 

@@ -19,9 +19,9 @@ func (c *Catalog) Find(cid slot.ContentID) []Found {
 	c.mu.RUnlock()
 
 	for _, r := range c.index.find(cid) {
-		rec, ok := c.Group(r.Group)
-		if f := (Found{r.Group, r.Place}); ok && r.isIn(rec.Contents.List) && !slices.Contains(found, f) {
-			found = append(found, f)
+		// After etcd has gone back in time, a group may be sealed with another list.
+		if rec, ok := c.Group(r.Group); ok && c.index.isIn(r, rec.Contents.List) && !slices.Contains(found, r.Found) {
+			found = append(found, r.Found)
 		}
 	}
 	return found
@@ -54,10 +54,16 @@ func (c *Catalog) Indexed() bool { return c.index.complete() }
 // AddList gives the index a sealed group's packing list, from whatever source:
 // it is checked against the group's record.
 func (c *Catalog) AddList(id group.ID, list group.List) error {
+	valid := list.Validate() == nil
+	var contents group.Contents
+	if valid {
+		contents = list.Contents()
+	}
+	c.adding.Lock() // so that the mirror waits for one list, and not for hundreds
+	defer c.adding.Unlock()
 	c.applying.Lock()
 	defer c.applying.Unlock()
-	rec, ok := c.Group(id)
-	if !ok || rec.Stage == group.Open || !matches(list, rec) {
+	if rec, ok := c.Group(id); !ok || !valid || rec.Stage == group.Open || rec.Contents != contents {
 		return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
 	}
 	return c.index.addList(id, list)

@@ -82,6 +82,7 @@ func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group
 			}
 			return fmt.Errorf("group %v exists already: %w", rec.ID, ErrConflict)
 		}
+		t.about = rec.ID
 		t.require(stillAt(groupKey(rec.ID), 0))
 		if rec.Stage == group.Sealed {
 			t.putEntries(rec.ID, list)
@@ -167,6 +168,7 @@ func (c *Catalog) rewrite(ctx context.Context, id group.ID, edit func(t *txn, ol
 		if rec.Stage == group.RolledUp && old.value.Stage != group.RolledUp {
 			t.do(clientv3.OpDelete(entriesPrefix(id), clientv3.WithPrefix()))
 		}
+		t.about = id
 		t.require(stillAt(groupKey(id), old.revision))
 		t.do(put(groupKey(id), rec))
 		return nil

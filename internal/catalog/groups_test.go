@@ -227,6 +227,36 @@ func TestUpdateGroupRefuses(t *testing.T) {
 	}
 }
 
+func TestWritesThatTravelTogetherSucceedOrFailAlone(t *testing.T) {
+	a, b := twoKeepers(t)
+	const groups, writes = 40, 6
+	var ids []group.ID
+	for range groups {
+		ids = append(ids, a.open().ID)
+	}
+	var wg sync.WaitGroup
+	for _, id := range ids {
+		for i := range writes {
+			wg.Go(func() {
+				_, err := []*keeper{a, b}[i%2].UpdateGroup(t.Context(), id, func(rec *group.Record) error {
+					rec.Seats[0].Since += 1 << i
+					return nil
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	wg.Wait()
+	a.sync()
+	for _, id := range ids {
+		if rec, _ := a.Group(id); rec.Seats[0].Since != 1<<writes-1 {
+			t.Errorf("a write was lost, or made twice: %06b", rec.Seats[0].Since)
+		}
+	}
+}
+
 func TestEachHostGetsOneNumber(t *testing.T) {
 	a, b := twoKeepers(t)
 	const n = 20

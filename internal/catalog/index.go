@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,21 +10,42 @@ import (
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/merkle"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
-// A key on disk is one of these letters and then what the comment lists.
+// A key on disk is one of these letters and then what the comment lists. Lists
+// are numbered as they come, so that those gigabytes lie in key order from the
+// start, and no compaction need write them again.
 const (
-	diskFile   = "c" // content ID, group ID, offset: a row
-	diskHash   = "h" // group ID: the hash of its list
-	diskList   = "l" // group ID: its list, encoded
+	diskFile   = "f" // the start of a content ID: any number of leads
+	diskHash   = "i" // a list's number: its group's ID, and its hash
 	diskMirror = "m" // a key of etcd: a saved
+	diskList   = "p" // a list's number: its group's ID, and the list, encoded
 )
 
-// cachedLists is how many decoded lists are kept: 32 MiB, if all are full.
+// A lead says where to look for a file: a list's number, and a position in it.
+// Only that list says what is there, so a lead may be another file's. That lets
+// a file cost 25 bytes, where its whole place would take 180.
+const (
+	leadSize   = 4 + 2
+	leadPrefix = 8 // bytes of the content ID
+	idSize     = len(group.ID{})
+)
+
+func numberKey(kind string, number uint32) string {
+	return string(binary.BigEndian.AppendUint32([]byte(kind), number))
+}
+
+func leadKey(cid slot.ContentID) string { return diskFile + string(cid[:leadPrefix]) }
+
+// cachedLists is how many decoded lists are kept: 32 MiB, if all are full. They
+// serve a group's n shelves when those are sealed or moved together. Challenges
+// come too far apart for any cache, and read the disk.
 const cachedLists = 64
 
 // index holds packing lists, finds files in them, and keeps a copy of the
@@ -37,21 +59,16 @@ type index struct {
 	wiped chan struct{} // has a token if the copy of the mirror must be made again
 
 	mu     sync.Mutex
-	held   map[group.ID]slot.Hash
+	held   map[group.ID]heldList
+	next   uint32                 // list number
 	wanted map[group.ID]slot.Hash // lists of rolled-up groups that are not held
 }
 
-// row is what the index knows of one file.
-type row struct {
-	_     struct{} `cbor:",toarray"`
-	Group group.ID
-	Place group.Place
-	// List is the start of the hash of the list that the row came from. After
-	// etcd has gone back in time, a group may be sealed with a different one.
-	List [8]byte
+// heldList is the last list that was added for a group.
+type heldList struct {
+	hash   slot.Hash
+	number uint32
 }
-
-func (r row) isIn(list slot.Hash) bool { return r.List == [8]byte(list[:]) }
 
 // saved is a change as it lies on disk.
 type saved struct {
@@ -61,7 +78,7 @@ type saved struct {
 }
 
 // openIndex also returns the saved copy of the mirror.
-func openIndex(dir string, log *slog.Logger) (*index, []change, error) {
+func openIndex(dir string, log *slog.Logger) (*index, *state, error) {
 	disk, err := openDisk(dir, log)
 	if err != nil {
 		return nil, nil, err
@@ -72,30 +89,31 @@ func openIndex(dir string, log *slog.Logger) (*index, []change, error) {
 		log:    log,
 		cache:  cache,
 		wiped:  make(chan struct{}, 1),
-		held:   make(map[group.ID]slot.Hash),
+		held:   make(map[group.ID]heldList),
 		wanted: make(map[group.ID]slot.Hash),
 	}
-	changes, err := x.load()
-	if x.check(err) != nil {
-		return x, nil, nil
+	s := newState()
+	if x.check(x.load(s)) != nil {
+		s = newState()
 	}
-	return x, changes, nil
+	return x, s, nil
 }
 
 func (x *index) close() error { return x.disk.close() }
 
-func (x *index) load() (changes []change, err error) {
-	err = x.disk.scan(diskHash, func(id string, hash []byte) error {
-		if len(id) != len(group.ID{}) || len(hash) != len(slot.Hash{}) {
+func (x *index) load(mirror *state) error {
+	err := x.disk.scan(diskHash, func(key string, value []byte) error {
+		if len(key) != 4 || len(value) != idSize+len(slot.Hash{}) {
 			return errBadKey
 		}
-		x.held[group.ID([]byte(id))] = slot.Hash(hash)
+		number := binary.BigEndian.Uint32([]byte(key))
+		x.held[group.ID(value)], x.next = heldList{slot.Hash(value[idSize:]), number}, number+1
 		return nil
 	})
-	return changes, errors.Join(err, x.disk.scan(diskMirror, func(key string, value []byte) error {
+	return errors.Join(err, x.disk.scan(diskMirror, func(key string, value []byte) error {
 		var s saved
 		err := codec.Unmarshal(value, &s)
-		changes = append(changes, change{key, s.Value, s.Revision})
+		mirror.take(change{key, s.Value, s.Revision}, &news{}, x.log)
 		return err
 	}))
 }
@@ -111,7 +129,9 @@ func (x *index) check(err error) error {
 	if err := x.disk.wipe(); err != nil {
 		x.log.Error("the index cannot be made again; see to the keeper's disk and restart it", "err", err)
 	}
-	maps.Copy(x.wanted, x.held)
+	for id, list := range x.held {
+		x.wanted[id] = list.hash
+	}
 	clear(x.held)
 	signal(x.wiped)
 	return err
@@ -132,9 +152,15 @@ func (x *index) wantOnly(keep func(group.ID, slot.Hash) bool) {
 }
 
 func (x *index) holds(id group.ID, hash slot.Hash) bool {
+	_, ok := x.numberOf(id, hash)
+	return ok
+}
+
+func (x *index) numberOf(id group.ID, hash slot.Hash) (uint32, bool) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.held[id] == hash
+	list, ok := x.held[id]
+	return list.number, ok && list.hash == hash
 }
 
 func (x *index) complete() bool {
@@ -150,51 +176,101 @@ func (x *index) lacking() []group.ID {
 }
 
 func (x *index) addList(id group.ID, list group.List) error {
-	hash := list.Contents().List
-	writes := []write{{diskList + string(id[:]), list.Encode()}, {diskHash + string(id[:]), hash[:]}}
-	for _, p := range list {
-		key := diskFile + string(p.Entry.CID[:]) + entriesKey(id, p.Offset)[len(kindEntries):]
-		writes = append(writes, write{key, codec.MustMarshal(row{Group: id, Place: p, List: [8]byte(hash[:])})})
-	}
+	encoded := list.Encode()
+	hash := slot.Hash(merkle.Sum(encoded))
 
-	x.mu.Lock() // Across the write, so that no wipe falls between it and the claim.
-	err := x.disk.apply(writes)
+	x.mu.Lock()                  // Across the write, so that no wipe falls between it and the claim.
+	if x.held[id].hash == hash { // A second copy would disown the rows that a look-up has in hand.
+		delete(x.wanted, id)
+		x.mu.Unlock()
+		return nil
+	}
+	err := x.disk.apply(listWrites(x.next, id, list, encoded, hash))
 	if err == nil {
-		x.held[id] = hash
+		x.held[id] = heldList{hash, x.next}
+		x.next++
 		delete(x.wanted, id)
 	}
 	x.mu.Unlock()
 	return x.check(err)
 }
 
+func listWrites(number uint32, id group.ID, list group.List, encoded []byte, hash slot.Hash) []write {
+	writes := append(make([]write, 0, 2+len(list)),
+		write{key: numberKey(diskList, number), value: slices.Concat(id[:], encoded)},
+		write{key: numberKey(diskHash, number), value: slices.Concat(id[:], hash[:])})
+	for i, p := range list {
+		lead := binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(nil, number), uint16(i))
+		writes = append(writes, write{key: leadKey(p.Entry.CID), value: lead, add: true})
+	}
+	return writes
+}
+
+// read visits a list that is on the disk. It is good only during the visit.
+func (x *index) read(number uint32, visit func(id group.ID, encoded []byte) error) error {
+	return x.disk.get(numberKey(diskList, number), func(value []byte) error {
+		if len(value) < idSize {
+			return errBadKey
+		}
+		return visit(group.ID(value), value[idSize:])
+	})
+}
+
 func (x *index) list(id group.ID, hash slot.Hash) (list group.List, ok bool) {
-	if !x.holds(id, hash) {
+	number, held := x.numberOf(id, hash)
+	if !held {
 		return nil, false
 	}
 	if list, ok := x.cache.Get(hash); ok {
 		return list, true
 	}
-	err := x.disk.scan(diskList+string(id[:]), func(_ string, value []byte) (err error) {
-		list, err = group.DecodeList(value)
+	err := x.read(number, func(_ group.ID, encoded []byte) (err error) {
+		if ok = merkle.Sum(encoded) == hash; ok {
+			list, err = group.DecodeList(encoded)
+		}
 		return err
 	})
-	if err == nil && list.Contents().List != hash && x.holds(id, hash) {
+	if now, held := x.numberOf(id, hash); err == nil && !ok && held && now == number {
 		err = fmt.Errorf("the packing list of group %v is not the one that was saved", id)
 	}
-	if x.check(err) != nil || !x.holds(id, hash) {
+	if x.check(err) != nil || !ok {
 		return nil, false
 	}
 	x.cache.Add(hash, list)
 	return list, true
 }
 
+// row is a file's place in some list that the index has had.
+type row struct {
+	Found
+	number uint32
+}
+
+// isIn reports whether a row is from the list that has a hash.
+func (x *index) isIn(r row, hash slot.Hash) bool {
+	number, held := x.numberOf(r.Group, hash)
+	return held && number == r.number
+}
+
 func (x *index) find(cid slot.ContentID) (rows []row) {
-	_ = x.check(x.disk.scan(diskFile+string(cid[:]), func(_ string, value []byte) error {
-		var r row
-		err := codec.Unmarshal(value, &r)
-		rows = append(rows, r)
-		return err
-	}))
+	var leads []byte
+	err := x.disk.get(leadKey(cid), func(value []byte) error {
+		if leads = slices.Clone(value); len(leads)%leadSize != 0 {
+			return errBadKey
+		}
+		return nil
+	})
+	for ; err == nil && len(leads) > 0; leads = leads[leadSize:] {
+		number, position := binary.BigEndian.Uint32(leads), int(binary.BigEndian.Uint16(leads[4:]))
+		err = x.read(number, func(id group.ID, encoded []byte) error {
+			place, ok, err := group.DecodePlace(encoded, position)
+			if ok && place.Entry.CID == cid {
+				rows = append(rows, row{Found{id, place}, number})
+			}
+			return err
+		})
+	}
+	_ = x.check(err)
 	return rows
 }
 
@@ -220,9 +296,11 @@ func (x *index) save(changes []change) {
 	}
 }
 
-// replace starts the copy of the mirror afresh.
+// replace starts the copy of the mirror afresh, but for its groups. Those are
+// too many to write again, so they stay unless changes say otherwise.
 func (x *index) replace(changes []change) {
-	if x.check(x.disk.clear(diskMirror)) == nil {
+	from, to := diskMirror+kindGroup, clientv3.GetPrefixRangeEnd(diskMirror+kindGroup)
+	if x.check(errors.Join(x.disk.clear(diskMirror, from), x.disk.clear(to, clientv3.GetPrefixRangeEnd(diskMirror)))) == nil {
 		x.save(changes)
 	}
 }

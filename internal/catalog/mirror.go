@@ -1,10 +1,13 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/group"
@@ -34,47 +37,89 @@ func (c *Catalog) mirror(ctx context.Context) {
 
 // load replaces the mirror with a fresh copy.
 func (c *Catalog) load(ctx context.Context) error {
-	stream, err := c.opts.Etcd.GetStream(clientv3.WithRequireLeader(ctx), "", clientv3.WithPrefix())
+	wiped := drain(c.index.wiped)
+	f := &freshCopy{state: newState(), old: read(c, func(s *state) *state { return s }), saveAll: wiped}
+	at, err := c.fetch(ctx, f)
 	if err != nil {
+		if wiped {
+			signal(c.index.wiped)
+		}
 		return err
 	}
-	all, err := clientv3.GetStreamToGetResponse(stream)
-	if err != nil {
-		return err
-	}
-	changes := make([]change, len(all.Kvs))
-	for i, kv := range all.Kvs {
-		changes[i] = changeOf(kv)
-	}
-	at := positionOf(all.Header)
-	fresh := newState()
-	fresh.cluster = at.cluster
-	n := fresh.apply(changes, c.log)
+	f.state.cluster = at.cluster
 	if !at.follows(c.shown.now()) {
 		c.session.end()
 	}
-	c.install(fresh, n, changes)
-	c.notify(n)
+	c.install(f)
+	c.notify(f.news)
 	c.shown.advance(at)
 	drain(c.reload)
-	c.log.Info("loaded the catalog", "revision", at.revision, "groups", len(n.groups), "hosts", len(n.hosts))
+	c.log.Info("loaded the catalog", "revision", at.revision, "groups", len(f.news.groups), "hosts", len(f.news.hosts))
 	return nil
+}
+
+// fetch gives f all of etcd, as it was at one moment.
+func (c *Catalog) fetch(ctx context.Context, f *freshCopy) (at position, err error) {
+	stream, err := c.opts.Etcd.GetStream(clientv3.WithRequireLeader(ctx), "", clientv3.WithPrefix())
+	if err != nil {
+		return at, err
+	}
+	var header *etcdserverpb.ResponseHeader
+	for part := range stream {
+		if err := part.Err(); err != nil {
+			return at, err
+		}
+		header = cmp.Or(part.Header, header)
+		for _, kv := range part.Kvs {
+			f.take(changeOf(kv), c.log)
+		}
+	}
+	if header == nil {
+		return at, errors.New("the copy of etcd was cut short")
+	}
+	return positionOf(header), ctx.Err()
+}
+
+// freshCopy is a mirror in the making. It shares the groups that have not
+// changed with the old one, as two of each would not fit a keeper's memory.
+type freshCopy struct {
+	state, old *state // only the mirror's own goroutine changes old
+	news       news
+	unsaved    []change
+	saveAll    bool // the disk has lost its copy of old
+}
+
+func (f *freshCopy) take(ch change, log *slog.Logger) {
+	if rec, ok := f.old.unchanged(ch); ok {
+		f.state.revision = max(f.state.revision, ch.revision)
+		if f.news.groups = append(f.news.groups, f.state.setGroup(rec)); !f.saveAll {
+			return
+		}
+	} else {
+		f.state.take(ch, &f.news, log)
+	}
+	f.unsaved = append(f.unsaved, ch)
 }
 
 // install swaps in a new state. The old one's entries may well be the list of
 // a group that was rolled up while we were not looking.
-func (c *Catalog) install(fresh *state, n news, changes []change) {
+func (c *Catalog) install(f *freshCopy) {
 	c.applying.Lock()
 	defer c.applying.Unlock()
-	c.indexRolledUp(n.groups)
+	c.indexRolledUp(f.news.groups)
 	c.index.wantOnly(func(id group.ID, list slot.Hash) bool {
-		rec := fresh.group(id).value
+		rec := f.state.group(id).value
 		return rec != nil && rec.Contents.List == list
 	})
 	c.mu.Lock()
-	c.state = fresh
+	c.state = f.state
 	c.mu.Unlock()
-	c.index.replace(changes)
+	for id := range f.old.position {
+		if f.state.group(id).value == nil {
+			f.unsaved = append(f.unsaved, change{key: groupKey(id)})
+		}
+	}
+	c.index.replace(f.unsaved)
 }
 
 // follow applies etcd's changes as they come. Package quorum breaks a
@@ -89,6 +134,7 @@ func (c *Catalog) follow(ctx context.Context) error {
 		case <-c.reload:
 			return errReload
 		case <-c.index.wiped:
+			signal(c.index.wiped) // for load
 			return errReload
 		case batch, open := <-watch:
 			switch {
@@ -174,9 +220,12 @@ func signal(ch chan<- struct{}) {
 	}
 }
 
-func drain(ch <-chan struct{}) {
+// drain takes the token, and reports whether there was one.
+func drain(ch <-chan struct{}) bool {
 	select {
 	case <-ch:
+		return true
 	default:
+		return false
 	}
 }

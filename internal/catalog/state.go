@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -60,15 +61,28 @@ type news struct {
 	groups []*group.Record
 }
 
-// apply takes in changes. It passes over any that make no sense, since one
-// bad record must not stop every keeper.
 func (s *state) apply(changes []change, log *slog.Logger) (n news) {
 	for _, ch := range changes {
-		if err := s.applyOne(ch, &n); err != nil {
-			log.Error("ignoring a record of the catalog", "key", fmt.Sprintf("%q", ch.key), "err", err)
-		}
+		s.take(ch, &n, log)
 	}
 	return n
+}
+
+// take passes over a change that makes no sense, since one bad record must not
+// stop every keeper.
+func (s *state) take(ch change, n *news, log *slog.Logger) {
+	if err := s.applyOne(ch, n); err != nil {
+		log.Error("ignoring a record of the catalog", "key", fmt.Sprintf("%q", ch.key), "err", err)
+	}
+}
+
+// unchanged returns our own record of a group, if ch is just that. Revisions
+// repeat when etcd goes back in time, so the bytes must match too.
+func (s *state) unchanged(ch change) (rec versioned[*group.Record], ok bool) {
+	if kind, name := ch.split(); kind == kindGroup && len(name) == idSize {
+		rec = s.group(group.ID([]byte(name)))
+	}
+	return rec, rec.value != nil && rec.revision == ch.revision && bytes.Equal(codec.MustMarshal(rec.value), ch.value)
 }
 
 var errBadKey = errors.New("not one of the catalog's keys")
@@ -89,7 +103,9 @@ func (s *state) applyOne(ch change, n *news) error {
 		s.entries.add(group.ID([]byte(name)), list)
 		return err
 	case kind == kindGroup:
-		return decode(ch, func(v versioned[group.Record]) { n.groups = append(n.groups, s.setGroup(v)) })
+		return decode(ch, func(v versioned[group.Record]) {
+			n.groups = append(n.groups, s.setGroup(versioned[*group.Record]{&v.value, v.revision}))
+		})
 	case kind == kindHost:
 		return decode(ch, func(v versioned[Host]) { n.hosts = append(n.hosts, s.setHost(v)) })
 	case kind == kindUsage && len(name) == 2*nodeID:
@@ -137,16 +153,18 @@ func (s *state) setUsage(operator, keeper identity.ID, v versioned[int64]) {
 	s.usage[operator][keeper] = v
 }
 
-func (s *state) setGroup(v versioned[group.Record]) *group.Record {
-	rec := &v.value
+var noRecord group.Record
+
+func (s *state) setGroup(v versioned[*group.Record]) *group.Record {
+	rec := v.value
 	at, known := s.position[rec.ID]
 	if !known {
 		at = uint32(len(s.groups))
 		s.position[rec.ID] = at
-		s.groups = append(s.groups, versioned[*group.Record]{value: new(group.Record)})
+		s.groups = append(s.groups, versioned[*group.Record]{value: &noRecord})
 	}
 	old := s.groups[at].value
-	s.groups[at] = versioned[*group.Record]{rec, v.revision}
+	s.groups[at] = v
 	s.reseat(at, old, rec)
 	s.totals.count(old, -1)
 	s.totals.count(rec, +1)

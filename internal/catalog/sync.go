@@ -69,10 +69,15 @@ func (p *progress) await(ctx context.Context, want position) error {
 // was just afterwards. Every transaction is linearizable, so an answer from
 // before the mirror's position can only come from another history.
 func (c *Catalog) exchange(ctx context.Context, t txn) (succeeded bool, err error) {
+	reply, err := c.roundTrip(ctx, t)
+	return err == nil && reply.Succeeded, err
+}
+
+func (c *Catalog) roundTrip(ctx context.Context, t txn) (*clientv3.TxnResponse, error) {
 	before := c.shown.now()
 	reply, err := c.opts.Etcd.Txn(clientv3.WithRequireLeader(ctx)).If(t.conditions...).Then(t.writes...).Commit()
 	if err != nil {
-		return false, noQuorum(err)
+		return nil, noQuorum(err)
 	}
 	at := positionOf(reply.Header)
 	if before != (position{}) && !at.follows(before) {
@@ -80,9 +85,9 @@ func (c *Catalog) exchange(ctx context.Context, t txn) (succeeded bool, err erro
 			c.session.end()
 			signal(c.reload)
 		}
-		return false, noQuorum(errReload)
+		return nil, noQuorum(errReload)
 	}
-	return reply.Succeeded, c.shown.await(ctx, at)
+	return reply, c.shown.await(ctx, at)
 }
 
 // catchUp is a [Catalog.Sync] with a round trip of its own.

@@ -5,12 +5,16 @@ import (
 	"fmt"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/group"
 )
 
 // txn is some writes, and what must hold for them to be made.
 type txn struct {
 	conditions []clientv3.Cmp
 	writes     []clientv3.Op
+	// about is set if it writes to one group alone, and has no condition on another.
+	about group.ID
 }
 
 func (t *txn) require(conditions ...clientv3.Cmp) { t.conditions = append(t.conditions, conditions...) }
@@ -35,7 +39,7 @@ func (c *Catalog) transact(ctx context.Context, plan func(t *txn, session uint64
 			return err
 		}
 		t.require(clientv3.Compare(clientv3.LeaseValue(keeperKey(c.opts.Self.ID)), "=", int64(session)))
-		if done, err := c.exchange(ctx, t); err != nil || done {
+		if done, err := c.send(ctx, t); err != nil || done {
 			return err
 		}
 	}

@@ -76,17 +76,30 @@ func DecodeList(b []byte) (List, error) {
 		return nil, fmt.Errorf("no packing list has %d bytes", len(b))
 	}
 	l := slices.Grow(List(nil), len(b)/placeSize)
-	for place := range slices.Chunk(b, placeSize) {
-		entry, err := slot.DecodeEntry(place[8:])
+	for i := range len(b) / placeSize {
+		place, _, err := DecodePlace(b, i)
 		if err != nil {
-			return nil, fmt.Errorf("packing list, file %d: %w", len(l), err)
+			return nil, err
 		}
-		l = append(l, Place{Offset: int64(binary.LittleEndian.Uint64(place)), Entry: entry})
+		l = append(l, place)
 	}
 	if err := l.Validate(); err != nil {
 		return nil, err
 	}
 	return l, nil
+}
+
+// DecodePlace returns the i-th place of an encoded list, if it has so many.
+func DecodePlace(list []byte, i int) (_ Place, ok bool, err error) {
+	if i >= len(list)/placeSize {
+		return Place{}, false, nil
+	}
+	b := list[i*placeSize:][:placeSize]
+	entry, err := slot.DecodeEntry(b[8:])
+	if err != nil {
+		return Place{}, false, fmt.Errorf("packing list, file %d: %w", i, err)
+	}
+	return Place{Offset: int64(binary.LittleEndian.Uint64(b)), Entry: entry}, true, nil
 }
 
 // Contents sums up a valid list.
