@@ -49,6 +49,12 @@ var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 func getChunk() []byte  { return chunks.Get().(*[chunkSize]byte)[:] }
 func putChunk(b []byte) { chunks.Put((*[chunkSize]byte)(b[:chunkSize])) }
 
+// answerBuffer has room for a typical shelf's proofs. A keeper reads hundreds a
+// second, and each collection of them would walk its whole catalog.
+type answerBuffer [256 << 10]byte
+
+var answerBuffers = sync.Pool{New: func() any { return new(answerBuffer) }}
+
 // readMessage decodes the next size bytes of r into v. The caller has checked
 // size against a limit.
 func readMessage(r io.Reader, size int64, v any) error {
@@ -56,6 +62,10 @@ func readMessage(r io.Reader, size int64, v any) error {
 	if size <= chunkSize {
 		buf = getChunk()[:size]
 		defer putChunk(buf)
+	} else if size <= int64(len(answerBuffer{})) {
+		pooled := answerBuffers.Get().(*answerBuffer)
+		defer answerBuffers.Put(pooled)
+		buf = pooled[:size]
 	} else {
 		buf = make([]byte, size)
 	}
