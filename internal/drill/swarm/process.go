@@ -136,3 +136,6 @@ func (p *process) lastWords() string {
 	tail, _ := io.ReadAll(f)
 	return fmt.Sprintf("; %s ends:\n%s", p.log, bytes.TrimSpace(tail))
 }
+
+// OwnCPU returns the processor time that the drill has used. It is zero but on Linux.
+func OwnCPU() time.Duration { return adopt(os.Getpid()).cpu() }

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/drill/scale"
+	"github.com/ferrowood/holdfast/internal/unit"
+)
+
+func newScale(c *common) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "scale",
+		Short: "Time the target's counts: proofs, files, moves and slots",
+		Long: `Each of these makes a folder under --dir, and removes it. They need Linux, and a
+holdfast of the drill's own version. docs/scale.md says what the figures mean.`,
+	}
+	cmd.AddCommand(newScaleProofs(c), newScaleCatalog(c), newScaleStorm(c), newScaleHost(c))
+	return cmd
+}
+
+type benchmark interface {
+	Run(context.Context, scale.Bench) ([]scale.Figure, error)
+}
+
+func benchmarkCommand(c *common, use, short string, b benchmark) *cobra.Command {
+	return &cobra.Command{
+		Use: use, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			bench := scale.Bench{Holdfast: c.holdfast, Dir: c.dir, Seed: c.seed, Log: log.New(cmd.ErrOrStderr(), "", log.Ltime)}
+			bench.Log.Printf("seed %d", c.seed)
+			figures, err := b.Run(cmd.Context(), bench)
+			for _, f := range figures {
+				fmt.Fprintln(cmd.OutOrStdout(), f)
+			}
+			return err
+		},
+	}
+}
+
+func newScaleProofs(c *common) *cobra.Command {
+	p := &scale.Proofs{Size: unit.MiB}
+	cmd := benchmarkCommand(c, "proofs", "Have real shelves proved to one keeper, and then to several (3.5 GB)", p)
+	f := cmd.Flags()
+	f.IntVar(&p.Hosts, "hosts", 48, "number of hosts, at least 24")
+	f.IntVar(&p.Groups, "groups", 16, "number of groups, of 60 files each")
+	f.IntVar(&p.Keepers, "keepers", 8, "number of keepers in the second half")
+	f.Var(&p.Size, "size", "of each file")
+	f.DurationVar(&p.Deadline, "deadline", time.Minute, "every shelf is challenged in each 120th of it")
+	f.DurationVar(&p.For, "for", 30*time.Second, "how long to time each half")
+	return cmd
+}
+
+func addSizeFlags(cmd *cobra.Command, size *scale.Size) {
+	cmd.Flags().IntVar(&size.Hosts, "hosts", 40_000, "number of hosts, at least 100")
+	cmd.Flags().IntVar(&size.Groups, "groups", 1_000_000, "number of groups, of 60 files each")
+}
+
+func newScaleCatalog(c *common) *cobra.Command {
+	p := &scale.Catalog{}
+	cmd := benchmarkCommand(c, "catalog", "Give a keeper 60 million files to index and find (10 GB)", p)
+	addSizeFlags(cmd, &p.Size)
+	cmd.Flags().IntVar(&p.Lookups, "lookups", 500_000, "files to look up in batches; a quarter as many are looked up alone")
+	return cmd
+}
+
+func newScaleStorm(c *common) *cobra.Command {
+	p := &scale.Storm{}
+	cmd := benchmarkCommand(c, "storm", "Plan and commit the moves for a twentieth of the hosts (5 GB)", p)
+	cmd.Annotations = withoutHoldfast
+	addSizeFlags(cmd, &p.Size)
+	cmd.Flags().IntVar(&p.Members, "members", 3, "of etcd")
+	return cmd
+}
+
+func newScaleHost(c *common) *cobra.Command {
+	p := &scale.Idle{Size: 512 * unit.KiB}
+	cmd := benchmarkCommand(c, "host", "Watch an idle host that holds the target's slots (3 GB)", p)
+	f := cmd.Flags()
+	f.IntVar(&p.Slots, "slots", 36_000, "that it holds")
+	f.Var(&p.Size, "size", "of each file")
+	f.DurationVar(&p.For, "for", 3*time.Minute, "how long to watch it")
+	return cmd
+}

@@ -1,0 +1,174 @@
+// Package scale holds the benchmarks of the target's counts: proofs, files,
+// moves and slots. No test bed holds the target's bytes, so unlike the other
+// drills these build their shelves and catalogs with the product's packages.
+// What they then time is the product's binary, except in [Storm].
+package scale
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/admin"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// filesPerGroup is the target's: 60 million files in a million groups.
+const filesPerGroup = 60
+
+// Bench is what every benchmark needs.
+type Bench struct {
+	Holdfast string // the binary
+	Dir      string // under which it makes a folder, and removes it; empty for the system's
+	Seed     uint64
+	Log      *log.Logger
+}
+
+// Figure is one result.
+type Figure struct {
+	Name  string
+	Value float64
+	Unit  string
+}
+
+func (f Figure) String() string { return fmt.Sprintf("%-44s %12.2f %s", f.Name, f.Value, f.Unit) }
+
+func mebibytes(name string, bytes int64) Figure {
+	return Figure{name, float64(bytes) / (1 << 20), "MiB"}
+}
+func seconds(name string, d time.Duration) Figure { return Figure{name, d.Seconds(), "s"} }
+
+// rig is a network on loopback addresses of its own, with no node started yet.
+type rig struct {
+	Bench
+	dir      string
+	block    [2]byte
+	admin    *admin.Network
+	settings settings.Network
+	keys     []*identity.Self // the keepers'
+	keepers  []*swarm.Node
+	hosts    []*swarm.Node
+	client   *wire.Client
+}
+
+// newRig makes a network whose first few keepers are etcd's members.
+func newRig(b Bench, s config.Settings, keepers, members int) (_ *rig, err error) {
+	r := &rig{Bench: b, block: [2]byte{200 + rand.N[byte](50), 8 * rand.N[byte](32)}}
+	if r.settings, err = s.Network(); err != nil {
+		return nil, err
+	}
+	if r.dir, err = os.MkdirTemp(b.Dir, "drill-scale-"); err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, os.RemoveAll(r.dir))
+		}
+	}()
+	addrs := make([]string, keepers)
+	for i := range addrs {
+		addrs[i] = r.addr(i).String()
+	}
+	if r.admin, err = admin.Init(filepath.Join(r.dir, "network"), s, addrs, members); err != nil {
+		return nil, err
+	}
+	for i := range keepers {
+		key, err := config.LoadKey(r.admin.KeeperDir(i))
+		if err != nil {
+			return nil, err
+		}
+		r.keys, r.keepers = append(r.keys, key), append(r.keepers, r.node(swarm.Keeper, r.admin.KeeperDir(i), i))
+	}
+	r.client = wire.NewClient(r.stranger(), wire.ClientOptions{})
+	return r, nil
+}
+
+// addr returns the address of the i-th of up to 2,000 nodes, keepers first.
+func (r *rig) addr(i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, r.block[0], r.block[1] + byte(i/250), byte(1 + i%250)}), 17400)
+}
+
+func (r *rig) node(role swarm.Role, dir string, i int) *swarm.Node {
+	return &swarm.Node{Role: role, Dir: dir, Addr: r.addr(i), Argv: []string{r.Holdfast, string(role), "--dir", dir, "--listen", r.addr(i).String()}}
+}
+
+func (r *rig) stranger() *identity.Self { return identity.NewAnyone(r.admin.Invitation().Network) }
+
+func (r *rig) peer(keeper int) wire.Peer {
+	return wire.Peer{ID: r.keys[keeper].ID(), Addr: r.addr(keeper).String()}
+}
+
+func (r *rig) close() error {
+	r.client.Close()
+	var errs []error
+	for _, n := range append(r.hosts, r.keepers...) {
+		errs = append(errs, n.Kill())
+	}
+	return errors.Join(append(errs, os.RemoveAll(r.dir))...)
+}
+
+func start(nodes ...*swarm.Node) error {
+	for _, n := range nodes {
+		if err := n.Restart(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func cpuOf(nodes ...*swarm.Node) (total time.Duration) {
+	for _, n := range nodes {
+		total += n.CPU()
+	}
+	return total
+}
+
+// await polls until done says so, for at most an hour.
+func await(ctx context.Context, what string, done func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Hour)
+	defer cancel()
+	for !done() {
+		if err := load.Sleep(ctx, 100*time.Millisecond); err != nil {
+			return fmt.Errorf("wait for %s: %w", what, err)
+		}
+	}
+	return nil
+}
+
+// awaitStatus returns the first keeper's first report that is ok.
+func (r *rig) awaitStatus(ctx context.Context, what string, ok func(wire.SwarmReport) bool) (report wire.SwarmReport, err error) {
+	err = await(ctx, what, func() bool {
+		var err error
+		report, err = wire.Status.Do(ctx, r.client, r.peer(0), wire.None{})
+		return err == nil && ok(report)
+	})
+	return report, err
+}
+
+// watchMemory samples a node's anonymous memory until peak is called.
+func watchMemory(ctx context.Context, n *swarm.Node) (peak func() int64) {
+	ctx, stop := context.WithCancel(ctx)
+	result := make(chan int64, 1)
+	go func() {
+		most := n.Memory()
+		for load.Sleep(ctx, 50*time.Millisecond) == nil {
+			most = max(most, n.Memory())
+		}
+		result <- most
+	}()
+	return func() int64 {
+		stop()
+		return <-result
+	}
+}
