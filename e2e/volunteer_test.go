@@ -53,6 +53,9 @@ func TestLeaving(t *testing.T) {
 
 	// The wish is taken while it is stopped, and holds after a crash.
 	d.kill(leaver)
+	if r := awaitReport(t, leaver.Dir, standing(wire.Silent)); !strings.Contains(r.Why, "back within 30s") {
+		t.Errorf("it is silent because %q", r.Why)
+	}
 	want(t, done, "host", "leave", "--no-wait", "--dir", leaver.Dir)
 	awaitReport(t, leaver.Dir, warns("the host is not running"))
 	check(t, leaver.Restart())

@@ -86,7 +86,7 @@ func (h *Host) joinOnce(ctx context.Context) error {
 	welcome, err := wire.Ask(ctx, h.keepers, wire.Join, wire.JoinRequest{Addr: address.Addr, Region: h.cfg.Region})
 	if errors.Is(err, context.DeadlineExceeded) && !h.pingedSince(asked) {
 		// A firewall that drops the call back keeps the keeper waiting for longer than we do.
-		return errors.Join(err, wire.ErrNoCallBack)
+		return wire.NoCallBack(address.Addr, context.DeadlineExceeded)
 	} else if err != nil {
 		return err
 	}
@@ -144,7 +144,7 @@ func (h *Host) worry(err error) {
 		t.advice = "`holdfast host status` says more"
 	}
 	if c.trouble == nil || c.trouble.advice != t.advice {
-		h.log.Warn("out of touch with the swarm", "why", t.what, "advice", t.advice, "error", err)
+		h.log.Warn("out of touch with the swarm", "error", err, "advice", t.advice)
 	}
 	c.trouble = &t
 }

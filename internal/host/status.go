@@ -23,9 +23,12 @@ type Status struct {
 	Down     Flow  `json:"down"`
 }
 
-// Flow is one direction of the host's link.
+// Flow is one direction of the host's link. Its figures include an estimate of
+// packets' headers and acknowledgements, which errs on the high side.
 type Flow struct {
-	Limit int64 `json:"limit"` // bytes a second, given or found; zero for none
+	Limit int64   `json:"limit"` // bytes a second, given or found; zero for none
+	Busy  float64 `json:"busy"`  // the part of the limit used in the last seconds
+	Total int64   `json:"total"` // bytes since the start
 }
 
 // Status may be called at any time.
@@ -33,6 +36,8 @@ func (h *Host) Status() Status {
 	vitals := h.vitals()
 	s := Status{StartedAt: h.started, Free: vitals.Free, Damaged: len(h.store.Damaged()), Building: len(vitals.Building)}
 	s.Up.Limit, s.Down.Limit = h.link.Rates()
+	s.Up.Busy, s.Down.Busy = h.link.Busy()
+	s.Up.Total, s.Down.Total = h.link.Moved()
 
 	c := &h.contact
 	c.mu.Lock()

@@ -33,6 +33,9 @@ func (l *Link) Rates() (up, down int64) { return l.up.known.Load(), l.down.known
 // from 0 to 1. A direction with no limit is never busy.
 func (l *Link) Busy() (up, down float64) { return l.up.busy(), l.down.busy() }
 
+// Moved returns the bytes so far, with what cost.go allows for the wire.
+func (l *Link) Moved() (up, down int64) { return l.up.moved.Load(), l.down.moved.Load() }
+
 // Crowded reports whether stores already get too little of the link for the
 // host to want more of them.
 func (l *Link) Crowded() bool { return l.down.crowded() }

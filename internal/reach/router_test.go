@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
+	"net/url"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -166,4 +167,15 @@ func TestTheAdviceFitsTheRouter(t *testing.T) {
 	home.want(l, "203.0.113.9:7500", "forward TCP port 7500 to 127.0.0.1:7500, or turn on its UPnP (it refused with error 606")
 	l.router.searchAt = "127.0.0.1:9"
 	home.want(l, "203.0.113.9:7500", "or turn on its UPnP")
+}
+
+func FuzzReadDescription(f *testing.F) {
+	f.Add(description)
+	f.Add("<root><URLBase>%zz</URLBase></root>")
+	f.Fuzz(func(t *testing.T, text string) {
+		root, err := readDescription(strings.NewReader(text), &url.URL{Scheme: "http", Host: "router"})
+		if err == nil && !root.URLBase.IsAbs() {
+			t.Errorf("its addresses are relative to %v", &root.URLBase)
+		}
+	})
 }

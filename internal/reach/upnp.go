@@ -5,6 +5,7 @@ import (
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -125,8 +126,12 @@ func describe(ctx context.Context, location *url.URL) (*goupnp.RootDevice, error
 		return nil, err
 	}
 	defer res.Body.Close()
+	return readDescription(res.Body, location)
+}
+
+func readDescription(r io.Reader, location *url.URL) (*goupnp.RootDevice, error) {
 	root := new(goupnp.RootDevice)
-	if err := xml.NewDecoder(res.Body).Decode(root); err != nil {
+	if err := xml.NewDecoder(r).Decode(root); err != nil {
 		return nil, err
 	}
 	base, err := location.Parse(root.URLBaseStr)

@@ -47,6 +47,18 @@ func TestTheLimitHoldsAgainstManyWritersAndLeavesRoomToSeal(t *testing.T) {
 	}
 }
 
+func TestALoweredLimitEmptiesTheTrash(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 1200_000).putAll()
+	must(r.store.Drop(r.Label(1)))
+	for _, limit := range []int64{1 << 20, 100_000} {
+		must(Open(fsys, Options{Space: limit})).EmptyTrash()
+		if kept := fsys.Used() > 0; kept != (limit == 1<<20) {
+			t.Errorf("under a limit of %d, %d bytes are used", limit, fsys.Used())
+		}
+	}
+}
+
 func TestTheTrashGivesWayOnlyWhenThatHelps(t *testing.T) {
 	for name, tight := range map[string]func(*disktest.FS) Options{
 		"limit": func(*disktest.FS) Options { return Options{Space: 1 << 20} },

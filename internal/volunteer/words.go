@@ -89,8 +89,8 @@ func (r Report) Describe(now time.Time) string {
 	line("Holds", "%s", r.holdings())
 	line("Space", "%s", r.space())
 	if s != nil {
-		line("Upload", "%s", pace(s.Up))
-		line("Download", "%s", pace(s.Down))
+		line("Upload", "about %s in the last %v; %s", bytes(s.Up.Total), ago(s.StartedAt), pace(s.Up))
+		line("Download", "about %s in the last %v; %s", bytes(s.Down.Total), ago(s.StartedAt), pace(s.Down))
 	}
 	if r.Leaving {
 		line("Leaving", "%s", r.Progress())
@@ -128,7 +128,7 @@ func pace(f host.Flow) string {
 	if f.Limit == 0 {
 		return "no limit given, or met yet"
 	}
-	return fmt.Sprintf("at most %.4gmbit", float64(f.Limit)*8/1e6)
+	return fmt.Sprintf("now at %.0f%% of %.4gmbit", 100*f.Busy, float64(f.Limit)*8/1e6)
 }
 
 // bytes uses powers of ten, as disks and providers do.

@@ -27,7 +27,7 @@ type Account struct {
 	Sure bool `json:"sure"`
 	// NoHeirs means that too few other hosts are answering to take its shelves.
 	NoHeirs bool          `json:"no_heirs,omitempty"`
-	Grace   time.Duration `json:"-"`
+	Grace   time.Duration `json:"-" cbor:"grace"`
 }
 
 // Conduct is what is held against a host now. Time wipes both counts.

@@ -1,0 +1,39 @@
+# What a volunteer's host tells its owner, and how it is found
+
+**The problem.** Users of other storage networks complain of scores that fall with no warning, of figures for space that
+are wrong, of routers, and of exits that never finish. Each of those is a program saying something that it does not know.
+
+**Who says how a host stands.** The first plan was to put it in the news that keepers send with their pings. But the hosts
+that most need an answer get no pings: they are stopped, unreachable, or banned with nothing left. So `host status` asks a
+keeper itself, with the key in the folder, and counts the disk itself. The running host adds only what nobody else knows,
+over a socket in the folder. The news still carries strikes, so that the log warns too.
+
+**When it is safe to leave.** "It has no seats" is not enough: a successor may have holes that only the leaver can fill, and
+a keeper that has not yet heard may give it a new shelf. So a leaving host refuses new shelves, the command then names every
+shelf on the disk, and a keeper whose catalog is complete and up to date says whether any is still counted on. The wish to
+leave is an empty file outside `data`, so it needs no running host, and outlives a lost disk.
+
+**The address.** A host used to advertise the address of its own interface, which behind a router is of no use. Asking the
+router fails where there is no UPnP, and misleads where there are two routers. Now a keeper says which address it sees. If
+that is public and is not the machine's own, there is a router, and only then is one searched for. Nothing polls for a change:
+a new address stops the pings, and a host that is not pinged joins again anyway.
+
+Measured in three network namespaces, with the kernel's NAT between a host and its keeper. The deadline was 30 minutes, the
+code 2 of 4, and the host had `--space 40MB --up 8mbit --down 40mbit`. One run each:
+
+| case | result |
+|---|---|
+| the router drops the port | after 12 s: "have your router forward TCP port 7500 to 192.168.1.5:7500" |
+| the port is then forwarded by hand | in good standing 3 s later |
+| the router's address changes | reached at the new one 18 s later, with no shelf lost |
+| filled until it refuses | status says 34,332,672 bytes; `du` says that plus the folder's own 4,096 |
+| the filling, by the kernel's count | 35.8 MB in at 32 Mbit/s; status says 36.0 MB |
+| leaving with 34.3 MB | safe after 44 s, having sent 36.0 MB by the kernel's count (6.6 Mbit/s); status says 36.1 MB |
+
+UPnP has met only the fake router in `internal/reach`'s tests, never a real one.
+
+**What I got wrong.** I expected the keeper's refusal to carry the advice. A router that drops packets gives no refusal: the
+keeper is still dialling when the host gives up. So the host draws the conclusion itself, from a join that timed out with no ping.
+
+I also took the link's totals to be exact. While it filled, the host showed 1.01 MB sent where the kernel counted 0.24 MB:
+the link allows for an acknowledgement of every second packet, and this kernel sent fewer. The status now says "about".
