@@ -45,7 +45,7 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 	}
 	root, err := os.OpenRoot(filepath.Dir(path))
 	if err != nil {
-		return 0, err
+		return 0, fmt.Errorf("%w; make that folder, or choose another", err)
 	}
 	defer root.Close()
 

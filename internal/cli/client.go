@@ -52,7 +52,11 @@ func openClient(config *configFlag, opts ...client.Option) (*client.Client, erro
 	if err != nil {
 		return nil, err
 	}
-	return client.Open(path, opts...)
+	c, err := client.Open(path, opts...)
+	if err != nil {
+		return nil, fmt.Errorf("%w; --config, or %s, must name a config from whoever runs the network", err, configVariable)
+	}
+	return c, nil
 }
 
 // maxNamed is how many failures are named again at the end of a command.
@@ -94,6 +98,11 @@ func (f *failures) err(total int64) error {
 	}
 	if more := f.count - len(f.names); more > 0 {
 		message += fmt.Sprintf("\n  and %d more", more)
+	}
+	if errors.Is(f.first, context.Canceled) {
+		message += "\nIt was interrupted. Run the same command to go on from here."
+	} else if code := codeOf(f.first); code == wire.Unavailable || code == wire.Busy {
+		message += "\nRun the same command later to try them again."
 	}
 	return itemized{wire.Errorf(codeOf(f.first), "%s", message)}
 }

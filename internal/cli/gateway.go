@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/netip"
 	"os"
@@ -65,7 +66,7 @@ put a proxy in front.`,
 		defer hangUp()
 		listener, err := net.Listen("tcp", *listen)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w; choose another address with --listen", err)
 		}
 		settings.Log = newLog(cmd)
 		settings.Log.Info("gateway is listening", "addr", listener.Addr().String(), "stores", settings.Open || settings.Token != "")

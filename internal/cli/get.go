@@ -86,7 +86,7 @@ func getList(ctx context.Context, cmd *cobra.Command, source bulk.Source, list, 
 		}
 	}
 	if err := job.Run(ctx, items, into); err != nil {
-		return err
+		return fmt.Errorf("%w; give --into a folder that you can write to", err)
 	}
 	return failed.err(job.Progress.Files.Load())
 }
@@ -96,7 +96,7 @@ func readList(cmd *cobra.Command, path string) ([]bulk.Item, error) {
 	if path != bulk.Stdin {
 		f, err := os.Open(path)
 		if err != nil {
-			return nil, usagef("read the list: %v", err)
+			return nil, usagef("%v; give --list the file that `holdfast put` printed", err)
 		}
 		defer f.Close()
 		r = f

@@ -97,7 +97,7 @@ func completeHost(settings *config.Host, invitation string) error {
 
 func runHostFolder(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
 	if err := config.MakeDir(dir); err != nil {
-		return err
+		return fmt.Errorf("%w; choose a --dir that you can write to", err)
 	}
 	unlock, err := config.Lock(dir)
 	if err != nil {
