@@ -51,14 +51,15 @@ func ParseContentID(s string) (ContentID, error) {
 // Client is a connection to one swarm. It is safe for concurrent use, and
 // should be shared: concurrent calls pool connections, look-ups and memory.
 type Client struct {
-	operator bool
-	wire     *wire.Client
-	keepers  *wire.Keepers
-	gatherer *gather.Gatherer
-	throttle throttle
-	memory   *semaphore.Weighted // bytes that stores may hold; see memoryBudget
-	lookups  lookups
-	errands  errands
+	operator  bool
+	wire      *wire.Client
+	keepers   *wire.Keepers
+	directory *directory // nil without a config file
+	gatherer  *gather.Gatherer
+	throttle  throttle
+	memory    *semaphore.Weighted // bytes that stores may hold; see memoryBudget
+	lookups   lookups
+	errands   errands
 
 	deadline atomic.Int64 // the network's, once a keeper has told it
 	timingOf func(settings.Deadline) timing
@@ -85,12 +86,19 @@ func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.rate = 
 
 // Open returns a client for the swarm that a config file describes. It makes
 // no connection yet. A config without an operator's key can only read.
+//
+// Keepers that join later are remembered beside the config, in a file of the
+// same name with ".keepers" added, if that can be written.
 func Open(configPath string, opts ...Option) (*Client, error) {
 	cfg, err := config.LoadClient(configPath)
 	if err != nil {
 		return nil, wire.Errorf(Usage, "%v", err)
 	}
-	return newClient(cfg.Self, cfg.Keepers, opts...), nil
+	c := newClient(cfg.Self, cfg.Keepers, opts...)
+	var working []wire.Peer
+	c.directory, working = openDirectory(configPath, cfg.Invitation)
+	c.keepers.Learn(working)
+	return c, nil
 }
 
 func newClient(self *identity.Self, keepers []wire.Peer, opts ...Option) *Client {
@@ -154,6 +162,7 @@ func (c *Client) welcome(ctx context.Context) (settings.Network, error) {
 		return settings.Network{}, err
 	}
 	c.deadline.Store(int64(w.Settings.Deadline))
+	c.directory.note(w.Keepers)
 	return w.Settings, nil
 }
 
