@@ -85,6 +85,9 @@ func (c *Client) sendBatches() {
 		ctx, cancel := context.WithTimeout(c.life, c.timing().answer)
 		found, err := wire.Ask(ctx, c.keepers, wire.Lookup, req)
 		cancel()
+		if err == nil && c.directory != nil {
+			c.errands.start(1, func() { _, _ = c.welcome(c.life) }) // or a reader would never hear of new keepers
+		}
 		for i, q := range batch {
 			q.reply <- answerAt(found, i, err)
 		}
