@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -274,6 +275,31 @@ func TestEachHostGetsOneNumber(t *testing.T) {
 	wg.Wait()
 	if hosts := a.Hosts(); len(hosts) != n || hosts[n-1].Num != n || !reflect.DeepEqual(hosts, b.Hosts()) {
 		t.Errorf("hosts are %+v and %+v", hosts, b.Hosts())
+	}
+}
+
+func TestOnlyAHostLongGoneAndEmptyGivesUpItsNumber(t *testing.T) {
+	a, b := twoKeepers(t)
+	add := func(k *keeper, id byte, standing wire.Standing, sinceMS int64) group.HostNum {
+		h, err := k.AddHost(t.Context(), catalog.Host{Peer: wire.Peer{ID: identity.ID{id}}, Standing: standing, SinceMS: sinceMS})
+		must(t, err)
+		return h.Num
+	}
+	holed := []group.Trouble{{Kind: group.Holed, Former: []group.HostNum{5}}}
+	must(t, a.CreateGroup(t.Context(), &group.Record{ID: group.NewID(), Code: code, Seats: seats(1), Troubles: holed}, nil))
+	add(a, 1, wire.Gone, 0) // with a seat
+	add(a, 2, wire.Banned, 0)
+	add(a, 3, wire.Good, 0)
+	add(a, 4, wire.Gone, time.Now().UnixMilli())
+	add(a, 5, wire.Gone, 0) // with slots that a hole needs
+	forgotten := add(a, 6, wire.Gone, 0)
+
+	if newcomer := add(b, 7, wire.Good, 0); forgotten != 6 || newcomer != 6 {
+		t.Errorf("host %d was long gone, and the newcomer is host %d", forgotten, newcomer)
+	}
+	a.sync()
+	if back := add(a, 6, wire.Good, 0); back != 7 {
+		t.Errorf("the forgotten host came back as host %d", back)
 	}
 }
 

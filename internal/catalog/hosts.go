@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -40,7 +41,7 @@ type Charge struct {
 	Stripe int64
 }
 
-// Hosts returns every host there has been, by rising number.
+// Hosts returns every host that is not forgotten, by rising number.
 func (c *Catalog) Hosts() []Host {
 	hosts := read(c, func(s *state) []Host {
 		return slices.AppendSeq(make([]Host, 0, len(s.hosts)), maps.Values(s.hosts))
@@ -64,6 +65,11 @@ func (c *Catalog) HostByID(id identity.ID) (Host, bool) {
 // maxEnrolments is the most hosts in a transaction, where etcd allows 128 conditions.
 const maxEnrolments = 100
 
+// forgetAfter is the days after which a host that is gone, and has no seat left,
+// gives up its number to a newcomer. Every keeper has tables by number, and at
+// the target they would otherwise grow by 4,000 lines a day. Bans are kept.
+const forgetAfter = 7
+
 // enrolment is a call of [Catalog.AddHost] that waits its turn.
 type enrolment struct {
 	host Host
@@ -77,8 +83,10 @@ func (c *Catalog) AddHost(ctx context.Context, h Host) (Host, error) {
 	if err := submit(ctx, c.enrolments, request, request.done); err != nil {
 		return Host{}, err
 	}
-	h, _ = c.HostByID(h.Peer.ID)
-	return h, nil
+	if h, ok := c.HostByID(h.Peer.ID); ok {
+		return h, nil
+	}
+	return Host{}, fmt.Errorf("host %v has just been forgotten: %w", h.Peer.ID.Short(), ErrConflict)
 }
 
 // serveEnrolments numbers many hosts at once, since all keepers race for the
@@ -95,21 +103,46 @@ func (c *Catalog) serveEnrolments(ctx context.Context) {
 	}
 }
 
-// planEnrolments relies on numbers having no gaps. If the next is still free,
-// the mirror had every host, and these keys are not among them.
+// planEnrolments writes the roll each time. So if that is as the mirror has it,
+// the mirror has every host, and these keys are not among them.
 func (c *Catalog) planEnrolments(t *txn, batch []enrolment) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
-	added := map[identity.ID]bool{}
+	s, added := c.state, map[identity.ID]bool{}
+	free, last := s.forgettable(time.Now().Add(-forgetAfter*c.opts.Deadline.Day()), len(batch)), s.lastHost
+	for _, request := range batch {
+		free = slices.DeleteFunc(free, func(num group.HostNum) bool { return num == s.hostNums[request.host.Peer.ID] })
+	}
 	for _, request := range batch {
 		h := request.host
-		if _, known := c.state.hostNums[h.Peer.ID]; !known && !added[h.Peer.ID] {
-			added[h.Peer.ID] = true
-			h.Num = c.state.lastHost + group.HostNum(len(added))
-			t.require(stillAt(hostKey(h.Num), 0))
-			t.do(put(hostKey(h.Num), h))
+		if _, known := s.hostNums[h.Peer.ID]; known || added[h.Peer.ID] {
+			continue
+		}
+		if added[h.Peer.ID] = true; len(free) > 0 {
+			h.Num, free = free[0], free[1:]
+		} else {
+			last++
+			h.Num = last
+		}
+		t.require(stillAt(hostKey(h.Num), s.hosts[h.Num].Revision))
+		t.do(put(hostKey(h.Num), h))
+	}
+	if len(added) > 0 {
+		t.require(stillAt(kindRoll, s.roll.revision))
+		t.do(put(kindRoll, s.roll.value+int64(len(added))))
+	}
+}
+
+// forgettable returns up to most hosts that were gone by some time, and that no record names.
+func (s *state) forgettable(by time.Time, most int) (nums []group.HostNum) {
+	for num, h := range s.hosts {
+		if h.Standing == wire.Gone && h.SinceMS < by.UnixMilli() && len(s.shelves[num])+s.former[num] == 0 {
+			if nums = append(nums, num); len(nums) == most {
+				break
+			}
 		}
 	}
+	return nums
 }
 
 // UpdateHost applies change to a host's record, again if it loses a race. An

@@ -17,6 +17,7 @@ const (
 	kindEntries     = "e" // group ID, first offset: an encoded group.List, usually of one place
 	kindGroup       = "g" // group ID: a group.Record
 	kindHost        = "h" // number: a Host
+	kindRoll        = "j" // how many hosts have ever joined
 	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease
 	kindGeneration  = "n" // a generationRecord
 	kindRevocations = "r" // a signed identity.Revocations

@@ -19,17 +19,19 @@ type state struct {
 	// count, so it follows from the keys alone, however they were loaded.
 	revision int64
 
-	// Groups and hosts are never deleted. A group is known in here by its
+	// Groups are never deleted. A group is known in here by its
 	// position in groups: that makes the largest table, shelves, 4 bytes a seat.
 	groups   []versioned[*group.Record]
 	position map[group.ID]uint32
 	shelves  map[group.HostNum][]uint32
-	totals   Totals // all but the files of open groups
+	former   map[group.HostNum]int // holes that a host might yet fill, should it come back
+	totals   Totals                // all but the files of open groups
 	entries  entries
 
 	hosts    map[group.HostNum]Host
 	hostNums map[identity.ID]group.HostNum
 	lastHost group.HostNum
+	roll     versioned[int64]
 
 	keepers     map[identity.ID]Keeper
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
@@ -47,6 +49,7 @@ func newState() *state {
 	return &state{
 		position: make(map[group.ID]uint32),
 		shelves:  make(map[group.HostNum][]uint32),
+		former:   make(map[group.HostNum]int),
 		entries:  newEntries(),
 		hosts:    make(map[group.HostNum]Host),
 		hostNums: make(map[identity.ID]group.HostNum),
@@ -111,6 +114,8 @@ func (s *state) applyOne(ch change, n *news) error {
 	case kind == kindUsage && len(name) == 2*nodeID:
 		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
 		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
+	case kind == kindRoll:
+		return decode(ch, func(v versioned[int64]) { s.roll = v })
 	case kind == kindGeneration:
 		return decode(ch, func(v versioned[generationRecord]) {
 			s.generation = versioned[generationRecord]{v.value.settle(v.revision), v.revision}
@@ -141,6 +146,9 @@ func (s *state) setKeeper(id identity.ID, ch change) error {
 func (s *state) setHost(v versioned[Host]) Host {
 	h := v.value
 	h.Revision = v.revision
+	if old, ok := s.hosts[h.Num]; ok && s.hostNums[old.Peer.ID] == h.Num {
+		delete(s.hostNums, old.Peer.ID)
+	}
 	s.hosts[h.Num], s.hostNums[h.Peer.ID] = h, h.Num
 	s.lastHost = max(s.lastHost, h.Num)
 	return h
@@ -166,9 +174,19 @@ func (s *state) setGroup(v versioned[*group.Record]) *group.Record {
 	old := s.groups[at].value
 	s.groups[at] = v
 	s.reseat(at, old, rec)
+	s.countFormer(old, -1)
+	s.countFormer(rec, +1)
 	s.totals.count(old, -1)
 	s.totals.count(rec, +1)
 	return rec
+}
+
+func (s *state) countFormer(rec *group.Record, sign int) {
+	for _, t := range rec.Troubles {
+		for _, num := range t.Former {
+			s.former[num] += sign
+		}
+	}
 }
 
 // reseat touches only the hosts that came or went.

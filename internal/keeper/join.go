@@ -81,6 +81,9 @@ func (k *Keeper) enrol(ctx context.Context, applicant catalog.Host, starting boo
 		return err
 	}
 	_, err := k.catalog.UpdateHost(ctx, known.Num, func(h *catalog.Host) error {
+		if h.Peer.ID != applicant.Peer.ID {
+			return catalog.ErrConflict // its number has just gone to a newcomer
+		}
 		h.Peer, h.Region, h.Machine = applicant.Peer, applicant.Region, applicant.Machine
 		if starting && h.Standing == wire.Gone {
 			h.Standing, h.SinceMS, h.Keeper = wire.Good, applicant.SinceMS, identity.ID{}
