@@ -130,6 +130,34 @@ func TestReadResumesAtAnotherLocation(t *testing.T) {
 	mustGet(t, c, loc.Place.Entry.CID, data)
 }
 
+func TestAReaderDoesNotWaitOnAStallerOnceThereAreOtherSources(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, data := s.client(patient), randomFile(small)
+	loc := s.location(s.mustPut(c, data))
+	thin := loc
+	thin.Sources = loc.Sources[:testK]
+	// Only a look-up made while the staller is still being read brings the others.
+	var stalling atomic.Int32
+	for _, host := range s.hosts {
+		if host.Peer == thin.Sources[0].Peer {
+			wire.ReadShelf.Handle(host.Server, func(ctx context.Context, _ wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
+				stalling.Add(1)
+				defer stalling.Add(-1)
+				return sleep(ctx, time.Hour)
+			})
+		}
+	}
+	var relocated atomic.Bool
+	s.answerWith(func(int, bool) wire.Whereabouts {
+		if stalling.Load() > 0 || relocated.Load() {
+			relocated.Store(true)
+			return at(loc)
+		}
+		return at(thin)
+	})
+	mustGet(t, c, loc.Place.Entry.CID, data)
+}
+
 func TestTooFewHostsIsUnavailableWhateverKeepersSayNext(t *testing.T) {
 	s := newSwarm(t, 1, testN)
 	c, data := s.client(patient), randomFile(small)

@@ -95,7 +95,7 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 		if len(queue) > 0 {
 			turn, cancel = context.WithTimeout(ctx, firstTurn<<min(turns/(len(queue)+1), 16))
 		}
-		advanced, err := read(turn, loc)
+		advanced, err := s.readOrRelocate(turn, loc, read)
 		overtime := turn.Err() != nil
 		cancel()
 		switch {
@@ -115,8 +115,43 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 	return false, anyNew
 }
 
+// readOrRelocate gives up on a location with few sound sources as soon as a
+// keeper knows of many more. With none to spare, a reader waits long for a host
+// that trickles, and meanwhile hosts come back and shelves are rebuilt.
+func (s *search) readOrRelocate(ctx context.Context, loc wire.Location, read reader) (advanced bool, err error) {
+	spare := loc.Place.Entry.Code.N - loc.Place.Entry.Code.K
+	sound := soundSources(loc)
+	if sound >= loc.Place.Entry.Code.K+spare/2 {
+		return read(ctx, loc)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	better := func(other wire.Location) bool {
+		return other.Place.Entry == loc.Place.Entry && soundSources(other) > sound+spare/8 && !covers(loc, other)
+	}
+	go func() {
+		for wait := firstTurn; sleep(ctx, wait) == nil; wait = min(2*wait, 4*firstTurn) {
+			for a := range s.client.secondOpinions(ctx, loc.Place.Entry.CID) {
+				if slices.ContainsFunc(a.Locations, better) {
+					cancel()
+				}
+			}
+		}
+	}()
+	return read(ctx, loc)
+}
+
+func soundSources(loc wire.Location) (n int) {
+	for _, source := range loc.Sources {
+		if !source.Doubtful {
+			n++
+		}
+	}
+	return n
+}
+
 // worthTrying reports whether loc is of this file, and has a source that no
-// failed location had.
+// failed location had, or had only as silent.
 func (s *search) worthTrying(loc wire.Location) bool {
 	if entry := loc.Place.Entry; entry.CID != s.cid || entry.Validate() != nil {
 		return false
@@ -129,7 +164,9 @@ func covers(old, loc wire.Location) bool {
 		return false
 	}
 	for _, source := range loc.Sources {
-		same := func(o wire.Source) bool { return o.Index == source.Index && o.Peer == source.Peer }
+		same := func(o wire.Source) bool {
+			return o.Index == source.Index && o.Peer == source.Peer && (source.Silent || !o.Silent)
+		}
 		if !slices.ContainsFunc(old.Sources, same) {
 			return false
 		}

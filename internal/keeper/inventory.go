@@ -220,7 +220,9 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	}
 	if unknown := err != nil && wire.CodeOf(err) != wire.NotFound; unknown && !stray.sealed {
 		return false, err
-	} else if err == nil && !stray.supersedes(seated) {
+	} else if err == nil && (!stray.supersedes(seated) || seated.sealed && k.view.Load().sure) {
+		// Once the survey is over, a finished shelf keeps its seat. The later one
+		// may come from an order that was never collected.
 		return false, nil
 	}
 	_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {

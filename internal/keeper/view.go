@@ -144,12 +144,12 @@ func (v *view) weigh() {
 	}
 }
 
-// sample returns up to n random hosts that are answering well and are ok. As
-// far as can be they are on different machines, since keys cost nothing.
+// sample returns up to n random hosts that are answering and are ok. As far as
+// can be they are not slow, and are on different machines, since keys cost nothing.
 func (v *view) sample(n int, ok func(*hostState) bool) []*hostState {
 	var hosts []*hostState
 	for h := range v.all() {
-		if h.standing() == wire.Good && ok(h) {
+		if h.answering() && ok(h) {
 			hosts = append(hosts, h)
 		}
 	}
@@ -157,7 +157,7 @@ func (v *view) sample(n int, ok func(*hostState) bool) []*hostState {
 	var first, again []*hostState
 	seen := map[string]bool{}
 	for _, h := range hosts {
-		if !seen[h.Machine] {
+		if !seen[h.Machine] && h.standing() == wire.Good {
 			first, seen[h.Machine] = append(first, h), true
 		} else {
 			again = append(again, h)

@@ -45,8 +45,8 @@ func (f *fixture) rawCall(t *testing.T, text string) string {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	io.WriteString(conn, text)
-	conn.CloseWrite()
+	// Closing our half instead would race with the handler, as a caller that has gone.
+	io.WriteString(conn, strings.Replace(text, "\r\n", "\r\nConnection: close\r\n", 1))
 	reply, _ := io.ReadAll(conn)
 	return string(reply)
 }
