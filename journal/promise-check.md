@@ -66,6 +66,7 @@ Each was mended, and the old records were judged again, to see that the robberie
 | a host dropped an acknowledged slot | the store had been tried in three groups, and the drill had erased too much of the right one and judged a wrong one | it erases each placing by itself, and judges the one that the swarm kept |
 | a store in a flood was not "refused or delayed" | it had waited for all of its 15 s, and the client calls that `unavailable` | that is a delay. In return proofs must go on in *every* grace of a flood, not at some point of it |
 | a duplicate was acknowledged while a host was cut off | the cut had ended, but the command that ended it had not returned | a store is accused only by the time in which a fault was surely in force |
+| a host took another operator's ticket | that host was the drill's own, swallowing every upload unread | it has the real host judge the ticket first |
 | a slot was never stored | its machine's watch died 20 ms later | a store within a second of that may count on the machine |
 
 ## What it cannot see

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -160,6 +161,11 @@ func (h *Host) put(ctx context.Context, from wire.Caller, up wire.SlotUpload, bo
 		return wire.None{}, wire.Errorf(wire.Denied, "ticket: %v", err)
 	}
 	if h.viceFor(ticket.Group) == Swallow {
+		// The real host still judges the ticket, from an upload with nothing in it.
+		_, refusal := wire.PutSlot.Do(ctx, h.as(from), h.real, up, strings.NewReader(""), 0)
+		if code := wire.CodeOf(refusal); code == wire.Denied || code == wire.Conflict {
+			return wire.None{}, refusal
+		}
 		h.told(Swallow, ticket.Group)
 		_, err := io.Copy(io.Discard, body)
 		return wire.None{}, err
