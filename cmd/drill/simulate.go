@@ -22,7 +22,7 @@ func newSimulate(c *common) *cobra.Command {
 		Short: "Run the keepers' policies through a month of a make-believe swarm",
 		Long: `Simulate runs the placement, judge and repair policies that this drill was built
 with, on modelled hosts and links. The same seed gives the same figures. By
-default it is a month at the target, which takes 4 cores and a few GB of memory.
+default it is a month at the target, which takes 20 minutes and 4 GB of memory.
 If interrupted, it prints the figures so far.`,
 		Example: `  drill simulate
   drill simulate --hosts 2000 --groups 50000 --days 10

@@ -1,0 +1,56 @@
+# A month in the simulator
+
+## The problem
+Drills last minutes, on swarms that were filled just before. Nothing had shown what the policies do to 40,000 hosts after
+weeks of churn, which is 81 million moves. The figures are in [docs/scale.md](../docs/scale.md); this is how they were got,
+and what they changed.
+
+## Making it cheap
+| option | cost of a month |
+|---|---|
+| the real keeper, on a fake clock and network | not tried: 1.2 million proofs for each simulated second |
+| the policies, every host and planner at every beat | not tried: 20 billion calls of `Due`, each over 600 shelves |
+| **the policies, only where something is happening** | 20 minutes. I had hoped for 15 |
+
+A judge's file is opened when a fault strikes its host, and planners run once a minute between storms. Most of what is left
+is waiting for memory: a million records, visited at random.
+
+## What it found
+**A planner's round cost 10 ms before it planned anything.** It copied every idle host into a new pool, and a keeper starts a
+round whenever a move ends. It now draws from the swarm's pool, and thins that only once busy hosts have most of the weight:
+0.9 ms. Reading the same code showed that a few idle hosts that suit nobody would be offered a storm's whole queue, so
+fruitless searching now ends a round.
+
+**Swarms age badly.** Every host filled at the same pace, so what it held followed its age, and old hosts' links had to send
+most of a storm. A host's weight now fades once it holds more than its link's part of all shelves. With 1,000 hosts of 2 TB
+and one keeper (the seeds' storms differ in size, by up to a quarter):
+
+| | fullest host | storm on day 0 | day 10 | day 20 |
+|---|---|---|---|---|
+| weight by free disk and link, seed 1 | 588 GB | 24m15s | 41m25s | 33m30s |
+| and by shelves held, seed 1 | 412 GB | 22m30s | 29m55s | 25m00s |
+| the same, seed 2 | 415 GB | 22m05s | 27m00s | 30m15s |
+
+On hosts of 300 GB, whose disks set a limit anyway, I could not tell the gain from the noise. Moving shelves to newcomers
+would even things out further, at the price of traffic; I did not try it.
+
+**Slow hosts are the tail.** At a fifth of the link, three rebuilds at once take 11 minutes. At 2,000 hosts a storm took 29m50s,
+and 22m40s once such hosts took one at a time. Asking for fewer is not enough, since several keepers hear one offer, so a host
+now also refuses what it did not ask for:
+
+| keepers | a host accepts up to three | only what it asked for |
+|---|---|---|
+| 1 | 24m55s | 24m55s |
+| 4 | 28m40s | 25m00s |
+| 32 | 33m45s | 31m05s, with four orders refused for each move |
+
+These are single runs. The race between keepers is not mended, and neither is admission's forecast, which knows nothing of it
+or of age.
+
+## Wrong guesses
+- I first put the cost of four keepers at over two minutes. Most of it was my own loop, in which keeper 0 always reached the
+  hosts first and the last keeper's groups starved. Keepers now take their turns in a random order.
+- I expected a stale queue to matter, as a refused need waits for the next plan. Planning twenty times less often moved the
+  heal time by under half a minute, so I left it.
+- The model agrees with the fluid model that chose the code (18m40s against 17.9 to 23.5 minutes), and I took comfort in that.
+  But both are fluid, and the light `drill storm` takes 1.4 times as long as its simulated twin.
