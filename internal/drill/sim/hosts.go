@@ -40,8 +40,7 @@ type host struct {
 
 func (h *host) up() bool { return h.downSince == 0 }
 
-// join adds an empty host. Unlike the catalog it reuses numbers, or tables by
-// number would grow by a tenth of the swarm each day.
+// join adds an empty host. It reuses numbers as the catalog does, only sooner.
 func (w *world) join(region int, slow bool) *host {
 	h := &host{region: region, rate: w.drawRate(slow), joined: w.now, counted: w.now, goodSince: w.now}
 	if n := len(w.unused); n > 0 {
