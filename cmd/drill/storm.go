@@ -54,6 +54,7 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.StringVar(&p.Code, "code", p.Code, "rs or msr (default: the product's)")
 	f.IntVar(&p.K, "k", p.K, "slots that give a file back")
 	f.IntVar(&p.N, "n", p.N, "slots of a file")
+	f.IntVar(&p.Helpers, "helpers", p.Helpers, "slots that one is rebuilt from (default: the code's)")
 	f.Float64Var(&p.Weight, "weight", p.Weight, "each host holds what its link could send in this many `deadlines`")
 	f.Var(&p.MinSize, "min-size", "of a file")
 	f.Var(&p.MeanSize, "mean-size", "of a file")

@@ -33,6 +33,7 @@ type Settings struct {
 	Code      string        `toml:"code"`
 	K         int           `toml:"k"`
 	N         int           `toml:"n"`
+	Helpers   int           `toml:"helpers,omitzero"`
 	Deadline  unit.Duration `toml:"deadline"`
 	Period    unit.Duration `toml:"period,omitzero"`
 	ShelfSize unit.Size     `toml:"shelf_size,omitzero"`
@@ -52,6 +53,9 @@ func (s Settings) Network() (settings.Network, error) {
 		return settings.Network{}, err
 	}
 	code, err := erasure.NewCode(kind, s.K, s.N)
+	if err == nil && s.Helpers != 0 {
+		code, err = code.WithHelpers(s.Helpers)
+	}
 	if err != nil {
 		return settings.Network{}, err
 	}

@@ -16,6 +16,7 @@ type Shape struct {
 	Deadline                time.Duration
 	Code                    string // empty for the product's default
 	K, N                    int
+	Helpers                 int // zero for the code's default
 	MinSize, MeanSize       unit.Size
 }
 
@@ -125,6 +126,6 @@ func (p Params) FullShelf() unit.Size {
 func (p Params) swarm(link unit.Rate) swarm.Options {
 	return swarm.Options{
 		Holdfast: p.Holdfast, Dir: p.Dir, Hosts: p.Hosts, Keepers: p.Keepers, Regions: p.Regions,
-		Deadline: p.Deadline, Link: link, ShelfSize: p.FullShelf(), Code: p.Code, K: p.K, N: p.N,
+		Deadline: p.Deadline, Link: link, ShelfSize: p.FullShelf(), Code: p.Code, K: p.K, N: p.N, Helpers: p.Helpers,
 	}
 }

@@ -28,7 +28,7 @@ type Options struct {
 	Link                    unit.Rate
 	HostSpace, ShelfSize    unit.Size
 	Code                    string
-	K, N                    int
+	K, N, Helpers           int
 }
 
 func (o Options) argv() []string {
@@ -48,6 +48,7 @@ func (o Options) argv() []string {
 	add("--code", o.Code != "", o.Code)
 	add("--k", o.K != 0, o.K)
 	add("--n", o.N != 0, o.N)
+	add("--helpers", o.Helpers != 0, o.Helpers)
 	return argv
 }
 
