@@ -108,7 +108,9 @@ func (d *direction) wait(ctx context.Context, l lane, bytes float64) error {
 func (d *direction) waiting(l lane) bool { return len(d.queues[l]) > 0 }
 
 // contested reports whether reads are in anybody's way.
-func (d *direction) contested() bool { return d.waiting(repair) || d.waiting(store) }
+func (d *direction) contested() bool {
+	return d.waiting(control) || d.waiting(repair) || d.waiting(store)
+}
 
 // dispatch lets pieces through while the link is free, and sets the timer for
 // the rest. The caller holds d.mu.

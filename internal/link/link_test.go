@@ -120,6 +120,19 @@ func TestInAStormProofsAndShortReadsHardlyWait(t *testing.T) {
 	})
 }
 
+func TestABacklogOfProofsStarvesNobody(t *testing.T) {
+	simulate(t, mbit/4, mbit/4, func(t *testing.T, tr *traffic) {
+		tr.send(wire.Control, 8)
+		tr.send(wire.Read, 5)
+		tr.send(wire.Repair, 5)
+		time.Sleep(time.Minute)
+		parts := sharesOf(&tr.up, mbit/4, time.Minute)
+		within(t, "control", parts[wire.Control], 0.45, 0.7)
+		within(t, "reads", parts[wire.Read], 0.2, 0.35)
+		within(t, "repair", parts[wire.Repair], 0.1, 0.2)
+	})
+}
+
 func TestReadsBorrowAndThenFallBackToTheirFloor(t *testing.T) {
 	simulate(t, 10*mbit, 10*mbit, func(t *testing.T, tr *traffic) {
 		tr.send(wire.Repair, 2)

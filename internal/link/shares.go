@@ -36,8 +36,10 @@ func laneOf(class wire.Class, moved int) lane {
 }
 
 // weights divide the link among the lanes that want it. With all but control
-// at their busiest, reads get 34%, repair 59% and stores 7%.
-var weights = [lanes]float64{control: 10_000, shortRead: 20, longRead: 17, repair: 65, store: 8}
+// at their busiest, reads get 34%, repair 59% and stores 7%. Control gets four
+// fifths against repair, and not all: a slow host that is catching up on its
+// proofs would seem to be holding back from its readers.
+var weights = [lanes]float64{control: 260, shortRead: 20, longRead: 17, repair: 65, store: 8}
 
 // A person waits for a read, and nobody for one second of a repair, so long as
 // it is made up. So reads may borrow: their weight is multiplied while they have
