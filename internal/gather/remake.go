@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
@@ -105,7 +106,9 @@ func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err err
 			}
 		})
 		spoiled := errors.Is(err, slot.ErrDamaged)
-		if spoiled {
+		if spoiled && m.spotCheck(ctx, f, quick, claims) {
+			return files[i:], nil
+		} else if spoiled {
 			err = m.redo(ctx, f, quick, claims)
 		}
 		if err := m.settle(ctx, f, err); err != nil {
@@ -116,6 +119,20 @@ func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err err
 		}
 	}
 	return nil, nil
+}
+
+// spotCheck compares one stripe of a spoiled slot with proved blocks, and reports
+// whether that caught a liar. Mostly it does, and then shares from the others
+// cost a quarter of what the whole slot's proved blocks would.
+func (m *remake) spotCheck(ctx context.Context, f *file, quick query, claims [][]claim) bool {
+	if len(claims) < 2 {
+		return false
+	}
+	n, found, liars := rand.IntN(len(claims)), suspects{}, m.liarsCaught()
+	proof := m.race(ctx, proved(m.code, noTarget), []stripe{{f, int64(n)}})[0]
+	m.compare(quick, claims[n], proof, found)
+	m.confront(ctx, quick, found)
+	return m.liarsCaught() > liars
 }
 
 var errMiscoded = errors.New("the file was wrongly encoded")

@@ -223,6 +223,21 @@ func TestALiarIsNamedAndCostsOneSlowerSlot(t *testing.T) {
 	})
 }
 
+func TestALiarDoesNotMakeALargeSlotCostKBlocks(t *testing.T) {
+	for fault, most := range map[string]float64{"forging": 1.2, "sly": 2.3} {
+		t.Run(fault, func(t *testing.T) {
+			simulate(t, []int{16 * mib}, func(t *testing.T, s *swarm) {
+				s.firstHelpers()
+				faults[fault](s.hosts[3])
+				r := s.remake(0)
+				if s.wantGaps(r, nil, nil); r.ratio > most*s.floor() {
+					t.Errorf("moved %.2f bytes a byte, where %.2f is the least", r.ratio, s.floor())
+				}
+			})
+		})
+	}
+}
+
 func TestAHoleHoldsUpNoOtherFile(t *testing.T) {
 	simulate(t, mixed, func(t *testing.T, s *swarm) {
 		s.leave(s.code.K)

@@ -117,6 +117,14 @@ func (w *row) put(from *delivery, piece []byte) {
 	}
 }
 
+// take undoes put.
+func (w *row) take(from *delivery) {
+	if index := from.source.Index; w.from[index] == from {
+		w.pieces[index], w.from[index] = nil, nil
+		w.has.remove(index)
+	}
+}
+
 // indexes is a set of slot indexes.
 type indexes [erasure.MaxN / 64]uint64
 
@@ -128,6 +136,8 @@ func (s *indexes) add(i int) bool {
 	s[i/64] |= 1 << (i % 64)
 	return !had
 }
+
+func (s *indexes) remove(i int) { s[i/64] &^= 1 << (i % 64) }
 
 func (s *indexes) count() (n int) {
 	for _, word := range s {

@@ -22,8 +22,20 @@ func (c *race) fail(q *request, err error) {
 	c.memory.charge(host, costFailed, time.Now())
 	if errors.Is(err, errWrong) {
 		c.caught(host, row.stripe, nil)
+		c.strike(q)
 	} else if _, refused := errors.AsType[*wire.Error](err); refused || q.answered.Load() {
 		q.withheld = row
+	}
+}
+
+// strike takes back the pieces of a reply that ended in a lie, unless they were
+// checked. One more helper now is far cheaper than a spoiled slot later.
+func (c *race) strike(q *request) {
+	if c.checked() {
+		return
+	}
+	for _, row := range q.rows[:q.next] {
+		c.rows[row].take(q.delivery)
 	}
 }
 
