@@ -188,12 +188,3 @@ func (j *job) owed() int64 {
 
 // traffic returns the bytes of shares that it takes to make so many of slots.
 func (j *job) traffic(bytes int64) int64 { return bytes * int64(j.code.D) / int64(j.code.Symbols()) }
-
-// backlog returns how long the rest of the job would take on a link of its own,
-// or zero if the link is unknown.
-func (j *job) backlog(down int64) time.Duration {
-	if down == 0 {
-		return 0
-	}
-	return time.Duration(float64(j.traffic(j.owed())) / float64(down) * float64(time.Second))
-}

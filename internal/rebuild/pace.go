@@ -1,6 +1,7 @@
 package rebuild
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/gather"
@@ -15,6 +16,8 @@ const (
 	// The host then takes more, up to mostAtOnce, while its link is under idleShare.
 	mostAtOnce = 8
 	idleShare  = 0.5
+	// fading is how much of the best rate is still believed at the next look.
+	fading = 0.99
 
 	// maxMemory is for the batches of all rebuilds. The collector may double it.
 	maxMemory = usualAtOnce * gather.MaxMemory
@@ -26,14 +29,15 @@ const (
 type load struct {
 	running, uncollected int
 	memory               int64
-	down                 int64         // the link, in bytes a second; zero if unknown
-	backlog              time.Duration // that the link needs for what they have yet to read
+	down                 int64 // the link, in bytes a second; zero if unknown
+	backlog              int64 // bytes that they have yet to read
 }
 
 // pace decides how many rebuilds may run at once. It does no I/O.
 type pace struct {
-	extra     int   // beyond usualAtOnce
-	lastBytes int64 // that the latest rebuild had to read
+	extra     int     // beyond usualAtOnce
+	lastBytes int64   // that the latest rebuild had to read
+	fastest   float64 // bytes a second that rebuilds have lately reached
 
 	at       time.Time
 	received int64
@@ -50,25 +54,29 @@ func (p *pace) room(l load) int {
 }
 
 // spare returns how many of those it asks for: no more than it could start on
-// within a move's time, as a slow host that queued shelves up would be the last
-// to heal them. It guesses that they will be like the last.
+// soon. In a storm it is the helpers' links that are full, so more would only
+// lengthen every queue, and leave more unfinished at the end. It guesses that
+// they will be like the last.
 func (p *pace) spare(l load, deadline settings.Deadline) int {
-	left := deadline.Move() - l.backlog
+	soon := deadline.Move() / 3
+	left := cmp.Or(float64(l.down), p.fastest)*soon.Seconds() - float64(l.backlog)
 	switch {
-	case l.down == 0:
-		return p.room(l)
 	case left < 0:
 		return 0
 	case p.lastBytes == 0:
 		return min(p.room(l), 1)
 	}
-	return min(p.room(l), 1+int(left.Seconds()*float64(l.down)/float64(p.lastBytes)))
+	return min(p.room(l), 1+int(left/float64(p.lastBytes)))
 }
 
 // observe takes the bytes received so far. One more
 // rebuild is allowed only if those that were allowed left the link idle.
 func (p *pace) observe(now time.Time, l load, received int64) {
-	idle := float64(received-p.received) < idleShare*float64(l.down)*now.Sub(p.at).Seconds()
+	rate := float64(received-p.received) / now.Sub(p.at).Seconds()
+	if rate > 0 {
+		p.fastest = max(rate, fading*p.fastest)
+	}
+	idle := rate < idleShare*float64(l.down)
 	full := l.running >= usualAtOnce+p.extra
 	switch {
 	case idle && full && p.full:

@@ -199,7 +199,7 @@ func (r *Rebuilder) load(down int64) load {
 		} else {
 			l.running++
 			l.memory += j.memory
-			l.backlog += j.backlog(down)
+			l.backlog += j.traffic(j.owed())
 		}
 	}
 	return l

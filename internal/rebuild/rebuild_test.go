@@ -184,22 +184,36 @@ func TestPace(t *testing.T) {
 }
 
 func TestASlowHostAsksForLess(t *testing.T) {
-	const shelf, usual = 480 << 20, 100e6 / 8 // 40 s of the link, and a move has 90
+	const shelf, usual = 480 << 20, 100e6 / 8 // 40 s of the link, and it looks 30 ahead
 	for _, c := range []struct {
 		name string
 		last int64
 		load load
 		want int
 	}{
-		{"unknown link", 0, load{}, usualAtOnce},
+		{"unknown link", 0, load{}, 1},
 		{"first rebuild", 0, load{down: usual}, 1},
-		{"usual link", shelf, load{down: usual}, usualAtOnce},
-		{"a fifth of it", shelf, load{down: usual / 5}, 1},
-		{"that, and at work", shelf, load{down: usual / 5, running: 1, backlog: 2 * time.Minute}, 0},
+		{"small shelves", shelf / 10, load{down: usual}, usualAtOnce},
+		{"full shelves", shelf, load{down: usual}, 1},
+		{"one of them just begun", shelf, load{down: usual, running: 1, backlog: shelf}, 0},
+		{"half done", shelf, load{down: usual, running: 1, backlog: shelf / 2}, 1},
+		{"that, on a fifth of the link", shelf, load{down: usual / 5, running: 1, backlog: shelf / 2}, 0},
 		{"no keeper collects", 0, load{uncollected: maxUncollected}, 0},
 	} {
 		if got := (&pace{lastBytes: c.last}).spare(c.load, settings.DefaultDeadline); got != c.want {
 			t.Errorf("%s: %d to spare, want %d", c.name, got, c.want)
 		}
+	}
+}
+
+func TestAHostThatKnowsNoLimitGoesByWhatItHasReceived(t *testing.T) {
+	p := pace{lastBytes: 1000, at: time.Now()}
+	working := load{running: 1, backlog: 1000}
+	if got := p.spare(working, settings.DefaultDeadline); got != 0 {
+		t.Errorf("%d to spare before anything has arrived", got)
+	}
+	p.observe(p.at.Add(time.Second), working, 1000)
+	if got := p.spare(working, settings.DefaultDeadline); got != usualAtOnce-1 {
+		t.Errorf("%d to spare with a second's work in hand", got)
 	}
 }

@@ -56,6 +56,7 @@ func newRig(t testing.TB, sizes ...int64) *rig {
 func newRigFor(t testing.TB, code erasure.Code, sizes ...int64) *rig {
 	network := wiretest.NewNetwork()
 	r := &rig{t: t, keeper: network.Keeper(), self: network.Anyone(), deadline: time.Hour, gate: make(chan struct{})}
+	r.down.Store(1 << 30)
 	r.code, r.open = code, sync.OnceFunc(func() { close(r.gate) })
 	shelves := make([]buffer, r.code.N)
 	for _, size := range sizes {

@@ -62,10 +62,10 @@ func (w *world) stop(r *rebuild) {
 
 // spare returns how many more rebuilds a host would take. It follows the rule of
 // package rebuild for large shelves: three at once, and no more than it could
-// start on within a move's time.
+// start on within a third of a move's time.
 func (w *world) spare(num group.HostNum) int {
 	l := &w.links[num]
-	left := float64(w.hosts[num].rate)*w.deadline.Move().Seconds()/repair.Cost(w.Code) - l.owed
+	left := float64(w.hosts[num].rate)*(w.deadline.Move()/3).Seconds()/repair.Cost(w.Code) - l.owed
 	if left < 0 {
 		return 0
 	}
