@@ -44,6 +44,7 @@ type hostState struct {
 	placement.Host
 	record  catalog.Host
 	shelves int
+	feeble  bool
 	keeper  identity.ID
 	pulse   pulse
 	pulseAt time.Time
@@ -130,7 +131,7 @@ func (v *view) weigh() {
 	v.typical = placement.Typical(means)
 	hosts := make([]placement.Host, len(answering))
 	for i, h := range answering {
-		h.Weight = placement.Weigh(means[i], v.typical)
+		h.Weight, h.feeble = placement.Weigh(means[i], v.typical), means[i].Feeble(v.typical)
 		hosts[i] = h.Host
 	}
 	v.pool = placement.NewPool(hosts)
@@ -138,7 +139,7 @@ func (v *view) weigh() {
 	v.swarm = repair.Swarm{Hosts: make([]repair.Host, len(v.hosts)), Pool: v.pool, Limits: v.limits}
 	for h := range v.all() {
 		v.swarm.Hosts[h.Num] = repair.Host{
-			Host: h.Host, Member: h.record.Standing == wire.Good, Reachable: h.reachable(), Slow: h.pulse.Standing == wire.Slow,
+			Host: h.Host, Member: h.record.Standing == wire.Good, Reachable: h.reachable(), Slow: h.pulse.Standing == wire.Slow || h.feeble,
 			Free: h.pulse.Free, Spare: h.pulse.Spare, Building: h.pulse.Building, AsOf: h.pulseAt,
 		}
 	}
@@ -221,5 +222,5 @@ func holderOf(h catalog.Host) repair.Holder {
 	case wire.Leaving:
 		return repair.Holder{Presence: repair.Leaving, SinceMS: h.SinceMS}
 	}
-	return repair.Holder{Presence: repair.Gone, SinceMS: h.SinceMS}
+	return repair.Holder{Presence: repair.Gone, SinceMS: h.SinceMS, Dismissed: dismissed(h)}
 }

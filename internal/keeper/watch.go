@@ -181,8 +181,7 @@ func (k *Keeper) reviewStanding(h *host, now judge.Time) {
 		}
 	case wire.Gone:
 		// Proofs cannot restore one that was dismissed for failing its readers.
-		dismissed := record.Convictions >= judge.DismissAt && record.ConvictedMS >= record.SinceMS
-		if !w.file.Met() || w.file.Silent(now) || dismissed {
+		if !w.file.Met() || w.file.Silent(now) || dismissed(record) {
 			return
 		}
 		if !w.returning {
@@ -193,6 +192,11 @@ func (k *Keeper) reviewStanding(h *host, now judge.Time) {
 			k.setStanding(record, wire.Good, time.Now().UnixMilli())
 		}
 	}
+}
+
+// dismissed reports whether a host that is gone was sent away by trials.
+func dismissed(h catalog.Host) bool {
+	return h.Convictions >= judge.DismissAt && h.ConvictedMS >= h.SinceMS
 }
 
 func (k *Keeper) setStanding(h catalog.Host, to wire.Standing, sinceMS int64) {

@@ -54,6 +54,10 @@ func Weigh(m, typical Means) float64 {
 	return weight * m.room(typical)
 }
 
+// Feeble reports whether a host's link is so far below the typical one that a
+// storm would end by waiting for whatever it had been given to rebuild.
+func (m Means) Feeble(typical Means) bool { return m.link(typical) < 1.0/3 }
+
 // link returns a host's link in typical ones. An unknown one is taken for typical.
 func (m Means) link(typical Means) float64 {
 	if m.Up <= 0 || typical.Up <= 0 {

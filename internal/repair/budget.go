@@ -21,7 +21,7 @@ func Floor(code erasure.Code, lost, rate int64) time.Duration {
 // is over, given the floor for all that is lost or at risk. Waiting saves the
 // traffic of every reboot, but a backlog this large marks the start of a storm,
 // and a storm needs the whole deadline.
-func Early(d settings.Deadline, floor time.Duration) bool { return floor > d.Grace() }
+func Early(d settings.Deadline, floor time.Duration) bool { return floor > d.Grace()/3 }
 
 // Patience returns how long a rebuild that keeps reporting progress may run, on
 // a host whose link takes rate bytes a second. Past that it is a trickle.

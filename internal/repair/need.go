@@ -25,6 +25,9 @@ const (
 type Holder struct {
 	Presence Presence
 	SinceMS  int64
+	// Dismissed means that it is gone for failing its readers, and could still
+	// prove its shelves.
+	Dismissed bool
 }
 
 // Reason is why a shelf needs work.
@@ -50,6 +53,8 @@ type Need struct {
 	Margin int
 	// Endangered groups go before all others, and do not wait for the grace.
 	Endangered bool
+	// Extant shelves are still on their holders' disks, and go after those that are not.
+	Extant bool
 }
 
 // Needs returns the work that a group needs.
@@ -61,14 +66,18 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 	spare := rec.Code.N - rec.Code.K
 	margin := spare
 	for i, seat := range rec.Seats {
-		reason, since := reasonFor(TroubleOf(rec, i), holder(seat.Host))
+		h := holder(seat.Host)
+		reason, since := reasonFor(TroubleOf(rec, i), h)
 		if reason == 0 {
 			continue
 		}
 		if reason != Departing {
 			margin--
 		}
-		needs = append(needs, Need{Shelf: group.ShelfID{Group: rec.ID, Index: i}, Holder: seat.Host, Reason: reason, SinceMS: since, Bytes: rec.Contents.End})
+		needs = append(needs, Need{
+			Shelf: group.ShelfID{Group: rec.ID, Index: i}, Holder: seat.Host, Reason: reason, SinceMS: since, Bytes: rec.Contents.End,
+			Extant: reason == Departing || h.Dismissed,
+		})
 	}
 	for i := range needs {
 		// The storm in the brief takes over a third of the spare from one group in a thousand.
@@ -102,7 +111,7 @@ func Order(tie time.Duration) func(a, b Need) int {
 		switch {
 		case n.Endangered:
 			return n.Margin
-		case n.Reason == Departing:
+		case n.Extant:
 			return calm + 1
 		}
 		return calm

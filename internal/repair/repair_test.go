@@ -26,7 +26,7 @@ func sealed(id byte) *group.Record {
 func goneUpTo(last group.HostNum, sinceMS int64) func(group.HostNum) Holder {
 	return func(num group.HostNum) Holder {
 		if num <= last {
-			return Holder{Gone, sinceMS}
+			return Holder{Presence: Gone, SinceMS: sinceMS}
 		}
 		return Holder{}
 	}
@@ -38,7 +38,10 @@ func TestGroupsNearKGoFirstThenTheOldestLoss(t *testing.T) {
 		Needs(sealed(2), goneUpTo(1, 1000)),
 		Needs(sealed(3), goneUpTo(7, 9000))[:1],
 		Needs(sealed(4), goneUpTo(15, 9900))[:1],
-		Needs(sealed(5), func(group.HostNum) Holder { return Holder{Leaving, 0} })[:1],
+		Needs(sealed(5), func(group.HostNum) Holder { return Holder{Presence: Leaving} })[:1],
+		Needs(sealed(7), func(num group.HostNum) Holder {
+			return map[group.HostNum]Holder{1: {Presence: Gone, SinceMS: 1000, Dismissed: true}}[num]
+		}),
 		Needs(sealed(6), goneUpTo(0, 0)),
 	)
 	slices.SortFunc(needs, Order(time.Second))
@@ -46,7 +49,7 @@ func TestGroupsNearKGoFirstThenTheOldestLoss(t *testing.T) {
 	for _, n := range needs {
 		got = append(got, n.Shelf.Group[0])
 	}
-	if want := []byte{4, 3, 2, 1, 5}; !slices.Equal(got, want) {
+	if want := []byte{4, 3, 2, 1, 5, 7}; !slices.Equal(got, want) {
 		t.Fatalf("order is %v, want %v", got, want)
 	}
 }

@@ -22,7 +22,7 @@ type Host struct {
 	placement.Host
 	Member    bool // neither gone, banned nor leaving
 	Reachable bool // whatever its standing, it is there to be read
-	Slow      bool
+	Slow      bool // in its answers or its link; it rebuilds only what nobody else can
 
 	// Its own word, as of a time.
 	Free     int64

@@ -158,7 +158,7 @@ func (w *world) publish(h *host, now judge.Time) {
 	if seen.Member && seen.Reachable {
 		w.capacity -= h.rate
 	}
-	seen.Member, seen.Reachable, seen.Slow = h.standing == good, !file.Silent(now), file.Slow(now)
+	seen.Member, seen.Reachable, seen.Slow = h.standing == good, !file.Silent(now), file.Slow(now) || w.means(h).Feeble(w.typical)
 	if seen.Member && seen.Reachable {
 		w.capacity += h.rate
 	}
