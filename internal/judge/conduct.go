@@ -53,6 +53,9 @@ func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	switch o {
 	case Passed:
 		s.proved, h.stallsInARow = now.Real, 0
+		if now.Real-s.asked > 2*h.deadline.Beat() {
+			h.lagUntil = now.Real + h.deadline.Grace()/2
+		}
 	case Stalled:
 		h.stallsInARow, h.lastStall = h.stallsInARow+1, now.Real
 	}

@@ -219,14 +219,16 @@ func TestOneMachineCannotBlindAKeeper(t *testing.T) {
 	}
 }
 
-// Proofs take three fifths of this host's link, which its answers share evenly.
-func TestASlowLinkIsNotSwampedIntoStalling(t *testing.T) {
-	s, held := newStory(), shelves(280)
-	perBeat := float64(len(held)) * float64(beat) / float64(period) / 0.6
-	left, timers, answered := map[group.ID]float64{}, map[group.ID]Challenge{}, 0
+// slowLink plays three periods on a host whose proofs would take some part of its
+// link, which its answers share evenly. It returns how many were answered.
+func slowLink(t *testing.T, held []group.ID, part float64, size func(n int) float64) (answered int) {
+	s, asked := newStory(), 0
+	perBeat := float64(len(held)) * float64(beat) / float64(period) / part
+	left, timers := map[group.ID]float64{}, map[group.ID]Challenge{}
 	for range 3 * period / beat {
 		for _, id := range s.host.Due(s.now(), held) {
-			left[id], timers[id] = 1, s.host.Open(s.now())
+			left[id], timers[id] = size(asked), s.host.Open(s.now())
+			asked++
 		}
 		s.play(beat, calm, nil)
 		share := perBeat / float64(len(left))
@@ -240,7 +242,21 @@ func TestASlowLinkIsNotSwampedIntoStalling(t *testing.T) {
 			}
 		}
 	}
-	if answered < 3*len(held) {
+	return answered
+}
+
+func TestASlowLinkIsNotSwampedIntoStalling(t *testing.T) {
+	held := shelves(280)
+	if answered := slowLink(t, held, 0.6, func(int) float64 { return 1 }); answered < 3*len(held) {
 		t.Fatalf("%d proofs of %d shelves in three periods", answered, len(held))
 	}
+}
+
+func TestALinkThatCannotKeepUpStillAnswersForItsFullestShelves(t *testing.T) {
+	slowLink(t, shelves(560), 1.1, func(n int) float64 {
+		if n%50 == 49 {
+			return 5
+		}
+		return 1
+	})
 }

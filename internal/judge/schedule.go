@@ -18,6 +18,7 @@ type schedule struct {
 	open      int
 	hurry     bool          // every shelf is to be owed a proof
 	lastHurry time.Duration // real
+	lagUntil  time.Duration // real; it has lately passed a challenge late
 }
 
 type shelf struct {
@@ -80,6 +81,10 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 // period's work, which a link that can keep up at all clears in a third of the
 // grace. What waits beyond that waits here, and counts against nobody.
 func (h *Host) window(now Time, shelves int) int {
+	// Its answers share its link, so each one more makes all of them later.
+	if now.Real < h.lagUntil {
+		return max(8, shelves/48)
+	}
 	// A few stalled shelves must not shield the rest. But a host whose pings are
 	// late too is swamped, and more would only make it worse.
 	if h.lastStall != 0 && now.Real-h.lastStall < h.deadline.Grace() && now.Real >= h.lateUntil {
