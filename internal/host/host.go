@@ -65,7 +65,8 @@ type Host struct {
 
 	gatherer   *gather.Gatherer
 	rebuilder  *rebuild.Rebuilder
-	reads      atomic.Int32 // being served
+	reads      atomic.Int32 // being served to readers
+	helps      atomic.Int32 // and to rebuilders
 	complaints chan wire.Complaint
 
 	uploads   chan struct{} // holds a token for each one under way

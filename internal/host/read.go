@@ -11,15 +11,18 @@ import (
 
 // readShelf serves a reader or a rebuilder. Whatever it finds amiss on the way
 // is checked properly, and so reaches the keepers before any challenge would.
-func (h *Host) readShelf(_ context.Context, _ wire.Caller, req wire.ReadRequest, w io.Writer) error {
+func (h *Host) readShelf(_ context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
 	sh, err := h.store.Get(req.Shelf)
 	if err != nil {
 		return refusal(err)
 	}
 	defer sh.Close()
-	load := h.load()
-	h.reads.Add(1)
-	defer h.reads.Add(-1)
+	load, serving := h.load(from.Class), &h.reads
+	if from.Class == wire.Repair {
+		serving = &h.helps
+	}
+	serving.Add(1)
+	defer serving.Add(-1)
 
 	reply := gather.Reply{Self: h.cfg.Self, Slot: sh.Slot, Load: load, Failed: func(offset int64, err error) {
 		if shelf.IsLoss(err) {
@@ -30,10 +33,16 @@ func (h *Host) readShelf(_ context.Context, _ wire.Caller, req wire.ReadRequest,
 }
 
 func (h *Host) askLoad(context.Context, wire.Caller, wire.None) (wire.Load, error) {
-	return h.load(), nil
+	return h.load(wire.Repair), nil
 }
 
-func (h *Host) load() wire.Load {
+// load counts the reads that one of a class would share the link with. Readers
+// go ahead of rebuilders, and must not be sent to slow hosts for being idle.
+func (h *Host) load(class wire.Class) wire.Load {
 	up, _ := h.link.Rates()
-	return wire.NewLoad(int(h.reads.Load()), up)
+	others := h.reads.Load()
+	if class == wire.Repair {
+		others += h.helps.Load()
+	}
+	return wire.NewLoad(int(others), up)
 }

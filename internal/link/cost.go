@@ -10,8 +10,8 @@ const (
 	// ends in two part-filled packets.
 	httpBuffer = 4096
 	// handshake is about what each side sends to open a TLS connection: a key
-	// share of 1.2 KB, a certificate, and seven packets' headers.
-	handshake = 2400
+	// share, a certificate, and seven packets' headers.
+	handshake = 1300
 	// tightWaste is what a window of three packets costs. It is shut most of the
 	// time, so its sender probes it, and resends what seems to have been lost.
 	tightWaste = 0.03
