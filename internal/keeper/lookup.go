@@ -100,7 +100,8 @@ func (k *Keeper) sources(v *view, rec *group.Record) []wire.Source {
 		for j, num := range repair.Holders(rec, i) {
 			if h, ok := k.catalog.Host(num); ok {
 				pulse := v.host(num).pulse.Standing
-				sound := j == 0 && repair.TroubleOf(rec, i).Kind == 0 && pulse == wire.Good && len(h.Charges) == 0 &&
+				troubled := v.host(num).feeble || len(h.Charges) > 0
+				sound := j == 0 && repair.TroubleOf(rec, i).Kind == 0 && pulse == wire.Good && !troubled &&
 					(h.Standing == wire.Good || h.Standing == wire.Leaving)
 				silent := pulse == wire.Silent || h.Standing == wire.Gone
 				sources = append(sources, wire.Source{Index: i, Peer: h.Peer, Doubtful: !sound, Silent: silent})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
@@ -15,7 +16,8 @@ import (
 
 // mover lets the planner be shared by the moves that it has started.
 type mover struct {
-	kick chan struct{}
+	kick    chan struct{}
+	stormed atomic.Int64 // when the backlog was last that of a storm, by the steady clock
 
 	mu      sync.Mutex
 	planner *repair.Planner
@@ -106,6 +108,9 @@ func (k *Keeper) needsAmong(v *view, wanted func(group.ID) bool) (needs []repair
 func (k *Keeper) plan(v *view) []repair.Need {
 	needs, backlog := k.needsAmong(v, v.ours)
 	early := repair.Early(k.deadline, repair.Floor(k.cfg.Settings.Code, backlog, v.capacity.links))
+	if early {
+		k.mover.stormed.Store(int64(k.steady()))
+	}
 	k.mover.mu.Lock()
 	defer k.mover.mu.Unlock()
 	return k.mover.planner.Queue(time.Now(), needs, early)

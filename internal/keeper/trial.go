@@ -64,6 +64,9 @@ func (k *Keeper) startTrials(h catalog.Host) {
 
 func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge, evidence *wire.Evidence) {
 	subject := seatOf{c.Group, accused.Num}
+	if k.swamped(accused.Num) {
+		subject = seatOf{host: accused.Num} // one at a time, as trials load it too
+	}
 	if time.Since(k.tried.get(accusation{accused.Num, c})) < k.deadline.Grace()/2 {
 		return
 	}
@@ -127,6 +130,7 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 
 // hear has random hosts read from the accused. One that can say nothing is replaced.
 func (k *Keeper) hear(ctx context.Context, accused catalog.Host, trial wire.Trial) judge.Outcome {
+	swamped := k.swamped(accused.Num)
 	before, there := k.absence(accused.Num)
 	if !there {
 		return judge.Void
@@ -148,7 +152,17 @@ func (k *Keeper) hear(ctx context.Context, accused catalog.Host, trial wire.Tria
 	if after, there := k.absence(accused.Num); !there || after-before > k.deadline.Grace()/3 {
 		count[wire.Withheld] = 0 // silence is judged on its own, and a shorter one leaves time to answer
 	}
+	if swamped || k.swamped(accused.Num) {
+		count[wire.Withheld] = 0 // the charge stands until the storm is over
+	}
 	return judge.Trial(count[wire.Served], count[wire.Withheld], count[wire.Wrong])
+}
+
+// swamped reports whether a host is slow while a storm is on. It may then have
+// nothing to give a trier, and to move its shelves would feed the storm.
+func (k *Keeper) swamped(num group.HostNum) bool {
+	h, stormed := k.view.Load().host(num), time.Duration(k.mover.stormed.Load())
+	return (h.feeble || h.standing() == wire.Slow) && k.steady()-stormed < k.deadline.Grace()
 }
 
 // absence returns how long one of our hosts has been silent in all, and whether
