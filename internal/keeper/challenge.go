@@ -152,7 +152,7 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 		// A host that keeps us waiting must not keep others out. But while this
 		// keeper is behind, the answer may be waiting for it.
 		overtaken := k.docket.overtaken(place, k.deadline.Beat())
-		if overtaken || silent || isLate {
+		if silent || (overtaken || isLate) && !strained() {
 			place.leave()
 		}
 		switch {

@@ -2,14 +2,19 @@ package keeper
 
 import (
 	"context"
+	"runtime"
+	"runtime/metrics"
 	"sync"
 	"time"
 )
 
-// maxHearings bounds the challenges that a keeper has in hand. At the target it
-// starts 625 a second, which this allows three seconds each; their answers come
-// to 200 MiB.
-const maxHearings = 2048
+// The bounds on the challenges that a keeper has in hand. At the target it starts
+// 625 a second. The most allows those three seconds each, and their answers
+// 400 MiB. The least takes a tenth of a second to check.
+const (
+	minHearings = 128
+	maxHearings = 2048
+)
 
 // docket lines up the challenges that are due, and starts no more than the
 // keeper can see through. A host's timer starts only with its hearing, so the
@@ -17,11 +22,11 @@ const maxHearings = 2048
 //
 // The line is bounded by the challenges that may be open on each host.
 type docket struct {
-	mu       sync.Mutex
-	room     int
-	waiting  []summons
-	backedUp time.Duration // when the line was last empty
-	answered time.Duration // when the youngest hearing to get an answer began
+	mu           sync.Mutex
+	room, inHand int
+	waiting      []summons
+	backedUp     time.Duration // when the line was last empty
+	answered     time.Duration // when the youngest hearing to get an answer began
 }
 
 // summons is a challenge that is due.
@@ -36,43 +41,63 @@ type hearing struct {
 	leave func() // gives the place to the next in line; may be called again
 }
 
-// add reports whether s may start at once. If not, it waits for a place.
-func (d *docket) add(now time.Duration, s summons) bool {
+func (d *docket) add(now time.Duration, s summons) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.room > 0 {
-		d.room--
-		return true
-	}
 	if len(d.waiting) == 0 {
 		d.backedUp = now
 	}
 	d.waiting = append(d.waiting, s)
-	return false
 }
 
-// next passes on a place that has come free.
+// next gives the first in line a place, if there is one.
 func (d *docket) next() (s summons, ok bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.waiting) == 0 {
-		d.room++
+	if len(d.waiting) == 0 || d.inHand >= d.room {
 		return summons{}, false
 	}
 	s, d.waiting[0] = d.waiting[0], summons{}
-	d.waiting = d.waiting[1:]
+	d.waiting, d.inHand = d.waiting[1:], d.inHand+1
 	return s, true
 }
 
-// lag returns how late the next challenge is. What it lost before the line
-// formed, as when its host was silent, is not the keeper's doing.
+func (d *docket) leave() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.inHand--
+}
+
+// resize makes room while it is hosts that the keeper waits for, and takes it
+// away when answers wait for the keeper. They would hold up its pings and its
+// session, and it would take good hosts for silent.
+func (d *docket) resize(strained bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if strained {
+		d.room = max(minHearings, d.room*3/4)
+	} else if len(d.waiting) > 0 {
+		d.room = min(maxHearings, d.room+d.room/8)
+	}
+}
+
+// strained reports whether a long line of goroutines is waiting for each core.
+func strained() bool {
+	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(runnable)
+	return runnable[0].Value.Uint64() > uint64(32*runtime.GOMAXPROCS(0))
+}
+
+// lag returns how late the next challenges are. What they lost before the line
+// formed, as when a host was silent, is not the keeper's doing.
 func (d *docket) lag(now time.Duration) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.waiting) == 0 {
-		return 0
+	due := now
+	for _, s := range d.waiting[:min(len(d.waiting), minHearings)] {
+		due = min(due, s.due)
 	}
-	return now - max(d.waiting[0].due, d.backedUp)
+	return max(0, now-max(due, d.backedUp))
 }
 
 func (d *docket) noteAnswer(h *hearing) {
@@ -90,21 +115,28 @@ func (d *docket) overtaken(h *hearing, by time.Duration) bool {
 }
 
 func (k *Keeper) summon(s summons) {
-	if k.docket.add(k.steady(), s) {
-		k.callUp(s)
-	}
+	k.docket.add(k.steady(), s)
+	k.callUp()
 }
 
-func (k *Keeper) callUp(s summons) {
-	k.chores.spawn(func(ctx context.Context) {
-		h := &hearing{began: k.steady(), leave: sync.OnceFunc(func() {
-			if next, ok := k.docket.next(); ok && ctx.Err() == nil {
-				k.callUp(next)
-			}
-		})}
-		defer h.leave()
-		s.hear(ctx, h)
-	})
+func (k *Keeper) paceHearings() {
+	k.docket.resize(strained())
+	k.callUp()
+}
+
+// callUp starts as many hearings as there is room for.
+func (k *Keeper) callUp() {
+	for k.chores.ctx.Err() == nil {
+		s, ok := k.docket.next()
+		if !ok {
+			return
+		}
+		k.chores.spawn(func(ctx context.Context) {
+			h := &hearing{began: k.steady(), leave: sync.OnceFunc(func() { k.docket.leave(); k.callUp() })}
+			defer h.leave()
+			s.hear(ctx, h)
+		})
+	}
 }
 
 // behind reports whether a lag eats into the deadline. The period, the grace

@@ -39,10 +39,27 @@ func TestAKeeperThatFallsBehindDelaysStoresUntilItCatchesUp(t *testing.T) {
 			t.Errorf("a store three minutes behind got %v", err)
 		}
 		close(finish)
-		if k.chores.wait(); len(started) != 5 || k.docket.room != 2 || admit() != nil {
-			t.Errorf("afterwards: %d of 5 heard, room for %d, and a store got %v", len(started), k.docket.room, admit())
+		if k.chores.wait(); len(started) != 5 || k.docket.inHand != 0 || admit() != nil {
+			t.Errorf("afterwards: %d of 5 heard, %d in hand, and a store got %v", len(started), k.docket.inHand, admit())
 		}
 	})
+}
+
+func TestRoomGrowsOnlyForALineAndShrinksUnderStrain(t *testing.T) {
+	d := docket{room: minHearings}
+	after := func(strained bool, want int) {
+		t.Helper()
+		for range 100 {
+			d.resize(strained)
+		}
+		if d.room != want {
+			t.Errorf("room for %d, want %d", d.room, want)
+		}
+	}
+	after(false, minHearings)
+	d.add(0, summons{})
+	after(false, maxHearings)
+	after(true, minHearings)
 }
 
 func TestOnlyALaterAnswerShowsThatAWaitIsTheHosts(t *testing.T) {

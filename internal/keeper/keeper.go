@@ -22,7 +22,6 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -74,7 +73,6 @@ type Keeper struct {
 
 	chronicle chronicle
 
-	checking      chan struct{} // has a token for each answer being checked
 	proofsChecked atomic.Int64
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs   recent[seatOf]        // and each lately moved shelf
@@ -103,7 +101,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.view.Store(&view{})
 	k.ledger.init()
 	k.desk.init()
-	k.docket.room, k.checking = maxHearings, make(chan struct{}, runtime.GOMAXPROCS(0))
+	k.docket.room = minHearings
 	k.mover.init(k.deadline)
 	return k, nil
 }
@@ -196,6 +194,7 @@ func (k *Keeper) keepTime(ctx context.Context) {
 		case <-ticker.C:
 		}
 		v := k.look()
+		k.paceHearings()
 		k.keepGeneration(v)
 		k.heedRevocations()
 		k.listenToKeepers(v)

@@ -73,9 +73,6 @@ func (k *Keeper) provePart(ctx context.Context, q question) (answer, error) {
 		return answer{}, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.places))
 	}
 
-	// In turns, or a flood of answers would keep pings waiting for a core.
-	k.checking <- struct{}{}
-	defer func() { <-k.checking }()
 	a := answer{slots: judge.Passed}
 	for i, p := range q.places {
 		a.slots = max(a.slots, outcomeOf(reply.Proofs[i], slot.Check(p.Entry, q.shelf.Index, q.seed, p.Offset, reply.Proofs[i])))
