@@ -72,14 +72,17 @@ func (d *disk) options() *pebble.Options {
 	o := &pebble.Options{
 		Logger:             pebbleLog{d.log},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
-		CacheSize:          128 << 20, // the filters of 60 million files take 72 MiB
-		MemTableSize:       64 << 20,
-		LBaseMaxBytes:      256 << 20,
+		// Memtables are charged to the cache. What is left must hold the filters and
+		// index blocks of 60 million files, or every look-up reads them again.
+		CacheSize:     256 << 20,
+		MemTableSize:  32 << 20,
+		LBaseMaxBytes: 256 << 20,
 		// The default is to exit. The read that met the damage reports it.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // and every level below
+	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)              // and the levels below it
+	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // nearly every look-up ends there
 	// With one kind of key to a table, compacting one kind leaves the others be.
 	o.Experimental.SpanPolicyFunc = func(from []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{}, []byte(clientv3.GetPrefixRangeEnd(string(from[:min(1, len(from))]))), nil

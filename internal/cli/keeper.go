@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -71,6 +73,9 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, metricsA
 	k, err := keeper.New(cfg)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50) // The heap is mostly the catalog, which is never garbage.
 	}
 	log.Info("keeper listening", "id", cfg.Self.ID(), "addr", cfg.Addr)
 	return monitored(ctx, metricsAddr, metrics.OfKeeper(k), func(ctx context.Context) error { return k.Run(ctx, listener) })
