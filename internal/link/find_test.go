@@ -80,8 +80,8 @@ func (l *line) meanDelay(span time.Duration) (seconds float64) {
 
 const greedy = 1e12
 
-// tolerated is the queue, in seconds, that the finder puts up with.
-func tolerated(rate int64) float64 { return jitter.Seconds() + fewPackets/float64(rate) }
+// mostQueue is the mean delay, in seconds, that finding the limits may cost.
+const mostQueue = 0.040
 
 func TestBothLimitsAreFound(t *testing.T) {
 	for _, rates := range [][2]int64{{1 * mbit, 1 * mbit}, {2 * mbit, 40 * mbit}, {50 * mbit, 50 * mbit}} {
@@ -91,7 +91,13 @@ func TestBothLimitsAreFound(t *testing.T) {
 				l.push(0, greedy)
 				l.push(1, greedy)
 				time.Sleep(40 * time.Second)
-				within(t, "the delay", l.meanDelay(40*time.Second), 0, tolerated(rates[0])+tolerated(rates[1]))
+				most := mostQueue
+				if rates[1] == 1*mbit {
+					// The delay includes the rest of the piece on the wire, which is no queue:
+					// on average half of its two packets, and here that is 11.6 ms each way.
+					most += 2 * 0.0116
+				}
+				within(t, "the delay", l.meanDelay(40*time.Second), 0, most)
 				within(t, "up", sharesOf(&tr.up, rates[0], 20*time.Second)[wire.Repair], 0.88, 1.01)
 				within(t, "down", sharesOf(&tr.down, rates[1], 20*time.Second)[wire.Repair], 0.88, 1.01)
 				up, down := tr.Rates()
@@ -122,7 +128,7 @@ func TestALimitThatChangesIsFollowed(t *testing.T) {
 		for _, rate := range []int64{8 * mbit, 1 * mbit, 20 * mbit} {
 			l.modems[0].setRate(float64(rate))
 			time.Sleep(time.Minute)
-			within(t, "the delay", l.meanDelay(20*time.Second), 0, tolerated(rate)+2*payload/float64(rate)+0.02)
+			within(t, "the delay", l.meanDelay(20*time.Second), 0, mostQueue)
 			within(t, "up", sharesOf(&tr.up, rate, 20*time.Second)[wire.Repair], 0.88, 1.01)
 			up, down := tr.Rates()
 			within(t, "the rate found", float64(up)/float64(rate), 0.9, 1.08)

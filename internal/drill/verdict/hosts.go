@@ -133,9 +133,20 @@ func (h *history) lacked(c *holding, p *placing, index int, t record.Time) bool 
 
 // mayBeListed reports whether a placing had a right to be in its packing list.
 // A keeper that seals another's group cannot tell a half-sent file from a
-// half-lost one.
+// half-lost one. But what the swarm has freed was not listed.
 func (h *history) mayBeListed(p *placing, store record.Store, t record.Time) bool {
-	return p.acked != 0 || store.Manner == record.Forged || !h.keepersCalm(record.Span{From: store.From, To: t})
+	if p.acked != 0 {
+		return true
+	}
+	return p.unfreed(t) && (store.Manner == record.Forged || !h.keepersCalm(record.Span{From: store.From, To: t}))
+}
+
+// unfreed reports whether some slot of a placing had come by t, and had not
+// been let go by the swarm.
+func (p *placing) unfreed(t record.Time) bool {
+	return slices.ContainsFunc(slices.Concat(p.holdings...), func(c *holding) bool {
+		return c.came.From <= t && (t <= c.went.To || c.destroyed)
+	})
 }
 
 // twinned reports whether the catalog was lost while two hosts both had a slot.

@@ -176,17 +176,25 @@ func (h *history) provers(p *placing, store record.Span) [][]string {
 }
 
 // withUnseen lets any slot be on a host whose watch failed around the time of a
-// store, and so could not tell.
+// store, and so could not tell, unless that disk was seen again.
 func (h *history) withUnseen(provers [][]string, store record.Span) [][]string {
 	const lag = time.Second // from a write until the watch has synced its record
 	for _, f := range h.Faults {
 		if failed := (record.Span{From: f.From, To: f.From}); f.Has(record.Unwatched) && failed.Widen(lag+h.skew, h.skew).Touches(store) {
+			unseen := slices.DeleteFunc(slices.Clone(f.Nodes), func(host string) bool { return h.seenAfter(host, f.Span) })
 			for i := range provers {
-				provers[i] = append(provers[i], f.Nodes...)
+				provers[i] = append(provers[i], unseen...)
 			}
 		}
 	}
 	return provers
+}
+
+// seenAfter reports whether a host's disk came through an outage, and was swept.
+// Then it must show all that the host had confirmed, as a power cut is no excuse.
+func (h *history) seenAfter(host string, outage record.Span) bool {
+	return !h.under(host, record.Forgets).Touches(outage) &&
+		slices.ContainsFunc(h.Sweeps, func(s record.Sweep) bool { return s.Host == host && s.To >= outage.To })
 }
 
 // unmatched gives each index a host of its own from its candidates, as far as

@@ -62,6 +62,19 @@ var cases = []struct {
 		s.fault("d", 20.1, forGood, down, record.Unwatched)
 		s.place("new", "g", 30, "", "", "e")
 	}},
+	{"but not on a disk that comes back without it", "placed", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "")
+		s.store("new", "", 20, ok)
+		s.fault("d", 20.1, 24, down, record.Unwatched)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: record.Span{To: at(24)}, Host: "d", First: true})
+		s.place("new", "g", 30, "", "", "e")
+	}},
+	{"while one that comes back with it will do", "", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "")
+		s.store("new", "", 20, ok)
+		s.fault("d", 20.1, 24, down, record.Unwatched)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: record.Span{To: at(24)}, Host: "d", First: true, Gained: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
+	}},
 	{"a duplicate waits for it", "", func(s *story) {
 		s.fault("a", 20, 24, down)
 		s.store("file", "", 24.5, ok)
@@ -202,6 +215,13 @@ var cases = []struct {
 		s.place("half", "g", 12, "", "b", "c")
 		s.store("half", "", 12, failed(record.Busy))
 		s.fault("k", 12, 13, down)
+		s.moved(21)
+	}},
+	{"but not once that slot's fellows have been freed", "not-robbed", func(s *story) {
+		s.place("half", "g", 12, "", "b", "")
+		s.store("half", "", 12, failed(record.Busy))
+		s.fault("k", 12, 13, down)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(15, 15.2), Host: "b", Lost: []record.Slot{{Root: "half", Group: "g", Index: 1}}})
 		s.moved(21)
 	}},
 	{"moved as the catalog was lost, with both shelves there", "", func(s *story) {
