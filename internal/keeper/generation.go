@@ -46,9 +46,11 @@ func (s *survey) update(v *view, now time.Duration, network settings.Network) (s
 	}
 	var heard, unheard int
 	for h := range v.all() {
-		if h.pulse.Surveyed == s.generation {
+		switch {
+		case h.pulse.Surveyed == s.generation:
 			heard++
-		} else if h.record.Standing == wire.Good || h.record.Standing == wire.Leaving {
+		case over && h.shelves == 0 && !v.generation.Behind: // anyone can join, and show nothing
+		case h.record.Standing == wire.Good || h.record.Standing == wire.Leaving:
 			unheard++
 		}
 	}
@@ -57,7 +59,9 @@ func (s *survey) update(v *view, now time.Duration, network settings.Network) (s
 	}
 	// A file that is still promised is on k honest hosts, so with fewer than k
 	// unheard, one of them has shown it.
-	s.done = heard >= network.Code.K && unheard < network.Code.K
+	// A large swarm may have k that never will. Once they have had their time, and
+	// nearly all others have answered, they are among a file's gone or lying hosts.
+	s.done = heard >= network.Code.K && (unheard < network.Code.K || over && 10*unheard < heard)
 	if v.generation.Behind {
 		// But this catalog may not know of all the hosts, nor of the seats of those
 		// that it does. It gives them the grace to join again, and time to be heard.
