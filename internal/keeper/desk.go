@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -60,10 +61,17 @@ type openGroup struct {
 	places   int
 	tickets  int
 	closed   bool // it gives out no more places
+	opened   time.Time
 	lastUsed time.Time
 
 	reseating sync.Mutex
 	refused   []group.HostNum // hosts that it has given up on
+}
+
+// spent reports whether a group should give out no more places. Hosts scrub only
+// sealed shelves, so not even a steady trickle of stores keeps one open for long.
+func (g *openGroup) spent(now time.Time, d settings.Deadline) bool {
+	return g.closed || now.Sub(g.opened) > d.Day() || g.tickets == 0 && now.Sub(g.lastUsed) > d.Grace()
 }
 
 func (d *desk) init() {
@@ -167,7 +175,7 @@ func (d *desk) has(id group.ID) bool {
 
 var closeChore = &chore{"seal an open group", 32}
 
-// tidyDesk ends lapsed tickets, and seals the groups that are full or idle.
+// tidyDesk ends lapsed tickets, and seals the groups that are full, idle or old.
 // Sealing is also what frees the slots of stores that never ended.
 func (k *Keeper) tidyDesk(v *view) {
 	d, now := &k.desk, time.Now()
@@ -180,9 +188,10 @@ func (k *Keeper) tidyDesk(v *view) {
 		case !known || rec.Stage != group.Open || v.session != 0 && v.session != g.session:
 			g.closed = true
 			delete(d.groups, id)
-		case g.tickets == 0 && (g.closed || now.Sub(g.lastUsed) > k.deadline.Grace()):
-			g.closed = true
-			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
+		case g.spent(now, k.deadline):
+			if g.closed = true; g.tickets == 0 {
+				k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
+			}
 		}
 	}
 	for t := range d.tickets {

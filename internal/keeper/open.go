@@ -86,7 +86,7 @@ func (k *Keeper) place(ctx context.Context, t *ticket, avoid []identity.ID) (*gr
 	if !ok {
 		return nil, k.tooFewHosts(v)
 	}
-	return k.open(ctx, t, w, hosts, &openGroup{id: group.NewID(), session: v.session, alone: alone, size: size})
+	return k.open(ctx, t, w, hosts, &openGroup{id: group.NewID(), session: v.session, alone: alone, size: size, opened: time.Now()})
 }
 
 func (k *Keeper) tooFewHosts(v *view) error {
