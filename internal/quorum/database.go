@@ -46,6 +46,9 @@ func readDatabase(path string, use func(*bolt.DB) error) (err error) {
 func checkDatabase(path string) (applied logEnd, err error) {
 	err = readDatabase(path, func(db *bolt.DB) error {
 		return db.View(func(tx *bolt.Tx) error {
+			if err := checkPages(tx); err != nil {
+				return err
+			}
 			meta := tx.Bucket(schema.Meta.Name())
 			applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
 			applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
