@@ -69,6 +69,19 @@ Each was mended, and the old records were judged again, to see that the robberie
 | a host took another operator's ticket | that host was the drill's own, swallowing every upload unread | it has the real host judge the ticket first |
 | a slot was never stored | its machine's watch died 20 ms later | a store within a second of that may count on the machine |
 
+**Checked by a second reader**, who wrote none of it. All six old checks were wrong by the design, and four of the new ones
+are as strict as it allows. Two were not. A half-sent file excused a robbery for the rest of the run if any keeper had
+faltered, even after the swarm had freed it, which shows that it was never listed. Now it does only while some of it is kept.
+Of 30 kept records, four that had robberies show eight more, and no other changes. And a machine whose watch died could stand
+for any slot even when its disk came back without it, which is the very bug that a power cut is there to find. Now only a
+disk that is wiped or never seen again can. One excuse had gone unlisted: proofs need not go on in a flood while fewer than n
+hosts are awake. It stands, as a keeper that reaches so few gives up its hosts.
+
+The test of limit-finding in `internal/link` had been loosened too, when its flat 40 ms failed at 1 Mbit/s each way. There it
+was wrong: it counted the piece on the wire as queue, and that alone averages up to 23 ms. But the new bound was made of the
+finder's own constants, so it would have grown with them, and it allowed 133 ms where 32 to 48 are measured. It is 40 ms
+again in every other case, and 63 in that one.
+
 ## What it cannot see
 - A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn
   that kind of bug into one that lasts.
