@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build dist demo test promises race lint clean
+.PHONY: build dist demo test promises fuzz race lint clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -28,6 +28,15 @@ test: build
 # on a swarm that two cores can carry. It takes a little over five minutes.
 promises: build
 	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4
+
+# make test runs only the seeds of the fuzz tests. This runs each for a while.
+# Inputs are not minimised, since that stalls on the large ones.
+FUZZTIME = 10s
+fuzz:
+	go test -list '^Fuzz' ./... | awk '/^Fuzz/ { names[n++] = $$1 } /^ok/ { while (n) print $$2, names[--n] } /^FAIL/ { print "FAIL" }' | \
+	while read package name; do \
+		go test $$package -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME) -fuzzminimizetime 1x || exit; \
+	done
 
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes.

@@ -33,3 +33,21 @@ func TestReadAndPrint(t *testing.T) {
 		}
 	}
 }
+
+// FuzzSet checks that no text makes a negative amount, or one that is printed
+// in a way that cannot be read again.
+func FuzzSet(f *testing.F) {
+	for _, text := range []string{"1.5 MiB", "100mbit", "1h10m", "0"} {
+		f.Add(text)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		for _, v := range []flag.Value{new(Size), new(Rate), new(Duration)} {
+			if v.Set(text) != nil {
+				continue
+			}
+			if printed := v.String(); printed[0] == '-' || v.Set(printed) != nil {
+				t.Errorf("%T %q is printed as %q", v, text, printed)
+			}
+		}
+	})
+}

@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"encoding/json"
 	"errors"
 	"strings"
 	"testing"
@@ -36,4 +37,19 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 			t.Errorf("want %q; safe is %v, and it says:\n%s", want, c.Safe, got)
 		}
 	}
+}
+
+// FuzzStatus puts into words whatever comes from a host's socket.
+func FuzzStatus(f *testing.F) {
+	seed, _ := json.Marshal(host.Status{})
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, text []byte) {
+		r := Report{Running: new(host.Status)}
+		if json.Unmarshal(text, r.Running) != nil {
+			return
+		}
+		if r.conclude(wire.Account{}, errors.New("no keeper")); r.Describe(time.Now()) == "" || r.Safe {
+			t.Errorf("with no keeper's word, %+v is described as %q", r, r.Describe(time.Now()))
+		}
+	})
 }
