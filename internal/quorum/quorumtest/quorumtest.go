@@ -193,14 +193,16 @@ func ownIP() netip.Addr {
 var ports atomic.Uint32
 
 // freeAddr stays below the ports that the system hands to outgoing connections,
-// so that none is taken while its member is stopped.
+// so that none is taken while its member is stopped. It tries one by dialling:
+// a listener would live on for a moment in any process that a test is starting.
 func freeAddr(t testing.TB, ip netip.Addr) string {
 	for range 1000 {
 		addr := netip.AddrPortFrom(ip, uint16(20000+ports.Add(1)%10000)).String()
-		if l, err := net.Listen("tcp", addr); err == nil {
-			_ = l.Close()
+		conn, err := net.Dial("tcp", addr)
+		if err != nil {
 			return addr
 		}
+		_ = conn.Close()
 	}
 	t.Fatalf("no free port on %v", ip)
 	return ""
