@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -24,7 +25,10 @@ var errPanicked = errors.New("etcd cannot make sense of its data")
 // contain, when deferred, makes a panic into an error. That is how etcd and
 // bbolt report most damage.
 func contain(err *error) {
-	if r := recover(); r != nil {
+	r := recover()
+	if cause, ok := r.(error); ok && errors.Is(cause, syscall.ENOSPC) {
+		*err = cause // The data is sound, and must not be set aside.
+	} else if r != nil {
 		*err = fmt.Errorf("%w: %v", errPanicked, r)
 	}
 }

@@ -2,9 +2,14 @@ package quorum
 
 import (
 	"bytes"
+	"errors"
+	"log/slog"
 	"os"
 	"reflect"
+	"syscall"
 	"testing"
+
+	"go.uber.org/zap"
 
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -51,6 +56,19 @@ func TestACrashInASwapLeavesTheOldDiskOrTheNew(t *testing.T) {
 	stageBlank(t, d, older) // The former folder that the crash left is no hindrance.
 	must(d.swap())
 	want(older)
+}
+
+func TestAFullDiskIsNotTakenForADamagedOne(t *testing.T) {
+	giveUp := func(cause error) (err error) {
+		defer contain(&err)
+		etcdLogger(slog.New(slog.DiscardHandler)).Fatal("failed to read WAL, cannot be repaired", zap.Error(cause))
+		return nil
+	}
+	for cause, damaged := range map[error]bool{&os.PathError{Err: syscall.ENOSPC}: false, os.ErrInvalid: true} {
+		if err := giveUp(cause); err == nil || errors.Is(err, errPanicked) != damaged {
+			t.Errorf("%v became %v", cause, err)
+		}
+	}
 }
 
 func FuzzReadImage(f *testing.F) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -211,7 +212,21 @@ var quiet = zap.New(zapcore.NewNopCore(), zap.WithFatalHook(zapcore.WriteThenPan
 func etcdLogger(log *slog.Logger) *zap.Logger {
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg"})
 	core := zapcore.NewCore(encoder, zapcore.AddSync(logWriter{log}), zapcore.PanicLevel)
-	return zap.New(core, zap.WithFatalHook(zapcore.WriteThenPanic))
+	return zap.New(core, zap.WithFatalHook(panicWithCause{}), zap.WithPanicHook(panicWithCause{}))
+}
+
+// panicWithCause keeps the error behind etcd's last words, which tells a full
+// disk from a damaged one.
+type panicWithCause struct{}
+
+func (panicWithCause) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
+	err := errors.New(entry.Message)
+	for _, field := range fields {
+		if cause, ok := field.Interface.(error); ok {
+			err = fmt.Errorf("%w: %w", err, cause)
+		}
+	}
+	panic(err)
 }
 
 type logWriter struct{ log *slog.Logger }
