@@ -22,6 +22,7 @@ type image struct {
 
 	database string // its path; empty for none
 	applied  logEnd // the last entry in it
+	settled  bool   // all of Tail is committed
 }
 
 type entry struct {

@@ -31,6 +31,8 @@ func (n *Node) found(view view) error {
 	guests, term := view.founding()
 	img := n.image
 	img.Cluster = nonce()
+	// A lone leader answers reads at once, from what it knows to be committed.
+	img.settled = len(n.cfg.Members) == 1
 	// Where a majority of disks went back in time, terms can repeat. Then the
 	// clock makes the later history win. A wrong clock only loses that nicety.
 	img.Term = max(term, uint64(max(time.Now().Unix(), 0)))

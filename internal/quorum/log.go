@@ -77,5 +77,8 @@ func writeLog(dir string, img image, self Member) (err error) {
 	// The log insists on a list of voters, though etcd takes them from the database.
 	snapshot := &walpb.Snapshot{Index: &img.applied.Index, Term: &img.applied.Term, ConfState: &raftpb.ConfState{Voters: []uint64{self.raftID()}}}
 	state := &raftpb.HardState{Term: new(max(img.Term, img.applied.Term)), Commit: &img.applied.Index}
+	if img.settled {
+		state.Commit = new(img.applied.Index + uint64(len(tail)))
+	}
 	return errors.Join(w.SaveSnapshot(snapshot), w.Save(state, entries), w.Close())
 }
