@@ -60,6 +60,7 @@ type setback struct {
 type builder struct {
 	spare   int
 	asOf    time.Time // its word from before this is out of date
+	offered time.Time // since when its word has been that it has some to spare
 	moves   int       // that we have given it
 	shunned time.Time // until when it gets none, having abandoned one
 }
@@ -68,6 +69,18 @@ func (b *builder) trusted(now time.Time) bool {
 	return b.moves < maxMovesPerHost && !now.Before(b.shunned)
 }
 func (b *builder) ready(now time.Time) bool { return b.spare > 0 && b.trusted(now) }
+
+// hear takes a host's latest word. Every keeper hears it, and if all answered,
+// all but one would be refused. So a host's own keeper has first call, and the
+// others take only what that one has left unused for two beats.
+func (b *builder) hear(h *Host, ours bool, beat time.Duration) {
+	if h.Spare <= 0 || b.offered.IsZero() || h.AsOf.Sub(b.asOf) > 4*beat {
+		b.offered = h.AsOf
+	}
+	if b.spare, b.asOf = h.Spare, h.AsOf; !ours && h.AsOf.Sub(b.offered) < 2*beat {
+		b.spare = 0
+	}
+}
 
 // NewPlanner returns a planner that draws hosts with rng, which must be secret
 // outside tests, or a host could arrange to get the groups that it wants.
@@ -120,6 +133,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 func (p *Planner) Release(now time.Time, mv *Move, spare int) {
 	if b := &p.builders[mv.To]; !mv.released {
 		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, now, true
+		b.offered = time.Time{}
 	}
 }
 

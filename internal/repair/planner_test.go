@@ -16,6 +16,7 @@ type world struct {
 	*Planner
 	now    time.Time
 	hosts  []Host
+	ours   func(group.HostNum) bool
 	groups map[group.ID]*group.Record
 	looks  int // at a record, by the planner
 }
@@ -38,7 +39,7 @@ func newWorld(hosts, groups int) *world {
 }
 
 func (w *world) dispatch() []*Move {
-	s := Swarm{Hosts: w.hosts, Limits: placement.Ideal(code)}
+	s := Swarm{Ours: w.ours, Hosts: w.hosts, Limits: placement.Ideal(code)}
 	s.Group = func(id group.ID) (*group.Record, bool) {
 		w.looks++
 		return w.groups[id], w.groups[id] != nil
@@ -159,4 +160,16 @@ func TestIdleHostsThatSuitNobodyAreNotOfferedTheWholeQueue(t *testing.T) {
 	w.hosts[hosts].Spare = 1
 	w.wait(time.Second)
 	w.wantOneMoveTo(t, hosts)
+}
+
+func TestAnotherKeepersHostIsUsedOnlyOnceItHasBeenLeftIdle(t *testing.T) {
+	w := newWorld(25, 1)
+	w.ours = func(group.HostNum) bool { return false }
+	for range 2 {
+		if moves := w.dispatch(); len(moves) != 0 {
+			t.Fatal("its own keeper was given no time")
+		}
+		w.wait(settings.DefaultDeadline.Beat())
+	}
+	w.wantOneMoveTo(t, 25)
 }

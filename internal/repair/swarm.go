@@ -13,6 +13,8 @@ type Swarm struct {
 	Hosts  []Host          // by number, with gaps
 	Pool   *placement.Pool // the hosts that are answering
 	Limits placement.Limits
+	// Ours reports whether a host is this planner's keeper's. If nil, all are.
+	Ours func(group.HostNum) bool
 	// Group returns the record of a group that this planner may work on now.
 	Group func(group.ID) (*group.Record, bool)
 }

@@ -16,6 +16,7 @@ const planningPause = 40 * time.Microsecond
 // keeper runs a planner for its share of the groups, as package keeper does.
 type keeper struct {
 	*world
+	number   int
 	planner  *repair.Planner
 	troubled []int // groups
 	queue    []repair.Need
@@ -37,7 +38,7 @@ type move struct {
 }
 
 func newKeeper(w *world, number int) *keeper {
-	return &keeper{world: w, planner: repair.NewPlanner(w.deadline, rand.New(rand.NewPCG(w.Seed, uint64(1+number))))}
+	return &keeper{world: w, number: number, planner: repair.NewPlanner(w.deadline, rand.New(rand.NewPCG(w.Seed, uint64(1+number))))}
 }
 
 func (w *world) holder(num group.HostNum) repair.Holder { return w.holders[num] }
@@ -52,6 +53,7 @@ func (k *keeper) dispatch() {
 	}
 	swarm := k.swarm
 	swarm.Group = k.record
+	swarm.Ours = func(num group.HostNum) bool { return int(num)%k.Keepers == k.number }
 	k.planned, k.queue = k.planner.Dispatch(k.wallTime(), swarm, k.queue)
 }
 
