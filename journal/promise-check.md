@@ -67,6 +67,7 @@ Each was mended, and the old records were judged again, to see that the robberie
 | a store in a flood was not "refused or delayed" | it had waited for all of its 15 s, and the client calls that `unavailable` | that is a delay. In return proofs must go on in *every* grace of a flood, not at some point of it |
 | a duplicate was acknowledged while a host was cut off | the cut had ended, but the command that ended it had not returned | a store is accused only by the time in which a fault was surely in force |
 | a host took another operator's ticket | that host was the drill's own, swallowing every upload unread | it has the real host judge the ticket first |
+| a shelf with a hole was robbed | its host had held the missing slot on an earlier shelf, since dropped, and the check counted that | only the present shelf counts |
 | a slot was never stored | its machine's watch died 20 ms later | a store within a second of that may count on the machine |
 
 **Checked by a second reader**, who wrote none of it. All six old checks were wrong by the design, and four of the new ones

@@ -226,9 +226,10 @@ func (k *Keeper) recordDamage(ctx context.Context, num group.HostNum, shelf grou
 		return nil // it is being replaced or mended already
 	case repair.WrittenOff(rec, shelf.Index):
 		// The host takes such a slot for damage too, and no mend will change that.
-		if time.Since(k.movedProofs.get(seatOf{shelf.Group, num})) < time.Duration(k.deadline)/2 {
+		if time.Since(k.doubted.get(seatOf{shelf.Group, num})) < time.Duration(k.deadline)/2 {
 			return nil
 		}
+		k.doubted.set(seatOf{shelf.Group, num})
 		return k.doubt(ctx, held)
 	}
 	if err := k.recordLoss(ctx, held, judge.Admitted); err != nil {

@@ -77,6 +77,7 @@ type Keeper struct {
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs   recent[seatOf]        // and each lately moved shelf
 	tried         recent[accusation]    // when each was last tried
+	doubted       recent[seatOf]        // when each shelf with a written-off slot was last mended
 	headless      recent[group.HostNum] // when each host last had a shelf without a label looked into
 	trying        sync.Map              // the shelves on trial now
 	report        cachedReport

@@ -123,7 +123,7 @@ func (h *history) holed(c *holding, index int, t record.Time) bool {
 
 func (h *history) lacked(c *holding, p *placing, index int, t record.Time) bool {
 	i := newestOn(p.holdings[index], c.host, t)
-	if i < 0 {
+	if i < 0 || p.holdings[index][i].went.To < c.came.From { // or had it only on an earlier shelf
 		return true
 	}
 	filled := p.holdings[index][i].came
