@@ -107,5 +107,5 @@ func (c *cargo) encode(ctx context.Context, emit func(blocks [][]byte) error) (s
 	return head, nil
 }
 
-// slotSize is how many bytes each host is sent.
+// slotSize is how many bytes of it each host is sent.
 func (c *cargo) slotSize() int64 { return int64(len(c.head)) + c.entry.Layout().Body() }

@@ -59,6 +59,7 @@ type Client struct {
 	throttle  throttle
 	memory    *semaphore.Weighted // bytes that stores may hold; see memoryBudget
 	lookups   lookups
+	convoys   convoys
 	errands   errands
 
 	deadline atomic.Int64 // the network's, once a keeper has told it

@@ -29,12 +29,16 @@ type feed struct {
 	throttled atomic.Bool // or for the rate limit
 }
 
-// newFeed starts a slot with what the cargo has of it in memory.
-func newFeed(ctx context.Context, c *cargo, index int, limit *rate.Limiter) *feed {
-	f := &feed{limit: limit, queue: make(chan []byte, feedDepth), rest: c.head}
+// newFeed starts a slot with what the cargo has of it in memory, and then its riders'.
+func newFeed(ctx context.Context, c *cargo, riders []*cargo, index int, limit *rate.Limiter) *feed {
+	f := &feed{limit: limit, queue: make(chan []byte, feedDepth+2*len(riders)), rest: c.head}
 	f.ctx, f.stop = context.WithCancelCause(ctx)
 	if c.bodies != nil {
 		f.queue <- c.bodies[index]
+		for _, rider := range riders {
+			f.queue <- rider.head
+			f.queue <- rider.bodies[index]
+		}
 		close(f.queue)
 	}
 	return f

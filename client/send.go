@@ -35,7 +35,7 @@ func (d *delivery) send(ctx context.Context, indexes []int) (map[int]error, erro
 	defer cancel()
 	v := &volley{delivery: d, feeds: make(map[int]*feed, len(indexes)), ended: make(chan outcome, len(indexes))}
 	for _, i := range indexes {
-		v.feeds[i] = newFeed(ctx, d.cargo, i, d.client.throttle.up)
+		v.feeds[i] = newFeed(ctx, d.cargo, d.riders, i, d.client.throttle.up)
 		d.watch.restart(i)
 		go v.upload(i, v.feeds[i])
 	}
@@ -52,7 +52,7 @@ func (d *delivery) send(ctx context.Context, indexes []int) (map[int]error, erro
 
 func (v *volley) upload(index int, f *feed) {
 	req := wire.SlotUpload{Ticket: v.offer.Ticket, Index: index}
-	_, err := wire.PutSlot.Do(f.ctx, v.client.wire, v.offer.Hosts[index], req, f, v.cargo.slotSize())
+	_, err := wire.PutSlot.Do(f.ctx, v.client.wire, v.offer.Hosts[index], req, f, v.slotSize())
 	if err != nil && f.ctx.Err() != nil {
 		err = context.Cause(f.ctx)
 	}
@@ -141,9 +141,9 @@ func (v *volley) look(running map[int]*feed) (strides []stride, ourTurn bool) {
 func (v *volley) report(running map[int]*feed) {
 	var left int64
 	for _, f := range running {
-		left += v.cargo.slotSize() - f.sent.Load()
+		left += v.slotSize() - f.sent.Load()
 	}
 	size := v.cargo.entry.Size
-	share := float64(left) / float64(v.cargo.slotSize()*int64(len(v.offer.Hosts)))
+	share := float64(left) / float64(v.slotSize()*int64(len(v.offer.Hosts)))
 	v.options.progress(size-int64(share*float64(size)), size)
 }

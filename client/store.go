@@ -28,6 +28,7 @@ type store struct {
 	options putOptions
 	timing  timing
 	cargo   *cargo
+	riders  []*cargo // on the ticket in hand; see convoy.go
 
 	shunned []identity.ID // hosts that have failed this store
 	stalls  int           // tickets that were given up for slow hosts
@@ -52,7 +53,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 		err = s.options.unchanged()
 	}
 	if err == nil {
-		err = s.persist(ctx)
+		err = s.ship(ctx)
 	}
 	switch {
 	case err == nil:
@@ -89,7 +90,7 @@ func (s *store) persist(ctx context.Context) error {
 	resolve := resolve{timing: s.timing, bounded: bounded}
 	for {
 		asked := time.Now()
-		keeper, reply, err := s.offerToAny(ctx)
+		keeper, reply, err := s.offerToAny(ctx, nil)
 		var next step
 		switch {
 		case err != nil:
@@ -135,11 +136,11 @@ func (s *store) lastSetback() error {
 
 // offerToAny asks keepers in the order that all clients agree on for this file,
 // until one can act.
-func (s *store) offerToAny(ctx context.Context) (keeper wire.Peer, reply wire.OfferReply, err error) {
+func (s *store) offerToAny(ctx context.Context, riders []slot.Entry) (keeper wire.Peer, reply wire.OfferReply, err error) {
 	if _, err := s.client.welcome(ctx); err != nil { // It also renews the list of keepers.
 		return keeper, reply, err
 	}
-	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned}
+	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned, Riders: riders}
 	err = wire.Errorf(Unavailable, "no keeper is known; check the config")
 	for _, keeper = range s.client.keepers.Ranked(req.Entry.CID[:]) {
 		if reply, err = attend(ctx, s, keeper, wire.Offer, req); CodeOf(err) != Unavailable {
@@ -148,6 +149,15 @@ func (s *store) offerToAny(ctx context.Context) (keeper wire.Peer, reply wire.Of
 		}
 	}
 	return keeper, reply, err
+}
+
+// slotSize is how many bytes each host is sent.
+func (s *store) slotSize() int64 {
+	size := s.cargo.slotSize()
+	for _, rider := range s.riders {
+		size += rider.slotSize()
+	}
+	return size
 }
 
 func (s *store) avoid(host identity.ID) {

@@ -11,6 +11,7 @@ import (
 // timing is how long a client waits for things. It follows the network's
 // deadline, within bounds that suit real links and a person at a terminal.
 type timing struct {
+	linger   time.Duration // for other small files to share a ticket
 	pause    time.Duration // the first pause between two tries; later ones double
 	brief    time.Duration // for a refusal that waiting is unlikely to cure
 	patience time.Duration // for a host that holds up the others
@@ -22,6 +23,7 @@ type timing struct {
 
 func timingOf(d settings.Deadline) timing {
 	return timing{
+		linger:   10 * time.Millisecond,
 		pause:    50 * time.Millisecond,
 		brief:    min(max(3*d.Beat(), time.Second), 3*time.Second),
 		patience: max(2*d.Beat(), 2*time.Second),

@@ -40,7 +40,7 @@ func (h *Host) putSlot(ctx context.Context, from wire.Caller, req wire.SlotUploa
 		return wire.None{}, ctx.Err()
 	}
 	id := group.ShelfID{Group: ticket.Group, Index: req.Index}
-	return wire.None{}, uploadRefusal(h.receive(id, ticket.Place, body))
+	return wire.None{}, uploadRefusal(h.receive(id, ticket.Places(), body))
 }
 
 func (h *Host) openTicket(req wire.SlotUpload, from wire.Caller) (wire.Ticket, error) {
@@ -51,29 +51,19 @@ func (h *Host) openTicket(req wire.SlotUpload, from wire.Caller) (wire.Ticket, e
 	if ticket.Operator != from.ID {
 		return ticket, wire.Errorf(wire.Denied, "the ticket is operator %s's", ticket.Operator.Short())
 	}
-	if err := ticket.Place.Validate(); err != nil {
+	if err := ticket.Places().Validate(); err != nil {
 		return ticket, wire.Errorf(wire.Usage, "ticket: %v", err)
 	}
 	return ticket, nil
 }
 
-func (h *Host) receive(id group.ShelfID, place group.Place, body io.Reader) error {
+func (h *Host) receive(id group.ShelfID, places group.List, body io.Reader) error {
 	sh, err := h.store.Get(id)
 	if err != nil {
 		return err
 	}
 	defer sh.Close()
-	head, err := slot.ReadHead(body, place.Entry)
-	if err != nil {
-		return err
-	}
-	if err := sh.Put(place, head, body); err != nil {
-		return err
-	}
-	// A slot that was here already has not been read, and the client may be
-	// feeding all its hosts in step.
-	_, _ = io.CopyN(io.Discard, body, place.Entry.Layout().Body())
-	return nil
+	return sh.Put(places, body)
 }
 
 // uploadRefusal is [refusal] for a caller who may be the one at fault.

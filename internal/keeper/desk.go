@@ -43,6 +43,7 @@ type load struct {
 type ticket struct {
 	operator  identity.ID
 	place     group.Place
+	riders    group.List // the files that share it, in the places after its own
 	group     *openGroup // nil until it has a place
 	expires   time.Time
 	exclusive time.Time // until when others with the same file wait for it
@@ -50,6 +51,8 @@ type ticket struct {
 }
 
 func (t *ticket) id() wire.TicketID { return wire.TicketID{Group: t.group.id, Offset: t.place.Offset} }
+
+func (t *ticket) places() group.List { return append(group.List{t.place}, t.riders...) }
 
 type openGroup struct {
 	id      group.ID
@@ -98,14 +101,41 @@ func (k *Keeper) claim(from wire.Caller, entry slot.Entry) (*ticket, <-chan stru
 		return nil, nil, k.busy("too many stores are under way")
 	}
 
-	upload := time.Duration(float64(entry.Layout().Span()) * float64(entry.Code.N) / slowestUpload * float64(time.Second))
 	t := &ticket{
 		operator: from.ID, place: group.Place{Entry: entry}, done: make(chan struct{}),
-		expires: now.Add(3 * k.patience()), exclusive: now.Add(4*k.patience() + upload),
+		expires: now.Add(3 * k.patience()), exclusive: now.Add(4*k.patience() + longestUpload(entry)),
 	}
 	d.tickets[t], d.sending[entry.Root] = true, t
 	d.loads[from.ID] = load{l.tickets + 1, l.bytes + entry.Size}
 	return t, nil, nil
+}
+
+func longestUpload(e slot.Entry) time.Duration {
+	return time.Duration(float64(e.Layout().Span()) * float64(e.Code.N) / slowestUpload * float64(time.Second))
+}
+
+// board puts on a ticket, not yet placed, those riders that are plainly new, and
+// returns their indexes. Whatever takes a second look (a copy, another sender, a
+// quota) is left to that file's own offer. Together they stay under half a
+// group, like any one file that shares it.
+func (k *Keeper) board(t *ticket, from wire.Caller, riders []slot.Entry) (boarded []int) {
+	room := k.shelfSize(k.view.Load())/2 - t.place.Entry.Layout().Span()
+	used, quota := k.catalog.Usage(from.ID), from.Grant.Quota
+	d := &k.desk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, e := range riders[:min(len(riders), wire.MaxRiders)] {
+		l := d.loads[from.ID]
+		// A store is committed before it leaves d.sending, so one of the two shows it.
+		if !d.tickets[t] || e.Code != t.place.Entry.Code || e.Validate() != nil || e.Layout().Span() >= room ||
+			quota > 0 && used+l.bytes+e.Size > quota || d.sending[e.Root] != nil || len(k.copiesOf(e)) > 0 {
+			continue
+		}
+		t.riders, boarded = append(t.riders, group.Place{Entry: e}), append(boarded, i)
+		t.exclusive, room = t.exclusive.Add(longestUpload(e)), room-e.Layout().Span()
+		d.sending[e.Root], d.loads[from.ID] = t, load{l.tickets, l.bytes + e.Size}
+	}
+	return boarded
 }
 
 // busy is a refusal that waiting should cure.
@@ -120,9 +150,13 @@ func (d *desk) seat(t *ticket, g *openGroup, lease time.Duration) bool {
 	}
 	t.group, t.place.Offset, t.expires = g, g.next, time.Now().Add(lease)
 	d.placed[t.id()] = t
-	g.next += t.place.Entry.Layout().Span()
-	g.places, g.tickets, g.lastUsed = g.places+1, g.tickets+1, time.Now()
-	g.closed = g.alone || g.next >= g.size || g.places == group.MaxFiles
+	g.next = t.place.End()
+	for i := range t.riders {
+		t.riders[i].Offset = g.next
+		g.next = t.riders[i].End()
+	}
+	g.places, g.tickets, g.lastUsed = g.places+1+len(t.riders), g.tickets+1, time.Now()
+	g.closed = g.alone || g.next >= g.size || g.places+wire.MaxRiders >= group.MaxFiles
 	return true
 }
 
@@ -152,13 +186,16 @@ func (d *desk) releaseLocked(t *ticket) {
 	}
 	delete(d.tickets, t)
 	close(t.done)
-	if root := t.place.Entry.Root; d.sending[root] == t {
-		delete(d.sending, root)
+	var bytes int64
+	for _, p := range t.places() {
+		if bytes += p.Entry.Size; d.sending[p.Entry.Root] == t {
+			delete(d.sending, p.Entry.Root)
+		}
 	}
 	if l := d.loads[t.operator]; l.tickets == 1 {
 		delete(d.loads, t.operator)
 	} else {
-		d.loads[t.operator] = load{l.tickets - 1, l.bytes - t.place.Entry.Size}
+		d.loads[t.operator] = load{l.tickets - 1, l.bytes - bytes}
 	}
 	if g := t.group; g != nil {
 		delete(d.placed, t.id())

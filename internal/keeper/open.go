@@ -52,14 +52,17 @@ func (k *Keeper) place(ctx context.Context, t *ticket, avoid []identity.ID) (*gr
 	defer cancel()
 	// With no bound, one client could choose the hosts of a group that others share.
 	code := k.cfg.Settings.Code
-	w := &wish{room: t.place.Entry.Layout().Span(), avoid: avoid[max(0, len(avoid)-(code.N-code.K)):]}
+	w := &wish{avoid: avoid[max(0, len(avoid)-(code.N-code.K)):]}
+	for _, p := range t.places() {
+		w.room += p.Entry.Layout().Span()
+	}
 	if v := k.view.Load(); v.pool.Len() >= code.N { // else that is the better thing to say
 		if err := k.admit(v, w.room); err != nil {
 			return nil, err
 		}
 	}
 	size := k.shelfSize(k.view.Load())
-	alone := 2*w.room >= size
+	alone := 2*w.room >= size && len(t.riders) == 0
 	if !alone {
 		if rec := k.share(t, w, false); rec != nil {
 			return rec, nil

@@ -94,16 +94,16 @@ func outcomeOf(proof []byte, check error) judge.Outcome {
 	return judge.Lied
 }
 
-// proveFile has all n slots of one file proved now, and returns the indexes of
+// proveFiles has all n slots of some files proved now, and returns the indexes of
 // those that were not. Failure counts against no host: for a new file the
 // client may have sent nothing, and for an old one its own keeper will see.
-func (k *Keeper) proveFile(ctx context.Context, rec *group.Record, place group.Place) (failed []int) {
+func (k *Keeper) proveFiles(ctx context.Context, rec *group.Record, places group.List) (failed []int) {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
 	passed := make([]bool, len(rec.Seats))
 	each(len(rec.Seats), func(i int) {
 		if h, ok := k.catalog.Host(rec.Seats[i].Host); ok {
-			a, err := k.prove(ctx, newQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, group.List{place}))
+			a, err := k.prove(ctx, newQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places))
 			passed[i] = err == nil && a.slots == judge.Passed
 		}
 	})
@@ -113,7 +113,9 @@ func (k *Keeper) proveFile(ctx context.Context, rec *group.Record, place group.P
 		}
 	}
 	if failed == nil {
-		k.firstProofs.set(wire.TicketID{Group: rec.ID, Offset: place.Offset})
+		for _, place := range places {
+			k.firstProofs.set(wire.TicketID{Group: rec.ID, Offset: place.Offset})
+		}
 	}
 	return failed
 }

@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -58,14 +59,15 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 		}
 	}
 
+	riders := k.board(t, from, req.Riders)
 	rec, err := k.place(ctx, t, req.Avoid)
 	if err != nil {
 		k.desk.release(t)
 		return wire.OfferReply{}, err
 	}
 	return wire.OfferReply{
-		Ticket: identity.Sign(k.cfg.Self, wire.Ticket{Group: rec.ID, Place: t.place, Operator: from.ID}),
-		ID:     t.id(), Hosts: k.peersOf(rec), Lease: k.patience(), Alone: t.group.alone,
+		Ticket: identity.Sign(k.cfg.Self, wire.Ticket{Group: rec.ID, Place: t.place, Operator: from.ID, Riders: t.riders}),
+		ID:     t.id(), Hosts: k.peersOf(rec), Lease: k.patience(), Alone: t.group.alone, Riders: riders,
 	}, nil
 }
 
@@ -80,7 +82,7 @@ func (k *Keeper) anyWhole(ctx context.Context, copies []catalog.Found) bool {
 	v := k.view.Load()
 	return slices.ContainsFunc(copies, func(c catalog.Found) bool {
 		rec, ok := k.catalog.Group(c.Group)
-		return ok && len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, v.holder)) == 0 && k.proveFile(ctx, rec, c.Place) == nil
+		return ok && len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, v.holder)) == 0 && k.proveFiles(ctx, rec, group.List{c.Place}) == nil
 	})
 }
 
@@ -114,7 +116,8 @@ func (k *Keeper) commit(ctx context.Context, from wire.Caller, id wire.TicketID)
 		k.desk.release(t)
 		return wire.CommitReply{}, errSealed
 	}
-	if failed := k.proveFile(ctx, proved, t.place); failed != nil {
+	places := t.places()
+	if failed := k.proveFiles(ctx, proved, places); failed != nil {
 		_, err := k.desk.renew(from.ID, id, k.patience())
 		return wire.CommitReply{Failed: failed}, err
 	}
@@ -122,17 +125,25 @@ func (k *Keeper) commit(ctx context.Context, from wire.Caller, id wire.TicketID)
 	defer k.desk.release(t)
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
+	errs := make([]error, len(places))
+	each(len(places), func(i int) { errs[i] = k.enter(ctx, from, proved, places[i]) })
+	err = cmp.Or(errs...)
+	return wire.CommitReply{Stored: err == nil}, err
+}
+
+// enter commits a place, if its group still has the hosts that proved it.
+func (k *Keeper) enter(ctx context.Context, from wire.Caller, proved *group.Record, place group.Place) error {
 	for rec := proved; ; {
-		err := k.catalog.Commit(ctx, rec, t.place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota})
+		err := k.catalog.Commit(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota})
 		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
-			return wire.CommitReply{Stored: err == nil}, err
+			return err
 		} else if !errors.Is(err, catalog.ErrConflict) {
-			return wire.CommitReply{}, errNoQuorum
+			return errNoQuorum
 		}
 		// A late challenge changes the record too, and that need not undo a store.
-		newer, ok := k.catalog.Group(id.Group)
+		newer, ok := k.catalog.Group(rec.ID)
 		if !ok || newer.Version == rec.Version || newer.Stage != group.Open || !slices.Equal(newer.Seats, proved.Seats) || damaged(newer) {
-			return wire.CommitReply{}, errSealed
+			return errSealed
 		}
 		rec = newer
 	}

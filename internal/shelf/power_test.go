@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
 )
@@ -42,7 +43,9 @@ func life(s *shelftest.Shelf) []step {
 		return func(store *Store) error { return store.Create(signed) }
 	}
 	put := func(i int) func(*Store) error {
-		return on(func(sh *Shelf) error { return sh.Put(s.Slots[i].Place, s.Slots[i].Head, s.Slots[i].Reader()) })
+		return on(func(sh *Shelf) error {
+			return sh.Put(group.List{s.Slots[i].Place}, s.Slots[i].Upload(s.Slots[i].Reader()))
+		})
 	}
 	seal := func(revision int64, slots ...int) func(*Store) error {
 		signed, list := s.Seal(revision, slots...)

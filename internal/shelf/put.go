@@ -4,41 +4,71 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
-// Put stores an uploaded slot on an open shelf, and returns once it is checked
-// and synced. A slot that is already there is never overwritten: Put succeeds,
-// without reading body, only if that slot is this one and is whole.
-func (s *Shelf) Put(place group.Place, head slot.Head, body io.Reader) error {
-	return explain(s.ID, s.put(place, head, body))
+// Put stores uploaded slots on an open shelf, and returns once they are checked
+// and synced. For each place in turn, upload yields a head and then a body. A
+// slot that is already there is never overwritten: Put succeeds only if that
+// slot is this one and is whole.
+func (s *Shelf) Put(places group.List, upload io.Reader) error {
+	return explain(s.ID, s.put(places, upload))
 }
 
-func (s *Shelf) put(place group.Place, head slot.Head, body io.Reader) error {
-	w, err := s.begin(place, head, false)
+func (s *Shelf) put(places group.List, upload io.Reader) error {
+	writers, err := s.begin(places, false)
+	for _, w := range writers {
+		defer w.close()
+	}
 	if err != nil {
 		return err
 	}
-	defer w.close()
-
-	switch err := verifySlot(s.file, s.ID, place); {
-	case err == nil:
-		return w.confirm()
-	case errors.Is(err, slot.ErrAbsent):
-	case IsLoss(err):
-		return fmt.Errorf("%w: the place is taken (%v)", ErrStale, err)
-	default:
+	empty, err := s.vacant(writers)
+	if err != nil {
 		return err
 	}
-	return s.fill(w, func() error {
-		if err := slot.Write(w, w.at(), head, s.ID.Index, body); err != nil {
-			return err
+	return s.fill(empty, func() error {
+		for _, w := range writers {
+			if err := w.receive(upload, slices.Contains(empty, w)); err != nil {
+				return err
+			}
 		}
-		return w.confirm()
+		return s.confirm(writers)
 	})
+}
+
+// vacant returns the writers whose places are empty. The other places must hold
+// the very slots that belong there.
+func (s *Shelf) vacant(writers []*writer) (empty []*writer, _ error) {
+	for _, w := range writers {
+		switch err := verifySlot(s.file, s.ID, w.place); {
+		case err == nil:
+		case errors.Is(err, slot.ErrAbsent):
+			empty = append(empty, w)
+		case IsLoss(err):
+			return nil, fmt.Errorf("%w: the place is taken (%v)", ErrStale, err)
+		default:
+			return nil, err
+		}
+	}
+	return empty, nil
+}
+
+// receive reads the next slot of an upload, and writes it if it is wanted.
+func (w *writer) receive(upload io.Reader, wanted bool) error {
+	head, err := slot.ReadHead(upload, w.place.Entry)
+	if err != nil {
+		return err
+	}
+	if wanted {
+		return slot.Write(w, w.at(), head, w.shelf.ID.Index, upload)
+	}
+	_, _ = io.CopyN(io.Discard, upload, head.Layout().Body()) // If more is wanted, that will fail too.
+	return nil
 }
 
 // Restore writes one slot of a rebuild, whose body comes from write. The slot
@@ -49,15 +79,19 @@ func (s *Shelf) Restore(place group.Place, head slot.Head, write func(body io.Wr
 }
 
 func (s *Shelf) restore(place group.Place, head slot.Head, write func(io.Writer) error) error {
-	w, err := s.begin(place, head, true)
+	if place.Entry != head.Entry {
+		return errWrongEntry
+	}
+	writers, err := s.begin(group.List{place}, true)
 	if err != nil {
 		return err
 	}
+	w := writers[0]
 	defer w.close()
 
 	_, err = s.Slot(place.Offset)
 	if errors.Is(err, slot.ErrAbsent) {
-		err = s.fill(w, func() error { return s.writeSlot(w, w.at(), head, write) })
+		err = s.fill(writers, func() error { return s.writeSlot(w, w.at(), head, write) })
 	} else if err == nil || IsLoss(err) {
 		err = s.replace(w, head, write)
 	}
@@ -69,34 +103,53 @@ func (s *Shelf) restore(place group.Place, head slot.Head, write func(io.Writer)
 	return err
 }
 
-// begin checks that a slot may be written, and claims its place.
-func (s *Shelf) begin(place group.Place, slotHead slot.Head, rebuild bool) (*writer, error) {
+var errWrongEntry = fmt.Errorf("the file's entry %w", ErrInvalid)
+
+// begin checks that some slots may be written, and claims their places. The
+// caller must close the writers, even beside an error.
+func (s *Shelf) begin(places group.List, rebuild bool) (writers []*writer, _ error) {
 	s.order.Lock()
 	defer s.order.Unlock()
 	head, err := s.readHead()
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case head.Sealed() && !rebuild:
+	} else if head.Sealed() && !rebuild {
 		return nil, fmt.Errorf("%w: the shelf is sealed", ErrStale)
-	case !validOffset(place.Offset):
-		return nil, fmt.Errorf("offset %d %w", place.Offset, ErrInvalid)
-	case place.Entry.Validate() != nil, place.Entry.Code != head.Label.Code, place.Entry != slotHead.Entry:
-		return nil, fmt.Errorf("the file's entry %w", ErrInvalid)
 	}
-	return s.claim(place, rebuild)
+	for _, place := range places {
+		if !validOffset(place.Offset) {
+			return writers, fmt.Errorf("offset %d %w", place.Offset, ErrInvalid)
+		} else if place.Entry.Validate() != nil || place.Entry.Code != head.Label.Code {
+			return writers, errWrongEntry
+		}
+		w, err := s.claim(place, rebuild)
+		if err != nil {
+			return writers, err
+		}
+		writers = append(writers, w)
+	}
+	return writers, nil
 }
 
-// fill finds room for a slot at an empty place, and gives it back if write fails.
-func (s *Shelf) fill(w *writer, write func() error) error {
-	release, err := s.store.space.reserve(extentOf(w.place).Length, forSlots)
+// fill finds room for slots at empty places, and gives it back if write fails.
+func (s *Shelf) fill(empty []*writer, write func() error) error {
+	if len(empty) == 0 {
+		return write() // even on a full disk
+	}
+	var room int64
+	for _, w := range empty {
+		room += extentOf(w.place).Length
+	}
+	release, err := s.store.space.reserve(room, forSlots)
 	if err != nil {
 		return err
 	}
 	defer release()
 	defer s.measure()
 	if err = write(); err != nil {
-		w.erase()
+		for _, w := range empty {
+			w.erase()
+		}
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
@@ -30,7 +31,7 @@ func TestAFailedUploadGivesItsSpaceBack(t *testing.T) {
 	r := newRig(t, fsys, Options{Space: 8 << 20}, 1<<20)
 	s, free := r.Slots[0], r.store.Free()
 	r.want(slot.ErrDamaged, r.put(s.Spoiled()))
-	r.want(io.ErrUnexpectedEOF, r.shelf.Put(s.Place, s.Head, bytes.NewReader(s.Body[:len(s.Body)-1])))
+	r.want(io.ErrUnexpectedEOF, r.shelf.Put(group.List{s.Place}, s.Upload(bytes.NewReader(s.Body[:len(s.Body)-1]))))
 	if fsys.Used() != headSize || r.store.Free() != free {
 		t.Errorf("%d bytes are used, and %d of %d free", fsys.Used(), r.store.Free(), free)
 	}

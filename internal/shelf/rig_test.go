@@ -69,7 +69,9 @@ func (r *rig) want(want, got error) {
 	}
 }
 
-func (r *rig) put(s shelftest.Slot) error { return r.shelf.Put(s.Place, s.Head, s.Reader()) }
+func (r *rig) put(s shelftest.Slot) error {
+	return r.shelf.Put(group.List{s.Place}, s.Upload(s.Reader()))
+}
 
 func (r *rig) restore(s shelftest.Slot) error { return r.shelf.Restore(s.Place, s.Head, s.Write) }
 
@@ -86,7 +88,7 @@ func (r *rig) startPut(s shelftest.Slot) (finish func() error) {
 	body, w := io.Pipe()
 	done := make(chan error)
 	go func() {
-		err := r.shelf.Put(s.Place, s.Head, body)
+		err := r.shelf.Put(group.List{s.Place}, s.Upload(body))
 		body.Close()
 		done <- err
 	}()

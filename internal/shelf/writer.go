@@ -76,12 +76,17 @@ func (w *writer) WriteAt(p []byte, off int64) (n int, err error) {
 	return n, err
 }
 
-// confirm syncs, and makes sure that the place was not freed meanwhile.
-func (w *writer) confirm() error {
-	if err := w.shelf.sync(); err != nil {
+// confirm syncs, and makes sure that no writer's place was freed meanwhile.
+func (s *Shelf) confirm(writers []*writer) error {
+	if err := s.sync(); err != nil {
 		return err
 	}
-	return w.do(func() error { return nil })
+	for _, w := range writers {
+		if err := w.do(func() error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // erase gives the place's space back. If it cannot, sealing will.

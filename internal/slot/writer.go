@@ -93,8 +93,34 @@ const copySize = 128 << 10
 
 var copyBuffers sync.Pool
 
-// Write is a [Writer] fed with the next [Layout.Body] bytes of body.
+// Write is a [Writer] fed with the next [Layout.Body] bytes of body. A small slot
+// is laid out in memory, which turns five writes into two.
 func Write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
+	if h.Validate() != nil || h.Layout().Span() > copySize {
+		return write(w, at, h, index, body)
+	}
+	buf := borrow(&copyBuffers, copySize)
+	defer copyBuffers.Put(buf)
+	span := draft{at, (*buf)[:h.Layout().Span()]}
+	if err := write(span, at, h, index, body); err != nil {
+		return err
+	}
+	if _, err := w.WriteAt(span.bytes[headerSize:], at+headerSize); err != nil {
+		return err
+	}
+	_, err := w.WriteAt(span.bytes[:headerSize], at)
+	return err
+}
+
+// draft stands in for one span of a shelf. A [Writer] writes every byte of it.
+type draft struct {
+	at    int64
+	bytes []byte
+}
+
+func (d draft) WriteAt(p []byte, at int64) (int, error) { return copy(d.bytes[at-d.at:], p), nil }
+
+func write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
 	sw, err := NewWriter(w, at, h, index)
 	if err != nil {
 		return err

@@ -25,8 +25,8 @@ var (
 
 	// OpenShelf makes an empty shelf, on disk before it returns.
 	OpenShelf = Call[identity.Signed[group.Label], None]{Path: "/v1/open", From: identity.Keeper, Class: Control}
-	// PutSlot stores a slot, sent as slot.Head and then the body, on an open
-	// shelf. A missing or sealed shelf is a Conflict.
+	// PutSlot stores a slot for each place of a ticket, sent as slot.Head and then
+	// the body, on an open shelf. A missing or sealed shelf is a Conflict.
 	PutSlot = Upload[SlotUpload, None]{Path: "/v1/put", From: identity.Operator, Class: Store}
 	// SealShelf puts the packing list on a shelf and frees what it omits. An
 	// empty list removes the shelf. A missing shelf is NotFound.
@@ -142,13 +142,18 @@ type Answer struct {
 	List   []byte `cbor:",omitempty"`
 }
 
-// Ticket lets one operator put one file's slots in one place.
+// Ticket lets one operator put one file's slots in one place, and those of any
+// riders in the places after it.
 type Ticket struct {
 	_        struct{} `cbor:",toarray"`
 	Group    group.ID
 	Place    group.Place
 	Operator identity.ID
+	Riders   group.List
 }
+
+// Places returns all of a ticket's places, in order.
+func (t Ticket) Places() group.List { return append(group.List{t.Place}, t.Riders...) }
 
 // SlotUpload precedes a slot's bytes.
 type SlotUpload struct {

@@ -65,7 +65,14 @@ type JoinRequest struct {
 type OfferRequest struct {
 	Entry slot.Entry
 	Avoid []identity.ID // hosts that have just failed this client
+	// Riders are other small files, at most [MaxRiders], that may share the ticket
+	// and with it every call, signature and sync. They are stored together or
+	// offered again.
+	Riders []slot.Entry `cbor:",omitempty"`
 }
+
+// MaxRiders is the most files that share a ticket with the one offered.
+const MaxRiders = 63
 
 // OfferReply acknowledges the file, has the client wait, or gives it a ticket.
 type OfferReply struct {
@@ -77,6 +84,7 @@ type OfferReply struct {
 	Hosts  []Peer        // by index
 	Lease  time.Duration // the ticket lapses unless it is renewed this often
 	Alone  bool          // the file has a group of its own, so Replace works
+	Riders []int         `cbor:",omitempty"` // which of those offered are on the ticket, rising
 }
 
 // TicketID names a ticket to the keeper that gave it.

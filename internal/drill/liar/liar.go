@@ -170,8 +170,11 @@ func (h *Host) put(ctx context.Context, from wire.Caller, up wire.SlotUpload, bo
 		_, err := io.Copy(io.Discard, body)
 		return wire.None{}, err
 	}
-	layout := ticket.Place.Entry.Layout()
-	return wire.PutSlot.Do(h.dawdle(ctx, from), h.as(from), h.real, up, body, layout.Head()+layout.Body())
+	var size int64
+	for _, place := range ticket.Places() {
+		size += place.Entry.Layout().Head() + place.Entry.Layout().Body()
+	}
+	return wire.PutSlot.Do(h.dawdle(ctx, from), h.as(from), h.real, up, body, size)
 }
 
 // spoil changes the first byte of b, and one in the middle.

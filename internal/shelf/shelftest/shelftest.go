@@ -22,6 +22,11 @@ type Slot struct {
 	Body []byte
 }
 
+// Upload reads the slot's head, and then body, as a client would send them.
+func (s Slot) Upload(body io.Reader) io.Reader {
+	return io.MultiReader(bytes.NewReader(s.Head.Encode()), body)
+}
+
 // Reader reads the slot's body.
 func (s Slot) Reader() io.Reader { return bytes.NewReader(s.Body) }
 
