@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/bits"
@@ -23,6 +24,7 @@ const (
 // cargo is a file made ready to send.
 type cargo struct {
 	entry  slot.Entry
+	tree   []byte   // the file's own, as the first pass found it
 	head   []byte   // what every slot starts with
 	bodies [][]byte // the rest, by index; nil for a large file, which is encoded again
 	buffer *[]byte  // that the bodies lie in
@@ -41,10 +43,12 @@ func borrow(size int) *[]byte {
 	return new(make([]byte, 1<<class))
 }
 
+func giveBack(buffer *[]byte) { buffers[bits.Len(uint(len(*buffer)-1))].Put(buffer) }
+
 // release gives the cargo's memory back. No feed may still be reading it.
 func (c *cargo) release() {
 	if c.buffer != nil {
-		buffers[bits.Len(uint(len(*c.buffer)-1))].Put(c.buffer)
+		giveBack(c.buffer)
 	}
 }
 
@@ -79,32 +83,31 @@ func load(ctx context.Context, code erasure.Code, file io.ReaderAt, size int64) 
 			return nil
 		}
 	}
-	head, err := c.encode(ctx, keep)
+	head, err := slot.Encode(code, c.reader(ctx), size, keep)
 	if err != nil {
-		return nil, err
+		return nil, readFailure(err)
 	}
 	c.entry, c.head = head.Entry, head.Encode()
+	c.tree = c.head[len(c.head)-len(head.Tree):]
 	return c, nil
 }
 
 // replay encodes a large file again, and checks that it is the same file.
 func (c *cargo) replay(ctx context.Context, emit func(blocks [][]byte) error) error {
-	head, err := c.encode(ctx, emit)
-	if err == nil && head.Entry != c.entry {
-		return ErrChanged
-	}
-	return err
+	return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), emit))
 }
 
-func (c *cargo) encode(ctx context.Context, emit func(blocks [][]byte) error) (slot.Head, error) {
-	r := contextReader{ctx, io.NewSectionReader(c.file, 0, c.entry.Size)}
-	head, err := slot.Encode(c.entry.Code, r, c.entry.Size, emit)
-	if shrank(err) {
-		return head, ErrChanged
+func (c *cargo) reader(ctx context.Context) io.Reader {
+	return contextReader{ctx, io.NewSectionReader(c.file, 0, c.entry.Size)}
+}
+
+func readFailure(err error) error {
+	if shrank(err) || errors.Is(err, slot.ErrNotContent) {
+		return ErrChanged
 	} else if err != nil {
-		return head, fmt.Errorf("read the file: %w", err)
+		return fmt.Errorf("read the file: %w", err)
 	}
-	return head, nil
+	return nil
 }
 
 // slotSize is how many bytes of it each host is sent.

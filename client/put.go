@@ -74,7 +74,7 @@ func unchanged(f *os.File, before fs.FileInfo) error {
 }
 
 // spoolInMemory is the most of a stream that is kept off the disk.
-const spoolInMemory = 512 << 10
+const spoolInMemory = 512<<10 - bytes.MinRead
 
 // PutStream stores all that r yields as [Client.Put] does, and returns its size
 // too. Nothing can be sent before everything is hashed, so a long stream passes
@@ -84,7 +84,9 @@ func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) 
 		return ContentID{}, 0, err
 	}
 	r = contextReader{ctx, r}
-	var start bytes.Buffer
+	buffer := borrow(spoolInMemory + bytes.MinRead)
+	defer giveBack(buffer)
+	start := bytes.NewBuffer((*buffer)[:0])
 	size, err := start.ReadFrom(io.LimitReader(r, spoolInMemory))
 	if err != nil {
 		return ContentID{}, 0, fmt.Errorf("read the file: %w", err)
@@ -103,11 +105,22 @@ func (c *Client) PutStream(ctx context.Context, r io.Reader, opts ...PutOption) 
 		defer os.Remove(spool.Name())
 	}
 	defer spool.Close()
-	if size, err = io.Copy(spool, io.LimitReader(io.MultiReader(&start, r), MaxFileSize+1)); err != nil {
+	if size, err = spoolTo(spool, r, (*buffer)[:size]); err != nil {
 		return ContentID{}, 0, fmt.Errorf("spool the file (TMPDIR says where): %w", err)
 	}
 	cid, err := c.Put(ctx, spool, size, opts...)
 	return cid, size, err
+}
+
+// spoolTo writes start and then the rest of a stream, in large pieces, for which
+// it reuses start. It stops at one byte more than a file may have.
+func spoolTo(spool io.Writer, rest io.Reader, start []byte) (int64, error) {
+	if _, err := spool.Write(start); err != nil {
+		return 0, err
+	}
+	rest = io.LimitReader(rest, MaxFileSize+1-int64(len(start)))
+	n, err := io.CopyBuffer(struct{ io.Writer }{spool}, rest, start) // A file's own ReadFrom would ignore the buffer.
+	return int64(len(start)) + n, err
 }
 
 // mayStore refuses what no keeper needs to be asked about.

@@ -3,6 +3,7 @@ package gather
 import (
 	"encoding/binary"
 	"io"
+	"sync"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -25,6 +26,8 @@ type Reply struct {
 	receipt      wire.Receipt
 }
 
+var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
 // maxPieces bounds the work of one request. Our own ask for at most a batch.
 const maxPieces = 4096
 
@@ -35,6 +38,9 @@ func (r *Reply) Send(w io.Writer, req wire.ReadRequest) error {
 	if err != nil {
 		return err
 	}
+	block := blockBuffers.Get().(*[]byte)
+	defer func() { *block = r.block; blockBuffers.Put(block) }()
+	r.block = *block
 	r.w, r.receipt = w, wire.Receipt{Index: req.Shelf.Index, Target: req.Target}
 	if _, err := w.Write(r.Load[:]); err != nil {
 		return err

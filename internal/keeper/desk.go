@@ -120,22 +120,26 @@ func longestUpload(e slot.Entry) time.Duration {
 // group, like any one file that shares it.
 func (k *Keeper) board(t *ticket, from wire.Caller, riders []slot.Entry) (boarded []int) {
 	room := k.shelfSize(k.view.Load())/2 - t.place.Entry.Layout().Span()
-	used, quota := k.catalog.Usage(from.ID), from.Grant.Quota
+	for i, e := range riders[:min(len(riders), wire.MaxRiders)] {
+		if e.Code == t.place.Entry.Code && e.Validate() == nil && e.Layout().Span() < room && k.claimRider(t, from, e) {
+			boarded, room = append(boarded, i), room-e.Layout().Span()
+		}
+	}
+	return boarded
+}
+
+func (k *Keeper) claimRider(t *ticket, from wire.Caller, e slot.Entry) bool {
 	d := &k.desk
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for i, e := range riders[:min(len(riders), wire.MaxRiders)] {
-		l := d.loads[from.ID]
-		// A store is committed before it leaves d.sending, so one of the two shows it.
-		if !d.tickets[t] || e.Code != t.place.Entry.Code || e.Validate() != nil || e.Layout().Span() >= room ||
-			quota > 0 && used+l.bytes+e.Size > quota || d.sending[e.Root] != nil || len(k.copiesOf(e)) > 0 {
-			continue
-		}
-		t.riders, boarded = append(t.riders, group.Place{Entry: e}), append(boarded, i)
-		t.exclusive, room = t.exclusive.Add(longestUpload(e)), room-e.Layout().Span()
-		d.sending[e.Root], d.loads[from.ID] = t, load{l.tickets, l.bytes + e.Size}
+	l, quota := d.loads[from.ID], from.Grant.Quota
+	// A store is committed before it leaves d.sending, so one of the two shows it.
+	if !d.tickets[t] || d.sending[e.Root] != nil || len(k.copiesOf(e)) > 0 || quota > 0 && k.catalog.Usage(from.ID)+l.bytes+e.Size > quota {
+		return false
 	}
-	return boarded
+	t.riders, t.exclusive = append(t.riders, group.Place{Entry: e}), t.exclusive.Add(longestUpload(e))
+	d.sending[e.Root], d.loads[from.ID] = t, load{l.tickets, l.bytes + e.Size}
+	return true
 }
 
 // busy is a refusal that waiting should cure.

@@ -18,19 +18,61 @@ func Encode(code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byt
 	if err != nil {
 		return Head{}, err
 	}
-	buf := borrow(&stripeBuffers, code.N*code.Block())
-	defer stripeBuffers.Put(buf)
-	for i := range stripes(size) {
-		if err := e.encodeStripe(r, i, *buf); err != nil {
-			return Head{}, err
+	err = encodeStripes(e.head.Entry, r, func(i int64, data []byte, blocks [][]byte) error {
+		if err := e.hash(i, data, blocks); err != nil || emit == nil {
+			return err
 		}
-		if emit != nil {
-			if err := emit(e.blocks); err != nil {
-				return Head{}, err
-			}
-		}
+		return emit(blocks)
+	})
+	if err != nil {
+		return Head{}, err
 	}
 	return e.finish()
+}
+
+// Replay emits again what [Encode] emitted for the file with that entry and tree.
+// It hashes only the file's own bytes, a quarter of the work, since the blocks
+// follow from them. A stripe that has changed is [ErrNotContent], and is not emitted.
+func Replay(entry Entry, tree []byte, r io.Reader, emit func(blocks [][]byte) error) error {
+	verifier, err := NewVerifier(entry.CID, entry.Size, tree)
+	if err != nil {
+		return err
+	}
+	return encodeStripes(entry, r, func(i int64, data []byte, blocks [][]byte) error {
+		if err := verifier.Check(i, data); err != nil {
+			return err
+		}
+		return emit(blocks)
+	})
+}
+
+// encodeStripes reads each stripe into the start of a buffer, where it is already
+// the first k blocks, puts the others after it, and hands both to use.
+func encodeStripes(e Entry, r io.Reader, use func(i int64, data []byte, blocks [][]byte) error) error {
+	coder, err := erasure.For(e.Code)
+	if err != nil {
+		return err
+	}
+	borrowed := borrow(&stripeBuffers, e.Code.N*e.Code.Block())
+	defer stripeBuffers.Put(borrowed)
+	buf, blocks := *borrowed, make([][]byte, e.Code.N)
+	for i := range stripes(e.Size) {
+		fileOff, fileLen, _, blockLen := e.Layout().Stripe(i)
+		if n, err := io.ReadFull(r, buf[:fileLen]); err != nil {
+			return fmt.Errorf("read byte %d of %d: %w", fileOff+int64(n), e.Size, unexpected(err))
+		}
+		clear(buf[fileLen : e.Code.K*blockLen])
+		for j := range blocks {
+			blocks[j] = buf[j*blockLen : (j+1)*blockLen]
+		}
+		if err := coder.Encode(blocks); err != nil {
+			return err
+		}
+		if err := use(i, buf[:fileLen], blocks); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 var stripeBuffers sync.Pool
@@ -43,27 +85,20 @@ func borrow(pool *sync.Pool, size int) *[]byte {
 	return new(make([]byte, size))
 }
 
+// encoder works out a file's head.
 type encoder struct {
 	head   Head
-	coder  erasure.Coder
 	bodies []*merkle.Hasher
-	blocks [][]byte // of the latest stripe
 }
 
 func newEncoder(entry Entry) (*encoder, error) {
 	if err := entry.Validate(); err != nil {
 		return nil, err
 	}
-	coder, err := erasure.For(entry.Code)
-	if err != nil {
-		return nil, err
-	}
 	l, n := entry.Layout(), entry.Code.N
 	e := &encoder{
 		head:   Head{Entry: entry, Roots: make([]Hash, n), Tree: make([]byte, 0, l.tree())},
-		coder:  coder,
 		bodies: make([]*merkle.Hasher, n),
-		blocks: make([][]byte, n),
 	}
 	for i := range e.bodies {
 		e.bodies[i] = merkle.NewHasher(l.Body(), nil)
@@ -71,36 +106,19 @@ func newEncoder(entry Entry) (*encoder, error) {
 	return e, nil
 }
 
-// encodeStripe reads stripe i into the start of buf, where it is already the
-// first k blocks, and puts the others after it.
-func (e *encoder) encodeStripe(r io.Reader, i int64, buf []byte) error {
-	fileOff, fileLen, _, blockLen := e.head.Layout().Stripe(i)
-	if n, err := io.ReadFull(r, buf[:fileLen]); err != nil {
-		return fmt.Errorf("read byte %d of %d: %w", fileOff+int64(n), e.head.Size, unexpected(err))
+func (e *encoder) hash(stripe int64, data []byte, blocks [][]byte) error {
+	if stripes(e.head.Size) == 1 {
+		e.head.CID = merkle.Sum(data)
+	} else {
+		node := merkle.Node(data, stripe*erasure.StripeSize)
+		e.head.Tree = append(e.head.Tree, node[:]...)
 	}
-	e.hashStripe(buf[:fileLen], fileOff)
-	clear(buf[fileLen : e.head.Code.K*blockLen])
-	for j := range e.blocks {
-		e.blocks[j] = buf[j*blockLen : (j+1)*blockLen]
-	}
-	if err := e.coder.Encode(e.blocks); err != nil {
-		return err
-	}
-	for j, block := range e.blocks {
+	for j, block := range blocks {
 		if _, err := e.bodies[j].Write(block); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (e *encoder) hashStripe(data []byte, offset int64) {
-	if stripes(e.head.Size) == 1 {
-		e.head.CID = merkle.Sum(data)
-		return
-	}
-	node := merkle.Node(data, offset)
-	e.head.Tree = append(e.head.Tree, node[:]...)
 }
 
 func (e *encoder) finish() (_ Head, err error) {

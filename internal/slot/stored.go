@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"sync"
 
 	"github.com/ferrowood/holdfast/internal/merkle"
 )
@@ -29,17 +31,23 @@ const frontSize = 3 * Align
 // error is [ErrAbsent] if there is none, and [ErrDamaged] if it is spoiled or
 // was written for another position.
 func Open(r io.ReaderAt, at int64) (*Stored, error) {
-	front := make([]byte, frontSize)
-	n, err := r.ReadAt(front, at)
+	buf := borrow(&frontBuffers, frontSize)
+	defer frontBuffers.Put(buf)
+	n, err := r.ReadAt(*buf, at)
 	if err != nil && err != io.EOF && n < rootsAt {
 		return nil, err // A bad sector further on may be a neighbour's.
 	}
-	h, e, err := decodeHeader(front[:n], at)
+	h, e, err := decodeHeader((*buf)[:n], at)
 	if err != nil {
 		return nil, err
 	}
-	return &Stored{Entry: e, Index: h.index, shelf: r, at: at, treeHash: h.tree, front: front[:n]}, nil
+	if l := e.Layout(); l.Span() > frontSize {
+		n = min(n, int(l.bodyAt())) // The start of its body is less than a leaf, and of no use.
+	}
+	return &Stored{Entry: e, Index: h.index, shelf: r, at: at, treeHash: h.tree, front: slices.Clone((*buf)[:n])}, nil
 }
+
+var frontBuffers sync.Pool
 
 // Head reads the slot's head and checks it against the entry.
 func (s *Stored) Head() (Head, error) {

@@ -100,10 +100,11 @@ func (c *Client) deliver(ctx context.Context, req *request) (*response, error) {
 func (c *Client) dial(ctx context.Context, to Peer) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	socket, err := c.dialer.DialContext(ctx, "tcp", to.Addr)
+	tcp, err := c.dialer.DialContext(ctx, "tcp", to.Addr)
 	if err != nil {
 		return nil, err
 	}
+	socket := &socket{Conn: tcp}
 	secure := tls.Client(socket, tlsConfig(c.self, pin(to.ID)))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		socket.Close()

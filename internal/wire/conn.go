@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"net"
 	"net/http"
 	"time"
 )
@@ -19,7 +18,7 @@ import (
 type conn struct {
 	pool   *pool
 	to     Peer
-	socket net.Conn
+	socket *socket
 	secure *tls.Conn
 	limit  io.LimitedReader // between secure and in; tight while a head is read
 	in     *bufio.Reader
@@ -29,7 +28,7 @@ type conn struct {
 	place     *list.Element
 }
 
-func newConn(pool *pool, to Peer, socket net.Conn, secure *tls.Conn) *conn {
+func newConn(pool *pool, to Peer, socket *socket, secure *tls.Conn) *conn {
 	c := &conn{pool: pool, to: to, socket: socket, secure: secure}
 	c.limit.R = secure
 	c.in = bufio.NewReaderSize(&c.limit, maxHead)
@@ -38,6 +37,15 @@ func newConn(pool *pool, to Peer, socket net.Conn, secure *tls.Conn) *conn {
 
 // close ends any read or write. It skips the TLS farewell, which could block.
 func (c *conn) close() { c.socket.Close() }
+
+// Write sends p with one system call.
+func (c *conn) Write(p []byte) (n int, err error) {
+	err = c.socket.together(func() error {
+		n, err = c.secure.Write(p)
+		return err
+	})
+	return n, err
+}
 
 // roundTrip sends a request and reads the head of the reply. Afterwards the
 // connection is either closed or belongs to the response.
@@ -56,7 +64,7 @@ func (c *conn) roundTrip(ctx context.Context, req *request) (*response, error) {
 }
 
 func (c *conn) converse(ctx context.Context, req *request) (*http.Response, error) {
-	if err := req.meter.writeTo(ctx, c.secure, req.opening); err != nil {
+	if err := req.meter.writeTo(ctx, c, req.opening); err != nil {
 		return nil, err
 	}
 	head, err := c.readHead()
@@ -94,7 +102,7 @@ func (c *conn) upload(ctx context.Context, req *request) (*http.Response, error)
 		heard <- err
 	}()
 
-	sendErr := req.sendRest(sending, c.secure)
+	sendErr := req.sendRest(sending, c)
 	if _, ours := errors.AsType[localError](sendErr); ours && sending.Err() == nil {
 		c.close() // or the peer would wait for the rest
 		<-heard

@@ -136,10 +136,16 @@ func (x *exchange) begin(status int) {
 func (x *exchange) send(chunk []byte) error {
 	return x.meter.write(x.ctx, chunk, func(piece []byte, more bool) error {
 		x.guest.SetWriteDeadline(time.Now().Add(stallTimeout))
-		if _, err := x.out.Write(piece); err != nil || !more {
-			return err
+		err := x.guest.together(func() error {
+			if _, err := x.out.Write(piece); err != nil || !more {
+				return err
+			}
+			return http.NewResponseController(x.out).Flush()
+		})
+		if err != nil {
+			x.guest.Close() // TLS believes that those bytes were sent.
 		}
-		return http.NewResponseController(x.out).Flush()
+		return err
 	})
 }
 

@@ -28,7 +28,7 @@ type gate struct {
 
 // guest is a connection that a gate let in.
 type guest struct {
-	net.Conn
+	*socket
 	gate   *gate
 	ip     netip.Addr
 	caller *Caller // once it has called
@@ -43,17 +43,17 @@ func newGate(listener net.Listener, room int) *gate {
 }
 
 func (g *gate) Accept() (net.Conn, error) {
-	socket, err := g.Listener.Accept()
+	tcp, err := g.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
-	newcomer := &guest{Conn: socket, gate: g, ip: remote.Addr().Unmap()}
+	remote, _ := netip.ParseAddrPort(tcp.RemoteAddr().String())
+	newcomer := &guest{socket: &socket{Conn: tcp}, gate: g, ip: remote.Addr().Unmap()}
 
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.guests == nil {
-		socket.Close()
+		tcp.Close()
 		return nil, net.ErrClosed
 	}
 	if g.counted >= g.room {
