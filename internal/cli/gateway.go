@@ -15,8 +15,12 @@ import (
 	"github.com/ferrowood/holdfast/internal/dashboard"
 	"github.com/ferrowood/holdfast/internal/gateway"
 	"github.com/ferrowood/holdfast/internal/metrics"
+	"github.com/ferrowood/holdfast/internal/unit"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
+
+// cacheVar also reaches the gateway that `holdfast dev` starts.
+const cacheVar = "HOLDFAST_CACHE"
 
 func newGateway() *cobra.Command {
 	cmd := &cobra.Command{
@@ -37,12 +41,14 @@ put a proxy in front.`,
 		settings gateway.Config
 		source   netip.Addr
 		watching watchFlags
+		cache    = unit.Size(gateway.DefaultCache)
 	)
 	listen := cmd.Flags().String("listen", "127.0.0.1:8080", "the `address` to serve HTTP on")
 	tokenFile := cmd.Flags().String("token-file", "", "a `file` with the bearer token that stores must send")
 	cmd.Flags().BoolVar(&settings.Open, "open", false, "let anyone store, without a token")
 	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 4 GiB of TMPDIR")
 	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 6 MiB of memory")
+	cmd.Flags().Var(&cache, "cache", "memory for what was read last, which many readers then share; 0 for none (also $"+cacheVar+")")
 	cmd.Flags().TextVar(&source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")
 	cmd.Flags().BoolVar(&watching.dashboard, "dashboard", true, "show the swarm's health, with its hosts' addresses, at /")
 	addMetricsFlag(cmd, &watching.metrics)
@@ -50,6 +56,11 @@ put a proxy in front.`,
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if min(settings.MaxUploads, settings.MaxDownloads) < 1 {
 			return usagef("--max-uploads and --max-downloads must be 1 or more; to take no uploads, give neither --token-file nor --open")
+		}
+		if text := os.Getenv(cacheVar); text != "" && !cmd.Flags().Changed("cache") {
+			if err := cache.Set(text); err != nil {
+				return usagef("$%s: %v", cacheVar, err)
+			}
 		}
 		if settings.Token, err = readToken(*tokenFile); err != nil {
 			return err
@@ -70,7 +81,7 @@ put a proxy in front.`,
 		}
 		settings.Log = newLog(cmd)
 		settings.Log.Info("gateway is listening", "addr", listener.Addr().String(), "stores", settings.Open || settings.Token != "")
-		return watching.serve(cmd.Context(), listener, gateway.Through(c), keepers, settings)
+		return watching.serve(cmd.Context(), listener, gateway.Cached(gateway.Through(c), int64(cache)), keepers, settings)
 	}
 	return cmd
 }

@@ -130,7 +130,7 @@ func readPiece(r io.Reader, limit int64) ([]byte, error) {
 	} else if n > limit {
 		return nil, fmt.Errorf("%w: a piece of %d bytes, where %d is the most", errWrong, n, limit)
 	}
-	piece := make([]byte, n)
+	piece := newPiece(int(n))
 	if _, err := io.ReadFull(r, piece); err != nil {
 		return nil, err
 	}

@@ -70,8 +70,13 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 		beside.Go(func() { f.file.head() })
 	}
 
+	width := lookahead
+	if to-from > lookahead*batchBytes && f.sprinting.CompareAndSwap(false, true) {
+		defer f.sprinting.Store(false)
+		width = sprintAhead
+	}
 	stripes := f.file.stripes(from/erasure.StripeSize, (to-1)/erasure.StripeSize+1)
-	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), f.readBatch) {
+	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), width, f.readBatch) {
 		for _, data := range batch.stripes {
 			skip := (from + written) % erasure.StripeSize
 			n, err := w.Write((*data)[skip:min(int64(len(*data)), skip+to-from-written)])
@@ -152,6 +157,7 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 			case data != nil:
 				good[i] = data
 				f.compare(blocks(f.code), unproved[i], w, suspects)
+				w.recycle()
 			case !q.checked():
 				unproved[i] = claimsIn(w)
 				fallthrough
@@ -172,14 +178,19 @@ func (f *fetch) decode(w *row) (*[]byte, error) {
 	if err != nil || w.has.count() < f.code.K {
 		return nil, err
 	}
+	data, size := stripeBuffers.Get().(*[]byte), w.blockLen()
+	*data = sized(*data, f.code.K*size)
 	blocks := slices.Clone(w.pieces)
+	for i, block := range blocks[:f.code.K] {
+		if block == nil {
+			blocks[i] = (*data)[i*size : i*size : (i+1)*size] // to be made where it belongs
+		}
+	}
 	if err := f.coder.Decode(blocks); err != nil {
 		return nil, err
 	}
-	data := stripeBuffers.Get().(*[]byte)
-	*data = slices.Grow((*data)[:0], f.code.K*w.blockLen())
-	for _, block := range blocks[:f.code.K] {
-		*data = append(*data, block...)
+	for i, block := range blocks[:f.code.K] {
+		copy((*data)[i*size:], block)
 	}
 	_, length, _, _ := f.file.layout.Stripe(w.number)
 	if *data = (*data)[:length]; verifier.Check(w.number, *data) != nil {

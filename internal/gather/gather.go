@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -43,6 +44,8 @@ type Gatherer struct {
 	options Options
 	memory  memory
 	inflow  *inflow
+
+	sprinting atomic.Bool // see sprintAhead
 }
 
 // New returns a gatherer that calls hosts through client.

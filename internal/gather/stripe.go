@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"math/bits"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
@@ -123,6 +124,29 @@ func (w *row) take(from *delivery) {
 		w.pieces[index], w.from[index] = nil, nil
 		w.has.remove(index)
 	}
+}
+
+// usualPiece is a block under the default code. Pieces of that size are reused,
+// as a fetch would otherwise make as much garbage as it reads.
+const usualPiece = erasure.StripeSize / 8
+
+var usualPieces = sync.Pool{New: func() any { return new([usualPiece]byte) }}
+
+func newPiece(size int) []byte {
+	if size == usualPiece {
+		return usualPieces.Get().(*[usualPiece]byte)[:]
+	}
+	return make([]byte, size)
+}
+
+// recycle gives up the row's pieces.
+func (w *row) recycle() {
+	for _, piece := range w.pieces {
+		if len(piece) == usualPiece {
+			usualPieces.Put((*[usualPiece]byte)(piece))
+		}
+	}
+	w.pieces = nil
 }
 
 // indexes is a set of slot indexes.
