@@ -125,8 +125,14 @@ func write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if err := copyBody(sw, body, h.Layout().Body()); err != nil {
-		return err
+	// After a short first write the others are aligned, and the system can cache
+	// each as one large page.
+	l := h.Layout()
+	first := min(l.Body(), copySize-(at+l.bodyAt())%copySize)
+	for _, size := range []int64{first, l.Body() - first} {
+		if err := copyBody(sw, body, size); err != nil {
+			return err
+		}
 	}
 	return sw.Close()
 }
