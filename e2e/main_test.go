@@ -31,6 +31,7 @@ func TestMain(m *testing.M) {
 		panic(err)
 	}
 	os.Setenv("HOLDFAST_UPNP", "off")
+	os.Setenv("HOLDFAST_CACHE", "0") // A read must show that the swarm has the file.
 	m.Run()
 }
 

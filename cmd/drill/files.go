@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -96,6 +97,7 @@ func (d filesDrill) swarm(ctx context.Context) (*swarm.Swarm, error) {
 	if d.listing != "" {
 		return swarm.Attach(d.holdfast, d.listing)
 	}
+	os.Unsetenv(cacheVar) // Each file is read once, so the cache only costs, as it would an operator.
 	d.options.Holdfast, d.options.Dir = d.holdfast, d.dir
 	return swarm.Start(ctx, d.options)
 }

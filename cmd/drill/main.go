@@ -16,8 +16,12 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// cacheVar sets the size of every gateway's cache.
+const cacheVar = "HOLDFAST_CACHE"
+
 func main() {
 	os.Setenv("HOLDFAST_UPNP", "off") // for every host that a drill starts
+	os.Setenv(cacheVar, "0")          // or a gateway could hide that the swarm has lost a file
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newRoot().ExecuteContext(ctx)
 	stop()

@@ -70,13 +70,9 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 		beside.Go(func() { f.file.head() })
 	}
 
-	width := lookahead
-	if to-from > lookahead*batchBytes && f.sprinting.CompareAndSwap(false, true) {
-		defer f.sprinting.Store(false)
-		width = sprintAhead
-	}
+	defer f.sprinter.CompareAndSwap(f, nil)
 	stripes := f.file.stripes(from/erasure.StripeSize, (to-1)/erasure.StripeSize+1)
-	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), width, f.readBatch) {
+	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), f.width, f.readBatch) {
 		for _, data := range batch.stripes {
 			skip := (from + written) % erasure.StripeSize
 			n, err := w.Write((*data)[skip:min(int64(len(*data)), skip+to-from-written)])
@@ -92,6 +88,14 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 		}
 	}
 	return written, nil
+}
+
+// width returns how many batches to have under way.
+func (f *fetch) width() int {
+	if f.file.Entry.Size > MaxMemory && f.inflow.rate() > sprintRate && (f.sprinter.CompareAndSwap(nil, f) || f.sprinter.Load() == f) {
+		return sprintAhead
+	}
+	return lookahead
 }
 
 // needsTree reports whether it takes more than the content ID to check a stripe.

@@ -45,7 +45,7 @@ type Gatherer struct {
 	memory  memory
 	inflow  *inflow
 
-	sprinting atomic.Bool // see sprintAhead
+	sprinter atomic.Pointer[fetch] // see sprintAhead
 }
 
 // New returns a gatherer that calls hosts through client.

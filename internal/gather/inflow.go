@@ -57,6 +57,13 @@ func (f *inflow) finished(bytes int64, took time.Duration) {
 	f.seconds = keep*f.seconds + took.Seconds()
 }
 
+// rate returns the bytes a second that have lately come from all sources together.
+func (f *inflow) rate() float64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.bytes / f.seconds
+}
+
 // outlook is what a request may expect of our link.
 type outlook struct {
 	latency time.Duration

@@ -79,9 +79,9 @@ func (r *run) complain(host identity.ID, at stripe, finding wire.Finding, eviden
 // link full while the first waits for its last source.
 const lookahead = 2
 
-// sprintAhead takes its place for one long fetch at a time. Batches are checked
-// and decoded side by side, which one file needs to fill a very fast link.
-const sprintAhead = 6
+// On a link that brings more than sprintRate bytes a second, one long fetch at a
+// time reads further ahead: it must check and decode on several cores to keep up.
+const sprintAhead, sprintRate = 6, 50e6
 
 // MaxMemory is about the most that the batches of one fetch or rebuild take:
 // those under way, and the one being written out.
@@ -90,7 +90,7 @@ const MaxMemory = (lookahead + 1) * batchBytes
 // readAhead yields read's result for each batch, in order, while it reads the
 // next few: up to width at once. It returns only once
 // no call of read is left.
-func readAhead[B, T any](ctx context.Context, batches iter.Seq[B], width int, read func(context.Context, B) T) iter.Seq[T] {
+func readAhead[B, T any](ctx context.Context, batches iter.Seq[B], width func() int, read func(context.Context, B) T) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		var reading sync.WaitGroup
@@ -100,7 +100,7 @@ func readAhead[B, T any](ctx context.Context, batches iter.Seq[B], width int, re
 		var queue []chan T
 		for batch := range batches {
 			var ready []T
-			if len(queue) >= width {
+			if len(queue) >= width() {
 				ready, queue = []T{<-queue[0]}, queue[1:]
 			}
 			result := make(chan T, 1)

@@ -37,7 +37,7 @@ func (m *remake) stream(ctx context.Context, files []*file, ways ...query) *stre
 			}
 		}
 	}
-	s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], wanted), lookahead, func(ctx context.Context, batch []stripe) []made {
+	s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], wanted), func() int { return lookahead }, func(ctx context.Context, batch []stripe) []made {
 		return m.makeBatch(ctx, batch, ways)
 	}))
 	return s

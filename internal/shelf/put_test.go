@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -172,4 +173,29 @@ func TestAnUploadToADeletedShelfIsNotConfirmed(t *testing.T) {
 	_, err := r.store.Get(r.ID)
 	r.want(ErrMissing, err)
 	r.want(ErrMissing, finish())
+}
+
+func TestTheSlotsOfAnUploadShareOneSyncAndOneFate(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 600_000, 0, 70_000)
+	r.want(nil, r.put(r.Slots[1]))
+	upload := func(last io.Reader) error {
+		s := r.Slots
+		return r.shelf.Put(r.List(0, 1, 2, 3), io.MultiReader(s[0].Upload(s[0].Reader()), s[1].Upload(s[1].Reader()), s[2].Upload(s[2].Reader()), s[3].Upload(last)))
+	}
+	r.want(slot.ErrDamaged, upload(r.Slots[3].Spoiled().Reader()))
+	r.wantSlots(1)
+
+	var ops []disktest.Op
+	fsys.SetHook(func(op disktest.Op) error {
+		if op == disktest.Write || op == disktest.Sync {
+			ops = append(ops, op)
+		}
+		return nil
+	})
+	r.want(nil, upload(r.Slots[3].Reader()))
+	r.wantSlots(0, 1, 2, 3)
+	if slices.Index(ops, disktest.Sync) != len(ops)-1 {
+		t.Errorf("the disk saw %v", ops)
+	}
 }

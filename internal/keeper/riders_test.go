@@ -1,0 +1,91 @@
+package keeper_test
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// encode returns a file's entry, and what each of its hosts is sent.
+func (s *swarm) encode(data []byte) (slot.Entry, [][]byte) {
+	uploads := make([][]byte, s.code.N)
+	head, err := slot.Encode(s.code, bytes.NewReader(data), int64(len(data)), func(blocks [][]byte) error {
+		for i, block := range blocks {
+			uploads[i] = append(uploads[i], block...)
+		}
+		return nil
+	})
+	s.must(err)
+	for i := range uploads {
+		uploads[i] = append(head.Encode(), uploads[i]...)
+	}
+	return head.Entry, uploads
+}
+
+func TestOnlyNewFilesRideAndEachMustBeProved(t *testing.T) {
+	s := newSwarm(t)
+	c, ctx, data := wiretest.Client(t, s.operator), t.Context(), random(3000)
+	s.put(1) // Once the swarm is ready.
+	_, err := s.clientOf(s.operator).Put(ctx, bytes.NewReader(data), 3000)
+	s.must(err)
+	old, _ := s.encode(data)
+	leader, leaderSlots := s.encode(random(5000))
+	rider, riderSlots := s.encode(random(6000))
+	offer, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: leader, Riders: []slot.Entry{old, leader, rider, rider}})
+	if err != nil || !slices.Equal(offer.Riders, []int{2}) {
+		t.Fatalf("riders %v boarded: %v", offer.Riders, err)
+	}
+	if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: rider}); err != nil || !again.Wait {
+		t.Fatalf("an offer of the rider got %+v, %v", again, err)
+	}
+	send := func(ticket identity.Signed[wire.Ticket], i int, upload []byte) {
+		_, err := wire.PutSlot.Do(ctx, c, offer.Hosts[i], wire.SlotUpload{Ticket: ticket, Index: i}, bytes.NewReader(upload), int64(len(upload)))
+		s.must(err)
+	}
+	for i := 1; i < s.code.N; i++ {
+		send(offer.Ticket, i, slices.Concat(leaderSlots[i], riderSlots[i]))
+	}
+	// The first host is made to take the leader's slot alone.
+	lone, _ := offer.Ticket.Peek()
+	lone.Riders = nil
+	send(identity.Sign(s.keeper.self, lone), 0, leaderSlots[0])
+	if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || reply.Stored || !slices.Equal(reply.Failed, []int{0}) {
+		t.Fatalf("with one of the rider's slots missing, a commit got %+v, %v", reply, err)
+	}
+	send(offer.Ticket, 0, slices.Concat(leaderSlots[0], riderSlots[0]))
+	if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
+		t.Fatalf("with every slot sent, a commit got %+v, %v", reply, err)
+	}
+	if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: rider}); err != nil || !again.Stored {
+		t.Fatalf("an offer of the stored rider got %+v, %v", again, err)
+	}
+}
+
+func TestFilesStoredAtOnceEachGetTheirOwnOutcome(t *testing.T) {
+	s := newSwarm(t)
+	s.put(1)
+	c := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 20_500}))
+	var stores sync.WaitGroup
+	codes := make([]client.Code, 30)
+	for i := range codes {
+		stores.Go(func() {
+			data := random(1000)
+			cid, err := c.Put(t.Context(), bytes.NewReader(data), 1000)
+			var back bytes.Buffer
+			if codes[i] = client.CodeOf(err); err == nil && (c.Get(t.Context(), cid, &back) != nil || !bytes.Equal(back.Bytes(), data)) {
+				t.Errorf("file %d was acknowledged, and cannot be read", i)
+			}
+		})
+	}
+	stores.Wait()
+	if slices.Sort(codes); codes[19] != "" || codes[20] != client.Denied || codes[29] != client.Denied {
+		t.Errorf("with a quota of twenty files, the stores got %q", codes)
+	}
+}
