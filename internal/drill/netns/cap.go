@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"time"
 
@@ -44,8 +45,19 @@ func (n *Network) Cap(links []Link, queue time.Duration) error {
 		up.add(l.Addr, l.Up)
 		down.add(l.Addr, l.Down)
 	}
+	n.capped, n.queue = links, queue
 	return tc(up.script() + down.script() + `qdisc add dev lo ingress
 		filter add dev lo ingress protocol ip u32 match u32 0 0 action mirred egress redirect dev downlinks`)
+}
+
+// Recap changes the rates of a link that [Network.Cap] has limited both ways,
+// like all before it.
+func (n *Network) Recap(l Link) error {
+	i := slices.IndexFunc(n.capped, func(old Link) bool { return old.Addr == l.Addr })
+	if i < 0 {
+		return fmt.Errorf("%s has no cap", l.Addr)
+	}
+	return tc(shape("change", "lo", i, l.Up, n.queue) + shape("change", "downlinks", i, l.Down, n.queue))
 }
 
 // Overruns counts the packets that the kernel has lost, not for a cap or a
@@ -79,13 +91,17 @@ func (s *shaper) add(addr netip.Addr, rate unit.Rate) {
 	if rate == 0 {
 		return
 	}
-	class := fmt.Sprintf("1:%x", len(s.classes)+1)
-	burst, limit := rate.In(tick)+2*mtu, max(rate.In(s.queue), minQueue)
-	s.classes = append(s.classes, fmt.Sprintf(
-		"class add dev %s parent 1: classid %s htb rate %dbit burst %d cburst %[4]d quantum %d\n", s.device, class, rate, burst, mtu)+
-		fmt.Sprintf("qdisc add dev %s parent %s bfifo limit %d\n", s.device, class, limit)+
-		fmt.Sprintf("filter add dev %s parent 1: prio 1 protocol ip u32 ht 2:%x: match ip %s %s/32 flowid %s\n",
-			s.device, addr.As4()[3], s.field, addr, class))
+	i := len(s.classes)
+	s.classes = append(s.classes, shape("add", s.device, i, rate, s.queue)+
+		fmt.Sprintf("filter add dev %s parent 1: prio 1 protocol ip u32 ht 2:%x: match ip %s %s/32 flowid 1:%x\n",
+			s.device, addr.As4()[3], s.field, addr, i+1))
+}
+
+// shape returns the lines that add or change the rate and queue of a device's i-th class.
+func shape(verb, device string, i int, rate unit.Rate, queue time.Duration) string {
+	burst, limit := rate.In(tick)+2*mtu, max(rate.In(queue), minQueue)
+	return fmt.Sprintf("class %s dev %s parent 1: classid 1:%x htb rate %dbit burst %d cburst %[5]d quantum %d\n", verb, device, i+1, rate, burst, mtu) +
+		fmt.Sprintf("qdisc %s dev %s parent 1:%x bfifo limit %d\n", verb, device, i+1, limit)
 }
 
 func (s *shaper) script() string {

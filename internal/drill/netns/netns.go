@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"time"
 )
 
 // ErrUnsupported means that this machine, or this user, cannot have a private network.
@@ -22,6 +23,9 @@ type Network struct {
 	mu       sync.Mutex
 	cuts     []*Cut
 	counters int
+
+	capped []Link
+	queue  time.Duration
 }
 
 // Packets are dropped on arrival, as a sender would notice a drop on the way

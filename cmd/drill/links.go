@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/drill/links"
+	"github.com/ferrowood/holdfast/internal/drill/netns"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/unit"
+)
+
+func newLinks(c *common) *cobra.Command {
+	p := links.Params{Swarm: swarm.Options{Link: 100 * unit.Mbit}, Bulk: 128 * unit.MiB, Popular: 64 * unit.MiB}
+	cmd := &cobra.Command{
+		Use:   "links",
+		Short: "Time stores and fetches over capped links with a real round trip",
+		Long: `Links times bulk stores and restores, single fetches, slow and dying hosts, a
+popular file and a duplicate, in a network of its own. docs/drill.md has the cases.`,
+		Example: `  drill links
+  drill links --cases restore,store --link 20mbit --bulk 32MiB`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			for _, name := range p.Cases {
+				if !slices.Contains(links.Cases(), name) {
+					return fmt.Errorf("there is no case %q; choose from %v", name, links.Cases())
+				}
+			}
+			if p.Swarm.Link <= 0 || p.RoundTrip <= 0 || min(p.Bulk, p.Popular) < 1 || min(p.Samples, p.Readers) < 1 || p.Readers > 200 {
+				return fmt.Errorf("sizes, counts, --link and --round-trip must be above zero, and --readers at most 200")
+			}
+			network, err := netns.Enter()
+			if err != nil {
+				return err
+			}
+			p.Swarm.Holdfast, p.Swarm.Dir, p.Seed = c.holdfast, c.dir, c.seed
+			cmd.PrintErrf("%d hosts, %v, %v round trip, seed %d\n", p.Swarm.Hosts, p.Swarm.Link, p.RoundTrip, p.Seed)
+			return links.Run(cmd.Context(), network, p, cmd.OutOrStdout())
+		},
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringSliceVar(&p.Cases, "cases", links.Cases(), "which to run")
+	f.IntVar(&p.Swarm.Hosts, "hosts", 40, "number of hosts")
+	f.Var(&p.Swarm.Link, "link", "of each host and operator, both ways")
+	f.DurationVar(&p.RoundTrip, "round-trip", 60*time.Millisecond, "between any two machines")
+	f.Var(&p.Bulk, "bulk", "of files in the bulk store; the restore has three times as much")
+	f.IntVar(&p.Samples, "samples", 200, "files behind each p99 with slow hosts")
+	f.IntVar(&p.Readers, "readers", 100, "operators who want the popular file")
+	f.Var(&p.Popular, "popular", "size of that file")
+	return cmd
+}

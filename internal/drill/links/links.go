@@ -1,0 +1,176 @@
+// Package links times what people wait on, over links like the real ones: capped
+// by the kernel, and far apart.
+package links
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/netns"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/unit"
+)
+
+// Params describe the links, and the size of each case.
+type Params struct {
+	Swarm     swarm.Options // its Link is everyone's but the keepers'
+	RoundTrip time.Duration
+	Seed      uint64
+	Cases     []string
+
+	Bulk    unit.Size // of files in a bulk store; a restore has three times as much
+	Samples int       // files behind each p99
+	Readers int       // of the popular file
+	Popular unit.Size
+}
+
+// A trial is one case, which prints its own figures.
+type trial struct {
+	name string
+	run  func(*stage, context.Context) error
+}
+
+var trials = []trial{
+	{"restore", (*stage).restore},
+	{"store", (*stage).store},
+	{"duplicate", (*stage).duplicate},
+	{"trips", (*stage).roundTrips},
+	{"dying", (*stage).dyingHost},
+	{"popular", (*stage).popular},
+	{"slow", (*stage).slowHosts},
+}
+
+// Cases returns the names of all cases, in the order in which they run.
+func Cases() (names []string) {
+	for _, t := range trials {
+		names = append(names, t.name)
+	}
+	return names
+}
+
+// stage is a swarm on its links.
+type stage struct {
+	Params
+	network   *netns.Network
+	swarm     *swarm.Swarm
+	rng       *rand.Rand
+	out       io.Writer
+	operators int // addresses given out
+}
+
+// maxOperators is how many addresses have an operator's link. The first is that
+// of the holdfast commands.
+const maxOperators = 250
+
+var commandsIP = swarm.OperatorIP(0)
+
+// Run starts a swarm, and writes a line to out for each figure.
+func Run(ctx context.Context, network *netns.Network, p Params, out io.Writer) (err error) {
+	s := &stage{Params: p, network: network, out: out, operators: 1}
+	if s.swarm, err = swarm.Start(ctx, p.Swarm); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, s.swarm.Close()) }()
+	var links []netns.Link
+	for _, h := range s.swarm.Hosts() {
+		links = append(links, s.link(h.IP()))
+	}
+	for i := range maxOperators {
+		links = append(links, s.link(swarm.OperatorIP(i)))
+	}
+	if err := network.Cap(links, p.RoundTrip); err != nil {
+		return err
+	}
+	if err := errors.Join(network.Delay(p.RoundTrip), network.SpeakAs(commandsIP)); err != nil {
+		return err
+	}
+	for i, t := range trials {
+		if s.rng = load.NewRand(p.Seed, uint64(i)); !slices.Contains(p.Cases, t.name) {
+			continue
+		}
+		if err := t.run(s, ctx); err != nil {
+			return fmt.Errorf("%s: %w", t.name, err)
+		}
+	}
+	return nil
+}
+
+func (s *stage) link(addr netip.Addr) netns.Link {
+	return netns.Link{Addr: addr, Up: s.Swarm.Link, Down: s.Swarm.Link}
+}
+
+func (s *stage) report(name, format string, args ...any) {
+	fmt.Fprintf(s.out, "%-14s %s\n", name+":", fmt.Sprintf(format, args...))
+}
+
+// fill stores files through the swarm's own gateway, whose link has no cap.
+func (s *stage) fill(ctx context.Context, files []load.File) error {
+	gateway := load.NewGateway(s.swarm.Gateway)
+	return load.Each(ctx, files, 8, func(ctx context.Context, _ int, f load.File) error { return gateway.Store(ctx, f) })
+}
+
+// operator is a gateway on a link of its own.
+type operator struct {
+	*load.Gateway
+	node *swarm.Node
+	ip   netip.Addr
+}
+
+// newOperator returns one that has met nobody.
+func (s *stage) newOperator(ctx context.Context) (*operator, error) {
+	ip := swarm.OperatorIP(1 + s.operators%(maxOperators-1))
+	s.operators++
+	node, err := s.swarm.StartGateway(ctx, ip)
+	if err != nil {
+		return nil, err
+	}
+	return &operator{load.NewGateway(node.URL()), node, ip}, nil
+}
+
+// meetKeeper has the operator ask for a file that does not exist.
+func (o *operator) meetKeeper(ctx context.Context) error {
+	err := o.Fetch(ctx, load.NewFile(rand.Uint64(), 32))
+	if _, refused := errors.AsType[*load.Refusal](err); refused {
+		return nil
+	}
+	return err
+}
+
+// traffic runs do, and returns the time that it took and the bytes, as the kernel
+// counts them, that went from one set of addresses to another meanwhile.
+func (s *stage) traffic(from, to netns.Addrs, do func() error) (time.Duration, int64, error) {
+	counter, err := s.network.Count(from, to)
+	if err != nil {
+		return 0, 0, err
+	}
+	start := time.Now()
+	if err := do(); err != nil {
+		return 0, 0, err
+	}
+	took := time.Since(start)
+	bytes, err := counter.Bytes()
+	return took, bytes, err
+}
+
+func (s *stage) hostIPs() netns.Addrs { return swarm.IPs(s.swarm.Hosts()...) }
+
+// percent returns how much of one link some bytes took.
+func (s *stage) percent(bytes int64, took time.Duration) float64 {
+	return 100 * float64(bytes) / float64(s.Swarm.Link.In(took))
+}
+
+// shape returns a stored file's code and hosts.
+func (s *stage) shape(ctx context.Context, f load.File) (swarm.FileReport, error) {
+	reports, err := s.swarm.Stat(ctx, f.CID)
+	if len(reports) == 0 {
+		return swarm.FileReport{}, fmt.Errorf("stat %s: %w", f.CID, err)
+	}
+	return reports[0], nil
+}
