@@ -74,7 +74,8 @@ func TestSlotsThatDoNotBelongAreRefused(t *testing.T) {
 	}
 	s := r.Slots[0]
 	s.Head = r.Slots[1].Head
-	r.want(ErrInvalid, r.put(s))
+	r.want(slot.ErrDamaged, r.put(s))
+	r.want(ErrInvalid, r.restore(s))
 	s = r.Slots[0]
 	s.Entry.Code.N++
 	s.Head.Entry = s.Entry

@@ -34,7 +34,7 @@ func (s *stage) roundTrips(ctx context.Context) error {
 				return err
 			}
 			fetch := func() error { return o.Fetch(ctx, f) }
-			if err := errors.Join(o.meetKeeper(ctx), timed(&first, fetch), timed(&again, fetch), o.node.Kill()); err != nil {
+			if err := errors.Join(s.meetKeeper(ctx, o), timed(&first, fetch), timed(&again, fetch), o.node.Kill()); err != nil {
 				return err
 			}
 		}
@@ -67,7 +67,7 @@ func (s *stage) spell(ctx context.Context, files []load.File, atOnce int, do fun
 		return nil, err
 	}
 	defer o.node.Kill()
-	if err := o.meetKeeper(ctx); err != nil {
+	if err := s.meetKeeper(ctx, o); err != nil {
 		return nil, err
 	}
 	p := new(spell)

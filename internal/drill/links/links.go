@@ -134,11 +134,12 @@ func (s *stage) newOperator(ctx context.Context) (*operator, error) {
 	return &operator{load.NewGateway(node.URL()), node, ip}, nil
 }
 
-// meetKeeper has the operator ask for a file that does not exist.
-func (o *operator) meetKeeper(ctx context.Context) error {
+// meetKeeper has the operator ask for a file that does not exist, and gives it
+// time to ask whatever else a new client asks.
+func (s *stage) meetKeeper(ctx context.Context, o *operator) error {
 	err := o.Fetch(ctx, load.NewFile(rand.Uint64(), 32))
 	if _, refused := errors.AsType[*load.Refusal](err); refused {
-		return nil
+		return load.Sleep(ctx, 2*s.RoundTrip)
 	}
 	return err
 }
