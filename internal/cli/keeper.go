@@ -70,6 +70,9 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, metricsA
 	}
 	defer listener.Close()
 	cfg.Source = source
+	if cfg.HasRun, err = config.NoteRun(dir); err != nil {
+		return err
+	}
 	k, err := keeper.New(cfg)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -94,4 +95,12 @@ func (k Keeper) validate() error {
 // Save writes the settings into a keeper's folder.
 func (k Keeper) Save(dir string) error {
 	return Save(keeperFile(dir), "A Holdfast keeper. Its settings and members must be the same as every other keeper's.", k)
+}
+
+// NoteRun records that the keeper of a folder is running, and reports whether
+// it has before. The note lies outside [DataDir], so it outlasts that.
+func NoteRun(dir string) (before bool, err error) {
+	path := filepath.Join(dir, "has-run")
+	_, err = os.Stat(path)
+	return err == nil, WriteFile(path, []byte("If this keeper finds no catalog, one has been lost.\n"))
 }

@@ -78,7 +78,7 @@ func (k *Keeper) keepGeneration(v *view) {
 	_, alive := k.catalog.Session()
 	switch {
 	case alive && v.generation.Number == 0: // The catalog begins the later ones by itself.
-		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.NewGeneration(ctx, false) })
+		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.NewGeneration(ctx, k.cfg.HasRun) })
 	case v.sure && v.generation.Behind:
 		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.CaughtUp(ctx, v.generation.Number) })
 	}

@@ -284,8 +284,9 @@ func (k *Keeper) drop(ctx context.Context, h catalog.Host, shelf group.ShelfID) 
 	if !ok || rec.Stage == group.Open {
 		return catalog.ErrConflict
 	}
-	if list, _ := k.catalog.Places(rec.ID); d.sealed && slices.ContainsFunc(d.places, func(p group.Place) bool { return !slices.Contains(list, p) }) {
-		return fmt.Errorf("shelf %v was sealed with files that the catalog lacks", shelf)
+	if list, _ := k.catalog.Places(rec.ID); (d.sealed || len(list) == 0 && forgotten(k.catalog.Generation(), d.label.Mark)) &&
+		slices.ContainsFunc(d.places, func(p group.Place) bool { return !slices.Contains(list, p) }) {
+		return fmt.Errorf("shelf %v has files that the catalog may have forgotten", shelf)
 	}
 	if rec.Contents.Files > 0 {
 		if seat := rec.Seats[shelf.Index]; seat.Host == h.Num || seat.Since <= d.label.Order || repair.TroubleOf(rec, shelf.Index).Kind != 0 {

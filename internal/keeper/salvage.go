@@ -72,9 +72,13 @@ func (k *Keeper) salvage(ctx context.Context, v *view, rec *group.Record, shown 
 	}
 	committed, _ := k.catalog.Places(rec.ID)
 	s := repair.Salvaged(rec.Code, committed, found, lostHistory)
-	// While k shelves keep the promise, k will answer. If they never do, the
-	// group is closed after a day, so that the swarm can be sure of a miss again.
-	enough := s.Certain || len(found) >= rec.Code.K && waited > k.deadline.Grace() || waited > k.deadline.Day()
+	// While k shelves keep the promise, k will answer. Until they do, no miss is
+	// sure. Only the leftovers of a group that never had a file are given up on.
+	leftovers := len(found) > 0 && len(committed) == 0 && !slices.ContainsFunc(indexes(len(rec.Seats)), func(i int) bool {
+		list, heard := found[i]
+		return len(list) > 0 || !heard && rec.Seats[i].Host != group.Vacant
+	})
+	enough := s.Certain || len(found) >= rec.Code.K && waited > k.deadline.Grace() || leftovers && waited > k.deadline.Day()
 	if !enough || !v.sure { // until then, some shelf may yet show that it was sealed
 		return nil
 	}
