@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +22,7 @@ const stopPatience = 10 * time.Second
 
 // FewThreads goes in the environment of a host that shares its machine with
 // many others. Go's memory and idle work grow with the cores that it may use.
-const FewThreads = "GOMAXPROCS=2"
+var FewThreads = fmt.Sprint("GOMAXPROCS=", min(2, runtime.NumCPU()))
 
 // Fleet is some running nodes. Only one goroutine may start and stop them.
 type Fleet struct {

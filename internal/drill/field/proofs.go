@@ -46,7 +46,10 @@ func (l *lastProofs) advance(slots []client.SlotReport, now time.Time, period ti
 	for i, s := range slots[:min(len(slots), len(*l))] {
 		last, host := &(*l)[i], Name(s.Host)
 		switch {
-		case s.Host != last.Host || last.LastProof.IsZero():
+		case s.Host != last.Host:
+			// The keeper may not have heard yet of the proof that won it the seat.
+			*last = client.SlotReport{Host: s.Host, LastProof: now}
+		case last.LastProof.IsZero():
 			*last = s
 		case s.LastProof.After(last.LastProof):
 			p.Ended[host] = append(p.Ended[host], s.LastProof.Sub(last.LastProof))
