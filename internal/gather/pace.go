@@ -61,19 +61,6 @@ func (p progress) dueByPeers(peers []progress) float64 {
 	return min(typical(begun, len(peers)), typical(done, len(peers)))
 }
 
-// straggles reports whether a short request is still open at twice the time in
-// which most of its peers were done. It is over too soon to show a pace, and
-// asking another host costs little.
-func (p progress) straggles(peers []progress) bool {
-	var done []float64
-	for _, q := range peers {
-		if q.got >= q.size {
-			done = append(done, q.age.Seconds())
-		}
-	}
-	return p.size <= burst && 2*len(done) > len(peers) && (p.age-jitter).Seconds() > 2*typical(done, len(peers))
-}
-
 // typical returns the median of the times of some out of all peers, stretched
 // because the rest may be queued behind them on our own link.
 func typical(times []float64, all int) float64 {

@@ -198,9 +198,6 @@ func (c *race) review(now time.Time) {
 		if lateness < lateBy && (lostCopy || p.hushed(link) && link.idle(p.wave)) {
 			lateness, byPeers = lateBy, false
 		}
-		if c.form == wire.Blocks && p.straggles(c.peersOf(q, now)) {
-			lateness, byPeers = max(lateness, lateBy), true
-		}
 		if lateness >= lateBy && q.lateness < lateBy {
 			q.runner.cost += costSlowest
 			if !byPeers {
@@ -214,20 +211,16 @@ func (c *race) review(now time.Time) {
 // due returns the seconds that a request should take, and whether it was its
 // peers that said so. They are the better witness, but most may be in league.
 func (c *race) due(q *request, now time.Time, link outlook) (seconds float64, byPeers bool) {
-	p := q.progress(now)
-	byLink := p.dueByLink(link)
-	if due := p.dueByPeers(c.peersOf(q, now)); due < byLink {
-		return max(due, time.Millisecond.Seconds()), true
-	}
-	return byLink, false
-}
-
-// peersOf returns the progress of the other requests that are on time.
-func (c *race) peersOf(q *request, now time.Time) (peers []progress) {
+	var peers []progress
 	for _, other := range c.requests {
 		if other != q && !other.runner.out && other.lateness < lateBy {
 			peers = append(peers, other.progress(now))
 		}
 	}
-	return peers
+	p := q.progress(now)
+	byLink := p.dueByLink(link)
+	if due := p.dueByPeers(peers); due < byLink {
+		return max(due, time.Millisecond.Seconds()), true
+	}
+	return byLink, false
 }
