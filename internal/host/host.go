@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rebuild"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/traffic"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -58,6 +59,7 @@ type Host struct {
 	store   *shelf.Store
 	memory  *memory
 	link    *link.Link
+	traffic traffic.Meter
 	client  *wire.Client
 	server  *wire.Server
 	keepers *wire.Keepers
@@ -102,7 +104,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 
 		complaints: make(chan wire.Complaint, maxComplaints),
 	}
-	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial})
+	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial, Watch: h.traffic.Watch})
 	h.server = wire.NewServer(cfg.Self, wire.ServerOptions{Pacer: h.link, Log: h.log, Patience: h.patience})
 	h.keepers = wire.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.memory.get().Keepers)
@@ -142,7 +144,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	} {
 		work.Go(func() { task(ctx) })
 	}
-	err := h.server.Serve(ctx, h.link.Listen(listener))
+	err := h.server.Serve(ctx, h.traffic.Listen(h.link.Listen(listener)))
 	stop()
 	work.Wait()
 	h.client.Close()

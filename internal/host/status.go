@@ -21,10 +21,12 @@ type Status struct {
 	Building int   `json:"shelves_building"`
 	Up       Flow  `json:"up"`
 	Down     Flow  `json:"down"`
+	// Estimated means that the totals are not the system's count, and err on the high side.
+	Estimated bool `json:"totals_estimated,omitempty"`
 }
 
-// Flow is one direction of the host's link. Its figures include an estimate of
-// packets' headers and acknowledgements, which errs on the high side.
+// Flow is one direction of the host's link. Its figures include packets' headers
+// and acknowledgements.
 type Flow struct {
 	Limit int64   `json:"limit"` // bytes a second, given or found; zero for none
 	Busy  float64 `json:"busy"`  // the part of the limit used in the last seconds
@@ -37,7 +39,11 @@ func (h *Host) Status() Status {
 	s := Status{StartedAt: h.started, Free: vitals.Free, Damaged: len(h.store.Damaged()), Building: len(vitals.Building)}
 	s.Up.Limit, s.Down.Limit = h.link.Rates()
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
-	s.Up.Total, s.Down.Total = h.link.Moved()
+	var counted bool
+	if s.Up.Total, s.Down.Total, counted = h.traffic.Totals(); !counted {
+		s.Up.Total, s.Down.Total = h.link.Moved()
+		s.Estimated = true
+	}
 
 	c := &h.contact
 	c.mu.Lock()

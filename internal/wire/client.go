@@ -25,6 +25,8 @@ type ClientOptions struct {
 	MaxIdle int // connections kept between calls
 	// Prepare sets the options of each socket before it connects.
 	Prepare func(syscall.RawConn)
+	// Watch stands in for each connection once it is made.
+	Watch func(net.Conn) net.Conn
 }
 
 // Client makes calls, over connections that it keeps for the next ones. It is
@@ -33,12 +35,13 @@ type Client struct {
 	self   *identity.Self
 	pacer  Pacer
 	dialer net.Dialer
+	watch  func(net.Conn) net.Conn
 	idle   pool
 }
 
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
-	c := &Client{self: self, pacer: opts.Pacer, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
+	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
 	if opts.Prepare != nil {
 		c.dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 			opts.Prepare(socket)
@@ -103,6 +106,9 @@ func (c *Client) dial(ctx context.Context, to Peer) (*conn, error) {
 	tcp, err := c.dialer.DialContext(ctx, "tcp", to.Addr)
 	if err != nil {
 		return nil, err
+	}
+	if c.watch != nil {
+		tcp = c.watch(tcp)
 	}
 	socket := &socket{Conn: tcp}
 	secure := tls.Client(socket, tlsConfig(c.self, pin(to.ID)))
