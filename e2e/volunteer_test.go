@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/volunteer"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -123,5 +124,32 @@ func TestVerifyNamesTheSlotsThatFail(t *testing.T) {
 	d.overwrite(hosts[2], files[2], 2, 1<<30)
 	if got := verify(unavailable, files[2].CID)[0]; got.Proved != 1 || got.Unproved[2].Reason != "its host has lost it" {
 		t.Errorf("%+v", got)
+	}
+}
+
+func TestLoweringTheSpaceShedsJustEnough(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Keepers: 3, Deadline: 3 * time.Minute})
+	var files []load.File
+	var host *swarm.Node
+	var held volunteer.Report
+	for seed := uint64(100); held.Shelves < 6; seed++ {
+		more := someFiles(seed, slices.Repeat([]int64{2 << 20}, 4)...)
+		d.put(more...)
+		files, host = append(files, more...), d.Hosts()[0]
+		held = awaitReport(t, host.Dir, standing(wire.Good))
+	}
+
+	const largestShelf = 1<<20 + 100<<10 // a file this large has a group to itself
+	space := held.Used * 3 / 4
+	check(t, host.RestartAs(swarm.WithFlag(host.Argv, "--space", fmt.Sprint(space))))
+	r := awaitReport(t, host.Dir, func(r volunteer.Report) bool {
+		return r.Space == space && r.Used <= space && standing(wire.Good)(r) && r.Account.Seats == r.Shelves && len(r.Warnings) == 0
+	})
+	if slack := space / 8; r.Used-r.Trash < space-slack-largestShelf {
+		t.Errorf("it had %d bytes in %d shelves, and kept only %d in %d", held.Used, held.Shelves, r.Used-r.Trash, r.Shelves)
+	}
+	for _, f := range files {
+		want(t, done, "verify", "--config", d.Config, f.CID)
 	}
 }

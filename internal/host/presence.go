@@ -38,7 +38,7 @@ func (h *Host) vitals() wire.Vitals {
 	v := wire.Vitals{Boot: h.boot, Disk: h.cfg.Disk, Free: max(h.store.Free()-h.rebuilder.Owed(), 0), Crowded: h.link.Crowded()}
 	v.Up, v.Down = h.link.Rates()
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()
-	v.Leaving = h.leaving()
+	v.Leaving, v.Shed = h.leaving(), h.store.Surplus()
 	v.Damaged = sample(h.store.Damaged(), maxDamaged)
 	return v
 }

@@ -34,7 +34,11 @@ func (k *Keeper) account(ctx context.Context, from wire.Caller, req wire.Account
 			a.Needed++
 		}
 	}
-	a.NoHeirs = h.Standing == wire.Leaving && len(v.shape()) < k.cfg.Settings.Code.N
+	if n := k.cfg.Settings.Code.N; h.Standing == wire.Leaving {
+		a.NoHeirs = len(v.shape()) < n
+	} else if v.holder(h.Num).Shed != 0 {
+		a.NoHeirs = len(v.shape()) <= n // it is one of them
+	}
 	return a, nil
 }
 

@@ -198,9 +198,10 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 	if known && old.Num != successor.Num {
 		unchanged = append(unchanged, old)
 	}
-	v, swapped := k.view.Load(), false
+	v, swapped, holder := k.view.Load(), false, holderOf(old)
+	holder.Shed = v.holder(from.Host).Shed // only a wish, so it may be stale
 	rec, err := k.catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
-		need, ok := needOf(rec, built.Index, func(group.HostNum) repair.Holder { return holderOf(old) })
+		need, ok := needOf(rec, built.Index, func(group.HostNum) repair.Holder { return holder })
 		if !ok || !mv.Meets(need) || rec.Seats[built.Index] != from {
 			return errCalledOff
 		}

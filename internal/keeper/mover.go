@@ -73,7 +73,6 @@ func (k *Keeper) needs(v *view) []repair.Need {
 // needsAmong returns the work that some groups need, and the bytes of all the
 // shelves that need any, which are much quicker to sum than to list.
 func (k *Keeper) needsAmong(v *view, wanted func(group.ID) bool) (needs []repair.Need, backlog int64) {
-	here := func(num group.HostNum) bool { return v.holder(num).Presence == repair.Here }
 	troubled := k.ledger.troubledGroups()
 	for id := range troubled {
 		if rec, ok := k.catalog.Group(id); ok {
@@ -85,18 +84,19 @@ func (k *Keeper) needsAmong(v *view, wanted func(group.ID) bool) (needs []repair
 	}
 	for i := range v.holders {
 		num := group.HostNum(i)
-		if num == group.Vacant || here(num) {
+		holder := v.holder(num)
+		if num == group.Vacant || holder.Presence == repair.Here && holder.Shed == 0 {
 			continue
 		}
 		for _, rec := range k.catalog.RecordsOf(num) {
-			if troubled[rec.ID] {
+			if troubled[rec.ID] || holder.Keeps(rec.ID) {
 				continue
 			}
 			if backlog += rec.Contents.End; !wanted(rec.ID) {
 				continue
 			}
 			// A group is met once for each absent holder, and counted at the first.
-			if first := slices.IndexFunc(rec.Seats, func(s group.Seat) bool { return !here(s.Host) }); rec.Seats[first].Host == num {
+			if first := slices.IndexFunc(rec.Seats, func(s group.Seat) bool { return !v.holder(s.Host).Keeps(rec.ID) }); rec.Seats[first].Host == num {
 				needs = append(needs, repair.Needs(rec, v.holder)...)
 			}
 		}

@@ -52,6 +52,7 @@ type pulse struct {
 	Disk        int64
 	Spare       int
 	Crowded     bool
+	Shed        group.Cut
 	Building    []group.ShelfID
 	AgeOfVitals time.Duration // in gossip only
 }

@@ -209,6 +209,7 @@ func (v *view) holder(num group.HostNum) repair.Holder {
 
 func (h *hostState) holder() repair.Holder {
 	if holder := holderOf(h.record); holder.Presence != repair.Here || !h.pulse.Missed {
+		holder.Shed = h.pulse.Shed
 		return holder
 	}
 	return repair.Holder{Presence: repair.Silent, SinceMS: h.pulse.SilentMS}

@@ -24,6 +24,7 @@ type watch struct {
 	toldAt        time.Duration
 	lastRound     time.Duration // of challenges
 	nextInventory time.Duration
+	seats         int         // when it last wanted to shed some
 	witness       identity.ID // a keeper that reached it when we could not
 	returning     bool        // it was gone, and is proving what it still has
 }
@@ -142,10 +143,15 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 	}
 	w.boot, h.pulseAt = vitals.Boot, sent
 	p.Free, p.Up, p.Down, p.Crowded = max(0, vitals.Free), plausible(vitals.Up), plausible(vitals.Down), vitals.Crowded
-	p.Disk = max(0, vitals.Disk)
+	p.Disk, p.Shed = max(0, vitals.Disk), vitals.Shed
 	p.Spare, p.Building = vitals.Spare, vitals.Building[:min(len(vitals.Building), maxClaims)]
 
 	num := h.record.Num
+	if p.Shed != 0 { // Other keepers move its shelves, and it waits for us to drop them.
+		if seats := k.catalog.ShelfCount(num); seats != w.seats {
+			w.seats, w.nextInventory = seats, 0
+		}
+	}
 	if damaged := vitals.Damaged[:min(len(vitals.Damaged), maxClaims)]; len(damaged) > 0 {
 		k.do(damageChore, num, func(ctx context.Context) error {
 			errs := make([]error, len(damaged))

@@ -24,11 +24,15 @@ const (
 // Holder is the state of the host in a seat.
 type Holder struct {
 	Presence Presence
+	Shed     group.Cut // the shelves that it wants moved, though it stays
 	SinceMS  int64
 	// Dismissed means that it is gone for failing its readers, and could still
 	// prove its shelves.
 	Dismissed bool
 }
+
+// Keeps reports whether the host is here, and content to hold a group's shelf.
+func (h Holder) Keeps(id group.ID) bool { return h.Presence == Here && !h.Shed.Takes(id) }
 
 // Reason is why a shelf needs work.
 type Reason uint8
@@ -36,7 +40,7 @@ type Reason uint8
 // The reasons.
 const (
 	Lost      Reason = iota + 1 // it is gone or damaged
-	Departing                   // it is good, and its host wants to leave
+	Departing                   // it is good, and its host wants to leave, or has no room for it
 	Holed                       // it is good, but for some slots
 	AtRisk                      // its host is silent. It may be rebuilt, but not yet change hands
 )
@@ -67,7 +71,7 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 	margin := spare
 	for i, seat := range rec.Seats {
 		h := holder(seat.Host)
-		reason, since := reasonFor(TroubleOf(rec, i), h)
+		reason, since := reasonFor(rec.ID, TroubleOf(rec, i), h)
 		if reason == 0 {
 			continue
 		}
@@ -86,7 +90,7 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 	return needs
 }
 
-func reasonFor(t group.Trouble, h Holder) (Reason, int64) {
+func reasonFor(id group.ID, t group.Trouble, h Holder) (Reason, int64) {
 	switch {
 	case t.Kind == group.Lost:
 		return Lost, t.UnixMS
@@ -98,6 +102,8 @@ func reasonFor(t group.Trouble, h Holder) (Reason, int64) {
 		return Departing, h.SinceMS
 	case t.Kind == group.Holed:
 		return Holed, t.UnixMS
+	case h.Shed.Takes(id):
+		return Departing, h.SinceMS
 	}
 	return 0, 0
 }

@@ -52,6 +52,25 @@ func (s *Store) EmptyTrash() {
 	}
 }
 
+// Surplus returns the shelves that must go for the rest, and the slack, to fit a
+// lowered limit. The answer stays the same as they go, in whatever order.
+func (s *Store) Surplus() (cut group.Cut) {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	excess := s.space.used - (s.space.limit - s.space.slack())
+	if s.space.reprieve == 0 || excess <= 0 {
+		s.space.reprieve = 0
+		return 0
+	}
+	byCut := func(a, b group.ShelfID) int { return cmp.Compare(group.CutAfter(a.Group), group.CutAfter(b.Group)) }
+	for _, id := range slices.SortedFunc(maps.Keys(s.space.sizes), byCut) {
+		if cut, excess = group.CutAfter(id.Group), excess-s.space.sizes[id]; excess <= 0 {
+			break
+		}
+	}
+	return cut
+}
+
 func (s *space) overLimit() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -82,6 +101,9 @@ type space struct {
 	trashed   int64   // the sum of its sizes
 	reserved  int64   // for writes under way
 	fullUntil time.Time
+	// reprieve is how far upkeep may go over a lowered limit, until the surplus
+	// has moved. Without it no shelf could be sealed, and all would have to move.
+	reprieve int64
 }
 
 type trash struct {
@@ -133,14 +155,18 @@ func (s *space) release(n int64) {
 func (s *space) room(onDisk int64, need need) int64 {
 	underLimit := s.limit - s.used - s.trashed
 	if need == forSlots {
-		underLimit -= min(maxSlack, s.limit/8)
+		underLimit -= s.slack()
 		onDisk -= maxSlack
 		if time.Now().Before(s.fullUntil) {
 			onDisk = min(onDisk, 0)
 		}
+	} else {
+		underLimit += s.reprieve
 	}
 	return min(underLimit, onDisk) - s.reserved
 }
+
+func (s *space) slack() int64 { return min(maxSlack, s.limit/8) }
 
 // diskFree takes a disk that cannot tell to be full.
 func (s *space) diskFree() int64 {

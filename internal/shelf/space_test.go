@@ -131,3 +131,20 @@ func TestSpaceComesBackFromAShelfDeletedByHand(t *testing.T) {
 		t.Errorf("%d shelves take %d bytes", len(ids), r.store.Used())
 	}
 }
+
+func TestAShelfOverALoweredLimitIsSurplusAndCanBeSealed(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 1200_000).putAll()
+	if cut := r.restart(fsys, Options{Space: fsys.Used()}).store.Surplus(); cut != 0 {
+		t.Errorf("a store that is just full cuts at %d", cut)
+	}
+	r = r.restart(fsys, Options{Space: 100_000})
+	if !r.store.Surplus().Takes(r.shelf.ID.Group) || r.store.Free() != 0 {
+		t.Errorf("it cuts at %d, and has %d bytes free", r.store.Surplus(), r.store.Free())
+	}
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+	must(r.store.Drop(r.Label(1)))
+	if cut := r.store.Surplus(); cut != 0 {
+		t.Errorf("an empty store cuts at %d", cut)
+	}
+}

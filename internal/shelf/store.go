@@ -84,6 +84,9 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 			_ = fsys.Remove(name) // If it stays, it only wastes space.
 		}
 	}
+	if over := s.space.used - s.space.limit; over > 0 {
+		s.space.reprieve = over + maxSlack
+	}
 	return s, nil
 }
 

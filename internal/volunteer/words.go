@@ -50,7 +50,7 @@ func (r *Report) warnings() (all []string) {
 		warn(s.Damaged > 0, "damage was found on %s, which others will rebuild. That is not held against you, but check the disk", count(s.Damaged, "shelf", "shelves"))
 	}
 	warn(r.Running == nil && !r.Safe, "the host is not running. Start it with `holdfast host --dir %s`", r.Dir)
-	warn(r.Space > 0 && r.Used-r.Trash > r.Space && !r.Leaving, "it held more than --space before that was lowered, and takes nothing new. To get the space back, run `holdfast host leave`, and cancel once enough has moved")
+	warn(r.Space > 0 && r.Used-r.Trash > r.Space && !r.Leaving, "it holds %s more than --space, so some shelves are moving to other hosts. Keep it running until they have", bytes(r.Used-r.Trash-r.Space))
 	return all
 }
 
@@ -89,8 +89,12 @@ func (r Report) Describe(now time.Time) string {
 	line("Holds", "%s", r.holdings())
 	line("Space", "%s", r.space())
 	if s != nil {
-		line("Upload", "about %s in the last %v; %s", bytes(s.Up.Total), ago(s.StartedAt), pace(s.Up))
-		line("Download", "about %s in the last %v; %s", bytes(s.Down.Total), ago(s.StartedAt), pace(s.Down))
+		hedge := ""
+		if s.Estimated {
+			hedge = "at most about "
+		}
+		line("Upload", "%s%s in the last %v; %s", hedge, bytes(s.Up.Total), ago(s.StartedAt), pace(s.Up))
+		line("Download", "%s%s in the last %v; %s", hedge, bytes(s.Down.Total), ago(s.StartedAt), pace(s.Down))
 	}
 	if r.Leaving {
 		line("Leaving", "%s", r.Progress())

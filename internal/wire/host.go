@@ -101,6 +101,7 @@ type Vitals struct {
 	Spare    int             // more rebuilds that it would take now
 	Crowded  bool            `cbor:",omitempty"` // it has no link to spare for new stores
 	Leaving  bool            `cbor:",omitempty"`
+	Shed     group.Cut       `cbor:",omitempty"` // the shelves that it has no room for any more
 	Building []group.ShelfID `cbor:",omitempty"` // rebuilds not yet ended by a keeper
 	Damaged  []group.ShelfID `cbor:",omitempty"` // some shelves that it knows to be damaged
 
