@@ -23,6 +23,8 @@ const (
 )
 
 var (
+	// ErrNoKeeper matches a failure to get any keeper's answer, which other files would meet too.
+	ErrNoKeeper error = wire.ErrNoKeeper
 	// ErrTooLarge is the error for a file of more than [MaxFileSize] bytes.
 	ErrTooLarge error = wire.Errorf(Usage, "the file is larger than 4 GiB: split it, and store the parts")
 	// ErrChanged is the error for a file that was written to during its store.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -20,7 +21,7 @@ const firstTurn = time.Second
 
 var (
 	errFalseSize  = errors.New("the entry has a false size")
-	errNoAnswer   = wire.Errorf(Unavailable, "no keeper answered; check the network, and the keepers' addresses in the config")
+	errNoAnswer   = fmt.Errorf("%w in time", ErrNoKeeper)
 	errUnfinished = wire.Errorf(Unavailable, "the file had not arrived yet")
 )
 
@@ -186,8 +187,8 @@ func (s *search) failure() error {
 		return wire.Errorf(Unavailable, "no keeper knows of %v, but none can be sure yet; try again later", s.cid)
 	case errors.Is(s.lookErr, context.DeadlineExceeded):
 		return errNoAnswer
-	case CodeOf(s.lookErr) == Denied:
+	case CodeOf(s.lookErr) == Denied || errors.Is(s.lookErr, ErrNoKeeper):
 		return s.lookErr
 	}
-	return because(s.lookErr, Unavailable, "look up %v", s.cid)
+	return fmt.Errorf("%w: %w", ErrNoKeeper, s.lookErr)
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -145,10 +146,10 @@ func (s *store) offerToAny(ctx context.Context, riders []slot.Entry) (keeper wir
 	for _, keeper = range s.client.keepers.Ranked(req.Entry.CID[:]) {
 		if reply, err = attend(ctx, s, keeper, wire.Offer, req); CodeOf(err) != Unavailable {
 			s.heard = true
-			break
+			return keeper, reply, err
 		}
 	}
-	return keeper, reply, err
+	return keeper, reply, fmt.Errorf("%w: %w", ErrNoKeeper, err)
 }
 
 // slotSize is how many bytes each host is sent.

@@ -7,6 +7,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"io"
 	"os"
 	"sync"
@@ -15,6 +16,9 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/merkle"
 )
+
+// ErrNotTried marks the files that were spared a wait that others had had in vain.
+var ErrNotTried = errors.New("not tried")
 
 // Result is what became of one file.
 type Result struct {

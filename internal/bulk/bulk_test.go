@@ -244,6 +244,37 @@ func TestRestoreResumesAfterAnOutage(t *testing.T) {
 	}
 }
 
+// failing is a source in which every look-up fails.
+type failing struct {
+	err   error
+	asked atomic.Int64
+}
+
+func (f *failing) Find(context.Context, client.ContentID) (File, error) {
+	f.asked.Add(1)
+	return nil, f.err
+}
+
+func TestRestoreGivesUpOnKeepersButNotOnFiles(t *testing.T) {
+	items := make([]Item, 10*restoreWidth)
+	for i := range items {
+		items[i] = Item{Path: strings.Repeat("x", i+1), CID: cidOf("x")}
+	}
+	for _, err := range []error{client.ErrNoKeeper, wire.Errorf(wire.Unavailable, "too few hosts")} {
+		source, unavailable := &failing{err: err}, 0
+		job := &Restore{Source: source, Report: func(r Result) {
+			if client.CodeOf(r.Err) == client.Unavailable {
+				unavailable++
+			}
+		}}
+		check(t, job.Run(t.Context(), append(items, Item{Path: "had", CID: cidOf("y")}), tree{"had": "y"}.write(t)))
+		asked := int(source.asked.Load())
+		if unavailable != len(items) || err == client.ErrNoKeeper && asked >= 2*restoreWidth || err != client.ErrNoKeeper && asked != len(items) {
+			t.Errorf("%v: %d of %d were looked up, and %d are unavailable", err, asked, len(items), unavailable)
+		}
+	}
+}
+
 func TestFailedFetchLeavesNothing(t *testing.T) {
 	dir, m := tree{"out": "old"}.write(t), &memory{reach: 10}
 	cid := m.add(strings.Repeat("x", worthResuming))

@@ -2,11 +2,13 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -22,6 +24,8 @@ type Restore struct {
 	Source   Source
 	Report   func(Result) // is told of each file, one at a time
 	Progress Progress
+
+	unanswered atomic.Int64 // look-ups in a row
 }
 
 type download struct {
@@ -97,7 +101,7 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size 
 		d.tally.setSize(size)
 		return size, true, nil
 	}
-	file, err := r.Source.Find(ctx, d.CID)
+	file, err := r.find(ctx, d.CID)
 	if err != nil {
 		return 0, false, err
 	}
@@ -106,6 +110,21 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size 
 	}
 	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, resumable: file.Size() >= worthResuming}
 	return file.Size(), false, p.fetch(ctx, file)
+}
+
+// find gives up on the rest of the list once every fetch in flight has waited
+// for a keeper in vain.
+func (r *Restore) find(ctx context.Context, cid client.ContentID) (File, error) {
+	if r.unanswered.Load() >= restoreWidth {
+		return nil, fmt.Errorf("%w, since %w", ErrNotTried, client.ErrNoKeeper)
+	}
+	file, err := r.Source.Find(ctx, cid)
+	if errors.Is(err, client.ErrNoKeeper) {
+		r.unanswered.Add(1)
+	} else {
+		r.unanswered.Store(0)
+	}
+	return file, err
 }
 
 // has reports whether the file is there already.

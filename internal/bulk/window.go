@@ -54,7 +54,7 @@ func (w *window) enter() error {
 		w.changed.Wait()
 	}
 	if w.refusals >= maxRefusals {
-		return fmt.Errorf("not tried, since %d files in a row were refused: %w", w.refusals, w.refusal)
+		return fmt.Errorf("%w, since %d files in a row were refused: %w", ErrNotTried, w.refusals, w.refusal)
 	}
 	w.inFlight++
 	return nil

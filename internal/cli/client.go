@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/bulk"
 	"github.com/ferrowood/holdfast/internal/unit"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -77,9 +78,9 @@ func (f *failures) add(name string, err error) {
 }
 
 // tell says at once that an item failed, unless it is the only one: then the
-// command's own error says it. What an interrupt cuts short is only counted.
+// command's own error says it. What was cut short, or not tried, is only counted.
 func (f *failures) tell(w io.Writer, name string, err error, total int64) {
-	if f.add(name, err); total > 1 && !errors.Is(err, context.Canceled) {
+	if f.add(name, err); total > 1 && !errors.Is(err, context.Canceled) && !errors.Is(err, bulk.ErrNotTried) {
 		fmt.Fprintf(w, "holdfast: %s: %v\n", name, err)
 	}
 }
@@ -101,7 +102,7 @@ func (f *failures) err(total int64) error {
 	}
 	if errors.Is(f.first, context.Canceled) {
 		message += "\nIt was interrupted. Run the same command to go on from here."
-	} else if code := codeOf(f.first); code == wire.Unavailable || code == wire.Busy {
+	} else if message += "\nThe first to fail was " + f.first.Error() + adviceFor(f.first); codeOf(f.first) == wire.Unavailable || codeOf(f.first) == wire.Busy {
 		message += "\nRun the same command later to try them again."
 	}
 	return itemized{wire.Errorf(codeOf(f.first), "%s", message)}

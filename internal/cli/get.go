@@ -30,10 +30,9 @@ and a large one goes on from where it stopped.`,
 	output := cmd.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
 	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
 	into := cmd.Flags().String("into", "", "the `folder` to restore the list's files under")
-	cmd.MarkFlagsRequiredTogether("list", "into")
 	cmd.MarkFlagsMutuallyExclusive("list", "output")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if (len(args) == 1) == (*list != "") || *list != "" && *into == "" {
+		if (len(args) == 1) == (*list != "") || (*list == "") != (*into == "") {
 			return usagef("give either a content ID, or --list and --into; see `holdfast get --help`")
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
@@ -47,7 +46,7 @@ and a large one goes on from where it stopped.`,
 }
 
 func getOne(ctx context.Context, cmd *cobra.Command, source bulk.Source, id, path string, quiet bool) error {
-	cid, err := client.ParseContentID(id)
+	cid, err := parseContentID(id)
 	if err != nil {
 		return err
 	}
@@ -91,6 +90,15 @@ func getList(ctx context.Context, cmd *cobra.Command, source bulk.Source, list, 
 	return failed.err(job.Progress.Files.Load())
 }
 
+// parseContentID knows the commonest slip, which is to name a file.
+func parseContentID(arg string) (client.ContentID, error) {
+	cid, err := client.ParseContentID(arg)
+	if _, missing := os.Stat(arg); err != nil && missing == nil {
+		err = usagef("%q is not a content ID but a path: give an ID that `holdfast put` printed, or its whole list after --list", arg)
+	}
+	return cid, err
+}
+
 func readList(cmd *cobra.Command, path string) ([]bulk.Item, error) {
 	r := cmd.InOrStdin()
 	if path != bulk.Stdin {
@@ -102,6 +110,9 @@ func readList(cmd *cobra.Command, path string) ([]bulk.Item, error) {
 		r = f
 	}
 	items, unstored, err := bulk.ReadList(r)
+	if err == nil && len(items) == 0 {
+		err = usagef("%s names no file: give the list that `holdfast put` printed", path)
+	}
 	for _, path := range unstored {
 		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping a line for %s: it records a store that failed\n", path)
 	}

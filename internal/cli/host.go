@@ -76,6 +76,9 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	return cmd
 }
 
+// leastSpace catches a forgotten unit, which would send all of a host's shelves away.
+const leastSpace = 100_000
+
 // completeHost takes up an invitation, if there is one, and fills in ports.
 func completeHost(settings *config.Host, invitation string) error {
 	if invitation != "" {
@@ -87,6 +90,9 @@ func completeHost(settings *config.Host, invitation string) error {
 			return fmt.Errorf("this folder is for network %s and the invitation is to %s: choose another --dir", settings.Network.Short(), invited.Network.Short())
 		}
 		settings.Invitation = invited
+	}
+	if settings.Space > 0 && settings.Space < leastSpace {
+		return fmt.Errorf("--space %d is in bytes, and too little for any shelf: give a unit, as in %[1]dGB", int64(settings.Space))
 	}
 	settings.Listen = config.WithPort(settings.Listen, config.HostPort)
 	if _, port, err := config.SplitAddr(settings.Listen); err == nil && settings.Advertise != "" {

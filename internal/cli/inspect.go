@@ -2,7 +2,8 @@ package cli
 
 import (
 	"errors"
-	"os"
+	"fmt"
+	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -21,11 +22,13 @@ match the file's root. The host may be running. Nothing is changed.`,
 	}
 	dir := addDirFlag(cmd, "the host's `folder`")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		if _, err := os.Stat(*dir); err != nil {
-			return usagef("%v", err)
-		}
-		if settings, _ := config.LoadHost(*dir); settings.Count > 0 {
+		settings, err := config.LoadHost(*dir)
+		if settings.Count > 0 {
 			return usagef("%s holds %d hosts: name one, such as %s", *dir, settings.Count, config.NthDir(*dir, 0))
+		}
+		// A damaged disk may have its shelves and no settings.
+		if usage, _ := shelf.Measure(config.DataDir(*dir)); errors.Is(err, fs.ErrNotExist) && len(usage.Shelves) == 0 {
+			return errNoHost(*dir)
 		}
 		return inspect(cmd, config.DataDir(*dir))
 	}
@@ -34,19 +37,23 @@ match the file's root. The host may be running. Nothing is changed.`,
 
 func inspect(cmd *cobra.Command, dataDir string) error {
 	var unreadable []error
+	var slots, damaged int
 	for slot, err := range shelf.Inspect(dataDir) {
 		if err != nil {
 			unreadable = append(unreadable, err)
 			continue
 		}
 		verdict := "ok"
-		if !slot.OK {
-			verdict = "DAMAGED"
+		if slots++; !slot.OK {
+			verdict, damaged = "DAMAGED", damaged+1
 		}
 		err = printResult(cmd, slot, "%v  slot %-3d %-7s  %s:%d+%d\n", slot.CID, slot.Index, verdict, slot.File, slot.Offset, slot.Length)
 		if err := errors.Join(err, cmd.Context().Err()); err != nil {
 			return err
 		}
+	}
+	if !wantsJSON(cmd) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "Slots checked: %d. Damaged: %d.\n", slots, damaged)
 	}
 	return errors.Join(unreadable...)
 }

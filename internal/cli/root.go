@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -34,11 +35,21 @@ func Main() int {
 		return 0
 	}
 	if !understood {
-		err = usagef("%v; see `%s --help`", err, cmd.CommandPath())
+		err = usagef("%s; see `%s --help`", plainly(cmd, err), cmd.CommandPath())
 	}
 	// Parsing may have stopped short of the flag.
 	complain(cmd, err, wantsJSON(cmd) || !understood && slices.Contains(os.Args, "--json"))
 	return exitStatus[codeOf(err)]
+}
+
+// plainly rewords a complaint about the command line. One about the arguments
+// becomes the form that they should have.
+func plainly(cmd *cobra.Command, err error) string {
+	text, args := strings.Join(strings.Fields(err.Error()), " "), cmd.Flags().Args()
+	if wrong := cmd.ValidateArgs(args); wrong != nil && wrong.Error() == err.Error() && !cmd.HasSubCommands() {
+		return "the form is `" + strings.TrimSuffix(cmd.UseLine(), " [flags]") + "`"
+	}
+	return text
 }
 
 // The headings of the help.
@@ -106,8 +117,16 @@ type failure struct {
 
 func failureOf(err error) failure { return failure{codeOf(err), err.Error()} }
 
+// adviceFor returns a line on what to do, for errors that any command may meet.
+func adviceFor(err error) string {
+	if errors.Is(err, wire.ErrNoKeeper) && !errors.Is(err, context.Canceled) {
+		return "\nCheck this machine's connection, and that most of the keepers in the config are running."
+	}
+	return ""
+}
+
 func complain(cmd *cobra.Command, err error, inJSON bool) {
-	fmt.Fprintln(cmd.ErrOrStderr(), "holdfast:", err)
+	fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: %v%s\n", err, adviceFor(err))
 	if _, printed := errors.AsType[itemized](err); inJSON && !printed {
 		printJSON(cmd, failureOf(err))
 	}

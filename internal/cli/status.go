@@ -46,7 +46,8 @@ func newStatus() *cobra.Command {
 func describeSwarm(r client.SwarmReport) string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(table, "Files\t%d (% .1f) in %d groups\n", r.Files, decor.SizeB1024(r.Bytes), r.Groups)
+	fmt.Fprintf(table, "Files\t%d (% .1f)\n", r.Files, decor.SizeB1024(r.Bytes))
+	fmt.Fprintf(table, "Groups\t%d\n", r.Groups)
 	fmt.Fprintf(table, "Slots lost\t%d, of which %d cannot be rebuilt now; %d shelves are moving\n", r.SlotsLost, r.Holes, r.Moving)
 	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
@@ -60,7 +61,7 @@ func describeSwarm(r client.SwarmReport) string {
 	table.Flush()
 	describeRegions(&text, r.Hosts)
 	if !r.Sure {
-		fmt.Fprintln(&text, "Warning: the catalog is catching up, so these figures may be low.")
+		fmt.Fprintln(&text, "Warning: these figures may be low or stale: the network is new, the keepers are catching up, or some are down.")
 	}
 	for _, warning := range r.Warnings {
 		fmt.Fprintln(&text, "Warning:", warning)

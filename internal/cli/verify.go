@@ -62,13 +62,10 @@ func namedFiles(cmd *cobra.Command, list string, ids []string) (items []bulk.Ite
 		return nil, usagef("give either --list or some content IDs; see `%s --help`", cmd.CommandPath())
 	}
 	if list != "" {
-		if items, err = readList(cmd, list); err == nil && len(items) == 0 {
-			err = usagef("%s names no file: give the list that `holdfast put` printed", list)
-		}
-		return items, err
+		return readList(cmd, list)
 	}
 	for _, id := range ids {
-		cid, err := client.ParseContentID(id)
+		cid, err := parseContentID(id)
 		if err != nil {
 			return nil, err
 		}
@@ -90,6 +87,8 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, items []b
 			return verdict.Err // The same for every file.
 		} else if errors.Is(verdict.Err, context.Canceled) {
 			return fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total)
+		} else if errors.Is(verdict.Err, client.ErrNoKeeper) && !wantsJSON(cmd) {
+			return fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err)
 		} else if err := printVerdict(cmd, path, verdict); err != nil {
 			return err
 		}

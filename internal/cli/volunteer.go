@@ -117,12 +117,16 @@ func awaitLeaving(cmd *cobra.Command, folder volunteer.Folder) error {
 	}
 }
 
+func errNoHost(dir string) error {
+	return usagef("%s holds no host: give the --dir that `holdfast host` was started with", dir)
+}
+
 // hostFolders returns dir, or the folders in it if it was given a --count.
 func hostFolders(dir string) (folders []volunteer.Folder, err error) {
 	settings, err := config.LoadHost(dir)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return nil, usagef("%s holds no host: give the --dir that `holdfast host` was started with", dir)
+		return nil, errNoHost(dir)
 	case errors.Is(err, fs.ErrPermission):
 		return nil, usagef("%v; run this as the user who runs the host", err)
 	case err != nil:

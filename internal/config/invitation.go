@@ -45,7 +45,9 @@ func decodeInvitation(text string) (v Invitation, err error) {
 	text, ok := strings.CutPrefix(strings.TrimSpace(text), invitationPrefix)
 	body, _, _ := strings.Cut(text, ".")
 	encoded, err := base64.RawURLEncoding.DecodeString(body)
-	if !ok || err != nil || text != body+checksum(body) || codec.Unmarshal(encoded, &v) != nil {
+	if !ok {
+		return Invitation{}, fmt.Errorf("that file is no invitation, which begins with %q: ask for the network's invitation.txt", invitationPrefix)
+	} else if err != nil || text != body+checksum(body) || codec.Unmarshal(encoded, &v) != nil {
 		return Invitation{}, errors.New("the invitation is damaged or cut short: copy it again")
 	}
 	return v, v.validate()

@@ -21,7 +21,7 @@ func ParseContentID(s string) (ContentID, error) {
 	}
 	c, err := cid.Decode(s)
 	if err != nil {
-		return ContentID{}, fmt.Errorf("%q is not a content ID (they begin with bafkr4i): %w", s, err)
+		return ContentID{}, fmt.Errorf("%q is not a content ID (they begin with bafkr4i, and have 59 characters)", s)
 	}
 	h, err := multihash.Decode(c.Hash())
 	if err != nil || c.Type() != cid.Raw || h.Code != multihash.BLAKE3 || h.Length != len(ContentID{}) {

@@ -66,6 +66,9 @@ func Ask[Req, Reply any](ctx context.Context, k *Keepers, call Call[Req, Reply],
 	return none, noKeeper(reason)
 }
 
+// ErrNoKeeper matches a failure that is the keepers', and no one file's or host's.
+var ErrNoKeeper = &Error{Code: Unavailable, Message: "no keeper could answer", Cause: "no_keeper"}
+
 func noKeeper(reason error) error {
-	return fmt.Errorf("%w: %w", Errorf(Unavailable, "no keeper could answer"), reason)
+	return fmt.Errorf("%w: %w", ErrNoKeeper, reason)
 }
