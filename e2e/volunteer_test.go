@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -9,8 +11,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/volunteer"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -151,5 +158,56 @@ func TestLoweringTheSpaceShedsJustEnough(t *testing.T) {
 	}
 	for _, f := range files {
 		want(t, done, "verify", "--config", d.Config, f.CID)
+	}
+}
+
+// disguise moves a host to another port, and puts a liar at its address.
+func (d dev) disguise(host *swarm.Node) *liar.Host {
+	d.t.Helper()
+	self, err := config.LoadKey(host.Dir)
+	check(d.t, err)
+	operator, err := config.LoadClient(d.Config)
+	check(d.t, err)
+	keeper, err := config.LoadKey(d.Keepers()[0].Dir)
+	check(d.t, err)
+	hidden := netip.AddrPortFrom(host.IP(), host.Addr.Port()+1).String()
+	check(d.t, host.RestartAs(swarm.WithFlag(swarm.WithFlag(host.Argv, "--listen", hidden), "--advertise", host.Addr.String())))
+	listener, err := net.Listen("tcp", host.Addr.String())
+	check(d.t, err)
+	mask := liar.New(liar.Config{Self: self, Real: hidden, Callers: []*identity.Self{operator.Self, keeper}})
+	go mask.Serve(d.t.Context(), listener)
+	return mask
+}
+
+func TestAHostIsWarnedTwiceBeforeItIsBanned(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 5, K: 2, N: 4, Deadline: 30 * time.Second})
+	host := d.Hosts()[0]
+	mask := d.disguise(host)
+	var shelves []group.ShelfID
+	for seed := uint64(200); len(shelves) < 3; seed++ {
+		d.put(someFiles(seed, 2<<20)...)
+		usage, err := shelf.Measure(config.DataDir(host.Dir))
+		check(t, err)
+		shelves = usage.Shelves
+	}
+
+	for i, lie := range shelves[:2] {
+		mask.Behave(liar.Conduct{Vice: liar.Forge, Groups: []group.ID{lie.Group}})
+		r := awaitReport(t, host.Dir, warns(fmt.Sprintf("given wrong bytes %d time", i+1)))
+		if r.Account.Standing == wire.Banned || r.Account.BanAt != 3 {
+			t.Fatalf("%+v", r.Account)
+		}
+		before(t, time.Now().Add(patience), func() error {
+			log, err := os.ReadFile(filepath.Join(host.Dir, "drill.log"))
+			if warning := fmt.Sprintf(`will ban it; test its memory and disk" strikes=%d ban_at=3`, i+1); !strings.Contains(string(log), warning) {
+				return fmt.Errorf("the log lacks %q (%v):\n%s", warning, err, log)
+			}
+			return nil
+		})
+	}
+	mask.Behave(liar.Conduct{Vice: liar.Forge})
+	if r := awaitReport(t, host.Dir, standing(wire.Banned)); !strings.Contains(r.Why, "join again in a new folder") {
+		t.Errorf("it is banned because %q", r.Why)
 	}
 }

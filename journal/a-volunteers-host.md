@@ -36,4 +36,24 @@ UPnP has met only the fake router in `internal/reach`'s tests, never a real one.
 keeper is still dialling when the host gives up. So the host draws the conclusion itself, from a join that timed out with no ping.
 
 I also took the link's totals to be exact. While it filled, the host showed 1.01 MB sent where the kernel counted 0.24 MB:
-the link allows for an acknowledgement of every second packet, and this kernel sent fewer. The status now says "about".
+the link allows for an acknowledgement of every second packet, and this kernel sent fewer.
+That was not good enough, so on Linux `internal/traffic` now reads each socket's own counts from the kernel, and pacing keeps
+its allowance. Bytes on a veth pair with no segmentation offload, `--up 40mbit --down 80mbit`, one run each:
+
+| | shown | the interface's count |
+|---|---|---|
+| the allowance: sent while taking 31.6 MB | 838,130 | 154,159 |
+| the sockets: sent while taking 31.6 MB | 166,614 | 170,669 |
+| the sockets: received | 31,501,473 | 31,625,683 |
+| the sockets: sent, after also serving it all | 31,911,445 | 31,917,218 |
+
+It misses dials that fail, the packets that close a connection, and the bare handshakes that time the link.
+
+**Lowering `--space`.** At first that only stopped new shelves. Leaving until enough has gone would start every shelf moving at
+once. A list of shelves would have to travel with each ping and between keepers. So the host names a *cut*, four bytes: its
+shelves of all groups whose IDs sort before it add up to the excess. That stays the same as they go, in any order, and repair
+treats them as a leaver's. The test found two things that I had not foreseen:
+- A host over its limit had no room for a packing list, so its unsealed shelves failed their mends and moved too, wanted or
+  not. Upkeep may now go 4 MiB over what the host started with, until the surplus has gone.
+- With three keepers, the one that moves a shelf is often not the one that drops the old copy, which waited for its next
+  inventory: 2 runs of 4 timed out. That keeper now looks whenever a shedding host's seats change. Then 8 of 8 passed.

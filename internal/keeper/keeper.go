@@ -239,7 +239,7 @@ func newSeed() (seed [16]byte) {
 	return seed
 }
 
-var errNoQuorum = wire.Errorf(wire.Unavailable, "this keeper has no quorum, or is catching up; try another")
+var errNoQuorum = wire.Errorf(wire.Unavailable, "this keeper has no quorum, or is catching up")
 
 // ask makes a call that may take at most timeout.
 func ask[Req, Reply any](ctx context.Context, k *Keeper, timeout time.Duration, call wire.Call[Req, Reply], to wire.Peer, req Req) (Reply, error) {

@@ -129,6 +129,9 @@ func (k *Keeper) reportOn(v *view) wire.SwarmReport {
 		})
 	}
 	_, _, r.Storing = (&wish{room: slot.Align}).draw(v, nil, code.N, nil)
+	if !r.Storing {
+		r.Warnings = append(r.Warnings, k.tooFewHosts(v).Error())
+	}
 	k.countLosses(v, &r)
 	r.Deadline, r.StormHeal = time.Duration(k.deadline).Seconds(), repair.Forecast(k.cfg.Settings, v.holdings).Seconds()
 	if r.ProofLag = v.proofLag.Seconds(); k.behind(v.proofLag) {

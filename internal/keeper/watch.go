@@ -21,6 +21,7 @@ type watch struct {
 	checked uint64 // the generation in which its mark was checked
 
 	told          wire.Standing
+	warned        wire.Conduct
 	toldAt        time.Duration
 	lastRound     time.Duration // of challenges
 	nextInventory time.Duration
@@ -106,16 +107,16 @@ func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
 	w, record := h.watch, h.record
 	// Our news would overwrite the host's mark, so none goes before that is checked.
 	req := wire.PingRequest{AskMark: w.checked != v.generation.Number}
-	standing := v.host(record.Num).standing()
-	tell := !req.AskMark && (standing != w.told || now.Real-w.toldAt > 10*k.deadline.Beat())
+	standing, conduct := v.host(record.Num).standing(), k.conductOf(record)
+	tell := !req.AskMark && (standing != w.told || conduct != w.warned || now.Real-w.toldAt > 10*k.deadline.Beat())
 	if tell {
-		w.told, w.toldAt = standing, now.Real
+		w.told, w.warned, w.toldAt = standing, conduct, now.Real
 	}
 	k.chores.spawn(func(ctx context.Context) {
 		if tell {
 			req.News = &wire.News{
 				Mark: identity.Sign(k.cfg.Self, k.catalog.Mark()), Keepers: k.welcome().Keepers,
-				Deadline: k.deadline, Standing: standing, Conduct: k.conductOf(record), Revoked: k.cfg.Self.Trust().Revocations(),
+				Deadline: k.deadline, Standing: standing, Conduct: conduct, Revoked: k.cfg.Self.Trust().Revocations(),
 			}
 		}
 		sent := time.Now()

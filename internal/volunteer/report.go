@@ -16,6 +16,9 @@ import (
 // askTime is how long a person waits for the keepers' account.
 const askTime = 10 * time.Second
 
+// newsTime is ample for every keeper to hear that one has reached a host.
+const newsTime = 5 * time.Second
+
 // Report is all that is known of a host. Its JSON is what `holdfast host status` prints.
 type Report struct {
 	Dir     string      `json:"dir"`
@@ -81,6 +84,9 @@ func (r *Report) conclude(account wire.Account, err error) {
 	switch {
 	case err == nil:
 		r.Account, r.Why = &account, why(account)
+		if s := r.Running; account.Standing == wire.Silent && s != nil && s.Trouble == "" && time.Since(s.PingedAt) < newsTime {
+			r.Why = "but a keeper has just reached it, and the others should hear of that in a moment"
+		}
 		r.Safe = r.Leaving && account.Sure && account.Seats == 0 && account.Needed == 0
 	case wire.CodeOf(err) == wire.NotFound:
 		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0

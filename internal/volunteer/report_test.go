@@ -22,6 +22,8 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 		"readers 1 time lately, and loses its shelves at": {running, wire.Account{Standing: wire.Slow, Conduct: wire.Conduct{Convictions: 1, DismissAt: 3}}, nil},
 		"banned: it gave wrong bytes 3 times":             {running, wire.Account{Standing: wire.Banned, Conduct: wire.Conduct{Strikes: 3}}, nil},
 		"gone: it did not answer for 5m":                  {running, wire.Account{Standing: wire.Gone, Grace: 5 * time.Minute, Sure: true, Conduct: wire.Conduct{DismissAt: 3}}, nil},
+		"a keeper has just reached it":                    {Report{Running: &host.Status{PingedAt: time.Now()}}, wire.Account{Standing: wire.Silent}, nil},
+		"silent: the keepers cannot reach it":             {running, wire.Account{Standing: wire.Silent}, nil},
 		"1.5GB used of 1GB":                               {Report{Used: 15e8, Space: 1e9}, wire.Account{}, nil},
 
 		"Keep it running: 2 shelves have yet to move":  {leaving, wire.Account{Seats: 2, Sure: true}, nil},

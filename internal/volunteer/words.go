@@ -41,7 +41,7 @@ func (r *Report) warnings() (all []string) {
 		}
 	}
 	if a := r.Account; a != nil && a.Standing != wire.Banned {
-		warn(a.Strikes > 0, "it has given wrong bytes %s lately, and is banned at %d. Faulty memory does that: test it, and run `holdfast inspect`", count(a.Strikes, "time", "times"), a.BanAt)
+		warn(a.Strikes > 0, "it has given wrong bytes %s lately, and is banned at %d. Faulty memory does that: test it, and run `holdfast inspect --dir %s`", count(a.Strikes, "time", "times"), a.BanAt, r.Dir)
 		warn(a.Convictions > 0 && a.Convictions < a.DismissAt, "it has failed its readers %s lately, and loses its shelves at %d. Set --up to what the link truly gives", count(a.Convictions, "time", "times"), a.DismissAt)
 		warn(a.NoHeirs && a.Seats > 0, "too few other hosts are there to take its shelves. Keep it running until more join")
 	}
