@@ -45,11 +45,11 @@ func Main() int {
 // plainly rewords a complaint about the command line. One about the arguments
 // becomes the form that they should have.
 func plainly(cmd *cobra.Command, err error) string {
-	text, args := strings.Join(strings.Fields(err.Error()), " "), cmd.Flags().Args()
+	text, args := strings.TrimSpace(err.Error()), cmd.Flags().Args()
 	if wrong := cmd.ValidateArgs(args); wrong != nil && wrong.Error() == err.Error() && !cmd.HasSubCommands() {
 		return "the form is `" + strings.TrimSuffix(cmd.UseLine(), " [flags]") + "`"
 	}
-	return text
+	return strings.NewReplacer("\n\nDid you mean this?\n\t", "; perhaps you mean ", "\n\t", " or ").Replace(text)
 }
 
 // The headings of the help.
