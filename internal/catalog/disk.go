@@ -80,6 +80,7 @@ func (d *disk) options() *pebble.Options {
 		// The default is to exit. The read that met the damage reports it.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
+	o.TargetFileSizes[0] = 16 << 20 // so that 7 GB fit in the thousand tables that are kept open
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)              // and the levels below it
 	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // nearly every look-up ends there
