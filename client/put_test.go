@@ -364,3 +364,28 @@ func TestWaitingForTheRateLimitIsNoStall(t *testing.T) {
 		t.Fatalf("it took %d offers", len(s.offers))
 	}
 }
+
+func TestAReferralIsFollowedIfItLeadsSomewhere(t *testing.T) {
+	for name, alive := range map[string]bool{"to a live keeper": true, "to a dead one": false} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 2, testN)
+			data := randomFile(small)
+			ranked := s.ranked(blake3.Sum256(data))
+			var tookIt atomic.Bool
+			wire.Offer.Handle(ranked[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+				if req.Refer {
+					return wire.OfferReply{Keeper: &ranked[1].Peer}, nil
+				}
+				tookIt.Store(true)
+				return s.offer(ctx, from, req)
+			})
+			if !alive {
+				ranked[1].Stop()
+			}
+			s.mustPut(s.client(patient), data)
+			if tookIt.Load() == alive {
+				t.Errorf("the keeper that referred the file took it: %v", tookIt.Load())
+			}
+		})
+	}
+}

@@ -144,12 +144,32 @@ func (s *store) offerToAny(ctx context.Context, riders []slot.Entry) (keeper wir
 	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned, Riders: riders}
 	err = wire.Errorf(Unavailable, "no keeper is known; check the config")
 	for _, keeper = range s.client.keepers.Ranked(req.Entry.CID[:]) {
-		if reply, err = attend(ctx, s, keeper, wire.Offer, req); CodeOf(err) != Unavailable {
+		if keeper, reply, err = s.offerTo(ctx, keeper, req); CodeOf(err) != Unavailable {
 			s.heard = true
 			return keeper, reply, err
 		}
 	}
 	return keeper, reply, fmt.Errorf("%w: %w", ErrNoKeeper, err)
+}
+
+// offerTo follows a keeper's referral, since the keeper knows better which of
+// its kind are working. If that leads nowhere, the keeper must take the file.
+func (s *store) offerTo(ctx context.Context, keeper wire.Peer, req wire.OfferRequest) (wire.Peer, wire.OfferReply, error) {
+	open := req
+	open.Refer = true
+	reply, err := attend(ctx, s, keeper, wire.Offer, open)
+	if err != nil || reply.Keeper == nil {
+		return keeper, reply, err
+	}
+	other := *reply.Keeper
+	if s.client.keepers.Follow(other, func() bool {
+		reply, err = attend(ctx, s, other, wire.Offer, req)
+		return CodeOf(err) != Unavailable
+	}) {
+		return other, reply, err
+	}
+	reply, err = attend(ctx, s, keeper, wire.Offer, req)
+	return keeper, reply, err
 }
 
 // slotSize is how many bytes each host is sent.

@@ -116,12 +116,14 @@ func longestUpload(e slot.Entry) time.Duration {
 
 // board puts on a ticket, not yet placed, those riders that are plainly new, and
 // returns their indexes. Whatever takes a second look (a copy, another sender, a
-// quota) is left to that file's own offer. Together they stay under half a
-// group, like any one file that shares it.
+// quota, another taker) is left to that file's own offer. Together they stay under
+// half a group, like any one file that shares it.
 func (k *Keeper) board(t *ticket, from wire.Caller, riders []slot.Entry) (boarded []int) {
-	room := k.shelfSize(k.view.Load())/2 - t.place.Entry.Layout().Span()
+	v := k.view.Load()
+	room, taker := k.shelfSize(v)/2-t.place.Entry.Layout().Span(), v.taker(t.place.Entry.CID)
 	for i, e := range riders[:min(len(riders), wire.MaxRiders)] {
-		if e.Code == t.place.Entry.Code && e.Validate() == nil && e.Layout().Span() < room && k.claimRider(t, from, e) {
+		if e.Code == t.place.Entry.Code && e.Validate() == nil && e.Layout().Span() < room &&
+			(taker != v.self || v.taker(e.CID) == taker) && k.claimRider(t, from, e) {
 			boarded, room = append(boarded, i), room-e.Layout().Span()
 		}
 	}

@@ -29,6 +29,11 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 		return wire.OfferReply{}, errNoQuorum
 	}
 
+	if taker := v.taker(req.Entry.CID); req.Refer && taker != k.id() {
+		at := slices.IndexFunc(v.keepers, func(other catalog.Keeper) bool { return other.Peer.ID == taker })
+		return wire.OfferReply{Keeper: &v.keepers[at].Peer}, nil
+	}
+
 	// Another keeper may just have revoked this key, or charged its quota.
 	if k.catalog.Sync(ctx) != nil {
 		return wire.OfferReply{}, errNoQuorum

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -179,6 +180,9 @@ func (v *view) keeperOfHost(h catalog.Host) identity.ID {
 
 // ours reports whether this keeper looks after a sealed or orphaned group.
 func (v *view) ours(id group.ID) bool { return identity.First(id[:], v.working) == v.self }
+
+// taker returns the keeper to which a file should be offered.
+func (v *view) taker(cid slot.ContentID) identity.ID { return identity.First(cid[:], v.working) }
 
 // orphaned reports whether a group is open, and its keeper's session is over.
 func orphaned(rec *group.Record, keepers []catalog.Keeper) bool {

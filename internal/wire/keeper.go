@@ -69,6 +69,9 @@ type OfferRequest struct {
 	// and with it every call, signature and sync. They are stored together or
 	// offered again.
 	Riders []slot.Entry `cbor:",omitempty"`
+	// Refer lets the keeper answer that the file is another's to take. Only
+	// clients that meet at one keeper learn that they are storing the same file.
+	Refer bool `cbor:",omitempty"`
 }
 
 // MaxRiders is the most files that share a ticket with the one offered.
@@ -78,6 +81,8 @@ const MaxRiders = 63
 type OfferReply struct {
 	Stored bool `cbor:",omitempty"` // the swarm has it, and all n slots have just been proved
 	Wait   bool `cbor:",omitempty"` // another client is sending it: offer it again at once
+	// Keeper is whom to ask instead, if the offer allowed a referral.
+	Keeper *Peer `cbor:",omitempty"`
 
 	Ticket identity.Signed[Ticket]
 	ID     TicketID

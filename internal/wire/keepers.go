@@ -31,6 +31,7 @@ type Keepers struct {
 	live    []Peer // as last heard
 	seeds   []Peer
 	failed  map[identity.ID]time.Time
+	misled  map[identity.ID]time.Time // when a referral to each came to nothing
 	welcome *Welcome
 	expires time.Time // of welcome
 }
@@ -39,7 +40,7 @@ type Keepers struct {
 func NewKeepers(client *Client, seeds []Peer) *Keepers {
 	return &Keepers{
 		client: client, habit: []byte(rand.Text()), refreshing: make(chan struct{}, 1),
-		seeds: slices.Clone(seeds), failed: map[identity.ID]time.Time{},
+		seeds: slices.Clone(seeds), failed: map[identity.ID]time.Time{}, misled: map[identity.ID]time.Time{},
 	}
 }
 
@@ -108,6 +109,26 @@ func (k *Keepers) Failed(keeper Peer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.failed[keeper.ID], k.expires = time.Now(), time.Time{}
+}
+
+// Follow calls a keeper to which another has referred us, even one that has just
+// failed, and reports whether it could act. One that could not is left alone for
+// a while.
+func (k *Keepers) Follow(keeper Peer, call func() (acted bool)) bool {
+	k.mu.Lock()
+	at, misled := k.misled[keeper.ID]
+	k.mu.Unlock()
+	if misled && time.Since(at) < shunTime {
+		return false
+	}
+	if call() {
+		k.answered(keeper)
+		return true
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.misled[keeper.ID] = time.Now()
+	return false
 }
 
 func (k *Keepers) answered(keeper Peer) {
