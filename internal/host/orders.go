@@ -55,6 +55,7 @@ func (h *Host) sealShelf(_ context.Context, _ wire.Caller, order wire.SealOrder)
 		return wire.None{}, refusal(err)
 	}
 	defer sh.Close()
+	h.unproved.forgetShelf(sh.ID)
 	return wire.None{}, refusal(sh.Seal(order.Seal, order.List))
 }
 
@@ -68,6 +69,7 @@ func (h *Host) dropShelf(_ context.Context, _ wire.Caller, signed identity.Signe
 	}
 	dropped, err := h.store.Drop(drop.Label)
 	if dropped {
+		h.unproved.forgetShelf(drop.Label.Shelf)
 		h.log.Info("moved a shelf to the trash", "group", drop.Label.Shelf.Group, "index", drop.Label.Shelf.Index)
 		h.store.EmptyTrash() // in case it is over a lowered limit
 	}
@@ -119,6 +121,9 @@ func (h *Host) describe(_ context.Context, _ wire.Caller, id group.ShelfID) (wir
 		h.suspect(id, noSlot)
 	} else if err != nil {
 		return wire.Description{}, refusal(err)
+	}
+	if !head.Sealed() {
+		places = h.unproved.leaveOut(id, places)
 	}
 	return wire.Description{Label: head.SignedLabel, Seal: head.SignedSeal, Places: places}, nil
 }

@@ -22,6 +22,7 @@ func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire
 		return wire.Answer{}, refusal(err)
 	}
 	defer sh.Close()
+	defer h.unproved.forget(c.Shelf, c.Offsets...)
 
 	// admit turns a loss into an empty proof, and has it looked into.
 	admit := func(offset int64, err error) error {

@@ -116,3 +116,24 @@ func TestProofsAndPingsDoNotWaitForAStuckSync(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASlotThatMayHaveBeenAcknowledgedIsDescribed(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(1000, 2000)
+	wantDescribed := func(slots ...int) {
+		t.Helper()
+		if d := must(order(r, wire.Describe, s.ID)); !slices.Equal(d.Places, s.List(slots...)) {
+			t.Fatalf("described %d places, want %d", len(d.Places), len(slots))
+		}
+	}
+	r.want("", r.put(s, s.Slots[0]))
+	wantDescribed()
+	r.wantProofs(s, "+--")
+	wantDescribed(0)
+
+	r.want("", r.put(s, s.Slots[0])) // a replay must not hide it again
+	r.want("", r.put(s, s.Slots[1]))
+	wantDescribed(0)
+	r.restart() // now it cannot know
+	wantDescribed(0, 1)
+}
