@@ -61,7 +61,7 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (strays []wi
 	// Each host starts somewhere else, so that they seldom race for one record.
 	secret.Shuffle(len(holdings), func(i, j int) { holdings[i], holdings[j] = holdings[j], holdings[i] })
 	var mu sync.Mutex
-	err = eachOf(holdings, shelvesAtOnce, func(held wire.Holding) error {
+	look := func(held wire.Holding) error {
 		rec, err := k.recall(ctx, h, held)
 		if errors.Is(err, errUnsound) {
 			return nil
@@ -71,8 +71,30 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (strays []wi
 			strays = append(strays, held)
 		}
 		return err
-	})
+	}
+	best, rest := bestOfEachGroup(holdings)
+	if err = eachOf(best, shelvesAtOnce, look); err == nil {
+		err = eachOf(rest, shelvesAtOnce, look)
+	}
 	return strays, err
+}
+
+// bestOfEachGroup sets apart what is left of moves that were called off. A host
+// has one seat in a group, and such a shelf must not take it from the true one.
+func bestOfEachGroup(holdings []wire.Holding) (best, rest []wire.Holding) {
+	at := map[group.ID]int{}
+	for _, held := range holdings {
+		i, seen := at[held.Shelf.Group]
+		if !seen {
+			at[held.Shelf.Group], best = len(best), append(best, held)
+			continue
+		}
+		if held.Sealed && !best[i].Sealed || held.Sealed == best[i].Sealed && held.Order > best[i].Order {
+			held, best[i] = best[i], held
+		}
+		rest = append(rest, held)
+	}
+	return best, rest
 }
 
 // recall returns the record of a shelf's group, first bringing it up to date
