@@ -174,6 +174,9 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 	proving, cancel := context.WithTimeout(ctx, k.deadline.Grace())
 	defer cancel()
 	if a, err := k.prove(proving, q); err != nil || a.outcome() != judge.Passed {
+		if a.slots == judge.Lied { // or a forger that is never seated would never be banned
+			err = k.strike(ctx, mv.to.Num)
+		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.outcome(), err)
 	}
 	// Either host's record may change for reasons that are nothing to the move.
