@@ -179,6 +179,23 @@ func (d dev) disguise(host *swarm.Node) *liar.Host {
 	return mask
 }
 
+func TestAHostThatServesNobodyIsFoundThoughNobodyReads(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 8, K: 2, N: 4, Deadline: 15 * time.Second})
+	host := d.Hosts()[0]
+	mask := d.disguise(host)
+	shelves := func() int {
+		usage, err := shelf.Measure(config.DataDir(host.Dir))
+		check(t, err)
+		return len(usage.Shelves)
+	}
+	for seed := uint64(300); shelves() < 3; seed++ {
+		d.put(someFiles(seed, 2<<20)...)
+	}
+	mask.Behave(liar.Conduct{Vice: liar.Trickle})
+	awaitReport(t, host.Dir, func(r volunteer.Report) bool { return r.Account != nil && r.Account.Convictions > 0 })
+}
+
 func TestAHostIsWarnedTwiceBeforeItIsBanned(t *testing.T) {
 	t.Parallel()
 	d := startDev(t, swarm.Options{Hosts: 5, K: 2, N: 4, Deadline: 30 * time.Second})

@@ -67,6 +67,9 @@ func (k *Keeper) questionFor(rec *group.Record, index int, host wire.Peer) (ques
 	if rec.Stage == group.RolledUp {
 		q.list = &rec.Contents
 	}
+	// Were a late challenge replaced by a new one, a host could stall until it
+	// was asked for cells that it has.
+	q.seed = cmp.Or(repair.TroubleOf(rec, index).Seed, q.seed)
 	return q, ok
 }
 
@@ -86,12 +89,7 @@ func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Hos
 	} else if len(q.places) == 0 {
 		return judge.Excused
 	}
-	// Were a late challenge replaced by a new one, a host could stall until it
-	// was asked for cells that it has.
-	owed := repair.TroubleOf(rec, held.shelf.Index).Seed
-	written := owed != slot.Seed{}
-	q.seed = cmp.Or(owed, q.seed)
-
+	written := repair.TroubleOf(rec, held.shelf.Index).Seed != slot.Seed{}
 	outcome := k.awaitAnswer(ctx, place, w, held, q, func() {
 		written = written || k.amend(ctx, held, func(rec *group.Record) { repair.Stall(rec, held.shelf.Index, q.seed) }) == nil
 	})

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"iter"
 	"slices"
 	"time"
 
@@ -161,8 +162,12 @@ func (k *Keeper) hear(ctx context.Context, accused catalog.Host, trial wire.Tria
 // swamped reports whether a host is slow while a storm is on. It may then have
 // nothing to give a trier, and to move its shelves would feed the storm.
 func (k *Keeper) swamped(num group.HostNum) bool {
-	h, stormed := k.view.Load().host(num), time.Duration(k.mover.stormed.Load())
-	return (h.feeble || h.standing() == wire.Slow) && k.steady()-stormed < k.deadline.Grace()
+	h := k.view.Load().host(num)
+	return (h.feeble || h.standing() == wire.Slow) && k.storming()
+}
+
+func (k *Keeper) storming() bool {
+	return k.steady()-time.Duration(k.mover.stormed.Load()) < k.deadline.Grace()
 }
 
 // absence returns how long one of our hosts has been silent in all, and whether
@@ -247,19 +252,30 @@ func (k *Keeper) convict(ctx context.Context, num group.HostNum) error {
 func (k *Keeper) topUpCharges(h catalog.Host) []catalog.Charge {
 	stands := func(c catalog.Charge) bool { _, _, ok := k.trialOf(h, c); return ok }
 	charges := slices.DeleteFunc(slices.Clone(h.Charges), func(c catalog.Charge) bool { return !stands(c) })
-	groups := k.catalog.GroupsOf(h.Num)
-	for _, i := range secret.Perm(len(groups)) {
-		list, _ := k.catalog.Places(groups[i])
+	for c := range k.randomCharges(h) {
 		if len(charges) >= judge.DismissAt {
 			break
-		} else if len(list) == 0 || slices.ContainsFunc(charges, func(c catalog.Charge) bool { return c.Group == groups[i] }) {
-			continue
-		}
-		place := list[secret.IntN(len(list))]
-		c := catalog.Charge{Group: groups[i], Offset: place.Offset, Stripe: secret.Int64N(max(1, place.Entry.Layout().Stripes()))}
-		if stands(c) {
+		} else if !slices.ContainsFunc(charges, func(old catalog.Charge) bool { return old.Group == c.Group }) {
 			charges = append(charges, c)
 		}
 	}
 	return charges
+}
+
+// randomCharges yields, for each of a host's shelves, some stripe that it owes.
+func (k *Keeper) randomCharges(h catalog.Host) iter.Seq[catalog.Charge] {
+	return func(yield func(catalog.Charge) bool) {
+		groups := k.catalog.GroupsOf(h.Num)
+		for _, i := range secret.Perm(len(groups)) {
+			list, _ := k.catalog.Places(groups[i])
+			if len(list) == 0 {
+				continue
+			}
+			place := list[secret.IntN(len(list))]
+			c := catalog.Charge{Group: groups[i], Offset: place.Offset, Stripe: secret.Int64N(max(1, place.Entry.Layout().Stripes()))}
+			if _, _, stands := k.trialOf(h, c); stands && !yield(c) {
+				return
+			}
+		}
+	}
 }

@@ -25,7 +25,8 @@ type watch struct {
 	toldAt        time.Duration
 	lastRound     time.Duration // of challenges
 	nextInventory time.Duration
-	seats         int         // when it last wanted to shed some
+	seats         int // when it last wanted to shed some
+	nextVisit     time.Duration
 	witness       identity.ID // a keeper that reached it when we could not
 	returning     bool        // it was gone, and is proving what it still has
 }
@@ -93,6 +94,7 @@ func (k *Keeper) watchHosts(v *view) {
 			k.startChallenges(h, now)
 			k.startInventory(v, h, now)
 			k.startTrials(h.record)
+			k.startVisit(h, now)
 		}
 		if !r.blind {
 			k.reviewStanding(h, now)

@@ -1,0 +1,44 @@
+package keeper
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var visitChore = &chore{"send a host a reader", 64}
+
+// startVisit has another host read from this one, a few times in a deadline. A
+// host that proves its shelves and serves nobody is found by complaints, and
+// nobody complains of a shelf that nobody reads until the day it is needed.
+func (k *Keeper) startVisit(h *host, now judge.Time) {
+	w, record, period := h.watch, h.record, time.Duration(k.deadline)/3
+	if w.nextVisit == 0 {
+		w.nextVisit = now.Real + time.Duration(secret.Int64N(int64(period)))
+	}
+	if now.Real < w.nextVisit || record.Standing != wire.Good || k.storming() { // a storm has readers enough
+		return
+	}
+	if k.do(visitChore, record.Num, func(ctx context.Context) error { k.visit(ctx, record); return nil }) {
+		w.nextVisit = now.Real + period
+	}
+}
+
+// visit proves nothing against a host. If it goes badly, a trial follows.
+func (k *Keeper) visit(ctx context.Context, visited catalog.Host) {
+	readers := k.view.Load().sample(1, func(h *hostState) bool { return h.Num != visited.Num })
+	if len(readers) == 0 {
+		return
+	}
+	for c := range k.randomCharges(visited) {
+		if trial, _, ok := k.trialOf(visited, c); ok {
+			if f, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Try, readers[0].record.Peer, trial); err != nil || f != wire.Served {
+				k.startTrial(trialChore, visited, c, nil)
+			}
+			return
+		}
+	}
+}
