@@ -34,7 +34,7 @@ heap, the keeper peaked at 3,572 MiB. Collecting at one and a half times brought
 live, the records and their tables take 0.6, Pebble 0.4, and etcd's own index and the lists' hashes 0.1 each.
 
 ## Swaps
-One transaction for each swap already met the bar of 2,000 a second, but took most of three cores for 5,300. Writes to different
+One transaction for each swap already met the bar of 2,000 a second, but took three cores for 5,300. Writes to different
 groups now travel as transactions inside one, each with all of its own conditions. With 50,000 groups and three members:
 
 | | moves a second | per CPU-second |

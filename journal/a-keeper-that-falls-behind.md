@@ -20,7 +20,7 @@ each core, and grows by an eighth while there is a line.
 | | fixed 2,048 | by the run queue, two runs |
 |---|---|---|
 | lag shown | 0 throughout | up to 41 s and 32 s |
-| stores | taken in 8 samples of 9 | refused once the lag passed 6 s |
+| `status` on stores | would be taken, in 8 samples of 9 | refused while the lag was over 6 s |
 | sessions lost | 10 | none |
 | most hosts shown silent | 310 | 106 and 70, in one sample of each run |
 | shelves given up for lost | none | none |
@@ -38,7 +38,7 @@ the keeper is strained. The second run had that change, and still showed 70.
 ## Not done
 The design has an overloaded keeper judge nobody. This one lets no challenge expire while it is behind, unless a later one has been
 answered. But it goes on judging silence, with witnesses and the whole grace: a keeper that stays behind for hours would otherwise
-never repair a lost region. A keeper with at most 16 hosts never fills its 128 places, and so never shows a lag.
+never repair a lost region. A keeper with only a dozen small hosts never fills its 128 places, and so never shows a lag.
 
 In the second run and with the first version, the keeper was throttled before it had found all the shelves of a catalog that it was
 recovering. After four graces it rebuilt seats that it still took for vacant: 20, and 216. That costs traffic and loses nothing.
