@@ -56,6 +56,34 @@ Once the earlier of these were mended, each of the 49 faults passed alone, on a 
 The logs of one failed seed also showed a shelf with a forged file being mended three times a second, for ever. No promise
 covers that, and the drill would not have seen it.
 
+### With all faults mixed
+Each round took fresh seeds, on eight-core machines with two or three seeds at once. A failed seed was diagnosed from its record and the logs.
+
+| commit | seeds that kept every promise |
+|---|---|
+| 744e80c | 11 of 24 |
+| 2b2159a | 12 of 16 |
+| 406e494 | 18 of 24 |
+| d92c3ba | 25 of 32 |
+
+The history has a commit for each cause. The last round's were these.
+
+| promise | what happened | now |
+|---|---|---|
+| `liars-caught` | a forger failed each first proof, so it never had a seat, was never challenged, and was never banned | a forged first proof is a strike |
+| `one-copy` | just after the keepers restarted, twelve clients disagreed about which were working, and left three copies | a keeper refers an offer to the one whose file it is |
+| `space-back` | a keeper's successor kept five slots of a store that was never finished, as the silent hosts might have had three more | a host does not describe a slot that nobody has challenged, since that cannot have been acknowledged |
+| `repaired` | an old catalog forgot that a trickler was convicted, and no reader happened to want its parity slot | keepers send each host a reader three times in a deadline. We had assumed that readers and rebuilders would find such a host soon enough. They find it when its slot is needed |
+| `not-robbed` | after every keeper's disk was lost, what was left of a called-off move took its host's one seat in the group | a host's latest finished shelf claims first |
+
+Three failures were not diagnosed, as we deleted their records first: seeds 148 (`repaired`), 162 (`one-copy`) and 178 (`liars-caught`).
+Four more (106, 119, 139 and 143) were time-outs on machines whose processors were saturated: at a deadline of 30 s a keeper's lease is 2 s, and lapses.
+
+### On real machines
+At 406e494: 60 hosts on 30 one-core machines, three keepers on three more, and a deadline of 60 s. There were power cuts (of one host, a keeper,
+a region, and everything at once), partitions both ways and one way, empty disks, and clocks wrong by an hour to 400 days. It kept every
+promise over 2,859 stores and 17,256 fetches, and the slowest repair took 17.8 s. An earlier attempt was void, as we had started the watches wrongly.
+
 ## Where the check was wrong
 Each was mended, and the old records were judged again, to see that the robberies above still showed.
 

@@ -31,6 +31,12 @@ Reed-Solomon 8 of 24 was built first, so that there is an honest baseline to mea
 Reed-Solomon has one, and a group names its code. Rebuilds are written in terms of *shares* from *d* helpers, where a
 Reed-Solomon share is the whole block and d is k, so the second code needs no second path.
 
+The regenerating code became the default once it was measured in the same storm: 2.2 bytes on the wire for each lost one where
+the baseline moved 16 to 17, and 0.8 of the deadline where that took about 8. Reed-Solomon stays selectable, for a network
+whose links are ample and whose processors are not.
+
 ## What it costs
-Three times the file's size on disk, and 24 connections and 24 syncs for every store. A slot that has quietly lost a few
+A helper reads eight bytes from its disk for each that it sends, a rebuild needs 15 hosts to answer where Reed-Solomon needs 8
+(with fewer it falls back to whole blocks), and coding takes more processor time: see [regenerating-code.md](regenerating-code.md).
+Either code takes three times the file's size on disk, and 24 connections and 24 syncs for every store. A slot that has quietly lost a few
 cells is not found quickly by any code: see the README's limits.

@@ -1,0 +1,66 @@
+# Journal
+
+One file for each decision: the problem and how we knew, what was tried and its figures, what failed, and our wrong guesses.
+[docs/results.md](../docs/results.md) has the figures that the system reaches now.
+
+## The five that shape the system
+| | |
+|---|---|
+| [Repair must be cheap in bytes](repair-must-be-cheap-in-bytes.md) | the code, and no scheduler, decides whether a region heals in 30 minutes |
+| [Files share host sets](files-share-host-sets.md) | groups and shelves, so that a storm is a million moves and not a billion |
+| [The shelves are the archive](the-shelves-are-the-archive.md) | the catalog can be lost, and made again from the hosts |
+| [etcd holds only what needs agreement](etcd-holds-only-what-needs-agreement.md) | and each keeper derives the rest |
+| [Covering for a host is not accusing it](covering-is-not-accusing.md) | silence moves slots, and only wrong bytes ban |
+
+## Staying right
+| | |
+|---|---|
+| [Checking the promises](promise-check.md) | the check, every bug that it found, and where it was wrong itself |
+| [A keeper with an old disk](keeper-with-an-old-disk.md) | catching up before it votes or answers |
+| [The slot's format](slot-format.md) | one tree, two chains of trust |
+| [Changing a shelf in place](changing-a-shelf-in-place.md) | what a power cut may leave behind |
+| [When a client stops waiting](when-a-client-stops-waiting.md) | telling slow from dead |
+
+## Healing fast
+| | |
+|---|---|
+| [The regenerating code](regenerating-code.md) | and what it costs in processor time |
+| [Choosing sources](choosing-sources.md) | whom a reader or a rebuilder asks, and when it asks another |
+| [Sharing a link](sharing-a-link.md) | between proofs, readers, stores and repair |
+| [Slow links for the storm](storm-links.md) | how the benchmark is made honest on one machine |
+
+## Scale and speed
+| | |
+|---|---|
+| [A catalog of a million groups](a-catalog-of-a-million-groups.md) | the index holds leads, and the lists hold the truth |
+| [A keeper that falls behind](a-keeper-that-falls-behind.md) | proof lag, and refusing stores for it |
+| [A month in the simulator](a-month-in-the-simulator.md) | 40,000 hosts, with the real planner |
+| [The transport](transport.md) | one call at a time, on the caller's goroutine |
+
+## For people
+| | |
+|---|---|
+| [A volunteer's host](a-volunteers-host.md) | what it tells its owner, and how it is found |
+| [The dashboard](a-dashboard-that-costs-little.md) | costs little, and does not flatter |
+
+## The baseline
+The tag `baseline`, commit `8c4fe251f4e3cf14f6bfab2a2b93d679d04f0ad8`, is the first whole version: Reed-Solomon 8 of 24, and no link scheduler.
+Today's `drill` times it with `--holdfast`.
+
+`drill storm --true-weight --link 1200kbit`: 100 hosts and a deadline of 3 minutes, on four-core machines.
+
+| seed | heal time | of the deadline | wire bytes a lost byte | fetch p99 against calm | restore, of its link | honest hosts robbed | host memory |
+|---|---|---|---|---|---|---|---|
+| 4 | 1,490 s | 8.28 | 17.1 | 51× | 0.38 | 15, of 2,414 slots | 88 MiB |
+| 5 | 1,359 s | 7.55 | 16.1 | 64× | 0.37 | 8, of 1,880 slots | 76 MiB |
+
+Reed-Solomon's floor is about 8.6 bytes a lost byte. The rest is the baseline's own waste: its storm feeds itself, as slow hosts
+lose their shelves and rebuilds are abandoned. So a ratio against it flatters the regenerating code by about two.
+
+`drill files`, on a 32-core machine that had other work, so trust the processor times more than the rates:
+
+| | store | fetch |
+|---|---|---|
+| small files | 575 to 637 a second, 62 to 72 CPU-seconds | 3,400 to 3,600 a second, 10.5 CPU-seconds |
+| large files | 18 to 23 CPU-seconds a GB | 6.5 to 6.9 CPU-seconds a GB |
+| the client's peak memory for 4 GiB | 57 MiB | 70 MiB |
