@@ -95,7 +95,7 @@ func (r *run) readLoad(body io.Reader, d *delivery) error {
 		return err
 	}
 	d.answered.Store(true)
-	r.inflow.answered(time.Since(d.started))
+	r.inflow.answered(time.Since(d.started), load.Full())
 	r.memory.told(d.source.Peer.ID, load, time.Now())
 	return nil
 }

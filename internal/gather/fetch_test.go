@@ -314,6 +314,26 @@ func TestAFullLinkOfOurOwnStartsNoHedgingStorm(t *testing.T) {
 	})
 }
 
+func TestAShortReadHasSparesAtOnceOnlyWhileLinksAreFull(t *testing.T) {
+	simulate(t, []int{64 * kib}, func(t *testing.T, s *swarm) {
+		for _, c := range []struct {
+			full bool
+			want int
+		}{{true, s.code.K * 3 / 2}, {false, s.code.K}} {
+			for _, h := range s.hosts {
+				h.full = c.full
+			}
+			s.fetch(0) // which tells it
+			s.settle()
+			s.recount()
+			s.fetch(0)
+			if s.settle(); len(s.requests) != c.want {
+				t.Errorf("full links: %v, and %d requests, want %d", c.full, len(s.requests), c.want)
+			}
+		}
+	})
+}
+
 func TestBusyHostsShareAPopularFile(t *testing.T) {
 	simulate(t, []int{256 * kib}, func(t *testing.T, s *swarm) {
 		var fetching sync.WaitGroup

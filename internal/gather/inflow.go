@@ -29,6 +29,7 @@ type inflow struct {
 	mu             sync.Mutex
 	bytes, seconds float64 // decaying sums, whose ratio is the rate
 	latency        time.Duration
+	full           float64 // the part of recent replies that came from a full link
 }
 
 func newInflow() *inflow {
@@ -41,10 +42,14 @@ func (f *inflow) count(bytes int) {
 	f.heard.Store(int64(time.Since(f.born)))
 }
 
-// answered records how long a request waited for its first byte.
-func (f *inflow) answered(after time.Duration) {
+// answered records how long a request waited for its first byte, and whether
+// its host's link was full.
+func (f *inflow) answered(after time.Duration, full bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if f.full *= keep; full {
+		f.full += 1 - keep
+	}
 	after = min(after, worstJump*f.latency+jitter)
 	f.latency = time.Duration(keep*float64(f.latency) + (1-keep)*float64(after))
 }
@@ -69,6 +74,7 @@ type outlook struct {
 	latency time.Duration
 	rate    float64       // bytes a second, with the link shared evenly
 	quiet   time.Duration // since anyone sent us anything
+	stormy  bool          // most hosts have full links
 }
 
 func (f *inflow) outlook() outlook {
@@ -76,6 +82,7 @@ func (f *inflow) outlook() outlook {
 	defer f.mu.Unlock()
 	return outlook{
 		latency: f.latency,
+		stormy:  f.full > 0.5,
 		rate:    max(f.bytes/f.seconds, worstRate) / float64(max(f.requests.Load(), 1)),
 		quiet:   time.Since(f.born) - time.Duration(f.heard.Load()),
 	}

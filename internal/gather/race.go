@@ -31,6 +31,7 @@ type race struct {
 	requests []*request
 	events   chan event
 	over     chan struct{}
+	spares   int // asked at the start, beyond the need
 	wave     int // of the next request
 	reviewed time.Time
 	paused   time.Duration // in all: time in which we ourselves were not running
@@ -55,6 +56,11 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	costs := r.memory.costs(sources, time.Now())
 	for i, source := range sources {
 		c.runners = append(c.runners, &runner{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(stripes))})
+	}
+	// Behind full links, one of any k hosts is always late. A spare that is asked
+	// only then is as slow again, so a short read asks for its spares at once.
+	if q.form == wire.Blocks && len(stripes) == 1 && r.inflow.outlook().stormy {
+		c.spares = q.need / 2
 	}
 	defer c.finish(ctx)
 
@@ -115,11 +121,13 @@ func (c *race) recruit(ctx context.Context) (open bool) {
 		}
 		open = true
 		for j, runner := range c.runners {
-			if !c.enough(&sure) && !runner.out && runner.asked[i] == nil && sure.add(runner.Index) {
+			short := !c.enough(&sure) || c.spares > 0 && sure.count() < c.need+c.spares
+			if short && !runner.out && runner.asked[i] == nil && sure.add(runner.Index) {
 				wanted[j] = append(wanted[j], i)
 			}
 		}
 	}
+	c.spares = 0
 	for j, rows := range wanted {
 		if len(rows) > 0 {
 			c.ask(ctx, c.runners[j], rows)

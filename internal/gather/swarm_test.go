@@ -46,6 +46,7 @@ type swarm struct {
 
 // host is honest until a test says otherwise.
 type host struct {
+	full bool // it says that its link is
 	wire.Source
 	self   *identity.Self
 	shelf  *memShelf
@@ -234,7 +235,12 @@ func (s *swarm) load(ctx context.Context, peer wire.Peer) (wire.Load, error) {
 	return h.ownLoad(), s.reach(ctx, h)
 }
 
-func (h *host) ownLoad() wire.Load { return wire.NewLoad(h.load, h.saidUp) }
+func (h *host) ownLoad() wire.Load {
+	if h.full {
+		return wire.NewLoad(h.load, h.saidUp).Filled()
+	}
+	return wire.NewLoad(h.load, h.saidUp)
+}
 
 func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
 	h := s.hosts[s.number(peer.ID)]

@@ -85,6 +85,9 @@ func (c *race) blame(q *request) {
 	} else if q.running() && q.lateness >= lateBy {
 		go c.run.watch(q, c.rows[q.rows[q.next]].stripe)
 		return
+	} else if q.running() && len(q.rows) == 1 && q.size <= burst {
+		time.AfterFunc(probation, q.cancel) // To hang up would cost the next read a handshake.
+		return
 	}
 	q.cancel()
 }

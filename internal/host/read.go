@@ -9,6 +9,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
+// fullAt is the part of the upload in use at which queues begin to form.
+const fullAt = 0.8
+
 // readShelf serves a reader or a rebuilder. Whatever it finds amiss on the way
 // is checked properly, and so reaches the keepers before any challenge would.
 func (h *Host) readShelf(_ context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
@@ -44,5 +47,9 @@ func (h *Host) load(class wire.Class) wire.Load {
 	if class == wire.Repair {
 		others += h.helps.Load()
 	}
-	return wire.NewLoad(int(others), up)
+	load := wire.NewLoad(int(others), up)
+	if busy, _ := h.link.Busy(); busy > fullAt {
+		return load.Filled()
+	}
+	return load
 }

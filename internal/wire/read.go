@@ -18,17 +18,26 @@ var ReadShelf = Download[ReadRequest]{Path: "/v1/read", Class: Read}
 var AskLoad = Call[None, Load]{Path: "/v1/load", Class: Control}
 
 // Load is a host's own word on how soon it can serve a read. It takes two bytes:
-// the number of other reads that it is serving, and eight times the log2 of its
-// upload in bytes a second, or zero if it does not know that.
+// the number of other reads that it is serving, under a top bit that says that its
+// upload is full; and eight times the log2 of that upload in bytes a second, or
+// zero if it does not know it.
 type Load [2]byte
+
+const fullBit = 1 << 7
 
 // NewLoad rounds a host's figures to a load.
 func NewLoad(reads int, up int64) Load {
-	return Load{byte(min(reads, math.MaxUint8)), byte(min(8*math.Log2(float64(max(up, 1))), math.MaxUint8))}
+	return Load{byte(min(reads, fullBit-1)), byte(min(8*math.Log2(float64(max(up, 1))), math.MaxUint8))}
 }
 
 // Reads returns the number of other reads.
-func (l Load) Reads() int { return int(l[0]) }
+func (l Load) Reads() int { return int(l[0] &^ fullBit) }
+
+// Filled returns the load of a host whose upload is full.
+func (l Load) Filled() Load { return Load{l[0] | fullBit, l[1]} }
+
+// Full reports whether the upload is full.
+func (l Load) Full() bool { return l[0]&fullBit != 0 }
 
 // LogUp returns the log2 of the upload, or zero.
 func (l Load) LogUp() float64 { return float64(l[1]) / 8 }
