@@ -42,6 +42,7 @@ type Client struct {
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
+	c.dialer.KeepAlive = probeAfter
 	if opts.Prepare != nil {
 		c.dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 			opts.Prepare(socket)

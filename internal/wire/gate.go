@@ -47,6 +47,9 @@ func (g *gate) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c, ok := tcp.(*net.TCPConn); ok {
+		_ = c.SetKeepAlivePeriod(probeAfter) // only a saving
+	}
 	remote, _ := netip.ParseAddrPort(tcp.RemoteAddr().String())
 	newcomer := &guest{socket: &socket{Conn: tcp}, gate: g, ip: remote.Addr().Unmap()}
 

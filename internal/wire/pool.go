@@ -14,6 +14,9 @@ const (
 	// keepIdle is shorter than a server's patience, so that it is nearly
 	// always the client that closes.
 	keepIdle = stallTimeout / 2
+	// probeAfter keeps TCP from probing them meanwhile. At Go's 15 s, that took a
+	// fiftieth of a slow link in a storm.
+	probeAfter = stallTimeout
 )
 
 // pool holds the connections that are between calls. When it is full, it
