@@ -90,7 +90,6 @@ func (l *Link) tune(s socket, narrowed bool) {
 		}
 		if l.up.limit.Load() > 0 {
 			setMostUnsent(fd, l.up.piece())
-			setReno(fd)
 		}
 	})
 }
