@@ -124,6 +124,15 @@ func TestAHostStopsFillingSoonAfterItsLinksPartOfTheShelves(t *testing.T) {
 	}
 }
 
+func TestOnlyAKnownLinkFarBelowTheMedianIsFeeble(t *testing.T) {
+	typical := Typical([]Means{{Up: 20}, {Up: 100}, {Up: 10_000}})
+	for up, want := range map[int64]bool{0: false, 20: true, 50: false, 100: false} {
+		if got := (Means{Up: up}).Feeble(typical); got != want {
+			t.Errorf("a link of %d beside %d: feeble is %v", up, typical.Up, got)
+		}
+	}
+}
+
 func TestShelfSize(t *testing.T) {
 	const link, move = 100e6 / 8, 90 * time.Second
 	if got := ShelfSize(150e9, link, 1.875, move); got != 256<<20 {

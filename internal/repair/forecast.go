@@ -22,13 +22,15 @@ const (
 )
 
 const (
-	// proofBytes is a proof on the wire: a cell, its path, and its share of the headers.
-	proofBytes = 1800
+	// proofBytes is a proof on the wire: the slot roots, a cell or two, their paths,
+	// and its share of the headers.
+	proofBytes = 2600
 	// slotBytes is what each rebuilt slot moves besides its shares: its head and first proof.
 	slotBytes = 3000
-	// inefficiency is how much longer than its floor a storm takes. Readers and
-	// stores keep part of each link, and the last shelves cannot fill it.
-	inefficiency = 1.3
+	// inefficiency is how much longer than its floor a storm takes. Headers, readers
+	// and stores keep part of each link, and the last shelves cannot fill it. This
+	// and proofBytes are as measured in journal/healing-a-region.md.
+	inefficiency = 1.4
 )
 
 // Forecast returns the longest that a slot would wait, from its loss, if the

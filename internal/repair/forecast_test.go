@@ -20,8 +20,8 @@ func TestAdmissionAtTheTarget(t *testing.T) {
 		Holdings
 		minutes time.Duration // or zero for past the deadline
 	}{
-		"the target":          {regenerating, target(40_000, 100e6, 150e6), 18},
-		"after a storm":       {regenerating, target(38_000, 100e6, 150e6), 19},
+		"the target":          {regenerating, target(40_000, 100e6, 150e6), 20},
+		"after a storm":       {regenerating, target(38_000, 100e6, 150e6), 21},
 		"half the link":       {regenerating, target(40_000, 50e6, 150e6), 0},
 		"fast link, bad disk": {regenerating, target(40_000, 1e9, 50e6), 0},
 		"only the smallest":   {regenerating, tiny, 0},
