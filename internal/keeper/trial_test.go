@@ -1,0 +1,35 @@
+package keeper
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/placement"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func TestOnlyASlowHostIsExcusedAndOnlyByAStorm(t *testing.T) {
+	grace := settings.DefaultDeadline.Grace()
+	for _, c := range []struct {
+		name     string
+		feeble   bool
+		standing wire.Standing
+		stormAgo time.Duration
+		want     bool
+	}{
+		{"a feeble host in a storm", true, wire.Good, 0, true},
+		{"a late one just after it", false, wire.Slow, grace / 2, true},
+		{"a sound host in a storm", false, wire.Good, 0, false},
+		{"a feeble host in the calm", true, wire.Slow, 2 * grace, false},
+	} {
+		k, v := &Keeper{deadline: settings.DefaultDeadline, started: time.Now()}, new(view)
+		v.add(hostState{Host: placement.Host{Num: 1}, record: catalog.Host{Standing: wire.Good}, feeble: c.feeble, pulse: pulse{Standing: c.standing}})
+		k.view.Store(v)
+		k.mover.stormed.Store(int64(k.steady() - c.stormAgo))
+		if got := k.swamped(1); got != c.want {
+			t.Errorf("%s: swamped is %v", c.name, got)
+		}
+	}
+}
