@@ -16,6 +16,10 @@ const (
 	// The host then takes more, up to mostAtOnce, while its link is under idleShare.
 	mostAtOnce = 8
 	idleShare  = 0.5
+	// Rebuilds that get less than stuckShare of the link, at stuckAfter looks in a
+	// row, are waiting for some slow helper, and need not hold up the next.
+	stuckShare = 0.4
+	stuckAfter = 4
 	// fading is how much of the best rate is still believed at the next look.
 	fading = 0.99
 
@@ -37,6 +41,7 @@ type load struct {
 type pace struct {
 	extra     int     // beyond usualAtOnce
 	lastBytes int64   // that the latest rebuild had to read
+	stuck     int     // looks in a row, since the latest rebuild began
 	fastest   float64 // bytes a second that rebuilds have lately reached
 
 	at       time.Time
@@ -61,9 +66,9 @@ func (p *pace) spare(l load, deadline settings.Deadline) int {
 	soon := deadline.Move() / 3
 	left := cmp.Or(float64(l.down), p.fastest)*soon.Seconds() - float64(l.backlog)
 	switch {
-	case left < 0:
+	case left < 0 && p.stuck < stuckAfter:
 		return 0
-	case p.lastBytes == 0:
+	case left < 0, p.lastBytes == 0:
 		return min(p.room(l), 1)
 	}
 	return min(p.room(l), 1+int(left/float64(p.lastBytes)))
@@ -75,6 +80,9 @@ func (p *pace) observe(now time.Time, l load, received int64) {
 	rate := float64(received-p.received) / now.Sub(p.at).Seconds()
 	if rate > 0 {
 		p.fastest = max(rate, fading*p.fastest)
+	}
+	if p.stuck++; rate >= stuckShare*cmp.Or(float64(l.down), p.fastest) {
+		p.stuck = 0
 	}
 	idle := rate < idleShare*float64(l.down)
 	full := l.running >= usualAtOnce+p.extra

@@ -97,7 +97,7 @@ func (r *Rebuilder) Start(signed wire.RebuildOrder) error {
 	j := startJob(r.cfg, o)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.jobs[o.shelf], r.pace.lastBytes = j, j.traffic(j.span)
+	r.jobs[o.shelf], r.pace.lastBytes, r.pace.stuck = j, j.traffic(j.span), 0
 	return nil
 }
 

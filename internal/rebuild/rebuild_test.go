@@ -217,3 +217,16 @@ func TestAHostThatKnowsNoLimitGoesByWhatItHasReceived(t *testing.T) {
 		t.Errorf("%d to spare with a second's work in hand", got)
 	}
 }
+
+func TestARebuildThatWaitsForASlowHelperHoldsUpNoOther(t *testing.T) {
+	working := load{down: 1000, running: 1, backlog: 1e6}
+	for rate, want := range map[int64]int{100: 1, 700: 0} {
+		p := pace{lastBytes: 1e6, at: time.Now()}
+		for range stuckAfter {
+			p.observe(p.at.Add(time.Second), working, p.received+rate)
+		}
+		if got := p.spare(working, settings.DefaultDeadline); got != want {
+			t.Errorf("%d to spare at %d of %d bytes a second, want %d", got, rate, working.down, want)
+		}
+	}
+}
