@@ -61,6 +61,21 @@ func (p progress) dueByPeers(peers []progress) float64 {
 	return min(typical(begun, len(peers)), typical(done, len(peers)))
 }
 
+// crawls reports whether a request that has outlasted most of its peers is heading
+// for stalledBy times their time. By then its pace is known, and to count on a
+// burst would hide it: a share may be smaller than that.
+func (p progress) crawls(peers []progress) bool {
+	const piece = 8 << 10
+	var done []float64
+	for _, q := range peers {
+		if q.got >= q.size {
+			done = append(done, q.age.Seconds())
+		}
+	}
+	heading := (p.age - 2*hush).Seconds() * float64(p.size) / float64(min(p.got+piece, p.size))
+	return 2*len(done) > len(peers) && heading > stalledBy*typical(done, len(peers))
+}
+
 // typical returns the median of the times of some out of all peers, stretched
 // because the rest may be queued behind them on our own link.
 func typical(times []float64, all int) float64 {

@@ -206,6 +206,9 @@ func (c *race) review(now time.Time) {
 		if lateness < lateBy && (lostCopy || p.hushed(link) && link.idle(p.wave)) {
 			lateness, byPeers = lateBy, false
 		}
+		if c.hasty && p.crawls(c.peersOf(q, now)) {
+			lateness, byPeers = max(lateness, stalledBy), true
+		}
 		if lateness >= lateBy && q.lateness < lateBy {
 			q.runner.cost += costSlowest
 			if !byPeers {
@@ -219,16 +222,20 @@ func (c *race) review(now time.Time) {
 // due returns the seconds that a request should take, and whether it was its
 // peers that said so. They are the better witness, but most may be in league.
 func (c *race) due(q *request, now time.Time, link outlook) (seconds float64, byPeers bool) {
-	var peers []progress
+	p := q.progress(now)
+	byLink := p.dueByLink(link)
+	if due := p.dueByPeers(c.peersOf(q, now)); due < byLink {
+		return max(due, time.Millisecond.Seconds()), true
+	}
+	return byLink, false
+}
+
+// peersOf returns the progress of the other requests that are on time.
+func (c *race) peersOf(q *request, now time.Time) (peers []progress) {
 	for _, other := range c.requests {
 		if other != q && !other.runner.out && other.lateness < lateBy {
 			peers = append(peers, other.progress(now))
 		}
 	}
-	p := q.progress(now)
-	byLink := p.dueByLink(link)
-	if due := p.dueByPeers(peers); due < byLink {
-		return max(due, time.Millisecond.Seconds()), true
-	}
-	return byLink, false
+	return peers
 }

@@ -107,10 +107,14 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 // awaitRebuild follows a rebuild until it ends, stalls or is no longer wanted.
 func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, error) {
 	wait := wire.RebuildWait{Shelf: mv.Shelf, Wait: 2 * k.deadline.Beat()}
+	code := k.cfg.Settings.Code
+	if survivors := code.K + mv.Margin; survivors < code.D+2 {
+		code.D = code.K // with a slow helper or two, it takes k whole blocks
+	}
 	patience := func() time.Duration {
 		// A host that was not told its limits finds them only once it is busy.
 		pulse := k.view.Load().host(mv.to.Num).pulse
-		return repair.Patience(k.deadline, k.cfg.Settings.Code, mv.Bytes, cmp.Or(pulse.Down, pulse.Up, assumedLink))
+		return repair.Patience(k.deadline, code, mv.Bytes, cmp.Or(pulse.Down, pulse.Up, assumedLink))
 	}
 	began, advanced, made := time.Now(), time.Now(), int64(0)
 	for {
