@@ -324,6 +324,7 @@ func TestAShortReadHasSparesAtOnceOnlyWhileLinksAreFull(t *testing.T) {
 				h.full = c.full
 			}
 			s.fetch(0) // which tells it
+			s.fetch(0)
 			s.settle()
 			s.recount()
 			s.fetch(0)

@@ -74,7 +74,7 @@ type outlook struct {
 	latency time.Duration
 	rate    float64       // bytes a second, with the link shared evenly
 	quiet   time.Duration // since anyone sent us anything
-	stormy  bool          // most hosts have full links
+	stormy  bool          // many hosts have full links
 }
 
 func (f *inflow) outlook() outlook {
@@ -82,7 +82,7 @@ func (f *inflow) outlook() outlook {
 	defer f.mu.Unlock()
 	return outlook{
 		latency: f.latency,
-		stormy:  f.full > 0.5,
+		stormy:  f.full > 0.3,
 		rate:    max(f.bytes/f.seconds, worstRate) / float64(max(f.requests.Load(), 1)),
 		quiet:   time.Since(f.born) - time.Duration(f.heard.Load()),
 	}

@@ -31,8 +31,8 @@ type race struct {
 	requests []*request
 	events   chan event
 	over     chan struct{}
-	spares   int // asked at the start, beyond the need
-	wave     int // of the next request
+	spared   bool // it has asked for its spares
+	wave     int  // of the next request
 	reviewed time.Time
 	paused   time.Duration // in all: time in which we ourselves were not running
 }
@@ -56,11 +56,6 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	costs := r.memory.costs(sources, time.Now())
 	for i, source := range sources {
 		c.runners = append(c.runners, &runner{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(stripes))})
-	}
-	// Behind full links, one of any k hosts is always late. A spare that is asked
-	// only then is as slow again, so a short read asks for its spares at once.
-	if q.form == wire.Blocks && len(stripes) == 1 && r.inflow.outlook().stormy {
-		c.spares = q.need / 2
 	}
 	defer c.finish(ctx)
 
@@ -110,7 +105,7 @@ func (c *race) costOf(s wire.Source, remembered float64) float64 {
 // It reports whether any row is still worth waiting for.
 func (c *race) recruit(ctx context.Context) (open bool) {
 	slices.SortStableFunc(c.runners, func(a, b *runner) int { return cmp.Compare(a.cost, b.cost) })
-	wanted := make([][]int, len(c.runners))
+	wanted, spares := make([][]int, len(c.runners)), c.spares()
 	for i, w := range c.rows {
 		if c.satisfies(w) {
 			continue
@@ -121,19 +116,29 @@ func (c *race) recruit(ctx context.Context) (open bool) {
 		}
 		open = true
 		for j, runner := range c.runners {
-			short := !c.enough(&sure) || c.spares > 0 && sure.count() < c.need+c.spares
+			short := !c.enough(&sure) || spares > 0 && sure.count() < c.need+spares
 			if short && !runner.out && runner.asked[i] == nil && sure.add(runner.Index) {
 				wanted[j] = append(wanted[j], i)
 			}
 		}
 	}
-	c.spares = 0
 	for j, rows := range wanted {
 		if len(rows) > 0 {
 			c.ask(ctx, c.runners[j], rows)
 		}
 	}
 	return open
+}
+
+// spares returns, once, how many sources to ask beyond the need. Behind full links
+// one of any k hosts is late, and a spare that is asked only then is as slow
+// again. So in a storm a short read does not wait to see which.
+func (c *race) spares() int {
+	if c.spared || c.form != wire.Blocks || len(c.rows) != 1 || !c.inflow.outlook().stormy {
+		return 0
+	}
+	c.spared = true
+	return c.need / 2
 }
 
 // prospects returns the indexes that a row should soon have, and those that it

@@ -9,8 +9,12 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// fullAt is the part of the upload in use at which queues begin to form.
-const fullAt = 0.8
+// Queues form once fullAt of the upload is in use. That is an average, so a rush of
+// rebuilders tells it sooner.
+const (
+	fullAt = 0.8
+	rush   = 4
+)
 
 // readShelf serves a reader or a rebuilder. Whatever it finds amiss on the way
 // is checked properly, and so reaches the keepers before any challenge would.
@@ -48,7 +52,7 @@ func (h *Host) load(class wire.Class) wire.Load {
 		others += h.helps.Load()
 	}
 	load := wire.NewLoad(int(others), up)
-	if busy, _ := h.link.Busy(); busy > fullAt {
+	if busy, _ := h.link.Busy(); busy > fullAt || h.helps.Load() >= rush {
 		return load.Filled()
 	}
 	return load
