@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -76,13 +77,21 @@ func (l *lookups) next() []question {
 	return batch
 }
 
+// lookupTime is how long keepers have for a look-up. Their answer queues behind
+// our own reads, and on a link that those have filled it loses packets too.
+func (c *Client) lookupTime() time.Duration {
+	const trips = 8
+	t := c.timing()
+	return t.answer + min(trips*c.gatherer.Latency(), t.limit)
+}
+
 func (c *Client) sendBatches() {
 	for batch := c.lookups.next(); len(batch) > 0; batch = c.lookups.next() {
 		req := wire.LookupRequest{CIDs: make([]ContentID, len(batch))}
 		for i, q := range batch {
 			req.CIDs[i] = q.cid
 		}
-		ctx, cancel := context.WithTimeout(c.life, c.timing().answer)
+		ctx, cancel := context.WithTimeout(c.life, c.lookupTime())
 		found, err := wire.Ask(ctx, c.keepers, wire.Lookup, req)
 		cancel()
 		if err == nil && c.directory != nil {
@@ -108,7 +117,7 @@ func answerAt(found []wire.Whereabouts, i int, err error) answer {
 // yields their answers as they come.
 func (c *Client) secondOpinions(ctx context.Context, cid ContentID) iter.Seq[answer] {
 	return func(yield func(answer) bool) {
-		ctx, cancel := context.WithTimeout(ctx, c.timing().answer)
+		ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
 		defer cancel()
 		// The config may name only some keepers. If none tells of more, those will do.
 		_, _ = c.welcome(ctx)

@@ -16,6 +16,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"time"
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -64,6 +65,14 @@ func over(n network, options Options) *Gatherer {
 
 // Received returns the bytes that hosts have sent it so far.
 func (g *Gatherer) Received() int64 { return g.inflow.received.Load() }
+
+// Latency returns how long replies have lately taken to begin, or zero before any has.
+func (g *Gatherer) Latency() time.Duration {
+	if g.Received() == 0 {
+		return 0
+	}
+	return g.inflow.outlook().latency
+}
 
 // network is all that a gatherer asks of hosts.
 type network interface {
