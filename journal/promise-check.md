@@ -66,7 +66,19 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | 406e494 | 18 of 24 |
 | d92c3ba | 25 of 32 |
 
-The history has a commit for each cause. The last round's were these.
+The first three rounds found these.
+
+| what happened | mended in |
+|---|---|
+| two keepers that began generations at once cleared the flag that says that the catalog is behind, so repairs began before slow hosts had shown their shelves | 2b2159a |
+| a dead keeper's files could not be read until its group was sealed; a dismissed trickler came back by passing proofs | 2b2159a |
+| a vanished client's slots were kept whenever its keeper died; an orphan's shelves were read over and over; the remains of a file were dropped after a lost history, so it was `not_found` where it was lost | 406e494 |
+| in a flood every host was slow, so none could try a complaint; a reader kept to sources that it knew were too few; an uncollected shelf took a finished one's seat | 1e55fe5 |
+| two keepers mended a written-off slot without end | 6b45dbd |
+| a lone keeper answered before it had applied its whole log | d0d5337 |
+| a catalog that was lost passed for a new one; an orphan's files were given up while its hosts were silent | d92c3ba |
+
+The fourth found these.
 
 | promise | what happened | now |
 |---|---|---|
