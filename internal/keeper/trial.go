@@ -103,8 +103,9 @@ var errMistrial = errors.New("the trial could not be judged")
 // try sees a charge through. One that takes long, or cannot be judged now, is
 // written down, so that it outlives this keeper and the host's absence.
 func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge, evidence *wire.Evidence) error {
+	before, known := k.catalog.Group(c.Group)
 	trial, held, ok := k.trialOf(accused, c)
-	if !ok {
+	if !known || !ok {
 		return k.dismiss(ctx, accused.Num, c)
 	}
 	trial.Evidence = evidence // for the triers to check: that takes a block of the file
@@ -117,6 +118,11 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 	k.tried.set(accusation{accused.Num, c})
 	if outcome == judge.Stalled && k.ownsUp(ctx, accused, held) {
 		outcome = judge.Admitted
+	}
+	// A hole that cannot be filled is mended more often than a trial can end, and
+	// that must not put its holder beyond trying.
+	if after, ok := k.catalog.Group(c.Group); ok && outcome != judge.Admitted && repair.Unmended(before, after, held.shelf.Index) {
+		held.seat = after.Seats[held.shelf.Index]
 	}
 	if outcome.Loss() {
 		k.withWatch(accused.Num, nil, func(h *host, now judge.Time) { h.watch.file.Lost(now) })

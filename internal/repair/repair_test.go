@@ -176,3 +176,25 @@ func TestFloorOfTheBriefsStorm(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAFutileMendLeavesASeatUnmended(t *testing.T) {
+	holed := func(host group.HostNum, holes ...int64) *group.Record {
+		rec := &group.Record{Seats: []group.Seat{{Host: host}}}
+		Doubt(rec, 0, holes, 1)
+		return rec
+	}
+	for _, c := range []struct {
+		name          string
+		before, after *group.Record
+		want          bool
+	}{
+		{"the same hole", holed(1, 4096), holed(1, 4096), true},
+		{"a hole was filled", holed(1, 0, 4096), holed(1, 4096), false},
+		{"another host", holed(1, 4096), holed(2, 4096), false},
+		{"holes unknown", holed(1), holed(1), false},
+	} {
+		if got := Unmended(c.before, c.after, 0); got != c.want {
+			t.Errorf("%s: %v", c.name, got)
+		}
+	}
+}

@@ -58,6 +58,14 @@ func Lose(rec *group.Record, index int, unixMS int64) {
 	setTrouble(rec, t)
 }
 
+// Unmended reports whether a seat has the holder and the holes that it had, so
+// that whatever mends came between changed nothing.
+func Unmended(before, after *group.Record, index int) bool {
+	was, is := TroubleOf(before, index), TroubleOf(after, index)
+	return before.Seats[index].Host == after.Seats[index].Host &&
+		is.Kind == group.Holed && len(is.Holes) > 0 && slices.Equal(was.Holes, is.Holes)
+}
+
 // Doubt records that a shelf may lack some slots through no fault of its
 // holder, who is asked to mend it.
 func Doubt(rec *group.Record, index int, holes []int64, unixMS int64) {
