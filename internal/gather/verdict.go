@@ -43,6 +43,11 @@ func (c *race) strike(q *request) {
 func (c *race) finish(ctx context.Context) {
 	close(c.over)
 	now, link := time.Now(), c.inflow.outlook()
+	if c.form == wire.Blocks {
+		// Those that have ended shared our link too. Otherwise all would seem slow,
+		// and a reader would leave hosts that it has met for others that it must dial.
+		link.rate = min(link.rate, max(c.inflow.rate(), worstRate)/float64(max(len(c.requests), 1)))
+	}
 	won := !slices.ContainsFunc(c.rows, func(w *row) bool { return !c.satisfies(w) })
 	for _, q := range c.requests {
 		if !q.runner.out {
