@@ -61,6 +61,7 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.Var(&p.ShelfSize, "shelf-size", "at which a group is full; 0 is in proportion to the target's")
 
 	f.Var(&p.Link, "link", "of each host and each restore, up and down")
+	f.DurationVar(&p.RoundTrip, "round-trip", 0, "to add between any two machines")
 	f.Var(&p.Queue, "queue", "that a link buffers before it drops")
 	f.BoolVar(&p.Unconfigured, "unconfigured", p.Unconfigured, "do not tell the hosts their limits")
 	f.Float64Var(&p.SlowShare, "slow-share", p.SlowShare, "`share` of the hosts that are slow")

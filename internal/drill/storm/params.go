@@ -31,10 +31,11 @@ type Params struct {
 	ShelfSize unit.Size // zero for the target's proportion
 
 	Link         unit.Rate
-	Queue        unit.Size // what Link buffers before it drops; a slow one, in proportion
-	Unconfigured bool      // hosts are not told their limits
-	SlowShare    float64   // of the hosts
-	SlowSpeed    float64   // of Link
+	RoundTrip    time.Duration // added between any two machines
+	Queue        unit.Size     // what Link buffers before it drops; a slow one, in proportion
+	Unconfigured bool          // hosts are not told their limits
+	SlowShare    float64       // of the hosts
+	SlowSpeed    float64       // of Link
 
 	Calm   float64 // before the first loss
 	Random float64 // the share of hosts that leaves; zero for one region

@@ -33,6 +33,11 @@ func (r *run) capLinks(ctx context.Context) (err error) {
 	if err := r.network.Cap(links, queue); err != nil {
 		return err
 	}
+	if r.RoundTrip > 0 {
+		if err := r.network.Delay(r.RoundTrip); err != nil {
+			return err
+		}
+	}
 	if r.betweenHosts, err = r.network.Count(swarm.IPs(hosts...), swarm.IPs(hosts...)); err != nil {
 		return err
 	}
