@@ -14,14 +14,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-const (
-	// restoreWidth is how many fetches are in flight. Small files need that many,
-	// as they mostly wait for round trips.
-	restoreWidth = 16
-	// Only longWidth of them may be of files over longFile bytes. Each of those has
-	// megabytes on their way, and more would only overflow the link's queue.
-	longWidth, longFile = 4, 1 << 20
-)
+// restoreWidth is how many fetches are in flight.
+const restoreWidth = 16
 
 // Restore is a job that fetches the files of a list into a folder. Run again
 // after an interruption, it keeps the files that are right, and the start of a
@@ -32,8 +26,6 @@ type Restore struct {
 	Progress Progress
 
 	unanswered atomic.Int64 // look-ups in a row
-
-	long chan struct{} // holds a token for each long fetch
 }
 
 type download struct {
@@ -55,7 +47,6 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	}
 	defer root.Close()
 
-	r.long = make(chan struct{}, longWidth)
 	var reporting sync.Mutex
 	each(r.plan(items), restoreWidth, func(d download) {
 		defer d.tally.finish()
@@ -116,10 +107,6 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size 
 	}
 	if err := root.MkdirAll(filepath.Dir(d.name), 0o777); err != nil {
 		return 0, false, fmt.Errorf("make its folder: %w", err)
-	}
-	if file.Size() > longFile {
-		r.long <- struct{}{} // Those ahead of it end with ctx.
-		defer func() { <-r.long }()
 	}
 	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, resumable: file.Size() >= worthResuming}
 	return file.Size(), false, p.fetch(ctx, file)
