@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -53,6 +54,9 @@ type fetch struct {
 
 func newFetch(r *run, place group.Place) *fetch {
 	f := &fetch{run: r, file: newFile(place)}
+	if place.Entry.Size > batchBytes {
+		r.draw = rand.Perm(r.code.N)
+	}
 	var verifier *slot.Verifier
 	var err error
 	prepare := once(func() { verifier, err = f.newVerifier() })

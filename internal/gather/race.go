@@ -84,7 +84,11 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 }
 
 func (c *race) costOf(s wire.Source, remembered float64) float64 {
-	cost := remembered + costChance*rand.Float64()
+	chance, spread := rand.Float64(), c.draw != nil && c.inflow.rate() < sprintRate
+	if spread {
+		chance = float64(c.draw[s.Index]) / float64(c.code.N)
+	}
+	cost := remembered + costChance*chance
 	if s.Silent {
 		cost += costFailed
 	} else if s.Doubtful {
@@ -95,7 +99,7 @@ func (c *race) costOf(s wire.Source, remembered float64) float64 {
 		return math.Inf(-1)
 	case s.Index == c.target:
 		return math.Inf(1) // never in between, where it would make those before it needless
-	case s.Index >= c.code.K && c.form == wire.Blocks:
+	case s.Index >= c.code.K && c.form == wire.Blocks && !spread:
 		return cost + costParity
 	}
 	return cost
