@@ -14,14 +14,14 @@ import (
 )
 
 func newLinks(c *common) *cobra.Command {
-	p := links.Params{Swarm: swarm.Options{Link: 100 * unit.Mbit}, Bulk: 128 * unit.MiB, Popular: 64 * unit.MiB}
+	p := links.Params{Swarm: swarm.Options{Link: 100 * unit.Mbit}, Bulk: 128 * unit.MiB, Popular: 16 * unit.MiB}
 	cmd := &cobra.Command{
 		Use:   "links",
 		Short: "Time stores and fetches over capped links with a real round trip",
 		Long: `Links times bulk stores and restores, single fetches, slow and dying hosts, a
 popular file and a duplicate, in a network of its own. docs/drill.md has the cases.`,
 		Example: `  drill links
-  drill links --cases restore,store --link 20mbit --bulk 32MiB`,
+  drill links --cases popular --link 10mbit`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			for _, name := range p.Cases {
@@ -41,9 +41,10 @@ popular file and a duplicate, in a network of its own. docs/drill.md has the cas
 			return links.Run(cmd.Context(), network, p, cmd.OutOrStdout())
 		},
 	}
+	usual := slices.DeleteFunc(links.Cases(), func(name string) bool { return name == "popular" })
 	f := cmd.Flags()
 	f.SortFlags = false
-	f.StringSliceVar(&p.Cases, "cases", links.Cases(), "which to run")
+	f.StringSliceVar(&p.Cases, "cases", usual, "which to run; there is also popular, for which one machine needs a slow --link")
 	f.IntVar(&p.Swarm.Hosts, "hosts", 40, "number of hosts")
 	f.Var(&p.Swarm.Link, "link", "of each host and operator, both ways")
 	f.DurationVar(&p.RoundTrip, "round-trip", 60*time.Millisecond, "between any two machines")

@@ -367,6 +367,21 @@ func TestBusyHostsShareAPopularFile(t *testing.T) {
 	})
 }
 
+func TestStrangersWhoComeAtOnceShareAllHostsOfALongFile(t *testing.T) {
+	simulate(t, []int{3 * mib}, func(t *testing.T, s *swarm) {
+		s.delay = 60 * time.Millisecond
+		for range 12 {
+			s.forget()
+			s.fetch(0)
+			data, all := s.sent(s.hosts[:s.code.K]...), s.sent(s.hosts...)
+			if data < all*3/4 {
+				return
+			}
+		}
+		t.Error("twelve readers who knew nothing of each other all chose the data hosts")
+	})
+}
+
 type failingWriter struct{ err error }
 
 func (w failingWriter) Write([]byte) (int, error) { return 0, w.err }

@@ -66,14 +66,29 @@ func (p progress) dueByPeers(peers []progress) float64 {
 // burst would hide it: a share may be smaller than that.
 func (p progress) crawls(peers []progress) bool {
 	const piece = 8 << 10
+	heading := (p.age - 2*hush).Seconds() * float64(p.size) / float64(min(p.got+piece, p.size))
+	return heading > stalledBy*timeOfMost(peers)
+}
+
+// brokeOff reports whether a reply that had begun has been silent for half as long
+// as its peers took. Its pace so far would go on excusing a host that died near the end.
+func (p progress) brokeOff(peers []progress, link outlook) bool {
+	return p.got > 0 && (p.quiet-jitter-link.latency).Seconds() > timeOfMost(peers)/2
+}
+
+// timeOfMost returns the seconds that some requests typically took. It is infinite
+// until most of them are done.
+func timeOfMost(peers []progress) float64 {
 	var done []float64
 	for _, q := range peers {
 		if q.got >= q.size {
 			done = append(done, q.age.Seconds())
 		}
 	}
-	heading := (p.age - 2*hush).Seconds() * float64(p.size) / float64(min(p.got+piece, p.size))
-	return 2*len(done) > len(peers) && heading > stalledBy*typical(done, len(peers))
+	if 2*len(done) <= len(peers) {
+		return math.Inf(1)
+	}
+	return typical(done, len(peers))
 }
 
 // typical returns the median of the times of some out of all peers, stretched

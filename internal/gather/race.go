@@ -218,6 +218,9 @@ func (c *race) review(now time.Time) {
 		if c.hasty && p.crawls(c.peersOf(q, now)) {
 			lateness, byPeers = max(lateness, stalledBy), true
 		}
+		if c.form == wire.Blocks && lateness < lateBy && p.brokeOff(c.peersOf(q, now), link) {
+			lateness, byPeers = lateBy, true
+		}
 		if lateness >= lateBy && q.lateness < lateBy {
 			q.runner.cost += costSlowest
 			if !byPeers {

@@ -114,20 +114,12 @@ func (s *stage) slowHosts(ctx context.Context) error {
 	return nil
 }
 
-// dyingHost fetches files twice. The second time, a host that holds one of the
-// file's data slots is cut off a third of the way through each, and stays so.
+// dyingHost fetches files twice. The second time, half way through each, the host
+// that is sending at that moment is cut off for good. Its keeper still hears it.
 func (s *stage) dyingHost(ctx context.Context) error {
 	files := sized(8*unit.MiB).Files(s.rng, 12)
 	if err := s.fill(ctx, files); err != nil {
 		return err
-	}
-	victims := map[load.File]string{}
-	for _, f := range files {
-		report, err := s.shape(ctx, f)
-		if err != nil {
-			return err
-		}
-		victims[f] = report.Slots[s.rng.IntN(report.K)].Host
 	}
 	calm, err := s.spell(ctx, files, 1, (*operator).Fetch)
 	if err != nil {
@@ -135,8 +127,11 @@ func (s *stage) dyingHost(ctx context.Context) error {
 	}
 	dying, err := s.spell(ctx, files, 1, func(o *operator, ctx context.Context, f load.File) error {
 		cut := make(chan error, 1)
-		death := time.AfterFunc(calm.Percentile(50)/3, func() {
-			_, err := s.network.Partition(netns.Addrs{s.swarm.Node(victims[f]).IP()}, netns.Addrs{o.ip})
+		death := time.AfterFunc(calm.Percentile(50)/2, func() {
+			victim, err := s.network.LastSender(s.hostIPs(), o.ip)
+			if err == nil {
+				_, err = s.network.Partition(netns.Addrs{victim}, netns.Addrs{o.ip})
+			}
 			cut <- err
 		})
 		err := o.Fetch(ctx, f)
