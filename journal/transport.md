@@ -32,7 +32,8 @@ machine, median (range) of 6 alternating runs of the benchmarks in `internal/wir
 | upload, CPU-s/GB | 1.39 (1.35–1.49) | 1.44 (1.34–1.45) |
 | call with an 8 KiB reply, CPU µs | 130 (120–137) | 131 (114–141) |
 
-Seven percent one way and nothing the other did not pay for a lock and a second buffer under TLS.
+Seven percent one way and nothing the other did not pay for a lock and a second buffer under TLS. It came back later,
+when a whole swarm of processes showed a tenth on large stores: see [where the processor goes](where-the-processor-goes.md).
 
 ## What loopback hid
 The tests passed, and a first try on three network namespaces with named keepers failed. Debian gives a machine's own name
