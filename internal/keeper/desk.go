@@ -114,36 +114,6 @@ func longestUpload(e slot.Entry) time.Duration {
 	return time.Duration(float64(e.Layout().Span()) * float64(e.Code.N) / slowestUpload * float64(time.Second))
 }
 
-// board puts on a ticket, not yet placed, those riders that are plainly new, and
-// returns their indexes. Whatever takes a second look (a copy, another sender, a
-// quota, another taker) is left to that file's own offer. Together they stay under
-// half a group, like any one file that shares it.
-func (k *Keeper) board(t *ticket, from wire.Caller, riders []slot.Entry) (boarded []int) {
-	v := k.view.Load()
-	room, taker := k.shelfSize(v)/2-t.place.Entry.Layout().Span(), v.taker(t.place.Entry.CID)
-	for i, e := range riders[:min(len(riders), wire.MaxRiders)] {
-		if e.Code == t.place.Entry.Code && e.Validate() == nil && e.Layout().Span() < room &&
-			(taker != v.self || v.taker(e.CID) == taker) && k.claimRider(t, from, e) {
-			boarded, room = append(boarded, i), room-e.Layout().Span()
-		}
-	}
-	return boarded
-}
-
-func (k *Keeper) claimRider(t *ticket, from wire.Caller, e slot.Entry) bool {
-	d := &k.desk
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	l, quota := d.loads[from.ID], from.Grant.Quota
-	// A store is committed before it leaves d.sending, so one of the two shows it.
-	if !d.tickets[t] || d.sending[e.Root] != nil || len(k.copiesOf(e)) > 0 || quota > 0 && k.catalog.Usage(from.ID)+l.bytes+e.Size > quota {
-		return false
-	}
-	t.riders, t.exclusive = append(t.riders, group.Place{Entry: e}), t.exclusive.Add(longestUpload(e))
-	d.sending[e.Root], d.loads[from.ID] = t, load{l.tickets, l.bytes + e.Size}
-	return true
-}
-
 // busy is a refusal that waiting should cure.
 func (k *Keeper) busy(why string) error {
 	return &wire.Error{Code: wire.Busy, Message: why + "; try again shortly", RetryAfter: min(k.deadline.Beat(), time.Second)}

@@ -117,37 +117,6 @@ func (c *chronicle) record(now wire.Sample, period time.Duration) []wire.Sample 
 	return all
 }
 
-// isFormer reports whether a host is old news. The catalog forgets none, so at a
-// tenth a day the hosts that have left would soon outnumber the rest.
-func (k *Keeper) isFormer(h *hostState) bool {
-	return (h.record.Standing == wire.Gone || h.record.Standing == wire.Banned) &&
-		time.Since(time.UnixMilli(h.record.SinceMS)) > wire.MaxSamples*k.sampleEvery() && k.catalog.ShelfCount(h.Num) == 0
-}
-
-func countHosts(v *view, isFormer func(*hostState) bool, o *wire.SwarmOverview) {
-	o.Hosts = wire.Headcount{}
-	regions := map[string]wire.Headcount{}
-	for h := range v.all() {
-		if isFormer(h) {
-			o.FormerHosts++
-			continue
-		}
-		if regions[h.Region] == nil {
-			regions[h.Region] = wire.Headcount{}
-		}
-		regions[h.Region][h.standing()]++
-		o.Hosts[h.standing()]++
-	}
-	names := slices.SortedFunc(maps.Keys(regions), func(a, b string) int {
-		x, y := regions[a], regions[b]
-		return cmp.Or(y[wire.Silent]+y[wire.Gone]-x[wire.Silent]-x[wire.Gone], y[wire.Good]-x[wire.Good], cmp.Compare(a, b))
-	})
-	o.MoreRegions = max(0, len(names)-wire.MaxRegions)
-	for _, name := range names[:len(names)-o.MoreRegions] {
-		o.Regions = append(o.Regions, wire.Region{Name: name, Hosts: regions[name]})
-	}
-}
-
 func (k *Keeper) keeperReports(v *view) []wire.KeeperReport {
 	shares := map[identity.ID]int{}
 	for h := range v.all() {
@@ -199,27 +168,4 @@ func (m *proofMeter) rate(now time.Time, totals map[identity.ID]int64, period ti
 	}
 	m.at, m.totals = now, totals
 	return m.mean
-}
-
-// Readings is what a keeper shows to monitoring.
-type Readings struct {
-	ProofsChecked int64               // by this keeper, since it started
-	Swarm         *wire.SwarmOverview // nil while it has no quorum
-}
-
-// Readings may be called at any time.
-func (k *Keeper) Readings(ctx context.Context) Readings {
-	r := Readings{ProofsChecked: k.proofsChecked.Load()}
-	if o, err := k.overview(ctx, wire.Caller{}, wire.None{}); err == nil {
-		r.Swarm = &o
-	}
-	return r
-}
-
-// Ready returns why the keeper cannot take its share of the work now, or nil.
-func (k *Keeper) Ready(context.Context) error {
-	if k.view.Load().session == 0 {
-		return errNoQuorum
-	}
-	return nil
 }

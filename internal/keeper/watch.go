@@ -3,11 +3,9 @@ package keeper
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
-	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -172,84 +170,3 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 
 // plausible keeps a claimed rate between unknown and 10 Gbit/s.
 func plausible(rate int64) int64 { return min(max(0, rate), 10e9/8) }
-
-// reviewStanding moves a host between good and gone.
-func (k *Keeper) reviewStanding(h *host, now judge.Time) {
-	w, record := h.watch, h.record
-	switch record.Standing {
-	case wire.Good, wire.Leaving:
-		w.returning = false
-		if w.file.OutOfReach(now) && w.witness != (identity.ID{}) && record.Keeper != k.id() {
-			k.handOver(record, w.witness) // once only, or a host could pass itself round for ever
-		} else if w.file.Gone(now) {
-			since := h.pulse.SilentMS
-			if !w.file.Silent(now) {
-				since = now.Real.Milliseconds() - k.deadline.Grace().Milliseconds()
-			}
-			k.setStanding(record, wire.Gone, since)
-		}
-	case wire.Gone:
-		// Proofs cannot restore one that was dismissed for failing its readers.
-		if !w.file.Met() || w.file.Silent(now) || dismissed(record) {
-			return
-		}
-		if !w.returning {
-			w.returning = true
-			w.file.Returned(now)
-			w.nextInventory = 0
-		} else if w.file.Settled() && !w.file.Gone(now) {
-			k.setStanding(record, wire.Good, time.Now().UnixMilli())
-		}
-	}
-}
-
-// dismissed reports whether a host that is gone was sent away by trials.
-func dismissed(h catalog.Host) bool {
-	return h.Convictions >= judge.DismissAt && h.ConvictedMS >= h.SinceMS
-}
-
-func (k *Keeper) setStanding(h catalog.Host, to wire.Standing, sinceMS int64) {
-	k.changeHost(h, func(h *catalog.Host) { h.Standing, h.SinceMS = to, sinceMS }, "host changed standing", "standing", to)
-}
-
-func (k *Keeper) handOver(h catalog.Host, to identity.ID) {
-	k.changeHost(h, func(h *catalog.Host) { h.Keeper = to }, "host handed to a keeper that can reach it", "keeper", to.Short())
-}
-
-// changeHost makes a change that was decided on seen, unless that is out of date.
-func (k *Keeper) changeHost(seen catalog.Host, change func(*catalog.Host), what string, details ...any) {
-	k.do(standingChore, seen.Num, func(ctx context.Context) error {
-		// A verdict that cannot be written now must not land when it is stale.
-		ctx, cancel := context.WithTimeout(ctx, k.patience())
-		defer cancel()
-		_, err := k.catalog.UpdateHost(ctx, seen.Num, func(h *catalog.Host) error {
-			if h.Revision != seen.Revision {
-				return catalog.ErrConflict
-			}
-			change(h)
-			return nil
-		})
-		if err == nil {
-			k.log.Info(what, slices.Concat([]any{"host", seen.Peer.ID.Short()}, details)...)
-		}
-		return err
-	})
-}
-
-// strike records that a host was caught lying, and bans it if that is a habit.
-func (k *Keeper) strike(ctx context.Context, num group.HostNum) error {
-	h, err := k.catalog.UpdateHost(ctx, num, func(h *catalog.Host) error {
-		if time.Since(time.UnixMilli(h.StruckMS)) > k.deadline.Day() {
-			h.Strikes = 0
-		}
-		h.StruckMS = time.Now().UnixMilli()
-		if h.Strikes++; h.Strikes >= judge.BanAt && h.Standing != wire.Banned {
-			h.Standing, h.SinceMS = wire.Banned, time.Now().UnixMilli()
-		}
-		return nil
-	})
-	if err == nil {
-		k.log.Warn("host caught lying", "host", h.Peer.ID.Short(), "strikes", h.Strikes, "standing", h.Standing)
-	}
-	return err
-}

@@ -3,7 +3,6 @@ package keeper
 import (
 	"cmp"
 	"context"
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -11,96 +10,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
-	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
-
-// noFile is an offset at which no slot lies, for asking about a whole shelf.
-const noFile = -1
-
-// countFiles works out how near to loss each file is, and the backlog, whose
-// bytes it returns.
-func countFiles(v *view, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *wire.SwarmOverview) (backlog int64) {
-	here := make([]bool, len(v.hosts)) // so that a whole group costs next to nothing
-	for h := range v.all() {
-		here[h.Num] = v.seeming(h.Num).Presence == repair.Here
-	}
-	away := func(s group.Seat) bool { return int(s.Host) >= len(here) || !here[s.Host] }
-
-	o.Spare = make([]int64, o.Settings.Code.N-o.Settings.Code.K+1)
-	for rec := range groups {
-		var needs []repair.Need
-		if len(rec.Troubles) > 0 || slices.ContainsFunc(rec.Seats, away) {
-			needs = repair.Needs(rec, v.seeming)
-		}
-		held := contents(rec)
-		countGroup(o, rec, int64(held.Files), needs)
-		for _, need := range needs {
-			if need.Reason == repair.Lost || need.Reason == repair.AtRisk {
-				backlog += held.End
-			}
-			// A seat that nobody is known to have held has no date.
-			if need.Reason != repair.Departing && need.SinceMS > 0 && held.Files > 0 {
-				o.Now.Oldest = max(o.Now.Oldest, now.Sub(time.UnixMilli(need.SinceMS)))
-			}
-		}
-	}
-	return backlog
-}
-
-// seeming is [view.holder] without the benefit of the doubt. Repair waits for
-// witnesses to a silence, and when every host is silent there are none: that
-// must not look like calm.
-func (v *view) seeming(num group.HostNum) repair.Holder {
-	holder, h := v.holder(num), v.host(num)
-	if holder.Presence != repair.Gone && h.pulse.Standing == wire.Silent {
-		return repair.Holder{Presence: repair.Silent, SinceMS: h.pulse.SilentMS}
-	}
-	return holder
-}
-
-// countGroup adds the files of one group, whose needs are given, to o.
-func countGroup(o *wire.SwarmOverview, rec *group.Record, files int64, needs []repair.Need) {
-	spare := rec.Code.N - rec.Code.K
-	holes := map[int64]int{} // how many more slots the file at each offset lacks
-	for _, need := range needs {
-		switch need.Reason {
-		case repair.Lost:
-			spare, o.Now.Lost = spare-1, o.Now.Lost+files
-		case repair.AtRisk:
-			spare, o.Now.AtRisk = spare-1, o.Now.AtRisk+files
-		case repair.Holed:
-			for _, offset := range repair.TroubleOf(rec, need.Shelf.Index).Holes {
-				holes[offset]++
-				o.Now.Lost++
-			}
-		}
-	}
-	add := func(spare int, files int64) {
-		if spare < 0 {
-			o.Unreadable += files
-		} else if files > 0 {
-			for len(o.Spare) <= spare { // A group names its own code.
-				o.Spare = append(o.Spare, 0)
-			}
-			o.Spare[spare] += files
-		}
-	}
-	for _, lacking := range holes {
-		add(spare-lacking, 1)
-	}
-	add(spare, files-int64(len(holes)))
-}
-
-// contentsOf returns a group's count of files and its end, sealed or not.
-func (k *Keeper) contentsOf(rec *group.Record) group.Contents {
-	if rec.Stage == group.Open {
-		if list, _ := k.catalog.Places(rec.ID); len(list) > 0 {
-			return group.Contents{Files: len(list), End: list[len(list)-1].End()}
-		}
-	}
-	return rec.Contents
-}
 
 // concern orders a list of hosts: those that somebody could still help come first.
 var concern = []wire.Standing{wire.Silent, wire.Slow, wire.Leaving, wire.Good, wire.Gone, wire.Banned}
@@ -178,6 +89,9 @@ func (k *Keeper) statHost(ctx context.Context, from wire.Caller, id identity.ID)
 	k.listShelves(v, h.Num, &detail)
 	return detail, nil
 }
+
+// noFile is an offset at which no slot lies, for asking about a whole shelf.
+const noFile = -1
 
 func (k *Keeper) listShelves(v *view, num group.HostNum, detail *wire.HostDetail) {
 	var shelves []wire.ShelfReport

@@ -1,0 +1,80 @@
+package keeper
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Keepers tell each other of their hosts directly. In etcd, it would be 8,000
+// writes a second at the target.
+var (
+	gossipCall  = wire.Call[time.Duration, gossip]{Path: "/v1/keepers/gossip", From: identity.Keeper, Limit: 64 << 20}
+	gossipChore = &chore{"gossip", 256}
+)
+
+type gossip struct {
+	Generation    uint64        // gives the hosts' numbers their meaning
+	AsOf          time.Duration // to ask from next time, by the teller's clock
+	Pulses        []pulse
+	ProofsChecked int64
+	ProofLag      time.Duration
+}
+
+// gossip leaves out the good hosts of which there is no news. There will be in a
+// beat, so a listener that missed some needs no other way to catch up.
+func (k *Keeper) gossip(_ context.Context, _ wire.Caller, since time.Duration) (gossip, error) {
+	v := k.view.Load()
+	g := gossip{Generation: v.generation.Number, AsOf: v.counted, ProofsChecked: k.proofsChecked.Load(), ProofLag: k.docket.lag(k.steady())}
+	for _, num := range v.own {
+		if h := v.host(num); h.pulse.Standing != "" && (h.dated > since || h.pulse.Standing != wire.Good) {
+			p := h.pulse
+			p.AgeOfVitals = time.Since(h.pulseAt)
+			g.Pulses = append(g.Pulses, p)
+		}
+	}
+	return g, nil
+}
+
+func (k *Keeper) listenToKeepers(v *view) {
+	for _, keeper := range v.others() {
+		k.do(gossipChore, keeper.ID, func(ctx context.Context) error {
+			next := time.After(min(k.deadline.Beat(), time.Second))
+			since := k.report.heardFrom(keeper.ID).AsOf
+			g, err := ask(ctx, k, 4*k.deadline.Beat(), gossipCall, keeper, since)
+			if err != nil {
+				return err
+			}
+			k.report.proofsOf.Store(keeper.ID, g.ProofsChecked)
+			if g.Generation != k.view.Load().generation.Number || !k.roster.hear(keeper.ID, g.Pulses) {
+				g.AsOf = since
+			}
+			g.Pulses = nil
+			k.report.heard.Store(keeper.ID, g)
+			select {
+			case <-next:
+			case <-ctx.Done():
+			}
+			return nil
+		})
+	}
+}
+
+// hear takes in a keeper's word on those hosts that are indeed its own, and
+// reports whether they all were.
+func (r *roster) hear(from identity.ID, pulses []pulse) (all bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	all = true
+	for _, p := range pulses {
+		if h := r.hosts[p.Num]; h != nil && h.keeper == from {
+			p.Surveyed = max(p.Surveyed, h.pulse.Surveyed)
+			h.pulse, h.pulseAt = p, time.Now().Add(-p.AgeOfVitals)
+		} else {
+			all = false
+		}
+	}
+	return all
+}

@@ -1,0 +1,59 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var listCall = wire.Call[group.ID, group.List]{Path: "/v1/keepers/list", From: identity.Keeper, Limit: 1 << 20}
+
+func (k *Keeper) list(_ context.Context, _ wire.Caller, id group.ID) (group.List, error) {
+	if list, ok := k.catalog.Places(id); ok {
+		return list, nil
+	}
+	return nil, wire.Errorf(wire.NotFound, "%v", errNoList)
+}
+
+// fetchLists fills the gaps in our index, left by groups that were rolled up
+// while we were away.
+func (k *Keeper) fetchLists(ctx context.Context) error {
+	const workers = 256 // a million lists in 15 minutes, at 200 ms each
+	missing := k.catalog.Unindexed()
+	errs := make([]error, min(workers, len(missing)))
+	each(len(errs), func(w int) {
+		for i := w; i < len(missing) && ctx.Err() == nil; i += workers {
+			if !k.fetchList(ctx, missing[i]) {
+				errs[w] = fmt.Errorf("nobody has the packing list of group %v", missing[i])
+			}
+		}
+	})
+	return errors.Join(errs...)
+}
+
+// fetchList needs to trust nobody, as the catalog has the list's hash. Hosts
+// are asked before keepers, since there are more of them to share the work.
+func (k *Keeper) fetchList(ctx context.Context, id group.ID) bool {
+	v := k.view.Load()
+	rec, ok := k.catalog.Group(id)
+	if !ok {
+		return true
+	}
+	for _, i := range secret.Perm(len(rec.Seats)) {
+		if h := v.host(rec.Seats[i].Host); h.standing() == wire.Good {
+			d, err := ask(ctx, k, k.patience()/2, wire.Describe, h.record.Peer, group.ShelfID{Group: id, Index: i})
+			if err == nil && k.catalog.AddList(id, d.Places) == nil {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(v.others(), func(keeper wire.Peer) bool {
+		list, err := ask(ctx, k, k.patience()/2, listCall, keeper, id)
+		return err == nil && k.catalog.AddList(id, list) == nil
+	})
+}

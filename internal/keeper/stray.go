@@ -1,0 +1,174 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// settleStray deals with a shelf that has no seat: the old shelf of a move, the
+// new shelf of one that was called off, or that of one that the catalog forgot.
+// It is dropped only if the seat's own shelf is whole and proves it now.
+func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Holding) error {
+	index := stray.Shelf.Index
+	rec, ok := k.catalog.Group(stray.Shelf.Group)
+	switch {
+	case !ok || rec.IndexOf(h.Num) == index:
+		return nil
+	case rec.Stage != group.Open && rec.Contents.Files == 0:
+		return k.drop(ctx, h, stray.Shelf)
+	case index < 0 || index >= len(rec.Seats):
+		return nil
+	case slices.Contains(k.view.Load().host(h.Num).pulse.Building, stray.Shelf):
+		return errors.New("it is being built")
+	}
+	// The inventory is only the host's word. From here on, its label is.
+	d, err := k.describe(ctx, h.Peer, stray.Shelf)
+	if err != nil {
+		return err
+	}
+	if d.label.Order >= rec.Seats[index].Since {
+		if reclaimed, err := k.reclaim(ctx, h, rec, d); reclaimed || err != nil {
+			return err
+		}
+	}
+	if rec.Stage == group.Open || !k.view.Load().sure {
+		return errors.New("it is too soon to tell")
+	}
+	if err := k.confirmSeat(ctx, rec, index, d.label.Order); err != nil {
+		if !d.sealed && d.label.Order < rec.Seats[index].Since {
+			// It may be kept for long, so have it free what the packing list omits.
+			k.sendList(ctx, func() (wire.SealOrder, error) { return k.sealOrder(rec) }, rec, index, h.Peer)
+		}
+		return err
+	}
+	return k.drop(ctx, h, stray.Shelf)
+}
+
+// reclaim gives a stray its seat, if it was ordered in a stretch of history that
+// the catalog has lost, and later than the shelf that the catalog has there.
+func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, stray description) (bool, error) {
+	if !forgotten(k.catalog.Generation(), stray.label.Mark) || rec.IndexOf(h.Num) >= 0 {
+		return false, nil
+	}
+	shelf := stray.label.Shelf
+	seat := rec.Seats[shelf.Index]
+	seated, err := description{}, errors.New("the seat's own shelf is out of reach")
+	if holder := k.view.Load().host(seat.Host); holder.reachable() {
+		seated, err = k.describe(ctx, holder.record.Peer, shelf)
+	}
+	if unknown := err != nil && wire.CodeOf(err) != wire.NotFound; unknown && !stray.sealed {
+		return false, err
+	} else if err == nil && (!stray.supersedes(seated) || seated.sealed && k.view.Load().sure) {
+		// Once the survey is over, a finished shelf keeps its seat. The later one
+		// may come from an order that was never collected.
+		return false, nil
+	}
+	_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+		if shelf.Index >= len(rec.Seats) || rec.Seats[shelf.Index] != seat || stray.label.Order < seat.Since || rec.IndexOf(h.Num) >= 0 {
+			return catalog.ErrConflict
+		}
+		repair.Reclaim(rec, h.Num, stray.label, stray.sealed)
+		return nil
+	})
+	if err == nil {
+		k.withWatch(h.Num, nil, func(h *host, _ judge.Time) { h.watch.file.Hurry() })
+		k.log.Info("move recovered from its shelf", "group", rec.ID, "index", shelf.Index, "host", h.Peer.ID.Short())
+	}
+	return err == nil, err
+}
+
+// supersedes prefers the later of two shelves for a seat. But one without a
+// seal may never have been filled, so it goes by what is on it.
+func (d description) supersedes(other description) bool {
+	if d.sealed != other.sealed {
+		return d.sealed
+	}
+	return cmp.Or(cmp.Compare(len(d.places), len(other.places)), d.label.Compare(other.label)) > 0
+}
+
+// confirmSeat has a seat's holder prove its shelf, and then fences the seat
+// against the given order.
+func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, order uint32) error {
+	v := k.view.Load()
+	holder, _ := k.catalog.Host(rec.Seats[index].Host)
+	held, _ := holdingOf(rec, holder.Num)
+	q, ok := k.questionFor(rec, index, holder.Peer)
+	if !ok || holder.Standing != wire.Good || !v.host(holder.Num).reachable() || repair.TroubleOf(rec, index).Kind != 0 {
+		return errors.New("the seat's own shelf is in doubt")
+	}
+	proving, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	switch outcome := k.attempt(proving, held, q); {
+	case outcome.Loss():
+		return errors.Join(errors.New("the seat's own shelf is lost"), k.recordLoss(ctx, held, outcome))
+	case outcome != judge.Passed:
+		return errors.New("the seat's own shelf did not answer")
+	case order < held.seat.Since:
+		return nil
+	}
+	return k.amend(ctx, held, func(rec *group.Record) { repair.Fence(rec, index, order) }, holder)
+}
+
+// drop signs away a shelf whose label can never take the seat.
+func (k *Keeper) drop(ctx context.Context, h catalog.Host, shelf group.ShelfID) error {
+	d, err := k.describe(ctx, h.Peer, shelf)
+	if err != nil {
+		return err
+	}
+	if err := k.catalog.Sync(ctx); err != nil {
+		return err
+	}
+	rec, ok := k.catalog.Group(shelf.Group)
+	if !ok || rec.Stage == group.Open {
+		return catalog.ErrConflict
+	}
+	if list, _ := k.catalog.Places(rec.ID); (d.sealed || len(list) == 0 && forgotten(k.catalog.Generation(), d.label.Mark)) &&
+		slices.ContainsFunc(d.places, func(p group.Place) bool { return !slices.Contains(list, p) }) {
+		return fmt.Errorf("shelf %v has files that the catalog may have forgotten", shelf)
+	}
+	if rec.Contents.Files > 0 {
+		if seat := rec.Seats[shelf.Index]; seat.Host == h.Num || seat.Since <= d.label.Order || repair.TroubleOf(rec, shelf.Index).Kind != 0 {
+			return fmt.Errorf("shelf %v may still be needed", shelf)
+		}
+	}
+	return k.sendDrop(ctx, h, d.label)
+}
+
+// dropHeadless drops a stray that has lost its label, and so is in no
+// inventory. The drop names a label that was never given, so it can hit no
+// shelf that has one.
+func (k *Keeper) dropHeadless(ctx context.Context, num group.HostNum, rec *group.Record, shelf group.ShelfID) error {
+	if time.Since(k.headless.get(num)) < k.deadline.Grace() {
+		return nil // it costs another host a proof, on this one's word
+	}
+	k.headless.set(num)
+	h, _ := k.catalog.Host(num)
+	if _, err := k.describe(ctx, h.Peer, shelf); wire.CodeOf(err) != wire.NotFound {
+		return errors.New("it is for an inventory to settle")
+	}
+	if shelf.Index >= 0 && shelf.Index < len(rec.Seats) {
+		if err := k.confirmSeat(ctx, rec, shelf.Index, 0); err != nil {
+			return err
+		}
+	}
+	return k.sendDrop(ctx, h, group.Label{Shelf: shelf, Code: rec.Code, Host: h.Peer.ID})
+}
+
+func (k *Keeper) sendDrop(ctx context.Context, h catalog.Host, label group.Label) error {
+	_, err := ask(ctx, k, k.deadline.Grace(), wire.DropShelf, h.Peer, identity.Sign(k.cfg.Self, wire.Drop{Label: label}))
+	if err == nil {
+		k.log.Info("shelf dropped", "group", label.Shelf.Group, "index", label.Shelf.Index, "host", h.Peer.ID.Short())
+	}
+	return err
+}
