@@ -115,7 +115,7 @@ func (k *Keeper) listShelves(v *view, num group.HostNum, detail *wire.HostDetail
 		s := &detail.Shelves[i]
 		s.ProofMS = max(0, k.movedProofs.get(seatOf{s.ID.Group, num}).UnixMilli())
 		k.withWatch(num, nil, func(h *host, _ judge.Time) {
-			s.ProofMS = max(s.ProofMS, h.watch.file.LastProof(s.ID.Group).Milliseconds())
+			s.ProofMS = max(s.ProofMS, h.watch.dossier.LastProof(s.ID.Group).Milliseconds())
 		})
 	}
 }

@@ -20,10 +20,10 @@ func (k *Keeper) startChallenges(h *host, now judge.Time) {
 		return
 	}
 	w.lastRound = now.Real
-	for _, id := range w.file.Due(now, k.catalog.GroupsOf(record.Num)) {
-		k.summon(summons{due: w.file.DueSince(id), hear: func(ctx context.Context, place *hearing) {
+	for _, id := range w.dossier.Due(now, k.catalog.GroupsOf(record.Num)) {
+		k.summon(summons{due: w.dossier.DueSince(id), hear: func(ctx context.Context, place *hearing) {
 			outcome := k.challenge(ctx, place, record, w, id)
-			k.withWatch(record.Num, w, func(_ *host, now judge.Time) { w.file.Close(now, id, outcome) })
+			k.withWatch(record.Num, w, func(_ *host, now judge.Time) { w.dossier.Close(now, id, outcome) })
 		}})
 	}
 }
@@ -79,7 +79,7 @@ func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Hos
 func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held holding, q question, late func()) judge.Outcome {
 	num := held.seat.Host
 	var timer judge.Challenge
-	if !k.withWatch(num, w, func(_ *host, now judge.Time) { timer = w.file.Open(now) }) {
+	if !k.withWatch(num, w, func(_ *host, now judge.Time) { timer = w.dossier.Open(now) }) {
 		return judge.Void
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -111,8 +111,8 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 		}
 		var isLate, expired, again, silent, gone bool
 		ours := k.withWatch(num, w, func(h *host, now judge.Time) {
-			isLate, expired, silent = w.file.Late(now, timer), w.file.Expired(now, timer), w.file.Silent(now)
-			again = w.file.Again(now, timer, began)
+			isLate, expired, silent = w.dossier.Late(now, timer), w.dossier.Expired(now, timer), w.dossier.Silent(now)
+			again = w.dossier.Again(now, timer, began)
 			gone, q.host = silent && h.record.Standing == wire.Gone, h.record.Peer
 		})
 		// A host that keeps us waiting must not keep others out. But while this

@@ -27,7 +27,7 @@ func (k *Keeper) charge(ctx context.Context, accused catalog.Host, c catalog.Cha
 	})
 }
 
-func (k *Keeper) dismiss(ctx context.Context, num group.HostNum, c catalog.Charge) error {
+func (k *Keeper) withdrawCharge(ctx context.Context, num group.HostNum, c catalog.Charge) error {
 	return k.editCharges(ctx, num, func(charges []catalog.Charge) []catalog.Charge {
 		return slices.DeleteFunc(charges, func(old catalog.Charge) bool { return old == c })
 	})

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// A chore is a kind of background work. The keeper's pulse asks for whatever
-// looks undone, again and again, so a chore that fails or finds no room needs
-// no queue and no retry of its own.
+// A chore is a kind of background work. Every tick asks for whatever looks
+// undone, so a chore that fails or finds no room needs no queue and no retry of
+// its own.
 type chore struct {
 	name  string
 	limit int // running at once

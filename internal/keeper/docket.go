@@ -148,7 +148,8 @@ func (k *Keeper) behind(lag time.Duration) bool { return lag > k.deadline.Move()
 func (k *Keeper) proofLag(v *view) time.Duration {
 	lag := k.docket.lag(k.steady())
 	for _, keeper := range v.others() {
-		lag = max(lag, k.report.heardFrom(keeper.ID).ProofLag)
+		g, _ := k.lastGossip(keeper.ID)
+		lag = max(lag, g.ProofLag)
 	}
 	return lag
 }

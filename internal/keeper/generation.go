@@ -21,7 +21,7 @@ import (
 type survey struct {
 	absorbing sync.Mutex // many hosts bring the same unknown mark at once
 
-	// For the keeper's pulse alone.
+	// For keepTime alone.
 	generation uint64
 	began      time.Duration // in fair time
 	rush       time.Duration // when hosts were last coming in faster than newcomers do

@@ -42,17 +42,16 @@ func (k *Keeper) listenToKeepers(v *view) {
 	for _, keeper := range v.others() {
 		k.do(gossipChore, keeper.ID, func(ctx context.Context) error {
 			next := time.After(min(k.deadline.Beat(), time.Second))
-			since := k.report.heardFrom(keeper.ID).AsOf
-			g, err := ask(ctx, k, 4*k.deadline.Beat(), gossipCall, keeper, since)
+			last, _ := k.lastGossip(keeper.ID)
+			g, err := ask(ctx, k, 4*k.deadline.Beat(), gossipCall, keeper, last.AsOf)
 			if err != nil {
 				return err
 			}
-			k.report.proofsOf.Store(keeper.ID, g.ProofsChecked)
 			if g.Generation != k.view.Load().generation.Number || !k.roster.hear(keeper.ID, g.Pulses) {
-				g.AsOf = since
+				g.AsOf = last.AsOf
 			}
 			g.Pulses = nil
-			k.report.heard.Store(keeper.ID, g)
+			k.gossiped.Store(keeper.ID, g)
 			select {
 			case <-next:
 			case <-ctx.Done():
@@ -60,6 +59,13 @@ func (k *Keeper) listenToKeepers(v *view) {
 			return nil
 		})
 	}
+}
+
+// lastGossip returns what another keeper last said, less the pulses.
+func (k *Keeper) lastGossip(from identity.ID) (gossip, bool) {
+	last, _ := k.gossiped.Load(from)
+	g, ok := last.(gossip)
+	return g, ok
 }
 
 // hear takes in a keeper's word on those hosts that are indeed its own, and

@@ -1,15 +1,3 @@
-// Package keeper is the node that the chain's operators run. It hands out
-// places, keeps the catalog, challenges hosts and orders repairs. It never
-// carries a file's bytes.
-//
-// Keepers share the work by rendezvous hashing: each host, and each group, has
-// one keeper that looks after it. That is for economy alone. Every change is a
-// conditional write to the catalog, so two keepers that both think a group is
-// theirs waste effort and break nothing.
-//
-// To follow a store, read store.go, desk.go and seal.go. To follow a loss, read
-// watch.go, challenge.go, mover.go and move.go. inventory.go and salvage.go are
-// how the shelves correct a catalog that has gone back in time.
 package keeper
 
 import (
@@ -75,6 +63,7 @@ type Keeper struct {
 	chores chores
 
 	chronicle chronicle
+	report    cachedReport
 
 	proofsChecked atomic.Int64
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
@@ -83,7 +72,7 @@ type Keeper struct {
 	doubted       recent[seatOf]        // when each shelf with a written-off slot was last mended
 	headless      recent[group.HostNum] // when each host last had a shelf without a label looked into
 	trying        sync.Map              // the shelves on trial now
-	report        cachedReport
+	gossiped      sync.Map              // by keeper; see lastGossip
 }
 
 // seatOf names a shelf by its holder.
@@ -183,11 +172,11 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.Revoked.Handle(s, k.revoked)
 	gossipCall.Handle(s, k.gossip)
 	lastProofsCall.Handle(s, k.lastProofs)
-	listCall.Handle(s, k.list)
+	listCall.Handle(s, k.serveList)
 }
 
-// keepTime is the keeper's pulse. Nothing in it waits on the network: it looks
-// at what is known, and starts chores.
+// keepTime runs the keeper's ticks. Nothing in one waits on the network: it
+// looks at what is known, and starts chores.
 func (k *Keeper) keepTime(ctx context.Context) {
 	ticker := time.NewTicker(k.tick())
 	defer ticker.Stop()

@@ -13,7 +13,7 @@ import (
 
 var listCall = wire.Call[group.ID, group.List]{Path: "/v1/keepers/list", From: identity.Keeper, Limit: 1 << 20}
 
-func (k *Keeper) list(_ context.Context, _ wire.Caller, id group.ID) (group.List, error) {
+func (k *Keeper) serveList(_ context.Context, _ wire.Caller, id group.ID) (group.List, error) {
 	if list, ok := k.catalog.Places(id); ok {
 		return list, nil
 	}

@@ -55,7 +55,7 @@ func (k *Keeper) doubt(ctx context.Context, held holding) error {
 func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome) error {
 	since := k.steady() - k.cfg.Settings.ProofPeriod()
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) {
-		since = cmp.Or(h.watch.file.LastProof(held.shelf.Group), since)
+		since = cmp.Or(h.watch.dossier.LastProof(held.shelf.Group), since)
 	})
 	if err := k.amend(ctx, held, func(rec *group.Record) { repair.Lose(rec, held.shelf.Index, since.Milliseconds()) }); err != nil {
 		return err
@@ -94,7 +94,7 @@ func (k *Keeper) recordDamage(ctx context.Context, num group.HostNum, shelf grou
 	if err := k.recordLoss(ctx, held, judge.Admitted); err != nil {
 		return err
 	}
-	k.withWatch(num, nil, func(h *host, now judge.Time) { h.watch.file.Lost(now) })
+	k.withWatch(num, nil, func(h *host, now judge.Time) { h.watch.dossier.Lost(now) })
 	return nil
 }
 

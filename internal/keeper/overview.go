@@ -139,8 +139,8 @@ func (k *Keeper) keeperReports(v *view) []wire.KeeperReport {
 func (k *Keeper) proofTotals(v *view) map[identity.ID]int64 {
 	totals := map[identity.ID]int64{k.id(): k.proofsChecked.Load()}
 	for _, keeper := range v.others() {
-		if n, ok := k.report.proofsOf.Load(keeper.ID); ok {
-			totals[keeper.ID] = n.(int64)
+		if g, ok := k.lastGossip(keeper.ID); ok {
+			totals[keeper.ID] = g.ProofsChecked
 		}
 	}
 	return totals

@@ -115,7 +115,7 @@ func (r *roster) tick(real time.Duration, fit bool) judge.Time {
 	now := r.clock.Now()
 	for _, h := range r.watched {
 		if excuse {
-			h.watch.file.Excuse(now)
+			h.watch.dossier.Excuse(now)
 		}
 		h.watch.takePulse(now, &h.pulse)
 	}
@@ -157,7 +157,7 @@ func (k *Keeper) shareOut(v *view) (changed bool) {
 		if ours := h.keeper == v.self && (!h.retired() || k.catalog.ShelfCount(num) > 0); !ours {
 			h.watch = nil
 		} else if r.watched = append(r.watched, h); h.watch == nil {
-			h.watch = &watch{file: judge.NewHost(num, k.cfg.Settings)}
+			h.watch = &watch{dossier: judge.NewHost(num, k.cfg.Settings)}
 		}
 		v.add(k.stateOf(h, wall))
 	}

@@ -18,25 +18,25 @@ func (k *Keeper) reviewStanding(h *host, now judge.Time) {
 	switch record.Standing {
 	case wire.Good, wire.Leaving:
 		w.returning = false
-		if w.file.OutOfReach(now) && w.witness != (identity.ID{}) && record.Keeper != k.id() {
+		if w.dossier.OutOfReach(now) && w.witness != (identity.ID{}) && record.Keeper != k.id() {
 			k.handOver(record, w.witness) // once only, or a host could pass itself round for ever
-		} else if w.file.Gone(now) {
+		} else if w.dossier.Gone(now) {
 			since := h.pulse.SilentMS
-			if !w.file.Silent(now) {
+			if !w.dossier.Silent(now) {
 				since = now.Real.Milliseconds() - k.deadline.Grace().Milliseconds()
 			}
 			k.setStanding(record, wire.Gone, since)
 		}
 	case wire.Gone:
 		// Proofs cannot restore one that was dismissed for failing its readers.
-		if !w.file.Met() || w.file.Silent(now) || dismissed(record) {
+		if !w.dossier.Met() || w.dossier.Silent(now) || dismissed(record) {
 			return
 		}
 		if !w.returning {
 			w.returning = true
-			w.file.Returned(now)
+			w.dossier.Returned(now)
 			w.nextInventory = 0
-		} else if w.file.Settled() && !w.file.Gone(now) {
+		} else if w.dossier.Settled() && !w.dossier.Gone(now) {
 			k.setStanding(record, wire.Good, time.Now().UnixMilli())
 		}
 	}

@@ -52,7 +52,7 @@ func (k *Keeper) lastProofs(_ context.Context, _ wire.Caller, file wire.TicketID
 	for i, seat := range rec.Seats {
 		times[i] = max(0, k.firstProofs.get(file).UnixMilli(), k.movedProofs.get(seatOf{rec.ID, seat.Host}).UnixMilli())
 		k.withWatch(seat.Host, nil, func(h *host, _ judge.Time) {
-			times[i] = max(times[i], h.watch.file.LastProof(rec.ID).Milliseconds())
+			times[i] = max(times[i], h.watch.dossier.LastProof(rec.ID).Milliseconds())
 		})
 	}
 	return times, nil

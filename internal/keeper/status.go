@@ -6,8 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -16,19 +14,10 @@ import (
 
 // cachedReport lets any number of callers share one report for each view.
 type cachedReport struct {
-	proofsOf sync.Map // each other keeper's running total, by ID
-	heard    sync.Map // and its last gossip, less the pulses
-
 	mu     sync.Mutex
 	view   *view
 	report wire.SwarmReport
 	keep   time.Time // in a great storm a report is slow to make, and outlives its view
-}
-
-func (c *cachedReport) heardFrom(keeper identity.ID) gossip {
-	last, _ := c.heard.Load(keeper)
-	g, _ := last.(gossip)
-	return g
 }
 
 func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.SwarmReport, error) {
@@ -50,16 +39,12 @@ func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.S
 
 func (k *Keeper) reportOn(v *view) wire.SwarmReport {
 	code := k.cfg.Settings.Code
-	r := wire.SwarmReport{Keepers: len(v.keepers), ProofsChecked: k.proofsChecked.Load(), Hosts: []wire.HostReport{}}
-	for _, keeper := range v.others() {
-		if n, ok := k.report.proofsOf.Load(keeper.ID); ok {
-			r.ProofsChecked += n.(int64)
-		}
+	r := wire.SwarmReport{Keepers: len(v.keepers), Hosts: []wire.HostReport{}}
+	for _, total := range k.proofTotals(v) {
+		r.ProofsChecked += total
 	}
 	for h := range v.all() {
-		r.Hosts = append(r.Hosts, wire.HostReport{
-			ID: h.record.Peer.ID, Addr: h.record.Peer.Addr, Region: h.Region, Standing: h.standing(), Shelves: k.catalog.ShelfCount(h.Num),
-		})
+		r.Hosts = append(r.Hosts, k.hostReport(h))
 	}
 	_, _, r.Storing = (&wish{room: slot.Align}).draw(v, nil, code.N, nil)
 	if !r.Storing {
@@ -89,14 +74,9 @@ func (k *Keeper) countLosses(v *view, r *wire.SwarmReport) {
 		if !ok {
 			continue
 		}
-		files := rec.Contents.Files
-		if rec.Stage == group.Open {
-			list, _ := k.catalog.Places(rec.ID)
-			files = len(list)
-		}
 		holes := int64(len(repair.TroubleOf(rec, need.Shelf.Index).Holes))
 		if r.Holes += holes; need.Reason == repair.Lost {
-			r.SlotsLost += int64(files)
+			r.SlotsLost += int64(k.contentsOf(rec).Files)
 		} else {
 			r.SlotsLost += holes
 		}

@@ -82,7 +82,7 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 		return nil
 	})
 	if err == nil {
-		k.withWatch(h.Num, nil, func(h *host, _ judge.Time) { h.watch.file.Hurry() })
+		k.withWatch(h.Num, nil, func(h *host, _ judge.Time) { h.watch.dossier.Hurry() })
 		k.log.Info("move recovered from its shelf", "group", rec.ID, "index", shelf.Index, "host", h.Peer.ID.Short())
 	}
 	return err == nil, err

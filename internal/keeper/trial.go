@@ -104,11 +104,11 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 	before, known := k.catalog.Group(c.Group)
 	trial, held, ok := k.trialOf(accused, c)
 	if !known || !ok {
-		return k.dismiss(ctx, accused.Num, c)
+		return k.withdrawCharge(ctx, accused.Num, c)
 	}
 	trial.Evidence = evidence // for the triers to check: that takes a block of the file
 	late := time.AfterFunc(k.deadline.Grace()/6, func() { k.charge(ctx, accused, c) })
-	outcome := k.hear(ctx, accused, trial)
+	outcome := k.sendTriers(ctx, accused, trial)
 	late.Stop()
 	if outcome == judge.Void {
 		return errors.Join(errMistrial, k.charge(ctx, accused, c))
@@ -123,18 +123,18 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 		held.seat = after.Seats[held.shelf.Index]
 	}
 	if outcome.Loss() {
-		k.withWatch(accused.Num, nil, func(h *host, now judge.Time) { h.watch.file.Lost(now) })
+		k.withWatch(accused.Num, nil, func(h *host, now judge.Time) { h.watch.dossier.Lost(now) })
 		if err := k.recordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
 			return k.convict(ctx, accused.Num)
 		} else if err != nil && !errors.Is(err, catalog.ErrConflict) {
 			return err
 		}
 	}
-	return k.dismiss(ctx, accused.Num, c)
+	return k.withdrawCharge(ctx, accused.Num, c)
 }
 
-// hear has random hosts read from the accused. One that can say nothing is replaced.
-func (k *Keeper) hear(ctx context.Context, accused catalog.Host, trial wire.Trial) judge.Outcome {
+// sendTriers has random hosts read from the accused. One that can say nothing is replaced.
+func (k *Keeper) sendTriers(ctx context.Context, accused catalog.Host, trial wire.Trial) judge.Outcome {
 	swamped := k.swamped(accused.Num)
 	before, there := k.absence(accused.Num)
 	if !there {
@@ -178,7 +178,7 @@ func (k *Keeper) storming() bool {
 // it is answering now.
 func (k *Keeper) absence(num group.HostNum) (total time.Duration, there bool) {
 	k.withWatch(num, nil, func(h *host, now judge.Time) {
-		total, there = h.watch.file.Absence(now), !h.watch.file.Silent(now)
+		total, there = h.watch.dossier.Absence(now), !h.watch.dossier.Silent(now)
 	})
 	return total, there
 }

@@ -13,7 +13,7 @@ import (
 
 // watch is how the keeper follows one of its own hosts. The roster's lock guards it.
 type watch struct {
-	file    *judge.Host
+	dossier *judge.Host
 	greeted bool // it has been pinged
 	boot    uint64
 	checked uint64 // the generation in which its mark was checked
@@ -43,15 +43,15 @@ const maxGreetings = 128
 const maxClaims = 64
 
 func (w *watch) takePulse(now judge.Time, p *pulse) {
-	switch silent := w.file.Silent(now); {
+	switch silent := w.dossier.Silent(now); {
 	case silent:
 		// A silence that the last keeper saw begin keeps its date.
 		if p.Standing != wire.Silent {
-			p.Standing, p.SilentMS = wire.Silent, w.file.SilentSince().Milliseconds()
+			p.Standing, p.SilentMS = wire.Silent, w.dossier.SilentSince().Milliseconds()
 		}
-		p.Missed = p.Missed || w.file.Testimony() == judge.Missed
-	case !w.file.Met():
-	case w.file.Slow(now):
+		p.Missed = p.Missed || w.dossier.Testimony() == judge.Missed
+	case !w.dossier.Met():
+	case w.dossier.Slow(now):
 		p.Standing, p.Missed = wire.Slow, false
 	default:
 		p.Standing, p.Missed = wire.Good, false
@@ -76,19 +76,19 @@ func (k *Keeper) watchHosts(v *view) {
 			w.greeted = true
 		}
 		retired := h.retired()
-		if w.file.Ping(now) {
+		if w.dossier.Ping(now) {
 			k.startPing(v, h, now)
 		}
 		if !retired {
-			reach.Count(h.record.Machine, w.file.Testimony())
+			reach.Count(h.record.Machine, w.dossier.Testimony())
 		}
 		switch {
-		case w.file.Silent(now):
+		case w.dossier.Silent(now):
 			w.returning = false
 			if !retired {
 				silent = append(silent, h.record)
 			}
-		case w.file.Met() && h.record.Standing != wire.Banned:
+		case w.dossier.Met() && h.record.Standing != wire.Banned:
 			k.startChallenges(h, now)
 			k.startInventory(v, h, now)
 			k.startTrials(h.record)
@@ -134,12 +134,12 @@ func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
 // heard takes in the answer to a ping.
 func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wire.Vitals) {
 	w, p := h.watch, &h.pulse
-	w.file.Heard(now, asked)
+	w.dossier.Heard(now, asked)
 	if sent.Before(h.pulseAt) {
 		return // overtaken by a later ping
 	}
 	if w.boot != 0 && w.boot != vitals.Boot {
-		w.file.Hurry() // it may have come back with another disk
+		w.dossier.Hurry() // it may have come back with another disk
 		w.nextInventory = 0
 	}
 	w.boot, h.pulseAt = vitals.Boot, sent

@@ -59,7 +59,7 @@ func (k *Keeper) askWitnesses(ctx context.Context, v *view, silent []catalog.Hos
 			testimony = judge.Reached
 		}
 		k.withWatch(record.Num, nil, func(h *host, _ judge.Time) {
-			h.watch.file.Witnessed(asked, testimony)
+			h.watch.dossier.Witnessed(asked, testimony)
 			h.watch.witness = witness
 		})
 	}

@@ -1,0 +1,67 @@
+// Package keeper is the node that the chain's operators run. It hands out
+// places, keeps the catalog, challenges hosts and orders repairs. It never
+// carries a file's bytes.
+//
+// Keepers share the work by rendezvous hashing: each host, and each group, has
+// one keeper that looks after it. That is for economy alone. Every change is a
+// conditional write to the catalog, so two keepers that both think a group is
+// theirs waste effort and break nothing.
+//
+// # The frame
+//
+//	keeper.go      starts everything, and lists the calls and the work of a tick
+//	view.go        the swarm as of the last tick, read without a lock
+//	roster.go      what is known of each host beyond the catalog; makes the view
+//	ledger.go      the groups that are open, sealed or troubled
+//	chores.go      background work, bounded by kind
+//	recent.go      a bounded memory of when things happened
+//	prove.go       puts one question to one host, and checks the proofs
+//
+// # A store, and a look-up
+//
+//	store.go       offer, commit, and the calls between them
+//	desk.go        the tickets and the open groups
+//	riders.go      small files that share another's ticket
+//	admission.go   refuses what could not be proved, or healed in time
+//	open.go        finds a ticket a place, and opens groups
+//	seal.go        puts a sealed group's packing list on its shelves
+//	lists.go       fetches the packing lists that the index lacks
+//	lookup.go      says where a file may be
+//
+// # Watching hosts
+//
+//	join.go        enrols them
+//	watch.go       pings them, and starts whatever is due for each
+//	gossip.go      shares what the pings show with the other keepers
+//	witness.go     asks others about a silence
+//	docket.go      lines up the challenges that are due
+//	challenge.go   sees one through
+//	visit.go       sends each host a reader now and then
+//	trial.go       has other hosts try a complaint
+//	charges.go     keeps the complaints that still stand, and convicts
+//	standing.go    records that a host is gone, back, leaving or banned
+//	revoke.go      keeps the list of revoked keys
+//
+// # A repair
+//
+//	loss.go        records that a shelf is lost or in doubt
+//	mover.go       asks package repair what to move, and where
+//	move.go        one move, from the order to the seat
+//	stray.go       drops a shelf that has no seat, or gives it its seat back
+//
+// # A catalog that has gone back in time
+//
+//	generation.go  notices, and says when it is whole again
+//	inventory.go   learns from hosts of the groups and seats that it forgot
+//	salvage.go     seals a dead keeper's open groups from their shelves
+//
+// # Reports
+//
+//	stat.go        of one file
+//	status.go      of the swarm, for the command
+//	overview.go    of the swarm, with its history, for the dashboard
+//	counts.go      the overview's counts of files and hosts
+//	browse.go      the dashboard's pages of hosts
+//	readings.go    for monitoring
+//	account.go     of one host, for its volunteer
+package keeper
