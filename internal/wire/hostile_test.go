@@ -94,6 +94,27 @@ func TestHostileRequestsAreRefused(t *testing.T) {
 	}
 }
 
+func TestARequestThatIsCutShortEndsItsConnectionUnserved(t *testing.T) {
+	f := newFixture(t, wire.ServerOptions{})
+	repeat.Handle(f.Server, func(_ context.Context, _ wire.Caller, b []byte) ([]byte, error) {
+		t.Errorf("the handler got %q", b)
+		return b, nil
+	})
+	const request = "POST /repeat HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\nMessage-Length: 2\r\n\r\n\x41\x00"
+	for _, cut := range []int{10, len(request) - 3, len(request) - 2, len(request) - 1} {
+		conn, err := tls.Dial("tcp", f.Peer.Addr, rawTLS(f.network.Anyone()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		io.WriteString(conn, request[:cut])
+		conn.CloseWrite()
+		if reply, _ := io.ReadAll(conn); strings.HasPrefix(string(reply), "HTTP/1.1 200") {
+			t.Errorf("%d bytes of a request got %q", cut, reply)
+		}
+	}
+}
+
 func TestStrangersShareOneBudgetForLargeMessages(t *testing.T) {
 	f := newFixture(t, wire.ServerOptions{})
 	const size = 1 << 20

@@ -14,6 +14,38 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
+func start(t *testing.T, config Config) (*Host, wire.Peer) {
+	host, listener := New(config), wiretest.Listen(t)
+	var serving sync.WaitGroup
+	serving.Go(func() { host.Serve(t.Context(), listener) })
+	t.Cleanup(serving.Wait)
+	return host, wire.Peer{ID: config.Self.ID(), Addr: listener.Addr().String()}
+}
+
+// A swallower that refused too much would test no first proof, and one that
+// refused by its own rules would hide a host that takes any ticket.
+func TestASwallowerRefusesJustWhatTheRealHostDoes(t *testing.T) {
+	network := wiretest.NewNetwork()
+	self, operator := network.Anyone(), network.Operator()
+	real := wiretest.Start(t, self)
+	host, peer := start(t, Config{Self: self, Real: real.Peer.Addr, Callers: []*identity.Self{operator}})
+	host.Behave(Conduct{Vice: Swallow})
+	client := wiretest.Client(t, operator)
+	up := wire.SlotUpload{Ticket: identity.Sign(network.Keeper(), wire.Ticket{Operator: network.Operator().ID()})}
+
+	for verdict, want := range map[wire.Code]wire.Code{wire.Denied: wire.Denied, wire.Conflict: wire.Conflict, wire.Unavailable: "", wire.Usage: ""} {
+		wire.PutSlot.Handle(real.Server, func(_ context.Context, from wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
+			if got, _ := io.ReadAll(body); len(got) > 0 || from.ID != operator.ID() {
+				t.Errorf("the real host got %q from %v", got, from.ID)
+			}
+			return wire.None{}, wire.Errorf(verdict, "no")
+		})
+		if _, err := wire.PutSlot.Do(t.Context(), client, peer, up, bytes.NewReader([]byte("slot")), 4); wire.CodeOf(err) != want {
+			t.Errorf("the real host said %s, and the swallower %v", verdict, err)
+		}
+	}
+}
+
 func TestVices(t *testing.T) {
 	network := wiretest.NewNetwork()
 	self, keeper := network.Anyone(), network.Keeper()
@@ -27,12 +59,8 @@ func TestVices(t *testing.T) {
 		return err
 	})
 
-	host := New(Config{Self: self, Real: real.Peer.Addr, Callers: []*identity.Self{keeper}})
-	listener := wiretest.Listen(t)
-	var serving sync.WaitGroup
-	serving.Go(func() { host.Serve(t.Context(), listener) })
-	t.Cleanup(serving.Wait)
-	client, peer := wiretest.Client(t, keeper), wire.Peer{ID: self.ID(), Addr: listener.Addr().String()}
+	host, peer := start(t, Config{Self: self, Real: real.Peer.Addr, Callers: []*identity.Self{keeper}})
+	client := wiretest.Client(t, keeper)
 
 	// Only an answer that must not come is given a time limit.
 	within := func(comes bool) context.Context {

@@ -206,6 +206,15 @@ var cases = []struct {
 		s.store("forgery", record.Forged, 12, ok)
 		s.moved(21)
 	}},
+	{"or lacks what its host had only on an earlier shelf", "", func(s *story) {
+		s.onEarlierShelf("forgery")
+		s.moved(21)
+	}},
+	{"but not if the present one has that too", "not-robbed", func(s *story) {
+		s.onEarlierShelf("forgery")
+		s.place("forgery", "g", 10, "a")
+		s.moved(21)
+	}},
 	{"moved for want of a slot that was never acknowledged", "not-robbed", func(s *story) {
 		s.place("half", "g", 12, "", "b", "c")
 		s.store("half", "", 12, failed(record.Busy))
@@ -283,6 +292,13 @@ func (s *story) moved(back float64) {
 	s.gain("d", 0, 23)
 	s.seats(26, "d", "b", "c")
 	s.lose("a", 0, 30)
+}
+
+// onEarlierShelf has a lose a listed slot of its group before the file comes.
+func (s *story) onEarlierShelf(root string) {
+	s.place(root, "g", 2, "a", "b", "c")
+	s.store(root, record.Forged, 2, ok)
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(5, 5.2), Host: "a", Lost: []record.Slot{{Root: root, Group: "g"}}})
 }
 
 func TestVerdicts(t *testing.T) {
