@@ -154,6 +154,18 @@ func (s *Shelf) fill(empty []*writer, write func() error) error {
 	return err
 }
 
+// pin returns those of some slots that are still there, and sees that they stay.
+// An upload that fails takes back even its finished slots, unless it is stopped.
+func (s *Shelf) pin(places group.List) group.List {
+	s.order.Lock()
+	defer s.order.Unlock()
+	s.stopWriters(func(w *writer) bool { return !w.rebuild })
+	return slices.DeleteFunc(places, func(p group.Place) bool {
+		_, err := s.Slot(p.Offset)
+		return errors.Is(err, slot.ErrAbsent)
+	})
+}
+
 // replace mends a damaged slot. The new one is made and checked in a scratch
 // file first, so that a lying helper cannot turn one bad cell into many.
 func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) error {

@@ -200,3 +200,19 @@ func TestTheSlotsOfAnUploadShareOneSyncAndOneFate(t *testing.T) {
 		t.Errorf("the disk saw %v", ops)
 	}
 }
+
+// A keeper may put what is described in the packing list, and acknowledge it.
+func TestAFailedUploadTakesBackNoSlotThatWasDescribed(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 5000, 70_000)
+	first, second := r.Slots[0], r.Slots[1]
+	body, w := io.Pipe()
+	done := make(chan error)
+	go func() {
+		done <- r.shelf.Put(r.List(0, 1), io.MultiReader(first.Upload(first.Reader()), second.Upload(body)))
+	}()
+	must(w.Write(second.Body[:1]))
+	r.wantPlaces(r.List(0))
+	w.Close()
+	r.want(io.ErrUnexpectedEOF, <-done)
+	r.wantSlots(0)
+}

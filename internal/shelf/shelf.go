@@ -129,7 +129,7 @@ func readList(r io.ReaderAt, head Head) ([]byte, error) {
 
 // Describe returns the shelf's head and its packing list, or the head alone
 // with [ErrDamaged]. For an open shelf it reads all of it, and lists the good
-// slots that it finds.
+// slots that it finds; the uploads under way then fail, and leave those be.
 func (s *Shelf) Describe() (head Head, places group.List, err error) {
 	places, err = settled(s, func() (places group.List, err error) {
 		head, places, err = readPlaces(s.file, s.ID)
@@ -144,7 +144,7 @@ func (s *Shelf) Describe() (head Head, places group.List, err error) {
 		}
 		return len(places) < group.MaxFiles
 	})
-	return head, places, explain(s.ID, err)
+	return head, s.pin(places), explain(s.ID, err)
 }
 
 // readPlaces returns as much of a shelf's head and packing list as there is.
