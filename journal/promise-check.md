@@ -119,6 +119,12 @@ for any slot even when its disk came back without it, which is the very bug that
 disk that is wiped or never seen again can. One excuse had gone unlisted: proofs need not go on in a flood while fewer than n
 hosts are awake. It stands, as a keeper that reaches so few gives up its hosts.
 
+Three later changes had a reader of their own, who found each as strict as the design allows. The swallower adds no rule of
+its own, so a host that took any ticket would still be caught; an earlier shelf's slot is ignored only if it was surely gone
+before the robbed one came; and the test of hostile requests in `internal/wire`, which raced with its own hang-up, expects the
+same refusals with the connection left open. The first two had no test and now have, and as nothing hung up in mid-request any
+more, a new test does.
+
 The test of limit-finding in `internal/link` had been loosened too, when its flat 40 ms failed at 1 Mbit/s each way. There it
 was wrong: it counted the piece on the wire as queue, and that alone averages up to 23 ms. But the new bound was made of the
 finder's own constants, so it would have grown with them, and it allowed 133 ms where 32 to 48 are measured. It is 40 ms
