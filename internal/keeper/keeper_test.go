@@ -201,3 +201,29 @@ func TestAStrangersClaimsHoldUpNoRepair(t *testing.T) {
 		t.Fatalf("the stranger, which has no link to spare, was given %d orders", orders.Load())
 	}
 }
+
+// Its groups would be sealed as they opened, and its shelves moved as they came.
+func TestAHostThatShedsShelvesIsGivenNoNewOnes(t *testing.T) {
+	s := newSwarm(t)
+	self := s.network.Anyone()
+	c, stranger := wiretest.Client(t, self), wiretest.Start(t, self)
+	var shelves atomic.Int32
+	wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
+		return wire.Vitals{Boot: 1, Free: 1 << 50, Shed: math.MaxUint32}, nil
+	})
+	wire.OpenShelf.Handle(stranger.Server, func(context.Context, wire.Caller, identity.Signed[group.Label]) (wire.None, error) {
+		shelves.Add(1)
+		return wire.None{}, wire.Errorf(wire.Busy, "no")
+	})
+	s.await("the stranger to be good", func() bool {
+		wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+		status, _ := s.client.Status(t.Context())
+		return slices.ContainsFunc(status.Hosts, func(h wire.HostReport) bool { return h.ID == self.ID() && h.Standing == wire.Good })
+	})
+	for range 6 {
+		s.put(3 << 20) // each in a group of its own
+	}
+	if shelves.Load() > 0 {
+		t.Fatalf("it was offered %d shelves", shelves.Load())
+	}
+}

@@ -57,13 +57,14 @@ func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) {
 		since = cmp.Or(h.watch.dossier.LastProof(held.shelf.Group), since)
 	})
+	holder, _ := k.catalog.Host(held.seat.Host)
 	if err := k.amend(ctx, held, func(rec *group.Record) { repair.Lose(rec, held.shelf.Index, since.Milliseconds()) }); err != nil {
 		return err
 	}
 	k.log.Info("shelf lost", "group", held.shelf.Group, "index", held.shelf.Index, "host", k.name(held.seat.Host), "why", why)
 	k.mover.wake()
 	if why == judge.Lied {
-		return k.strike(ctx, held.seat.Host)
+		return k.strike(ctx, holder)
 	}
 	return nil
 }

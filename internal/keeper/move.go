@@ -179,7 +179,7 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 	defer cancel()
 	if a, err := k.prove(proving, q); err != nil || a.outcome() != judge.Passed {
 		if a.slots == judge.Lied { // or a forger that is never seated would never be banned
-			err = k.strike(ctx, mv.to.Num)
+			err = k.strike(ctx, mv.to)
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.outcome(), err)
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
-	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -76,8 +75,11 @@ func (k *Keeper) changeHost(seen catalog.Host, change func(*catalog.Host), what 
 }
 
 // strike records that a host was caught lying, and bans it if that is a habit.
-func (k *Keeper) strike(ctx context.Context, num group.HostNum) error {
-	h, err := k.catalog.UpdateHost(ctx, num, func(h *catalog.Host) error {
+func (k *Keeper) strike(ctx context.Context, liar catalog.Host) error {
+	h, err := k.catalog.UpdateHost(ctx, liar.Num, func(h *catalog.Host) error {
+		if h.Peer.ID != liar.Peer.ID {
+			return catalog.ErrConflict // its number is another's by now
+		}
 		if time.Since(time.UnixMilli(h.StruckMS)) > k.deadline.Day() {
 			h.Strikes = 0
 		}

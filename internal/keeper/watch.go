@@ -148,7 +148,9 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 	p.Spare, p.Building = vitals.Spare, vitals.Building[:min(len(vitals.Building), maxClaims)]
 
 	num := h.record.Num
-	if p.Shed != 0 { // Other keepers move its shelves, and it waits for us to drop them.
+	if p.Shed != 0 {
+		p.Free = 0 // whatever it says, or it could have shelves moved without end
+		// Other keepers move its shelves, and it waits for us to drop them.
 		if seats := k.catalog.ShelfCount(num); seats != w.seats {
 			w.seats, w.nextInventory = seats, 0
 		}
