@@ -319,7 +319,7 @@ func TestAShortReadHasSparesAtOnceOnlyWhileLinksAreFull(t *testing.T) {
 		for _, c := range []struct {
 			full bool
 			want int
-		}{{true, s.code.K * 3 / 2}, {false, s.code.K}} {
+		}{{true, 2 * s.code.K}, {false, s.code.K}} {
 			for _, h := range s.hosts {
 				h.full = c.full
 			}

@@ -136,13 +136,15 @@ func (c *race) recruit(ctx context.Context) (open bool) {
 
 // spares returns, once, how many sources to ask beyond the need. Behind full links
 // one of any k hosts is late, and a spare that is asked only then is as slow
-// again. So in a storm a short read does not wait to see which.
+// again. So in a storm a short read does not wait to see which, unless it is one
+// of so many that their bytes matter more than its time.
 func (c *race) spares() int {
-	if c.spared || c.form != wire.Blocks || len(c.rows) != 1 || !c.inflow.outlook().stormy {
+	const crowd = 96 // requests
+	if c.spared || c.form != wire.Blocks || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.outlook().stormy {
 		return 0
 	}
 	c.spared = true
-	return c.need / 2
+	return c.need
 }
 
 // prospects returns the indexes that a row should soon have, and those that it
