@@ -83,14 +83,14 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 func (h *Host) window(now Time, shelves int) int {
 	// Its answers share its link, so each one more makes all of them later.
 	if now.Real < h.lagUntil {
-		return max(8, shelves/48)
+		return max(2, shelves/48)
 	}
 	// A few stalled shelves must not shield the rest. But a host whose pings are
 	// late too is swamped, and more would only make it worse.
 	if h.lastStall != 0 && now.Real-h.lastStall < h.deadline.Grace() && now.Real >= h.lateUntil {
 		return maxOpen
 	}
-	return max(8, shelves/12)
+	return max(4, shelves/12)
 }
 
 // DueSince returns the real time at which an open challenge fell due.
