@@ -61,13 +61,14 @@ func (p progress) dueByPeers(peers []progress) float64 {
 	return min(typical(begun, len(peers)), typical(done, len(peers)))
 }
 
-// crawls reports whether a request that has outlasted most of its peers is heading
-// for stalledBy times their time. By then its pace is known, and to count on a
-// burst would hide it: a share may be smaller than that.
-func (p progress) crawls(peers []progress) bool {
+// crawls reports whether a request that has outlasted most of its peers is worse
+// than doing without it, or so quiet that a keeper would see no progress. By then
+// its pace is known, and to count on a burst would hide it: a share may be smaller.
+func (p progress) crawls(peers []progress, patience time.Duration) bool {
 	const piece = 8 << 10
 	heading := (p.age - 2*hush).Seconds() * float64(p.size) / float64(min(p.got+piece, p.size))
-	return heading > stalledBy*timeOfMost(peers)
+	due := timeOfMost(peers)
+	return heading > stalledBy/2*due || p.quiet > patience && !math.IsInf(due, 1)
 }
 
 // brokeOff reports whether a reply that had begun has been silent for half as long

@@ -217,7 +217,8 @@ func (c *race) review(now time.Time) {
 		if lateness < lateBy && (lostCopy || p.hushed(link) && link.idle(p.wave)) {
 			lateness, byPeers = lateBy, false
 		}
-		if c.hasty && p.crawls(c.peersOf(q, now)) {
+		// A doubtful helper was asked for want of a better, so no spare will overtake it.
+		if c.hasty && q.runner.Doubtful && p.crawls(c.peersOf(q, now), c.patience+c.paused) {
 			lateness, byPeers = max(lateness, stalledBy), true
 		}
 		if c.form == wire.Blocks && lateness < lateBy && p.brokeOff(c.peersOf(q, now), link) {

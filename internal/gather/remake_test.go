@@ -238,6 +238,17 @@ func TestALiarDoesNotMakeALargeSlotCostKBlocks(t *testing.T) {
 	}
 }
 
+func TestASwampedLastHelperIsNotWaitedFor(t *testing.T) {
+	simulate(t, []int{2 * mib}, func(t *testing.T, s *swarm) {
+		s.leave(15)
+		s.hosts[1].Doubtful, s.hosts[1].up.rate = true, 600 // above a trickle, and 55 s for its shares
+		r := s.remake(0)
+		if s.wantGaps(r, nil, nil); r.took > patience/2 {
+			t.Errorf("took %v, with k quick hosts to turn to", r.took)
+		}
+	})
+}
+
 func TestAHoleHoldsUpNoOtherFile(t *testing.T) {
 	simulate(t, mixed, func(t *testing.T, s *swarm) {
 		s.leave(s.code.K)
