@@ -29,15 +29,21 @@ func (k *Keeper) startChallenges(h *host, now judge.Time) {
 }
 
 // questionFor returns a challenge of every slot that a seat's holder owes.
-func (k *Keeper) questionFor(rec *group.Record, index int, host wire.Peer) (question, bool) {
+func (k *Keeper) questionFor(rec *group.Record, index int, holder wire.Peer) (question, bool) {
 	list, ok := k.catalog.Places(rec.ID)
-	q := newQuestion(host, group.ShelfID{Group: rec.ID, Index: index}, repair.Owed(rec, index, list))
+	q := newQuestion(holder, group.ShelfID{Group: rec.ID, Index: index}, repair.Owed(rec, index, list))
 	if rec.Stage == group.RolledUp {
 		q.list = &rec.Contents
 	}
 	// Were a late challenge replaced by a new one, a host could stall until it
 	// was asked for cells that it has.
-	q.seed = cmp.Or(repair.TroubleOf(rec, index).Seed, q.seed)
+	written, held := repair.TroubleOf(rec, index).Seed, holding{q.shelf, rec.Seats[index]}
+	q.seed = cmp.Or(written, q.seed)
+	// A trial may ask too, before the first question is late enough to be written down.
+	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) {
+		q.seed = cmp.Or(written, h.watch.unanswered[held], q.seed)
+		h.watch.unanswered[held] = q.seed
+	})
 	return q, ok
 }
 
@@ -141,6 +147,9 @@ func (k *Keeper) attempt(ctx context.Context, held holding, q question) judge.Ou
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Grace())
 	defer cancel()
 	a, err := k.prove(ctx, q)
+	if err == nil {
+		k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
+	}
 	if err == nil && a.slots == judge.Passed && a.list.Loss() {
 		err = k.doubt(ctx, held) // a mend puts the list back, and no slot need move for that
 	}

@@ -61,6 +61,7 @@ func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome
 	if err := k.amend(ctx, held, func(rec *group.Record) { repair.Lose(rec, held.shelf.Index, since.Milliseconds()) }); err != nil {
 		return err
 	}
+	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
 	k.log.Info("shelf lost", "group", held.shelf.Group, "index", held.shelf.Index, "host", k.name(held.seat.Host), "why", why)
 	k.mover.wake()
 	if why == judge.Lied {

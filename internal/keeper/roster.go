@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -157,7 +158,7 @@ func (k *Keeper) shareOut(v *view) (changed bool) {
 		if ours := h.keeper == v.self && (!h.retired() || k.catalog.ShelfCount(num) > 0); !ours {
 			h.watch = nil
 		} else if r.watched = append(r.watched, h); h.watch == nil {
-			h.watch = &watch{dossier: judge.NewHost(num, k.cfg.Settings)}
+			h.watch = &watch{dossier: judge.NewHost(num, k.cfg.Settings), unanswered: map[holding]slot.Seed{}}
 		}
 		v.add(k.stateOf(h, wall))
 	}

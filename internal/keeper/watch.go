@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -17,6 +18,8 @@ type watch struct {
 	greeted bool // it has been pinged
 	boot    uint64
 	checked uint64 // the generation in which its mark was checked
+
+	unanswered map[holding]slot.Seed // the one question that each shelf owes, if any
 
 	told          wire.Standing
 	warned        wire.Conduct
