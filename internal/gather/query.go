@@ -25,7 +25,12 @@ func heads() query { return query{form: wire.Heads, need: 1, target: noTarget} }
 func blocks(c erasure.Code) query { return query{form: wire.Blocks, need: c.K, target: noTarget} }
 
 func shares(c erasure.Code, target int) query {
-	return query{form: wire.Shares, need: c.D, target: target, hasty: c.D > c.K}
+	q := query{form: wire.Shares, need: c.D, target: target, hasty: c.D > c.K}
+	if q.hasty {
+		// To wait out each silent host in turn takes longer than k blocks do.
+		q.admits = func(s wire.Source) bool { return !s.Silent || s.Index == target }
+	}
+	return q
 }
 
 func proved(c erasure.Code, target int) query {

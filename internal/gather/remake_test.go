@@ -249,6 +249,18 @@ func TestASwampedLastHelperIsNotWaitedFor(t *testing.T) {
 	})
 }
 
+func TestSilentHostsAreNotWaitedForWhileKOthersAnswer(t *testing.T) {
+	simulate(t, []int{mib}, func(t *testing.T, s *swarm) {
+		for _, h := range s.hosts[15:] {
+			h.silent, h.Silent, h.Doubtful = true, true, true
+		}
+		r := s.remake(0)
+		if s.wantGaps(r, nil, nil); r.took > 2*hush {
+			t.Errorf("took %v", r.took)
+		}
+	})
+}
+
 func TestAHoleHoldsUpNoOtherFile(t *testing.T) {
 	simulate(t, mixed, func(t *testing.T, s *swarm) {
 		s.leave(s.code.K)
