@@ -16,8 +16,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"time"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
