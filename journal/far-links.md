@@ -1,0 +1,50 @@
+# What a round trip showed
+
+Everything had been timed on links with no delay. `drill links` gives them 60 ms. Unless said otherwise these are single runs
+on a busy machine; [the results](../docs/results.md#stores-and-fetches) have repeated ones.
+
+## A crowd read from eight hosts
+A hundred operators fetching one file of 8 MiB got 36% of its 24 hosts' links, which is about 8 of 24. Readers preferred data
+slots until a host told them of its queue, and by then they had asked for half of the file. A test of this had passed, because its
+readers shared one memory and came back twelve times.
+
+Now a long fetch draws its own order of all n (4871c98), and the crowd gets 75%. Most stripes are then decoded, which at
+100 Mbit/s is at most a fiftieth of a core; above 50 MB/s data slots come first again. The bar is 80%. Hosts send a fifth more
+than arrives as files, and I did not separate headers, retransmission and hedging. At 100 Mbit/s the drill's own delay line
+was the limit, at 23 to 26% before and after, so this case runs at 10.
+
+## A reader left the hosts that it had just met
+A second fetch of 256 KiB took 5.7 round trips, since it dialled a new host. At the end of a race its requests were measured
+against the whole link, which they had in fact shared, so all eight looked slow beside strangers. Measured against their share
+(037b7d0), it takes 3.0. Two are the look-up and the request. The rest is the bytes: 21 ms of link, and TCP's window.
+
+## A host that died late was waited for
+Lateness is judged by pace, and a host that has sent most of a reply has a good one. Asking another once a reply has been silent
+for half of its peers' time (3dbb475) took the worst of twelve fetches from 1.40–1.51 times calm to 1.10–1.27, in three runs
+each, for no more bytes. It applies to readers only.
+
+## A restore overflows its own queue
+Sixteen files are up to 256 connections, and the queue is one round trip long.
+
+| long files at once | of the link, in file bytes | bytes sent for each | client's peak memory |
+|---|---|---|---|
+| 2 | 76.2% | 1.22 | 121 MiB |
+| 4 (037b7d0; removed by 72bff90) | 89.0% | 1.23 | 128 MiB |
+| 8 | 89.0% | 1.27 | 173 MiB |
+| **16** | 90.0% | 1.28 | 187 MiB |
+| 4, with Reno in place of BBR | 88.0% | 1.07 | 121 MiB |
+| 16, with Reno | 91.8% | 1.11 | 198 MiB |
+
+I guessed that fewer would waste less and so go faster. Most of the waste is BBR resending what the queue dropped, which costs
+hosts' upload more than the reader's time. The limit bought only memory, so it went. At 5 Mbit/s a restore fills 86% and hosts send
+1.98 bytes for each: that is open.
+
+## Narrow windows survive the delay
+Hosts on slow links [narrow their receive windows](sharing-a-link.md). With everyone at 5 Mbit/s a store of two files filled 86%
+of the operator's link. A light storm at 4 Mbit/s healed in 0.35 of its deadline with the delay and 0.58 without (median slot:
+9.5 s and 7.6 s). One run each: no collapse, and nothing finer.
+
+## The gateway's cache
+It holds checked stripes, 64 MiB by default. One read from the swarm feeds all who want a file, at the pace of the fastest, and
+ends with the last. A reader who falls further behind than the cache is long starts a read of its own. A failed look-up is never
+shared, since the file may have been acknowledged after it began. Stores do not fill the cache, and drills turn it off.
