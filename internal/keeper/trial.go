@@ -140,7 +140,7 @@ func (k *Keeper) sendTriers(ctx context.Context, accused catalog.Host, trial wir
 	if !there {
 		return judge.Void
 	}
-	triers := k.view.Load().sample(2*judge.Triers, func(h *hostState) bool { return h.Num != accused.Num })
+	triers := k.view.Load().sample(2*judge.Triers, func(h *hostState) bool { return h.Num != accused.Num && !h.feeble })
 	findings := make([]wire.Finding, judge.Triers)
 	each(judge.Triers, func(i int) {
 		findings[i] = wire.Unreachable

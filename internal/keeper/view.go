@@ -227,5 +227,7 @@ func holderOf(h catalog.Host) repair.Holder {
 	case wire.Leaving:
 		return repair.Holder{Presence: repair.Leaving, SinceMS: h.SinceMS}
 	}
-	return repair.Holder{Presence: repair.Gone, SinceMS: h.SinceMS, Dismissed: dismissed(h)}
+	// Lies to triers ban a host before they dismiss it.
+	failedReaders := dismissed(h) || h.Standing == wire.Banned && h.Convictions > 0
+	return repair.Holder{Presence: repair.Gone, SinceMS: h.SinceMS, Dismissed: failedReaders}
 }

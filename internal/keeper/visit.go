@@ -29,16 +29,27 @@ func (k *Keeper) startVisit(h *host, now judge.Time) {
 
 // visit proves nothing against a host. If it goes badly, a trial follows.
 func (k *Keeper) visit(ctx context.Context, visited catalog.Host) {
-	readers := k.view.Load().sample(1, func(h *hostState) bool { return h.Num != visited.Num })
+	readers := k.view.Load().sample(1, func(h *hostState) bool { return h.Num != visited.Num && !h.feeble })
 	if len(readers) == 0 {
 		return
 	}
 	for c := range k.randomCharges(visited) {
 		if trial, _, ok := k.trialOf(visited, c); ok {
-			if f, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Try, readers[0].record.Peer, trial); err != nil || f != wire.Served {
+			if f, err := ask(ctx, k, k.visitTime(visited), wire.Try, readers[0].record.Peer, trial); err != nil || f != wire.Served {
 				k.startTrial(trialChore, visited, c, nil)
 			}
 			return
 		}
 	}
+}
+
+// visitTime is how long a visit may take before it counts as going badly. On a
+// slow link it needs more than beats, or each would bring five triers after it.
+func (k *Keeper) visitTime(visited catalog.Host) time.Duration {
+	const bytes = 3 << 20 // its three reads, on a link that is shared four ways
+	wait := 2 * k.deadline.Beat()
+	if up := k.view.Load().host(visited.Num).pulse.Up; up > 0 {
+		wait += min(time.Duration(bytes*int64(time.Second)/up), k.deadline.Grace())
+	}
+	return wait
 }
