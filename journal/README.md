@@ -57,9 +57,10 @@ Today's `drill` times it with `--holdfast`.
 |---|---|---|---|---|---|---|---|
 | 4 | 1,490 s | 8.28 | 17.1 | 51× | 0.38 | 15, of 2,414 slots | 88 MiB |
 | 5 | 1,359 s | 7.55 | 16.1 | 64× | 0.37 | 8, of 1,880 slots | 76 MiB |
+| 6 | 1,112 s | 6.18 | 13.9 | 49× | 0.44 | 9, of 1,019 slots | 74 MiB |
 
 Reed-Solomon's floor is about 8.6 bytes a lost byte. The rest is the baseline's own waste: its storm feeds itself, as slow hosts
-lose their shelves and rebuilds are abandoned. So a ratio against it flatters the regenerating code by about two.
+lose their shelves and rebuilds are abandoned. So a ratio against it flatters the regenerating code by 1.6 to 2.
 
 `drill files`, on a 32-core machine that had other work, so trust the processor times more than the rates:
 

@@ -65,6 +65,8 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | 2b2159a | 12 of 16 |
 | 406e494 | 18 of 24 |
 | d92c3ba | 25 of 32 |
+| 710b215 | 43 of 44 |
+| f0e914c | 8 of 8 |
 
 The first three rounds found these.
 
@@ -78,7 +80,7 @@ The first three rounds found these.
 | a lone keeper answered before it had applied its whole log | d0d5337 |
 | a catalog that was lost passed for a new one; an orphan's files were given up while its hosts were silent | d92c3ba |
 
-The fourth found these.
+The fourth and fifth found these.
 
 | promise | what happened | now |
 |---|---|---|

@@ -32,7 +32,7 @@ Reed-Solomon has one, and a group names its code. Rebuilds are written in terms 
 Reed-Solomon share is the whole block and d is k, so the second code needs no second path.
 
 The regenerating code became the default once it was measured in the same storm: 2.2 bytes on the wire for each lost one where
-the baseline moved 16 to 17, and 0.8 of the deadline where that took about 8. Reed-Solomon stays selectable, for a network
+the baseline moved 14 to 17, and 0.8 of the deadline where that took 6 to 8. Reed-Solomon stays selectable, for a network
 whose links are ample and whose processors are not.
 
 ## What it costs
