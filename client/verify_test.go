@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/merkle"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -34,7 +35,11 @@ func newProvingSwarm(t *testing.T) (*swarm, *Client) {
 	for _, host := range s.hosts {
 		s.proveWith(host, func(seed slot.Seed) slot.Seed { return seed })
 	}
-	return s, s.client(patient)
+	c := s.client(patient)
+	unhurried := c.timing()
+	unhurried.limit = patient // no host here is silent, and a busy machine must not make one so
+	c.timingOf = func(settings.Deadline) timing { return unhurried }
+	return s, c
 }
 
 func verifyOne(t *testing.T, c *Client, cid ContentID, depth Depth) Verdict {
