@@ -89,6 +89,7 @@ The fourth and fifth found these.
 | `space-back` | a keeper's successor kept five slots of a store that was never finished, as the silent hosts might have had three more | a host does not describe a slot that nobody has challenged, since that cannot have been acknowledged |
 | `repaired` | an old catalog forgot that a trickler was convicted, and no reader happened to want its parity slot | keepers send each host a reader three times in a deadline. We had assumed that readers and rebuilders would find such a host soon enough. They find it when its slot is needed |
 | `repaired` | the same again, with those readers in place. The shelf had a hole that could not be filled, each futile mend voided the trial under way, and mends came faster than trials. So our first diagnosis was only half of it | a mend that changes nothing voids nothing |
+| `not-robbed` | (CI's seed 3) an old catalog gave a seat to the later of two sealed shelves, which was a called-off rebuild with holes. The whole one was then no source for its replacement | a stray that fails a proof of all files does not displace a shelf that passes one |
 | `not-robbed` | after every keeper's disk was lost, what was left of a called-off move took its host's one seat in the group | a host's latest finished shelf claims first |
 
 Three failures were not diagnosed, as we deleted their records first: seeds 148 (`repaired`), 162 (`one-copy`) and 178 (`liars-caught`).

@@ -64,7 +64,8 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	shelf := stray.label.Shelf
 	seat := rec.Seats[shelf.Index]
 	seated, err := description{}, errors.New("the seat's own shelf is out of reach")
-	if holder := k.view.Load().host(seat.Host); holder.reachable() {
+	holder := k.view.Load().host(seat.Host)
+	if holder.reachable() {
 		seated, err = k.describe(ctx, holder.record.Peer, shelf)
 	}
 	if unknown := err != nil && wire.CodeOf(err) != wire.NotFound; unknown && !stray.sealed {
@@ -73,6 +74,8 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 		// Once the survey is over, a finished shelf keeps its seat. The later one
 		// may come from an order that was never collected.
 		return false, nil
+	} else if err == nil && k.proveWhole(ctx, h.Peer, shelf).Loss() && k.proveWhole(ctx, holder.record.Peer, shelf) == judge.Passed {
+		return false, nil // a seal does not say that every slot was rebuilt
 	}
 	_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
 		if shelf.Index >= len(rec.Seats) || rec.Seats[shelf.Index] != seat || stray.label.Order < seat.Since || rec.IndexOf(h.Num) >= 0 {
@@ -86,6 +89,19 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 		k.log.Info("move recovered from its shelf", "group", rec.ID, "index", shelf.Index, "host", h.Peer.ID.Short())
 	}
 	return err == nil, err
+}
+
+// proveWhole challenges a shelf for every file of its group. It holds the outcome
+// against nobody, as the shelf may never have been owed them all.
+func (k *Keeper) proveWhole(ctx context.Context, host wire.Peer, shelf group.ShelfID) judge.Outcome {
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	list, _ := k.catalog.Places(shelf.Group)
+	a, err := k.prove(ctx, newQuestion(host, shelf, list))
+	if err != nil {
+		return judge.Void
+	}
+	return a.slots
 }
 
 // supersedes prefers the later of two shelves for a seat. But one without a
