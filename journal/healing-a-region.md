@@ -32,6 +32,8 @@ latter is at a weight of 0.4, as the proofs of more would fill the links. A host
   ratio: against 0.5 s it would be 1.8 to 2.3. It can also find the liar before the storm does.
 - **Unconfigured, it robs nobody that we saw, but does not always finish.** Seed 1 healed in 1.34 in the fourth round. Seed 2 twice had one slot left when I stopped it,
   at 3.6 and at 1.7. A slow host's found limit wanders, so it is given a shelf, and then as much patience as that limit calls for.
+  A host now gets no more patience than one with the median link would. That is **not shown to be the cure**: in one run each of seed 2, side by side on a busy
+  machine, neither build left a slot behind, and they healed in 1.36 (before) and 1.46 (after).
 
 ## What holds it back
 The helpers' uploads. In the thick of a storm the kernel counts 0.89 of all links' upload in use, where the dead and the

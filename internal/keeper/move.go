@@ -113,8 +113,10 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 	}
 	patience := func() time.Duration {
 		// A host that was not told its limits finds them only once it is busy.
-		pulse := k.view.Load().host(mv.to.Num).pulse
-		return repair.Patience(k.deadline, code, mv.Bytes, cmp.Or(pulse.Down, pulse.Up, assumedLink))
+		// A slow one gets no longer than a typical one would need in its place.
+		v := k.view.Load()
+		pulse := v.host(mv.to.Num).pulse
+		return repair.Patience(k.deadline, code, mv.Bytes, max(cmp.Or(pulse.Down, pulse.Up, assumedLink), v.typical.Up))
 	}
 	began, advanced, made := time.Now(), time.Now(), int64(0)
 	for {
