@@ -67,6 +67,10 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | d92c3ba | 25 of 32 |
 | 710b215 | 43 of 44 |
 | f0e914c | 8 of 8 |
+| beeec0b | 51 of 56 |
+| f7361ff | 8 of 8, and then stopped for the next fix |
+| 4995ec3 | 46 of 56, each on four cores |
+| 86e2e06 | 51 of 52 |
 
 The first three rounds found these.
 
@@ -95,10 +99,27 @@ The fourth and fifth found these.
 Three failures were not diagnosed, as we deleted their records first: seeds 148 (`repaired`), 162 (`one-copy`) and 178 (`liars-caught`).
 Four more (106, 119, 139 and 143) were time-outs on machines whose processors were saturated: at a deadline of 30 s a keeper's lease is 2 s, and lapses.
 
+### Still open
+The last rounds' failures are not mended. A seed fixes the faults and not their timing, so it may pass on another try.
+
+| seeds | promise | what is known |
+|---|---|---|
+| 408, 442, 450, 627 | `repaired` | each in a group with a file that cannot be rebuilt. In 450 two rebuilds made no progress for a grace and were abandoned, with a pause after each, and the shelf's other files waited. In 408 an old catalog gave the seat back to a dismissed trickler. A hole should cost its neighbours nothing |
+| 605, 619 | `repaired`, `liars-caught` | a liar's shelves moved late, in 605 by 0.2 s. Not diagnosed |
+| 424, 451, 620 | `not-robbed` | an honest host's seat changed hands after a blackout. In 424 and 451 the catalog was also lost or old, and a rebuild begun in the blackout had left a rival shelf. 4995ec3 covers only a rival with holes |
+| 605, 606, 623, 626, 649, 651 | `readable` | a fetch failed or timed out, with 8 to 21 sound slots in the four that we read. All were on four-core machines, which may have been short of processor; that is not shown |
+| 621 | `bounded` | no proof for 6.9 s of a flood, also on four cores |
+| 704 | `denied` | a revoked key stored. The lone keeper's disk was put back to an old copy just after the intruder's fault began, and the hosts hold no record of revocations |
+
 ### On real machines
 At 406e494: 60 hosts on 30 one-core machines, three keepers on three more, and a deadline of 60 s. There were power cuts (of one host, a keeper,
 a region, and everything at once), partitions both ways and one way, empty disks, and clocks wrong by an hour to 400 days. It kept every
 promise over 2,859 stores and 17,256 fetches, and the slowest repair took 17.8 s. An earlier attempt was void, as we had started the watches wrongly.
+
+At f7361ff: 126 hosts, each on its own machine, 50 ms between two sites, the same faults, and two machines destroyed. The first verdict broke `placed`:
+a duplicate was acknowledged while eight of its hosts were `down`. The timeline was written by hand, and ended their power cut 1.5 to 1.9 s too late, with a skew of 1 s.
+A second reader found from the hosts' logs that all eight were listening, with their slots, 0.16 s or more before the acknowledgement. That reader ended every restart at its machine's own
+log line, which checks more reads and excuses less repair time. So judged, it kept every promise over 4,885 stores and 30,961 fetches.
 
 ## Where the check was wrong
 Each was mended, and the old records were judged again, to see that the robberies above still showed.

@@ -31,8 +31,8 @@ Reed-Solomon 8 of 24 was built first, so that there is an honest baseline to mea
 Reed-Solomon has one, and a group names its code. Rebuilds are written in terms of *shares* from *d* helpers, where a
 Reed-Solomon share is the whole block and d is k, so the second code needs no second path.
 
-The regenerating code became the default once it was measured in the same storm: 2.2 bytes on the wire for each lost one where
-the baseline moved 14 to 17, and 0.8 of the deadline where that took 6 to 8. Reed-Solomon stays selectable, for a network
+The regenerating code became the default once it was measured in the same storm: 2.3 bytes on the wire for each lost one where
+the baseline moved 14 to 17, and 0.9 to 1.3 of the deadline where that took 6 to 8. Reed-Solomon stays selectable, for a network
 whose links are ample and whose processors are not.
 
 ## What it costs
