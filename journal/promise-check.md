@@ -109,7 +109,7 @@ The last rounds' failures are not mended. A seed fixes the faults and not their 
 | 424, 451, 620 | `not-robbed` | an honest host's seat changed hands after a blackout. In 424 and 451 the catalog was also lost or old, and a rebuild begun in the blackout had left a rival shelf. 4995ec3 covers only a rival with holes |
 | 605, 606, 623, 626, 649, 651 | `readable` | a fetch failed or timed out, with 8 to 21 sound slots in the four that we read. All were on four-core machines, which may have been short of processor; that is not shown |
 | 621 | `bounded` | no proof for 6.9 s of a flood, also on four cores |
-| 704 | `denied` | a revoked key stored. The lone keeper's disk was put back to an old copy just after the intruder's fault began, and the hosts hold no record of revocations |
+| 704 | `denied` | a revoked key stored. The lone keeper's disk was put back to an old copy half a second after the intruder's fault began. Hosts remember revocations, so we guess that none had heard of this one yet |
 
 ### On real machines
 At 406e494: 60 hosts on 30 one-core machines, three keepers on three more, and a deadline of 60 s. There were power cuts (of one host, a keeper,
