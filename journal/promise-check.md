@@ -99,6 +99,10 @@ The fourth and fifth found these.
 Three failures were not diagnosed, as we deleted their records first: seeds 148 (`repaired`), 162 (`one-copy`) and 178 (`liars-caught`).
 Four more (106, 119, 139 and 143) were time-outs on machines whose processors were saturated: at a deadline of 30 s a keeper's lease is 2 s, and lapses.
 
+Sending readers cost two things that we had not foreseen. A trial could put a second question to a shelf that still owed the first, in 2 runs of 24 of
+the test of late challenges; a shelf now has one open seed (f0e914c). And on slow links two beats were too short for a visit, so visits turned into trials
+with five triers each; a visit's time now follows the host's link.
+
 ### Still open
 The last rounds' failures are not mended. A seed fixes the faults and not their timing, so it may pass on another try.
 
