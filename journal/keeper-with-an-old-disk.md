@@ -82,3 +82,7 @@ own now, which fails without it.
 ## Not covered
 bbolt has no checksums on its pages. We read every key before we trust a database, which catches a broken structure but
 not a flipped bit inside a value. A founder would pass that on.
+
+## An open flake
+`TestRestartingEveryMemberKeepsWritesUnderANewClusterID` failed once, on a busy machine: a restarted member found its own etcd port still in use.
+Either the old listener outlives a stop, or a process that another test was starting held it for a moment. It is not diagnosed.
