@@ -48,6 +48,9 @@ func (c *Catalog) Places(id group.ID) (group.List, bool) {
 // are to be fetched from the shelves and given to [Catalog.AddList].
 func (c *Catalog) Unindexed() []group.ID { return c.index.lacking() }
 
+// Lacks reports whether a group is among [Catalog.Unindexed].
+func (c *Catalog) Lacks(id group.ID) bool { return c.index.lacks(id) }
+
 // Indexed reports whether [Catalog.Unindexed] is empty, without listing it.
 func (c *Catalog) Indexed() bool { return c.index.complete() }
 

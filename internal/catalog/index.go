@@ -169,6 +169,13 @@ func (x *index) complete() bool {
 	return len(x.wanted) == 0
 }
 
+func (x *index) lacks(id group.ID) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	_, wanted := x.wanted[id]
+	return wanted
+}
+
 func (x *index) lacking() []group.ID {
 	x.mu.Lock()
 	defer x.mu.Unlock()

@@ -49,6 +49,9 @@ func (k *Keeper) questionFor(rec *group.Record, index int, holder wire.Peer) (qu
 
 // challenge sees one challenge of one shelf through, and records a loss.
 func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Host, w *watch, id group.ID) judge.Outcome {
+	if !k.fetchList(ctx, id) {
+		return judge.Void
+	}
 	rec, ok := k.catalog.Group(id)
 	if !ok {
 		return judge.Excused

@@ -36,12 +36,16 @@ func (k *Keeper) fetchLists(ctx context.Context) error {
 	return errors.Join(errs...)
 }
 
-// fetchList needs to trust nobody, as the catalog has the list's hash. Hosts
-// are asked before keepers, since there are more of them to share the work.
+// fetchList reports whether the index has a group's list, having got it if need
+// be. Work that needs one calls this itself, since an empty index takes minutes to
+// fill, and proofs and repairs have none to spare.
+//
+// It need trust nobody, as the catalog has the list's hash. Hosts are asked
+// before keepers, since there are more of them to share the work.
 func (k *Keeper) fetchList(ctx context.Context, id group.ID) bool {
 	v := k.view.Load()
 	rec, ok := k.catalog.Group(id)
-	if !ok {
+	if !ok || !k.catalog.Lacks(id) {
 		return true
 	}
 	for _, i := range secret.Perm(len(rec.Seats)) {

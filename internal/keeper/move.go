@@ -75,6 +75,9 @@ func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
 }
 
 func (k *Keeper) order(ctx context.Context, mv *move) error {
+	if !k.fetchList(ctx, mv.Shelf.Group) {
+		return errNoList
+	}
 	rec, _, err := k.wanted(mv)
 	if err == nil && rec.Stage == group.Open {
 		if err = k.catalog.SealOwned(ctx, rec.ID); err == nil {

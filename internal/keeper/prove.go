@@ -58,12 +58,20 @@ func (k *Keeper) prove(ctx context.Context, q question) (answer, error) {
 	return worst, nil
 }
 
+// answerSlack is what an answer may have besides its slots' proofs: the list's,
+// and the framing. A keeper has thousands of challenges open, so a few hosts could
+// fill its memory if each answer might be as long as the longest there can be.
+const answerSlack = 16 << 10
+
 func (k *Keeper) provePart(ctx context.Context, q question) (answer, error) {
-	challenge := wire.Challenge{Shelf: q.shelf, Seed: q.seed, List: q.list != nil}
-	for _, p := range q.places {
-		challenge.Offsets = append(challenge.Offsets, p.Offset)
+	challenge := wire.Challenge{Shelf: q.shelf, Seed: q.seed, List: q.list != nil, Offsets: make([]int64, len(q.places))}
+	call := wire.Prove
+	call.Limit = answerSlack
+	for i, p := range q.places {
+		challenge.Offsets[i] = p.Offset
+		call.Limit += int64(slot.ProofSize(p.Entry))
 	}
-	reply, err := wire.Prove.Do(ctx, k.client, q.host, challenge)
+	reply, err := call.Do(ctx, k.client, q.host, challenge)
 	switch {
 	case wire.CodeOf(err) == wire.NotFound:
 		return answer{slots: judge.Admitted}, nil

@@ -101,6 +101,9 @@ var errMistrial = errors.New("the trial could not be judged")
 // try sees a charge through. One that takes long, or cannot be judged now, is
 // written down, so that it outlives this keeper and the host's absence.
 func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge, evidence *wire.Evidence) error {
+	if !k.fetchList(ctx, c.Group) { // or the charge would seem to name no file
+		return errNoList
+	}
 	before, known := k.catalog.Group(c.Group)
 	trial, held, ok := k.trialOf(accused, c)
 	if !known || !ok {

@@ -1,0 +1,45 @@
+package keeper
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// bareKeeper has a catalog with a session, and does nothing unless it is asked.
+func bareKeeper(t *testing.T) (*Keeper, wiretest.Network) {
+	q, log := quorumtest.Start(t, 1), slog.New(slog.DiscardHandler)
+	k, err := New(Config{Self: q.NewKeeper(), Settings: settings.Network{Code: twoOfFour, Deadline: settings.DefaultDeadline}, Log: log})
+	check(t, err)
+	k.client = wiretest.Client(t, k.cfg.Self)
+	k.catalog, err = catalog.Open(t.TempDir(), catalog.Options{Etcd: q.Dial(k.cfg.Self), Self: k.peer(), Deadline: k.deadline, Log: log, OnHost: k.roster.note})
+	check(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	k.chores.init(ctx)
+	done := make(chan error)
+	go func() { done <- k.catalog.Run(ctx) }()
+	t.Cleanup(func() {
+		cancel()
+		k.chores.wait()
+		check(t, errors.Join(<-done, k.catalog.Close()))
+	})
+	for _, alive := k.catalog.Session(); !alive; _, alive = k.catalog.Session() {
+		check(t, ctx.Err())
+		time.Sleep(10 * time.Millisecond)
+	}
+	return k, wiretest.Network{Admin: q.Admin}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

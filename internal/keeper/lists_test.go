@@ -1,0 +1,84 @@
+package keeper
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+var (
+	twoOfFour, _ = erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	oneFile      = group.List{{Entry: slot.Entry{Size: 1000, Code: twoOfFour}}}
+)
+
+// unindexed is a keeper that has yet to get a group's packing list, and the
+// group's one host, which has it.
+type unindexed struct {
+	*Keeper
+	server *wire.Server
+	host   catalog.Host
+	rec    *group.Record
+}
+
+func newUnindexed(t *testing.T) unindexed {
+	t.Parallel()
+	k, network := bareKeeper(t)
+	node := wiretest.Start(t, network.Anyone())
+	wire.Describe.Handle(node.Server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+		return wire.Description{Places: oneFile}, nil
+	})
+	h, err := k.catalog.AddHost(t.Context(), catalog.Host{Peer: node.Peer, Standing: wire.Good})
+	check(t, err)
+	rec := &group.Record{ID: group.NewID(), Code: twoOfFour, Stage: group.RolledUp, Contents: oneFile.Contents(), Seats: make([]group.Seat, twoOfFour.N)}
+	rec.Seats[0].Host = h.Num
+	check(t, k.catalog.CreateGroup(t.Context(), rec, nil))
+	k.roster.hosts[h.Num].pulse.Standing = wire.Good
+	k.look()
+	return unindexed{k, node.Server, h, rec}
+}
+
+func TestAChallengeDoesNotWaitForTheIndexToFill(t *testing.T) {
+	k := newUnindexed(t)
+	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
+		return wire.Answer{}, wire.Errorf(wire.NotFound, "deleted")
+	})
+	if got := k.challenge(t.Context(), &hearing{}, k.host, k.roster.hosts[k.host.Num].watch, k.rec.ID); got != judge.Admitted {
+		t.Errorf("the challenge of a deleted shelf was %v", got)
+	}
+}
+
+func TestAMoveDoesNotWaitForTheIndexToFill(t *testing.T) {
+	k := newUnindexed(t)
+	wire.Rebuild.Handle(k.server, func(context.Context, wire.Caller, wire.RebuildOrder) (wire.None, error) { return wire.None{}, nil })
+	need, _ := needOf(k.rec, 1, k.view.Load().holder)
+	check(t, k.order(t.Context(), &move{Move: &repair.Move{Need: need, To: k.host.Num}, to: k.host}))
+}
+
+func TestAChargeIsNotDroppedForWantOfItsList(t *testing.T) {
+	k := newUnindexed(t)
+	charge := catalog.Charge{Group: k.rec.ID}
+	check(t, k.charge(t.Context(), k.host, charge))
+	err := k.try(t.Context(), k.host, charge, nil) // with nobody to try it
+	if h, _ := k.catalog.Host(k.host.Num); !slices.Contains(h.Charges, charge) {
+		t.Errorf("the charge was withdrawn untried (%v)", err)
+	}
+}
+
+func TestAnAnswerFarLongerThanItsQuestionAllowsIsNotRead(t *testing.T) {
+	k := newUnindexed(t)
+	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
+		return wire.Answer{Proofs: [][]byte{make([]byte, 1<<20)}}, nil
+	})
+	if a, err := k.prove(t.Context(), newQuestion(k.host.Peer, group.ShelfID{Group: k.rec.ID}, oneFile)); err == nil {
+		t.Errorf("a mebibyte was read for one proof, and judged: %v", a.slots)
+	}
+}
