@@ -36,12 +36,11 @@ func (s *store) deliver(ctx context.Context, keeper wire.Peer, offer wire.OfferR
 	if err == nil && len(failed) == 0 {
 		return nil
 	}
-	blamed := culprits(failed, n)
-	d.abandon(ctx, blamed, err)
+	d.abandon(ctx, err)
 	if err != nil {
 		return err
 	}
-	return d.blame(failed, blamed)
+	return d.blame(failed, culprits(failed, n))
 }
 
 // run returns no failures and no error only if the keeper says Stored.
@@ -187,12 +186,12 @@ func (d *delivery) blame(failed map[int]error, blamed []int) error {
 
 // abandon frees the ticket's place and those who wait on it, even when the
 // caller has gone. If it fails, the ticket lapses by itself.
-func (d *delivery) abandon(ctx context.Context, failed []int, reason error) {
+func (d *delivery) abandon(ctx context.Context, reason error) {
 	within := d.timing.silence
 	if ctx.Err() != nil || CodeOf(reason) == Unavailable {
 		within = flushTime // The caller is leaving, or the keeper is not likely to hear.
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), within)
 	defer cancel()
-	_, _ = wire.Abandon.Do(ctx, d.client.wire, d.keeper, wire.AbandonRequest{Ticket: d.offer.ID, Failed: failed})
+	_, _ = wire.Abandon.Do(ctx, d.client.wire, d.keeper, wire.AbandonRequest{Ticket: d.offer.ID})
 }

@@ -112,10 +112,9 @@ type CommitReply struct {
 	Failed []int `cbor:",omitempty"` // indexes
 }
 
-// AbandonRequest says which slots could not be stored, if that was the reason.
+// AbandonRequest names no host, as a keeper takes no client's word against one.
 type AbandonRequest struct {
 	Ticket TicketID
-	Failed []int
 }
 
 // MaxLookup is the most files in a look-up.
