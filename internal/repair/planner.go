@@ -50,10 +50,22 @@ func (mv *Move) Meets(now Need) bool {
 
 // setback is the history of a shelf whose rebuilds have not put it right.
 type setback struct {
+	need  Need // that the last of them was to meet
 	count int
 	blame int // of the holder, for mending in vain; see maxBlame
 	until time.Time
 	hosts []group.HostNum // the last few that failed
+}
+
+// past returns the setbacks that bear on a need. A new loss starts with none:
+// that a hole could not be filled says nothing of the slots around it.
+func (p *Planner) past(need Need) setback {
+	s := p.setbacks[need.Shelf]
+	if need.Reason != Holed && (s.need.Reason == Holed || s.need.Holder != need.Holder) {
+		s = setback{}
+	}
+	s.need = need
+	return s
 }
 
 // builder is what we know of a host's capacity for rebuilds.
@@ -153,7 +165,7 @@ const (
 func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	p.Release(now, mv, 0) // its next word will tell
 	delete(p.moving, mv.Shelf)
-	s := p.setbacks[mv.Shelf]
+	s := p.past(mv.Need)
 	switch how {
 	case Healed:
 		delete(p.setbacks, mv.Shelf)

@@ -130,6 +130,23 @@ func TestHolesAreTheHoldersToFillButNotForEver(t *testing.T) {
 	}
 }
 
+func TestANewLossDoesNotWaitOutThePauseAfterFutileMends(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	Doubt(w.groups[group.ID{}], 0, []int64{0}, 1)
+	w.End(w.now, w.wantOneMoveTo(t, 1), Unhealed)
+	if w.wait(time.Second); len(w.dispatch()) != 0 {
+		t.Fatal("a mend was tried again at once")
+	}
+	w.hosts[1].Member, w.hosts[1].Reachable = false, false
+	if tries := w.End(w.now, w.wantOneMoveTo(t, 25), Unhealed); tries != 1 {
+		t.Errorf("its first failure counted as number %d", tries)
+	}
+	if w.wait(time.Second); len(w.dispatch()) != 0 {
+		t.Error("the same loss was tried again at once")
+	}
+}
+
 func TestWithNoOtherHostALostShelfIsMendedInPlace(t *testing.T) {
 	w := newWorld(24, 1)
 	w.hosts[1].Member, w.hosts[1].Reachable = true, true

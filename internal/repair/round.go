@@ -91,7 +91,7 @@ func (r *round) spent() bool { return r.capacity <= 0 || r.searched > maxSearch 
 // plan returns the move that meets a need, or nil if the need must wait. begun
 // is a host that says that it has begun on the shelf, if there is one.
 func (r *round) plan(need Need, begun group.HostNum) *Move {
-	index, past := need.Shelf.Index, r.setbacks[need.Shelf]
+	index, past := need.Shelf.Index, r.past(need)
 	if begun != group.Vacant && !r.builders[begun].trusted(r.now) {
 		begun = group.Vacant
 	}
@@ -118,7 +118,7 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 // holderHasFailed reports whether a holder has had its chance to fill its holes:
 // it has tried in vain, or has been too busy to for two graces.
 func (r *round) holderHasFailed(need Need) bool {
-	past := r.setbacks[need.Shelf]
+	past := r.past(need)
 	if past.blame >= maxBlame {
 		return true
 	}
@@ -139,9 +139,8 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 		}
 	}
 	fits := func(h placement.Host) bool { return rec.IndexOf(h.Num) < 0 && r.host(h.Num).Free >= need.Bytes }
-	well := func(h placement.Host) bool {
-		return fits(h) && !r.host(h.Num).Slow && !slices.Contains(r.setbacks[need.Shelf].hosts, h.Num)
-	}
+	failed := r.past(need).hosts
+	well := func(h placement.Host) bool { return fits(h) && !r.host(h.Num).Slow && !slices.Contains(failed, h.Num) }
 	if h := r.host(begun).Host; begun != group.Vacant && well(h) && r.Limits.Admits(seated, h) {
 		return &Move{Need: need, To: begun, Limits: r.Limits, Claimed: true}, true
 	}
