@@ -33,6 +33,7 @@ type metered struct {
 	io.Reader
 	*delivery
 	inflow *inflow
+	vigil  *vigil
 }
 
 func (m metered) Read(p []byte) (int, error) {
@@ -41,6 +42,7 @@ func (m metered) Read(p []byte) (int, error) {
 		m.got.Add(int64(n))
 		m.heard.Store(int64(time.Since(m.started)))
 		m.inflow.count(n)
+		m.vigil.count(n)
 	}
 	return n, err
 }
@@ -66,7 +68,7 @@ func (r *run) read(ctx context.Context, d *delivery, q query, stripes []stripe, 
 	if err := r.readLoad(body, d); err != nil {
 		return err
 	}
-	reply, receipt := metered{body, d, r.inflow}, wire.Receipt{Index: index, Target: q.target}
+	reply, receipt := metered{body, d, r.inflow, r.vigil}, wire.Receipt{Index: index, Target: q.target}
 	for i, s := range stripes {
 		piece, err := readPiece(reply, r.pieceSize(q, s, index)+maxProof)
 		if piece != nil {

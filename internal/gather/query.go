@@ -62,7 +62,10 @@ func (q query) satisfies(w *row) bool { return q.enough(&w.has) }
 
 // worth returns how many bytes of a slot one piece goes towards making.
 func (q query) worth(s stripe, index int) int {
-	if index == q.target {
+	switch {
+	case q.form == wire.Heads:
+		return int(s.file.layout.Head())
+	case index == q.target:
 		return s.blockLen()
 	}
 	return s.blockLen() / q.need

@@ -110,6 +110,7 @@ func (c *race) costOf(s wire.Source, remembered float64) float64 {
 func (c *race) recruit(ctx context.Context) (open bool) {
 	slices.SortStableFunc(c.runners, func(a, b *runner) int { return cmp.Compare(a.cost, b.cost) })
 	wanted, spares := make([][]int, len(c.runners)), c.spares()
+	desperate := c.vigil.desperate(c.paused)
 	for i, w := range c.rows {
 		if c.satisfies(w) {
 			continue
@@ -120,7 +121,7 @@ func (c *race) recruit(ctx context.Context) (open bool) {
 		}
 		open = true
 		for j, runner := range c.runners {
-			short := !c.enough(&sure) || spares > 0 && sure.count() < c.need+spares
+			short := desperate || !c.enough(&sure) || spares > 0 && sure.count() < c.need+spares
 			if short && !runner.out && runner.asked[i] == nil && sure.add(runner.Index) {
 				wanted[j] = append(wanted[j], i)
 			}
@@ -186,7 +187,7 @@ func (c *race) apply(e event) bool {
 		return true
 	}
 	c.rows[row].put(q.delivery, e.piece)
-	if c.progress != nil && c.form != wire.Heads {
+	if c.progress != nil {
 		c.progress(c.worth(c.rows[row].stripe, q.runner.Index))
 	}
 	return false
@@ -205,7 +206,7 @@ func (c *race) review(now time.Time) {
 			continue
 		}
 		p := q.progress(now)
-		if p.exhausts(c.patience+c.paused, link) {
+		if p.exhausts(c.patience+c.paused, link) || c.vigil.outwaited(p, c.paused) {
 			c.giveUpOn(q.runner.Peer.ID)
 			c.fail(q, context.DeadlineExceeded)
 			continue

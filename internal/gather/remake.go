@@ -33,8 +33,9 @@ type Job struct {
 	// Progress is told, as pieces arrive, how many bytes of slots they are worth.
 	// Work that must be done again counts again.
 	Progress func(bytes int)
-	// Patience, if not zero, shortens the wait for a silent source that is needed.
-	Patience time.Duration
+	// Grace, if not zero, is how long the caller can bear to see no progress.
+	// Silent sources are given up on well within it.
+	Grace time.Duration
 }
 
 // Gaps lists the slots that could not be made, by offset.
@@ -53,7 +54,7 @@ func (g *Gatherer) Remake(ctx context.Context, job Job) (Gaps, error) {
 	if err != nil {
 		return Gaps{}, err
 	}
-	r.progress, r.patience = job.Progress, min(cmp.Or(job.Patience, patience), patience)
+	r.progress, r.patience, r.vigil = job.Progress, min(cmp.Or(job.Grace/3, patience), patience), newVigil(job.Grace)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if r.worthSurveying(job.Places) {

@@ -273,6 +273,45 @@ func TestAHoleHoldsUpNoOtherFile(t *testing.T) {
 	})
 }
 
+// A keeper abandons a rebuild that stands still for the grace, good slots and all.
+func TestAHoleAmongSilentSourcesIsGivenUpWithinTheGrace(t *testing.T) {
+	const grace = 5 * time.Second
+	for name, left := range map[string]int{"no slot is left": 0, "too few slots are left": 5} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, []int{20 * kib, 20 * kib, 20 * kib}, func(t *testing.T, s *swarm) {
+				for _, h := range s.hosts[1+left:] {
+					s.lose(h.shelf, 1)
+				}
+				for _, h := range s.hosts[18:22] {
+					h.silent = true
+				}
+				s.hosts[21].Silent, s.hosts[22].up.rate, s.hosts[23].up.rate = true, 10, 10
+				job, started := s.job(new(memShelf)), time.Now()
+				job.Grace = grace
+				gaps, err := s.Remake(t.Context(), job)
+				must(t, err)
+				if s.wantGaps(remade{Gaps: gaps}, []int{1}, nil); time.Since(started) > grace {
+					t.Errorf("took %v", time.Since(started))
+				}
+			})
+		})
+	}
+}
+
+func TestALinkThatBringsNoWholePieceForAWhileLeavesNoHole(t *testing.T) {
+	simulate(t, []int{256 * kib}, func(t *testing.T, s *swarm) {
+		s.leave(s.code.K)
+		for _, h := range s.hosts {
+			h.up.rate = 4 * kib // 8 s for a block
+		}
+		job := s.job(new(memShelf))
+		job.Grace = 12 * time.Second
+		gaps, err := s.Remake(t.Context(), job)
+		must(t, err)
+		s.wantGaps(remade{Gaps: gaps}, nil, nil)
+	})
+}
+
 func TestSilentHostsAreWaitedForOnlyOnce(t *testing.T) {
 	simulate(t, slices.Repeat([]int{2 * mib}, 12), func(t *testing.T, s *swarm) {
 		s.leave(s.code.K)

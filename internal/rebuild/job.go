@@ -75,8 +75,7 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 			ID: j.shelf, Shelf: sh, Places: missing,
 			Sources:  func() []wire.Source { return j.latest().Sources },
 			Progress: func(bytes int) { j.bytes.Add(int64(bytes)) },
-			// A keeper gives up on a rebuild that shows no progress for the grace.
-			Patience: cfg.Deadline().Grace() / 3,
+			Grace:    cfg.Deadline().Grace(),
 		})
 		if err != nil {
 			return gather.Gaps{}, err
