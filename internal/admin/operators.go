@@ -24,7 +24,7 @@ func (n *Network) AddOperator(grant identity.Grant, path string) (identity.ID, e
 }
 
 // Revoke has the running network distrust some keys for good. It tries until
-// a keeper has committed that, or ctx ends.
+// the catalog and some hosts have written that down, or ctx ends.
 func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	if slices.Contains(ids, n.self.ID()) {
 		return usagef("the network's own key cannot be revoked")
@@ -58,15 +58,12 @@ func (n *Network) extendRevocations(ctx context.Context, keepers *wire.Keepers, 
 			return err
 		}
 	}
-	listed := len(list.Keys)
 	for _, id := range ids {
 		if !slices.Contains(list.Keys, id) {
 			list.Keys = append(list.Keys, id)
 		}
 	}
-	if len(list.Keys) == listed {
-		return nil
-	}
+	// Even if that adds nothing: an earlier try may not have reached the hosts.
 	_, err = wire.Ask(ctx, keepers, wire.Revoke, identity.Sign(n.self, list))
 	return err
 }

@@ -117,6 +117,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 
 func (h *Host) route() {
 	wire.Ping.Handle(h.server, h.ping)
+	wire.Distrust.Handle(h.server, h.distrust)
 	wire.Probe.Handle(h.server, h.probe)
 	wire.Echo.Handle(h.server, echo)
 	wire.Prove.Handle(h.server, h.prove)

@@ -37,7 +37,9 @@ type memory struct {
 	fs     disk.FS
 	trust  *identity.Trust
 	urgent chan struct{} // signals a change that should be saved now
-	saved  []byte        // belongs to the one caller of save
+
+	saving sync.Mutex
+	saved  []byte
 
 	mu   sync.Mutex
 	now  recollection
@@ -81,6 +83,8 @@ func decodeRecollection(data []byte) (r recollection, err error) {
 }
 
 func (m *memory) save() error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
 	body := codec.MustMarshal(m.get())
 	sum := merkle.Sum(body)
 	data := append(sum[:], body...)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -63,6 +64,13 @@ func (h *Host) hear(news wire.News) {
 	}
 	h.keepers.Learn(news.Keepers)
 	h.memory.learn(news.Deadline, news.Keepers)
+}
+
+func (h *Host) distrust(_ context.Context, _ wire.Caller, list identity.Signed[identity.Revocations]) (wire.None, error) {
+	if err := h.memory.revoke(list); err != nil {
+		return wire.None{}, wire.Errorf(wire.Denied, "%v", err)
+	}
+	return wire.None{}, refusal(h.memory.save())
 }
 
 // readMarks looks over the shelves, whose marks may be later than the one that

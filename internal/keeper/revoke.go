@@ -3,6 +3,8 @@ package keeper
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -13,24 +15,51 @@ func (k *Keeper) revoke(ctx context.Context, _ wire.Caller, list identity.Signed
 	if _, err := list.Open(k.cfg.Self.Trust()); err != nil {
 		return wire.None{}, wire.Errorf(wire.Denied, "%v", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	recording, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
-	if err := k.catalog.Revoke(ctx, list); errors.Is(err, catalog.ErrConflict) {
+	if err := k.catalog.Revoke(recording, list); errors.Is(err, catalog.ErrConflict) {
 		return wire.None{}, wire.Errorf(wire.Conflict, "other keys were revoked meanwhile; try again")
 	} else if err != nil {
 		return wire.None{}, errNoQuorum
 	}
-	_, err := k.cfg.Self.Trust().Revoke(list)
-	return wire.None{}, err
+	if _, err := k.cfg.Self.Trust().Revoke(list); err != nil {
+		return wire.None{}, err
+	}
+	return wire.None{}, k.deposit(ctx, list)
+}
+
+// depositaries is how many hosts are told of a revocation before it is confirmed.
+// A keeper that starts meets one of them among its first few hundred, even at the
+// target. All others hear of it with their next ping.
+const depositaries = 256
+
+// deposit has hosts write a list down, since the catalog may lose its last writes.
+// Like a file, the list is safe once k have it.
+func (k *Keeper) deposit(ctx context.Context, list identity.Signed[identity.Revocations]) error {
+	v, trust := k.view.Load(), k.cfg.Self.Trust()
+	hosts := v.sample(depositaries, func(h *hostState) bool { return !trust.Revoked(h.record.Peer.ID) })
+	var saved atomic.Int32
+	each(len(hosts), func(i int) {
+		if _, err := ask(ctx, k, k.patience()/2, wire.Distrust, hosts[i].record.Peer, list); err == nil {
+			saved.Add(1)
+		}
+	})
+	members := slices.DeleteFunc(k.catalog.Hosts(), func(h catalog.Host) bool { return h.Standing != wire.Good || trust.Revoked(h.Peer.ID) })
+	if want := min(k.cfg.Settings.Code.K, len(members)); int(saved.Load()) < want {
+		return wire.Errorf(wire.Unavailable, "the keys are revoked, but only %d hosts would remember that if the catalog were lost, and %d should", saved.Load(), want)
+	}
+	return nil
 }
 
 func (k *Keeper) revoked(ctx context.Context, _ wire.Caller, _ wire.None) (*identity.Signed[identity.Revocations], error) {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
-	if k.catalog.Sync(ctx) != nil {
+	// The admin adds to this list, and would sign away whatever it lacks.
+	if v := k.view.Load(); k.catalog.Sync(ctx) != nil || v.generation.Behind && !v.surveyed {
 		return nil, errNoQuorum
 	}
-	return k.catalog.Revocations(), nil
+	k.heedRevocations()
+	return k.cfg.Self.Trust().Revocations(), nil
 }
 
 var revokeChore = &chore{"restore the revocations", 1}

@@ -1,8 +1,11 @@
 package keeper_test
 
 import (
+	"bytes"
+	"os"
 	"testing"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -11,14 +14,51 @@ import (
 func TestARevokedHostLosesItsShelvesAndCannotJoinAgain(t *testing.T) {
 	s := newSwarm(t)
 	f := s.put(100_000)
-	revoked, admin := s.awaitWhole(f)[0], s.network.Admin
-	list := identity.Sign(admin, identity.Revocations{Keys: []identity.ID{revoked.self.ID()}})
-	_, err := wire.Revoke.Do(t.Context(), wiretest.Client(t, admin), s.keeper.peer(), list)
-	s.must(err)
+	revoked := s.awaitWhole(f)[0]
+	s.must(s.tryToRevoke(revoked.self.ID()))
 
 	s.awaitWhole(f, revoked)
 	s.awaitFile(f)
 	if _, err := wire.Join.Do(t.Context(), wiretest.Client(t, revoked.self), s.keeper.peer(), wire.JoinRequest{Addr: revoked.addr}); err == nil {
 		t.Error("the revoked host joined again")
 	}
+}
+
+func TestARevocationOutlivesTheCatalogFromTheMomentItIsConfirmed(t *testing.T) {
+	s := newSwarm(t)
+	s.revoke(s.operator.ID())
+	s.keeper.stop()
+	s.must(os.RemoveAll(s.keeper.dir))
+	for _, h := range s.hosts {
+		h.stop()
+		s.start(h)
+	}
+	s.start(s.keeper)
+	s.await("the key to be denied", func() bool {
+		_, err := s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
+		if err == nil {
+			t.Fatal("the revoked key stored a file")
+		}
+		return client.CodeOf(err) == client.Denied
+	})
+}
+
+func TestARevocationThatNoHostHeardIsNotConfirmed(t *testing.T) {
+	s := newSwarm(t)
+	for _, h := range s.hosts {
+		h.stop()
+	}
+	if err := s.tryToRevoke(s.operator.ID()); wire.CodeOf(err) != wire.Unavailable {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func (s *swarm) revoke(key identity.ID) {
+	s.await("the revocation", func() bool { return s.tryToRevoke(key) == nil })
+}
+
+func (s *swarm) tryToRevoke(key identity.ID) error {
+	list := identity.Sign(s.network.Admin, identity.Revocations{Keys: []identity.ID{key}})
+	_, err := wire.Revoke.Do(s.Context(), wiretest.Client(s.T, s.network.Admin), s.keeper.peer(), list)
+	return err
 }

@@ -39,7 +39,7 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 		return wire.OfferReply{}, errNoQuorum
 	}
 	if k.heedRevocations(); k.cfg.Self.Trust().Revoked(from.ID) {
-		return wire.OfferReply{}, wire.Errorf(wire.Denied, "this key has been revoked; ask the network's admin for another")
+		return wire.OfferReply{}, errRevoked
 	}
 
 	var t *ticket
@@ -66,6 +66,9 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 
 	riders := k.board(t, from, req.Riders)
 	rec, err := k.place(ctx, t, req.Avoid)
+	if k.cfg.Self.Trust().Revoked(from.ID) { // as a host may have told us while we waited for enough of them
+		err = errRevoked
+	}
 	if err != nil {
 		k.desk.release(t)
 		return wire.OfferReply{}, err
@@ -75,6 +78,8 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 		ID:     t.id(), Hosts: k.peersOf(rec), Lease: k.patience(), Alone: t.group.alone, Riders: riders,
 	}, nil
 }
+
+var errRevoked = wire.Errorf(wire.Denied, "this key has been revoked; ask the network's admin for another")
 
 // copiesOf matches the whole entry, root and all, so a false file under the
 // same content ID is never taken for this one.

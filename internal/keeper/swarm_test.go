@@ -61,7 +61,7 @@ func newSwarm(t *testing.T) *swarm {
 	members := []quorum.Member{{Peer: k.peer(), PeerAddr: q.Members[0].PeerAddr, ClientAddr: q.Members[0].ClientAddr}}
 	k.run = func(ctx context.Context, l net.Listener) error {
 		node, err := keeper.New(keeper.Config{
-			Self: k.self, DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: members, Log: log,
+			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: members, Log: log,
 			Settings: settings.Network{Code: code, Deadline: quorumtest.Deadline},
 		})
 		if err != nil {
@@ -75,7 +75,7 @@ func newSwarm(t *testing.T) *swarm {
 	for range 7 {
 		h := &node{self: s.network.Anyone(), addr: net.JoinHostPort(ip, "0"), dir: t.TempDir()}
 		h.run = func(ctx context.Context, l net.Listener) error {
-			node, err := host.New(host.Config{Self: h.self, DataDir: h.dir, Addr: h.addr, Keepers: []wire.Peer{k.peer()}})
+			node, err := host.New(host.Config{Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Keepers: []wire.Peer{k.peer()}})
 			if err != nil {
 				return err
 			}
@@ -90,6 +90,15 @@ func newSwarm(t *testing.T) *swarm {
 		return status.Sure && len(status.Hosts) == len(s.hosts) && !slices.ContainsFunc(status.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good })
 	})
 	return s
+}
+
+// afresh returns a key as a new process would have it, knowing of no revocations.
+func (s *swarm) afresh(self *identity.Self) *identity.Self {
+	self, err := identity.DecodePEM(self.EncodePEM())
+	if err != nil {
+		s.Error(err)
+	}
+	return self
 }
 
 func (s *swarm) listen(n *node) net.Listener {

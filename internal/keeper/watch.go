@@ -23,6 +23,7 @@ type watch struct {
 
 	told          wire.Standing
 	warned        wire.Conduct
+	revoked       *identity.Signed[identity.Revocations]
 	toldAt        time.Duration
 	lastRound     time.Duration // of challenges
 	nextInventory time.Duration
@@ -111,15 +112,16 @@ func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
 	// Our news would overwrite the host's mark, so none goes before that is checked.
 	req := wire.PingRequest{AskMark: w.checked != v.generation.Number}
 	standing, conduct := v.host(record.Num).standing(), k.conductOf(record)
-	tell := !req.AskMark && (standing != w.told || conduct != w.warned || now.Real-w.toldAt > 10*k.deadline.Beat())
+	revoked := k.cfg.Self.Trust().Revocations()
+	tell := !req.AskMark && (standing != w.told || conduct != w.warned || revoked != w.revoked || now.Real-w.toldAt > 10*k.deadline.Beat())
 	if tell {
-		w.told, w.warned, w.toldAt = standing, conduct, now.Real
+		w.told, w.warned, w.revoked, w.toldAt = standing, conduct, revoked, now.Real
 	}
 	k.chores.spawn(func(ctx context.Context) {
 		if tell {
 			req.News = &wire.News{
 				Mark: identity.Sign(k.cfg.Self, k.catalog.Mark()), Keepers: k.welcome().Keepers,
-				Deadline: k.deadline, Standing: standing, Conduct: conduct, Revoked: k.cfg.Self.Trust().Revocations(),
+				Deadline: k.deadline, Standing: standing, Conduct: conduct, Revoked: revoked,
 			}
 		}
 		sent := time.Now()

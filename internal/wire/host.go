@@ -18,6 +18,8 @@ var (
 	Probe = Call[ProbeRequest, []bool]{Path: "/v1/probe", From: identity.Keeper, Class: Control}
 	// Echo is how a witness finds out.
 	Echo = Call[None, None]{Path: "/v1/echo", Class: Control}
+	// Distrust has a host remember a list of revoked keys, on disk before it returns.
+	Distrust = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/distrust", From: identity.Keeper, Class: Control, Limit: 1 << 20}
 	// Prove answers a challenge. A missing shelf is NotFound.
 	Prove = Call[Challenge, Answer]{Path: "/v1/prove", From: identity.Keeper, Class: Control, Limit: 16 << 20}
 	// Verify is an operator's own challenge. It takes its turn, or is Busy.

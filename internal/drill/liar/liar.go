@@ -76,6 +76,7 @@ func New(config Config) *Host {
 	h.Behave(Conduct{})
 
 	pass(h, wire.Ping)
+	pass(h, wire.Distrust)
 	pass(h, wire.Probe)
 	pass(h, wire.Echo)
 	pass(h, wire.OpenShelf)
