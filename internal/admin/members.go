@@ -24,7 +24,7 @@ func (n *Network) FindKeeper(name string) (int, error) {
 // the first plain keeper becomes one, and every keeper's settings change.
 //
 // Its key is not revoked. That would void the labels and seals that it signed,
-// from which a lost catalog is rebuilt, and so is for a key that was stolen.
+// and every one would have to be signed again. That is for a key that was stolen.
 func (n *Network) RemoveKeeper(i int) error {
 	r := n.record
 	switch member := i < r.Members; {

@@ -15,7 +15,6 @@ import (
 
 // Host is the catalog's account of a host.
 type Host struct {
-	_        struct{} `cbor:",toarray"`
 	Num      group.HostNum
 	Peer     wire.Peer
 	Region   string
@@ -29,6 +28,7 @@ type Host struct {
 	Charges     []Charge // complaints against it that are still to be tried
 	Convictions int      // recent ones that it lost
 	ConvictedMS int64    // when it last did
+	StalledMS   int64    // when it last sat on a challenge for a whole grace
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
 }

@@ -83,13 +83,14 @@ func (h *Host) inventory(ctx context.Context, _ wire.Caller, _ wire.None) ([]wir
 	if err != nil {
 		return nil, refusal(err)
 	}
-	holdings := make([]wire.Holding, 0, len(ids))
+	holdings, trust := make([]wire.Holding, 0, len(ids)), h.cfg.Self.Trust()
 	for _, id := range ids {
 		switch head, err := h.headOf(id); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err == nil:
-			holdings = append(holdings, wire.Holding{Shelf: id, Order: head.Label.Order, Sealed: head.Sealed()})
+			void := head.SignedLabel.Void(trust) || head.Sealed() && head.SignedSeal.Void(trust)
+			holdings = append(holdings, wire.Holding{Shelf: id, Order: head.Label.Order, Sealed: head.Sealed(), Void: void})
 		case shelf.IsLoss(err):
 			h.suspect(id, noSlot)
 		default:

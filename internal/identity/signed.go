@@ -47,6 +47,12 @@ func (s Signed[T]) Peek() (T, error) {
 	return statement, nil
 }
 
+// Void reports whether the statement's signer has been revoked.
+func (s Signed[T]) Void(trust *Trust) bool {
+	signer, err := trust.Identify(s.Cert)
+	return err == nil && trust.Revoked(signer.ID)
+}
+
 func (s Signed[T]) verify(trust *Trust, want Role) error {
 	signer, err := trust.Identify(s.Cert)
 	switch {

@@ -43,6 +43,7 @@ type conduct struct {
 	lastStall    time.Duration // real
 	losses       int
 	lastLoss     time.Duration // real
+	owesUntil    time.Duration // real
 }
 
 // Close ends a challenge that [Host.Due] returned.
@@ -84,10 +85,13 @@ func (h *Host) Returned(now Time) {
 	h.Hurry()
 }
 
+// Owes records that one of the host's challenges is [Host.Late] still.
+func (h *Host) Owes(now Time) { h.owesUntil = now.Real + 3*h.deadline.Beat() }
+
 // Slow reports whether the host should get new shelves only when nobody else
-// can take them: it has lately answered late, or lost several.
+// can take them: it has lately answered late, owes an answer, or lost several.
 func (h *Host) Slow(now Time) bool {
-	return now.Real < h.lateUntil || h.losses >= maxLosses && now.Real-h.lastLoss < time.Duration(h.deadline)
+	return now.Real < max(h.lateUntil, h.owesUntil) || h.losses >= maxLosses && now.Real-h.lastLoss < time.Duration(h.deadline)
 }
 
 const (

@@ -137,6 +137,7 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 		case expired:
 			return judge.Stalled
 		case isLate:
+			k.withWatch(num, w, func(_ *host, now judge.Time) { w.dossier.Owes(now) })
 			late()
 		}
 		if !silent && (open == 0 || again) {

@@ -25,8 +25,8 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 		return
 	}
 	if k.do(inventoryChore, record.Num, func(ctx context.Context) error {
-		strays, err := k.takeInventory(ctx, record)
-		settled := err == nil && eachOf(strays, shelvesAtOnce, func(stray wire.Holding) error { return k.settleStray(ctx, record, stray) }) == nil
+		amiss, err := k.takeInventory(ctx, record)
+		settled := err == nil && eachOf(amiss, shelvesAtOnce, func(held wire.Holding) error { return k.settle(ctx, record, held) }) == nil
 		k.withWatch(record.Num, w, func(h *host, now judge.Time) {
 			if err == nil {
 				h.pulse.Surveyed = generation
@@ -42,8 +42,8 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 }
 
 // takeInventory tells the catalog of every group and seal that the host has and
-// the catalog has forgotten. It returns the host's shelves that have no seat.
-func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (strays []wire.Holding, err error) {
+// the catalog has forgotten. It returns the shelves that have no seat, or are void.
+func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (amiss []wire.Holding, err error) {
 	holdings, err := ask(ctx, k, k.deadline.Grace()+k.deadline.Beat(), wire.Inventory, h.Peer, wire.None{})
 	if err != nil {
 		return nil, err
@@ -58,21 +58,51 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (strays []wi
 	var mu sync.Mutex
 	look := func(held wire.Holding) error {
 		rec, err := k.recall(ctx, h, held)
-		if errors.Is(err, errUnsound) {
-			return nil
-		} else if err == nil && rec.IndexOf(h.Num) != held.Shelf.Index {
+		switch {
+		case errors.Is(err, errUnsound):
+		case err != nil:
+			return err
+		case rec.IndexOf(h.Num) != held.Shelf.Index || held.Void:
 			mu.Lock()
 			defer mu.Unlock()
-			strays = append(strays, held)
+			amiss = append(amiss, held)
 		}
-		return err
+		return nil
 	}
 	best, rest := bestOfEachGroup(holdings)
 	if err = eachOf(best, shelvesAtOnce, look); err == nil {
 		err = eachOf(rest, shelvesAtOnce, look)
 	}
-	return strays, err
+	return amiss, err
 }
+
+// settle puts right what an inventory found amiss with one shelf.
+func (k *Keeper) settle(ctx context.Context, h catalog.Host, held wire.Holding) error {
+	rec, ok := k.catalog.Group(held.Shelf.Group)
+	switch {
+	case !ok:
+		return nil
+	case rec.IndexOf(h.Num) != held.Shelf.Index:
+		return k.settleStray(ctx, h, rec, held)
+	case held.Void:
+		return k.renewLabel(ctx, h, rec, held.Shelf.Index)
+	}
+	return nil
+}
+
+// renewLabel signs again what a revoked keeper had signed on a shelf that has
+// its seat. Without that, a lost catalog could not be rebuilt from the shelf.
+func (k *Keeper) renewLabel(ctx context.Context, h catalog.Host, rec *group.Record, index int) error {
+	if rec.Stage == group.Open || !k.view.Load().sure {
+		return errTooSoon
+	}
+	if _, err := ask(ctx, k, k.deadline.Grace(), wire.OpenShelf, h.Peer, k.label(rec, index, h)); err != nil {
+		return err
+	}
+	return k.sealShelf(ctx, rec, index, h.Peer)
+}
+
+var errTooSoon = errors.New("it is too soon to tell")
 
 // bestOfEachGroup sets apart what is left of moves that were called off. A host
 // has one seat in a group, and such a shelf must not take it from the true one.
@@ -119,8 +149,8 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 	if rec, known = k.catalog.Group(id); !known {
 		return nil, catalog.ErrConflict
 	}
-	if rec.Stage == group.Open && d.sealed {
-		if err := k.sealAs(ctx, id, d.places); err != nil {
+	if rec.Stage == group.Open && d.Sealed {
+		if err := k.sealAs(ctx, id, d.Places); err != nil {
 			return nil, err
 		}
 	}
@@ -129,7 +159,7 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 	}
 	return k.catalog.UpdateGroup(ctx, id, func(rec *group.Record) error {
 		if vacant(rec) {
-			repair.Reclaim(rec, h.Num, d.label, d.sealed)
+			repair.Reclaim(rec, h.Num, d)
 		}
 		return nil
 	})
@@ -137,11 +167,11 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 
 // adopt writes the record of a group that the catalog has never heard of. If it
 // was open it has no owner, and will be salvaged.
-func (k *Keeper) adopt(ctx context.Context, d description) error {
-	rec := &group.Record{ID: d.label.Shelf.Group, Code: d.label.Code, Seats: make([]group.Seat, d.label.Code.N)}
+func (k *Keeper) adopt(ctx context.Context, d repair.Shown) error {
+	rec := &group.Record{ID: d.Label.Shelf.Group, Code: d.Label.Code, Seats: make([]group.Seat, d.Label.Code.N)}
 	var list group.List
-	if d.sealed {
-		rec.Stage, rec.Contents, list = group.RolledUp, d.places.Contents(), d.places
+	if d.Sealed {
+		rec.Stage, rec.Contents, list = group.RolledUp, d.Places.Contents(), d.Places
 	}
 	err := k.catalog.CreateGroup(ctx, rec, list)
 	if err == nil {
@@ -150,36 +180,29 @@ func (k *Keeper) adopt(ctx context.Context, d description) error {
 	return err
 }
 
-// description is what a shelf says of itself, as far as that can be checked.
-type description struct {
-	label  group.Label
-	sealed bool
-	places group.List // if sealed, the true packing list; else the host's word
-}
-
 var errUnsound = errors.New("the shelf is not one that a keeper ordered")
 
-func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.ShelfID) (description, error) {
+func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.ShelfID) (repair.Shown, error) {
 	reply, err := ask(ctx, k, k.deadline.Grace()+k.deadline.Beat(), wire.Describe, host, shelf)
 	if err != nil {
-		return description{}, err
+		return repair.Shown{}, err
 	}
 	if len(reply.Places) > group.MaxFiles {
-		return description{}, errUnsound
+		return repair.Shown{}, errUnsound
 	}
-	var d description
+	var d repair.Shown
 	for _, p := range reply.Places {
 		if p.Validate() == nil {
-			d.places = append(d.places, p)
+			d.Places = append(d.Places, p)
 		}
 	}
 	trust := k.cfg.Self.Trust()
-	if d.label, err = reply.Label.Open(trust); err != nil || d.label.Shelf != shelf || d.label.Host != host.ID {
-		return description{places: d.places}, errUnsound // as when its signer has been revoked
+	if d.Label, err = reply.Label.Open(trust); err != nil || d.Label.Shelf != shelf || d.Label.Host != host.ID {
+		return repair.Shown{Places: d.Places}, errUnsound // as when its signer has been revoked
 	}
-	if reply.Seal != nil && len(d.places) > 0 {
+	if reply.Seal != nil && len(d.Places) > 0 {
 		seal, err := reply.Seal.Open(trust)
-		d.sealed = err == nil && seal.Group == shelf.Group && seal.Contents == d.places.Contents()
+		d.Sealed = err == nil && seal.Group == shelf.Group && seal.Contents == d.Places.Contents()
 	}
 	return d, nil
 }

@@ -119,6 +119,13 @@ func TestALateChallengeOutlivesItsKeeper(t *testing.T) {
 	if s.standing(staller) == wire.Banned {
 		t.Fatal("stalling is no evidence, but the host is banned")
 	}
+
+	s.keeper.stop()
+	s.start(s.keeper)
+	s.await("the staller to be pinged", func() bool { return s.standing(staller) != wire.Silent })
+	if s.standing(staller) == wire.Good {
+		t.Fatal("the staller is first choice for new shelves again")
+	}
 }
 
 func TestAKeeperWithAnOldDiskCatchesUpFromTheShelves(t *testing.T) {
@@ -141,10 +148,7 @@ func TestAKeeperWithAnOldDiskCatchesUpFromTheShelves(t *testing.T) {
 		s.awaitFile(f)
 	}
 	s.awaitWhole(before, first[0])
-	s.await("a miss to be sure", func() bool {
-		_, err := s.client.Stat(t.Context(), client.ContentID{1})
-		return client.CodeOf(err) == client.NotFound
-	})
+	s.awaitSure()
 }
 
 func TestAKeeperWithAnEmptyDiskGetsEveryFileBack(t *testing.T) {

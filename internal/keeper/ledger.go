@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/repair"
 )
 
 // ledger lists the groups that are not at rest, so that nothing has to walk a
@@ -21,9 +22,9 @@ type ledger struct {
 type progress struct {
 	mu         sync.Mutex
 	orphanedAt time.Time
-	described  map[holding]description // what an orphan's shelves have shown
-	listed     map[holding]bool        // the shelves that have proved the list
-	failing    map[holding]time.Time   // since when the others, though in reach, have not
+	described  map[holding]repair.Shown // what an orphan's shelves have shown
+	listed     map[holding]bool         // the shelves that have proved the list
+	failing    map[holding]time.Time    // since when the others, though in reach, have not
 }
 
 func (l *ledger) init() {
@@ -37,7 +38,7 @@ func (l *ledger) note(rec *group.Record) {
 	if rec.Stage == group.RolledUp {
 		delete(l.unrolled, rec.ID)
 	} else if l.unrolled[rec.ID] == nil {
-		l.unrolled[rec.ID] = &progress{described: map[holding]description{}, listed: map[holding]bool{}, failing: map[holding]time.Time{}}
+		l.unrolled[rec.ID] = &progress{described: map[holding]repair.Shown{}, listed: map[holding]bool{}, failing: map[holding]time.Time{}}
 	}
 	include(l.open, rec.ID, rec.Stage == group.Open)
 	include(l.troubled, rec.ID, damaged(rec) || rec.IndexOf(group.Vacant) >= 0)

@@ -64,8 +64,11 @@ func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
 	k.log.Info("shelf lost", "group", held.shelf.Group, "index", held.shelf.Index, "host", k.name(held.seat.Host), "why", why)
 	k.mover.wake()
-	if why == judge.Lied {
+	switch why {
+	case judge.Lied:
 		return k.strike(ctx, holder)
+	case judge.Stalled:
+		k.noteStall(holder)
 	}
 	return nil
 }

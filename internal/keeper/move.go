@@ -20,6 +20,7 @@ type move struct {
 	*repair.Move
 	to    catalog.Host
 	order uint32 // on its label
+	early bool   // ordered inside the grace, and so not sealed by its host
 }
 
 var (
@@ -78,17 +79,17 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	if !k.fetchList(ctx, mv.Shelf.Group) {
 		return errNoList
 	}
-	rec, _, err := k.wanted(mv)
+	rec, need, err := k.wanted(mv)
 	if err == nil && rec.Stage == group.Open {
 		if err = k.catalog.SealOwned(ctx, rec.ID); err == nil {
-			rec, _, err = k.wanted(mv)
+			rec, need, err = k.wanted(mv)
 		}
 	}
 	if err != nil {
 		return err
 	}
 	if mv.Claimed {
-		if d, err := k.describe(ctx, mv.to.Peer, mv.Shelf); err != nil || d.label.Order < rec.Seats[mv.Shelf.Index].Since {
+		if d, err := k.describe(ctx, mv.to.Peer, mv.Shelf); err != nil || d.Label.Order < rec.Seats[mv.Shelf.Index].Since {
 			return fmt.Errorf("%w: it has no standing order for the shelf that it claims", errAbandoned)
 		}
 	}
@@ -96,10 +97,10 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
-	mv.order, mv.Bytes = rec.Version, rec.Contents.End
+	mv.order, mv.Bytes, mv.early = rec.Version, rec.Contents.End, need.Reason == repair.AtRisk
 	sources := slices.DeleteFunc(k.sources(k.view.Load(), rec), func(s wire.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
 	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
-		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
+		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources, Early: mv.early,
 	})
 	if err != nil && (wire.CodeOf(err) != wire.Busy || mv.Claimed) {
 		err = fmt.Errorf("%w: %v", errAbandoned, err)
@@ -148,11 +149,22 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 	}
 }
 
-// awaitGrace holds a shelf that was rebuilt early until its seat falls free.
+// awaitGrace holds a shelf that was rebuilt early until its seat falls free, and
+// then seals it.
 func (k *Keeper) awaitGrace(ctx context.Context, mv *move) error {
 	for {
-		if _, need, err := k.wanted(mv); err != nil || need.Reason != repair.AtRisk {
+		rec, need, err := k.wanted(mv)
+		switch {
+		case err != nil:
 			return err
+		case need.Reason == repair.AtRisk:
+		case !mv.early:
+			return nil
+		default:
+			if err := k.sealShelf(ctx, rec, mv.Shelf.Index, mv.to.Peer); err != nil {
+				return fmt.Errorf("%w: %v", errAbandoned, err)
+			}
+			return nil
 		}
 		select {
 		case <-time.After(k.tick()):
@@ -185,6 +197,8 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 	if a, err := k.prove(proving, q); err != nil || a.outcome() != judge.Passed {
 		if a.slots == judge.Lied { // or a forger that is never seated would never be banned
 			err = k.strike(ctx, mv.to)
+		} else if proving.Err() != nil && k.view.Load().host(mv.to.Num).reachable() {
+			k.noteStall(mv.to) // nor a staller passed over
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.outcome(), err)
 	}

@@ -183,7 +183,7 @@ func working(keepers []catalog.Keeper) []identity.ID {
 
 func (k *Keeper) stateOf(h *host, now time.Time) hostState {
 	s := hostState{record: h.record, keeper: h.keeper, pulse: h.pulse, pulseAt: h.pulseAt}
-	if s.pulse.Standing == wire.Good && judge.OnProbation(k.deadline, h.record.Convictions, now.Sub(time.UnixMilli(h.record.ConvictedMS))) {
+	if s.pulse.Standing == wire.Good && k.onProbation(h.record, now) {
 		s.pulse.Standing = wire.Slow
 	}
 	s.Host = placement.Host{

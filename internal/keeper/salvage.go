@@ -30,7 +30,7 @@ func (k *Keeper) tendOrphan(v *view, rec *group.Record, p *progress) {
 	if p.orphanedAt.IsZero() {
 		p.orphanedAt = time.Now()
 	}
-	shown := map[int]description{}
+	shown := map[int]repair.Shown{}
 	for i, seat := range rec.Seats {
 		held, host := holding{group.ShelfID{Group: rec.ID, Index: i}, seat}, v.host(seat.Host)
 		if d, ok := p.described[held]; ok {
@@ -57,18 +57,18 @@ func (k *Keeper) lookOver(ctx context.Context, p *progress, held holding, host w
 }
 
 // salvage seals an orphan, if what its shelves have shown is enough to go by.
-func (k *Keeper) salvage(ctx context.Context, v *view, rec *group.Record, shown map[int]description, waited time.Duration) error {
+func (k *Keeper) salvage(ctx context.Context, v *view, rec *group.Record, shown map[int]repair.Shown, waited time.Duration) error {
 	found, lostHistory := map[int]group.List{}, false
 	for index, d := range shown {
 		switch {
-		case d.sealed:
-			return k.sealAs(ctx, rec.ID, d.places)
-		case d.label.Mark.Generation == v.generation.Number:
+		case d.Sealed:
+			return k.sealAs(ctx, rec.ID, d.Places)
+		case d.Label.Mark.Generation == v.generation.Number:
 			return k.catalog.SealWithin(ctx, rec.ID, v.generation.Number) // so no write to it was lost
-		case d.label.Mark.Generation != 0 && forgotten(v.generation, d.label.Mark):
+		case d.Label.Mark.Generation != 0 && forgotten(v.generation, d.Label.Mark):
 			lostHistory = true
 		}
-		found[index] = d.places
+		found[index] = d.Places
 	}
 	committed, _ := k.catalog.Places(rec.ID)
 	s := repair.Salvaged(rec.Code, committed, found, lostHistory)
@@ -111,7 +111,7 @@ func (k *Keeper) glimpsed(cid slot.ContentID) (found []catalog.Found) {
 	for id, p := range k.ledger.openGroups() {
 		p.mu.Lock()
 		for _, d := range p.described {
-			for _, place := range d.places {
+			for _, place := range d.Places {
 				if f := (catalog.Found{Group: id, Place: place}); place.Entry.CID == cid && !slices.Contains(found, f) {
 					found = append(found, f)
 				}

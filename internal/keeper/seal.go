@@ -107,6 +107,16 @@ func (k *Keeper) sealOrder(rec *group.Record) (wire.SealOrder, error) {
 	return wire.SealOrder{Seal: identity.Sign(k.cfg.Self, seal), List: list.Encode()}, nil
 }
 
+// sealShelf puts the packing list on one shelf.
+func (k *Keeper) sealShelf(ctx context.Context, rec *group.Record, index int, host wire.Peer) error {
+	order, err := k.sealOrder(rec)
+	if err == nil {
+		order.Index = index
+		_, err = ask(ctx, k, k.deadline.Grace(), wire.SealShelf, host, order)
+	}
+	return err
+}
+
 // sendList puts the packing list on one shelf, and has it proved.
 func (k *Keeper) sendList(ctx context.Context, signed func() (wire.SealOrder, error), rec *group.Record, index int, host wire.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*k.deadline.Grace())

@@ -74,6 +74,31 @@ func (k *Keeper) changeHost(seen catalog.Host, change func(*catalog.Host), what 
 	})
 }
 
+// noteStall puts a host on probation. Its keeper's own file on it would be closed
+// with its last shelf, and each one given to it then would cost another grace.
+func (k *Keeper) noteStall(staller catalog.Host) {
+	now := time.Now()
+	if h, _ := k.catalog.Host(staller.Num); now.Sub(time.UnixMilli(h.StalledMS)) < k.deadline.Grace() {
+		return // its other shelves have the same to tell
+	}
+	k.do(stallChore, staller.Num, func(ctx context.Context) error {
+		_, err := k.catalog.UpdateHost(ctx, staller.Num, func(h *catalog.Host) error {
+			if h.Peer.ID != staller.Peer.ID {
+				return catalog.ErrConflict
+			}
+			h.StalledMS = now.UnixMilli()
+			return nil
+		})
+		return err
+	})
+}
+
+// onProbation reports whether a host has lately failed its readers, or stalled.
+func (k *Keeper) onProbation(h catalog.Host, now time.Time) bool {
+	return judge.OnProbation(k.deadline, h.Convictions, now.Sub(time.UnixMilli(h.ConvictedMS))) ||
+		judge.OnProbation(k.deadline, 1, now.Sub(time.UnixMilli(h.StalledMS)))
+}
+
 // strike records that a host was caught lying, and bans it if that is a habit.
 func (k *Keeper) strike(ctx context.Context, liar catalog.Host) error {
 	h, err := k.catalog.UpdateHost(ctx, liar.Num, func(h *catalog.Host) error {

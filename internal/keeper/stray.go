@@ -1,7 +1,6 @@
 package keeper
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,69 +18,60 @@ import (
 // settleStray deals with a shelf that has no seat: the old shelf of a move, the
 // new shelf of one that was called off, or that of one that the catalog forgot.
 // It is dropped only if the seat's own shelf is whole and proves it now.
-func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, stray wire.Holding) error {
+func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Record, stray wire.Holding) error {
 	index := stray.Shelf.Index
-	rec, ok := k.catalog.Group(stray.Shelf.Group)
+	empty := rec.Stage != group.Open && rec.Contents.Files == 0
+	building := slices.Contains(k.view.Load().host(h.Num).pulse.Building, stray.Shelf)
 	switch {
-	case !ok || rec.IndexOf(h.Num) == index:
+	case !empty && (index < 0 || index >= len(rec.Seats)):
 		return nil
-	case rec.Stage != group.Open && rec.Contents.Files == 0:
-		return k.drop(ctx, h, stray.Shelf)
-	case index < 0 || index >= len(rec.Seats):
-		return nil
-	case slices.Contains(k.view.Load().host(h.Num).pulse.Building, stray.Shelf):
-		return errors.New("it is being built")
+	case !empty && building && !stray.Sealed:
+		return errBuilding
 	}
 	// The inventory is only the host's word. From here on, its label is.
 	d, err := k.describe(ctx, h.Peer, stray.Shelf)
 	if err != nil {
 		return err
+	} else if empty {
+		return k.drop(ctx, h, d)
 	}
-	if d.label.Order >= rec.Seats[index].Since {
-		if reclaimed, err := k.reclaim(ctx, h, rec, d); reclaimed || err != nil {
-			return err
-		}
+	// Even while it is being built: a keeper that died may have been mending it in its seat.
+	if reclaimed, err := k.reclaim(ctx, h, rec, d); reclaimed || err != nil {
+		return err
 	}
-	if rec.Stage == group.Open || !k.view.Load().sure {
-		return errors.New("it is too soon to tell")
+	switch {
+	case building:
+		return errBuilding
+	case rec.Stage == group.Open || !k.view.Load().sure:
+		return errTooSoon
 	}
-	if err := k.confirmSeat(ctx, rec, index, d.label.Order); err != nil {
-		if !d.sealed && d.label.Order < rec.Seats[index].Since {
-			// It may be kept for long, so have it free what the packing list omits.
-			k.sendList(ctx, func() (wire.SealOrder, error) { return k.sealOrder(rec) }, rec, index, h.Peer)
+	if err := k.confirmSeat(ctx, rec, index, d.Label.Order); err != nil {
+		if !d.Sealed && d.Label.Order < rec.Seats[index].Since {
+			k.sealShelf(ctx, rec, index, h.Peer) // it may be kept for long, so have it free what the list omits
 		}
 		return err
 	}
-	return k.drop(ctx, h, stray.Shelf)
+	return k.drop(ctx, h, d)
 }
 
+var errBuilding = errors.New("it is being built")
+
 // reclaim gives a stray its seat, if it was ordered in a stretch of history that
-// the catalog has lost, and later than the shelf that the catalog has there.
-func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, stray description) (bool, error) {
-	if !forgotten(k.catalog.Generation(), stray.label.Mark) || rec.IndexOf(h.Num) >= 0 {
-		return false, nil
-	}
-	shelf := stray.label.Shelf
+// the catalog has lost, and has a better claim than the shelf that is there.
+func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, stray repair.Shown) (bool, error) {
+	shelf := stray.Label.Shelf
 	seat := rec.Seats[shelf.Index]
-	seated, err := description{}, errors.New("the seat's own shelf is out of reach")
-	holder := k.view.Load().host(seat.Host)
-	if holder.reachable() {
-		seated, err = k.describe(ctx, holder.record.Peer, shelf)
-	}
-	if unknown := err != nil && wire.CodeOf(err) != wire.NotFound; unknown && !stray.sealed {
-		return false, err
-	} else if err == nil && (!stray.supersedes(seated) || seated.sealed && k.view.Load().sure) {
-		// Once the survey is over, a finished shelf keeps its seat. The later one
-		// may come from an order that was never collected.
+	if !forgotten(k.catalog.Generation(), stray.Label.Mark) || !repair.MayReclaim(rec, h.Num, stray.Label) {
 		return false, nil
-	} else if err == nil && k.proveWhole(ctx, h.Peer, shelf).Loss() && k.proveWhole(ctx, holder.record.Peer, shelf) == judge.Passed {
-		return false, nil // a seal does not say that every slot was rebuilt
 	}
-	_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
-		if shelf.Index >= len(rec.Seats) || rec.Seats[shelf.Index] != seat || stray.label.Order < seat.Since || rec.IndexOf(h.Num) >= 0 {
+	if wins, err := k.contest(ctx, h.Peer, stray, k.view.Load().host(seat.Host)); !wins {
+		return false, err
+	}
+	_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+		if !repair.MayReclaim(rec, h.Num, stray.Label) || rec.Seats[shelf.Index] != seat {
 			return catalog.ErrConflict
 		}
-		repair.Reclaim(rec, h.Num, stray.label, stray.sealed)
+		repair.Reclaim(rec, h.Num, stray)
 		return nil
 	})
 	if err == nil {
@@ -89,6 +79,23 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 		k.log.Info("move recovered from its shelf", "group", rec.ID, "index", shelf.Index, "host", h.Peer.ID.Short())
 	}
 	return err == nil, err
+}
+
+// contest reports whether a stray has a better claim to a seat than its holder.
+func (k *Keeper) contest(ctx context.Context, claimant wire.Peer, stray repair.Shown, holder *hostState) (bool, error) {
+	shelf := stray.Label.Shelf
+	seated, err := repair.Shown{}, errors.New("the seat's own shelf is out of reach")
+	if holder.reachable() {
+		seated, err = k.describe(ctx, holder.record.Peer, shelf)
+	}
+	switch {
+	case wire.CodeOf(err) == wire.NotFound, err != nil && stray.Sealed:
+		return true, nil
+	case err != nil || !stray.Supersedes(seated, k.view.Load().sure):
+		return false, err
+	}
+	// A seal does not say that every slot was rebuilt.
+	return !k.proveWhole(ctx, claimant, shelf).Loss() || k.proveWhole(ctx, holder.record.Peer, shelf) != judge.Passed, nil
 }
 
 // proveWhole challenges a shelf for every file of its group. It holds the outcome
@@ -102,15 +109,6 @@ func (k *Keeper) proveWhole(ctx context.Context, host wire.Peer, shelf group.She
 		return judge.Void
 	}
 	return a.slots
-}
-
-// supersedes prefers the later of two shelves for a seat. But one without a
-// seal may never have been filled, so it goes by what is on it.
-func (d description) supersedes(other description) bool {
-	if d.sealed != other.sealed {
-		return d.sealed
-	}
-	return cmp.Or(cmp.Compare(len(d.places), len(other.places)), d.label.Compare(other.label)) > 0
 }
 
 // confirmSeat has a seat's holder prove its shelf, and then fences the seat
@@ -137,11 +135,8 @@ func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, 
 }
 
 // drop signs away a shelf whose label can never take the seat.
-func (k *Keeper) drop(ctx context.Context, h catalog.Host, shelf group.ShelfID) error {
-	d, err := k.describe(ctx, h.Peer, shelf)
-	if err != nil {
-		return err
-	}
+func (k *Keeper) drop(ctx context.Context, h catalog.Host, d repair.Shown) error {
+	shelf := d.Label.Shelf
 	if err := k.catalog.Sync(ctx); err != nil {
 		return err
 	}
@@ -149,16 +144,16 @@ func (k *Keeper) drop(ctx context.Context, h catalog.Host, shelf group.ShelfID) 
 	if !ok || rec.Stage == group.Open {
 		return catalog.ErrConflict
 	}
-	if list, _ := k.catalog.Places(rec.ID); (d.sealed || len(list) == 0 && forgotten(k.catalog.Generation(), d.label.Mark)) &&
-		slices.ContainsFunc(d.places, func(p group.Place) bool { return !slices.Contains(list, p) }) {
+	if list, _ := k.catalog.Places(rec.ID); (d.Sealed || len(list) == 0 && forgotten(k.catalog.Generation(), d.Label.Mark)) &&
+		slices.ContainsFunc(d.Places, func(p group.Place) bool { return !slices.Contains(list, p) }) {
 		return fmt.Errorf("shelf %v has files that the catalog may have forgotten", shelf)
 	}
 	if rec.Contents.Files > 0 {
-		if seat := rec.Seats[shelf.Index]; seat.Host == h.Num || seat.Since <= d.label.Order || repair.TroubleOf(rec, shelf.Index).Kind != 0 {
+		if seat := rec.Seats[shelf.Index]; seat.Host == h.Num || seat.Since <= d.Label.Order || repair.TroubleOf(rec, shelf.Index).Kind != 0 {
 			return fmt.Errorf("shelf %v may still be needed", shelf)
 		}
 	}
-	return k.sendDrop(ctx, h, d.label)
+	return k.sendDrop(ctx, h, d.Label)
 }
 
 // dropHeadless drops a stray that has lost its label, and so is in no

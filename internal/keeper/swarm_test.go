@@ -50,7 +50,9 @@ type node struct {
 
 func (n *node) peer() wire.Peer { return wire.Peer{ID: n.self.ID(), Addr: n.addr} }
 
-func newSwarm(t *testing.T) *swarm {
+func newSwarm(t *testing.T) *swarm { return newSwarmWith(t, quorumtest.Deadline) }
+
+func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 	t.Parallel()
 	q := quorumtest.New(t, 1).Configs[0]
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
@@ -62,7 +64,7 @@ func newSwarm(t *testing.T) *swarm {
 	k.run = func(ctx context.Context, l net.Listener) error {
 		node, err := keeper.New(keeper.Config{
 			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: members, Log: log,
-			Settings: settings.Network{Code: code, Deadline: quorumtest.Deadline},
+			Settings: settings.Network{Code: code, Deadline: deadline},
 		})
 		if err != nil {
 			return err

@@ -35,6 +35,7 @@ type watch struct {
 
 var (
 	standingChore = &chore{"record a standing", 64}
+	stallChore    = &chore{"record a stall", 64}
 	damageChore   = &chore{"record damage", 256}
 )
 

@@ -57,8 +57,8 @@ func startJob(cfg Config, o *order) *job {
 	return j
 }
 
-// run fills the shelf and then seals it, which syncs it. An order that came
-// meanwhile may have better sources and a later seal, so it gets a turn too.
+// run fills the shelf and then finishes it. An order that came meanwhile may
+// have better sources and a later seal, so it gets a turn too.
 func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 	sh, err := cfg.Store.Get(j.shelf)
 	if err != nil {
@@ -81,7 +81,7 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 			return gather.Gaps{}, err
 		}
 		if j.close(o) {
-			return gaps, sh.Seal(o.Seal, o.List)
+			return gaps, o.finish(sh)
 		}
 		missing = missing[:0]
 		for _, offset := range gaps.Holes {

@@ -37,6 +37,14 @@ func openOrder(signed wire.RebuildOrder) (*order, error) {
 	return &order{RebuildOrder: signed, shelf: label.Shelf, code: label.Code, contents: seal.Contents, places: places}, nil
 }
 
+// finish makes the shelf durable.
+func (o *order) finish(sh *shelf.Shelf) error {
+	if o.Early {
+		return sh.Sync()
+	}
+	return sh.Seal(o.Seal, o.List)
+}
+
 // lacking returns the bytes of the slots that the store has no trace of.
 func (o *order) lacking(store *shelf.Store) int64 {
 	sh, err := store.Get(o.shelf)

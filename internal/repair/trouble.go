@@ -165,17 +165,3 @@ func Fence(rec *group.Record, index int, order uint32) {
 	rec.Version = max(rec.Version, order+1)
 	rec.Seats[index].Since = rec.Version
 }
-
-// Reclaim seats a host on the strength of its label, in a catalog that has lost
-// its own record of that. It fences only earlier orders, as a still later shelf
-// may turn up, and none at all for a shelf that may never have been finished.
-func Reclaim(rec *group.Record, host group.HostNum, label group.Label, sealed bool) {
-	seat := &rec.Seats[label.Shelf.Index]
-	rec.Version = max(rec.Version, label.Order+1)
-	if seat.Host != group.Vacant {
-		setTrouble(rec, group.Trouble{Index: label.Shelf.Index})
-	}
-	if seat.Host = host; sealed {
-		seat.Since = max(seat.Since, label.Order+1)
-	}
-}

@@ -190,7 +190,8 @@ type Holding struct {
 	_      struct{} `cbor:",toarray"`
 	Shelf  group.ShelfID
 	Order  uint32 // from its label
-	Sealed bool   // a rebuilt shelf is sealed last, when its rebuild has ended
+	Sealed bool   // a rebuilt shelf is sealed last, when it is finished and its seat is free
+	Void   bool   // its label or seal was signed by a key that has been revoked
 }
 
 // Description is what a shelf says of itself.
@@ -206,6 +207,9 @@ type RebuildOrder struct {
 	Seal    identity.Signed[group.Seal]
 	List    []byte   // encoded
 	Sources []Source // those with the label's own index can be copied from
+	// Early means that the seat is not free yet. The shelf is then left unsealed,
+	// lest a catalog that was lost take it for one that had the seat.
+	Early bool `cbor:",omitempty"`
 }
 
 // RebuildWait asks how a rebuild is going.

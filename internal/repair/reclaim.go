@@ -1,0 +1,52 @@
+package repair
+
+import (
+	"cmp"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+// Shown is what a shelf says of itself, as far as that can be checked. It is all
+// that a catalog that has lost its own record of a seat has to go by.
+type Shown struct {
+	Label group.Label
+	// A rebuilt shelf is sealed only once it is finished and its seat is free.
+	Sealed bool
+	Places group.List // if sealed, the true packing list; else the host's word
+}
+
+// Supersedes reports whether s has a better claim to a seat than the shelf in it.
+// Once the hosts have all been heard a sealed shelf stays, since a later one may
+// come from an order that was never collected.
+func (s Shown) Supersedes(seated Shown, allHeard bool) bool {
+	more, later := cmp.Compare(len(s.Places), len(seated.Places)), s.Label.Compare(seated.Label)
+	switch {
+	case s.Sealed != seated.Sealed:
+		return s.Sealed
+	case s.Sealed:
+		return !allHeard && cmp.Or(more, later) > 0
+	}
+	// The later of these was made in case the earlier was lost, and it was not.
+	return cmp.Or(more, -later) > 0
+}
+
+// MayReclaim reports whether the record leaves a host free to take a seat with a label.
+func MayReclaim(rec *group.Record, host group.HostNum, label group.Label) bool {
+	index := label.Shelf.Index
+	return index < len(rec.Seats) && label.Order >= rec.Seats[index].Since && rec.IndexOf(host) < 0
+}
+
+// Reclaim seats a host on the strength of its label. It fences only earlier
+// orders, as a still later shelf may turn up, and none at all for a shelf that
+// may never have had the seat.
+func Reclaim(rec *group.Record, host group.HostNum, shelf Shown) {
+	label := shelf.Label
+	seat := &rec.Seats[label.Shelf.Index]
+	rec.Version = max(rec.Version, label.Order+1)
+	if seat.Host != group.Vacant {
+		setTrouble(rec, group.Trouble{Index: label.Shelf.Index})
+	}
+	if seat.Host = host; shelf.Sealed {
+		seat.Since = max(seat.Since, label.Order+1)
+	}
+}

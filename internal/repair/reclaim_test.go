@@ -1,0 +1,26 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+func TestWhichOfTwoShelvesHadTheSeat(t *testing.T) {
+	shelf := func(order uint32, sealed bool, slots int) Shown {
+		return Shown{Label: group.Label{Order: order}, Sealed: sealed, Places: make(group.List, slots)}
+	}
+	for name, c := range map[string]struct{ winner, loser Shown }{
+		"a finished move, and the shelf that it replaced":     {shelf(9, true, 3), shelf(1, true, 3)},
+		"a sealed shelf, and one rebuilt inside the grace":    {shelf(1, true, 3), shelf(9, false, 3)},
+		"the same, though the silent host missed its seal":    {shelf(1, false, 3), shelf(9, false, 3)},
+		"a shelf in use, and one that never took its uploads": {shelf(2, false, 3), shelf(1, false, 0)},
+	} {
+		if !c.winner.Supersedes(c.loser, false) || c.loser.Supersedes(c.winner, false) {
+			t.Errorf("%s: the wrong one has it", name)
+		}
+	}
+	if shelf(9, true, 3).Supersedes(shelf(1, true, 3), true) {
+		t.Error("a sealed shelf lost its seat after the survey")
+	}
+}
