@@ -95,7 +95,15 @@ func (k *Keeper) contest(ctx context.Context, claimant wire.Peer, stray repair.S
 		return false, err
 	}
 	// A seal does not say that every slot was rebuilt.
-	return !k.proveWhole(ctx, claimant, shelf).Loss() || k.proveWhole(ctx, holder.record.Peer, shelf) != judge.Passed, nil
+	switch outcome := k.proveWhole(ctx, claimant, shelf); {
+	case outcome == judge.Passed:
+		return true, nil
+	case k.proveWhole(ctx, holder.record.Peer, shelf) != judge.Passed:
+		return true, nil
+	case outcome == judge.Void:
+		return false, errors.New("it did not answer")
+	}
+	return false, nil
 }
 
 // proveWhole challenges a shelf for every file of its group. It holds the outcome
@@ -103,6 +111,9 @@ func (k *Keeper) contest(ctx context.Context, claimant wire.Peer, stray repair.S
 func (k *Keeper) proveWhole(ctx context.Context, host wire.Peer, shelf group.ShelfID) judge.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
+	if !k.fetchList(ctx, shelf.Group) {
+		return judge.Void
+	}
 	list, _ := k.catalog.Places(shelf.Group)
 	a, err := k.prove(ctx, newQuestion(host, shelf, list))
 	if err != nil {
