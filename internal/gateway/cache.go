@@ -55,6 +55,7 @@ type page struct {
 	err   error
 
 	// Guarded by the cache.
+	found  File          // in a size page, until a flight takes it over or its finder has gone
 	flight *flight       // that has promised it
 	place  *list.Element // once filled, until evicted
 	users  int           // readers, and the cache itself while it has a place
@@ -128,22 +129,28 @@ func (c *cache) Find(ctx context.Context, cid client.ContentID) (File, error) {
 			return nil, ctx.Err()
 		}
 		if p.err == nil {
-			return &cachedFile{cache: c, cid: cid, size: p.size}, nil
+			return &cachedFile{cache: c, cid: cid, size: p.size, sized: p}, nil
 		}
 	}
 	found, err := c.Swarm.Find(ctx, cid)
-	if !known {
-		if err == nil {
-			p.size = found.Size()
-		}
-		c.mu.Lock()
-		c.settle(p, err)
-		c.mu.Unlock()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if known {
+		p = new(page) // The one that failed has left the cache.
+	} else {
+		defer c.settle(p, err)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &cachedFile{cache: c, cid: cid, size: found.Size(), found: found}, nil
+	// A found file holds its last stripe, which the cache does not count.
+	p.size, p.found = found.Size(), found
+	context.AfterFunc(ctx, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		p.found = nil
+	})
+	return &cachedFile{cache: c, cid: cid, size: p.size, sized: p}, nil
 }
 
 // cachedFile is one reader's view of a file.
@@ -151,7 +158,7 @@ type cachedFile struct {
 	*cache
 	cid    client.ContentID
 	size   int64
-	found  File    // if this reader found it, until a flight takes it over
+	sized  *page   // its size page
 	aboard *flight // the one that it last waited for
 }
 

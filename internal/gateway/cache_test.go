@@ -74,8 +74,21 @@ func TestManyReadersShareOneFetchOfAFileLargerThanTheCache(t *testing.T) {
 			readers.Go(func() { wantRead(t, cached, cid, data, 0, int64(len(data))) })
 		}
 		readers.Wait()
-		if road.finds.Load() > 2 || road.bytes.Load() != int64(len(data)) {
+		if road.finds.Load() != 1 || road.bytes.Load() != int64(len(data)) {
 			t.Errorf("%d finds and %d bytes for a file of %d", road.finds.Load(), road.bytes.Load(), len(data))
+		}
+	})
+}
+
+func TestWhoeverReadsFirstUsesWhatAnotherFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		road, data := new(tollRoad), noise(1000)
+		cid, cached := road.add(data), Cached(road, DefaultCache)
+		go cached.Find(t.Context(), cid)
+		synctest.Wait()
+		wantRead(t, cached, cid, data, 0, int64(len(data)))
+		if finds := road.finds.Load(); finds != 1 {
+			t.Errorf("%d finds, each of which reads all of so small a file", finds)
 		}
 	})
 }

@@ -36,8 +36,8 @@ func (f *cachedFile) launch(number, to int64) *page {
 	fl := &flight{cache: f.cache, size: f.size, end: (to-1)/pageSize + 1, wanted: number, nudge: make(chan struct{}, 1)}
 	fl.ctx, fl.cancel = context.WithCancel(context.Background())
 	fl.next = f.promise(pageID{f.cid, number}, fl)
-	go fl.run(f.found, f.cid, number)
-	f.found = nil
+	go fl.run(f.sized.found, f.cid, number)
+	f.sized.found = nil
 	return fl.next
 }
 
