@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
@@ -59,12 +60,18 @@ func (c Case) Run(ctx context.Context, s *swarm.Swarm, rng *rand.Rand) ([]Result
 
 func (c Case) time(ctx context.Context, s *swarm.Swarm, verb string, files []load.File, do func(context.Context, load.File) error) (Result, error) {
 	var latencies load.Latencies
+	running := slices.DeleteFunc(slices.Clone(s.Nodes), func(n *swarm.Node) bool { return !n.Running() })
 	cpu, start := s.CPU(), time.Now()
 	err := load.Each(ctx, files, c.AtOnce, func(ctx context.Context, _ int, f load.File) error {
 		start := time.Now()
 		defer func() { latencies.Add(time.Since(start)) }()
 		return do(ctx, f)
 	})
+	for _, n := range running {
+		if err == nil && !n.Running() {
+			err = fmt.Errorf("%v has died, and taken its count of CPU with it", n)
+		}
+	}
 	return Result{
 		Name: c.Name + " " + verb, Files: len(files), Bytes: load.TotalSize(files),
 		Wall: time.Since(start), P99: latencies.Percentile(99), CPU: s.CPU() - cpu,

@@ -45,7 +45,7 @@ func (s *stage) restore(ctx context.Context) error {
 	return nil
 }
 
-// put writes files to a folder, and returns what stores it.
+// put writes files to a folder, and returns what stores it and checks the list.
 func (s *stage) put(ctx context.Context, files []load.File) (run func() (swarm.Usage, error), err error) {
 	dir, err := os.MkdirTemp(s.swarm.Dir, "files-")
 	for _, f := range files {
@@ -55,7 +55,16 @@ func (s *stage) put(ctx context.Context, files []load.File) (run func() (swarm.U
 	}
 	return func() (swarm.Usage, error) {
 		defer os.RemoveAll(dir)
-		return swarm.Run(s.swarm.Command(ctx, "put", dir))
+		var list strings.Builder
+		put := s.swarm.Command(ctx, "put", dir)
+		put.Stdout = &list
+		usage, err := swarm.Run(put)
+		for _, f := range files {
+			if err == nil && !strings.Contains(list.String(), f.CID+"  "+f.CID+"\n") {
+				err = fmt.Errorf("%w: put did not list %s under its content ID", load.ErrWrongBytes, f.CID)
+			}
+		}
+		return usage, err
 	}, err
 }
 

@@ -135,10 +135,10 @@ func (s *stage) dyingHost(ctx context.Context) error {
 			cut <- err
 		})
 		err := o.Fetch(ctx, f)
-		if !death.Stop() {
-			err = cmp.Or(err, <-cut)
+		if death.Stop() {
+			return cmp.Or(err, errors.New("a fetch ended before its host could be cut off"))
 		}
-		return err
+		return cmp.Or(err, <-cut)
 	})
 	if err := errors.Join(err, s.network.MendAll()); err != nil {
 		return err
