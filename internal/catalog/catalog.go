@@ -25,6 +25,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -114,7 +115,7 @@ func (c *Catalog) Run(ctx context.Context) error {
 // keepFlushing bounds what a keeper that is killed, and comes back without a
 // quorum, has forgotten. Pebble would keep it in a buffer until that filled.
 func (c *Catalog) keepFlushing(ctx context.Context) {
-	for sleep(ctx, min(c.opts.Deadline.Beat(), time.Second)) {
+	for pause.For(ctx, min(c.opts.Deadline.Beat(), time.Second)) {
 		if err := c.index.disk.flush(); err != nil {
 			c.log.Warn("cannot sync the index", "err", err)
 		}
@@ -135,16 +136,6 @@ func (c *Catalog) patience() time.Duration { return min(c.lease(), 10*time.Secon
 
 // retryPause spaces out attempts that fail at once.
 const retryPause = 50 * time.Millisecond
-
-// sleep reports whether ctx is still alive after d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
 
 // noQuorum makes an error from etcd into an [ErrNoQuorum].
 func noQuorum(err error) error {

@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
@@ -28,7 +29,7 @@ func (c *Catalog) mirror(ctx context.Context) {
 			err = c.follow(ctx)
 			stale = errors.Is(err, errReload)
 		}
-		if !sleep(ctx, retryPause) {
+		if !pause.For(ctx, retryPause) {
 			return
 		}
 		c.log.Debug("the mirror was interrupted", "err", err)

@@ -11,6 +11,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -100,7 +101,7 @@ func (s *session) end() {
 // keepSession begins a session whenever there is none, and renews it.
 func (c *Catalog) keepSession(ctx context.Context) {
 	defer c.leave(ctx)
-	for sleep(ctx, retryPause) {
+	for pause.For(ctx, retryPause) {
 		if err := c.beginSession(ctx); err != nil {
 			c.log.Debug("no session yet", "err", err)
 			continue
@@ -154,7 +155,7 @@ func (c *Catalog) holdSession(ctx context.Context) {
 				c.log.Debug("could not renew the session", "err", err)
 			}
 		})
-		if !sleep(ctx, min(c.lease()/10, time.Second)) {
+		if !pause.For(ctx, min(c.lease()/10, time.Second)) {
 			return
 		}
 	}

@@ -201,16 +201,6 @@ func (h *Host) deadline() settings.Deadline {
 	return settings.DefaultDeadline
 }
 
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
-
 // nudge signals on a channel of capacity one, without waiting.
 func nudge(c chan struct{}) {
 	select {

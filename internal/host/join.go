@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/reach"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -60,7 +61,7 @@ func (h *Host) join(ctx context.Context) bool {
 		} else if ctx.Err() == nil {
 			h.worry(err)
 		}
-		if !sleep(ctx, wait/2+rand.N(wait)) {
+		if !pause.For(ctx, wait/2+rand.N(wait)) {
 			return false
 		}
 		longest := lastRetry

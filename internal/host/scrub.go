@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/shelf"
 )
 
@@ -64,7 +65,7 @@ func (h *Host) scrub(ctx context.Context) {
 
 	// It starts a shelf behind, or a host that restarts often would scrub none.
 	owed := 1.0
-	for last := time.Now(); sleep(ctx, h.scrubRound()); {
+	for last := time.Now(); pause.For(ctx, h.scrubRound()); {
 		ids, err := h.store.Shelves()
 		if err != nil || len(ids) == 0 {
 			last = time.Now()
@@ -106,7 +107,7 @@ func (h *Host) scrubShelf(ctx context.Context, id group.ShelfID) {
 	began, read := time.Now(), 0.0
 	pace := func(n int) error {
 		read += float64(n)
-		sleep(ctx, time.Duration(read/rate*float64(time.Second))-time.Since(began))
+		pause.For(ctx, time.Duration(read/rate*float64(time.Second))-time.Since(began))
 		return ctx.Err()
 	}
 	h.examine(ctx, id, func(sh *shelf.Shelf) error { return sh.Scrub(pace) })

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/backoff"
 
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 )
 
 // Dial returns a client of the quorum, whether or not one is running yet. node
@@ -109,7 +110,7 @@ func (l *line) connect(ctx context.Context, m Member) (net.Conn, error) {
 
 // watch hangs up on a member that has been no use for the time of an election.
 func (l *line) watch(ctx context.Context, kv clientv3.KV) {
-	for useful := time.Now(); sleep(ctx, l.cfg.election()/4); {
+	for useful := time.Now(); pause.For(ctx, l.cfg.election()/4); {
 		if c := l.conn.Load(); c == nil || l.probe(ctx, kv, c) || c != l.conn.Load() {
 			useful = time.Now()
 		} else if time.Since(useful) > l.cfg.election() && l.conn.CompareAndSwap(c, nil) {

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/pause"
 )
 
 // Node is a member's own part in the quorum.
@@ -62,7 +64,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	n.becomeIdle()
 	for standing := new(standing); ; {
 		n.step(ctx, standing)
-		if !sleep(ctx, n.cfg.election()/8) {
+		if !pause.For(ctx, n.cfg.election()/8) {
 			return nil
 		}
 	}
@@ -105,7 +107,7 @@ func (n *Node) step(ctx context.Context, last *standing) {
 func (n *Node) standBack(ctx context.Context, err error) {
 	n.log.Error("cannot start etcd; will try again", "dir", n.cfg.Dir, "err", err)
 	n.leaveSeat()
-	if sleep(ctx, 2*n.cfg.patience()) {
+	if pause.For(ctx, 2*n.cfg.patience()) {
 		n.becomeIdle()
 	}
 }

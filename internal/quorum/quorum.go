@@ -19,7 +19,6 @@ package quorum
 
 import (
 	"cmp"
-	"context"
 	"encoding/binary"
 	"fmt"
 	"hash/fnv"
@@ -97,13 +96,3 @@ func (c Config) roster() uint64 {
 
 // nonce returns a random number that is not zero.
 func nonce() uint64 { return rand.Uint64() | 1 }
-
-// sleep reports whether ctx is still alive after d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -28,6 +28,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 )
 
 // quota is the most that etcd advises. A million groups take a twentieth of it.
@@ -157,7 +158,7 @@ func (s *server) barrier(ctx context.Context) error {
 				pass()
 			}
 		}()
-		if !sleep(passed, s.cfg.election()/4) {
+		if !pause.For(passed, s.cfg.election()/4) {
 			return nil
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -105,7 +106,7 @@ func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
 		if ctx.Err() == nil {
 			n.log.Warn("could not copy etcd's data; will try again", "from", from.ID.Short(), "err", err)
 		}
-		sleep(ctx, n.cfg.election()/2)
+		pause.For(ctx, n.cfg.election()/2)
 		return nil
 	}
 	n.log.Info("taking a seat in the quorum", "from", from.ID.Short(), "founding", v.step == follow)
