@@ -80,9 +80,9 @@ func (k *Keeper) topUpCharges(h catalog.Host) []catalog.Charge {
 	return charges
 }
 
-// randomCharges yields, for each of a host's shelves, some stripe that it owes.
-func (k *Keeper) randomCharges(h catalog.Host) iter.Seq[catalog.Charge] {
-	return func(yield func(catalog.Charge) bool) {
+// randomCharges yields, for each of a host's shelves, some stripe that it owes, and its trial.
+func (k *Keeper) randomCharges(h catalog.Host) iter.Seq2[catalog.Charge, wire.Trial] {
+	return func(yield func(catalog.Charge, wire.Trial) bool) {
 		groups := k.catalog.GroupsOf(h.Num)
 		for _, i := range secret.Perm(len(groups)) {
 			list, _ := k.catalog.Places(groups[i])
@@ -91,7 +91,7 @@ func (k *Keeper) randomCharges(h catalog.Host) iter.Seq[catalog.Charge] {
 			}
 			place := list[secret.IntN(len(list))]
 			c := catalog.Charge{Group: groups[i], Offset: place.Offset, Stripe: secret.Int64N(max(1, place.Entry.Layout().Stripes()))}
-			if _, _, stands := k.trialOf(h, c); stands && !yield(c) {
+			if trial, _, stands := k.trialOf(h, c); stands && !yield(c, trial) {
 				return
 			}
 		}

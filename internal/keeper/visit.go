@@ -33,13 +33,11 @@ func (k *Keeper) visit(ctx context.Context, visited catalog.Host) {
 	if len(readers) == 0 {
 		return
 	}
-	for c := range k.randomCharges(visited) {
-		if trial, _, ok := k.trialOf(visited, c); ok {
-			if f, err := ask(ctx, k, k.visitTime(visited), wire.Try, readers[0].record.Peer, trial); err != nil || f != wire.Served {
-				k.startTrial(trialChore, visited, c, nil)
-			}
-			return
+	for c, trial := range k.randomCharges(visited) {
+		if f, err := ask(ctx, k, k.visitTime(visited), wire.Try, readers[0].record.Peer, trial); err != nil || f != wire.Served {
+			k.startTrial(chargeChore, visited, c, nil)
 		}
+		return
 	}
 }
 
