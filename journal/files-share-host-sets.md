@@ -31,5 +31,8 @@ rule a young swarm would have all its files in one group, on 24 hosts.
 **Limits follow the network's shape, never its load** (`placement.Tightest`). A move waits for a host that keeps the
 limits if any exists, however busy it is.
 
-## Left open
-A group that had to be placed under loose limits is not moved again when the network grows.
+**A group that was placed under loose limits is placed again** (`repair.Misplaced`). At first it was not, so the oldest files of a
+network, stored when it had three machines, would have stayed on those until churn moved them. Nothing is written down: whether a
+seat is one too many follows from the record and today's limits, so a keeper walks its groups once in a move's time, and copies one shelf of each
+at a time, after all other work. It waits until the limits have held for six hours. The price is that a host which changes its region
+label can have a seat in each of its groups drawn again. The last seated goes, so that costs an older holder nothing.

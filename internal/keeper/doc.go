@@ -47,6 +47,7 @@
 //	loss.go        records that a shelf is lost or in doubt
 //	mover.go       asks package repair what to move, and where
 //	move.go        one move, from the order to the seat
+//	spread.go      finds groups that the swarm could now spread more widely
 //	stray.go       drops a shelf that has no seat, or gives it its seat back
 //
 // # A catalog that has gone back in time

@@ -53,14 +53,15 @@ type Keeper struct {
 	catalog  *catalog.Catalog
 	started  time.Time
 
-	roster roster
-	view   atomic.Pointer[view]
-	ledger ledger
-	desk   desk
-	docket docket
-	mover  mover
-	survey survey
-	chores chores
+	roster   roster
+	view     atomic.Pointer[view]
+	ledger   ledger
+	desk     desk
+	docket   docket
+	mover    mover
+	survey   survey
+	spreader spreader
+	chores   chores
 
 	chronicle chronicle
 	report    cachedReport
@@ -195,6 +196,7 @@ func (k *Keeper) keepTime(ctx context.Context) {
 		if v.session != 0 {
 			k.watchHosts(v)
 			k.tendGroups(v)
+			k.keepSpreading(v)
 		}
 	}
 }

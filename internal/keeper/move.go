@@ -52,11 +52,12 @@ func (k *Keeper) move(ctx context.Context, mv *move) error {
 }
 
 // needOf returns what a seat needs now.
-func needOf(rec *group.Record, index int, holder func(group.HostNum) repair.Holder) (repair.Need, bool) {
+func (v *view) needOf(rec *group.Record, index int, holder func(group.HostNum) repair.Holder) (repair.Need, bool) {
 	needs := repair.Needs(rec, holder)
 	i := slices.IndexFunc(needs, func(n repair.Need) bool { return n.Shelf.Index == index })
 	if i < 0 {
-		return repair.Need{}, false
+		need, ok := v.swarm.Misplaced(rec)
+		return need, ok && need.Shelf.Index == index
 	}
 	return needs[i], true
 }
@@ -68,7 +69,7 @@ func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
 	if !ok || !v.ours(rec.ID) {
 		return nil, repair.Need{}, errCalledOff
 	}
-	need, ok := needOf(rec, mv.Shelf.Index, v.holder)
+	need, ok := v.needOf(rec, mv.Shelf.Index, v.holder)
 	if !ok || !mv.Meets(need) {
 		return nil, repair.Need{}, errCalledOff
 	}
@@ -227,7 +228,7 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 	v, swapped, holder := k.view.Load(), false, holderOf(old)
 	holder.Shed = v.holder(from.Host).Shed // only a wish, so it may be stale
 	rec, err := k.catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
-		need, ok := needOf(rec, built.Index, func(group.HostNum) repair.Holder { return holder })
+		need, ok := v.needOf(rec, built.Index, func(group.HostNum) repair.Holder { return holder })
 		if !ok || !mv.Meets(need) || rec.Seats[built.Index] != from {
 			return errCalledOff
 		}

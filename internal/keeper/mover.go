@@ -111,6 +111,7 @@ func (k *Keeper) plan(v *view) []repair.Need {
 	if early {
 		k.mover.stormed.Store(int64(k.steady()))
 	}
+	needs = append(needs, k.misplaced(v)...)
 	k.mover.mu.Lock()
 	defer k.mover.mu.Unlock()
 	return k.mover.planner.Queue(time.Now(), needs, early)

@@ -129,6 +129,9 @@ func (k *Keeper) count(v, last *view, now judge.Time) {
 	// Newcomers come of age without any record changing.
 	if changed := k.shareOut(v); changed || now.Real-v.limited > k.deadline.Grace() {
 		v.limits, v.limited = placement.Tightest(k.cfg.Settings.Code, v.shape()), now.Real
+		if v.limits.PerMachine != last.limits.PerMachine || v.limits.PerRegion != last.limits.PerRegion {
+			v.shaped = now.Real
+		}
 	}
 	for _, num := range v.own {
 		v.hosts[num].date(last.host(num), now.Real)

@@ -41,11 +41,12 @@ type swarm struct {
 
 // node is a keeper or a host that can be stopped, and started again.
 type node struct {
-	self *identity.Self
-	addr string
-	dir  string
-	run  func(context.Context, net.Listener) error
-	stop func()
+	self   *identity.Self
+	addr   string
+	dir    string
+	region string
+	run    func(context.Context, net.Listener) error
+	stop   func()
 }
 
 func (n *node) peer() wire.Peer { return wire.Peer{ID: n.self.ID(), Addr: n.addr} }
@@ -77,7 +78,7 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 	for range 7 {
 		h := &node{self: s.network.Anyone(), addr: net.JoinHostPort(ip, "0"), dir: t.TempDir()}
 		h.run = func(ctx context.Context, l net.Listener) error {
-			node, err := host.New(host.Config{Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Keepers: []wire.Peer{k.peer()}})
+			node, err := host.New(host.Config{Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Region: h.region, Keepers: []wire.Peer{k.peer()}})
 			if err != nil {
 				return err
 			}

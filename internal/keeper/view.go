@@ -35,6 +35,7 @@ type view struct {
 	own      []group.HostNum // the hosts that this keeper looks after
 	limits   placement.Limits
 	limited  time.Duration   // when the limits were worked out
+	shaped   time.Duration   // when those of machines and regions last changed
 	pool     *placement.Pool // the hosts that are answering and have room
 	typical  placement.Means
 	capacity capacity

@@ -43,6 +43,7 @@ const (
 	Departing                   // it is good, and its host wants to leave, or has no room for it
 	Holed                       // it is good, but for some slots
 	AtRisk                      // its host is silent. It may be rebuilt, but not yet change hands
+	Misplaced                   // it is good, but shares a machine or a region with too many of its group
 )
 
 // Need is a shelf that needs work.

@@ -45,6 +45,9 @@ type Move struct {
 // Meets reports whether the move is still the answer to what its seat needs. A
 // holder that has come back is asked to fill its own holes first.
 func (mv *Move) Meets(now Need) bool {
+	if (now.Reason == Misplaced) != (mv.Reason == Misplaced) {
+		return false
+	}
 	return now.Holder == mv.Holder && (now.Reason != Holed || mv.Reason == Holed || mv.To == mv.Holder)
 }
 

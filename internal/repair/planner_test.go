@@ -38,7 +38,7 @@ func newWorld(hosts, groups int) *world {
 	return w
 }
 
-func (w *world) dispatch() []*Move {
+func (w *world) swarm() Swarm {
 	s := Swarm{Ours: w.ours, Hosts: w.hosts, Limits: placement.Ideal(code)}
 	s.Group = func(id group.ID) (*group.Record, bool) {
 		w.looks++
@@ -51,6 +51,10 @@ func (w *world) dispatch() []*Move {
 		}
 	}
 	s.Pool = placement.NewPool(answering)
+	return s
+}
+
+func (w *world) dispatch() []*Move {
 	var needs []Need
 	for _, rec := range w.groups {
 		needs = append(needs, Needs(rec, func(num group.HostNum) Holder {
@@ -60,7 +64,7 @@ func (w *world) dispatch() []*Move {
 			return Holder{}
 		})...)
 	}
-	moves, _ := w.Dispatch(w.now, s, w.Queue(w.now, needs, false))
+	moves, _ := w.Dispatch(w.now, w.swarm(), w.Queue(w.now, needs, false))
 	return moves
 }
 

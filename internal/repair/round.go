@@ -105,7 +105,7 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 	holder := r.host(need.Holder)
 	// Holes are the holder's to fill, and nobody else's if too few slots are left.
 	if need.Reason != Holed || need.Margin >= 0 && r.holderHasFailed(need) {
-		if mv, exists := r.elsewhere(need, rec, begun); exists {
+		if mv, exists := r.elsewhere(need, rec, begun); exists || need.Reason == Misplaced {
 			return mv
 		}
 	}
@@ -152,6 +152,9 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 			} else if _, exists := r.Pool.Draw(r.rng, limits, seated, kind); exists {
 				return nil, true
 			}
+		}
+		if need.Reason == Misplaced {
+			break // it would be no better off
 		}
 		limits = limits.Loosen()
 	}

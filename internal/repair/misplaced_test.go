@@ -1,0 +1,40 @@
+package repair
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+func TestAMisplacedShelfMovesOnlyToABetterPlace(t *testing.T) {
+	w, rec := newWorld(25, 0), sealed(1)
+	w.groups[rec.ID] = rec
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	if need, ok := w.swarm().Misplaced(rec); ok {
+		t.Fatalf("a group on 24 machines needs %+v", need)
+	}
+
+	w.hosts[3].Machine, w.hosts[9].Machine, w.hosts[25].Machine = "shared", "shared", "shared"
+	rec.Seats[2].Since = 4
+	need, ok := w.swarm().Misplaced(rec)
+	if !ok || need.Holder != 3 {
+		t.Fatalf("of two on one machine, the last to come is host 3, but got %+v", need)
+	}
+	if moves, _ := w.Dispatch(w.now, w.swarm(), []Need{need}); len(moves) > 0 {
+		t.Fatalf("with no other machine to go to, got %+v", moves[0])
+	}
+	w.hosts[25].Machine = "another"
+	moves, _ := w.Dispatch(w.now, w.swarm(), []Need{need})
+	if len(moves) != 1 || moves[0].To != 25 {
+		t.Fatalf("got %+v", moves)
+	}
+
+	// A rebuild begun for a silent host ends when that is back, wherever it sits.
+	if early := (Move{Need: Need{Holder: 3, Reason: AtRisk}, To: 25}); early.Meets(need) {
+		t.Error("an early rebuild went on")
+	}
+	setTrouble(rec, group.Trouble{Index: 20, Kind: group.Lost})
+	if _, ok := w.swarm().Misplaced(rec); ok {
+		t.Error("a shelf is to move while another is lost")
+	}
+}
