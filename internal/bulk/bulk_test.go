@@ -287,6 +287,21 @@ func TestFailedFetchLeavesNothing(t *testing.T) {
 	wantTree(t, dir, tree{"out": "old"})
 }
 
+func TestARestoredFilesNameIsSynced(t *testing.T) {
+	dir, m := t.TempDir(), &memory{}
+	var synced []string
+	defer func(usual func(string) error) { syncFolder = usual }(syncFolder)
+	syncFolder = func(path string) error {
+		synced = append(synced, path)
+		_, err := os.Stat(filepath.Join(dir, "a", "file"))
+		return err
+	}
+	codes := restore(t, m, dir, Item{Path: "a/file", CID: m.add("x")})
+	if !slices.Equal(codes, []string{"a/file:"}) || !slices.Equal(synced, []string{filepath.Join(dir, "a"), dir}) {
+		t.Errorf("got %q after syncing %q", codes, synced)
+	}
+}
+
 func FuzzReadList(f *testing.F) {
 	r := Result{Path: "a\nb", CID: cidOf("")}
 	inJSON, _ := json.Marshal(r)

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/merkle"
 )
 
@@ -59,7 +60,7 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 }
 
 // part is a file on its way to its name. The order is: write under a hidden
-// name, sync, rename.
+// name, sync, rename, sync the folders.
 type part struct {
 	root      *os.Root
 	name      string
@@ -92,8 +93,24 @@ func (p part) fetch(ctx context.Context, file File) error {
 	if err != nil && !p.worthKeeping(err) {
 		_ = p.root.Remove(hidden) // The first error is the one to tell.
 	}
+	if err != nil {
+		return err
+	}
+	return p.syncFolders()
+}
+
+// syncFolders makes the file's name durable, and those of the folders that may
+// have been made for it.
+func (p part) syncFolders() (err error) {
+	for name := p.name; name != "." && err == nil; {
+		name = filepath.Dir(name)
+		err = syncFolder(filepath.Join(p.root.Name(), name))
+	}
 	return err
 }
+
+// syncFolder is a variable, since a test has no other way to see it happen.
+var syncFolder = func(path string) error { return disk.Dir(path).Sync() }
 
 // worthKeeping reports whether a fetch that failed should leave its start for
 // the next run: it was interrupted, or it had come far when the swarm fell out of reach.
