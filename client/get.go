@@ -31,17 +31,17 @@ func (c *Client) GetRange(ctx context.Context, cid ContentID, w io.Writer, from,
 type File struct {
 	search *search
 	size   int64
-	tail   []byte // the last stripe
+	tail   []byte // what Find read
 }
 
-// Find finds a file and reads its last stripe, since only that proves its size.
-// The stripe is kept, so Find and a copy together read no byte twice.
+// Find finds a file and reads its last stripe, since only that proves its size,
+// or all of a short one. That is kept, so Find and a copy together read no byte twice.
 func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
 	f := &File{search: c.newSearch(cid)}
 	err := f.search.run(ctx, func(ctx context.Context, loc wire.Location) (bool, error) {
 		var tail bytes.Buffer
 		size := loc.Place.Entry.Size
-		_, err := c.gatherer.Fetch(ctx, loc, &tail, lastStripe(size), size)
+		_, err := c.gatherer.Fetch(ctx, loc, &tail, tailOf(size), size)
 		f.size, f.tail = size, tail.Bytes()
 		return false, err
 	})
@@ -71,6 +71,18 @@ func (f *File) CopyRange(ctx context.Context, w io.Writer, from, to int64) error
 		return err
 	}
 	return nil
+}
+
+// shortFile is the most that Find reads at once. At 100 Mbit/s it takes about as
+// long as the round trip that a second read would.
+const shortFile = 1 << 20
+
+// tailOf returns the offset from which Find reads a file.
+func tailOf(size int64) int64 {
+	if size <= shortFile {
+		return 0
+	}
+	return lastStripe(size)
 }
 
 // lastStripe returns the offset at which a file's last stripe starts.

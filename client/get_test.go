@@ -40,14 +40,14 @@ func at(locations ...wire.Location) wire.Whereabouts { return wire.Whereabouts{L
 
 func TestRanges(t *testing.T) {
 	s := newSwarm(t, 1, testN)
-	const size = 600 << 10
+	const size = shortFile + 88<<10
 	c, data := s.client(patient), randomFile(size)
 	cid := s.mustPut(c, data)
 	file, err := c.Find(t.Context(), cid)
 	if err != nil || file.Size() != size {
 		t.Fatalf("found %v, %v", file, err)
 	}
-	edges := []int64{0, 1, 256 << 10, 512<<10 - 1, 512 << 10, size - 1, size, size + 7}
+	edges := []int64{0, 1, 256 << 10, shortFile - 1, shortFile, size - 1, size, size + 7}
 	for i, from := range edges {
 		for _, to := range edges[i:] {
 			var direct, found bytes.Buffer
@@ -59,6 +59,22 @@ func TestRanges(t *testing.T) {
 		}
 	}
 	wantCode(t, c.GetRange(t.Context(), cid, io.Discard, 5, 4), Usage)
+}
+
+func TestAShortFileIsReadAtOnce(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, data := s.client(patient), randomFile(shortFile)
+	file, err := c.Find(t.Context(), s.mustPut(c, data))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, host := range s.hosts {
+		wire.ReadShelf.Handle(host.Server, s.readShelf(host, func(int64) bool { return true }))
+	}
+	var got bytes.Buffer
+	if err := file.CopyRange(t.Context(), &got, 0, shortFile); err != nil || !bytes.Equal(got.Bytes(), data) {
+		t.Errorf("after Find, got %d bytes and %v", got.Len(), err)
+	}
 }
 
 func TestNotFoundTakesAKeeperThatIsSure(t *testing.T) {

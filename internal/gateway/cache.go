@@ -143,7 +143,7 @@ func (c *cache) Find(ctx context.Context, cid client.ContentID) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	// A found file holds its last stripe, which the cache does not count.
+	// A found file holds what Find has read, which the cache does not count.
 	p.size, p.found = found.Size(), found
 	context.AfterFunc(ctx, func() {
 		c.mu.Lock()
