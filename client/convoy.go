@@ -147,17 +147,17 @@ func (s *store) lead(ctx context.Context, riders []*rider) (stored bool) {
 		entries[i] = r.cargo.entry
 	}
 	keeper, reply, err := s.offerToAny(ctx, entries)
-	ticketed := err == nil && !reply.Stored && !reply.Wait
+	duplicate, ticketed := err == nil && reply.Stored, err == nil && !reply.Stored && !reply.Wait
 	var aboard []*rider
 	for i, r := range riders {
 		if ticketed && slices.Contains(reply.Riders, i) {
 			aboard, s.riders = append(aboard, r), append(s.riders, r.cargo)
 		} else {
-			r.done <- trip{}
+			r.done <- trip{stored: duplicate && slices.Contains(reply.Riders, i)}
 		}
 	}
 	if !ticketed {
-		return err == nil && reply.Stored
+		return duplicate
 	}
 	stored = s.deliver(ctx, keeper, reply) == nil
 	s.riders = nil

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"sync"
@@ -53,6 +54,15 @@ func TestRidersGoOnAloneWhenTheirConvoyFails(t *testing.T) {
 	wire.PutSlot.Handle(s.hosts[0].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
 		return wire.None{}, wire.Errorf(wire.Failed, "a bad disk")
 	})
+	storeFourTogether(s, func(c *Client, data []byte) { s.mustPut(c, data) })
+	defer s.lock()()
+	if boarded != 3 {
+		t.Errorf("%d files rode, not 3", boarded)
+	}
+}
+
+// storeFourTogether stores files that just fill a convoy.
+func storeFourTogether(s *swarm, put func(*Client, []byte)) {
 	c := s.client(patient)
 	usual := c.timing()
 	usual.linger = patient
@@ -62,11 +72,26 @@ func TestRidersGoOnAloneWhenTheirConvoyFails(t *testing.T) {
 	const files = 4
 	var stores sync.WaitGroup
 	for i := range files {
-		stores.Go(func() { s.mustPut(c, randomFile(testK*convoyBytes/files-4096-i)) })
+		stores.Go(func() { put(c, randomFile(testK*convoyBytes/files-4096-i)) })
 	}
 	stores.Wait()
+}
+
+func TestADuplicateAcknowledgesOnlyTheRidersThatTheKeeperNames(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+		if len(req.Riders) > 0 {
+			return wire.OfferReply{Stored: true, Riders: []int{0, 2}}, nil
+		}
+		return s.offer(ctx, from, req)
+	})
+	storeFourTogether(s, func(c *Client, data []byte) {
+		if _, err := c.Put(t.Context(), bytes.NewReader(data), int64(len(data))); err != nil {
+			t.Error(err)
+		}
+	})
 	defer s.lock()()
-	if boarded != files-1 {
-		t.Errorf("%d files rode, not %d", boarded, files-1)
+	if len(s.stored) != 1 {
+		t.Errorf("%d files were sent, and not just the one that was left out", len(s.stored))
 	}
 }

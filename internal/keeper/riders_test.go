@@ -2,6 +2,8 @@ package keeper_test
 
 import (
 	"bytes"
+	"errors"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -65,6 +67,50 @@ func TestOnlyNewFilesRideAndEachMustBeProved(t *testing.T) {
 	}
 	if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: rider}); err != nil || !again.Stored {
 		t.Fatalf("an offer of the stored rider got %+v, %v", again, err)
+	}
+}
+
+func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
+	s := newSwarm(t)
+	s.put(1)
+	var entries []slot.Entry
+	for size := range int64(3) {
+		data := random(3000 + int(size))
+		_, err := s.clientOf(s.operator).Put(t.Context(), bytes.NewReader(data), 3000+size)
+		s.must(err)
+		entry, _ := s.encode(data)
+		entries = append(entries, entry)
+	}
+	fresh, _ := s.encode(random(5000))
+	forged := entries[1]
+	forged.Root[0]++
+	offer := func() wire.OfferReply {
+		req := wire.OfferRequest{Entry: entries[0], Riders: []slot.Entry{entries[2], fresh, forged, entries[1], entries[2]}}
+		reply, err := wire.Offer.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), req)
+		s.must(err)
+		return reply
+	}
+	if reply := offer(); !reply.Stored || !slices.Equal(reply.Riders, []int{0, 3, 4}) {
+		t.Fatalf("an offer of duplicates got %+v", reply)
+	}
+	s.spoilSlots(entries[1])
+	if reply := offer(); slices.Contains(reply.Riders, 3) {
+		t.Fatalf("with a rider's slots spoiled, an offer got %+v", reply)
+	}
+}
+
+// spoilSlots overwrites a file's root wherever a shelf has it.
+func (s *swarm) spoilSlots(e slot.Entry) {
+	for _, h := range s.hosts {
+		for _, name := range s.shelvesOn(h) {
+			shelf, _ := os.ReadFile(name)
+			if at := bytes.Index(shelf, e.Root[:]); at >= 0 {
+				f, err := os.OpenFile(name, os.O_WRONLY, 0)
+				s.must(err)
+				_, err = f.WriteAt(make([]byte, len(e.Root)), int64(at))
+				s.must(errors.Join(err, f.Close()))
+			}
+		}
 	}
 }
 

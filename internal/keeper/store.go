@@ -43,10 +43,10 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 	}
 
 	var t *ticket
-	for held := time.After(min(k.deadline.Beat(), time.Second)); t == nil; {
+	for held := time.After(k.hold()); t == nil; {
 		copies := k.copiesOf(req.Entry)
 		if k.anyWhole(ctx, copies) {
-			return wire.OfferReply{Stored: true}, nil
+			return wire.OfferReply{Stored: true, Riders: k.wholeRiders(ctx, req.Riders)}, nil
 		}
 		var other <-chan struct{}
 		var err error
@@ -81,6 +81,9 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 
 var errRevoked = wire.Errorf(wire.Denied, "this key has been revoked; ask the network's admin for another")
 
+// hold is how long an offer waits on what is not its own file's business.
+func (k *Keeper) hold() time.Duration { return min(k.deadline.Beat(), time.Second) }
+
 // copiesOf matches the whole entry, root and all, so a false file under the
 // same content ID is never taken for this one.
 func (k *Keeper) copiesOf(entry slot.Entry) []catalog.Found {
@@ -89,11 +92,13 @@ func (k *Keeper) copiesOf(entry slot.Entry) []catalog.Found {
 
 // anyWhole reports whether one of the copies proves all its n slots just now.
 func (k *Keeper) anyWhole(ctx context.Context, copies []catalog.Found) bool {
-	v := k.view.Load()
-	return slices.ContainsFunc(copies, func(c catalog.Found) bool {
-		rec, ok := k.catalog.Group(c.Group)
-		return ok && len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, v.holder)) == 0 && k.proveFiles(ctx, rec, group.List{c.Place}) == nil
-	})
+	return slices.ContainsFunc(copies, func(c catalog.Found) bool { return k.allWhole(ctx, c.Group, group.List{c.Place}) })
+}
+
+// allWhole reports whether some files of a group prove all their slots just now.
+func (k *Keeper) allWhole(ctx context.Context, id group.ID, places group.List) bool {
+	rec, ok := k.catalog.Group(id)
+	return ok && len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, k.view.Load().holder)) == 0 && k.proveFiles(ctx, rec, places) == nil
 }
 
 func (k *Keeper) peersOf(rec *group.Record) []wire.Peer {

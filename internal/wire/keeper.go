@@ -89,7 +89,7 @@ type OfferReply struct {
 	Hosts  []Peer        // by index
 	Lease  time.Duration // the ticket lapses unless it is renewed this often
 	Alone  bool          // the file has a group of its own, so Replace works
-	Riders []int         `cbor:",omitempty"` // which of those offered are on the ticket, rising
+	Riders []int         `cbor:",omitempty"` // which of those offered are on the ticket, or Stored too; rising
 }
 
 // TicketID names a ticket to the keeper that gave it.
