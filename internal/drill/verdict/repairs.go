@@ -122,6 +122,8 @@ func (h *history) wantSeated(f *Finding) {
 				if h.serves(p, i, s.Hosts[i], s.Span) {
 					lost.From = record.Forever
 					continue
+				} else if arriving(p.holdings[i], s.Hosts[i], s.Span) {
+					continue // the ledger cannot say, so the report neither accuses nor clears
 				}
 				lost = record.Span{From: min(lost.From, h.lostSince(p, i, s)), To: s.From}
 				if h.keepersCalm(s.Span) && lost.Minus(stopped).Length() > h.run.Deadline {
@@ -137,6 +139,11 @@ func (h *history) serves(p *placing, index int, host string, when record.Span) b
 	return slices.ContainsFunc(p.holdings[index], func(c *holding) bool {
 		return c.host == host && h.useful(p, index, c).Touches(when.Widen(0, h.grace/5))
 	})
+}
+
+// arriving reports whether the sweep that found a slot on a host was under way.
+func arriving(holdings []*holding, host string, when record.Span) bool {
+	return slices.ContainsFunc(holdings, func(c *holding) bool { return c.host == host && c.came.Touches(when) })
 }
 
 // lostSince returns when the host that a report names last had the slot to

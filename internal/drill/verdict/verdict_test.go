@@ -133,6 +133,8 @@ var cases = []struct {
 		s.gain("d", 0, 30)
 		s.seats(51, "a", "b", "c")
 	}},
+	{"back on its first host, during a slow sweep", "", func(s *story) { s.movedBack(52) }},
+	{"given back to its first host before that could have had it", "repaired", func(s *story) { s.movedBack(55.1) }},
 	{"the clock stops for a lone keeper, and a grace", "", func(s *story) {
 		s.fault("a", 20, forGood, down)
 		s.fault("k", 25, 35, down)
@@ -292,6 +294,17 @@ func (s *story) moved(back float64) {
 	s.gain("d", 0, 23)
 	s.seats(26, "d", "b", "c")
 	s.lose("a", 0, 30)
+}
+
+// movedBack has a's erased slot move to d, and then to a again: at 55 s by stat,
+// and by the ledger at some time from the one given until 60 s.
+func (s *story) movedBack(sweep float64) {
+	s.spoil("a", 20, record.Erased)
+	s.gain("d", 0, 30)
+	s.seats(31, "d", "b", "c")
+	s.fault("d", 45, forGood, down)
+	s.seats(55, "a", "b", "c")
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(sweep, 60), Host: "a", Gained: []record.Slot{{Root: "file", Group: "g"}}})
 }
 
 // onEarlierShelf has a lose a listed slot of its group before the file comes.
