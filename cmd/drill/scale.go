@@ -19,7 +19,7 @@ func newScale(c *common) *cobra.Command {
 		Long: `Each of these makes a folder under --dir, and removes it. They need Linux, and a
 holdfast of the drill's own version. docs/scale.md says what the figures mean.`,
 	}
-	cmd.AddCommand(newScaleProofs(c), newScaleCatalog(c), newScaleStorm(c), newScaleHost(c))
+	cmd.AddCommand(newScaleProofs(c), newScaleKeepers(c), newScaleCatalog(c), newScaleStorm(c), newScaleHost(c))
 	return cmd
 }
 
@@ -42,16 +42,28 @@ func benchmarkCommand(c *common, use, short string, b benchmark) *cobra.Command 
 	}
 }
 
-func newScaleProofs(c *common) *cobra.Command {
-	p := &scale.Proofs{Size: unit.MiB}
-	cmd := benchmarkCommand(c, "proofs", "Have real shelves proved to one keeper, and then to several (3.5 GB)", p)
+func addProofFlags(cmd *cobra.Command, p *scale.Proofs) {
 	f := cmd.Flags()
-	f.IntVar(&p.Hosts, "hosts", 48, "number of hosts, at least 24")
-	f.IntVar(&p.Groups, "groups", 16, "number of groups, of 60 files each")
-	f.IntVar(&p.Keepers, "keepers", 8, "number of keepers in the second half")
+	f.IntVar(&p.Hosts, "hosts", p.Hosts, "for each keeper, at least 24")
+	f.IntVar(&p.Groups, "groups", p.Groups, "for each keeper, of 60 files each")
 	f.Var(&p.Size, "size", "of each file")
-	f.DurationVar(&p.Deadline, "deadline", time.Minute, "every shelf is challenged in each 120th of it")
-	f.DurationVar(&p.For, "for", 30*time.Second, "how long to time each half")
+	f.DurationVar(&p.Deadline, "deadline", p.Deadline, "every shelf is challenged in each 120th of it")
+	f.DurationVar(&p.For, "for", 30*time.Second, "how long to time a swarm")
+}
+
+func newScaleProofs(c *common) *cobra.Command {
+	p := &scale.Proofs{Hosts: 48, Groups: 16, Size: unit.MiB, Deadline: time.Minute}
+	cmd := benchmarkCommand(c, "proofs", "Have real shelves proved to one keeper (3.5 GB)", p)
+	addProofFlags(cmd, p)
+	return cmd
+}
+
+func newScaleKeepers(c *common) *cobra.Command {
+	p := &scale.Keepers{Proofs: scale.Proofs{Hosts: 72, Groups: 12, Size: 128 * unit.KiB, Deadline: 30 * time.Second}}
+	cmd := benchmarkCommand(c, "keepers", "Saturate one keeper with proofs, and then several (3 GB, 24 cores)", p)
+	addProofFlags(cmd, &p.Proofs)
+	cmd.Flags().IntVar(&p.Keepers, "keepers", 8, "number of keepers in the second swarm")
+	cmd.Flags().Float64Var(&p.Share, "share", 0.2, "of a core, for each keeper")
 	return cmd
 }
 

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -23,6 +24,8 @@ import (
 type Catalog struct {
 	Size
 	Lookups int
+
+	truth *catalog.Catalog // the drill's own, to check answers by
 }
 
 // listCall is how one keeper asks another for a packing list.
@@ -49,6 +52,7 @@ func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 		return nil, err
 	}
 	etcd.stop()
+	p.truth = c
 	var asked atomic.Int64
 	listCall.Handle(other.server, func(_ context.Context, _ wire.Caller, id group.ID) (group.List, error) {
 		asked.Add(1)
@@ -141,11 +145,20 @@ func (p Catalog) lookUp(ctx context.Context, r *rig, stream, count int) error {
 	reply, err := wire.Lookup.Do(ctx, r.client, r.peer(0), req)
 	if err == nil && !slices.EqualFunc(reply, want, func(got wire.Whereabouts, want wire.Location) bool {
 		at := got.Locations
-		return len(at) == 1 && at[0].Group == want.Group && at[0].Place == want.Place && len(at[0].Sources) == r.settings.Code.N
+		return len(at) == 1 && at[0].Group == want.Group && at[0].Place == want.Place && p.seated(want.Group, at[0].Sources)
 	}) {
 		err = errors.New("a look-up did not give a file's place and all of its hosts")
 	}
 	return err
+}
+
+// seated reports whether sources are a group's hosts, each in its seat.
+func (p Catalog) seated(id group.ID, sources []wire.Source) bool {
+	rec, ok := p.truth.Group(id)
+	return ok && slices.EqualFunc(sources, rec.Seats, func(s wire.Source, seat group.Seat) bool {
+		h, _ := p.truth.Host(seat.Host)
+		return s.Peer == h.Peer && s.Index == rec.IndexOf(seat.Host)
+	})
 }
 
 // sizeOf returns the bytes in a folder's files, passing over any that vanish.

@@ -13,75 +13,107 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// Proofs has real hosts challenged as often as a keeper will, first by one
-// keeper and then by more, which join the running swarm.
+// Proofs has real hosts challenged by one keeper, as often as it will.
 type Proofs struct {
-	Hosts, Groups, Keepers int
-	Size                   unit.Size // of each file
-	Deadline               time.Duration
-	For                    time.Duration
+	Hosts, Groups int
+	Size          unit.Size // of each file
+	Deadline      time.Duration
+	For           time.Duration
 }
 
-// Run returns the proofs checked for each second of the keepers' CPU.
+// Run returns the proofs checked for each second of the keeper's CPU.
 func (p Proofs) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
-	s := config.DefaultSettings
-	s.Deadline, s.Period = unit.Duration(p.Deadline), unit.Duration(p.Deadline/120)
-	r, err := newRig(b, s, p.Keepers, 1)
+	r, err := p.rig(ctx, b, 1)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.close()) }()
-	b.Log.Printf("writing %d slots on %d hosts", p.Groups*filesPerGroup*s.N, p.Hosts)
-	if err := r.furnish(ctx, p.Hosts, p.Groups, int64(p.Size)); err != nil {
+	if err := p.start(ctx, r); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(start(r.keepers[0]), start(r.hosts...)); err != nil {
-		return nil, err
-	}
-	one, figures, err := p.measure(ctx, r, 1)
-	if err != nil || p.Keepers == 1 {
-		return figures, err
-	}
-	if err := start(r.keepers[1:]...); err != nil {
-		return figures, err
-	}
-	all, more, err := p.measure(ctx, r, p.Keepers)
+	t, err := p.measure(ctx, r)
 	if err != nil {
-		return figures, err
+		return nil, err
 	}
-	return append(append(figures, more...), Figure{fmt.Sprintf("%d keepers' cores against one's", p.Keepers), float64(p.Keepers) * all / one, "times"}), nil
+	return append(t.figures(""), mebibytes("the keeper's memory", r.keepers[0].Memory())), nil
 }
 
-func (p Proofs) measure(ctx context.Context, r *rig, keepers int) (perCPU float64, figures []Figure, err error) {
-	r.Log.Printf("keepers: %d", keepers)
-	whole := func(s wire.SwarmReport) bool {
-		return s.Keepers == keepers && s.Groups == int64(p.Groups) && s.SlotsLost == 0 && len(s.Hosts) == p.Hosts &&
-			!slices.ContainsFunc(s.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good })
-	}
-	if _, err := r.awaitStatus(ctx, "every shelf to be found", whole); err != nil {
-		return 0, nil, err
-	}
-	if err := load.Sleep(ctx, p.For/4); err != nil { // connections are made, and gossip gets going
-		return 0, nil, err
-	}
-	before, err := r.awaitStatus(ctx, "a whole swarm", whole)
-	began, keeperCPU, hostCPU := time.Now(), cpuOf(r.keepers...), cpuOf(r.hosts...)
-	if err := errors.Join(err, load.Sleep(ctx, p.For)); err != nil {
-		return 0, nil, err
-	}
-	after, err := r.awaitStatus(ctx, "a report", func(wire.SwarmReport) bool { return true })
+// rig has p's hosts and groups for each of its keepers.
+func (p Proofs) rig(ctx context.Context, b Bench, keepers int) (*rig, error) {
+	s := config.DefaultSettings
+	s.Deadline, s.Period = unit.Duration(p.Deadline), unit.Duration(p.Deadline/120)
+	r, err := newRig(b, s, keepers, 1)
 	if err != nil {
-		return 0, nil, err
-	} else if after.SlotsLost > 0 {
-		return 0, nil, fmt.Errorf("%d slots were given up for lost, though every host is honest", after.SlotsLost)
+		return nil, err
 	}
-	proofs, name := float64(after.ProofsChecked-before.ProofsChecked), fmt.Sprintf("keepers=%d: ", keepers)
-	perCPU = proofs / (cpuOf(r.keepers...) - keeperCPU).Seconds()
-	return perCPU, []Figure{
-		{name + "proofs", proofs / time.Since(began).Seconds(), "a second"},
-		{name + "proofs checked", perCPU, "per keeper CPU-second"},
-		{name + "proofs made", proofs / (cpuOf(r.hosts...) - hostCPU).Seconds(), "per host CPU-second"},
-		{name + "lag", after.ProofLag, "s"},
-		mebibytes(name+"first keeper's memory", r.keepers[0].Memory()),
-	}, nil
+	b.Log.Printf("writing %d slots on %d hosts", keepers*p.Groups*filesPerGroup*s.N, keepers*p.Hosts)
+	if err := r.furnish(ctx, keepers*p.Hosts, keepers*p.Groups, int64(p.Size)); err != nil {
+		return nil, errors.Join(err, r.close())
+	}
+	return r, nil
+}
+
+// start returns once the keepers have found every shelf.
+func (p Proofs) start(ctx context.Context, r *rig) error {
+	if err := errors.Join(start(r.keepers...), start(r.hosts...)); err != nil {
+		return err
+	}
+	_, err := r.awaitStatus(ctx, "every shelf to be found", func(s wire.SwarmReport) bool {
+		return s.Keepers == len(r.keepers) && s.Groups == int64(len(r.keepers)*p.Groups) && s.SlotsLost == 0 && len(s.Hosts) == len(r.hosts) &&
+			!slices.ContainsFunc(s.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good && h.Standing != wire.Slow })
+	})
+	return err
+}
+
+// tally is what a swarm has done by some time or, less an earlier one, since then.
+type tally struct {
+	seconds, proofs float64
+	hostCPU         float64
+	keeperCPU       []float64
+	lag             float64
+}
+
+func (r *rig) tally(ctx context.Context) (tally, error) {
+	s, err := r.awaitStatus(ctx, "a report", func(wire.SwarmReport) bool { return true })
+	t := tally{seconds: float64(time.Now().UnixMilli()) / 1000, proofs: float64(s.ProofsChecked), lag: s.ProofLag}
+	for _, keeper := range r.keepers {
+		t.keeperCPU = append(t.keeperCPU, keeper.CPU().Seconds())
+	}
+	t.hostCPU = cpuOf(r.hosts...).Seconds()
+	if err == nil && (s.SlotsLost > 0 || s.Keepers != len(r.keepers)) {
+		err = fmt.Errorf("every node is sound, yet %d slots are given up for lost, and %d keepers of %d have a session", s.SlotsLost, s.Keepers, len(r.keepers))
+	}
+	return t, err
+}
+
+func (p Proofs) measure(ctx context.Context, r *rig) (tally, error) {
+	r.Log.Print("timing")
+	if err := load.Sleep(ctx, p.For/4); err != nil { // connections are made, and gossip gets going
+		return tally{}, err
+	}
+	before, err := r.tally(ctx)
+	if err := errors.Join(err, load.Sleep(ctx, p.For)); err != nil {
+		return tally{}, err
+	}
+	t, err := r.tally(ctx)
+	t.seconds, t.proofs, t.hostCPU = t.seconds-before.seconds, t.proofs-before.proofs, t.hostCPU-before.hostCPU
+	for i, spent := range before.keeperCPU {
+		t.keeperCPU[i] -= spent
+	}
+	return t, err
+}
+
+func (t tally) rate() float64 { return t.proofs / t.seconds }
+
+func (t tally) figures(prefix string) []Figure {
+	keeperCPU := 0.0
+	for _, spent := range t.keeperCPU {
+		keeperCPU += spent
+	}
+	return []Figure{
+		{prefix + "proofs", t.rate(), "a second"},
+		{prefix + "proofs checked", t.proofs / keeperCPU, "per keeper CPU-second"},
+		{prefix + "proofs made", t.proofs / t.hostCPU, "per host CPU-second"},
+		{prefix + "lag", t.lag, "s"},
+	}
 }
