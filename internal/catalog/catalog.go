@@ -3,7 +3,7 @@
 //
 // The truth is in etcd. A [Catalog] mirrors all of it in memory, so reads cost
 // no round trip and go on, as hints, when there is no quorum. What has left
-// etcd, the packing lists of rolled-up groups, is in a local index on disk.
+// etcd, the packing lists of rolled-up groups, is in an [index.Index] on disk.
 // Memory therefore grows with groups, and never with files.
 //
 // Every write is planned against the mirror, is conditional on that plan still
@@ -18,13 +18,16 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/index"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -58,7 +61,8 @@ type Options struct {
 type Catalog struct {
 	opts  Options
 	log   *slog.Logger
-	index *index
+	index *index.Index
+	saved *saved
 
 	adding   sync.Mutex // taken before applying
 	applying sync.Mutex // held while the mirror and the index change together
@@ -79,15 +83,20 @@ type Catalog struct {
 // Open loads what the catalog in dir knew when it was last open.
 func Open(dir string, opts Options) (*Catalog, error) {
 	log := cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
-	index, saved, err := openIndex(dir, log)
+	saved, err := openSaved(dir, log) // first, as it locks the folder
 	if err != nil {
 		return nil, err
+	}
+	lists, err := index.Open(disk.Dir(filepath.Join(dir, "lists")), log)
+	if err != nil {
+		return nil, errors.Join(err, saved.db.close())
 	}
 	c := &Catalog{
 		opts:       opts,
 		log:        log,
-		index:      index,
-		state:      saved,
+		index:      lists,
+		saved:      saved,
+		state:      saved.load(),
 		reload:     make(chan struct{}, 1),
 		syncs:      make(chan chan<- error),
 		commits:    make(chan *commit),
@@ -102,7 +111,7 @@ func Open(dir string, opts Options) (*Catalog, error) {
 func (c *Catalog) Run(ctx context.Context) error {
 	c.notify(c.everything())
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.serveEnrolments, c.keepSession, c.keepFlushing} {
+	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.serveEnrolments, c.keepSession, c.keepFlushing, c.tendIndex} {
 		wg.Go(func() { loop(ctx) })
 	}
 	for range couriers {
@@ -113,17 +122,30 @@ func (c *Catalog) Run(ctx context.Context) error {
 }
 
 // keepFlushing bounds what a keeper that is killed, and comes back without a
-// quorum, has forgotten. Pebble would keep it in a buffer until that filled.
+// quorum, has forgotten.
 func (c *Catalog) keepFlushing(ctx context.Context) {
 	for pause.For(ctx, min(c.opts.Deadline.Beat(), time.Second)) {
-		if err := c.index.disk.flush(); err != nil {
+		if err := errors.Join(c.index.Flush(), c.saved.db.flush()); err != nil {
 			c.log.Warn("cannot sync the index", "err", err)
 		}
 	}
 }
 
+func (c *Catalog) tendIndex(ctx context.Context) {
+	for pause.For(ctx, time.Second) {
+		if drain(c.index.Emptied()) {
+			c.applying.Lock()
+			c.wantOnlyListsOf(c.state)
+			c.applying.Unlock()
+		}
+		if err := c.index.Merge(ctx); err != nil && ctx.Err() == nil {
+			c.log.Warn("cannot merge the index's runs", "err", err)
+		}
+	}
+}
+
 // Close releases the index. Call it once Run has returned.
-func (c *Catalog) Close() error { return c.index.close() }
+func (c *Catalog) Close() error { return errors.Join(c.index.Close(), c.saved.db.close()) }
 
 // lease is how long a session outlives its keeper, in etcd's whole seconds.
 // The floor lets a session ride out an election.

@@ -18,10 +18,10 @@ func (c *Catalog) Find(cid slot.ContentID) []Found {
 	found := c.state.entries.find(cid)
 	c.mu.RUnlock()
 
-	for _, r := range c.index.find(cid) {
+	for _, in := range c.index.Find(cid) {
 		// After etcd has gone back in time, a group may be sealed with another list.
-		if rec, ok := c.Group(r.Group); ok && c.index.isIn(r, rec.Contents.List) && !slices.Contains(found, r.Found) {
-			found = append(found, r.Found)
+		if rec, ok := c.Group(in.Group); ok && rec.Contents.List == in.List && !slices.Contains(found, Found{in.Group, in.Place}) {
+			found = append(found, Found{in.Group, in.Place})
 		}
 	}
 	return found
@@ -41,18 +41,18 @@ func (c *Catalog) Places(id group.ID) (group.List, bool) {
 	case rec.Stage != group.RolledUp || len(list) == rec.Contents.Files:
 		return list, true
 	}
-	return c.index.list(id, rec.Contents.List)
+	return c.index.List(id, rec.Contents.List)
 }
 
 // Unindexed returns the rolled-up groups whose lists this keeper lacks. They
 // are to be fetched from the shelves and given to [Catalog.AddList].
-func (c *Catalog) Unindexed() []group.ID { return c.index.lacking() }
+func (c *Catalog) Unindexed() []group.ID { return c.index.Wanted() }
 
 // Lacks reports whether a group is among [Catalog.Unindexed].
-func (c *Catalog) Lacks(id group.ID) bool { return c.index.lacks(id) }
+func (c *Catalog) Lacks(id group.ID) bool { return c.index.Wants(id) }
 
 // Indexed reports whether [Catalog.Unindexed] is empty, without listing it.
-func (c *Catalog) Indexed() bool { return c.index.complete() }
+func (c *Catalog) Indexed() bool { return c.index.Complete() }
 
 // AddList gives the index a sealed group's packing list, from whatever source:
 // it is checked against the group's record.
@@ -69,7 +69,7 @@ func (c *Catalog) AddList(id group.ID, list group.List) error {
 	if rec, ok := c.Group(id); !ok || !valid || rec.Stage == group.Open || rec.Contents != contents {
 		return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
 	}
-	return c.index.addList(id, list)
+	return c.index.Add(id, list)
 }
 
 // Totals sums up the swarm.

@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -31,35 +30,24 @@ func FuzzAnotherKeepersList(f *testing.F) {
 	})
 }
 
-// FuzzIndex puts a value under each kind of key on the index's disk. It must
-// either be read, or have the index emptied to be made again.
-func FuzzIndex(f *testing.F) {
-	x, _, err := openIndex(f.TempDir(), slog.New(slog.DiscardHandler))
+// FuzzSaved puts a value under a key of the saved mirror. It must either be read,
+// or have the copy emptied to be made again.
+func FuzzSaved(f *testing.F) {
+	s, err := openSaved(f.TempDir(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		f.Fatal(err)
 	}
-	defer x.close()
-	id, list := group.ID{1}, oneFile()
-	cid, hash := list[0].Entry.CID, list.Contents().List
-	keys := []string{diskMirror + hostKey(1), numberKey(diskHash, 0), numberKey(diskList, 0), leadKey(cid)}
-	for i, value := range [][]byte{
-		codec.MustMarshal(saved{Revision: 1}), slices.Concat(id[:], hash[:]), slices.Concat(id[:], list.Encode()), make([]byte, leadSize),
-	} {
-		f.Add(uint8(i), value)
-	}
-	f.Fuzz(func(t *testing.T, which uint8, value []byte) {
-		key := keys[int(which)%len(keys)]
-		defer x.disk.apply([]write{{key: key}, {key: leadKey(cid)}})
-		x.next = 0
-		clear(x.held)
-		if err := errors.Join(x.addList(id, list), x.disk.apply([]write{{key: key, value: value}})); err != nil {
+	defer s.db.close()
+	f.Add(hostKey(1), codec.MustMarshal(savedValue{Revision: 1, Value: codec.MustMarshal(Host{Num: 1})}))
+	f.Add(groupKey(group.ID{1}), []byte("damage"))
+	f.Fuzz(func(t *testing.T, key string, value []byte) {
+		defer s.db.apply([]write{{key: key}})
+		if err := s.db.apply([]write{{key: key, value: value}}); err != nil {
 			t.Fatal(err)
 		}
-		x.cache.Purge()
-		x.check(x.load(newState()))
-		x.find(cid)
-		if got, ok := x.list(id, hash); ok && !slices.Equal(got, list) {
-			t.Errorf("the index gave %+v for the list", got)
+		s.load()
+		if sound := value == nil || codec.Unmarshal(value, &savedValue{}) == nil; sound == drain(s.wiped) {
+			t.Errorf("the value is sound: %v, and so the copy must be emptied: %v", sound, !sound)
 		}
 	})
 }

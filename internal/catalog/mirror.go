@@ -38,12 +38,12 @@ func (c *Catalog) mirror(ctx context.Context) {
 
 // load replaces the mirror with a fresh copy.
 func (c *Catalog) load(ctx context.Context) error {
-	wiped := drain(c.index.wiped)
+	wiped := drain(c.saved.wiped)
 	f := &freshCopy{state: newState(), old: read(c, func(s *state) *state { return s }), saveAll: wiped}
 	at, err := c.fetch(ctx, f)
 	if err != nil {
 		if wiped {
-			signal(c.index.wiped)
+			signal(c.saved.wiped)
 		}
 		return err
 	}
@@ -108,10 +108,7 @@ func (c *Catalog) install(f *freshCopy) {
 	c.applying.Lock()
 	defer c.applying.Unlock()
 	c.indexRolledUp(f.news.groups)
-	c.index.wantOnly(func(id group.ID, list slot.Hash) bool {
-		rec := f.state.group(id).value
-		return rec != nil && rec.Contents.List == list
-	})
+	c.wantOnlyListsOf(f.state)
 	c.mu.Lock()
 	c.state = f.state
 	c.mu.Unlock()
@@ -120,7 +117,15 @@ func (c *Catalog) install(f *freshCopy) {
 			f.unsaved = append(f.unsaved, change{key: groupKey(id)})
 		}
 	}
-	c.index.replace(f.unsaved)
+	c.saved.replace(f.unsaved)
+}
+
+// wantOnlyListsOf needs c.applying held.
+func (c *Catalog) wantOnlyListsOf(s *state) {
+	c.index.WantOnly(func(id group.ID, list slot.Hash) bool {
+		rec := s.group(id).value
+		return rec != nil && rec.Contents.List == list
+	})
 }
 
 // follow applies etcd's changes as they come. Package quorum breaks a
@@ -134,8 +139,8 @@ func (c *Catalog) follow(ctx context.Context) error {
 		select {
 		case <-c.reload:
 			return errReload
-		case <-c.index.wiped:
-			signal(c.index.wiped) // for load
+		case <-c.saved.wiped:
+			signal(c.saved.wiped) // for load
 			return errReload
 		case batch, open := <-watch:
 			switch {
@@ -174,7 +179,7 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 		}
 	}
 	c.mu.Unlock()
-	c.index.save(changes)
+	c.saved.save(changes)
 	c.applying.Unlock()
 
 	c.notify(n)
@@ -186,12 +191,12 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 // caller holds c.applying, so the state cannot change.
 func (c *Catalog) indexRolledUp(groups []*group.Record) {
 	for _, rec := range groups {
-		if rec.Stage != group.RolledUp || rec.Contents.Files == 0 || c.index.holds(rec.ID, rec.Contents.List) {
+		if rec.Stage != group.RolledUp || rec.Contents.Files == 0 || c.index.Holds(rec.ID, rec.Contents.List) {
 			continue
 		}
 		list := c.state.entries.lists[rec.ID]
-		if len(list) == 0 || !matches(list, rec) || c.index.addList(rec.ID, list) != nil {
-			c.index.want(rec.ID, rec.Contents.List)
+		if len(list) == 0 || !matches(list, rec) || c.index.Add(rec.ID, list) != nil {
+			c.index.Want(rec.ID, rec.Contents.List)
 		}
 	}
 }

@@ -76,16 +76,20 @@ func TestListsRolledUpInAKeepersAbsence(t *testing.T) {
 	}
 }
 
-// Pebble meets damage on opening, or only when a block is read.
-func TestADamagedIndexNeverClaimsAListThatItLacks(t *testing.T) {
+// Damage is met on opening, or only when it is read.
+func TestADamagedDiskNeverClaimsAListThatItLacks(t *testing.T) {
 	t.Parallel()
+	halve, flip := func(b []byte) []byte { return b[:len(b)/2] }, func(b []byte) []byte { b[len(b)/4] ^= 1; return b }
 	for name, damage := range map[string]struct {
-		files string
-		do    func([]byte) []byte
+		files  string
+		do     func([]byte) []byte
+		ofList bool
 	}{
-		"manifest cut short": {"MANIFEST*", func(b []byte) []byte { return b[:5] }},
-		"tables cut short":   {"*.sst", func(b []byte) []byte { return b[:len(b)/2] }},
-		"rot in a table":     {"*.sst", func(b []byte) []byte { b[len(b)/4] ^= 1; return b }},
+		"manifest cut short": {"pebble/MANIFEST*", func(b []byte) []byte { return b[:5] }, false},
+		"tables cut short":   {"pebble/*.sst", halve, false},
+		"rot in a table":     {"pebble/*.sst", flip, false},
+		"claims cut short":   {"lists/claims", halve, true},
+		"rot in a row":       {"lists/rows", flip, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -94,28 +98,53 @@ func TestADamagedIndexNeverClaimsAListThatItLacks(t *testing.T) {
 			rec := &group.Record{ID: group.NewID(), Code: code, Stage: group.RolledUp, Contents: list.Contents(), Seats: seats(1, 2, 3)}
 			must(t, k.CreateGroup(t.Context(), rec, list))
 			k.stop()
-			k.start() // This moves the log into a table.
+			k.start() // This moves Pebble's log into a table.
 			k.stop()
-			paths, _ := filepath.Glob(filepath.Join(k.dir, "pebble", damage.files))
-			for _, path := range paths {
-				data, err := os.ReadFile(path)
-				must(t, errors.Join(err, os.WriteFile(path, damage.do(data), 0o600)))
-			}
+			k.spoil(damage.files, damage.do)
 
 			k.start()
 			k.sync()
 			for _, place := range list {
-				if len(k.Find(place.Entry.CID)) == 0 && len(k.Unindexed()) == 0 {
+				if len(k.Find(place.Entry.CID)) == 0 && k.Indexed() {
 					t.Fatalf("the file at %d is missing, and nothing says so", place.Offset)
 				}
 			}
-			if !slices.Equal(k.Unindexed(), []group.ID{rec.ID}) {
-				t.Fatalf("damage to %v went unnoticed", paths)
+			if slices.Equal(k.Unindexed(), []group.ID{rec.ID}) != damage.ofList {
+				t.Fatalf("unindexed: %v", k.Unindexed())
 			}
 			must(t, k.AddList(rec.ID, list))
 			k.wantFiles(rec.ID, list)
 		})
 	}
+}
+
+func (k *keeper) spoil(files string, damage func([]byte) []byte) {
+	paths, _ := filepath.Glob(filepath.Join(k.dir, files))
+	if len(paths) == 0 {
+		k.t.Fatalf("there is no %s", files)
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		must(k.t, errors.Join(err, os.WriteFile(path, damage(data), 0o600)))
+	}
+}
+
+// Nobody could bring that list, and no miss would ever be sure again.
+func TestAnEmptiedIndexWantsNoListThatEtcdHasForgotten(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	k := startKeeper(t, c)
+	rec, list := k.open(), files(5)
+	k.commit(rec, list)
+	k.rollUp(rec.ID)
+	c.Stop(0)
+	c.Erase(0)
+	c.Start(0)
+	k.session(rec.Owner)
+
+	k.spoil("lists/rows", func([]byte) []byte { return nil })
+	k.Find(list[0].Entry.CID)
+	await(t, "the index to want nothing", k.Indexed)
 }
 
 func TestTheMirrorFollowsEtcdBackInTime(t *testing.T) {

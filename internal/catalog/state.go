@@ -82,7 +82,7 @@ func (s *state) take(ch change, n *news, log *slog.Logger) {
 // unchanged returns our own record of a group, if ch is just that. Revisions
 // repeat when etcd goes back in time, so the bytes must match too.
 func (s *state) unchanged(ch change) (rec versioned[*group.Record], ok bool) {
-	if kind, name := ch.split(); kind == kindGroup && len(name) == idSize {
+	if kind, name := ch.split(); kind == kindGroup && len(name) == len(group.ID{}) {
 		rec = s.group(group.ID([]byte(name)))
 	}
 	return rec, rec.value != nil && rec.revision == ch.revision && bytes.Equal(codec.MustMarshal(rec.value), ch.value)

@@ -11,11 +11,11 @@ import (
 )
 
 const (
-	// placeSize is the length of an encoded place. As it is fixed, the length of
+	// PlaceSize is the length of an encoded place. As it is fixed, the length of
 	// a list, and so the shape of its tree, follows from its number of files.
-	placeSize = 8 + slot.EntrySize
+	PlaceSize = 8 + slot.EntrySize
 	// MaxListSize is the length of the longest encoded list.
-	MaxListSize = MaxFiles * placeSize
+	MaxListSize = MaxFiles * PlaceSize
 	// maxOffset is beyond any shelf, and far from overflow.
 	maxOffset = 1 << 48
 )
@@ -63,7 +63,7 @@ func (l List) Validate() error {
 
 // Encode returns the places of a valid list, end to end.
 func (l List) Encode() []byte {
-	b := make([]byte, 0, len(l)*placeSize)
+	b := make([]byte, 0, len(l)*PlaceSize)
 	for _, p := range l {
 		b = p.Entry.Append(binary.LittleEndian.AppendUint64(b, uint64(p.Offset)))
 	}
@@ -72,14 +72,14 @@ func (l List) Encode() []byte {
 
 // DecodeList is the inverse of [List.Encode]. It returns only valid lists.
 func DecodeList(b []byte) (List, error) {
-	if len(b) > MaxListSize || len(b)%placeSize != 0 {
+	if len(b) > MaxListSize || len(b)%PlaceSize != 0 {
 		return nil, fmt.Errorf("no packing list has %d bytes", len(b))
 	}
-	l := slices.Grow(List(nil), len(b)/placeSize)
-	for i := range len(b) / placeSize {
-		place, _, err := DecodePlace(b, i)
+	l := slices.Grow(List(nil), len(b)/PlaceSize)
+	for encoded := range slices.Chunk(b, PlaceSize) {
+		place, err := DecodePlace(encoded)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("packing list, file %d: %w", len(l), err)
 		}
 		l = append(l, place)
 	}
@@ -89,17 +89,10 @@ func DecodeList(b []byte) (List, error) {
 	return l, nil
 }
 
-// DecodePlace returns the i-th place of an encoded list, if it has so many.
-func DecodePlace(list []byte, i int) (_ Place, ok bool, err error) {
-	if i >= len(list)/placeSize {
-		return Place{}, false, nil
-	}
-	b := list[i*placeSize:][:placeSize]
+// DecodePlace decodes [PlaceSize] bytes of an encoded list.
+func DecodePlace(b []byte) (Place, error) {
 	entry, err := slot.DecodeEntry(b[8:])
-	if err != nil {
-		return Place{}, false, fmt.Errorf("packing list, file %d: %w", i, err)
-	}
-	return Place{Offset: int64(binary.LittleEndian.Uint64(b)), Entry: entry}, true, nil
+	return Place{Offset: int64(binary.LittleEndian.Uint64(b)), Entry: entry}, err
 }
 
 // Contents sums up a valid list.
@@ -138,7 +131,7 @@ func ProveList(encoded []byte, seed slot.Seed) []byte {
 // for the list that c sums up.
 func CheckList(c Contents, seed slot.Seed, proof []byte) error {
 	ok := c.Files == 0
-	if size := int64(c.Files) * placeSize; size > 0 {
+	if size := int64(c.Files) * PlaceSize; size > 0 {
 		proof, ok = merkle.CheckProof(c.List, size, listCell(seed, size), proof)
 	}
 	if !ok || len(proof) > 0 {

@@ -11,14 +11,12 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	clientv3 "go.etcd.io/etcd/client/v3"
 )
 
-// disk is a Pebble database that can be thrown away while it is in use. Writes
+// database is a Pebble database that can be thrown away while it is in use. Writes
 // are synced only now and then: a crash may lose the latest batches, but only whole ones.
-type disk struct {
+type database struct {
 	dir  string
 	log  *slog.Logger
 	lock io.Closer // keeps a second process out, so that it cannot wipe ours
@@ -29,16 +27,15 @@ type disk struct {
 	dirty atomic.Bool // there are writes to flush
 }
 
-// write sets a key or adds to its value. With no value it deletes it.
+// write sets a key. With no value it deletes it.
 type write struct {
 	key   string
 	value []byte
-	add   bool
 }
 
-var errClosed = errors.New("the index is closed")
+var errClosed = errors.New("the saved catalog is closed")
 
-func openDisk(dir string, log *slog.Logger) (*disk, error) {
+func openDatabase(dir string, log *slog.Logger) (*database, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
@@ -46,9 +43,9 @@ func openDisk(dir string, log *slog.Logger) (*disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("lock the index in %s (is this keeper running already?): %w", dir, err)
 	}
-	d := &disk{dir: filepath.Join(dir, "pebble"), log: log, lock: lock}
+	d := &database{dir: filepath.Join(dir, "pebble"), log: log, lock: lock}
 	if err = d.open(); err != nil {
-		log.Error("the index cannot be read; it will be rebuilt from etcd and the shelves", "err", err)
+		log.Error("the saved catalog cannot be read; it will be copied from etcd again", "err", err)
 		err = d.wipe()
 	}
 	if err != nil {
@@ -57,7 +54,7 @@ func openDisk(dir string, log *slog.Logger) (*disk, error) {
 	return d, nil
 }
 
-func (d *disk) open() (err error) {
+func (d *database) open() (err error) {
 	defer func() { // Pebble panics on some kinds of damage.
 		if r := recover(); r != nil {
 			err = fmt.Errorf("%v", r)
@@ -67,31 +64,21 @@ func (d *disk) open() (err error) {
 	return err
 }
 
-// options suit keys that come in random order, and values that are hashes.
-func (d *disk) options() *pebble.Options {
+// options suit a database that is written all day, and read once.
+func (d *database) options() *pebble.Options {
 	o := &pebble.Options{
 		Logger:             pebbleLog{d.log},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
-		// Memtables are charged to the cache. What is left must hold the filters and
-		// index blocks of 60 million files, or every look-up reads them again.
-		CacheSize:     256 << 20,
-		MemTableSize:  32 << 20,
-		LBaseMaxBytes: 256 << 20,
+		MemTableSize:       32 << 20,
+		LBaseMaxBytes:      256 << 20,
 		// The default is to exit. The read that met the damage reports it.
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	}
-	o.TargetFileSizes[0] = 16 << 20 // so that 7 GB fit in the thousand tables that are kept open
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	o.Levels[0].FilterPolicy = bloom.FilterPolicy(10)              // and the levels below it
-	o.Levels[len(o.Levels)-1].FilterPolicy = pebble.NoFilterPolicy // nearly every look-up ends there
-	// With one kind of key to a table, compacting one kind leaves the others be.
-	o.Experimental.SpanPolicyFunc = func(from []byte) (pebble.SpanPolicy, []byte, error) {
-		return pebble.SpanPolicy{}, []byte(clientv3.GetPrefixRangeEnd(string(from[:min(1, len(from))]))), nil
-	}
 	return o
 }
 
-func (d *disk) wipe() error {
+func (d *database) wipe() error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.db != nil {
@@ -104,7 +91,7 @@ func (d *disk) wipe() error {
 	return d.open()
 }
 
-func (d *disk) close() (err error) {
+func (d *database) close() (err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.db != nil {
@@ -113,7 +100,7 @@ func (d *disk) close() (err error) {
 	return errors.Join(err, d.lock.Close())
 }
 
-func (d *disk) use(f func(*pebble.DB) error) error {
+func (d *database) use(f func(*pebble.DB) error) error {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if d.db == nil {
@@ -123,17 +110,14 @@ func (d *disk) use(f func(*pebble.DB) error) error {
 }
 
 // apply makes all of the writes or none.
-func (d *disk) apply(writes []write) error {
+func (d *database) apply(writes []write) error {
 	return d.use(func(db *pebble.DB) error {
 		b := db.NewBatch()
 		defer b.Close()
 		for _, w := range writes { // These cannot fail on a batch without an index.
-			switch {
-			case w.value == nil:
+			if w.value == nil {
 				_ = b.Delete([]byte(w.key), nil)
-			case w.add:
-				_ = b.Merge([]byte(w.key), w.value, nil)
-			default:
+			} else {
 				_ = b.Set([]byte(w.key), w.value, nil)
 			}
 		}
@@ -143,42 +127,26 @@ func (d *disk) apply(writes []write) error {
 }
 
 // flush syncs what has been written since the last flush, if anything has.
-func (d *disk) flush() error {
+func (d *database) flush() error {
 	if !d.dirty.Swap(false) {
 		return nil
 	}
 	return d.use(func(db *pebble.DB) error { return db.LogData(nil, pebble.Sync) })
 }
 
-func (d *disk) clear(from, to string) error {
+func (d *database) clear(from, to string) error {
 	return d.use(func(db *pebble.DB) error { return db.DeleteRange([]byte(from), []byte(to), pebble.NoSync) })
 }
 
-// get visits a key's value, if it has one. That is good only during the visit.
-func (d *disk) get(key string, visit func(value []byte) error) error {
+// scan visits every key. A value is good only during its visit.
+func (d *database) scan(visit func(key string, value []byte) error) error {
 	return d.use(func(db *pebble.DB) error {
-		value, closer, err := db.Get([]byte(key))
-		if errors.Is(err, pebble.ErrNotFound) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		return errors.Join(visit(value), closer.Close())
-	})
-}
-
-// scan visits the keys under prefix, without it. A value is good only during its visit.
-func (d *disk) scan(prefix string, visit func(key string, value []byte) error) error {
-	return d.use(func(db *pebble.DB) error {
-		it, err := db.NewIter(&pebble.IterOptions{
-			LowerBound: []byte(prefix),
-			UpperBound: []byte(clientv3.GetPrefixRangeEnd(prefix)),
-		})
+		it, err := db.NewIter(nil)
 		if err != nil {
 			return err
 		}
 		for ok := it.First(); ok && err == nil; ok = it.Next() {
-			err = visit(string(it.Key()[len(prefix):]), it.Value())
+			err = visit(string(it.Key()), it.Value())
 		}
 		return errors.Join(err, it.Close())
 	})
@@ -190,7 +158,7 @@ type pebbleLog struct{ log *slog.Logger }
 func (pebbleLog) Infof(string, ...any) {}
 
 func (l pebbleLog) Errorf(format string, args ...any) {
-	l.log.Error("trouble in the index", "err", fmt.Sprintf(format, args...))
+	l.log.Error("trouble in the saved catalog", "err", fmt.Sprintf(format, args...))
 }
 
 func (pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -1,0 +1,172 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+)
+
+// steepness is how many times as long as the next a run is kept. A look-up reads
+// every run, which makes at most four for 60 million files.
+const steepness = 8
+
+// Flush makes the lists so far outlast a crash.
+func (x *Index) Flush() error {
+	x.flushing.Lock()
+	defer x.flushing.Unlock()
+	x.mu.RLock()
+	claims := x.unflushed
+	x.mu.RUnlock()
+	if len(claims) == 0 {
+		return nil
+	}
+	if err := x.rows.Sync(); err != nil {
+		return err
+	}
+	_, err := x.claims.WriteAt(claims, x.flushed)
+	if err := errors.Join(err, x.claims.Sync()); err != nil {
+		return err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.flushed, x.unflushed = x.flushed+int64(len(claims)), x.unflushed[len(claims):]
+	return nil
+}
+
+// spill makes the tail into a run, if it is full. The caller holds x.adding.
+func (x *Index) spill() error {
+	x.mu.RLock()
+	s := span{x.inRuns(), x.end}
+	x.mu.RUnlock()
+	if s.leads() < x.tailSize {
+		return nil
+	}
+	leads := make([]lead, 0, s.leads())
+	for key, rows := range x.tail {
+		for _, row := range rows {
+			leads = append(leads, lead{key, row})
+		}
+	}
+	slices.SortFunc(leads, func(a, b lead) int { return cmp.Compare(a.key, b.key) })
+	r, err := writeRun(x.fs, s, slices.Values(leads))
+	if err != nil {
+		return err
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.runs = append(x.runs, r)
+	clear(x.tail)
+	return nil
+}
+
+// inRuns returns how many rows have their leads in runs.
+func (x *Index) inRuns() uint32 {
+	if len(x.runs) == 0 {
+		return 0
+	}
+	return x.runs[len(x.runs)-1].to.rows
+}
+
+// Merge joins runs until they are few. It may take many seconds, and holds up
+// nothing but another call of itself, which is not allowed.
+func (x *Index) Merge(ctx context.Context) error {
+	for {
+		older, newer, ok := x.nextPair()
+		if !ok {
+			return nil
+		}
+		if err := x.merge(ctx, older, newer); err != nil {
+			return cmp.Or(ctx.Err(), err)
+		}
+	}
+}
+
+func (x *Index) nextPair() (older, newer *run, ok bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	for i := len(x.runs) - 1; i > 0; i-- {
+		if older, newer = x.runs[i-1], x.runs[i]; older.leads()/steepness < newer.leads() {
+			return older, newer, true
+		}
+	}
+	return nil, nil, false
+}
+
+// merge keeps the two runs until the new one would be believed after a crash,
+// as it takes long to make them again from the rows.
+func (x *Index) merge(ctx context.Context, older, newer *run) error {
+	a, b := older.cursor(ctx), newer.cursor(ctx)
+	merged, err := writeRun(x.fs, span{older.from, newer.to}, interleave(a, b))
+	if err != nil {
+		x.check(errors.Join(a.err, b.err))
+		return err
+	}
+	if err := errors.Join(merged.file.Sync(), x.fs.Sync(), x.Flush()); err != nil || !x.swap(older, merged) {
+		return errors.Join(err, merged.remove(x.fs))
+	}
+	return errors.Join(older.remove(x.fs), newer.remove(x.fs))
+}
+
+// swap puts merged in place of older and the next, unless the index has been emptied.
+func (x *Index) swap(older, merged *run) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	i := slices.Index(x.runs, older)
+	if i >= 0 {
+		x.runs = slices.Replace(x.runs, i, i+2, merged)
+	}
+	return i >= 0
+}
+
+// Emptied has a token once damage has left the index wanting every list that it
+// held, some of which its owner may have no more use for.
+func (x *Index) Emptied() <-chan struct{} { return x.emptied }
+
+// check empties the index if a read failed. Files stay open for reading, so that
+// is never for want of a descriptor.
+func (x *Index) check(damage error) {
+	if damage == nil {
+		return
+	}
+	defer x.lockAll()()
+	if x.err != nil {
+		return
+	}
+	x.log.Error("the index is damaged; it will be rebuilt from the shelves", "err", damage)
+	for id, list := range x.held {
+		x.wanted[id] = cmp.Or(x.wanted[id], list.hash)
+	}
+	for _, r := range x.runs {
+		_ = r.remove(x.fs) // One that stays is of another history.
+	}
+	x.contents = noContents()
+	if x.err = x.cut(0); x.err != nil {
+		x.log.Error("the index cannot be made again; see to the keeper's disk and restart it", "err", x.err)
+	}
+	select {
+	case x.emptied <- struct{}{}:
+	default:
+	}
+}
+
+func (x *Index) lockAll() (unlock func()) {
+	x.flushing.Lock()
+	x.adding.Lock()
+	x.mu.Lock()
+	return func() {
+		x.mu.Unlock()
+		x.adding.Unlock()
+		x.flushing.Unlock()
+	}
+}
+
+// cut leaves on disk only so many claims, and their rows. The other claims must
+// be gone for good before other rows take the place of theirs.
+func (x *Index) cut(claims int) error {
+	x.flushed = int64(claims) * int64(claimSize)
+	if err := errors.Join(x.claims.Truncate(x.flushed), x.claims.Sync()); err != nil {
+		return err
+	}
+	return x.rows.Truncate(rowAt(x.end.rows))
+}
