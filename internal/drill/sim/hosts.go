@@ -15,6 +15,7 @@ import (
 type host struct {
 	num    group.HostNum
 	region int
+	keeper int
 	rate   int64 // of its link, in bytes a second
 	joined time.Duration
 
@@ -42,7 +43,7 @@ func (h *host) up() bool { return h.downSince == 0 }
 
 // join adds an empty host. It reuses numbers as the catalog does, only sooner.
 func (w *world) join(region int, slow bool) *host {
-	h := &host{region: region, rate: w.drawRate(slow), joined: w.now, counted: w.now, goodSince: w.now}
+	h := &host{region: region, keeper: w.rng.IntN(w.Keepers), rate: w.drawRate(slow), joined: w.now, counted: w.now, goodSince: w.now}
 	if n := len(w.unused); n > 0 {
 		h.num, w.unused = w.unused[n-1], w.unused[:n-1]
 	} else {
@@ -126,6 +127,15 @@ func (w *world) takePulses() {
 		}
 	}
 	w.stirred = w.stirred[:0]
+	// That nothing has changed is news too, to keepers that wait for their turn at a
+	// host. In the calm, their own hosts have link enough.
+	if w.storm.raging() {
+		for _, h := range w.hosts {
+			if h != nil && h.up() {
+				w.swarm.Hosts[h.num].AsOf = asOf
+			}
+		}
+	}
 }
 
 func (w *world) means(h *host) placement.Means {
