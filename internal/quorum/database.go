@@ -119,5 +119,14 @@ func copyKeys(path, old string) error {
 		return err
 	}
 	err = readDatabase(old, func(src *bolt.DB) error { return bolt.Compact(db, src, bytesPerTx) })
-	return errors.Join(err, db.Sync(), db.Close())
+	return errors.Join(err, db.Update(dropAlarms), db.Sync(), db.Close())
+}
+
+// dropAlarms lets a catalog that once met its quota be written to again. If it is
+// still too large, the first write raises the alarm anew.
+func dropAlarms(tx *bolt.Tx) error {
+	if tx.Bucket(schema.Alarm.Name()) == nil {
+		return nil
+	}
+	return tx.DeleteBucket(schema.Alarm.Name())
 }

@@ -4,10 +4,21 @@ import (
 	"context"
 	"io"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // GiveCopy is what a member does for one that asks to join.
 func (n *Node) GiveCopy(ctx context.Context) error {
 	return n.serveCopy(ctx, wire.Caller{}, copyRequest{Cluster: n.report().Cluster}, io.Discard)
+}
+
+// RaiseNoSpace is what etcd does on meeting its quota.
+func (n *Node) RaiseNoSpace(ctx context.Context) error {
+	n.mu.Lock()
+	server := n.server
+	n.mu.Unlock()
+	_, err := server.etcd.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: uint64(server.etcd.MemberID())})
+	return err
 }

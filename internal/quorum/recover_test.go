@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
@@ -106,6 +107,22 @@ func TestRestartingEveryMemberKeepsWritesUnderANewClusterID(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRestartingEveryMemberLiftsTheAlarmOfAFullCatalog(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	l := newLedger(t, c)
+	l.write(1)
+	if err := c.Nodes[0].RaiseNoSpace(t.Context()); err != nil {
+		t.Fatal(err)
+	} else if _, err := l.client.Put(t.Context(), "one more", "value"); !errors.Is(err, rpctypes.ErrNoSpace) {
+		t.Fatalf("a write to a full catalog got %v", err)
+	}
+	c.Stop(0)
+	c.Start(0)
+	l.write(1)
+	l.check(0)
 }
 
 func TestAMemberWithAnOldOrEmptyDiskJoinsARunningQuorum(t *testing.T) {
