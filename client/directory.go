@@ -31,7 +31,8 @@ func openDirectory(configPath string, cfg config.Invitation) (*directory, []wire
 	return d, saved.Keepers
 }
 
-// note writes the working keepers down if any of them is new.
+// note writes the working keepers down if any of them is new. The list never gets
+// shorter, as the first keeper to be back after an outage knows only of itself.
 func (d *directory) note(working []wire.Peer) {
 	if d == nil {
 		return
@@ -39,8 +40,11 @@ func (d *directory) note(working []wire.Peer) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if slices.ContainsFunc(working, func(p wire.Peer) bool { return !slices.Contains(d.known, p) }) {
-		d.known = working
+		absent := slices.DeleteFunc(slices.Clone(d.known), func(old wire.Peer) bool {
+			return slices.ContainsFunc(working, func(p wire.Peer) bool { return p.ID == old.ID })
+		})
+		d.known = slices.Concat(working, absent[:min(len(absent), max(0, len(d.known)-len(working)))])
 		// The config's folder may well be read-only.
-		_ = config.Save(d.path, "The keepers that a Holdfast client last heard of.", config.Invitation{Network: d.network, Keepers: working})
+		_ = config.Save(d.path, "The keepers that a Holdfast client last heard of.", config.Invitation{Network: d.network, Keepers: d.known})
 	}
 }

@@ -3,9 +3,11 @@ package client
 import (
 	"context"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -35,4 +37,17 @@ func TestAConfigOutlivesTheKeepersThatItNames(t *testing.T) {
 	greet("with the first keeper")
 	first.Stop()
 	greet("without it")
+}
+
+func TestOneNewKeeperDoesNotDisplaceAllThatAreKnown(t *testing.T) {
+	path, keepers := filepath.Join(t.TempDir(), "reader.toml"), make([]wire.Peer, 4)
+	for i := range keepers {
+		keepers[i] = wire.Peer{ID: identity.ID{byte(1 + i)}, Addr: "keeper.test:1"}
+	}
+	d, _ := openDirectory(path, config.Invitation{})
+	d.note(keepers[1:])
+	d.note(keepers[:1])
+	if _, saved := openDirectory(path, config.Invitation{}); !slices.Equal(saved, keepers[:3]) {
+		t.Errorf("the file has %v", saved)
+	}
 }
