@@ -148,8 +148,10 @@ func (k *Keeper) behind(lag time.Duration) bool { return lag > k.deadline.Move()
 func (k *Keeper) proofLag(v *view) time.Duration {
 	lag := k.docket.lag(k.steady())
 	for _, keeper := range v.others() {
-		g, _ := k.lastGossip(keeper.ID)
-		lag = max(lag, g.ProofLag)
+		// One that is swamped may miss some calls. One that is out of our reach may have caught up.
+		if g, _ := k.lastGossip(keeper.ID); k.steady()-g.heard < k.deadline.Grace() {
+			lag = max(lag, g.ProofLag)
+		}
 	}
 	return lag
 }

@@ -7,7 +7,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -41,6 +43,19 @@ func TestAKeeperThatFallsBehindDelaysStoresUntilItCatchesUp(t *testing.T) {
 		close(finish)
 		if k.chores.wait(); len(started) != 5 || k.docket.inHand != 0 || admit() != nil {
 			t.Errorf("afterwards: %d of 5 heard, %d in hand, and a store got %v", len(started), k.docket.inHand, admit())
+		}
+	})
+}
+
+func TestTheLagOfAKeeperOutOfReachIsBelievedForAGrace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k, other := &Keeper{deadline: settings.DefaultDeadline, started: time.Now()}, wire.Peer{ID: identity.ID{1}}
+		v := &view{keepers: []catalog.Keeper{{Peer: other}}}
+		k.gossiped.Store(other.ID, gossip{ProofLag: time.Hour, heard: k.steady()})
+		for _, want := range []time.Duration{time.Hour, 0} {
+			if time.Sleep(k.deadline.Grace() * 2 / 3); k.proofLag(v) != want {
+				t.Errorf("after %v the lag is %v, want %v", time.Since(k.started), k.proofLag(v), want)
+			}
 		}
 	})
 }

@@ -21,6 +21,8 @@ type gossip struct {
 	Pulses        []pulse
 	ProofsChecked int64
 	ProofLag      time.Duration
+
+	heard time.Duration // by the listener's clock
 }
 
 // gossip leaves out the good hosts of which there is no news. There will be in a
@@ -50,7 +52,7 @@ func (k *Keeper) listenToKeepers(v *view) {
 			if g.Generation != k.view.Load().generation.Number || !k.roster.hear(keeper.ID, g.Pulses) {
 				g.AsOf = last.AsOf
 			}
-			g.Pulses = nil
+			g.Pulses, g.heard = nil, k.steady()
 			k.gossiped.Store(keeper.ID, g)
 			select {
 			case <-next:

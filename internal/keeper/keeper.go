@@ -30,6 +30,10 @@ import (
 // they still fit a limit of 20,000 open files.
 const maxIdle = 12_000
 
+// maxCallers has room for each of the target's 3,000 operators, who store through
+// every keeper, for the hosts that sound their links against this one, and for readers.
+const maxCallers = 6_000
+
 // Config is what a keeper needs to start.
 type Config struct {
 	Self     *identity.Self
@@ -104,7 +108,7 @@ func New(cfg Config) (*Keeper, error) {
 func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Source: k.cfg.Source})
 	defer k.client.Close()
-	server := wire.NewServer(k.cfg.Self, wire.ServerOptions{Log: k.log})
+	server := wire.NewServer(k.cfg.Self, wire.ServerOptions{Log: k.log, MaxConns: maxCallers})
 	g, ctx := errgroup.WithContext(ctx)
 
 	agreement := quorum.Config{
