@@ -36,7 +36,7 @@ func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupReque
 		}
 		reply[i].Never = complete && len(found[i]) == 0 && k.indexed()
 		for _, c := range k.healthiestFirst(v, found[i]) {
-			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sources(v, c.record)})
+			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sources(v, c.record, req.Fresh)})
 		}
 	}
 	return reply, nil
@@ -46,7 +46,6 @@ func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupReque
 type copyOf struct {
 	record *group.Record
 	place  group.Place
-	states []string // of its slots
 }
 
 // The states of a slot.
@@ -56,10 +55,11 @@ const (
 	slotLost    = "lost"
 )
 
-func (c copyOf) count(state string) int {
+// count returns how many of a copy's slots are in a state.
+func (v *view) count(c copyOf, state string) int {
 	n := 0
-	for _, s := range c.states {
-		if s == state {
+	for i := range c.record.Seats {
+		if v.slotState(c.record, i, c.place.Offset) == state {
 			n++
 		}
 	}
@@ -70,14 +70,10 @@ func (k *Keeper) healthiestFirst(v *view, found []catalog.Found) []copyOf {
 	var copies []copyOf
 	for _, f := range found {
 		if rec, ok := k.catalog.Group(f.Group); ok {
-			c := copyOf{record: rec, place: f.Place}
-			for i := range rec.Seats {
-				c.states = append(c.states, v.slotState(rec, i, f.Place.Offset))
-			}
-			copies = append(copies, c)
+			copies = append(copies, copyOf{rec, f.Place})
 		}
 	}
-	slices.SortStableFunc(copies, func(a, b copyOf) int { return cmp.Compare(b.count(slotHeld), a.count(slotHeld)) })
+	slices.SortStableFunc(copies, func(a, b copyOf) int { return cmp.Compare(v.count(b, slotHeld), v.count(a, slotHeld)) })
 	return copies
 }
 
@@ -94,19 +90,38 @@ func (v *view) slotState(rec *group.Record, index int, offset int64) string {
 
 // sources returns every host that may have some of a group's slots. Health is
 // per stripe, so even a shelf that is given up for lost is worth a try.
-func (k *Keeper) sources(v *view, rec *group.Record) []wire.Source {
+func (k *Keeper) sources(v *view, rec *group.Record, fresh bool) []wire.Source {
 	sources := make([]wire.Source, 0, len(rec.Seats))
-	for i := range rec.Seats {
-		for j, num := range repair.Holders(rec, i) {
-			if h, ok := k.catalog.Host(num); ok {
-				pulse := v.host(num).pulse.Standing
-				troubled := v.host(num).feeble || len(h.Charges) > 0
-				sound := j == 0 && repair.TroubleOf(rec, i).Kind == 0 && pulse == wire.Good && !troubled &&
-					(h.Standing == wire.Good || h.Standing == wire.Leaving)
-				silent := pulse == wire.Silent || h.Standing == wire.Gone
-				sources = append(sources, wire.Source{Index: i, Peer: h.Peer, Doubtful: !sound, Silent: silent})
-			}
+	add := func(index int, num group.HostNum, doubtful bool) {
+		if s, ok := k.source(v, num, fresh); ok {
+			s.Index, s.Doubtful = index, s.Doubtful || doubtful
+			sources = append(sources, s)
+		}
+	}
+	for i, seat := range rec.Seats {
+		trouble := repair.TroubleOf(rec, i)
+		add(i, seat.Host, trouble.Kind != 0)
+		for _, num := range trouble.Former {
+			add(i, num, true)
 		}
 	}
 	return sources
+}
+
+// source has the view's word for a host, which is ten times as quick to get as the
+// catalog's. But one that the view lacks may have joined since, or have taken the
+// number of one that it has for gone.
+func (k *Keeper) source(v *view, num group.HostNum, fresh bool) (wire.Source, bool) {
+	if !fresh && int(num) < len(v.sources) && v.sources[num].Peer.Addr != "" && !v.sources[num].Silent {
+		return v.sources[num], true
+	}
+	record, ok := k.catalog.Host(num)
+	return v.host(num).source(record), ok
+}
+
+// source is what a reader is told of a host with that record, whatever the seat.
+func (h *hostState) source(record catalog.Host) wire.Source {
+	sound := h.pulse.Standing == wire.Good && !h.feeble && len(record.Charges) == 0 &&
+		(record.Standing == wire.Good || record.Standing == wire.Leaving)
+	return wire.Source{Peer: record.Peer, Doubtful: !sound, Silent: h.pulse.Standing == wire.Silent || record.Standing == wire.Gone}
 }

@@ -26,14 +26,14 @@ func (k *Keeper) stat(ctx context.Context, _ wire.Caller, cid slot.ContentID) (w
 	c := copies[0]
 	code := c.record.Code
 	report := wire.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, State: "whole"}
-	if lost := c.count(slotLost); lost > code.N-code.K {
+	if lost := v.count(c, slotLost); lost > code.N-code.K {
 		report.State = "lost"
 	} else if lost > 0 {
 		report.State = "repairing"
 	}
 	proved := k.gatherLastProofs(ctx, v, wire.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
 	for i, peer := range k.peersOf(c.record) {
-		report.Slots = append(report.Slots, wire.SlotReport{Index: i, Host: peer.ID, State: c.states[i], LastProof: proved[i]})
+		report.Slots = append(report.Slots, wire.SlotReport{Index: i, Host: peer.ID, State: v.slotState(c.record, i, c.place.Offset), LastProof: proved[i]})
 	}
 	return report, nil
 }

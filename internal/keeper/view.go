@@ -32,6 +32,7 @@ type view struct {
 	counted  time.Duration
 	hosts    []hostState     // by number
 	holders  []repair.Holder // by number; a storm reads them by the million
+	sources  []wire.Source   // by number; so do look-ups
 	own      []group.HostNum // the hosts that this keeper looks after
 	limits   placement.Limits
 	limited  time.Duration   // when the limits were worked out
@@ -122,7 +123,7 @@ func (v *view) shape() []placement.Host {
 	return hosts
 }
 
-// weigh works out what placement and repair need to know.
+// weigh works out what placement, repair and readers need to know.
 func (v *view) weigh() {
 	answering, means := make([]*hostState, 0, len(v.hosts)), make([]placement.Means, 0, len(v.hosts))
 	for h := range v.all() {
@@ -139,7 +140,9 @@ func (v *view) weigh() {
 	v.pool = placement.NewPool(hosts)
 
 	v.swarm = repair.Swarm{Hosts: make([]repair.Host, len(v.hosts)), Pool: v.pool, Limits: v.limits}
+	v.sources = make([]wire.Source, len(v.hosts))
 	for h := range v.all() {
+		v.sources[h.Num] = h.source(h.record)
 		v.swarm.Hosts[h.Num] = repair.Host{
 			Host: h.Host, Member: h.record.Standing == wire.Good, Reachable: h.reachable(), Slow: h.pulse.Standing == wire.Slow || h.feeble,
 			Free: h.pulse.Free, Spare: h.pulse.Spare, Building: h.pulse.Building, AsOf: h.pulseAt,
