@@ -83,6 +83,8 @@ own now, which fails without it.
 bbolt has no checksums on its pages. We read every key before we trust a database, which catches a broken structure but
 not a flipped bit inside a value. A founder would pass that on.
 
-## An open flake
+## A port that was still in use
 `TestRestartingEveryMemberKeepsWritesUnderANewClusterID` failed once, on a busy machine: a restarted member found its own etcd port still in use.
-Either the old listener outlives a stop, or a process that another test was starting held it for a moment. It is not diagnosed.
+The member had closed it. But other tests start processes, and from its fork to its exec a child holds a copy of every socket. A loop that closed
+a port and opened it again failed 0 times in 2,551 alone, and 35 in 2,009 beside a loop that started processes. A keeper starts none, so only the
+tests change: a member has stopped when its ports refuse connections.

@@ -119,6 +119,37 @@ func (p *processes) kill(seats ...int) {
 	}
 }
 
+// A process that is being started holds a copy of all the test's sockets, for
+// longer on a busy machine. Here a copy of one stands for it.
+func TestAMemberRestartsWhileAnotherTestStartsAProcess(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	l := newLedger(t, c)
+	l.write(1)
+	held := copyListener(t, netip.MustParseAddrPort(c.Configs[0].Members[0].PeerAddr))
+	time.AfterFunc(time.Second, func() { _ = syscall.Close(held) })
+	c.Stop(0)
+	c.Start(0)
+	l.write(1)
+}
+
+func copyListener(t *testing.T, addr netip.AddrPort) int {
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	for fd := range 1 << 16 {
+		name, _ := syscall.Getsockname(fd)
+		if at, ok := name.(*syscall.SockaddrInet4); ok && netip.AddrPortFrom(netip.AddrFrom4(at.Addr), uint16(at.Port)) == addr {
+			// With one member, nobody connects to this port.
+			if held, err := syscall.Dup(fd); err == nil {
+				syscall.CloseOnExec(held)
+				return held
+			}
+		}
+	}
+	t.Fatalf("nothing listens on %v", addr)
+	return 0
+}
+
 // load writes from several clients, until stop has added what was acknowledged
 // to the ledger.
 func (l *ledger) load() (stop func()) {

@@ -96,11 +96,27 @@ func (c *Cluster) Start(seats ...int) {
 			c.t.Fatal(err)
 		}
 		c.Nodes[i] = node
+		member := memberOf(c.Configs[i])
 		c.stops[i] = func() {
 			if err := stop(); err != nil {
 				c.t.Errorf("member %d: %v", i, err)
 			}
+			c.awaitPorts(member)
 		}
+	}
+}
+
+// awaitPorts waits until a stopped member's ports are free. It has closed them,
+// but a process that another test is starting holds a copy of every socket of
+// ours from its fork to its exec.
+func (c *Cluster) awaitPorts(m quorum.Member) {
+	end := time.Now().Add(10*time.Second)
+	for slices.ContainsFunc([]string{m.Peer.Addr, m.PeerAddr, m.ClientAddr}, listening) {
+		if time.Now().After(end) {
+			c.t.Errorf("the member at %s has stopped, and still listens", m.Peer.Addr)
+			return
+		}
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 
@@ -110,8 +126,7 @@ func Serve(cfg quorum.Config) (node *quorum.Node, stop func() error, err error) 
 	if node, err = quorum.New(cfg); err != nil {
 		return nil, nil, err
 	}
-	seat := slices.IndexFunc(cfg.Members, func(m quorum.Member) bool { return m.Peer.ID == cfg.Self.ID() })
-	listener, err := net.Listen("tcp", cfg.Members[seat].Peer.Addr)
+	listener, err := net.Listen("tcp", memberOf(cfg).Peer.Addr)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -127,6 +142,10 @@ func Serve(cfg quorum.Config) (node *quorum.Node, stop func() error, err error) 
 		defer cfg.Client.Close()
 		return errors.Join(<-done, <-done)
 	}, nil
+}
+
+func memberOf(cfg quorum.Config) quorum.Member {
+	return cfg.Members[slices.IndexFunc(cfg.Members, func(m quorum.Member) bool { return m.Peer.ID == cfg.Self.ID() })]
 }
 
 // Stop stops those of the members that run, all at once.
@@ -193,17 +212,22 @@ func ownIP() netip.Addr {
 var ports atomic.Uint32
 
 // freeAddr stays below the ports that the system hands to outgoing connections,
-// so that none is taken while its member is stopped. It tries one by dialling:
-// a listener would live on for a moment in any process that a test is starting.
+// so that none is taken while its member is stopped.
 func freeAddr(t testing.TB, ip netip.Addr) string {
 	for range 1000 {
-		addr := netip.AddrPortFrom(ip, uint16(20000+ports.Add(1)%10000)).String()
-		conn, err := net.Dial("tcp", addr)
-		if err != nil {
+		if addr := netip.AddrPortFrom(ip, uint16(20000+ports.Add(1)%10000)).String(); !listening(addr) {
 			return addr
 		}
-		_ = conn.Close()
 	}
 	t.Fatalf("no free port on %v", ip)
 	return ""
+}
+
+// listening tries a port by dialling, as a listener of its own could outlive it.
+func listening(addr string) bool {
+	conn, err := net.Dial("tcp", addr)
+	if err == nil {
+		_ = conn.Close()
+	}
+	return err == nil
 }
