@@ -24,7 +24,7 @@ type delivery struct {
 
 	answered atomic.Bool
 	got      atomic.Int64
-	heard    atomic.Int64                  // nanoseconds from the start to the last byte
+	heard    atomic.Int64                  // nanoseconds from the start to the last morsel
 	evidence atomic.Pointer[wire.Evidence] // once the host has signed for its shares
 }
 
@@ -38,11 +38,14 @@ type metered struct {
 
 func (m metered) Read(p []byte) (int, error) {
 	n, err := m.Reader.Read(p)
-	if n > 0 {
-		m.got.Add(int64(n))
+	m.inflow.received.Add(int64(n))
+	m.vigil.count(n)
+	got := m.got.Add(int64(n))
+	if got%morsel < int64(n) {
 		m.heard.Store(int64(time.Since(m.started)))
-		m.inflow.count(n)
-		m.vigil.count(n)
+	}
+	if got%stride < int64(n) { // or a few tricklers together would pass for a busy link
+		m.inflow.hear()
 	}
 	return n, err
 }
@@ -116,7 +119,7 @@ func (r *run) readClose(body io.Reader, d *delivery, q query, receipt wire.Recei
 	if err := readEnd(body); err != nil {
 		return err
 	}
-	r.inflow.finished(r.inflow.received.Load()-d.before, time.Since(d.started))
+	r.inflow.finished(d)
 	return nil
 }
 

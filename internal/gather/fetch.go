@@ -54,6 +54,7 @@ type fetch struct {
 
 func newFetch(r *run, place group.Place) *fetch {
 	f := &fetch{run: r, file: newFile(place)}
+	r.reader = true
 	if place.Entry.Size > batchBytes {
 		r.draw = rand.Perm(r.code.N)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -144,6 +146,57 @@ func TestFetchSurvivesAnyBadMinusK(t *testing.T) {
 			s.forget()
 			took := s.fetch(file)
 			t.Logf("file %d: %v, %d bytes", file, took, s.sent(s.hosts...))
+		}
+	})
+}
+
+// A gateway that has read from some hosts goes on reading as they all turn bad.
+// What it still waits for from them must not pass for a full link of its own.
+func TestACrowdOfReadersGetsPastBadHostsInAFewRounds(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		fault       string
+		delay, most time.Duration
+	}{
+		{"silent", 100 * time.Millisecond, 10 * time.Second},
+		{"trickling", 100 * time.Millisecond, 30 * time.Second},
+		{"trickling", 500 * time.Millisecond, time.Minute},
+	} {
+		t.Run(fmt.Sprint(c.fault, c.delay), func(t *testing.T) {
+			simulate(t, []int{32 * kib}, func(t *testing.T, s *swarm) {
+				s.delay = c.delay
+				for range 5 {
+					s.fetch(0)
+				}
+				s.settle()
+				for _, h := range s.hosts[:s.code.N-s.code.K] {
+					faults[c.fault](h)
+				}
+				took := make([]time.Duration, 200)
+				var readers sync.WaitGroup
+				for i := range took {
+					readers.Go(func() { took[i] = s.fetch(0) })
+					time.Sleep(20 * time.Millisecond)
+				}
+				if readers.Wait(); slices.Max(took) > c.most {
+					t.Errorf("the slowest took %v", slices.Max(took))
+				}
+			})
+		})
+	}
+}
+
+func TestSlowRoundTripsDoNotExcuseAHostThatSaysNothing(t *testing.T) {
+	simulate(t, []int{32 * kib}, func(t *testing.T, s *swarm) {
+		s.delay = 1500 * time.Millisecond
+		for range 10 {
+			s.fetch(0)
+		}
+		s.settle()
+		s.memory.hosts = map[identity.ID]*impression{} // so that it asks the first k
+		s.hosts[0].silent = true
+		if took := s.fetch(0); took > 9*s.delay/2 {
+			t.Errorf("took %v", took)
 		}
 	})
 }

@@ -24,12 +24,19 @@ type inflow struct {
 	received atomic.Int64 // bytes, ever
 	requests atomic.Int64 // under way
 	born     time.Time
-	heard    atomic.Int64 // nanoseconds from then to the last byte
+	heard    atomic.Int64 // nanoseconds from then to the last stride, or end, of any reply
 
 	mu             sync.Mutex
 	bytes, seconds float64 // decaying sums, whose ratio is the rate
 	latency        time.Duration
 	full           float64 // the part of recent replies that came from a full link
+	latest         [16]finisher
+}
+
+// finisher is a request that has had all its reply.
+type finisher struct {
+	started time.Time
+	progress
 }
 
 func newInflow() *inflow {
@@ -37,10 +44,7 @@ func newInflow() *inflow {
 	return &inflow{born: time.Now(), bytes: guessedRate * seconds, seconds: seconds, latency: guessedLatency}
 }
 
-func (f *inflow) count(bytes int) {
-	f.received.Add(int64(bytes))
-	f.heard.Store(int64(time.Since(f.born)))
-}
+func (f *inflow) hear() { f.heard.Store(int64(time.Since(f.born))) }
 
 // answered records how long a request waited for its first byte, and whether
 // its host's link was full.
@@ -55,11 +59,32 @@ func (f *inflow) answered(after time.Duration, full bool) {
 }
 
 // finished records what arrived, from all sources, in the life of one request.
-func (f *inflow) finished(bytes int64, took time.Duration) {
+func (f *inflow) finished(d *delivery) {
+	f.hear()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.bytes = keep*f.bytes + float64(bytes)
+	took, got := time.Since(d.started), d.got.Load()
+	f.bytes = keep*f.bytes + float64(f.received.Load()-d.before)
 	f.seconds = keep*f.seconds + took.Seconds()
+	copy(f.latest[:], f.latest[1:])
+	f.latest[len(f.latest)-1] = finisher{d.started, progress{size: got, got: got, age: took}}
+}
+
+// overtakers returns the latest requests to finish, of any race, if most of them
+// began after a given time.
+func (f *inflow) overtakers(began time.Time) (latest []progress) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	later := 0
+	for _, r := range f.latest {
+		if latest = append(latest, r.progress); r.started.After(began) {
+			later++
+		}
+	}
+	if 2*later <= len(latest) {
+		return nil
+	}
+	return latest
 }
 
 // rate returns the bytes a second that have lately come from all sources together.

@@ -15,9 +15,15 @@ const (
 	// even where that takes k blocks instead of d shares (4.3 times the bytes).
 	stalledBy = 12
 
+	leastDue = 0.001 // seconds
+	// worstLatency is the most that a reader allows for. Hosts that answer late
+	// could otherwise teach it to wait for any time.
+	worstLatency = 2 * time.Second
+
 	jitter = 25 * time.Millisecond // what any host may lose to scheduling or a seek
 	burst  = 64 << 10              // bytes that a host that paces itself sends at once
 	hush   = time.Second           // in which even a poor link brings a burst
+	morsel = 512                   // bytes that break a silence; a byte now and then does not
 
 	// With nobody else to ask, a source is waited for until it has sent nothing
 	// for a while, or less than leastRate on the whole.
@@ -29,7 +35,7 @@ const (
 type progress struct {
 	size, got int64
 	age       time.Duration // up to its end, if it has ended
-	quiet     time.Duration // since its last byte
+	quiet     time.Duration // since its last morsel
 	// wave counts the alarms that came before it with no peer to bear them out.
 	// If spare sources are late too the trouble is likely ours, so each wave
 	// gets more time.
@@ -75,6 +81,12 @@ func (p progress) crawls(peers []progress, patience time.Duration) bool {
 // as its peers took. Its pace so far would go on excusing a host that died near the end.
 func (p progress) brokeOff(peers []progress, link outlook) bool {
 	return p.got > 0 && (p.quiet-jitter-link.latency).Seconds() > timeOfMost(peers)/2
+}
+
+// straggles reports whether a request has been silent for far longer than its peers
+// took. Where they took seconds, the usual allowances add up to six times that.
+func (p progress) straggles(peers []progress) bool {
+	return (p.quiet - hush).Seconds() > 2*timeOfMost(peers)
 }
 
 // timeOfMost returns the seconds that some requests typically took. It is infinite

@@ -105,11 +105,15 @@ func (c *race) costOf(s wire.Source, remembered float64) float64 {
 	return cost
 }
 
+// forReader reports whether a race is for a fetch, where time matters more than
+// bytes. A suspect that is asked for its proof keeps the benefit of every doubt.
+func (c *race) forReader() bool { return c.reader && !c.hasty }
+
 // recruit asks more sources wherever those that are on time cannot fill a row.
 // It reports whether any row is still worth waiting for.
 func (c *race) recruit(ctx context.Context) (open bool) {
 	slices.SortStableFunc(c.runners, func(a, b *runner) int { return cmp.Compare(a.cost, b.cost) })
-	wanted, spares := make([][]int, len(c.runners)), c.spares()
+	wanted, spares := make([][]int, len(c.runners)), c.spares()+c.letDown()
 	desperate := c.vigil.desperate(c.paused)
 	for i, w := range c.rows {
 		if c.satisfies(w) {
@@ -146,6 +150,20 @@ func (c *race) spares() int {
 	}
 	c.spared = true
 	return c.need
+}
+
+// letDown returns how many of a reader's spare sources are late too. It asks as
+// many more, so that it gets past n-k bad hosts in a few rounds and not in n-k.
+func (c *race) letDown() (spares int) {
+	if !c.forReader() {
+		return 0
+	}
+	for _, q := range c.requests[min(c.need, len(c.requests)):] {
+		if q.running() && q.lateness >= lateBy {
+			spares++
+		}
+	}
+	return spares
 }
 
 // prospects returns the indexes that a row should soon have, and those that it
@@ -205,26 +223,12 @@ func (c *race) review(now time.Time) {
 		if !q.running() {
 			continue
 		}
-		p := q.progress(now)
-		if p.exhausts(c.patience+c.paused, link) || c.vigil.outwaited(p, c.paused) {
+		if p := q.progress(now); p.exhausts(c.patience+c.paused, link) || c.vigil.outwaited(p, c.paused) {
 			c.giveUpOn(q.runner.Peer.ID)
 			c.fail(q, context.DeadlineExceeded)
 			continue
 		}
-		due, byPeers := c.due(q, now, link)
-		lateness := p.heading(link) / due
-		// A copy has no peers to be late beside, and its host is often the one that left.
-		lostCopy := q.runner.Index == c.target && !q.answered.Load() && p.hushed(link)
-		if lateness < lateBy && (lostCopy || p.hushed(link) && link.idle(p.wave)) {
-			lateness, byPeers = lateBy, false
-		}
-		// A doubtful helper was asked for want of a better, so no spare will overtake it.
-		if c.hasty && q.runner.Doubtful && p.crawls(c.peersOf(q, now), c.patience+c.paused) {
-			lateness, byPeers = max(lateness, stalledBy), true
-		}
-		if c.form == wire.Blocks && lateness < lateBy && p.brokeOff(c.peersOf(q, now), link) {
-			lateness, byPeers = lateBy, true
-		}
+		lateness, byPeers := c.lateness(q, now, link)
 		if lateness >= lateBy && q.lateness < lateBy {
 			q.runner.cost += costSlowest
 			if !byPeers {
@@ -235,13 +239,44 @@ func (c *race) review(now time.Time) {
 	}
 }
 
+// lateness returns how many times its due a request is heading for, and whether
+// it was other requests that said so.
+func (c *race) lateness(q *request, now time.Time, link outlook) (times float64, byPeers bool) {
+	p := q.progress(now)
+	due, byPeers := c.due(q, now, link)
+	if c.forReader() {
+		link.latency = min(link.latency, worstLatency)
+		// Requests that hang count as sharing our link, and so excuse each other.
+		if overtaken := p.dueByPeers(c.inflow.overtakers(q.started)); overtaken < due {
+			due, byPeers = max(overtaken, leastDue), true
+		}
+	}
+	times = p.heading(link) / due
+	// A copy has no peers to be late beside, and its host is often the one that left.
+	lostCopy := q.runner.Index == c.target && !q.answered.Load() && p.hushed(link)
+	if times < lateBy && (lostCopy || p.hushed(link) && link.idle(p.wave)) {
+		times, byPeers = lateBy, false
+	}
+	// A doubtful helper was asked for want of a better, so no spare will overtake it.
+	if c.hasty && q.runner.Doubtful && p.crawls(c.peersOf(q, now), c.patience+c.paused) {
+		times, byPeers = max(times, stalledBy), true
+	}
+	if c.form == wire.Blocks && times < lateBy && p.brokeOff(c.peersOf(q, now), link) {
+		times, byPeers = lateBy, true
+	}
+	if c.forReader() && times < lateBy && p.straggles(c.peersOf(q, now)) {
+		times, byPeers = lateBy, true
+	}
+	return times, byPeers
+}
+
 // due returns the seconds that a request should take, and whether it was its
 // peers that said so. They are the better witness, but most may be in league.
 func (c *race) due(q *request, now time.Time, link outlook) (seconds float64, byPeers bool) {
 	p := q.progress(now)
 	byLink := p.dueByLink(link)
 	if due := p.dueByPeers(c.peersOf(q, now)); due < byLink {
-		return max(due, time.Millisecond.Seconds()), true
+		return max(due, leastDue), true
 	}
 	return byLink, false
 }

@@ -23,6 +23,7 @@ type run struct {
 	patience time.Duration
 	progress func(bytes int) // nil, or as in Job
 	vigil    *vigil
+	reader   bool // it is a fetch
 	// draw is a long fetch's own order of the indexes, parity or not. Readers who
 	// come all at once then share all n links before any host can tell of its queue.
 	// Only on a very fast link does the decoding cost more than that is worth.
