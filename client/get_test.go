@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -11,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -170,6 +173,88 @@ func TestAReaderDoesNotWaitOnAStallerOnceThereAreOtherSources(t *testing.T) {
 			return at(loc)
 		}
 		return at(thin)
+	})
+	mustGet(t, c, loc.Place.Entry.CID, data)
+}
+
+// Keepers disagree while hosts come and go. The location that one of them lured
+// a reader from has not failed, and the one that it named need not be asked for again.
+func TestAReaderThatRelocatesLosesNeitherLocation(t *testing.T) {
+	t.Parallel()
+	for _, lure := range []string{"true", "stale"} {
+		t.Run(lure, func(t *testing.T) {
+			s := newSwarm(t, 1, testN)
+			c, data := s.client(patient), randomFile(small)
+			better := s.location(s.mustPut(c, data))
+			thin := better
+			thin.Sources = better.Sources[:testK]
+			if lure == "stale" {
+				better.Group = group.NewID()
+			}
+			var stalling, lured atomic.Bool
+			serve := s.readShelf(s.hosts[0], nil)
+			wire.ReadShelf.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+				if !stalling.Swap(true) {
+					return sleep(ctx, time.Hour)
+				}
+				return serve(ctx, from, req, w)
+			})
+			s.answerWith(func(int, bool) wire.Whereabouts {
+				if stalling.Load() && !lured.Swap(true) {
+					return at(better)
+				}
+				return at(thin)
+			})
+			mustGet(t, c, thin.Place.Entry.CID, data)
+		})
+	}
+}
+
+func TestALocationsTurnAllowsForSlowRoundTrips(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, data := s.client(patient), randomFile(small)
+	usual := c.timing()
+	usual.limit = patient
+	c.timingOf = func(settings.Deadline) timing { return usual }
+	loc := s.location(s.mustPut(c, data))
+	for _, host := range s.hosts {
+		serve := s.readShelf(host, nil)
+		wire.ReadShelf.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+			if req.Shelf.Group != loc.Group {
+				t.Error("the reader left a location that was serving")
+			}
+			return cmp.Or(sleep(ctx, firstTurn+firstTurn/8), serve(ctx, from, req, w))
+		})
+	}
+	var learning sync.WaitGroup
+	for range 16 {
+		learning.Go(func() { mustGet(t, c, loc.Place.Entry.CID, data) })
+	}
+	learning.Wait()
+	second := loc
+	second.Group = group.NewID()
+	s.answerWith(func(int, bool) wire.Whereabouts { return at(loc, second) })
+	mustGet(t, c, loc.Place.Entry.CID, data)
+}
+
+func TestAReaderAsksAgainWhenNoKeeperGaveASecondOpinion(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, data := s.client(patient), randomFile(small)
+	usual := c.timing()
+	usual.brief = patient
+	c.timingOf = func(settings.Deadline) timing { return usual }
+	loc := s.location(s.mustPut(c, data))
+	stale := loc
+	stale.Sources = loc.Sources[:testK-1]
+	var lookups atomic.Int32
+	wire.Lookup.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.LookupRequest) ([]wire.Whereabouts, error) {
+		switch lookups.Add(1) {
+		case 1:
+			return []wire.Whereabouts{at(stale)}, nil
+		case 2:
+			return nil, wire.Errorf(wire.Unavailable, "restarting")
+		}
+		return []wire.Whereabouts{at(loc)}, nil
 	})
 	mustGet(t, c, loc.Place.Entry.CID, data)
 }

@@ -79,11 +79,10 @@ func (l *lookups) next() []question {
 
 // lookupTime is how long keepers have for a look-up. Their answer queues behind
 // our own reads, and on a link that those have filled it loses packets too.
-func (c *Client) lookupTime() time.Duration {
-	const trips = 8
-	t := c.timing()
-	return t.answer + min(trips*c.gatherer.Latency(), t.limit)
-}
+func (c *Client) lookupTime() time.Duration { return c.timing().answer + c.roundTrips() }
+
+// roundTrips is how long it has lately taken to meet a node and ask it a few things.
+func (c *Client) roundTrips() time.Duration { return min(8*c.gatherer.Latency(), c.timing().limit) }
 
 func (c *Client) sendBatches() {
 	for batch := c.lookups.next(); len(batch) > 0; batch = c.lookups.next() {

@@ -15,8 +15,8 @@ import (
 const maxFruitless = 4
 
 // firstTurn is how long one of several locations is read before the next has a
-// go. Turns double each round. A false one, on hosts that trickle, could
-// otherwise keep a reader from the true one for ever.
+// go, besides the round trips. Turns double each round. A false one, on hosts that
+// trickle, could otherwise keep a reader from the true one for ever.
 const firstTurn = time.Second
 
 var (
@@ -59,19 +59,19 @@ func (s *search) run(ctx context.Context, read reader) error {
 		return nil
 	}
 	for ctx.Err() == nil && !s.never && s.fruitless < maxFruitless {
-		anyNew := false
+		anyNew, heard := false, false
 		for a := range s.client.secondOpinions(ctx, s.cid) {
 			done, isNew := s.try(ctx, a, read)
 			if done {
 				return nil
 			}
-			if anyNew = isNew; isNew || s.never {
+			if anyNew, heard = isNew, heard || a.err == nil; isNew || s.never {
 				break // The other answers are stale by now.
 			}
 		}
 		if anyNew {
 			s.fruitless++
-		} else if s.never || s.answered && s.readErr != nil || !retry(ctx) {
+		} else if s.never || heard && s.readErr != nil || !retry(ctx) {
 			break
 		}
 	}
@@ -94,14 +94,13 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 		queue = queue[1:]
 		turn, cancel := ctx, func() {}
 		if len(queue) > 0 {
-			turn, cancel = context.WithTimeout(ctx, firstTurn<<min(turns/(len(queue)+1), 16))
+			turn, cancel = context.WithTimeout(ctx, (firstTurn+s.client.roundTrips())<<min(turns/(len(queue)+1), 16))
 		}
 		advanced, err := s.readOrRelocate(turn, loc, read)
 		overtime := turn.Err() != nil
 		cancel()
 		switch {
 		case err == nil:
-			s.served = &loc
 			return true, true
 		case advanced:
 			// Hosts come and go during a long read, so all is worth another try.
@@ -116,30 +115,50 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 	return false, anyNew
 }
 
-// readOrRelocate gives up on a location with few sound sources as soon as a
-// keeper knows of many more. With none to spare, a reader waits long for a host
-// that trickles, and meanwhile hosts come back and shelves are rebuilt.
+// readOrRelocate leaves a location with few sound sources as soon as a keeper
+// knows of many more. With none to spare, a reader waits long for a host that
+// trickles, and meanwhile hosts come back and shelves are rebuilt.
 func (s *search) readOrRelocate(ctx context.Context, loc wire.Location, read reader) (advanced bool, err error) {
-	spare := loc.Place.Entry.Code.N - loc.Place.Entry.Code.K
-	sound := soundSources(loc)
-	if sound >= loc.Place.Entry.Code.K+spare/2 {
-		return read(ctx, loc)
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	found := make(chan wire.Location, 1)
+	if code := loc.Place.Entry.Code; soundSources(loc) < code.K+(code.N-code.K)/2 {
+		go func() {
+			if better, ok := s.client.awaitBetter(reading, loc); ok {
+				found <- better
+				stop()
+			}
+		}()
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	better := func(other wire.Location) bool {
-		return other.Place.Entry == loc.Place.Entry && soundSources(other) > sound+spare/8 && !covers(loc, other)
+	if advanced, err = read(reading, loc); err == nil {
+		s.served = &loc
 	}
-	go func() {
-		for wait := firstTurn; sleep(ctx, wait) == nil; wait = min(2*wait, 4*firstTurn) {
-			for a := range s.client.secondOpinions(ctx, loc.Place.Entry.CID) {
-				if slices.ContainsFunc(a.Locations, better) {
-					cancel()
+	if err == nil || len(found) == 0 {
+		return advanced, err
+	}
+	better := <-found
+	further, err := s.readOrRelocate(ctx, better, read)
+	if advanced = advanced || further; err != nil && !covers(better, loc) {
+		// That keeper may have been behind, and what we left had not failed.
+		further, err = read(ctx, loc)
+	}
+	return advanced || further, err
+}
+
+// awaitBetter asks keepers now and then, until one knows of many more sound sources.
+func (c *Client) awaitBetter(ctx context.Context, loc wire.Location) (_ wire.Location, ok bool) {
+	entry := loc.Place.Entry
+	enough := soundSources(loc) + (entry.Code.N-entry.Code.K)/8
+	for wait := firstTurn; sleep(ctx, wait) == nil; wait = min(2*wait, 4*firstTurn) {
+		for a := range c.secondOpinions(ctx, entry.CID) {
+			for _, other := range a.Locations {
+				if other.Place.Entry == entry && soundSources(other) > enough && !covers(loc, other) {
+					return other, true
 				}
 			}
 		}
-	}()
-	return read(ctx, loc)
+	}
+	return wire.Location{}, false
 }
 
 func soundSources(loc wire.Location) (n int) {
