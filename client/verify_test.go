@@ -3,9 +3,11 @@ package client
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/merkle"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -75,6 +77,18 @@ func TestVerifyBelievesNeitherHostsNorKeepers(t *testing.T) {
 	}
 }
 
+func TestVerifyWaitsForASilentHostOnlyUpToItsLimit(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c := s.client(patient)
+	stored := newStoredCopy(0, s.location(s.mustPut(c, randomFile(small))))
+	wire.Verify.Handle(s.hosts[0].Server, hang[wire.Challenge, wire.Answer])
+	ctx, cancel := context.WithTimeout(t.Context(), patient/2)
+	defer cancel()
+	if c.challengeAll(ctx, []*storedCopy{stored}); ctx.Err() != nil || stored.slots[0].Reason != noAnswer {
+		t.Errorf("%v, %+v", ctx.Err(), stored.slots[0])
+	}
+}
+
 func TestVerifySeesThroughAFalseEntry(t *testing.T) {
 	s, c := newProvingSwarm(t)
 	cid := s.mustPut(c, randomFile(small))
@@ -107,7 +121,10 @@ func TestVerifySeesThroughAFalseEntry(t *testing.T) {
 		t.Fatal(err)
 	}
 	wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, "")
-	wantCode(t, verifyOne(t, c, cid, ProofsAndSample).Err, Unavailable)
+	err = verifyOne(t, c, cid, ProofsAndSample).Err
+	if wantCode(t, err, Unavailable); !errors.Is(err, gather.ErrFalse) {
+		t.Errorf("refused for another reason: %v", err)
+	}
 
 	unlock = s.lock()
 	s.stored[cid] = []wire.Location{forged, genuine}

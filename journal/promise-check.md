@@ -158,6 +158,10 @@ was wrong: it counted the piece on the wire as queue, and that alone averages up
 finder's own constants, so it would have grown with them, and it allowed 133 ms where 32 to 48 are measured. It is 40 ms
 again in every other case, and 63 in that one.
 
+The tests of `verify` had their hosts' time to answer raised from a second to a minute, after one failure on a busy machine. A second reader
+found them no less strict, as they are about wrong proofs and false entries, and neither asserts a time. But nothing tested that limit,
+and the false entry could be refused for any reason, a time-out too. Both are checked now.
+
 ## What it cannot see
 - A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn
   that kind of bug into one that lasts.
