@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/strain"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -60,6 +61,8 @@ type Client struct {
 	memory    *semaphore.Weighted // bytes that stores may hold; see memoryBudget
 	lookups   lookups
 	convoys   convoys
+	turns     *turns
+	replies   replies
 	errands   errands
 
 	deadline atomic.Int64 // the network's, once a keeper has told it
@@ -111,6 +114,7 @@ func newClient(self *identity.Self, keepers []wire.Peer, opts ...Option) *Client
 		operator: self.Role() == identity.Operator,
 		throttle: newThrottle(o.rate),
 		memory:   semaphore.NewWeighted(memoryBudget),
+		turns:    newTurns(strain.High),
 		timingOf: timingOf,
 	}
 	c.wire = wire.NewClient(self, wire.ClientOptions{Source: o.source})

@@ -56,9 +56,10 @@ func (s *store) ship(ctx context.Context) error {
 	me := &rider{s.cargo, make(chan trip, 1)}
 	led := s.client.convoys.join(keepers[0].ID, me)
 	defer s.client.convoys.leave()
+	defer s.endTurn()
 	var stored bool
 	if led != nil {
-		stored = s.lead(ctx, s.client.convoys.depart(led, s.timing.linger))
+		stored = s.lead(ctx, led)
 	} else {
 		stored = s.ride(ctx, me)
 	}
@@ -138,7 +139,10 @@ func (s *store) ride(ctx context.Context, me *rider) bool {
 
 // lead makes a convoy's one try, tells every rider how it went, and reports
 // whether its own file was acknowledged.
-func (s *store) lead(ctx context.Context, riders []*rider) (stored bool) {
+// The convoy takes riders while it waits for its turn.
+func (s *store) lead(ctx context.Context, c *convoy) (stored bool) {
+	_ = s.takeTurn(ctx) // If ctx has ended the offer fails at once, and the riders hear of it.
+	riders := s.client.convoys.depart(c, s.timing.linger)
 	if len(riders) == 0 {
 		return false
 	}

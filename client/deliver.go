@@ -81,6 +81,7 @@ func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
 		call, cancel := context.WithTimeout(ctx, lease)
 		_, err := wire.Renew.Do(call, d.client.wire, d.keeper, d.offer.ID)
 		cancel()
+		d.client.replies.note(d.keeper, err)
 		switch {
 		case err == nil:
 			renewed = time.Now()

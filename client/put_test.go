@@ -254,6 +254,20 @@ func TestKeeperThatFallsSilentIsLeft(t *testing.T) {
 	s.mustPut(s.client(patient), randomFile(small))
 }
 
+func TestAKeeperThatAnswersOtherStoresIsNotSilent(t *testing.T) {
+	s := newSwarm(t, 1, 0)
+	c, keeper := s.client(patient), s.keepers[0].Peer
+	st := &store{client: c, timing: timing{silence: impatient, call: patient}}
+	wire.Hello.Handle(s.keepers[0].Server, hang[wire.None, wire.Welcome])
+	if st.lives(t.Context(), keeper) {
+		t.Fatal("a keeper that answers nobody lives")
+	}
+	st.timing.silence = patient
+	if _, err := attend(t.Context(), st, keeper, wire.Renew, wire.TicketID{}); err != nil || !st.lives(t.Context(), keeper) {
+		t.Fatalf("a keeper that has just answered (%v) is taken for silent", err)
+	}
+}
+
 func hang[Req, Reply any](ctx context.Context, _ wire.Caller, _ Req) (reply Reply, _ error) {
 	<-ctx.Done()
 	return reply, ctx.Err()

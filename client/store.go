@@ -17,10 +17,7 @@ import (
 // maxAvoid is how many hosts an offer asks to be spared.
 const maxAvoid = 64
 
-var (
-	errCrowded = errors.New("the hosts are busy")
-	errSilent  = errors.New("it has gone silent")
-)
+var errCrowded = errors.New("the hosts are busy")
 
 // store is one call of Put: it offers a file until a keeper says Stored.
 // Offering again is always safe, since keepers know a duplicate.
@@ -33,6 +30,7 @@ type store struct {
 
 	shunned []identity.ID // hosts that have failed this store
 	stalls  int           // tickets that were given up for slow hosts
+	hasTurn bool          // see turns.go
 	heard   bool          // a keeper has answered an offer
 	setback error         // the latest reason why the file is not stored yet
 }
@@ -90,22 +88,9 @@ func (s *store) persist(ctx context.Context) error {
 	_, bounded := ctx.Deadline()
 	resolve := resolve{timing: s.timing, bounded: bounded}
 	for {
-		asked := time.Now()
-		keeper, reply, err := s.offerToAny(ctx, nil)
-		var next step
-		switch {
-		case err != nil:
-			next = resolve.refused(err, time.Since(asked), len(s.shunned) > 0)
-		case reply.Stored:
+		next, err := s.try(ctx, &resolve)
+		if err == nil {
 			return nil
-		case reply.Wait:
-			err = wire.Errorf(Busy, "another operator was still sending the same file")
-			next = resolve.waited(time.Since(asked))
-		default:
-			if err = s.deliver(ctx, keeper, reply); err == nil {
-				return nil
-			}
-			next = resolve.fumbled(err, time.Since(asked))
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -120,6 +105,28 @@ func (s *store) persist(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// try offers the file once, and delivers it if it gets a ticket. Nil is the acknowledgement.
+func (s *store) try(ctx context.Context, resolve *resolve) (step, error) {
+	if err := s.takeTurn(ctx); err != nil {
+		return step{}, err
+	}
+	defer s.endTurn()
+	asked := time.Now()
+	keeper, reply, err := s.offerToAny(ctx, nil)
+	switch {
+	case err != nil:
+		return resolve.refused(err, time.Since(asked), len(s.shunned) > 0), err
+	case reply.Stored:
+		return step{}, nil
+	case reply.Wait:
+		return resolve.waited(time.Since(asked)), wire.Errorf(Busy, "another operator was still sending the same file")
+	}
+	if err := s.deliver(ctx, keeper, reply); err != nil {
+		return resolve.fumbled(err, time.Since(asked)), err
+	}
+	return step{}, nil
 }
 
 // lastSetback returns why the file is not stored, in the caller's terms.
@@ -185,36 +192,4 @@ func (s *store) avoid(host identity.ID) {
 	if !slices.Contains(s.shunned, host) {
 		s.shunned = append(s.shunned[max(0, len(s.shunned)-maxAvoid+1):], host)
 	}
-}
-
-// attend makes a call that a keeper may rightly hold for long, while it waits on
-// hosts or on another client. A timeout could not tell that from a dead keeper,
-// so the keeper is greeted now and then, and given up when that goes unanswered.
-func attend[Req, Reply any](ctx context.Context, s *store, keeper wire.Peer, call wire.Call[Req, Reply], req Req) (Reply, error) {
-	held, cancel := context.WithTimeout(ctx, s.timing.call)
-	defer cancel()
-	held, giveUp := context.WithCancelCause(held)
-	defer giveUp(nil)
-	greeter := time.AfterFunc(s.timing.silence/4, func() {
-		for s.greets(held, keeper) && sleep(held, s.timing.silence/2) == nil {
-		}
-		giveUp(errSilent)
-	})
-	defer greeter.Stop()
-
-	reply, err := call.Do(held, s.client.wire, keeper, req)
-	if ctx.Err() == nil && (!answered(err) || CodeOf(err) == Unavailable) {
-		s.client.keepers.Failed(keeper)
-	}
-	if !answered(err) && held.Err() != nil {
-		err = context.Cause(held)
-	}
-	return reply, fromKeeper(keeper, err)
-}
-
-func (s *store) greets(ctx context.Context, keeper wire.Peer) bool {
-	ctx, cancel := context.WithTimeout(ctx, s.timing.silence*3/4)
-	defer cancel()
-	_, err := wire.Hello.Do(ctx, s.client.wire, keeper, wire.None{})
-	return answered(err)
 }

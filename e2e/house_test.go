@@ -13,7 +13,7 @@ import (
 var floors = [][]string{
 	{"codec", "identity", "merkle", "erasure", "slot", "group", "settings", "unit"},
 	{"placement", "judge", "repair", "plan"},
-	{"pause", "wire", "link", "traffic", "reach", "disk", "shelf", "index", "quorum", "catalog", "config"},
+	{"pause", "wire", "link", "traffic", "reach", "strain", "disk", "shelf", "index", "quorum", "catalog", "config"},
 	{"gather", "rebuild"},
 	{"client", "host", "keeper"},
 	{"bulk", "gateway", "dashboard", "metrics", "volunteer", "admin", "fleet", "devswarm"},

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/strain"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -127,7 +128,7 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 		// A host that keeps us waiting must not keep others out. But while this
 		// keeper is behind, the answer may be waiting for it.
 		overtaken := k.docket.overtaken(place, k.deadline.Beat())
-		if silent || (overtaken || isLate) && !strained() {
+		if silent || (overtaken || isLate) && !strain.High() {
 			place.leave()
 		}
 		switch {

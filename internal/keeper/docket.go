@@ -2,10 +2,10 @@ package keeper
 
 import (
 	"context"
-	"runtime"
-	"runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/strain"
 )
 
 // The bounds on the challenges that a keeper has in hand. At the target it starts
@@ -81,13 +81,6 @@ func (d *docket) resize(strained bool) {
 	}
 }
 
-// strained reports whether a long line of goroutines is waiting for each core.
-func strained() bool {
-	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(runnable)
-	return runnable[0].Value.Uint64() > uint64(32*runtime.GOMAXPROCS(0))
-}
-
 // lag returns how late the next challenges are. What they lost before the line
 // formed, as when a host was silent, is not the keeper's doing.
 func (d *docket) lag(now time.Duration) time.Duration {
@@ -120,7 +113,7 @@ func (k *Keeper) summon(s summons) {
 }
 
 func (k *Keeper) paceHearings() {
-	k.docket.resize(strained())
+	k.docket.resize(strain.High())
 	k.callUp()
 }
 

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+var errSilent = errors.New("it has gone silent")
+
+// attend makes a call that a keeper may rightly hold for long, while it waits on
+// hosts or on another client. A timeout could not tell that from a dead keeper,
+// so the keeper is greeted now and then, and given up when that goes unanswered.
+func attend[Req, Reply any](ctx context.Context, s *store, keeper wire.Peer, call wire.Call[Req, Reply], req Req) (Reply, error) {
+	held, cancel := context.WithTimeout(ctx, s.timing.call)
+	defer cancel()
+	held, giveUp := context.WithCancelCause(held)
+	defer giveUp(nil)
+	greeter := time.AfterFunc(s.timing.silence/4, func() {
+		for s.lives(held, keeper) && sleep(held, s.timing.silence/2) == nil {
+		}
+		giveUp(errSilent)
+	})
+	defer greeter.Stop()
+
+	reply, err := call.Do(held, s.client.wire, keeper, req)
+	s.client.replies.note(keeper, err)
+	if ctx.Err() == nil && (!answered(err) || CodeOf(err) == Unavailable) {
+		s.client.keepers.Failed(keeper)
+	}
+	if !answered(err) && held.Err() != nil {
+		err = context.Cause(held)
+	}
+	return reply, fromKeeper(keeper, err)
+}
+
+// lives greets a keeper, unless it has just answered another store. In a flood a
+// greeting for each would be most of the calls, and those that were late would
+// throw away tickets of a keeper that is plainly at work.
+func (s *store) lives(ctx context.Context, keeper wire.Peer) bool {
+	replies, lately := &s.client.replies, time.Now().Add(-s.timing.silence/4)
+	if !replies.since(keeper, lately) {
+		ctx, cancel := context.WithTimeout(ctx, s.timing.silence*3/4)
+		defer cancel()
+		_, err := wire.Hello.Do(ctx, s.client.wire, keeper, wire.None{})
+		replies.note(keeper, err)
+	}
+	return replies.since(keeper, lately)
+}
+
+// replies holds when each keeper last answered any store.
+type replies struct{ at sync.Map } // identity.ID to time.Time
+
+func (r *replies) note(keeper wire.Peer, outcome error) {
+	if answered(outcome) {
+		r.at.Store(keeper.ID, time.Now())
+	}
+}
+
+func (r *replies) since(keeper wire.Peer, t time.Time) bool {
+	at, ok := r.at.Load(keeper.ID)
+	return ok && at.(time.Time).After(t)
+}
