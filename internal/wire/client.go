@@ -37,6 +37,7 @@ type Client struct {
 	dialer net.Dialer
 	watch  func(net.Conn) net.Conn
 	idle   pool
+	shakes handshakes
 }
 
 // NewClient returns a client that calls as self.
@@ -88,25 +89,40 @@ func (c *Client) deliver(ctx context.Context, req *request) (*response, error) {
 	if c.self.Trust().Revoked(req.to.ID) {
 		return nil, identity.ErrRevoked
 	}
-	if conn := c.idle.take(req.to); conn != nil {
+	if conn := c.idle.take(req.to, time.Time{}); conn != nil {
 		res, err := conn.roundTrip(ctx, req)
 		if err == nil || req.spent || ctx.Err() != nil {
 			return res, err
 		}
 	}
-	conn, err := c.dial(ctx, req.to)
+	conn, err := c.dial(ctx, req.to, req.meter.class)
 	if err != nil {
 		return nil, err
 	}
 	return conn.roundTrip(ctx, req)
 }
 
-func (c *Client) dial(ctx context.Context, to Peer) (*conn, error) {
+// dial returns a new connection, or one that has come free while it waited to
+// shake hands. Heartbeats, proofs and orders do not wait.
+func (c *Client) dial(ctx context.Context, to Peer, class Class) (*conn, error) {
+	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	tcp, err := c.dialer.DialContext(ctx, "tcp", to.Addr)
 	if err != nil {
 		return nil, err
+	}
+	if class != Control {
+		end, err := c.shakes.begin(ctx, to)
+		if err != nil {
+			tcp.Close()
+			return nil, err
+		}
+		defer end()
+		if freed := c.idle.take(to, began); freed != nil {
+			tcp.Close()
+			return freed, nil
+		}
 	}
 	if c.watch != nil {
 		tcp = c.watch(tcp)

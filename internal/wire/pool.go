@@ -31,12 +31,13 @@ type pool struct {
 	closed bool
 }
 
-// take returns the connection to a peer that was used last, or nil.
-func (p *pool) take(to Peer) *conn {
+// take returns the connection to a peer that was used last, or nil if none has
+// been since the given time.
+func (p *pool) take(to Peer, since time.Time) *conn {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	conns := p.byPeer[to]
-	if len(conns) == 0 {
+	if len(conns) == 0 || conns[len(conns)-1].idleSince.Before(since) {
 		return nil
 	}
 	return p.remove(conns[len(conns)-1])
