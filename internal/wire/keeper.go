@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -140,7 +141,23 @@ type Location struct {
 	_       struct{} `cbor:",toarray"`
 	Group   group.ID
 	Place   group.Place
-	Sources []Source // an index may have none, or several
+	Sources Sources // an index may have none, or several
+}
+
+// Sources are most of a look-up's answer, and were two fifths of its cost until
+// they were encoded by hand.
+type Sources []Source
+
+// MarshalCBOR gives the bytes of a []Source.
+func (sources Sources) MarshalCBOR() ([]byte, error) {
+	const usualSize = 64
+	b := codec.AppendArray(make([]byte, 0, usualSize*len(sources)), len(sources))
+	for _, s := range sources {
+		b = codec.AppendInt(codec.AppendArray(b, 4), s.Index)
+		b = codec.AppendString(codec.AppendBytes(codec.AppendArray(b, 2), s.Peer.ID[:]), s.Peer.Addr)
+		b = codec.AppendBool(codec.AppendBool(b, s.Doubtful), s.Silent)
+	}
+	return b, nil
 }
 
 // Complaint is a reader's word against a host. It only ever starts a trial.
