@@ -120,7 +120,7 @@ func (k *Keeper) plan(v *view) []repair.Need {
 // dispatch starts what moves it can, and returns the rest of the queue.
 func (k *Keeper) dispatch(v *view, queue []repair.Need) []repair.Need {
 	swarm := v.swarm
-	swarm.Ours = func(num group.HostNum) bool { return v.host(num).keeper == v.self }
+	swarm.Planner, swarm.Planners = slices.Index(v.working, v.self), len(v.working)
 	swarm.Group = func(id group.ID) (*group.Record, bool) {
 		if !v.ours(id) {
 			return nil, false

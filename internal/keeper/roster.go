@@ -55,6 +55,7 @@ type pulse struct {
 	Crowded     bool
 	Shed        group.Cut
 	Building    []group.ShelfID
+	Word        uint32        // counts its answers
 	AgeOfVitals time.Duration // in gossip only
 }
 

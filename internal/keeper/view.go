@@ -145,7 +145,7 @@ func (v *view) weigh() {
 		v.sources[h.Num] = h.source(h.record)
 		v.swarm.Hosts[h.Num] = repair.Host{
 			Host: h.Host, Member: h.record.Standing == wire.Good, Reachable: h.reachable(), Slow: h.pulse.Standing == wire.Slow || h.feeble,
-			Free: h.pulse.Free, Spare: h.pulse.Spare, Building: h.pulse.Building, AsOf: h.pulseAt,
+			Free: h.pulse.Free, Spare: h.pulse.Spare, Building: h.pulse.Building, AsOf: h.pulseAt, Word: h.pulse.Word,
 		}
 	}
 }

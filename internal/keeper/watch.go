@@ -148,7 +148,7 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 		w.dossier.Hurry() // it may have come back with another disk
 		w.nextInventory = 0
 	}
-	w.boot, h.pulseAt = vitals.Boot, sent
+	w.boot, h.pulseAt, p.Word = vitals.Boot, sent, p.Word+1
 	p.Free, p.Up, p.Down, p.Crowded = max(0, vitals.Free), plausible(vitals.Up), plausible(vitals.Down), vitals.Crowded
 	p.Disk, p.Shed = max(0, vitals.Disk), vitals.Shed
 	p.Spare, p.Building = vitals.Spare, vitals.Building[:min(len(vitals.Building), maxClaims)]

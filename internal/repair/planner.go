@@ -86,13 +86,13 @@ func (b *builder) trusted(now time.Time) bool {
 func (b *builder) ready(now time.Time) bool { return b.spare > 0 && b.trusted(now) }
 
 // hear takes a host's latest word. Every keeper hears it, and if all answered,
-// all but one would be refused. So a host's own keeper has first call, and the
-// others take only what that one has left unused for two beats.
-func (b *builder) hear(h *Host, ours bool, beat time.Duration) {
+// all but one would be refused. So one has first call on each word, and the
+// others take only what has been left unused for two beats.
+func (b *builder) hear(h *Host, firstCall bool, beat time.Duration) {
 	if h.Spare <= 0 || b.offered.IsZero() || h.AsOf.Sub(b.asOf) > 4*beat {
 		b.offered = h.AsOf
 	}
-	if b.spare, b.asOf = h.Spare, h.AsOf; !ours && h.AsOf.Sub(b.offered) < 2*beat {
+	if b.spare, b.asOf = h.Spare, h.AsOf; !firstCall && h.AsOf.Sub(b.offered) < 2*beat {
 		b.spare = 0
 	}
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,7 +17,8 @@ type world struct {
 	*Planner
 	now    time.Time
 	hosts  []Host
-	ours   func(group.HostNum) bool
+	number int // of the planner, among so many
+	among  int
 	groups map[group.ID]*group.Record
 	looks  int // at a record, by the planner
 }
@@ -39,7 +41,7 @@ func newWorld(hosts, groups int) *world {
 }
 
 func (w *world) swarm() Swarm {
-	s := Swarm{Ours: w.ours, Hosts: w.hosts, Limits: placement.Ideal(code)}
+	s := Swarm{Planner: w.number, Planners: w.among, Hosts: w.hosts, Limits: placement.Ideal(code)}
 	s.Group = func(id group.ID) (*group.Record, bool) {
 		w.looks++
 		return w.groups[id], w.groups[id] != nil
@@ -72,7 +74,7 @@ func (w *world) dispatch() []*Move {
 func (w *world) wait(d time.Duration) {
 	w.now = w.now.Add(d)
 	for i := range w.hosts {
-		w.hosts[i].AsOf = w.now
+		w.hosts[i].AsOf, w.hosts[i].Word = w.now, w.hosts[i].Word+1
 	}
 }
 
@@ -183,12 +185,33 @@ func TestIdleHostsThatSuitNobodyAreNotOfferedTheWholeQueue(t *testing.T) {
 	w.wantOneMoveTo(t, hosts)
 }
 
-func TestAnotherKeepersHostIsUsedOnlyOnceItHasBeenLeftIdle(t *testing.T) {
+// A keeper that used only some hosts would let them choose its groups.
+func TestFirstCallOnAHostGoesRoundThePlanners(t *testing.T) {
+	const planners = 3
+	var callers []int
+	for beats := range planners {
+		for number := range planners {
+			w := newWorld(25, 1)
+			w.number, w.among = number, planners
+			for range beats {
+				w.wait(settings.DefaultDeadline.Beat())
+			}
+			if len(w.dispatch()) > 0 {
+				callers = append(callers, number)
+			}
+		}
+	}
+	if !slices.Equal(callers, []int{1, 2, 0}) {
+		t.Errorf("in three beats, the one free host was called by %v", callers)
+	}
+}
+
+func TestAHostIsUsedOutOfTurnOnlyOnceItHasBeenLeftIdle(t *testing.T) {
 	w := newWorld(25, 1)
-	w.ours = func(group.HostNum) bool { return false }
+	w.among = 100
 	for range 2 {
 		if moves := w.dispatch(); len(moves) != 0 {
-			t.Fatal("its own keeper was given no time")
+			t.Fatal("the planner whose turn it is was given no time")
 		}
 		w.wait(settings.DefaultDeadline.Beat())
 	}

@@ -38,7 +38,7 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 			continue
 		}
 		if h.AsOf.After(b.asOf) {
-			b.hear(h, s.Ours == nil || s.Ours(h.Num), p.deadline.Beat())
+			b.hear(h, s.firstCall(h), p.deadline.Beat())
 		}
 		if b.ready(now) {
 			r.idle, r.capacity = r.idle+h.Weight, r.capacity+min(b.spare, maxMovesPerHost-b.moves)

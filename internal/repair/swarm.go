@@ -13,8 +13,8 @@ type Swarm struct {
 	Hosts  []Host          // by number, with gaps
 	Pool   *placement.Pool // the hosts that are answering
 	Limits placement.Limits
-	// Ours reports whether a host is this planner's keeper's. If nil, all are.
-	Ours func(group.HostNum) bool
+	// This planner is one of several, which all give each other the same numbers.
+	Planner, Planners int
 	// Group returns the record of a group that this planner may work on now.
 	Group func(group.ID) (*group.Record, bool)
 }
@@ -31,9 +31,16 @@ type Host struct {
 	Spare    int // more rebuilds that it would take
 	Building []group.ShelfID
 	AsOf     time.Time
+	Word     uint32 // counts them
 }
 
 func (h Host) answering() bool { return h.Member && h.Reachable }
+
+// firstCall reports whether a host's latest word is this planner's to act on. That
+// goes round, or a host could choose its planner, and so its groups, by its key.
+func (s Swarm) firstCall(h *Host) bool {
+	return s.Planners == 0 || int((uint32(h.Num)+h.Word)%uint32(s.Planners)) == s.Planner
+}
 
 func (s Swarm) host(num group.HostNum) Host {
 	if int(num) >= len(s.Hosts) {

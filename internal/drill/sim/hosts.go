@@ -15,7 +15,6 @@ import (
 type host struct {
 	num    group.HostNum
 	region int
-	keeper int
 	rate   int64 // of its link, in bytes a second
 	joined time.Duration
 
@@ -43,7 +42,7 @@ func (h *host) up() bool { return h.downSince == 0 }
 
 // join adds an empty host. It reuses numbers as the catalog does, only sooner.
 func (w *world) join(region int, slow bool) *host {
-	h := &host{region: region, keeper: w.rng.IntN(w.Keepers), rate: w.drawRate(slow), joined: w.now, counted: w.now, goodSince: w.now}
+	h := &host{region: region, rate: w.drawRate(slow), joined: w.now, counted: w.now, goodSince: w.now}
 	if n := len(w.unused); n > 0 {
 		h.num, w.unused = w.unused[n-1], w.unused[:n-1]
 	} else {
@@ -119,23 +118,23 @@ func (w *world) stir(h *host) {
 func (w *world) takePulses() {
 	// A planner heeds only a word that is later than its own last dealings.
 	asOf := w.wallTime().Add(time.Nanosecond)
+	// That nothing has changed is news too, to keepers that wait for their turn at a
+	// host. In the calm, those whose turn it is have link enough.
+	if w.storm.raging() {
+		for _, h := range w.hosts {
+			if h != nil {
+				w.stir(h)
+			}
+		}
+	}
 	for _, h := range w.stirred {
 		if h.stirred = false; h.up() {
 			seen := &w.swarm.Hosts[h.num]
-			seen.Free, seen.Spare, seen.AsOf = w.means(h).Free, w.spare(h.num), asOf
+			seen.Free, seen.Spare, seen.AsOf, seen.Word = w.means(h).Free, w.spare(h.num), asOf, seen.Word+1
 			seen.Weight = placement.Weigh(w.means(h), w.typical)
 		}
 	}
 	w.stirred = w.stirred[:0]
-	// That nothing has changed is news too, to keepers that wait for their turn at a
-	// host. In the calm, their own hosts have link enough.
-	if w.storm.raging() {
-		for _, h := range w.hosts {
-			if h != nil && h.up() {
-				w.swarm.Hosts[h.num].AsOf = asOf
-			}
-		}
-	}
 }
 
 func (w *world) means(h *host) placement.Means {

@@ -53,7 +53,7 @@ func (k *keeper) dispatch() {
 	}
 	swarm := k.swarm
 	swarm.Group = k.record
-	swarm.Ours = func(num group.HostNum) bool { return k.hosts[num].keeper == k.number }
+	swarm.Planner, swarm.Planners = k.number, k.Keepers
 	k.planned, k.queue = k.planner.Dispatch(k.wallTime(), swarm, k.queue)
 }
 
