@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -106,10 +107,14 @@ func decodeHead(p []byte) (h Head, ok bool) {
 	return h, err == nil && validOffset(r.List.Offset) && r.List.Length >= 0 && r.List.Length <= group.MaxListSize
 }
 
+var headBuffers = sync.Pool{New: func() any { return new([headCopies][page]byte) }}
+
 // readHead returns the newest whole copy of the head of shelf id.
 func readHead(r io.ReaderAt, id group.ShelfID) (Head, error) {
 	var best Head
-	var pages [headCopies][page]byte
+	pages := headBuffers.Get().(*[headCopies][page]byte)
+	defer headBuffers.Put(pages)
+	clear(pages[:]) // A read may be cut short.
 	found := false
 	for i := range pages {
 		if _, err := r.ReadAt(pages[i][:], int64(i)*page); err != nil && !IsLoss(err) {

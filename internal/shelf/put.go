@@ -138,7 +138,7 @@ func (s *Shelf) fill(empty []*writer, write func() error) error {
 	}
 	var room int64
 	for _, w := range empty {
-		room += extentOf(w.place).Length
+		room += w.extent.Length
 	}
 	release, err := s.store.space.reserve(room, forSlots)
 	if err != nil {
@@ -169,7 +169,7 @@ func (s *Shelf) pin(places group.List) group.List {
 // replace mends a damaged slot. The new one is made and checked in a scratch
 // file first, so that a lying helper cannot turn one bad cell into many.
 func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) error {
-	span := extentOf(w.place).Length
+	span := w.extent.Length
 	release, err := s.store.space.reserve(2*span, forUpkeep) // The damage may be a hole.
 	if err != nil {
 		return err

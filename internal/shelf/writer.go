@@ -15,7 +15,8 @@ var errStopped = fmt.Errorf("%w: the shelf was sealed or dropped, or the slot wa
 type writer struct {
 	shelf   *Shelf
 	place   group.Place
-	rebuild bool // it gives way to no upload
+	extent  extent // of the place
+	rebuild bool   // it gives way to no upload
 
 	mu      sync.Mutex
 	stopped bool
@@ -27,13 +28,14 @@ func (s *Shelf) claim(place group.Place, rebuild bool) (*writer, error) {
 	if err := s.syncer.failure(); err != nil {
 		return nil, err
 	}
-	s.stopWriters(func(w *writer) bool { return w.overlaps(place) && (rebuild || !w.rebuild) })
+	wanted := extentOf(place)
+	s.stopWriters(func(w *writer) bool { return w.extent.overlaps(wanted) && (rebuild || !w.rebuild) })
 	s.writersMu.Lock()
 	defer s.writersMu.Unlock()
-	if slices.ContainsFunc(s.writers, func(w *writer) bool { return w.overlaps(place) }) {
+	if slices.ContainsFunc(s.writers, func(w *writer) bool { return w.extent.overlaps(wanted) }) {
 		return nil, fmt.Errorf("%w: the slot is being rebuilt", ErrStale)
 	}
-	w := &writer{shelf: s, place: place, rebuild: rebuild}
+	w := &writer{shelf: s, place: place, extent: wanted, rebuild: rebuild}
 	s.writers = append(s.writers, w)
 	return w, nil
 }
@@ -52,8 +54,6 @@ func (sh *shared) stopWriters(match func(*writer) bool) {
 		return true
 	})
 }
-
-func (w *writer) overlaps(p group.Place) bool { return extentOf(w.place).overlaps(extentOf(p)) }
 
 // at returns where the writer's place begins in the file.
 func (w *writer) at() int64 { return headSize + w.place.Offset }
@@ -91,7 +91,7 @@ func (s *Shelf) confirm(writers []*writer) error {
 
 // erase gives the place's space back. If it cannot, sealing will.
 func (w *writer) erase() {
-	_ = w.do(func() error { return w.shelf.file.Punch(w.at(), extentOf(w.place).Length) })
+	_ = w.do(func() error { return w.shelf.file.Punch(w.at(), w.extent.Length) })
 }
 
 func (w *writer) close() { w.shelf.stopWriters(func(o *writer) bool { return o == w }) }

@@ -24,6 +24,7 @@ func (h Head) Encode() []byte {
 }
 
 func (h Head) appendRoots(dst []byte) []byte {
+	dst = slices.Grow(dst, len(h.Roots)*merkle.HashSize)
 	for _, root := range h.Roots {
 		dst = append(dst, root[:]...)
 	}

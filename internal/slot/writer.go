@@ -102,7 +102,7 @@ func Write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
 	buf := borrow(&copyBuffers, copySize)
 	defer copyBuffers.Put(buf)
 	span := draft{at, (*buf)[:h.Layout().Span()]}
-	if err := write(span, at, h, index, body); err != nil {
+	if err := span.fill(h, index, body); err != nil {
 		return err
 	}
 	if _, err := w.WriteAt(span.bytes[headerSize:], at+headerSize); err != nil {
@@ -119,6 +119,22 @@ type draft struct {
 }
 
 func (d draft) WriteAt(p []byte, at int64) (int, error) { return copy(d.bytes[at-d.at:], p), nil }
+
+// fill reads the body straight to where it belongs.
+func (d draft) fill(h Head, index int, r io.Reader) error {
+	w, err := NewWriter(d, d.at, h, index)
+	if err != nil {
+		return err
+	}
+	body := d.bytes[h.Layout().bodyAt():][:h.Layout().Body()]
+	if _, err := io.ReadFull(r, body); err != nil {
+		return fmt.Errorf("read body: %w", unexpected(err))
+	}
+	if _, err := w.Write(body); err != nil {
+		return err
+	}
+	return w.Close()
+}
 
 func write(w io.WriterAt, at int64, h Head, index int, body io.Reader) error {
 	sw, err := NewWriter(w, at, h, index)
