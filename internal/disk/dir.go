@@ -47,19 +47,16 @@ func (d dir) Create(name string) (File, error) {
 	return f, nil
 }
 
-// open goes through an os.Root, which confines the name, and whose files can
-// be renamed while they are open even on Windows.
 func (d dir) open(name string, flag int) (*file, error) {
-	root, err := os.OpenRoot(d.path)
+	if filepath.Base(name) != name || !filepath.IsLocal(name) {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrInvalid}
+	}
+	path := d.join(name)
+	f, err := openConfined(path, flag)
 	if err != nil {
 		return nil, err
 	}
-	defer root.Close()
-	f, err := root.OpenFile(name, flag, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	return &file{f, d.join(name)}, nil
+	return &file{f, path}, nil
 }
 
 // makeDir makes a folder and those above it, durably.

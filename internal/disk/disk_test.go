@@ -2,8 +2,10 @@ package disk_test
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -69,6 +71,22 @@ func TestAnOpenFileKnowsThatItLostItsName(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+func TestNoNameLeadsOutOfTheFolder(t *testing.T) {
+	outside := t.TempDir()
+	inside := filepath.Join(outside, "inside")
+	if err := errors.Join(os.Mkdir(inside, 0o755), os.WriteFile(filepath.Join(outside, "secret"), nil, 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	_ = os.Symlink("../secret", filepath.Join(inside, "link")) // Windows may refuse.
+	_ = os.Symlink("..", filepath.Join(inside, "up"))
+	for _, name := range []string{"../secret", "link", "up/secret", filepath.Join(outside, "secret")} {
+		if f, err := disk.Dir(inside).Open(name); err == nil {
+			f.Close()
+			t.Errorf("%s was opened", name)
+		}
 	}
 }
 

@@ -18,6 +18,19 @@ var (
 	readOnlyErrors = []error{unix.EROFS}
 )
 
+// openConfined follows no link out of the file's folder. A host opens a shelf for
+// every call, and this takes two system calls where an [os.Root] takes a dozen.
+func openConfined(path string, flag int) (*os.File, error) {
+	for {
+		fd, err := unix.Open(path, flag|unix.O_NOFOLLOW|unix.O_CLOEXEC, 0o644)
+		if err == nil {
+			return os.NewFile(uintptr(fd), path), nil
+		} else if err != unix.EINTR {
+			return nil, &fs.PathError{Op: "open", Path: path, Err: err}
+		}
+	}
+}
+
 func makeSparse(*os.File) {}
 
 func allocated(_ string, info fs.FileInfo) int64 {
