@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"io"
@@ -39,16 +38,24 @@ type File struct {
 func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
 	f := &File{search: c.newSearch(cid)}
 	err := f.search.run(ctx, func(ctx context.Context, loc wire.Location) (bool, error) {
-		var tail bytes.Buffer
+		var tail appender
 		size := loc.Place.Entry.Size
 		_, err := c.gatherer.Fetch(ctx, loc, &tail, tailOf(size), size)
-		f.size, f.tail = size, tail.Bytes()
+		f.size, f.tail = size, tail
 		return false, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	return f, nil
+}
+
+// appender is a [bytes.Buffer] that does not clear memory before it fills it.
+type appender []byte
+
+func (a *appender) Write(p []byte) (int, error) {
+	*a = append(*a, p...)
+	return len(p), nil
 }
 
 // Size returns the length of the file in bytes.
