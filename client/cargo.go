@@ -59,7 +59,7 @@ func isSmall(e slot.Entry) bool { return int64(e.Code.N)*e.Layout().Body() <= sm
 // stripe, and the head as each pass builds it.
 func memoryFor(e slot.Entry) int64 {
 	layout := e.Layout()
-	perSlot := (feedDepth + 3) * int64(e.Code.Block())
+	perSlot := int64((feedDepth+2)*feedPiece + e.Code.Block())
 	if isSmall(e) {
 		perSlot = layout.Body() + min(layout.Body(), int64(e.Code.Block()))
 	}

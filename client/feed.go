@@ -3,13 +3,18 @@ package client
 import (
 	"context"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
 )
 
-// feedDepth is how many blocks one slot may fall behind the encoder.
-const feedDepth = 8
+// feedPiece is how much of a slot is queued at a time. Each piece wakes the
+// connection's goroutine and then the host, which costs more than its bytes.
+const feedPiece = 128 << 10
+
+// feedDepth is how many pieces one slot may fall behind the encoder.
+const feedDepth = 2
 
 // feed is one slot's bytes, queued between the encoder and a connection.
 type feed struct {
@@ -23,6 +28,7 @@ type feed struct {
 	// one is being filled.
 	ring   [feedDepth + 2][]byte
 	pushed int
+	filled []byte // the start of the next piece
 
 	sent      atomic.Int64
 	starved   atomic.Bool // the connection is waiting for the encoder
@@ -44,20 +50,32 @@ func newFeed(ctx context.Context, c *cargo, riders []*cargo, index int, limit *r
 	return f
 }
 
-// push queues a copy of block, and reports false if the feed has stopped.
+// push takes a copy of block, and reports false if the feed has stopped.
 func (f *feed) push(block []byte) bool {
 	if f.ctx.Err() != nil {
 		return false
 	}
-	buf := &f.ring[f.pushed%len(f.ring)]
-	*buf = append((*buf)[:0], block...)
-	f.pushed++
+	for len(block) > 0 {
+		f.filled = slices.Grow(f.filled, feedPiece-len(f.filled))
+		n := min(len(block), feedPiece-len(f.filled))
+		if f.filled, block = append(f.filled, block[:n]...), block[n:]; len(f.filled) == feedPiece && !f.flush() {
+			return false
+		}
+	}
+	return true
+}
+
+// flush queues what has been pushed, and reports false if the feed has stopped.
+func (f *feed) flush() bool {
 	select {
-	case f.queue <- *buf:
-		return true
+	case f.queue <- f.filled:
 	case <-f.ctx.Done():
 		return false
 	}
+	f.ring[f.pushed%len(f.ring)] = f.filled
+	f.pushed++
+	f.filled = f.ring[f.pushed%len(f.ring)][:0]
+	return true
 }
 
 // Read implements [io.Reader].

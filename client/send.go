@@ -83,6 +83,7 @@ func (v *volley) encode(ctx context.Context) error {
 		return err
 	}
 	for _, f := range v.feeds {
+		f.flush()
 		close(f.queue)
 	}
 	return nil
