@@ -117,6 +117,7 @@ func runHostFolder(ctx context.Context, dir string, settings config.Host, log *s
 }
 
 func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Logger) (err error) {
+	doze()
 	folder := volunteer.Folder(dir)
 	cfg := host.Config{
 		DataDir: config.DataDir(dir), Region: settings.Region, Keepers: settings.Keepers,
