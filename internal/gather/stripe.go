@@ -44,8 +44,16 @@ func (f *file) stripes(from, to int64) iter.Seq[stripe] {
 }
 
 // batchBytes is what a batch asks of all its sources together: under the default
-// code 256 KiB of each, at which a request's own cost no longer shows.
+// code 256 KiB of each, at which a request's own cost is slight.
 const batchBytes = 2 << 20
+
+// batchSize is larger in a sprint, where the processor is what runs out.
+func (r *run) batchSize() int {
+	if f := r.sprinter.Load(); f != nil && f.run == r && r.inflow.rate() > sprintRate {
+		return 2 * batchBytes
+	}
+	return batchBytes
+}
 
 // batches cuts a run of stripes into batches, for a query.
 func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
@@ -54,7 +62,7 @@ func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
 		var bytes int
 		for s := range stripes {
 			batch, bytes = append(batch, s), bytes+q.need*r.partSize(q, s)
-			if bytes >= batchBytes || len(batch) == wire.MaxSpans {
+			if bytes >= r.batchSize() || len(batch) == wire.MaxSpans {
 				if !yield(batch) {
 					return
 				}
