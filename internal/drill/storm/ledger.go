@@ -36,6 +36,7 @@ type slotID struct {
 
 type heal struct {
 	slotID
+	onto  string
 	bytes int64
 	files int
 	took  time.Duration
@@ -86,20 +87,32 @@ func (l *ledger) observeGroup(now time.Time, r swarm.FileReport, files int) (mov
 	for i, s := range r.Slots {
 		old := f.hosts[i]
 		lostAt, lost := l.departed[old]
+		healedAt, healed := l.healedBy(now, lostAt, s)
 		switch {
 		case s.Host == old:
 			continue
 		case !lost && otherCopy:
 		case !lost:
 			l.taken[old] += f.files
-		case s.Held() && !l.isGone(s.Host):
-			l.heals = append(l.heals, heal{slotID{r.CID, i}, f.slotBytes, f.files, now.Sub(lostAt)})
-		default:
+		case !healed:
 			continue // The clock runs on from the first loss.
+		default:
+			l.heals = append(l.heals, heal{slotID{r.CID, i}, s.Host, f.slotBytes, f.files, healedAt.Sub(lostAt)})
 		}
 		f.hosts[i], moved = s.Host, true
 	}
 	return moved
+}
+
+// healedBy returns a time by which a slot's new host held it and had passed a
+// proof. If that host has left since the last poll, the proof must date from
+// before. The slot was then whole by the time that the host left, and is lost anew.
+func (l *ledger) healedBy(now, lostAt time.Time, s swarm.SlotReport) (time.Time, bool) {
+	leftAt, left := l.departed[s.Host]
+	if !left {
+		return now, s.Held()
+	}
+	return leftAt, s.Held() && s.LastProof.After(lostAt) && s.LastProof.Before(leftAt)
 }
 
 // isOtherCopy reports whether over two thirds of the hosts have changed at once,
@@ -178,13 +191,16 @@ func (l *ledger) total() (bytes int64) {
 	return bytes
 }
 
-// healedOnto returns the slots that were once lost, by the host that has them now.
+// healedOnto returns the slots that were once lost, by the host that has them
+// now. One that has left must still have all that healed onto it.
 func (l *ledger) healedOnto() map[string][]slotID {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	slots := map[string][]slotID{}
 	for _, h := range l.heals {
-		if host := l.files[h.cid].hosts[h.index]; !l.isGone(host) {
+		if l.isGone(h.onto) {
+			slots[h.onto] = append(slots[h.onto], h.slotID)
+		} else if host := l.files[h.cid].hosts[h.index]; !l.isGone(host) {
 			slots[host] = append(slots[host], h.slotID)
 		}
 	}

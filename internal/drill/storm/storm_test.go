@@ -65,6 +65,34 @@ func TestHealingOntoAVictim(t *testing.T) {
 	wantHealing(t, l, 60, 3, 0, 50)
 }
 
+func TestAHealThatThePollSawOnlyAfterItsHostLeft(t *testing.T) {
+	for name, c := range map[string]struct {
+		hosts         string
+		proved        int
+		lost, longest int
+	}{
+		"proved before it left":         {"b x y", 68, 2, 100},
+		"proved after":                  {"b x y", 71, 1, 160},
+		"a proof from before the loss":  {"b x y", 9, 1, 160},
+		"not held, whatever was proved": {"b? x y", 68, 1, 160},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newLedger()
+			l.observe(at(0), on("f", "a x y"))
+			l.depart("a", at(10))
+			l.depart("b", at(70))
+			late := on("f", c.hosts)
+			late.Slots[0].LastProof = at(c.proved)
+			l.observe(at(72), late)
+			l.observe(at(170), on("f", "c x y"))
+			wantHealing(t, l, 999, c.lost, 0, c.longest)
+			if onto := l.healedOnto(); len(onto["b"]) != c.lost-1 || len(onto["c"]) != 1 {
+				t.Errorf("the disks to inspect: %v", onto)
+			}
+		})
+	}
+}
+
 func TestASlotMovedOffAHostThatStaysIsRobbed(t *testing.T) {
 	l := newLedger()
 	l.observe(at(0), on("f", "a b liar"))

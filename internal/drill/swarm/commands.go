@@ -32,10 +32,10 @@ type FileReport struct {
 
 // SlotReport is what the keepers say of one slot.
 type SlotReport struct {
-	Index     int    `json:"index"`
-	Host      string `json:"host"`
-	State     string `json:"state"`
-	LastProof string `json:"last_proof"`
+	Index     int       `json:"index"`
+	Host      string    `json:"host"`
+	State     string    `json:"state"`
+	LastProof time.Time `json:"last_proof"`
 }
 
 // Held reports whether the keepers count on the slot.
