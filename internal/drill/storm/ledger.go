@@ -14,11 +14,13 @@ import (
 // the moment that the drill takes its host away, whatever the keepers say. It
 // does no I/O, and is safe for concurrent use.
 type ledger struct {
+	grace time.Duration
+
 	mu       sync.Mutex
 	files    map[string]*holding  // by content ID; nil until the file is first reported
 	departed map[string]time.Time // by host
 	heals    []heal
-	taken    map[string]int // slots moved off each host while it was still there
+	taken    map[string]int // slots moved off each host while it was there, or inside its grace
 }
 
 type holding struct {
@@ -42,8 +44,8 @@ type heal struct {
 	took  time.Duration
 }
 
-func newLedger() *ledger {
-	return &ledger{files: map[string]*holding{}, departed: map[string]time.Time{}, taken: map[string]int{}}
+func newLedger(deadline time.Duration) *ledger {
+	return &ledger{grace: deadline / 6, files: map[string]*holding{}, departed: map[string]time.Time{}, taken: map[string]int{}}
 }
 
 // expect records that a file has been acknowledged.
@@ -98,6 +100,9 @@ func (l *ledger) observeGroup(now time.Time, r swarm.FileReport, files int) (mov
 			continue // The clock runs on from the first loss.
 		default:
 			l.heals = append(l.heals, heal{slotID{r.CID, i}, s.Host, f.slotBytes, f.files, healedAt.Sub(lostAt)})
+			if healedAt.Sub(lostAt) < l.grace && !otherCopy {
+				l.taken[old] += f.files
+			}
 		}
 		f.hosts[i], moved = s.Host, true
 	}
@@ -207,7 +212,8 @@ func (l *ledger) healedOnto() map[string][]slotID {
 	return slots
 }
 
-// robbed counts the hosts that stayed and yet had slots moved away, and those slots.
+// robbed counts the hosts that had slots moved away though they stayed, or before
+// they had been silent for the grace, and those slots.
 func (l *ledger) robbed(except ...string) (hosts, slots int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

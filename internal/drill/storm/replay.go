@@ -58,7 +58,7 @@ func Judge(w io.Writer, events []field.Event, faults io.Reader, link unit.Rate) 
 // followSlots runs the groups' changes and the losses through a ledger. The storm
 // ends with the last heal, or else with the watcher's record.
 func (r *replay) followSlots() {
-	l, losses := newLedger(), r.losses
+	l, losses := newLedger(r.Params.Deadline), r.losses
 	r.begin = losses[0].at
 	var watched time.Time
 	for _, e := range r.events {

@@ -68,7 +68,7 @@ func Run(ctx context.Context, p Params, network *netns.Network, log *log.Logger)
 		}
 		defer os.RemoveAll(p.Dir)
 	}
-	r := &run{Params: p, log: log, network: network, ledger: newLedger()}
+	r := &run{Params: p, log: log, network: network, ledger: newLedger(p.Deadline)}
 	m, err := r.filled(ctx)
 	if err != nil {
 		return nil, err

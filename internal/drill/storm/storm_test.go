@@ -36,7 +36,7 @@ func wantHealing(t *testing.T, l *ledger, now int, lost, unhealed, longest int) 
 }
 
 func TestEachSlotHasItsOwnClock(t *testing.T) {
-	l := newLedger()
+	l := newLedger(time.Minute)
 	l.observe(at(0), on("f", "a b c"))
 	l.depart("a", at(10))
 	l.depart("b", at(40))
@@ -52,7 +52,7 @@ func TestEachSlotHasItsOwnClock(t *testing.T) {
 }
 
 func TestHealingOntoAVictim(t *testing.T) {
-	l := newLedger()
+	l := newLedger(time.Minute)
 	l.observe(at(0), on("seen", "a x y"))
 	l.observe(at(0), on("unseen", "a y x"))
 	l.depart("a", at(10))
@@ -77,7 +77,7 @@ func TestAHealThatThePollSawOnlyAfterItsHostLeft(t *testing.T) {
 		"not held, whatever was proved": {"b? x y", 68, 1, 160},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := newLedger()
+			l := newLedger(time.Minute)
 			l.observe(at(0), on("f", "a x y"))
 			l.depart("a", at(10))
 			l.depart("b", at(70))
@@ -94,7 +94,7 @@ func TestAHealThatThePollSawOnlyAfterItsHostLeft(t *testing.T) {
 }
 
 func TestASlotMovedOffAHostThatStaysIsRobbed(t *testing.T) {
-	l := newLedger()
+	l := newLedger(time.Minute)
 	l.observe(at(0), on("f", "a b liar"))
 	l.depart("d", at(10))
 	l.observe(at(20), on("f", "a d e"))
@@ -104,8 +104,19 @@ func TestASlotMovedOffAHostThatStaysIsRobbed(t *testing.T) {
 	wantHealing(t, l, 20, 1, 1, 10)
 }
 
+func TestASlotMovedInsideTheGraceIsRobbed(t *testing.T) {
+	l := newLedger(time.Minute)
+	l.observe(at(0), on("f", "a b c"))
+	l.depart("a", at(10))
+	l.depart("b", at(11))
+	l.observe(at(20), on("f", "d e c"))
+	if hosts, slots := l.robbed(); hosts != 1 || slots != 1 || l.taken["b"] != 1 {
+		t.Errorf("robbed: %v", l.taken)
+	}
+}
+
 func TestASecondCopyRobsNobody(t *testing.T) {
-	l := newLedger()
+	l := newLedger(time.Minute)
 	l.observe(at(0), on("f", "a b c"))
 	l.observe(at(1), on("f", "d e a"))
 	if hosts, _ := l.robbed(""); hosts != 0 {
@@ -114,7 +125,7 @@ func TestASecondCopyRobsNobody(t *testing.T) {
 }
 
 func TestWaitingFilesComeByGroup(t *testing.T) {
-	l := newLedger()
+	l := newLedger(time.Minute)
 	for cid, hosts := range map[string]string{"f": "a b c", "g": "a b c", "h": "b a c", "safe": "b c d"} {
 		l.observe(at(0), on(cid, hosts))
 	}
