@@ -16,8 +16,9 @@ import (
 )
 
 // corrupt moves one ordinary host to another port, and puts a liar at its
-// address until stop is called. This is the only part of a storm that knows the
-// product's keys and protocol.
+// address until stop is called. It tells the truth until the storm: caught in the
+// calm, it would spoil that instead. This is the only part of a storm that knows
+// the product's keys and protocol.
 func (r *run) corrupt(ctx context.Context) (stop func(), err error) {
 	ordinary := slices.DeleteFunc(r.swarm.Hosts(), func(h *swarm.Node) bool {
 		return slices.Contains(r.victims, h) || slices.Contains(r.slow, h)
@@ -36,7 +37,7 @@ func (r *run) corrupt(ctx context.Context) (stop func(), err error) {
 	}
 	hidden := netip.AddrPortFrom(host.IP(), host.Addr.Port()+1).String()
 	mask := liar.New(liar.Config{Self: self, Real: hidden, Callers: callers, Told: func(liar.Vice, group.ID) { r.lies.Add(1) }})
-	mask.Behave(liar.Conduct{Vice: liar.Sabotage})
+	r.beginLying = func() { mask.Behave(liar.Conduct{Vice: liar.Sabotage}) }
 
 	if err := host.RestartAs(swarm.WithFlag(swarm.WithFlag(host.Argv, "--listen", hidden), "--advertise", host.Addr.String())); err != nil {
 		return nil, err
@@ -46,7 +47,7 @@ func (r *run) corrupt(ctx context.Context) (stop func(), err error) {
 		return nil, err
 	}
 	r.liar = host.ID
-	r.log.Printf("%v lies to rebuilders", host)
+	r.log.Printf("%v will lie to rebuilders", host)
 	ctx, cancel := context.WithCancel(ctx)
 	var serving sync.WaitGroup
 	serving.Go(func() { mask.Serve(ctx, listener) })

@@ -46,6 +46,7 @@ type run struct {
 	slow         []*swarm.Node
 	victims      []*swarm.Node
 	liar         string // its ID, if there is one
+	beginLying   func()
 	lies         atomic.Int64
 	betweenHosts netns.Counter
 
@@ -162,6 +163,9 @@ func (r *run) pass(ctx context.Context, d time.Duration) (reading, error) {
 }
 
 func (r *run) storm(ctx context.Context) (reading, error) {
+	if r.Liar {
+		r.beginLying()
+	}
 	var allLeft atomic.Bool
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error {
