@@ -225,6 +225,13 @@ func (l *ledger) robbed(except ...string) (hosts, slots int) {
 	return hosts, slots
 }
 
+// takenFrom returns how many slots a host was robbed of.
+func (l *ledger) takenFrom(host string) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.taken[host]
+}
+
 // Healing sums up the losses. A slot that was lost twice counts twice.
 type Healing struct {
 	Lost, Unhealed  int // slots

@@ -224,6 +224,9 @@ func (r *run) judge(ctx context.Context, report *Report) error {
 		errs = append(errs, fmt.Errorf("gave up on %d slots after %v deadlines", report.Unhealed, r.GiveUp))
 	}
 	for _, n := range r.swarm.Nodes {
+		if slots := r.ledger.takenFrom(n.ID); slots > 0 && n.ID != r.liar {
+			r.log.Printf("%v was robbed of %d slots (slow: %v, left: %v)", n, slots, slices.Contains(r.slow, n), slices.Contains(r.victims, n))
+		}
 		if !n.Running() && !slices.Contains(r.victims, n) {
 			errs = append(errs, fmt.Errorf("%v died of itself; run with --dir to keep its log", n))
 		}

@@ -110,7 +110,7 @@ func TestASlotMovedInsideTheGraceIsRobbed(t *testing.T) {
 	l.depart("a", at(10))
 	l.depart("b", at(11))
 	l.observe(at(20), on("f", "d e c"))
-	if hosts, slots := l.robbed(); hosts != 1 || slots != 1 || l.taken["b"] != 1 {
+	if hosts, slots := l.robbed(); hosts != 1 || slots != 1 || l.takenFrom("b") != 1 {
 		t.Errorf("robbed: %v", l.taken)
 	}
 }
