@@ -40,7 +40,7 @@ func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire
 	}
 	answer := wire.Answer{Proofs: make([][]byte, len(c.Offsets))}
 	for i, offset := range c.Offsets {
-		answer.Proofs[i], err = proveSlot(sh, c.Seed, offset)
+		answer.Proofs[i], err = proveSlot(sh, c, offset)
 		if err := admit(offset, err); err != nil {
 			return wire.Answer{}, err
 		}
@@ -55,10 +55,14 @@ func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire
 	return answer, nil
 }
 
-func proveSlot(sh *shelf.Shelf, seed slot.Seed, offset int64) ([]byte, error) {
+func proveSlot(sh *shelf.Shelf, c wire.Challenge, offset int64) ([]byte, error) {
 	stored, err := sh.Slot(offset)
 	if err != nil {
 		return nil, err
 	}
-	return stored.Prove(seed, offset)
+	proof, err := stored.Prove(c.Seed, offset)
+	if err == nil && c.Abridged {
+		proof = slot.Abridge(stored.Entry, stored.Index, proof)
+	}
+	return proof, err
 }

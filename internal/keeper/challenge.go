@@ -33,7 +33,7 @@ func (k *Keeper) startChallenges(h *host, now judge.Time) {
 func (k *Keeper) questionFor(rec *group.Record, index int, holder wire.Peer) (question, bool) {
 	list, ok := k.catalog.Places(rec.ID)
 	q := newQuestion(holder, group.ShelfID{Group: rec.ID, Index: index}, repair.Owed(rec, index, list))
-	if rec.Stage == group.RolledUp {
+	if q.routine = true; rec.Stage == group.RolledUp {
 		q.list = &rec.Contents
 	}
 	// Were a late challenge replaced by a new one, a host could stall until it

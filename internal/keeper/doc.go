@@ -16,6 +16,7 @@
 //	chores.go      background work, bounded by kind
 //	recent.go      a bounded memory of when things happened
 //	prove.go       puts one question to one host, and checks the proofs
+//	anchors.go     remembers enough of a shelf for its proofs to be abridged
 //
 // # A store, and a look-up
 //

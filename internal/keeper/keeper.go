@@ -73,6 +73,7 @@ type Keeper struct {
 	proofsChecked atomic.Int64
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs   recent[seatOf]        // and each lately moved shelf
+	anchors       anchors
 	tried         recent[accusation]    // when each was last tried
 	doubted       recent[seatOf]        // when each shelf with a written-off slot was last mended
 	headless      recent[group.HostNum] // when each host last had a shelf without a label looked into

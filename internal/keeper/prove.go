@@ -18,6 +18,8 @@ type question struct {
 	seed   slot.Seed
 	places group.List
 	list   *group.Contents // if the packing list must be proved too
+	// routine questions are put again and again, so their answers may be abridged.
+	routine bool
 }
 
 // newQuestion draws fresh cells.
@@ -63,8 +65,35 @@ func (k *Keeper) prove(ctx context.Context, q question) (answer, error) {
 // fill its memory if each answer might be as long as the longest there can be.
 const answerSlack = 16 << 10
 
+// provePart holds nothing against a host but an answer in full. An abridged one
+// can only pass, and if it does not, the same question is put again.
 func (k *Keeper) provePart(ctx context.Context, q question) (answer, error) {
-	challenge := wire.Challenge{Shelf: q.shelf, Seed: q.seed, List: q.list != nil, Offsets: make([]int64, len(q.places))}
+	if known, ok := k.anchors.get(q.subject()); ok && q.routine && secret.IntN(fullEvery) > 0 {
+		a, proofs, err := k.hear(ctx, q, true)
+		if err != nil {
+			return a, err
+		} else if a.slots == judge.Passed && q.digest(proofs) == known {
+			k.remember(q, known)
+			return a, nil
+		}
+	}
+	a, proofs, err := k.hear(ctx, q, false)
+	if err == nil && a.slots == judge.Passed && q.routine {
+		for i, p := range q.places {
+			proofs[i] = slot.Abridge(p.Entry, q.shelf.Index, proofs[i])
+		}
+		k.remember(q, q.digest(proofs))
+	}
+	return a, err
+}
+
+func (k *Keeper) remember(q question, digest anchorDigest) {
+	k.anchors.set(q.subject(), digest, 2*k.cfg.Settings.ProofPeriod())
+}
+
+// hear makes one call, and checks all of its answer but the anchors of abridged proofs.
+func (k *Keeper) hear(ctx context.Context, q question, abridged bool) (a answer, proofs [][]byte, _ error) {
+	challenge := wire.Challenge{Shelf: q.shelf, Seed: q.seed, List: q.list != nil, Abridged: abridged, Offsets: make([]int64, len(q.places))}
 	call := wire.Prove
 	call.Limit = answerSlack
 	for i, p := range q.places {
@@ -74,22 +103,26 @@ func (k *Keeper) provePart(ctx context.Context, q question) (answer, error) {
 	reply, err := call.Do(ctx, k.client, q.host, challenge)
 	switch {
 	case wire.CodeOf(err) == wire.NotFound:
-		return answer{slots: judge.Admitted}, nil
+		return answer{slots: judge.Admitted}, nil, nil
 	case err != nil:
-		return answer{}, err
+		return answer{}, nil, err
 	case len(reply.Proofs) != len(q.places):
-		return answer{}, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.places))
+		return answer{}, nil, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.places))
 	}
 
-	a := answer{slots: judge.Passed}
+	check := slot.Check
+	if abridged {
+		check = slot.CheckAbridged
+	}
+	a.slots = judge.Passed
 	for i, p := range q.places {
-		a.slots = max(a.slots, outcomeOf(reply.Proofs[i], slot.Check(p.Entry, q.shelf.Index, q.seed, p.Offset, reply.Proofs[i])))
+		a.slots = max(a.slots, outcomeOf(reply.Proofs[i], check(p.Entry, q.shelf.Index, q.seed, p.Offset, reply.Proofs[i])))
 	}
 	if q.list != nil {
 		a.list = outcomeOf(reply.List, group.CheckList(*q.list, q.seed, reply.List))
 	}
 	k.proofsChecked.Add(int64(len(q.places)))
-	return a, nil
+	return a, reply.Proofs, nil
 }
 
 func outcomeOf(proof []byte, check error) judge.Outcome {

@@ -74,6 +74,20 @@ func FuzzCheck(f *testing.F) {
 	})
 }
 
+func FuzzCheckAbridged(f *testing.F) {
+	sample := vectorFile(rs(2, 4), 600_000)
+	good := Abridge(sample.Entry, 1, must(must(Open(sample.shelve(f, 1), shelfStart)).Prove(vectorSeed, 0)))
+	f.Add(good)
+	f.Add(good[:len(good)-1])
+	f.Add(Anchor(good)[1:])
+	f.Fuzz(func(t *testing.T, proof []byte) {
+		err := CheckAbridged(sample.Entry, 1, vectorSeed, 0, proof)
+		if passed := err == nil && bytes.Equal(Anchor(proof), Anchor(good)); passed != bytes.Equal(proof, good) {
+			t.Errorf("wrong verdict: %v", err)
+		}
+	})
+}
+
 func FuzzProvedReader(f *testing.F) {
 	sample := vectorFile(rs(20, 21), 300_000) // Two blocks, which share a leaf.
 	var good bytes.Buffer

@@ -113,8 +113,12 @@ func (c challenge) answeredBy(e Entry, proof []byte) bool {
 		return false
 	}
 	roots, tree, rest := proof[:l.roots()], Hash(proof[l.roots():]), proof[l.roots()+merkle.HashSize:]
-	ok := e.rootOver(roots, tree) == e.Root
-	root, body := Hash(roots[c.index*merkle.HashSize:]), l.Body()
+	return e.rootOver(roots, tree) == e.Root && c.cellsLeadTo(l, Hash(roots[c.index*merkle.HashSize:]), tree, rest)
+}
+
+// cellsLeadTo checks the rest of a proof against its slot's root and its tree's hash.
+func (c challenge) cellsLeadTo(l Layout, root, tree Hash, rest []byte) bool {
+	ok, body := true, l.Body()
 	for draw := 0; ok && draw < l.cells(); draw++ {
 		rest, ok = merkle.CheckProof(root, body, c.cell(draw, body), rest)
 	}

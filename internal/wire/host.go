@@ -134,6 +134,8 @@ type Challenge struct {
 	Seed    slot.Seed
 	Offsets []int64 // rising; at most MaxChallenge
 	List    bool    // and for a cell of the packing list
+	// Abridged asks for the slots' proofs as [slot.Abridge] leaves them.
+	Abridged bool `cbor:",omitempty"`
 }
 
 // MaxChallenge is the most slots in a challenge.

@@ -1,0 +1,81 @@
+package keeper
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+type inMemory []byte
+
+func (m inMemory) WriteAt(p []byte, at int64) (int, error) { return copy(m[at:], p), nil }
+
+// firstSlot returns slot 0 of a file of one cell, which every challenge asks for.
+func firstSlot(t *testing.T, content string) *slot.Stored {
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	var body bytes.Buffer
+	head, err := slot.Encode(code, bytes.NewReader([]byte(content)), int64(len(content)), func(blocks [][]byte) error {
+		_, err := body.Write(blocks[0])
+		return err
+	})
+	shelf := make(inMemory, slot.Align)
+	if err != nil || slot.Write(shelf, 0, head, 0, &body) != nil {
+		t.Fatal("cannot make a slot")
+	}
+	stored, _ := slot.Open(bytes.NewReader(shelf), 0)
+	return stored
+}
+
+func TestAnAbridgedProofPassesOnlyWithTheAnchorsOfAFullOne(t *testing.T) {
+	network := wiretest.NewNetwork()
+	k := &Keeper{client: wiretest.Client(t, network.Keeper()), cfg: Config{Settings: settings.Network{Deadline: settings.DefaultDeadline}}}
+	owed, other := firstSlot(t, "the true one"), firstSlot(t, "another file")
+
+	var mu sync.Mutex
+	held, abridged := owed, []bool{}
+	host := wiretest.StartOn(t, network.Anyone(), wiretest.Listen(t), wire.ServerOptions{})
+	wire.Prove.Handle(host.Server, func(_ context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		proof, err := held.Prove(c.Seed, 0)
+		if abridged = append(abridged, c.Abridged); c.Abridged {
+			proof = slot.Abridge(held.Entry, 0, proof)
+		}
+		return wire.Answer{Proofs: [][]byte{proof}}, err
+	})
+	// ask challenges a host that holds some slot, and returns which calls were for abridged proofs.
+	ask := func(holds *slot.Stored, routine bool, want judge.Outcome) []bool {
+		t.Helper()
+		mu.Lock()
+		held, abridged = holds, nil
+		mu.Unlock()
+		for range 300 {
+			q := newQuestion(host.Peer, group.ShelfID{}, group.List{{Entry: owed.Entry}})
+			q.routine = routine
+			if a, err := k.prove(t.Context(), q); err != nil || a.slots != want {
+				t.Fatalf("got %v, %v; want %v", a.slots, err, want)
+			}
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		return abridged
+	}
+
+	if calls := ask(owed, true, judge.Passed); len(calls) != 300 || calls[0] || !slices.Contains(calls, true) || !slices.Contains(calls[1:], false) {
+		t.Errorf("want one call each: the first in full, and then both kinds. Got %v", calls)
+	}
+	if slices.Contains(ask(owed, false, judge.Passed), true) {
+		t.Error("a first proof was abridged")
+	}
+	ask(other, true, judge.Lied)
+}
