@@ -5,6 +5,7 @@ package repair
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
@@ -109,10 +110,16 @@ func reasonFor(id group.ID, t group.Trouble, h Holder) (Reason, int64) {
 	return 0, 0
 }
 
-// Order returns the order in which to meet needs: groups near k first, then
-// the oldest loss. Among losses less than tie apart the largest shelf goes
-// first, so that a storm ends on small ones.
-func Order(tie time.Duration) func(a, b Need) int {
+// Sort puts needs in the order in which to meet them: groups near k first, then
+// the oldest loss. A large shelf must start sooner to end as soon, so the largest
+// counts as lost a lead earlier, and the others in proportion.
+func Sort(needs []Need, lead time.Duration) {
+	largest := int64(1)
+	for _, n := range needs {
+		largest = max(largest, n.Bytes)
+	}
+	perByte := float64(lead.Milliseconds()) / float64(largest)
+	start := func(n Need) int64 { return n.SinceMS - int64(perByte*float64(n.Bytes)) }
 	urgency := func(n Need) int {
 		const calm = 1 << 10 // above any margin
 		switch {
@@ -123,14 +130,12 @@ func Order(tie time.Duration) func(a, b Need) int {
 		}
 		return calm
 	}
-	step := max(1, tie.Milliseconds())
-	return func(a, b Need) int {
+	slices.SortFunc(needs, func(a, b Need) int {
 		return cmp.Or(
 			cmp.Compare(urgency(a), urgency(b)),
-			cmp.Compare(a.SinceMS/step, b.SinceMS/step),
-			cmp.Compare(b.Bytes, a.Bytes),
+			cmp.Compare(start(a), start(b)),
 			bytes.Compare(a.Shelf.Group[:], b.Shelf.Group[:]),
 			cmp.Compare(a.Shelf.Index, b.Shelf.Index),
 		)
-	}
+	})
 }

@@ -28,6 +28,7 @@ type Planner struct {
 	moving   map[group.ShelfID]group.HostNum
 	setbacks map[group.ShelfID]setback
 	builders []builder // by number
+	storm    bool      // as of the last queue
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -111,7 +112,8 @@ func NewPlanner(d settings.Deadline, rng *rand.Rand) *Planner {
 func (p *Planner) Queue(now time.Time, needs []Need, early bool) []Need {
 	maps.DeleteFunc(p.setbacks, func(_ group.ShelfID, s setback) bool { return now.Sub(s.until) > time.Duration(p.deadline) })
 	needs = slices.DeleteFunc(needs, func(n Need) bool { return n.Reason == AtRisk && !early && !n.Endangered })
-	slices.SortFunc(needs, Order(p.deadline.Move()))
+	Sort(needs, p.deadline.Grace())
+	p.storm = early
 	return needs
 }
 

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -20,6 +21,7 @@ type world struct {
 	number int // of the planner, among so many
 	among  int
 	groups map[group.ID]*group.Record
+	storm  bool
 	looks  int // at a record, by the planner
 }
 
@@ -66,7 +68,7 @@ func (w *world) dispatch() []*Move {
 			return Holder{}
 		})...)
 	}
-	moves, _ := w.Dispatch(w.now, w.swarm(), w.Queue(w.now, needs, false))
+	moves, _ := w.Dispatch(w.now, w.swarm(), w.Queue(w.now, needs, w.storm))
 	return moves
 }
 
@@ -110,6 +112,37 @@ func TestLoadNeverLoosensPlacementButShapeDoes(t *testing.T) {
 	}
 	w.hosts[25].Member = false
 	w.wantOneMoveTo(t, 26)
+}
+
+func TestAStormRebuildsNothingInTheRegionThatIsFailing(t *testing.T) {
+	w := newWorld(26, 1)
+	w.storm, w.hosts[25].Region, w.hosts[26].Spare = true, w.hosts[1].Region, 0
+	if moves := w.dispatch(); len(moves) != 0 {
+		t.Fatalf("settled for %+v", moves[0])
+	}
+	w.hosts[26].Member = false
+	w.wantOneMoveTo(t, 25)
+}
+
+func TestAStormPaysForKBlocksOnlyUntilThereAreDHelpers(t *testing.T) {
+	w := newWorld(100, 1)
+	rec := w.groups[group.ID{}]
+	rec.Code, _ = erasure.NewCode(erasure.Regenerating, 8, 24)
+	w.storm, w.hosts[24].Slow = true, true
+	for num := 1; num <= 10; num++ {
+		w.hosts[num].Member, w.hosts[num].Reachable = false, false
+	}
+	first := w.dispatch()
+	if len(first) != 2 || len(w.dispatch()) != 0 {
+		t.Fatalf("%d moves with 13 helpers, want 2 and no more", len(first))
+	}
+	for _, mv := range first {
+		rec.Seats[mv.Shelf.Index].Host = mv.To
+		w.End(w.now, mv, Healed)
+	}
+	if rest := w.dispatch(); len(rest) != 8 {
+		t.Errorf("%d moves with 15 helpers, want all 8", len(rest))
+	}
 }
 
 func TestANewKeeperPicksUpARebuildWhereItIs(t *testing.T) {

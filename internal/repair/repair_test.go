@@ -44,13 +44,22 @@ func TestGroupsNearKGoFirstThenTheOldestLoss(t *testing.T) {
 		}),
 		Needs(sealed(6), goneUpTo(0, 0)),
 	)
-	slices.SortFunc(needs, Order(time.Second))
+	Sort(needs, time.Second)
 	var got []byte
 	for _, n := range needs {
 		got = append(got, n.Shelf.Group[0])
 	}
 	if want := []byte{4, 3, 2, 1, 5, 7}; !slices.Equal(got, want) {
 		t.Fatalf("order is %v, want %v", got, want)
+	}
+}
+
+func TestALargeShelfOvertakesOnlyLossesThatAreALittleOlder(t *testing.T) {
+	want := []Need{{SinceMS: 0, Bytes: 1}, {SinceMS: 15_000, Bytes: 100}, {SinceMS: 10_000, Bytes: 1}, {SinceMS: 15_000, Bytes: 20}}
+	got := slices.Clone(want)
+	slices.Reverse(got)
+	if Sort(got, 10*time.Second); !slices.Equal(got, want) {
+		t.Errorf("got %+v", got)
 	}
 }
 

@@ -25,17 +25,21 @@ type round struct {
 	capacity int             // how many they would take in all
 	among    *placement.Pool // the idle hosts, and some others
 	searched int
+	regions  map[string]int // their hosts that are answering; counted only in a storm
 	// unfollowed holds the rebuilds that some earlier keeper ordered.
 	unfollowed map[group.ShelfID]group.HostNum
 }
 
 func (p *Planner) newRound(now time.Time, s Swarm) *round {
-	r := &round{Planner: p, Swarm: s, now: now, among: s.Pool, unfollowed: map[group.ShelfID]group.HostNum{}}
+	r := &round{Planner: p, Swarm: s, now: now, among: s.Pool, regions: map[string]int{}, unfollowed: map[group.ShelfID]group.HostNum{}}
 	p.builders = append(p.builders, make([]builder, max(0, len(s.Hosts)-len(p.builders)))...)
 	for num := range s.Hosts {
 		h, b := &s.Hosts[num], &p.builders[num]
 		if !h.answering() {
 			continue
+		}
+		if p.storm {
+			r.regions[h.Region]++
 		}
 		if h.AsOf.After(b.asOf) {
 			b.hear(h, s.firstCall(h), p.deadline.Beat())
@@ -99,7 +103,7 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 		return nil
 	}
 	rec, ok := r.Group(need.Shelf.Group)
-	if !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) {
+	if !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) || r.awaitsHelpers(need, rec) {
 		return nil
 	}
 	holder := r.host(need.Holder)
@@ -113,6 +117,32 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 		return &Move{Need: need, To: holder.Num}
 	}
 	return nil
+}
+
+// awaitsHelpers reports whether a need should wait for others of its group. With
+// fewer than d helpers a shelf costs k blocks, over four times the bytes. In a storm
+// only as many are rebuilt that way as it takes to have d again.
+func (r *round) awaitsHelpers(need Need, rec *group.Record) bool {
+	if !r.storm || rec.Code.D == rec.Code.K || need.Reason == Departing {
+		return false
+	}
+	helpers, coming := 0, 0
+	for i, seat := range rec.Seats {
+		if _, moving := r.moving[group.ShelfID{Group: rec.ID, Index: i}]; r.host(seat.Host).helps() && TroubleOf(rec, i).Kind != group.Lost {
+			helpers++
+		} else if moving {
+			coming++
+		}
+	}
+	return helpers < rec.Code.D && helpers+coming >= rec.Code.D
+}
+
+// failing reports whether a host shares a region with a holder that has just
+// vanished in a storm, and so may be the next. A region that is much of the swarm
+// cannot be done without.
+func (r *round) failing(h placement.Host, need Need) bool {
+	holder := r.host(need.Holder)
+	return r.storm && !holder.Reachable && h.Region == holder.Region && 4*r.regions[h.Region] < r.Pool.Len()
 }
 
 // holderHasFailed reports whether a holder has had its chance to fill its holes:
@@ -140,7 +170,9 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 	}
 	fits := func(h placement.Host) bool { return rec.IndexOf(h.Num) < 0 && r.host(h.Num).Free >= need.Bytes }
 	failed := r.past(need).hosts
-	well := func(h placement.Host) bool { return fits(h) && !r.host(h.Num).Slow && !slices.Contains(failed, h.Num) }
+	well := func(h placement.Host) bool {
+		return fits(h) && !r.host(h.Num).Slow && !slices.Contains(failed, h.Num) && !r.failing(h, need)
+	}
 	if h := r.host(begun).Host; begun != group.Vacant && well(h) && r.Limits.Admits(seated, h) {
 		return &Move{Need: need, To: begun, Limits: r.Limits, Claimed: true}, true
 	}

@@ -35,6 +35,7 @@ type Host struct {
 }
 
 func (h Host) answering() bool { return h.Member && h.Reachable }
+func (h Host) helps() bool     { return h.answering() && !h.Slow }
 
 // firstCall reports whether a host's latest word is this planner's to act on. That
 // goes round, or a host could choose its planner, and so its groups, by its key.
