@@ -136,7 +136,7 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 			return p, nil
 		case refused || err != nil && !k.view.Load().host(mv.to.Num).reachable():
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
-		case time.Since(advanced) > k.deadline.Grace() || time.Since(began) > patience():
+		case time.Since(advanced) > k.deadline.Grace() || repair.Overdue(time.Since(began), patience(), made, mv.Bytes, k.storming()):
 			return p, fmt.Errorf("%w: %d of %d bytes in %v", errAbandoned, made, mv.Bytes, time.Since(began).Round(time.Second))
 		}
 		if _, _, err := k.wanted(mv); err != nil {

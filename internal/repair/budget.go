@@ -29,3 +29,13 @@ func Patience(d settings.Deadline, code erasure.Code, bytes, rate int64) time.Du
 	const sharing = 12 // with its other rebuilds, with readers, and with its helpers' other work
 	return max(time.Duration(d)/2, Floor(code, bytes, rate/sharing))
 }
+
+// Overdue reports whether to abandon a rebuild that has made so much of its shelf.
+// In a storm one that is half done gets as long again: its links are likelier to
+// blame than its host, and the next would begin with nothing on the same links.
+func Overdue(took, patience time.Duration, made, bytes int64, storm bool) bool {
+	if storm && 2*made >= bytes {
+		patience *= 2
+	}
+	return took > patience
+}

@@ -63,6 +63,20 @@ func TestALargeShelfOvertakesOnlyLossesThatAreALittleOlder(t *testing.T) {
 	}
 }
 
+func TestOnlyAStormGivesAHalfMadeShelfMoreTime(t *testing.T) {
+	for _, c := range []struct {
+		took        time.Duration
+		made        int64
+		storm, want bool
+	}{
+		{9, 0, false, false}, {11, 99, false, true}, {11, 49, true, true}, {11, 50, true, false}, {21, 1000, true, true},
+	} {
+		if got := Overdue(c.took, 10, c.made, 100, c.storm); got != c.want {
+			t.Errorf("%+v: got %v", c, got)
+		}
+	}
+}
+
 func TestALateChallengeIsNoLoss(t *testing.T) {
 	rec := sealed(1)
 	Stall(rec, 3, slot.Seed{1})
