@@ -21,7 +21,7 @@ import (
 
 // rig is a running host, with a keeper and an operator for a test to play.
 type rig struct {
-	t       *testing.T
+	t       testing.TB
 	network wiretest.Network
 	cfg     Config
 	host    *Host
@@ -35,7 +35,7 @@ type rig struct {
 }
 
 // newRig starts a host on a real folder, in a network with some deadline.
-func newRig(t *testing.T, deadline time.Duration) *rig {
+func newRig(t testing.TB, deadline time.Duration) *rig {
 	r := &rig{t: t, network: wiretest.NewNetwork()}
 	r.keeper, r.operator = r.network.Keeper(), r.network.Operator()
 	r.asKeeper, r.asOperator = wiretest.Client(t, r.keeper), wiretest.Client(t, r.operator)
