@@ -138,6 +138,8 @@ func (f *file) NextData(off int64) (int64, error) {
 	return nextData(f.File, off)
 }
 
+func (f *file) Scatter() { scatter(f.File) }
+
 func (f *file) Allocated() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

@@ -36,6 +36,8 @@ type File interface {
 	// NextData skips a hole at off, if the system can tell that there is one.
 	// It returns io.EOF when no data is left.
 	NextData(off int64) (int64, error)
+	// Scatter advises that reads will jump about, so that to read ahead is waste.
+	Scatter()
 	// Allocated returns the bytes of disk that the file takes.
 	Allocated() (int64, error)
 	// Linked returns fs.ErrNotExist once the name that the file was opened by

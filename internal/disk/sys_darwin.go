@@ -10,3 +10,5 @@ func punch(f *os.File, off, n int64) error {
 	// fpunchhole_t is laid out like the start of fstore_t.
 	return os.NewSyscallError("fcntl", unix.FcntlFstore(f.Fd(), unix.F_PUNCHHOLE, &unix.Fstore_t{Offset: off, Length: n}))
 }
+
+func scatter(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_RDAHEAD, 0) }

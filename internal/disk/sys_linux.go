@@ -14,3 +14,5 @@ func punch(f *os.File, off, n int64) error {
 		}
 	}
 }
+
+func scatter(f *os.File) { _ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_RANDOM) }

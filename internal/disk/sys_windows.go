@@ -71,3 +71,6 @@ func freeSpace(path string) (int64, error) {
 func syncDir(string) error { return nil }
 
 func nextData(_ *os.File, off int64) (int64, error) { return off, nil }
+
+// Windows takes such advice only when a file is opened.
+func scatter(*os.File) {}

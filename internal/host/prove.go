@@ -23,6 +23,7 @@ func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire
 	}
 	defer sh.Close()
 	defer h.unproved.forget(c.Shelf, c.Offsets...)
+	sh.Scatter()
 
 	// admit turns a loss into an empty proof, and has it looked into.
 	admit := func(offset int64, err error) error {

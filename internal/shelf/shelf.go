@@ -62,6 +62,9 @@ func (s *Shelf) Close() error {
 	return s.file.Close()
 }
 
+// Scatter advises the disk that this opening is for a few cells here and there.
+func (s *Shelf) Scatter() { s.file.Scatter() }
+
 // Head reads the shelf's label and seal.
 func (s *Shelf) Head() (Head, error) { return settled(s, s.readHead) }
 

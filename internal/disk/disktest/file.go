@@ -165,6 +165,8 @@ func (f *file) NextData(off int64) (next int64, err error) {
 	return next, err
 }
 
+func (f *file) Scatter() {}
+
 func (f *file) Allocated() (int64, error) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
