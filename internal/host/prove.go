@@ -23,7 +23,9 @@ func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire
 	}
 	defer sh.Close()
 	defer h.unproved.forget(c.Shelf, c.Offsets...)
-	sh.Scatter()
+	if farApart(c.Offsets) {
+		sh.Scatter()
+	}
 
 	// admit turns a loss into an empty proof, and has it looked into.
 	admit := func(offset int64, err error) error {
@@ -54,6 +56,14 @@ func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire
 		answer.List = group.ProveList(list, c.Seed)
 	}
 	return answer, nil
+}
+
+// farApart reports whether reading ahead of one slot's cells is unlikely to bring
+// the next's. Where it does, it turns many reads into one.
+func farApart(offsets []int64) bool {
+	const readAhead = 128 << 10 // as is usual on Linux
+	n := len(offsets)
+	return n > 0 && offsets[n-1]-offsets[0] >= int64(n-1)*readAhead
 }
 
 func proveSlot(sh *shelf.Shelf, c wire.Challenge, offset int64) ([]byte, error) {
