@@ -6,9 +6,11 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -122,18 +124,35 @@ func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err err
 	return nil, nil
 }
 
-// spotCheck compares one stripe of a spoiled slot with proved blocks, and reports
-// whether that caught a liar. Mostly it does, and then shares from the others
-// cost a quarter of what the whole slot's proved blocks would.
+// spotCheck compares stripes of a spoiled slot with proved blocks, until each source
+// has been in one, and reports whether a liar had a hand in it. Mostly one had, and
+// then shares from the others cost a quarter of what k blocks would.
 func (m *remake) spotCheck(ctx context.Context, f *file, quick query, claims [][]claim) bool {
-	if len(claims) < 2 {
-		return false
+	checked, checks := map[identity.ID]bool{}, 0
+	fresh := func(c claim) bool { return !checked[c.source.Peer.ID] }
+	for _, n := range rand.Perm(len(claims)) {
+		if m.anyLied(claims) || checks == len(claims)/2 {
+			break
+		} else if !slices.ContainsFunc(claims[n], fresh) {
+			continue
+		}
+		found := suspects{}
+		proof := m.race(ctx, proved(m.code, noTarget), []stripe{{f, int64(n)}})[0]
+		m.compare(quick, claims[n], proof, found)
+		m.confront(ctx, quick, found)
+		for _, c := range claims[n] {
+			checked[c.source.Peer.ID] = true
+		}
+		checks++
 	}
-	n, found, liars := rand.IntN(len(claims)), suspects{}, m.liarsCaught()
-	proof := m.race(ctx, proved(m.code, noTarget), []stripe{{f, int64(n)}})[0]
-	m.compare(quick, claims[n], proof, found)
-	m.confront(ctx, quick, found)
-	return m.liarsCaught() > liars
+	return m.anyLied(claims)
+}
+
+// anyLied counts a liar that was caught in some other batch, too.
+func (m *remake) anyLied(claims [][]claim) bool {
+	return slices.ContainsFunc(claims, func(stripe []claim) bool {
+		return slices.ContainsFunc(stripe, func(c claim) bool { return m.isLiar(c.source.Peer.ID) })
+	})
 }
 
 var errMiscoded = errors.New("the file was wrongly encoded")

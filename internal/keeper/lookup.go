@@ -123,5 +123,6 @@ func (k *Keeper) source(v *view, num group.HostNum, fresh bool) (wire.Source, bo
 func (h *hostState) source(record catalog.Host) wire.Source {
 	sound := h.pulse.Standing == wire.Good && !h.feeble && len(record.Charges) == 0 &&
 		(record.Standing == wire.Good || record.Standing == wire.Leaving)
-	return wire.Source{Peer: record.Peer, Doubtful: !sound, Silent: h.pulse.Standing == wire.Silent || record.Standing == wire.Gone || record.Standing == wire.Banned}
+	silent := h.pulse.Standing == wire.Silent || record.Standing == wire.Gone || record.Standing == wire.Banned
+	return wire.Source{Peer: record.Peer, Doubtful: !sound, Silent: silent}
 }

@@ -74,7 +74,7 @@ type Source struct {
 	Peer  Peer
 	// Doubtful sources are silent, slow or being replaced: ask them last.
 	Doubtful bool
-	// Silent ones do not even answer their keeper, so are not worth trying for a copy.
+	// Silent ones do not even answer their keeper, or are banned: they are a last resort.
 	Silent bool
 }
 
