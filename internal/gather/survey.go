@@ -39,7 +39,8 @@ func (r *run) survey(ctx context.Context) {
 		}
 	}
 	started, heard := time.Now(), 0
-	enough := time.NewTimer(hush)
+	longest := hush + 4*r.Latency() // a new connection takes three round trips
+	enough := time.NewTimer(longest)
 	defer enough.Stop()
 	for len(waiting) > 0 {
 		select {
@@ -48,7 +49,7 @@ func (r *run) survey(ctx context.Context) {
 				heard++
 			}
 			if took := time.Since(started); a.ok && heard == r.code.D {
-				enough.Reset(min(took+jitter, hush-took))
+				enough.Reset(min(took+jitter, longest-took))
 			}
 		case <-enough.C:
 			for host := range waiting {

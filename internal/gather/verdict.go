@@ -64,9 +64,11 @@ func (c *race) finish(ctx context.Context) {
 // remember records how a request did beside its peers.
 func (c *race) remember(q *request, now time.Time, link outlook) {
 	host := q.runner.Peer.ID
+	// In a storm a helper's time is mostly its queue's, of which it will tell us afresh.
+	queued := c.form == wire.Shares && link.stormy && q.lateness < lateBy
 	if q.running() && q.lateness >= lateBy {
 		c.memory.timed(host, max(q.lateness, c.slowness(q, now, link)), now)
-	} else if !q.running() {
+	} else if !q.running() && !queued {
 		c.memory.timed(host, c.slowness(q, now, link), now)
 	}
 	if q.withheld != nil {
