@@ -113,13 +113,20 @@ func reasonFor(id group.ID, t group.Trouble, h Holder) (Reason, int64) {
 // Sort puts needs in the order in which to meet them: groups near k first, then
 // the oldest loss. A large shelf must start sooner to end as soon, so the largest
 // counts as lost a lead earlier, and the others in proportion.
+//
+// The shelves of one group are of one size, and would all start together on the
+// same helpers. So each index has only some of its lead, from a half to the whole.
 func Sort(needs []Need, lead time.Duration) {
 	largest := int64(1)
 	for _, n := range needs {
 		largest = max(largest, n.Bytes)
 	}
 	perByte := float64(lead.Milliseconds()) / float64(largest)
-	start := func(n Need) int64 { return n.SinceMS - int64(perByte*float64(n.Bytes)) }
+	start := func(n Need) int64 {
+		const steps = 32
+		part := 1 - float64(n.Shelf.Index*13%steps)/(2*steps) // neighbours far apart
+		return n.SinceMS - int64(part*perByte*float64(n.Bytes))
+	}
 	urgency := func(n Need) int {
 		const calm = 1 << 10 // above any margin
 		switch {

@@ -29,6 +29,7 @@ type Planner struct {
 	setbacks map[group.ShelfID]setback
 	builders []builder // by number
 	storm    bool      // as of the last queue
+	swamped  time.Time // when some lost shelves last began and others had to wait
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -127,7 +128,8 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 	rest = queue[:0]
 	for i, need := range queue {
 		if r.spent() && len(r.unfollowed) == 0 {
-			return moves, append(rest, queue[i:]...)
+			rest = append(rest, queue[i:]...)
+			break
 		}
 		if _, ok := p.moving[need.Shelf]; ok {
 			continue
@@ -142,6 +144,10 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 		r.assign(mv.To, mv.To == begun)
 		p.moving[need.Shelf] = mv.To
 		moves = append(moves, mv)
+	}
+	// The queue is in order, so the first of each tells.
+	if len(moves) > 0 && !moves[0].Extant && len(rest) > 0 && !rest[0].Extant && rest[0].Reason != Holed {
+		p.swamped = now
 	}
 	return moves, rest
 }

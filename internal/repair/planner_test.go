@@ -124,6 +124,22 @@ func TestAStormRebuildsNothingInTheRegionThatIsFailing(t *testing.T) {
 	w.wantOneMoveTo(t, 25)
 }
 
+func TestAStormsLastLostShelvesGetAStartOnThoseThatAreExtant(t *testing.T) {
+	w := newWorld(25, 2)
+	w.storm, w.hosts[25].Spare = true, 1
+	w.wantOneMoveTo(t, 25)
+	leaving := sealed(9)
+	leaving.Seats[0].Host = 2
+	w.groups[leaving.ID] = leaving
+	for _, want := range []int{0, 1} {
+		w.wait(settings.DefaultDeadline.Move())
+		need := Need{Shelf: group.ShelfID{Group: leaving.ID}, Holder: 2, Reason: Departing, Extant: true}
+		if moves, _ := w.Dispatch(w.now, w.swarm(), []Need{need}); len(moves) != want {
+			t.Errorf("%d moves, want %d", len(moves), want)
+		}
+	}
+}
+
 func TestAStormPaysForKBlocksOnlyUntilThereAreDHelpers(t *testing.T) {
 	w := newWorld(100, 1)
 	rec := w.groups[group.ID{}]

@@ -63,6 +63,22 @@ func TestALargeShelfOvertakesOnlyLossesThatAreALittleOlder(t *testing.T) {
 	}
 }
 
+func TestTheShelvesOfOneGroupDoNotStartTogether(t *testing.T) {
+	var needs []Need
+	for id := range byte(20) {
+		for _, n := range Needs(sealed(id), goneUpTo(2, 0)) {
+			n.Bytes = 1000 + int64(id)
+			needs = append(needs, n)
+		}
+	}
+	Sort(needs, time.Minute)
+	for i, n := range needs[1:] {
+		if n.Shelf.Group == needs[i].Shelf.Group {
+			t.Fatalf("%+v follows %+v", n, needs[i])
+		}
+	}
+}
+
 func TestOnlyAStormGivesAHalfMadeShelfMoreTime(t *testing.T) {
 	for _, c := range []struct {
 		took        time.Duration

@@ -103,7 +103,10 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 		return nil
 	}
 	rec, ok := r.Group(need.Shelf.Group)
-	if !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) || r.awaitsHelpers(need, rec) {
+	if !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) {
+		return nil
+	}
+	if r.storm && (r.yields(need) || r.awaitsHelpers(need, rec)) {
 		return nil
 	}
 	holder := r.host(need.Holder)
@@ -119,11 +122,17 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 	return nil
 }
 
+// yields reports whether an extant shelf should leave the links to the last of a
+// storm's lost ones, which have all begun but are not done.
+func (r *round) yields(need Need) bool {
+	return need.Extant && !need.Endangered && r.now.Sub(r.swamped) < 2*r.deadline.Move()
+}
+
 // awaitsHelpers reports whether a need should wait for others of its group. With
 // fewer than d helpers a shelf costs k blocks, over four times the bytes. In a storm
 // only as many are rebuilt that way as it takes to have d again.
 func (r *round) awaitsHelpers(need Need, rec *group.Record) bool {
-	if !r.storm || rec.Code.D == rec.Code.K || need.Reason == Departing {
+	if rec.Code.D == rec.Code.K || need.Reason == Departing {
 		return false
 	}
 	helpers, coming := 0, 0

@@ -110,7 +110,7 @@ func (c *Cluster) Start(seats ...int) {
 // but a process that another test is starting holds a copy of every socket of
 // ours from its fork to its exec.
 func (c *Cluster) awaitPorts(m quorum.Member) {
-	end := time.Now().Add(10*time.Second)
+	end := time.Now().Add(10 * time.Second)
 	for slices.ContainsFunc([]string{m.Peer.Addr, m.PeerAddr, m.ClientAddr}, listening) {
 		if time.Now().After(end) {
 			c.t.Errorf("the member at %s has stopped, and still listens", m.Peer.Addr)
