@@ -22,3 +22,10 @@ func TestAnOldViewHidesNoHostFromAReader(t *testing.T) {
 		}
 	}
 }
+
+func TestABannedHostIsALastResortHoweverWellItAnswers(t *testing.T) {
+	h := hostState{pulse: pulse{Standing: wire.Good}}
+	if s := h.source(catalog.Host{Standing: wire.Banned}); !s.Silent {
+		t.Errorf("got %+v", s)
+	}
+}
