@@ -10,8 +10,8 @@ import (
 )
 
 // leastSurveyed is the fewest bytes of shares for which a survey is worth its
-// own 15 KB or so.
-const leastSurveyed = 192 << 10
+// own 10 KB, or 35 if it must connect to hosts that it then does not use.
+const leastSurveyed = 512 << 10
 
 func (r *run) worthSurveying(places group.List) bool {
 	var bytes int64
