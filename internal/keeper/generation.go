@@ -70,6 +70,10 @@ func (s *survey) update(v *view, now time.Duration, network settings.Network) (s
 	return s.done, s.done || over
 }
 
+// surveying reports whether the catalog has gone back in time, and hosts may yet
+// come with what it has forgotten.
+func (v *view) surveying() bool { return v.generation.Behind && !v.surveyed }
+
 var generationChore = &chore{"record a generation", 1}
 
 // keepGeneration begins a generation when one is due, and records the end of a

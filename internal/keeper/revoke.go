@@ -55,7 +55,7 @@ func (k *Keeper) revoked(ctx context.Context, _ wire.Caller, _ wire.None) (*iden
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
 	// The admin adds to this list, and would sign away whatever it lacks.
-	if v := k.view.Load(); k.catalog.Sync(ctx) != nil || v.generation.Behind && !v.surveyed {
+	if v := k.view.Load(); k.catalog.Sync(ctx) != nil || v.surveying() {
 		return nil, errNoQuorum
 	}
 	k.heedRevocations()

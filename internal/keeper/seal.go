@@ -29,6 +29,8 @@ func (k *Keeper) tendGroups(v *view) {
 			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
 		case orphaned(rec, v.keepers) && orphaned(rec, k.catalog.Keepers()): // its keeper may be newer than v
 			k.tendOrphan(v, rec, p)
+		case v.surveying():
+			// A seat may be in the wrong hands yet, and a seal would keep it there.
 		case rec.Stage == group.Sealed && v.ours(id):
 			k.rollUp(v, rec, p)
 		}

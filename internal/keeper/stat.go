@@ -15,7 +15,7 @@ func (k *Keeper) stat(ctx context.Context, _ wire.Caller, cid slot.ContentID) (w
 	complete := len(k.catalog.Find(cid)) == 0 && k.knowsAll(ctx)
 	v := k.view.Load()
 	copies := k.healthiestFirst(v, k.catalog.Find(cid))
-	if v.generation.Behind && !v.surveyed {
+	if v.surveying() {
 		return wire.FileReport{}, errNoQuorum // its seats may yet be shown to be others'
 	} else if len(copies) == 0 && complete && k.indexed() {
 		return wire.FileReport{}, wire.Errorf(wire.NotFound, "the swarm has never stored %v", cid)

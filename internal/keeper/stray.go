@@ -95,15 +95,11 @@ func (k *Keeper) contest(ctx context.Context, claimant wire.Peer, stray repair.S
 		return false, err
 	}
 	// A seal does not say that every slot was rebuilt.
-	switch outcome := k.proveWhole(ctx, claimant, shelf); {
-	case outcome == judge.Passed:
-		return true, nil
-	case k.proveWhole(ctx, holder.record.Peer, shelf) != judge.Passed:
-		return true, nil
-	case outcome == judge.Void:
-		return false, errors.New("it did not answer")
+	outcome := k.proveWhole(ctx, claimant, shelf)
+	if outcome == judge.Void {
+		return false, errors.New("it could not be challenged")
 	}
-	return false, nil
+	return outcome == judge.Passed || k.proveWhole(ctx, holder.record.Peer, shelf) != judge.Passed, nil
 }
 
 // proveWhole challenges a shelf for every file of its group. It holds the outcome
@@ -111,10 +107,11 @@ func (k *Keeper) contest(ctx context.Context, claimant wire.Peer, stray repair.S
 func (k *Keeper) proveWhole(ctx context.Context, host wire.Peer, shelf group.ShelfID) judge.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
-	if !k.fetchList(ctx, shelf.Group) {
+	k.fetchList(ctx, shelf.Group)
+	list, ok := k.catalog.Places(shelf.Group) // which may be the read that finds the index damaged
+	if !ok {
 		return judge.Void
 	}
-	list, _ := k.catalog.Places(shelf.Group)
 	a, err := k.prove(ctx, newQuestion(host, shelf, list))
 	if err != nil {
 		return judge.Void
