@@ -2,6 +2,7 @@ package repair
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
 )
@@ -37,4 +38,17 @@ func TestAMisplacedShelfMovesOnlyToABetterPlace(t *testing.T) {
 	if _, ok := w.swarm().Misplaced(rec); ok {
 		t.Error("a shelf is to move while another is lost")
 	}
+}
+
+func TestALossDoesNotWaitOutThePauseAfterAFailureToSpread(t *testing.T) {
+	w := newWorld(25, 1)
+	rec := w.groups[group.ID{}]
+	spreading := Need{Shelf: group.ShelfID{Group: rec.ID}, Holder: 1, Reason: Misplaced, Margin: code.N - code.K}
+	moves, _ := w.Dispatch(w.now, w.swarm(), []Need{spreading})
+	if len(moves) != 1 {
+		t.Fatalf("got %+v", moves)
+	}
+	w.End(w.now, moves[0], Unhealed)
+	w.wait(time.Second)
+	w.wantOneMoveTo(t, 25)
 }

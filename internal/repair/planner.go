@@ -63,10 +63,12 @@ type setback struct {
 }
 
 // past returns the setbacks that bear on a need. A new loss starts with none:
-// that a hole could not be filled says nothing of the slots around it.
+// that a hole could not be filled says nothing of the slots around it, and a
+// move that was only wished for must not hold up one that is needed.
 func (p *Planner) past(need Need) setback {
 	s := p.setbacks[need.Shelf]
-	if need.Reason != Holed && (s.need.Reason == Holed || s.need.Holder != need.Holder) {
+	newLoss := need.Reason != Holed && (s.need.Reason == Holed || s.need.Holder != need.Holder)
+	if newLoss || s.need.Reason == Misplaced && need.Reason != Misplaced {
 		s = setback{}
 	}
 	s.need = need
