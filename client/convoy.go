@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -36,8 +37,9 @@ type convoy struct {
 
 // rider is a store that has lent its cargo to a convoy.
 type rider struct {
-	cargo *cargo
-	done  chan trip
+	cargo   *cargo
+	done    chan trip
+	offered atomic.Bool // its convoy has had a turn
 }
 
 // trip is how a convoy went for a rider, and what it may learn from that.
@@ -53,7 +55,7 @@ func (s *store) ship(ctx context.Context) error {
 	if s.cargo.bodies == nil || len(keepers) == 0 {
 		return s.persist(ctx)
 	}
-	me := &rider{s.cargo, make(chan trip, 1)}
+	me := &rider{cargo: s.cargo, done: make(chan trip, 1)}
 	led := s.client.convoys.join(keepers[0].ID, me)
 	defer s.client.convoys.leave()
 	defer s.endTurn()
@@ -133,13 +135,14 @@ func (s *store) ride(ctx context.Context, me *rider) bool {
 		return t.stored
 	case <-ctx.Done():
 		s.cargo.buffer = nil // The leader may still be sending it, so it must not be reused.
+		s.queued = !me.offered.Load()
 		return false
 	}
 }
 
 // lead makes a convoy's one try, tells every rider how it went, and reports
-// whether its own file was acknowledged.
-// The convoy takes riders while it waits for its turn.
+// whether its own file was acknowledged. The convoy takes riders while it waits
+// for its turn.
 func (s *store) lead(ctx context.Context, c *convoy) (stored bool) {
 	_ = s.takeTurn(ctx) // If ctx has ended the offer fails at once, and the riders hear of it.
 	riders := s.client.convoys.depart(c, s.timing.linger)
@@ -149,6 +152,7 @@ func (s *store) lead(ctx context.Context, c *convoy) (stored bool) {
 	entries := make([]slot.Entry, len(riders))
 	for i, r := range riders {
 		entries[i] = r.cargo.entry
+		r.offered.Store(s.hasTurn)
 	}
 	keeper, reply, err := s.offerToAny(ctx, entries)
 	duplicate, ticketed := err == nil && reply.Stored, err == nil && !reply.Stored && !reply.Wait

@@ -17,7 +17,10 @@ import (
 // maxAvoid is how many hosts an offer asks to be spared.
 const maxAvoid = 64
 
-var errCrowded = errors.New("the hosts are busy")
+var (
+	errCrowded = errors.New("the hosts are busy")
+	errQueued  = wire.Errorf(Busy, "earlier stores were still under way")
+)
 
 // store is one call of Put: it offers a file until a keeper says Stored.
 // Offering again is always safe, since keepers know a duplicate.
@@ -31,6 +34,7 @@ type store struct {
 	shunned []identity.ID // hosts that have failed this store
 	stalls  int           // tickets that were given up for slow hosts
 	hasTurn bool          // see turns.go
+	queued  bool          // it was still waiting for one when its time ran out
 	heard   bool          // a keeper has answered an offer
 	setback error         // the latest reason why the file is not stored yet
 }
@@ -43,7 +47,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	s.timing = s.client.timing()
 	memory := memoryFor(slot.Entry{Size: size, Code: network.Code})
 	if err := s.client.memory.Acquire(ctx, memory); err != nil {
-		return ContentID{}, interrupted(ctx, wire.Errorf(Busy, "earlier stores were still under way"))
+		return ContentID{}, interrupted(ctx, errQueued)
 	}
 	defer s.client.memory.Release(memory)
 
@@ -138,6 +142,8 @@ func (s *store) lastSetback() error {
 		return s.setback
 	case s.heard || s.cargo == nil:
 		return wire.Errorf(Busy, "the file was still on its way")
+	case s.queued:
+		return errQueued
 	}
 	return errNoAnswer
 }

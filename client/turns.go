@@ -48,7 +48,7 @@ func (t *turns) end() { <-t.taken }
 func (s *store) takeTurn(ctx context.Context) (err error) {
 	if !s.hasTurn && s.cargo.bodies != nil {
 		err = s.client.turns.take(ctx)
-		s.hasTurn = err == nil
+		s.hasTurn, s.queued = err == nil, err != nil
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"sync"
@@ -40,4 +41,24 @@ func TestAFloodOfStoresTakesTurns(t *testing.T) {
 			stores.Wait()
 		})
 	}
+}
+
+func TestAStoreThatNeverHadItsTurnIsBusy(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	c, data := s.client(patient), randomFile(small)
+	s.mustPut(c, data)
+	for range mostTurns {
+		c.turns.taken <- struct{}{}
+	}
+	var stores sync.WaitGroup
+	for range 3 { // so that some lead a convoy, and some ride
+		stores.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), impatient)
+			defer cancel()
+			if _, err := c.Put(ctx, bytes.NewReader(data), small); CodeOf(err) != Busy {
+				t.Errorf("with the keeper in good health, got %v: %v", CodeOf(err), err)
+			}
+		})
+	}
+	stores.Wait()
 }
