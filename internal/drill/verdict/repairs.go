@@ -122,10 +122,14 @@ func (h *history) wantSeated(f *Finding) {
 				if h.serves(p, i, s.Hosts[i], s.Span) {
 					lost.From = record.Forever
 					continue
-				} else if arriving(p.holdings[i], s.Hosts[i], s.Span) {
-					continue // the ledger cannot say, so the report neither accuses nor clears
 				}
-				lost = record.Span{From: min(lost.From, h.lostSince(p, i, s)), To: s.From}
+				if sweep, ok := arriving(p.holdings[i], s.Hosts[i], s.Span); !ok {
+					lost = record.Span{From: min(lost.From, h.lostSince(p, i, s)), To: s.From}
+				} else if lost.From != record.Forever {
+					lost.To = min(sweep.From, s.From) // the loss that earlier reports showed went on so long at least
+				} else {
+					continue // the ledger cannot say that there is one
+				}
 				if h.keepersCalm(s.Span) && lost.Minus(stopped).Length() > h.run.Deadline {
 					f.violate(lost, "a deadline after its loss, stat still gives slot %d of %v to %q: %s", i, p, s.Hosts[i], h.story(p.holdings[i]))
 					break
@@ -141,9 +145,14 @@ func (h *history) serves(p *placing, index int, host string, when record.Span) b
 	})
 }
 
-// arriving reports whether the sweep that found a slot on a host was under way.
-func arriving(holdings []*holding, host string, when record.Span) bool {
-	return slices.ContainsFunc(holdings, func(c *holding) bool { return c.host == host && c.came.Touches(when) })
+// arriving returns the sweep that found a slot on a host, if it was under way.
+func arriving(holdings []*holding, host string, when record.Span) (sweep record.Span, ok bool) {
+	for _, c := range holdings {
+		if c.host == host && c.came.Touches(when) {
+			return c.came, true
+		}
+	}
+	return record.Span{}, false
 }
 
 // lostSince returns when the host that a report names last had the slot to

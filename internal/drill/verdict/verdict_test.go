@@ -135,6 +135,13 @@ var cases = []struct {
 	}},
 	{"back on its first host, during a slow sweep", "", func(s *story) { s.movedBack(52) }},
 	{"given back to its first host before that could have had it", "repaired", func(s *story) { s.movedBack(55.1) }},
+	{"left with its first host, which had it again only after the deadline", "repaired", func(s *story) {
+		s.spoil("a", 20, record.Erased)
+		s.gain("d", 0, 30)
+		s.seats(49, "a", "b", "c")
+		s.seats(55, "a", "b", "c")
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(52, 60), Host: "a", Gained: []record.Slot{{Root: "file", Group: "g"}}})
+	}},
 	{"the clock stops for a lone keeper, and a grace", "", func(s *story) {
 		s.fault("a", 20, forGood, down)
 		s.fault("k", 25, 35, down)
