@@ -107,7 +107,9 @@ func (s *swarm) afresh(self *identity.Self) *identity.Self {
 func (s *swarm) listen(n *node) net.Listener {
 	l, err := net.Listen("tcp", n.addr)
 	s.must(err)
-	n.addr = l.Addr().String()
+	if addr := l.Addr().String(); addr != n.addr { // At a restart, other nodes may be reading it.
+		n.addr = addr
+	}
 	return l
 }
 
