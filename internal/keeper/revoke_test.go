@@ -34,10 +34,28 @@ func TestARevocationOutlivesTheCatalogFromTheMomentItIsConfirmed(t *testing.T) {
 		s.start(h)
 	}
 	s.start(s.keeper)
+	s.awaitDenial()
+}
+
+func TestARevocationOutlivesAKeepersReturnToAnOldDisk(t *testing.T) {
+	s := newSwarm(t)
+	s.put(1000)
+	s.keeper.stop()
+	restore := s.backup(s.keeper)
+	s.start(s.keeper)
+	s.revoke(s.operator.ID())
+	s.keeper.stop()
+	restore()
+	s.start(s.keeper)
+	s.awaitDenial()
+}
+
+// awaitDenial stores until that is denied, and none may succeed meanwhile.
+func (s *swarm) awaitDenial() {
 	s.await("the key to be denied", func() bool {
-		_, err := s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
+		_, err := s.client.Put(s.Context(), bytes.NewReader(random(1000)), 1000)
 		if err == nil {
-			t.Fatal("the revoked key stored a file")
+			s.Fatal("the revoked key stored a file")
 		}
 		return client.CodeOf(err) == client.Denied
 	})

@@ -5,10 +5,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAStrayThatHasProvedNothingUnseatsNobody(t *testing.T) {
@@ -52,6 +55,54 @@ func TestNoShelfIsSealedUntilALostCatalogHasHeardItsHosts(t *testing.T) {
 		k.tendGroups(&v)
 		if k.chores.wait(); sealed.Load() != surveyed {
 			t.Errorf("surveyed: %v, but sealed: %v", surveyed, sealed.Load())
+		}
+	}
+}
+
+func TestAnOldShelfIsNotDroppedWhileItsSuccessorHasHoles(t *testing.T) {
+	k := newUnindexed(t)
+	var dropped atomic.Bool
+	wire.DropShelf.Handle(k.server, func(context.Context, wire.Caller, identity.Signed[wire.Drop]) (wire.None, error) {
+		dropped.Store(true)
+		return wire.None{}, nil
+	})
+	successor, err := k.catalog.AddHost(t.Context(), catalog.Host{Peer: wire.Peer{ID: identity.ID{1}}, Standing: wire.Good})
+	check(t, err)
+	old := repair.Shown{Label: group.Label{Shelf: group.ShelfID{Group: k.rec.ID}}}
+	for _, troubles := range [][]group.Trouble{{{Kind: group.Holed, Holes: []int64{0}}}, nil} {
+		_, err := k.catalog.UpdateGroup(t.Context(), k.rec.ID, func(rec *group.Record) error {
+			rec.Seats[0].Host, rec.Troubles = successor.Num, troubles
+			repair.Fence(rec, 0, old.Label.Order)
+			return nil
+		})
+		check(t, err)
+		if err := k.drop(t.Context(), k.host, old); dropped.Load() != (troubles == nil) {
+			t.Errorf("with troubles %v, dropped: %v (%v)", troubles, dropped.Load(), err)
+		}
+	}
+}
+
+func TestAHostCannotInventAShelf(t *testing.T) {
+	k := newUnindexed(t)
+	shelf := group.ShelfID{Group: group.NewID()}
+	label := group.Label{Shelf: shelf, Code: twoOfFour, Host: k.host.Peer.ID}
+	anothers := label
+	anothers.Host = identity.ID{1}
+	for _, c := range []struct {
+		name     string
+		label    identity.Signed[group.Label]
+		believed bool
+	}{
+		{"another network's label", identity.Sign(wiretest.NewNetwork().Keeper(), label), false},
+		{"another host's label", identity.Sign(k.cfg.Self, anothers), false},
+		{"a true label", identity.Sign(k.cfg.Self, label), true},
+	} {
+		wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+			return wire.Description{Label: c.label}, nil
+		})
+		_, err := k.recall(t.Context(), k.host, wire.Holding{Shelf: shelf})
+		if _, known := k.catalog.Group(shelf.Group); known != c.believed {
+			t.Errorf("with %s, the group is known: %v (%v)", c.name, known, err)
 		}
 	}
 }

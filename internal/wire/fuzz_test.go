@@ -21,8 +21,7 @@ func messageTypes() []reflect.Type {
 	for _, call := range []interface{ types() []reflect.Type }{
 		Ping, Probe, Echo, Prove, OpenShelf, PutSlot, SealShelf, DropShelf, Inventory, Describe, Rebuild, AwaitRebuild, EndRebuild, Try, ReadShelf,
 		Hello, Join, Offer, Renew, Replace, Commit, Abandon, Lookup, Complain, Stat, Status, Revoke, Revoked,
-		Verify, AskLoad, Clock, AccountOf, Overview, ListHosts, StatHost,
-		Verify, AccountOf,
+		Verify, Distrust, AskLoad, Clock, AccountOf, Overview, ListHosts, StatHost,
 	} {
 		types = append(types, call.types()...)
 	}
