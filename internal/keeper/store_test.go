@@ -1,0 +1,52 @@
+package keeper_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+func TestAReplacedHostIsANewOneAndMustProveItsSlot(t *testing.T) {
+	s := newSwarmWith(t, settings.Deadline(time.Minute))
+	c, ctx := wiretest.Client(t, s.operator), t.Context()
+	entry, slots := s.encode(random(3 << 20))
+	var offer wire.OfferReply
+	s.await("a ticket", func() bool {
+		var err error
+		offer, err = wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: entry})
+		return err == nil
+	})
+	send := func(i int, to wire.Peer) {
+		_, err := wire.PutSlot.Do(ctx, c, to, wire.SlotUpload{Ticket: offer.Ticket, Index: i}, bytes.NewReader(slots[i]), int64(len(slots[i])))
+		s.must(err)
+	}
+	for i, host := range offer.Hosts {
+		send(i, host)
+	}
+
+	// After n-k, the client might be drawing until it has hosts of its own.
+	drawn, replace := offer.Hosts, wire.ReplaceRequest{Ticket: offer.ID}
+	for range s.code.N - s.code.K {
+		host, err := wire.Replace.Do(ctx, c, s.keeper.peer(), replace)
+		if err != nil || slices.Contains(drawn, host) {
+			t.Fatalf("after %v, got %v, %v", drawn, host, err)
+		}
+		drawn = append(drawn, host)
+	}
+	if _, err := wire.Replace.Do(ctx, c, s.keeper.peer(), replace); wire.CodeOf(err) != wire.Conflict {
+		t.Fatalf("one more draw got %v", err)
+	}
+
+	if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || reply.Stored || !slices.Equal(reply.Failed, []int{0}) {
+		t.Fatalf("with the slot on the old host alone, a commit got %+v, %v", reply, err)
+	}
+	send(0, drawn[len(drawn)-1])
+	if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
+		t.Fatalf("with the slot on the new host, a commit got %+v, %v", reply, err)
+	}
+}
