@@ -37,7 +37,7 @@ var errClosed = errors.New("the saved catalog is closed")
 
 func openDatabase(dir string, log *slog.Logger) (*database, error) {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, fmt.Errorf("open the index: %w", err)
+		return nil, fmt.Errorf("open the saved catalog: %w", err)
 	}
 	lock, err := vfs.Default.Lock(filepath.Join(dir, "lock"))
 	if err != nil {
@@ -49,7 +49,7 @@ func openDatabase(dir string, log *slog.Logger) (*database, error) {
 		err = d.wipe()
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open the index: %w", err), lock.Close())
+		return nil, errors.Join(fmt.Errorf("open the saved catalog: %w", err), lock.Close())
 	}
 	return d, nil
 }
