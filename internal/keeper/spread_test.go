@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,4 +29,12 @@ func TestAGroupIsSpreadOutOnceTheSwarmHasMoreRegions(t *testing.T) {
 		return len(regions) == s.code.N
 	})
 	s.awaitFile(f)
+}
+
+func TestStatusSaysThatOneMachineHasEverySlot(t *testing.T) {
+	s := newSwarm(t)
+	s.await("a warning", func() bool {
+		status, _ := s.client.Status(t.Context())
+		return slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "4 slots on one machine") })
+	})
 }
