@@ -47,7 +47,7 @@ func Marshal(v any) ([]byte, error) { return encoder.Marshal(v) }
 func MustMarshal(v any) []byte { return must(Marshal(v)) }
 
 // Unmarshal decodes exactly one value into v, which shares no memory with data
-// afterwards. Unknown fields are skipped, so that messages can grow.
+// afterwards but what is [Borrowed]. Unknown fields are skipped, so that messages can grow.
 func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 
 // UnmarshalCanonical is [Unmarshal] for bytes that are hashed or signed: it

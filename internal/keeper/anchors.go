@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/merkle"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
@@ -37,10 +38,14 @@ func (q question) subject() uint64 {
 	return h.Sum64()
 }
 
-// digest binds the anchors of some good abridged proofs to the slots that they are of.
-func (q question) digest(proofs [][]byte) anchorDigest {
+// digest binds the anchors of some good proofs to the slots that they are of. It
+// abridges, in place, any that are in full.
+func (q question) digest(proofs []codec.Borrowed, abridged bool) anchorDigest {
 	all := append(make([]byte, 0, 1+3*merkle.HashSize*len(proofs)), byte(q.shelf.Index))
 	for i, p := range q.places {
+		if !abridged {
+			proofs[i] = slot.Abridge(p.Entry, q.shelf.Index, proofs[i])
+		}
 		all = append(append(all, p.Entry.Root[:]...), slot.Anchor(proofs[i])...)
 	}
 	sum := merkle.Sum(all)

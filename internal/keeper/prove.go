@@ -1,10 +1,12 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -30,16 +32,17 @@ func newQuestion(host wire.Peer, shelf group.ShelfID, places group.List) questio
 // answer is what came of a question that the host did answer.
 type answer struct {
 	slots, list judge.Outcome
+	anchors     anchorDigest // of one part of a routine question, if its slots passed
 }
 
 func (a answer) outcome() judge.Outcome { return max(a.slots, a.list) }
 
 // prove puts a question once. An error means that there was no answer to judge.
 func (k *Keeper) prove(ctx context.Context, q question) (answer, error) {
-	parts := slices.Collect(slices.Chunk(q.places, wire.MaxChallenge))
-	if len(parts) == 0 {
-		parts = append(parts, nil)
+	if len(q.places) <= wire.MaxChallenge {
+		return k.provePart(ctx, q)
 	}
+	parts := slices.Collect(slices.Chunk(q.places, wire.MaxChallenge))
 	answers, errs := make([]answer, len(parts)), make([]error, len(parts))
 	each(len(parts), func(i int) {
 		part := q
@@ -50,7 +53,7 @@ func (k *Keeper) prove(ctx context.Context, q question) (answer, error) {
 	})
 	var worst answer
 	for _, a := range answers {
-		worst = answer{max(worst.slots, a.slots), max(worst.list, a.list)}
+		worst = answer{slots: max(worst.slots, a.slots), list: max(worst.list, a.list)}
 	}
 	for _, err := range errs {
 		if err != nil && !worst.slots.Loss() {
@@ -69,20 +72,17 @@ const answerSlack = 16 << 10
 // can only pass, and if it does not, the same question is put again.
 func (k *Keeper) provePart(ctx context.Context, q question) (answer, error) {
 	if known, ok := k.anchors.get(q.subject()); ok && q.routine && secret.IntN(fullEvery) > 0 {
-		a, proofs, err := k.hear(ctx, q, true)
+		a, err := k.hear(ctx, q, true)
 		if err != nil {
 			return a, err
-		} else if a.slots == judge.Passed && q.digest(proofs) == known {
+		} else if a.slots == judge.Passed && a.anchors == known {
 			k.remember(q, known)
 			return a, nil
 		}
 	}
-	a, proofs, err := k.hear(ctx, q, false)
+	a, err := k.hear(ctx, q, false)
 	if err == nil && a.slots == judge.Passed && q.routine {
-		for i, p := range q.places {
-			proofs[i] = slot.Abridge(p.Entry, q.shelf.Index, proofs[i])
-		}
-		k.remember(q, q.digest(proofs))
+		k.remember(q, a.anchors)
 	}
 	return a, err
 }
@@ -91,38 +91,50 @@ func (k *Keeper) remember(q question, digest anchorDigest) {
 	k.anchors.set(q.subject(), digest, 2*k.cfg.Settings.ProofPeriod())
 }
 
+// borrowedAnswer is a [wire.Answer] that is checked where it was received. Copies
+// would be most of a keeper's garbage, and each collection walks its catalog.
+type borrowedAnswer struct {
+	Proofs []codec.Borrowed
+	List   codec.Borrowed
+}
+
 // hear makes one call, and checks all of its answer but the anchors of abridged proofs.
-func (k *Keeper) hear(ctx context.Context, q question, abridged bool) (a answer, proofs [][]byte, _ error) {
+func (k *Keeper) hear(ctx context.Context, q question, abridged bool) (a answer, _ error) {
 	challenge := wire.Challenge{Shelf: q.shelf, Seed: q.seed, List: q.list != nil, Abridged: abridged, Offsets: make([]int64, len(q.places))}
-	call := wire.Prove
+	call := wire.Call[wire.Challenge, borrowedAnswer](wire.Prove)
 	call.Limit = answerSlack
 	for i, p := range q.places {
 		challenge.Offsets[i] = p.Offset
 		call.Limit += int64(slot.ProofSize(p.Entry))
 	}
-	reply, err := call.Do(ctx, k.client, q.host, challenge)
-	switch {
-	case wire.CodeOf(err) == wire.NotFound:
-		return answer{slots: judge.Admitted}, nil, nil
-	case err != nil:
-		return answer{}, nil, err
-	case len(reply.Proofs) != len(q.places):
-		return answer{}, nil, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.places))
+	var malformed error
+	err := call.Borrow(ctx, k.client, q.host, challenge, func(reply borrowedAnswer) { a, malformed = q.check(reply, abridged) })
+	if wire.CodeOf(err) == wire.NotFound {
+		return answer{slots: judge.Admitted}, nil
+	} else if err = cmp.Or(err, malformed); err == nil {
+		k.proofsChecked.Add(int64(len(q.places)))
 	}
+	return a, err
+}
 
-	check := slot.Check
+func (q question) check(reply borrowedAnswer, abridged bool) (answer, error) {
+	if len(reply.Proofs) != len(q.places) {
+		return answer{}, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.places))
+	}
+	a, check := answer{slots: judge.Passed}, slot.Check
 	if abridged {
 		check = slot.CheckAbridged
 	}
-	a.slots = judge.Passed
 	for i, p := range q.places {
 		a.slots = max(a.slots, outcomeOf(reply.Proofs[i], check(p.Entry, q.shelf.Index, q.seed, p.Offset, reply.Proofs[i])))
 	}
 	if q.list != nil {
 		a.list = outcomeOf(reply.List, group.CheckList(*q.list, q.seed, reply.List))
 	}
-	k.proofsChecked.Add(int64(len(q.places)))
-	return a, reply.Proofs, nil
+	if a.slots == judge.Passed && q.routine {
+		a.anchors = q.digest(reply.Proofs, abridged)
+	}
+	return a, nil
 }
 
 func outcomeOf(proof []byte, check error) judge.Outcome {

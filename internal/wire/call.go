@@ -42,6 +42,18 @@ func (c Call[Req, Reply]) Do(ctx context.Context, client *Client, to Peer, req R
 	return Upload[Req, Reply](c).Do(ctx, client, to, req, bytes.NewReader(nil), 0)
 }
 
+// Borrow is [Call.Do] for a reply that has [codec.Borrowed] bytes. They are good
+// only during use, which is called unless there is an error.
+func (c Call[Req, Reply]) Borrow(ctx context.Context, client *Client, to Peer, req Req, use func(Reply)) error {
+	res, err := client.call(ctx, c.route(), to, req, bytes.NewReader(nil), 0)
+	if err != nil {
+		return err
+	}
+	defer res.Close()
+	var reply Reply
+	return res.lend(&reply, func() { use(reply) })
+}
+
 // Do is [Call.Do], with size bytes of body sent after the request. It has
 // stopped reading body when it returns, so it waits for a Read that blocks.
 func (u Upload[Req, Reply]) Do(ctx context.Context, client *Client, to Peer, req Req, body io.Reader, size int64) (Reply, error) {

@@ -69,7 +69,7 @@ func (x *exchange) decode(v any) error {
 	if err := x.hold(size); err != nil {
 		return err
 	}
-	if err := readMessage(x, size, v); err != nil {
+	if err := readMessage(x, size, v, func() {}); err != nil {
 		if x.ctx.Err() != nil {
 			return x.ctx.Err()
 		}

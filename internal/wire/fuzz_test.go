@@ -69,7 +69,7 @@ func filled(t reflect.Type) any {
 
 func decodeAs(t reflect.Type, data []byte) (any, error) {
 	v := reflect.New(t).Interface()
-	return v, readMessage(bytes.NewReader(data), int64(len(data)), v)
+	return v, readMessage(bytes.NewReader(data), int64(len(data)), v, func() {})
 }
 
 func TestEveryFieldOfEveryMessageArrives(t *testing.T) {

@@ -55,9 +55,9 @@ type answerBuffer [256 << 10]byte
 
 var answerBuffers = sync.Pool{New: func() any { return new(answerBuffer) }}
 
-// readMessage decodes the next size bytes of r into v. The caller has checked
-// size against a limit.
-func readMessage(r io.Reader, size int64, v any) error {
+// readMessage decodes the next size bytes of r into v, and calls use while what v
+// has borrowed from them is good. The caller has checked size against a limit.
+func readMessage(r io.Reader, size int64, v any, use func()) error {
 	var buf []byte
 	if size <= chunkSize {
 		buf = getChunk()[:size]
@@ -75,6 +75,7 @@ func readMessage(r io.Reader, size int64, v any) error {
 	if err := codec.Unmarshal(buf, v); err != nil {
 		return fmt.Errorf("malformed message: %w", notEOF(err))
 	}
+	use()
 	return nil
 }
 

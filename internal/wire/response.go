@@ -68,11 +68,14 @@ func (r *response) release(reusable bool) {
 }
 
 // decode reads a reply that is one message.
-func (r *response) decode(v any) error {
+func (r *response) decode(v any) error { return r.lend(v, func() {}) }
+
+// lend is decode for a v that borrows from the message, and is good only during use.
+func (r *response) lend(v any, use func()) error {
 	if r.length < 0 || r.length > max(r.req.limit, maxHead) {
 		return r.req.failure(r.ctx, errors.New("reply is over the size limit"))
 	}
-	err := readMessage(r, r.length, v)
+	err := readMessage(r, r.length, v, use)
 	if err != nil && err != r.err {
 		return r.req.failure(r.ctx, err)
 	}
