@@ -20,6 +20,7 @@ One file for each decision: the problem and how we knew, what was tried and its 
 | [The slot's format](slot-format.md) | one tree, two chains of trust |
 | [Changing a shelf in place](changing-a-shelf-in-place.md) | what a power cut may leave behind |
 | [When a client stops waiting](when-a-client-stops-waiting.md) | telling slow from dead |
+| [Fetches that timed out](fetches-that-timed-out.md) | with most slots sound: what a starved client did with the time |
 
 ## Healing fast
 | | |

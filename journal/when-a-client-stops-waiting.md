@@ -12,7 +12,7 @@ so where the slow host is the only one to be had, the store still ends.
 
 **Keepers.** A keeper rightly holds an offer or a commit for long, while it waits for proofs. Asking a second keeper
 meanwhile would give two tickets, and part those who store the same file. So the client greets the keeper beside the held
-call, and leaves it only when a greeting goes unanswered.
+call, and leaves it only when a greeting goes unanswered and no other store has had a reply.
 
 Measured on `holdfast dev`, one run each, with a load average of 10 to 70 from other work on the 32 cores:
 

@@ -1,0 +1,65 @@
+# Fetches that timed out with most slots sound
+
+**The problem.** On four-core machines, 6 seeds of 56 of `drill promises` had a fetch fail with 8 to 21 sound slots, and one saw no
+proof for 6.9 s of a flood. We had put it down to the processor. To see, we ran seeds on two and three cores with a build that counted each
+process's calls, handshakes and processor time by the second, and printed every request of a read that took over 4 s. There were four causes.
+
+## A flood starved its own client's fetches
+In a flood a read of 1 KiB took 7 s, from all eight hosts alike. The time went in the client, which had up to 8,700 goroutines and began
+1,100 handshakes a second. Only memory bounded its stores, and 900 files of 16 KiB fit, with 24 connections each. Each held call also greeted
+its keeper, a greeting that was late threw the ticket away, and the slots were sent again.
+
+Two floods and no other fault, on two cores; one run each:
+
+| tickets of small files that a client may hold | flood's stores acknowledged, of 1,800 | fetches meanwhile: median, p99 |
+|---|---|---|
+| any number | 704 | 4.7 s, 17.4 s |
+| 32 | 761 | 4.1 s, 15.8 s |
+| 32, but 4 while many goroutines wait for a core | 1,408 | 1.6 s, 8.6 s |
+| 32, but 2 while a quarter as many wait | 1,392 | 1.2 s, 8.4 s |
+| as the third, with shared greetings and the changes to reads below | 1,028 | 2.3 s, 12.8 s |
+| the same, with 5 ms between tickets beyond the four | 1,421 | 1.9 s, 9.6 s |
+
+I expected the plain limit to do. It did nothing, as 32 tickets are 768 uploads. The last four rows may differ only by noise. We chose the last,
+with 2 ms, so that it allows 500 tickets a second. A convoy takes riders while it waits, so waiting also makes less work.
+
+The gap in proofs was the same starvation, of the drill's own question. The count was 66,180 before it and 84,210 after: 2,600 a second.
+
+## Requests that hung excused each other
+A request is late by its share of our link, and those to silent hosts counted as sharing it. So the more of them hung, the longer each might.
+A trickler also kept the link from seeming idle, and taught the reader its latency. This takes no shortage of processor. Under a fake clock,
+200 readers share a client, and the 16 hosts that it knows best turn bad. The slowest fetch of 32 KiB, as the median of 20 runs before and 80 after:
+
+| the 16 hosts | round trip | before | after |
+|---|---|---|---|
+| silent | 100 ms | 17.7 s | 3.0 s |
+| trickling | 100 ms | 131 s | 3.4 s |
+| trickling | 500 ms | 464 s | 31 s |
+
+Now a request is also measured against those of other fetches that began later and are done. A few bytes do not break a silence, a reader
+allows for 2 s of latency at most, and each spare source that is late brings in two. The last row is still slow: nothing finishes there, so only
+the rule for an idle link applies.
+
+## A reader that relocated lost both locations
+A reader with few sound sources leaves them when a keeper knows of more. It counted the location that it had left as failed, and forgot the better
+one, to ask for it again. If keepers had changed their minds, the fetch ended in `context canceled`. That was seed 649. Also, a file with several
+copies gave each a turn of one second, in which a slow round trip could never end.
+
+## Frozen hosts woke to a crowd
+Every read of a frozen host began a handshake, and all fell due when it woke. A client now has eight under way with one peer at most.
+That was not enough. When 25 hosts come back at once, the rebuilds that were begun for them fill a small machine for ten seconds. The drill's one
+process holds every client, the ledger and the liars, and has three threads to the hosts' hundred. It got about a fifteenth of three cores, and
+in seed 847 began no fetch at all for five seconds. The slow host's proxy starves with it, and that host is robbed.
+
+Seed 605 on three cores broke `readable` or `not-robbed` in five runs of six, on five versions. It kept every promise with the nodes at
+`nice 10`, and again with four times the threads in the drill: one run each, whose longest fetches with k sound slots took 6.3 and 3.6 s.
+
+## What it costs
+| | before | after |
+|---|---|---|
+| `drill files` on 8 cores, three runs: small stores a second | 584 to 629 | 511 to 691 |
+| small fetches a second | 1,815 to 2,045 | 1,516 to 1,972 |
+| their p99 | 36 to 44 ms | 43 to 59 ms |
+| `drill links`, one run: a restore's share of the link | 86.8% | 88.2% |
+| a store's | 92.7% | 92.1% |
+| p99 of a fetch with slow hosts | 606 ms | 520 ms |
