@@ -1,7 +1,6 @@
 package gather
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -25,23 +24,39 @@ type inflow struct {
 	requests atomic.Int64 // under way
 	born     time.Time
 	heard    atomic.Int64 // nanoseconds from then to the last stride, or end, of any reply
+	// Every request of every race consults this, so it has no lock. On a busy machine
+	// a lock's holder may wait seconds for a core, and all fetches would wait with it.
+	measured atomic.Pointer[measures]
+}
 
-	mu             sync.Mutex
+// measures never change once they are published.
+type measures struct {
 	bytes, seconds float64 // decaying sums, whose ratio is the rate
 	latency        time.Duration
 	full           float64 // the part of recent replies that came from a full link
-	latest         [16]finisher
+	latest         *finishers
 }
 
-// finisher is a request that has had all its reply.
-type finisher struct {
-	started time.Time
-	progress
+// finishers are the latest requests to have had all their replies, oldest first.
+type finishers struct {
+	started  [16]time.Time
+	progress [16]progress
 }
 
 func newInflow() *inflow {
-	seconds := guessedLatency.Seconds()
-	return &inflow{born: time.Now(), bytes: guessedRate * seconds, seconds: seconds, latency: guessedLatency}
+	f, seconds := &inflow{born: time.Now()}, guessedLatency.Seconds()
+	f.measured.Store(&measures{bytes: guessedRate * seconds, seconds: seconds, latency: guessedLatency, latest: new(finishers)})
+	return f
+}
+
+func (f *inflow) update(change func(*measures)) {
+	for {
+		old := f.measured.Load()
+		m := *old
+		if change(&m); f.measured.CompareAndSwap(old, &m) {
+			return
+		}
+	}
 }
 
 func (f *inflow) hear() { f.heard.Store(int64(time.Since(f.born))) }
@@ -49,49 +64,49 @@ func (f *inflow) hear() { f.heard.Store(int64(time.Since(f.born))) }
 // answered records how long a request waited for its first byte, and whether
 // its host's link was full.
 func (f *inflow) answered(after time.Duration, full bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.full *= keep; full {
-		f.full += 1 - keep
-	}
-	after = min(after, worstJump*f.latency+jitter)
-	f.latency = time.Duration(keep*float64(f.latency) + (1-keep)*float64(after))
+	f.update(func(m *measures) {
+		if m.full *= keep; full {
+			m.full += 1 - keep
+		}
+		sample := min(after, worstJump*m.latency+jitter)
+		m.latency = time.Duration(keep*float64(m.latency) + (1-keep)*float64(sample))
+	})
 }
 
 // finished records what arrived, from all sources, in the life of one request.
 func (f *inflow) finished(d *delivery) {
 	f.hear()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	took, got := time.Since(d.started), d.got.Load()
-	f.bytes = keep*f.bytes + float64(f.received.Load()-d.before)
-	f.seconds = keep*f.seconds + took.Seconds()
-	copy(f.latest[:], f.latest[1:])
-	f.latest[len(f.latest)-1] = finisher{d.started, progress{size: got, got: got, age: took}}
+	took, got, all := time.Since(d.started), d.got.Load(), f.received.Load()-d.before
+	latest := new(finishers)
+	f.update(func(m *measures) {
+		m.bytes = keep*m.bytes + float64(all)
+		m.seconds = keep*m.seconds + took.Seconds()
+		last := copy(latest.started[:], m.latest.started[1:])
+		copy(latest.progress[:], m.latest.progress[1:])
+		latest.started[last], latest.progress[last] = d.started, progress{size: got, got: got, age: took}
+		m.latest = latest
+	})
 }
 
 // overtakers returns the latest requests to finish, of any race, if most of them
 // began after a given time.
-func (f *inflow) overtakers(began time.Time) (latest []progress) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	later := 0
-	for _, r := range f.latest {
-		if latest = append(latest, r.progress); r.started.After(began) {
+func (f *inflow) overtakers(began time.Time) []progress {
+	latest, later := f.measured.Load().latest, 0
+	for _, started := range latest.started {
+		if started.After(began) {
 			later++
 		}
 	}
-	if 2*later <= len(latest) {
+	if 2*later <= len(latest.started) {
 		return nil
 	}
-	return latest
+	return latest.progress[:]
 }
 
 // rate returns the bytes a second that have lately come from all sources together.
 func (f *inflow) rate() float64 {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.bytes / f.seconds
+	m := f.measured.Load()
+	return m.bytes / m.seconds
 }
 
 // outlook is what a request may expect of our link.
@@ -103,12 +118,11 @@ type outlook struct {
 }
 
 func (f *inflow) outlook() outlook {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	m := f.measured.Load()
 	return outlook{
-		latency: f.latency,
-		stormy:  f.full > 0.3,
-		rate:    max(f.bytes/f.seconds, worstRate) / float64(max(f.requests.Load(), 1)),
+		latency: m.latency,
+		stormy:  m.full > 0.3,
+		rate:    max(m.bytes/m.seconds, worstRate) / float64(max(f.requests.Load(), 1)),
 		quiet:   time.Since(f.born) - time.Duration(f.heard.Load()),
 	}
 }

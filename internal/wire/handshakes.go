@@ -44,13 +44,14 @@ func (h *handshakes) begin(ctx context.Context, to Peer) (end func(), err error)
 }
 
 func (h *handshakes) join(to Peer) *line {
+	fresh := &line{begun: make(chan struct{}, maxHandshakes)} // Under the lock, it could wait for the collector.
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.lines == nil {
 		h.lines = map[Peer]*line{}
 	}
 	if h.lines[to] == nil {
-		h.lines[to] = &line{begun: make(chan struct{}, maxHandshakes)}
+		h.lines[to] = fresh
 	}
 	h.lines[to].callers++
 	return h.lines[to]

@@ -43,17 +43,23 @@ func (p *pool) take(to Peer, since time.Time) *conn {
 	return p.remove(conns[len(conns)-1])
 }
 
+// put closes outside the lock, which every call needs.
 func (p *pool) put(c *conn) {
+	if surplus := p.keep(c); surplus != nil {
+		surplus.close()
+	}
+}
+
+func (p *pool) keep(c *conn) (surplus *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch conns := p.byPeer[c.to]; {
 	case p.closed:
-		c.close()
-		return
+		return c
 	case len(conns) == maxIdlePerPeer:
-		p.remove(conns[0]).close()
+		surplus = p.remove(conns[0])
 	case p.byAge.Len() == p.room:
-		p.remove(p.oldest()).close()
+		surplus = p.remove(p.oldest())
 	case p.byPeer == nil:
 		p.byPeer = map[Peer][]*conn{}
 	}
@@ -62,6 +68,7 @@ func (p *pool) put(c *conn) {
 	if p.sweep == nil {
 		p.sweep = time.AfterFunc(keepIdle, p.closeStale)
 	}
+	return surplus
 }
 
 func (p *pool) closeStale() {
