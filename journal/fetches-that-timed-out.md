@@ -2,16 +2,16 @@
 
 **The problem.** On four-core machines, 6 seeds of 56 of `drill promises` had a fetch fail with 8 to 21 sound slots, and one saw no
 proof for 6.9 s of a flood. We had put it down to the processor. To see, we ran seeds on two and three cores with a build that counted each
-process's calls, handshakes and processor time by the second, and printed every request of a read that took over 4 s. There were four causes.
+process's calls, handshakes and processor time by the second, and printed every request of a read that took over 4 s. There were five causes.
 
 ## A flood starved its own client's fetches
 In a flood a read of 1 KiB took 7 s, from all eight hosts alike. The time went in the client, which had up to 8,700 goroutines and began
 1,100 handshakes a second. Only memory bounded its stores, and 900 files of 16 KiB fit, with 24 connections each. Each held call also greeted
 its keeper, a greeting that was late threw the ticket away, and the slots were sent again.
 
-Two floods and no other fault, on two cores; one run each:
+Three floods and no other fault, on two cores; one run each:
 
-| tickets of small files that a client may hold | flood's stores acknowledged, of 1,800 | fetches meanwhile: median, p99 |
+| tickets of small files that a client may hold | flood's stores acknowledged, of 2,700 | fetches meanwhile: median, p99 |
 |---|---|---|
 | any number | 704 | 4.7 s, 17.4 s |
 | 32 | 761 | 4.1 s, 15.8 s |
@@ -24,6 +24,12 @@ I expected the plain limit to do. It did nothing, as 32 tickets are 768 uploads.
 with 2 ms, so that it allows 500 tickets a second. A convoy takes riders while it waits, so waiting also makes less work.
 
 The gap in proofs was the same starvation, of the drill's own question. The count was 66,180 before it and 84,210 after: 2,600 a second.
+
+## One client stood still beside another that did not
+In later seeds one client's fetches took 12 s while those of another in the same process took 2. A lock's holder can wait seconds for a core,
+and everybody who wants the lock waits too. In the floods above, goroutines waited 1,500 s in all for the lock on a client's measures of its link,
+most of it because of the new rule below, and 320 s for its pool of connections. The measures now have no lock, and the pool closes
+connections outside its own. The p99 of fetches in a flood went from 11.5 s to 7.1 and 7.6.
 
 ## Requests that hung excused each other
 A request is late by its share of our link, and those to silent hosts counted as sharing it. So the more of them hung, the longer each might.
@@ -48,11 +54,15 @@ copies gave each a turn of one second, in which a slow round trip could never en
 ## Frozen hosts woke to a crowd
 Every read of a frozen host began a handshake, and all fell due when it woke. A client now has eight under way with one peer at most.
 That was not enough. When 25 hosts come back at once, the rebuilds that were begun for them fill a small machine for ten seconds. The drill's one
-process holds every client, the ledger and the liars, and has three threads to the hosts' hundred. It got about a fifteenth of three cores, and
-in seed 847 began no fetch at all for five seconds. The slow host's proxy starves with it, and that host is robbed.
+process holds every client, the ledger and the liars, and has three threads to the hosts' hundred. It got about a fifteenth of three cores.
+The slow host's proxy is in it too, which is probably why that host is robbed.
 
 Seed 605 on three cores broke `readable` or `not-robbed` in five runs of six, on five versions. It kept every promise with the nodes at
 `nice 10`, and again with four times the threads in the drill: one run each, whose longest fetches with k sound slots took 6.3 and 3.6 s.
+
+So what is left is mostly the drill's own. In seeds 866, 883, 886 and 887, on slower machines, its clients took 10 to 15 s while the gateway, which is the same
+code in a process of its own, mostly took under 3. The ledger's sweeps took up to 12 s and not 0.2, so the check was coarser too. They queue
+for the record's file, whose lock is now four fifths of all the waiting. More threads and `nice` did not help in a flood on two cores.
 
 ## What it costs
 | | before | after |
