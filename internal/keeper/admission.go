@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -19,19 +20,21 @@ type capacity struct{ links, disks int64 }
 
 // measure counts the silent members too. They will be back or gone within the
 // grace, and a flicker in the network should not shut out stores.
-func (v *view) measure() capacity {
-	var up, down, disks int64
+func (v *view) measure(code erasure.Code) capacity {
+	var down, disks int64
+	helpers := make([]repair.Helper, 0, len(v.hosts))
 	// A boast counts for at most a few typical hosts, as it would let in files
 	// that the swarm could not heal.
 	most := 4 * cmp.Or(v.typical.Up, assumedLink)
 	for h := range v.all() {
 		if h.record.Standing == wire.Good {
-			up += min(most, cmp.Or(h.pulse.Up, v.typical.Up, assumedLink))
+			up := min(most, cmp.Or(h.pulse.Up, v.typical.Up, assumedLink))
+			helpers = append(helpers, repair.Helper{Up: up, Shelves: h.shelves, Weight: h.Weight})
 			down += min(4*most, cmp.Or(h.pulse.Down, v.typical.Up, assumedLink))
 			disks += min(16*assumedDisk, cmp.Or(h.pulse.Disk, assumedDisk))
 		}
 	}
-	return capacity{min(up, down), disks}
+	return capacity{min(repair.Uploads(code, helpers), down), disks}
 }
 
 func (k *Keeper) holdings(v *view) repair.Holdings {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/placement"
@@ -39,6 +40,6 @@ func FuzzGossip(f *testing.F) {
 			v.add(hostState{Host: placement.Host{Num: num}, record: h.record, pulse: h.pulse})
 		}
 		v.weigh()
-		v.measure()
+		v.measure(erasure.Code{K: 8, N: 24, D: 15})
 	})
 }

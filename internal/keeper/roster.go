@@ -138,7 +138,7 @@ func (k *Keeper) count(v, last *view, now judge.Time) {
 		v.hosts[num].date(last.host(num), now.Real)
 	}
 	v.weigh()
-	v.capacity = v.measure()
+	v.capacity = v.measure(k.cfg.Settings.Code)
 	v.sure, v.surveyed = k.survey.update(v, now.Fair, k.cfg.Settings)
 }
 

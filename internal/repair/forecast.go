@@ -11,7 +11,7 @@ import (
 type Holdings struct {
 	Bytes int64 // on all shelves together
 	Slots int64
-	Links int64 // bytes a second that all the hosts could pass among them
+	Links int64 // bytes a second that all the hosts could pass among them; see [Uploads]
 	Disks int64 // bytes a second that all their disks could read
 }
 

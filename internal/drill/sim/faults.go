@@ -1,7 +1,11 @@
 package sim
 
 import (
+	"math"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/settings"
 )
 
 // vice is what a host does when it is asked for a shelf that it has dropped.
@@ -151,7 +155,7 @@ func (w *world) startStorm() {
 	region := w.rng.IntN(w.Regions)
 	if !w.storm.raging() {
 		w.storm = &storm{}
-		w.report.Storms = append(w.report.Storms, Storm{Day: w.day(), Heals: Heals{deadline: w.Deadline}})
+		w.report.Storms = append(w.report.Storms, Storm{Day: w.day(), Before: w.forecast(), Heals: Heals{deadline: w.Deadline}})
 	}
 	for _, h := range w.hosts {
 		if h != nil && h.region == region && !h.left {
@@ -173,4 +177,20 @@ func (w *world) reviewStorm() {
 		}
 	}
 	w.storm.ended = w.now
+	w.report.Storms[len(w.report.Storms)-1].After = w.forecast()
+}
+
+// forecast returns the heal time that keepers would now admit stores by.
+func (w *world) forecast() time.Duration {
+	var helpers []repair.Helper
+	for _, h := range w.hosts {
+		if h != nil && h.standing == good {
+			helpers = append(helpers, repair.Helper{Up: h.rate, Shelves: h.held, Weight: w.swarm.Hosts[h.num].Weight})
+		}
+	}
+	shelves := int64(w.Groups * w.Code.N)
+	return repair.Forecast(settings.Network{Code: w.Code, Deadline: w.deadline}, repair.Holdings{
+		Bytes: shelves * int64(w.ShelfSize), Slots: shelves * int64(w.Files),
+		Links: repair.Uploads(w.Code, helpers), Disks: math.MaxInt64,
+	})
 }

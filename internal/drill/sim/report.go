@@ -38,6 +38,7 @@ type Storm struct {
 	Day   float64
 	Hosts int
 	Heals
+	Before, After time.Duration // admission's forecasts
 }
 
 func newReport(p Params) Report {
@@ -88,7 +89,7 @@ func (r *Report) Print(w io.Writer) {
 	line("churn", "%v", &r.Calm)
 	line("quietly dropped", "%v", &r.Dropped)
 	for _, s := range r.Storms {
-		line(fmt.Sprintf("storm on day %.1f", s.Day), "%d hosts, %v", s.Hosts, &s.Heals)
+		line(fmt.Sprintf("storm on day %.1f", s.Day), "%d hosts, %v; forecast %v, and afterwards %v", s.Hosts, &s.Heals, round(s.Before), round(s.After))
 	}
 	line("still missing", "%d shelves", r.Unhealed)
 	line("heal time", "%v, %.2f of the deadline", round(r.HealTime()), float64(r.HealTime())/float64(p.Deadline))
