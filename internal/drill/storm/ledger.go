@@ -41,6 +41,7 @@ type heal struct {
 	onto  string
 	bytes int64
 	files int
+	short int // the slots that its file lacked, itself among them
 	took  time.Duration
 }
 
@@ -85,7 +86,7 @@ func (l *ledger) observeGroup(now time.Time, r swarm.FileReport, files int) (mov
 		}
 		l.files[r.CID] = f
 	}
-	otherCopy := l.isOtherCopy(f, r)
+	otherCopy, short := l.isOtherCopy(f, r), l.countGone(f.hosts)
 	for i, s := range r.Slots {
 		old := f.hosts[i]
 		lostAt, lost := l.departed[old]
@@ -99,7 +100,7 @@ func (l *ledger) observeGroup(now time.Time, r swarm.FileReport, files int) (mov
 		case !healed:
 			continue // The clock runs on from the first loss.
 		default:
-			l.heals = append(l.heals, heal{slotID{r.CID, i}, s.Host, f.slotBytes, f.files, healedAt.Sub(lostAt)})
+			l.heals = append(l.heals, heal{slotID{r.CID, i}, s.Host, f.slotBytes, f.files, short, healedAt.Sub(lostAt)})
 			if healedAt.Sub(lostAt) < l.grace && !otherCopy {
 				l.taken[old] += f.files
 			}
@@ -145,6 +146,15 @@ func isComplete(r swarm.FileReport) bool {
 
 func (l *ledger) isGone(host string) bool {
 	_, gone := l.departed[host]
+	return gone
+}
+
+func (l *ledger) countGone(hosts []string) (gone int) {
+	for _, host := range hosts {
+		if l.isGone(host) {
+			gone++
+		}
+	}
 	return gone
 }
 
@@ -263,4 +273,21 @@ func (l *ledger) healing(now time.Time) (h Healing) {
 		h.Median, h.Longest = waits[h.Lost/2], waits[h.Lost-1]
 	}
 	return h
+}
+
+// byDanger returns the median wait of the healed slots, by how many their file
+// lacked. If files near k come first, it falls as that rises.
+func (l *ledger) byDanger() map[int]time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	waits := map[int][]time.Duration{}
+	for _, h := range l.heals {
+		waits[h.short] = append(waits[h.short], h.took)
+	}
+	medians := map[int]time.Duration{}
+	for short, took := range waits {
+		slices.Sort(took)
+		medians[short] = took[len(took)/2]
+	}
+	return medians
 }

@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/unit"
@@ -15,6 +18,7 @@ type Report struct {
 	Held   int64 // by all hosts, before the calm
 	Left   int   // hosts
 	Healing
+	ByDanger map[int]time.Duration // median heal, by the slots that the file lacked
 
 	Span       time.Duration // from the first loss to the last heal
 	Wire       int64         // sent from host to host in that span
@@ -58,6 +62,7 @@ func (r *Report) Print(w io.Writer) {
 	line("CPU", "%.0f CPU-s in %.0f s", r.CPU.Seconds(), r.Span.Seconds())
 	line("repair traffic", "%.2f of all hosts' upload", float64(r.Wire)/(p.allLinks()*r.Span.Seconds()))
 	line("wire bytes per lost byte", "%.2f", ratio(r.Wire, r.HealedBytes))
+	r.printOrder(line)
 	r.printHealing(line)
 }
 
@@ -87,6 +92,14 @@ func (r *Report) printService(line line) {
 func (r *Report) printHarm(line line) {
 	line("honest hosts banned", "%d", r.Banned)
 	line("honest hosts robbed", "%d, of %d slots", r.RobbedHosts, r.RobbedSlots)
+}
+
+func (r *Report) printOrder(line line) {
+	var medians []string
+	for _, short := range slices.Sorted(maps.Keys(r.ByDanger)) {
+		medians = append(medians, fmt.Sprintf("%d: %.0f s", short, r.ByDanger[short].Seconds()))
+	}
+	line("heal by slots lacking", "%s", strings.Join(medians, ", "))
 }
 
 func (r *Report) printHealing(line line) {

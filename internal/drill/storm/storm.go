@@ -144,7 +144,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	stop()
 	operators.Wait()
 
-	report.Healing = r.ledger.healing(healed.at)
+	report.Healing, report.ByDanger = r.ledger.healing(healed.at), r.ledger.byDanger()
 	report.Calm, report.Storm = r.traffic.service(warm.at, calm.at, false), r.traffic.service(calm.at, healed.at, true)
 	report.Calm.Restore, report.Storm.Restore = r.slowestRestore(warm, calm), r.slowestRestore(calm, healed)
 	report.Overruns = healed.overruns - warm.overruns

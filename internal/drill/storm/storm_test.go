@@ -46,6 +46,9 @@ func TestEachSlotHasItsOwnClock(t *testing.T) {
 	wantHealing(t, l, 50, 2, 1, 40)
 	l.observe(at(85), on("f", "d e c"))
 	wantHealing(t, l, 999, 2, 0, 45)
+	if got := l.byDanger(); len(got) != 2 || got[2] != 40*time.Second || got[1] != 45*time.Second {
+		t.Errorf("by the slots lacking: %v", got)
+	}
 	if onto := l.healedOnto(); len(onto) != 2 || onto["e"][0] != (slotID{"f", 1}) {
 		t.Errorf("healed onto %v", onto)
 	}
