@@ -47,7 +47,7 @@ now also refuses what it did not ask for:
 These are single runs. Later, a host's own keeper was given first call on it, and the others take only what has been on offer
 for two beats. On 2,000 fresh hosts that cut refused orders from 1,014,000 to 36,000 with 32 keepers, and from 111,000 to 540
 with four. The heal time barely moved (24m10s to 23m35s), so there the race had cost traffic more than time. The month above
-was run before this. Admission's forecast still knows nothing of age.
+was run before this. Admission's forecast [now allows for age](admitting-stores.md).
 
 ## Wrong guesses
 - I first put the cost of four keepers at over two minutes. Most of it was my own loop, in which keeper 0 always reached the
