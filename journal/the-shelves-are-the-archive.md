@@ -43,7 +43,10 @@ The idea held. Nearly every detail of the first version did not, and it was `dri
 | salvage *every* dead keeper's group, to have one path | it kept the slots of clients that had vanished, for good | not if the group was opened in the present generation |
 | a file on fewer than k shelves was never acknowledged | it was, and 17 hosts had just lost it too. Salvage freed the rest, and the swarm would have said `not_found` | when history is known to be lost, two shelves keep a file, as a hole |
 | a keeper that is sealing its own group needs no salvage | etcd could be founded anew between its decision and its write | the write itself checks that the owner's session lives |
-| a sealed shelf with a later label had the seat | one rebuilt inside the grace is sealed too. After a blackout of two seconds it took an honest host's seat | such a shelf is sealed only when its seat falls free. A flag in the label would have done too, but labels are part of the format. Of two unsealed shelves that are as full, the *earlier* wins |
+| a sealed shelf with a later label had the seat | one rebuilt inside the grace is sealed too. After a blackout of two seconds it took an honest host's seat | such a shelf was left unsealed until its seat fell free (`bf0d47f`). A flag in the label would have done too, but labels are part of the format. Of two unsealed shelves that are as full, the *earlier* wins |
+| then only early rebuilds can be sealed without a seat | so was the loser when two keepers rebuilt one shelf. And the rule that a shelf with holes yields to a whole one, made for such leftovers, gave a seat back to a trickler | **a rebuilt shelf is sealed after the swap**, by the call that ends its rebuild, so it costs no call. The later seal then simply wins, and the contest needs no proofs. If that call is lost, the next challenge sends the list |
+| a seal comes only from a move | a group that is being rolled up seals whatever sits in its seats, and a leftover had got there first | no list is sent while a lost catalog is hearing its hosts |
+| a forgotten trickler is soon convicted again | it took 19 s of a deadline of 30, half of it waiting for a visit | a host is visited as soon as it has shown its shelves to such a catalog |
 | a shelf that is being built has no seat | a keeper had died while mending it in its seat. It was passed over, and an old catalog gave the seat back to a trickler | a sealed one is heard all the same |
 | hosts will have heard of a revocation before the catalog is lost | they heard within ten beats, and a lone keeper's disk was put back in half a second | it is confirmed only once k hosts have synced it |
 | revoking a keeper's key is rare enough to leave its labels void | that is just when a catalog may have to be rebuilt | hosts point such shelves out, and a keeper signs them again within a period |

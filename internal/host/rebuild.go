@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 
-	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -25,9 +24,12 @@ func (h *Host) awaitRebuild(ctx context.Context, _ wire.Caller, req wire.Rebuild
 	return progress, refusal(err)
 }
 
-func (h *Host) endRebuild(_ context.Context, _ wire.Caller, id group.ShelfID) (wire.None, error) {
-	h.rebuilder.End(id)
-	return wire.None{}, nil
+func (h *Host) endRebuild(_ context.Context, _ wire.Caller, end wire.RebuildEnd) (wire.None, error) {
+	defer h.rebuilder.End(end.Shelf)
+	if !end.Seated {
+		return wire.None{}, nil
+	}
+	return wire.None{}, refusal(h.rebuilder.Seal(end.Shelf))
 }
 
 func (h *Host) try(ctx context.Context, _ wire.Caller, trial wire.Trial) (wire.Finding, error) {

@@ -63,8 +63,23 @@ func TestAShelfMovesPastALiarWhoIsReported(t *testing.T) {
 	if v := next.vitals(); len(v.Building) != 1 || v.Spare == 0 {
 		t.Errorf("vitals before the end: %+v", v)
 	}
-	next.want("", errOf(order(next, wire.EndRebuild, s.ID)))
+	next.want("", errOf(order(next, wire.EndRebuild, wire.RebuildEnd{Shelf: s.ID})))
 	next.want(wire.NotFound, errOf(order(next, wire.AwaitRebuild, wait)))
+}
+
+func TestARebuiltShelfIsSealedOnlyIfItGetsTheSeat(t *testing.T) {
+	old := newRig(t, time.Hour)
+	s, next := old.stock(1000, 5000), old.neighbour()
+	o := next.rebuildOrder(*s, old.peer)
+	o.Unseated = true
+	for _, seated := range []bool{false, true} {
+		next.want("", errOf(order(next, wire.Rebuild, o)))
+		must(order(next, wire.AwaitRebuild, wire.RebuildWait{Shelf: s.ID, Wait: time.Minute}))
+		next.want("", errOf(order(next, wire.EndRebuild, wire.RebuildEnd{Shelf: s.ID, Seated: seated})))
+		if d := must(order(next, wire.Describe, s.ID)); (d.Seal != nil) != seated || len(d.Places) != 2 {
+			t.Errorf("seated is %v, and the shelf says %+v", seated, d)
+		}
+	}
 }
 
 func TestOnlyAKeepersOrderStartsARebuild(t *testing.T) {

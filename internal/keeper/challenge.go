@@ -156,10 +156,21 @@ func (k *Keeper) attempt(ctx context.Context, held holding, q question) judge.Ou
 		k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
 	}
 	if err == nil && a.slots == judge.Passed && a.list.Loss() {
-		err = k.doubt(ctx, held) // a mend puts the list back, and no slot need move for that
+		err = k.restoreList(ctx, held, q.host)
 	}
 	if err != nil {
 		return judge.Void
 	}
 	return a.slots
+}
+
+// restoreList gives a shelf the packing list that it lacks, as one may that has
+// only just moved. One that will not keep it is asked to mend itself.
+func (k *Keeper) restoreList(ctx context.Context, held holding, holder wire.Peer) error {
+	rec, ok := k.catalog.Group(held.shelf.Group)
+	order := func() (wire.SealOrder, error) { return k.sealOrder(rec) }
+	if ok && !k.view.Load().surveying() && k.sendList(ctx, order, rec, held.shelf.Index, holder) == nil {
+		return nil
+	}
+	return k.doubt(ctx, held)
 }

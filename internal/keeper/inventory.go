@@ -28,6 +28,9 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 		amiss, err := k.takeInventory(ctx, record)
 		settled := err == nil && eachOf(amiss, shelvesAtOnce, func(held wire.Holding) error { return k.settle(ctx, record, held) }) == nil
 		k.withWatch(record.Num, w, func(h *host, now judge.Time) {
+			if err == nil && h.pulse.Surveyed != generation && v.generation.Behind {
+				w.nextVisit = now.Real // the catalog may have forgotten that it fails its readers
+			}
 			if err == nil {
 				h.pulse.Surveyed = generation
 			}

@@ -18,9 +18,9 @@ import (
 // move is a move under way.
 type move struct {
 	*repair.Move
-	to    catalog.Host
-	order uint32 // on its label
-	early bool   // ordered inside the grace, and so not sealed by its host
+	to     catalog.Host
+	order  uint32 // on its label
+	seated bool
 }
 
 var (
@@ -35,11 +35,7 @@ func (k *Keeper) move(ctx context.Context, mv *move) error {
 	if err := k.order(ctx, mv); err != nil {
 		return err
 	}
-	defer k.chores.spawn(func(ctx context.Context) {
-		if k.view.Load().ours(mv.Shelf.Group) { // else our successor carries on with it
-			ask(ctx, k, k.deadline.Grace(), wire.EndRebuild, mv.to.Peer, mv.Shelf)
-		}
-	})
+	defer k.chores.spawn(func(ctx context.Context) { k.endRebuild(ctx, mv) })
 	progress, err := k.awaitRebuild(ctx, mv)
 	if err != nil {
 		return err
@@ -49,6 +45,20 @@ func (k *Keeper) move(ctx context.Context, mv *move) error {
 		return err
 	}
 	return k.takeSeat(ctx, mv, progress.Holes, progress.Miscoded)
+}
+
+// inPlace reports whether the move is a mend by the seat's own holder.
+func (mv *move) inPlace() bool { return mv.To == mv.Holder }
+
+// endRebuild has a shelf that took its seat sealed. If that fails, its next
+// challenge finds the packing list missing.
+func (k *Keeper) endRebuild(ctx context.Context, mv *move) {
+	if mv.seated || k.view.Load().ours(mv.Shelf.Group) { // else our successor carries on with it
+		ask(ctx, k, k.deadline.Grace(), wire.EndRebuild, mv.to.Peer, wire.RebuildEnd{Shelf: mv.Shelf, Seated: mv.seated && !mv.inPlace()})
+	}
+	if mv.seated {
+		k.withWatch(mv.Holder, nil, func(h *host, _ judge.Time) { h.watch.nextInventory = 0 })
+	}
 }
 
 // needOf returns what a seat needs now.
@@ -80,10 +90,10 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	if !k.fetchList(ctx, mv.Shelf.Group) {
 		return errNoList
 	}
-	rec, need, err := k.wanted(mv)
+	rec, _, err := k.wanted(mv)
 	if err == nil && rec.Stage == group.Open {
 		if err = k.catalog.SealOwned(ctx, rec.ID); err == nil {
-			rec, need, err = k.wanted(mv)
+			rec, _, err = k.wanted(mv)
 		}
 	}
 	if err != nil {
@@ -98,10 +108,10 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
-	mv.order, mv.Bytes, mv.early = rec.Version, rec.Contents.End, need.Reason == repair.AtRisk
+	mv.order, mv.Bytes = rec.Version, rec.Contents.End
 	sources := slices.DeleteFunc(k.sources(k.view.Load(), rec, true), func(s wire.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
 	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
-		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources, Early: mv.early,
+		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources, Unseated: !mv.inPlace(),
 	})
 	if err != nil && (wire.CodeOf(err) != wire.Busy || mv.Claimed) {
 		err = fmt.Errorf("%w: %v", errAbandoned, err)
@@ -150,22 +160,11 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 	}
 }
 
-// awaitGrace holds a shelf that was rebuilt early until its seat falls free, and
-// then seals it.
+// awaitGrace holds a shelf that was rebuilt early until its seat falls free.
 func (k *Keeper) awaitGrace(ctx context.Context, mv *move) error {
 	for {
-		rec, need, err := k.wanted(mv)
-		switch {
-		case err != nil:
+		if _, need, err := k.wanted(mv); err != nil || need.Reason != repair.AtRisk {
 			return err
-		case need.Reason == repair.AtRisk:
-		case !mv.early:
-			return nil
-		default:
-			if err := k.sealShelf(ctx, rec, mv.Shelf.Index, mv.to.Peer); err != nil {
-				return fmt.Errorf("%w: %v", errAbandoned, err)
-			}
-			return nil
 		}
 		select {
 		case <-time.After(k.tick()):
@@ -185,7 +184,9 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 	}
 	built := repair.Rebuilt{Index: shelf.Index, Host: mv.to.Num, Order: mv.order}
 	q := newQuestion(mv.to.Peer, shelf, nil)
-	q.list = &rec.Contents
+	if mv.inPlace() {
+		q.list = &rec.Contents
+	}
 	for _, p := range list {
 		if !slices.Contains(holes, p.Offset) {
 			q.places = append(q.places, p)
@@ -244,7 +245,7 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 	holes := len(repair.TroubleOf(rec, built.Index).Holes)
 	if swapped {
 		k.movedProofs.set(seatOf{rec.ID, built.Host})
-		k.withWatch(from.Host, nil, func(h *host, _ judge.Time) { h.watch.nextInventory = 0 })
+		mv.seated = true
 		k.log.Info("shelf moved", "group", rec.ID, "index", built.Index, "from", old.Peer.ID.Short(), "host", successor.Peer.ID.Short(), "holes", holes)
 	}
 	if !swapped || holes > 0 {

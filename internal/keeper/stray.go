@@ -46,7 +46,9 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 		return errTooSoon
 	}
 	if err := k.confirmSeat(ctx, rec, index, d.Label.Order); err != nil {
-		if !d.Sealed && d.Label.Order < rec.Seats[index].Since {
+		// One that was ordered for a move has nothing unlisted, and must not seem to have had the seat.
+		list, _ := k.catalog.Places(rec.ID)
+		if !d.Sealed && d.Label.Order < rec.Seats[index].Since && hasUnlisted(d, list) {
 			k.sealShelf(ctx, rec, index, h.Peer) // it may be kept for long, so have it free what the list omits
 		}
 		return err
@@ -64,7 +66,7 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	if !forgotten(k.catalog.Generation(), stray.Label.Mark) || !repair.MayReclaim(rec, h.Num, stray.Label) {
 		return false, nil
 	}
-	if wins, err := k.contest(ctx, h.Peer, stray, k.view.Load().host(seat.Host)); !wins {
+	if wins, err := k.contest(ctx, rec, stray); !wins {
 		return false, err
 	}
 	_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
@@ -82,41 +84,18 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 }
 
 // contest reports whether a stray has a better claim to a seat than its holder.
-func (k *Keeper) contest(ctx context.Context, claimant wire.Peer, stray repair.Shown, holder *hostState) (bool, error) {
-	shelf := stray.Label.Shelf
+func (k *Keeper) contest(ctx context.Context, rec *group.Record, stray repair.Shown) (bool, error) {
+	v, shelf := k.view.Load(), stray.Label.Shelf
+	holder := v.host(rec.Seats[shelf.Index].Host)
 	seated, err := repair.Shown{}, errors.New("the seat's own shelf is out of reach")
 	if holder.reachable() {
 		seated, err = k.describe(ctx, holder.record.Peer, shelf)
 	}
-	switch {
-	case wire.CodeOf(err) == wire.NotFound, err != nil && stray.Sealed:
+	lost := repair.TroubleOf(rec, shelf.Index).Kind == group.Lost
+	if wire.CodeOf(err) == wire.NotFound || stray.Sealed && (err != nil || lost) {
 		return true, nil
-	case err != nil || !stray.Supersedes(seated, k.view.Load().sure):
-		return false, err
 	}
-	// A seal does not say that every slot was rebuilt.
-	outcome := k.proveWhole(ctx, claimant, shelf)
-	if outcome == judge.Void {
-		return false, errors.New("it could not be challenged")
-	}
-	return outcome == judge.Passed || k.proveWhole(ctx, holder.record.Peer, shelf) != judge.Passed, nil
-}
-
-// proveWhole challenges a shelf for every file of its group. It holds the outcome
-// against nobody, as the shelf may never have been owed them all.
-func (k *Keeper) proveWhole(ctx context.Context, host wire.Peer, shelf group.ShelfID) judge.Outcome {
-	ctx, cancel := context.WithTimeout(ctx, k.patience())
-	defer cancel()
-	k.fetchList(ctx, shelf.Group)
-	list, ok := k.catalog.Places(shelf.Group) // which may be the read that finds the index damaged
-	if !ok {
-		return judge.Void
-	}
-	a, err := k.prove(ctx, newQuestion(host, shelf, list))
-	if err != nil {
-		return judge.Void
-	}
-	return a.slots
+	return err == nil && stray.Supersedes(seated, v.sure), err
 }
 
 // confirmSeat has a seat's holder prove its shelf, and then fences the seat
@@ -152,8 +131,7 @@ func (k *Keeper) drop(ctx context.Context, h catalog.Host, d repair.Shown) error
 	if !ok || rec.Stage == group.Open {
 		return catalog.ErrConflict
 	}
-	if list, _ := k.catalog.Places(rec.ID); (d.Sealed || len(list) == 0 && forgotten(k.catalog.Generation(), d.Label.Mark)) &&
-		slices.ContainsFunc(d.Places, func(p group.Place) bool { return !slices.Contains(list, p) }) {
+	if list, _ := k.catalog.Places(rec.ID); (d.Sealed || len(list) == 0 && forgotten(k.catalog.Generation(), d.Label.Mark)) && hasUnlisted(d, list) {
 		return fmt.Errorf("shelf %v has files that the catalog may have forgotten", shelf)
 	}
 	if rec.Contents.Files > 0 {
@@ -162,6 +140,10 @@ func (k *Keeper) drop(ctx context.Context, h catalog.Host, d repair.Shown) error
 		}
 	}
 	return k.sendDrop(ctx, h, d.Label)
+}
+
+func hasUnlisted(shelf repair.Shown, list group.List) bool {
+	return slices.ContainsFunc(shelf.Places, func(p group.Place) bool { return !slices.Contains(list, p) })
 }
 
 // dropHeadless drops a stray that has lost its label, and so is in no

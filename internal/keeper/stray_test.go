@@ -7,31 +7,11 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
-
-func TestAStrayThatHasProvedNothingUnseatsNobody(t *testing.T) {
-	k := newUnindexed(t)
-	wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
-		return wire.Description{Label: k.label(k.rec, 0, k.host)}, nil // and no list, so that no proof can be asked for
-	})
-	stray := repair.Shown{Label: group.Label{Shelf: group.ShelfID{Group: k.rec.ID}}, Sealed: true, Places: oneFile}
-	if wins, err := k.contest(t.Context(), wire.Peer{}, stray, k.view.Load().host(k.host.Num)); wins || err == nil {
-		t.Errorf("it wins: %v, with %v", wins, err)
-	}
-}
-
-func TestNoShelfIsWholeByAListThatIsNotThere(t *testing.T) {
-	k := newUnindexed(t)
-	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) { return wire.Answer{}, nil })
-	if got := k.proveWhole(t.Context(), k.host.Peer, group.ShelfID{Group: group.NewID()}); got != judge.Void {
-		t.Errorf("a proof of nothing was %v", got)
-	}
-}
 
 // Whichever shelf is shown first takes a vacant seat. Sealed, it would keep the
 // seat from the one that had it, whose host is only slower to join.

@@ -24,7 +24,8 @@ type job struct {
 	cancel context.CancelFunc
 	bytes  atomic.Int64 // as in wire.Progress
 
-	done chan struct{} // closed once gaps and err are set
+	done chan struct{} // closed once the rest of these are set
+	last *order        // by which it finished
 	gaps gather.Gaps
 	err  error
 
@@ -81,6 +82,7 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 			return gather.Gaps{}, err
 		}
 		if j.close(o) {
+			j.last = o
 			return gaps, o.finish(sh)
 		}
 		missing = missing[:0]

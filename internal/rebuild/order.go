@@ -39,7 +39,7 @@ func openOrder(signed wire.RebuildOrder) (*order, error) {
 
 // finish makes the shelf durable.
 func (o *order) finish(sh *shelf.Shelf) error {
-	if o.Early {
+	if o.Unseated {
 		return sh.Sync()
 	}
 	return sh.Seal(o.Seal, o.List)

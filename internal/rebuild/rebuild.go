@@ -142,6 +142,20 @@ func (r *Rebuilder) Await(ctx context.Context, req wire.RebuildWait) (wire.Progr
 
 var errUnknown = wire.Errorf(wire.NotFound, "the host is not rebuilding that shelf")
 
+// Seal seals a finished shelf that has been given its seat, as its order said.
+func (r *Rebuilder) Seal(id group.ShelfID) error {
+	j := r.job(id)
+	if j == nil || !j.ended() || j.err != nil {
+		return errUnknown
+	}
+	sh, err := r.cfg.Store.Get(id)
+	if err != nil {
+		return err
+	}
+	defer sh.Close()
+	return sh.Seal(j.last.Seal, j.last.List)
+}
+
 // End stops a rebuild, or forgets one that has ended. The shelf stays.
 func (r *Rebuilder) End(id group.ShelfID) {
 	r.endIf(func(j *job) bool { return j.shelf == id })

@@ -10,14 +10,14 @@ import (
 // that a catalog that has lost its own record of a seat has to go by.
 type Shown struct {
 	Label group.Label
-	// A rebuilt shelf is sealed only once it is finished and its seat is free.
+	// A rebuilt shelf is sealed only once it has its seat.
 	Sealed bool
 	Places group.List // if sealed, the true packing list; else the host's word
 }
 
 // Supersedes reports whether s has a better claim to a seat than the shelf in it.
-// Once the hosts have all been heard a sealed shelf stays, since a later one may
-// come from an order that was never collected.
+// Once the hosts have all been heard a sealed shelf stays, since the catalog may
+// have moved on from what a latecomer remembers.
 func (s Shown) Supersedes(seated Shown, allHeard bool) bool {
 	more, later := cmp.Compare(len(s.Places), len(seated.Places)), s.Label.Compare(seated.Label)
 	switch {

@@ -49,7 +49,7 @@ var (
 	// the host does not know, as after a restart, is NotFound.
 	AwaitRebuild = Call[RebuildWait, Progress]{Path: "/v1/rebuild/await", From: identity.Keeper, Class: Control, Limit: 1 << 20}
 	// EndRebuild stops a rebuild, or forgets a finished one. The shelf stays.
-	EndRebuild = Call[group.ShelfID, None]{Path: "/v1/rebuild/end", From: identity.Keeper, Class: Control}
+	EndRebuild = Call[RebuildEnd, None]{Path: "/v1/rebuild/end", From: identity.Keeper, Class: Control}
 
 	// Try has a host read from another as any reader would, to test a complaint.
 	Try = Call[Trial, Finding]{Path: "/v1/try", From: identity.Keeper, Class: Control}
@@ -192,7 +192,7 @@ type Holding struct {
 	_      struct{} `cbor:",toarray"`
 	Shelf  group.ShelfID
 	Order  uint32 // from its label
-	Sealed bool   // a rebuilt shelf is sealed last, when it is finished and its seat is free
+	Sealed bool   // a rebuilt shelf is sealed last, once it has its seat
 	Void   bool   // its label or seal was signed by a key that has been revoked
 }
 
@@ -209,9 +209,15 @@ type RebuildOrder struct {
 	Seal    identity.Signed[group.Seal]
 	List    []byte   // encoded
 	Sources []Source // those with the label's own index can be copied from
-	// Early means that the seat is not free yet. The shelf is then left unsealed,
-	// lest a catalog that was lost take it for one that had the seat.
-	Early bool `cbor:",omitempty"`
+	// Unseated means that the seat is another's so far. The shelf is then sealed
+	// only once it has the seat, which is how a lost catalog tells that it had.
+	Unseated bool `cbor:",omitempty"`
+}
+
+// RebuildEnd says what has become of a rebuild.
+type RebuildEnd struct {
+	Shelf  group.ShelfID
+	Seated bool `cbor:",omitempty"` // so it is to be sealed
 }
 
 // RebuildWait asks how a rebuild is going.
