@@ -14,6 +14,9 @@ import (
 // proved in full, to show that its host has kept the other slots' roots.
 const fullEvery = 8
 
+// mayBeAbridged goes by the seed, so that stalling earns no second draw.
+func (q question) mayBeAbridged() bool { return q.routine && q.seed[0]%fullEvery > 0 }
+
 // anchors remembers one digest of all the [slot.Anchor]s of a shelf, so that its
 // proofs can be abridged. The anchors themselves would take 3 GB a keeper at the
 // target. Whatever is forgotten costs one proof in full.

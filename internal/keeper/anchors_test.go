@@ -5,7 +5,9 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -78,4 +80,30 @@ func TestAnAbridgedProofPassesOnlyWithTheAnchorsOfAFullOne(t *testing.T) {
 		t.Error("a first proof was abridged")
 	}
 	ask(other, true, judge.Lied)
+}
+
+// Else a host could drop the other slots' roots, and stall until it was asked for less.
+func TestAQuestionThatIsPutAgainAsksForAsMuch(t *testing.T) {
+	network := wiretest.NewNetwork()
+	k := &Keeper{client: wiretest.Client(t, network.Keeper())}
+	var inFull atomic.Int32
+	host := wiretest.Start(t, network.Anyone())
+	wire.Prove.Handle(host.Server, func(_ context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
+		if !c.Abridged {
+			inFull.Add(1)
+		}
+		return wire.Answer{}, wire.Errorf(wire.Busy, "later")
+	})
+	for range 50 {
+		q := newQuestion(host.Peer, group.ShelfID{}, oneFile)
+		q.routine = true
+		k.anchors.set(q.subject(), anchorDigest{}, time.Hour)
+		const tries = 4
+		for range tries {
+			k.prove(t.Context(), q)
+		}
+		if n := inFull.Swap(0); n != 0 && n != tries {
+			t.Fatalf("%d of %d tries asked for a proof in full", n, tries)
+		}
+	}
 }

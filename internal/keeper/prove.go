@@ -71,7 +71,7 @@ const answerSlack = 16 << 10
 // provePart holds nothing against a host but an answer in full. An abridged one
 // can only pass, and if it does not, the same question is put again.
 func (k *Keeper) provePart(ctx context.Context, q question) (answer, error) {
-	if known, ok := k.anchors.get(q.subject()); ok && q.routine && secret.IntN(fullEvery) > 0 {
+	if known, ok := k.anchors.get(q.subject()); ok && q.mayBeAbridged() {
 		a, err := k.hear(ctx, q, true)
 		if err != nil {
 			return a, err
