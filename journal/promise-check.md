@@ -162,6 +162,54 @@ The tests of `verify` had their hosts' time to answer raised from a second to a 
 found them no less strict, as they are about wrong proofs and false entries, and neither asserts a time. But nothing tested that limit,
 and the false entry could be refused for any reason, a time-out too. Both are checked now.
 
+A reader who had not seen the code went through every later change to a test, a check or a drill.
+
+| change | verdict |
+|---|---|
+| `repaired` passes over a report of a seat while the sweep that finds its slot is under way | The old check was wrong: in seed 811 the keeper's log has the move at 71.6 s and the report at 72.1 s, inside a sweep of 12 s. But the new one also forgave a host that `stat` had named all along, and that surely lacked the slot past the deadline. Such a loss now counts up to the start of the sweep. Of 22 kept records only 811 changes, and 408, 442 and 450 are still broken |
+| a store that is abandoned no longer has to name the bad host | The field is gone, and no keeper read it. That the next offer avoids the host is still asserted |
+| the tests of a damaged index, and `FuzzIndex` | Split between the saved catalog and the new index. Stricter: a pattern that matches no file now fails, and damage to the one must cost the other nothing |
+| `TestRanges` has a file of 1.1 MiB for 600 KiB; two tests of the survey have 3 MiB for 1 | Each follows a threshold that the product raised, and would otherwise have missed the path that it is there for. The assertions are the same |
+| first call on a host; the order of needs | The same assertions, on the new interfaces |
+| the storm counts a heal onto a host that left before the next poll | As the design defines a heal. It needs a proof from between the loss and the leaving, is dated as late as it can be, and that host's disk is inspected. A move inside the grace now counts as a robbery, which is stricter |
+| the storm's liar begins with the storm | Harder, as it can no longer be banned beforehand |
+| the simulator's hosts speak in every beat of a storm | As real hosts do. It changes a figure, and no check |
+| `drill scale proofs` begins with hosts that are `slow`, not only `good` | A benchmark that saturates its keeper on purpose. It still fails on a lost slot, and now on a lost keeper |
+| the timing drills, the gateway's count of finds, ports in `quorumtest`, keys that forget revocations at a restart | All stricter |
+
+## The list, made again
+The same reader listed what the brief, the design and the guides promise before opening docs/promises.md. The seventeen checks cover the
+brief's five promises and all that a client can see of the rest. Most of the threat model has unit tests. These had nothing, and now have a test:
+
+- A challenge's seed is fresh, and stays the same until it is answered. The drill's liars do not look ahead, so a constant seed would have passed.
+- No drop is sent while the successor has holes.
+- A host cannot invent a shelf for a lost catalog.
+- A confirmed revocation outlives a keeper's *old* disk, as in seed 704. Only an empty one was tried.
+- A host that replaces another during a store is new to the group and must prove its slot, and a client gets only n−k draws. Only the client's side was tried, against a fake keeper.
+- `status` says when placement is looser than it should be.
+
+These still have no check:
+
+| promise | what there is |
+|---|---|
+| a wrong clock changes nothing; a power cut at any write of etcd or the saved catalog loses nothing | runs on real machines, by hand. Shelves and the index have a test at every write |
+| old and new programs work together, during an upgrade and back | the runbook's test restarts the same program |
+| false complaints move nothing, and cannot crowd out a keeper's own visits | the rule of four in five has a test, but nobody complains falsely to a real keeper |
+| `put --remove` syncs the list before it deletes | a test of the order of the two, which cannot see the sync |
+| a full swarm refuses stores, and `status` shows holes and a late repair | admission's arithmetic has a test. The drill never fills a swarm, and reads no warning |
+| a restart packs a catalog that is over etcd's quota | a test that it lifts the alarm |
+| `make dist` gives the same bytes twice; the systemd units and the container work | nothing |
+
+Reading the code against the list found these. Each has a test that fails without its fix.
+
+| promise | what could happen | now |
+|---|---|---|
+| `not-robbed` | after a lost catalog, a shelf that had been rebuilt early took the vacant seat by being shown first, was sealed along with its group, and so kept the seat from a holder that joined a second later. A test failed so under the race detector, and again when the holder was held back | no packing list is sent until the hosts have been heard |
+| `not-robbed` | a stray that could not be challenged won its seat if the holder could not be either, as when the keeper lacked the list. And a read that found the index damaged made its proof an empty one | it waits |
+| `repaired` | a loss waited out the pause, of up to a grace, that failures to spread its group had earned | it starts with none |
+| `overload` | a store whose time ran out in its own client's line said that no keeper had answered | `busy` |
+| stalling hides nothing | whether a proof may be abridged was drawn anew at each try, so a host could drop the other slots' roots and stall until it was asked for less | the seed decides |
+
 ## What it cannot see
 - A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn
   that kind of bug into one that lasts.
