@@ -276,7 +276,7 @@ func (l *ledger) healing(now time.Time) (h Healing) {
 }
 
 // byDanger returns the median wait of the healed slots, by how many their file
-// lacked. If files near k come first, it falls as that rises.
+// lacked. After a sudden loss it falls as that rises, if files near k come first.
 func (l *ledger) byDanger() map[int]time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
