@@ -55,7 +55,7 @@ func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	case Passed:
 		s.proved, h.stallsInARow = now.Real, 0
 		if now.Real-s.asked > 2*h.deadline.Beat() {
-			h.lagUntil = now.Real + h.deadline.Grace()/2
+			h.lagged = now.Real
 		}
 	case Stalled:
 		h.stallsInARow, h.lastStall = h.stallsInARow+1, now.Real

@@ -260,3 +260,19 @@ func TestALinkThatCannotKeepUpStillAnswersForItsFullestShelves(t *testing.T) {
 		return 1
 	})
 }
+
+func TestAStallOpensTheOtherChallengesOnlyIfAnswersHaveBeenPrompt(t *testing.T) {
+	for _, took := range []time.Duration{0, grace / 2} {
+		s, held := newStory(), shelves(120)
+		first := s.host.Due(s.now(), held)
+		s.play(took, calm, nil)
+		for _, id := range first[1:] {
+			s.host.Close(s.now(), id, Passed)
+		}
+		s.play(grace+3*beat-took, calm, nil)
+		s.host.Close(s.now(), first[0], Stalled)
+		if asked := len(s.host.Due(s.now(), held)); (asked == maxOpen) != (took == 0) {
+			t.Errorf("its other answers took %v, and after a stall it is asked %d at once", took, asked)
+		}
+	}
+}

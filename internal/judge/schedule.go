@@ -18,7 +18,7 @@ type schedule struct {
 	open      int
 	hurry     bool          // every shelf is to be owed a proof
 	lastHurry time.Duration // real
-	lagUntil  time.Duration // real; it has lately passed a challenge late
+	lagged    time.Duration // real; when it last passed a challenge late
 }
 
 type shelf struct {
@@ -82,12 +82,13 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 // grace. What waits beyond that waits here, and counts against nobody.
 func (h *Host) window(now Time, shelves int) int {
 	// Its answers share its link, so each one more makes all of them later.
-	if now.Real < h.lagUntil {
+	if now.Real-h.lagged < h.deadline.Grace()/2 {
 		return max(2, shelves/48)
 	}
-	// A few stalled shelves must not shield the rest. But a host whose pings are
-	// late too is swamped, and more would only make it worse.
-	if h.lastStall != 0 && now.Real-h.lastStall < h.deadline.Grace() && now.Real >= h.lateUntil {
+	// A few stalled shelves must not shield the rest. But a host whose pings or other
+	// answers have been late too is swamped, and more would only make it worse.
+	swamped := now.Real < h.lateUntil || now.Real-h.lagged < 2*h.deadline.Grace()
+	if now.Real-h.lastStall < h.deadline.Grace() && !swamped {
 		return maxOpen
 	}
 	return max(4, shelves/12)
