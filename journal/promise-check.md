@@ -181,7 +181,7 @@ A reader who had not seen the code went through every later change to a test, a 
 The same reader listed what the brief, the design and the guides promise before opening docs/promises.md. The seventeen checks cover the
 brief's five promises and all that a client can see of the rest. Most of the threat model has unit tests. These had nothing, and now have a test:
 
-- A challenge's seed is fresh, and stays the same until it is answered. The drill's liars do not look ahead, so a constant seed would have passed.
+- A challenge's seed is fresh, and stays the same until it is answered. No liar of the drill's tries to foretell one.
 - No drop is sent while the successor has holes.
 - A host cannot invent a shelf for a lost catalog.
 - A confirmed revocation outlives a keeper's *old* disk, as in seed 704. Only an empty one was tried.
@@ -196,7 +196,7 @@ These still have no check:
 | old and new programs work together, during an upgrade and back | the runbook's test restarts the same program |
 | false complaints move nothing, and cannot crowd out a keeper's own visits | the rule of four in five has a test, but nobody complains falsely to a real keeper |
 | `put --remove` syncs the list before it deletes | a test of the order of the two, which cannot see the sync |
-| a full swarm refuses stores, and `status` shows holes and a late repair | admission's arithmetic has a test. The drill never fills a swarm, and reads no warning |
+| a full swarm refuses stores, and `status` warns of that and of holes | admission's arithmetic has a test. The drill never fills a swarm, and reads no warning |
 | a restart packs a catalog that is over etcd's quota | a test that it lifts the alarm |
 | `make dist` gives the same bytes twice; the systemd units and the container work | nothing |
 
