@@ -7,9 +7,11 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -32,7 +34,7 @@ func (s *swarm) encode(data []byte) (slot.Entry, [][]byte) {
 }
 
 func TestOnlyNewFilesRideAndEachMustBeProved(t *testing.T) {
-	s := newSwarm(t)
+	s := newSwarmWith(t, settings.Deadline(time.Minute)) // as the test renews no ticket
 	c, ctx, data := wiretest.Client(t, s.operator), t.Context(), random(3000)
 	s.put(1) // Once the swarm is ready.
 	_, err := s.clientOf(s.operator).Put(ctx, bytes.NewReader(data), 3000)
