@@ -205,7 +205,7 @@ Reading the code against the list found these. Each has a test that fails withou
 | promise | what could happen | now |
 |---|---|---|
 | `not-robbed` | after a lost catalog, a shelf that had been rebuilt early took the vacant seat by being shown first, was sealed along with its group, and so kept the seat from a holder that joined a second later. A test failed so under the race detector, and again when the holder was held back | no packing list is sent until the hosts have been heard |
-| `not-robbed` | a stray that could not be challenged won its seat if the holder could not be either, as when the keeper lacked the list. And a read that found the index damaged made its proof an empty one | it waits |
+| `not-robbed` | a stray that could not be challenged won its seat if the holder could not be either, as when the keeper lacked the list. And a read that found the index damaged made its proof an empty one | it waited, until a0bc7b2 did away with those proofs, and so with these two tests |
 | `repaired` | a loss waited out the pause, of up to a grace, that failures to spread its group had earned | it starts with none |
 | `overload` | a store whose time ran out in its own client's line said that no keeper had answered | `busy` |
 | stalling hides nothing | whether a proof may be abridged was drawn anew at each try, so a host could drop the other slots' roots and stall until it was asked for less | the seed decides |
