@@ -29,7 +29,7 @@ type Planner struct {
 	setbacks map[group.ShelfID]setback
 	builders []builder // by number
 	storm    bool      // as of the last queue
-	swamped  time.Time // when some lost shelves last began and others had to wait
+	urgent   int       // moves under way of shelves that are not extant
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -130,8 +130,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 	rest = queue[:0]
 	for i, need := range queue {
 		if r.spent() && len(r.unfollowed) == 0 {
-			rest = append(rest, queue[i:]...)
-			break
+			return moves, append(rest, queue[i:]...)
 		}
 		if _, ok := p.moving[need.Shelf]; ok {
 			continue
@@ -144,12 +143,10 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 			continue
 		}
 		r.assign(mv.To, mv.To == begun)
-		p.moving[need.Shelf] = mv.To
+		if p.moving[need.Shelf] = mv.To; !mv.Extant {
+			p.urgent++
+		}
 		moves = append(moves, mv)
-	}
-	// The queue is in order, so the first of each tells.
-	if len(moves) > 0 && !moves[0].Extant && len(rest) > 0 && !rest[0].Extant && rest[0].Reason != Holed {
-		p.swamped = now
 	}
 	return moves, rest
 }
@@ -177,7 +174,9 @@ const (
 // End records how a move went, and returns how many have now failed in a row.
 func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	p.Release(now, mv, 0) // its next word will tell
-	delete(p.moving, mv.Shelf)
+	if delete(p.moving, mv.Shelf); !mv.Extant {
+		p.urgent--
+	}
 	s := p.past(mv.Need)
 	switch how {
 	case Healed:

@@ -124,19 +124,23 @@ func TestAStormRebuildsNothingInTheRegionThatIsFailing(t *testing.T) {
 	w.wantOneMoveTo(t, 25)
 }
 
-func TestAStormsLastLostShelvesGetAStartOnThoseThatAreExtant(t *testing.T) {
-	w := newWorld(25, 2)
-	w.storm, w.hosts[25].Spare = true, 1
-	w.wantOneMoveTo(t, 25)
-	leaving := sealed(9)
-	leaving.Seats[0].Host = 2
+func TestExtantShelvesWaitWhileLostOnesFillTheSwarm(t *testing.T) {
+	w := newWorld(40, 20)
+	w.storm = true
+	lost := w.dispatch()
+	leaving := sealed(99)
 	w.groups[leaving.ID] = leaving
-	for _, want := range []int{0, 1} {
-		w.wait(settings.DefaultDeadline.Move())
-		need := Need{Shelf: group.ShelfID{Group: leaving.ID}, Holder: 2, Reason: Departing, Extant: true}
-		if moves, _ := w.Dispatch(w.now, w.swarm(), []Need{need}); len(moves) != want {
-			t.Errorf("%d moves, want %d", len(moves), want)
-		}
+	extant := func() int {
+		w.wait(time.Minute)
+		need := Need{Shelf: group.ShelfID{Group: leaving.ID, Index: 1}, Holder: 2, Reason: Departing, Extant: true}
+		moves, _ := w.Dispatch(w.now, w.swarm(), []Need{need})
+		return len(moves)
+	}
+	if len(lost) != 20 || extant() != 0 {
+		t.Fatalf("it did not wait for %d lost shelves on 39 hosts", len(lost))
+	}
+	if w.End(w.now, lost[0], Healed); extant() != 1 {
+		t.Error("it still waits, for 19")
 	}
 }
 

@@ -122,10 +122,11 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 	return nil
 }
 
-// yields reports whether an extant shelf should leave the links to the last of a
-// storm's lost ones, which have all begun but are not done.
+// yields reports whether an extant shelf should leave the links to lost ones. The
+// last of a storm's fill them for a while after they have all begun. Daily churn
+// keeps far fewer than half the hosts busy, and so starves nothing.
 func (r *round) yields(need Need) bool {
-	return need.Extant && !need.Endangered && r.now.Sub(r.swamped) < 2*r.deadline.Move()
+	return need.Extant && !need.Endangered && 2*r.urgent*max(r.Planners, 1) > r.Pool.Len()
 }
 
 // awaitsHelpers reports whether a need should wait for others of its group. With
