@@ -15,7 +15,8 @@ import (
 
 // Keepers gives one keeper more proofs than it can check, and then several
 // keepers as many hosts each. It takes six cores of hosts to keep one core of
-// keeper busy, so each keeper is held to a share of a core.
+// keeper busy, so each keeper is held to a share of a core. Those are plain
+// keepers, and etcd runs in the drill: on such a share it would let sessions lapse.
 type Keepers struct {
 	Proofs
 	Keepers int
@@ -44,11 +45,17 @@ func (p Keepers) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 }
 
 func (p Keepers) saturate(ctx context.Context, b Bench, keepers int) (t tally, err error) {
-	r, err := p.rig(ctx, b, keepers)
+	r, err := newRig(b, p.settings(), 1+keepers, 1)
 	if err != nil {
 		return t, err
 	}
 	defer func() { err = errors.Join(err, r.close()) }()
+	etcd, err := r.member(ctx, 0)
+	if err != nil {
+		return t, err
+	}
+	defer etcd.stop()
+	r.keepers, r.keys = r.keepers[1:], r.keys[1:]
 	for _, keeper := range r.keepers {
 		keeper.Argv = append([]string{"env", "GOMAXPROCS=1"}, keeper.Argv...)
 	}

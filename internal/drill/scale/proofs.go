@@ -23,7 +23,7 @@ type Proofs struct {
 
 // Run returns the proofs checked for each second of the keeper's CPU.
 func (p Proofs) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
-	r, err := p.rig(ctx, b, 1)
+	r, err := newRig(b, p.settings(), 1, 1)
 	if err != nil {
 		return nil, err
 	}
@@ -38,28 +38,25 @@ func (p Proofs) Run(ctx context.Context, b Bench) (figures []Figure, err error) 
 	return append(t.figures(""), mebibytes("the keeper's memory", r.keepers[0].Memory())), nil
 }
 
-// rig has p's hosts and groups for each of its keepers.
-func (p Proofs) rig(ctx context.Context, b Bench, keepers int) (*rig, error) {
+func (p Proofs) settings() config.Settings {
 	s := config.DefaultSettings
 	s.Deadline, s.Period = unit.Duration(p.Deadline), unit.Duration(p.Deadline/120)
-	r, err := newRig(b, s, keepers, 1)
-	if err != nil {
-		return nil, err
-	}
-	b.Log.Printf("writing %d slots on %d hosts", keepers*p.Groups*filesPerGroup*s.N, keepers*p.Hosts)
-	if err := r.furnish(ctx, keepers*p.Hosts, keepers*p.Groups, int64(p.Size)); err != nil {
-		return nil, errors.Join(err, r.close())
-	}
-	return r, nil
+	return s
 }
 
-// start returns once the keepers have found every shelf.
+// start makes p's hosts and groups for each keeper, and returns once the keepers
+// have found every shelf.
 func (p Proofs) start(ctx context.Context, r *rig) error {
+	hosts, groups := len(r.keepers)*p.Hosts, len(r.keepers)*p.Groups
+	r.Log.Printf("writing %d slots on %d hosts", groups*filesPerGroup*r.settings.Code.N, hosts)
+	if err := r.furnish(ctx, hosts, groups, int64(p.Size)); err != nil {
+		return err
+	}
 	if err := errors.Join(start(r.keepers...), start(r.hosts...)); err != nil {
 		return err
 	}
 	_, err := r.awaitStatus(ctx, "every shelf to be found", func(s wire.SwarmReport) bool {
-		return s.Keepers == len(r.keepers) && s.Groups == int64(len(r.keepers)*p.Groups) && s.SlotsLost == 0 && len(s.Hosts) == len(r.hosts) &&
+		return s.Keepers == len(r.keepers) && s.Groups == int64(groups) && s.SlotsLost == 0 && len(s.Hosts) == hosts &&
 			!slices.ContainsFunc(s.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good && h.Standing != wire.Slow })
 	})
 	return err

@@ -94,7 +94,10 @@ func newRig(b Bench, s config.Settings, keepers, members int) (_ *rig, err error
 	return r, nil
 }
 
-// addr returns the address of the i-th of up to 2,000 nodes, keepers first.
+// firstHost is the number of the first node that is no keeper.
+const firstHost = 100
+
+// addr returns the address of the i-th of up to 2,000 nodes.
 func (r *rig) addr(i int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, r.block[0], r.block[1] + byte(i/250), byte(1 + i%250)}), 17400)
 }
@@ -106,7 +109,16 @@ func (r *rig) node(role swarm.Role, dir string, i int) *swarm.Node {
 func (r *rig) stranger() *identity.Self { return identity.NewAnyone(r.admin.Invitation().Network) }
 
 func (r *rig) peer(keeper int) wire.Peer {
-	return wire.Peer{ID: r.keys[keeper].ID(), Addr: r.addr(keeper).String()}
+	return wire.Peer{ID: r.keys[keeper].ID(), Addr: r.keepers[keeper].Addr.String()}
+}
+
+// invitation names only the keepers that are processes.
+func (r *rig) invitation() config.Invitation {
+	invitation := config.Invitation{Network: r.admin.Invitation().Network}
+	for i := range r.keepers {
+		invitation.Keepers = append(invitation.Keepers, r.peer(i))
+	}
+	return invitation
 }
 
 func (r *rig) close() error {
