@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -48,20 +47,13 @@ func (f *file) stripes(from, to int64) iter.Seq[stripe] {
 // code 256 KiB of each, at which a request's own cost is slight.
 const batchBytes = 2 << 20
 
-// batchSize fits a long fetch's batches to the link. On a slow one they are short,
-// so that hosts are chosen on fresh word of their queues. In a sprint they are
-// long, as the processor is what runs out.
+// batchSize is larger in a sprint, where the processor is what runs out.
 func (r *run) batchSize() int {
-	rate := r.inflow.rate()
-	if f := r.sprinter.Load(); f != nil && f.run == r && rate > sprintRate {
+	if f := r.sprinter.Load(); f != nil && f.run == r && r.inflow.rate() > sprintRate {
 		return 2 * batchBytes
-	} else if r.draw != nil {
-		return int(min(max(rate*batchTime.Seconds(), 2*erasure.StripeSize), batchBytes))
 	}
 	return batchBytes
 }
-
-const batchTime = time.Second
 
 // batches cuts a run of stripes into batches, for a query.
 func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
