@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
@@ -27,7 +28,8 @@ type run struct {
 	// draw is a long fetch's own order of the indexes, parity or not. Readers who
 	// come all at once then share all n links before any host can tell of its queue.
 	// Only on a very fast link does the decoding cost more than that is worth.
-	draw []int
+	draw  []int
+	turns atomic.Int32
 
 	mu        sync.Mutex
 	liars     map[identity.ID]bool // may serve only what can be checked
