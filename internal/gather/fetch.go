@@ -99,8 +99,6 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 func (f *fetch) width() int {
 	if f.file.Entry.Size > MaxMemory && f.inflow.rate() > sprintRate && (f.sprinter.CompareAndSwap(nil, f) || f.sprinter.Load() == f) {
 		return sprintAhead
-	} else if f.draw != nil {
-		return lookahead + 1
 	}
 	return lookahead
 }

@@ -31,7 +31,6 @@ type race struct {
 	requests []*request
 	events   chan event
 	over     chan struct{}
-	turn     int  // among a long fetch's races, which take the draw's hosts in turn
 	spared   bool // it has asked for its spares
 	wave     int  // of the next request
 	reviewed time.Time
@@ -52,9 +51,6 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	c := &race{run: r, query: q, events: make(chan event, 64), over: make(chan struct{})}
 	for _, s := range stripes {
 		c.rows = append(c.rows, newRow(s, r.code.N))
-	}
-	if q.form == wire.Blocks {
-		c.turn = int(r.turns.Add(1))
 	}
 	sources := r.usable(q)
 	costs := r.memory.costs(sources, time.Now())
@@ -90,7 +86,7 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 func (c *race) costOf(s wire.Source, remembered float64) float64 {
 	chance, spread := rand.Float64(), c.draw != nil && c.inflow.rate() < sprintRate
 	if spread {
-		chance = float64((c.draw[s.Index]+c.turn*c.code.K)%c.code.N) / float64(c.code.N)
+		chance = float64(c.draw[s.Index]) / float64(c.code.N)
 	}
 	cost := remembered + costChance*chance
 	if s.Silent {

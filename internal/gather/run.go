@@ -5,7 +5,6 @@ import (
 	"iter"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
@@ -28,8 +27,7 @@ type run struct {
 	// draw is a long fetch's own order of the indexes, parity or not. Readers who
 	// come all at once then share all n links before any host can tell of its queue.
 	// Only on a very fast link does the decoding cost more than that is worth.
-	draw  []int
-	turns atomic.Int32
+	draw []int
 
 	mu        sync.Mutex
 	liars     map[identity.ID]bool // may serve only what can be checked

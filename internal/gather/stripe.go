@@ -51,8 +51,6 @@ const batchBytes = 2 << 20
 func (r *run) batchSize() int {
 	if f := r.sprinter.Load(); f != nil && f.run == r && r.inflow.rate() > sprintRate {
 		return 2 * batchBytes
-	} else if r.draw != nil {
-		return 5 * erasure.StripeSize
 	}
 	return batchBytes
 }
