@@ -54,6 +54,13 @@ func (c *Catalog) Lacks(id group.ID) bool { return c.index.Wants(id) }
 // Indexed reports whether [Catalog.Unindexed] is empty, without listing it.
 func (c *Catalog) Indexed() bool { return c.index.Complete() }
 
+// StaysIndexed returns a function that reports whether the index is complete, and
+// has not been emptied since this call. Only then does a miss mean anything.
+func (c *Catalog) StaysIndexed() func() bool {
+	wipes := c.index.Wipes()
+	return func() bool { return c.Indexed() && c.index.Wipes() == wipes }
+}
+
 // AddList gives the index a sealed group's packing list, from whatever source:
 // it is checked against the group's record.
 func (c *Catalog) AddList(id group.ID, list group.List) error {

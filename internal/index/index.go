@@ -20,6 +20,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -44,6 +45,7 @@ type Index struct {
 	claims   disk.File
 	tailSize int
 	emptied  chan struct{}
+	wipes    atomic.Uint64
 
 	flushing sync.Mutex // taken before adding
 	flushed  int64      // bytes of claims
@@ -152,7 +154,7 @@ func (x *Index) list(id group.ID, hash slot.Hash) (_ group.List, ok bool, err er
 }
 
 // Find returns a file's places. A miss is sure only if [Index.Complete] holds
-// both before and after.
+// both before and after, and [Index.Wipes] is the same.
 func (x *Index) Find(cid slot.ContentID) []Found {
 	found, err := x.find(cid)
 	x.check(err)
@@ -210,6 +212,9 @@ func (x *Index) Wanted() []group.ID {
 	defer x.mu.RUnlock()
 	return slices.Collect(maps.Keys(x.wanted))
 }
+
+// Wipes counts the times that damage has emptied the index.
+func (x *Index) Wipes() uint64 { return x.wipes.Load() }
 
 // Complete reports whether no list is missing.
 func (x *Index) Complete() bool {

@@ -216,6 +216,9 @@ func TestDamageIsNeverTakenForAMiss(t *testing.T) {
 				tr.missing()
 				tr.addAgain()
 				tr.wantAll(how + " in " + suffix)
+				if !restart && harmless != (tr.Wipes() == 0) {
+					t.Errorf("%s in %s: whole again after %d wipes", how, suffix, tr.Wipes())
+				}
 			}
 		}
 	}

@@ -140,6 +140,7 @@ func (x *Index) check(damage error) {
 	for _, r := range x.runs {
 		_ = r.remove(x.fs) // One that stays is of another history.
 	}
+	x.wipes.Add(1)
 	x.contents = noContents()
 	if x.err = x.cut(0); x.err != nil {
 		x.log.Error("the index cannot be made again; see to the keeper's disk and restart it", "err", x.err)

@@ -155,8 +155,5 @@ func (k *Keeper) knowsAll(ctx context.Context) bool {
 			return false
 		}
 	}
-	return k.indexed()
+	return k.catalog.Indexed()
 }
-
-// indexed must hold both before and after a miss, for it to mean anything.
-func (k *Keeper) indexed() bool { return k.catalog.Indexed() }

@@ -24,6 +24,7 @@ func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupReque
 		found[i] = k.catalog.Find(cid)
 		missed = missed || len(found[i]) == 0
 	}
+	indexed := k.catalog.StaysIndexed()
 	complete := (missed || req.Fresh) && k.knowsAll(ctx)
 
 	v, reply := k.view.Load(), make([]wire.Whereabouts, len(req.CIDs))
@@ -34,7 +35,7 @@ func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupReque
 		if req.Fresh && !complete {
 			found[i] = append(found[i], k.glimpsed(cid)...)
 		}
-		reply[i].Never = complete && len(found[i]) == 0 && k.indexed()
+		reply[i].Never = complete && len(found[i]) == 0 && indexed()
 		for _, c := range k.healthiestFirst(v, found[i]) {
 			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sources(v, c.record, req.Fresh)})
 		}

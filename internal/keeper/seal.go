@@ -35,7 +35,7 @@ func (k *Keeper) tendGroups(v *view) {
 			k.rollUp(v, rec, p)
 		}
 	}
-	if !k.indexed() {
+	if !k.catalog.Indexed() {
 		k.do(indexChore, nil, k.fetchLists)
 	}
 }

@@ -12,12 +12,13 @@ import (
 
 // stat reports on the healthiest copy of a file.
 func (k *Keeper) stat(ctx context.Context, _ wire.Caller, cid slot.ContentID) (wire.FileReport, error) {
+	indexed := k.catalog.StaysIndexed()
 	complete := len(k.catalog.Find(cid)) == 0 && k.knowsAll(ctx)
 	v := k.view.Load()
 	copies := k.healthiestFirst(v, k.catalog.Find(cid))
 	if v.surveying() {
 		return wire.FileReport{}, errNoQuorum // its seats may yet be shown to be others'
-	} else if len(copies) == 0 && complete && k.indexed() {
+	} else if len(copies) == 0 && complete && indexed() {
 		return wire.FileReport{}, wire.Errorf(wire.NotFound, "the swarm has never stored %v", cid)
 	} else if len(copies) == 0 {
 		return wire.FileReport{}, errNoQuorum
