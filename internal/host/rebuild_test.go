@@ -72,7 +72,7 @@ func TestARebuiltShelfIsSealedOnlyIfItGetsTheSeat(t *testing.T) {
 	s, next := old.stock(1000, 5000), old.neighbour()
 	o := next.rebuildOrder(*s, old.peer)
 	o.Unseated = true
-	for _, seated := range []bool{false, true} {
+	for _, seated := range []bool{false, true, false, true} {
 		next.want("", errOf(order(next, wire.Rebuild, o)))
 		must(order(next, wire.AwaitRebuild, wire.RebuildWait{Shelf: s.ID, Wait: time.Minute}))
 		next.want("", errOf(order(next, wire.EndRebuild, wire.RebuildEnd{Shelf: s.ID, Seated: seated})))

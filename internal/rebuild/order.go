@@ -37,6 +37,20 @@ func openOrder(signed wire.RebuildOrder) (*order, error) {
 	return &order{RebuildOrder: signed, shelf: label.Shelf, code: label.Code, contents: seal.Contents, places: places}, nil
 }
 
+// prepare makes the shelf, or relabels it. The seal of one that had the seat long
+// ago must not vouch for the new label.
+func (o *order) prepare(store *shelf.Store) error {
+	if err := store.Create(o.Label); err != nil || !o.Unseated {
+		return err
+	}
+	sh, err := store.Get(o.shelf)
+	if err != nil {
+		return err
+	}
+	defer sh.Close()
+	return sh.Unseal()
+}
+
 // finish makes the shelf durable.
 func (o *order) finish(sh *shelf.Shelf) error {
 	if o.Unseated {

@@ -85,7 +85,7 @@ func (r *Rebuilder) Start(signed wire.RebuildOrder) error {
 			return err
 		}
 	}
-	if err := r.cfg.Store.Create(o.Label); err != nil {
+	if err := o.prepare(r.cfg.Store); err != nil {
 		return err
 	}
 	if old != nil {
