@@ -29,15 +29,17 @@ func TestConcurrentRevocationsAllHold(t *testing.T) {
 	keeper := wiretest.StartOn(t, self, listener, wire.ServerOptions{}).Server
 	var mu sync.Mutex
 	asked, allAsked := 0, make(chan struct{})
-	wire.Revoked.Handle(keeper, func(context.Context, wire.Caller, wire.None) (*identity.Signed[identity.Revocations], error) {
-		list := self.Trust().Revocations()
+	wire.Revoked.Handle(keeper, func(context.Context, wire.Caller, wire.None) (lists []identity.Signed[identity.Revocations], _ error) {
+		if list := self.Trust().Revocations(); list != nil {
+			lists = append(lists, *list)
+		}
 		mu.Lock()
 		if asked++; asked == len(ids) {
 			close(allAsked)
 		}
 		mu.Unlock()
 		<-allAsked
-		return list, nil
+		return lists, nil
 	})
 	wire.Revoke.Handle(keeper, func(_ context.Context, _ wire.Caller, list identity.Signed[identity.Revocations]) (wire.None, error) {
 		changed, err := self.Trust().Revoke(list)

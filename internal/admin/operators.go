@@ -45,19 +45,21 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	}
 }
 
-// extendRevocations signs the keepers' list with ids added. It is a Conflict
+// extendRevocations signs the keepers' lists as one, with ids added. It is a Conflict
 // if another list got there first.
 func (n *Network) extendRevocations(ctx context.Context, keepers *wire.Keepers, ids []identity.ID) error {
-	signed, err := wire.Ask(ctx, keepers, wire.Revoked, wire.None{})
+	lists, err := wire.Ask(ctx, keepers, wire.Revoked, wire.None{})
 	if err != nil {
 		return err
 	}
-	var list identity.Revocations
-	if signed != nil {
-		if list, err = signed.Open(n.self.Trust()); err != nil {
+	for _, signed := range lists {
+		old, err := signed.Open(n.self.Trust())
+		if err != nil {
 			return err
 		}
+		ids = slices.Concat(old.Keys, ids)
 	}
+	var list identity.Revocations
 	for _, id := range ids {
 		if !slices.Contains(list.Keys, id) {
 			list.Keys = append(list.Keys, id)

@@ -63,7 +63,7 @@ func (t *Trust) Identify(cert []byte) (Holder, error) {
 }
 
 // Revoke takes up a list of revocations, and reports whether it was longer
-// than the one held. A key once revoked stays so.
+// than the one held. Its keys are revoked even if not, and stay so.
 func (t *Trust) Revoke(signed Signed[Revocations]) (changed bool, err error) {
 	list, err := signed.Open(t)
 	if err != nil {
@@ -71,13 +71,13 @@ func (t *Trust) Revoke(signed Signed[Revocations]) (changed bool, err error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	for _, id := range list.Keys {
+		t.revoked[id] = id != t.network // or no later list could be signed
+	}
 	if len(list.Keys) <= t.listed {
 		return false, nil
 	}
 	t.list, t.listed = &signed, len(list.Keys)
-	for _, id := range list.Keys {
-		t.revoked[id] = id != t.network // or no later list could be signed
-	}
 	return true, nil
 }
 

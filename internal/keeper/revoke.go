@@ -51,15 +51,19 @@ func (k *Keeper) deposit(ctx context.Context, list identity.Signed[identity.Revo
 	return nil
 }
 
-func (k *Keeper) revoked(ctx context.Context, _ wire.Caller, _ wire.None) (*identity.Signed[identity.Revocations], error) {
+func (k *Keeper) revoked(ctx context.Context, _ wire.Caller, _ wire.None) (lists []identity.Signed[identity.Revocations], _ error) {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
-	// The admin adds to this list, and would sign away whatever it lacks.
+	// The admin adds to these, and would sign away whatever they lack.
 	if v := k.view.Load(); k.catalog.Sync(ctx) != nil || v.surveying() {
 		return nil, errNoQuorum
 	}
-	k.heedRevocations()
-	return k.cfg.Self.Trust().Revocations(), nil
+	for _, list := range []*identity.Signed[identity.Revocations]{k.catalog.Revocations(), k.cfg.Self.Trust().Revocations()} {
+		if list != nil {
+			lists = append(lists, *list)
+		}
+	}
+	return lists, nil
 }
 
 var revokeChore = &chore{"restore the revocations", 1}
@@ -68,10 +72,11 @@ var revokeChore = &chore{"restore the revocations", 1}
 // has gone back in time the longer one that the hosts remembered.
 func (k *Keeper) heedRevocations() {
 	trust, recorded := k.cfg.Self.Trust(), k.catalog.Revocations()
-	known := trust.Revocations()
-	if recorded != nil && (known == nil || len(recorded.Body) > len(known.Body)) {
+	if recorded != nil && recorded != k.heeded.Load() {
 		trust.Revoke(*recorded) // checked when it was recorded
-	} else if known != nil && (recorded == nil || len(known.Body) > len(recorded.Body)) {
+		k.heeded.Store(recorded)
+	}
+	if known := trust.Revocations(); known != nil && (recorded == nil || len(known.Body) > len(recorded.Body)) {
 		k.do(revokeChore, nil, func(ctx context.Context) error { return k.catalog.Revoke(ctx, *known) })
 	}
 }

@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
@@ -79,4 +80,27 @@ func (s *swarm) tryToRevoke(key identity.ID) error {
 	list := identity.Sign(s.network.Admin, identity.Revocations{Keys: []identity.ID{key}})
 	_, err := wire.Revoke.Do(s.Context(), wiretest.Client(s.T, s.network.Admin), s.keeper.peer(), list)
 	return err
+}
+
+// A host may come back with a list that a lost catalog never got.
+func TestListsOfRevocationsThatDifferAreBothObeyedAndBothOffered(t *testing.T) {
+	s := newSwarm(t)
+	forgotten := identity.Revocations{Keys: []identity.ID{{1}, {2}}}
+	s.revoke(s.operator.ID())
+	_, err := wire.Distrust.Do(t.Context(), wiretest.Client(t, s.network.Keeper()), s.hosts[0].peer(), identity.Sign(s.network.Admin, forgotten))
+	s.must(err)
+	s.keeper.stop()
+	s.start(s.keeper)
+	s.await("both lists", func() bool {
+		var keys []identity.ID
+		lists, _ := wire.Revoked.Do(t.Context(), wiretest.Client(t, s.network.Admin), s.keeper.peer(), wire.None{})
+		for _, signed := range lists {
+			list, _ := signed.Peek()
+			keys = append(keys, list.Keys...)
+		}
+		return slices.Contains(keys, s.operator.ID()) && slices.Contains(keys, forgotten.Keys[0])
+	})
+	if _, err := s.client.Put(t.Context(), bytes.NewReader(nil), 0); client.CodeOf(err) != client.Denied {
+		t.Errorf("the revoked key's store got %v", err)
+	}
 }

@@ -45,8 +45,8 @@ var (
 
 	// Revoke adds keys to those that nobody may trust.
 	Revoke = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/revoke", From: identity.Admin, Class: Control, Limit: 1 << 20}
-	// Revoked returns the list so far, or nil.
-	Revoked = Call[None, *identity.Signed[identity.Revocations]]{Path: "/v1/revoked", Class: Control, Limit: 1 << 20}
+	// Revoked returns the lists so far. They differ only if the catalog once forgot one.
+	Revoked = Call[None, []identity.Signed[identity.Revocations]]{Path: "/v1/revoked", Class: Control, Limit: 2 << 20}
 )
 
 // Welcome is a keeper's greeting.
