@@ -1,30 +1,36 @@
-package keeper
+package keeper_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/catalog"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
-func TestEmptyHostsAddLittleToWhatCanBeHealed(t *testing.T) {
-	code, _ := erasure.NewCode(erasure.Regenerating, 8, 24)
-	var v view
-	join := func(hosts, shelves int) capacity {
-		for range hosts {
-			h := hostState{Host: placement.Host{Num: group.HostNum(max(1, len(v.hosts)))}, record: catalog.Host{Standing: wire.Good}, shelves: shelves}
-			h.pulse.Standing, h.pulse.Free, h.pulse.Up, h.pulse.Down = wire.Good, 1e12, 1e6, 1e6
-			v.add(h)
+func TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(3 << 20)
+	slowDisks := func(speed int64) {
+		for _, h := range s.hosts {
+			h.stop()
+			h.disk = speed
+			s.start(h)
 		}
-		v.weigh()
-		return v.measure(code)
 	}
-	before, after := join(100, 600).links, join(100, 0).links
-	// With no gain at all, a full swarm would have nothing to give them.
-	if before != 100e6 || after <= before || after > before*102/100 {
-		t.Errorf("the links went from %d to %d", before, after)
+	slowDisks(100)
+	s.await("status to warn", func() bool {
+		status, _ := s.client.Status(t.Context())
+		full := slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "heal in time") })
+		return full && !status.Storing && status.StormHeal > status.Deadline
+	})
+	entry, _ := s.encode(random(1000))
+	if _, err := wire.Offer.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), wire.OfferRequest{Entry: entry}); wire.CodeOf(err) != wire.Busy {
+		t.Fatalf("an offer got %v", err)
 	}
+	s.awaitFile(f)
+
+	slowDisks(0)
+	s.put(1000)
 }

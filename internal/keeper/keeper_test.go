@@ -9,10 +9,12 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -229,5 +231,21 @@ func TestAHostThatShedsShelvesIsGivenNoNewOnes(t *testing.T) {
 	}
 	if shelves.Load() > 0 {
 		t.Fatalf("it was offered %d shelves", shelves.Load())
+	}
+}
+
+func TestFalseComplaintsCostAnHonestHostNothing(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(3 << 20)
+	holders, c := s.awaitWhole(f), wiretest.Client(t, s.network.Anyone())
+	complaint := wire.Complaint{Host: holders[0].self.ID(), Group: s.shelfOf(f, 0).Group, Finding: wire.Wrong, Evidence: &wire.Evidence{}}
+	for end := time.Now().Add(3 * quorumtest.Deadline.Grace()); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		complaint.Stripe = (complaint.Stripe + 1) % 12
+		if _, err := wire.Complain.Do(t.Context(), c, s.keeper.peer(), complaint); wire.CodeOf(err) != wire.Unavailable {
+			s.must(err)
+		}
+	}
+	if s.awaitWhole(f)[0] != holders[0] || s.standing(holders[0]) == wire.Banned {
+		t.Fatalf("it is %s, and its seat is with %v", s.standing(holders[0]), s.holders(f)[0].peer())
 	}
 }
