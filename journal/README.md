@@ -40,7 +40,7 @@ One file for each decision: the problem and how we knew, what was tried and its 
 | [A keeper that falls behind](a-keeper-that-falls-behind.md) | proof lag, and refusing stores for it |
 | [A month in the simulator](a-month-in-the-simulator.md) | 40,000 hosts, with the real planner |
 | [Small files share a ticket](small-files-share-a-ticket.md) | one upload, sync and challenge for many |
-| [Where the processor goes](where-the-processor-goes.md) | and why most of the speed bars are missed |
+| [Where the processor goes](where-the-processor-goes.md) | copies, system calls and waking 40 processes |
 | [What a round trip showed](far-links.md) | crowds, restores and dying hosts, 60 ms away |
 | [The transport](transport.md) | one call at a time, on the caller's goroutine |
 

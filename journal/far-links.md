@@ -13,6 +13,28 @@ Now a long fetch draws its own order of all n (4871c98), and the crowd gets 75%.
 than arrives as files, and I did not separate headers, retransmission and hedging. At 100 Mbit/s the drill's own delay line
 was the limit, at 23 to 26% before and after, so this case runs at 10.
 
+A later look, two seconds at a time, showed that it is not waste: readers received 1.01 bytes for each. While all of them have work
+the hosts send 89% of their links in file bytes. But a reader waits for the most crowded of its hosts, so the others stand idle
+in the middle and at the end. Two cures made it worse, in one run each on a busy machine:
+
+| | of the links | bytes sent for each |
+|---|---|---|
+| **as it is** | 72.7%, 71.7% | 1.08, 1.09 |
+| batches of 512 KiB on a slow link, for fresher word of the queues (c6e7bcd) | 69.8% | 1.18 |
+| three batches of 1.25 MiB at once, dealt round all 24 hosts (1afe1ac) | 69.9% | 1.17 |
+
+With the first, the links' use swung between 61 and 91%, as if the crowd moved in a herd. The second left a longer tail. Both hedged more.
+
+## A file of two stripes was read twice over
+The gateway and `get` must know a file's size first, and only its last stripe proves that. So they read that, and then the rest:
+two reads, often from different hosts. The drill times only files of one stripe, and could not show it. Now a file of up to 1 MiB is
+read at once (20c9e1a), and a `HEAD` or a range of one costs all of it. With the drill's sizes changed, in round trips:
+
+| | hosts never met | hosts met |
+|---|---|---|
+| 384 KiB | 6.5, from 8.5 | 4.3, from 7.6 |
+| 1 MiB | 8.0, from 9.2 | 4.9, from 7.9 |
+
 ## A reader left the hosts that it had just met
 A second fetch of 256 KiB took 5.7 round trips, since it dialled a new host. At the end of a race its requests were measured
 against the whole link, which they had in fact shared, so all eight looked slow beside strangers. Measured against their share
@@ -39,6 +61,14 @@ I guessed that fewer would waste less and so go faster. Most of the waste is BBR
 hosts' upload more than the reader's time. The limit bought only memory, so it went. At 5 Mbit/s a restore fills 86% and hosts send
 1.98 bytes for each: that is open.
 
+What a restore of 35 seconds lacks of 90% is mostly its first half second and its last. Two lists of that length gave 88.0 to 90.5%,
+and one of 105 seconds (`--bulk 384MiB`) gave 93.0%. A list of only small files, 1,077 of 64 to 256 KiB, gave 77.5%: sixteen at once are
+too few for those, and would do worse where every host must be dialled.
+
+## Slow hosts are hardly slow
+A host at a tenth of 100 Mbit/s is still faster than one slot's share of the client's link in a store (a 24th), and nearly as fast
+in a fetch (an eighth). So those bars are easy at any size of file, and say nothing of hosts under 4 Mbit/s.
+
 ## Narrow windows survive the delay
 Hosts on slow links [narrow their receive windows](sharing-a-link.md). With everyone at 5 Mbit/s a store of two files filled 86%
 of the operator's link. A light storm at 4 Mbit/s healed in 0.35 of its deadline with the delay and 0.58 without (median slot:
@@ -48,3 +78,5 @@ of the operator's link. A light storm at 4 Mbit/s healed in 0.35 of its deadline
 It holds checked stripes, 64 MiB by default. One read from the swarm feeds all who want a file, at the pace of the fastest, and
 ends with the last. A reader who falls further behind than the cache is long starts a read of its own. A failed look-up is never
 shared, since the file may have been acknowledged after it began. Stores do not fill the cache, and drills turn it off.
+At first only the reader who had found a file could hand it to the shared read, so a small file was fetched twice if another went
+first. The test had allowed two look-ups. It now allows one (4b6820b).

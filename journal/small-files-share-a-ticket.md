@@ -29,6 +29,11 @@ I expected the largest to be the cheapest. With 32 files in flight it leaves not
 of a young shelf that a keeper will seat, so some of it goes alone. Larger shelves were refused: they would gain a seventh
 here, and leave a young host with a quarter as many shelves for others to rebuild at once.
 
+## Duplicates
+Most stores should be of a block that another operator has stored already, and that broke a convoy up: each file took 24 challenges
+of its own. Now the keeper proves the riders that it has too, with one challenge for each group (b93ab0d). Offering the 2,000 files again
+took 6.2 and 6.5 CPU-seconds, against 14.6 and 18.1, on a busy machine. A rider that fails, or is not proved within a second, goes on alone.
+
 ## What it costs
 - A store in company waits up to 10 ms for more. A lone one does not wait.
 - It then waits for its fellows' bytes, and for `100 Continue`. At 100 Mbit/s and 60 ms, with four stores in flight, the median

@@ -7,7 +7,7 @@ import (
 
 // crypto/tls makes a system call for each record of 16 KiB, and each write may
 // wake the peer, which costs more than the encryption. A socket lies under it,
-// and moves a whole chunk with one call. It holds no buffer while it is idle.
+// and moves a whole chunk with one call. It seldom holds a buffer while it is idle.
 type socket struct {
 	net.Conn
 
