@@ -45,25 +45,26 @@ func benchmarkCommand(c *common, use, short string, b benchmark) *cobra.Command 
 func addProofFlags(cmd *cobra.Command, p *scale.Proofs) {
 	f := cmd.Flags()
 	f.IntVar(&p.Hosts, "hosts", p.Hosts, "for each keeper, at least 24")
-	f.IntVar(&p.Groups, "groups", p.Groups, "for each keeper, of 60 files each")
+	f.IntVar(&p.Groups, "groups", p.Groups, "for each keeper")
+	f.IntVar(&p.Files, "files", p.Files, "in a group")
 	f.Var(&p.Size, "size", "of each file")
 	f.DurationVar(&p.Deadline, "deadline", p.Deadline, "every shelf is challenged in each 120th of it")
-	f.DurationVar(&p.For, "for", 30*time.Second, "how long to time a swarm")
+	f.DurationVar(&p.For, "for", p.For, "how long to time a swarm")
 }
 
 func newScaleProofs(c *common) *cobra.Command {
-	p := &scale.Proofs{Hosts: 48, Groups: 16, Size: unit.MiB, Deadline: time.Minute}
+	p := &scale.Proofs{Hosts: 48, Groups: 16, Files: 60, Size: unit.MiB, Deadline: time.Minute, For: 30 * time.Second}
 	cmd := benchmarkCommand(c, "proofs", "Have real shelves proved to one keeper (3.5 GB)", p)
 	addProofFlags(cmd, p)
 	return cmd
 }
 
 func newScaleKeepers(c *common) *cobra.Command {
-	p := &scale.Keepers{Proofs: scale.Proofs{Hosts: 72, Groups: 12, Size: 128 * unit.KiB, Deadline: 30 * time.Second}}
-	cmd := benchmarkCommand(c, "keepers", "Saturate one keeper with proofs, and then several (3 GB, 24 cores)", p)
+	p := &scale.Keepers{Proofs: scale.Proofs{Hosts: 72, Groups: 12, Files: 256, Size: 16 * unit.KiB, Deadline: 10 * time.Minute, For: time.Minute}}
+	cmd := benchmarkCommand(c, "keepers", "Saturate one keeper with proofs, and then several (3 GB, 6 cores)", p)
 	addProofFlags(cmd, &p.Proofs)
 	cmd.Flags().IntVar(&p.Keepers, "keepers", 8, "number of keepers in the second swarm")
-	cmd.Flags().Float64Var(&p.Share, "share", 0.2, "of a core, for each keeper")
+	cmd.Flags().Float64Var(&p.Share, "share", 0.04, "of a core, for each keeper")
 	return cmd
 }
 

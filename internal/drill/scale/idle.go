@@ -28,7 +28,7 @@ func (p Idle) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	defer func() { err = errors.Join(err, r.close()) }()
 	groups := max(1, p.Slots/filesPerGroup)
 	b.Log.Printf("writing %d shelves", groups)
-	if err := r.furnish(ctx, 1, groups, int64(p.Size)); err != nil {
+	if err := r.furnish(ctx, 1, groups, filesPerGroup, int64(p.Size)); err != nil {
 		return nil, err
 	}
 	host, began := r.hosts[0], time.Now()

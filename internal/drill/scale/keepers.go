@@ -11,12 +11,16 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/unit"
 )
 
 // Keepers gives one keeper more proofs than it can check, and then several
 // keepers as many hosts each. It takes six cores of hosts to keep one core of
 // keeper busy, so each keeper is held to a share of a core. Those are plain
-// keepers, and etcd runs in the drill: on such a share it would let sessions lapse.
+// keepers, and etcd runs in the drill.
+//
+// A session must outlast the work that a keeper has in hand, which on such a share
+// takes seconds. So the deadline cannot be short, and the load is in long shelves.
 type Keepers struct {
 	Proofs
 	Keepers int
@@ -56,6 +60,7 @@ func (p Keepers) saturate(ctx context.Context, b Bench, keepers int) (t tally, e
 	}
 	defer etcd.stop()
 	r.keepers, r.keys = r.keepers[1:], r.keys[1:]
+	r.link = 1000 * unit.Mbit // or the hosts' soundings would take much of a share
 	for _, keeper := range r.keepers {
 		keeper.Argv = append([]string{"env", "GOMAXPROCS=1"}, keeper.Argv...)
 	}

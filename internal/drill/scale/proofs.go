@@ -16,6 +16,7 @@ import (
 // Proofs has real hosts challenged by one keeper, as often as it will.
 type Proofs struct {
 	Hosts, Groups int
+	Files         int       // in a group
 	Size          unit.Size // of each file
 	Deadline      time.Duration
 	For           time.Duration
@@ -48,8 +49,8 @@ func (p Proofs) settings() config.Settings {
 // have found every shelf.
 func (p Proofs) start(ctx context.Context, r *rig) error {
 	hosts, groups := len(r.keepers)*p.Hosts, len(r.keepers)*p.Groups
-	r.Log.Printf("writing %d slots on %d hosts", groups*filesPerGroup*r.settings.Code.N, hosts)
-	if err := r.furnish(ctx, hosts, groups, int64(p.Size)); err != nil {
+	r.Log.Printf("writing %d slots on %d hosts", groups*p.Files*r.settings.Code.N, hosts)
+	if err := r.furnish(ctx, hosts, groups, p.Files, int64(p.Size)); err != nil {
 		return err
 	}
 	if err := errors.Join(start(r.keepers...), start(r.hosts...)); err != nil {

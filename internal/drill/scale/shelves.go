@@ -27,9 +27,9 @@ type cargo struct {
 }
 
 // pack keeps only the slots with an index below seats.
-func (r *rig) pack(size int64, seats int) (c cargo, err error) {
+func (r *rig) pack(files int, size int64, seats int) (c cargo, err error) {
 	var offset int64
-	for i := range uint64(filesPerGroup) {
+	for i := range uint64(files) {
 		bodies := make([][]byte, seats)
 		head, err := slot.Encode(r.settings.Code, load.NewFile(r.Seed+i, size).Reader(), size, func(blocks [][]byte) error {
 			for index := range bodies {
@@ -49,9 +49,9 @@ func (r *rig) pack(size int64, seats int) (c cargo, err error) {
 // furnish makes hosts whose disks hold sealed groups of files of one size. The
 // keepers find them as they would after losing the catalog. With fewer than n
 // hosts, the other seats are vacant.
-func (r *rig) furnish(ctx context.Context, hosts, groups int, size int64) error {
+func (r *rig) furnish(ctx context.Context, hosts, groups, files int, size int64) error {
 	seats := min(hosts, r.settings.Code.N)
-	c, err := r.pack(size, seats)
+	c, err := r.pack(files, size, seats)
 	if err != nil {
 		return err
 	}
@@ -67,7 +67,7 @@ func (r *rig) furnish(ctx context.Context, hosts, groups int, size int64) error 
 		r.hosts = append(r.hosts, r.node(swarm.Host, filepath.Join(r.dir, fmt.Sprint("host-", i)), firstHost+i))
 	}
 	return load.Each(ctx, r.hosts, 8, func(ctx context.Context, i int, n *swarm.Node) error {
-		key, settings := r.stranger(), config.Host{Listen: n.Addr.String(), Region: n.String(), Invitation: r.invitation()}
+		key, settings := r.stranger(), config.Host{Listen: n.Addr.String(), Region: n.String(), Link: r.link, Invitation: r.invitation()}
 		if err := errors.Join(config.SaveKey(n.Dir, key), settings.Save(n.Dir), config.MakeDir(n.DataDir())); err != nil {
 			return err
 		}
