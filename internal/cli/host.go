@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -118,6 +119,9 @@ func runHostFolder(ctx context.Context, dir string, settings config.Host, log *s
 
 func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Logger) (err error) {
 	doze()
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(fleet.Threads, runtime.GOMAXPROCS(0))) // Each more costs most of a MiB.
+	}
 	folder := volunteer.Folder(dir)
 	cfg := host.Config{
 		DataDir: config.DataDir(dir), Region: settings.Region, Keepers: settings.Keepers,

@@ -22,7 +22,10 @@ const stopPatience = 10 * time.Second
 
 // FewThreads goes in the environment of a host that shares its machine with
 // many others. Go's memory and idle work grow with the cores that it may use.
-var FewThreads = fmt.Sprint("GOMAXPROCS=", min(2, runtime.NumCPU()))
+var FewThreads = fmt.Sprint("GOMAXPROCS=", min(Threads, runtime.NumCPU()))
+
+// Threads is how many a host needs.
+const Threads = 2
 
 // Fleet is some running nodes. Only one goroutine may start and stop them.
 type Fleet struct {
