@@ -200,15 +200,32 @@ func (c *race) apply(e event) bool {
 	if q.next++; q.next == len(q.rows) {
 		q.ended = time.Now()
 	}
-	if e.piece == nil {
+	if c.keep(q, row, e.piece); e.piece == nil {
 		q.withheld = cmp.Or(q.withheld, c.rows[row])
 		return true
 	}
-	c.rows[row].put(q.delivery, e.piece)
 	if c.progress != nil {
 		c.progress(c.worth(c.rows[row].stripe, q.runner.Index))
 	}
 	return false
+}
+
+// keep puts a piece, if there is one, in its row. Shares wait for the end of their
+// reply. A liar that was overtaken would never have to sign for its first ones,
+// and they would spoil the slot.
+func (c *race) keep(q *request, row int, piece []byte) {
+	rows, pieces := []int{row}, [][]byte{piece}
+	if c.form == wire.Shares {
+		if q.unsigned = append(q.unsigned, piece); q.running() {
+			return
+		}
+		rows, pieces, q.unsigned = q.rows, q.unsigned, nil
+	}
+	for i, piece := range pieces {
+		if piece != nil {
+			c.rows[rows[i]].put(q.delivery, piece)
+		}
+	}
 }
 
 // review marks requests as late, and ends those that have exhausted our patience.

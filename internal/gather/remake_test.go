@@ -238,24 +238,31 @@ func TestALiarDoesNotMakeALargeSlotCostKBlocks(t *testing.T) {
 	}
 }
 
-// A liar that is overtaken spoils only a few stripes, and never signs for them.
-func TestALiarThatStopsEarlyDoesNotMakeASlotCostKBlocks(t *testing.T) {
-	for name, size := range map[string]int{"in its only reply": 8 * mib, "but is caught in another": 9 * mib} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, []int{size}, func(t *testing.T, s *swarm) {
-				s.firstHelpers()
-				faults["forging"](s.hosts[3])
-				s.hosts[3].hangAfter = 70 * kib
-				for range 6 { // which stripes are checked is random
-					s.forget()
-					r := s.remake(0)
-					if s.wantGaps(r, nil, nil); r.ratio > 2.8*s.floor() {
-						t.Fatalf("moved %.2f bytes a byte, where %.2f is the least", r.ratio, s.floor())
-					}
-				}
-			})
-		})
-	}
+func TestSharesThatNobodySignedForSpoilNothing(t *testing.T) {
+	simulate(t, []int{8 * mib}, func(t *testing.T, s *swarm) {
+		s.firstHelpers()
+		faults["forging"](s.hosts[3])
+		s.hosts[3].hangAfter = 70 * kib
+		r := s.remake(0)
+		if s.wantGaps(r, nil, nil); r.ratio > 1.2*s.floor() {
+			t.Errorf("moved %.2f bytes a byte, where %.2f is the least", r.ratio, s.floor())
+		}
+	})
+}
+
+func TestALiarInOneBatchOfManyDoesNotMakeASlotCostKBlocks(t *testing.T) {
+	simulate(t, []int{32 * mib}, func(t *testing.T, s *swarm) {
+		s.firstHelpers()
+		faults["sly"](s.hosts[3])
+		s.hosts[3].hangAfter = 160 * kib
+		for range 3 { // which stripes are checked is random
+			s.forget()
+			r := s.remake(0)
+			if s.wantGaps(r, nil, nil); r.ratio > 2.8*s.floor() {
+				t.Fatalf("moved %.2f bytes a byte, where %.2f is the least", r.ratio, s.floor())
+			}
+		}
+	})
 }
 
 func TestASwampedLastHelperIsNotWaitedFor(t *testing.T) {

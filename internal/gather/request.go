@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"slices"
 	"time"
 )
 
@@ -16,7 +17,8 @@ type request struct {
 	gone   chan struct{} // closed when its goroutine is
 
 	// The rest belongs to the race.
-	next     int // of rows, the first not yet answered
+	next     int      // of rows, the first not yet answered
+	unsigned [][]byte // shares so far, as in rows; they count once their host has signed
 	ended    time.Time
 	lateness float64 // the worst so far; see lateBy
 	withheld *row    // one that the host would not serve
@@ -29,8 +31,12 @@ type event struct {
 	err     error
 }
 
-func (q *request) running() bool     { return q.next < len(q.rows) && !q.runner.out }
-func (q *request) owes(row int) bool { return q.running() && q.rows[q.next] <= row }
+func (q *request) running() bool { return q.next < len(q.rows) && !q.runner.out }
+
+func (q *request) owes(row int) bool {
+	i, _ := slices.BinarySearch(q.rows, row)
+	return q.running() && (i >= q.next || i < len(q.unsigned) && q.unsigned[i] != nil)
+}
 
 func (q *request) progress(now time.Time) progress {
 	if !q.ended.IsZero() {
