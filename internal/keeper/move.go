@@ -75,6 +75,10 @@ func (v *view) needOf(rec *group.Record, index int, holder func(group.HostNum) r
 // wanted returns what the move's seat needs now, unless the move should stop.
 func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
 	v := k.view.Load()
+	if v.host(mv.to.Num).record.ConvictedMS > mv.to.ConvictedMS {
+		// It is likely to be dismissed, and the shelf would then wait behind every lost one.
+		return nil, repair.Need{}, fmt.Errorf("%w: it has since failed its readers", errAbandoned)
+	}
 	rec, ok := k.catalog.Group(mv.Shelf.Group)
 	if !ok || !v.ours(rec.ID) {
 		return nil, repair.Need{}, errCalledOff
