@@ -274,6 +274,9 @@ func (c *race) lateness(q *request, now time.Time, link outlook) (times float64,
 	if times < lateBy && (lostCopy || p.hushed(link) && link.idle(p.wave)) {
 		times, byPeers = lateBy, false
 	}
+	if times < lateBy && c.vigil.heldUp(p, c.paused) {
+		times, byPeers = lateBy, true
+	}
 	// A doubtful helper was asked for want of a better, so no spare will overtake it.
 	if c.hasty && q.runner.Doubtful && p.crawls(c.peersOf(q, now), c.patience+c.paused) {
 		times, byPeers = max(times, stalledBy), true

@@ -325,6 +325,33 @@ func TestAHoleAmongSilentSourcesIsGivenUpWithinTheGrace(t *testing.T) {
 	}
 }
 
+func TestOneHelperThatDiesOnASlowLinkDoesNotHaveAllOthersAsked(t *testing.T) {
+	simulate(t, []int{7 * mib}, func(t *testing.T, s *swarm) {
+		s.firstHelpers()
+		each := 7 * mib / s.code.K / s.code.Symbols()
+		for _, h := range s.hosts {
+			h.up.rate = float64(each) / 10 // seconds
+		}
+		s.hosts[3].hangAfter = each * 9 / 10
+		s.inflow.requests.Add(30) // Other rebuilds share our link, and keep it from seeming idle.
+		defer s.inflow.requests.Add(-30)
+		for i := range 100 {
+			time.AfterFunc(time.Duration(i)*hush/2, s.inflow.hear)
+		}
+		job := s.job(new(memShelf))
+		job.Grace = 30 * time.Second
+		_, err := s.Remake(t.Context(), job)
+		must(t, err)
+		asked := map[int]bool{}
+		for _, req := range s.requests {
+			asked[req.Shelf.Index] = true
+		}
+		if len(asked) > s.code.D+3 {
+			t.Errorf("asked %d hosts, where %d would do", len(asked), s.code.D+1)
+		}
+	})
+}
+
 func TestALinkThatBringsNoWholePieceForAWhileLeavesNoHole(t *testing.T) {
 	simulate(t, []int{256 * kib}, func(t *testing.T, s *swarm) {
 		s.leave(s.code.K)

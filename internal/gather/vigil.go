@@ -7,8 +7,8 @@ import (
 
 // vigil watches a rebuild as its keeper does, who abandons the whole shelf once
 // it has stood still for the grace. A file that nobody has would bring that about,
-// as each silent source is tried in turn. So the rebuild first asks all of them at
-// once, and then does without them. A nil vigil never runs out.
+// as each silent source is tried in turn. So the rebuild asks a spare, then all of
+// them at once, and then does without. A nil vigil never runs out.
 type vigil struct {
 	grace time.Duration
 	born  time.Time
@@ -32,14 +32,19 @@ func (v *vigil) count(bytes int) {
 	}
 }
 
-// still reports whether the rebuild has not moved for so many quarters of the
-// grace, besides some time in which we ourselves were not running.
-func (v *vigil) still(quarters, paused time.Duration) bool {
-	return v != nil && time.Since(v.born)-time.Duration(v.moved.Load()) > v.grace/4*quarters+paused
+// still reports whether the rebuild has not moved for an nth of the grace,
+// besides some time in which we ourselves were not running.
+func (v *vigil) still(nth, paused time.Duration) bool {
+	return v != nil && time.Since(v.born)-time.Duration(v.moved.Load()) > v.grace/nth+paused
+}
+
+// heldUp reports whether a request is one that the rebuild is standing still for.
+func (v *vigil) heldUp(p progress, paused time.Duration) bool {
+	return v.still(8, paused) && p.age > v.grace/8+paused
 }
 
 // desperate reports whether it is time to ask every source that is left.
-func (v *vigil) desperate(paused time.Duration) bool { return v.still(1, paused) }
+func (v *vigil) desperate(paused time.Duration) bool { return v.still(4, paused) }
 
 // outwaited reports whether it is time to give up on a request.
 func (v *vigil) outwaited(p progress, paused time.Duration) bool {
