@@ -152,14 +152,13 @@ func (k *Keeper) attempt(ctx context.Context, held holding, q question) judge.Ou
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Grace())
 	defer cancel()
 	a, err := k.prove(ctx, q)
-	if err == nil {
-		k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
-	}
-	if err == nil && a.slots == judge.Passed && a.list.Loss() {
-		err = k.restoreList(ctx, held, q.host)
-	}
 	if err != nil {
 		return judge.Void
+	}
+	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
+	if a.slots == judge.Passed && a.list.Loss() {
+		// Apart from the challenge, or a slow host would have one grace for three answers.
+		k.do(listChore, held, func(ctx context.Context) error { return k.restoreList(ctx, held, q.host) })
 	}
 	return a.slots
 }

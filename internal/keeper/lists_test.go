@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/erasure"
@@ -80,5 +81,30 @@ func TestAnAnswerFarLongerThanItsQuestionAllowsIsNotRead(t *testing.T) {
 	})
 	if a, err := k.prove(t.Context(), newQuestion(k.host.Peer, group.ShelfID{Group: k.rec.ID}, oneFile)); err == nil {
 		t.Errorf("a mebibyte was read for one proof, and judged: %v", a.slots)
+	}
+}
+
+func TestAChallengeIsPassedBeforeAMissingListIsPutBack(t *testing.T) {
+	k := newUnindexed(t)
+	check(t, k.catalog.AddList(k.rec.ID, oneFile))
+	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) { return wire.Answer{}, nil })
+	sent := make(chan struct{})
+	wire.SealShelf.Handle(k.server, func(ctx context.Context, _ wire.Caller, _ wire.SealOrder) (wire.None, error) {
+		close(sent)
+		<-ctx.Done()
+		return wire.None{}, ctx.Err()
+	})
+	held, _ := holdingOf(k.rec, k.host.Num)
+	q := newQuestion(k.host.Peer, held.shelf, nil)
+	q.list = &k.rec.Contents
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	if got := k.attempt(ctx, held, q); got != judge.Passed || ctx.Err() != nil {
+		t.Fatalf("the challenge was %v (%v)", got, ctx.Err())
+	}
+	select {
+	case <-sent:
+	case <-ctx.Done():
+		t.Fatal("the list was never sent")
 	}
 }
