@@ -27,6 +27,7 @@ that than the tenth that it gave.
 **The bar of 30,000 look-ups is missed five times over.** The first index was never run at full size, so I cannot say that leads are
 faster; they cost a second read, and may be slower. Reaching the bar would take a hash table of our own in a mapped file, with its own
 recovery from crashes, and answers that name hosts by number. The target needs about 1,100 a second among 32 keepers, so I left it.
+[Later](finding-a-file.md), the index left Pebble, and needed neither of those.
 
 ## Memory
 A reload now streams, and shares each record whose revision and bytes are unchanged. With that, and Go's default of twice the live

@@ -38,7 +38,11 @@ the keeper is strained. The second run had that change, and still showed 70.
 ## Not done
 The design has an overloaded keeper judge nobody. This one lets no challenge expire while it is behind, unless a later one has been
 answered. But it goes on judging silence, with witnesses and the whole grace: a keeper that stays behind for hours would otherwise
-never repair a lost region. A keeper with only a dozen small hosts never fills its 128 places, and so never shows a lag.
+never repair a lost region. A keeper with only a dozen small hosts never fills its 128 places, and so never shows a lag. The judge also times a pass
+from when the challenge joined the line, so a long line narrows a host's window of open challenges. It is held against nobody.
+
+A keeper that lacked a packing list was behind in a way that no line showed. While its index filled, it passed over those shelves'
+challenges, failed their moves and withdrew charges untried. Each of those now fetches its own list.
 
 In the second run and with the first version, the keeper was throttled before it had found all the shelves of a catalog that it was
 recovering. After four graces it rebuilt seats that it still took for vacant: 20, and 216. That costs traffic and loses nothing.

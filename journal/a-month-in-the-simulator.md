@@ -46,8 +46,29 @@ now also refuses what it did not ask for:
 
 These are single runs. Later, a host's own keeper was given first call on it, and the others take only what has been on offer
 for two beats. On 2,000 fresh hosts that cut refused orders from 1,014,000 to 36,000 with 32 keepers, and from 111,000 to 540
-with four. The heal time barely moved (24m10s to 23m35s), so there the race had cost traffic more than time. The month above
-was run before this. Admission's forecast [now allows for age](admitting-stores.md).
+with four. The heal time barely moved (24m10s to 23m35s), so there the race had cost traffic more than time. Admission's
+forecast [now allows for age](admitting-stores.md).
+
+**First call must go round.** That change had been tried only on fresh hosts. On the tenth day it took 38 and 42 minutes with four
+keepers, and 49 and 61 with 32. Part of that was the simulator's fault: hosts went to keepers and to regions by the same number, and an idle
+host never spoke again, so no other keeper got its turn. The rest was real. A keeper hears offers only while it has work, so
+even in the calm it moved its groups onto its own hosts alone, and a host can choose its keeper by its key. And a storm waits for the keeper
+whose hosts are poorest. With 2,000 hosts, 32 keepers and a storm on day 6, for seeds 1 and 2:
+
+| first call | heal time | orders refused |
+|---|---|---|
+| a host's own keeper | 37m00s, 38m30s | 120,000, 142,000 |
+| nobody | 27m05s, 31m45s | 1,458,000, 1,672,000 |
+| its own keeper, and only in a storm | 26m15s, 31m40s | 404,000, 400,000 |
+| each keeper in turn, by the clock, and only in a storm | 24m10s, 28m30s | 371,000, 349,000 |
+| the same, and a keeper gives a host up when its move ends | 24m45s, 28m30s | 369,000, 349,000 |
+| **each keeper in turn, by the count of the host's answers** (3147f91) | 26m35s, 24m25s | 53,000, 39,000 |
+| the same, with four keepers | 26m20s, 22m50s | 23,000, 17,000 |
+| one keeper | 22m00s, 26m05s | 0 |
+
+The four middle rows had the same two storms, of 63,000 and 73,000 shelves. The others had from 58,000 to 69,000, so the chosen way is
+not shown to be faster than the clock's. It needs no clock, and wastes a seventh of the orders. In three pairs of real runs of `drill storm`,
+on a busy machine, it healed in 14.7 to 16.2 s against 16.4 to 19.5.
 
 ## Wrong guesses
 - I first put the cost of four keepers at over two minutes. Most of it was my own loop, in which keeper 0 always reached the

@@ -22,7 +22,7 @@ That line reaches about 40 GiB a member at 60 million. Pebble, in the same trial
 ## The choice
 etcd has hosts' standing, groups, and the entries of groups that are not yet rolled up. When a group is sealed its
 entries become a packing list, which goes on all n shelves; once all have proved it, etcd keeps only its hash. Each
-keeper mirrors etcd in memory and indexes the lists in Pebble. A list checks against its hash, so it can come from any
+keeper mirrors etcd in memory and indexes the lists ([at first](finding-a-file.md) in Pebble). A list checks against its hash, so it can come from any
 host, and the index can be thrown away.
 
 What is deliberately *not* in etcd:
