@@ -4,11 +4,12 @@
 The code, the link scheduler and the choice of sources had each been measured alone. Together, in `drill storm --true-weight
 --link 1200kbit`, a random 5% took 1.45 deadlines or more to heal, and most runs took the shelves of honest hosts.
 
-Every figure here is one run on an eight-core machine of its own, with 100 hosts, a deadline of 3 minutes and seed 1 unless
+There were two attempts, and [the second](#the-second-attempt) has the figures as they now stand. In the first,
+every figure is one run on an eight-core machine of its own, with 100 hosts, a deadline of 3 minutes and seed 1 unless
 it says otherwise. The machines are not all alike. The trial builds also logged their bytes by class, and each race. From
 the third round to the fifth the calm was halved, so its p99 rests on 92 fetches.
 
-## Where it ended
+## Where the first attempt ended
 At `0d8f03f`, with a liar, on seeds 1, 2 and 3. **The two bars for heal time and the two for bytes are missed.**
 
 | | bar | a region | a random 5% at once |
@@ -117,14 +118,101 @@ behind a restore's own reads, and failed up to two fetches a run. Repair now sta
 - I expected the downloads' queues to be the trouble. The uploads' were as long.
 
 ## A fifth at once
-This was never run to its end. In the first three tries, a sixth to a third of the rebuilds were abandoned, mostly with 14 of their 15
+The first attempt never ran this to its end. In the first three tries, a sixth to a third of the rebuilds were abandoned, mostly with 14 of their 15
 shares in. The most endangered groups go first, and their fifteenth helper is a swamped slow host, or a dead one. The keeper saw no
 progress, and gave up before the rebuilder had turned to k blocks. It now turns sooner (`bf82190`) and asks no silent host (`6bdd5c6`).
 
 After that, 3,587 of 13,519 slots (1,927 shelves, the largest first) had healed at 4 deadlines, when I stopped it. No honest host had lost a
 shelf. An eighth of the rebuilds were still abandoned, the last few of them after turning to k blocks, and repair used 0.41 of the upload.
 
-## Next
-1. Patience should follow the work that a rebuild turns out to need, and a slow host should lose a shelf that a quick one could now do.
-2. The last host's largest shelves start last and take 40 s. Ordering by deadline less size, across hosts, should shorten that tail.
-3. Skip the survey for small shelves. By arithmetic it is 0.18 bytes a byte in the run of 64 KiB files.
+## The second attempt
+**The bars for heal time and for bytes are still missed.** At `7c05089`, each run on a machine of its own:
+
+| | bar | seed 1 | seed 2 | seed 3 |
+|---|---|---|---|---|
+| a region, of the deadline | 0.8 | no verdict; at most 1.18 | 0.86 | **1.17** |
+| a random 5% at once | 1.15 | 1.20 | **1.26** | 1.17 |
+| at once, unconfigured | | | **1.82** | |
+| wire bytes a lost byte, no liar: files from 8 MiB; of 64 KiB | 2.1; 2.5 | 2.17; 2.61 | | |
+
+Just before, at `ced1351`, a region took 0.84 and 0.85 (seed 3), and 5% at once 1.13, 1.16 (seed 1) and 1.15 (seed 3). The bulk of the last runs
+was about 4% slower. The machines are not all alike, and `7c05089` asks for spares sooner; I could not tell which it was. What did change
+is the tail: in the five of these last runs that had their limits and left a log, no lost shelf set the heal time by coming long after the rest.
+
+- **The 1.17 is no straggler.** The whole storm was slow: a host healed every 41 s, not 36. By the keeper's log the last shelf moved at 1.02. The
+  rest is the drill's polls, which took up to half a minute, so I take it that the machine was short of processor. Seed 1's polls were slower
+  still, and its run had not ended when this was written.
+- **The 1.82 is one shelf, and my doing.** The rest had healed by 1.44, and all but two by 1.33. A rebuild of 1 MB crawled, was more than half
+  done at 147 s, and so got twice the patience (below). It was abandoned at 294 s, and the next host took 25. I suppose that the first was
+  a slow host whose limit had not been found. Two earlier runs of that seed finished in 1.29 and 1.34.
+
+### Where the upload goes
+From a capture of packets in the thick of a storm, before any change, as shares of all links: repair's own packets 0.63, proofs and
+heartbeats 0.10, readers 0.08, acknowledgements 0.03 (one for every packet), resent packets 0.02, and requests and handshakes 0.02.
+
+That is the peak. Over a whole storm the uploads ran at 0.83 of a possible 0.90, and shares at 0.55: a fifth of the hosts were under 0.8
+while most were full. Now it is 0.86 and 0.59.
+
+### What won
+The trial builds logged every race, which showed at once what the keeper's log never had.
+
+**The worst tails were one bug.** The drill's liar is also slow, so it was often overtaken. Its first shares were used, its false signature never
+came, and the slot was spoiled. One stripe was then checked, and if that missed the liar, or another batch had caught it already, the slot was
+read again from k blocks. Now every source is checked (`a02e11d`), and a share counts only once its helper has signed (`c63ee88`). In a test
+that took 10.4 bytes a byte down to about 2. With only the first mend, a region took 0.79, 0.80 and 0.95, each with a shelf a minute late.
+
+**Shelves were seated on the liar** between its first conviction and its ban, and then waited behind all lost ones. Three runs read 1.35, 1.50
+and 1.50 where the departed hosts' last shelf had moved at 1.07, 1.21 and 1.21. A conviction now ends a move (`ced1351`). A banned host is also asked last
+(`57a03d9`), and its shelves wait while lost ones keep half the hosts busy (`c4751fc`). I first did that with a timer, which every daily loss
+would have set again.
+
+**Abridged proofs** (`df5dbfd`). The other slots' roots are a third of a proof. The first attempt would not keep them in the keeper, rightly: they would
+not fit. But the host can send its own slot's root, and the keeper need only keep one 16-byte digest of those for each shelf. Proofs fell from 0.10 of the
+links to between 0.075 and 0.10, in four short captures. One challenge in eight is in full. I let the keeper draw that anew for each try, so a
+staller got a second draw, until a review found it (`6b82ede`).
+
+**The order** (`c53bf32`, `db7d245`). A large shelf counts as lost up to a grace earlier, and the shelves of one group start apart, as they have the same
+helpers. Nothing is rebuilt in the region that is going down. The survey waits for new connections, and a helper's last time is not
+held against it (`bb1b66e`). These went in together, and were not measured apart.
+
+### What was tried
+At a weight of 3, a short calm, seed 2, at once, with a liar: about 400 MB. One run each, two or three at a time on a machine at a load of 100 or more.
+Gaps under 5 s are noise.
+
+| | heal, s | fetch p99, times calm | |
+|---|---|---|---|
+| no survey | 107 | 1.5 | more hosts stood idle |
+| and pieces of 4 packets, windows of 6; of 10 | 113; 107 | 1.6; 1.4 | a tenth as much resent, and no quicker |
+| a survey, windows of 6, slowness forgotten | 117 | 2.7 | the queue moves to the download |
+| a survey, windows of 6, Reno | 106 | 3.6 | |
+| groups spread, slowness forgotten, windows of 4 | 104 | 1.7 | |
+| and five times as much in hand | 107 | 3.2 | the busiest helpers soak it up |
+| groups spread, batches of 650 KB | 188 | 3.9 | 116 but for that bug |
+| groups spread, 17 helpers | 98 | 1.5 | |
+| groups spread, paced to 94.5% | 109 | 1.3 | the busy links still ran at 0.99 |
+| groups spread, slowness forgotten, a longer survey | 101 | 2.0 | kept |
+| all that was kept by then, connections kept for 105 s, and: delayed acknowledgements; twice as much in hand | 97; 99 | 1.8; 1.8 | still one acknowledgement a packet |
+
+These were switches in trial builds, and have no commits. My wrong guesses were that narrow windows, and then BBR's pacing, kept idle helpers from
+going faster. Neither helped. I now think that it is the rebuilder's download, which is shared evenly among its streams.
+
+Skipping the survey for small shelves (`eed3b10`) should by arithmetic have saved 0.15 bytes a byte on 64 KiB files. Two runs gave 2.56 and 2.61, against 2.60.
+
+**The number of helpers cannot be chosen for each rebuild:** a share's size is fixed when the file is encoded. With 17, at once took 1.10 and 1.14, and a region
+0.82, so it is a few hundredths better. But with a fifth lost, 4,279 slots had healed at 4 deadlines, against 6,064 with 15 a little sooner, and over half the
+bytes were whole blocks. I stopped it there. The default stays 15.
+
+### A fifth at once
+It now runs to its end: **5.76 deadlines** with a liar (about `db7d245`, on a busy machine), and **5.57** without (`c4751fc`). The 5% storm's pace, on the links
+that are left, would give 5.3. Nobody was robbed, no fetch failed, and stores were refused (0.03 were acknowledged). The worst-hit groups mostly went
+first: files that lacked 7 to 10 slots healed in a median of 40 to 190 s, and those that lacked one in 932. Those that lacked 11 took 395, as they need k blocks.
+
+A group with fewer than 15 quick helpers now rebuilds only as many shelves from k blocks as it takes to have 15 again. Those came to 2% of the bytes. In a storm a
+rebuild that is half done gets twice the patience (`7d3cd40`). Two rebuilds of about 7,000 were abandoned for their time in the first run, and none in the second,
+where it had been an eighth. That patience is also what cost the 1.82.
+
+### Next
+1. Patience should compare a rebuild's pace with that of the others in the same storm. That would spare a fifth's rebuilds and still end the slow host's.
+2. A host's pacer counts some 5% less than the kernel does, so a queue stands on every busy upload, and packets are resent that were only late.
+3. The new host could copy what an abandoned one had finished.
+4. At this scale the links allow about 1.06 at once, and 0.73 for a region, with no host ever idle. The rest must come from fewer bytes.

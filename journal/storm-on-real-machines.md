@@ -57,6 +57,16 @@ its calm was spoiled. Reads averaged 57 KB. I suspect the kernel's read-ahead, w
 challenged cell. The measuring scripts' own programs were also read again after each drop of the cache. The two were not
 separated. With a cap fifty times larger neither would matter much, but a host should advise the kernel that its proofs are random reads.
 
+A host now does, where the slots are far apart. `BenchmarkColdProofs` in `internal/host`, in KiB read for a proof:
+
+| files of | with read-ahead | without | time without, median of three |
+|---|---|---|---|
+| 32 MiB | 220 | 69 | the same |
+| 2 MiB | 77 | 33 | the same |
+| 64 KiB | 36 | 26 | four times as long |
+
+Turning it off for all (`7fe390a`) made many reads of what had been one, for small slots. The storm on slow disks was not run again.
+
 ## Filling
 Both swarms were filled before the caps went on: 10 GB in 12 s, from nine machines. Small files are another matter; see
 [scale.md](../docs/scale.md#on-real-machines). There I first blamed the tunnels, then the keepers' lock on opening groups, and raised
