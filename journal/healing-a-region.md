@@ -159,7 +159,7 @@ The trial builds logged every race, which showed at once what the keeper's log n
 **The worst tails were one bug.** The drill's liar is also slow, so it was often overtaken. Its first shares were used, its false signature never
 came, and the slot was spoiled. One stripe was then checked, and if that missed the liar, or another batch had caught it already, the slot was
 read again from k blocks. Now every source is checked (`a02e11d`), and a share counts only once its helper has signed (`c63ee88`). In a test
-that took 10.4 bytes a byte down to about 2. With only the first mend, a region took 0.79, 0.80 and 0.95, each with a shelf a minute late.
+that took 10.4 bytes a byte down to about 2. With only the first mend, a region took 0.79, 0.80 and 0.95, each with a shelf half a minute or more behind its fellows. Those runs logged no races, so the cause there is inferred.
 
 **Shelves were seated on the liar** between its first conviction and its ban, and then waited behind all lost ones. Three runs read 1.35, 1.50
 and 1.50 where the departed hosts' last shelf had moved at 1.07, 1.21 and 1.21. A conviction now ends a move (`ced1351`). A banned host is also asked last
