@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,13 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 		return errBuilding
 	case rec.Stage == group.Open || !k.view.Load().sure:
 		return errTooSoon
+	case repair.MayFill(rec, h.Num, d):
+		// A catalog that was lost has forgotten who held the seat before.
+		_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+			repair.AddFormer(rec, h.Num, d)
+			return nil
+		})
+		return cmp.Or(err, errTooSoon)
 	}
 	if err := k.confirmSeat(ctx, rec, index, d.Label.Order); err != nil {
 		// One that was ordered for a move has nothing unlisted, and must not seem to have had the seat.

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 
@@ -84,5 +85,30 @@ func TestAHostCannotInventAShelf(t *testing.T) {
 		if _, known := k.catalog.Group(shelf.Group); known != c.believed {
 			t.Errorf("with %s, the group is known: %v (%v)", c.name, known, err)
 		}
+	}
+}
+
+func TestAStrayBecomesASourceForTheHolesInItsSeat(t *testing.T) {
+	k := newUnindexed(t)
+	label := k.label(k.rec, 1, k.host)
+	wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+		return wire.Description{Label: label, Places: oneFile}, nil
+	})
+	rec, err := k.catalog.UpdateGroup(t.Context(), k.rec.ID, func(rec *group.Record) error {
+		rec.Seats[1].Host = k.host.Num + 1
+		repair.Doubt(rec, 1, []int64{0}, 1)
+		return nil
+	})
+	check(t, err)
+	v := *k.view.Load()
+	v.sure = true
+	k.view.Store(&v)
+
+	if k.settleStray(t.Context(), k.host, rec, wire.Holding{Shelf: group.ShelfID{Group: rec.ID, Index: 1}}) == nil {
+		t.Error("the stray is settled while its seat has a hole")
+	}
+	rec, _ = k.catalog.Group(rec.ID)
+	if sources := k.sources(&v, rec, true); !slices.ContainsFunc(sources, func(s wire.Source) bool { return s.Index == 1 && s.Peer == k.host.Peer }) {
+		t.Errorf("the sources are %v", sources)
 	}
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/group"
 )
@@ -48,5 +49,21 @@ func Reclaim(rec *group.Record, host group.HostNum, shelf Shown) {
 	}
 	if seat.Host = host; shelf.Sealed {
 		seat.Since = max(seat.Since, label.Order+1)
+	}
+}
+
+// MayFill reports whether a host's stray may have slots that its seat lacks, and
+// could be added to the seat's former holders.
+func MayFill(rec *group.Record, host group.HostNum, stray Shown) bool {
+	t := TroubleOf(rec, stray.Label.Shelf.Index)
+	return len(t.Former) < maxFormer && !slices.Contains(t.Former, host) &&
+		slices.ContainsFunc(stray.Places, func(p group.Place) bool { return slices.Contains(t.Holes, p.Offset) })
+}
+
+// AddFormer has a seat's holes sought on such a stray too.
+func AddFormer(rec *group.Record, host group.HostNum, stray Shown) {
+	if t := TroubleOf(rec, stray.Label.Shelf.Index); MayFill(rec, host, stray) {
+		t.Former = append(t.Former, host)
+		setTrouble(rec, t)
 	}
 }
