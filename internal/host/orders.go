@@ -123,10 +123,11 @@ func (h *Host) describe(_ context.Context, _ wire.Caller, id group.ShelfID) (wir
 	} else if err != nil {
 		return wire.Description{}, refusal(err)
 	}
+	all := len(places)
 	if !head.Sealed() {
 		places = h.unproved.leaveOut(id, places)
 	}
-	return wire.Description{Label: head.SignedLabel, Seal: head.SignedSeal, Places: places}, nil
+	return wire.Description{Label: head.SignedLabel, Seal: head.SignedSeal, Places: places, Unproved: len(places) < all}, nil
 }
 
 // refusal gives an error from the shelves its code. Only a sure loss is

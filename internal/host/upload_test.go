@@ -128,6 +128,9 @@ func TestOnlyASlotThatMayHaveBeenAcknowledgedIsDescribed(t *testing.T) {
 	}
 	r.want("", r.put(s, s.Slots[0]))
 	wantDescribed()
+	if !must(order(r, wire.Describe, s.ID)).Unproved {
+		t.Error("the shelf does not say that it has more")
+	}
 	r.wantProofs(s, "+--")
 	wantDescribed(0)
 

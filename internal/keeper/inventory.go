@@ -193,7 +193,7 @@ func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.Shelf
 	if len(reply.Places) > group.MaxFiles {
 		return repair.Shown{}, errUnsound
 	}
-	var d repair.Shown
+	d := repair.Shown{Unproved: reply.Unproved}
 	for _, p := range reply.Places {
 		if p.Validate() == nil {
 			d.Places = append(d.Places, p)

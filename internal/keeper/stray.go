@@ -56,7 +56,7 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	if err := k.confirmSeat(ctx, rec, index, d.Label.Order); err != nil {
 		// One that was ordered for a move has nothing unlisted, and must not seem to have had the seat.
 		list, _ := k.catalog.Places(rec.ID)
-		if !d.Sealed && d.Label.Order < rec.Seats[index].Since && hasUnlisted(d, list) {
+		if !d.Sealed && d.Label.Order < rec.Seats[index].Since && (d.Unproved || hasUnlisted(d, list)) {
 			k.sealShelf(ctx, rec, index, h.Peer) // it may be kept for long, so have it free what the list omits
 		}
 		return err

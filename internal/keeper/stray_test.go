@@ -112,3 +112,32 @@ func TestAStrayBecomesASourceForTheHolesInItsSeat(t *testing.T) {
 		t.Errorf("the sources are %v", sources)
 	}
 }
+
+// Its successor's holes may keep it for good.
+func TestAStrayThatIsKeptIsSealedOnlyToFreeWhatWasNeverListed(t *testing.T) {
+	k := newUnindexed(t)
+	check(t, k.catalog.AddList(k.rec.ID, oneFile))
+	label := k.label(k.rec, 1, k.host)
+	rec, err := k.catalog.UpdateGroup(t.Context(), k.rec.ID, func(rec *group.Record) error {
+		repair.Fence(rec, 1, rec.Version)
+		return nil
+	})
+	check(t, err)
+	v := *k.view.Load()
+	v.sure = true
+	k.view.Store(&v)
+	var sealed atomic.Bool
+	wire.SealShelf.Handle(k.server, func(context.Context, wire.Caller, wire.SealOrder) (wire.None, error) {
+		sealed.Store(true)
+		return wire.None{}, nil
+	})
+	for _, unproved := range []bool{false, true} {
+		wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+			return wire.Description{Label: label, Places: oneFile, Unproved: unproved}, nil
+		})
+		k.settleStray(t.Context(), k.host, rec, wire.Holding{Shelf: group.ShelfID{Group: rec.ID, Index: 1}})
+		if sealed.Load() != unproved {
+			t.Errorf("with unproved slots: %v, sealed: %v", unproved, sealed.Load())
+		}
+	}
+}

@@ -14,6 +14,8 @@ type Shown struct {
 	// A rebuilt shelf is sealed only once it has its seat.
 	Sealed bool
 	Places group.List // if sealed, the true packing list; else the host's word
+	// Unproved means that it has more slots, of stores that cannot have been acknowledged.
+	Unproved bool
 }
 
 // Supersedes reports whether s has a better claim to a seat than the shelf in it.

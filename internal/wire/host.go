@@ -201,6 +201,8 @@ type Description struct {
 	Label  identity.Signed[group.Label]
 	Seal   *identity.Signed[group.Seal] `cbor:",omitempty"`
 	Places group.List                   // the packing list if sealed; else the slots found on it
+	// Unproved means that an open shelf has more slots, which nobody has challenged.
+	Unproved bool `cbor:",omitempty"`
 }
 
 // RebuildOrder has a host make one shelf of a sealed group.
