@@ -54,7 +54,7 @@ func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	switch o {
 	case Passed:
 		s.proved, h.stallsInARow = now.Real, 0
-		if now.Real-s.asked > 2*h.deadline.Beat() {
+		if h.lagging = now.Real-s.asked > 2*h.deadline.Beat(); h.lagging {
 			h.lagged = now.Real
 		}
 	case Stalled:

@@ -276,3 +276,20 @@ func TestAStallOpensTheOtherChallengesOnlyIfAnswersHaveBeenPrompt(t *testing.T) 
 		}
 	}
 }
+
+func TestOneLateAnswerDoesNotShieldAHostThatIsPromptAgain(t *testing.T) {
+	s, held := newStory(), shelves(120)
+	first := s.host.Due(s.now(), held)
+	s.play(grace/4, calm, nil)
+	for _, id := range first[1:] {
+		s.host.Close(s.now(), id, Passed)
+	}
+	s.play(grace, calm, nil)
+	for _, id := range s.host.Due(s.now(), held) {
+		s.host.Close(s.now(), id, Passed)
+	}
+	s.host.Close(s.now(), first[0], Stalled)
+	if asked := len(s.host.Due(s.now(), held)); asked != maxOpen {
+		t.Errorf("after a stall it is asked %d at once", asked)
+	}
+}

@@ -19,6 +19,7 @@ type schedule struct {
 	hurry     bool          // every shelf is to be owed a proof
 	lastHurry time.Duration // real
 	lagged    time.Duration // real; when it last passed a challenge late
+	lagging   bool          // and it has passed none promptly since
 }
 
 type shelf struct {
@@ -85,9 +86,9 @@ func (h *Host) window(now Time, shelves int) int {
 	if now.Real-h.lagged < h.deadline.Grace()/2 {
 		return max(2, shelves/48)
 	}
-	// A few stalled shelves must not shield the rest. But a host whose pings or other
-	// answers have been late too is swamped, and more would only make it worse.
-	swamped := now.Real < h.lateUntil || now.Real-h.lagged < 2*h.deadline.Grace()
+	// A few stalled shelves must not shield the rest. But a host whose pings or last
+	// answer have been late too is swamped, and more would only make it worse.
+	swamped := now.Real < h.lateUntil || h.lagging && now.Real-h.lagged < 2*h.deadline.Grace()
 	if now.Real-h.lastStall < h.deadline.Grace() && !swamped {
 		return maxOpen
 	}
