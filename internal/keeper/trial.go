@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -148,9 +149,7 @@ func (k *Keeper) sendTriers(ctx context.Context, accused catalog.Host, trial wir
 	each(judge.Triers, func(i int) {
 		findings[i] = wire.Unreachable
 		for j := i; j < len(triers) && findings[i] == wire.Unreachable; j += judge.Triers {
-			if f, err := ask(ctx, k, wire.TrialSteps*trial.Within, wire.Try, triers[j].record.Peer, trial); err == nil {
-				findings[i] = f
-			}
+			findings[i] = k.sendTrier(ctx, triers[j].record, trial)
 		}
 	})
 	count := map[wire.Finding]int{}
@@ -164,6 +163,26 @@ func (k *Keeper) sendTriers(ctx context.Context, accused catalog.Host, trial wir
 		count[wire.Withheld] = 0 // the charge stands until the storm is over
 	}
 	return judge.Trial(count[wire.Served], count[wire.Withheld], count[wire.Wrong])
+}
+
+// sendTrier does without a trier that goes silent for long itself. When it woke,
+// or was back, its time would be up, and it would blame the accused.
+func (k *Keeper) sendTrier(ctx context.Context, trier catalog.Host, trial wire.Trial) wire.Finding {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	k.chores.spawn(func(context.Context) {
+		defer cancel()
+		for silence := time.Duration(0); silence <= k.deadline.Grace()/3 && pause.For(ctx, k.tick()); {
+			if !k.view.Load().host(trier.Num).reachable() {
+				silence += k.tick()
+			}
+		}
+	})
+	finding, err := ask(ctx, k, wire.TrialSteps*trial.Within, wire.Try, trier.Peer, trial)
+	if err != nil {
+		return wire.Unreachable
+	}
+	return finding
 }
 
 // swamped reports whether a host is slow while a storm is on. It may then have

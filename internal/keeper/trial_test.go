@@ -1,10 +1,12 @@
 package keeper
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -30,6 +32,25 @@ func TestOnlyASlowHostIsExcusedAndOnlyByAStorm(t *testing.T) {
 		k.mover.stormed.Store(int64(k.steady() - c.stormAgo))
 		if got := k.swamped(1); got != c.want {
 			t.Errorf("%s: swamped is %v", c.name, got)
+		}
+	}
+}
+
+func TestATrierThatWentSilentItselfAccusesNobody(t *testing.T) {
+	k := newUnindexed(t)
+	k.deadline = settings.Deadline(6 * time.Second)
+	for standing, want := range map[wire.Standing]wire.Finding{wire.Good: wire.Withheld, wire.Silent: wire.Unreachable} {
+		wire.Try.Handle(k.server, func(ctx context.Context, _ wire.Caller, _ wire.Trial) (wire.Finding, error) {
+			if standing == wire.Silent {
+				pause.For(ctx, 30*time.Second)
+			}
+			return wire.Withheld, nil
+		})
+		v := new(view)
+		v.add(hostState{Host: placement.Host{Num: k.host.Num}, pulse: pulse{Standing: standing}})
+		k.view.Store(v)
+		if got := k.sendTrier(t.Context(), k.host, wire.Trial{Within: time.Minute}); got != want {
+			t.Errorf("a %s trier's finding is %v", standing, got)
 		}
 	}
 }
