@@ -250,6 +250,21 @@ func TestSharesThatNobodySignedForSpoilNothing(t *testing.T) {
 	})
 }
 
+func TestALiarThatStopsEarlyInOneReplyAndIsCaughtInAnother(t *testing.T) {
+	simulate(t, []int{9 * mib}, func(t *testing.T, s *swarm) {
+		s.firstHelpers()
+		faults["forging"](s.hosts[3])
+		s.hosts[3].hangAfter = 70 * kib
+		for range 6 { // which stripes are checked is random
+			s.forget()
+			r := s.remake(0)
+			if s.wantGaps(r, nil, nil); r.ratio > 2.8*s.floor() {
+				t.Fatalf("moved %.2f bytes a byte, where %.2f is the least", r.ratio, s.floor())
+			}
+		}
+	})
+}
+
 func TestALiarInOneBatchOfManyDoesNotMakeASlotCostKBlocks(t *testing.T) {
 	simulate(t, []int{32 * mib}, func(t *testing.T, s *swarm) {
 		s.firstHelpers()
