@@ -88,7 +88,7 @@ func (k *Keeper) renewOverview(v *view) (made <-chan struct{}) {
 			c.mu.Lock()
 			defer c.mu.Unlock()
 			close(c.making)
-			c.last, c.making, c.stale = o, nil, began.Add(max(overviewLife, overviewRest*time.Since(began)))
+			c.last, c.making, c.stale = o, nil, began.Add(max(overviewLife, min(overviewRest*time.Since(began), k.deadline.Move())))
 		})
 	}
 	return c.making
