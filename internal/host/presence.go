@@ -54,8 +54,10 @@ func sample(ids []group.ShelfID, most int) []group.ShelfID {
 }
 
 func (h *Host) hear(news wire.News) {
-	if news.Revoked != nil {
-		if err := h.memory.revoke(*news.Revoked); err != nil {
+	for _, list := range []*identity.Signed[identity.Revocations]{news.Revoked, news.Recorded} {
+		if list == nil {
+			continue
+		} else if err := h.memory.revoke(*list); err != nil {
 			h.log.Warn("ignoring a list of revoked keys", "error", err)
 		}
 	}

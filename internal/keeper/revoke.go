@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -64,6 +65,16 @@ func (k *Keeper) revoked(ctx context.Context, _ wire.Caller, _ wire.None) (lists
 		}
 	}
 	return lists, nil
+}
+
+// otherRevocations returns the catalog's list, if a host has brought one that is
+// no shorter and the catalog does not have.
+func (k *Keeper) otherRevocations() *identity.Signed[identity.Revocations] {
+	known, recorded := k.cfg.Self.Trust().Revocations(), k.catalog.Revocations()
+	if known == nil || recorded == nil || len(known.Body) < len(recorded.Body) || bytes.Equal(known.Body, recorded.Body) {
+		return nil
+	}
+	return recorded
 }
 
 var revokeChore = &chore{"restore the revocations", 1}

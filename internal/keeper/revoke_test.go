@@ -103,4 +103,12 @@ func TestListsOfRevocationsThatDifferAreBothObeyedAndBothOffered(t *testing.T) {
 	if _, err := s.client.Put(t.Context(), bytes.NewReader(nil), 0); client.CodeOf(err) != client.Denied {
 		t.Errorf("the revoked key's store got %v", err)
 	}
+
+	s.hosts[0].stop() // with only the longer list on its disk
+	s.start(s.hosts[0])
+	ousted := wiretest.Client(t, s.operator)
+	s.await("the host to refuse the key", func() bool {
+		_, err := wire.Echo.Do(t.Context(), ousted, s.hosts[0].peer(), wire.None{})
+		return wire.CodeOf(err) == wire.Denied
+	})
 }

@@ -30,7 +30,7 @@ func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.S
 	defer c.mu.Unlock()
 	if began := time.Now(); c.view != v && began.After(c.keep) {
 		c.view, c.report = v, k.reportOn(v)
-		c.keep = time.Now().Add(10 * time.Since(began))
+		c.keep = time.Now().Add(min(10*time.Since(began), k.deadline.Move())) // it may have been paused
 	}
 	r, totals := c.report, k.catalog.Totals()
 	r.Sure, r.Files, r.Bytes, r.Groups = sure, totals.Files, totals.Bytes, totals.Groups
@@ -58,6 +58,9 @@ func (k *Keeper) reportOn(v *view) wire.SwarmReport {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
 	}
 
+	if k.otherRevocations() != nil {
+		r.Warnings = append(r.Warnings, "there are two lists of revoked keys; run `holdfast operator revoke` on any revoked key to make them one")
+	}
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))
 	}

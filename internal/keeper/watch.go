@@ -122,7 +122,7 @@ func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
 		if tell {
 			req.News = &wire.News{
 				Mark: identity.Sign(k.cfg.Self, k.catalog.Mark()), Keepers: k.welcome().Keepers,
-				Deadline: k.deadline, Standing: standing, Conduct: conduct, Revoked: revoked,
+				Deadline: k.deadline, Standing: standing, Conduct: conduct, Revoked: revoked, Recorded: k.otherRevocations(),
 			}
 		}
 		sent := time.Now()

@@ -92,6 +92,8 @@ type News struct {
 	Standing Standing
 	Conduct  Conduct
 	Revoked  *identity.Signed[identity.Revocations] `cbor:",omitempty"`
+	// Recorded is the catalog's list, if that is another, until the admin signs them as one.
+	Recorded *identity.Signed[identity.Revocations] `cbor:",omitempty"`
 }
 
 // Vitals is a host's own account of itself. None of it is proof of anything.
