@@ -53,6 +53,10 @@ Now they can cost a file one slot, until that shelf next moves.
   could wrap a group's version and stop its repairs for good. And its claim to be building a shelf won it the move, so it
   could choose its groups. A reviewer reproduced both. Both now go by the signed label.
 - **Keys were counted, not machines.** One machine could supply four triers, or make its keeper think itself blind.
+- **One stall opened all of a slow host's challenges,** and thirty missed the grace together. That is for a staller, whose other answers are
+  prompt. It no longer happens while the host's last answer was late.
+- **Triers were taken to be awake.** One that is frozen in mid-trial wakes with its time up and finds the accused answering, which is just what
+  withholding looks like. The keeper now does without a trier that has been silent for a third of the grace.
 
 ## Left open
 A lone slot that is deleted just after its challenge, by a host that then stalls, takes a period and a grace to catch: 0.85 of

@@ -71,6 +71,13 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | f7361ff | 8 of 8, and then stopped for the next fix |
 | 4995ec3 | 46 of 56, each on four cores |
 | 86e2e06 | 51 of 52 |
+| b65fdc4 | 43 of 48 |
+| 0d6cfbe | 38 of 48. Eight failed on two of the six machines, from which other guests took 13 to 15% of all processor time |
+| c4751fc | 32 of 32 |
+| 5e39186 | 54 of 56. This and the next two on one 32-core machine, seven or eight at once |
+| 6368587 | 37 of 40, and then stopped for the next fix |
+| 95736b3 | 41 of 42, and then stopped for the next fix |
+| 71151d5 | 51 of 52, each alone on a six-core machine |
 
 The first three rounds found these.
 
@@ -103,17 +110,37 @@ Sending readers cost two things that we had not foreseen. A trial could put a se
 the test of late challenges; a shelf now has one open seed (f0e914c). And on slow links two beats were too short for a visit, so visits turned into trials
 with five triers each; a visit's time now follows the host's link.
 
-### Still open
-The last rounds' failures are not mended. A seed fixes the faults and not their timing, so it may pass on another try.
+### The later rounds
+A seed fixes the faults and not their timing, so one that passes on another try proves nothing. Each was diagnosed from its record, and the next round took fresh seeds.
 
-| seeds | promise | what is known |
-|---|---|---|
-| 408, 442, 450, 627 | `repaired` | each in a group with a file that cannot be rebuilt. In 450 two rebuilds made no progress for a grace and were abandoned, with a pause after each, and the shelf's other files waited. In 408 an old catalog gave the seat back to a dismissed trickler. A hole should cost its neighbours nothing |
-| 605, 619 | `repaired`, `liars-caught` | a liar's shelves moved late, in 605 by 0.2 s. Not diagnosed |
-| 424, 451, 620 | `not-robbed` | an honest host's seat changed hands after a blackout. In 424 and 451 the catalog was also lost or old, and a rebuild begun in the blackout had left a rival shelf. 4995ec3 covers only a rival with holes |
-| 605, 606, 623, 626, 649, 651 | `readable` | a fetch failed or timed out, with 8 to 21 sound slots in the four that we read. All were on four-core machines, which may have been short of processor; that is not shown |
-| 621 | `bounded` | no proof for 6.9 s of a flood, also on four cores |
-| 704 | `denied` | a revoked key stored. The lone keeper's disk was put back to an old copy half a second after the intruder's fault began. Hosts remember revocations, so we guess that none had heard of this one yet |
+| seeds | promise | what happened | now |
+|---|---|---|---|
+| 442, 450, 627 | `repaired` | a rebuild waited on silent sources for a file that nobody had, and was abandoned with its good files | [a hole costs its neighbours nothing](a-hole-and-its-neighbours.md) |
+| 424, 451, 879, 885 | `not-robbed` | a rebuild that never had the seat took it from a lost catalog | [a seal says that a shelf had the seat](the-shelves-are-the-archive.md#what-failed). It took three tries, as we first mended only the kind of leftover in front of us |
+| 408, 853, 3002 | `repaired` | an old catalog gave a seat back to a trickler. In two, our own guard against those leftovers did it | the guard is gone |
+| 704 | `denied` | a revocation was confirmed before any host had it. Our guess was right: a test reproduces it | k hosts sync it first |
+| 649, 800, 801, 811, 833, 847 | `readable` | a flood starved its own client, and reads that hung excused each other | [five fixes](fetches-that-timed-out.md) |
+| CI's 4 | `not-robbed` | a slow host had to answer a challenge, take a missing list and prove that, all in one grace. The fix of the seals had added the last two | the list is sent apart |
+| 1036 | `repaired` | one of a lost file's last slots lay on a stray, and an old catalog had forgotten that the stray was a source | an inventory adds it |
+| 1049 | `space-back` | a stray that had to be kept was never sealed, so kept a vanished client's slots. That too came with the fix of the seals | the host says that it has such slots |
+| 1102, 1107 | `not-robbed` | an honest host was convicted a second after 25 others were unfrozen. We infer from the code that its triers were among them, and woke with their time up | a trier that was silent itself has no say |
+| 1131 | `repaired` | by 0.8 s: a host stalled on some of its shelves through a change of keeper and a flood, and was asked few at a time | a prompt answer ends the mercy that a late one had earned. That this was the cause is not shown |
+| 1219 | `repaired` | a keeper repaired nothing for the last minute. It rests ten times as long as a plan took to make, and had been frozen for 16 s, we infer in the middle of one | the rest is a move's time at most |
+
+A host that stalled used to be first choice again once its last shelf had gone, and each shelf given to it cost a grace. It is now on
+probation for two deadlines. That may be what made 605 and 619 late; their records, like 620's, were not kept.
+
+### Still open
+- **Seed 1336 broke `not-robbed`, in the last round, and is not diagnosed.** We gave its machine up before we had its record. In four more tries, made to get one,
+  it never broke that, but twice broke `repaired`. It kills a host just as the lone keeper loses its disk, and the catalog forgets its liars. Once a
+  lost shelf was rebuilt onto a staller and healed 0.3 s late. Once a garbler's old shelf, never dropped, took the seat of a holder that had died.
+  So a lost catalog should be slower to trust, or hosts should remember who was dismissed. Start with this seed.
+- **A starved machine breaks promises.** In 865, 866, 867, 882, 883, 886 and 887, keepers lost their sessions with no fault in force, or the drill's
+  own clients took 10 to 15 s for what its gateway fetched in under 3. Most broke `readable` or `repaired`. In 865 a host that missed its pings for
+  a grace lost its shelves. None gave a wrong byte or lost a file. Give a seed four cores that are really its own.
+- **Each round still finds something.** In the last four, 7 seeds of 190 failed, and no fix has yet been followed by 50 that pass.
+- **Seen by reading, and not reproduced.** An old shelf may be dropped before its successor has the packing list. A crash between relabelling a former
+  holder's shelf and unsealing it leaves it looking as if it had the seat. A host that is convicted during its first proof is still seated.
 
 ### On real machines
 At 406e494: 60 hosts on 30 one-core machines, three keepers on three more, and a deadline of 60 s. There were power cuts (of one host, a keeper,
@@ -124,6 +151,9 @@ At f7361ff: 126 hosts, each on its own machine, 50 ms between two sites, the sam
 a duplicate was acknowledged while eight of its hosts were `down`. The timeline was written by hand, and ended their power cut 1.5 to 1.9 s too late, with a skew of 1 s.
 A second reader found from the hosts' logs that all eight were listening, with their slots, 0.16 s or more before the acknowledgement. That reader ended every restart at its machine's own
 log line, which checks more reads and excuses less repair time. So judged, it kept every promise over 4,885 stores and 30,961 fetches.
+
+At 5e39186 and again at 95736b3: 104 hosts, each on its own machine, with the same faults. The timeline was made by that rule before the first verdict.
+Both kept every promise: 4,325 stores and 27,108 fetches with a slowest repair of 18.6 s, and 4,147 and 26,649 with 18.1 s.
 
 ## Where the check was wrong
 Each was mended, and the old records were judged again, to see that the robberies above still showed.
@@ -194,9 +224,9 @@ These still have no check:
 |---|---|
 | a wrong clock changes nothing; a power cut at any write of etcd or the saved catalog loses nothing | runs on real machines, by hand. Shelves and the index have a test at every write |
 | old and new programs work together, during an upgrade and back | the runbook's test restarts the same program |
-| false complaints move nothing, and cannot crowd out a keeper's own visits | the rule of four in five has a test, but nobody complains falsely to a real keeper |
+| false complaints cannot crowd out a keeper's own visits | a test that they move nothing |
 | `put --remove` syncs the list before it deletes | a test of the order of the two, which cannot see the sync |
-| a full swarm refuses stores, and `status` warns of that and of holes | admission's arithmetic has a test. The drill never fills a swarm, and reads no warning |
+| `status` warns of holes | a test that it warns of a full swarm, which refuses stores |
 | a restart packs a catalog that is over etcd's quota | a test that it lifts the alarm |
 | `make dist` gives the same bytes twice; the systemd units and the container work | nothing |
 
