@@ -133,8 +133,9 @@ probation for two deadlines. That may be what made 605 and 619 late; their recor
 ### Still open
 - **Seed 1336 broke `not-robbed`, in the last round, and is not diagnosed.** We gave its machine up before we had its record. In four more tries, made to get one,
   it never broke that, but twice broke `repaired`. It kills a host just as the lone keeper loses its disk, and the catalog forgets its liars. Once a
-  lost shelf was rebuilt onto a staller and healed 0.3 s late. Once a garbler's old shelf, never dropped, took the seat of a holder that had died.
-  So a lost catalog should be slower to trust, or hosts should remember who was dismissed. Start with this seed.
+  lost shelf was rebuilt onto a staller, which failed its first proof and yet had the seat later: `keeper.recall` gives a *vacant* seat to any
+  labelled shelf, even one ordered since the catalog was lost. It healed 0.3 s late. Once a garbler's old shelf, never dropped, took the seat of a holder that had died.
+  So `recall` should pass over labels of the present generation, and a seat should not go to a shelf when a later one is known to have had it. Start with this seed.
 - **A starved machine breaks promises.** In 865, 866, 867, 882, 883, 886 and 887, keepers lost their sessions with no fault in force, or the drill's
   own clients took 10 to 15 s for what its gateway fetched in under 3. Most broke `readable` or `repaired`. In 865 a host that missed its pings for
   a grace lost its shelves. None gave a wrong byte or lost a file. Give a seed four cores that are really its own.
