@@ -251,26 +251,20 @@ func TestSharesThatNobodySignedForSpoilNothing(t *testing.T) {
 }
 
 func TestALiarThatStopsEarlyInOneReplyAndIsCaughtInAnother(t *testing.T) {
-	simulate(t, []int{9 * mib}, func(t *testing.T, s *swarm) {
-		s.firstHelpers()
-		faults["forging"](s.hosts[3])
-		s.hosts[3].hangAfter = 70 * kib
-		for range 6 { // which stripes are checked is random
-			s.forget()
-			r := s.remake(0)
-			if s.wantGaps(r, nil, nil); r.ratio > 2.8*s.floor() {
-				t.Fatalf("moved %.2f bytes a byte, where %.2f is the least", r.ratio, s.floor())
-			}
-		}
-	})
+	wantNoKBlocks(t, 9*mib, 6, func(h *host) { faults["forging"](h); h.hangAfter = 70 * kib })
 }
 
 func TestALiarInOneBatchOfManyDoesNotMakeASlotCostKBlocks(t *testing.T) {
-	simulate(t, []int{32 * mib}, func(t *testing.T, s *swarm) {
+	wantNoKBlocks(t, 32*mib, 3, func(h *host) { faults["sly"](h); h.hangAfter = 160 * kib })
+}
+
+// wantNoKBlocks remakes a slot with one helper corrupted, several times, since
+// which stripes are checked is random.
+func wantNoKBlocks(t *testing.T, size, times int, corrupt func(*host)) {
+	simulate(t, []int{size}, func(t *testing.T, s *swarm) {
 		s.firstHelpers()
-		faults["sly"](s.hosts[3])
-		s.hosts[3].hangAfter = 160 * kib
-		for range 3 { // which stripes are checked is random
+		corrupt(s.hosts[3])
+		for range times {
 			s.forget()
 			r := s.remake(0)
 			if s.wantGaps(r, nil, nil); r.ratio > 2.8*s.floor() {
