@@ -216,6 +216,10 @@ func (k *Keeper) patience() time.Duration {
 	return min(max(k.deadline.Grace()/2, 2*time.Second), 30*time.Second)
 }
 
+// restAfter returns how long to go by a plan or report that took so long to make.
+// That is bounded, as the time may have been a pause of the whole keeper.
+func (k *Keeper) restAfter(took time.Duration) time.Duration { return min(10*took, k.deadline.Move()) }
+
 // steady returns the time since 1970, unmoved by later changes to the clock.
 func (k *Keeper) steady() time.Duration {
 	return time.Duration(k.started.UnixNano()) + time.Since(k.started)

@@ -56,18 +56,12 @@ func (k *Keeper) keepRepairing(ctx context.Context) {
 		}
 		if began := time.Now(); began.After(nextPlan) {
 			queue = k.plan(v)
-			nextPlan = time.Now().Add(k.restAfterPlan(time.Since(began)))
+			nextPlan = time.Now().Add(max(k.tick()/2, k.restAfter(time.Since(began))))
 		}
 		began := time.Now()
 		queue = k.dispatch(v, queue)
 		time.Sleep(min(4*time.Since(began), k.tick()))
 	}
-}
-
-// restAfterPlan returns how long to go by a plan that took so long to make. That is
-// bounded, as the time may have been a pause of the whole keeper.
-func (k *Keeper) restAfterPlan(took time.Duration) time.Duration {
-	return min(max(k.tick()/2, 10*took), k.deadline.Move())
 }
 
 // needs returns all the work that the swarm's groups need, ours or not.

@@ -30,7 +30,7 @@ func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.S
 	defer c.mu.Unlock()
 	if began := time.Now(); c.view != v && began.After(c.keep) {
 		c.view, c.report = v, k.reportOn(v)
-		c.keep = time.Now().Add(min(10*time.Since(began), k.deadline.Move())) // it may have been paused
+		c.keep = time.Now().Add(k.restAfter(time.Since(began)))
 	}
 	r, totals := c.report, k.catalog.Totals()
 	r.Sure, r.Files, r.Bytes, r.Groups = sure, totals.Files, totals.Bytes, totals.Groups
