@@ -72,7 +72,10 @@ func TestARebuiltShelfIsSealedOnlyIfItGetsTheSeat(t *testing.T) {
 	s, next := old.stock(1000, 5000), old.neighbour()
 	o := next.rebuildOrder(*s, old.peer)
 	o.Unseated = true
-	for _, seated := range []bool{false, true, false, true} {
+	ours := *s
+	ours.Host = next.peer.ID
+	for i, seated := range []bool{false, true, false, true} {
+		o.Label = ours.SignedLabel(uint32(3 + i)) // each swap fences off the orders before it
 		next.want("", errOf(order(next, wire.Rebuild, o)))
 		must(order(next, wire.AwaitRebuild, wire.RebuildWait{Shelf: s.ID, Wait: time.Minute}))
 		next.want("", errOf(order(next, wire.EndRebuild, wire.RebuildEnd{Shelf: s.ID, Seated: seated})))

@@ -40,15 +40,10 @@ func openOrder(signed wire.RebuildOrder) (*order, error) {
 // prepare makes the shelf, or relabels it. The seal of one that had the seat long
 // ago must not vouch for the new label.
 func (o *order) prepare(store *shelf.Store) error {
-	if err := store.Create(o.Label); err != nil || !o.Unseated {
-		return err
+	if o.Unseated {
+		return store.CreateUnsealed(o.Label)
 	}
-	sh, err := store.Get(o.shelf)
-	if err != nil {
-		return err
-	}
-	defer sh.Close()
-	return sh.Unseal()
+	return store.Create(o.Label)
 }
 
 // finish makes the shelf durable.

@@ -162,7 +162,7 @@ func (s *Shelf) writeHead(old Head, r record) error {
 }
 
 // relabel puts a label on a shelf that exists, even one that has lost its head.
-func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label) error {
+func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label, unseal bool) error {
 	head, err := s.readHead()
 	switch {
 	case errors.Is(err, ErrDamaged):
@@ -177,7 +177,9 @@ func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label) 
 		err = s.sync()
 	} else {
 		r := head.next()
-		r.Label = signed
+		if r.Label = signed; unseal && label.Compare(head.Label) > 0 {
+			r.Seal, r.List = nil, extent{}
+		}
 		err = s.writeHead(head, r)
 	}
 	if err != nil {

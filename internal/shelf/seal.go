@@ -59,19 +59,6 @@ func (s *Shelf) seal(signed identity.Signed[group.Seal], list []byte) error {
 	return s.trim(places, r.List)
 }
 
-// Unseal has the shelf stop saying that it is sealed. Its slots stay.
-func (s *Shelf) Unseal() error {
-	s.order.Lock()
-	defer s.order.Unlock()
-	head, err := s.readHead()
-	if err != nil || !head.Sealed() {
-		return explain(s.ID, err)
-	}
-	r := head.next()
-	r.Seal, r.List = nil, extent{}
-	return explain(s.ID, s.writeHead(head, r))
-}
-
 // openList checks that a seal and a list go together, and with the shelf.
 func openList(signed identity.Signed[group.Seal], list []byte, label group.Label) (group.Seal, group.List, error) {
 	seal, err := signed.Peek()

@@ -84,6 +84,19 @@ func TestRelabellingKeepsAllAndOnlyGoesForward(t *testing.T) {
 	r.wantPlaces(r.List(0))
 }
 
+// The same order may come again, late, once the shelf has its seat.
+func TestOnlyALaterLabelUnseals(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 5000).putAll()
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+	for _, order := range []uint32{1, 2} {
+		r.want(nil, r.store.CreateUnsealed(r.SignedLabel(order)))
+		if head := must(r.shelf.Head()); head.Label.Order != order || head.Sealed() != (order == 1) {
+			t.Errorf("after order %d: order %d, sealed %v", order, head.Label.Order, head.Sealed())
+		}
+	}
+	r.wantSlots(0)
+}
+
 func TestADropNamesTheVeryShelf(t *testing.T) {
 	r := newRig(t, disktest.New(), Options{}, 1<<20)
 	r.want(nil, r.store.Create(r.SignedLabel(2)))

@@ -130,7 +130,15 @@ func (s *Store) Get(id group.ShelfID) (*Shelf, error) {
 // Create makes an empty shelf, or relabels the one that is there and keeps all
 // that it holds. A label older than the present one is [ErrStale]. The shelf
 // is on disk when Create returns.
-func (s *Store) Create(signed identity.Signed[group.Label]) error {
+func (s *Store) Create(signed identity.Signed[group.Label]) error { return s.label(signed, false) }
+
+// CreateUnsealed is like [Store.Create], but a later label takes the shelf's seal
+// off, in the same write. Its slots stay.
+func (s *Store) CreateUnsealed(signed identity.Signed[group.Label]) error {
+	return s.label(signed, true)
+}
+
+func (s *Store) label(signed identity.Signed[group.Label], unseal bool) error {
 	label, err := signed.Peek()
 	if err != nil || label.Code.Validate() != nil || label.Shelf.Index < 0 || label.Shelf.Index >= label.Code.N {
 		return fmt.Errorf("the label %w", ErrInvalid)
@@ -147,7 +155,7 @@ func (s *Store) Create(signed identity.Signed[group.Label]) error {
 		return err
 	}
 	defer old.Close()
-	return explain(label.Shelf, old.relabel(signed, label))
+	return explain(label.Shelf, old.relabel(signed, label, unseal))
 }
 
 func (s *Store) create(id group.ShelfID, label identity.Signed[group.Label], sh *shared) error {
