@@ -100,7 +100,7 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 		q := q
 		k.chores.spawn(func(context.Context) {
 			select {
-			case outcomes <- k.attempt(ctx, held, q):
+			case outcomes <- k.attempt(ctx, held, q).slots:
 			case <-ctx.Done():
 			}
 		})
@@ -147,28 +147,31 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 	}
 }
 
-// attempt puts a question once, and returns Void if it got no answer.
-func (k *Keeper) attempt(ctx context.Context, held holding, q question) judge.Outcome {
+// attempt puts a question once. Its slots are Void if it got no answer.
+func (k *Keeper) attempt(ctx context.Context, held holding, q question) answer {
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Grace())
 	defer cancel()
 	a, err := k.prove(ctx, q)
 	if err != nil {
-		return judge.Void
+		return answer{slots: judge.Void}
 	}
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
 	if a.slots == judge.Passed && a.list.Loss() {
 		// Apart from the challenge, or a slow host would have one grace for three answers.
 		k.do(listChore, held, func(ctx context.Context) error { return k.restoreList(ctx, held, q.host) })
 	}
-	return a.slots
+	return a
 }
 
 // restoreList gives a shelf the packing list that it lacks, as one may that has
 // only just moved. One that will not keep it is asked to mend itself.
 func (k *Keeper) restoreList(ctx context.Context, held holding, holder wire.Peer) error {
+	if k.view.Load().surveying() {
+		return errTooSoon // its seat may be another's, and the lack is no fault of its own
+	}
 	rec, ok := k.catalog.Group(held.shelf.Group)
 	order := func() (wire.SealOrder, error) { return k.sealOrder(rec) }
-	if ok && !k.view.Load().surveying() && k.sendList(ctx, order, rec, held.shelf.Index, holder) == nil {
+	if ok && k.sendList(ctx, order, rec, held.shelf.Index, holder) == nil {
 		return nil
 	}
 	return k.doubt(ctx, held)

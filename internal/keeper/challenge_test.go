@@ -24,7 +24,7 @@ func TestASeedIsAskedAgainOnlyUntilItIsAnswered(t *testing.T) {
 			t.Fatal("a seed that has been answered was used again")
 		}
 		seen[q.seed], q.list = true, nil
-		if got := k.attempt(t.Context(), held, q); got != judge.Passed {
+		if got := k.attempt(t.Context(), held, q).slots; got != judge.Passed {
 			t.Fatalf("the answer was %v", got)
 		}
 	}

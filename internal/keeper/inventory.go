@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -12,7 +13,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-var inventoryChore = &chore{"take an inventory", 64}
+var (
+	inventoryChore = &chore{"take an inventory", 64}
+	clearChore     = &chore{"clear out a host that was sent away", 8}
+)
 
 // shelvesAtOnce keeps a host that is slow to answer from costing that much for each shelf.
 const shelvesAtOnce = 32
@@ -26,10 +30,13 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 	}
 	if k.do(inventoryChore, record.Num, func(ctx context.Context) error {
 		amiss, err := k.takeInventory(ctx, record)
-		settled := err == nil && eachOf(amiss, shelvesAtOnce, func(held wire.Holding) error { return k.settle(ctx, record, held) }) == nil
+		settled := err == nil && k.settleAll(ctx, record, amiss) == nil
 		k.withWatch(record.Num, w, func(h *host, now judge.Time) {
 			if err == nil && h.pulse.Surveyed != generation && v.generation.Behind {
-				w.nextVisit = now.Real // the catalog may have forgotten that it fails its readers
+				// The catalog may have forgotten that it fails its readers, and has
+				// just given it seats for shelves that nobody has seen proved.
+				w.nextVisit = now.Real
+				w.dossier.Hurry()
 			}
 			if err == nil {
 				h.pulse.Surveyed = generation
@@ -42,6 +49,20 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 	}) {
 		w.nextInventory = now.Real + k.cfg.Settings.ProofPeriod()
 	}
+}
+
+// startClearing drops what is left on a host that was sent away. Nobody watches
+// it once its last shelf has moved, but it goes on asking to join. Were its old
+// shelves kept, a lost catalog would seat them again.
+func (k *Keeper) startClearing(h catalog.Host) {
+	if !k.view.Load().sure || time.Since(k.cleared.get(h.Num)) < k.deadline.Grace()/2 {
+		return
+	}
+	k.do(clearChore, h.Num, func(ctx context.Context) error {
+		defer k.cleared.set(h.Num)
+		amiss, err := k.takeInventory(ctx, h)
+		return errors.Join(err, k.settleAll(ctx, h, amiss))
+	})
 }
 
 // takeInventory tells the catalog of every group and seal that the host has and
@@ -77,6 +98,10 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (amiss []wir
 		err = eachOf(rest, shelvesAtOnce, look)
 	}
 	return amiss, err
+}
+
+func (k *Keeper) settleAll(ctx context.Context, h catalog.Host, amiss []wire.Holding) error {
+	return eachOf(amiss, shelvesAtOnce, func(held wire.Holding) error { return k.settle(ctx, h, held) })
 }
 
 // settle puts right what an inventory found amiss with one shelf.
@@ -157,7 +182,8 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 			return nil, err
 		}
 	}
-	if !vacant(rec) {
+	// A shelf whose order the catalog remembers was never given the seat.
+	if !vacant(rec) || !forgotten(k.catalog.Generation(), d.Label.Mark) {
 		return rec, nil
 	}
 	return k.catalog.UpdateGroup(ctx, id, func(rec *group.Record) error {

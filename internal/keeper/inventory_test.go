@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"context"
 	"slices"
 	"testing"
 
@@ -18,5 +19,19 @@ func TestWhatIsLeftOfAMoveClaimsItsSeatLast(t *testing.T) {
 		if best, rest := bestOfEachGroup(holdings); !slices.Equal(best, []wire.Holding{seated, other}) || len(rest) != 2 {
 			t.Errorf("best are %v, and the rest %v", best, rest)
 		}
+	}
+}
+
+// Their turns may have been about to come when the catalog was lost.
+func TestTheShelvesThatALostCatalogSeatsAreProvedAtOnce(t *testing.T) {
+	k := newUnindexed(t)
+	wire.Inventory.Handle(k.server, func(context.Context, wire.Caller, wire.None) ([]wire.Holding, error) { return nil, nil })
+	v, h, now := *k.view.Load(), k.roster.hosts[k.host.Num], k.roster.clock.Now()
+	v.generation.Number, v.generation.Behind, h.watch.checked = 7, true, 7
+	h.watch.dossier.Due(now, nil) // it joined with no seats
+	k.startInventory(&v, h, now)
+	k.chores.wait()
+	if due := h.watch.dossier.Due(now, []group.ID{k.rec.ID}); len(due) != 1 {
+		t.Errorf("due: %v", due)
 	}
 }

@@ -47,12 +47,11 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 	known, enrolled := k.catalog.HostByID(from.ID)
 	// One that is gone and still has shelves must prove them to be good again.
 	starting := !enrolled || known.Standing == wire.Gone && k.catalog.ShelfCount(known.Num) == 0
-	switch {
-	case known.Standing == wire.Banned:
-		return wire.Welcome{}, wire.Errorf(wire.Denied, "this host is banned: it was caught giving wrong bytes %d times", known.Strikes)
-	case enrolled && starting && known.Convictions >= judge.DismissAt && judge.OnProbation(k.deadline, known.Convictions, time.Since(time.UnixMilli(known.ConvictedMS))):
-		return wire.Welcome{}, wire.Errorf(wire.Denied, "this host was dismissed because it failed its readers again and again; check its link and disk. It may join again after %v", k.deadline.Day())
-	case !starting && known.Peer == applicant.Peer && known.Region == applicant.Region:
+	if err := k.refusal(known, starting); err != nil {
+		k.startClearing(known)
+		return wire.Welcome{}, err
+	}
+	if !starting && known.Peer == applicant.Peer && known.Region == applicant.Region {
 		return k.welcome(), nil
 	}
 
@@ -69,6 +68,17 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 	}
 	k.log.Info("host joined", "host", from.ID.Short(), "addr", req.Addr, "region", req.Region)
 	return k.welcome(), nil
+}
+
+// refusal says why a host that was sent away may not come back, if it may not.
+func (k *Keeper) refusal(h catalog.Host, starting bool) error {
+	switch {
+	case h.Standing == wire.Banned:
+		return wire.Errorf(wire.Denied, "this host is banned: it was caught giving wrong bytes %d times", h.Strikes)
+	case starting && h.Convictions >= judge.DismissAt && judge.OnProbation(k.deadline, h.Convictions, time.Since(time.UnixMilli(h.ConvictedMS))):
+		return wire.Errorf(wire.Denied, "this host was dismissed because it failed its readers again and again; check its link and disk. It may join again after %v", k.deadline.Day())
+	}
+	return nil
 }
 
 func (k *Keeper) enrol(ctx context.Context, applicant catalog.Host, starting bool) error {

@@ -79,6 +79,7 @@ type Keeper struct {
 	tried         recent[accusation]    // when each was last tried
 	doubted       recent[seatOf]        // when each shelf with a written-off slot was last mended
 	headless      recent[group.HostNum] // when each host last had a shelf without a label looked into
+	cleared       recent[group.HostNum] // when each host that was sent away was last cleared out
 	trying        sync.Map              // the shelves on trial now
 	gossiped      sync.Map              // by keeper; see lastGossip
 }

@@ -99,7 +99,7 @@ func TestAChallengeIsPassedBeforeAMissingListIsPutBack(t *testing.T) {
 	q.list = &k.rec.Contents
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if got := k.attempt(ctx, held, q); got != judge.Passed || ctx.Err() != nil {
+	if got := k.attempt(ctx, held, q).slots; got != judge.Passed || ctx.Err() != nil {
 		t.Fatalf("the challenge was %v (%v)", got, ctx.Err())
 	}
 	select {

@@ -50,6 +50,15 @@ func (k *Keeper) move(ctx context.Context, mv *move) error {
 // inPlace reports whether the move is a mend by the seat's own holder.
 func (mv *move) inPlace() bool { return mv.To == mv.Holder }
 
+// stillFit ends a move whose new host has been convicted since the order. It is
+// likely to be dismissed, and the shelf would then wait behind every lost one.
+func (mv *move) stillFit(to catalog.Host) error {
+	if to.ConvictedMS > mv.to.ConvictedMS {
+		return fmt.Errorf("%w: it has since failed its readers", errAbandoned)
+	}
+	return nil
+}
+
 // endRebuild has a shelf that took its seat sealed. If that fails, its next
 // challenge finds the packing list missing.
 func (k *Keeper) endRebuild(ctx context.Context, mv *move) {
@@ -75,9 +84,8 @@ func (v *view) needOf(rec *group.Record, index int, holder func(group.HostNum) r
 // wanted returns what the move's seat needs now, unless the move should stop.
 func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
 	v := k.view.Load()
-	if v.host(mv.to.Num).record.ConvictedMS > mv.to.ConvictedMS {
-		// It is likely to be dismissed, and the shelf would then wait behind every lost one.
-		return nil, repair.Need{}, fmt.Errorf("%w: it has since failed its readers", errAbandoned)
+	if err := mv.stillFit(v.host(mv.to.Num).record); err != nil {
+		return nil, repair.Need{}, err
 	}
 	rec, ok := k.catalog.Group(mv.Shelf.Group)
 	if !ok || !v.ours(rec.ID) {
@@ -137,10 +145,14 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 		pulse := v.host(mv.to.Num).pulse
 		return repair.Patience(k.deadline, code, mv.Bytes, max(cmp.Or(pulse.Down, pulse.Up, assumedLink), v.typical.Up))
 	}
+	answerTime := k.patience() / 2
+	if mv.inPlace() {
+		answerTime = k.deadline.Grace() // to give up on a slow holder would cost it the seat
+	}
 	began, advanced, made := time.Now(), time.Now(), int64(0)
 	for {
 		pause := time.After(wait.Wait / 2) // a host need not honour the wait
-		p, err := ask(ctx, k, wait.Wait+k.patience()/2, wire.AwaitRebuild, mv.to.Peer, wait)
+		p, err := ask(ctx, k, wait.Wait+answerTime, wire.AwaitRebuild, mv.to.Peer, wait)
 		if p.Bytes > made {
 			advanced, made = time.Now(), p.Bytes
 		}
@@ -224,6 +236,8 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 	successor, _ := k.catalog.Host(built.Host)
 	if successor.Standing != wire.Good || successor.Peer.ID != mv.to.Peer.ID {
 		return errAbandoned
+	} else if err := mv.stillFit(successor); err != nil {
+		return err
 	}
 	unchanged := []catalog.Host{successor}
 	old, known := k.catalog.Host(from.Host)

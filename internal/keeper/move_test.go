@@ -1,12 +1,18 @@
 package keeper
 
 import (
+	"context"
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func TestAMoveEndsWhenItsNewHostIsConvicted(t *testing.T) {
@@ -14,6 +20,32 @@ func TestAMoveEndsWhenItsNewHostIsConvicted(t *testing.T) {
 	v.add(hostState{Host: placement.Host{Num: 1}, record: catalog.Host{Num: 1, Convictions: 1, ConvictedMS: 1000}})
 	k.view.Store(v)
 	if _, _, err := k.wanted(&move{Move: new(repair.Move), to: catalog.Host{Num: 1}}); !errors.Is(err, errAbandoned) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAHostConvictedDuringItsFirstProofIsNotSeated(t *testing.T) {
+	k := newUnindexed(t)
+	to, err := k.catalog.AddHost(t.Context(), catalog.Host{Peer: wire.Peer{ID: identity.ID{1}}, Standing: wire.Good})
+	check(t, err)
+	check(t, k.convict(t.Context(), to.Num))
+	v := k.look()
+	need, _ := v.needOf(k.rec, 1, v.holder)
+	mv := &move{Move: &repair.Move{Need: need, To: to.Num, Limits: v.limits}, to: to}
+	if err := k.swap(t.Context(), mv, k.rec.Seats[1], repair.Rebuilt{Index: 1, Host: to.Num}); !errors.Is(err, errAbandoned) || mv.seated {
+		t.Errorf("seated: %v (%v)", mv.seated, err)
+	}
+}
+
+func TestASlowHolderHasTheGraceToReportItsMend(t *testing.T) {
+	k := newUnindexed(t)
+	k.deadline = settings.Deadline(30 * time.Second)
+	wire.AwaitRebuild.Handle(k.server, func(ctx context.Context, _ wire.Caller, _ wire.RebuildWait) (wire.Progress, error) {
+		pause.For(ctx, k.deadline.Grace()*4/10)
+		return wire.Progress{Done: true}, ctx.Err()
+	})
+	mv := &move{Move: &repair.Move{Need: repair.Need{Holder: k.host.Num}, To: k.host.Num}, to: k.host}
+	if p, err := k.awaitRebuild(t.Context(), mv); !p.Done {
 		t.Errorf("got %v", err)
 	}
 }

@@ -118,11 +118,13 @@ func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, 
 	}
 	proving, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
-	switch outcome := k.attempt(proving, held, q); {
-	case outcome.Loss():
-		return errors.Join(errors.New("the seat's own shelf is lost"), k.recordLoss(ctx, held, outcome))
-	case outcome != judge.Passed:
+	switch a := k.attempt(proving, held, q); {
+	case a.slots.Loss():
+		return errors.Join(errors.New("the seat's own shelf is lost"), k.recordLoss(ctx, held, a.slots))
+	case a.slots != judge.Passed:
 		return errors.New("the seat's own shelf did not answer")
+	case a.list.Loss():
+		return errors.New("the seat's own shelf has yet to get its packing list")
 	case order < held.seat.Since:
 		return nil
 	}

@@ -141,3 +141,93 @@ func TestAStrayThatIsKeptIsSealedOnlyToFreeWhatWasNeverListed(t *testing.T) {
 		}
 	}
 }
+
+// As one that was rebuilt for a vacant seat, and failed its first proof.
+func TestAVacantSeatGoesOnlyToAShelfThatTheCatalogHasForgotten(t *testing.T) {
+	k := newUnindexed(t)
+	check(t, k.catalog.NewGeneration(t.Context(), false))
+	rec := k.rec.Clone()
+	rec.ID, rec.Seats[0] = group.NewID(), group.Seat{}
+	check(t, k.catalog.CreateGroup(t.Context(), rec, nil))
+	label := group.Label{Shelf: group.ShelfID{Group: rec.ID}, Code: twoOfFour, Host: k.host.Peer.ID}
+	for _, lost := range []bool{false, true} {
+		if label.Mark = k.catalog.Mark(); lost {
+			label.Mark.Generation--
+		}
+		signed := identity.Sign(k.cfg.Self, label)
+		wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+			return wire.Description{Label: signed}, nil
+		})
+		rec, err := k.recall(t.Context(), k.host, wire.Holding{Shelf: label.Shelf})
+		if check(t, err); (rec.Seats[0].Host == k.host.Num) != lost {
+			t.Errorf("with an order from lost history: %v, the seat is host %d's", lost, rec.Seats[0].Host)
+		}
+	}
+}
+
+func TestASeatIsNotConfirmedUntilItsShelfHasThePackingList(t *testing.T) {
+	k := newUnindexed(t)
+	check(t, k.catalog.AddList(k.rec.ID, oneFile))
+	rec := k.rec.Clone()
+	// Written off, so that the list is all there is to prove.
+	rec.Miscoded = []group.Miscoded{{By: []group.HostNum{2, 3, 4}}}
+	rec.Seats[0].Since = 1
+	var list atomic.Pointer[[]byte]
+	wire.Prove.Handle(k.server, func(_ context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
+		return wire.Answer{List: group.ProveList(*list.Load(), c.Seed)}, nil
+	})
+	for _, listed := range []bool{false, true} {
+		list.Store(new([]byte))
+		if listed {
+			*list.Load() = oneFile.Encode()
+		}
+		if err := k.confirmSeat(t.Context(), rec, 0, 0); (err == nil) != listed {
+			t.Errorf("with the list: %v, got %v", listed, err)
+		}
+	}
+}
+
+// It has no seat left, so nobody watches it.
+func TestAHostThatWasSentAwayIsClearedOutWhenItAsksToJoin(t *testing.T) {
+	k := newUnindexed(t)
+	rec := k.rec.Clone()
+	rec.ID, rec.Seats, rec.Contents = group.NewID(), nil, group.List{}.Contents()
+	check(t, k.catalog.CreateGroup(t.Context(), rec, nil))
+	_, err := k.catalog.UpdateHost(t.Context(), k.host.Num, func(h *catalog.Host) error { h.Standing = wire.Banned; return nil })
+	check(t, err)
+	v := *k.view.Load()
+	v.session, v.sure = 1, true
+	k.view.Store(&v)
+
+	shelf, label := group.ShelfID{Group: rec.ID}, k.label(rec, 0, k.host)
+	wire.Inventory.Handle(k.server, func(context.Context, wire.Caller, wire.None) ([]wire.Holding, error) {
+		return []wire.Holding{{Shelf: shelf}}, nil
+	})
+	wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+		return wire.Description{Label: label}, nil
+	})
+	var drops atomic.Int32
+	wire.DropShelf.Handle(k.server, func(context.Context, wire.Caller, identity.Signed[wire.Drop]) (wire.None, error) {
+		drops.Add(1)
+		return wire.None{}, nil
+	})
+	for range 2 { // it cannot have us do this as often as it likes
+		_, err := k.join(t.Context(), wire.Caller{ID: k.host.Peer.ID}, wire.JoinRequest{Addr: k.host.Peer.Addr})
+		if k.chores.wait(); wire.CodeOf(err) != wire.Denied || drops.Load() != 1 {
+			t.Fatalf("%d drops, and the answer was %v", drops.Load(), err)
+		}
+	}
+}
+
+// The keeper that was sealing it may have died with the catalog.
+func TestAMissingListPutsNoShelfInDoubtWhileALostCatalogHearsItsHosts(t *testing.T) {
+	k := newUnindexed(t)
+	v := *k.view.Load()
+	v.generation.Behind, v.surveyed = true, false
+	k.view.Store(&v)
+	held, _ := holdingOf(k.rec, k.host.Num)
+	err := k.restoreList(t.Context(), held, k.host.Peer)
+	if rec, _ := k.catalog.Group(k.rec.ID); len(rec.Troubles) > 0 {
+		t.Errorf("its troubles are %v (%v)", rec.Troubles, err)
+	}
+}
