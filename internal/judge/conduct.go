@@ -49,7 +49,7 @@ type conduct struct {
 // Close ends a challenge that [Host.Due] returned.
 func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	s := h.shelves[id]
-	s.open, s.owed = false, o == Void
+	s.open, s.owed, s.bare = false, o == Void, o == Excused
 	h.open--
 	switch o {
 	case Passed:

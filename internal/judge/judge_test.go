@@ -293,3 +293,16 @@ func TestOneLateAnswerDoesNotShieldAHostThatIsPromptAgain(t *testing.T) {
 		t.Errorf("after a stall it is asked %d at once", asked)
 	}
 }
+
+func TestAShelfWithNothingToProveDoesNotWaitForItsNextTurn(t *testing.T) {
+	s, held := newStory(), []group.ID{{1}}
+	asked := func() bool { return len(s.host.Due(s.now(), held)) > 0 }
+	s.play(period, calm, asked)
+	s.host.Close(s.now(), held[0], Passed)
+	s.play(2*period, calm, asked) // its turn
+	s.host.Close(s.now(), held[0], Excused)
+	if !s.host.Settled() {
+		t.Error("a host that returns would wait for it")
+	}
+	between(t, "asked again", s.play(period, calm, asked), grace/2, grace/2+beat)
+}

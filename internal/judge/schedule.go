@@ -27,6 +27,7 @@ type shelf struct {
 	due    time.Duration // real; when the challenge last asked fell due
 	proved time.Duration // real; zero if this keeper has not seen it
 	owed   bool          // a proof ahead of its turn
+	bare   bool          // it had nothing to prove, when last asked
 	open   bool
 	listed bool // scratch, for forgetting shelves that have left
 }
@@ -49,9 +50,11 @@ func (h *Host) Settled() bool {
 //
 // Every shelf has its turn, a fixed point in the period. Owed shelves come
 // after those, starting with the ones whose turn a lost keeper may have missed or left open.
+// Last come those that were bare: a dead keeper's group is, until it is sealed
+// with files that have waited for a proof since before.
 func (h *Host) Due(now Time, held []group.ID) []group.ID {
 	h.update(now, held)
-	var due, owed []group.ID
+	var due, owed, bare []group.ID
 	fresh := 0 // open, and not for so long that the host seems to be sitting on them
 	for _, id := range held {
 		switch s := h.shelves[id]; {
@@ -63,13 +66,15 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 			due, s.due = append(due, id), s.asked+h.untilTurn(id, s.asked)
 		case s.owed:
 			owed, s.due = append(owed, id), now.Real
+		case s.bare && now.Real-s.asked > h.deadline.Grace()/2:
+			bare, s.due = append(bare, id), now.Real
 		}
 	}
 	from := now.Real - 2*h.deadline.Grace()
 	slices.SortFunc(owed, func(a, b group.ID) int { return cmp.Compare(h.untilTurn(a, from), h.untilTurn(b, from)) })
 	slices.SortFunc(due, func(a, b group.ID) int { return cmp.Compare(h.shelves[a].asked, h.shelves[b].asked) })
 	room := min(h.window(now, len(held))-fresh, maxOpen-h.open)
-	due = append(due, owed...)
+	due = slices.Concat(due, owed, bare)
 	due = due[:min(len(due), max(0, room))]
 	for _, id := range due {
 		h.shelves[id].asked, h.shelves[id].open = now.Real, true
