@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
@@ -101,23 +100,9 @@ func clientKill(s *strike) error {
 		put.Process.Kill()
 		put.Wait()
 		store.Span, store.Outcome = record.Since(began), record.Outcome{Code: "killed"}
-		s.sleep(s.grace() / 2)
-		// With all n slots sent, its commit may have been on the way.
-		if s.copies(store.Root) < s.clients.Settings().Code.N {
-			store.Manner = record.Vanished
-		}
 		s.Record.Write(record.Record{Stores: []record.Store{store}})
 		return nil
 	})
-}
-
-func (s *strike) copies(root string) (hosts int) {
-	for _, host := range s.hosts {
-		if slices.ContainsFunc(host.disk.Spots(), func(spot ledger.Spot) bool { return spot.Root == root }) {
-			hosts++
-		}
-	}
-	return hosts
 }
 
 // attempt is one store by a rogue client.

@@ -84,7 +84,7 @@ const (
 	Vanished  Manner = "vanished"  // sent slots, and was never heard from again
 	Hollow    Manner = "hollow"    // withheld a slot, and asked for the commit anyway
 	Forged    Manner = "forged"    // sent slots that are not the file's
-	Killed    Manner = "killed"    // died too late to be sure that it had not committed
+	Killed    Manner = "killed"    // died in mid-store, perhaps with its commit on the way
 	Replayed  Manner = "replayed"  // used its ticket again afterwards
 	Cold      Manner = "cold"      // stores a file that nobody reads until the end
 	Guest     Manner = "guest"     // has a small quota

@@ -128,10 +128,13 @@ func checkNotBlocked(h *history, f *Finding) {
 func checkSpaceBack(h *history, f *Finding) {
 	for _, s := range h.Stores {
 		since := record.Span{From: s.To, To: h.run.To}
-		if s.Manner != record.Vanished || len(h.acksOf[s.CID]) > 0 {
+		if s.Manner != record.Vanished && s.Manner != record.Killed || len(h.acksOf[s.CID]) > 0 {
 			continue
 		}
 		for _, p := range h.placings[s.Root] {
+			if s.Manner == record.Killed && p.arrived(s.To.Add(h.grace/2)) {
+				continue // its commit may have been on the way
+			}
 			hosts := h.remains(p, h.run.To)
 			if len(hosts) > 0 && !h.freedBy(since) {
 				continue
@@ -141,6 +144,13 @@ func checkSpaceBack(h *history, f *Finding) {
 			}
 		}
 	}
+}
+
+// arrived reports whether every slot of a placing had come by t, whatever became of it.
+func (p *placing) arrived(t record.Time) bool {
+	return !slices.ContainsFunc(p.holdings, func(holdings []*holding) bool {
+		return !slices.ContainsFunc(holdings, func(c *holding) bool { return c.came.To <= t })
+	})
 }
 
 // freedBy reports whether a store that was given up as s began must have been

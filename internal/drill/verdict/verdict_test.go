@@ -283,6 +283,21 @@ var cases = []struct {
 		s.place("new", "g", 20, "a", "", "")
 		s.store("new", record.Vanished, 20, failed("failed"))
 	}},
+	{"so do those of one that was killed", "space-back", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "")
+		s.store("new", record.Killed, 20, failed("killed"))
+	}},
+	{"and the swarm makes up the rest", "space-back", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "")
+		s.store("new", record.Killed, 20, failed("killed"))
+		s.place("new", "g", 23, "", "", "c")
+	}},
+	{"one that sent them all may have committed, though a slot is lost at once", "", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "d")
+		s.store("new", record.Killed, 20, failed("killed"))
+		s.fault("d", 21, 21.1, record.Forgets)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(21, 21.2), Host: "d", Lost: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
+	}},
 	{"an intruder gets in", "denied", func(s *story) { s.Probes = []record.Probe{{Span: span(20, 21)}} }},
 	{"an intruder is told to try later", "denied", func(s *story) {
 		s.Probes = []record.Probe{{Span: span(20, 21), Outcome: failed(record.Busy), Store: true}}
