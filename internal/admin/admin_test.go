@@ -29,10 +29,8 @@ func TestConcurrentRevocationsAllHold(t *testing.T) {
 	keeper := wiretest.StartOn(t, self, listener, wire.ServerOptions{}).Server
 	var mu sync.Mutex
 	asked, allAsked := 0, make(chan struct{})
-	wire.Revoked.Handle(keeper, func(context.Context, wire.Caller, wire.None) (lists []identity.Signed[identity.Revocations], _ error) {
-		if list := self.Trust().Revocations(); list != nil {
-			lists = append(lists, *list)
-		}
+	wire.Revoked.Handle(keeper, func(context.Context, wire.Caller, wire.None) (identity.Revoked, error) {
+		lists := self.Trust().Revocations()
 		mu.Lock()
 		if asked++; asked == len(ids) {
 			close(allAsked)
@@ -42,10 +40,7 @@ func TestConcurrentRevocationsAllHold(t *testing.T) {
 		return lists, nil
 	})
 	wire.Revoke.Handle(keeper, func(_ context.Context, _ wire.Caller, list identity.Signed[identity.Revocations]) (wire.None, error) {
-		changed, err := self.Trust().Revoke(list)
-		if err == nil && !changed {
-			err = wire.Errorf(wire.Conflict, "overtaken")
-		}
+		_, err := self.Trust().Revoke(list)
 		return wire.None{}, err
 	})
 
@@ -58,7 +53,14 @@ func TestConcurrentRevocationsAllHold(t *testing.T) {
 		})
 	}
 	rivals.Wait()
-	list, _ := self.Trust().Revocations().Peek()
+	if err := network.Revoke(t.Context(), identity.ID{4}); err != nil {
+		t.Fatal(err)
+	}
+	lists := self.Trust().Revocations()
+	if len(lists) != 1 {
+		t.Fatalf("the next revocation left %d lists", len(lists))
+	}
+	list, _ := lists[0].Peek()
 	for _, id := range ids {
 		if !slices.Contains(list.Keys, id) {
 			t.Errorf("%s is not in the last list", id.Short())

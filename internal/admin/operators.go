@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"os"
 	"slices"
 	"time"
@@ -34,19 +33,19 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	keepers := wire.NewKeepers(client, n.Invitation().Keepers)
 	for {
 		err := n.extendRevocations(ctx, keepers, ids)
-		if code := wire.CodeOf(err); code != wire.Conflict && code != wire.Unavailable {
+		if wire.CodeOf(err) != wire.Unavailable {
 			return err
 		}
 		select {
-		case <-time.After(rand.N(500 * time.Millisecond)): // so that rivals fall out of step
+		case <-time.After(250 * time.Millisecond):
 		case <-ctx.Done():
 			return fmt.Errorf("%w: %w", wire.Errorf(wire.Unavailable, "the keys may not be revoked yet: run this again"), err)
 		}
 	}
 }
 
-// extendRevocations signs the keepers' lists as one, with ids added. It is a Conflict
-// if another list got there first.
+// extendRevocations signs the keepers' lists as one, with ids added, so that
+// nodes need keep no other.
 func (n *Network) extendRevocations(ctx context.Context, keepers *wire.Keepers, ids []identity.ID) error {
 	lists, err := wire.Ask(ctx, keepers, wire.Revoked, wire.None{})
 	if err != nil {

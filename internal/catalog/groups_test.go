@@ -313,9 +313,15 @@ func TestRevocationsOnlyGrow(t *testing.T) {
 	must(t, revoke(a, x))
 	must(t, revoke(b, x, y))
 	must(t, revoke(a, x))
-	wantErr(t, "a list made from an old copy", revoke(a, x, z), catalog.ErrConflict)
-	if got, err := a.Revocations().Peek(); err != nil || !slices.Equal(got.Keys, []identity.ID{x, y}) {
-		t.Errorf("revoked %v, %v", got.Keys, err)
+	must(t, revoke(a, x, z)) // made from an old copy
+	var got [][]identity.ID
+	for _, signed := range a.Revocations() {
+		list, err := signed.Peek()
+		must(t, err)
+		got = append(got, list.Keys)
+	}
+	if !slices.EqualFunc(got, [][]identity.ID{{x, y}, {x, z}}, slices.Equal) {
+		t.Errorf("the lists are %v", got)
 	}
 }
 

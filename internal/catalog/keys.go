@@ -20,7 +20,7 @@ const (
 	kindRoll        = "j" // how many hosts have ever joined
 	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease
 	kindGeneration  = "n" // a generationRecord
-	kindRevocations = "r" // a signed identity.Revocations
+	kindRevocations = "r" // an identity.Revoked
 	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
 )
 

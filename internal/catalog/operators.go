@@ -2,8 +2,6 @@ package catalog
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	"github.com/ferrowood/holdfast/internal/identity"
 )
@@ -20,46 +18,22 @@ func (s *state) used(operator identity.ID) (sum int64) {
 	return sum
 }
 
-// Revocations returns the longest list of revoked keys so far, or nil.
-func (c *Catalog) Revocations() *identity.Signed[identity.Revocations] { return c.revocations().value }
+// Revocations returns the lists of revoked keys.
+func (c *Catalog) Revocations() identity.Revoked { return c.revocations().value }
 
-func (c *Catalog) revocations() versioned[*identity.Signed[identity.Revocations]] {
-	return read(c, func(s *state) versioned[*identity.Signed[identity.Revocations]] { return s.revocations })
+func (c *Catalog) revocations() versioned[identity.Revoked] {
+	return read(c, func(s *state) versioned[identity.Revoked] { return s.revocations })
 }
 
-// Revoke records a list of revocations, whose signature the caller has checked.
-// A list that adds nothing is ignored. One that leaves out a key is an
-// [ErrConflict]: it was made from an old copy.
-func (c *Catalog) Revoke(ctx context.Context, signed identity.Signed[identity.Revocations]) error {
-	offered, err := signed.Peek()
-	if err != nil {
-		return err
-	}
-	return c.transact(ctx, func(t *txn, _ uint64) (err error) {
-		var held identity.Revocations
+// Revoke adds to the lists of revoked keys. The caller has checked the signatures.
+func (c *Catalog) Revoke(ctx context.Context, lists ...identity.Signed[identity.Revocations]) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
 		old := c.revocations()
-		if old.value != nil {
-			if held, err = old.value.Peek(); err != nil {
-				return err
-			}
+		merged, err := old.value.Merge(lists)
+		if err == nil && !merged.Equal(old.value) {
+			t.require(stillAt(kindRevocations, old.revision))
+			t.do(put(kindRevocations, merged))
 		}
-		switch {
-		case covers(held, offered):
-			return nil
-		case !covers(offered, held):
-			return fmt.Errorf("other keys have been revoked meanwhile, so revoke again: %w", ErrConflict)
-		}
-		t.require(stillAt(kindRevocations, old.revision))
-		t.do(put(kindRevocations, signed))
-		return nil
+		return err
 	})
-}
-
-// covers reports whether a has every key of b.
-func covers(a, b identity.Revocations) bool {
-	has := make(map[identity.ID]bool, len(a.Keys))
-	for _, key := range a.Keys {
-		has[key] = true
-	}
-	return !slices.ContainsFunc(b.Keys, func(key identity.ID) bool { return !has[key] })
 }

@@ -36,7 +36,7 @@ type state struct {
 	keepers     map[identity.ID]Keeper
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
 	generation  versioned[generationRecord]
-	revocations versioned[*identity.Signed[identity.Revocations]]
+	revocations versioned[identity.Revoked]
 }
 
 // versioned is a value, with the revision at which it was written.
@@ -121,7 +121,7 @@ func (s *state) applyOne(ch change, n *news) error {
 			s.generation = versioned[generationRecord]{v.value.settle(v.revision), v.revision}
 		})
 	case kind == kindRevocations:
-		return decode(ch, func(v versioned[*identity.Signed[identity.Revocations]]) { s.revocations = v })
+		return decode(ch, func(v versioned[identity.Revoked]) { s.revocations = v })
 	}
 	return errBadKey
 }

@@ -21,7 +21,7 @@ func FuzzApply(f *testing.F) {
 		keeperKey(identity.ID{2}):               Keeper{Session: 3},
 		usageKey(identity.ID{3}, identity.ID{}): 4,
 		kindGeneration:                          generationRecord{Generation: Generation{Number: 2, Past: []group.Mark{{Generation: 1}}}, Ended: 1},
-		kindRevocations:                         identity.Signed[identity.Revocations]{},
+		kindRevocations:                         identity.Revoked{{}},
 	} {
 		f.Add(key, codec.MustMarshal(value))
 	}

@@ -26,7 +26,7 @@ const (
 type recollection struct {
 	Deadline settings.Deadline
 	Keepers  []wire.Peer
-	Revoked  *identity.Signed[identity.Revocations]
+	Revoked  identity.Revoked
 	Mark     *wire.SignedMark // the highest seen
 	Scrubbed group.ShelfID    // the last shelf that the scrub finished
 	Damaged  []group.ShelfID  // to be scrubbed first after a restart
@@ -57,9 +57,7 @@ func recall(fsys disk.FS, trust *identity.Trust, log *slog.Logger) *memory {
 		log.Warn("starting without the host's memory", "error", err)
 	}
 	m.saved = data
-	if m.now.Revoked != nil {
-		_, _ = trust.Revoke(*m.now.Revoked) // It fails only on another network's disk.
-	}
+	_, _ = trust.Revoke(m.now.Revoked...) // It fails only on another network's disk.
 	m.reopenMark()
 	return m
 }
@@ -125,10 +123,11 @@ func (m *memory) learn(deadline settings.Deadline, keepers []wire.Peer) {
 }
 
 // revoke stops trusting some keys, now and after a restart.
-func (m *memory) revoke(signed identity.Signed[identity.Revocations]) error {
-	changed, err := m.trust.Revoke(signed)
+func (m *memory) revoke(lists ...identity.Signed[identity.Revocations]) error {
+	changed, err := m.trust.Revoke(lists...)
+	// Even if nothing changed: whoever changed it may not have got this far.
+	m.update(func(r *recollection) { r.Revoked = m.trust.Revocations() })
 	if changed {
-		m.update(func(r *recollection) { r.Revoked = m.trust.Revocations() })
 		m.reopenMark()
 		nudge(m.urgent)
 	}

@@ -82,7 +82,7 @@ func TestAShelfOutlivesTheRevocationOfItsSigner(t *testing.T) {
 	s := r.stock(5000)
 	revoked := identity.Sign(r.network.Admin, identity.Revocations{Keys: []identity.ID{r.keeper.ID()}})
 	r.keeper = honest
-	must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Revoked: &revoked}}))
+	must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Revoked: identity.Revoked{revoked}}}))
 	r.restart()
 
 	r.wantProofs(s, "++")

@@ -54,12 +54,8 @@ func sample(ids []group.ShelfID, most int) []group.ShelfID {
 }
 
 func (h *Host) hear(news wire.News) {
-	for _, list := range []*identity.Signed[identity.Revocations]{news.Revoked, news.Recorded} {
-		if list == nil {
-			continue
-		} else if err := h.memory.revoke(*list); err != nil {
-			h.log.Warn("ignoring a list of revoked keys", "error", err)
-		}
+	if err := h.memory.revoke(news.Revoked...); err != nil {
+		h.log.Warn("ignoring a list of revoked keys", "error", err)
 	}
 	if mark, err := news.Mark.Peek(); err == nil {
 		h.memory.see(mark, wire.SignedMark{Mark: &news.Mark})

@@ -57,17 +57,47 @@ func TestRevocation(t *testing.T) {
 	for i, step := range []struct {
 		keys    []ID
 		changed bool
+		lists   int
 	}{
-		{[]ID{keeper.ID(), admin.ID()}, true},
-		{[]ID{{1}}, false},
-		{[]ID{{1}, {2}}, false},
-		{[]ID{{1}, {2}, {3}}, true},
+		{[]ID{keeper.ID(), admin.ID()}, true, 1},
+		{[]ID{keeper.ID()}, false, 1},
+		{[]ID{{1}}, true, 2},
+		{[]ID{{1}, {2}}, true, 2},
+		{[]ID{{2}, keeper.ID()}, true, 3},
+		{[]ID{{1}, {2}, keeper.ID(), admin.ID()}, true, 1},
+		{[]ID{{1}, {2}}, false, 1},
 	} {
-		if changed, err := trust.Revoke(Sign(admin, Revocations{Keys: step.keys})); err != nil || changed != step.changed {
-			t.Errorf("list %d: changed %v, %v", i, changed, err)
+		changed, err := trust.Revoke(Sign(admin, Revocations{Keys: step.keys}))
+		if lists := len(trust.Revocations()); err != nil || changed != step.changed || lists != step.lists {
+			t.Errorf("list %d: changed %v, %d held, %v", i, changed, lists, err)
 		}
 		if _, err := signed.Open(trust); !errors.Is(err, ErrRevoked) {
 			t.Errorf("after list %d the keeper's order gives %v", i, err)
+		}
+	}
+}
+
+func TestNodesThatSwapTheirListsAgree(t *testing.T) {
+	admin := NewNetwork()
+	a, b := NewTrust(admin.ID()), NewTrust(admin.ID())
+	list := func(keys ...ID) Signed[Revocations] { return Sign(admin, Revocations{Keys: keys}) }
+	a.Revoke(list(ID{1}, ID{2}), list(ID{3}))
+	b.Revoke(list(ID{4}), list(ID{2}, ID{1}))
+	a.Revoke(b.Revocations()...)
+	b.Revoke(a.Revocations()...)
+	if !a.Revocations().Equal(b.Revocations()) || len(a.Revocations()) != 3 || !a.Revoked(ID{4}) || !b.Revoked(ID{3}) {
+		t.Errorf("one has %d lists, and the other %d", len(a.Revocations()), len(b.Revocations()))
+	}
+}
+
+func TestListsOfRevocationsAreBounded(t *testing.T) {
+	admin := NewNetwork()
+	trust := NewTrust(admin.ID())
+	for i, fits := range []bool{true, false} {
+		keys := make([]ID, MaxRevoked/len(ID{})/2)
+		keys[0] = ID{1, byte(i)}
+		if _, err := trust.Revoke(Sign(admin, Revocations{Keys: keys})); (err == nil) != fits || len(trust.Revocations()) != 1 || !trust.Revoked(keys[0]) {
+			t.Errorf("list %d: %d held, %v", i, len(trust.Revocations()), err)
 		}
 	}
 }

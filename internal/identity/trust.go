@@ -8,16 +8,6 @@ import (
 // ErrRevoked means that the network no longer trusts a key.
 var ErrRevoked = errors.New("key has been revoked")
 
-// Revocations lists the keys that the network no longer trusts. Only the
-// network's key signs one, and a longer list replaces a shorter.
-type Revocations struct {
-	_    struct{} `cbor:",toarray"`
-	Keys []ID
-}
-
-// Purpose implements [Statement].
-func (Revocations) Purpose() string { return "holdfast revocations v1" }
-
 // maxChecked is the most certificates remembered: several times the target's
 // operators. A bound is needed since one signed certificate has many encodings.
 const maxChecked = 1 << 14
@@ -28,8 +18,7 @@ type Trust struct {
 	network ID
 
 	mu      sync.RWMutex
-	list    *Signed[Revocations]
-	listed  int // keys in list
+	lists   Revoked
 	revoked map[ID]bool
 	checked map[string]Holder // by certificate; none of Anyone, which cost nothing to make
 }
@@ -62,30 +51,37 @@ func (t *Trust) Identify(cert []byte) (Holder, error) {
 	return holder, err
 }
 
-// Revoke takes up a list of revocations, and reports whether it was longer
-// than the one held. Its keys are revoked even if not, and stay so.
-func (t *Trust) Revoke(signed Signed[Revocations]) (changed bool, err error) {
-	list, err := signed.Open(t)
-	if err != nil {
-		return false, err
+// Revoke takes up some lists, and reports whether those held have changed.
+func (t *Trust) Revoke(lists ...Signed[Revocations]) (changed bool, _ error) {
+	if t.Revocations().Equal(lists) {
+		return false, nil
+	}
+	var keys []ID
+	for _, signed := range lists {
+		list, err := signed.Open(t)
+		if err != nil {
+			return false, err
+		}
+		keys = append(keys, list.Keys...)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for _, id := range list.Keys {
+	for _, id := range keys {
 		t.revoked[id] = id != t.network // or no later list could be signed
 	}
-	if len(list.Keys) <= t.listed {
-		return false, nil
+	merged, err := t.lists.Merge(lists)
+	if err != nil || merged.Equal(t.lists) {
+		return false, err
 	}
-	t.list, t.listed = &signed, len(list.Keys)
+	t.lists = merged
 	return true, nil
 }
 
-// Revocations returns the longest list seen, or nil.
-func (t *Trust) Revocations() *Signed[Revocations] {
+// Revocations returns the lists that show which keys are revoked.
+func (t *Trust) Revocations() Revoked {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	return t.list
+	return t.lists
 }
 
 // Revoked reports whether a key has been revoked.

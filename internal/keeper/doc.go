@@ -41,7 +41,7 @@
 //	trial.go       has other hosts try a complaint
 //	charges.go     keeps the complaints that still stand, and convicts
 //	standing.go    records that a host is gone, back, leaving or banned
-//	revoke.go      keeps the list of revoked keys
+//	revoke.go      keeps the lists of revoked keys
 //
 // # A repair
 //

@@ -93,9 +93,7 @@ func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vi
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
 	trust := k.cfg.Self.Trust()
-	if vitals.Revoked != nil {
-		trust.Revoke(*vitals.Revoked) // a false or older list changes nothing
-	}
+	trust.Revoke(vitals.Revoked...) // false or old lists change nothing
 	mark, ok := openMark(trust, vitals.Mark)
 	if !ok || k.catalog.Generation().Knows(mark) {
 		return nil

@@ -70,8 +70,6 @@ type Keeper struct {
 	chronicle chronicle
 	report    cachedReport
 
-	heeded atomic.Pointer[identity.Signed[identity.Revocations]] // the catalog's list, when last obeyed
-
 	proofsChecked atomic.Int64
 	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs   recent[seatOf]        // and each lately moved shelf

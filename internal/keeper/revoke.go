@@ -1,9 +1,7 @@
 package keeper
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -18,9 +16,7 @@ func (k *Keeper) revoke(ctx context.Context, _ wire.Caller, list identity.Signed
 	}
 	recording, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
-	if err := k.catalog.Revoke(recording, list); errors.Is(err, catalog.ErrConflict) {
-		return wire.None{}, wire.Errorf(wire.Conflict, "other keys were revoked meanwhile; try again")
-	} else if err != nil {
+	if k.catalog.Revoke(recording, list) != nil {
 		return wire.None{}, errNoQuorum
 	}
 	if _, err := k.cfg.Self.Trust().Revoke(list); err != nil {
@@ -45,6 +41,9 @@ func (k *Keeper) deposit(ctx context.Context, list identity.Signed[identity.Revo
 			saved.Add(1)
 		}
 	})
+	if v.session == 0 || v.surveying() { // so there is no telling how many hosts there are
+		return errNoQuorum
+	}
 	members := slices.DeleteFunc(k.catalog.Hosts(), func(h catalog.Host) bool { return h.Standing != wire.Good || trust.Revoked(h.Peer.ID) })
 	if want := min(k.cfg.Settings.Code.K, len(members)); int(saved.Load()) < want {
 		return wire.Errorf(wire.Unavailable, "the keys are revoked, but only %d hosts would remember that if the catalog were lost, and %d should", saved.Load(), want)
@@ -52,42 +51,18 @@ func (k *Keeper) deposit(ctx context.Context, list identity.Signed[identity.Revo
 	return nil
 }
 
-func (k *Keeper) revoked(ctx context.Context, _ wire.Caller, _ wire.None) (lists []identity.Signed[identity.Revocations], _ error) {
-	ctx, cancel := context.WithTimeout(ctx, k.patience())
-	defer cancel()
-	// The admin adds to these, and would sign away whatever they lack.
-	if v := k.view.Load(); k.catalog.Sync(ctx) != nil || v.surveying() {
-		return nil, errNoQuorum
-	}
-	for _, list := range []*identity.Signed[identity.Revocations]{k.catalog.Revocations(), k.cfg.Self.Trust().Revocations()} {
-		if list != nil {
-			lists = append(lists, *list)
-		}
-	}
-	return lists, nil
-}
-
-// otherRevocations returns the catalog's list, if a host has brought one that is
-// no shorter and the catalog does not have.
-func (k *Keeper) otherRevocations() *identity.Signed[identity.Revocations] {
-	known, recorded := k.cfg.Self.Trust().Revocations(), k.catalog.Revocations()
-	if known == nil || recorded == nil || len(known.Body) < len(recorded.Body) || bytes.Equal(known.Body, recorded.Body) {
-		return nil
-	}
-	return recorded
+func (k *Keeper) revoked(context.Context, wire.Caller, wire.None) (identity.Revoked, error) {
+	return k.cfg.Self.Trust().Revocations(), nil
 }
 
 var revokeChore = &chore{"restore the revocations", 1}
 
-// heedRevocations obeys the catalog's list, and gives back to a catalog that
-// has gone back in time the longer one that the hosts remembered.
+// heedRevocations obeys the catalog's lists, and gives the catalog those that it
+// has forgotten and a host has not. That is how the other keepers learn of them.
 func (k *Keeper) heedRevocations() {
 	trust, recorded := k.cfg.Self.Trust(), k.catalog.Revocations()
-	if recorded != nil && recorded != k.heeded.Load() {
-		trust.Revoke(*recorded) // checked when it was recorded
-		k.heeded.Store(recorded)
-	}
-	if known := trust.Revocations(); known != nil && (recorded == nil || len(known.Body) > len(recorded.Body)) {
-		k.do(revokeChore, nil, func(ctx context.Context) error { return k.catalog.Revoke(ctx, *known) })
+	trust.Revoke(recorded...) // checked when they were recorded
+	if known := trust.Revocations(); !known.Equal(recorded) {
+		k.do(revokeChore, nil, func(ctx context.Context) error { return k.catalog.Revoke(ctx, known...) })
 	}
 }

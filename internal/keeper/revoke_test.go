@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"os"
-	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
@@ -72,43 +71,81 @@ func TestARevocationThatNoHostHeardIsNotConfirmed(t *testing.T) {
 	}
 }
 
-func (s *swarm) revoke(key identity.ID) {
-	s.await("the revocation", func() bool { return s.tryToRevoke(key) == nil })
+func (s *swarm) revoke(keys ...identity.ID) {
+	s.await("the revocation", func() bool { return s.tryToRevoke(keys...) == nil })
 }
 
-func (s *swarm) tryToRevoke(key identity.ID) error {
-	list := identity.Sign(s.network.Admin, identity.Revocations{Keys: []identity.ID{key}})
+func (s *swarm) tryToRevoke(keys ...identity.ID) error {
+	list := identity.Sign(s.network.Admin, identity.Revocations{Keys: keys})
 	_, err := wire.Revoke.Do(s.Context(), wiretest.Client(s.T, s.network.Admin), s.keeper.peer(), list)
 	return err
 }
 
-// A host may come back with a list that a lost catalog never got.
-func TestListsOfRevocationsThatDifferAreBothObeyedAndBothOffered(t *testing.T) {
+// The admin signs a longer list while the hosts that know of the first are away.
+func TestARevocationOutlivesALongerListThatLacksIt(t *testing.T) {
 	s := newSwarm(t)
-	forgotten := identity.Revocations{Keys: []identity.ID{{1}, {2}}}
-	s.revoke(s.operator.ID())
-	_, err := wire.Distrust.Do(t.Context(), wiretest.Client(t, s.network.Keeper()), s.hosts[0].peer(), identity.Sign(s.network.Admin, forgotten))
-	s.must(err)
+	s.put(1000)
 	s.keeper.stop()
+	restore := s.backup(s.keeper)
 	s.start(s.keeper)
-	s.await("both lists", func() bool {
-		var keys []identity.ID
-		lists, _ := wire.Revoked.Do(t.Context(), wiretest.Client(t, s.network.Admin), s.keeper.peer(), wire.None{})
-		for _, signed := range lists {
-			list, _ := signed.Peek()
-			keys = append(keys, list.Keys...)
-		}
-		return slices.Contains(keys, s.operator.ID()) && slices.Contains(keys, forgotten.Keys[0])
-	})
-	if _, err := s.client.Put(t.Context(), bytes.NewReader(nil), 0); client.CodeOf(err) != client.Denied {
-		t.Errorf("the revoked key's store got %v", err)
+	var restoreHosts []func()
+	for _, h := range s.hosts[1:] {
+		h.stop()
+		restoreHosts = append(restoreHosts, s.backup(h))
+		s.start(h)
 	}
+	s.revoke(s.operator.ID())
+	witness := s.hosts[0]
+	s.await("the witness to refuse the key", func() bool { return s.refuses(witness, s.operator) })
+	s.keeper.stop()
+	restore()
+	witness.stop()
+	for i, h := range s.hosts[1:] {
+		h.stop()
+		restoreHosts[i]()
+		s.start(h)
+	}
+	s.start(s.keeper)
+	other := s.network.Operator()
+	s.revoke(other.ID(), identity.ID{1})
+	s.start(witness)
 
-	s.hosts[0].stop() // with only the longer list on its disk
+	for _, h := range s.hosts {
+		s.await("a host to refuse both keys", func() bool { return s.refuses(h, s.operator) && s.refuses(h, other) })
+	}
+	s.awaitDenial()
+}
+
+// A host that knows of two lists may be the last that does.
+func TestAHostKeepsEveryListForTheKeepers(t *testing.T) {
+	s := newSwarm(t)
+	s.keeper.stop()
+	keeper := wiretest.Client(t, s.network.Keeper())
+	for _, keys := range [][]identity.ID{{{1}, {2}}, {s.operator.ID()}} {
+		_, err := wire.Distrust.Do(t.Context(), keeper, s.hosts[0].peer(), identity.Sign(s.network.Admin, identity.Revocations{Keys: keys}))
+		s.must(err)
+	}
+	s.hosts[0].stop()
 	s.start(s.hosts[0])
-	ousted := wiretest.Client(t, s.operator)
-	s.await("the host to refuse the key", func() bool {
-		_, err := wire.Echo.Do(t.Context(), ousted, s.hosts[0].peer(), wire.None{})
-		return wire.CodeOf(err) == wire.Denied
-	})
+	s.start(s.keeper)
+	s.await("another host to refuse the key", func() bool { return s.refuses(s.hosts[1], s.operator) })
+}
+
+func TestALongListOfRevocationsStopsNoPing(t *testing.T) {
+	s := newSwarm(t)
+	keys := []identity.ID{s.operator.ID()}
+	for range 3000 {
+		keys = append(keys, identity.ID(random(len(identity.ID{}))))
+	}
+	s.hosts[0].stop()
+	s.revoke(keys...)
+	s.start(s.hosts[0])
+	s.await("the host that was away to refuse the key", func() bool { return s.refuses(s.hosts[0], s.operator) })
+}
+
+func (s *swarm) refuses(h *node, key *identity.Self) bool {
+	c := wire.NewClient(key, wire.ClientOptions{})
+	defer c.Close()
+	_, err := wire.Echo.Do(s.Context(), c, h.peer(), wire.None{})
+	return wire.CodeOf(err) == wire.Denied
 }

@@ -58,9 +58,6 @@ func (k *Keeper) reportOn(v *view) wire.SwarmReport {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
 	}
 
-	if k.otherRevocations() != nil {
-		r.Warnings = append(r.Warnings, "there are two lists of revoked keys; run `holdfast operator revoke` on any revoked key to make them one")
-	}
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))
 	}

@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
@@ -23,7 +24,7 @@ type watch struct {
 
 	told          wire.Standing
 	warned        wire.Conduct
-	revoked       *identity.Signed[identity.Revocations]
+	revoked       identity.Revoked
 	toldAt        time.Duration
 	lastRound     time.Duration // of challenges
 	nextInventory time.Duration
@@ -114,7 +115,7 @@ func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
 	req := wire.PingRequest{AskMark: w.checked != v.generation.Number}
 	standing, conduct := v.host(record.Num).standing(), k.conductOf(record)
 	revoked := k.cfg.Self.Trust().Revocations()
-	tell := !req.AskMark && (standing != w.told || conduct != w.warned || revoked != w.revoked || now.Real-w.toldAt > 10*k.deadline.Beat())
+	tell := !req.AskMark && (standing != w.told || conduct != w.warned || !revoked.Equal(w.revoked) || now.Real-w.toldAt > 10*k.deadline.Beat())
 	if tell {
 		w.told, w.warned, w.revoked, w.toldAt = standing, conduct, revoked, now.Real
 	}
@@ -122,7 +123,7 @@ func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
 		if tell {
 			req.News = &wire.News{
 				Mark: identity.Sign(k.cfg.Self, k.catalog.Mark()), Keepers: k.welcome().Keepers,
-				Deadline: k.deadline, Standing: standing, Conduct: conduct, Revoked: revoked, Recorded: k.otherRevocations(),
+				Deadline: k.deadline, Standing: standing, Conduct: conduct, Revoked: revoked,
 			}
 		}
 		sent := time.Now()
@@ -151,7 +152,7 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 	w.boot, h.pulseAt, p.Word = vitals.Boot, sent, p.Word+1
 	p.Free, p.Up, p.Down, p.Crowded = max(0, vitals.Free), plausible(vitals.Up), plausible(vitals.Down), vitals.Crowded
 	p.Disk, p.Shed = max(0, vitals.Disk), vitals.Shed
-	p.Spare, p.Building = vitals.Spare, vitals.Building[:min(len(vitals.Building), maxClaims)]
+	p.Spare, p.Building = vitals.Spare, slices.Clone(vitals.Building[:min(len(vitals.Building), maxClaims)])
 
 	num := h.record.Num
 	if p.Shed != 0 {

@@ -13,13 +13,13 @@ import (
 var (
 	// Ping is the heartbeat. Keepers call hosts, not the reverse, since a host
 	// that cannot be called is no use to readers either.
-	Ping = Call[PingRequest, Vitals]{Path: "/v1/ping", From: identity.Keeper, Class: Control}
+	Ping = Call[PingRequest, Vitals]{Path: "/v1/ping", From: identity.Keeper, Class: Control, Limit: withRevoked}
 	// Probe asks a witness, host or keeper, which of some hosts it can reach.
 	Probe = Call[ProbeRequest, []bool]{Path: "/v1/probe", From: identity.Keeper, Class: Control}
 	// Echo is how a witness finds out.
 	Echo = Call[None, None]{Path: "/v1/echo", Class: Control}
 	// Distrust has a host remember a list of revoked keys, on disk before it returns.
-	Distrust = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/distrust", From: identity.Keeper, Class: Control, Limit: 1 << 20}
+	Distrust = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/distrust", From: identity.Keeper, Class: Control, Limit: identity.MaxRevoked}
 	// Prove answers a challenge. A missing shelf is NotFound.
 	Prove = Call[Challenge, Answer]{Path: "/v1/prove", From: identity.Keeper, Class: Control, Limit: 16 << 20}
 	// Verify is an operator's own challenge. It takes its turn, or is Busy.
@@ -54,6 +54,9 @@ var (
 	// Try has a host read from another as any reader would, to test a complaint.
 	Try = Call[Trial, Finding]{Path: "/v1/try", From: identity.Keeper, Class: Control}
 )
+
+// withRevoked is the limit of a small message that carries an [identity.Revoked].
+const withRevoked = smallMessage + identity.MaxRevoked
 
 // None is an empty message.
 type None struct{}
@@ -91,9 +94,7 @@ type News struct {
 	Deadline settings.Deadline
 	Standing Standing
 	Conduct  Conduct
-	Revoked  *identity.Signed[identity.Revocations] `cbor:",omitempty"`
-	// Recorded is the catalog's list, if that is another, until the admin signs them as one.
-	Recorded *identity.Signed[identity.Revocations] `cbor:",omitempty"`
+	Revoked  identity.Revoked `cbor:",omitempty"`
 }
 
 // Vitals is a host's own account of itself. None of it is proof of anything.
@@ -110,8 +111,8 @@ type Vitals struct {
 	Damaged  []group.ShelfID `cbor:",omitempty"` // some shelves that it knows to be damaged
 
 	// On request: the highest mark on any label, seal or news that it has seen.
-	Mark    *SignedMark                            `cbor:",omitempty"`
-	Revoked *identity.Signed[identity.Revocations] `cbor:",omitempty"`
+	Mark    *SignedMark      `cbor:",omitempty"`
+	Revoked identity.Revoked `cbor:",omitempty"`
 }
 
 // SignedMark is a mark, on whichever statement brought it.

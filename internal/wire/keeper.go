@@ -44,9 +44,9 @@ var (
 	Status = Call[None, SwarmReport]{Path: "/v1/status", Class: Control, Limit: 64 << 20}
 
 	// Revoke adds keys to those that nobody may trust.
-	Revoke = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/revoke", From: identity.Admin, Class: Control, Limit: 1 << 20}
-	// Revoked returns the lists so far. They differ only if the catalog once forgot one.
-	Revoked = Call[None, []identity.Signed[identity.Revocations]]{Path: "/v1/revoked", Class: Control, Limit: 2 << 20}
+	Revoke = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/revoke", From: identity.Admin, Class: Control, Limit: identity.MaxRevoked}
+	// Revoked returns the lists so far.
+	Revoked = Call[None, identity.Revoked]{Path: "/v1/revoked", Class: Control, Limit: withRevoked}
 )
 
 // Welcome is a keeper's greeting.
