@@ -131,6 +131,49 @@ func TestFalseLocationsAreOnlyADelay(t *testing.T) {
 	mustGet(t, c, cid, data)
 }
 
+// answerInPages has every keeper give one of these pages for each look-up.
+func (s *swarm) answerInPages(pages ...wire.Whereabouts) {
+	for i := range pages[1:] {
+		pages[i].Next = &group.Spot{Offset: int64(i + 1)}
+	}
+	for _, k := range s.keepers {
+		wire.Lookup.Handle(k.Server, func(_ context.Context, _ wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
+			return pages[cmp.Or(req.From, &group.Spot{}).Offset:][:1], nil
+		})
+	}
+}
+
+func TestAFileIsFoundBehindPagesOfFalseLocations(t *testing.T) {
+	s, c := newProvingSwarm(t)
+	data := randomFile(small)
+	loc := s.location(s.mustPut(c, data))
+	cid := loc.Place.Entry.CID
+	other := s.location(s.mustPut(c, randomFile(10)))
+	renamed := other
+	renamed.Place.Entry.CID = cid
+
+	s.answerInPages(at(renamed), at(other), at(other, loc))
+	mustGet(t, c, cid, data)
+	if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil {
+		t.Errorf("%+v", v)
+	}
+
+	// The last of a page is not the last of all, so it gets only a turn.
+	stalling := loc
+	stalling.Group = group.NewID()
+	for _, host := range s.hosts {
+		serve := s.readShelf(host, nil)
+		wire.ReadShelf.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+			if req.Shelf.Group == stalling.Group {
+				return sleep(ctx, time.Hour)
+			}
+			return serve(ctx, from, req, w)
+		})
+	}
+	s.answerInPages(at(stalling), at(loc))
+	mustGet(t, c, cid, data)
+}
+
 func TestReadResumesAtAnotherLocation(t *testing.T) {
 	s := newSwarm(t, 1, testN)
 	c, data := s.client(patient), randomFile(large)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -110,6 +111,12 @@ func answerAt(found []wire.Whereabouts, i int, err error) answer {
 		return answer{err: wire.Errorf(Unavailable, "a keeper left the file out of its answer")}
 	}
 	return answer{Whereabouts: found[i]}
+}
+
+// turnPage asks for more of a file's locations.
+func (c *Client) turnPage(ctx context.Context, cid ContentID, from *group.Spot) answer {
+	found, err := ask(ctx, c, wire.Lookup, wire.LookupRequest{CIDs: []ContentID{cid}, Fresh: true, From: from})
+	return answerAt(found, 0, err)
 }
 
 // secondOpinions has several keepers catch up and say where a file is, and

@@ -15,8 +15,8 @@ import (
 const maxFruitless = 4
 
 // firstTurn is how long one of several locations is read before the next has a
-// go, besides the round trips. Turns double each round. A false one, on hosts that
-// trickle, could otherwise keep a reader from the true one for ever.
+// go, besides the round trips. Turns double each round, once the last page has come.
+// A false one, on hosts that trickle, could otherwise keep a reader from the true one for ever.
 const firstTurn = time.Second
 
 var (
@@ -87,32 +87,52 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 	s.answered = true
 	// A location, once seen, outweighs any keeper's word that there is none.
 	s.never = a.Never && len(a.Locations) == 0 && s.readErr == nil
-	queue := slices.DeleteFunc(slices.Clone(a.Locations), func(loc wire.Location) bool { return !s.worthTrying(loc) })
+	queue := s.untried(a)
 	anyNew = len(queue) > 0
-	for turns := 0; len(queue) > 0 && ctx.Err() == nil; turns++ {
-		loc := queue[0]
-		queue = queue[1:]
-		turn, cancel := ctx, func() {}
-		if len(queue) > 0 {
-			turn, cancel = context.WithTimeout(ctx, (firstTurn+s.client.roundTrips())<<min(turns/(len(queue)+1), 16))
+	for doublings := 0; (len(queue) > 0 || a.Next != nil) && ctx.Err() == nil; {
+		if queue, done = s.round(ctx, queue, doublings, a.Next != nil, read); done {
+			return true, true
+		} else if a.Next == nil {
+			doublings++
+			continue
 		}
-		advanced, err := s.readOrRelocate(turn, loc, read)
+		a = s.client.turnPage(ctx, s.cid, a.Next)
+		more := s.untried(a)
+		// A page that did not come is a reason to ask again, as a new location is.
+		queue, anyNew = append(more, queue...), anyNew || len(more) > 0 || a.err != nil
+	}
+	return false, anyNew
+}
+
+// round gives each location a turn, and returns those that ran out of time. One
+// that is left alone, with no more to come, has all the time that there is.
+func (s *search) round(ctx context.Context, queue []wire.Location, doublings int, more bool, read reader) (again []wire.Location, done bool) {
+	for i := 0; i < len(queue) && ctx.Err() == nil; i++ {
+		turn, cancel := ctx, func() {}
+		if more || len(again) > 0 || i+1 < len(queue) {
+			turn, cancel = context.WithTimeout(ctx, (firstTurn+s.client.roundTrips())<<min(doublings, 16))
+		}
+		advanced, err := s.readOrRelocate(turn, queue[i], read)
 		overtime := turn.Err() != nil
 		cancel()
 		switch {
 		case err == nil:
-			return true, true
+			return nil, true
 		case advanced:
 			// Hosts come and go during a long read, so all is worth another try.
 			s.tried, s.fruitless = nil, 0
 		case !overtime:
-			s.tried = append(s.tried, loc)
+			s.tried = append(s.tried, queue[i])
 		}
 		if s.readErr = err; overtime {
-			queue = append(queue, loc)
+			again = append(again, queue[i])
 		}
 	}
-	return false, anyNew
+	return again, false
+}
+
+func (s *search) untried(a answer) []wire.Location {
+	return slices.DeleteFunc(slices.Clone(a.Locations), func(loc wire.Location) bool { return !s.worthTrying(loc) })
 }
 
 // readOrRelocate leaves a location with few sound sources as soon as a keeper

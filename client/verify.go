@@ -75,12 +75,14 @@ func (c *Client) Verify(ctx context.Context, cids []ContentID, depth Depth) iter
 
 // verifyBatch tries each file's locations in turn, until one is whole.
 func (c *Client) verifyBatch(ctx context.Context, cids []ContentID, depth Depth) []Verdict {
-	verdicts, locations := c.locateAll(ctx, cids)
+	verdicts, pages := c.locateAll(ctx, cids)
 	for {
 		var copies []*storedCopy
 		for i := range verdicts {
-			if verdicts[i].Err != nil && len(locations[i]) > 0 {
-				copies, locations[i] = append(copies, newStoredCopy(i, locations[i][0])), locations[i][1:]
+			if verdicts[i].Err == nil {
+				continue
+			} else if loc, ok := c.takeLocation(ctx, cids[i], &pages[i]); ok {
+				copies = append(copies, newStoredCopy(i, loc))
 			}
 		}
 		if len(copies) == 0 {
@@ -101,18 +103,31 @@ func (c *Client) verifyBatch(ctx context.Context, cids []ContentID, depth Depth)
 	}
 }
 
-// locateAll returns each file's locations, and its verdict if none is tried.
-func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Verdict, locations [][]wire.Location) {
+// takeLocation takes a file's next location off a page, which it turns as need be.
+func (c *Client) takeLocation(ctx context.Context, cid ContentID, page *answer) (loc wire.Location, ok bool) {
+	for s := c.newSearch(cid); !ok && (len(page.Locations) > 0 || page.Next != nil); {
+		if len(page.Locations) == 0 {
+			*page = c.turnPage(ctx, cid, page.Next)
+			continue
+		}
+		loc, page.Locations = page.Locations[0], page.Locations[1:]
+		ok = s.worthTrying(loc)
+	}
+	return loc, ok
+}
+
+// locateAll returns each file's first page, and its verdict if none is tried.
+func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Verdict, pages []answer) {
 	for some := range slices.Chunk(cids, wire.MaxLookup) {
 		found, err := c.lookUpAfresh(ctx, some)
 		for i, cid := range some {
 			a := answerAt(found, i, err)
 			s := search{cid: cid, never: a.Never, answered: true}
 			verdicts = append(verdicts, Verdict{CID: cid, Err: cmp.Or(a.err, s.failure())})
-			locations = append(locations, slices.DeleteFunc(a.Locations, func(loc wire.Location) bool { return !s.worthTrying(loc) }))
+			pages = append(pages, a)
 		}
 	}
-	return verdicts, locations
+	return verdicts, pages
 }
 
 // lookUpAfresh gives a keeper that is unsure of a miss a moment to become sure.

@@ -13,23 +13,27 @@ type Found struct {
 	Place group.Place
 }
 
+// Spot returns where f begins.
+func (f Found) Spot() group.Spot { return group.Spot{Group: f.Group, Offset: f.Place.Offset} }
+
+// OldestFirst sorts places, and drops those that are there twice.
+func OldestFirst(found []Found) []Found {
+	slices.SortFunc(found, func(a, b Found) int { return a.Spot().Compare(b.Spot()) })
+	return slices.Compact(found)
+}
+
 // entries holds the files of the groups that are not yet rolled up.
 type entries struct {
 	lists  map[group.ID]group.List
 	bytes  map[group.ID]int64
-	byFile map[slot.ContentID][]spot
-}
-
-type spot struct {
-	group  group.ID
-	offset int64
+	byFile map[slot.ContentID][]group.Spot
 }
 
 func newEntries() entries {
 	return entries{
 		lists:  make(map[group.ID]group.List),
 		bytes:  make(map[group.ID]int64),
-		byFile: make(map[slot.ContentID][]spot),
+		byFile: make(map[slot.ContentID][]group.Spot),
 	}
 }
 
@@ -38,7 +42,7 @@ func (e entries) add(id group.ID, places group.List) {
 		if i, taken := search(e.lists[id], p.Offset); !taken {
 			e.lists[id] = slices.Insert(e.lists[id], i, p)
 			e.bytes[id] += p.Entry.Size
-			e.byFile[p.Entry.CID] = append(e.byFile[p.Entry.CID], spot{id, p.Offset})
+			e.byFile[p.Entry.CID] = append(e.byFile[p.Entry.CID], group.Spot{Group: id, Offset: p.Offset})
 		}
 	}
 }
@@ -46,7 +50,7 @@ func (e entries) add(id group.ID, places group.List) {
 func (e entries) drop(id group.ID) {
 	for _, p := range e.lists[id] {
 		cid := p.Entry.CID
-		e.byFile[cid] = slices.DeleteFunc(e.byFile[cid], func(s spot) bool { return s.group == id })
+		e.byFile[cid] = slices.DeleteFunc(e.byFile[cid], func(s group.Spot) bool { return s.Group == id })
 		if len(e.byFile[cid]) == 0 {
 			delete(e.byFile, cid)
 		}
@@ -57,8 +61,8 @@ func (e entries) drop(id group.ID) {
 
 func (e entries) find(cid slot.ContentID) (found []Found) {
 	for _, s := range e.byFile[cid] {
-		place, _ := e.lists[s.group].At(s.offset)
-		found = append(found, Found{s.group, place})
+		place, _ := e.lists[s.Group].At(s.Offset)
+		found = append(found, Found{s.Group, place})
 	}
 	return found
 }

@@ -9,8 +9,8 @@ import (
 )
 
 // Find returns every place where a file has been committed, as far as this
-// keeper knows. A miss is sure only after a [Catalog.Sync], and only if
-// [Catalog.Unindexed] is empty both before and after.
+// keeper knows, oldest first. A miss is sure only after a [Catalog.Sync], and only
+// if [Catalog.Unindexed] is empty both before and after.
 func (c *Catalog) Find(cid slot.ContentID) []Found {
 	// Lists enter the index before they leave memory, so looking in the
 	// opposite order cannot miss one that is on the move.
@@ -20,11 +20,11 @@ func (c *Catalog) Find(cid slot.ContentID) []Found {
 
 	for _, in := range c.index.Find(cid) {
 		// After etcd has gone back in time, a group may be sealed with another list.
-		if rec, ok := c.Group(in.Group); ok && rec.Contents.List == in.List && !slices.Contains(found, Found{in.Group, in.Place}) {
+		if rec, ok := c.Group(in.Group); ok && rec.Contents.List == in.List {
 			found = append(found, Found{in.Group, in.Place})
 		}
 	}
-	return found
+	return OldestFirst(found)
 }
 
 // Places returns a group's committed files, or false if it is rolled up and

@@ -4,10 +4,13 @@
 package group
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -19,12 +22,17 @@ import (
 const MaxFiles = 4096
 
 // ID names a group. It is random, so a catalog that has forgotten a group
-// never gives its name to another.
+// never gives its name to another. But it ends with when it was made.
 type ID [16]byte
+
+// madeAt is where an ID has its seconds since 1970. They only order look-ups,
+// so a wrong clock costs nothing but time.
+const madeAt = 12
 
 // NewID returns a name that no group has had.
 func NewID() (id ID) {
-	rand.Read(id[:])
+	rand.Read(id[:madeAt])
+	binary.BigEndian.PutUint32(id[madeAt:], uint32(time.Now().Unix()))
 	return id
 }
 
@@ -53,6 +61,22 @@ type ShelfID struct {
 	_     struct{} `cbor:",toarray"`
 	Group ID
 	Index int
+}
+
+// Spot is where one stored copy of a file begins.
+type Spot struct {
+	_      struct{} `cbor:",toarray"`
+	Group  ID
+	Offset int64
+}
+
+// Compare puts the older of two spots first.
+func (s Spot) Compare(other Spot) int {
+	return cmp.Or(
+		bytes.Compare(s.Group[madeAt:], other.Group[madeAt:]),
+		bytes.Compare(s.Group[:madeAt], other.Group[:madeAt]),
+		cmp.Compare(s.Offset, other.Offset),
+	)
 }
 
 // Mark is a moment in the catalog's history.

@@ -12,35 +12,58 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
+const (
+	// maxLocations is the most in an answer. That leaves 8 KiB of a look-up's limit
+	// for each, where 40 sources take under 3, and 8 for each of the most files.
+	maxLocations = 2048
+	// maxPage is the most for one file, and keeps its reader from waiting for megabytes.
+	maxPage = 128
+)
+
 // lookup answers from whatever this keeper knows, quorum or none, since a wrong
 // hint costs only time. It is the word "never" that must be earned.
 func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
 	if len(req.CIDs) > wire.MaxLookup {
 		return nil, wire.Errorf(wire.Usage, "a look-up names at most %d files", wire.MaxLookup)
 	}
-	found := make([][]catalog.Found, len(req.CIDs))
+	found, reply := make([][]catalog.Found, len(req.CIDs)), make([]wire.Whereabouts, len(req.CIDs))
 	missed := false
 	for i, cid := range req.CIDs {
-		found[i] = k.catalog.Find(cid)
+		found[i], reply[i].Next = page(k.catalog.Find(cid), req)
 		missed = missed || len(found[i]) == 0
 	}
 	indexed := k.catalog.StaysIndexed()
 	complete := (missed || req.Fresh) && k.knowsAll(ctx)
 
-	v, reply := k.view.Load(), make([]wire.Whereabouts, len(req.CIDs))
+	v := k.view.Load()
 	for i, cid := range req.CIDs {
 		if req.Fresh || len(found[i]) == 0 {
-			found[i] = k.catalog.Find(cid)
+			all := k.catalog.Find(cid)
+			if req.Fresh && !complete {
+				all = catalog.OldestFirst(append(all, k.glimpsed(cid)...))
+			}
+			reply[i].Never = complete && len(all) == 0 && indexed()
+			found[i], reply[i].Next = page(all, req)
 		}
-		if req.Fresh && !complete {
-			found[i] = append(found[i], k.glimpsed(cid)...)
-		}
-		reply[i].Never = complete && len(found[i]) == 0 && indexed()
 		for _, c := range k.healthiestFirst(v, found[i]) {
 			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sources(v, c.record, req.Fresh)})
 		}
 	}
 	return reply, nil
+}
+
+// page returns those of a file's places that a look-up is to name, and where the
+// rest begin. That means the same to every keeper, whatever is stored meanwhile.
+func page(found []catalog.Found, req wire.LookupRequest) (_ []catalog.Found, next *group.Spot) {
+	if req.From != nil {
+		at, _ := slices.BinarySearchFunc(found, *req.From, func(f catalog.Found, s group.Spot) int { return f.Spot().Compare(s) })
+		found = slices.Clone(found[at:]) // so as not to hold on to them all
+	}
+	size := min(maxPage, maxLocations/len(req.CIDs))
+	if len(found) <= size {
+		return found, nil
+	}
+	return slices.Clone(found[:size]), new(found[size].Spot())
 }
 
 // copyOf is one stored copy of a file.

@@ -127,13 +127,17 @@ type LookupRequest struct {
 	// Fresh has the keeper catch up first, if it can. It is for a reader whose
 	// earlier locations let it down.
 	Fresh bool `cbor:",omitempty"`
+	// From skips the locations before it. It is the Next of an earlier answer.
+	From *group.Spot `cbor:",omitempty"`
 }
 
-// Whereabouts is where one content ID may be had.
+// Whereabouts is where one content ID may be had. Any operator can add false
+// locations, so they come a page at a time, and the oldest page first.
 type Whereabouts struct {
-	_         struct{}   `cbor:",toarray"`
-	Locations []Location // healthiest first; any of them may be false
-	Never     bool       // there are none, and the swarm is sure that there never were
+	_         struct{}    `cbor:",toarray"`
+	Locations []Location  // healthiest first; any of them may be false
+	Never     bool        // there are none, and the swarm is sure that there never were
+	Next      *group.Spot // where the next page begins, if there is one
 }
 
 // Location is one stored copy of a file.
