@@ -55,4 +55,4 @@ The idea held. Nearly every detail of the first version did not, and it was `dri
 - After any start from disks, misses are `unavailable` until all but k-1 hosts have shown their shelves.
 - A store cut off by a keeper's death may be kept though nobody was told so.
 - The shelves do not know of bans or of who stored what. A lost catalog forgives liars and resets quotas. Revocations
-  survive, because hosts keep the signed list.
+  survive, because hosts keep the signed lists.
