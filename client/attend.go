@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -20,7 +21,7 @@ func attend[Req, Reply any](ctx context.Context, s *store, keeper wire.Peer, cal
 	held, giveUp := context.WithCancelCause(held)
 	defer giveUp(nil)
 	greeter := time.AfterFunc(s.timing.silence/4, func() {
-		for s.lives(held, keeper) && sleep(held, s.timing.silence/2) == nil {
+		for s.lives(held, keeper) && pause.For(held, s.timing.silence/2) {
 		}
 		giveUp(errSilent)
 	})

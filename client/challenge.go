@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -135,7 +136,7 @@ func (c *Client) askForProofs(ctx context.Context, host wire.Peer, q wire.Challe
 	defer cancel()
 	for tries := 0; ; tries++ {
 		answer, err := wire.Verify.Do(ctx, c.wire, host, q)
-		if CodeOf(err) != Busy || sleep(ctx, t.backoff(tries, RetryAfter(err))) != nil {
+		if CodeOf(err) != Busy || !pause.For(ctx, t.backoff(tries, RetryAfter(err))) {
 			return answer, err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -77,7 +78,7 @@ func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
 func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
 	lease := max(d.offer.Lease, d.timing.pause)
 	renewed := time.Now()
-	for sleep(ctx, lease/4) == nil {
+	for pause.For(ctx, lease/4) {
 		call, cancel := context.WithTimeout(ctx, lease)
 		_, err := wire.Renew.Do(call, d.client.wire, d.keeper, d.offer.ID)
 		cancel()
@@ -144,7 +145,7 @@ func (d *delivery) mend(ctx context.Context, failed map[int]error, volleys int) 
 		d.avoid(d.offer.Hosts[i].ID)
 		d.offer.Hosts[i] = host
 	}
-	return sleep(ctx, wait) == nil
+	return pause.For(ctx, wait)
 }
 
 // culprits returns the indexes of the hosts that are to blame for a failed

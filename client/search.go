@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -169,7 +170,7 @@ func (s *search) readOrRelocate(ctx context.Context, loc wire.Location, read rea
 func (c *Client) awaitBetter(ctx context.Context, loc wire.Location) (_ wire.Location, ok bool) {
 	entry := loc.Place.Entry
 	enough := soundSources(loc) + (entry.Code.N-entry.Code.K)/8
-	for wait := firstTurn; sleep(ctx, wait) == nil; wait = min(2*wait, 4*firstTurn) {
+	for wait := firstTurn; pause.For(ctx, wait); wait = min(2*wait, 4*firstTurn) {
 		for a := range c.secondOpinions(ctx, entry.CID) {
 			for _, other := range a.Locations {
 				if other.Place.Entry == entry && soundSources(other) > enough && !covers(loc, other) {

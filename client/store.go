@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -81,7 +82,7 @@ func (s *store) network(ctx context.Context) (settings.Network, error) {
 		if err == nil {
 			return network, network.Code.Validate()
 		}
-		if CodeOf(err) != Unavailable || time.Now().After(end) || sleep(ctx, s.client.timing().backoff(tries, 0)) != nil {
+		if CodeOf(err) != Unavailable || time.Now().After(end) || !pause.For(ctx, s.client.timing().backoff(tries, 0)) {
 			return network, interrupted(ctx, err)
 		}
 	}
@@ -105,8 +106,8 @@ func (s *store) persist(ctx context.Context) error {
 		if next.forgive {
 			s.shunned = nil
 		}
-		if err := sleep(ctx, next.pause); err != nil {
-			return err
+		if !pause.For(ctx, next.pause) {
+			return ctx.Err()
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -122,6 +123,12 @@ func (s *swarm) clientAs(self *identity.Self, patience time.Duration, opts ...Op
 	}
 	s.t.Cleanup(func() { c.Close() })
 	return c
+}
+
+// sleep holds up a handler, unless its caller hangs up.
+func sleep(ctx context.Context, d time.Duration) error {
+	pause.For(ctx, d)
+	return ctx.Err()
 }
 
 func peers(nodes []*wiretest.Node) []wire.Peer {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/ferrowood/holdfast/internal/pause"
 )
 
 // throttle holds the limits of [WithRate]. Nil limiters let everything pass.
@@ -28,5 +30,8 @@ func admit(ctx context.Context, l *rate.Limiter, n int) (int, error) {
 	}
 	n = min(n, l.Burst())
 	// Not WaitN, which fails early, and obscurely, when a deadline is near.
-	return n, sleep(ctx, l.ReserveN(time.Now(), n).Delay())
+	if !pause.For(ctx, l.ReserveN(time.Now(), n).Delay()) {
+		return n, ctx.Err()
+	}
+	return n, nil
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/settings"
 )
 
@@ -42,18 +43,6 @@ func (t timing) backoff(n int, asked time.Duration) time.Duration {
 	return d + rand.N(d/2+1)
 }
 
-// sleep waits for d, or returns ctx's error.
-func sleep(ctx context.Context, d time.Duration) error {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 // briefly returns a function that pauses before another try, and reports false
 // instead once the brief time is over.
 func (t timing) briefly() func(context.Context) bool {
@@ -61,6 +50,6 @@ func (t timing) briefly() func(context.Context) bool {
 	return func(ctx context.Context) bool {
 		left := time.Until(end)
 		tries++
-		return left > 0 && sleep(ctx, min(left, t.backoff(tries, 0))) == nil
+		return left > 0 && pause.For(ctx, min(left, t.backoff(tries, 0)))
 	}
 }

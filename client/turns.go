@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/pause"
 )
 
 const (
@@ -34,8 +36,8 @@ func (t *turns) take(ctx context.Context) error {
 	}
 	defer func() { <-t.front }()
 	for wait := true; wait && len(t.taken) >= fewTurns; wait = t.strained() {
-		if err := sleep(ctx, turnGap); err != nil {
-			return err
+		if !pause.For(ctx, turnGap) {
+			return ctx.Err()
 		}
 	}
 	return enter(ctx, t.taken)

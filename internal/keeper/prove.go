@@ -71,24 +71,25 @@ const answerSlack = 16 << 10
 // provePart holds nothing against a host but an answer in full. An abridged one
 // can only pass, and if it does not, the same question is put again.
 func (k *Keeper) provePart(ctx context.Context, q question) (answer, error) {
-	if known, ok := k.anchors.get(q.subject()); ok && q.mayBeAbridged() {
+	subject := q.subject()
+	if known, ok := k.anchors.get(subject); ok && q.mayBeAbridged() {
 		a, err := k.hear(ctx, q, true)
 		if err != nil {
 			return a, err
 		} else if a.slots == judge.Passed && a.anchors == known {
-			k.remember(q, known)
+			k.remember(subject, known)
 			return a, nil
 		}
 	}
 	a, err := k.hear(ctx, q, false)
 	if err == nil && a.slots == judge.Passed && q.routine {
-		k.remember(q, a.anchors)
+		k.remember(subject, a.anchors)
 	}
 	return a, err
 }
 
-func (k *Keeper) remember(q question, digest anchorDigest) {
-	k.anchors.set(q.subject(), digest, 2*k.cfg.Settings.ProofPeriod())
+func (k *Keeper) remember(subject uint64, digest anchorDigest) {
+	k.anchors.set(subject, digest, 2*k.cfg.Settings.ProofPeriod())
 }
 
 // borrowedAnswer is a [wire.Answer] that is checked where it was received. Copies
