@@ -1,6 +1,6 @@
 # False entries, and lists that fork
 
-Two ways to break a promise that no drill had tried. Both were found by reading.
+Two ways to break a promise that no drill had tried.
 
 ## A buried content ID
 Entries under one content ID are told apart by root, so that a false one blocks no store. But a look-up named them all. With some
