@@ -75,7 +75,7 @@ func addSizeFlags(cmd *cobra.Command, size *scale.Size) {
 
 func newScaleCatalog(c *common) *cobra.Command {
 	p := &scale.Catalog{}
-	cmd := benchmarkCommand(c, "catalog", "Give a keeper 60 million files to index and find (10 GB)", p)
+	cmd := benchmarkCommand(c, "catalog", "Give a keeper 60 million files to index and find, and then a storm (12 GB)", p)
 	addSizeFlags(cmd, &p.Size)
 	cmd.Flags().IntVar(&p.Lookups, "lookups", 500_000, "files to look up in batches; a quarter as many are looked up alone")
 	return cmd

@@ -31,7 +31,7 @@ type Catalog struct {
 // listCall is how one keeper asks another for a packing list.
 var listCall = wire.Call[group.ID, group.List]{Path: "/v1/keepers/list", From: identity.Keeper, Limit: 1 << 20}
 
-// Run returns the keeper's memory, its cost of look-ups, and its times to serve.
+// Run returns the keeper's memory, calm and in a storm, its cost of look-ups, and its times to serve.
 func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	r, err := newRig(b, config.DefaultSettings, 2, 1)
 	if err != nil {
@@ -58,6 +58,13 @@ func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 		asked.Add(1)
 		return r.listOf(id), nil
 	})
+	var gossiping atomic.Bool // not at first: a keeper that knew of good hosts would ask them for the lists
+	gossipCall.Handle(other.server, func(context.Context, wire.Caller, time.Duration) (gossip, error) {
+		if !gossiping.Load() {
+			return gossip{}, nil
+		}
+		return gossipOf(c), nil
+	})
 
 	for _, step := range []func() ([]Figure, error){
 		func() ([]Figure, error) {
@@ -65,6 +72,11 @@ func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 		},
 		func() ([]Figure, error) { return p.start(ctx, r, "after a kill", func() bool { return true }) },
 		func() ([]Figure, error) { return p.serve(ctx, r) },
+		func() ([]Figure, error) { return sizesOnDisk(r), nil },
+		func() ([]Figure, error) {
+			gossiping.Store(true)
+			return p.storm(ctx, r)
+		},
 	} {
 		more, err := step()
 		for _, f := range more {
@@ -74,8 +86,12 @@ func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 			return figures, err
 		}
 	}
+	return figures, nil
+}
+
+func sizesOnDisk(r *rig) []Figure {
 	data := r.keepers[0].DataDir()
-	return append(figures, mebibytes("index on disk", sizeOf(filepath.Join(data, "index"))), mebibytes("etcd on disk", sizeOf(filepath.Join(data, "etcd")))), nil
+	return []Figure{mebibytes("index on disk", sizeOf(filepath.Join(data, "index"))), mebibytes("etcd on disk", sizeOf(filepath.Join(data, "etcd")))}
 }
 
 // start times the keeper until it has a session and finds a sample of files.

@@ -49,16 +49,14 @@ func (p Storm) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	}
 	calm, began, cpu := sizeOf(r.keepers[0].DataDir()), time.Now(), swarm.OwnCPU()
 
-	m := mover{catalog: c, planner: repair.NewPlanner(r.settings.Deadline, load.NewRand(r.Seed+3, 0))}
+	m := newMover(r, c)
 	lost, err := m.strike(ctx, "region-0")
 	if err != nil {
 		return nil, err
 	}
 	b.Log.Printf("moving %d shelves", lost)
-	if err := m.heal(ctx, r); err != nil {
+	if err := m.heal(ctx, r, lost); err != nil {
 		return nil, err
-	} else if m.moved != lost {
-		return nil, fmt.Errorf("%d moves were made for %d lost shelves", m.moved, lost)
 	}
 	return []Figure{
 		{"shelves moved", float64(lost), ""},
@@ -77,6 +75,10 @@ type mover struct {
 
 	moved            int
 	listing, drawing time.Duration
+}
+
+func newMover(r *rig, c *catalog.Catalog) *mover {
+	return &mover{catalog: c, planner: repair.NewPlanner(r.settings.Deadline, load.NewRand(r.Seed+3, 0))}
 }
 
 // strike marks a region's hosts as gone, and returns how many shelves they held.
@@ -117,8 +119,9 @@ func (m *mover) holder(num group.HostNum) repair.Holder {
 	return repair.Holder{Presence: repair.Gone}
 }
 
-// heal ends when no group in the catalog needs anything.
-func (m *mover) heal(ctx context.Context, r *rig) error {
+// heal ends when no group in the catalog needs anything, which must take one move
+// for each lost shelf.
+func (m *mover) heal(ctx context.Context, r *rig, lost int) error {
 	for m.survey(r); ; {
 		began := time.Now()
 		var queue []repair.Need
@@ -127,7 +130,7 @@ func (m *mover) heal(ctx context.Context, r *rig) error {
 		}
 		queue = m.planner.Queue(time.Now(), queue, false)
 		if m.listing += time.Since(began); len(queue) == 0 {
-			return nil
+			break
 		}
 		for len(queue) > 0 {
 			var moves []*repair.Move
@@ -141,6 +144,10 @@ func (m *mover) heal(ctx context.Context, r *rig) error {
 			}
 		}
 	}
+	if m.moved != lost {
+		return fmt.Errorf("%d moves were made for %d lost shelves", m.moved, lost)
+	}
+	return nil
 }
 
 func (m *mover) commit(ctx context.Context, moves []*repair.Move) error {
