@@ -24,7 +24,8 @@ type ledger struct {
 }
 
 type holding struct {
-	hosts []string // by index
+	hosts []string           // by index
+	said  []swarm.SlotReport // likewise: the keepers' last word, kept only to explain a wait
 	// slotBytes leaves out padding and trees, which would flatter the product's
 	// bytes per lost byte.
 	slotBytes int64
@@ -80,12 +81,13 @@ func (l *ledger) observeGroup(now time.Time, r swarm.FileReport, files int) (mov
 	}
 	f := l.files[r.CID]
 	if f == nil {
-		f = &holding{make([]string, r.N), (r.Size + int64(r.K) - 1) / int64(r.K), files}
+		f = &holding{hosts: make([]string, r.N), slotBytes: (r.Size + int64(r.K) - 1) / int64(r.K), files: files}
 		for i, s := range r.Slots {
 			f.hosts[i] = s.Host
 		}
 		l.files[r.CID] = f
 	}
+	f.said = r.Slots
 	otherCopy, short := l.isOtherCopy(f, r), l.countGone(f.hosts)
 	for i, s := range r.Slots {
 		old := f.hosts[i]

@@ -23,7 +23,7 @@ type Report struct {
 	Span       time.Duration // from the first loss to the last heal
 	Wire       int64         // sent from host to host in that span
 	CPU        time.Duration // of all the product's processes, likewise
-	PeakMemory int64         // of any one host, likewise
+	PeakMemory Memory        // likewise
 
 	Overruns int64 // packets lost by a machine that could not keep up
 
@@ -58,7 +58,8 @@ func (r *Report) Print(w io.Writer) {
 		line("liar", "%d wrong replies, banned: %v", r.Lies, r.LiarBanned)
 	}
 	r.printHarm(line)
-	line("peak host memory", "%.1f MiB anonymous", ratio(r.PeakMemory, int64(unit.MiB)))
+	line("peak host memory", "%.1f MiB anonymous", ratio(r.PeakMemory.Host, int64(unit.MiB)))
+	line("peak keeper memory", "%.1f MiB anonymous", ratio(r.PeakMemory.Keeper, int64(unit.MiB)))
 	line("CPU", "%.0f CPU-s in %.0f s", r.CPU.Seconds(), r.Span.Seconds())
 	line("repair traffic", "%.2f of all hosts' upload", float64(r.Wire)/(p.allLinks()*r.Span.Seconds()))
 	line("wire bytes per lost byte", "%.2f", ratio(r.Wire, r.HealedBytes))

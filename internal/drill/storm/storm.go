@@ -52,7 +52,8 @@ type run struct {
 
 	ledger     *ledger
 	traffic    traffic
-	peakMemory int64
+	peakMemory Memory
+	waitingFor error // nil once the storm has ended
 }
 
 func (r *run) rand(stream uint64) *rand.Rand { return load.NewRand(r.Seed, stream) }
@@ -136,7 +137,7 @@ func (r *run) measure(ctx context.Context) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.peakMemory = 0
+	r.peakMemory = Memory{}
 	healed, err := r.storm(ctx)
 	if err != nil {
 		return nil, err
@@ -222,6 +223,9 @@ func (r *run) judge(ctx context.Context, report *Report) error {
 	}
 	if report.Unhealed > 0 {
 		errs = append(errs, fmt.Errorf("gave up on %d slots after %v deadlines", report.Unhealed, r.GiveUp))
+	}
+	if r.waitingFor != nil {
+		errs = append(errs, fmt.Errorf("the storm did not end: it was waiting for %w", r.waitingFor))
 	}
 	for _, n := range r.swarm.Nodes {
 		if slots := r.ledger.takenFrom(n.ID); slots > 0 && n.ID != r.liar {

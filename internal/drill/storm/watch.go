@@ -2,6 +2,7 @@ package storm
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
 // pollEvery is by how much a heal time may be overstated, beside the poll itself.
@@ -20,15 +22,25 @@ func (r *run) pollEvery() time.Duration { return max(r.Deadline/200, 200*time.Mi
 func (r *run) watch(ctx context.Context, done func() bool) error {
 	for {
 		r.poll(ctx)
-		for _, h := range r.swarm.Hosts() {
-			r.peakMemory = max(r.peakMemory, h.Memory())
-		}
+		r.peakMemory.sample(r.swarm)
 		if done() {
 			return nil
 		}
 		if err := load.Sleep(ctx, r.pollEvery()); err != nil {
 			return err
 		}
+	}
+}
+
+// Memory is the most anonymous bytes that any one process of each role has had.
+type Memory struct{ Host, Keeper int64 }
+
+func (m *Memory) sample(s *swarm.Swarm) {
+	for _, h := range s.Hosts() {
+		m.Host = max(m.Host, h.Memory())
+	}
+	for _, k := range s.Keepers() {
+		m.Keeper = max(m.Keeper, k.Memory())
 	}
 }
 
@@ -65,18 +77,24 @@ func (r *run) ask(ctx context.Context, cids []string) (moved []string, err error
 }
 
 // awaitHealing returns once all victims have left and no slot is lost, or it
-// is time to give up.
+// is time to give up. It notes in r.waitingFor what it gave up on.
 func (r *run) awaitHealing(ctx context.Context, allLeft *atomic.Bool) error {
 	start, told := time.Now(), time.Now()
-	isWhole := func() bool { return allLeft.Load() && len(r.ledger.waiting()) == 0 }
+	end := ending{ledger: r.ledger, census: func() error { return r.census(ctx) }}
+	r.waitingFor = errors.New("the last hosts to leave")
 	return r.watch(ctx, func() bool {
-		if time.Since(told) >= r.Deadline/6 {
+		if allLeft.Load() {
+			r.waitingFor = end.pending()
+		}
+		if r.waitingFor != nil && time.Since(told) >= r.Deadline/6 {
 			told = time.Now()
 			h := r.ledger.healing(told)
 			r.log.Printf("%.2f deadlines in: %d of %d lost slots healed", float64(told.Sub(start))/float64(r.Deadline), h.Lost-h.Unhealed, h.Lost)
+			if h.Unhealed == 0 || told.Sub(start) > r.Deadline {
+				r.log.Printf("waiting for %v", r.waitingFor)
+			}
 		}
-		// A census finds slots that had moved to a victim unseen.
-		return isWhole() && r.census(ctx) == nil && isWhole() || time.Since(start) > r.deadlines(r.GiveUp)
+		return r.waitingFor == nil || time.Since(start) > r.deadlines(r.GiveUp)
 	})
 }
 
