@@ -29,7 +29,7 @@ One file for each decision: the problem and how we knew, what was tried and its 
 | [The regenerating code](regenerating-code.md) | and what it costs in processor time |
 | [Choosing sources](choosing-sources.md) | whom a reader or a rebuilder asks, and when it asks another |
 | [Sharing a link](sharing-a-link.md) | between proofs, readers, stores and repair |
-| [Admitting stores](admitting-stores.md) | a link counts only as far as its host has shelves to help with |
+| [Admitting stores](admitting-stores.md) | a link counts only as far as its host has shelves to help with; and what age does to that |
 | [Healing a region](healing-a-region.md) | all of it tuned together: every run, the bars that are missed, and why |
 | [A hole and its neighbours](a-hole-and-its-neighbours.md) | a file that cannot be rebuilt must not hold up its shelf |
 | [Slow links for the storm](storm-links.md) | how the benchmark is made honest on one machine |

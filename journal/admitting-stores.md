@@ -24,6 +24,36 @@ Each cell is the forecast and then the heal time, in minutes. One run each; the 
 On seed 1, an aged swarm could use 0.80 to 0.87 of its links. The old forecast was 21 minutes throughout at 2 PB, and 28.5 at 2.5.
 So the target is admitted, after a storm too, and an aged swarm is full at about 2.2 PB.
 
+## Planning for an aged swarm
+`holdfast plan` took all hosts to be equally full, and so promised room for 2.9 PB. It now follows a host through its life. Ages are
+exponential, as hosts leave at random. A host fills in proportion to the weight that the real `placement.Weigh` gives it, at the one pace
+at which all hosts together hold all shelves. The keepers' own function then says what such hosts could send. No constant is fitted.
+
+**The rate of churn cancels.** Twice as much makes hosts half as old, and deals them twice the shelves a day. I had expected a curve.
+
+**The size of the swarm does not.** My first model gave 24 minutes for any number of hosts, and 1,000 simulated ones gave 29. A leaver's 600
+shelves are dealt out at once, and a host takes one at a time. Among 1,000 hosts, then, most get one whatever their weight, and the old never
+stop filling: with 300 hosts the fullest held seven times the mean. So a host's odds in a deal are now 1 - exp(-draws × weight).
+
+The keepers' forecast in minutes, with 25 groups for each host, from four mean stays on. `drill simulate --seed 1 --keepers 1 --slow-share 0`, against
+`plan --shelf-size 240MB`. A range is of three storms, a mean stay apart. The old `plan` said 17.9 for all, and the new takes disks never to fill.
+
+| hosts | links | disks | churn of 3% a day | 10% | 30% | `plan` |
+|---|---|---|---|---|---|---|
+| 1,000 | alike | 300 GB | 28.9 to 29.5 | 28.9 to 29.3 | 29.1 to 29.5 | 27.4 |
+| 1,000 | within a doubling | 300 GB | 27.8 to 28.6 | 28.0 to 28.8 | 27.1 to 27.9 | 28.9 |
+| 1,000 | within two | 300 GB | | 26.4 to 29.2 | | 33.6 |
+| 300 | within a doubling | 2 TB | | | 36.7 | 40.3 |
+| 1,000 | the same | 2 TB | | 28.7 to 30.0 | 31.1 | 28.9 |
+| 2,000 | the same | 2 TB | | | 27.3 | 24.7 |
+| 4,000 | the same | 2 TB | | 24.1 | 24.8 | 24.3 |
+| 4,000 | alike | 2 TB | | | 24.9 | 24.2 |
+| 10,000 | within a doubling | 2 TB | | | 24.1 | 24.2 |
+| 10,000 | the same, and 5% slow | 300 GB | | | 24.4 | 25.5, with `--link 96mbit` |
+
+It is a tenth too hopeful at 2,000 hosts, and up to a quarter too gloomy where links vary most and disks are small. It leaves out that some leavers hold more than
+others, and that fast hosts take two shelves at a time. For the target it gives 24 minutes and 2.37 PB, or 2.27 with the slow hosts.
+
 ## What it leaves
 - It is for an average region. The simulator's differ by a tenth in what they hold, and a storm took up to 3.3 minutes longer than
   forecast, so at the limit some are late. A margin that covered this would refuse the target after a storm.

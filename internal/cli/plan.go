@@ -20,7 +20,10 @@ func newPlan() *cobra.Command {
 		Short: "Work out what a network would cost, and how safe its files would be",
 		Long: `Plan works out a network's heal time, its volunteers' traffic, the keepers that it
 needs and its odds of losing a file. It asks no network. The defaults are the
-chain's: 2 PB in 60 million files, on 40,000 hosts.`,
+chain's: 2 PB in 60 million files, on 40,000 hosts.
+
+The heal time and the room are those of a network whose first hosts have been
+replaced. A young one admits more, and is then too full once it has aged.`,
 		Example: `  holdfast plan --hosts 500 --link 50mbit --bytes 10TB`,
 		Args:    cobra.NoArgs,
 	}
@@ -29,7 +32,8 @@ chain's: 2 PB in 60 million files, on 40,000 hosts.`,
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	flags.IntVar(&n.Hosts, "hosts", 40_000, "number of hosts")
-	flags.Var(&link, "link", "of a host, up or down, whichever is slower")
+	flags.Var(&link, "link", "of the average host, up or down, whichever is slower")
+	flags.Float64Var(&n.Spread, "spread", 1, "links lie within so many `doublings` of their middle; 0 if all are alike")
 	flags.Var(&disk, "disk-speed", "what a host's disk reads in a second")
 	flags.Var(&bytes, "bytes", "of all files, before redundancy")
 	flags.Var(&fileSize, "file-size", "of the average file")
@@ -62,6 +66,7 @@ func describePlan(n plan.Network, f plan.Figures) string {
 	row("its traffic a month\t%s up and %s down, besides readers'", size(f.RepairBytes+f.ProofBytes), size(f.RepairBytes))
 	row("keepers\t%d, each taking in %s of proofs (%s a second in all)",
 		f.Keepers, humanize.SIWithDigits(8*f.KeeperLink, 1, "bit/s"), humanize.Comma(int64(f.Proofs)))
+	row("links\t%.0f%% can help in a storm, once the first hosts have been replaced", 100*f.Usable)
 	row("heal time\t%v, when 5%% of the hosts leave over a third of the deadline", unit.Duration(time.Duration(f.StormHeal)*time.Second))
 	if f.Admitted {
 		row("room\tstores are admitted up to %s", size(float64(f.MostBytes)))

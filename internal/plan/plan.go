@@ -1,6 +1,6 @@
-// Package plan works out, in closed form, what a network of a given size asks of
-// its volunteers and its keepers, and how safe its files are. It takes all hosts
-// to be alike; `drill simulate` shows what uneven ones change.
+// Package plan works out what a network of a given size asks of its volunteers
+// and its keepers, and how safe its files are. It speaks of a swarm that has aged,
+// which heals more slowly than a young one; `drill simulate` checks it.
 package plan
 
 import (
@@ -34,7 +34,8 @@ const (
 type Network struct {
 	settings.Network
 	Hosts    int
-	Link     int64   // of a host, in bytes a second; the slower way
+	Link     int64   // of the average host, in bytes a second; the slower way
+	Spread   float64 // links lie within this many doublings of their middle
 	Disk     int64   // that a host can read, in bytes a second
 	Bytes    int64   // of files, before redundancy
 	FileSize int64   // on average
@@ -48,6 +49,7 @@ type Figures struct {
 	Groups    int64 `json:"groups"`
 	HostBytes int64 `json:"host_bytes"`
 
+	Usable float64 `json:"usable_links"` // the share that can help in a storm
 	// StormHeal is the forecast by which keepers admit stores.
 	StormHeal float64 `json:"storm_heal_seconds"`
 	Admitted  bool    `json:"admitted"`
@@ -73,6 +75,8 @@ func (n Network) validate() error {
 		return errors.New("links, disks and files need a size, and the bytes must make at least one file")
 	case !(n.Churn >= 0 && n.Churn <= 1 && n.Storms >= 0):
 		return errors.New("churn is a share between 0 and 1, and storms cannot be negative")
+	case !(n.Spread >= 0 && n.Spread <= 4):
+		return errors.New("the spread of links is between 0 and 4 doublings")
 	case n.file().Validate() != nil:
 		return n.file().Validate()
 	case slots*float64(n.file().Layout().Span()) > most || float64(n.Hosts)*float64(max(n.Link, n.Disk)) > most:
@@ -88,8 +92,8 @@ func (n Network) Figures() (Figures, error) {
 	}
 	f := Figures{Files: n.Bytes / n.FileSize, MostBytes: n.mostFiles() * n.FileSize}
 	held := n.holdings(f.Files)
-	f.HostBytes = held.Bytes / int64(n.Hosts)
-	f.Groups = n.groups(f.Files, f.HostBytes)
+	f.HostBytes, f.Groups = n.hostBytes(f.Files), n.groups(f.Files)
+	f.Usable = n.usable(f.Groups)
 
 	heal := repair.Forecast(n.Network, held)
 	f.StormHeal, f.Admitted = heal.Seconds(), repair.Admits(n.Network, held)
@@ -115,7 +119,8 @@ func (n Network) file() slot.Entry { return slot.Entry{Code: n.Code, Size: n.Fil
 
 func (n Network) holdings(files int64) repair.Holdings {
 	slots, hosts := files*int64(n.Code.N), int64(n.Hosts)
-	return repair.Holdings{Bytes: slots * n.file().Layout().Span(), Slots: slots, Links: hosts * n.Link, Disks: hosts * n.Disk}
+	links := int64(n.usable(n.groups(files)) * float64(hosts*n.Link))
+	return repair.Holdings{Bytes: slots * n.file().Layout().Span(), Slots: slots, Links: links, Disks: hosts * n.Disk}
 }
 
 // mostFiles returns how many files the keepers would admit.
@@ -124,8 +129,12 @@ func (n Network) mostFiles() int64 {
 	return int64(sort.Search(int(limit), func(files int) bool { return !repair.Admits(n.Network, n.holdings(int64(files)+1)) }))
 }
 
-func (n Network) groups(files, hostBytes int64) int64 {
-	shelf := cmp.Or(n.ShelfSize, placement.ShelfSize(hostBytes, n.Link, repair.Cost(n.Code), n.Deadline.Move()))
+func (n Network) hostBytes(files int64) int64 {
+	return files * int64(n.Code.N) * n.file().Layout().Span() / int64(n.Hosts)
+}
+
+func (n Network) groups(files int64) int64 {
+	shelf := cmp.Or(n.ShelfSize, placement.ShelfSize(n.hostBytes(files), n.Link, repair.Cost(n.Code), n.Deadline.Move()))
 	each := min(group.MaxFiles, 1+(shelf-1)/n.file().Layout().Span())
 	return 1 + (files-1)/each
 }
