@@ -141,7 +141,7 @@ is the tail: in the five of these last runs that had their limits and left a log
 
 - **The 1.17 is no straggler.** The whole storm was slow: a host healed every 41 s, not 36. By the keeper's log the last shelf moved at 1.02. The
   rest is the drill's polls, which took up to half a minute, so I take it that the machine was short of processor. Seed 1's polls were slower
-  still, and its run had not ended when this was written.
+  still, and its run [never ended](#a-storm-that-did-not-end).
 - **The 1.82 is one shelf, and my doing.** The rest had healed by 1.44, and all but two by 1.33. A rebuild of 1 MB crawled, was more than half
   done at 147 s, and so got twice the patience (below). It was abandoned at 294 s, and the next host took 25. I suppose that the first was
   a slow host whose limit had not been found. Two earlier runs of that seed finished in 1.29 and 1.34.
@@ -216,3 +216,18 @@ where it had been an eighth. That patience is also what cost the 1.82.
 2. A host's pacer counts some 5% less than the kernel does, so a queue stands on every busy upload, and packets are resent that were only late.
 3. The new host could copy what an abandoned one had finished.
 4. At this scale the links allow about 1.06 at once, and 0.73 for a region, with no host ever idle. The rest must come from fewer bytes.
+
+## A storm that did not end
+Twice `drill storm` went on with every slot healed, and two runs of the baseline did so for four and six minutes before they ended. The fault was the drill's. It
+ended a storm only if, just after a census of all files, none was unreported. But stores go on, one every three seconds, and a census took
+up to half a minute. So it took census after census, until one happened to fall between two stores. Files stored meanwhile are now left to the next poll.
+
+`drill storm --store-share 0.05 --mean-size 128KiB --give-up 4 --seed 1` shows it. One run each:
+
+| | ended, in deadlines | fetch p99 against calm | wire bytes a lost byte |
+|---|---|---|---|
+| before | 4, by giving up, and with no error | 2.45 | 3.17 |
+| after | 0.8 | 3.26 | 2.60 |
+
+A storm's figures run until it ends, so the idle time diluted them. Heal times were not touched: each slot has its own clock. The two runs for wire bytes at `7c05089` went on
+for 5 s at most. One census is still counted as part of the storm.
