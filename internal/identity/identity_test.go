@@ -183,3 +183,18 @@ func FuzzDecodePEM(f *testing.F) {
 		}
 	})
 }
+
+func TestCopiesOfAListAreNotCheckedAgain(t *testing.T) {
+	admin := NewNetwork()
+	trust, list := NewTrust(admin.ID()), Sign(admin, Revocations{Keys: []ID{{1}}})
+	unsigned := list
+	unsigned.Sig = nil
+	if _, err := trust.Revoke(unsigned, list); err == nil {
+		t.Error("a list with no signature was taken")
+	}
+	for range 2 { // first as new, and then as held
+		if _, err := trust.Revoke(list, unsigned); err != nil || trust.Revocations()[0].Sig == nil {
+			t.Errorf("holds %v (%v)", trust.Revocations(), err)
+		}
+	}
+}

@@ -55,6 +55,10 @@ func (r Revoked) Merge(other Revoked) (merged Revoked, _ error) {
 	return merged, nil
 }
 
+func (r Revoked) has(list Signed[Revocations]) bool {
+	return slices.ContainsFunc(r, func(held Signed[Revocations]) bool { return bytes.Equal(held.Body, list.Body) })
+}
+
 // Equal reports whether two results of [Revoked.Merge] have the same lists.
 func (r Revoked) Equal(other Revoked) bool {
 	return slices.EqualFunc(r, other, func(a, b Signed[Revocations]) bool { return bytes.Equal(a.Body, b.Body) })

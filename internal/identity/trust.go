@@ -53,23 +53,28 @@ func (t *Trust) Identify(cert []byte) (Holder, error) {
 
 // Revoke takes up some lists, and reports whether those held have changed.
 func (t *Trust) Revoke(lists ...Signed[Revocations]) (changed bool, _ error) {
-	if t.Revocations().Equal(lists) {
-		return false, nil
-	}
 	var keys []ID
+	var fresh Revoked
 	for _, signed := range lists {
+		// Anyone can have copies of a true list, and each would cost a signature.
+		if t.Revocations().has(signed) || fresh.has(signed) {
+			continue
+		}
 		list, err := signed.Open(t)
 		if err != nil {
 			return false, err
 		}
-		keys = append(keys, list.Keys...)
+		keys, fresh = append(keys, list.Keys...), append(fresh, signed)
+	}
+	if len(fresh) == 0 {
+		return false, nil
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, id := range keys {
 		t.revoked[id] = id != t.network // or no later list could be signed
 	}
-	merged, err := t.lists.Merge(lists)
+	merged, err := t.lists.Merge(fresh)
 	if err != nil || merged.Equal(t.lists) {
 		return false, err
 	}

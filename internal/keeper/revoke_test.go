@@ -113,6 +113,11 @@ func TestARevocationOutlivesALongerListThatLacksIt(t *testing.T) {
 	for _, h := range s.hosts {
 		s.await("a host to refuse both keys", func() bool { return s.refuses(h, s.operator) && s.refuses(h, other) })
 	}
+	admin := wiretest.Client(t, s.network.Admin)
+	s.await("the keeper to give the admin both lists", func() bool {
+		lists, _ := wire.Revoked.Do(t.Context(), admin, s.keeper.peer(), wire.None{})
+		return len(lists) == 2
+	})
 	s.awaitDenial()
 }
 
