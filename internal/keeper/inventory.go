@@ -1,8 +1,11 @@
 package keeper
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,7 +58,7 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 // it once its last shelf has moved, but it goes on asking to join. Were its old
 // shelves kept, a lost catalog would seat them again.
 func (k *Keeper) startClearing(h catalog.Host) {
-	if !k.view.Load().sure || time.Since(k.cleared.get(h.Num)) < k.deadline.Grace()/2 {
+	if !k.view.Load().sure || time.Since(k.cleared.get(h.Num)) < k.deadline.Grace() {
 		return
 	}
 	k.do(clearChore, h.Num, func(ctx context.Context) error {
@@ -77,6 +80,11 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (amiss []wir
 	if err := k.catalog.Sync(ctx); err != nil {
 		return nil, err
 	}
+	// A shelf that is named many times would cost its seat's holder as many proofs.
+	slices.SortFunc(holdings, func(a, b wire.Holding) int {
+		return cmp.Or(bytes.Compare(a.Shelf.Group[:], b.Shelf.Group[:]), cmp.Compare(a.Shelf.Index, b.Shelf.Index))
+	})
+	holdings = slices.CompactFunc(holdings, func(a, b wire.Holding) bool { return a.Shelf == b.Shelf })
 	// Each host starts somewhere else, so that they seldom race for one record.
 	secret.Shuffle(len(holdings), func(i, j int) { holdings[i], holdings[j] = holdings[j], holdings[i] })
 	var mu sync.Mutex
@@ -182,8 +190,8 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 			return nil, err
 		}
 	}
-	// A shelf whose order the catalog remembers was never given the seat.
-	if !vacant(rec) || !forgotten(k.catalog.Generation(), d.Label.Mark) {
+	// Had the seat gone to an order that the catalog remembers, the shelf would be sealed.
+	if !vacant(rec) || !d.Sealed && !forgotten(k.catalog.Generation(), d.Label.Mark) {
 		return rec, nil
 	}
 	return k.catalog.UpdateGroup(ctx, id, func(rec *group.Record) error {

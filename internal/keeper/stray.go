@@ -71,7 +71,7 @@ var errBuilding = errors.New("it is being built")
 func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, stray repair.Shown) (bool, error) {
 	shelf := stray.Label.Shelf
 	seat := rec.Seats[shelf.Index]
-	if !forgotten(k.catalog.Generation(), stray.Label.Mark) || !repair.MayReclaim(rec, h.Num, stray.Label) {
+	if h.Standing == wire.Banned || !forgotten(k.catalog.Generation(), stray.Label.Mark) || !repair.MayReclaim(rec, h.Num, stray.Label) {
 		return false, nil
 	}
 	if wins, err := k.contest(ctx, rec, stray); !wins {

@@ -201,7 +201,7 @@ func TestAHostThatWasSentAwayIsClearedOutWhenItAsksToJoin(t *testing.T) {
 
 	shelf, label := group.ShelfID{Group: rec.ID}, k.label(rec, 0, k.host)
 	wire.Inventory.Handle(k.server, func(context.Context, wire.Caller, wire.None) ([]wire.Holding, error) {
-		return []wire.Holding{{Shelf: shelf}}, nil
+		return []wire.Holding{{Shelf: shelf}, {Shelf: shelf, Order: 1}}, nil
 	})
 	wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
 		return wire.Description{Label: label}, nil
@@ -211,7 +211,7 @@ func TestAHostThatWasSentAwayIsClearedOutWhenItAsksToJoin(t *testing.T) {
 		drops.Add(1)
 		return wire.None{}, nil
 	})
-	for range 2 { // it cannot have us do this as often as it likes
+	for range 2 { // neither by asking again nor by naming a shelf twice can it make more work
 		_, err := k.join(t.Context(), wire.Caller{ID: k.host.Peer.ID}, wire.JoinRequest{Addr: k.host.Peer.Addr})
 		if k.chores.wait(); wire.CodeOf(err) != wire.Denied || drops.Load() != 1 {
 			t.Fatalf("%d drops, and the answer was %v", drops.Load(), err)
@@ -229,5 +229,16 @@ func TestAMissingListPutsNoShelfInDoubtWhileALostCatalogHearsItsHosts(t *testing
 	err := k.restoreList(t.Context(), held, k.host.Peer)
 	if rec, _ := k.catalog.Group(k.rec.ID); len(rec.Troubles) > 0 {
 		t.Errorf("its troubles are %v (%v)", rec.Troubles, err)
+	}
+}
+
+func TestABannedHostTakesNoSeatFromASilentOne(t *testing.T) {
+	k := newUnindexed(t)
+	stray := repair.Shown{Label: group.Label{Mark: group.Mark{Generation: 7}, Shelf: group.ShelfID{Group: k.rec.ID}}, Sealed: true}
+	k.view.Store(new(view)) // so the holder is out of reach
+	for _, standing := range []wire.Standing{wire.Banned, wire.Good} {
+		if took, err := k.reclaim(t.Context(), catalog.Host{Num: k.host.Num + 1, Standing: standing}, k.rec, stray); took != (standing == wire.Good) {
+			t.Errorf("a host that is %s took the seat: %v (%v)", standing, took, err)
+		}
 	}
 }
