@@ -132,7 +132,7 @@ func checkSpaceBack(h *history, f *Finding) {
 			continue
 		}
 		for _, p := range h.placings[s.Root] {
-			if s.Manner == record.Killed && p.arrived(s.To.Add(h.grace/2)) {
+			if s.Manner == record.Killed && p.wasWhole(s.To.Add(h.grace/2)) {
 				continue // its commit may have been on the way
 			}
 			hosts := h.remains(p, h.run.To)
@@ -146,10 +146,14 @@ func checkSpaceBack(h *history, f *Finding) {
 	}
 }
 
-// arrived reports whether every slot of a placing had come by t, whatever became of it.
-func (p *placing) arrived(t record.Time) bool {
-	return !slices.ContainsFunc(p.holdings, func(holdings []*holding) bool {
-		return !slices.ContainsFunc(holdings, func(c *holding) bool { return c.came.To <= t })
+// wasWhole reports whether, by t, there may have been a moment at which a placing
+// had every slot.
+func (p *placing) wasWhole(t record.Time) bool {
+	return slices.ContainsFunc(slices.Concat(p.holdings...), func(last *holding) bool {
+		there := func(c *holding) bool {
+			return c.came.To <= t && c.came.From <= last.came.From && last.came.From <= c.went.To
+		}
+		return !slices.ContainsFunc(p.holdings, func(holdings []*holding) bool { return !slices.ContainsFunc(holdings, there) })
 	})
 }
 

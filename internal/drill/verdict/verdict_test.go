@@ -298,6 +298,13 @@ var cases = []struct {
 		s.fault("d", 21, 21.1, record.Forgets)
 		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(21, 21.2), Host: "d", Lost: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
 	}},
+	{"but not if it was lost before the last came", "space-back", func(s *story) {
+		s.place("new", "g", 18, "a", "", "d")
+		s.fault("d", 19, 19.1, record.Forgets)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(19, 19.2), Host: "d", Lost: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
+		s.place("new", "g", 20, "", "b", "")
+		s.store("new", record.Killed, 20, failed("killed"))
+	}},
 	{"an intruder gets in", "denied", func(s *story) { s.Probes = []record.Probe{{Span: span(20, 21)}} }},
 	{"an intruder is told to try later", "denied", func(s *story) {
 		s.Probes = []record.Probe{{Span: span(20, 21), Outcome: failed(record.Busy), Store: true}}
