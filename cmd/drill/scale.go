@@ -60,11 +60,11 @@ func newScaleProofs(c *common) *cobra.Command {
 }
 
 func newScaleKeepers(c *common) *cobra.Command {
-	p := &scale.Keepers{Proofs: scale.Proofs{Hosts: 72, Groups: 12, Files: 256, Size: 16 * unit.KiB, Deadline: 10 * time.Minute, For: time.Minute}}
+	p := &scale.Keepers{Proofs: scale.Proofs{Hosts: 72, Groups: 12, Files: 60, Size: 128 * unit.KiB, Deadline: time.Minute, For: 30 * time.Second}}
 	cmd := benchmarkCommand(c, "keepers", "Saturate one keeper with proofs, and then several (3 GB, 6 cores)", p)
 	addProofFlags(cmd, &p.Proofs)
 	cmd.Flags().IntVar(&p.Keepers, "keepers", 8, "number of keepers in the second swarm")
-	cmd.Flags().Float64Var(&p.Share, "share", 0.04, "of a core, for each keeper")
+	cmd.Flags().Float64Var(&p.Share, "share", 0.07, "of a core, for each keeper")
 	return cmd
 }
 

@@ -5,13 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/quorum"
 )
 
 // Keepers gives one keeper more proofs than it can check, and then several
@@ -19,8 +21,8 @@ import (
 // keeper busy, so each keeper is held to a share of a core. Those are plain
 // keepers, and etcd runs in the drill.
 //
-// A session must outlast the work that a keeper has in hand, which on such a share
-// takes seconds. So the deadline cannot be short, and the load is in long shelves.
+// That load must cost no keeper its session. Then all are paused until they have
+// lost them, and must get over it on the same share.
 type Keepers struct {
 	Proofs
 	Keepers int
@@ -35,12 +37,14 @@ const saturated = 0.95
 func (p Keepers) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	var rates []float64
 	for _, keepers := range []int{1, p.Keepers} {
-		t, err := p.saturate(ctx, b, keepers)
+		t, relapses, err := p.saturate(ctx, b, keepers)
 		if err != nil {
 			return figures, err
 		}
 		name, used := fmt.Sprintf("keepers=%d: ", keepers), slices.Min(t.keeperCPU)/t.seconds/p.Share
-		figures = append(append(figures, t.figures(name)...), Figure{name + "the idlest used", 100 * used, "% of its share"})
+		figures = append(append(figures, t.figures(name)...),
+			Figure{name + "the idlest used", 100 * used, "% of its share"},
+			Figure{name + "after a pause, lost again", float64(relapses), "sessions"})
 		if rates = append(rates, t.rate()); used < saturated {
 			return figures, errors.New("a keeper had time to spare; lower --share, raise --hosts and --groups, or find the hosts more cores")
 		}
@@ -48,39 +52,104 @@ func (p Keepers) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 	return append(figures, Figure{fmt.Sprintf("%d keepers against one", p.Keepers), rates[1] / rates[0], "times"}), nil
 }
 
-func (p Keepers) saturate(ctx context.Context, b Bench, keepers int) (t tally, err error) {
+func (p Keepers) saturate(ctx context.Context, b Bench, keepers int) (t tally, relapses int, err error) {
 	r, err := newRig(b, p.settings(), 1+keepers, 1)
 	if err != nil {
-		return t, err
+		return t, 0, err
 	}
 	defer func() { err = errors.Join(err, r.close()) }()
 	etcd, err := r.member(ctx, 0)
 	if err != nil {
-		return t, err
+		return t, 0, err
 	}
 	defer etcd.stop()
 	r.keepers, r.keys = r.keepers[1:], r.keys[1:]
-	r.link = 1000 * unit.Mbit // or the hosts' soundings would take much of a share
 	for _, keeper := range r.keepers {
 		keeper.Argv = append([]string{"env", "GOMAXPROCS=1"}, keeper.Argv...)
 	}
 	if err := p.start(ctx, r); err != nil {
-		return t, err
+		return t, 0, err
 	}
+	sessions, err := countSessions(etcd)
+	if err != nil {
+		return t, 0, err
+	}
+	err = p.rationed(ctx, r, func(ctx context.Context) (err error) {
+		if t, err = p.measure(ctx, r); err == nil && sessions() > keepers {
+			err = fmt.Errorf("%d sessions were lost to the keepers' own work", sessions()-keepers)
+		}
+		return err
+	})
+	if err == nil {
+		relapses, err = p.interrupt(ctx, r, sessions)
+	}
+	return t, relapses, err
+}
+
+// interrupt pauses every keeper for two leases. It returns how many sessions are
+// lost after that, and fails unless there is an end to it.
+func (p Keepers) interrupt(ctx context.Context, r *rig, sessions func() int) (relapses int, err error) {
+	r.Log.Print("pausing the keepers")
+	for _, keeper := range r.keepers {
+		err = errors.Join(err, keeper.Pause())
+	}
+	if err := errors.Join(err, load.Sleep(ctx, 2*r.settings.Deadline.Move())); err != nil {
+		return 0, err
+	}
+	before := sessions()
+	err = p.rationed(ctx, r, func(ctx context.Context) error {
+		if err := load.Sleep(ctx, p.For); err != nil {
+			return err
+		}
+		settled := sessions()
+		if _, err := p.measure(ctx, r); err != nil || sessions() == settled {
+			return err
+		}
+		return fmt.Errorf("%v after a pause, the keepers went on to lose %d more sessions", p.For, sessions()-settled)
+	})
+	return sessions() - before - len(r.keepers), err
+}
+
+// countSessions tells how many different leases etcd has had, from now until it stops.
+func countSessions(etcd *standIn) (func() int, error) {
+	client, err := quorum.Dial(etcd.Config, nil)
+	if err != nil {
+		return nil, err
+	}
+	var count atomic.Int64
+	etcd.run(func(ctx context.Context) error {
+		// No lease is shorter than 2 s, so none is missed.
+		for seen := map[clientv3.LeaseID]bool{}; load.Sleep(ctx, 100*time.Millisecond) == nil; count.Store(int64(len(seen))) {
+			if live, err := client.Leases(ctx); err == nil {
+				for _, lease := range live.Leases {
+					seen[lease.ID] = true
+				}
+			}
+		}
+		return client.Close()
+	})
+	return func() int { return int(count.Load()) }, nil
+}
+
+// rationed holds every keeper to its share while f runs.
+func (p Keepers) rationed(ctx context.Context, r *rig, f func(context.Context) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	rations, ctx := errgroup.WithContext(ctx)
 	for _, keeper := range r.keepers {
 		rations.Go(func() error { return ration(ctx, keeper, p.Share) })
 	}
-	t, err = p.measure(ctx, r)
+	err := f(ctx)
 	stop()
-	return t, errors.Join(err, rations.Wait())
+	return errors.Join(err, rations.Wait())
 }
 
 // ration pauses a node whenever it has had more than its share of a core. What
 // it leaves unused is not saved up for long.
 func ration(ctx context.Context, n *swarm.Node, share float64) error {
 	const step, mostSaved = 5 * time.Millisecond, 20 * time.Millisecond
+	if err := n.Resume(); err != nil {
+		return err
+	}
 	allowed, last, paused := n.CPU(), time.Now(), false
 	for load.Sleep(ctx, step) == nil {
 		used, now := n.CPU(), time.Now()

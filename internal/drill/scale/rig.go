@@ -21,7 +21,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
-	"github.com/ferrowood/holdfast/internal/unit"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -61,7 +60,6 @@ type rig struct {
 	keepers  []*swarm.Node
 	hosts    []*swarm.Node
 	client   *wire.Client
-	link     unit.Rate // of each host; zero has it find out
 }
 
 // newRig makes a network whose first few keepers are etcd's members.

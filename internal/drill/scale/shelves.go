@@ -67,7 +67,7 @@ func (r *rig) furnish(ctx context.Context, hosts, groups, files int, size int64)
 		r.hosts = append(r.hosts, r.node(swarm.Host, filepath.Join(r.dir, fmt.Sprint("host-", i)), firstHost+i))
 	}
 	return load.Each(ctx, r.hosts, 8, func(ctx context.Context, i int, n *swarm.Node) error {
-		key, settings := r.stranger(), config.Host{Listen: n.Addr.String(), Region: n.String(), Link: r.link, Invitation: r.invitation()}
+		key, settings := r.stranger(), config.Host{Listen: n.Addr.String(), Region: n.String(), Invitation: r.invitation()}
 		if err := errors.Join(config.SaveKey(n.Dir, key), settings.Save(n.Dir), config.MakeDir(n.DataDir())); err != nil {
 			return err
 		}
