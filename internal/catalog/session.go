@@ -43,6 +43,13 @@ func (c *Catalog) Session() (uint64, bool) {
 	return id, true
 }
 
+// RenewalLate reports whether a third of the lease has gone by unrenewed, where a
+// tenth should. That is so too when there is no session.
+func (c *Catalog) RenewalLate() bool {
+	_, left := c.session.left()
+	return left < c.lease()*2/3
+}
+
 // SetResting tells the other keepers whether to look after our hosts. If it
 // fails, they are told as soon as they can be.
 func (c *Catalog) SetResting(ctx context.Context, resting bool) error {

@@ -82,8 +82,12 @@ func TestASessionThatLapsesByOurOwnClockIsOver(t *testing.T) {
 	leases := withFaultyLeases(k)
 	k.start()
 	old := k.session()
+	await(t, "a renewal on time", func() bool { return !k.RenewalLate() })
 	leases.cut.Store(true)
 	await(t, "the session to lapse", func() bool { _, alive := k.Session(); return !alive })
+	if !k.RenewalLate() {
+		t.Error("with no session, its renewal is not late")
+	}
 	wantErr(t, "a write", k.NewGeneration(t.Context(), false), catalog.ErrNoQuorum)
 	leases.cut.Store(false)
 	if k.session() == old {

@@ -36,6 +36,12 @@ func (c *chores) init(ctx context.Context) {
 
 func (c *chores) wait() { c.wg.Wait() }
 
+func (c *chores) count(kind *chore) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.counts[kind]
+}
+
 // spawn runs f, whose caller bounds how many there are.
 func (c *chores) spawn(f func(context.Context)) { c.wg.Go(func() { f(c.ctx) }) }
 

@@ -14,6 +14,7 @@
 //	roster.go      what is known of each host beyond the catalog; makes the view
 //	ledger.go      the groups that are open, sealed or troubled
 //	chores.go      background work, bounded by kind
+//	starved.go     what gives way when the session is at risk
 //	recent.go      a bounded memory of when things happened
 //	prove.go       puts one question to one host, and checks the proofs
 //	anchors.go     remembers enough of a shelf for its proofs to be abridged

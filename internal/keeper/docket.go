@@ -10,10 +10,12 @@ import (
 
 // The bounds on the challenges that a keeper has in hand. At the target it starts
 // 625 a second. The most allows those three seconds each, and their answers
-// 400 MiB. The least takes a tenth of a second to check.
+// 400 MiB. The usual number takes a tenth of a second of a core to check. There is
+// room for fewer only when even that has put the session at risk.
 const (
-	minHearings = 128
-	maxHearings = 2048
+	minHearings   = 8
+	usualHearings = 128
+	maxHearings   = 2048
 )
 
 // docket lines up the challenges that are due, and starts no more than the
@@ -70,15 +72,25 @@ func (d *docket) leave() {
 
 // resize makes room while it is hosts that the keeper waits for, and takes it
 // away when answers wait for the keeper. They would hold up its pings and its
-// session, and it would take good hosts for silent.
-func (d *docket) resize(strained bool) {
+// session, and it would take good hosts for silent. A starved keeper loses it
+// faster, and further.
+func (d *docket) resize(strained, starved bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if strained {
-		d.room = max(minHearings, d.room*3/4)
-	} else if len(d.waiting) > 0 {
+	switch {
+	case starved:
+		d.room = max(minHearings, d.room/2)
+	case strained:
+		d.room = max(min(d.room, usualHearings), d.room*3/4)
+	case len(d.waiting) > 0 || d.room < usualHearings:
 		d.room = min(maxHearings, d.room+d.room/8)
 	}
+}
+
+func (d *docket) size() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.room
 }
 
 // lag returns how late the next challenges are. What they lost before the line
@@ -87,7 +99,7 @@ func (d *docket) lag(now time.Duration) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	due := now
-	for _, s := range d.waiting[:min(len(d.waiting), minHearings)] {
+	for _, s := range d.waiting[:min(len(d.waiting), usualHearings)] {
 		due = min(due, s.due)
 	}
 	return max(0, now-max(due, d.backedUp))
@@ -113,7 +125,7 @@ func (k *Keeper) summon(s summons) {
 }
 
 func (k *Keeper) paceHearings() {
-	k.docket.resize(strain.High())
+	k.docket.resize(strain.High(), k.starved())
 	k.callUp()
 }
 

@@ -61,20 +61,20 @@ func TestTheLagOfAKeeperOutOfReachIsBelievedForAGrace(t *testing.T) {
 }
 
 func TestRoomGrowsOnlyForALineAndShrinksUnderStrain(t *testing.T) {
-	d := docket{room: minHearings}
+	d := docket{room: usualHearings}
 	after := func(strained bool, want int) {
 		t.Helper()
 		for range 100 {
-			d.resize(strained)
+			d.resize(strained, false)
 		}
 		if d.room != want {
 			t.Errorf("room for %d, want %d", d.room, want)
 		}
 	}
-	after(false, minHearings)
+	after(false, usualHearings)
 	d.add(0, summons{})
 	after(false, maxHearings)
-	after(true, minHearings)
+	after(true, usualHearings)
 }
 
 func TestOnlyALaterAnswerShowsThatAWaitIsTheHosts(t *testing.T) {

@@ -101,7 +101,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.view.Store(&view{})
 	k.ledger.init()
 	k.desk.init()
-	k.docket.room = minHearings
+	k.docket.room = usualHearings
 	k.mover.init(k.deadline)
 	return k, nil
 }
@@ -146,7 +146,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 		g.Go(func() error { return member.Run(ctx) })
 	}
 	g.Go(func() error { return k.catalog.Run(ctx) })
-	g.Go(func() error { return server.Serve(ctx, l) })
+	g.Go(func() error { return server.Serve(ctx, door{l, k.wary}) })
 	g.Go(func() error { k.keepTime(ctx); return nil })
 	g.Go(func() error { k.keepRepairing(ctx); return nil })
 	g.Go(func() error { k.keepHistory(ctx); return nil })

@@ -43,6 +43,7 @@ var (
 // maxGreetings is how many hosts get their first ping in one tick. A keeper that
 // takes over thousands would else spend seconds on handshakes, all timed as the
 // hosts' answers, and go on pinging and challenging them all in the same tick.
+// They are fewer when the docket has less room than this.
 const maxGreetings = 128
 
 // maxClaims bounds how much of a host's own word is kept or acted on at a time.
@@ -72,7 +73,7 @@ func (k *Keeper) watchHosts(v *view) {
 	now := r.clock.Now()
 	var reach judge.Reach
 	var silent []catalog.Host
-	greetings := maxGreetings
+	greetings := min(maxGreetings, k.docket.size())
 	for _, h := range r.watched {
 		w := h.watch
 		if !w.greeted {
@@ -96,9 +97,13 @@ func (k *Keeper) watchHosts(v *view) {
 			}
 		case w.dossier.Met() && h.record.Standing != wire.Banned:
 			k.startChallenges(h, now)
-			k.startInventory(v, h, now)
 			k.startTrials(h.record)
-			k.startVisit(h, now)
+			if k.hasRoomFor(inventoryChore) {
+				k.startInventory(v, h, now)
+			}
+			if k.hasRoomFor(visitChore) {
+				k.startVisit(h, now)
+			}
 		}
 		if !r.blind {
 			k.reviewStanding(h, now)

@@ -1,0 +1,45 @@
+package keeper
+
+import (
+	"net"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/strain"
+)
+
+// starved reports whether the keeper's own work may be about to cost it its
+// session, or be keeping it from a new one. A renewal goes to the back of Go's run
+// queue many times, so the only way to hurry it is to start nothing else.
+//
+// Either sign alone means little: renewals are late in any election, and with
+// whole cores a long queue is soon gone.
+func (k *Keeper) starved() bool { return k.catalog.RenewalLate() && strain.High() }
+
+// wary reports whether the keeper is starved, or is short of processor and lately
+// was. A session that has just begun is on time, yet cannot bear much.
+func (k *Keeper) wary() bool {
+	return k.starved() || k.docket.size() < usualHearings && strain.High()
+}
+
+// hasRoomFor reports whether to start one more of a chore that can wait. Their
+// number shrinks with the docket, as all of a keeper's hosts may fall due at once.
+func (k *Keeper) hasRoomFor(kind *chore) bool { return k.chores.count(kind) < k.docket.size()/2 }
+
+// acceptPause is some fifty times what a handshake costs.
+const acceptPause = 20 * time.Millisecond
+
+// door is a listener that lets callers in slowly while the keeper is wary. Hosts
+// that miss their pings call on every keeper in turn, and the others wait better
+// in the kernel than as handshakes in the run queue. It never shuts, as a caller
+// may be the member that a quorum lacks.
+type door struct {
+	net.Listener
+	wary func() bool
+}
+
+func (d door) Accept() (net.Conn, error) {
+	if d.wary() {
+		time.Sleep(acceptPause)
+	}
+	return d.Listener.Accept()
+}

@@ -1,0 +1,127 @@
+package keeper
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+)
+
+// underStrain runs f behind a long run queue. Its test must not be parallel.
+func underStrain(f func()) {
+	var crowd sync.WaitGroup
+	var over atomic.Bool
+	defer crowd.Wait()
+	defer over.Store(true)
+	for range 128 * runtime.GOMAXPROCS(0) {
+		crowd.Go(func() {
+			for !over.Load() {
+				runtime.Gosched()
+			}
+		})
+	}
+	f()
+}
+
+// fillDocket gives a keeper more challenges and visits than it has room for, none
+// of which ever ends. It returns how many of each were started.
+func fillDocket(k *Keeper) (hearings, visits int) {
+	for range 2 * usualHearings {
+		k.summon(summons{hear: func(ctx context.Context, _ *hearing) { <-ctx.Done() }})
+	}
+	for k.hasRoomFor(visitChore) && k.do(visitChore, visits, func(ctx context.Context) error { <-ctx.Done(); return nil }) {
+		visits++
+	}
+	k.docket.mu.Lock()
+	defer k.docket.mu.Unlock()
+	return k.docket.inHand, visits
+}
+
+func TestAKeeperShedsWorkOnlyWhenItsOwnLoadEndangersItsSession(t *testing.T) {
+	for name, c := range map[string]struct{ strained, late, sheds bool }{
+		"busy":           {strained: true},
+		"in an election": {late: true},
+		"starved":        {strained: true, late: true, sheds: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k, _ := bareKeeper(t)
+			if c.late {
+				defer swapInIdleCatalog(t, k)()
+			}
+			wary := false
+			pace := func() {
+				for range 100 {
+					k.paceHearings()
+					wary = wary || k.wary()
+				}
+			}
+			if c.strained {
+				underStrain(pace)
+			} else {
+				pace()
+			}
+			want := usualHearings
+			if c.sheds {
+				want = minHearings
+			}
+			if hearings, visits := fillDocket(k); hearings != want || visits != want/2 || wary != c.sheds {
+				t.Errorf("it took on %d challenges and %d visits, want %d and %d; wary of callers: %v", hearings, visits, want, want/2, wary)
+			}
+		})
+	}
+}
+
+// swapInIdleCatalog gives a keeper a catalog that renews nothing, until undo is called.
+func swapInIdleCatalog(t *testing.T, k *Keeper) (undo func()) {
+	idle, err := catalog.Open(t.TempDir(), catalog.Options{Self: k.peer(), Deadline: k.deadline, Log: k.log})
+	check(t, err)
+	running := k.catalog
+	k.catalog = idle
+	return func() {
+		k.catalog = running
+		check(t, idle.Close())
+	}
+}
+
+func TestAKeeperThatWasStarvedStaysWaryUntilItsRoomIsBack(t *testing.T) {
+	k, _ := bareKeeper(t)
+	k.docket.resize(true, true)
+	underStrain(func() {
+		if k.paceHearings(); !k.wary() {
+			t.Error("a renewal on time was enough to let all callers in")
+		}
+	})
+	for range 100 {
+		k.paceHearings()
+	}
+	underStrain(func() {
+		if k.wary() {
+			t.Errorf("after a long calm it has room for %d", k.docket.size())
+		}
+	})
+}
+
+// throng is a listener at which somebody is always waiting.
+type throng struct{ net.Listener }
+
+func (throng) Accept() (net.Conn, error) { return nil, nil }
+
+func TestTheDoorSlowsCallersAndNeverShuts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for wary, want := range map[bool]time.Duration{false: 0, true: 10 * acceptPause} {
+			began := time.Now()
+			for range 10 {
+				_, _ = door{throng{}, func() bool { return wary }}.Accept()
+			}
+			if took := time.Since(began); took != want {
+				t.Errorf("wary %v: ten callers took %v, want %v", wary, took, want)
+			}
+		}
+	})
+}
