@@ -43,11 +43,11 @@ func (c *Catalog) Session() (uint64, bool) {
 	return id, true
 }
 
-// RenewalLate reports whether a third of the lease has gone by unrenewed, where a
+// RenewalLate reports whether a quarter of the lease has gone by unrenewed, where a
 // tenth should. That is so too when there is no session.
 func (c *Catalog) RenewalLate() bool {
 	_, left := c.session.left()
-	return left < c.lease()*2/3
+	return left < c.lease()*3/4
 }
 
 // SetResting tells the other keepers whether to look after our hosts. If it

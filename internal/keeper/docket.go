@@ -72,14 +72,14 @@ func (d *docket) leave() {
 
 // resize makes room while it is hosts that the keeper waits for, and takes it
 // away when answers wait for the keeper. They would hold up its pings and its
-// session, and it would take good hosts for silent. A starved keeper loses it
-// faster, and further.
+// session, and it would take good hosts for silent. A starved keeper has no time
+// to do so by steps.
 func (d *docket) resize(strained, starved bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
 	case starved:
-		d.room = max(minHearings, d.room/2)
+		d.room = minHearings
 	case strained:
 		d.room = max(min(d.room, usualHearings), d.room*3/4)
 	case len(d.waiting) > 0 || d.room < usualHearings:
