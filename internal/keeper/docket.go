@@ -11,9 +11,11 @@ import (
 // The bounds on the challenges that a keeper has in hand. At the target it starts
 // 625 a second. The most allows those three seconds each, and their answers
 // 400 MiB. The usual number takes a tenth of a second of a core to check. There is
-// room for fewer only when even that has put the session at risk.
+// room for fewer only when even that has put the session at risk, and for the
+// first few seconds, when each needs a handshake and nothing shows what it can bear.
 const (
 	minHearings   = 8
+	firstHearings = 16
 	usualHearings = 128
 	maxHearings   = 2048
 )

@@ -101,7 +101,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.view.Store(&view{})
 	k.ledger.init()
 	k.desk.init()
-	k.docket.room = usualHearings
+	k.docket.room = firstHearings
 	k.mover.init(k.deadline)
 	return k, nil
 }

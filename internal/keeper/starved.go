@@ -15,8 +15,8 @@ import (
 // whole cores a long queue is soon gone.
 func (k *Keeper) starved() bool { return k.catalog.RenewalLate() && strain.High() }
 
-// wary reports whether the keeper is starved, or is short of processor and lately
-// was. A session that has just begun is on time, yet cannot bear much.
+// wary reports whether the keeper is starved, or is short of processor and has yet
+// to earn its usual room. A new session is on time, yet cannot bear much.
 func (k *Keeper) wary() bool {
 	return k.starved() || k.docket.size() < usualHearings && strain.High()
 }

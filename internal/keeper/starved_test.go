@@ -51,6 +51,7 @@ func TestAKeeperShedsWorkOnlyWhenItsOwnLoadEndangersItsSession(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			k, _ := bareKeeper(t)
+			k.docket.room = usualHearings
 			if c.late {
 				defer swapInIdleCatalog(t, k)()
 			}
@@ -74,6 +75,13 @@ func TestAKeeperShedsWorkOnlyWhenItsOwnLoadEndangersItsSession(t *testing.T) {
 				t.Errorf("it took on %d challenges and %d visits, want %d and %d; wary of callers: %v", hearings, visits, want, want/2, wary)
 			}
 		})
+	}
+}
+
+func TestAKeeperStartsSlowly(t *testing.T) {
+	k, _ := bareKeeper(t)
+	if hearings, visits := fillDocket(k); hearings != firstHearings || visits != firstHearings/2 {
+		t.Errorf("it began with %d challenges and %d visits", hearings, visits)
 	}
 }
 

@@ -75,7 +75,7 @@ func (p Keepers) saturate(ctx context.Context, b Bench, keepers int) (t tally, r
 		return t, 0, err
 	}
 	err = p.rationed(ctx, r, func(ctx context.Context) (err error) {
-		if t, err = p.measure(ctx, r); err == nil && sessions() > keepers {
+		if t, err = p.measure(ctx, r); err == nil && sessions() != keepers {
 			err = fmt.Errorf("%d sessions were lost to the keepers' own work", sessions()-keepers)
 		}
 		return err
