@@ -30,6 +30,7 @@ type docket struct {
 	room, inHand int
 	waiting      []summons
 	backedUp     time.Duration // when the line was last empty
+	left         time.Duration // when a hearing last gave up its place
 	answered     time.Duration // when the youngest hearing to get an answer began
 }
 
@@ -66,10 +67,19 @@ func (d *docket) next() (s summons, ok bool) {
 	return s, true
 }
 
-func (d *docket) leave() {
+func (d *docket) leave(now time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.inHand--
+	d.inHand, d.left = d.inHand-1, now
+}
+
+// stuck reports whether there has been a line for some time, and no place has
+// come free. Then whatever strains the keeper, it is not these hearings: hosts
+// are sitting on them, and must not keep all others from being heard.
+func (d *docket) stuck(now, wait time.Duration) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return len(d.waiting) > 0 && now-max(d.left, d.backedUp) > wait
 }
 
 // resize makes room while it is hosts that the keeper waits for, and takes it
@@ -127,7 +137,7 @@ func (k *Keeper) summon(s summons) {
 }
 
 func (k *Keeper) paceHearings() {
-	k.docket.resize(strain.High(), k.starved())
+	k.docket.resize(strain.High() && !k.docket.stuck(k.steady(), k.deadline.Beat()), k.starved())
 	k.callUp()
 }
 
@@ -139,7 +149,7 @@ func (k *Keeper) callUp() {
 			return
 		}
 		k.chores.spawn(func(ctx context.Context) {
-			h := &hearing{began: k.steady(), leave: sync.OnceFunc(func() { k.docket.leave(); k.callUp() })}
+			h := &hearing{began: k.steady(), leave: sync.OnceFunc(func() { k.docket.leave(k.steady()); k.callUp() })}
 			defer h.leave()
 			s.hear(ctx, h)
 		})

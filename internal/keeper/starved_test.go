@@ -78,6 +78,21 @@ func TestAKeeperShedsWorkOnlyWhenItsOwnLoadEndangersItsSession(t *testing.T) {
 	}
 }
 
+func TestStallersCannotKeepADocketSmallWhileStrainLasts(t *testing.T) {
+	k, _ := bareKeeper(t)
+	k.docket.resize(true, true)
+	fillDocket(k)
+	k.docket.backedUp -= 2 * k.deadline.Beat()
+	underStrain(func() {
+		for range 100 {
+			k.paceHearings()
+		}
+	})
+	if hearings, _ := fillDocket(k); hearings < usualHearings {
+		t.Errorf("only %d challenges were ever started", hearings)
+	}
+}
+
 func TestAKeeperStartsSlowly(t *testing.T) {
 	k, _ := bareKeeper(t)
 	if hearings, visits := fillDocket(k); hearings != firstHearings || visits != firstHearings/2 {
