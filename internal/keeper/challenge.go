@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
@@ -30,20 +31,20 @@ func (k *Keeper) startChallenges(h *host, now judge.Time) {
 }
 
 // questionFor returns a challenge of every slot that a seat's holder owes.
-func (k *Keeper) questionFor(rec *group.Record, index int, holder wire.Peer) (question, bool) {
+func (k *Keeper) questionFor(rec *group.Record, index int, holder wire.Peer) (examine.Question, bool) {
 	list, ok := k.catalog.Places(rec.ID)
-	q := newQuestion(holder, group.ShelfID{Group: rec.ID, Index: index}, repair.Owed(rec, index, list))
-	if q.routine = true; rec.Stage == group.RolledUp {
-		q.list = &rec.Contents
+	q := examine.NewQuestion(holder, group.ShelfID{Group: rec.ID, Index: index}, repair.Owed(rec, index, list))
+	if q.Routine = true; rec.Stage == group.RolledUp {
+		q.List = &rec.Contents
 	}
 	// Were a late challenge replaced by a new one, a host could stall until it
 	// was asked for cells that it has.
-	written, held := repair.TroubleOf(rec, index).Seed, holding{q.shelf, rec.Seats[index]}
-	q.seed = cmp.Or(written, q.seed)
+	written, held := repair.TroubleOf(rec, index).Seed, holding{q.Shelf, rec.Seats[index]}
+	q.Seed = cmp.Or(written, q.Seed)
 	// A trial may ask too, before the first question is late enough to be written down.
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) {
-		q.seed = cmp.Or(written, h.watch.unanswered[held], q.seed)
-		h.watch.unanswered[held] = q.seed
+		q.Seed = cmp.Or(written, h.watch.unanswered[held], q.Seed)
+		h.watch.unanswered[held] = q.Seed
 	})
 	return q, ok
 }
@@ -64,12 +65,12 @@ func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Hos
 	q, ok := k.questionFor(rec, held.shelf.Index, host.Peer)
 	if !ok {
 		return judge.Void
-	} else if len(q.places) == 0 {
+	} else if len(q.Places) == 0 {
 		return judge.Excused
 	}
 	written := repair.TroubleOf(rec, held.shelf.Index).Seed != slot.Seed{}
 	outcome := k.awaitAnswer(ctx, place, w, held, q, func() {
-		written = written || k.amend(ctx, held, func(rec *group.Record) { repair.Stall(rec, held.shelf.Index, q.seed) }) == nil
+		written = written || k.amend(ctx, held, func(rec *group.Record) { repair.Stall(rec, held.shelf.Index, q.Seed) }) == nil
 	})
 	var err error
 	if outcome.Loss() {
@@ -86,7 +87,7 @@ func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Hos
 // awaitAnswer asks the same question until the host answers or its grace is up,
 // calling late while it is late. An attempt that hangs is left open, since the
 // host may only be slow, and another joins it, since the connection may be dead.
-func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held holding, q question, late func()) judge.Outcome {
+func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held holding, q examine.Question, late func()) judge.Outcome {
 	num := held.seat.Host
 	var timer judge.Challenge
 	if !k.withWatch(num, w, func(_ *host, now judge.Time) { timer = w.dossier.Open(now) }) {
@@ -100,7 +101,7 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 		q := q
 		k.chores.spawn(func(context.Context) {
 			select {
-			case outcomes <- k.attempt(ctx, held, q).slots:
+			case outcomes <- k.attempt(ctx, held, q).Slots:
 			case <-ctx.Done():
 			}
 		})
@@ -123,7 +124,7 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 		ours := k.withWatch(num, w, func(h *host, now judge.Time) {
 			isLate, expired, silent = w.dossier.Late(now, timer), w.dossier.Expired(now, timer), w.dossier.Silent(now)
 			again = w.dossier.Again(now, timer, began)
-			gone, q.host = silent && h.record.Standing == wire.Gone, h.record.Peer
+			gone, q.Host = silent && h.record.Standing == wire.Gone, h.record.Peer
 		})
 		// A host that keeps us waiting must not keep others out. But while this
 		// keeper is behind, the answer may be waiting for it.
@@ -148,17 +149,17 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 }
 
 // attempt puts a question once. Its slots are Void if it got no answer.
-func (k *Keeper) attempt(ctx context.Context, held holding, q question) answer {
+func (k *Keeper) attempt(ctx context.Context, held holding, q examine.Question) examine.Answer {
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Grace())
 	defer cancel()
-	a, err := k.prove(ctx, q)
+	a, err := k.examiner.Ask(ctx, k.client, q)
 	if err != nil {
-		return answer{slots: judge.Void}
+		return examine.Answer{Slots: judge.Void}
 	}
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
-	if a.slots == judge.Passed && a.list.Loss() {
+	if a.Slots == judge.Passed && a.List.Loss() {
 		// Apart from the challenge, or a slow host would have one grace for three answers.
-		k.do(listChore, held, func(ctx context.Context) error { return k.restoreList(ctx, held, q.host) })
+		k.do(listChore, held, func(ctx context.Context) error { return k.restoreList(ctx, held, q.Host) })
 	}
 	return a
 }

@@ -18,13 +18,13 @@ func TestASeedIsAskedAgainOnlyUntilItIsAnswered(t *testing.T) {
 	for range 3 {
 		// With no list to hand, it names no slot, and so an empty answer passes.
 		q, _ := k.questionFor(k.rec, 0, k.host.Peer)
-		if again, _ := k.questionFor(k.rec, 0, k.host.Peer); again.seed != q.seed {
+		if again, _ := k.questionFor(k.rec, 0, k.host.Peer); again.Seed != q.Seed {
 			t.Fatal("a question that is still open was changed")
-		} else if seen[q.seed] {
+		} else if seen[q.Seed] {
 			t.Fatal("a seed that has been answered was used again")
 		}
-		seen[q.seed], q.list = true, nil
-		if got := k.attempt(t.Context(), held, q).slots; got != judge.Passed {
+		seen[q.Seed], q.List = true, nil
+		if got := k.attempt(t.Context(), held, q).Slots; got != judge.Passed {
 			t.Fatalf("the answer was %v", got)
 		}
 	}

@@ -16,8 +16,6 @@
 //	chores.go      background work, bounded by kind
 //	starved.go     what gives way when the session is at risk
 //	recent.go      a bounded memory of when things happened
-//	prove.go       puts one question to one host, and checks the proofs
-//	anchors.go     remembers enough of a shelf for its proofs to be abridged
 //
 // # A store, and a look-up
 //

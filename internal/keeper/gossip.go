@@ -29,7 +29,7 @@ type gossip struct {
 // beat, so a listener that missed some needs no other way to catch up.
 func (k *Keeper) gossip(_ context.Context, _ wire.Caller, since time.Duration) (gossip, error) {
 	v := k.view.Load()
-	g := gossip{Generation: v.generation.Number, AsOf: v.counted, ProofsChecked: k.proofsChecked.Load(), ProofLag: k.docket.lag(k.steady())}
+	g := gossip{Generation: v.generation.Number, AsOf: v.counted, ProofsChecked: k.examiner.Checked(), ProofLag: k.docket.lag(k.steady())}
 	for _, num := range v.own {
 		if h := v.host(num); h.pulse.Standing != "" && (h.dated > since || h.pulse.Standing != wire.Good) {
 			p := h.pulse

@@ -2,7 +2,6 @@ package keeper
 
 import (
 	"context"
-	crand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/quorum"
@@ -70,16 +70,15 @@ type Keeper struct {
 	chronicle chronicle
 	report    cachedReport
 
-	proofsChecked atomic.Int64
-	firstProofs   recent[wire.TicketID] // when each lately stored file was proved
-	movedProofs   recent[seatOf]        // and each lately moved shelf
-	anchors       anchors
-	tried         recent[accusation]    // when each was last tried
-	doubted       recent[seatOf]        // when each shelf with a written-off slot was last mended
-	headless      recent[group.HostNum] // when each host last had a shelf without a label looked into
-	cleared       recent[group.HostNum] // when each host that was sent away was last cleared out
-	trying        sync.Map              // the shelves on trial now
-	gossiped      sync.Map              // by keeper; see lastGossip
+	examiner    *examine.Examiner
+	firstProofs recent[wire.TicketID] // when each lately stored file was proved
+	movedProofs recent[seatOf]        // and each lately moved shelf
+	tried       recent[accusation]    // when each was last tried
+	doubted     recent[seatOf]        // when each shelf with a written-off slot was last mended
+	headless    recent[group.HostNum] // when each host last had a shelf without a label looked into
+	cleared     recent[group.HostNum] // when each host that was sent away was last cleared out
+	trying      sync.Map              // the shelves on trial now
+	gossiped    sync.Map              // by keeper; see lastGossip
 }
 
 // seatOf names a shelf by its holder.
@@ -99,6 +98,7 @@ func New(cfg Config) (*Keeper, error) {
 	k := &Keeper{cfg: cfg, deadline: cfg.Settings.Deadline, log: cfg.Log, started: time.Now()}
 	k.roster.init(k.deadline, k.steady())
 	k.view.Store(&view{})
+	k.examiner = examine.New(cfg.Settings.ProofPeriod())
 	k.ledger.init()
 	k.desk.init()
 	k.docket.room = firstHearings
@@ -234,11 +234,6 @@ var secret = rand.New(secretSource{})
 type secretSource struct{}
 
 func (secretSource) Uint64() uint64 { return rand.Uint64() } // the runtime's ChaCha8
-
-func newSeed() (seed [16]byte) {
-	crand.Read(seed[:])
-	return seed
-}
 
 var errNoQuorum = wire.Errorf(wire.Unavailable, "this keeper has no quorum, or is catching up")
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
@@ -79,8 +80,8 @@ func TestAnAnswerFarLongerThanItsQuestionAllowsIsNotRead(t *testing.T) {
 	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
 		return wire.Answer{Proofs: [][]byte{make([]byte, 1<<20)}}, nil
 	})
-	if a, err := k.prove(t.Context(), newQuestion(k.host.Peer, group.ShelfID{Group: k.rec.ID}, oneFile)); err == nil {
-		t.Errorf("a mebibyte was read for one proof, and judged: %v", a.slots)
+	if a, err := k.examiner.Ask(t.Context(), k.client, examine.NewQuestion(k.host.Peer, group.ShelfID{Group: k.rec.ID}, oneFile)); err == nil {
+		t.Errorf("a mebibyte was read for one proof, and judged: %v", a.Slots)
 	}
 }
 
@@ -95,11 +96,11 @@ func TestAChallengeIsPassedBeforeAMissingListIsPutBack(t *testing.T) {
 		return wire.None{}, ctx.Err()
 	})
 	held, _ := holdingOf(k.rec, k.host.Num)
-	q := newQuestion(k.host.Peer, held.shelf, nil)
-	q.list = &k.rec.Contents
+	q := examine.NewQuestion(k.host.Peer, held.shelf, nil)
+	q.List = &k.rec.Contents
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	if got := k.attempt(ctx, held, q).slots; got != judge.Passed || ctx.Err() != nil {
+	if got := k.attempt(ctx, held, q).Slots; got != judge.Passed || ctx.Err() != nil {
 		t.Fatalf("the challenge was %v (%v)", got, ctx.Err())
 	}
 	select {

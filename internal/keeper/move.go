@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
@@ -199,26 +200,26 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 		return errNoList
 	}
 	built := repair.Rebuilt{Index: shelf.Index, Host: mv.to.Num, Order: mv.order}
-	q := newQuestion(mv.to.Peer, shelf, nil)
+	q := examine.NewQuestion(mv.to.Peer, shelf, nil)
 	if mv.inPlace() {
-		q.list = &rec.Contents
+		q.List = &rec.Contents
 	}
 	for _, p := range list {
 		if !slices.Contains(holes, p.Offset) {
-			q.places = append(q.places, p)
+			q.Places = append(q.Places, p)
 		} else if built.Holes = append(built.Holes, p.Offset); slices.Contains(miscoded, p.Offset) {
 			built.Miscoded = append(built.Miscoded, p.Offset)
 		}
 	}
 	proving, cancel := context.WithTimeout(ctx, k.deadline.Grace())
 	defer cancel()
-	if a, err := k.prove(proving, q); err != nil || a.outcome() != judge.Passed {
-		if a.slots == judge.Lied { // or a forger that is never seated would never be banned
+	if a, err := k.examiner.Ask(proving, k.client, q); err != nil || a.Outcome() != judge.Passed {
+		if a.Slots == judge.Lied { // or a forger that is never seated would never be banned
 			err = k.strike(ctx, mv.to)
 		} else if proving.Err() != nil && k.view.Load().host(mv.to.Num).reachable() {
 			k.noteStall(mv.to) // nor a staller passed over
 		}
-		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.outcome(), err)
+		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
 	}
 	// Either host's record may change for reasons that are nothing to the move.
 	for tries := 1; ; tries++ {

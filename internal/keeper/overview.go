@@ -137,7 +137,7 @@ func (k *Keeper) keeperReports(v *view) []wire.KeeperReport {
 
 // proofTotals returns each live keeper's running total.
 func (k *Keeper) proofTotals(v *view) map[identity.ID]int64 {
-	totals := map[identity.ID]int64{k.id(): k.proofsChecked.Load()}
+	totals := map[identity.ID]int64{k.id(): k.examiner.Checked()}
 	for _, keeper := range v.others() {
 		if g, ok := k.lastGossip(keeper.ID); ok {
 			totals[keeper.ID] = g.ProofsChecked

@@ -14,7 +14,7 @@ type Readings struct {
 
 // Readings may be called at any time.
 func (k *Keeper) Readings(ctx context.Context) Readings {
-	r := Readings{ProofsChecked: k.proofsChecked.Load()}
+	r := Readings{ProofsChecked: k.examiner.Checked()}
 	if o, err := k.overview(ctx, wire.Caller{}, wire.None{}); err == nil {
 		r.Swarm = &o
 	}

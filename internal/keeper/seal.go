@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
@@ -131,10 +132,10 @@ func (k *Keeper) sendList(ctx context.Context, signed func() (wire.SealOrder, er
 	if _, err := wire.SealShelf.Do(ctx, k.client, host, order); err != nil || rec.Contents.Files == 0 {
 		return err
 	}
-	q := newQuestion(host, group.ShelfID{Group: rec.ID, Index: index}, nil)
-	q.list = &rec.Contents
-	a, err := k.prove(ctx, q)
-	if err == nil && a.list != judge.Passed {
+	q := examine.NewQuestion(host, group.ShelfID{Group: rec.ID, Index: index}, nil)
+	q.List = &rec.Contents
+	a, err := k.examiner.Ask(ctx, k.client, q)
+	if err == nil && a.List != judge.Passed {
 		err = errors.New("the packing list failed its proof")
 	}
 	return err

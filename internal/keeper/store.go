@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -200,4 +202,30 @@ func (k *Keeper) replace(ctx context.Context, from wire.Caller, req wire.Replace
 		return wire.Peer{}, err
 	}
 	return k.peersOf(rec)[req.Index], nil
+}
+
+// proveFiles has all n slots of some files proved now, and returns the indexes of
+// those that were not. Failure counts against no host: for a new file the
+// client may have sent nothing, and for an old one its own keeper will see.
+func (k *Keeper) proveFiles(ctx context.Context, rec *group.Record, places group.List) (failed []int) {
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	passed := make([]bool, len(rec.Seats))
+	each(len(rec.Seats), func(i int) {
+		if h, ok := k.catalog.Host(rec.Seats[i].Host); ok {
+			a, err := k.examiner.Ask(ctx, k.client, examine.NewQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places))
+			passed[i] = err == nil && a.Slots == judge.Passed
+		}
+	})
+	for i, ok := range passed {
+		if !ok {
+			failed = append(failed, i)
+		}
+	}
+	if failed == nil {
+		for _, place := range places {
+			k.firstProofs.set(wire.TicketID{Group: rec.ID, Offset: place.Offset})
+		}
+	}
+	return failed
 }

@@ -119,11 +119,11 @@ func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, 
 	proving, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
 	switch a := k.attempt(proving, held, q); {
-	case a.slots.Loss():
-		return errors.Join(errors.New("the seat's own shelf is lost"), k.recordLoss(ctx, held, a.slots))
-	case a.slots != judge.Passed:
+	case a.Slots.Loss():
+		return errors.Join(errors.New("the seat's own shelf is lost"), k.recordLoss(ctx, held, a.Slots))
+	case a.Slots != judge.Passed:
 		return errors.New("the seat's own shelf did not answer")
-	case a.list.Loss():
+	case a.List.Loss():
 		return errors.New("the seat's own shelf has yet to get its packing list")
 	case order < held.seat.Since:
 		return nil

@@ -212,7 +212,7 @@ func (k *Keeper) ownsUp(ctx context.Context, accused catalog.Host, held holding)
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Beat())
 	defer cancel()
 	if rec, ok := k.catalog.Group(held.shelf.Group); ok {
-		if q, ok := k.questionFor(rec, held.shelf.Index, accused.Peer); ok && k.attempt(ctx, held, q).slots == judge.Admitted {
+		if q, ok := k.questionFor(rec, held.shelf.Index, accused.Peer); ok && k.attempt(ctx, held, q).Slots == judge.Admitted {
 			return true
 		}
 	}

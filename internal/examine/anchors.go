@@ -1,4 +1,4 @@
-package keeper
+package examine
 
 import (
 	"hash/maphash"
@@ -15,7 +15,7 @@ import (
 const fullEvery = 8
 
 // mayBeAbridged goes by the seed, so that stalling earns no second draw.
-func (q question) mayBeAbridged() bool { return q.routine && q.seed[0]%fullEvery > 0 }
+func (q Question) mayBeAbridged() bool { return q.Routine && q.Seed[0]%fullEvery > 0 }
 
 // anchors remembers one digest of all the [slot.Anchor]s of a shelf, so that its
 // proofs can be abridged. The anchors themselves would take 3 GB a keeper at the
@@ -31,11 +31,11 @@ type anchorDigest [16]byte
 var anchorSeed = maphash.MakeSeed()
 
 // subject names the slots that a question is about.
-func (q question) subject() uint64 {
+func (q Question) subject() uint64 {
 	var h maphash.Hash
 	h.SetSeed(anchorSeed)
-	h.WriteByte(byte(q.shelf.Index))
-	for _, p := range q.places {
+	h.WriteByte(byte(q.Shelf.Index))
+	for _, p := range q.Places {
 		h.Write(p.Entry.Root[:])
 	}
 	return h.Sum64()
@@ -43,11 +43,11 @@ func (q question) subject() uint64 {
 
 // digest binds the anchors of some good proofs to the slots that they are of. It
 // abridges, in place, any that are in full.
-func (q question) digest(proofs []codec.Borrowed, abridged bool) anchorDigest {
-	all := append(make([]byte, 0, 1+3*merkle.HashSize*len(proofs)), byte(q.shelf.Index))
-	for i, p := range q.places {
+func (q Question) digest(proofs []codec.Borrowed, abridged bool) anchorDigest {
+	all := append(make([]byte, 0, 1+3*merkle.HashSize*len(proofs)), byte(q.Shelf.Index))
+	for i, p := range q.Places {
 		if !abridged {
-			proofs[i] = slot.Abridge(p.Entry, q.shelf.Index, proofs[i])
+			proofs[i] = slot.Abridge(p.Entry, q.Shelf.Index, proofs[i])
 		}
 		all = append(append(all, p.Entry.Root[:]...), slot.Anchor(proofs[i])...)
 	}

@@ -1,4 +1,4 @@
-package keeper
+package examine
 
 import (
 	"bytes"
@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
-	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -40,7 +39,7 @@ func firstSlot(t *testing.T, content string) *slot.Stored {
 
 func TestAnAbridgedProofPassesOnlyWithTheAnchorsOfAFullOne(t *testing.T) {
 	network := wiretest.NewNetwork()
-	k := &Keeper{client: wiretest.Client(t, network.Keeper()), cfg: Config{Settings: settings.Network{Deadline: settings.DefaultDeadline}}}
+	e, client := New(time.Hour), wiretest.Client(t, network.Keeper())
 	owed, other := firstSlot(t, "the true one"), firstSlot(t, "another file")
 
 	var mu sync.Mutex
@@ -62,10 +61,10 @@ func TestAnAbridgedProofPassesOnlyWithTheAnchorsOfAFullOne(t *testing.T) {
 		held, abridged = holds, nil
 		mu.Unlock()
 		for range 300 {
-			q := newQuestion(host.Peer, group.ShelfID{}, group.List{{Entry: owed.Entry}})
-			q.routine = routine
-			if a, err := k.prove(t.Context(), q); err != nil || a.slots != want {
-				t.Fatalf("got %v, %v; want %v", a.slots, err, want)
+			q := NewQuestion(host.Peer, group.ShelfID{}, group.List{{Entry: owed.Entry}})
+			q.Routine = routine
+			if a, err := e.Ask(t.Context(), client, q); err != nil || a.Slots != want {
+				t.Fatalf("got %v, %v; want %v", a.Slots, err, want)
 			}
 		}
 		mu.Lock()
@@ -85,7 +84,7 @@ func TestAnAbridgedProofPassesOnlyWithTheAnchorsOfAFullOne(t *testing.T) {
 // Else a host could drop the other slots' roots, and stall until it was asked for less.
 func TestAQuestionThatIsPutAgainAsksForAsMuch(t *testing.T) {
 	network := wiretest.NewNetwork()
-	k := &Keeper{client: wiretest.Client(t, network.Keeper())}
+	e, client := New(time.Hour), wiretest.Client(t, network.Keeper())
 	var inFull atomic.Int32
 	host := wiretest.Start(t, network.Anyone())
 	wire.Prove.Handle(host.Server, func(_ context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
@@ -95,12 +94,12 @@ func TestAQuestionThatIsPutAgainAsksForAsMuch(t *testing.T) {
 		return wire.Answer{}, wire.Errorf(wire.Busy, "later")
 	})
 	for range 50 {
-		q := newQuestion(host.Peer, group.ShelfID{}, oneFile)
-		q.routine = true
-		k.anchors.set(q.subject(), anchorDigest{}, time.Hour)
+		q := NewQuestion(host.Peer, group.ShelfID{}, group.List{{Entry: firstSlot(t, "a file").Entry}})
+		q.Routine = true
+		e.anchors.set(q.subject(), anchorDigest{}, time.Hour)
 		const tries = 4
 		for range tries {
-			k.prove(t.Context(), q)
+			e.Ask(t.Context(), client, q)
 		}
 		if n := inFull.Swap(0); n != 0 && n != tries {
 			t.Fatalf("%d of %d tries asked for a proof in full", n, tries)
