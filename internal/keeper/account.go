@@ -5,9 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
-	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
-	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -18,7 +16,7 @@ func (k *Keeper) account(ctx context.Context, from wire.Caller, req wire.Account
 	v := k.view.Load()
 	h, enrolled := k.catalog.HostByID(from.ID)
 	switch {
-	case v.session == 0:
+	case v.Session == 0:
 		return wire.Account{}, errNoQuorum
 	case !enrolled:
 		return wire.Account{}, wire.Errorf(wire.NotFound, "this host has not joined")
@@ -26,30 +24,20 @@ func (k *Keeper) account(ctx context.Context, from wire.Caller, req wire.Account
 	a := wire.Account{
 		Standing: h.Standing, Conduct: k.conductOf(h), Seats: k.catalog.ShelfCount(h.Num), Sure: sure, Grace: k.deadline.Grace(),
 	}
-	if seen := v.host(h.Num); h.Standing == wire.Good && seen.record.Standing == wire.Good {
-		a.Standing = seen.standing()
+	if seen := v.Host(h.Num); h.Standing == wire.Good && seen.Record.Standing == wire.Good {
+		a.Standing = seen.Standing()
 	}
 	for _, shelf := range req.Shelves {
-		if rec, ok := k.catalog.Group(shelf.Group); ok && v.countsOn(h.Num, rec, shelf.Index) {
+		if rec, ok := k.catalog.Group(shelf.Group); ok && v.CountsOn(h.Num, rec, shelf.Index) {
 			a.Needed++
 		}
 	}
 	if n := k.cfg.Settings.Code.N; h.Standing == wire.Leaving {
-		a.NoHeirs = len(v.shape()) < n
-	} else if v.holder(h.Num).Shed != 0 {
-		a.NoHeirs = len(v.shape()) <= n // it is one of them
+		a.NoHeirs = len(v.Shape()) < n
+	} else if v.Holder(h.Num).Shed != 0 {
+		a.NoHeirs = len(v.Shape()) <= n // it is one of them
 	}
 	return a, nil
-}
-
-// countsOn reports whether a group would be the worse for losing the shelf that
-// a host has for one of its seats.
-func (v *view) countsOn(num group.HostNum, rec *group.Record, index int) bool {
-	if index < 0 || index >= len(rec.Seats) {
-		return false
-	}
-	holder := rec.Seats[index].Host
-	return holder == num || repair.TroubleOf(rec, index).Kind != 0 || !v.host(holder).reachable() || v.holder(holder).Presence == repair.Gone
 }
 
 // conductOf leaves out what time has wiped, which the record keeps until the

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
@@ -18,7 +19,7 @@ var concern = []wire.Standing{wire.Silent, wire.Slow, wire.Leaving, wire.Good, w
 
 func (k *Keeper) listHosts(_ context.Context, _ wire.Caller, q wire.HostQuery) (wire.HostList, error) {
 	v := k.view.Load()
-	if v.session == 0 {
+	if v.Session == 0 {
 		return wire.HostList{}, errNoQuorum
 	}
 	page, total := pickHosts(v, q)
@@ -29,10 +30,10 @@ func (k *Keeper) listHosts(_ context.Context, _ wire.Caller, q wire.HostQuery) (
 	return list, nil
 }
 
-func pickHosts(v *view, q wire.HostQuery) (page []*hostState, total int) {
-	picked := map[wire.Standing][]*hostState{}
-	for h := range v.all() {
-		standing, peer := h.standing(), h.record.Peer
+func pickHosts(v *census.View, q wire.HostQuery) (page []*census.Host, total int) {
+	picked := map[wire.Standing][]*census.Host{}
+	for h := range v.All() {
+		standing, peer := h.Standing(), h.Record.Peer
 		if (q.Region == nil || *q.Region == h.Region) && (q.Standing == "" || q.Standing == standing) &&
 			(strings.HasPrefix(peer.Addr, q.Prefix) || strings.HasPrefix(peer.ID.String(), q.Prefix)) {
 			picked[standing] = append(picked[standing], h)
@@ -49,9 +50,9 @@ func pickHosts(v *view, q wire.HostQuery) (page []*hostState, total int) {
 	return page, total
 }
 
-func (k *Keeper) hostReport(h *hostState) wire.HostReport {
+func (k *Keeper) hostReport(h *census.Host) wire.HostReport {
 	return wire.HostReport{
-		ID: h.record.Peer.ID, Addr: h.record.Peer.Addr, Region: h.Region, Standing: h.standing(), Shelves: k.catalog.ShelfCount(h.Num),
+		ID: h.Record.Peer.ID, Addr: h.Record.Peer.Addr, Region: h.Region, Standing: h.Standing(), Shelves: k.catalog.ShelfCount(h.Num),
 	}
 }
 
@@ -59,17 +60,17 @@ func (k *Keeper) hostReport(h *hostState) wire.HostReport {
 // passed proofs. A keeper's question goes no further, so none goes in circles.
 func (k *Keeper) statHost(ctx context.Context, from wire.Caller, id identity.ID) (wire.HostDetail, error) {
 	v := k.view.Load()
-	if v.session == 0 {
+	if v.Session == 0 {
 		return wire.HostDetail{}, errNoQuorum
 	}
 	record, _ := k.catalog.HostByID(id)
-	h := v.host(record.Num)
+	h := v.Host(record.Num)
 	if h.Num == group.Vacant {
 		return wire.HostDetail{}, wire.Errorf(wire.NotFound, "no host %v has joined this network", id)
 	}
 	var keeper wire.Peer
-	for _, live := range v.keepers {
-		if live.Peer.ID == h.keeper {
+	for _, live := range v.Keepers {
+		if live.Peer.ID == h.Keeper {
 			keeper = live.Peer
 		}
 	}
@@ -79,12 +80,12 @@ func (k *Keeper) statHost(ctx context.Context, from wire.Caller, id identity.ID)
 		}
 	}
 	detail := wire.HostDetail{
-		Host: k.hostReport(h), Keeper: keeper, SinceMS: h.record.SinceMS, HeardMS: max(0, h.pulseAt.UnixMilli()),
-		Strikes: h.record.Strikes, Convictions: h.record.Convictions,
-		Free: h.pulse.Free, Up: h.pulse.Up, Down: h.pulse.Down, Building: len(h.pulse.Building),
+		Host: k.hostReport(h), Keeper: keeper, SinceMS: h.Record.SinceMS, HeardMS: max(0, h.PulseAt.UnixMilli()),
+		Strikes: h.Record.Strikes, Convictions: h.Record.Convictions,
+		Free: h.Pulse.Free, Up: h.Pulse.Up, Down: h.Pulse.Down, Building: len(h.Pulse.Building),
 	}
-	if h.standing() == wire.Silent {
-		detail.SinceMS = h.pulse.SilentMS
+	if h.Standing() == wire.Silent {
+		detail.SinceMS = h.Pulse.SilentMS
 	}
 	k.listShelves(v, h.Num, &detail)
 	return detail, nil
@@ -93,7 +94,7 @@ func (k *Keeper) statHost(ctx context.Context, from wire.Caller, id identity.ID)
 // noFile is an offset at which no slot lies, for asking about a whole shelf.
 const noFile = -1
 
-func (k *Keeper) listShelves(v *view, num group.HostNum, detail *wire.HostDetail) {
+func (k *Keeper) listShelves(v *census.View, num group.HostNum, detail *wire.HostDetail) {
 	var shelves []wire.ShelfReport
 	for _, id := range k.catalog.GroupsOf(num) {
 		rec, ok := k.catalog.Group(id)
@@ -102,11 +103,11 @@ func (k *Keeper) listShelves(v *view, num group.HostNum, detail *wire.HostDetail
 		}
 		index, contents := rec.IndexOf(num), k.contentsOf(rec)
 		shelves = append(shelves, wire.ShelfReport{
-			ID: group.ShelfID{Group: id, Index: index}, Slots: int64(contents.Files), Bytes: contents.End, State: v.slotState(rec, index, noFile),
+			ID: group.ShelfID{Group: id, Index: index}, Slots: int64(contents.Files), Bytes: contents.End, State: v.SlotState(rec, index, noFile),
 		})
 		detail.Slots, detail.Bytes = detail.Slots+int64(contents.Files), detail.Bytes+contents.End
 	}
-	worstFirst := []string{slotLost, slotSuspect, slotHeld}
+	worstFirst := []string{census.Lost, census.Suspect, census.Held}
 	slices.SortFunc(shelves, func(a, b wire.ShelfReport) int {
 		return cmp.Or(slices.Index(worstFirst, a.State)-slices.Index(worstFirst, b.State), slices.Compare(a.ID.Group[:], b.ID.Group[:]))
 	})

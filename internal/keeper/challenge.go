@@ -167,7 +167,7 @@ func (k *Keeper) attempt(ctx context.Context, held holding, q examine.Question) 
 // restoreList gives a shelf the packing list that it lacks, as one may that has
 // only just moved. One that will not keep it is asked to mend itself.
 func (k *Keeper) restoreList(ctx context.Context, held holding, holder wire.Peer) error {
-	if k.view.Load().surveying() {
+	if k.view.Load().Surveying() {
 		return errTooSoon // its seat may be another's, and the lack is no fault of its own
 	}
 	rec, ok := k.catalog.Group(held.shelf.Group)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -14,10 +15,10 @@ import (
 
 // countFiles works out how near to loss each file is, and the backlog, whose
 // bytes it returns.
-func countFiles(v *view, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *wire.SwarmOverview) (backlog int64) {
-	here := make([]bool, len(v.hosts)) // so that a whole group costs next to nothing
-	for h := range v.all() {
-		here[h.Num] = v.seeming(h.Num).Presence == repair.Here
+func countFiles(v *census.View, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *wire.SwarmOverview) (backlog int64) {
+	here := make([]bool, len(v.Hosts)) // so that a whole group costs next to nothing
+	for h := range v.All() {
+		here[h.Num] = v.Seeming(h.Num).Presence == repair.Here
 	}
 	away := func(s group.Seat) bool { return int(s.Host) >= len(here) || !here[s.Host] }
 
@@ -25,7 +26,7 @@ func countFiles(v *view, now time.Time, groups iter.Seq[*group.Record], contents
 	for rec := range groups {
 		var needs []repair.Need
 		if len(rec.Troubles) > 0 || slices.ContainsFunc(rec.Seats, away) {
-			needs = repair.Needs(rec, v.seeming)
+			needs = repair.Needs(rec, v.Seeming)
 		}
 		held := contents(rec)
 		countGroup(o, rec, int64(held.Files), needs)
@@ -40,17 +41,6 @@ func countFiles(v *view, now time.Time, groups iter.Seq[*group.Record], contents
 		}
 	}
 	return backlog
-}
-
-// seeming is [view.holder] without the benefit of the doubt. Repair waits for
-// witnesses to a silence, and when every host is silent there are none: that
-// must not look like calm.
-func (v *view) seeming(num group.HostNum) repair.Holder {
-	holder, h := v.holder(num), v.host(num)
-	if holder.Presence != repair.Gone && h.pulse.Standing == wire.Silent {
-		return repair.Holder{Presence: repair.Silent, SinceMS: h.pulse.SilentMS}
-	}
-	return holder
 }
 
 // countGroup adds the files of one group, whose needs are given, to o.
@@ -98,15 +88,15 @@ func (k *Keeper) contentsOf(rec *group.Record) group.Contents {
 
 // isFormer reports whether a host is old news. The catalog forgets none, so at a
 // tenth a day the hosts that have left would soon outnumber the rest.
-func (k *Keeper) isFormer(h *hostState) bool {
-	return (h.record.Standing == wire.Gone || h.record.Standing == wire.Banned) &&
-		time.Since(time.UnixMilli(h.record.SinceMS)) > wire.MaxSamples*k.sampleEvery() && k.catalog.ShelfCount(h.Num) == 0
+func (k *Keeper) isFormer(h *census.Host) bool {
+	return (h.Record.Standing == wire.Gone || h.Record.Standing == wire.Banned) &&
+		time.Since(time.UnixMilli(h.Record.SinceMS)) > wire.MaxSamples*k.sampleEvery() && k.catalog.ShelfCount(h.Num) == 0
 }
 
-func countHosts(v *view, isFormer func(*hostState) bool, o *wire.SwarmOverview) {
+func countHosts(v *census.View, isFormer func(*census.Host) bool, o *wire.SwarmOverview) {
 	o.Hosts = wire.Headcount{}
 	regions := map[string]wire.Headcount{}
-	for h := range v.all() {
+	for h := range v.All() {
 		if isFormer(h) {
 			o.FormerHosts++
 			continue
@@ -114,8 +104,8 @@ func countHosts(v *view, isFormer func(*hostState) bool, o *wire.SwarmOverview) 
 		if regions[h.Region] == nil {
 			regions[h.Region] = wire.Headcount{}
 		}
-		regions[h.Region][h.standing()]++
-		o.Hosts[h.standing()]++
+		regions[h.Region][h.Standing()]++
+		o.Hosts[h.Standing()]++
 	}
 	names := slices.SortedFunc(maps.Keys(regions), func(a, b string) int {
 		x, y := regions[a], regions[b]

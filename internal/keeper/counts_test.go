@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -37,16 +38,16 @@ func TestAHoleCountsAgainstItsOwnFileAlone(t *testing.T) {
 
 // fullSwarm has 40,000 hosts with as many long labels as they like. The last
 // 2,000 share one, and are silent.
-func fullSwarm() *view {
-	v := new(view)
+func fullSwarm() *census.View {
+	v := new(census.View)
 	for num := range group.HostNum(40_000) {
 		region, standing := fmt.Sprintf("%064d", num%5000), wire.Good
 		if num >= 38_000 {
 			region, standing = "storm", wire.Silent
 		}
 		peer := wire.Peer{ID: identity.ID{byte(num >> 8), byte(num)}, Addr: fmt.Sprintf("10.0.%d.%d:7500", num>>8, num&255)}
-		v.add(hostState{
-			Host: placement.Host{Num: num + 1, Region: region}, record: catalog.Host{Peer: peer, Standing: wire.Good}, pulse: pulse{Standing: standing},
+		v.Add(census.Host{
+			Host: placement.Host{Num: num + 1, Region: region}, Record: catalog.Host{Peer: peer, Standing: wire.Good}, Pulse: census.Pulse{Standing: standing},
 		})
 	}
 	return v
@@ -55,7 +56,7 @@ func fullSwarm() *view {
 func TestAnOverviewDoesNotGrowWithTheSwarm(t *testing.T) {
 	var o wire.SwarmOverview
 	var c chronicle
-	countHosts(fullSwarm(), func(h *hostState) bool { return h.Num <= 100 }, &o)
+	countHosts(fullSwarm(), func(h *census.Host) bool { return h.Num <= 100 }, &o)
 	for i := range int64(5000) {
 		o.History = c.record(wire.Sample{UnixMS: 1e12 + 500*i, Lost: 72e6, AtRisk: 72e6, Oldest: time.Hour, Floor: time.Hour, ProofRate: 1.2e6}, time.Second)
 	}
@@ -85,7 +86,7 @@ func TestPickHosts(t *testing.T) {
 		{wire.HostQuery{Page: -1}, 40_000, 0, ""},
 	} {
 		page, total := pickHosts(v, c.query)
-		if total != c.total || len(page) != c.onPage || len(page) > 0 && !strings.HasPrefix(page[0].record.Peer.Addr, c.first+":") {
+		if total != c.total || len(page) != c.onPage || len(page) > 0 && !strings.HasPrefix(page[0].Record.Peer.Addr, c.first+":") {
 			t.Errorf("%+v picked %d, with %d on the page", c.query, total, len(page))
 		}
 	}
@@ -126,8 +127,8 @@ func sealedContents(rec *group.Record) group.Contents { return rec.Contents }
 
 func TestASilenceThatNobodyWitnessedIsNoCalm(t *testing.T) {
 	v, now := fullSwarm(), time.Now()
-	for h := range v.all() {
-		h.pulse = pulse{Standing: wire.Silent, SilentMS: now.Add(-time.Minute).UnixMilli()}
+	for h := range v.All() {
+		h.Pulse = census.Pulse{Standing: wire.Silent, SilentMS: now.Add(-time.Minute).UnixMilli()}
 	}
 	var o wire.SwarmOverview
 	backlog := countFiles(v, now, slices.Values(someGroups(10)), sealedContents, &o)
@@ -139,10 +140,10 @@ func TestASilenceThatNobodyWitnessedIsNoCalm(t *testing.T) {
 // The chain's network at its full size: 60 million files.
 func BenchmarkCountFiles(b *testing.B) {
 	groups, storm, calm := someGroups(1_000_000), fullSwarm(), fullSwarm()
-	for h := range calm.all() {
-		h.pulse.Standing = wire.Good
+	for h := range calm.All() {
+		h.Pulse.Standing = wire.Good
 	}
-	for name, v := range map[string]*view{"calm": calm, "storm": storm} {
+	for name, v := range map[string]*census.View{"calm": calm, "storm": storm} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				countFiles(v, time.Now(), slices.Values(groups), sealedContents, new(wire.SwarmOverview))
@@ -154,7 +155,7 @@ func BenchmarkCountFiles(b *testing.B) {
 func BenchmarkCountHosts(b *testing.B) {
 	v := fullSwarm()
 	for b.Loop() {
-		countHosts(v, func(*hostState) bool { return false }, new(wire.SwarmOverview))
+		countHosts(v, func(*census.Host) bool { return false }, new(wire.SwarmOverview))
 		pickHosts(v, wire.HostQuery{})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -190,7 +191,7 @@ var closeChore = &chore{"seal an open group", 32}
 
 // tidyDesk ends lapsed tickets, and seals the groups that are full, idle or old.
 // Sealing is also what frees the slots of stores that never ended.
-func (k *Keeper) tidyDesk(v *view) {
+func (k *Keeper) tidyDesk(v *census.View) {
 	d, now := &k.desk, time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -198,7 +199,7 @@ func (k *Keeper) tidyDesk(v *view) {
 		rec, known := k.catalog.Group(id)
 		switch {
 		case g.lastUsed.IsZero(): // still being furnished
-		case !known || rec.Stage != group.Open || v.session != 0 && v.session != g.session:
+		case !known || rec.Stage != group.Open || v.Session != 0 && v.Session != g.session:
 			g.closed = true
 			delete(d.groups, id)
 		case g.spent(now, k.deadline):

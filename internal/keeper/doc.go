@@ -10,7 +10,6 @@
 // # The frame
 //
 //	keeper.go      starts everything, and lists the calls and the work of a tick
-//	view.go        the swarm as of the last tick, read without a lock
 //	roster.go      what is known of each host beyond the catalog; makes the view
 //	ledger.go      the groups that are open, sealed or troubled
 //	chores.go      background work, bounded by kind

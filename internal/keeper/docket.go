@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/strain"
 )
 
@@ -162,9 +163,9 @@ func (k *Keeper) behind(lag time.Duration) bool { return lag > k.deadline.Move()
 
 // proofLag returns the lag of the slowest keeper. Every group has shelves with
 // most keepers, so any one of them that is behind must hold up all stores.
-func (k *Keeper) proofLag(v *view) time.Duration {
+func (k *Keeper) proofLag(v *census.View) time.Duration {
 	lag := k.docket.lag(k.steady())
-	for _, keeper := range v.others() {
+	for _, keeper := range v.Others() {
 		// One that is swamped may miss some calls. One that is out of our reach may have caught up.
 		if g, _ := k.lastGossip(keeper.ID); k.steady()-g.heard < k.deadline.Grace() {
 			lag = max(lag, g.ProofLag)

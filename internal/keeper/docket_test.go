@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -21,8 +22,8 @@ func TestAKeeperThatFallsBehindDelaysStoresUntilItCatchesUp(t *testing.T) {
 		k.cfg.Settings = settings.Network{Code: code, Deadline: k.deadline}
 		k.chores.init(t.Context())
 		admit := func() error {
-			v := &view{}
-			v.holdings.Links, v.holdings.Disks, v.proofLag = 1e9, 1e9, k.proofLag(v)
+			v := &census.View{}
+			v.Holdings.Links, v.Holdings.Disks, v.ProofLag = 1e9, 1e9, k.proofLag(v)
 			return k.admit(v, 4096)
 		}
 
@@ -50,7 +51,7 @@ func TestAKeeperThatFallsBehindDelaysStoresUntilItCatchesUp(t *testing.T) {
 func TestTheLagOfAKeeperOutOfReachIsBelievedForAGrace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k, other := &Keeper{deadline: settings.DefaultDeadline, started: time.Now()}, wire.Peer{ID: identity.ID{1}}
-		v := &view{keepers: []catalog.Keeper{{Peer: other}}}
+		v := &census.View{Keepers: []catalog.Keeper{{Peer: other}}}
 		k.gossiped.Store(other.ID, gossip{ProofLag: time.Hour, heard: k.steady()})
 		for _, want := range []time.Duration{time.Hour, 0} {
 			if time.Sleep(k.deadline.Grace() * 2 / 3); k.proofLag(v) != want {

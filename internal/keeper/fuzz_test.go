@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -16,7 +17,7 @@ import (
 // FuzzGossip checks that a keeper speaks for its own hosts alone, and that a
 // view can be made of whatever it says.
 func FuzzGossip(f *testing.F) {
-	f.Add(codec.MustMarshal(gossip{Generation: 1, Pulses: []pulse{
+	f.Add(codec.MustMarshal(gossip{Generation: 1, Pulses: []census.Pulse{
 		{Num: 1, Standing: wire.Good, Free: 1 << 40, Up: 1e6, Down: 1e6, Disk: 1e8, Spare: 2, Building: []group.ShelfID{{Index: 1}}},
 		{Num: 2, Standing: wire.Silent, Missed: true, SilentMS: 5},
 		{Num: 9, Standing: wire.Slow},
@@ -35,11 +36,11 @@ func FuzzGossip(f *testing.F) {
 		if len(r.hosts) != 2 || !r.hosts[2].pulseAt.IsZero() {
 			t.Fatalf("a keeper was believed about hosts that are not its own: %+v", g.Pulses)
 		}
-		var v view
+		var v census.View
 		for num, h := range r.hosts {
-			v.add(hostState{Host: placement.Host{Num: num}, record: h.record, pulse: h.pulse})
+			v.Add(census.Host{Host: placement.Host{Num: num}, Record: h.record, Pulse: h.pulse})
 		}
-		v.weigh()
-		v.measure(erasure.Code{K: 8, N: 24, D: 15})
+		v.Weigh()
+		v.Measure(erasure.Code{K: 8, N: 24, D: 15})
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -18,7 +19,7 @@ var (
 type gossip struct {
 	Generation    uint64        // gives the hosts' numbers their meaning
 	AsOf          time.Duration // to ask from next time, by the teller's clock
-	Pulses        []pulse
+	Pulses        []census.Pulse
 	ProofsChecked int64
 	ProofLag      time.Duration
 
@@ -29,19 +30,19 @@ type gossip struct {
 // beat, so a listener that missed some needs no other way to catch up.
 func (k *Keeper) gossip(_ context.Context, _ wire.Caller, since time.Duration) (gossip, error) {
 	v := k.view.Load()
-	g := gossip{Generation: v.generation.Number, AsOf: v.counted, ProofsChecked: k.examiner.Checked(), ProofLag: k.docket.lag(k.steady())}
-	for _, num := range v.own {
-		if h := v.host(num); h.pulse.Standing != "" && (h.dated > since || h.pulse.Standing != wire.Good) {
-			p := h.pulse
-			p.AgeOfVitals = time.Since(h.pulseAt)
+	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, ProofsChecked: k.examiner.Checked(), ProofLag: k.docket.lag(k.steady())}
+	for _, num := range v.Own {
+		if h := v.Host(num); h.Pulse.Standing != "" && (h.Dated > since || h.Pulse.Standing != wire.Good) {
+			p := h.Pulse
+			p.AgeOfVitals = time.Since(h.PulseAt)
 			g.Pulses = append(g.Pulses, p)
 		}
 	}
 	return g, nil
 }
 
-func (k *Keeper) listenToKeepers(v *view) {
-	for _, keeper := range v.others() {
+func (k *Keeper) listenToKeepers(v *census.View) {
+	for _, keeper := range v.Others() {
 		k.do(gossipChore, keeper.ID, func(ctx context.Context) error {
 			next := time.After(min(k.deadline.Beat(), time.Second))
 			last, _ := k.lastGossip(keeper.ID)
@@ -49,7 +50,7 @@ func (k *Keeper) listenToKeepers(v *view) {
 			if err != nil {
 				return err
 			}
-			if g.Generation != k.view.Load().generation.Number || !k.roster.hear(keeper.ID, g.Pulses) {
+			if g.Generation != k.view.Load().Generation.Number || !k.roster.hear(keeper.ID, g.Pulses) {
 				g.AsOf = last.AsOf
 			}
 			g.Pulses, g.heard = nil, k.steady()
@@ -72,7 +73,7 @@ func (k *Keeper) lastGossip(from identity.ID) (gossip, bool) {
 
 // hear takes in a keeper's word on those hosts that are indeed its own, and
 // reports whether they all were.
-func (r *roster) hear(from identity.ID, pulses []pulse) (all bool) {
+func (r *roster) hear(from identity.ID, pulses []census.Pulse) (all bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	all = true

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
@@ -26,8 +27,8 @@ const shelvesAtOnce = 32
 
 // startInventory compares a host's shelves with the catalog: once a period, in
 // each new generation, and whenever there is reason to think that they differ.
-func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
-	w, record, generation := h.watch, h.record, v.generation.Number
+func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
+	w, record, generation := h.watch, h.record, v.Generation.Number
 	if w.checked != generation || now.Real < w.nextInventory && h.pulse.Surveyed == generation {
 		return
 	}
@@ -35,7 +36,7 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 		amiss, err := k.takeInventory(ctx, record)
 		settled := err == nil && k.settleAll(ctx, record, amiss) == nil
 		k.withWatch(record.Num, w, func(h *host, now judge.Time) {
-			if err == nil && h.pulse.Surveyed != generation && v.generation.Behind {
+			if err == nil && h.pulse.Surveyed != generation && v.Generation.Behind {
 				// The catalog may have forgotten that it fails its readers, and has
 				// just given it seats for shelves that nobody has seen proved.
 				w.nextVisit = now.Real
@@ -58,7 +59,7 @@ func (k *Keeper) startInventory(v *view, h *host, now judge.Time) {
 // it once its last shelf has moved, but it goes on asking to join. Were its old
 // shelves kept, a lost catalog would seat them again.
 func (k *Keeper) startClearing(h catalog.Host) {
-	if !k.view.Load().sure || time.Since(k.cleared.get(h.Num)) < k.deadline.Grace() {
+	if !k.view.Load().Sure || time.Since(k.cleared.get(h.Num)) < k.deadline.Grace() {
 		return
 	}
 	k.do(clearChore, h.Num, func(ctx context.Context) error {
@@ -129,7 +130,7 @@ func (k *Keeper) settle(ctx context.Context, h catalog.Host, held wire.Holding) 
 // renewLabel signs again what a revoked keeper had signed on a shelf that has
 // its seat. Without that, a lost catalog could not be rebuilt from the shelf.
 func (k *Keeper) renewLabel(ctx context.Context, h catalog.Host, rec *group.Record, index int) error {
-	if rec.Stage == group.Open || !k.view.Load().sure {
+	if rec.Stage == group.Open || !k.view.Load().Sure {
 		return errTooSoon
 	}
 	if _, err := ask(ctx, k, k.deadline.Grace(), wire.OpenShelf, h.Peer, k.label(rec, index, h)); err != nil {

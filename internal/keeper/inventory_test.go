@@ -27,7 +27,7 @@ func TestTheShelvesThatALostCatalogSeatsAreProvedAtOnce(t *testing.T) {
 	k := newUnindexed(t)
 	wire.Inventory.Handle(k.server, func(context.Context, wire.Caller, wire.None) ([]wire.Holding, error) { return nil, nil })
 	v, h, now := *k.view.Load(), k.roster.hosts[k.host.Num], k.roster.clock.Now()
-	v.generation.Number, v.generation.Behind, h.watch.checked = 7, true, 7
+	v.Generation.Number, v.Generation.Behind, h.watch.checked = 7, true, 7
 	h.watch.dossier.Due(now, nil) // it joined with no seats
 	k.startInventory(&v, h, now)
 	k.chores.wait()

@@ -21,8 +21,8 @@ func (k *Keeper) hello(_ context.Context, from wire.Caller, _ wire.None) (wire.W
 
 func (k *Keeper) welcome() wire.Welcome {
 	v, w := k.view.Load(), wire.Welcome{Settings: k.cfg.Settings}
-	for _, keeper := range v.keepers {
-		if slices.Contains(v.working, keeper.Peer.ID) {
+	for _, keeper := range v.Keepers {
+		if slices.Contains(v.Working, keeper.Peer.ID) {
 			w.Keepers = append(w.Keepers, keeper.Peer)
 		}
 	}
@@ -37,7 +37,7 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 	if _, _, err := net.SplitHostPort(req.Addr); err != nil || len(req.Addr) > maxLabel || len(req.Region) > maxLabel {
 		return wire.Welcome{}, wire.Errorf(wire.Usage, "a host's address must be host:port, and it and the region at most %d bytes", maxLabel)
 	}
-	if k.view.Load().session == 0 {
+	if k.view.Load().Session == 0 {
 		return wire.Welcome{}, errNoQuorum
 	}
 	applicant := catalog.Host{

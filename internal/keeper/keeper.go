@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -58,14 +59,16 @@ type Keeper struct {
 	started  time.Time
 
 	roster   roster
-	view     atomic.Pointer[view]
+	view     atomic.Pointer[census.View]
 	ledger   ledger
 	desk     desk
 	docket   docket
 	mover    mover
-	survey   survey
+	survey   census.Survey
 	spreader spreader
 	chores   chores
+
+	absorbing sync.Mutex // many hosts bring the same unknown mark at once
 
 	chronicle chronicle
 	report    cachedReport
@@ -97,7 +100,7 @@ func New(cfg Config) (*Keeper, error) {
 	}
 	k := &Keeper{cfg: cfg, deadline: cfg.Settings.Deadline, log: cfg.Log, started: time.Now()}
 	k.roster.init(k.deadline, k.steady())
-	k.view.Store(&view{})
+	k.view.Store(&census.View{})
 	k.examiner = examine.New(cfg.Settings.ProofPeriod())
 	k.ledger.init()
 	k.desk.init()
@@ -199,7 +202,7 @@ func (k *Keeper) keepTime(ctx context.Context) {
 		k.heedRevocations()
 		k.listenToKeepers(v)
 		k.tidyDesk(v)
-		if v.session != 0 {
+		if v.Session != 0 {
 			k.watchHosts(v)
 			k.tendGroups(v)
 			k.keepSpreading(v)

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/repair"
 )
@@ -53,12 +54,12 @@ func include(set map[group.ID]bool, id group.ID, in bool) {
 }
 
 // toTend returns the groups that are open, and those of ours that are sealed.
-func (l *ledger) toTend(v *view) map[group.ID]*progress {
+func (l *ledger) toTend(v *census.View) map[group.ID]*progress {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	groups := map[group.ID]*progress{}
 	for id, p := range l.unrolled {
-		if l.open[id] || v.ours(id) {
+		if l.open[id] || v.Ours(id) {
 			groups[id] = p
 		}
 	}

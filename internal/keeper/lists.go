@@ -49,14 +49,14 @@ func (k *Keeper) fetchList(ctx context.Context, id group.ID) bool {
 		return true
 	}
 	for _, i := range secret.Perm(len(rec.Seats)) {
-		if h := v.host(rec.Seats[i].Host); h.standing() == wire.Good {
-			d, err := ask(ctx, k, k.patience()/2, wire.Describe, h.record.Peer, group.ShelfID{Group: id, Index: i})
+		if h := v.Host(rec.Seats[i].Host); h.Standing() == wire.Good {
+			d, err := ask(ctx, k, k.patience()/2, wire.Describe, h.Record.Peer, group.ShelfID{Group: id, Index: i})
 			if err == nil && k.catalog.AddList(id, d.Places) == nil {
 				return true
 			}
 		}
 	}
-	return slices.ContainsFunc(v.others(), func(keeper wire.Peer) bool {
+	return slices.ContainsFunc(v.Others(), func(keeper wire.Peer) bool {
 		list, err := ask(ctx, k, k.patience()/2, listCall, keeper, id)
 		return err == nil && k.catalog.AddList(id, list) == nil
 	})

@@ -61,7 +61,7 @@ func TestAChallengeDoesNotWaitForTheIndexToFill(t *testing.T) {
 func TestAMoveDoesNotWaitForTheIndexToFill(t *testing.T) {
 	k := newUnindexed(t)
 	wire.Rebuild.Handle(k.server, func(context.Context, wire.Caller, wire.RebuildOrder) (wire.None, error) { return wire.None{}, nil })
-	need, _ := k.view.Load().needOf(k.rec, 1, k.view.Load().holder)
+	need, _ := k.view.Load().NeedOf(k.rec, 1, k.view.Load().Holder)
 	check(t, k.order(t.Context(), &move{Move: &repair.Move{Need: need, To: k.host.Num}, to: k.host}))
 }
 

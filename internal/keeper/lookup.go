@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/repair"
-	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -72,49 +72,31 @@ type copyOf struct {
 	place  group.Place
 }
 
-// The states of a slot.
-const (
-	slotHeld    = "held"
-	slotSuspect = "suspect"
-	slotLost    = "lost"
-)
-
 // count returns how many of a copy's slots are in a state.
-func (v *view) count(c copyOf, state string) int {
+func (c copyOf) count(v *census.View, state string) int {
 	n := 0
 	for i := range c.record.Seats {
-		if v.slotState(c.record, i, c.place.Offset) == state {
+		if v.SlotState(c.record, i, c.place.Offset) == state {
 			n++
 		}
 	}
 	return n
 }
 
-func (k *Keeper) healthiestFirst(v *view, found []catalog.Found) []copyOf {
+func (k *Keeper) healthiestFirst(v *census.View, found []catalog.Found) []copyOf {
 	var copies []copyOf
 	for _, f := range found {
 		if rec, ok := k.catalog.Group(f.Group); ok {
 			copies = append(copies, copyOf{rec, f.Place})
 		}
 	}
-	slices.SortStableFunc(copies, func(a, b copyOf) int { return cmp.Compare(v.count(b, slotHeld), v.count(a, slotHeld)) })
+	slices.SortStableFunc(copies, func(a, b copyOf) int { return cmp.Compare(b.count(v, census.Held), a.count(v, census.Held)) })
 	return copies
-}
-
-func (v *view) slotState(rec *group.Record, index int, offset int64) string {
-	trouble, holder := repair.TroubleOf(rec, index), rec.Seats[index].Host
-	switch {
-	case trouble.Kind == group.Lost || repair.Lacks(rec, index, offset) || v.holder(holder).Presence == repair.Gone:
-		return slotLost
-	case trouble.Seed != slot.Seed{} || v.host(holder).standing() == wire.Silent:
-		return slotSuspect
-	}
-	return slotHeld
 }
 
 // sources returns every host that may have some of a group's slots. Health is
 // per stripe, so even a shelf that is given up for lost is worth a try.
-func (k *Keeper) sources(v *view, rec *group.Record, fresh bool) []wire.Source {
+func (k *Keeper) sources(v *census.View, rec *group.Record, fresh bool) []wire.Source {
 	sources := make([]wire.Source, 0, len(rec.Seats))
 	add := func(index int, num group.HostNum, doubtful bool) {
 		if s, ok := k.source(v, num, fresh); ok {
@@ -135,18 +117,10 @@ func (k *Keeper) sources(v *view, rec *group.Record, fresh bool) []wire.Source {
 // source has the view's word for a host, which is ten times as quick to get as the
 // catalog's. But one that the view lacks may have joined since, or have taken the
 // number of one that it has for gone.
-func (k *Keeper) source(v *view, num group.HostNum, fresh bool) (wire.Source, bool) {
-	if !fresh && int(num) < len(v.sources) && v.sources[num].Peer.Addr != "" && !v.sources[num].Silent {
-		return v.sources[num], true
+func (k *Keeper) source(v *census.View, num group.HostNum, fresh bool) (wire.Source, bool) {
+	if s, ok := v.Source(num); ok && !fresh {
+		return s, true
 	}
 	record, ok := k.catalog.Host(num)
-	return v.host(num).source(record), ok
-}
-
-// source is what a reader is told of a host with that record, whatever the seat.
-func (h *hostState) source(record catalog.Host) wire.Source {
-	sound := h.pulse.Standing == wire.Good && !h.feeble && len(record.Charges) == 0 &&
-		(record.Standing == wire.Good || record.Standing == wire.Leaving)
-	silent := h.pulse.Standing == wire.Silent || record.Standing == wire.Gone || record.Standing == wire.Banned
-	return wire.Source{Peer: record.Peer, Doubtful: !sound, Silent: silent}
+	return v.Host(num).Source(record), ok
 }

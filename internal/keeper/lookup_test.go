@@ -25,13 +25,6 @@ func TestAnOldViewHidesNoHostFromAReader(t *testing.T) {
 	}
 }
 
-func TestABannedHostIsALastResortHoweverWellItAnswers(t *testing.T) {
-	h := hostState{pulse: pulse{Standing: wire.Good}}
-	if s := h.source(catalog.Host{Standing: wire.Banned}); !s.Silent {
-		t.Errorf("got %+v", s)
-	}
-}
-
 func TestFalseEntriesNeitherHideAnOldOneNorSwellAnAnswer(t *testing.T) {
 	k := newUnindexed(t)
 	cid := slot.ContentID{1}

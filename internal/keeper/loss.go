@@ -82,7 +82,7 @@ func (k *Keeper) recordDamage(ctx context.Context, num group.HostNum, shelf grou
 	}
 	held, ok := holdingOf(rec, num)
 	switch {
-	case slices.Contains(k.view.Load().host(num).pulse.Building, shelf):
+	case slices.Contains(k.view.Load().Host(num).Pulse.Building, shelf):
 		return nil
 	case rec.IndexOf(num) != shelf.Index:
 		return k.dropHeadless(ctx, num, rec, shelf)

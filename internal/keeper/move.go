@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
@@ -63,7 +64,7 @@ func (mv *move) stillFit(to catalog.Host) error {
 // endRebuild has a shelf that took its seat sealed. If that fails, its next
 // challenge finds the packing list missing.
 func (k *Keeper) endRebuild(ctx context.Context, mv *move) {
-	if mv.seated || k.view.Load().ours(mv.Shelf.Group) { // else our successor carries on with it
+	if mv.seated || k.view.Load().Ours(mv.Shelf.Group) { // else our successor carries on with it
 		ask(ctx, k, k.deadline.Grace(), wire.EndRebuild, mv.to.Peer, wire.RebuildEnd{Shelf: mv.Shelf, Seated: mv.seated && !mv.inPlace()})
 	}
 	if mv.seated {
@@ -71,28 +72,17 @@ func (k *Keeper) endRebuild(ctx context.Context, mv *move) {
 	}
 }
 
-// needOf returns what a seat needs now.
-func (v *view) needOf(rec *group.Record, index int, holder func(group.HostNum) repair.Holder) (repair.Need, bool) {
-	needs := repair.Needs(rec, holder)
-	i := slices.IndexFunc(needs, func(n repair.Need) bool { return n.Shelf.Index == index })
-	if i < 0 {
-		need, ok := v.swarm.Misplaced(rec)
-		return need, ok && need.Shelf.Index == index
-	}
-	return needs[i], true
-}
-
 // wanted returns what the move's seat needs now, unless the move should stop.
 func (k *Keeper) wanted(mv *move) (*group.Record, repair.Need, error) {
 	v := k.view.Load()
-	if err := mv.stillFit(v.host(mv.to.Num).record); err != nil {
+	if err := mv.stillFit(v.Host(mv.to.Num).Record); err != nil {
 		return nil, repair.Need{}, err
 	}
 	rec, ok := k.catalog.Group(mv.Shelf.Group)
-	if !ok || !v.ours(rec.ID) {
+	if !ok || !v.Ours(rec.ID) {
 		return nil, repair.Need{}, errCalledOff
 	}
-	need, ok := v.needOf(rec, mv.Shelf.Index, v.holder)
+	need, ok := v.NeedOf(rec, mv.Shelf.Index, v.Holder)
 	if !ok || !mv.Meets(need) {
 		return nil, repair.Need{}, errCalledOff
 	}
@@ -143,8 +133,8 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 		// A host that was not told its limits finds them only once it is busy.
 		// A slow one gets no longer than a typical one would need in its place.
 		v := k.view.Load()
-		pulse := v.host(mv.to.Num).pulse
-		return repair.Patience(k.deadline, code, mv.Bytes, max(cmp.Or(pulse.Down, pulse.Up, assumedLink), v.typical.Up))
+		pulse := v.Host(mv.to.Num).Pulse
+		return repair.Patience(k.deadline, code, mv.Bytes, max(cmp.Or(pulse.Down, pulse.Up, census.AssumedLink), v.Typical.Up))
 	}
 	answerTime := k.patience() / 2
 	if mv.inPlace() {
@@ -161,7 +151,7 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 		switch {
 		case err == nil && p.Done:
 			return p, nil
-		case refused || err != nil && !k.view.Load().host(mv.to.Num).reachable():
+		case refused || err != nil && !k.view.Load().Host(mv.to.Num).Reachable():
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
 		case time.Since(advanced) > k.deadline.Grace() || repair.Overdue(time.Since(began), patience(), made, mv.Bytes, k.storming()):
 			return p, fmt.Errorf("%w: %d of %d bytes in %v", errAbandoned, made, mv.Bytes, time.Since(began).Round(time.Second))
@@ -216,7 +206,7 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 	if a, err := k.examiner.Ask(proving, k.client, q); err != nil || a.Outcome() != judge.Passed {
 		if a.Slots == judge.Lied { // or a forger that is never seated would never be banned
 			err = k.strike(ctx, mv.to)
-		} else if proving.Err() != nil && k.view.Load().host(mv.to.Num).reachable() {
+		} else if proving.Err() != nil && k.view.Load().Host(mv.to.Num).Reachable() {
 			k.noteStall(mv.to) // nor a staller passed over
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
@@ -245,14 +235,14 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 	if known && old.Num != successor.Num {
 		unchanged = append(unchanged, old)
 	}
-	v, swapped, holder := k.view.Load(), false, holderOf(old)
-	holder.Shed = v.holder(from.Host).Shed // only a wish, so it may be stale
+	v, swapped, holder := k.view.Load(), false, census.HolderOf(old)
+	holder.Shed = v.Holder(from.Host).Shed // only a wish, so it may be stale
 	rec, err := k.catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
-		need, ok := v.needOf(rec, built.Index, func(group.HostNum) repair.Holder { return holder })
+		need, ok := v.NeedOf(rec, built.Index, func(group.HostNum) repair.Holder { return holder })
 		if !ok || !mv.Meets(need) || rec.Seats[built.Index] != from {
 			return errCalledOff
 		}
-		if built.Host != from.Host && !mv.Limits.Admits(v.swarm.Seated(rec, built.Index), v.host(built.Host).Host) {
+		if built.Host != from.Host && !mv.Limits.Admits(v.Swarm.Seated(rec, built.Index), v.Host(built.Host).Host) {
 			return repair.ErrOvertaken
 		}
 		swapped, err = repair.Swap(rec, built, need)

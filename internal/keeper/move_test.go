@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
@@ -16,8 +17,8 @@ import (
 )
 
 func TestAMoveEndsWhenItsNewHostIsConvicted(t *testing.T) {
-	k, v := new(Keeper), new(view)
-	v.add(hostState{Host: placement.Host{Num: 1}, record: catalog.Host{Num: 1, Convictions: 1, ConvictedMS: 1000}})
+	k, v := new(Keeper), new(census.View)
+	v.Add(census.Host{Host: placement.Host{Num: 1}, Record: catalog.Host{Num: 1, Convictions: 1, ConvictedMS: 1000}})
 	k.view.Store(v)
 	if _, _, err := k.wanted(&move{Move: new(repair.Move), to: catalog.Host{Num: 1}}); !errors.Is(err, errAbandoned) {
 		t.Errorf("got %v", err)
@@ -30,8 +31,8 @@ func TestAHostConvictedDuringItsFirstProofIsNotSeated(t *testing.T) {
 	check(t, err)
 	check(t, k.convict(t.Context(), to.Num))
 	v := k.look()
-	need, _ := v.needOf(k.rec, 1, v.holder)
-	mv := &move{Move: &repair.Move{Need: need, To: to.Num, Limits: v.limits}, to: to}
+	need, _ := v.NeedOf(k.rec, 1, v.Holder)
+	mv := &move{Move: &repair.Move{Need: need, To: to.Num, Limits: v.Limits}, to: to}
 	if err := k.swap(t.Context(), mv, k.rec.Seats[1], repair.Rebuilt{Index: 1, Host: to.Num}); !errors.Is(err, errAbandoned) || mv.seated {
 		t.Errorf("seated: %v (%v)", mv.seated, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -51,7 +52,7 @@ func (k *Keeper) keepRepairing(ctx context.Context) {
 		}
 		v := k.view.Load()
 		// Until the hosts have shown their shelves, a seat may only seem to be lost.
-		if v.session == 0 || !v.surveyed {
+		if v.Session == 0 || !v.Surveyed {
 			continue
 		}
 		if began := time.Now(); began.After(nextPlan) {
@@ -65,26 +66,26 @@ func (k *Keeper) keepRepairing(ctx context.Context) {
 }
 
 // needs returns all the work that the swarm's groups need, ours or not.
-func (k *Keeper) needs(v *view) []repair.Need {
+func (k *Keeper) needs(v *census.View) []repair.Need {
 	needs, _ := k.needsAmong(v, func(group.ID) bool { return true })
 	return needs
 }
 
 // needsAmong returns the work that some groups need, and the bytes of all the
 // shelves that need any, which are much quicker to sum than to list.
-func (k *Keeper) needsAmong(v *view, wanted func(group.ID) bool) (needs []repair.Need, backlog int64) {
+func (k *Keeper) needsAmong(v *census.View, wanted func(group.ID) bool) (needs []repair.Need, backlog int64) {
 	troubled := k.ledger.troubledGroups()
 	for id := range troubled {
 		if rec, ok := k.catalog.Group(id); ok {
-			all := repair.Needs(rec, v.holder)
+			all := repair.Needs(rec, v.Holder)
 			if backlog += int64(len(all)) * rec.Contents.End; wanted(id) {
 				needs = append(needs, all...)
 			}
 		}
 	}
-	for i := range v.holders {
+	for i := range v.Hosts {
 		num := group.HostNum(i)
-		holder := v.holder(num)
+		holder := v.Holder(num)
 		if num == group.Vacant || holder.Presence == repair.Here && holder.Shed == 0 {
 			continue
 		}
@@ -96,8 +97,8 @@ func (k *Keeper) needsAmong(v *view, wanted func(group.ID) bool) (needs []repair
 				continue
 			}
 			// A group is met once for each absent holder, and counted at the first.
-			if first := slices.IndexFunc(rec.Seats, func(s group.Seat) bool { return !v.holder(s.Host).Keeps(rec.ID) }); rec.Seats[first].Host == num {
-				needs = append(needs, repair.Needs(rec, v.holder)...)
+			if first := slices.IndexFunc(rec.Seats, func(s group.Seat) bool { return !v.Holder(s.Host).Keeps(rec.ID) }); rec.Seats[first].Host == num {
+				needs = append(needs, repair.Needs(rec, v.Holder)...)
 			}
 		}
 	}
@@ -105,9 +106,9 @@ func (k *Keeper) needsAmong(v *view, wanted func(group.ID) bool) (needs []repair
 }
 
 // plan returns our share of the needs, in the order in which to meet them.
-func (k *Keeper) plan(v *view) []repair.Need {
-	needs, backlog := k.needsAmong(v, v.ours)
-	early := repair.Early(k.deadline, repair.Floor(k.cfg.Settings.Code, backlog, v.capacity.links))
+func (k *Keeper) plan(v *census.View) []repair.Need {
+	needs, backlog := k.needsAmong(v, v.Ours)
+	early := repair.Early(k.deadline, repair.Floor(k.cfg.Settings.Code, backlog, v.Capacity.Links))
 	if early {
 		k.mover.stormed.Store(int64(k.steady()))
 	}
@@ -118,21 +119,21 @@ func (k *Keeper) plan(v *view) []repair.Need {
 }
 
 // dispatch starts what moves it can, and returns the rest of the queue.
-func (k *Keeper) dispatch(v *view, queue []repair.Need) []repair.Need {
-	swarm := v.swarm
-	swarm.Planner, swarm.Planners = slices.Index(v.working, v.self), len(v.working)
+func (k *Keeper) dispatch(v *census.View, queue []repair.Need) []repair.Need {
+	swarm := v.Swarm
+	swarm.Planner, swarm.Planners = slices.Index(v.Working, v.Self), len(v.Working)
 	swarm.Group = func(id group.ID) (*group.Record, bool) {
-		if !v.ours(id) {
+		if !v.Ours(id) {
 			return nil, false
 		}
 		rec, ok := k.catalog.Group(id)
-		return rec, ok && !orphaned(rec, v.keepers)
+		return rec, ok && !orphaned(rec, v.Keepers)
 	}
 	k.mover.mu.Lock()
 	defer k.mover.mu.Unlock()
 	moves, rest := k.mover.planner.Dispatch(time.Now(), swarm, queue)
 	for _, planned := range moves {
-		mv := &move{Move: planned, to: v.host(planned.To).record}
+		mv := &move{Move: planned, to: v.Host(planned.To).Record}
 		k.chores.spawn(func(ctx context.Context) { k.ended(mv, k.move(ctx, mv)) })
 	}
 	return rest

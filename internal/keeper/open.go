@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/placement"
@@ -28,16 +29,16 @@ type wish struct {
 }
 
 // grants reports whether h will do. Slow hosts do only at a pinch.
-func (w *wish) grants(h *hostState, pinch bool) bool {
-	return h.answering() && (pinch || h.standing() == wire.Good) &&
-		!h.pulse.Crowded && h.pulse.Free >= w.room && !slices.Contains(w.avoid, h.record.Peer.ID)
+func (w *wish) grants(h *census.Host, pinch bool) bool {
+	return h.Answering() && (pinch || h.Standing() == wire.Good) &&
+		!h.Pulse.Crowded && h.Pulse.Free >= w.room && !slices.Contains(w.avoid, h.Record.Peer.ID)
 }
 
 // draw returns count hosts to join those seated, and whether any may be slow.
-func (w *wish) draw(v *view, seated []placement.Host, count int, except []group.HostNum) (hosts []placement.Host, pinch, ok bool) {
+func (w *wish) draw(v *census.View, seated []placement.Host, count int, except []group.HostNum) (hosts []placement.Host, pinch, ok bool) {
 	for _, pinch = range []bool{false, true} {
-		hosts, ok = v.pool.Fill(secret, v.limits, seated, count, func(h placement.Host) bool {
-			return w.grants(v.host(h.Num), pinch) && !slices.Contains(except, h.Num)
+		hosts, ok = v.Pool.Fill(secret, v.Limits, seated, count, func(h placement.Host) bool {
+			return w.grants(v.Host(h.Num), pinch) && !slices.Contains(except, h.Num)
 		})
 		if ok {
 			break
@@ -56,7 +57,7 @@ func (k *Keeper) place(ctx context.Context, t *ticket, avoid []identity.ID) (*gr
 	for _, p := range t.places() {
 		w.room += p.Entry.Layout().Span()
 	}
-	if v := k.view.Load(); v.pool.Len() >= code.N { // else that is the better thing to say
+	if v := k.view.Load(); v.Pool.Len() >= code.N { // else that is the better thing to say
 		if err := k.admit(v, w.room); err != nil {
 			return nil, err
 		}
@@ -89,23 +90,23 @@ func (k *Keeper) place(ctx context.Context, t *ticket, avoid []identity.ID) (*gr
 	if !ok {
 		return nil, k.tooFewHosts(v)
 	}
-	return k.open(ctx, t, w, hosts, &openGroup{id: group.NewID(), session: v.session, alone: alone, size: size, opened: time.Now()})
+	return k.open(ctx, t, w, hosts, &openGroup{id: group.NewID(), session: v.Session, alone: alone, size: size, opened: time.Now()})
 }
 
-func (k *Keeper) tooFewHosts(v *view) error {
-	if have, n := len(v.shape()), k.cfg.Settings.Code.N; have < n {
+func (k *Keeper) tooFewHosts(v *census.View) error {
+	if have, n := len(v.Shape()), k.cfg.Settings.Code.N; have < n {
 		return wire.Errorf(wire.Busy, "a store needs %d hosts and the swarm has %d; add hosts", n, have)
 	}
 	return k.busy("too few hosts are answering and have room and link to spare")
 }
 
 // shelfSize returns the size at which a new group will be full.
-func (k *Keeper) shelfSize(v *view) int64 {
+func (k *Keeper) shelfSize(v *census.View) int64 {
 	if size := k.cfg.Settings.ShelfSize; size > 0 {
 		return size
 	}
-	held := v.holdings.Bytes / int64(max(1, v.pool.Len()))
-	return placement.ShelfSize(held, v.typical.Up, repair.Cost(k.cfg.Settings.Code), k.deadline.Move())
+	held := v.Holdings.Bytes / int64(max(1, v.Pool.Len()))
+	return placement.ShelfSize(held, v.Typical.Up, repair.Cost(k.cfg.Settings.Code), k.deadline.Move())
 }
 
 // share seats t in the fullest open group that will do, if there is one.
@@ -116,12 +117,12 @@ func (k *Keeper) share(t *ticket, w *wish, pinch bool) *group.Record {
 	var best *openGroup
 	var bestRec *group.Record
 	for _, g := range d.groups {
-		if g.closed || g.alone || g.lastUsed.IsZero() || g.session != v.session || !pinch && g.tickets >= ticketsPerGroup || best != nil && best.next >= g.next {
+		if g.closed || g.alone || g.lastUsed.IsZero() || g.session != v.Session || !pinch && g.tickets >= ticketsPerGroup || best != nil && best.next >= g.next {
 			continue
 		}
 		rec, ok := k.catalog.Group(g.id)
 		if ok && rec.Stage == group.Open && !damaged(rec) && (pinch || len(rec.Troubles) == 0) &&
-			!slices.ContainsFunc(rec.Seats, func(s group.Seat) bool { return !w.grants(v.host(s.Host), pinch) }) {
+			!slices.ContainsFunc(rec.Seats, func(s group.Seat) bool { return !w.grants(v.Host(s.Host), pinch) }) {
 			best, bestRec = g, rec
 		}
 	}
@@ -211,7 +212,7 @@ func (k *Keeper) reseat(rec *group.Record, g *openGroup, w *wish, seats []int) e
 		for _, seat := range rec.Seats {
 			except = append(except, seat.Host)
 		}
-		hosts, _, ok := w.draw(v, v.swarm.Seated(rec, i), 1, except)
+		hosts, _, ok := w.draw(v, v.Swarm.Seated(rec, i), 1, except)
 		if !ok {
 			return k.tooFewHosts(v)
 		}

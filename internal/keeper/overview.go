@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -56,7 +57,7 @@ func (k *Keeper) keepHistory(ctx context.Context) {
 
 func (k *Keeper) overview(context.Context, wire.Caller, wire.None) (wire.SwarmOverview, error) {
 	v, c := k.view.Load(), &k.chronicle
-	if v.session == 0 {
+	if v.Session == 0 {
 		return wire.SwarmOverview{}, errNoQuorum
 	}
 	if made := k.renewOverview(v); made != nil {
@@ -76,7 +77,7 @@ func (k *Keeper) overview(context.Context, wire.Caller, wire.None) (wire.SwarmOv
 }
 
 // renewOverview has a new one made, and returns nil if the last will do.
-func (k *Keeper) renewOverview(v *view) (made <-chan struct{}) {
+func (k *Keeper) renewOverview(v *census.View) (made <-chan struct{}) {
 	c := &k.chronicle
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -94,13 +95,13 @@ func (k *Keeper) renewOverview(v *view) (made <-chan struct{}) {
 	return c.making
 }
 
-func (k *Keeper) makeOverview(v *view, now time.Time) wire.SwarmOverview {
+func (k *Keeper) makeOverview(v *census.View, now time.Time) wire.SwarmOverview {
 	o := wire.SwarmOverview{Report: k.reportOn(v), Settings: k.cfg.Settings, Keepers: k.keeperReports(v)}
 	r, totals := &o.Report, k.catalog.Totals()
-	r.Hosts, r.Sure, r.Files, r.Bytes, r.Groups = nil, v.sure, totals.Files, totals.Bytes, totals.Groups
+	r.Hosts, r.Sure, r.Files, r.Bytes, r.Groups = nil, v.Sure, totals.Files, totals.Bytes, totals.Groups
 
 	backlog := countFiles(v, now, k.catalog.Groups(), k.contentsOf, &o)
-	o.Now.Floor = repair.Floor(k.cfg.Settings.Code, backlog, v.capacity.links)
+	o.Now.Floor = repair.Floor(k.cfg.Settings.Code, backlog, v.Capacity.Links)
 	countHosts(v, k.isFormer, &o)
 	o.Now.UnixMS, o.Now.ProofRate = now.UnixMilli(), k.chronicle.meter.rate(now, k.proofTotals(v), k.sampleEvery())
 	o.History = k.chronicle.record(o.Now, k.sampleEvery())
@@ -117,18 +118,18 @@ func (c *chronicle) record(now wire.Sample, period time.Duration) []wire.Sample 
 	return all
 }
 
-func (k *Keeper) keeperReports(v *view) []wire.KeeperReport {
+func (k *Keeper) keeperReports(v *census.View) []wire.KeeperReport {
 	shares := map[identity.ID]int{}
-	for h := range v.all() {
-		if h.record.Standing == wire.Good {
-			shares[h.keeper]++
+	for h := range v.All() {
+		if h.Record.Standing == wire.Good {
+			shares[h.Keeper]++
 		}
 	}
 	reports := map[identity.ID]wire.KeeperReport{}
 	for _, m := range k.cfg.Members {
 		reports[m.Peer.ID] = wire.KeeperReport{Peer: m.Peer, Member: true, Down: true}
 	}
-	for _, keeper := range v.keepers {
+	for _, keeper := range v.Keepers {
 		id := keeper.Peer.ID
 		reports[id] = wire.KeeperReport{Peer: keeper.Peer, Member: reports[id].Member, Resting: keeper.Resting, Hosts: shares[id]}
 	}
@@ -136,9 +137,9 @@ func (k *Keeper) keeperReports(v *view) []wire.KeeperReport {
 }
 
 // proofTotals returns each live keeper's running total.
-func (k *Keeper) proofTotals(v *view) map[identity.ID]int64 {
+func (k *Keeper) proofTotals(v *census.View) map[identity.ID]int64 {
 	totals := map[identity.ID]int64{k.id(): k.examiner.Checked()}
-	for _, keeper := range v.others() {
+	for _, keeper := range v.Others() {
 		if g, ok := k.lastGossip(keeper.ID); ok {
 			totals[keeper.ID] = g.ProofsChecked
 		}

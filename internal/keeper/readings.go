@@ -23,7 +23,7 @@ func (k *Keeper) Readings(ctx context.Context) Readings {
 
 // Ready returns why the keeper cannot take its share of the work now, or nil.
 func (k *Keeper) Ready(context.Context) error {
-	if k.view.Load().session == 0 {
+	if k.view.Load().Session == 0 {
 		return errNoQuorum
 	}
 	return nil

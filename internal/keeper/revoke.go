@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -34,14 +35,14 @@ const depositaries = 256
 // Like a file, the list is safe once k have it.
 func (k *Keeper) deposit(ctx context.Context, list identity.Signed[identity.Revocations]) error {
 	v, trust := k.view.Load(), k.cfg.Self.Trust()
-	hosts := v.sample(depositaries, func(h *hostState) bool { return !trust.Revoked(h.record.Peer.ID) })
+	hosts := v.Sample(secret, depositaries, func(h *census.Host) bool { return !trust.Revoked(h.Record.Peer.ID) })
 	var saved atomic.Int32
 	each(len(hosts), func(i int) {
-		if _, err := ask(ctx, k, k.patience()/2, wire.Distrust, hosts[i].record.Peer, list); err == nil {
+		if _, err := ask(ctx, k, k.patience()/2, wire.Distrust, hosts[i].Record.Peer, list); err == nil {
 			saved.Add(1)
 		}
 	})
-	if v.session == 0 || v.surveying() { // so there is no telling how many hosts there are
+	if v.Session == 0 || v.Surveying() { // so there is no telling how many hosts there are
 		return errNoQuorum
 	}
 	members := slices.DeleteFunc(k.catalog.Hosts(), func(h catalog.Host) bool { return h.Standing != wire.Good || trust.Revoked(h.Peer.ID) })

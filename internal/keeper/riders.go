@@ -17,10 +17,10 @@ import (
 // half a group, like any one file that shares it.
 func (k *Keeper) board(t *ticket, from wire.Caller, riders []slot.Entry) (boarded []int) {
 	v := k.view.Load()
-	room, taker := k.shelfSize(v)/2-t.place.Entry.Layout().Span(), v.taker(t.place.Entry.CID)
+	room, taker := k.shelfSize(v)/2-t.place.Entry.Layout().Span(), v.Taker(t.place.Entry.CID)
 	for i, e := range riders[:min(len(riders), wire.MaxRiders)] {
 		if e.Code == t.place.Entry.Code && e.Validate() == nil && e.Layout().Span() < room &&
-			(taker != v.self || v.taker(e.CID) == taker) && k.claimRider(t, from, e) {
+			(taker != v.Self || v.Taker(e.CID) == taker) && k.claimRider(t, from, e) {
 			boarded, room = append(boarded, i), room-e.Layout().Span()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
@@ -31,32 +32,13 @@ type roster struct {
 type host struct {
 	record  catalog.Host
 	keeper  identity.ID
-	pulse   pulse     // from our own pings, or from its keeper's gossip
-	pulseAt time.Time // when the vitals in it were asked for
-	watch   *watch    // set while it is ours
+	pulse   census.Pulse // from our own pings, or from its keeper's gossip
+	pulseAt time.Time    // when the vitals in it were asked for
+	watch   *watch       // set while it is ours
 }
 
 func (h *host) retired() bool {
 	return h.record.Standing == wire.Gone || h.record.Standing == wire.Banned
-}
-
-// pulse is the part of a host's state that every keeper needs.
-type pulse struct {
-	_           struct{} `cbor:",toarray"`
-	Num         group.HostNum
-	Standing    wire.Standing // good, slow or silent; empty until it has answered
-	Missed      bool          // witnesses confirm its silence
-	SilentMS    int64
-	Surveyed    uint64 // the generation in which its inventory was last taken
-	Free        int64
-	Up, Down    int64
-	Disk        int64
-	Spare       int
-	Crowded     bool
-	Shed        group.Cut
-	Building    []group.ShelfID
-	Word        uint32        // counts its answers
-	AgeOfVitals time.Duration // in gossip only
 }
 
 func (r *roster) init(d settings.Deadline, now time.Duration) {
@@ -69,11 +51,11 @@ func (r *roster) note(record catalog.Host) {
 	defer r.mu.Unlock()
 	h := r.hosts[record.Num]
 	if h == nil || h.record.Peer.ID != record.Peer.ID { // a new catalog numbers hosts anew
-		h = &host{pulse: pulse{Num: record.Num}}
+		h = &host{pulse: census.Pulse{Num: record.Num}}
 		r.hosts[record.Num] = h
 	}
 	if h.retired() && h.watch == nil {
-		h.pulse = pulse{Num: record.Num} // so that none of its old silence is held against it
+		h.pulse = census.Pulse{Num: record.Num} // so that none of its old silence is held against it
 	}
 	if record.Keeper != h.record.Keeper {
 		h.keeper = identity.ID{}
@@ -87,24 +69,24 @@ const countCost = 50 * time.Microsecond
 
 // look moves the keeper's clock on, and publishes a view. A small swarm's hosts
 // are counted again at every tick, and 40,000 every two seconds.
-func (k *Keeper) look() *view {
+func (k *Keeper) look() *census.View {
 	last := k.view.Load()
 	v := *last
-	v.self, v.session, v.keepers, v.generation = k.id(), 0, k.catalog.Keepers(), k.catalog.Generation()
-	if session, ok := k.catalog.Session(); ok && v.generation.Number != 0 {
-		v.session = session
+	v.Self, v.Session, v.Keepers, v.Generation = k.id(), 0, k.catalog.Keepers(), k.catalog.Generation()
+	if session, ok := k.catalog.Session(); ok && v.Generation.Number != 0 {
+		v.Session = session
 	}
-	v.working, v.proofLag = working(v.keepers), k.proofLag(&v)
-	if k.behind(v.proofLag) && !k.behind(last.proofLag) {
-		k.log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.proofLag, "ours", k.docket.lag(k.steady()))
+	v.Working, v.ProofLag = working(v.Keepers), k.proofLag(&v)
+	if k.behind(v.ProofLag) && !k.behind(last.ProofLag) {
+		k.log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.ProofLag, "ours", k.docket.lag(k.steady()))
 	}
 
-	now := k.roster.tick(k.steady(), v.session != 0)
-	stale := now.Real-last.counted >= min(time.Duration(len(last.hosts))*countCost, k.deadline.Beat()/2)
-	if stale || v.session != last.session || v.generation.Number != last.generation.Number || !slices.Equal(v.working, last.working) {
+	now := k.roster.tick(k.steady(), v.Session != 0)
+	stale := now.Real-last.Counted >= min(time.Duration(len(last.Hosts))*countCost, k.deadline.Beat()/2)
+	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) {
 		k.count(&v, last, now)
 	}
-	v.holdings = k.holdings(&v)
+	v.Holdings = k.holdings(&v)
 	k.view.Store(&v)
 	return &v
 }
@@ -125,46 +107,46 @@ func (r *roster) tick(real time.Duration, fit bool) judge.Time {
 }
 
 // count works out afresh all that a view says of hosts.
-func (k *Keeper) count(v, last *view, now judge.Time) {
-	v.counted, v.hosts, v.holders, v.own = now.Real, make([]hostState, 0, len(last.hosts)), nil, nil
+func (k *Keeper) count(v, last *census.View, now judge.Time) {
+	v.Recount(now.Real)
 	// Newcomers come of age without any record changing.
-	if changed := k.shareOut(v); changed || now.Real-v.limited > k.deadline.Grace() {
-		v.limits, v.limited = placement.Tightest(k.cfg.Settings.Code, v.shape()), now.Real
-		if v.limits.PerMachine != last.limits.PerMachine || v.limits.PerRegion != last.limits.PerRegion {
-			v.shaped = now.Real
+	if changed := k.shareOut(v); changed || now.Real-v.Limited > k.deadline.Grace() {
+		v.Limits, v.Limited = placement.Tightest(k.cfg.Settings.Code, v.Shape()), now.Real
+		if v.Limits.PerMachine != last.Limits.PerMachine || v.Limits.PerRegion != last.Limits.PerRegion {
+			v.Shaped = now.Real
 		}
 	}
-	for _, num := range v.own {
-		v.hosts[num].date(last.host(num), now.Real)
+	for _, num := range v.Own {
+		v.Hosts[num].Date(last.Host(num), now.Real)
 	}
-	v.weigh()
-	v.capacity = v.measure(k.cfg.Settings.Code)
-	v.sure, v.surveyed = k.survey.update(v, now.Fair, k.cfg.Settings)
+	v.Weigh()
+	v.Capacity = v.Measure(k.cfg.Settings.Code)
+	v.Sure, v.Surveyed = k.survey.Update(v, now.Fair, k.cfg.Settings)
 }
 
 // shareOut gives each host its keeper, and adds it to v. It reports whether any
 // host's record has changed since it last did.
-func (k *Keeper) shareOut(v *view) (changed bool) {
+func (k *Keeper) shareOut(v *census.View) (changed bool) {
 	r := &k.roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	reshare, wall := !slices.Equal(r.working, v.working), time.Now()
-	changed, r.changed, r.working, r.watched = r.changed, false, v.working, nil
+	reshare, wall := !slices.Equal(r.working, v.Working), time.Now()
+	changed, r.changed, r.working, r.watched = r.changed, false, v.Working, nil
 	for num, h := range r.hosts {
 		if record, ok := k.catalog.Host(num); !ok || record.Peer.ID != h.record.Peer.ID {
 			delete(r.hosts, num) // the catalog has gone back to before it joined
 			continue
 		}
 		if reshare || h.keeper == (identity.ID{}) {
-			h.keeper = v.keeperOfHost(h.record)
+			h.keeper = v.KeeperOfHost(h.record)
 		}
 		// A retired host with no shelves is not watched. If it comes back, it will join.
-		if ours := h.keeper == v.self && (!h.retired() || k.catalog.ShelfCount(num) > 0); !ours {
+		if ours := h.keeper == v.Self && (!h.retired() || k.catalog.ShelfCount(num) > 0); !ours {
 			h.watch = nil
 		} else if r.watched = append(r.watched, h); h.watch == nil {
 			h.watch = &watch{dossier: judge.NewHost(num, k.cfg.Settings), unanswered: map[holding]slot.Seed{}}
 		}
-		v.add(k.stateOf(h, wall))
+		v.Add(k.stateOf(h, wall))
 	}
 	return changed
 }
@@ -185,16 +167,16 @@ func working(keepers []catalog.Keeper) []identity.ID {
 	return awake
 }
 
-func (k *Keeper) stateOf(h *host, now time.Time) hostState {
-	s := hostState{record: h.record, keeper: h.keeper, pulse: h.pulse, pulseAt: h.pulseAt}
-	if s.pulse.Standing == wire.Good && k.onProbation(h.record, now) {
-		s.pulse.Standing = wire.Slow
+func (k *Keeper) stateOf(h *host, now time.Time) census.Host {
+	s := census.Host{Record: h.record, Keeper: h.keeper, Pulse: h.pulse, PulseAt: h.pulseAt}
+	if s.Pulse.Standing == wire.Good && k.onProbation(h.record, now) {
+		s.Pulse.Standing = wire.Slow
 	}
 	s.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
 		Newcomer: now.Sub(time.UnixMilli(h.record.SinceMS)) < k.deadline.Day(),
 	}
-	s.shelves = k.catalog.ShelfCount(s.Num)
+	s.Shelves = k.catalog.ShelfCount(s.Num)
 	return s
 }
 

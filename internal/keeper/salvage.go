@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -21,8 +22,8 @@ var (
 // tendOrphan closes an open group whose keeper has died. The catalog may have
 // lost its last writes along with that keeper, so the shelves are asked what
 // they hold. While it is behind, every keeper asks, to have hints for readers.
-func (k *Keeper) tendOrphan(v *view, rec *group.Record, p *progress) {
-	if !v.ours(rec.ID) && !v.generation.Behind {
+func (k *Keeper) tendOrphan(v *census.View, rec *group.Record, p *progress) {
+	if !v.Ours(rec.ID) && !v.Generation.Behind {
 		return
 	}
 	p.mu.Lock()
@@ -32,15 +33,15 @@ func (k *Keeper) tendOrphan(v *view, rec *group.Record, p *progress) {
 	}
 	shown := map[int]repair.Shown{}
 	for i, seat := range rec.Seats {
-		held, host := holding{group.ShelfID{Group: rec.ID, Index: i}, seat}, v.host(seat.Host)
+		held, host := holding{group.ShelfID{Group: rec.ID, Index: i}, seat}, v.Host(seat.Host)
 		if d, ok := p.described[held]; ok {
 			shown[i] = d
-		} else if host.reachable() {
+		} else if host.Reachable() {
 			// Once only: the host reads the whole shelf to answer.
-			k.do(describeChore, held, func(ctx context.Context) error { return k.lookOver(ctx, p, held, host.record.Peer) })
+			k.do(describeChore, held, func(ctx context.Context) error { return k.lookOver(ctx, p, held, host.Record.Peer) })
 		}
 	}
-	if waited := time.Since(p.orphanedAt); v.ours(rec.ID) {
+	if waited := time.Since(p.orphanedAt); v.Ours(rec.ID) {
 		k.do(salvageChore, rec.ID, func(ctx context.Context) error { return k.salvage(ctx, v, rec, shown, waited) })
 	}
 }
@@ -57,15 +58,15 @@ func (k *Keeper) lookOver(ctx context.Context, p *progress, held holding, host w
 }
 
 // salvage seals an orphan, if what its shelves have shown is enough to go by.
-func (k *Keeper) salvage(ctx context.Context, v *view, rec *group.Record, shown map[int]repair.Shown, waited time.Duration) error {
+func (k *Keeper) salvage(ctx context.Context, v *census.View, rec *group.Record, shown map[int]repair.Shown, waited time.Duration) error {
 	found, lostHistory := map[int]group.List{}, false
 	for index, d := range shown {
 		switch {
 		case d.Sealed:
 			return k.sealAs(ctx, rec.ID, d.Places)
-		case d.Label.Mark.Generation == v.generation.Number:
-			return k.catalog.SealWithin(ctx, rec.ID, v.generation.Number) // so no write to it was lost
-		case d.Label.Mark.Generation != 0 && forgotten(v.generation, d.Label.Mark):
+		case d.Label.Mark.Generation == v.Generation.Number:
+			return k.catalog.SealWithin(ctx, rec.ID, v.Generation.Number) // so no write to it was lost
+		case d.Label.Mark.Generation != 0 && forgotten(v.Generation, d.Label.Mark):
 			lostHistory = true
 		}
 		found[index] = d.Places
@@ -79,7 +80,7 @@ func (k *Keeper) salvage(ctx context.Context, v *view, rec *group.Record, shown 
 		return len(list) > 0 || !heard && rec.Seats[i].Host != group.Vacant
 	})
 	enough := s.Certain || len(found) >= rec.Code.K && waited > k.deadline.Grace() || leftovers && waited > k.deadline.Day()
-	if !enough || !v.sure { // until then, some shelf may yet show that it was sealed
+	if !enough || !v.Sure { // until then, some shelf may yet show that it was sealed
 		return nil
 	}
 	_, err := k.catalog.Seal(ctx, rec.ID, s.Extra, func(rec *group.Record) {
@@ -120,4 +121,9 @@ func (k *Keeper) glimpsed(cid slot.ContentID) (found []catalog.Found) {
 		p.mu.Unlock()
 	}
 	return found
+}
+
+// orphaned reports whether a group is open, and its keeper's session is over.
+func orphaned(rec *group.Record, keepers []catalog.Keeper) bool {
+	return rec.Stage == group.Open && !slices.ContainsFunc(keepers, func(k catalog.Keeper) bool { return k.Session == rec.Owner })
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -20,19 +21,19 @@ var (
 )
 
 // tendGroups moves our groups along: from open to sealed to rolled up.
-func (k *Keeper) tendGroups(v *view) {
+func (k *Keeper) tendGroups(v *census.View) {
 	for id, p := range k.ledger.toTend(v) {
 		rec, ok := k.catalog.Group(id)
 		switch {
 		case !ok:
-		case rec.Stage == group.Open && rec.Owner == v.session && !k.desk.has(id):
+		case rec.Stage == group.Open && rec.Owner == v.Session && !k.desk.has(id):
 			// Its record was written after the store that wanted it gave up.
 			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
-		case orphaned(rec, v.keepers) && orphaned(rec, k.catalog.Keepers()): // its keeper may be newer than v
+		case orphaned(rec, v.Keepers) && orphaned(rec, k.catalog.Keepers()): // its keeper may be newer than v
 			k.tendOrphan(v, rec, p)
-		case v.surveying():
+		case v.Surveying():
 			// A seat may be in the wrong hands yet, and a seal would keep it there.
-		case rec.Stage == group.Sealed && v.ours(id):
+		case rec.Stage == group.Sealed && v.Ours(id):
 			k.rollUp(v, rec, p)
 		}
 	}
@@ -43,17 +44,17 @@ func (k *Keeper) tendGroups(v *view) {
 
 // rollUp puts a sealed group's packing list on its shelves. Once all n have
 // proved it, its entries can leave etcd.
-func (k *Keeper) rollUp(v *view, rec *group.Record, p *progress) {
+func (k *Keeper) rollUp(v *census.View, rec *group.Record, p *progress) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	empty, waiting := rec.Contents.Files == 0, false
 	order := sync.OnceValues(func() (wire.SealOrder, error) { return k.sealOrder(rec) })
 	for _, seat := range rec.Seats {
-		host := v.host(seat.Host)
+		host := v.Host(seat.Host)
 		held, ok := holdingOf(rec, seat.Host)
 		switch {
 		case p.listed[held]:
-		case !ok || !host.reachable():
+		case !ok || !host.Reachable():
 			delete(p.failing, held)
 			waiting = waiting || !empty // an empty group's shelf can turn up as a stray
 		default:
@@ -61,7 +62,7 @@ func (k *Keeper) rollUp(v *view, rec *group.Record, p *progress) {
 			// A few lanes to each host, so that one that stalls holds up only its own.
 			lane := [2]uint32{uint32(seat.Host), uint32(rec.ID[0] % 8)}
 			k.do(listChore, lane, func(ctx context.Context) error {
-				return k.noteList(ctx, p, held, k.sendList(ctx, order, rec, held.shelf.Index, host.record.Peer), empty)
+				return k.noteList(ctx, p, held, k.sendList(ctx, order, rec, held.shelf.Index, host.Record.Peer), empty)
 			})
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/repair"
 )
@@ -24,22 +25,22 @@ type spreader struct {
 // keepSpreading looks over all groups from time to time. It waits for the swarm's
 // shape to hold for a quarter of a day, as machines that have only just come may
 // soon go again.
-func (k *Keeper) keepSpreading(v *view) {
+func (k *Keeper) keepSpreading(v *census.View) {
 	now := k.steady()
 	if now < k.spreader.next {
 		return
 	}
 	k.spreader.next = now + k.deadline.Move()
-	if !v.sure || k.storming() || now-v.shaped < k.deadline.Day()/4 {
+	if !v.Sure || k.storming() || now-v.Shaped < k.deadline.Day()/4 {
 		k.spreader.groups.Store(nil)
 		return
 	}
 	k.do(spreadChore, nil, func(context.Context) error {
 		var found []group.ID
 		for rec := range k.catalog.Groups() {
-			if !v.ours(rec.ID) {
+			if !v.Ours(rec.ID) {
 				continue
-			} else if _, misplaced := v.swarm.Misplaced(rec); misplaced {
+			} else if _, misplaced := v.Swarm.Misplaced(rec); misplaced {
 				found = append(found, rec.ID)
 			}
 		}
@@ -52,14 +53,14 @@ func (k *Keeper) keepSpreading(v *view) {
 }
 
 // misplaced returns the next move for each of the groups that are being spread out.
-func (k *Keeper) misplaced(v *view) (needs []repair.Need) {
+func (k *Keeper) misplaced(v *census.View) (needs []repair.Need) {
 	ids := k.spreader.groups.Load()
 	if ids == nil {
 		return nil
 	}
 	for _, id := range *ids {
 		if rec, ok := k.catalog.Group(id); ok {
-			if need, ok := v.swarm.Misplaced(rec); ok {
+			if need, ok := v.Swarm.Misplaced(rec); ok {
 				needs = append(needs, need)
 			}
 		}

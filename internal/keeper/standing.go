@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -28,7 +29,7 @@ func (k *Keeper) reviewStanding(h *host, now judge.Time) {
 		}
 	case wire.Gone:
 		// Proofs cannot restore one that was dismissed for failing its readers.
-		if !w.dossier.Met() || w.dossier.Silent(now) || dismissed(record) {
+		if !w.dossier.Met() || w.dossier.Silent(now) || census.Dismissed(record) {
 			return
 		}
 		if !w.returning {
@@ -39,11 +40,6 @@ func (k *Keeper) reviewStanding(h *host, now judge.Time) {
 			k.setStanding(record, wire.Good, time.Now().UnixMilli())
 		}
 	}
-}
-
-// dismissed reports whether a host that is gone was sent away by trials.
-func dismissed(h catalog.Host) bool {
-	return h.Convictions >= judge.DismissAt && h.ConvictedMS >= h.SinceMS
 }
 
 func (k *Keeper) setStanding(h catalog.Host, to wire.Standing, sinceMS int64) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -16,7 +17,7 @@ func (k *Keeper) stat(ctx context.Context, _ wire.Caller, cid slot.ContentID) (w
 	complete := len(k.catalog.Find(cid)) == 0 && k.knowsAll(ctx)
 	v := k.view.Load()
 	copies := k.healthiestFirst(v, k.catalog.Find(cid))
-	if v.surveying() {
+	if v.Surveying() {
 		return wire.FileReport{}, errNoQuorum // its seats may yet be shown to be others'
 	} else if len(copies) == 0 && complete && indexed() {
 		return wire.FileReport{}, wire.Errorf(wire.NotFound, "the swarm has never stored %v", cid)
@@ -27,14 +28,14 @@ func (k *Keeper) stat(ctx context.Context, _ wire.Caller, cid slot.ContentID) (w
 	c := copies[0]
 	code := c.record.Code
 	report := wire.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, State: "whole"}
-	if lost := v.count(c, slotLost); lost > code.N-code.K {
+	if lost := c.count(v, census.Lost); lost > code.N-code.K {
 		report.State = "lost"
 	} else if lost > 0 {
 		report.State = "repairing"
 	}
 	proved := k.gatherLastProofs(ctx, v, wire.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
 	for i, peer := range k.peersOf(c.record) {
-		report.Slots = append(report.Slots, wire.SlotReport{Index: i, Host: peer.ID, State: v.slotState(c.record, i, c.place.Offset), LastProof: proved[i]})
+		report.Slots = append(report.Slots, wire.SlotReport{Index: i, Host: peer.ID, State: v.SlotState(c.record, i, c.place.Offset), LastProof: proved[i]})
 	}
 	return report, nil
 }
@@ -59,8 +60,8 @@ func (k *Keeper) lastProofs(_ context.Context, _ wire.Caller, file wire.TicketID
 	return times, nil
 }
 
-func (k *Keeper) gatherLastProofs(ctx context.Context, v *view, file wire.TicketID, n int) []time.Time {
-	others := v.others()
+func (k *Keeper) gatherLastProofs(ctx context.Context, v *census.View, file wire.TicketID, n int) []time.Time {
+	others := v.Others()
 	replies := make([][]int64, len(others)+1)
 	each(len(others), func(i int) {
 		replies[i], _ = ask(ctx, k, min(k.deadline.Beat(), time.Second), lastProofsCall, others[i], file)

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -15,14 +16,14 @@ import (
 // cachedReport lets any number of callers share one report for each view.
 type cachedReport struct {
 	mu     sync.Mutex
-	view   *view
+	view   *census.View
 	report wire.SwarmReport
 	keep   time.Time // in a great storm a report is slow to make, and outlives its view
 }
 
 func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.SwarmReport, error) {
 	v, c := k.view.Load(), &k.report
-	if v.session == 0 {
+	if v.Session == 0 {
 		return wire.SwarmReport{}, errNoQuorum
 	}
 	sure := k.knowsAll(ctx)
@@ -37,13 +38,13 @@ func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.S
 	return r, nil
 }
 
-func (k *Keeper) reportOn(v *view) wire.SwarmReport {
+func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 	code := k.cfg.Settings.Code
-	r := wire.SwarmReport{Keepers: len(v.keepers), Hosts: []wire.HostReport{}}
+	r := wire.SwarmReport{Keepers: len(v.Keepers), Hosts: []wire.HostReport{}}
 	for _, total := range k.proofTotals(v) {
 		r.ProofsChecked += total
 	}
-	for h := range v.all() {
+	for h := range v.All() {
 		r.Hosts = append(r.Hosts, k.hostReport(h))
 	}
 	_, _, r.Storing = (&wish{room: slot.Align}).draw(v, nil, code.N, nil)
@@ -51,9 +52,9 @@ func (k *Keeper) reportOn(v *view) wire.SwarmReport {
 		r.Warnings = append(r.Warnings, k.tooFewHosts(v).Error())
 	}
 	k.countLosses(v, &r)
-	r.Deadline, r.StormHeal = time.Duration(k.deadline).Seconds(), repair.Forecast(k.cfg.Settings, v.holdings).Seconds()
-	if r.ProofLag = v.proofLag.Seconds(); k.behind(v.proofLag) {
-		r.Storing, r.Warnings = false, append(r.Warnings, lagWarning(v.proofLag))
+	r.Deadline, r.StormHeal = time.Duration(k.deadline).Seconds(), repair.Forecast(k.cfg.Settings, v.Holdings).Seconds()
+	if r.ProofLag = v.ProofLag.Seconds(); k.behind(v.ProofLag) {
+		r.Storing, r.Warnings = false, append(r.Warnings, lagWarning(v.ProofLag))
 	} else if err := k.admit(v, slot.Align); err != nil && r.Storing {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
 	}
@@ -61,14 +62,14 @@ func (k *Keeper) reportOn(v *view) wire.SwarmReport {
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))
 	}
-	if ideal := placement.Ideal(code); v.limits.PerMachine > ideal.PerMachine || v.limits.PerRegion > ideal.PerRegion {
+	if ideal := placement.Ideal(code); v.Limits.PerMachine > ideal.PerMachine || v.Limits.PerRegion > ideal.PerRegion {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("too few machines or regions: a file may have %d slots on one machine and %d in one region, not %d and %d",
-			v.limits.PerMachine, v.limits.PerRegion, ideal.PerMachine, ideal.PerRegion))
+			v.Limits.PerMachine, v.Limits.PerRegion, ideal.PerMachine, ideal.PerRegion))
 	}
 	return r
 }
 
-func (k *Keeper) countLosses(v *view, r *wire.SwarmReport) {
+func (k *Keeper) countLosses(v *census.View, r *wire.SwarmReport) {
 	for _, need := range k.needs(v) {
 		rec, ok := k.catalog.Group(need.Shelf.Group)
 		if !ok {
@@ -81,7 +82,7 @@ func (k *Keeper) countLosses(v *view, r *wire.SwarmReport) {
 			r.SlotsLost += holes
 		}
 	}
-	for h := range v.all() {
-		r.Moving += int64(len(h.pulse.Building))
+	for h := range v.All() {
+		r.Moving += int64(len(h.Pulse.Building))
 	}
 }

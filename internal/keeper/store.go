@@ -27,13 +27,13 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 		return wire.OfferReply{}, wire.Errorf(wire.Conflict, "this network stores files as %v; encode the file again", code)
 	}
 	v := k.view.Load()
-	if v.session == 0 || !slices.Contains(v.working, k.id()) {
+	if v.Session == 0 || !slices.Contains(v.Working, k.id()) {
 		return wire.OfferReply{}, errNoQuorum
 	}
 
-	if taker := v.taker(req.Entry.CID); req.Refer && taker != k.id() {
-		at := slices.IndexFunc(v.keepers, func(other catalog.Keeper) bool { return other.Peer.ID == taker })
-		return wire.OfferReply{Keeper: &v.keepers[at].Peer}, nil
+	if taker := v.Taker(req.Entry.CID); req.Refer && taker != k.id() {
+		at := slices.IndexFunc(v.Keepers, func(other catalog.Keeper) bool { return other.Peer.ID == taker })
+		return wire.OfferReply{Keeper: &v.Keepers[at].Peer}, nil
 	}
 
 	// Another keeper may just have revoked this key, or charged its quota.
@@ -100,7 +100,7 @@ func (k *Keeper) anyWhole(ctx context.Context, copies []catalog.Found) bool {
 // allWhole reports whether some files of a group prove all their slots just now.
 func (k *Keeper) allWhole(ctx context.Context, id group.ID, places group.List) bool {
 	rec, ok := k.catalog.Group(id)
-	return ok && len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, k.view.Load().holder)) == 0 && k.proveFiles(ctx, rec, places) == nil
+	return ok && len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, k.view.Load().Holder)) == 0 && k.proveFiles(ctx, rec, places) == nil
 }
 
 func (k *Keeper) peersOf(rec *group.Record) []wire.Peer {

@@ -22,7 +22,7 @@ import (
 func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Record, stray wire.Holding) error {
 	index := stray.Shelf.Index
 	empty := rec.Stage != group.Open && rec.Contents.Files == 0
-	building := slices.Contains(k.view.Load().host(h.Num).pulse.Building, stray.Shelf)
+	building := slices.Contains(k.view.Load().Host(h.Num).Pulse.Building, stray.Shelf)
 	switch {
 	case !empty && (index < 0 || index >= len(rec.Seats)):
 		return nil
@@ -43,7 +43,7 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	switch {
 	case building:
 		return errBuilding
-	case rec.Stage == group.Open || !k.view.Load().sure:
+	case rec.Stage == group.Open || !k.view.Load().Sure:
 		return errTooSoon
 	case repair.MayFill(rec, h.Num, d):
 		// A catalog that was lost has forgotten who held the seat before.
@@ -94,16 +94,16 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 // contest reports whether a stray has a better claim to a seat than its holder.
 func (k *Keeper) contest(ctx context.Context, rec *group.Record, stray repair.Shown) (bool, error) {
 	v, shelf := k.view.Load(), stray.Label.Shelf
-	holder := v.host(rec.Seats[shelf.Index].Host)
+	holder := v.Host(rec.Seats[shelf.Index].Host)
 	seated, err := repair.Shown{}, errors.New("the seat's own shelf is out of reach")
-	if holder.reachable() {
-		seated, err = k.describe(ctx, holder.record.Peer, shelf)
+	if holder.Reachable() {
+		seated, err = k.describe(ctx, holder.Record.Peer, shelf)
 	}
 	lost := repair.TroubleOf(rec, shelf.Index).Kind == group.Lost
 	if wire.CodeOf(err) == wire.NotFound || stray.Sealed && (err != nil || lost) {
 		return true, nil
 	}
-	return err == nil && stray.Supersedes(seated, v.sure), err
+	return err == nil && stray.Supersedes(seated, v.Sure), err
 }
 
 // confirmSeat has a seat's holder prove its shelf, and then fences the seat
@@ -113,7 +113,7 @@ func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, 
 	holder, _ := k.catalog.Host(rec.Seats[index].Host)
 	held, _ := holdingOf(rec, holder.Num)
 	q, ok := k.questionFor(rec, index, holder.Peer)
-	if !ok || holder.Standing != wire.Good || !v.host(holder.Num).reachable() || repair.TroubleOf(rec, index).Kind != 0 {
+	if !ok || holder.Standing != wire.Good || !v.Host(holder.Num).Reachable() || repair.TroubleOf(rec, index).Kind != 0 {
 		return errors.New("the seat's own shelf is in doubt")
 	}
 	proving, cancel := context.WithTimeout(ctx, k.patience())

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/repair"
@@ -32,7 +33,7 @@ func TestNoShelfIsSealedUntilALostCatalogHasHeardItsHosts(t *testing.T) {
 	})
 	for _, surveyed := range []bool{false, true} {
 		v := *k.view.Load()
-		v.generation.Behind, v.surveyed = true, surveyed
+		v.Generation.Behind, v.Surveyed = true, surveyed
 		k.tendGroups(&v)
 		if k.chores.wait(); sealed.Load() != surveyed {
 			t.Errorf("surveyed: %v, but sealed: %v", surveyed, sealed.Load())
@@ -101,7 +102,7 @@ func TestAStrayBecomesASourceForTheHolesInItsSeat(t *testing.T) {
 	})
 	check(t, err)
 	v := *k.view.Load()
-	v.sure = true
+	v.Sure = true
 	k.view.Store(&v)
 
 	if k.settleStray(t.Context(), k.host, rec, wire.Holding{Shelf: group.ShelfID{Group: rec.ID, Index: 1}}) == nil {
@@ -124,7 +125,7 @@ func TestAStrayThatIsKeptIsSealedOnlyToFreeWhatWasNeverListed(t *testing.T) {
 	})
 	check(t, err)
 	v := *k.view.Load()
-	v.sure = true
+	v.Sure = true
 	k.view.Store(&v)
 	var sealed atomic.Bool
 	wire.SealShelf.Handle(k.server, func(context.Context, wire.Caller, wire.SealOrder) (wire.None, error) {
@@ -196,7 +197,7 @@ func TestAHostThatWasSentAwayIsClearedOutWhenItAsksToJoin(t *testing.T) {
 	_, err := k.catalog.UpdateHost(t.Context(), k.host.Num, func(h *catalog.Host) error { h.Standing = wire.Banned; return nil })
 	check(t, err)
 	v := *k.view.Load()
-	v.session, v.sure = 1, true
+	v.Session, v.Sure = 1, true
 	k.view.Store(&v)
 
 	shelf, label := group.ShelfID{Group: rec.ID}, k.label(rec, 0, k.host)
@@ -223,7 +224,7 @@ func TestAHostThatWasSentAwayIsClearedOutWhenItAsksToJoin(t *testing.T) {
 func TestAMissingListPutsNoShelfInDoubtWhileALostCatalogHearsItsHosts(t *testing.T) {
 	k := newUnindexed(t)
 	v := *k.view.Load()
-	v.generation.Behind, v.surveyed = true, false
+	v.Generation.Behind, v.Surveyed = true, false
 	k.view.Store(&v)
 	held, _ := holdingOf(k.rec, k.host.Num)
 	err := k.restoreList(t.Context(), held, k.host.Peer)
@@ -235,7 +236,7 @@ func TestAMissingListPutsNoShelfInDoubtWhileALostCatalogHearsItsHosts(t *testing
 func TestABannedHostTakesNoSeatFromASilentOne(t *testing.T) {
 	k := newUnindexed(t)
 	stray := repair.Shown{Label: group.Label{Mark: group.Mark{Generation: 7}, Shelf: group.ShelfID{Group: k.rec.ID}}, Sealed: true}
-	k.view.Store(new(view)) // so the holder is out of reach
+	k.view.Store(new(census.View)) // so the holder is out of reach
 	for _, standing := range []wire.Standing{wire.Banned, wire.Good} {
 		if took, err := k.reclaim(t.Context(), catalog.Host{Num: k.host.Num + 1, Standing: standing}, k.rec, stray); took != (standing == wire.Good) {
 			t.Errorf("a host that is %s took the seat: %v (%v)", standing, took, err)

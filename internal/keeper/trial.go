@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
@@ -30,7 +31,7 @@ type accusation struct {
 // has the matter tried by hosts, as a liar may be good to keepers alone.
 func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint) (wire.None, error) {
 	v := k.view.Load()
-	if v.session == 0 {
+	if v.Session == 0 {
 		return wire.None{}, errNoQuorum
 	}
 	accused, ok := k.catalog.HostByID(c.Host)
@@ -38,11 +39,11 @@ func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint)
 		return wire.None{}, nil
 	}
 	// Only its own keeper knows whether the host was there throughout a trial.
-	keeper, charge := v.host(accused.Num).keeper, catalog.Charge{Group: c.Group, Offset: c.Offset, Stripe: c.Stripe}
+	keeper, charge := v.Host(accused.Num).Keeper, catalog.Charge{Group: c.Group, Offset: c.Offset, Stripe: c.Stripe}
 	if keeper == k.id() {
 		k.startTrial(trialChore, accused, charge, c.Evidence)
 	}
-	for _, other := range v.others() {
+	for _, other := range v.Others() {
 		if other.ID == keeper && from.Role != identity.Keeper {
 			k.do(forwardChore, seatOf{c.Group, accused.Num}, func(ctx context.Context) error {
 				if _, err := ask(ctx, k, k.patience()/2, wire.Complain, other, c); err != nil {
@@ -144,12 +145,12 @@ func (k *Keeper) sendTriers(ctx context.Context, accused catalog.Host, trial wir
 	if !there {
 		return judge.Void
 	}
-	triers := k.view.Load().sample(2*judge.Triers, func(h *hostState) bool { return h.Num != accused.Num && !h.feeble })
+	triers := k.view.Load().Sample(secret, 2*judge.Triers, func(h *census.Host) bool { return h.Num != accused.Num && !h.Feeble })
 	findings := make([]wire.Finding, judge.Triers)
 	each(judge.Triers, func(i int) {
 		findings[i] = wire.Unreachable
 		for j := i; j < len(triers) && findings[i] == wire.Unreachable; j += judge.Triers {
-			findings[i] = k.sendTrier(ctx, triers[j].record, trial)
+			findings[i] = k.sendTrier(ctx, triers[j].Record, trial)
 		}
 	})
 	count := map[wire.Finding]int{}
@@ -173,7 +174,7 @@ func (k *Keeper) sendTrier(ctx context.Context, trier catalog.Host, trial wire.T
 	k.chores.spawn(func(context.Context) {
 		defer cancel()
 		for silence := time.Duration(0); silence <= k.deadline.Grace()/3 && pause.For(ctx, k.tick()); {
-			if !k.view.Load().host(trier.Num).reachable() {
+			if !k.view.Load().Host(trier.Num).Reachable() {
 				silence += k.tick()
 			}
 		}
@@ -188,8 +189,8 @@ func (k *Keeper) sendTrier(ctx context.Context, trier catalog.Host, trial wire.T
 // swamped reports whether a host is slow while a storm is on. It may then have
 // nothing to give a trier, and to move its shelves would feed the storm.
 func (k *Keeper) swamped(num group.HostNum) bool {
-	h := k.view.Load().host(num)
-	return (h.feeble || h.standing() == wire.Slow) && k.storming()
+	h := k.view.Load().Host(num)
+	return (h.Feeble || h.Standing() == wire.Slow) && k.storming()
 }
 
 func (k *Keeper) storming() bool {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -26,8 +27,8 @@ func TestOnlyASlowHostIsExcusedAndOnlyByAStorm(t *testing.T) {
 		{"a sound host in a storm", false, wire.Good, 0, false},
 		{"a feeble host in the calm", true, wire.Slow, 2 * grace, false},
 	} {
-		k, v := &Keeper{deadline: settings.DefaultDeadline, started: time.Now()}, new(view)
-		v.add(hostState{Host: placement.Host{Num: 1}, record: catalog.Host{Standing: wire.Good}, feeble: c.feeble, pulse: pulse{Standing: c.standing}})
+		k, v := &Keeper{deadline: settings.DefaultDeadline, started: time.Now()}, new(census.View)
+		v.Add(census.Host{Host: placement.Host{Num: 1}, Record: catalog.Host{Standing: wire.Good}, Feeble: c.feeble, Pulse: census.Pulse{Standing: c.standing}})
 		k.view.Store(v)
 		k.mover.stormed.Store(int64(k.steady() - c.stormAgo))
 		if got := k.swamped(1); got != c.want {
@@ -46,8 +47,8 @@ func TestATrierThatWentSilentItselfAccusesNobody(t *testing.T) {
 			}
 			return wire.Withheld, nil
 		})
-		v := new(view)
-		v.add(hostState{Host: placement.Host{Num: k.host.Num}, pulse: pulse{Standing: standing}})
+		v := new(census.View)
+		v.Add(census.Host{Host: placement.Host{Num: k.host.Num}, Pulse: census.Pulse{Standing: standing}})
 		k.view.Store(v)
 		if got := k.sendTrier(t.Context(), k.host, wire.Trial{Within: time.Minute}); got != want {
 			t.Errorf("a %s trier's finding is %v", standing, got)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -29,12 +30,12 @@ func (k *Keeper) startVisit(h *host, now judge.Time) {
 
 // visit proves nothing against a host. If it goes badly, a trial follows.
 func (k *Keeper) visit(ctx context.Context, visited catalog.Host) {
-	readers := k.view.Load().sample(1, func(h *hostState) bool { return h.Num != visited.Num && !h.feeble })
+	readers := k.view.Load().Sample(secret, 1, func(h *census.Host) bool { return h.Num != visited.Num && !h.Feeble })
 	if len(readers) == 0 {
 		return
 	}
 	for c, trial := range k.randomCharges(visited) {
-		if f, err := ask(ctx, k, k.visitTime(visited), wire.Try, readers[0].record.Peer, trial); err != nil || f != wire.Served {
+		if f, err := ask(ctx, k, k.visitTime(visited), wire.Try, readers[0].Record.Peer, trial); err != nil || f != wire.Served {
 			k.startTrial(chargeChore, visited, c, nil)
 		}
 		return
@@ -46,7 +47,7 @@ func (k *Keeper) visit(ctx context.Context, visited catalog.Host) {
 func (k *Keeper) visitTime(visited catalog.Host) time.Duration {
 	const bytes = 3 << 20 // its three reads, on a link that is shared four ways
 	wait := 2 * k.deadline.Beat()
-	if up := k.view.Load().host(visited.Num).pulse.Up; up > 0 {
+	if up := k.view.Load().Host(visited.Num).Pulse.Up; up > 0 {
 		wait += min(time.Duration(bytes*int64(time.Second)/up), k.deadline.Grace())
 	}
 	return wait

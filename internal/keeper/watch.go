@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -49,7 +50,7 @@ const maxGreetings = 128
 // maxClaims bounds how much of a host's own word is kept or acted on at a time.
 const maxClaims = 64
 
-func (w *watch) takePulse(now judge.Time, p *pulse) {
+func (w *watch) takePulse(now judge.Time, p *census.Pulse) {
 	switch silent := w.dossier.Silent(now); {
 	case silent:
 		// A silence that the last keeper saw begin keeps its date.
@@ -66,7 +67,7 @@ func (w *watch) takePulse(now judge.Time, p *pulse) {
 }
 
 // watchHosts starts whatever is due for each of our hosts.
-func (k *Keeper) watchHosts(v *view) {
+func (k *Keeper) watchHosts(v *census.View) {
 	r := &k.roster
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -114,11 +115,11 @@ func (k *Keeper) watchHosts(v *view) {
 	k.restOrWake(v, r.blind && r.clock.ShouldRest())
 }
 
-func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
+func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 	w, record := h.watch, h.record
 	// Our news would overwrite the host's mark, so none goes before that is checked.
-	req := wire.PingRequest{AskMark: w.checked != v.generation.Number}
-	standing, conduct := v.host(record.Num).standing(), k.conductOf(record)
+	req := wire.PingRequest{AskMark: w.checked != v.Generation.Number}
+	standing, conduct := v.Host(record.Num).Standing(), k.conductOf(record)
 	revoked := k.cfg.Self.Trust().Revocations()
 	tell := !req.AskMark && (standing != w.told || conduct != w.warned || !revoked.Equal(w.revoked) || now.Real-w.toldAt > 10*k.deadline.Beat())
 	if tell {
@@ -138,7 +139,7 @@ func (k *Keeper) startPing(v *view, h *host, now judge.Time) {
 		}
 		k.withWatch(record.Num, w, func(h *host, heard judge.Time) { k.heard(h, heard, now, sent, vitals) })
 		if req.AskMark && k.checkMemory(ctx, record, vitals) == nil {
-			k.withWatch(record.Num, w, func(*host, judge.Time) { w.checked = v.generation.Number })
+			k.withWatch(record.Num, w, func(*host, judge.Time) { w.checked = v.Generation.Number })
 		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -18,7 +19,7 @@ var (
 )
 
 // startWitnessing asks others whether they can reach the hosts that we cannot.
-func (k *Keeper) startWitnessing(v *view, silent []catalog.Host, asked judge.Time) {
+func (k *Keeper) startWitnessing(v *census.View, silent []catalog.Host, asked judge.Time) {
 	if len(silent) == 0 {
 		return
 	}
@@ -36,15 +37,15 @@ func (k *Keeper) startWitnessing(v *view, silent []catalog.Host, asked judge.Tim
 
 // askWitnesses believes any keeper that has reached a host. Hosts are asked
 // only if no keeper answers, and as they may lie, their majority decides.
-func (k *Keeper) askWitnesses(ctx context.Context, v *view, silent []catalog.Host, asked judge.Time) {
-	keepers := slices.DeleteFunc(v.others(), func(p wire.Peer) bool { return !slices.Contains(v.working, p.ID) })
+func (k *Keeper) askWitnesses(ctx context.Context, v *census.View, silent []catalog.Host, asked judge.Time) {
+	keepers := slices.DeleteFunc(v.Others(), func(p wire.Peer) bool { return !slices.Contains(v.Working, p.ID) })
 	secret.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
 	answered, reachedBy := k.probeThrough(ctx, keepers[:min(2, len(keepers))], silent)
 	byKeepers := answered > 0
 	if !byKeepers {
 		var hosts []wire.Peer
-		for _, h := range k.view.Load().sample(5, func(*hostState) bool { return true }) {
-			hosts = append(hosts, h.record.Peer)
+		for _, h := range k.view.Load().Sample(secret, 5, func(*census.Host) bool { return true }) {
+			hosts = append(hosts, h.Record.Peer)
 		}
 		answered, reachedBy = k.probeThrough(ctx, hosts, silent)
 	}
@@ -104,12 +105,12 @@ func (k *Keeper) probe(ctx context.Context, _ wire.Caller, req wire.ProbeRequest
 
 // restOrWake gives up our share of the work when we cannot reach hosts that
 // others can, and takes it back once we reach them again.
-func (k *Keeper) restOrWake(v *view, shouldRest bool) {
-	resting := slices.ContainsFunc(v.keepers, func(keeper catalog.Keeper) bool { return keeper.Peer.ID == k.id() && keeper.Resting })
+func (k *Keeper) restOrWake(v *census.View, shouldRest bool) {
+	resting := slices.ContainsFunc(v.Keepers, func(keeper catalog.Keeper) bool { return keeper.Peer.ID == k.id() && keeper.Resting })
 	switch {
 	case resting:
 		k.do(restChore, nil, k.tryWaking)
-	case shouldRest && len(v.working) > 1:
+	case shouldRest && len(v.Working) > 1:
 		k.do(restChore, nil, func(ctx context.Context) error {
 			k.log.Warn("cut off from many hosts; giving them to the other keepers")
 			return k.catalog.SetResting(ctx, true)
@@ -118,10 +119,10 @@ func (k *Keeper) restOrWake(v *view, shouldRest bool) {
 }
 
 func (k *Keeper) tryWaking(ctx context.Context) error {
-	hosts := k.view.Load().sample(32, func(*hostState) bool { return true })
+	hosts := k.view.Load().Sample(secret, 32, func(*census.Host) bool { return true })
 	var reached atomic.Int32
 	each(len(hosts), func(i int) {
-		if _, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Ping, hosts[i].record.Peer, wire.PingRequest{}); err == nil {
+		if _, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Ping, hosts[i].Record.Peer, wire.PingRequest{}); err == nil {
 			reached.Add(1)
 		}
 	})

@@ -1,4 +1,4 @@
-package keeper
+package census
 
 import (
 	"testing"
@@ -12,17 +12,17 @@ import (
 
 func TestEmptyHostsAddLittleToWhatCanBeHealed(t *testing.T) {
 	code, _ := erasure.NewCode(erasure.Regenerating, 8, 24)
-	var v view
-	join := func(hosts, shelves int) capacity {
+	var v View
+	join := func(hosts, shelves int) Capacity {
 		for range hosts {
-			h := hostState{Host: placement.Host{Num: group.HostNum(max(1, len(v.hosts)))}, record: catalog.Host{Standing: wire.Good}, shelves: shelves}
-			h.pulse.Standing, h.pulse.Free, h.pulse.Up, h.pulse.Down = wire.Good, 1e12, 1e6, 1e6
-			v.add(h)
+			h := Host{Host: placement.Host{Num: group.HostNum(max(1, len(v.Hosts)))}, Record: catalog.Host{Standing: wire.Good}, Shelves: shelves}
+			h.Pulse.Standing, h.Pulse.Free, h.Pulse.Up, h.Pulse.Down = wire.Good, 1e12, 1e6, 1e6
+			v.Add(h)
 		}
-		v.weigh()
-		return v.measure(code)
+		v.Weigh()
+		return v.Measure(code)
 	}
-	before, after := join(100, 600).links, join(100, 0).links
+	before, after := join(100, 600).Links, join(100, 0).Links
 	// With no gain at all, a full swarm would have nothing to give them.
 	if before != 100e6 || after <= before || after > before*102/100 {
 		t.Errorf("the links went from %d to %d", before, after)

@@ -1,4 +1,4 @@
-package keeper
+package census
 
 import (
 	"testing"
@@ -25,18 +25,18 @@ func TestHostsThatShowNoInventoryHoldUpASurveyOnlySoLong(t *testing.T) {
 		"enough to hide a group":                   {heard: 30, mute: 8, shelves: 5},
 		"hosts whose shelves a lost catalog lacks": {heard: 30, mute: 100, behind: true},
 	} {
-		v := &view{session: 1, generation: catalog.Generation{Number: 7, Behind: c.behind}}
+		v := &View{Session: 1, Generation: catalog.Generation{Number: 7, Behind: c.behind}}
 		for i := range c.heard + c.mute {
-			h := hostState{Host: placement.Host{Num: group.HostNum(i + 1)}, record: catalog.Host{Standing: wire.Good}, shelves: c.shelves}
+			h := Host{Host: placement.Host{Num: group.HostNum(i + 1)}, Record: catalog.Host{Standing: wire.Good}, Shelves: c.shelves}
 			if i < c.heard {
-				h.pulse.Surveyed = 7
+				h.Pulse.Surveyed = 7
 			}
-			v.add(h)
+			v.Add(h)
 		}
-		var s survey
+		var s Survey
 		most := mostSurvey * network.Deadline.Grace()
 		for _, now := range []time.Duration{0, most, most + time.Second} {
-			if sure, _ := s.update(v, now, network); sure != (c.ends && now > most) {
+			if sure, _ := s.Update(v, now, network); sure != (c.ends && now > most) {
 				t.Errorf("%s: after %v, sure is %v", name, now, sure)
 			}
 		}

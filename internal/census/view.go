@@ -1,0 +1,180 @@
+// Package census is a keeper's picture of the swarm at one moment, and all that can
+// be worked out from that alone. It does no I/O.
+package census
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/placement"
+	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// View is the swarm as it looked at the last tick. It never changes, so anyone
+// may read it without a lock. It guides choices; what must be true is checked
+// again in the write to the catalog.
+type View struct {
+	Self       identity.ID
+	Session    uint64 // zero while this keeper may not write
+	Generation catalog.Generation
+	Sure       bool // the hosts have shown that the catalog knows of all their groups
+	Surveyed   bool // they have, or have had their time to
+	Keepers    []catalog.Keeper
+	Working    []identity.ID
+	ProofLag   time.Duration // of the slowest keeper
+	Holdings   repair.Holdings
+
+	// The rest may be older, by up to half a beat. Times are steady ones.
+	Counted  time.Duration
+	Hosts    []Host          // by number
+	holders  []repair.Holder // by number; a storm reads them by the million
+	sources  []wire.Source   // by number; so do look-ups
+	Own      []group.HostNum // the hosts that this keeper looks after
+	Limits   placement.Limits
+	Limited  time.Duration   // when the limits were worked out
+	Shaped   time.Duration   // when those of machines and regions last changed
+	Pool     *placement.Pool // the hosts that are answering and have room
+	Typical  placement.Means
+	Capacity Capacity
+	Swarm    repair.Swarm
+}
+
+// Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete.
+func (v *View) Recount(now time.Duration) {
+	v.Counted, v.Hosts, v.holders, v.Own = now, make([]Host, 0, len(v.Hosts)), nil, nil
+}
+
+// Add counts a host.
+func (v *View) Add(h Host) {
+	if missing := int(h.Num) + 1 - len(v.Hosts); missing > 0 {
+		v.Hosts = append(v.Hosts, make([]Host, missing)...)
+		v.holders = append(v.holders, make([]repair.Holder, missing)...)
+	}
+	v.Hosts[h.Num], v.holders[h.Num] = h, h.holder()
+	if h.Keeper == v.Self {
+		v.Own = append(v.Own, h.Num)
+	}
+}
+
+// Host returns a vacant host for a number that the view lacks.
+func (v *View) Host(num group.HostNum) *Host {
+	if int(num) >= len(v.Hosts) {
+		return &Host{}
+	}
+	return &v.Hosts[num]
+}
+
+// All yields every host.
+func (v *View) All() iter.Seq[*Host] {
+	return func(yield func(*Host) bool) {
+		for i := range v.Hosts {
+			if h := &v.Hosts[i]; h.Num != group.Vacant && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// Shape returns the hosts that make up the network, answering just now or not.
+func (v *View) Shape() []placement.Host {
+	hosts := make([]placement.Host, 0, len(v.Hosts))
+	for h := range v.All() {
+		if h.Record.Standing == wire.Good {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	return hosts
+}
+
+// Weigh works out what placement, repair and readers need to know.
+func (v *View) Weigh() {
+	answering, means := make([]*Host, 0, len(v.Hosts)), make([]placement.Means, 0, len(v.Hosts))
+	for h := range v.All() {
+		if h.Answering() {
+			answering, means = append(answering, h), append(means, placement.Means{Free: h.Pulse.Free, Up: h.Pulse.Up, Shelves: h.Shelves})
+		}
+	}
+	v.Typical = placement.Typical(means)
+	hosts := make([]placement.Host, len(answering))
+	for i, h := range answering {
+		h.Weight, h.Feeble = placement.Weigh(means[i], v.Typical), means[i].Feeble(v.Typical)
+		hosts[i] = h.Host
+	}
+	v.Pool = placement.NewPool(hosts)
+
+	v.Swarm = repair.Swarm{Hosts: make([]repair.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits}
+	v.sources = make([]wire.Source, len(v.Hosts))
+	for h := range v.All() {
+		v.sources[h.Num] = h.Source(h.Record)
+		v.Swarm.Hosts[h.Num] = repair.Host{
+			Host: h.Host, Member: h.Record.Standing == wire.Good, Reachable: h.Reachable(), Slow: h.Pulse.Standing == wire.Slow || h.Feeble,
+			Free: h.Pulse.Free, Spare: h.Pulse.Spare, Building: h.Pulse.Building, AsOf: h.PulseAt, Word: h.Pulse.Word,
+		}
+	}
+}
+
+// Sample returns up to n random hosts that are answering and are ok. As far as
+// can be they are not slow, and are on different machines, since keys cost nothing.
+func (v *View) Sample(rng *rand.Rand, n int, ok func(*Host) bool) []*Host {
+	var hosts []*Host
+	for h := range v.All() {
+		if h.Answering() && ok(h) {
+			hosts = append(hosts, h)
+		}
+	}
+	rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	var first, again []*Host
+	seen := map[string]bool{}
+	for _, h := range hosts {
+		if !seen[h.Machine] && h.Standing() == wire.Good {
+			first, seen[h.Machine] = append(first, h), true
+		} else {
+			again = append(again, h)
+		}
+		if len(first) == n {
+			break
+		}
+	}
+	return append(first, again...)[:min(n, len(hosts))]
+}
+
+// KeeperOfHost returns the keeper that is to look after a host.
+func (v *View) KeeperOfHost(h catalog.Host) identity.ID {
+	if slices.Contains(v.Working, h.Keeper) {
+		return h.Keeper
+	}
+	return identity.First(h.Peer.ID[:], v.Working)
+}
+
+// Source returns what a reader is told of a host, if it was there at the count.
+func (v *View) Source(num group.HostNum) (wire.Source, bool) {
+	if int(num) >= len(v.sources) {
+		return wire.Source{}, false
+	}
+	s := v.sources[num]
+	return s, s.Peer.Addr != "" && !s.Silent
+}
+
+// Ours reports whether this keeper looks after a sealed or orphaned group.
+func (v *View) Ours(id group.ID) bool { return identity.First(id[:], v.Working) == v.Self }
+
+// Taker returns the keeper to which a file should be offered.
+func (v *View) Taker(cid slot.ContentID) identity.ID { return identity.First(cid[:], v.Working) }
+
+// Others returns the other live keepers.
+func (v *View) Others() []wire.Peer {
+	var peers []wire.Peer
+	for _, k := range v.Keepers {
+		if k.Peer.ID != v.Self {
+			peers = append(peers, k.Peer)
+		}
+	}
+	return peers
+}
