@@ -14,7 +14,7 @@ var floors = [][]string{
 	{"codec", "identity", "merkle", "erasure", "slot", "group", "settings", "unit"},
 	{"placement", "judge", "repair", "plan"},
 	{"pause", "wire", "link", "traffic", "reach", "strain", "disk", "shelf", "index", "quorum", "catalog", "config"},
-	{"gather", "rebuild", "examine", "census"},
+	{"gather", "rebuild", "examine", "census", "overview"},
 	{"client", "host", "keeper"},
 	{"bulk", "gateway", "dashboard", "metrics", "volunteer", "admin", "fleet", "devswarm"},
 	{"cli", "cmd/holdfast"},

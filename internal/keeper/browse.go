@@ -4,50 +4,27 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/overview"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
-
-// concern orders a list of hosts: those that somebody could still help come first.
-var concern = []wire.Standing{wire.Silent, wire.Slow, wire.Leaving, wire.Good, wire.Gone, wire.Banned}
 
 func (k *Keeper) listHosts(_ context.Context, _ wire.Caller, q wire.HostQuery) (wire.HostList, error) {
 	v := k.view.Load()
 	if v.Session == 0 {
 		return wire.HostList{}, errNoQuorum
 	}
-	page, total := pickHosts(v, q)
+	page, total := overview.PickHosts(v, q)
 	list := wire.HostList{Total: total}
 	for _, h := range page {
 		list.Hosts = append(list.Hosts, k.hostReport(h))
 	}
 	return list, nil
-}
-
-func pickHosts(v *census.View, q wire.HostQuery) (page []*census.Host, total int) {
-	picked := map[wire.Standing][]*census.Host{}
-	for h := range v.All() {
-		standing, peer := h.Standing(), h.Record.Peer
-		if (q.Region == nil || *q.Region == h.Region) && (q.Standing == "" || q.Standing == standing) &&
-			(strings.HasPrefix(peer.Addr, q.Prefix) || strings.HasPrefix(peer.ID.String(), q.Prefix)) {
-			picked[standing] = append(picked[standing], h)
-		}
-	}
-	for _, standing := range concern {
-		for _, h := range picked[standing] {
-			if total/wire.HostsAPage == q.Page {
-				page = append(page, h)
-			}
-			total++
-		}
-	}
-	return page, total
 }
 
 func (k *Keeper) hostReport(h *census.Host) wire.HostReport {

@@ -60,7 +60,6 @@
 //	stat.go        of one file
 //	status.go      of the swarm, for the command
 //	overview.go    of the swarm, with its history, for the dashboard
-//	counts.go      the overview's counts of files and hosts
 //	browse.go      the dashboard's pages of hosts
 //	readings.go    for monitoring
 //	account.go     of one host, for its volunteer

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/census"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/overview"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -33,8 +35,8 @@ type chronicle struct {
 	making chan struct{} // closed when the next is ready; nil unless one is being made
 
 	// Only its maker uses these.
-	history []wire.Sample
-	meter   proofMeter
+	history overview.History
+	meter   overview.ProofMeter
 }
 
 // sampleEvery spreads the history over two deadlines.
@@ -100,22 +102,12 @@ func (k *Keeper) makeOverview(v *census.View, now time.Time) wire.SwarmOverview 
 	r, totals := &o.Report, k.catalog.Totals()
 	r.Hosts, r.Sure, r.Files, r.Bytes, r.Groups = nil, v.Sure, totals.Files, totals.Bytes, totals.Groups
 
-	backlog := countFiles(v, now, k.catalog.Groups(), k.contentsOf, &o)
+	backlog := overview.CountFiles(v, now, k.catalog.Groups(), k.contentsOf, &o)
 	o.Now.Floor = repair.Floor(k.cfg.Settings.Code, backlog, v.Capacity.Links)
-	countHosts(v, k.isFormer, &o)
-	o.Now.UnixMS, o.Now.ProofRate = now.UnixMilli(), k.chronicle.meter.rate(now, k.proofTotals(v), k.sampleEvery())
-	o.History = k.chronicle.record(o.Now, k.sampleEvery())
+	overview.CountHosts(v, k.isFormer, &o)
+	o.Now.UnixMS, o.Now.ProofRate = now.UnixMilli(), k.chronicle.meter.Rate(now, k.proofTotals(v), k.sampleEvery())
+	o.History = k.chronicle.history.Record(o.Now, k.sampleEvery())
 	return o
-}
-
-// record keeps the first sample of each period, and returns them all up to now.
-func (c *chronicle) record(now wire.Sample, period time.Duration) []wire.Sample {
-	past := c.history[max(0, len(c.history)-(wire.MaxSamples-1)):]
-	all := append(slices.Clone(past), now)
-	if ms := period.Milliseconds(); len(past) == 0 || past[len(past)-1].UnixMS/ms != now.UnixMS/ms {
-		c.history = all
-	}
-	return all
 }
 
 func (k *Keeper) keeperReports(v *census.View) []wire.KeeperReport {
@@ -147,26 +139,19 @@ func (k *Keeper) proofTotals(v *census.View) map[identity.ID]int64 {
 	return totals
 }
 
-// proofMeter turns running totals into a rate. It follows each keeper's by
-// itself, as their sum leaps whenever one comes, goes or starts again.
-type proofMeter struct {
-	at     time.Time
-	totals map[identity.ID]int64
-	mean   float64
-}
-
-// rate returns the mean over about four periods: proofs come a shelf at a time.
-func (m *proofMeter) rate(now time.Time, totals map[identity.ID]int64, period time.Duration) float64 {
-	var checked int64
-	for id, total := range totals {
-		if before, ok := m.totals[id]; ok {
-			checked += max(0, total-before)
+// contentsOf returns a group's count of files and its end, sealed or not.
+func (k *Keeper) contentsOf(rec *group.Record) group.Contents {
+	if rec.Stage == group.Open {
+		if list, _ := k.catalog.Places(rec.ID); len(list) > 0 {
+			return group.Contents{Files: len(list), End: list[len(list)-1].End()}
 		}
 	}
-	if elapsed := now.Sub(m.at); m.totals != nil && elapsed > 0 {
-		weight := min(1, float64(elapsed)/float64(4*period))
-		m.mean += weight * (float64(checked)/elapsed.Seconds() - m.mean)
-	}
-	m.at, m.totals = now, totals
-	return m.mean
+	return rec.Contents
+}
+
+// isFormer reports whether a host is old news. The catalog forgets none, so at a
+// tenth a day the hosts that have left would soon outnumber the rest.
+func (k *Keeper) isFormer(h *census.Host) bool {
+	return (h.Record.Standing == wire.Gone || h.Record.Standing == wire.Banned) &&
+		time.Since(time.UnixMilli(h.Record.SinceMS)) > wire.MaxSamples*k.sampleEvery() && k.catalog.ShelfCount(h.Num) == 0
 }

@@ -1,4 +1,6 @@
-package keeper
+// Package overview sums a census up for people: how near files are to loss, where
+// hosts are silent, and how that has changed. It does no I/O.
+package overview
 
 import (
 	"cmp"
@@ -13,9 +15,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// countFiles works out how near to loss each file is, and the backlog, whose
+// CountFiles works out how near to loss each file is, and the backlog, whose
 // bytes it returns.
-func countFiles(v *census.View, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *wire.SwarmOverview) (backlog int64) {
+func CountFiles(v *census.View, now time.Time, groups iter.Seq[*group.Record], contents func(*group.Record) group.Contents, o *wire.SwarmOverview) (backlog int64) {
 	here := make([]bool, len(v.Hosts)) // so that a whole group costs next to nothing
 	for h := range v.All() {
 		here[h.Num] = v.Seeming(h.Num).Presence == repair.Here
@@ -76,24 +78,8 @@ func countGroup(o *wire.SwarmOverview, rec *group.Record, files int64, needs []r
 	add(spare, files-int64(len(holes)))
 }
 
-// contentsOf returns a group's count of files and its end, sealed or not.
-func (k *Keeper) contentsOf(rec *group.Record) group.Contents {
-	if rec.Stage == group.Open {
-		if list, _ := k.catalog.Places(rec.ID); len(list) > 0 {
-			return group.Contents{Files: len(list), End: list[len(list)-1].End()}
-		}
-	}
-	return rec.Contents
-}
-
-// isFormer reports whether a host is old news. The catalog forgets none, so at a
-// tenth a day the hosts that have left would soon outnumber the rest.
-func (k *Keeper) isFormer(h *census.Host) bool {
-	return (h.Record.Standing == wire.Gone || h.Record.Standing == wire.Banned) &&
-		time.Since(time.UnixMilli(h.Record.SinceMS)) > wire.MaxSamples*k.sampleEvery() && k.catalog.ShelfCount(h.Num) == 0
-}
-
-func countHosts(v *census.View, isFormer func(*census.Host) bool, o *wire.SwarmOverview) {
+// CountHosts adds the hosts to o, by standing and by region, the worst off first.
+func CountHosts(v *census.View, isFormer func(*census.Host) bool, o *wire.SwarmOverview) {
 	o.Hosts = wire.Headcount{}
 	regions := map[string]wire.Headcount{}
 	for h := range v.All() {

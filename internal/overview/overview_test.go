@@ -1,4 +1,4 @@
-package keeper
+package overview
 
 import (
 	"fmt"
@@ -55,10 +55,10 @@ func fullSwarm() *census.View {
 
 func TestAnOverviewDoesNotGrowWithTheSwarm(t *testing.T) {
 	var o wire.SwarmOverview
-	var c chronicle
-	countHosts(fullSwarm(), func(h *census.Host) bool { return h.Num <= 100 }, &o)
+	var h History
+	CountHosts(fullSwarm(), func(h *census.Host) bool { return h.Num <= 100 }, &o)
 	for i := range int64(5000) {
-		o.History = c.record(wire.Sample{UnixMS: 1e12 + 500*i, Lost: 72e6, AtRisk: 72e6, Oldest: time.Hour, Floor: time.Hour, ProofRate: 1.2e6}, time.Second)
+		o.History = h.Record(wire.Sample{UnixMS: 1e12 + 500*i, Lost: 72e6, AtRisk: 72e6, Oldest: time.Hour, Floor: time.Hour, ProofRate: 1.2e6}, time.Second)
 	}
 	if o.Hosts.Total() != 39_900 || o.FormerHosts != 100 || o.Regions[0].Name != "storm" || len(o.Regions)+o.MoreRegions != 5001 {
 		t.Errorf("got %v in %d+%d regions, first %q", o.Hosts, len(o.Regions), o.MoreRegions, o.Regions[0].Name)
@@ -85,7 +85,7 @@ func TestPickHosts(t *testing.T) {
 		{wire.HostQuery{Prefix: "10.0.7.", Page: 5}, 256, 6, "10.0.7.250"},
 		{wire.HostQuery{Page: -1}, 40_000, 0, ""},
 	} {
-		page, total := pickHosts(v, c.query)
+		page, total := PickHosts(v, c.query)
 		if total != c.total || len(page) != c.onPage || len(page) > 0 && !strings.HasPrefix(page[0].Record.Peer.Addr, c.first+":") {
 			t.Errorf("%+v picked %d, with %d on the page", c.query, total, len(page))
 		}
@@ -93,7 +93,7 @@ func TestPickHosts(t *testing.T) {
 }
 
 func TestTheProofRateOutlivesKeepersComingAndGoing(t *testing.T) {
-	var m proofMeter
+	var m ProofMeter
 	a, b := identity.ID{1}, identity.ID{2}
 	for i, step := range []struct {
 		totals map[identity.ID]int64
@@ -105,7 +105,7 @@ func TestTheProofRateOutlivesKeepersComingAndGoing(t *testing.T) {
 		{map[identity.ID]int64{a: 6800, b: 3}, 10},        // b has started again
 		{map[identity.ID]int64{a: 7400}, 10},              // and died
 	} {
-		if got := m.rate(time.Unix(60*int64(i), 0), step.totals, time.Second); got != step.want {
+		if got := m.Rate(time.Unix(60*int64(i), 0), step.totals, time.Second); got != step.want {
 			t.Errorf("step %d: %v a second, want %v", i, got, step.want)
 		}
 	}
@@ -131,7 +131,7 @@ func TestASilenceThatNobodyWitnessedIsNoCalm(t *testing.T) {
 		h.Pulse = census.Pulse{Standing: wire.Silent, SilentMS: now.Add(-time.Minute).UnixMilli()}
 	}
 	var o wire.SwarmOverview
-	backlog := countFiles(v, now, slices.Values(someGroups(10)), sealedContents, &o)
+	backlog := CountFiles(v, now, slices.Values(someGroups(10)), sealedContents, &o)
 	if o.Unreadable != 600 || o.Now.AtRisk != 600*24 || o.Now.Oldest.Truncate(time.Second) != time.Minute || backlog != 240_000 {
 		t.Errorf("got %d unreadable, %+v, %d bytes", o.Unreadable, o.Now, backlog)
 	}
@@ -146,7 +146,7 @@ func BenchmarkCountFiles(b *testing.B) {
 	for name, v := range map[string]*census.View{"calm": calm, "storm": storm} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				countFiles(v, time.Now(), slices.Values(groups), sealedContents, new(wire.SwarmOverview))
+				CountFiles(v, time.Now(), slices.Values(groups), sealedContents, new(wire.SwarmOverview))
 			}
 		})
 	}
@@ -155,7 +155,7 @@ func BenchmarkCountFiles(b *testing.B) {
 func BenchmarkCountHosts(b *testing.B) {
 	v := fullSwarm()
 	for b.Loop() {
-		countHosts(v, func(*census.Host) bool { return false }, new(wire.SwarmOverview))
-		pickHosts(v, wire.HostQuery{})
+		CountHosts(v, func(*census.Host) bool { return false }, new(wire.SwarmOverview))
+		PickHosts(v, wire.HostQuery{})
 	}
 }
