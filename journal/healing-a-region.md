@@ -219,8 +219,8 @@ where it had been an eighth. That patience is also what cost the 1.82.
 
 ## A storm that did not end
 Twice `drill storm` went on with every slot healed, and two runs of the baseline did so for four and six minutes before they ended. The fault was the drill's. It
-ended a storm only if, just after a census of all files, none was unreported. But stores go on, one every three seconds, and a census took
-up to half a minute. So it took census after census, until one happened to fall between two stores. Files stored meanwhile are now left to the next poll.
+ended a storm only if, just after a roll call of all files, none was unreported. But stores go on, one every three seconds, and a roll call took
+up to half a minute. So it took roll call after roll call, until one happened to fall between two stores. Files stored meanwhile are now left to the next poll.
 
 `drill storm --store-share 0.05 --mean-size 128KiB --give-up 4 --seed 1` shows it. One run each:
 
@@ -230,4 +230,4 @@ up to half a minute. So it took census after census, until one happened to fall 
 | after | 0.8 | 3.26 | 2.60 |
 
 A storm's figures run until it ends, so the idle time diluted them. Heal times were not touched: each slot has its own clock. The two runs for wire bytes at `7c05089` went on
-for 5 s at most. One census is still counted as part of the storm.
+for 5 s at most. One roll call is still counted as part of the storm.

@@ -49,7 +49,7 @@ func Watch(ctx context.Context, cfg config.Client, a Archive, record *Recorder, 
 	if err != nil {
 		return err
 	}
-	if err := w.census(ctx, a); err != nil {
+	if err := w.rollCall(ctx, a); err != nil {
 		return err
 	}
 	for w.poll(ctx); slices.ContainsFunc(w.groups, func(g *watched) bool { return g.Hosts == nil }); w.poll(ctx) {
@@ -84,8 +84,8 @@ func (w *watcher) lookUp(ctx context.Context, cids []client.ContentID) ([]wire.W
 	return found, err
 }
 
-// census sorts the archive into groups. A file with two copies counts in both.
-func (w *watcher) census(ctx context.Context, a Archive) error {
+// rollCall sorts the archive into groups. A file with two copies counts in both.
+func (w *watcher) rollCall(ctx context.Context, a Archive) error {
 	var mu sync.Mutex
 	groups := map[group.ID]*watched{}
 	batches := slices.Collect(slices.Chunk(a.part(0, 1), wire.MaxLookup))

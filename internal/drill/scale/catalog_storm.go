@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -17,25 +17,7 @@ var gossipCall = wire.Call[time.Duration, gossip]{Path: "/v1/keepers/gossip", Fr
 
 type gossip struct {
 	Generation uint64
-	Pulses     []pulse
-}
-
-// pulse must have the fields of the keeper's, in their order.
-type pulse struct {
-	_              struct{} `cbor:",toarray"`
-	Num            group.HostNum
-	Standing       wire.Standing
-	Missed         bool
-	SilentMS       int64
-	Surveyed       uint64
-	Free           int64
-	Up, Down, Disk int64
-	Spare          int
-	Crowded        bool
-	Shed           group.Cut
-	Building       []group.ShelfID
-	Word           uint32
-	AgeOfVitals    time.Duration
+	Pulses     []census.Pulse
 }
 
 // gossipOf says that the hosts have shown their shelves, without which a keeper
@@ -43,7 +25,7 @@ type pulse struct {
 func gossipOf(c *catalog.Catalog) gossip {
 	g := gossip{Generation: c.Generation().Number}
 	for _, h := range c.Hosts() {
-		p := pulse{Num: h.Num, Standing: wire.Good, Surveyed: g.Generation, Free: 150e9}
+		p := census.Pulse{Num: h.Num, Standing: wire.Good, Surveyed: g.Generation, Free: 150e9}
 		if h.Standing != wire.Good {
 			p.Standing = wire.Silent
 		}

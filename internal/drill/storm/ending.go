@@ -13,20 +13,20 @@ import (
 // ending decides when a storm is over, once all victims have left.
 type ending struct {
 	ledger *ledger
-	// census asks about every file, and so finds slots that had moved to a victim unseen.
-	census func() error
+	// rollCall asks about every file, and so finds slots that had moved to a victim unseen.
+	rollCall func() error
 
-	counted bool // a census has found no slot lost, and none has been since
+	counted bool // a roll call has found no slot lost, and none has been since
 }
 
 // pending returns what the storm still waits for, or nil if it is over.
 //
-// A census is long, and files are stored all through it. They must be reported
-// too, but the next poll does that. Another census would only let in more.
+// A roll call is long, and files are stored all through it. They must be reported
+// too, but the next poll does that. Another roll call would only let in more.
 func (e *ending) pending() error {
 	if !e.counted && len(e.ledger.waiting()) == 0 {
-		if err := e.census(); err != nil {
-			return fmt.Errorf("a census of all files: %w", err)
+		if err := e.rollCall(); err != nil {
+			return fmt.Errorf("a roll call of all files: %w", err)
 		}
 		e.counted = true
 	}
@@ -38,7 +38,7 @@ func (e *ending) pending() error {
 	case len(unreported) > 0:
 		return fmt.Errorf("%d stored files of which stat has given no full report: %s", len(unreported), firstFew(unreported))
 	case !e.counted:
-		return errors.New("a census of all files")
+		return errors.New("a roll call of all files")
 	}
 	return nil
 }

@@ -24,11 +24,11 @@ func wantPending(t *testing.T, e *ending, want string) {
 	}
 }
 
-func TestAStormEndsThoughFilesAreStoredDuringEveryCensus(t *testing.T) {
-	l, censuses := healed(), 0
-	e := &ending{ledger: l, census: func() error {
-		censuses++
-		l.expect(fmt.Sprint("new-", censuses))
+func TestAStormEndsThoughFilesAreStoredDuringEveryRollCall(t *testing.T) {
+	l, rollCalls := healed(), 0
+	e := &ending{ledger: l, rollCall: func() error {
+		rollCalls++
+		l.expect(fmt.Sprint("new-", rollCalls))
 		return nil
 	}}
 	wantPending(t, e, "no full report: new-1")
@@ -37,10 +37,10 @@ func TestAStormEndsThoughFilesAreStoredDuringEveryCensus(t *testing.T) {
 	wantPending(t, e, "")
 }
 
-func TestASlotThatIsFoundLostCallsForAnotherCensus(t *testing.T) {
-	l, censuses := healed(), 0
-	e := &ending{ledger: l, census: func() error {
-		if censuses++; censuses == 1 {
+func TestASlotThatIsFoundLostCallsForAnotherRollCall(t *testing.T) {
+	l, rollCalls := healed(), 0
+	e := &ending{ledger: l, rollCall: func() error {
+		if rollCalls++; rollCalls == 1 {
 			l.expect("late")
 		}
 		return nil
@@ -51,16 +51,16 @@ func TestASlotThatIsFoundLostCallsForAnotherCensus(t *testing.T) {
 	l.observe(at(50), on("late", "b e? c"))
 	wantPending(t, e, "1 of late is on e, but suspect")
 	l.observe(at(60), on("late", "b e c"))
-	if wantPending(t, e, ""); censuses != 2 {
-		t.Errorf("%d censuses", censuses)
+	if wantPending(t, e, ""); rollCalls != 2 {
+		t.Errorf("%d roll calls", rollCalls)
 	}
 }
 
-func TestAStormWaitsForWhatACensusFinds(t *testing.T) {
+func TestAStormWaitsForWhatARollCallFinds(t *testing.T) {
 	l := healed()
-	e := &ending{ledger: l, census: func() error { return errors.New("no quorum") }}
-	wantPending(t, e, "a census of all files: no quorum")
-	e.census = func() error {
+	e := &ending{ledger: l, rollCall: func() error { return errors.New("no quorum") }}
+	wantPending(t, e, "a roll call of all files: no quorum")
+	e.rollCall = func() error {
 		l.observe(at(40), on("f", "d a c"))
 		return nil
 	}

@@ -79,7 +79,7 @@ func (r *run) settle(ctx context.Context) error {
 	for _, f := range r.files {
 		r.ledger.expect(f.CID)
 	}
-	return r.census(ctx)
+	return r.rollCall(ctx)
 }
 
 // chooseVictims passes over hosts with less than half the usual load, such as

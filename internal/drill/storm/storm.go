@@ -214,7 +214,7 @@ func (r *run) slowestRestore(from, to reading) float64 {
 // figures worthless. A figure that is merely bad is no error.
 func (r *run) judge(ctx context.Context, report *Report) error {
 	status, err := r.swarm.Status(ctx)
-	errs := []error{err, r.census(ctx), r.confirm(ctx), r.traffic.wrongBytes()}
+	errs := []error{err, r.rollCall(ctx), r.confirm(ctx), r.traffic.wrongBytes()}
 	report.Banned = len(slices.DeleteFunc(status.Standing("banned"), func(id string) bool { return id == r.liar }))
 	report.RobbedHosts, report.RobbedSlots = r.ledger.robbed(r.liar)
 	report.Lies, report.LiarBanned = r.lies.Load(), slices.Contains(status.Standing("banned"), r.liar)

@@ -59,8 +59,8 @@ func (r *run) poll(ctx context.Context) {
 	r.ask(ctx, rest)
 }
 
-// census asks about every file.
-func (r *run) census(ctx context.Context) error {
+// rollCall asks about every file.
+func (r *run) rollCall(ctx context.Context) error {
 	_, err := r.ask(ctx, r.ledger.all())
 	return err
 }
@@ -80,7 +80,7 @@ func (r *run) ask(ctx context.Context, cids []string) (moved []string, err error
 // is time to give up. It notes in r.waitingFor what it gave up on.
 func (r *run) awaitHealing(ctx context.Context, allLeft *atomic.Bool) error {
 	start, told := time.Now(), time.Now()
-	end := ending{ledger: r.ledger, census: func() error { return r.census(ctx) }}
+	end := ending{ledger: r.ledger, rollCall: func() error { return r.rollCall(ctx) }}
 	r.waitingFor = errors.New("the last hosts to leave")
 	return r.watch(ctx, func() bool {
 		if allLeft.Load() {
