@@ -40,7 +40,7 @@ One file for each decision: the problem and how we knew, what was tried and its 
 |---|---|
 | [A catalog of a million groups](a-catalog-of-a-million-groups.md) | the index holds leads, and the lists hold the truth |
 | [Finding a file](finding-a-file.md) | an index that is only appended to, and five times the look-ups |
-| [What a proof costs a keeper](what-a-proof-costs-a-keeper.md) | not mostly hashing; and eight keepers that are really busy |
+| [What a proof costs a keeper](what-a-proof-costs-a-keeper.md) | not mostly hashing; eight keepers that are really busy; and why starved ones kept each other down |
 | [A keeper that falls behind](a-keeper-that-falls-behind.md) | proof lag, and refusing stores for it |
 | [A month in the simulator](a-month-in-the-simulator.md) | 40,000 hosts, with the real planner |
 | [Small files share a ticket](small-files-share-a-ticket.md) | one upload, sync and challenge for many |
