@@ -17,8 +17,8 @@ func (k *Keeper) stat(ctx context.Context, _ wire.Caller, cid slot.ContentID) (w
 	complete := len(k.catalog.Find(cid)) == 0 && k.knowsAll(ctx)
 	v := k.view.Load()
 	copies := k.healthiestFirst(v, k.catalog.Find(cid))
-	if v.Surveying() {
-		return wire.FileReport{}, errNoQuorum // its seats may yet be shown to be others'
+	if !v.Surveyed {
+		return wire.FileReport{}, errNoQuorum // the hosts may yet show that our disk is old, and its seats others'
 	} else if len(copies) == 0 && complete && indexed() {
 		return wire.FileReport{}, wire.Errorf(wire.NotFound, "the swarm has never stored %v", cid)
 	} else if len(copies) == 0 {

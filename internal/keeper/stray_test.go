@@ -243,3 +243,17 @@ func TestABannedHostTakesNoSeatFromASilentOne(t *testing.T) {
 		}
 	}
 }
+
+// It cannot tell by itself that its disk is old.
+func TestAKeeperNamesNoHoldersUntilItHasHeardItsHosts(t *testing.T) {
+	k := newUnindexed(t)
+	check(t, k.catalog.AddList(k.rec.ID, oneFile))
+	for _, surveyed := range []bool{false, true} {
+		v := *k.view.Load()
+		v.Surveyed = surveyed
+		k.view.Store(&v)
+		if _, err := k.stat(t.Context(), wire.Caller{}, oneFile[0].Entry.CID); (err == nil) != surveyed {
+			t.Errorf("surveyed: %v, and stat gives %v", surveyed, err)
+		}
+	}
+}
