@@ -16,6 +16,7 @@ One file for each decision: the problem and how we knew, what was tried and its 
 | | |
 |---|---|
 | [Checking the promises](promise-check.md) | the check, every bug that it found, and where it was wrong itself |
+| [What a lost catalog forgets](what-a-lost-catalog-forgets.md) | its liars, and whose turn it was |
 | [A keeper with an old disk](keeper-with-an-old-disk.md) | catching up before it votes or answers |
 | [False entries, and lists that fork](false-entries-and-forked-lists.md) | look-ups come in pages, and revocations are merged |
 | [The slot's format](slot-format.md) | one tree, two chains of trust |

@@ -168,6 +168,7 @@ Each was mended, and the old records were judged again, to see that the robberie
 | a duplicate was acknowledged while a host was cut off | the cut had ended, but the command that ended it had not returned | a store is accused only by the time in which a fault was surely in force |
 | a host took another operator's ticket | that host was the drill's own, swallowing every upload unread | it has the real host judge the ticket first |
 | a shelf with a hole was robbed | its host had held the missing slot on an earlier shelf, since dropped, and the check counted that | only the present shelf counts |
+| a killed client's space never came back | it had sent all n slots and committed. The drill counted the slots on the disks 2.5 s later, when another fault had just erased one | the ledger must show that it never had all n at once. A second reader tightened that from "all n had come" |
 | a slot was never stored | its machine's watch died 20 ms later | a store within a second of that may count on the machine |
 
 **Checked by a second reader**, who wrote none of it. All six old checks were wrong by the design, and four of the new ones

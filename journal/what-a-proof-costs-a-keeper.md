@@ -76,6 +76,12 @@ These had 10 cores of a machine under a load of 40 to 70, and seed 1's lone keep
 My guess is the work that grows with the swarm: it counts 576 hosts and gossips with seven others twice a second, out of 70 ms. I did not profile the
 difference. Shedding has a price too, it seems: the lone keeper that kept lapsing checked 9,600 a second, in one run.
 
+A second reader found a trap in this. One late renewal left room for 8, a staller took all 8 places, and for as long as other work kept the keeper strained
+no other host was heard, nor the stall judged. A docket in which no place has come free for a beat now grows, strain or none (e0b2d0f).
+
+One easing remains. etcd was taken out of the starved keepers (9fa24f7) after its one member, on 7% of a core behind its own proofs, let five of eight
+sessions lapse. That was not tried again, so **a starved member of etcd is known to have failed.**
+
 Not mended: a starved keeper sometimes hangs up on a sound member of etcd, whose answer is waiting in the keeper's own queue, and that fails the renewals
 under way. More patience would slow every failover from a member that really is paused. And nothing sheds pings, so a keeper with more hosts than
 it can ping would still lapse. That was not tried.
