@@ -231,3 +231,6 @@ up to half a minute. So it took roll call after roll call, until one happened to
 
 A storm's figures run until it ends, so the idle time diluted them. Heal times were not touched: each slot has its own clock. The two runs for wire bytes at `7c05089` went on
 for 5 s at most. One roll call is still counted as part of the storm.
+
+With the mended drill, at 6ad18af and on quick cores, a region took 0.81, 0.87 and 0.83, and 5% at once 1.15, 1.16 and 1.15. No fetch p99 was over twice the calm.
+Nothing in repair's pace had changed since the second attempt, which suggests that its 1.17 and 1.26 were slow machines.

@@ -78,6 +78,9 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | 6368587 | 37 of 40, and then stopped for the next fix |
 | 95736b3 | 41 of 42, and then stopped for the next fix |
 | 71151d5 | 51 of 52, each alone on a six-core machine |
+| 7da546c | 10 of 12, on a machine that was busy with other work. One was the check's fault |
+| 8068c63, with the keeper split up | 39 of 40, likewise |
+| 6ad18af | **50 of 50**, seven at once on one 32-core machine |
 
 The first three rounds found these.
 
@@ -126,22 +129,19 @@ A seed fixes the faults and not their timing, so one that passes on another try 
 | 1102, 1107 | `not-robbed` | an honest host was convicted a second after 25 others were unfrozen. We infer from the code that its triers were among them, and woke with their time up | a trier that was silent itself has no say |
 | 1131 | `repaired` | by 0.8 s: a host stalled on some of its shelves through a change of keeper and a flood, and was asked few at a time | a prompt answer ends the mercy that a late one had earned. That this was the cause is not shown |
 | 1219 | `repaired` | a keeper repaired nothing for the last minute. It rests ten times as long as a plan took to make, and had been frozen for 16 s, we infer in the middle of one | the rest is a move's time at most |
+| 1336, 6005, 6139 | `repaired`, `not-robbed` | a lost catalog seated liars, and an old one answered before it had heard its hosts | [what a lost catalog forgets](what-a-lost-catalog-forgets.md) |
 
 A host that stalled used to be first choice again once its last shelf had gone, and each shelf given to it cost a grace. It is now on
 probation for two deadlines. That may be what made 605 and 619 late; their records, like 620's, were not kept.
 
 ### Still open
-- **Seed 1336 broke `not-robbed`, in the last round, and is not diagnosed.** We gave its machine up before we had its record. In four more tries, made to get one,
-  it never broke that, but twice broke `repaired`. It kills a host just as the lone keeper loses its disk, and the catalog forgets its liars. Once a
-  lost shelf was rebuilt onto a staller, which failed its first proof and yet had the seat later: `keeper.recall` gives a *vacant* seat to any
-  labelled shelf, even one ordered since the catalog was lost. It healed 0.3 s late. Once a garbler's old shelf, never dropped, took the seat of a holder that had died.
-  So `recall` should pass over labels of the present generation, and a seat should not go to a shelf when a later one is known to have had it. Start with this seed.
+- **The robbery in seed 1336 was never seen again,** and its record was lost. We mended [a bug that fits it](what-a-lost-catalog-forgets.md#found-by-reading).
 - **A starved machine breaks promises.** In 865, 866, 867, 882, 883, 886 and 887, keepers lost their sessions with no fault in force, or the drill's
   own clients took 10 to 15 s for what its gateway fetched in under 3. Most broke `readable` or `repaired`. In 865 a host that missed its pings for
   a grace lost its shelves. None gave a wrong byte or lost a file. Give a seed four cores that are really its own.
-- **Each round still finds something.** In the last four, 7 seeds of 190 failed, and no fix has yet been followed by 50 that pass.
-- **Seen by reading, and not reproduced.** An old shelf may be dropped before its successor has the packing list. A crash between relabelling a former
-  holder's shelf and unsealing it leaves it looking as if it had the seat. A host that is convicted during its first proof is still seated.
+- **One clean round is little.** The two before it found three failures in 52 seeds, so expect more to be found.
+- **`repaired` can join two losses.** In 6139 one stale report, from a keeper at fault, tied an old loss to a new one. The report was the product's bug, so we mended that and left the check as strict as it is.
+- No recorded run turns a page of a look-up, or has two lists of revocations. Those have unit tests only.
 
 ### On real machines
 At 406e494: 60 hosts on 30 one-core machines, three keepers on three more, and a deadline of 60 s. There were power cuts (of one host, a keeper,
@@ -155,6 +155,9 @@ log line, which checks more reads and excuses less repair time. So judged, it ke
 
 At 5e39186 and again at 95736b3: 104 hosts, each on its own machine, with the same faults. The timeline was made by that rule before the first verdict.
 Both kept every promise: 4,325 stores and 27,108 fetches with a slowest repair of 18.6 s, and 4,147 and 26,649 with 18.1 s.
+
+At 6ad18af: 36 hosts, each on its own machine, with those faults, three machines switched off for good in place of the two destroyed, and **every keeper's disk lost**
+just as one of the three went. By the same rule it kept every promise over 4,168 stores and 26,344 fetches, with a slowest repair of 15.5 s.
 
 ## Where the check was wrong
 Each was mended, and the old records were judged again, to see that the robberies above still showed.
@@ -171,7 +174,7 @@ Each was mended, and the old records were judged again, to see that the robberie
 | a killed client's space never came back | it had sent all n slots and committed. The drill counted the slots on the disks 2.5 s later, when another fault had just erased one | the ledger must show that it never had all n at once. A second reader tightened that from "all n had come" |
 | a slot was never stored | its machine's watch died 20 ms later | a store within a second of that may count on the machine |
 
-**Checked by a second reader**, who wrote none of it. All six old checks were wrong by the design, and four of the new ones
+**Checked by a second reader**, who wrote none of it. All six old checks that there were by then were wrong by the design, and four of the new ones
 are as strict as it allows. Two were not. A half-sent file excused a robbery for the rest of the run if any keeper had
 faltered, even after the swarm had freed it, which shows that it was never listed. Now it does only while some of it is kept.
 Of 30 kept records, four that had robberies show eight more, and no other changes. And a machine whose watch died could stand

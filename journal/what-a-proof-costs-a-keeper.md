@@ -72,12 +72,16 @@ Pings and the judging of silence go on. The proofs that wait are its lag, so it 
 
 These had 10 cores of a machine under a load of 40 to 70, and seed 1's lone keeper shared them with the tests.
 
-**So the keepers stay up, and the bar of 7 is missed.** One of eight checks 69,000 to 79,000 proofs in a CPU-second, and a lone one 104,000 to 120,000.
+**So the keepers stayed up, and the bar of 7 is missed.** One of eight checks 69,000 to 79,000 proofs in a CPU-second, and a lone one 104,000 to 120,000.
 My guess is the work that grows with the swarm: it counts 576 hosts and gossips with seven others twice a second, out of 70 ms. I did not profile the
 difference. Shedding has a price too, it seems: the lone keeper that kept lapsing checked 9,600 a second, in one run.
 
 A second reader found a trap in this. One late renewal left room for 8, a staller took all 8 places, and for as long as other work kept the keeper strained
 no other host was heard, nor the stall judged. A docket in which no place has come free for a beat now grows, strain or none (e0b2d0f).
+
+**With that change it failed again.** At 6ad18af, on 16 cores, seeds 1 and 2 lost no session and gave 4.2 and 5.8 times. Seed 3 bore its load, but half a minute or more
+after the pause only five of its eight keepers had a session. Its logs were not kept, so we do not know whether the growing docket is to blame, or the three
+passes before were luck. So starved keepers no longer bring themselves down, but once all have lapsed they can still keep each other there.
 
 One easing remains. etcd was taken out of the starved keepers (9fa24f7) after its one member, on 7% of a core behind its own proofs, let five of eight
 sessions lapse. That was not tried again, so **a starved member of etcd is known to have failed.**
