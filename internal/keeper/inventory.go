@@ -191,8 +191,9 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 			return nil, err
 		}
 	}
-	// Had the seat gone to an order that the catalog remembers, the shelf would be sealed.
-	if !vacant(rec) || !d.Sealed && !forgotten(k.catalog.Generation(), d.Label.Mark) {
+	// A shelf whose order the catalog remembers was never given the seat. Its seal
+	// is no sign that it was, as that comes with the order.
+	if !vacant(rec) || !forgotten(k.catalog.Generation(), d.Label.Mark) {
 		return rec, nil
 	}
 	return k.catalog.UpdateGroup(ctx, id, func(rec *group.Record) error {

@@ -155,9 +155,9 @@ func TestAVacantSeatGoesOnlyToAShelfThatTheCatalogHasForgotten(t *testing.T) {
 		if label.Mark = k.catalog.Mark(); lost {
 			label.Mark.Generation--
 		}
-		signed := identity.Sign(k.cfg.Self, label)
+		signed, seal := identity.Sign(k.cfg.Self, label), identity.Sign(k.cfg.Self, group.Seal{Group: rec.ID, Contents: rec.Contents})
 		wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
-			return wire.Description{Label: signed}, nil
+			return wire.Description{Label: signed, Seal: &seal, Places: oneFile}, nil
 		})
 		rec, err := k.recall(t.Context(), k.host, wire.Holding{Shelf: label.Shelf})
 		if check(t, err); (rec.Seats[0].Host == k.host.Num) != lost {
