@@ -58,17 +58,18 @@ func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome
 		since = cmp.Or(h.watch.dossier.LastProof(held.shelf.Group), since)
 	})
 	holder, _ := k.catalog.Host(held.seat.Host)
+	if why == judge.Stalled {
+		// First, as no later keeper would ask about a shelf that is lost already.
+		k.noteStall(ctx, holder)
+	}
 	if err := k.amend(ctx, held, func(rec *group.Record) { repair.Lose(rec, held.shelf.Index, since.Milliseconds()) }); err != nil {
 		return err
 	}
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
 	k.log.Info("shelf lost", "group", held.shelf.Group, "index", held.shelf.Index, "host", k.name(held.seat.Host), "why", why)
 	k.mover.wake()
-	switch why {
-	case judge.Lied:
+	if why == judge.Lied {
 		return k.strike(ctx, holder)
-	case judge.Stalled:
-		k.noteStall(holder)
 	}
 	return nil
 }

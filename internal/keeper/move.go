@@ -207,7 +207,7 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 		if a.Slots == judge.Lied { // or a forger that is never seated would never be banned
 			err = k.strike(ctx, mv.to)
 		} else if proving.Err() != nil && k.view.Load().Host(mv.to.Num).Reachable() {
-			k.noteStall(mv.to) // nor a staller passed over
+			k.noteStall(ctx, mv.to) // nor a staller passed over
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
 	}

@@ -72,20 +72,20 @@ func (k *Keeper) changeHost(seen catalog.Host, change func(*catalog.Host), what 
 
 // noteStall puts a host on probation. Its keeper's own file on it would be closed
 // with its last shelf, and each one given to it then would cost another grace.
-func (k *Keeper) noteStall(staller catalog.Host) {
+func (k *Keeper) noteStall(ctx context.Context, staller catalog.Host) {
 	now := time.Now()
 	if h, _ := k.catalog.Host(staller.Num); now.Sub(time.UnixMilli(h.StalledMS)) < k.deadline.Grace() {
 		return // its other shelves have the same to tell
 	}
-	k.do(stallChore, staller.Num, func(ctx context.Context) error {
-		_, err := k.catalog.UpdateHost(ctx, staller.Num, func(h *catalog.Host) error {
-			if h.Peer.ID != staller.Peer.ID {
-				return catalog.ErrConflict
-			}
-			h.StalledMS = now.UnixMilli()
-			return nil
-		})
-		return err
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	// If this fails, its next stall will do. A repair must not wait for it.
+	_, _ = k.catalog.UpdateHost(ctx, staller.Num, func(h *catalog.Host) error {
+		if h.Peer.ID != staller.Peer.ID || now.Sub(time.UnixMilli(h.StalledMS)) < k.deadline.Grace() {
+			return catalog.ErrConflict
+		}
+		h.StalledMS = now.UnixMilli()
+		return nil
 	})
 }
 

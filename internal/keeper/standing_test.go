@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -20,5 +21,16 @@ func TestAStrikeSparesTheNextHostWithTheLiarsNumber(t *testing.T) {
 		if now, _ := cat.Host(h.Num); now.Strikes != strikes {
 			t.Errorf("after a lie by %v, host %v has %d strikes", liar.Short(), h.Peer.ID.Short(), now.Strikes)
 		}
+	}
+}
+
+// A keeper that dies between the two must not leave the loss without the probation.
+func TestAStallIsWrittenDownBeforeTheLoss(t *testing.T) {
+	k := newUnindexed(t)
+	held, _ := holdingOf(k.rec, k.host.Num)
+	held.seat.Since++ // so the second write fails
+	err := k.recordLoss(t.Context(), held, judge.Stalled)
+	if h, _ := k.catalog.Host(k.host.Num); err == nil || h.StalledMS == 0 {
+		t.Errorf("stalled at %d (%v)", h.StalledMS, err)
 	}
 }

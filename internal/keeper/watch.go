@@ -37,7 +37,6 @@ type watch struct {
 
 var (
 	standingChore = &chore{"record a standing", 64}
-	stallChore    = &chore{"record a stall", 64}
 	damageChore   = &chore{"record damage", 256}
 )
 
