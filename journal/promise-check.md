@@ -78,9 +78,10 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | 6368587 | 37 of 40, and then stopped for the next fix |
 | 95736b3 | 41 of 42, and then stopped for the next fix |
 | 71151d5 | 51 of 52, each alone on a six-core machine |
-| 7da546c | 10 of 12, on a machine that was busy with other work. One was the check's fault |
+| 7da546c | 10 of 12, and then stopped, on a machine that was busy with other work. One was the check's fault |
 | 8068c63, with the keeper split up | 39 of 40, likewise |
 | 6ad18af | **50 of 50**, seven at once on one 32-core machine |
+| cc05976 | 7 of 7, and then stopped: a unit test had shown that a keeper which died just after it gave up a stalled shelf forgot the staller's probation. That is now written first (c7d1f14) |
 
 The first three rounds found these.
 
@@ -158,6 +159,7 @@ Both kept every promise: 4,325 stores and 27,108 fetches with a slowest repair o
 
 At 6ad18af: 36 hosts, each on its own machine, with those faults, three machines switched off for good in place of the two destroyed, and **every keeper's disk lost**
 just as one of the three went. By the same rule it kept every promise over 4,168 stores and 26,344 fetches, with a slowest repair of 15.5 s.
+So did 30 hosts at cc05976: 4,099, 26,532 and 16.1 s.
 
 ## Where the check was wrong
 Each was mended, and the old records were judged again, to see that the robberies above still showed.

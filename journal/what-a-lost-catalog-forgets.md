@@ -9,7 +9,7 @@ Seed 1336 of the promise check kills a host just as a lone keeper loses its disk
 
 | what happened | why | now |
 |---|---|---|
-| the dead host's shelf was rebuilt onto the staller, failed its first proof, and had the seat a moment later. It healed in 30.3 and 33.6 s | an inventory gave a vacant seat to any labelled shelf | only to one that is sealed, or whose order the catalog has forgotten |
+| the dead host's shelf was rebuilt onto the staller, failed its first proof, and had the seat a moment later. It healed in 30.3 and 33.6 s | an inventory gave a vacant seat to any labelled shelf | only to one whose order the catalog has forgotten |
 | a garbler, sent away 45 s before, had the dead host's seat | nobody watches a host once its last shelf has moved, so its old shelves were never dropped | they are dropped when it next asks to join, which it does for as long as it runs |
 | (seed 6005) a stalled shelf healed in 33.1 s | its group was open, so had no files until it was salvaged. The challenge was excused, and the next was a period away | a shelf with nothing to prove is asked again in half a grace |
 | (seed 6139) `stat` named a host that had been replaced 20 s before | a keeper with an old disk answered in the moment before a host told it so | no `stat` until the hosts have been heard |
@@ -35,6 +35,9 @@ The first of these fixes would have made the second bug common, as it challenges
 
 A second reader showed what that had opened. A banned host could name one old shelf many times over, and each cost the seat's honest holder a proof:
 2,000 for one refused join. A shelf now counts once, a host is cleared once in a grace, and a banned one takes no seat that has a holder.
+
+To spare a rebuild, we then let any *sealed* shelf take a vacant seat too (7372bc2). A third reader saw that a rebuild's order carries the seal, so a
+liar could show it and have the seat unproved. Fifty seeds had passed with that in, as the drill's liars front honest hosts. It is out again (cc05976).
 
 ## What is still forgotten
 Bans and probation. After a lost catalog a staller is given one more shelf, which costs that shelf a grace.
