@@ -142,6 +142,8 @@ probation for two deadlines. That may be what made 605 and 619 late; their recor
   own clients took 10 to 15 s for what its gateway fetched in under 3. Most broke `readable` or `repaired`. In 865 a host that missed its pings for
   a grace lost its shelves. None gave a wrong byte or lost a file. Give a seed four cores that are really its own.
 - **Two clean rounds are little.** The two before them found three failures in 52 seeds, so expect more to be found.
+- **`TestDuplicatesRideOnlyIfTheyAreProved` failed once under the race detector,** at c7d1f14, with every package's tests running. Its keeper lost a session
+  of 2 s, with no fault in force, and the test's next call was refused. We do not know why the renewal was late, and have changed nothing.
 - **`repaired` can join two losses.** In 6139 one stale report, from a keeper at fault, tied an old loss to a new one. The report was the product's bug, so we mended that and left the check as strict as it is.
 - No recorded run turns a page of a look-up, or has two lists of revocations. Those have unit tests only.
 
