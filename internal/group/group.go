@@ -63,6 +63,11 @@ type ShelfID struct {
 	Index int
 }
 
+// Compare orders shelves by group, then index.
+func (s ShelfID) Compare(other ShelfID) int {
+	return cmp.Or(bytes.Compare(s.Group[:], other.Group[:]), cmp.Compare(s.Index, other.Index))
+}
+
 // Spot is where one stored copy of a file begins.
 type Spot struct {
 	_      struct{} `cbor:",toarray"`

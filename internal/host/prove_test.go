@@ -104,7 +104,7 @@ func TestTheScrubFindsOneRottenByteOnEveryShelf(t *testing.T) {
 		want = append(want, s.ID)
 	}
 	r.stock(300_000)
-	slices.SortFunc(want, shelf.Compare)
+	slices.SortFunc(want, group.ShelfID.Compare)
 	r.await("the scrub", func() bool { return slices.Equal(r.vitals().Damaged, want) })
 }
 
@@ -113,7 +113,7 @@ func TestTheScrubAndItsFindingsOutliveARestart(t *testing.T) {
 	r.await("the deadline to be known", func() bool { return r.host.memory.get().Deadline > 0 })
 	r.restart() // Now the host's own scrub is ten minutes off.
 	shelves := []*shelftest.Shelf{r.stock(5000), r.stock(5000), r.stock(5000)}
-	slices.SortFunc(shelves, func(a, b *shelftest.Shelf) int { return shelf.Compare(a.ID, b.ID) })
+	slices.SortFunc(shelves, func(a, b *shelftest.Shelf) int { return a.ID.Compare(b.ID) })
 	for _, s := range shelves {
 		at := r.locate(s, 0)
 		if err := overwrite(at.File, at.Offset, 1); err != nil {

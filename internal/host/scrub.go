@@ -92,7 +92,7 @@ func (h *Host) scrubRound() time.Duration {
 
 // scrubNext scrubs the shelf that follows the last one, going round.
 func (h *Host) scrubNext(ctx context.Context, ids []group.ShelfID) {
-	i, found := slices.BinarySearchFunc(ids, h.memory.get().Scrubbed, shelf.Compare)
+	i, found := slices.BinarySearchFunc(ids, h.memory.get().Scrubbed, group.ShelfID.Compare)
 	if found {
 		i++
 	}

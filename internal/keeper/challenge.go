@@ -170,9 +170,7 @@ func (k *Keeper) restoreList(ctx context.Context, held holding, holder wire.Peer
 	if k.view.Load().Surveying() {
 		return errTooSoon // its seat may be another's, and the lack is no fault of its own
 	}
-	rec, ok := k.catalog.Group(held.shelf.Group)
-	order := func() (wire.SealOrder, error) { return k.sealOrder(rec) }
-	if ok && k.sendList(ctx, order, rec, held.shelf.Index, holder) == nil {
+	if rec, ok := k.catalog.Group(held.shelf.Group); ok && k.sealShelf(ctx, rec, held.shelf.Index, holder) == nil {
 		return nil
 	}
 	return k.doubt(ctx, held)

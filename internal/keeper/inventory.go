@@ -1,8 +1,6 @@
 package keeper
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -82,9 +80,7 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (amiss []wir
 		return nil, err
 	}
 	// A shelf that is named many times would cost its seat's holder as many proofs.
-	slices.SortFunc(holdings, func(a, b wire.Holding) int {
-		return cmp.Or(bytes.Compare(a.Shelf.Group[:], b.Shelf.Group[:]), cmp.Compare(a.Shelf.Index, b.Shelf.Index))
-	})
+	slices.SortFunc(holdings, func(a, b wire.Holding) int { return a.Shelf.Compare(b.Shelf) })
 	holdings = slices.CompactFunc(holdings, func(a, b wire.Holding) bool { return a.Shelf == b.Shelf })
 	// Each host starts somewhere else, so that they seldom race for one record.
 	secret.Shuffle(len(holdings), func(i, j int) { holdings[i], holdings[j] = holdings[j], holdings[i] })

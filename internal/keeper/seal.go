@@ -111,14 +111,9 @@ func (k *Keeper) sealOrder(rec *group.Record) (wire.SealOrder, error) {
 	return wire.SealOrder{Seal: identity.Sign(k.cfg.Self, seal), List: list.Encode()}, nil
 }
 
-// sealShelf puts the packing list on one shelf.
+// sealShelf is [Keeper.sendList] for a shelf that shares its order with no other.
 func (k *Keeper) sealShelf(ctx context.Context, rec *group.Record, index int, host wire.Peer) error {
-	order, err := k.sealOrder(rec)
-	if err == nil {
-		order.Index = index
-		_, err = ask(ctx, k, k.deadline.Grace(), wire.SealShelf, host, order)
-	}
-	return err
+	return k.sendList(ctx, func() (wire.SealOrder, error) { return k.sealOrder(rec) }, rec, index, host)
 }
 
 // sendList puts the packing list on one shelf, and has it proved.

@@ -70,16 +70,12 @@ func (k *Keeper) changeHost(seen catalog.Host, change func(*catalog.Host), what 
 	})
 }
 
-// noteStall puts a host on probation. Its keeper's own file on it would be closed
-// with its last shelf, and each one given to it then would cost another grace.
+// noteStall puts a host on probation, as each shelf given to it would cost another
+// grace. That is in its record, for every keeper to see, and once for all the
+// shelves that stall together.
 func (k *Keeper) noteStall(ctx context.Context, staller catalog.Host) {
 	now := time.Now()
-	if h, _ := k.catalog.Host(staller.Num); now.Sub(time.UnixMilli(h.StalledMS)) < k.deadline.Grace() {
-		return // its other shelves have the same to tell
-	}
-	ctx, cancel := context.WithTimeout(ctx, k.patience())
-	defer cancel()
-	// If this fails, its next stall will do. A repair must not wait for it.
+	// If this fails, its next stall will do.
 	_, _ = k.catalog.UpdateHost(ctx, staller.Num, func(h *catalog.Host) error {
 		if h.Peer.ID != staller.Peer.ID || now.Sub(time.UnixMilli(h.StalledMS)) < k.deadline.Grace() {
 			return catalog.ErrConflict

@@ -178,7 +178,7 @@ func (r *Rebuilder) endIf(match func(*job) bool) {
 func (r *Rebuilder) Building() []group.ShelfID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.SortedFunc(maps.Keys(r.jobs), shelf.Compare)
+	return slices.SortedFunc(maps.Keys(r.jobs), group.ShelfID.Compare)
 }
 
 // Spare returns how many more rebuilds the host would take now.

@@ -23,7 +23,7 @@ const (
 func (s *Store) Damaged() []group.ShelfID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.SortedFunc(maps.Keys(s.damage), Compare)
+	return slices.SortedFunc(maps.Keys(s.damage), group.ShelfID.Compare)
 }
 
 // note records what is wrong at a spot: nothing, if err is nil.

@@ -9,7 +9,6 @@ package shelf
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -108,13 +107,8 @@ func (s *Store) Shelves() ([]group.ShelfID, error) {
 			ids = append(ids, id)
 		}
 	}
-	slices.SortFunc(ids, Compare)
+	slices.SortFunc(ids, group.ShelfID.Compare)
 	return ids, nil
-}
-
-// Compare orders shelves by group, then index.
-func Compare(a, b group.ShelfID) int {
-	return cmp.Or(bytes.Compare(a.Group[:], b.Group[:]), cmp.Compare(a.Index, b.Index))
 }
 
 // Get opens a shelf, which the caller must close. One whose head is damaged
