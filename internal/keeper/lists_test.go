@@ -26,9 +26,10 @@ var (
 // group's one host, which has it.
 type unindexed struct {
 	*Keeper
-	server *wire.Server
-	host   catalog.Host
-	rec    *group.Record
+	server  *wire.Server
+	host    catalog.Host
+	rec     *group.Record
+	network wiretest.Network
 }
 
 func newUnindexed(t *testing.T) unindexed {
@@ -45,7 +46,19 @@ func newUnindexed(t *testing.T) unindexed {
 	check(t, k.catalog.CreateGroup(t.Context(), rec, nil))
 	k.roster.hosts[h.Num].pulse.Standing = wire.Good
 	k.look()
-	return unindexed{k, node.Server, h, rec}
+	return unindexed{k, node.Server, h, rec, network}
+}
+
+// addHost enrols one more host, which has no seat.
+func (k unindexed) addHost(t *testing.T) (catalog.Host, *wire.Server) {
+	node := wiretest.Start(t, k.network.Anyone())
+	h, err := k.catalog.AddHost(t.Context(), catalog.Host{Peer: node.Peer, Standing: wire.Good})
+	check(t, err)
+	k.roster.hosts[h.Num].pulse.Standing = wire.Good
+	v := *k.view.Load()
+	k.count(&v, k.view.Load(), k.roster.clock.Now())
+	k.view.Store(&v)
+	return h, node.Server
 }
 
 func TestAChallengeDoesNotWaitForTheIndexToFill(t *testing.T) {

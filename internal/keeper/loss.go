@@ -29,12 +29,18 @@ func holdingOf(rec *group.Record, host group.HostNum) (holding, bool) {
 	return holding{group.ShelfID{Group: rec.ID, Index: index}, rec.Seats[index]}, true
 }
 
+// standsIn reports whether a record has the holding as it was.
+func (h holding) standsIn(rec *group.Record) bool {
+	now, ok := holdingOf(rec, h.seat.Host)
+	return ok && now == h
+}
+
 // amend changes the record of a holding, if it still stands.
 func (k *Keeper) amend(ctx context.Context, h holding, change func(*group.Record), unchanged ...catalog.Host) error {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
 	_, err := k.catalog.UpdateGroup(ctx, h.shelf.Group, func(rec *group.Record) error {
-		if now, ok := holdingOf(rec, h.seat.Host); !ok || now != h {
+		if !h.standsIn(rec) {
 			return catalog.ErrConflict
 		}
 		change(rec)
@@ -58,8 +64,9 @@ func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome
 		since = cmp.Or(h.watch.dossier.LastProof(held.shelf.Group), since)
 	})
 	holder, _ := k.catalog.Host(held.seat.Host)
-	if why == judge.Stalled {
-		// First, as no later keeper would ask about a shelf that is lost already.
+	// The stall goes first, as no later keeper would ask about a shelf that is lost
+	// already. But it is none if the host has meanwhile reported the loss itself.
+	if rec, ok := k.catalog.Group(held.shelf.Group); ok && why == judge.Stalled && held.standsIn(rec) {
 		k.noteStall(ctx, holder)
 	}
 	if err := k.amend(ctx, held, func(rec *group.Record) { repair.Lose(rec, held.shelf.Index, since.Milliseconds()) }); err != nil {

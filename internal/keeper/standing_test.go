@@ -28,9 +28,8 @@ func TestAStrikeSparesTheNextHostWithTheLiarsNumber(t *testing.T) {
 func TestAStallIsWrittenDownBeforeTheLoss(t *testing.T) {
 	k := newUnindexed(t)
 	held, _ := holdingOf(k.rec, k.host.Num)
-	held.seat.Since++ // so the second write fails
-	err := k.recordLoss(t.Context(), held, judge.Stalled)
-	if h, _ := k.catalog.Host(k.host.Num); err == nil || h.StalledMS == 0 {
-		t.Errorf("stalled at %d (%v)", h.StalledMS, err)
+	check(t, k.recordLoss(t.Context(), held, judge.Stalled))
+	if h, _ := k.catalog.Host(k.host.Num); h.StalledMS == 0 || h.Revision >= k.catalog.Mark().Revision {
+		t.Errorf("stalled at %d, in write %d of %d", h.StalledMS, h.Revision, k.catalog.Mark().Revision)
 	}
 }

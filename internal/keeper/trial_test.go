@@ -2,11 +2,14 @@ package keeper
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -53,5 +56,31 @@ func TestATrierThatWentSilentItselfAccusesNobody(t *testing.T) {
 		if got := k.sendTrier(t.Context(), k.host, wire.Trial{Within: time.Minute}); got != want {
 			t.Errorf("a %s trier's finding is %v", standing, got)
 		}
+	}
+}
+
+// addTriers enrols hosts that get nothing from the accused, while something else happens.
+func (k unindexed) addTriers(t *testing.T, meanwhile func()) {
+	once := sync.OnceFunc(meanwhile)
+	for range judge.Triers {
+		_, server := k.addHost(t)
+		wire.Try.Handle(server, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) {
+			once()
+			return wire.Withheld, nil
+		})
+	}
+}
+
+func TestAHostThatOwnsUpDuringItsTrialIsNotPutOnProbation(t *testing.T) {
+	k := newUnindexed(t)
+	k.addTriers(t, func() {
+		if err := k.recordDamage(t.Context(), k.host.Num, group.ShelfID{Group: k.rec.ID}, time.Now()); err != nil {
+			t.Error(err)
+		}
+	})
+	k.deadline = settings.Deadline(time.Minute) // it is given three beats more to own up
+	check(t, k.try(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil))
+	if h, _ := k.catalog.Host(k.host.Num); k.onProbation(h, time.Now()) {
+		t.Errorf("it stalled at %d, and has %d convictions", h.StalledMS, h.Convictions)
 	}
 }
