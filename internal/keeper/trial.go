@@ -141,7 +141,7 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 // sendTriers has random hosts read from the accused. One that can say nothing is replaced.
 func (k *Keeper) sendTriers(ctx context.Context, accused catalog.Host, trial wire.Trial) judge.Outcome {
 	swamped := k.swamped(accused.Num)
-	before, there := k.absence(accused.Num)
+	before, there := k.attendanceOf(accused.Num)
 	if !there {
 		return judge.Void
 	}
@@ -157,7 +157,7 @@ func (k *Keeper) sendTriers(ctx context.Context, accused catalog.Host, trial wir
 	for _, f := range findings {
 		count[f]++
 	}
-	if after, there := k.absence(accused.Num); !there || after-before > k.deadline.Grace()/3 {
+	if after, there := k.attendanceOf(accused.Num); !there || after.watch != before.watch || after.unseen-before.unseen > k.deadline.Grace()/3 {
 		count[wire.Withheld] = 0 // silence is judged on its own, and a shorter one leaves time to answer
 	}
 	if swamped || k.swamped(accused.Num) {
@@ -197,13 +197,20 @@ func (k *Keeper) storming() bool {
 	return k.steady()-time.Duration(k.mover.stormed.Load()) < k.deadline.Grace()
 }
 
-// absence returns how long one of our hosts has been silent in all, and whether
-// it is answering now.
-func (k *Keeper) absence(num group.HostNum) (total time.Duration, there bool) {
+// attendance is how long a host may have been away, in all: while it was silent,
+// and while this keeper was unfit to tell. Only two of one watch can be compared.
+type attendance struct {
+	watch  *watch
+	unseen time.Duration
+}
+
+// attendanceOf also reports whether the host is ours, and answering now.
+func (k *Keeper) attendanceOf(num group.HostNum) (a attendance, there bool) {
 	k.withWatch(num, nil, func(h *host, now judge.Time) {
-		total, there = h.watch.dossier.Absence(now), !h.watch.dossier.Silent(now)
+		unfit := max(now.Real, k.steady()) - now.Fair // just after a pause, the clock has yet to tick
+		a, there = attendance{h.watch, h.watch.dossier.Absence(now) + unfit}, !h.watch.dossier.Silent(now)
 	})
-	return total, there
+	return a, there
 }
 
 // ownsUp tells a host that has lost what it withheld from one that keeps it

@@ -84,3 +84,50 @@ func TestAHostThatOwnsUpDuringItsTrialIsNotPutOnProbation(t *testing.T) {
 		t.Errorf("it stalled at %d, and has %d convictions", h.StalledMS, h.Convictions)
 	}
 }
+
+func TestATrialConvictsOnlyAHostThatWasSeenToBeThere(t *testing.T) {
+	beat := settings.DefaultDeadline.Beat()
+	// pass moves the keeper's clock on by so many ticks.
+	pass := func(k unindexed, ticks int, gap time.Duration, fit bool) {
+		for range ticks {
+			k.roster.tick(k.roster.clock.Now().Real+gap, fit)
+		}
+	}
+	for name, c := range map[string]struct {
+		meanwhile func(unindexed)
+		want      judge.Outcome
+	}{
+		"it was silent": {func(k unindexed) {
+			k.withWatch(k.host.Num, nil, func(h *host, now judge.Time) { h.watch.dossier.Ping(now) })
+			pass(k, 60, beat, true)
+			k.withWatch(k.host.Num, nil, func(h *host, now judge.Time) { h.watch.dossier.Heard(now, now) })
+		}, judge.Void},
+		"its keeper had no session": {func(k unindexed) { pass(k, 60, beat, false) }, judge.Void},
+		"its keeper was paused":     {func(k unindexed) { pass(k, 1, 60*beat, true) }, judge.Void},
+		"it was another's for a while": {func(k unindexed) {
+			k.withWatch(k.host.Num, nil, func(h *host, _ judge.Time) { h.watch = nil })
+			k.shareOut(&census.View{Self: k.id(), Working: k.view.Load().Working})
+		}, judge.Void},
+		"its keeper's ticks were all late, and a few were missed": {func(k unindexed) {
+			pass(k, 100, 3*beat, true)
+			pass(k, 3, 4*beat, true)
+		}, judge.Stalled},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newUnindexed(t)
+			k.addTriers(t, func() { c.meanwhile(k) })
+			if got := k.sendTriers(t.Context(), k.host, wire.Trial{Within: time.Minute}); got != c.want {
+				t.Errorf("the trial was %v", got)
+			}
+		})
+	}
+}
+
+func TestAPauseVoidsATrialThatEndsBeforeTheNextTick(t *testing.T) {
+	k := newUnindexed(t)
+	k.deadline = settings.Deadline(time.Second)
+	k.addTriers(t, func() { time.Sleep(k.deadline.Grace()) })
+	if got := k.sendTriers(t.Context(), k.host, wire.Trial{Within: time.Minute}); got != judge.Void {
+		t.Errorf("the trial was %v", got)
+	}
+}
