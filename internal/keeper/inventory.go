@@ -35,8 +35,8 @@ func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 		settled := err == nil && k.settleAll(ctx, record, amiss) == nil
 		k.withWatch(record.Num, w, func(h *host, now judge.Time) {
 			if err == nil && h.pulse.Surveyed != generation && v.Generation.Behind {
-				// The catalog may have forgotten that it fails its readers, and has
-				// just given it seats for shelves that nobody has seen proved.
+				// The catalog may have forgotten that it fails its readers, and gone
+				// back to seats whose shelves it has since dropped.
 				w.nextVisit = now.Real
 				w.dossier.Hurry()
 			}
@@ -187,17 +187,15 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 			return nil, err
 		}
 	}
-	// A shelf whose order the catalog remembers was never given the seat. Its seal
-	// is no sign that it was, as that comes with the order.
-	if !vacant(rec) || !forgotten(k.catalog.Generation(), d.Label.Mark) {
-		return rec, nil
-	}
-	return k.catalog.UpdateGroup(ctx, id, func(rec *group.Record) error {
-		if vacant(rec) {
-			repair.Reclaim(rec, h.Num, d)
+	if vacant(rec) && k.hasClaim(h, rec, d) {
+		if err := k.restoreSeat(ctx, h, rec, d); err != nil && !errors.Is(err, catalog.ErrConflict) {
+			return nil, err
 		}
-		return nil
-	})
+	}
+	if rec, known = k.catalog.Group(id); !known {
+		return nil, catalog.ErrConflict
+	}
+	return rec, nil
 }
 
 // adopt writes the record of a group that the catalog has never heard of. If it

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -22,16 +23,33 @@ func TestWhatIsLeftOfAMoveClaimsItsSeatLast(t *testing.T) {
 	}
 }
 
-// Their turns may have been about to come when the catalog was lost.
-func TestTheShelvesThatALostCatalogSeatsAreProvedAtOnce(t *testing.T) {
+// Their shelves may have been dropped since.
+func TestTheSeatsThatAnOldCatalogBringsBackAreProvedAtOnce(t *testing.T) {
 	k := newUnindexed(t)
 	wire.Inventory.Handle(k.server, func(context.Context, wire.Caller, wire.None) ([]wire.Holding, error) { return nil, nil })
 	v, h, now := *k.view.Load(), k.roster.hosts[k.host.Num], k.roster.clock.Now()
 	v.Generation.Number, v.Generation.Behind, h.watch.checked = 7, true, 7
-	h.watch.dossier.Due(now, nil) // it joined with no seats
+	h.watch.dossier.Due(now, nil) // it had moved out of them
 	k.startInventory(&v, h, now)
 	k.chores.wait()
 	if due := h.watch.dossier.Due(now, []group.ID{k.rec.ID}); len(due) != 1 {
 		t.Errorf("due: %v", due)
+	}
+}
+
+// Its turn may have been about to come when the catalog was lost.
+func TestAShelfThatTakesAVacantSeatIsProvedAtOnce(t *testing.T) {
+	k := newUnindexed(t)
+	late, server := k.addHost(t)
+	shelf := group.ShelfID{Group: k.rec.ID, Index: 1}
+	label := identity.Sign(k.cfg.Self, group.Label{Mark: group.Mark{Generation: 7}, Shelf: shelf, Code: twoOfFour, Host: late.Peer.ID})
+	wire.Describe.Handle(server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+		return wire.Description{Label: label}, nil
+	})
+	dossier, now := k.roster.hosts[late.Num].watch.dossier, k.roster.clock.Now()
+	dossier.Due(now, nil) // it joined with no seats
+	_, err := k.recall(t.Context(), late, wire.Holding{Shelf: shelf})
+	if due := dossier.Due(now, k.catalog.GroupsOf(late.Num)); len(due) != 1 {
+		t.Errorf("due: %v (%v)", due, err)
 	}
 }

@@ -66,27 +66,39 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 
 var errBuilding = errors.New("it is being built")
 
-// reclaim gives a stray its seat, if it was ordered in a stretch of history that
-// the catalog has lost, and has a better claim than the shelf that is there.
+// hasClaim reports whether a shelf may have had its seat in a stretch of history
+// that the catalog has lost. One whose order it remembers was never given it.
+func (k *Keeper) hasClaim(h catalog.Host, rec *group.Record, d repair.Shown) bool {
+	return forgotten(k.catalog.Generation(), d.Label.Mark) && repair.MayReclaim(rec, h.Num, d.Label)
+}
+
+// restoreSeat gives a shelf the seat that it claims, if that is still as it was seen.
+func (k *Keeper) restoreSeat(ctx context.Context, h catalog.Host, seen *group.Record, d repair.Shown) error {
+	index := d.Label.Shelf.Index
+	_, err := k.catalog.UpdateGroup(ctx, seen.ID, func(rec *group.Record) error {
+		if !repair.MayReclaim(rec, h.Num, d.Label) || rec.Seats[index] != seen.Seats[index] {
+			return catalog.ErrConflict
+		}
+		repair.Reclaim(rec, h.Num, d)
+		return nil
+	})
+	if err == nil { // or its first challenge could be a period away
+		k.withWatch(h.Num, nil, func(h *host, _ judge.Time) { h.watch.dossier.Hurry() })
+	}
+	return err
+}
+
+// reclaim gives a stray its seat, if it has a better claim than the shelf that is there.
 func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, stray repair.Shown) (bool, error) {
-	shelf := stray.Label.Shelf
-	seat := rec.Seats[shelf.Index]
-	if h.Standing == wire.Banned || !forgotten(k.catalog.Generation(), stray.Label.Mark) || !repair.MayReclaim(rec, h.Num, stray.Label) {
+	if h.Standing == wire.Banned || !k.hasClaim(h, rec, stray) {
 		return false, nil
 	}
 	if wins, err := k.contest(ctx, rec, stray); !wins {
 		return false, err
 	}
-	_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
-		if !repair.MayReclaim(rec, h.Num, stray.Label) || rec.Seats[shelf.Index] != seat {
-			return catalog.ErrConflict
-		}
-		repair.Reclaim(rec, h.Num, stray)
-		return nil
-	})
+	err := k.restoreSeat(ctx, h, rec, stray)
 	if err == nil {
-		k.withWatch(h.Num, nil, func(h *host, _ judge.Time) { h.watch.dossier.Hurry() })
-		k.log.Info("move recovered from its shelf", "group", rec.ID, "index", shelf.Index, "host", h.Peer.ID.Short())
+		k.log.Info("move recovered from its shelf", "group", rec.ID, "index", stray.Label.Shelf.Index, "host", h.Peer.ID.Short())
 	}
 	return err == nil, err
 }
