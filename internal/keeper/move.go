@@ -206,7 +206,7 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 	if a, err := k.examiner.Ask(proving, k.client, q); err != nil || a.Outcome() != judge.Passed {
 		if a.Slots == judge.Lied { // or a forger that is never seated would never be banned
 			err = k.strike(ctx, mv.to)
-		} else if proving.Err() != nil && k.view.Load().Host(mv.to.Num).Reachable() {
+		} else if proving.Err() != nil && k.answersUs(ctx, mv.to) {
 			k.noteStall(ctx, mv.to) // nor a staller passed over
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
@@ -217,6 +217,16 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 			return err
 		}
 	}
+}
+
+// answersUs tells a host that stalls from one that this keeper alone cannot reach.
+// The view cannot, as it has the word of the host's own keeper.
+func (k *Keeper) answersUs(ctx context.Context, h catalog.Host) bool {
+	if !k.view.Load().Host(h.Num).Reachable() {
+		return false
+	}
+	_, err := ask(ctx, k, k.patience()/2, wire.Ping, h.Peer, wire.PingRequest{})
+	return err == nil
 }
 
 // swap is the one write that moves a shelf. It goes by the catalog's records

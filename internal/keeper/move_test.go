@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
@@ -48,5 +49,28 @@ func TestASlowHolderHasTheGraceToReportItsMend(t *testing.T) {
 	mv := &move{Move: &repair.Move{Need: repair.Need{Holder: k.host.Num}, To: k.host.Num}, to: k.host}
 	if p, err := k.awaitRebuild(t.Context(), mv); !p.Done {
 		t.Errorf("got %v", err)
+	}
+}
+
+// Its own keeper has it for good all along.
+func TestAFirstProofThatNeverComesIsAStallOnlyIfWeCanReachTheHost(t *testing.T) {
+	k := newUnindexed(t)
+	check(t, k.catalog.AddList(k.rec.ID, oneFile))
+	k.deadline = settings.Deadline(time.Second)
+	wire.Prove.Handle(k.server, func(ctx context.Context, _ wire.Caller, _ wire.Challenge) (wire.Answer, error) {
+		<-ctx.Done()
+		return wire.Answer{}, ctx.Err()
+	})
+	stalls := func() bool {
+		k.takeSeat(t.Context(), &move{Move: &repair.Move{Need: repair.Need{Shelf: group.ShelfID{Group: k.rec.ID}}}, to: k.host}, nil, nil)
+		h, _ := k.catalog.Host(k.host.Num)
+		return h.StalledMS != 0
+	}
+	if stalls() {
+		t.Error("a host that answers us nothing is on probation")
+	}
+	wire.Ping.Handle(k.server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) { return wire.Vitals{}, nil })
+	for !stalls() { // on a busy machine, the ping may be late too
+		check(t, k.chores.ctx.Err())
 	}
 }
