@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
@@ -88,7 +89,11 @@ func (k *Keeper) restoreSeat(ctx context.Context, h catalog.Host, seen *group.Re
 	return err
 }
 
-// reclaim gives a stray its seat, if it has a better claim than the shelf that is there.
+var claimChore = &chore{"have a stray prove its claim", 256}
+
+// reclaim takes up a stray's claim, if it is better than that of the shelf in the
+// seat. A label and a seal make it a source, as it may be one of its group's last
+// k and yet be slow, or have holes. Only a proof gives it the seat.
 func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record, stray repair.Shown) (bool, error) {
 	if h.Standing == wire.Banned || !k.hasClaim(h, rec, stray) {
 		return false, nil
@@ -96,11 +101,38 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	if wins, err := k.contest(ctx, rec, stray); !wins {
 		return false, err
 	}
+	if rec.Stage == group.Open { // it has no list to prove, until it is salvaged from its seats
+		return true, k.restoreSeat(ctx, h, rec, stray)
+	}
+	var err error
+	if index := stray.Label.Shelf.Index; !slices.Contains(repair.Holders(rec, index), h.Num) {
+		_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+			repair.Dispute(rec, index, h.Num, time.Now().UnixMilli())
+			return nil
+		})
+	}
+	// Apart from the inventory, or a staller would hold up the survey.
+	k.do(claimChore, seatOf{rec.ID, h.Num}, func(ctx context.Context) error { return k.proveClaim(ctx, h, rec, stray) })
+	return true, cmp.Or(err, errTooSoon)
+}
+
+// proveClaim gives a stray its seat, if it proves every slot.
+func (k *Keeper) proveClaim(ctx context.Context, h catalog.Host, rec *group.Record, stray repair.Shown) error {
+	k.fetchList(ctx, rec.ID)
+	list, ok := k.catalog.Places(rec.ID)
+	if !ok {
+		return errNoList
+	}
+	proving, cancel := context.WithTimeout(ctx, k.deadline.Grace())
+	defer cancel()
+	if a, err := k.examiner.Ask(proving, k.client, examine.NewQuestion(h.Peer, stray.Label.Shelf, list)); err != nil || a.Slots != judge.Passed {
+		return fmt.Errorf("its proof was %v (%v)", a.Slots, err)
+	}
 	err := k.restoreSeat(ctx, h, rec, stray)
 	if err == nil {
 		k.log.Info("move recovered from its shelf", "group", rec.ID, "index", stray.Label.Shelf.Index, "host", h.Peer.ID.Short())
 	}
-	return err == nil, err
+	return err
 }
 
 // contest reports whether a stray has a better claim to a seat than its holder.

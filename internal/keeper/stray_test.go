@@ -238,8 +238,8 @@ func TestABannedHostTakesNoSeatFromASilentOne(t *testing.T) {
 	stray := repair.Shown{Label: group.Label{Mark: group.Mark{Generation: 7}, Shelf: group.ShelfID{Group: k.rec.ID}}, Sealed: true}
 	k.view.Store(new(census.View)) // so the holder is out of reach
 	for _, standing := range []wire.Standing{wire.Banned, wire.Good} {
-		if took, err := k.reclaim(t.Context(), catalog.Host{Num: k.host.Num + 1, Standing: standing}, k.rec, stray); took != (standing == wire.Good) {
-			t.Errorf("a host that is %s took the seat: %v (%v)", standing, took, err)
+		if heard, err := k.reclaim(t.Context(), catalog.Host{Num: k.host.Num + 1, Standing: standing}, k.rec, stray); heard != (standing == wire.Good) {
+			t.Errorf("the claim of a host that is %s was taken up: %v (%v)", standing, heard, err)
 		}
 	}
 }

@@ -11,7 +11,8 @@ import (
 // that a catalog that has lost its own record of a seat has to go by.
 type Shown struct {
 	Label group.Label
-	// A rebuilt shelf is sealed only once it has its seat.
+	// An honest host seals a rebuilt shelf only once it has its seat. But the seal
+	// comes with the order, so a liar can show it, and have none of the slots.
 	Sealed bool
 	Places group.List // if sealed, the true packing list; else the host's word
 	// Unproved means that it has more slots, of stores that cannot have been acknowledged.
@@ -54,15 +55,27 @@ func Reclaim(rec *group.Record, host group.HostNum, shelf Shown) {
 	}
 }
 
+// Dispute puts a seat in doubt, and makes a source of the stray that claims it.
+// Neither shelf can then be dropped until the seat has one that is whole. There
+// is always room, as each claim takes a label that a keeper signed.
+func Dispute(rec *group.Record, index int, stray group.HostNum, unixMS int64) {
+	Doubt(rec, index, nil, unixMS)
+	if t := TroubleOf(rec, index); !slices.Contains(Holders(rec, index), stray) {
+		t.Former = append(t.Former, stray)
+		setTrouble(rec, t)
+	}
+}
+
 // MayFill reports whether a host's stray may have slots that its seat lacks, and
 // could be added to the seat's former holders.
 func MayFill(rec *group.Record, host group.HostNum, stray Shown) bool {
 	t := TroubleOf(rec, stray.Label.Shelf.Index)
-	return len(t.Former) < maxFormer && !slices.Contains(t.Former, host) &&
+	fills := stray.Sealed && t.Kind == group.Lost ||
 		slices.ContainsFunc(stray.Places, func(p group.Place) bool { return slices.Contains(t.Holes, p.Offset) })
+	return fills && len(t.Former) < maxFormer && !slices.Contains(t.Former, host)
 }
 
-// AddFormer has a seat's holes sought on such a stray too.
+// AddFormer has what a seat lacks sought on such a stray too.
 func AddFormer(rec *group.Record, host group.HostNum, stray Shown) {
 	if t := TroubleOf(rec, stray.Label.Shelf.Index); MayFill(rec, host, stray) {
 		t.Former = append(t.Former, host)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/group"
@@ -22,5 +23,15 @@ func TestWhichOfTwoShelvesHadTheSeat(t *testing.T) {
 	}
 	if shelf(9, true, 3).Supersedes(shelf(1, true, 3), true) {
 		t.Error("a sealed shelf lost its seat after the survey")
+	}
+}
+
+func TestASeatHasRoomForEveryStrayThatDisputesIt(t *testing.T) {
+	rec := &group.Record{Seats: []group.Seat{{Host: 1}}}
+	for _, stray := range []group.HostNum{1, 2, 2, 3, 4, 5, 6} {
+		Dispute(rec, 0, stray, 1)
+	}
+	if got := Holders(rec, 0); !slices.Equal(got, []group.HostNum{1, 2, 3, 4, 5, 6}) {
+		t.Errorf("its holders are %v", got)
 	}
 }

@@ -12,7 +12,7 @@ import (
 // seat is let off holding it.
 const miscodedAt = 3
 
-// maxFormer bounds the earlier holders that a seat remembers.
+// maxFormer bounds the earlier holders that a seat remembers, but for those in a [Dispute].
 const maxFormer = 4
 
 // TroubleOf returns what is wrong with a seat. Its Kind is zero if nothing is.
