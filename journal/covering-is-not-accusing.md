@@ -57,6 +57,10 @@ Now they can cost a file one slot, until that shelf next moves.
   prompt. It no longer happens while the host's last answer was late.
 - **Triers were taken to be awake.** One that is frozen in mid-trial wakes with its time up and finds the accused answering, which is just what
   withholding looks like. The keeper now does without a trier that has been silent for a third of the grace.
+- **So was the keeper.** A host's absence from its trial was counted in fair time, which stops with the keeper, so one that was away just then was
+  convicted. The keeper's own lost time now counts as absence, and a third of a grace in all leaves the charge to be tried again. Ticks that are only late lose none.
+- **Probation came too easily, twice.** Writing a stall before its loss caught the honest host that had reported the loss itself during the trial. And a first
+  proof that never came was a stall if the host's *own* keeper could reach it. Now the shelf must still be held, and the host must answer the keeper that asked.
 
 ## Left open
 A lone slot that is deleted just after its challenge, by a host that then stalls, takes a period and a grace to catch: 0.85 of

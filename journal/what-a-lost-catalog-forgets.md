@@ -18,7 +18,7 @@ Seed 1336 of the promise check kills a host just as a lone keeper loses its disk
 We read the path again with one question: what does each step assume that the catalog remembers?
 
 - **That a new shelf has just been proved.** A keeper hurries the challenges of a host that it takes over, but a host joins a lost catalog with no
-  seats, so the hurry was spent on nothing. A deleted slot could wait a period before the loss and another after it. The hurry now follows the inventory.
+  seats, so the hurry was spent on nothing. A deleted slot could wait a period before the loss and another after it. The hurry now follows the inventory, and each seat that it gives: a host that came after the survey still waited.
 - **That a shelf without its packing list has refused it.** While the hosts are being heard no list is sent, and a shelf that lacked one was put in doubt
   for it. A slow host is the likeliest to lack one, as its keeper died while it was being sealed. It was then asked to mend the shelf, and given 1.75 s
   to report, where it answers in 2.1. So the shelf could move. **We think that this is the robbery of seed 1336, and cannot show it:** it fits that seed's faults, but we never saw it again.
@@ -38,6 +38,20 @@ A second reader showed what that had opened. A banned host could name one old sh
 
 To spare a rebuild, we then let any *sealed* shelf take a vacant seat too (7372bc2). A third reader saw that a rebuild's order carries the seal, so a
 liar could show it and have the seat unproved. Fifty seeds had passed with that in, as the drill's liars front honest hosts. It is out again (cc05976).
+
+## A seal is not a shelf
+A fourth reader showed that the same seal still won a seat that had a holder. A liar with only a rebuild's order displaced an honest shelf during the
+survey, and after it took a seat that was marked lost, which called off the repair.
+
+| | |
+|---|---|
+| ask for a proof, and pass over a stray that fails | An honest one fails too, if it is slow, or has rot, or holes that the catalog forgot. It may be one of the last k, and readers would no longer be sent to it. Not built |
+| seat it, and keep the old holder as a source | The liar still has the seat for a grace, and the repair waits. Not built |
+| **make it a source at once, and seat it on a proof** | The seat is put in doubt, so neither shelf is dropped until one there is whole. A liar can cost the holder a mend, which copies nothing that it has |
+
+The proof is awaited apart from the inventory, or a staller would add a grace to the survey. Two seats are still given unproved, and challenged at once: a
+vacant one, and one in an open group, which has no list to prove yet. A liar that is first to a vacant seat fences out the honest shelves of earlier orders,
+so a sealed stray now becomes a source as soon as its seat is found lost.
 
 ## What is still forgotten
 Bans and probation. After a lost catalog a staller is given one more shelf, which costs that shelf a grace.
