@@ -81,6 +81,20 @@ With no limits given, the light storm at first did not heal at all, with either 
 fast ones, and gave up on each rebuild before it could end. It now goes by the limits as the host finds them. The storm then
 healed in 0.87 of the deadline (one run, on a later build), with fetch p99 at 5.8 times calm. Giving the limit is still better.
 
+On a slow link the search overshot. A test failed in one run of five under the race detector, which shuffles goroutines that wake at the
+same simulated instant. At 1 Mbit/s a queue counts only from 66 ms, and 3% too much adds 30 ms in a trial of a second. So a raise that was
+too much was proved, and doubled twice, up to 1.14 of the link. In simulation, on 100 links of 1 to 1.2 Mbit/s that began at different moments:
+
+| | mean delay, ms: median / worst | share of the link, median |
+|---|---|---|
+| before | 38 / 103 | 0.963 |
+| raises grow by 1.4, not 2 | 48 / 135 | 0.975 |
+| a raise is watched for longer, the smaller it is | 37 / 108 | 0.964 |
+| raises stay small up to the last one that failed | 43 / 62 | 0.979 |
+| **once the limit is near, each raise is watched until 3% would show** | 36 / 55 | 0.964 |
+
+I had expected gentler raises to help. They keep the link longer at a rate just too high, where the queue creeps up unnoticed.
+
 ## Not known
 - Narrow windows under real delay. By arithmetic, 32 streams fill the link up to a round trip of 250 ms, but a lone copy from
   one host does not: at 100 ms it gets about a sixth of a 20 Mbit/s link.

@@ -21,8 +21,8 @@ const (
 	// A raise begins gently, and doubles with each one that brings no queue.
 	firstRaise = 0.03
 	mostRaise  = 0.24
-	// trial is how long a change is watched. At 3% over, the queue grows by 30 ms.
-	trial = time.Second
+	// leastTrial is how long a change is watched. At 3% over, the queue grows by 30 ms.
+	leastTrial = time.Second
 	// rest is the time between a small raise that failed and the next.
 	rest = 15 * time.Second
 	// guessLife is how long a limit lasts that is neither confirmed nor felt.
@@ -70,13 +70,23 @@ func (f *finder) noteQueue(now time.Time, queue time.Duration) {
 	switch {
 	case standing && f.limit > f.proved:
 		f.retreat(now)
-	case now.Sub(f.changed) < trial:
+	case now.Sub(f.changed) < f.trial(tooLong):
 	case standing && !draining:
 		f.cut(now)
 	case queue < tooLong/2:
 		f.proved = f.limit
 		f.raise(now)
 	}
+}
+
+// trial returns how long to watch the last change. A slow link's queue must grow
+// long before it counts, and a raise that was proved before then would be followed
+// by larger ones. That is worth waiting for once the limit is known to be near.
+func (f *finder) trial(tooLong time.Duration) time.Duration {
+	if f.confirmed && f.limit > f.proved {
+		return max(leastTrial, time.Duration(float64(tooLong)/firstRaise))
+	}
+	return leastTrial
 }
 
 // binds reports whether it is the limit that holds the traffic back.
