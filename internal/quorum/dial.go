@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/strain"
 )
 
 // Dial returns a client of the quorum, whether or not one is running yet. node
@@ -122,7 +123,7 @@ func (l *line) watch(ctx context.Context, kv clientv3.KV) {
 // probe reports whether the member has a leader, or is at worst too busy to
 // say: the answer may be queued behind a copy of the whole catalog.
 func (l *line) probe(ctx context.Context, kv clientv3.KV, c *call) bool {
-	ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), l.cfg.election())
+	ctx, cancel := strain.WithPatience(clientv3.WithRequireLeader(ctx), l.cfg.election())
 	defer cancel()
 	c.heard.Store(false)
 	// In a transaction, because a plain read is retried until the error is lost.

@@ -4,8 +4,12 @@
 package strain
 
 import (
+	"context"
 	"runtime"
 	"runtime/metrics"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/pause"
 )
 
 // High reports whether a long line of goroutines is waiting for each core.
@@ -13,4 +17,20 @@ func High() bool {
 	runnable := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(runnable)
 	return runnable[0].Value.Uint64() > uint64(32*runtime.GOMAXPROCS(0))
+}
+
+// turns is about how often a call and its answer wait for a processor.
+const turns = 8
+
+// WithPatience returns a context that ends after d, and after the process has had
+// enough turns to hear an answer. So a peer is not blamed for our own waits.
+func WithPatience(ctx context.Context, d time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for i := 0; i < turns && pause.For(ctx, d/turns); i++ {
+			runtime.Gosched() // A timer jumps the queue, and an answer cannot.
+		}
+	}()
+	return ctx, cancel
 }
