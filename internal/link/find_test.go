@@ -189,3 +189,28 @@ func TestABusyKeeperIsNotTakenForAFullLink(t *testing.T) {
 		}
 	}
 }
+
+func TestABusyKeeperIsLeftAloneForAWhile(t *testing.T) {
+	keys := wiretest.NewNetwork()
+	busy, other := wiretest.Start(t, keys.Keeper()), wiretest.Start(t, keys.Keeper())
+	wire.Clock.Handle(busy.Server, tellTime(0))
+	wire.Clock.Handle(other.Server, tellTime(0))
+	target := busy.Peer
+	sounder := NewSounder(wiretest.Client(t, keys.Anyone()), netip.Addr{}, func() (wire.Peer, bool) { return target, true })
+	sound := func() error {
+		_, _, err := sounder.Queues(t.Context())
+		return err
+	}
+	if err := sound(); err != nil {
+		t.Fatal(err)
+	}
+	wire.Clock.Handle(busy.Server, tellTime(time.Second))
+	for tries := 1; sound() != errSpared; tries++ { // On a busy machine even a handshake can seem to have queued.
+		if tries == 10 {
+			t.Fatal("it is called as often as ever")
+		}
+	}
+	if target = other.Peer; sound() != nil {
+		t.Error("another keeper is not sounded")
+	}
+}

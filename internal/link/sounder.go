@@ -15,6 +15,10 @@ const (
 	soundTimeout = 5 * time.Second
 	// baseLife is how long a shortest round trip is believed. Routes change.
 	baseLife = 10 * time.Minute
+	// A far node that is slow, on a link with no queue, is spared for so many
+	// times its delay. Or the busier a keeper was, the more its hosts would call.
+	spareTimes = 20
+	mostSpared = 10 * time.Second
 )
 
 // Sounder measures the queues on a link by asking a far node the time. What a
@@ -29,6 +33,7 @@ type Sounder struct {
 	far       wire.Peer
 	trip      least
 	handshake least
+	spared    time.Time // until when far is left alone
 	// When the link last had no queue: what we sent, and when it arrived.
 	calmSent    time.Time
 	calmArrived int64
@@ -52,6 +57,9 @@ func (s *Sounder) Queues(ctx context.Context) (up, down time.Duration, err error
 		return 0, 0, err
 	}
 	sent := time.Now()
+	if sent.Before(s.spared) {
+		return 0, 0, errSpared
+	}
 	arrived, err := wire.Clock.Do(ctx, s.client, s.far, wire.None{})
 	if err != nil {
 		return 0, 0, err
@@ -67,9 +75,14 @@ func (s *Sounder) Queues(ctx context.Context) (up, down time.Duration, err error
 
 	// A wait for a CPU, here or there, must not pass for a full link.
 	queued, err := s.connect(ctx)
+	if err == nil && queued < jitter/4 {
+		s.spared = time.Now().Add(min(spareTimes*both, mostSpared))
+	}
 	scale := min(1, queued.Seconds()/both.Seconds())
 	return time.Duration(scale * float64(up)), time.Duration(scale * float64(both-up)), err
 }
+
+var errSpared = errors.New("the far node is busy")
 
 // aim starts afresh if the target has changed.
 func (s *Sounder) aim(ctx context.Context) error {
@@ -79,7 +92,7 @@ func (s *Sounder) aim(ctx context.Context) error {
 	} else if far == s.far {
 		return nil
 	}
-	s.far, s.trip, s.handshake = far, least{}, least{}
+	s.far, s.trip, s.handshake, s.spared = far, least{}, least{}, time.Time{}
 	_, err := s.connect(ctx)
 	if err == nil {
 		_, err = wire.Clock.Do(ctx, s.client, far, wire.None{}) // The first call includes a TLS handshake.
