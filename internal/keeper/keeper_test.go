@@ -21,7 +21,7 @@ import (
 )
 
 func TestNothingIsAcknowledgedUntilEverySlotIsProved(t *testing.T) {
-	s := newSwarm(t)
+	s := newPatientSwarm(t)
 	bodies := make([][]byte, s.code.N)
 	head, err := slot.Encode(s.code, bytes.NewReader(random(5000)), 5000, func(blocks [][]byte) error {
 		for i, block := range blocks {

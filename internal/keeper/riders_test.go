@@ -7,11 +7,9 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -34,7 +32,7 @@ func (s *swarm) encode(data []byte) (slot.Entry, [][]byte) {
 }
 
 func TestOnlyNewFilesRideAndEachMustBeProved(t *testing.T) {
-	s := newSwarmWith(t, settings.Deadline(time.Minute)) // as the test renews no ticket
+	s := newPatientSwarm(t)
 	c, ctx, data := wiretest.Client(t, s.operator), t.Context(), random(3000)
 	s.put(1) // Once the swarm is ready.
 	_, err := s.clientOf(s.operator).Put(ctx, bytes.NewReader(data), 3000)
@@ -73,7 +71,7 @@ func TestOnlyNewFilesRideAndEachMustBeProved(t *testing.T) {
 }
 
 func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
-	s := newSwarm(t)
+	s := newPatientSwarm(t)
 	s.put(1)
 	var entries []slot.Entry
 	for size := range int64(3) {
@@ -92,9 +90,14 @@ func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
 		s.must(err)
 		return reply
 	}
-	if reply := offer(); !reply.Stored || !slices.Equal(reply.Riders, []int{0, 3, 4}) {
-		t.Fatalf("an offer of duplicates got %+v", reply)
-	}
+	// Riders whose proofs take over a second are left to their own offers.
+	s.await("the duplicates to ride", func() bool {
+		reply := offer()
+		if !reply.Stored || slices.Contains(reply.Riders, 1) || slices.Contains(reply.Riders, 2) {
+			t.Fatalf("an offer of duplicates got %+v", reply)
+		}
+		return slices.Equal(reply.Riders, []int{0, 3, 4})
+	})
 	s.spoilSlots(entries[1])
 	if reply := offer(); slices.Contains(reply.Riders, 3) {
 		t.Fatalf("with a rider's slots spoiled, an offer got %+v", reply)

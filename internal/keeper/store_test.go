@@ -4,15 +4,13 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 
-	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAReplacedHostIsANewOneAndMustProveItsSlot(t *testing.T) {
-	s := newSwarmWith(t, settings.Deadline(time.Minute))
+	s := newPatientSwarm(t)
 	c, ctx := wiretest.Client(t, s.operator), t.Context()
 	entry, slots := s.encode(random(3 << 20))
 	var offer wire.OfferReply

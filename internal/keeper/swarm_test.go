@@ -54,6 +54,10 @@ func (n *node) peer() wire.Peer { return wire.Peer{ID: n.self.ID(), Addr: n.addr
 
 func newSwarm(t *testing.T) *swarm { return newSwarmWith(t, quorumtest.Deadline) }
 
+// newPatientSwarm is for tests that make each call once, and renew no ticket. On a
+// busy machine they would else outlast the ticket, or the keeper's session.
+func newPatientSwarm(t *testing.T) *swarm { return newSwarmWith(t, settings.Deadline(10*time.Minute)) }
+
 func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 	t.Parallel()
 	q := quorumtest.New(t, 1).Configs[0]
