@@ -216,7 +216,7 @@ func TestAHostIsWarnedTwiceBeforeItIsBanned(t *testing.T) {
 			t.Fatalf("%+v", r.Account)
 		}
 		before(t, time.Now().Add(patience), func() error {
-			log, err := os.ReadFile(filepath.Join(host.Dir, "drill.log"))
+			log, err := os.ReadFile(host.LogFile())
 			if warning := fmt.Sprintf(`will ban it; test its memory and disk" strikes=%d ban_at=3`, i+1); !strings.Contains(string(log), warning) {
 				return fmt.Errorf("the log lacks %q (%v):\n%s", warning, err, log)
 			}

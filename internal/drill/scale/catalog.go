@@ -37,7 +37,7 @@ func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.close()) }()
+	defer func() { err = r.close(err) }()
 	etcd, err := r.member(ctx, 0)
 	if err != nil {
 		return nil, err

@@ -25,7 +25,7 @@ func (p Idle) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.close()) }()
+	defer func() { err = r.close(err) }()
 	groups := max(1, p.Slots/filesPerGroup)
 	b.Log.Printf("writing %d shelves", groups)
 	if err := r.furnish(ctx, 1, groups, filesPerGroup, int64(p.Size)); err != nil {

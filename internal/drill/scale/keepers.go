@@ -18,14 +18,15 @@ import (
 
 // Keepers gives one keeper more proofs than it can check, and then several
 // keepers as many hosts each. It takes six cores of hosts to keep one core of
-// keeper busy, so each keeper is held to a share of a core. Those are plain
-// keepers, and etcd runs in the drill.
+// keeper busy, so each keeper is held to a share of a core. If none
+// is a member, etcd runs in the drill.
 //
 // That load must cost no keeper its session. Then all are paused until they have
 // lost them, and must get over it on the same share.
 type Keepers struct {
 	Proofs
 	Keepers int
+	Members int // of etcd, among them
 	Share   float64
 }
 
@@ -53,24 +54,29 @@ func (p Keepers) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 }
 
 func (p Keepers) saturate(ctx context.Context, b Bench, keepers int) (t tally, relapses int, err error) {
-	r, err := newRig(b, p.settings(), 1+keepers, 1)
+	standIns := max(0, 1-p.Members)
+	r, err := newRig(b, p.settings(), standIns+keepers, standIns+min(p.Members, keepers))
 	if err != nil {
 		return t, 0, err
 	}
-	defer func() { err = errors.Join(err, r.close()) }()
-	etcd, err := r.member(ctx, 0)
-	if err != nil {
-		return t, 0, err
+	defer func() { err = r.close(err) }()
+	if standIns > 0 {
+		etcd, err := r.member(ctx, 0)
+		if err != nil {
+			return t, 0, err
+		}
+		defer etcd.stop()
+		r.keepers, r.keys = r.keepers[1:], r.keys[1:]
 	}
-	defer etcd.stop()
-	r.keepers, r.keys = r.keepers[1:], r.keys[1:]
 	for _, keeper := range r.keepers {
 		keeper.Argv = append([]string{"env", "GOMAXPROCS=1"}, keeper.Argv...)
 	}
 	if err := p.start(ctx, r); err != nil {
 		return t, 0, err
 	}
-	sessions, err := countSessions(etcd)
+	counting, stop := context.WithCancel(ctx)
+	defer stop()
+	sessions, err := r.countSessions(counting)
 	if err != nil {
 		return t, 0, err
 	}
@@ -110,14 +116,19 @@ func (p Keepers) interrupt(ctx context.Context, r *rig, sessions func() int) (re
 	return sessions() - before - len(r.keepers), err
 }
 
-// countSessions tells how many different leases etcd has had, from now until it stops.
-func countSessions(etcd *standIn) (func() int, error) {
-	client, err := quorum.Dial(etcd.Config, nil)
+// countSessions tells how many different leases etcd has had, from now until ctx ends.
+func (r *rig) countSessions(ctx context.Context) (func() int, error) {
+	members, err := r.members()
+	if err != nil {
+		return nil, err
+	}
+	client, err := quorum.Dial(quorum.Config{Self: r.keys[0], Members: members, Deadline: r.settings.Deadline}, nil)
 	if err != nil {
 		return nil, err
 	}
 	var count atomic.Int64
-	etcd.run(func(ctx context.Context) error {
+	go func() {
+		defer client.Close()
 		// No lease is shorter than 2 s, so none is missed.
 		for seen := map[clientv3.LeaseID]bool{}; load.Sleep(ctx, 100*time.Millisecond) == nil; count.Store(int64(len(seen))) {
 			if live, err := client.Leases(ctx); err == nil {
@@ -126,8 +137,7 @@ func countSessions(etcd *standIn) (func() int, error) {
 				}
 			}
 		}
-		return client.Close()
-	})
+	}()
 	return func() int { return int(count.Load()) }, nil
 }
 

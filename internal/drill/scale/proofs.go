@@ -28,7 +28,7 @@ func (p Proofs) Run(ctx context.Context, b Bench) (figures []Figure, err error) 
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.close()) }()
+	defer func() { err = r.close(err) }()
 	if err := p.start(ctx, r); err != nil {
 		return nil, err
 	}

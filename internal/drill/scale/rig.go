@@ -13,6 +13,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/admin"
@@ -121,11 +122,18 @@ func (r *rig) invitation() config.Invitation {
 	return invitation
 }
 
-func (r *rig) close() error {
+// close returns the run's failure, and any of its own. A run that failed leaves
+// its keepers' logs behind.
+func (r *rig) close(failure error) error {
 	r.client.Close()
-	var errs []error
-	for _, n := range append(r.hosts, r.keepers...) {
+	errs := []error{failure}
+	for _, n := range slices.Concat(r.keepers, r.hosts) {
 		errs = append(errs, n.Kill())
+	}
+	for i, keeper := range r.keepers {
+		if kept := fmt.Sprintf("%s-keeper-%d.log", r.dir, i); failure != nil && os.Rename(keeper.LogFile(), kept) == nil {
+			r.Log.Print("kept ", kept)
+		}
 	}
 	return errors.Join(append(errs, os.RemoveAll(r.dir))...)
 }

@@ -31,7 +31,7 @@ func (p Storm) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, r.close()) }()
+	defer func() { err = r.close(err) }()
 	for i := range p.Members {
 		member, err := r.member(ctx, i)
 		if err != nil {

@@ -96,17 +96,14 @@ type standIn struct {
 
 func (r *rig) standIn(ctx context.Context, keeper int) (*standIn, error) {
 	node, key := r.keepers[keeper], r.keys[keeper]
-	saved, err := config.LoadKeeper(node.Dir)
+	members, err := r.members()
 	if err != nil {
 		return nil, err
 	}
 	s := &standIn{server: wire.NewServer(key, wire.ServerOptions{}), Config: quorum.Config{
 		Dir: filepath.Join(node.DataDir(), "etcd"), Self: key, Client: wire.NewClient(key, wire.ClientOptions{}),
-		Listen: node.IP(), Deadline: r.settings.Deadline,
+		Members: members, Listen: node.IP(), Deadline: r.settings.Deadline,
 	}}
-	for _, m := range saved.Members {
-		s.Members = append(s.Members, quorum.Member{Peer: wire.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
-	}
 	listener, err := net.Listen("tcp", node.Addr.String())
 	if err != nil {
 		return nil, err
@@ -114,6 +111,18 @@ func (r *rig) standIn(ctx context.Context, keeper int) (*standIn, error) {
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
 	s.run(func(ctx context.Context) error { return s.server.Serve(ctx, listener) })
 	return s, nil
+}
+
+// members returns etcd's members.
+func (r *rig) members() (members []quorum.Member, err error) {
+	saved, err := config.LoadKeeper(r.keepers[0].Dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, m := range saved.Members {
+		members = append(members, quorum.Member{Peer: wire.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
+	}
+	return members, nil
 }
 
 func (s *standIn) run(task func(context.Context) error) {

@@ -53,6 +53,9 @@ func (n *Node) URL() string { return "http://" + n.Addr.String() }
 // DataDir returns the node's disk: all that it saves but its key and settings.
 func (n *Node) DataDir() string { return filepath.Join(n.Dir, "data") }
 
+// LogFile is where the node's output goes.
+func (n *Node) LogFile() string { return filepath.Join(n.Dir, "drill.log") }
+
 // Running reports whether the node has a process, paused or not.
 func (n *Node) Running() bool { return n.current().running() }
 
@@ -89,7 +92,7 @@ func (n *Node) RestartAs(argv []string) error {
 	if err := n.kill(); err != nil {
 		return err
 	}
-	p, err := spawn(argv, n.env, filepath.Join(n.Dir, "drill.log"))
+	p, err := spawn(argv, n.env, n.LogFile())
 	if err != nil {
 		return fmt.Errorf("restart %v: %w", n, err)
 	}
