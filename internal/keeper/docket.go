@@ -83,17 +83,20 @@ func (d *docket) stuck(now, wait time.Duration) bool {
 	return len(d.waiting) > 0 && now-max(d.left, d.backedUp) > wait
 }
 
+// pressure is what the size of the docket goes by.
+type pressure struct{ strained, starved, stuck bool }
+
 // resize makes room while it is hosts that the keeper waits for, and takes it
 // away when answers wait for the keeper. They would hold up its pings and its
 // session, and it would take good hosts for silent. A starved keeper has no time
 // to do so by steps.
-func (d *docket) resize(strained, starved bool) {
+func (d *docket) resize(p pressure) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
-	case starved:
+	case p.starved:
 		d.room = minHearings
-	case strained:
+	case p.strained && !p.stuck:
 		d.room = max(min(d.room, usualHearings), d.room*3/4)
 	case len(d.waiting) > 0 || d.room < usualHearings:
 		d.room = min(maxHearings, d.room+d.room/8)
@@ -138,7 +141,11 @@ func (k *Keeper) summon(s summons) {
 }
 
 func (k *Keeper) paceHearings() {
-	k.docket.resize(strain.High() && !k.docket.stuck(k.steady(), k.deadline.Beat()), k.starved())
+	now, starved := k.steady(), k.starved()
+	if starved {
+		k.starvedAt.Store(int64(now))
+	}
+	k.docket.resize(pressure{strained: strain.High(), starved: starved, stuck: k.docket.stuck(now, k.deadline.Beat())})
 	k.callUp()
 }
 

@@ -66,7 +66,7 @@ func TestRoomGrowsOnlyForALineAndShrinksUnderStrain(t *testing.T) {
 	after := func(strained bool, want int) {
 		t.Helper()
 		for range 100 {
-			d.resize(strained, false)
+			d.resize(pressure{strained: strained})
 		}
 		if d.room != want {
 			t.Errorf("room for %d, want %d", d.room, want)

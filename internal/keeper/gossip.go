@@ -44,7 +44,7 @@ func (k *Keeper) gossip(_ context.Context, _ wire.Caller, since time.Duration) (
 func (k *Keeper) listenToKeepers(v *census.View) {
 	for _, keeper := range v.Others() {
 		k.do(gossipChore, keeper.ID, func(ctx context.Context) error {
-			next := time.After(min(k.deadline.Beat(), time.Second))
+			next := time.After(k.upkeep(min(k.deadline.Beat(), time.Second)))
 			last, _ := k.lastGossip(keeper.ID)
 			g, err := ask(ctx, k, 4*k.deadline.Beat(), gossipCall, keeper, last.AsOf)
 			if err != nil {

@@ -68,7 +68,8 @@ type Keeper struct {
 	spreader spreader
 	chores   chores
 
-	absorbing sync.Mutex // many hosts bring the same unknown mark at once
+	starvedAt atomic.Int64 // steady time
+	absorbing sync.Mutex   // many hosts bring the same unknown mark at once
 
 	chronicle chronicle
 	report    cachedReport

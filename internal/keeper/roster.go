@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +23,7 @@ type roster struct {
 	mu      sync.Mutex
 	clock   *judge.Clock
 	hosts   map[group.HostNum]*host
-	watched []*host       // those with a watch
+	watched []*host       // those with a watch, in the order in which they are due an inventory
 	working []identity.ID // the keepers among whom the hosts were last shared out
 	changed bool          // a host's record has, since the last view
 	blind   bool
@@ -82,7 +83,7 @@ func (k *Keeper) look() *census.View {
 	}
 
 	now := k.roster.tick(k.steady(), v.Session != 0)
-	stale := now.Real-last.Counted >= min(time.Duration(len(last.Hosts))*countCost, k.deadline.Beat()/2)
+	stale := now.Real-last.Counted >= k.upkeep(min(time.Duration(len(last.Hosts))*countCost, k.deadline.Beat()/2))
 	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) {
 		k.count(&v, last, now)
 	}
@@ -148,6 +149,8 @@ func (k *Keeper) shareOut(v *census.View) (changed bool) {
 		}
 		v.Add(k.stateOf(h, wall))
 	}
+	// There may not be room for all, and some must not have two before another has one.
+	slices.SortFunc(r.watched, func(a, b *host) int { return cmp.Compare(a.watch.nextInventory, b.watch.nextInventory) })
 	return changed
 }
 

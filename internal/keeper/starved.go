@@ -21,6 +21,16 @@ func (k *Keeper) wary() bool {
 	return k.starved() || k.docket.size() < usualHearings && strain.High()
 }
 
+// upkeep returns the time between rounds of the work that grows with the swarm,
+// and not with the keeper's share of it. One that has lately been starved makes
+// do with older news of other keepers' hosts.
+func (k *Keeper) upkeep(usual time.Duration) time.Duration {
+	if k.steady()-time.Duration(k.starvedAt.Load()) < k.deadline.Grace() {
+		return 2 * k.deadline.Beat()
+	}
+	return usual
+}
+
 // hasRoomFor reports whether to start one more of a chore that can wait. Their
 // number shrinks with the docket, as all of a keeper's hosts may fall due at once.
 func (k *Keeper) hasRoomFor(kind *chore) bool { return k.chores.count(kind) < k.docket.size()/2 }

@@ -67,6 +67,9 @@ func TestAKeeperShedsWorkOnlyWhenItsOwnLoadEndangersItsSession(t *testing.T) {
 			} else {
 				pace()
 			}
+			if rests := k.upkeep(0) > 0; rests != c.sheds {
+				t.Errorf("it rests between counts and gossip: %v", rests)
+			}
 			want := usualHearings
 			if c.sheds {
 				want = minHearings
@@ -80,7 +83,7 @@ func TestAKeeperShedsWorkOnlyWhenItsOwnLoadEndangersItsSession(t *testing.T) {
 
 func TestStallersCannotKeepADocketSmallWhileStrainLasts(t *testing.T) {
 	k, _ := bareKeeper(t)
-	k.docket.resize(true, true)
+	k.docket.resize(pressure{starved: true})
 	fillDocket(k)
 	k.docket.backedUp -= 2 * k.deadline.Beat()
 	underStrain(func() {
@@ -114,7 +117,7 @@ func swapInIdleCatalog(t *testing.T, k *Keeper) (undo func()) {
 
 func TestAKeeperThatWasStarvedStaysWaryUntilItsRoomIsBack(t *testing.T) {
 	k, _ := bareKeeper(t)
-	k.docket.resize(true, true)
+	k.docket.resize(pressure{starved: true})
 	underStrain(func() {
 		if k.paceHearings(); !k.wary() {
 			t.Error("a renewal on time was enough to let all callers in")
