@@ -64,7 +64,7 @@ func newScaleKeepers(c *common) *cobra.Command {
 	cmd := benchmarkCommand(c, "keepers", "Saturate one keeper with proofs, and then several (3 GB, 6 cores)", p)
 	addProofFlags(cmd, &p.Proofs)
 	cmd.Flags().IntVar(&p.Keepers, "keepers", 8, "number of keepers in the second swarm")
-	cmd.Flags().IntVar(&p.Members, "members", 0, "how many of them are members of etcd; with none, it runs in the drill")
+	cmd.Flags().IntVar(&p.Members, "members", 1, "how many of them are members of etcd; with none, it runs in the drill")
 	cmd.Flags().Float64Var(&p.Share, "share", 0.07, "of a core, for each keeper")
 	return cmd
 }
