@@ -89,12 +89,15 @@ type pressure struct{ strained, starved, stuck bool }
 // resize makes room while it is hosts that the keeper waits for, and takes it
 // away when answers wait for the keeper. They would hold up its pings and its
 // session, and it would take good hosts for silent. A starved keeper has no time
-// to do so by steps.
+// to do so by steps. It stops, but for a few in each beat: its load may not be
+// theirs, and must not keep every host from being heard.
 func (d *docket) resize(p pressure) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
-	case p.starved:
+	case p.starved && !p.stuck:
+		d.room = 0
+	case p.starved || d.room < minHearings:
 		d.room = minHearings
 	case p.strained && !p.stuck:
 		d.room = max(min(d.room, usualHearings), d.room*3/4)

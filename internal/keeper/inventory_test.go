@@ -4,7 +4,9 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -51,5 +53,24 @@ func TestAShelfThatTakesAVacantSeatIsProvedAtOnce(t *testing.T) {
 	_, err := k.recall(t.Context(), late, wire.Holding{Shelf: shelf})
 	if due := dossier.Due(now, k.catalog.GroupsOf(late.Num)); len(due) != 1 {
 		t.Errorf("due: %v (%v)", due, err)
+	}
+}
+
+func TestNoHostHasASecondInventoryWhileAnotherWaitsForItsFirst(t *testing.T) {
+	k := newUnindexed(t)
+	const more = 20
+	for i := range more {
+		_, err := k.catalog.AddHost(t.Context(), catalog.Host{Peer: wire.Peer{ID: identity.ID{byte(i)}}, Standing: wire.Good})
+		check(t, err)
+	}
+	had := map[group.HostNum]bool{}
+	for round := range 1 + more { // with room for one at a time
+		v := *k.view.Load()
+		k.count(&v, k.view.Load(), k.roster.clock.Now())
+		first := k.roster.watched[0]
+		if had[first.record.Num] {
+			t.Fatalf("after %d inventories, host %d is first again", round, first.record.Num)
+		}
+		had[first.record.Num], first.watch.nextInventory = true, time.Duration(1+round)
 	}
 }

@@ -12,8 +12,15 @@ import (
 // queue many times, so the only way to hurry it is to start nothing else.
 //
 // Either sign alone means little: renewals are late in any election, and with
-// whole cores a long queue is soon gone.
-func (k *Keeper) starved() bool { return k.catalog.RenewalLate() && strain.High() }
+// whole cores a long queue is soon gone. But once both are seen, it is starved
+// until a renewal comes: a short queue is then only the effect of its fast.
+func (k *Keeper) starved() bool {
+	return k.catalog.RenewalLate() && (strain.High() || k.starvedWithin(2*k.deadline.Beat()))
+}
+
+func (k *Keeper) starvedWithin(d time.Duration) bool {
+	return k.steady()-time.Duration(k.starvedAt.Load()) < d
+}
 
 // wary reports whether the keeper is starved, or is short of processor and has yet
 // to earn its usual room. A new session is on time, yet cannot bear much.
@@ -25,7 +32,7 @@ func (k *Keeper) wary() bool {
 // and not with the keeper's share of it. One that has lately been starved makes
 // do with older news of other keepers' hosts.
 func (k *Keeper) upkeep(usual time.Duration) time.Duration {
-	if k.steady()-time.Duration(k.starvedAt.Load()) < k.deadline.Grace() {
+	if k.starvedWithin(k.deadline.Grace()) {
 		return 2 * k.deadline.Beat()
 	}
 	return usual
@@ -33,7 +40,9 @@ func (k *Keeper) upkeep(usual time.Duration) time.Duration {
 
 // hasRoomFor reports whether to start one more of a chore that can wait. Their
 // number shrinks with the docket, as all of a keeper's hosts may fall due at once.
-func (k *Keeper) hasRoomFor(kind *chore) bool { return k.chores.count(kind) < k.docket.size()/2 }
+func (k *Keeper) hasRoomFor(kind *chore) bool {
+	return k.chores.count(kind) < max(1, k.docket.size()/2)
+}
 
 // acceptPause is some fifty times what a handshake costs.
 const acceptPause = 20 * time.Millisecond

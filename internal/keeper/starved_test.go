@@ -72,10 +72,10 @@ func TestAKeeperShedsWorkOnlyWhenItsOwnLoadEndangersItsSession(t *testing.T) {
 			}
 			want := usualHearings
 			if c.sheds {
-				want = minHearings
+				want = 0
 			}
-			if hearings, visits := fillDocket(k); hearings != want || visits != want/2 || wary != c.sheds {
-				t.Errorf("it took on %d challenges and %d visits, want %d and %d; wary of callers: %v", hearings, visits, want, want/2, wary)
+			if hearings, visits := fillDocket(k); hearings != want || visits != max(1, want/2) || wary != c.sheds {
+				t.Errorf("it took on %d challenges and %d visits, want %d and %d; wary of callers: %v", hearings, visits, want, max(1, want/2), wary)
 			}
 		})
 	}
@@ -93,6 +93,35 @@ func TestStallersCannotKeepADocketSmallWhileStrainLasts(t *testing.T) {
 	})
 	if hearings, _ := fillDocket(k); hearings < usualHearings {
 		t.Errorf("only %d challenges were ever started", hearings)
+	}
+}
+
+func TestAKeeperStaysStarvedUntilARenewalComes(t *testing.T) {
+	k, _ := bareKeeper(t)
+	undo := swapInIdleCatalog(t, k)
+	underStrain(func() {
+		for range 100 {
+			k.paceHearings()
+		}
+	})
+	if !k.starved() {
+		t.Error("a short run queue was enough")
+	}
+	if undo(); k.starved() {
+		t.Error("a renewal on time was not enough")
+	}
+}
+
+func TestAKeeperThatIsStarvedForLongStillHearsAFew(t *testing.T) {
+	k, _ := bareKeeper(t)
+	defer swapInIdleCatalog(t, k)()
+	k.starvedAt.Store(int64(k.steady()))
+	k.paceHearings()
+	fillDocket(k)
+	k.docket.backedUp -= 2 * k.deadline.Beat()
+	k.paceHearings()
+	if hearings, _ := fillDocket(k); hearings != minHearings {
+		t.Errorf("after a beat with none, %d challenges were started", hearings)
 	}
 }
 

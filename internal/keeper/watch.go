@@ -73,7 +73,7 @@ func (k *Keeper) watchHosts(v *census.View) {
 	now := r.clock.Now()
 	var reach judge.Reach
 	var silent []catalog.Host
-	greetings := min(maxGreetings, k.docket.size())
+	greetings := min(maxGreetings, max(minHearings, k.docket.size()))
 	for _, h := range r.watched {
 		w := h.watch
 		if !w.greeted {
