@@ -22,10 +22,10 @@ func (k *Keeper) starvedWithin(d time.Duration) bool {
 	return k.steady()-time.Duration(k.starvedAt.Load()) < d
 }
 
-// wary reports whether the keeper is starved, or is short of processor and has yet
-// to earn its usual room. A new session is on time, yet cannot bear much.
+// wary reports whether the keeper is short of processor now, and is starved or has
+// yet to earn its usual room. A new session is on time, yet cannot bear much.
 func (k *Keeper) wary() bool {
-	return k.starved() || k.docket.size() < usualHearings && strain.High()
+	return (k.catalog.RenewalLate() || k.docket.size() < usualHearings) && strain.High()
 }
 
 // upkeep returns the time between rounds of the work that grows with the swarm,

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/settings"
 )
 
 // underStrain runs f behind a long run queue. Its test must not be parallel.
@@ -107,6 +108,9 @@ func TestAKeeperStaysStarvedUntilARenewalComes(t *testing.T) {
 	if !k.starved() {
 		t.Error("a short run queue was enough")
 	}
+	if k.wary() {
+		t.Error("it is idle, yet slows callers, and one may be the member that its quorum lacks")
+	}
 	if undo(); k.starved() {
 		t.Error("a renewal on time was not enough")
 	}
@@ -122,6 +126,19 @@ func TestAKeeperThatIsStarvedForLongStillHearsAFew(t *testing.T) {
 	k.paceHearings()
 	if hearings, _ := fillDocket(k); hearings != minHearings {
 		t.Errorf("after a beat with none, %d challenges were started", hearings)
+	}
+}
+
+func TestAKeeperThatWasLatelyStarvedCountsItsHostsLessOften(t *testing.T) {
+	k, _ := bareKeeper(t)
+	k.deadline = settings.Deadline(time.Hour) // so that two beats are long
+	counted := k.look().Counted
+	k.starvedAt.Store(int64(k.steady()))
+	if k.look().Counted != counted {
+		t.Error("it counted again at once")
+	}
+	if k.starvedAt.Store(0); k.look().Counted == counted {
+		t.Error("it does not count again when it is over that")
 	}
 }
 
