@@ -42,6 +42,9 @@ func (c *chores) count(kind *chore) int {
 	return c.counts[kind]
 }
 
+// crowded reports whether a chore is at its limit, or may just have been.
+func (c *chores) crowded(kind *chore) bool { return c.count(kind) > kind.limit/2 }
+
 // spawn runs f, whose caller bounds how many there are.
 func (c *chores) spawn(f func(context.Context)) { c.wg.Go(func() { f(c.ctx) }) }
 

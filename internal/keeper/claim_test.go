@@ -98,6 +98,8 @@ func (c claim) want(trouble group.TroubleKind, hosts ...catalog.Host) {
 	}
 }
 
+func forge(proofs [][]byte) error { proofs[1][0]++; return nil }
+
 func lose(rec *group.Record) { repair.Lose(rec, shelftest.Index, 1) }
 
 // A liar that kept only the order for a rebuild looks like an honest host whose
@@ -123,7 +125,7 @@ func TestAStrayIsASourceOnItsWordButTakesASeatOnlyOnAProof(t *testing.T) {
 				func([][]byte) error { return wire.Errorf(wire.NotFound, "no slots at all") },
 				func([][]byte) error { return wire.Errorf(wire.Unavailable, "not now") },
 				func(proofs [][]byte) error { proofs[1] = nil; return nil }, // a hole, or rot
-				func(proofs [][]byte) error { proofs[1][0]++; return nil },
+				forge,
 			} {
 				c.proves(c.strays, spoil)
 				c.find(seat.sure)
@@ -172,4 +174,23 @@ func TestAStrayThatWasFencedOutIsASourceOnceItsSeatIsLost(t *testing.T) {
 	c.edit(func(rec *group.Record) { repair.Fence(rec, shelftest.Index, 9); lose(rec) })
 	c.find(true)
 	c.want(group.Lost, c.host, c.stray)
+}
+
+func TestAClaimIsHeardInTheSurveyThoughStallersFillTheRoom(t *testing.T) {
+	c := newClaim(t)
+	for i := range claimChore.limit {
+		c.do(claimChore, i, func(ctx context.Context) error { <-ctx.Done(); return nil })
+	}
+	c.find(false)
+	c.want(0, c.stray)
+}
+
+func TestAForgedClaimEarnsAStrike(t *testing.T) {
+	c := newClaim(t)
+	c.proves(c.strays, forge)
+	c.find(false)
+	c.chores.wait()
+	if h, _ := c.catalog.Host(c.stray.Num); h.Strikes != 1 {
+		t.Errorf("it has %d strikes", h.Strikes)
+	}
 }

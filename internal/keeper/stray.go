@@ -104,16 +104,26 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	if rec.Stage == group.Open { // it has no list to prove, until it is salvaged from its seats
 		return true, k.restoreSeat(ctx, h, rec, stray)
 	}
-	var err error
-	if index := stray.Label.Shelf.Index; !slices.Contains(repair.Holders(rec, index), h.Num) {
-		_, err = k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
-			repair.Dispute(rec, index, h.Num, time.Now().UnixMilli())
-			return nil
-		})
+	err := k.dispute(ctx, h, rec, stray.Label.Shelf.Index)
+	// Apart from the inventory, or a staller would hold up the survey. But a claim
+	// that is not heard in the survey may lose to the shelf that it had replaced.
+	prove := func(ctx context.Context) error { return k.proveClaim(ctx, h, rec, stray) }
+	if !k.do(claimChore, seatOf{rec.ID, h.Num}, prove) && k.chores.crowded(claimChore) {
+		err = prove(ctx)
 	}
-	// Apart from the inventory, or a staller would hold up the survey.
-	k.do(claimChore, seatOf{rec.ID, h.Num}, func(ctx context.Context) error { return k.proveClaim(ctx, h, rec, stray) })
 	return true, cmp.Or(err, errTooSoon)
+}
+
+// dispute makes a stray a source for its seat, unless it is one.
+func (k *Keeper) dispute(ctx context.Context, h catalog.Host, rec *group.Record, index int) error {
+	if slices.Contains(repair.Holders(rec, index), h.Num) {
+		return nil
+	}
+	_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+		repair.Dispute(rec, index, h.Num, time.Now().UnixMilli())
+		return nil
+	})
+	return err
 }
 
 // proveClaim gives a stray its seat, if it proves every slot.
@@ -126,6 +136,9 @@ func (k *Keeper) proveClaim(ctx context.Context, h catalog.Host, rec *group.Reco
 	proving, cancel := context.WithTimeout(ctx, k.deadline.Grace())
 	defer cancel()
 	if a, err := k.examiner.Ask(proving, k.client, examine.NewQuestion(h.Peer, stray.Label.Shelf, list)); err != nil || a.Slots != judge.Passed {
+		if a.Slots == judge.Lied {
+			err = k.strike(ctx, h)
+		}
 		return fmt.Errorf("its proof was %v (%v)", a.Slots, err)
 	}
 	err := k.restoreSeat(ctx, h, rec, stray)
