@@ -194,3 +194,15 @@ func TestAForgedClaimEarnsAStrike(t *testing.T) {
 		t.Errorf("it has %d strikes", h.Strikes)
 	}
 }
+
+func TestAStrayThatWasFencedOutIsASourceOnceItsSeatsHolderIsGone(t *testing.T) {
+	c := newClaim(t)
+	c.edit(func(rec *group.Record) { repair.Fence(rec, shelftest.Index, 9) })
+	_, err := c.catalog.UpdateHost(t.Context(), c.host.Num, func(h *catalog.Host) error { h.Standing = wire.Gone; return nil })
+	check(t, err)
+	c.look()
+	c.find(true)
+	if rec, _ := c.catalog.Group(c.rec.ID); !slices.Contains(repair.Holders(rec, shelftest.Index), c.stray.Num) || c.dropped.Load() {
+		t.Errorf("troubles: %+v; it was dropped: %v", rec.Troubles, c.dropped.Load())
+	}
+}

@@ -46,6 +46,9 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 		return errBuilding
 	case rec.Stage == group.Open || !k.view.Load().Sure:
 		return errTooSoon
+	case d.Sealed && h.Standing != wire.Banned && k.view.Load().Holder(rec.Seats[index].Host).Presence == repair.Gone:
+		// It may be the last of its index, if a liar had the seat and then left.
+		return cmp.Or(k.dispute(ctx, h, rec, index), errTooSoon)
 	case repair.MayFill(rec, h.Num, d):
 		// A catalog that was lost has forgotten who held the seat before.
 		_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {

@@ -237,3 +237,14 @@ func TestOnlyAFutileMendLeavesASeatUnmended(t *testing.T) {
 		}
 	}
 }
+
+func TestDisputesDoNotCrowdOutTheHolderThatASuccessorHasLessThan(t *testing.T) {
+	rec := &group.Record{Seats: []group.Seat{{Host: 1}}, Contents: group.Contents{Files: 2}}
+	for stray := range group.HostNum(6) {
+		Dispute(rec, 0, 2+stray, 1)
+	}
+	_, err := Swap(rec, Rebuilt{Host: 9, Holes: []int64{7}}, Need{Reason: Lost})
+	if holders := Holders(rec, 0); err != nil || holders[0] != 9 || !slices.Contains(holders, 1) {
+		t.Errorf("the holders are %v (%v)", holders, err)
+	}
+}

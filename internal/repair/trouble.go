@@ -12,7 +12,8 @@ import (
 // seat is let off holding it.
 const miscodedAt = 3
 
-// maxFormer bounds the earlier holders that a seat remembers, but for those in a [Dispute].
+// maxFormer bounds the earlier holders that a seat remembers, but for those
+// in a [Dispute], and one whose successor has a new hole.
 const maxFormer = 4
 
 // TroubleOf returns what is wrong with a seat. Its Kind is zero if nothing is.
@@ -133,7 +134,8 @@ func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 	t := group.Trouble{Index: r.Index}
 	if len(holes) > 0 {
 		t = group.Trouble{Index: r.Index, Kind: group.Holed, UnixMS: need.SinceMS, Holes: holes, Former: old.Former}
-		if seat.Host != r.Host && seat.Host != group.Vacant && len(t.Former) < maxFormer && !slices.Contains(t.Former, seat.Host) {
+		room := len(t.Former) < maxFormer || newHole // as then it may be the only one with that slot
+		if seat.Host != r.Host && seat.Host != group.Vacant && room && !slices.Contains(t.Former, seat.Host) {
 			t.Former = append(t.Former, seat.Host)
 		}
 	}
