@@ -49,7 +49,7 @@ func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 		})
 		return err
 	}) {
-		w.nextInventory = now.Real + k.cfg.Settings.ProofPeriod()
+		w.lastInventory, w.nextInventory = now.Real, now.Real+k.cfg.Settings.ProofPeriod()
 	}
 }
 

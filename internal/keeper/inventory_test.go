@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -65,12 +64,15 @@ func TestNoHostHasASecondInventoryWhileAnotherWaitsForItsFirst(t *testing.T) {
 	}
 	had := map[group.HostNum]bool{}
 	for round := range 1 + more { // with room for one at a time
-		v := *k.view.Load()
-		k.count(&v, k.view.Load(), k.roster.clock.Now())
+		v, now := *k.view.Load(), k.roster.tick(k.steady(), true)
+		k.count(&v, k.view.Load(), now)
 		first := k.roster.watched[0]
 		if had[first.record.Num] {
 			t.Fatalf("after %d inventories, host %d is first again", round, first.record.Num)
 		}
-		had[first.record.Num], first.watch.nextInventory = true, time.Duration(1+round)
+		had[first.record.Num] = true
+		k.startInventory(&v, first, now)
+		k.chores.wait()
+		first.watch.nextInventory = 0 // as any host can bring about, by saying that it has restarted
 	}
 }

@@ -23,7 +23,7 @@ type roster struct {
 	mu      sync.Mutex
 	clock   *judge.Clock
 	hosts   map[group.HostNum]*host
-	watched []*host       // those with a watch, in the order in which they are due an inventory
+	watched []*host       // those with a watch, in the order of their last inventories
 	working []identity.ID // the keepers among whom the hosts were last shared out
 	changed bool          // a host's record has, since the last view
 	blind   bool
@@ -150,7 +150,7 @@ func (k *Keeper) shareOut(v *census.View) (changed bool) {
 		v.Add(k.stateOf(h, wall))
 	}
 	// There may not be room for all, and some must not have two before another has one.
-	slices.SortFunc(r.watched, func(a, b *host) int { return cmp.Compare(a.watch.nextInventory, b.watch.nextInventory) })
+	slices.SortFunc(r.watched, func(a, b *host) int { return cmp.Compare(a.watch.lastInventory, b.watch.lastInventory) })
 	return changed
 }
 

@@ -28,6 +28,7 @@ type watch struct {
 	revoked       identity.Revoked
 	toldAt        time.Duration
 	lastRound     time.Duration // of challenges
+	lastInventory time.Duration // when it began
 	nextInventory time.Duration
 	seats         int // when it last wanted to shed some
 	nextVisit     time.Duration
