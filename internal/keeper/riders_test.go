@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -92,11 +93,12 @@ func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
 	}
 	// Riders whose proofs take over a second are left to their own offers.
 	s.await("the duplicates to ride", func() bool {
-		reply := offer()
-		if !reply.Stored || slices.Contains(reply.Riders, 1) || slices.Contains(reply.Riders, 2) {
+		began, reply := time.Now(), offer()
+		all, late := slices.Equal(reply.Riders, []int{0, 3, 4}), time.Since(began) >= time.Second
+		if !reply.Stored || !all && !late || slices.Contains(reply.Riders, 1) || slices.Contains(reply.Riders, 2) {
 			t.Fatalf("an offer of duplicates got %+v", reply)
 		}
-		return slices.Equal(reply.Riders, []int{0, 3, 4})
+		return all
 	})
 	s.spoilSlots(entries[1])
 	if reply := offer(); slices.Contains(reply.Riders, 3) {
