@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -95,6 +95,7 @@ func (p Keepers) saturate(ctx context.Context, b Bench, keepers int) (t tally, r
 // interrupt pauses every keeper for two leases. It returns how many sessions are
 // lost after that, and fails unless there is an end to it.
 func (p Keepers) interrupt(ctx context.Context, r *rig, sessions func() int) (relapses int, err error) {
+	before := sessions()
 	r.Log.Print("pausing the keepers")
 	for _, keeper := range r.keepers {
 		err = errors.Join(err, keeper.Pause())
@@ -102,7 +103,6 @@ func (p Keepers) interrupt(ctx context.Context, r *rig, sessions func() int) (re
 	if err := errors.Join(err, load.Sleep(ctx, 2*r.settings.Deadline.Move())); err != nil {
 		return 0, err
 	}
-	before := sessions()
 	err = p.rationed(ctx, r, func(ctx context.Context) error {
 		if err := load.Sleep(ctx, p.For); err != nil {
 			return err
@@ -126,20 +126,33 @@ func (r *rig) countSessions(ctx context.Context) (func() int, error) {
 	if err != nil {
 		return nil, err
 	}
-	var count atomic.Int64
-	go func() {
-		defer client.Close()
-		// No lease is shorter than 2 s, so none is missed.
-		for seen := map[clientv3.LeaseID]bool{}; load.Sleep(ctx, 100*time.Millisecond) == nil; count.Store(int64(len(seen))) {
+	var mu sync.Mutex
+	seen := map[clientv3.LeaseID]bool{}
+	count := func() int {
+		mu.Lock()
+		defer mu.Unlock()
+		// A starved member may hide a short lease, but not the one that follows it.
+		for {
 			if live, err := client.Leases(ctx); err == nil {
 				for _, lease := range live.Leases {
 					seen[lease.ID] = true
 				}
+				return len(seen)
+			} else if load.Sleep(ctx, pollEvery) != nil {
+				return len(seen)
 			}
 		}
+	}
+	go func() {
+		defer client.Close()
+		for load.Sleep(ctx, pollEvery) == nil {
+			count()
+		}
 	}()
-	return func() int { return int(count.Load()) }, nil
+	return count, nil
 }
+
+const pollEvery = 100 * time.Millisecond
 
 // rationed holds every keeper to its share while f runs.
 func (p Keepers) rationed(ctx context.Context, r *rig, f func(context.Context) error) error {
