@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func TestNoHostHasASecondInventoryWhileAnotherWaitsForItsFirst(t *testing.T) {
 			t.Fatalf("after %d inventories, host %d is first again", round, first.record.Num)
 		}
 		had[first.record.Num] = true
-		k.startInventory(&v, first, now)
+		k.withWatch(first.record.Num, nil, func(h *host, _ judge.Time) { k.startInventory(&v, h, now) })
 		k.chores.wait()
 		first.watch.nextInventory = 0 // as any host can bring about, by saying that it has restarted
 	}
