@@ -185,11 +185,14 @@ func TestAClaimIsHeardInTheSurveyThoughStallersFillTheRoom(t *testing.T) {
 	c.want(0, c.stray)
 }
 
-func TestAForgedClaimEarnsAStrike(t *testing.T) {
+func TestAForgedClaimEarnsOneStrike(t *testing.T) {
 	c := newClaim(t)
 	c.proves(c.strays, forge)
-	c.find(false)
-	c.chores.wait()
+	for range 3 {
+		c.find(false)
+		c.chores.wait()
+		c.chores.failed = recent[choreKey]{}
+	}
 	if h, _ := c.catalog.Host(c.stray.Num); h.Strikes != 1 {
 		t.Errorf("it has %d strikes", h.Strikes)
 	}
@@ -205,4 +208,15 @@ func TestAStrayThatWasFencedOutIsASourceOnceItsSeatsHolderIsGone(t *testing.T) {
 	if rec, _ := c.catalog.Group(c.rec.ID); !slices.Contains(repair.Holders(rec, shelftest.Index), c.stray.Num) || c.dropped.Load() {
 		t.Errorf("troubles: %+v; it was dropped: %v", rec.Troubles, c.dropped.Load())
 	}
+}
+
+func TestASeatThatWasHealedMeanwhileIsNotDisputed(t *testing.T) {
+	c := newClaim(t)
+	successor, _ := c.addHost(t)
+	seen, _ := c.catalog.Group(c.rec.ID)
+	c.edit(func(rec *group.Record) {
+		repair.Swap(rec, repair.Rebuilt{Index: shelftest.Index, Host: successor.Num, Order: rec.Version}, repair.Need{Reason: repair.Lost})
+	})
+	c.dispute(t.Context(), c.stray, seen, shelftest.Index)
+	c.want(0, successor)
 }

@@ -117,12 +117,16 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	return true, cmp.Or(err, errTooSoon)
 }
 
-// dispute makes a stray a source for its seat, unless it is one.
+// dispute makes a stray a source for its seat, unless it is one or the seat has changed.
 func (k *Keeper) dispute(ctx context.Context, h catalog.Host, rec *group.Record, index int) error {
 	if slices.Contains(repair.Holders(rec, index), h.Num) {
 		return nil
 	}
+	seen := rec.Seats[index]
 	_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
+		if rec.Seats[index] != seen {
+			return catalog.ErrConflict
+		}
 		repair.Dispute(rec, index, h.Num, time.Now().UnixMilli())
 		return nil
 	})
@@ -139,7 +143,8 @@ func (k *Keeper) proveClaim(ctx context.Context, h catalog.Host, rec *group.Reco
 	proving, cancel := context.WithTimeout(ctx, k.deadline.Grace())
 	defer cancel()
 	if a, err := k.examiner.Ask(proving, k.client, examine.NewQuestion(h.Peer, stray.Label.Shelf, list)); err != nil || a.Slots != judge.Passed {
-		if a.Slots == judge.Lied {
+		// Strikes count shelves, and a claim is heard again and again.
+		if first := !slices.Contains(repair.Holders(rec, stray.Label.Shelf.Index), h.Num); first && a.Slots == judge.Lied {
 			err = k.strike(ctx, h)
 		}
 		return fmt.Errorf("its proof was %v (%v)", a.Slots, err)
