@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -91,15 +90,9 @@ func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
 		s.must(err)
 		return reply
 	}
-	// Riders whose proofs take over a second are left to their own offers.
-	s.await("the duplicates to ride", func() bool {
-		began, reply := time.Now(), offer()
-		all, late := slices.Equal(reply.Riders, []int{0, 3, 4}), time.Since(began) >= time.Second
-		if !reply.Stored || !all && !late || slices.Contains(reply.Riders, 1) || slices.Contains(reply.Riders, 2) {
-			t.Fatalf("an offer of duplicates got %+v", reply)
-		}
-		return all
-	})
+	if reply := offer(); !reply.Stored || !slices.Equal(reply.Riders, []int{0, 3, 4}) {
+		t.Fatalf("an offer of duplicates got %+v", reply)
+	}
 	s.spoilSlots(entries[1])
 	if reply := offer(); slices.Contains(reply.Riders, 3) {
 		t.Fatalf("with a rider's slots spoiled, an offer got %+v", reply)
