@@ -5,15 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/quorum"
 )
 
 // Keepers gives one keeper more proofs than it can check, and then several
@@ -74,85 +71,49 @@ func (p Keepers) saturate(ctx context.Context, b Bench, keepers int) (t tally, r
 	if err := p.start(ctx, r); err != nil {
 		return t, 0, err
 	}
-	counting, stop := context.WithCancel(ctx)
-	defer stop()
-	sessions, err := r.countSessions(counting)
+	sessions, err := r.countSessions(ctx)
 	if err != nil {
 		return t, 0, err
 	}
-	err = p.rationed(ctx, r, func(ctx context.Context) (err error) {
-		if t, err = p.measure(ctx, r); err == nil && sessions() != keepers {
-			err = fmt.Errorf("%d sessions were lost to the keepers' own work", sessions()-keepers)
-		}
-		return err
+	defer sessions.stop()
+	lost, err := sessions.during(ctx, func() error {
+		return p.rationed(ctx, r, func(ctx context.Context) (err error) {
+			t, err = p.measure(ctx, r)
+			return err
+		})
 	})
-	if err == nil {
-		relapses, err = p.interrupt(ctx, r, sessions)
+	if err != nil {
+		return t, 0, err
+	} else if lost > 0 {
+		return t, 0, fmt.Errorf("%d sessions were lost to the keepers' own work", lost)
 	}
-	return t, relapses, err
+	begun, err := sessions.during(ctx, func() error { return p.interrupt(ctx, r, sessions) })
+	return t, begun - keepers, err
 }
 
-// interrupt pauses every keeper for two leases. It returns how many sessions are
-// lost after that, and fails unless there is an end to it.
-func (p Keepers) interrupt(ctx context.Context, r *rig, sessions func() int) (relapses int, err error) {
-	before := sessions()
+// interrupt pauses every keeper for two leases, and fails unless they get over it.
+func (p Keepers) interrupt(ctx context.Context, r *rig, sessions *sessions) (err error) {
 	r.Log.Print("pausing the keepers")
 	for _, keeper := range r.keepers {
 		err = errors.Join(err, keeper.Pause())
 	}
 	if err := errors.Join(err, load.Sleep(ctx, 2*r.settings.Deadline.Move())); err != nil {
-		return 0, err
+		return err
 	}
-	err = p.rationed(ctx, r, func(ctx context.Context) error {
+	return p.rationed(ctx, r, func(ctx context.Context) error {
 		if err := load.Sleep(ctx, p.For); err != nil {
 			return err
 		}
-		settled := sessions()
-		if _, err := p.measure(ctx, r); err != nil || sessions() == settled {
+		lost, err := sessions.during(ctx, func() error {
+			_, err := p.measure(ctx, r)
 			return err
+		})
+		if err == nil && lost > 0 {
+			err = fmt.Errorf("%v after a pause, the keepers went on to lose %d more sessions", p.For, lost)
 		}
-		return fmt.Errorf("%v after a pause, the keepers went on to lose %d more sessions", p.For, sessions()-settled)
+		return err
 	})
-	return sessions() - before - len(r.keepers), err
 }
-
-// countSessions tells how many different leases etcd has had, from now until ctx ends.
-func (r *rig) countSessions(ctx context.Context) (func() int, error) {
-	members, err := r.members()
-	if err != nil {
-		return nil, err
-	}
-	client, err := quorum.Dial(quorum.Config{Self: r.keys[0], Members: members, Deadline: r.settings.Deadline}, nil)
-	if err != nil {
-		return nil, err
-	}
-	var mu sync.Mutex
-	seen := map[clientv3.LeaseID]bool{}
-	count := func() int {
-		mu.Lock()
-		defer mu.Unlock()
-		// A starved member may hide a short lease, but not the one that follows it.
-		for {
-			if live, err := client.Leases(ctx); err == nil {
-				for _, lease := range live.Leases {
-					seen[lease.ID] = true
-				}
-				return len(seen)
-			} else if load.Sleep(ctx, pollEvery) != nil {
-				return len(seen)
-			}
-		}
-	}
-	go func() {
-		defer client.Close()
-		for load.Sleep(ctx, pollEvery) == nil {
-			count()
-		}
-	}()
-	return count, nil
-}
-
-const pollEvery = 100 * time.Millisecond
 
 // rationed holds every keeper to its share while f runs.
 func (p Keepers) rationed(ctx context.Context, r *rig, f func(context.Context) error) error {
