@@ -142,8 +142,6 @@ probation for two deadlines. That may be what made 605 and 619 late; their recor
   own clients took 10 to 15 s for what its gateway fetched in under 3. Most broke `readable` or `repaired`. In 865 a host that missed its pings for
   a grace lost its shelves. None gave a wrong byte or lost a file. Give a seed four cores that are really its own.
 - **Two clean rounds are little.** The two before them found three failures in 52 seeds, so expect more to be found.
-- **`TestDuplicatesRideOnlyIfTheyAreProved` failed once under the race detector,** at c7d1f14, with every package's tests running. Its keeper lost a session
-  of 2 s, with no fault in force, and the test's next call was refused. We do not know why the renewal was late, and have changed nothing.
 - **`repaired` can join two losses.** In 6139 one stale report, from a keeper at fault, tied an old loss to a new one. The report was the product's bug, so we mended that and left the check as strict as it is.
 - No recorded run turns a page of a look-up, or has two lists of revocations. Those have unit tests only.
 
@@ -216,6 +214,17 @@ A reader who had not seen the code went through every later change to a test, a 
 | the simulator's hosts speak in every beat of a storm | As real hosts do. It changes a figure, and no check |
 | `drill scale proofs` begins with hosts that are `slow`, not only `good` | A benchmark that saturates its keeper on purpose. It still fails on a lost slot, and now on a lost keeper |
 | the timing drills, the gateway's count of finds, ports in `quorumtest`, keys that forget revocations at a restart | All stricter |
+
+Three tests of the keeper failed under the race detector, as their keepers stalled for seconds. We had put that down to a busy machine. A profile gave 60% of the
+test's processor to page faults: the detector maps its records afresh for every buffer over 64 KiB, and each fault then interrupts all cores. `make race` raises that threshold,
+which took the whole run from 44 minutes of processor to 17, and a planted race is found either way. These changes had two readers of their own.
+
+| change | verdict |
+|---|---|
+| four tests of the store protocol have a deadline of 10 minutes | The old ones hid speed bars: they renew no ticket, and one needed its proofs in 167 ms. The assertions are the same |
+| one of them could offer again | **Weaker,** and so was a second form of it: a planted bug passed each. It is a single offer again |
+| the order of a stall and its loss; a banned host's claim; what a starved keeper sheds | Each follows a change in the product, and fails on a planted bug |
+| `drill scale keepers` asks a starved member for its leases | It could have missed one. It now counts before and after, from a member that has caught up, as the reader advised |
 
 ## The list, made again
 The same reader listed what the brief, the design and the guides promise before opening docs/promises.md. The seventeen checks cover the

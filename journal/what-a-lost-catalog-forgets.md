@@ -51,7 +51,11 @@ survey, and after it took a seat that was marked lost, which called off the repa
 
 The proof is awaited apart from the inventory, or a staller would add a grace to the survey. Two seats are still given unproved, and challenged at once: a
 vacant one, and one in an open group, which has no list to prove yet. A liar that is first to a vacant seat fences out the honest shelves of earlier orders,
-so a sealed stray now becomes a source as soon as its seat is found lost.
+so a sealed stray now becomes a source at its next inventory, if its seat is found lost or the holder is gone.
+
+Two more readers found five holes in that, each shown by a test. Stallers could fill the room for claims, so that an honest one was not heard in time: it is then heard within
+the inventory. A holder that merely left made no source of the stray. Four disputes crowded out the seat's true holder. A forged claim earned no strike, and
+after our fix earned one at every hearing, enough for a ban from one shelf. And a seat that had just been healed could be put in doubt.
 
 ## What is still forgotten
 Bans and probation. After a lost catalog a staller is given one more shelf, which costs that shelf a grace.

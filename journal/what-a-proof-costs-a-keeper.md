@@ -51,7 +51,7 @@ the log every second, and profiles, showed three things, of which that is the la
 3. Its hosts went to the others, up to 310 each instead of 72, who greeted 128 in a tick.
 
 The session's rules are as they were. A keeper is *starved* when a quarter of its lease has gone by unrenewed **and** its run queue is long.
-Lateness alone is any election, and a long queue alone is any busy moment. A starved keeper's room falls to 8 challenges, and is earned back by an eighth
+Lateness alone is any election, and a long queue alone is any busy moment. A starved keeper's room fell to 8 challenges, and is earned back by an eighth
 in each calm tick. Greetings, inventories and visits shrink with that room, and until it is back a strained keeper lets in 50 callers a second.
 Pings and the judging of silence go on. The proofs that wait are its lag, so it says so and delays stores.
 
@@ -72,23 +72,57 @@ Pings and the judging of silence go on. The proofs that wait are its lag, so it 
 
 These had 10 cores of a machine under a load of 40 to 70, and seed 1's lone keeper shared them with the tests.
 
-**So the keepers stayed up, and the bar of 7 is missed.** One of eight checks 69,000 to 79,000 proofs in a CPU-second, and a lone one 104,000 to 120,000.
-My guess is the work that grows with the swarm: it counts 576 hosts and gossips with seven others twice a second, out of 70 ms. I did not profile the
+**So the keepers stayed up, and the bar of 7 was missed.** One of eight checks 69,000 to 79,000 proofs in a CPU-second, and a lone one 104,000 to 120,000.
+My guess was the work that grows with the swarm, and the profile below gives that about half of the
 difference. Shedding has a price too, it seems: the lone keeper that kept lapsing checked 9,600 a second, in one run.
 
 A second reader found a trap in this. One late renewal left room for 8, a staller took all 8 places, and for as long as other work kept the keeper strained
 no other host was heard, nor the stall judged. A docket in which no place has come free for a beat now grows, strain or none (e0b2d0f).
 
-**With that change it failed again.** At 6ad18af, on 16 cores, seeds 1 and 2 lost no session and gave 4.2 and 5.8 times. Seed 3 bore its load, but half a minute or more
-after the pause only five of its eight keepers had a session. Its logs were not kept, so we do not know whether the growing docket is to blame, or the three
-passes before were luck. So starved keepers no longer bring themselves down, but once all have lapsed they can still keep each other there.
+With that change it failed again. At 6ad18af, on 16 cores, seeds 1 and 2 lost no session and gave 4.2 and 5.8 times. Seed 3 bore its load, but half a minute or more
+after the pause only five of its eight keepers had a session. Its logs were not kept, and we suspected the growing docket.
 
-One easing remains. etcd was taken out of the starved keepers (9fa24f7) after its one member, on 7% of a core behind its own proofs, let five of eight
-sessions lapse. That was not tried again, so **a starved member of etcd is known to have failed.**
+## What a keeper cannot shed
+That failure would not come back on a quicker machine, so we made the machine slow: a share of 4% or 5% failed in three runs of four. We found nothing against the docket, which was at 8 or 9
+in the lapse that we traced. A profile, and a line in the log at each tick, showed this instead.
 
-Not mended: a starved keeper sometimes hangs up on a sound member of etcd, whose answer is waiting in the keeper's own queue, and that fails the renewals
-under way. More patience would slow every failover from a member that really is paused. And nothing sheds pings, so a keeper with more hosts than
-it can ping would still lapse. That was not tried.
+| of a keeper's processor, at 7% | alone | one of eight |
+|---|---|---|
+| challenges | 58% | 38% |
+| pings | 10% | 11% |
+| callers, many of them bare connections from hosts that were sounding their links | 7% | 8% |
+| counting all hosts, gossip, and the overview | 1% | 11% |
+| visits, whose readers need a handshake in a larger swarm | 1% | 3% |
+| being stopped and started by the drill, in the kernel | 3% | 8% |
+
+So three fifths of the share went on work that was never shed, and on a machine two thirds as fast that is nearly all of it. Three things fed on the delay.
+
+- **The keeper hung up on etcd,** about every 10 s, because a probe's 600 ms had passed while the keeper itself was not running. That failed the renewals under way.
+  We had thought that more patience must slow every failover. But patience can be counted in the process's own turns (`strain.WithPatience`), and an idle keeper has those at once.
+- **Hosts called more, the slower it was.** A slow answer to a sounding is checked with a bare connection. A host that finds no queue behind it now leaves that keeper alone for twenty times
+  the delay, up to 10 s. The price is that a raise of its limit can go unwatched for so long.
+- **It counted 576 hosts four times a second.** One that has been starved within a grace now counts, and gossips, every two beats.
+
+With those, 4% and 5% passed, and hang-ups in a run fell from 80 to 8. So we undid the last easing, and put etcd back in a starved keeper. That passed. With *three* starved members it did not:
+
+| three members, at 7% | sessions lost to load, in two runs | |
+|---|---|---|
+| as above | 11 and 3 | |
+| a keeper stays starved until a renewal comes, whatever its run queue | 1 and 5 | a keeper that is frozen has a short queue |
+| and starts no challenge meanwhile | 0 and 0 | the idlest left 10% and 16% of its share unused. A flood of other work could have stopped its proofs for good |
+| **and starts eight in a beat that has had none** | 0 and 0 | the idlest left 3% and 6%, and the drill refuses a ratio past 5% |
+
+Those in the middle were not committed, as each is the last less a line or two. With room for eight a keeper still used all that it was given, and each of a renewal's hops
+between members waited for the next slice.
+
+Two bugs came of this. With the hosts counted less often, their order changed less often, and four of 576 never had their turn for an inventory before the survey
+gave up on them. Hosts now go in the order of their last inventories. (By when the next is due was our first try, but a host can choose that.) And a keeper with no session
+stays starved, so it went on slowing callers with an idle processor, the member that its quorum lacked among them. A second reader found that one, and the flaw in the order.
+
+@@RESULTS@@
+
+**Where it still fails:** at 3% of a core, and at 5% with three members. Pings are never shed, and there we take them, with etcd, to be most of the share.
+A session of 3 s at 5% is 0.15 s of work. At the default deadline, on a whole core, it is 90 s.
 
 ## Soundings
 A host that has no `--link` asks a keeper the time twice a second while it moves 20 kB/s or more. At the target its proofs
