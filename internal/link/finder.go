@@ -38,9 +38,9 @@ type use struct {
 // finder looks for the highest limit of one direction at which no queue stands.
 // It sets none until one does. It does no I/O.
 type finder struct {
-	limit     float64 // zero for none
-	proved    float64 // the limit, less any raise that is still on trial
-	confirmed bool    // a small raise has brought the queue back
+	limit   float64 // zero for none
+	proved  float64 // the limit, less any raise that is still on trial
+	ceiling float64 // the last small raise to bring the queue back, which confirms the limit
 
 	rate   float64          // smoothed
 	free   float64          // what it seemed to carry when last unhindered; falls only slowly
@@ -56,7 +56,7 @@ func (f *finder) noteUse(now time.Time, u use) {
 	f.rate += (u.rate - f.rate) / 2
 	if u.held && u.rate > 0.8*f.limit {
 		f.felt = now
-	} else if !f.confirmed && now.Sub(f.felt) > guessLife {
+	} else if f.ceiling == 0 && now.Sub(f.felt) > guessLife {
 		f.limit, f.proved = 0, 0
 	}
 }
@@ -81,9 +81,10 @@ func (f *finder) noteQueue(now time.Time, queue time.Duration) {
 
 // trial returns how long to watch the last change. A slow link's queue must grow
 // long before it counts, and a raise that was proved before then would be followed
-// by larger ones. That is worth waiting for once the limit is known to be near.
+// by larger ones. That is worth waiting for only near the ceiling: real links are
+// often cut far below it, and must climb back quickly.
 func (f *finder) trial(tooLong time.Duration) time.Duration {
-	if f.confirmed && f.limit > f.proved {
+	if near := cutTo*f.ceiling < f.limit && f.limit < f.ceiling/cutTo; near && f.limit > f.proved {
 		return max(leastTrial, time.Duration(float64(tooLong)/firstRaise))
 	}
 	return leastTrial
@@ -120,7 +121,7 @@ func (f *finder) raise(now time.Time) {
 // search goes on at once.
 func (f *finder) retreat(now time.Time) {
 	if f.limit/f.proved < 1+5*firstRaise {
-		f.confirmed, f.rests = true, now.Add(rest)
+		f.ceiling, f.rests = f.limit, now.Add(rest)
 	}
 	f.proved /= 1 + firstRaise
 	f.limit, f.step, f.changed = f.proved, firstRaise, now
