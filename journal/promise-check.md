@@ -83,6 +83,8 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | 6ad18af | **50 of 50**, seven at once on one 32-core machine |
 | cc05976 | 7 of 7, and then stopped: a unit test had shown that a keeper which died just after it gave up a stalled shelf forgot the staller's probation. That is now written first (c7d1f14) |
 | c7d1f14 | **50 of 50**, likewise |
+| 145e9b2 | **50 of 50**, after the fixes that three readers asked for |
+| abe6951 | **50 of 50**, after one to the finding of limits |
 
 The first three rounds found these.
 
@@ -141,7 +143,7 @@ probation for two deadlines. That may be what made 605 and 619 late; their recor
 - **A starved machine breaks promises.** In 865, 866, 867, 882, 883, 886 and 887, keepers lost their sessions with no fault in force, or the drill's
   own clients took 10 to 15 s for what its gateway fetched in under 3. Most broke `readable` or `repaired`. In 865 a host that missed its pings for
   a grace lost its shelves. None gave a wrong byte or lost a file. Give a seed four cores that are really its own.
-- **Two clean rounds are little.** The two before them found three failures in 52 seeds, so expect more to be found.
+- **Four clean rounds are not much.** The two before them found three failures in 52 seeds, so expect more to be found.
 - **`repaired` can join two losses.** In 6139 one stale report, from a keeper at fault, tied an old loss to a new one. The report was the product's bug, so we mended that and left the check as strict as it is.
 - No recorded run turns a page of a look-up, or has two lists of revocations. Those have unit tests only.
 

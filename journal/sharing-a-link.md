@@ -91,9 +91,23 @@ too much was proved, and doubled twice, up to 1.14 of the link. In simulation, o
 | raises grow by 1.4, not 2 | 48 / 135 | 0.975 |
 | a raise is watched for longer, the smaller it is | 37 / 108 | 0.964 |
 | raises stay small up to the last one that failed | 43 / 62 | 0.979 |
-| **once the limit is near, each raise is watched until 3% would show** | 36 / 55 | 0.964 |
+| once a small raise has failed, each is watched until 3% would show (e485f6d) | 36 / 55 | 0.964 |
+| **the same, but only within a tenth of the rate that failed** | 37 / 79 | 0.963 |
 
 I had expected gentler raises to help. They keep the link longer at a rate just too high, where the queue creeps up unnoticed.
+
+We took the best of the simulation, and it was a mistake. In `drill storm --true-weight --unconfigured`, with 5% gone at once:
+
+| | stores acknowledged (bar 0.25) | heal time |
+|---|---|---|
+| the search as it was | 0.52, 0.63, 0.49 | 1.21, 1.40, 1.36 |
+| e485f6d | **0.15, 0.19, 0.11, 0.09** | 1.45, 1.39, 1.28, 1.44 |
+| raises stay small | 0.39 | 1.44 |
+| only near the rate that failed (abe6951) | 0.48, **0.14** | 1.52, 1.33 |
+
+The last run of the second row was without the sparing of busy keepers, and the last of the first row with it, so that is not the cause. We infer that real links are cut far more
+often than simulated ones, and climbed back slowly, so that admission went by lower rates. We kept the last row on the strength of its first run, and its second shows that
+**this is not mended.** The search as it was is at e485f6d's parent, and fails the test of delay. Next to try: have a host report the most that it has lately proved, and not its limit of the moment.
 
 ## Not known
 - Narrow windows under real delay. By arithmetic, 32 streams fill the link up to a round trip of 250 ms, but a lone copy from

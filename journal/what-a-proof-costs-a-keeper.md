@@ -119,7 +119,20 @@ Two bugs came of this. With the hosts counted less often, their order changed le
 gave up on them. Hosts now go in the order of their last inventories. (By when the next is due was our first try, but a host can choose that.) And a keeper with no session
 stays starved, so it went on slowing callers with an idle processor, the member that its quorum lacked among them. A second reader found that one, and the flaw in the order.
 
-@@RESULTS@@
+Whole runs since then. None lost a session to load, or again after the pause:
+
+| commit | members; share | proofs a second: one keeper, eight | times |
+|---|---|---|---|
+| 0cc0aef | one; 7% | 8,600, 61,100 | 7.1 |
+| | | 10,100, 55,600 | **5.5** |
+| | | 8,100, 54,000 | **6.7** |
+| 145e9b2, beside other drills | | 7,700, 57,200 | 7.4 |
+| 500655c | three; 7% | 9,400, 61,700 | **6.5** |
+| | none; 4% | 4,700, 20,800 | **4.4** |
+
+**The bar of 7 is met in two runs of four, so it is still missed.** Eight keepers check 54,000 to 61,000, where the old build gave 49,000 and 50,000 on this machine. But the ratio
+flatters us: the lone keeper now carries etcd, and its figure varies by a quarter. Against the 10,000 to 10,400 that it checked without etcd, eight give 5.2 to 6.1 times.
+We tried a share of 25%, where upkeep weighs less, but 72 hosts could not keep one keeper that busy.
 
 **Where it still fails:** at 3% of a core, and at 5% with three members. Pings are never shed, and there we take them, with etcd, to be most of the share.
 A session of 3 s at 5% is 0.15 s of work. At the default deadline, on a whole core, it is 90 s.
