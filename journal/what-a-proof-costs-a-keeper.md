@@ -112,6 +112,8 @@ With those, 4% and 5% passed, and hang-ups in a run fell from 80 to 8. So we und
 | and starts no challenge meanwhile | 0 and 0 | the idlest left 10% and 16% of its share unused. A flood of other work could have stopped its proofs for good |
 | **and starts eight in a beat that has had none** | 0 and 0 | the idlest left 3% and 6%, and the drill refuses a ratio past 5% |
 
+With one member, a trial of the last row took one lease too many while it settled after the pause.
+
 Those in the middle were not committed, as each is the last less a line or two. With room for eight a keeper still used all that it was given, and each of a renewal's hops
 between members waited for the next slice.
 
@@ -134,7 +136,7 @@ Whole runs since then. None lost a session to load, or again after the pause:
 flatters us: the lone keeper now carries etcd, and its figure varies by a quarter. Against the 10,000 to 10,400 that it checked without etcd, eight give 5.2 to 6.1 times.
 We tried a share of 25%, where upkeep weighs less, but 72 hosts could not keep one keeper that busy.
 
-**Where it still fails:** at 3% of a core, and at 5% with three members. Pings are never shed, and there we take them, with etcd, to be most of the share.
+**Where it still fails:** at 3% of a core, where load cost 3 sessions both before the stop on challenges and after it, and at 5% with three members, where it cost 23 and then 9. Pings are never shed, and there we take them, with etcd, to be most of the share.
 A session of 3 s at 5% is 0.15 s of work. At the default deadline, on a whole core, it is 90 s.
 
 ## Soundings

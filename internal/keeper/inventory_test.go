@@ -65,14 +65,14 @@ func TestNoHostHasASecondInventoryWhileAnotherWaitsForItsFirst(t *testing.T) {
 	}
 	had := map[group.HostNum]bool{}
 	for round := range 1 + more { // with room for one at a time
-		v, now := *k.view.Load(), k.roster.tick(k.steady(), true)
-		k.count(&v, k.view.Load(), now)
+		k.roster.tick(k.steady(), true)
+		k.recount()
 		first := k.roster.watched[0]
 		if had[first.record.Num] {
 			t.Fatalf("after %d inventories, host %d is first again", round, first.record.Num)
 		}
 		had[first.record.Num] = true
-		k.withWatch(first.record.Num, nil, func(h *host, _ judge.Time) { k.startInventory(&v, h, now) })
+		k.withWatch(first.record.Num, nil, func(h *host, now judge.Time) { k.startInventory(k.view.Load(), h, now) })
 		k.chores.wait()
 		first.watch.nextInventory = 0 // as any host can bring about, by saying that it has restarted
 	}

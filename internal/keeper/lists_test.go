@@ -55,10 +55,15 @@ func (k unindexed) addHost(t *testing.T) (catalog.Host, *wire.Server) {
 	h, err := k.catalog.AddHost(t.Context(), catalog.Host{Peer: node.Peer, Standing: wire.Good})
 	check(t, err)
 	k.roster.hosts[h.Num].pulse.Standing = wire.Good
+	k.recount()
+	return h, node.Server
+}
+
+// recount renews the view's hosts, however lately they were counted.
+func (k unindexed) recount() {
 	v := *k.view.Load()
 	k.count(&v, k.view.Load(), k.roster.clock.Now())
 	k.view.Store(&v)
-	return h, node.Server
 }
 
 func TestAChallengeDoesNotWaitForTheIndexToFill(t *testing.T) {
