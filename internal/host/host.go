@@ -190,7 +190,7 @@ func (h *Host) findLimits(ctx context.Context) {
 		}
 		return wire.Peer{}, false
 	})
-	h.link.FindLimits(ctx, sounder.Queues)
+	h.link.FindLimits(ctx, link.Gauges{Queues: sounder.Queues, Totals: h.totals})
 }
 
 // deadline returns the network's deadline, from which all timers follow.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/traffic"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -39,11 +40,8 @@ func (h *Host) Status() Status {
 	s := Status{StartedAt: h.started, Free: vitals.Free, Damaged: len(h.store.Damaged()), Building: len(vitals.Building)}
 	s.Up.Limit, s.Down.Limit = h.link.Rates()
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
-	var counted bool
-	if s.Up.Total, s.Down.Total, counted = h.traffic.Totals(); !counted {
-		s.Up.Total, s.Down.Total = h.link.Moved()
-		s.Estimated = true
-	}
+	s.Up.Total, s.Down.Total = h.totals()
+	s.Estimated = !traffic.Counted
 
 	c := &h.contact
 	c.mu.Lock()
@@ -53,6 +51,14 @@ func (h *Host) Status() Status {
 		s.Trouble, s.Advice = c.trouble.what, c.trouble.advice
 	}
 	return s
+}
+
+// totals returns the kernel's count of the host's bytes, or else the link's.
+func (h *Host) totals() (up, down int64) {
+	if traffic.Counted {
+		return h.traffic.Totals()
+	}
+	return h.link.Moved()
 }
 
 func (h *Host) leaving() bool { return h.cfg.Leaving != nil && h.cfg.Leaving() }

@@ -31,10 +31,10 @@ const (
 
 // direction paces one way of a link.
 type direction struct {
-	fixed bool         // its limit was given
-	limit atomic.Int64 // paced under; zero for none
-	known atomic.Int64 // the limit, less any raise that is on trial
-	moved atomic.Int64 // bytes on the wire, ever
+	fixed    bool         // its limit was given
+	limit    atomic.Int64 // paced under; zero for none
+	capacity atomic.Int64 // the limit, but for any passing cut or trial
+	moved    atomic.Int64 // bytes on the wire, ever
 
 	mu        sync.Mutex
 	free      time.Time // when all that has been let through will have passed
@@ -57,7 +57,7 @@ type waiter struct {
 func newDirection(limit int64) *direction {
 	d := &direction{fixed: limit > 0}
 	d.limit.Store(limit)
-	d.known.Store(limit)
+	d.capacity.Store(limit)
 	return d
 }
 
@@ -72,11 +72,11 @@ func (d *direction) takes(bytes float64) time.Duration {
 
 // piece returns the bytes to move at once, such that they fill their packets.
 func (d *direction) piece() int {
-	limit := d.limit.Load()
-	if limit == 0 {
+	capacity := d.capacity.Load()
+	if capacity == 0 {
 		return wire.MaxPiece
 	}
-	packets := int(min(float64(limit)*pieceTime.Seconds(), wire.MaxPiece)) / payload
+	packets := int(min(float64(capacity)*pieceTime.Seconds(), wire.MaxPiece)) / payload
 	return max(packets, 2)*payload - framing
 }
 

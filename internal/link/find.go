@@ -14,23 +14,35 @@ const (
 	soundAgain = 2 * time.Second
 )
 
+// Gauges are what a link's limits are found by.
+type Gauges struct {
+	// Queues measures the queue each way, as [Sounder.Queues] does.
+	Queues func(context.Context) (up, down time.Duration, err error)
+	// Totals returns the bytes that have left the machine and reached it, ever.
+	// [Link.Moved] will do, but it cannot see what waits in the sockets.
+	Totals func() (up, down int64)
+}
+
 // FindLimits finds and follows the limits that were not given, until ctx ends.
-// queues measures the queue each way, as [Sounder.Queues] does. A direction that
-// never has one is never paced.
-func (l *Link) FindLimits(ctx context.Context, queues func(context.Context) (up, down time.Duration, err error)) {
+// A direction that never has a queue is never paced.
+func (l *Link) FindLimits(ctx context.Context, g Gauges) {
 	if l.up.fixed && l.down.fixed {
 		return
 	}
-	up, down := &search{way: l.up}, &search{way: l.down}
+	up, down := &search{way: l.up, queueAhead: true}, &search{way: l.down}
 	tuned := l.window(dialWindow)
 	var due time.Time
-	for tick := time.Tick(soundEvery); ; {
-		if rate := max(up.measure(), down.measure()); rate >= leastLimit || time.Now().After(due) {
-			due = time.Now().Add(soundAgain)
-			if upQueue, downQueue, err := queues(ctx); err == nil {
-				due = time.Now().Add(soundIdle)
-				up.noteQueue(time.Now(), upQueue)
-				down.noteQueue(time.Now(), downQueue)
+	for {
+		now, next := time.Now(), time.After(soundEvery)
+		up.look(now)
+		down.look(now)
+		if max(up.rate, down.rate) >= leastLimit || now.After(due) {
+			due = now.Add(soundAgain)
+			sent, received := g.Totals()
+			if upQueue, downQueue, err := g.Queues(ctx); err == nil {
+				due = now.Add(soundIdle)
+				up.sounded(sent, upQueue)
+				down.sounded(received, downQueue)
 			}
 		}
 		up.apply()
@@ -42,7 +54,7 @@ func (l *Link) FindLimits(ctx context.Context, queues func(context.Context) (up,
 		select {
 		case <-ctx.Done():
 			return
-		case <-tick:
+		case <-next:
 		}
 	}
 }
@@ -50,28 +62,47 @@ func (l *Link) FindLimits(ctx context.Context, queues func(context.Context) (up,
 // search ties a finder to its direction.
 type search struct {
 	finder
-	way *direction
+	way        *direction
+	queueAhead bool // its bytes are counted before they queue
 
-	// As last measured.
+	// As of the last look.
 	at    time.Time
 	moved int64
 	waits int
+	rate  float64 // let through since the one before
+	bound bool
+
+	// As of the last sounding.
+	soundedAt time.Time
+	total     int64
 }
 
-// measure tells the finder what has happened since it last did, and returns the rate.
-func (s *search) measure() float64 {
+// look sees what the pacer has let through.
+func (s *search) look(now time.Time) {
 	s.way.mu.Lock()
-	now, moved, waits := time.Now(), s.way.moved.Load(), s.way.waits
+	moved, waits := s.way.moved.Load(), s.way.waits
 	s.way.mu.Unlock()
-	rate := float64(moved-s.moved) / max(now.Sub(s.at), soundEvery/2).Seconds()
-	s.noteUse(now, use{rate: rate, held: waits > s.waits})
+	s.rate = float64(moved-s.moved) / now.Sub(s.at).Seconds()
+	s.bound = waits > s.waits && s.rate > 0.8*s.limit
 	s.at, s.moved, s.waits = now, moved, waits
-	return rate
+}
+
+// sounded takes the total and the queue as they were at the last look.
+func (s *search) sounded(total int64, queue time.Duration) {
+	span := s.at.Sub(s.soundedAt)
+	if s.queueAhead { // then they came through in as much longer as the queue grew
+		span = max(span+queue-s.queue, span/2)
+	}
+	s.note(s.at, sounding{carried: float64(total-s.total) / span.Seconds(), queue: queue, bound: s.bound})
+	s.soundedAt, s.total = s.at, total
 }
 
 func (s *search) apply() {
+	if s.soundedAt != s.at {
+		s.unwatched()
+	}
 	if !s.way.fixed {
 		s.way.limit.Store(int64(s.limit))
-		s.way.known.Store(int64(s.proved))
+		s.way.capacity.Store(int64(s.capacity))
 	}
 }

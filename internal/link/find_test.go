@@ -18,6 +18,7 @@ type modem struct {
 	mu   sync.Mutex
 	rate float64
 	free time.Time
+	took float64 // bytes, ever
 }
 
 func (m *modem) carry(bytes float64) (queue time.Duration) {
@@ -25,7 +26,15 @@ func (m *modem) carry(bytes float64) (queue time.Duration) {
 	defer m.mu.Unlock()
 	queue = max(0, time.Until(m.free))
 	m.free = time.Now().Add(queue + time.Duration(bytes/m.rate*float64(time.Second)))
+	m.took += bytes
 	return queue
+}
+
+// totals returns the bytes that have gone in, and those that have come out.
+func (m *modem) totals() (in, out int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return int64(m.took), int64(m.took - max(0, time.Until(m.free).Seconds())*m.rate)
 }
 
 func (m *modem) setRate(rate float64) {
@@ -43,8 +52,15 @@ type line struct {
 func newLine(tr *traffic, up, down float64) *line {
 	l := &line{tr, [2]*modem{{rate: up}, {rate: down}}}
 	tr.streams.Go(func() {
-		tr.FindLimits(tr.ctx, func(context.Context) (up, down time.Duration, err error) {
-			return l.modems[0].carry(0), l.modems[1].carry(0), nil
+		tr.FindLimits(tr.ctx, Gauges{
+			Queues: func(context.Context) (up, down time.Duration, err error) {
+				return l.modems[0].carry(0), l.modems[1].carry(0), nil
+			},
+			Totals: func() (up, down int64) {
+				up, _ = l.modems[0].totals()
+				_, down = l.modems[1].totals()
+				return up, down
+			},
 		})
 	})
 	return l
@@ -155,12 +171,12 @@ func TestSomebodyElsesQueueDoesNotChokeTheHost(t *testing.T) {
 	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
 		began := time.Now()
 		tr.streams.Go(func() {
-			tr.FindLimits(tr.ctx, func(context.Context) (up, down time.Duration, err error) {
+			tr.FindLimits(tr.ctx, Gauges{Totals: tr.Moved, Queues: func(context.Context) (up, down time.Duration, err error) {
 				if time.Since(began) < 5*time.Second {
 					return 0, 0, nil
 				}
 				return 200 * time.Millisecond, 0, nil
-			})
+			}})
 		})
 		(&line{tr, [2]*modem{{rate: greedy}}}).push(0, 10*mbit)
 		time.Sleep(2 * time.Minute)

@@ -97,7 +97,7 @@ func BenchmarkStorm(b *testing.B) {
 	defer load.Wait()
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
-	load.Go(func() { l.FindLimits(ctx, NewSounder(asHost, hostIP, only(far.Peer)).Queues) })
+	load.Go(func() { l.FindLimits(ctx, Gauges{NewSounder(asHost, hostIP, only(far.Peer)).Queues, l.Moved}) })
 	time.Sleep(time.Second) // It begins on an idle link, as a host does.
 
 	const batch = 256 << 10

@@ -27,7 +27,7 @@ type Link struct {
 func New(up, down int64) *Link { return &Link{up: newDirection(up), down: newDirection(down)} }
 
 // Rates returns the limits, in bytes a second, or zero where none is known.
-func (l *Link) Rates() (up, down int64) { return l.up.known.Load(), l.down.known.Load() }
+func (l *Link) Rates() (up, down int64) { return l.up.capacity.Load(), l.down.capacity.Load() }
 
 // Busy returns the part of each direction that was used in the last seconds,
 // from 0 to 1. A direction with no limit is never busy.

@@ -24,11 +24,11 @@ const (
 
 // window returns the receive window that is worth some of the link's time.
 func (l *Link) window(span time.Duration) int {
-	limit := l.down.limit.Load()
-	if limit == 0 {
+	capacity := l.down.capacity.Load()
+	if capacity == 0 {
 		return systemWindow
 	}
-	return min(max(int(float64(limit)*span.Seconds()), minWindow), systemWindow)
+	return min(max(int(float64(capacity)*span.Seconds()), minWindow), systemWindow)
 }
 
 // PrepareDial readies a socket that is about to connect, and pays for its

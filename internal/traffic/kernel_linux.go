@@ -6,12 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const kernelCounts = true
+// Counted is whether this system can tell.
+const Counted = true
 
 // The headers of a packet: Ethernet, IP, and TCP with timestamps.
 const headers4, headers6 = 66, 86
 
-// kernelCount includes the bytes not yet sent, since those go even after a close.
 func kernelCount(c *net.TCPConn) (n count) {
 	raw, err := c.SyscallConn()
 	if err != nil {
@@ -24,7 +24,8 @@ func kernelCount(c *net.TCPConn) (n count) {
 	_ = raw.Control(func(fd uintptr) {
 		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			// Kernels before 4.19 count only the bytes that were acknowledged.
-			n.up = int64(max(info.Bytes_sent, info.Bytes_acked)) + int64(info.Notsent_bytes) + headers*int64(info.Segs_out)
+			n.up = int64(max(info.Bytes_sent, info.Bytes_acked)) + headers*int64(info.Segs_out)
+			n.unsent = int64(info.Notsent_bytes)
 			n.down = int64(info.Bytes_received) + headers*int64(info.Segs_in)
 		}
 	})

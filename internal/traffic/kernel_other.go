@@ -4,6 +4,7 @@ package traffic
 
 import "net"
 
-const kernelCounts = false
+// Counted is whether this system can tell.
+const Counted = false
 
 func kernelCount(*net.TCPConn) count { return count{} }

@@ -11,7 +11,7 @@ import (
 )
 
 // count is bytes on an Ethernet.
-type count struct{ up, down int64 }
+type count struct{ up, down, unsent int64 }
 
 func (c *count) add(other count) { c.up, c.down = c.up+other.up, c.down+other.down }
 
@@ -22,15 +22,15 @@ type Meter struct {
 	closed count
 }
 
-// Totals returns the bytes so far, if this system can tell.
-func (m *Meter) Totals() (up, down int64, known bool) {
+// Totals returns the bytes so far, which are zero unless they are [Counted].
+func (m *Meter) Totals() (up, down int64) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	sum := m.closed
 	for c := range m.open {
 		sum.add(kernelCount(c.TCPConn))
 	}
-	return sum.up, sum.down, kernelCounts
+	return sum.up, sum.down
 }
 
 // Watch returns a connection to use, and to close, in place of inner.
@@ -73,7 +73,9 @@ func (c *conn) Close() error {
 	m.mu.Lock()
 	if _, open := m.open[c]; open {
 		delete(m.open, c)
-		m.closed.add(kernelCount(c.TCPConn))
+		last := kernelCount(c.TCPConn)
+		last.up += last.unsent // as those go even after a close
+		m.closed.add(last)
 	}
 	m.mu.Unlock()
 	return c.TCPConn.Close()

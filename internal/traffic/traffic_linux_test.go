@@ -22,8 +22,8 @@ func TestAConnectionCountsOnceOpenOrClosed(t *testing.T) {
 	check(t, err)
 
 	for _, when := range []string{"open", "closed", "closed twice"} {
-		sent, _, _ := sender.Totals()
-		acks, received, _ := receiver.Totals()
+		sent, _ := sender.Totals()
+		acks, received := receiver.Totals()
 		if sent <= size || sent >= 2*size || received <= size || received >= 2*size || acks == 0 || acks > size/10 {
 			t.Errorf("%s: %d bytes were sent and %d received, for %d of acknowledgements", when, sent, received, acks)
 		}
