@@ -42,20 +42,31 @@ func (c *chores) count(kind *chore) int {
 	return c.counts[kind]
 }
 
-// crowded reports whether a chore is at its limit, or may just have been.
-func (c *chores) crowded(kind *chore) bool { return c.count(kind) > kind.limit/2 }
-
 // spawn runs f, whose caller bounds how many there are.
 func (c *chores) spawn(f func(context.Context)) { c.wg.Go(func() { f(c.ctx) }) }
 
-// do starts f, unless that chore is at its limit, is already running for this
-// subject, or failed for it within the last beat. It reports whether it did.
+// An outset is what came of asking for a chore.
+type outset int
+
+const (
+	begun      outset = iota
+	inHand            // it is running for this subject, or failed for it within the last beat
+	crowdedOut        // its kind is at its limit
+)
+
+// do reports whether it has begun a chore.
 func (k *Keeper) do(kind *chore, subject any, f func(context.Context) error) bool {
+	return k.begin(kind, subject, f) == begun
+}
+
+func (k *Keeper) begin(kind *chore, subject any, f func(context.Context) error) outset {
 	c, key := &k.chores, choreKey{kind, subject}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.running[key] || c.counts[kind] >= kind.limit || time.Since(c.failed.get(key)) < min(k.deadline.Beat(), time.Second) {
-		return false
+	if c.running[key] || time.Since(c.failed.get(key)) < min(k.deadline.Beat(), time.Second) {
+		return inHand
+	} else if c.counts[kind] >= kind.limit {
+		return crowdedOut
 	}
 	c.running[key] = true
 	c.counts[kind]++
@@ -72,5 +83,5 @@ func (k *Keeper) do(kind *chore, subject any, f func(context.Context) error) boo
 		delete(c.running, key)
 		c.counts[kind]--
 	})
-	return true
+	return begun
 }

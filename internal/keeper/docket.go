@@ -144,11 +144,12 @@ func (k *Keeper) summon(s summons) {
 }
 
 func (k *Keeper) paceHearings() {
-	now, starved := k.steady(), k.starved()
+	now, strained := k.steady(), strain.High()
+	starved := k.starved(strained)
 	if starved {
 		k.starvedAt.Store(int64(now))
 	}
-	k.docket.resize(pressure{strained: strain.High(), starved: starved, stuck: k.docket.stuck(now, k.deadline.Beat())})
+	k.docket.resize(pressure{strained: strained, starved: starved, stuck: k.docket.stuck(now, k.deadline.Beat())})
 	k.callUp()
 }
 

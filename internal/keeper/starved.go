@@ -14,8 +14,8 @@ import (
 // Either sign alone means little: renewals are late in any election, and with
 // whole cores a long queue is soon gone. But once both are seen, it is starved
 // until a renewal comes: a short queue is then only the effect of its fast.
-func (k *Keeper) starved() bool {
-	return k.catalog.RenewalLate() && (strain.High() || k.starvedWithin(2*k.deadline.Beat()))
+func (k *Keeper) starved(strained bool) bool {
+	return k.catalog.RenewalLate() && (strained || k.starvedWithin(2*k.deadline.Beat()))
 }
 
 func (k *Keeper) starvedWithin(d time.Duration) bool {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/strain"
 )
 
 // underStrain runs f behind a long run queue. Its test must not be parallel.
@@ -105,13 +106,13 @@ func TestAKeeperStaysStarvedUntilARenewalComes(t *testing.T) {
 			k.paceHearings()
 		}
 	})
-	if !k.starved() {
+	if !k.starved(strain.High()) {
 		t.Error("a short run queue was enough")
 	}
 	if k.wary() {
 		t.Error("it is idle, yet slows callers, and one may be the member that its quorum lacks")
 	}
-	if undo(); k.starved() {
+	if undo(); k.starved(strain.High()) {
 		t.Error("a renewal on time was not enough")
 	}
 }

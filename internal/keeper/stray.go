@@ -41,21 +41,16 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	if reclaimed, err := k.reclaim(ctx, h, rec, d); reclaimed || err != nil {
 		return err
 	}
+	v := k.view.Load()
+	holderGone := v.Holder(rec.Seats[index].Host).Presence == repair.Gone
 	switch {
 	case building:
 		return errBuilding
-	case rec.Stage == group.Open || !k.view.Load().Sure:
+	case rec.Stage == group.Open || !v.Sure:
 		return errTooSoon
-	case d.Sealed && h.Standing != wire.Banned && k.view.Load().Holder(rec.Seats[index].Host).Presence == repair.Gone:
-		// It may be the last of its index, if a liar had the seat and then left.
-		return cmp.Or(k.dispute(ctx, h, rec, index), errTooSoon)
-	case repair.MayFill(rec, h.Num, d):
+	case repair.MayFill(rec, d, holderGone && h.Standing != wire.Banned) && !repair.IsSource(rec, index, h.Num):
 		// A catalog that was lost has forgotten who held the seat before.
-		_, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
-			repair.AddFormer(rec, h.Num, d)
-			return nil
-		})
-		return cmp.Or(err, errTooSoon)
+		return cmp.Or(k.dispute(ctx, h, rec, index), errTooSoon)
 	}
 	if err := k.confirmSeat(ctx, rec, index, d.Label.Order); err != nil {
 		// One that was ordered for a move has nothing unlisted, and must not seem to have had the seat.
@@ -111,7 +106,7 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	// Apart from the inventory, or a staller would hold up the survey. But a claim
 	// that is not heard in the survey may lose to the shelf that it had replaced.
 	prove := func(ctx context.Context) error { return k.proveClaim(ctx, h, rec, stray) }
-	if !k.do(claimChore, seatOf{rec.ID, h.Num}, prove) && k.chores.crowded(claimChore) {
+	if k.begin(claimChore, seatOf{rec.ID, h.Num}, prove) == crowdedOut {
 		err = prove(ctx)
 	}
 	return true, cmp.Or(err, errTooSoon)
@@ -119,7 +114,7 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 
 // dispute makes a stray a source for its seat, unless it is one or the seat has changed.
 func (k *Keeper) dispute(ctx context.Context, h catalog.Host, rec *group.Record, index int) error {
-	if slices.Contains(repair.Holders(rec, index), h.Num) {
+	if repair.IsSource(rec, index, h.Num) {
 		return nil
 	}
 	seen := rec.Seats[index]
@@ -144,7 +139,7 @@ func (k *Keeper) proveClaim(ctx context.Context, h catalog.Host, rec *group.Reco
 	defer cancel()
 	if a, err := k.examiner.Ask(proving, k.client, examine.NewQuestion(h.Peer, stray.Label.Shelf, list)); err != nil || a.Slots != judge.Passed {
 		// Strikes count shelves, and a claim is heard again and again.
-		if first := !slices.Contains(repair.Holders(rec, stray.Label.Shelf.Index), h.Num); first && a.Slots == judge.Lied {
+		if first := !repair.IsSource(rec, stray.Label.Shelf.Index, h.Num); first && a.Slots == judge.Lied {
 			err = k.strike(ctx, h)
 		}
 		return fmt.Errorf("its proof was %v (%v)", a.Slots, err)

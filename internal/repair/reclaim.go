@@ -55,30 +55,28 @@ func Reclaim(rec *group.Record, host group.HostNum, shelf Shown) {
 	}
 }
 
-// Dispute puts a seat in doubt, and makes a source of the stray that claims it.
+// Dispute makes a source of a stray, and puts its seat in doubt if it was not.
 // Neither shelf can then be dropped until the seat has one that is whole. There
-// is always room, as each claim takes a label that a keeper signed.
+// is always room, as each stray has a label that a keeper signed.
 func Dispute(rec *group.Record, index int, stray group.HostNum, unixMS int64) {
-	Doubt(rec, index, nil, unixMS)
-	if t := TroubleOf(rec, index); !slices.Contains(Holders(rec, index), stray) {
+	if TroubleOf(rec, index).Kind < group.Holed {
+		Doubt(rec, index, nil, unixMS)
+	}
+	if t := TroubleOf(rec, index); !IsSource(rec, index, stray) {
 		t.Former = append(t.Former, stray)
 		setTrouble(rec, t)
 	}
 }
 
-// MayFill reports whether a host's stray may have slots that its seat lacks, and
-// could be added to the seat's former holders.
-func MayFill(rec *group.Record, host group.HostNum, stray Shown) bool {
-	t := TroubleOf(rec, stray.Label.Shelf.Index)
-	fills := stray.Sealed && t.Kind == group.Lost ||
-		slices.ContainsFunc(stray.Places, func(p group.Place) bool { return slices.Contains(t.Holes, p.Offset) })
-	return fills && len(t.Former) < maxFormer && !slices.Contains(t.Former, host)
+// IsSource reports whether a host is among a seat's [Holders].
+func IsSource(rec *group.Record, index int, host group.HostNum) bool {
+	return slices.Contains(Holders(rec, index), host)
 }
 
-// AddFormer has what a seat lacks sought on such a stray too.
-func AddFormer(rec *group.Record, host group.HostNum, stray Shown) {
-	if t := TroubleOf(rec, stray.Label.Shelf.Index); MayFill(rec, host, stray) {
-		t.Former = append(t.Former, host)
-		setTrouble(rec, t)
-	}
+// MayFill reports whether a stray may have slots that its seat lacks. If the seat's
+// holder has gone it may be the last of its index, as that one may have been a liar.
+func MayFill(rec *group.Record, stray Shown, holderGone bool) bool {
+	t := TroubleOf(rec, stray.Label.Shelf.Index)
+	return stray.Sealed && (holderGone || t.Kind == group.Lost) ||
+		slices.ContainsFunc(stray.Places, func(p group.Place) bool { return slices.Contains(t.Holes, p.Offset) })
 }

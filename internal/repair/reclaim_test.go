@@ -35,3 +35,12 @@ func TestASeatHasRoomForEveryStrayThatDisputesIt(t *testing.T) {
 		t.Errorf("its holders are %v", got)
 	}
 }
+
+func TestADisputeKeepsTheDateOfTheHolesThatItMayFill(t *testing.T) {
+	rec := &group.Record{Seats: []group.Seat{{Host: 1}}}
+	Doubt(rec, 0, []int64{7}, 100)
+	Dispute(rec, 0, 2, 200)
+	if got := TroubleOf(rec, 0); got.UnixMS != 100 || !IsSource(rec, 0, 2) {
+		t.Errorf("its trouble is %+v", got)
+	}
+}

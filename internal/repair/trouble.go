@@ -12,8 +12,8 @@ import (
 // seat is let off holding it.
 const miscodedAt = 3
 
-// maxFormer bounds the earlier holders that a seat remembers, but for those
-// in a [Dispute], and one whose successor has a new hole.
+// maxFormer is how many sources a seat must have before a holder that it replaces
+// is not added, unless that one's successor has a new hole.
 const maxFormer = 4
 
 // TroubleOf returns what is wrong with a seat. Its Kind is zero if nothing is.
