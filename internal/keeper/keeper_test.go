@@ -115,8 +115,8 @@ func TestALateChallengeOutlivesItsKeeper(t *testing.T) {
 	s.keeper.stop()
 	s.start(s.keeper)
 	s.awaitWhole(f, staller)
-	if all := asked(); len(slices.Compact(all)) != 1 {
-		t.Fatalf("the host was given a choice of %d challenges", len(slices.Compact(all)))
+	if distinct := slices.Compact(asked()); len(distinct) != 1 {
+		t.Fatalf("the host was given a choice of %d challenges", len(distinct))
 	}
 	if s.standing(staller) == wire.Banned {
 		t.Fatal("stalling is no evidence, but the host is banned")

@@ -119,7 +119,7 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 		return errors.Join(errMistrial, k.charge(ctx, accused, c))
 	}
 	k.tried.set(accusation{accused.Num, c})
-	if outcome == judge.Stalled && k.ownsUp(ctx, accused, held) {
+	if outcome == judge.Stalled && k.ownsUp(ctx, accused, c.Group) {
 		outcome = judge.Admitted
 	}
 	// A hole that cannot be filled is mended more often than a trial can end, and
@@ -216,12 +216,15 @@ func (k *Keeper) attendanceOf(num group.HostNum) (a attendance, there bool) {
 // ownsUp tells a host that has lost what it withheld from one that keeps it
 // back. An honest one admits it when challenged, or reports the damage that the
 // triers ran into within a few beats, and then the shelf is lost already.
-func (k *Keeper) ownsUp(ctx context.Context, accused catalog.Host, held holding) bool {
+func (k *Keeper) ownsUp(ctx context.Context, accused catalog.Host, id group.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Beat())
 	defer cancel()
-	if rec, ok := k.catalog.Group(held.shelf.Group); ok {
-		if q, ok := k.questionFor(rec, held.shelf.Index, accused.Peer); ok && k.attempt(ctx, held, q).Slots == judge.Admitted {
-			return true
+	if rec, ok := k.catalog.Group(id); ok {
+		// As it is now: it may have been mended or lost since the trial began.
+		if held, ok := holdingOf(rec, accused.Num); ok {
+			if q, ok := k.questionFor(rec, held.shelf.Index, accused.Peer); ok && k.attempt(ctx, held, q).Slots == judge.Admitted {
+				return true
+			}
 		}
 	}
 	<-ctx.Done()

@@ -85,6 +85,20 @@ func TestAHostThatOwnsUpDuringItsTrialIsNotPutOnProbation(t *testing.T) {
 	}
 }
 
+func TestAShelfThatIsLostDuringItsTrialGetsNoNewChallenge(t *testing.T) {
+	k := newUnindexed(t)
+	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
+		t.Error("it was challenged")
+		return wire.Answer{}, wire.Errorf(wire.NotFound, "deleted")
+	})
+	held, _ := holdingOf(k.rec, k.host.Num)
+	k.addTriers(t, func() { _ = k.recordLoss(t.Context(), held, judge.Stalled) }) // Only the first trier's counts.
+	check(t, k.try(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil))
+	if rec, _ := k.catalog.Group(k.rec.ID); held.standsIn(rec) {
+		t.Error("the shelf was never lost")
+	}
+}
+
 func TestATrialConvictsOnlyAHostThatWasSeenToBeThere(t *testing.T) {
 	beat := settings.DefaultDeadline.Beat()
 	// pass moves the keeper's clock on by so many ticks.
