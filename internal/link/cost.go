@@ -5,10 +5,10 @@ package link
 const (
 	payload = 1448 // bytes of a full TCP segment with timestamps
 	headers = 66   // Ethernet, IP and TCP; also the size of an acknowledgement
-	framing = 32   // of a piece, by TLS and HTTP
-	// httpBuffer is net/http's. A larger piece goes out in two writes, and so
-	// ends in two part-filled packets.
-	httpBuffer = 4096
+	// What HTTP adds to a chunk, and TLS to a record.
+	perChunk, perRecord = 10, 22
+	// net/http ends a record once it has filled its buffer, and TLS at the largest.
+	httpBuffer, largestRecord = 4096, 16 << 10
 	// handshake is about what each side sends to open a TLS connection: a key
 	// share, a certificate, and seven packets' headers.
 	handshake = 1300
@@ -17,13 +17,14 @@ const (
 	tightWaste = 0.03
 )
 
+// framing returns what TLS and HTTP add to a piece.
+func framing(piece int) int {
+	return perChunk + perRecord*(1+min(piece/httpBuffer, 2)+max(0, piece-httpBuffer)/largestRecord)
+}
+
 // onWire returns what n bytes take of their own direction, in pieces of a size.
 func onWire(n, piece int) float64 {
-	perPiece := float64(framing)
-	if piece > httpBuffer {
-		perPiece += framing + headers
-	}
-	return float64(n) * (1 + float64(headers)/payload + perPiece/float64(piece))
+	return float64(n) * (1 + float64(headers)/payload + float64(framing(piece))/float64(piece))
 }
 
 // acks returns what they take of the other direction: an acknowledgement for

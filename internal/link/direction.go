@@ -77,7 +77,8 @@ func (d *direction) piece() int {
 		return wire.MaxPiece
 	}
 	packets := int(min(float64(capacity)*pieceTime.Seconds(), wire.MaxPiece)) / payload
-	return max(packets, 2)*payload - framing
+	whole := max(packets, 2) * payload
+	return whole - framing(whole)
 }
 
 // wait returns when it is the turn of some bytes.
