@@ -79,7 +79,7 @@ func simulate(cmd *cobra.Command, p sim.Params, kindName string) error {
 	if err != nil {
 		return err
 	}
-	if p.Code, err = erasure.NewCode(kind, p.Code.K, p.Code.N); err != nil {
+	if p.Code, err = erasure.UsualCode(kind, p.Code.K, p.Code.N); err != nil {
 		return err
 	}
 	debug.SetGCPercent(400) // a million records are slow to mark

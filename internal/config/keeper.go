@@ -53,7 +53,7 @@ func (s Settings) Network() (settings.Network, error) {
 	if err != nil {
 		return settings.Network{}, err
 	}
-	code, err := erasure.NewCode(kind, s.K, s.N)
+	code, err := erasure.UsualCode(kind, s.K, s.N)
 	if err == nil && s.Helpers != 0 {
 		code, err = code.WithHelpers(s.Helpers)
 	}

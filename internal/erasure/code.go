@@ -69,6 +69,20 @@ func NewCode(kind Kind, k, n int) (Code, error) {
 	return c.WithHelpers(k)
 }
 
+// spareHelpers is how many of the other slots a rebuild must be able to do
+// without, if a swarm that has lost a fifth of its hosts is to heal as quickly.
+const spareHelpers = 7
+
+// UsualCode is [NewCode] with one more helper, where that can be afforded.
+// For 8-of-24 it saves a twentieth of all repair traffic.
+func UsualCode(kind Kind, k, n int) (Code, error) {
+	c, err := NewCode(kind, k, n)
+	if more, moreErr := c.WithHelpers(c.D + 1); err == nil && moreErr == nil && n-1-more.D >= spareHelpers {
+		return more, nil
+	}
+	return c, err
+}
+
 // WithHelpers returns c with d helpers. A rebuild then moves d/(d-k+1) bytes for
 // each that it makes, but needs d slots to have survived to be that cheap.
 func (c Code) WithHelpers(d int) (Code, error) {

@@ -58,10 +58,21 @@ func TestRegeneratingCodeIsValidExactlyWhenItsLambdasDiffer(t *testing.T) {
 	}
 }
 
-func TestDefaultRegeneratingCode(t *testing.T) {
+func TestTheRegeneratingCodeWithTheFewestHelpers(t *testing.T) {
 	c := must(NewCode(Regenerating, 8, 24))
 	if c.D != 15 || c.Symbol != 4<<10 || c.Block() != 32<<10 || must(For(c)).ShareSize(c.Block()) != 4<<10 {
 		t.Errorf("%#v", c)
+	}
+}
+
+func TestTheUsualCodeHasOneMoreHelperOnlyIfItCanSpareOne(t *testing.T) {
+	for _, want := range []Code{msr(8, 24, 16), msr(8, 23, 15), msr(4, 12, 7), msr(16, 48, 31), rs(8, 24)} {
+		if got := must(UsualCode(want.Kind, want.K, want.N)); got != want {
+			t.Errorf("%v, want %v", got, want)
+		}
+	}
+	if _, err := UsualCode(Regenerating, 8, 15); err == nil {
+		t.Error("a code with too few slots is allowed")
 	}
 }
 

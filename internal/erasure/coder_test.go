@@ -25,7 +25,7 @@ func msr(k, n, d int) Code { return must(Code{Kind: Regenerating, K: k, N: n}.Wi
 // use every point that the field has for them.
 var suite = []Code{
 	rs(8, 24), rs(1, 2), rs(2, 4), rs(3, 5), rs(4, 12), rs(10, 30), rs(16, 48), rs(43, 128),
-	msr(8, 24, 15), msr(8, 24, 19), msr(8, 24, 23), msr(1, 2, 1), msr(1, 4, 3), msr(2, 4, 3), msr(3, 7, 6),
+	msr(8, 24, 15), msr(8, 24, 16), msr(8, 24, 19), msr(8, 24, 23), msr(1, 2, 1), msr(1, 4, 3), msr(2, 4, 3), msr(3, 7, 6),
 	msr(4, 12, 7), msr(10, 50, 19), msr(8, 80, 19), msr(16, 48, 31), msr(32, 128, 63),
 }
 

@@ -21,7 +21,7 @@ func everyShape(t *testing.T, test func(t *testing.T, f file)) {
 	const stripe = erasure.StripeSize
 	for _, code := range []erasure.Code{
 		rs(8, 24), rs(1, 2), rs(2, 4), rs(3, 5), rs(10, 30), rs(16, 48), rs(43, 128),
-		msr(8, 24, 15), msr(8, 24, 19), msr(16, 48, 31),
+		msr(8, 24, 15), msr(8, 24, 16), msr(8, 24, 19), msr(16, 48, 31),
 	} {
 		for _, size := range []int{0, 1, 513, 8 << 10, 64 << 10, 128<<10 + 1, stripe - 1, stripe, stripe + 1, 3 * stripe, 9*stripe + 777} {
 			t.Run(fmt.Sprintf("%v/%d", code, size), func(t *testing.T) { test(t, encode(code, randomBytes(size))) })
