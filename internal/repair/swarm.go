@@ -51,11 +51,12 @@ func (s Swarm) host(num group.HostNum) Host {
 }
 
 // Seated returns the hosts that placement must reckon with in filling one of a
-// group's seats: those in its other seats, unless they are on their way out.
+// group's seats: those in its other seats, unless they are both out and silent.
+// One that answers may yet prove its shelf, and keep it.
 func (s Swarm) Seated(rec *group.Record, except int) []placement.Host {
 	hosts := make([]placement.Host, 0, len(rec.Seats))
 	for i, seat := range rec.Seats {
-		if h := s.host(seat.Host); i != except && h.Member {
+		if h := s.host(seat.Host); i != except && (h.Member || h.Reachable) {
 			hosts = append(hosts, h.Host)
 		}
 	}
