@@ -134,15 +134,18 @@ func (w *row) take(from *delivery) {
 	}
 }
 
-// usualPiece is a block under the default code. Pieces of that size are reused,
-// as a fetch would otherwise make as much garbage as it reads.
-const usualPiece = erasure.StripeSize / 8
+// A block under the default k is usualBlock and a little padding. Such pieces are
+// reused, as a fetch would otherwise make as much garbage as it reads.
+const (
+	usualBlock = erasure.StripeSize / 8
+	usualPiece = usualBlock + 2<<10
+)
 
 var usualPieces = sync.Pool{New: func() any { return new([usualPiece]byte) }}
 
 func newPiece(size int) []byte {
-	if size == usualPiece {
-		return usualPieces.Get().(*[usualPiece]byte)[:]
+	if usualBlock <= size && size <= usualPiece {
+		return usualPieces.Get().(*[usualPiece]byte)[:size]
 	}
 	return make([]byte, size)
 }
@@ -150,8 +153,8 @@ func newPiece(size int) []byte {
 // recycle gives up the row's pieces.
 func (w *row) recycle() {
 	for _, piece := range w.pieces {
-		if len(piece) == usualPiece {
-			usualPieces.Put((*[usualPiece]byte)(piece))
+		if cap(piece) == usualPiece {
+			usualPieces.Put((*[usualPiece]byte)(piece[:usualPiece]))
 		}
 	}
 	w.pieces = nil
