@@ -19,6 +19,7 @@ var errWrong = errors.New("wrong bytes")
 // delivery is the account of one reply, which others may watch as it comes.
 type delivery struct {
 	source  wire.Source
+	query   query
 	started time.Time
 	before  int64 // the inflow's count at the start
 
@@ -51,15 +52,15 @@ func (m metered) Read(p []byte) (int, error) {
 }
 
 // begin counts a request as under way, until the [run.read] that must follow returns.
-func (r *run) begin(source wire.Source) *delivery {
+func (r *run) begin(source wire.Source, q query) *delivery {
 	r.inflow.requests.Add(1)
 	r.memory.with(source.Peer.ID, func(h *impression) { h.asked++ })
-	return &delivery{source: source, started: time.Now(), before: r.inflow.received.Load()}
+	return &delivery{source: source, query: q, started: time.Now(), before: r.inflow.received.Load()}
 }
 
 // read yields a source's piece for each stripe, or nil where it has none.
-func (r *run) read(ctx context.Context, d *delivery, q query, stripes []stripe, yield func([]byte) bool) error {
-	host, index := d.source.Peer, d.source.Index
+func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield func([]byte) bool) error {
+	host, index, q := d.source.Peer, d.source.Index, d.query
 	defer r.inflow.requests.Add(-1)
 	defer r.memory.with(host.ID, func(h *impression) { h.asked-- })
 
@@ -85,7 +86,7 @@ func (r *run) read(ctx context.Context, d *delivery, q query, stripes []stripe, 
 		// The race may end with the last piece, so that counts only with what
 		// follows: the signature, and the end, which frees the connection.
 		if err == nil && i == len(stripes)-1 {
-			err = r.readClose(body, d, q, receipt)
+			err = r.readClose(body, d, receipt)
 		}
 		if err != nil || !yield(piece) {
 			return err
@@ -105,8 +106,8 @@ func (r *run) readLoad(body io.Reader, d *delivery) error {
 	return nil
 }
 
-func (r *run) readClose(body io.Reader, d *delivery, q query, receipt wire.Receipt) error {
-	if q.form == wire.Shares {
+func (r *run) readClose(body io.Reader, d *delivery, receipt wire.Receipt) error {
+	if d.query.form == wire.Shares {
 		sig, err := readPiece(body, wire.SignatureSize)
 		if err != nil {
 			return err

@@ -61,12 +61,12 @@ func TestOneWrongShareIsEvidence(t *testing.T) {
 func (s *swarm) receiptOf(h *host, file, target int) wire.Evidence {
 	r, err := s.newRun([16]byte{}, s.code, nil)
 	must(s.t, err)
-	f, d := newFile(s.places[file]), r.begin(h.Source)
+	f, d := newFile(s.places[file]), r.begin(h.Source, shares(s.code, target))
 	var stripes []stripe
 	for n := range f.layout.Stripes() {
 		stripes = append(stripes, stripe{f, n})
 	}
-	must(s.t, r.read(s.t.Context(), d, shares(s.code, target), stripes, func([]byte) bool { return true }))
+	must(s.t, r.read(s.t.Context(), d, stripes, func([]byte) bool { return true }))
 	return *d.evidence.Load()
 }
 

@@ -140,7 +140,7 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 	good := make([]*[]byte, len(batch))
 	unproved := make([][]claim, len(batch))
 	suspects := suspects{}
-	defer f.confront(ctx, blocks(f.code), suspects)
+	defer f.confront(ctx, suspects)
 	result := func(err error) fetched {
 		if i := slices.Index(good, nil); i >= 0 {
 			return fetched{good[:i], err}
@@ -165,7 +165,7 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 				return result(err)
 			case data != nil:
 				good[i] = data
-				f.compare(blocks(f.code), unproved[i], w, suspects)
+				f.compare(unproved[i], w, suspects)
 				w.recycle()
 			case !q.checked():
 				unproved[i] = claimsIn(w)

@@ -30,10 +30,10 @@ func claimsIn(w *row) []claim {
 	return claims
 }
 
-// contradicts reports whether a row of proved blocks shows a claim, made in
-// answer to q, to be wrong. A row that cannot tell does not.
-func (r *run) contradicts(proof *row, q query, c claim) bool {
-	piece, err := r.owed(proof, q, c.source.Index)
+// contradicts reports whether a row of proved blocks shows a claim to be wrong.
+// A row that cannot tell does not.
+func (r *run) contradicts(proof *row, c claim) bool {
+	piece, err := r.owed(proof, c.query, c.source.Index)
 	return err == nil && maphash.Bytes(claimSeed, piece) != c.sum
 }
 
@@ -56,9 +56,9 @@ type suspicion struct {
 }
 
 // compare adds to found those whose claims a row of proved blocks contradicts.
-func (r *run) compare(q query, claims []claim, proof *row, found suspects) {
+func (r *run) compare(claims []claim, proof *row, found suspects) {
 	for _, c := range claims {
-		if _, known := found[c.source.Peer.ID]; !known && r.contradicts(proof, q, c) {
+		if _, known := found[c.source.Peer.ID]; !known && r.contradicts(proof, c) {
 			found[c.source.Peer.ID] = suspicion{c, proof.stripe}
 		}
 	}
@@ -67,7 +67,7 @@ func (r *run) compare(q query, claims []claim, proof *row, found suspects) {
 // confront lets each suspect prove its block, and catches those that do not. An
 // honest host seems wrong too if it was given wrongly encoded parity, and whoever
 // stored that must not be able to turn us against it.
-func (r *run) confront(ctx context.Context, q query, found suspects) {
+func (r *run) confront(ctx context.Context, found suspects) {
 	var asking sync.WaitGroup
 	for host, s := range found {
 		if r.isLiar(host) {
@@ -75,7 +75,7 @@ func (r *run) confront(ctx context.Context, q query, found suspects) {
 		}
 		asking.Go(func() {
 			own := r.race(ctx, provedBy(s.source), []stripe{s.at})[0]
-			if own.has.count() > 0 && r.contradicts(own, q, s.claim) || own.has.count() == 0 && ctx.Err() == nil {
+			if own.has.count() > 0 && r.contradicts(own, s.claim) || own.has.count() == 0 && ctx.Err() == nil {
 				r.caught(host, s.at, s.evidence.Load())
 			}
 		})

@@ -99,7 +99,7 @@ func (c *race) costOf(s wire.Source, remembered float64) float64 {
 		return math.Inf(-1)
 	case s.Index == c.target:
 		return math.Inf(1) // never in between, where it would make those before it needless
-	case s.Index >= c.code.K && c.form == wire.Blocks && !spread:
+	case s.Index >= c.code.K && c.form == wire.Blocks && c.reader && !spread:
 		return cost + costParity
 	}
 	return cost
@@ -145,7 +145,7 @@ func (c *race) recruit(ctx context.Context) (open bool) {
 // of so many that their bytes matter more than its time.
 func (c *race) spares() int {
 	const crowd = 96 // requests
-	if c.spared || c.form != wire.Blocks || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.outlook().stormy {
+	if c.spared || !c.reader || c.form != wire.Blocks || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.outlook().stormy {
 		return 0
 	}
 	c.spared = true
@@ -281,7 +281,7 @@ func (c *race) lateness(q *request, now time.Time, link outlook) (times float64,
 	if c.hasty && q.runner.Doubtful && p.crawls(c.peersOf(q, now), c.patience+c.paused) {
 		times, byPeers = max(times, stalledBy), true
 	}
-	if c.form == wire.Blocks && times < lateBy && p.brokeOff(c.peersOf(q, now), link) {
+	if c.reader && c.form == wire.Blocks && times < lateBy && p.brokeOff(c.peersOf(q, now), link) {
 		times, byPeers = lateBy, true
 	}
 	if c.forReader() && times < lateBy && p.straggles(c.peersOf(q, now)) {

@@ -97,8 +97,8 @@ func (m *remake) files(ctx context.Context) []*file {
 // then fails its root. Once that has caught a liar, what was read ahead is
 // likely spoiled too: it returns the files that are left, for a fresh pass.
 func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err error) {
-	quick, liars := shares(m.code, m.ID.Index), m.liarsCaught()
-	blocks := m.stream(ctx, files, quick, proved(m.code, m.ID.Index))
+	liars := m.liarsCaught()
+	blocks := m.stream(ctx, files, shares(m.code, m.ID.Index), m.withoutHelpers(liars > 0))
 	defer blocks.stop()
 	blocks.fill() // The first heads come with the first batch.
 	for i, f := range files {
@@ -109,10 +109,10 @@ func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err err
 			}
 		})
 		spoiled := errors.Is(err, slot.ErrDamaged)
-		if spoiled && m.spotCheck(ctx, f, quick, claims) {
+		if spoiled && m.spotCheck(ctx, f, claims) || errors.Is(err, ErrTooFew) && liars == 0 && m.liarsCaught() > 0 {
 			return files[i:], nil
 		} else if spoiled {
-			err = m.redo(ctx, f, quick, claims)
+			err = m.redo(ctx, f, claims)
 		}
 		if err := m.settle(ctx, f, err); err != nil {
 			return nil, err
@@ -124,10 +124,21 @@ func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err err
 	return nil, nil
 }
 
+// withoutHelpers returns how to make a block from k others. A proof takes whole
+// leaves, which is half as much again for a padded block. So it is asked for only
+// once there is a known liar, who may serve nothing else and yet be one of the last k.
+func (m *remake) withoutHelpers(liars bool) query {
+	q := proved(m.code, m.ID.Index)
+	if !liars && m.code.D > m.code.K {
+		q.form = wire.Blocks
+	}
+	return q
+}
+
 // spotCheck compares stripes of a spoiled slot with proved blocks, until each source
 // has been in one, and reports whether a liar had a hand in it. Mostly one had, and
 // then shares from the others cost a quarter of what k blocks would.
-func (m *remake) spotCheck(ctx context.Context, f *file, quick query, claims [][]claim) bool {
+func (m *remake) spotCheck(ctx context.Context, f *file, claims [][]claim) bool {
 	checked, checks := map[identity.ID]bool{}, 0
 	fresh := func(c claim) bool { return !checked[c.source.Peer.ID] }
 	for _, n := range rand.Perm(len(claims)) {
@@ -138,8 +149,8 @@ func (m *remake) spotCheck(ctx context.Context, f *file, quick query, claims [][
 		}
 		found := suspects{}
 		proof := m.race(ctx, proved(m.code, noTarget), []stripe{{f, int64(n)}})[0]
-		m.compare(quick, claims[n], proof, found)
-		m.confront(ctx, quick, found)
+		m.compare(claims[n], proof, found)
+		m.confront(ctx, found)
 		for _, c := range claims[n] {
 			checked[c.source.Peer.ID] = true
 		}
@@ -158,13 +169,13 @@ func (m *remake) anyLied(claims [][]claim) bool {
 var errMiscoded = errors.New("the file was wrongly encoded")
 
 // redo makes a slot from proved blocks, and finds whose claims spoiled it.
-func (m *remake) redo(ctx context.Context, f *file, quick query, claims [][]claim) error {
+func (m *remake) redo(ctx context.Context, f *file, claims [][]claim) error {
 	found := suspects{}
-	defer m.confront(ctx, quick, found)
+	defer m.confront(ctx, found)
 	// A copy comes second here, as only k blocks show what the helpers owed.
 	blocks := m.stream(ctx, []*file{f}, proved(m.code, noTarget), proved(m.code, m.ID.Index))
 	defer blocks.stop()
-	err := m.write(f, blocks, func(w *row, _ query) { m.compare(quick, claims[w.number], w, found) })
+	err := m.write(f, blocks, func(w *row, _ query) { m.compare(claims[w.number], w, found) })
 	if !errors.Is(err, slot.ErrDamaged) {
 		return err
 	}

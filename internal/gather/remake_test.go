@@ -274,9 +274,42 @@ func wantNoKBlocks(t *testing.T, size, times int, corrupt func(*host)) {
 	})
 }
 
+func TestWithTooFewHelpersASlotCostsKBlocksAndNoMore(t *testing.T) {
+	simulate(t, []int{64 * kib, 8 * mib}, func(t *testing.T, s *swarm) {
+		s.leave(12)
+		r := s.remake(0)
+		if s.wantGaps(r, nil, nil); r.ratio > 1.05*float64(s.code.K) {
+			t.Errorf("moved %.2f bytes a byte", r.ratio)
+		}
+	})
+}
+
+func TestALiarAmongTheLastKServesProvedBlocks(t *testing.T) {
+	for fault, lie := range map[string]func(wire.ReadRequest, int64, int64, []byte) []byte{
+		"wrong": flipIn(wire.Blocks, wire.Shares),
+		"short": func(req wire.ReadRequest, _, _ int64, piece []byte) []byte {
+			if req.Form == wire.Blocks || req.Form == wire.Shares {
+				return piece[1:]
+			}
+			return piece
+		},
+	} {
+		t.Run(fault, func(t *testing.T) {
+			simulate(t, mixed, func(t *testing.T, s *swarm) {
+				s.leave(s.code.K)
+				s.hosts[3].lie = lie
+				s.wantGaps(s.remake(0), nil, nil)
+				if got := s.accused(wire.Wrong); !slices.Equal(got, []int{3}) {
+					t.Errorf("complained of %v, want host 3", got)
+				}
+			})
+		})
+	}
+}
+
 func TestASwampedLastHelperIsNotWaitedFor(t *testing.T) {
 	simulate(t, []int{2 * mib}, func(t *testing.T, s *swarm) {
-		s.leave(15)
+		s.leave(max(s.code.D, 15))
 		s.hosts[1].Doubtful, s.hosts[1].up.rate = true, 600 // above a trickle, and 55 s for its shares
 		r := s.remake(0)
 		if s.wantGaps(r, nil, nil); r.took > patience/2 {

@@ -49,7 +49,7 @@ func (q *request) progress(now time.Time) progress {
 
 // ask starts a request. It may outlive ctx, but not by more than its probation.
 func (c *race) ask(ctx context.Context, runner *runner, rows []int) {
-	q := &request{delivery: c.begin(runner.Source), runner: runner, rows: rows, wave: c.wave, gone: make(chan struct{})}
+	q := &request{delivery: c.begin(runner.Source, c.query), runner: runner, rows: rows, wave: c.wave, gone: make(chan struct{})}
 	ctx, q.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	stripes := make([]stripe, len(rows))
 	for i, row := range rows {
@@ -58,7 +58,7 @@ func (c *race) ask(ctx context.Context, runner *runner, rows []int) {
 	}
 	c.requests = append(c.requests, q)
 
-	r, query, events, over := c.run, c.query, c.events, c.over // so that probation does not pin the rows
+	r, events, over := c.run, c.events, c.over // so that probation does not pin the rows
 	tell := func(e event) bool {
 		select {
 		case <-over:
@@ -74,7 +74,7 @@ func (c *race) ask(ctx context.Context, runner *runner, rows []int) {
 	}
 	go func() {
 		defer close(q.gone)
-		err := r.read(ctx, q.delivery, query, stripes, func(piece []byte) bool {
+		err := r.read(ctx, q.delivery, stripes, func(piece []byte) bool {
 			return tell(event{request: q, piece: piece})
 		})
 		if err != nil {

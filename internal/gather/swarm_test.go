@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -68,10 +69,11 @@ type host struct {
 // simulate runs a test under each code, with 24 hosts that hold files of these sizes.
 func simulate(t *testing.T, sizes []int, test func(*testing.T, *swarm)) {
 	t.Parallel()
-	for _, kind := range []erasure.Kind{erasure.ReedSolomon, erasure.Regenerating} {
-		t.Run(kind.String(), func(t *testing.T) {
+	// The blocks of the last are padded, and so end inside a leaf.
+	for _, shape := range []erasure.Code{{Kind: erasure.ReedSolomon, D: 8}, {Kind: erasure.Regenerating, D: 15}, {Kind: erasure.Regenerating, D: 16}} {
+		t.Run(fmt.Sprint(shape.Kind, shape.D), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				code, err := erasure.NewCode(kind, 8, 24)
+				code, err := erasure.Code{Kind: shape.Kind, K: 8, N: 24}.WithHelpers(shape.D)
 				must(t, err)
 				s := newSwarm(t, code)
 				s.forget()
@@ -141,7 +143,7 @@ func (s *swarm) store(size int, spoil func(head *slot.Head, bodies [][]byte)) in
 	bodies := make([][]byte, s.code.N)
 	head, err := slot.Encode(s.code, bytes.NewReader(data), int64(size), func(blocks [][]byte) error {
 		for i, block := range blocks {
-			bodies[i] = append(slices.Grow(bodies[i], size/s.code.K-len(bodies[i])+kib), block...)
+			bodies[i] = append(slices.Grow(bodies[i], max(0, size/s.code.K+size/1000-len(bodies[i]))+kib), block...)
 		}
 		return nil
 	})
@@ -173,12 +175,12 @@ func reroot(head *slot.Head, bodies [][]byte) {
 	head.Root = merkle.Sum(slices.Concat([]byte("holdfast root v1"), claim, rootsHash[:], treeHash[:]))
 }
 
-// rot flips a bit in one block on a shelf.
+// rot flips a bit in the middle of one block on a shelf, in a leaf that is its own.
 func (s *swarm) rot(shelf *memShelf, file int, stripe int64) {
 	stored, err := shelf.Slot(s.places[file].Offset)
 	must(s.t, err)
-	_, _, at, _ := stored.Entry.Layout().Stripe(stripe)
-	shelf.bytes[stored.BodyAt()+at] ^= 1
+	_, _, at, length := stored.Entry.Layout().Stripe(stripe)
+	shelf.bytes[stored.BodyAt()+at+int64(length/2)] ^= 1
 }
 
 // lose wipes one slot from a shelf.

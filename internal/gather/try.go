@@ -65,9 +65,9 @@ func (t *hearing) hear(ctx context.Context) {
 
 	for _, proof := range t.askProofs(ctx, batch) {
 		t.wrong = t.wrong || t.belies(proof)
-		for i, q := range []query{asRebuilder, asReader} {
-			if at := slices.IndexFunc(unproved[i], func(w *row) bool { return w.stripe == proof.stripe }); at >= 0 {
-				t.wrong = t.wrong || t.contradicts(proof, q, claimsIn(unproved[i][at])[0])
+		for _, rows := range unproved {
+			if at := slices.IndexFunc(rows, func(w *row) bool { return w.stripe == proof.stripe }); at >= 0 {
+				t.wrong = t.wrong || t.contradicts(proof, claimsIn(rows[at])[0])
 			}
 		}
 	}
@@ -112,8 +112,8 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.Within)
 	defer cancel()
-	d := t.begin(t.Source)
-	err := t.read(ctx, d, q, stripes, func(piece []byte) bool {
+	d := t.begin(t.Source, q)
+	err := t.read(ctx, d, stripes, func(piece []byte) bool {
 		if piece == nil {
 			t.withheld = true
 		} else {
