@@ -153,6 +153,45 @@ func TestALimitThatChangesIsFollowed(t *testing.T) {
 	})
 }
 
+// Keepers admit stores by these rates, and bursts are all that a calm swarm sends.
+func TestBurstsDoNotRaiseARateThatTheyNeverReach(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+		l := newLine(tr, 2*mbit, 50*mbit)
+		burst := func(span time.Duration) {
+			for end, n := time.Now().Add(span), float64(l.Link.up.piece()); time.Now().Before(end); {
+				_ = l.Link.up.wait(l.ctx, repair, n) // The context outlives the story.
+				time.Sleep(l.modems[0].carry(n) - 300*time.Millisecond)
+			}
+		}
+		burst(3 * time.Second)
+		for range 60 {
+			time.Sleep(1500 * time.Millisecond)
+			burst(500 * time.Millisecond)
+			up, _ := tr.Rates()
+			within(t, "the rate found", float64(up)/(2*mbit), 0.9, 1.08)
+		}
+	})
+}
+
+func TestATrialEndsIfTheLinkCannotBeSounded(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+		l, tried := &line{tr, [2]*modem{{rate: 2 * mbit}}}, false
+		up := tr.Link.up
+		tr.streams.Go(func() {
+			tr.FindLimits(tr.ctx, Gauges{Totals: tr.Moved, Queues: func(context.Context) (time.Duration, time.Duration, error) {
+				if tried = tried || up.limit.Load() > up.capacity.Load(); tried {
+					return 0, 0, errSpared
+				}
+				return l.modems[0].carry(0), 0, nil
+			}})
+		})
+		l.push(0, greedy)
+		time.Sleep(time.Minute)
+		within(t, "the limit", float64(up.limit.Load())/(2*mbit), 0.9, 1.08)
+		within(t, "the delay", l.modems[0].carry(0).Seconds(), 0, mostQueue)
+	})
+}
+
 func TestALinkWithNoQueueIsNeverPaced(t *testing.T) {
 	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
 		l := newLine(tr, 100*mbit, 100*mbit)
