@@ -35,7 +35,10 @@ func (n *Network) AddKeeper(addr string) (int, error) {
 // whose keepers run from those very folders, and are all stopped.
 func (n *Network) Change(settings config.Settings) error {
 	r := n.record
-	r.Settings = settings
+	if old := r.Settings; settings.Helpers == 0 && settings.Code == old.Code && settings.K == old.K && settings.N == old.N {
+		settings.Helpers = old.Helpers
+	}
+	r.Settings = settings.Pinned()
 	return n.rewrite(r)
 }
 

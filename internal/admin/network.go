@@ -46,7 +46,7 @@ func Init(dir string, settings config.Settings, addrs []string, members int) (*N
 	if Exists(dir) {
 		return nil, usagef("%s already holds a network, whose key must not be lost: choose another --dir", dir)
 	}
-	n := &Network{dir: dir, self: identity.NewNetwork(), record: record{Settings: settings, Members: members}}
+	n := &Network{dir: dir, self: identity.NewNetwork(), record: record{Settings: settings.Pinned(), Members: members}}
 	if members == 0 {
 		n.record.Members = usefulMembers(len(addrs))
 	}
@@ -90,6 +90,7 @@ func Open(dir string) (n *Network, err error) {
 	} else if err != nil {
 		return nil, usagef("%v", err)
 	}
+	n.record.Settings = n.record.Settings.AsSaved()
 	for i, k := range n.record.Keepers {
 		n.record.Keepers[i].Number = cmp.Or(k.Number, i+1) // A record from before keepers could be removed has none.
 	}

@@ -68,6 +68,25 @@ func (s Settings) Network() (settings.Network, error) {
 	}, nil
 }
 
+// Pinned returns s with its helpers named, as it is to be saved. A later program
+// may have another default, and under another code no file is one that it has.
+func (s Settings) Pinned() Settings {
+	if network, err := s.Network(); err == nil {
+		s.Helpers = network.Code.D
+	}
+	return s
+}
+
+// AsSaved returns what saved settings mean. Those that name no helpers are from
+// when the default was the fewest.
+func (s Settings) AsSaved() Settings {
+	kind, _ := erasure.ParseKind(s.Code)
+	if code, err := erasure.NewCode(kind, s.K, s.N); err == nil && s.Helpers == 0 {
+		s.Helpers = code.D
+	}
+	return s
+}
+
 func keeperFile(dir string) string { return filepath.Join(dir, "keeper.toml") }
 
 // LoadKeeper reads the settings in a keeper's folder.
@@ -75,6 +94,7 @@ func LoadKeeper(dir string) (k Keeper, err error) {
 	if err := Load(keeperFile(dir), &k); err != nil {
 		return Keeper{}, err
 	}
+	k.Settings = k.Settings.AsSaved()
 	if err := k.validate(); err != nil {
 		return Keeper{}, fmt.Errorf("%s: %w", keeperFile(dir), err)
 	}
