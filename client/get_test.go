@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -300,6 +301,41 @@ func TestAReaderAsksAgainWhenNoKeeperGaveASecondOpinion(t *testing.T) {
 		return []wire.Whereabouts{at(loc)}, nil
 	})
 	mustGet(t, c, loc.Place.Entry.CID, data)
+}
+
+func TestALookUpThatFailsBehindOurOwnReadsIsTriedAgain(t *testing.T) {
+	for _, c := range []struct {
+		reading bool
+		lost    int32
+		found   bool
+	}{{false, 2, false}, {true, 3, true}, {true, 100, false}} {
+		t.Run(fmt.Sprint(c), func(t *testing.T) {
+			s := newSwarm(t, 1, testN)
+			client, data := s.client(patient), randomFile(small)
+			usual := client.timing()
+			usual.brief = 0 // as the first look-up would have used it up
+			client.timingOf = func(settings.Deadline) timing { return usual }
+			loc := s.location(s.mustPut(client, data))
+			other, err := client.Find(t.Context(), s.mustPut(client, randomFile(1<<20)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			var lookups atomic.Int32
+			wire.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, _ wire.Caller, _ wire.LookupRequest) ([]wire.Whereabouts, error) {
+				if lookups.Add(1) > c.lost {
+					return []wire.Whereabouts{at(loc)}, nil
+				} else if c.reading {
+					if err := other.CopyRange(ctx, io.Discard, 0, other.Size()); err != nil {
+						t.Error(err)
+					}
+				}
+				return nil, wire.Errorf(wire.Unavailable, "lost on the way")
+			})
+			if err := client.Get(t.Context(), loc.Place.Entry.CID, io.Discard); (err == nil) != c.found || !c.found && !errors.Is(err, ErrNoKeeper) {
+				t.Errorf("%v, after %d look-ups", err, lookups.Load())
+			}
+		})
+	}
 }
 
 func TestTooFewHostsIsUnavailableWhateverKeepersSayNext(t *testing.T) {

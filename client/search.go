@@ -11,9 +11,13 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// maxFruitless is how many rounds of look-ups may show new locations that then
-// yield no byte, before a fetch gives up.
+// maxFruitless is how many rounds of look-ups may be crowded out, or show new
+// locations that then yield no byte, before a fetch gives up.
 const maxFruitless = 4
+
+// crowding is the bytes of our other reads that may have kept a keeper's answer
+// from us. One that loses a packet or two on a full link takes many seconds.
+const crowding = 64 << 10
 
 // firstTurn is how long one of several locations is read before the next has a
 // go, besides the round trips. Turns double each round, once the last page has come.
@@ -60,7 +64,7 @@ func (s *search) run(ctx context.Context, read reader) error {
 		return nil
 	}
 	for ctx.Err() == nil && !s.never && s.fruitless < maxFruitless {
-		anyNew, heard := false, false
+		anyNew, heard, received := false, false, s.client.gatherer.Received()
 		for a := range s.client.secondOpinions(ctx, s.cid) {
 			done, isNew := s.try(ctx, a, read)
 			if done {
@@ -70,7 +74,7 @@ func (s *search) run(ctx context.Context, read reader) error {
 				break // The other answers are stale by now.
 			}
 		}
-		if anyNew {
+		if anyNew || !heard && s.client.gatherer.Received()-received > crowding {
 			s.fruitless++
 		} else if s.never || heard && s.readErr != nil || !retry(ctx) {
 			break
