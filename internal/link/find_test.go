@@ -50,11 +50,19 @@ type line struct {
 }
 
 func newLine(tr *traffic, up, down float64) *line {
-	l := &line{tr, [2]*modem{{rate: up}, {rate: down}}}
+	return newSharedLine(tr, up, down, func(time.Duration) bool { return false })
+}
+
+// newSharedLine has somebody else's queue on the way up, at the ages that busy names.
+func newSharedLine(tr *traffic, up, down float64, busy func(age time.Duration) bool) *line {
+	l, began := &line{tr, [2]*modem{{rate: up}, {rate: down}}}, time.Now()
 	tr.streams.Go(func() {
 		tr.FindLimits(tr.ctx, Gauges{
 			Queues: func(context.Context) (up, down time.Duration, err error) {
-				return l.modems[0].carry(0), l.modems[1].carry(0), nil
+				if busy(time.Since(began)) {
+					up = 200 * time.Millisecond
+				}
+				return up + l.modems[0].carry(0), l.modems[1].carry(0), nil
 			},
 			Totals: func() (up, down int64) {
 				up, _ = l.modems[0].totals()
@@ -84,6 +92,21 @@ func (l *line) push(way int, demand float64) {
 			}
 		}
 	})
+}
+
+// burst sends all that it can for a while.
+func (l *line) burst(span time.Duration) {
+	for end, n := time.Now().Add(span), float64(l.Link.up.piece()); time.Now().Before(end); {
+		_ = l.Link.up.wait(l.ctx, repair, n) // The context outlives the story.
+		time.Sleep(l.modems[0].carry(n) - 300*time.Millisecond)
+	}
+}
+
+// fill is a long burst, whose pieces shrink to fit the rate that is found.
+func (l *line) fill(span time.Duration) {
+	for range span / time.Second {
+		l.burst(time.Second)
+	}
 }
 
 func (l *line) meanDelay(span time.Duration) (seconds float64) {
@@ -157,16 +180,10 @@ func TestALimitThatChangesIsFollowed(t *testing.T) {
 func TestBurstsDoNotRaiseARateThatTheyNeverReach(t *testing.T) {
 	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
 		l := newLine(tr, 2*mbit, 50*mbit)
-		burst := func(span time.Duration) {
-			for end, n := time.Now().Add(span), float64(l.Link.up.piece()); time.Now().Before(end); {
-				_ = l.Link.up.wait(l.ctx, repair, n) // The context outlives the story.
-				time.Sleep(l.modems[0].carry(n) - 300*time.Millisecond)
-			}
-		}
-		burst(3 * time.Second)
+		l.burst(3 * time.Second)
 		for range 60 {
 			time.Sleep(1500 * time.Millisecond)
-			burst(500 * time.Millisecond)
+			l.burst(500 * time.Millisecond)
 			up, _ := tr.Rates()
 			within(t, "the rate found", float64(up)/(2*mbit), 0.9, 1.08)
 		}
@@ -220,6 +237,66 @@ func TestSomebodyElsesQueueDoesNotChokeTheHost(t *testing.T) {
 		(&line{tr, [2]*modem{{rate: greedy}}}).push(0, 10*mbit)
 		time.Sleep(2 * time.Minute)
 		within(t, "up", sharesOf(&tr.up, 10*mbit, time.Minute)[wire.Repair], 0.4, 1)
+	})
+}
+
+func TestLapsesDoNotLetSomebodyElsesQueueCutAgain(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct{ stands, lapses, pause time.Duration }{
+		"the queue lapses briefly": {10 * second, second, 0},
+		"it lapses often":          {2 * second, second, 0},
+		"it lapses for long":       {10 * second, 5 * second, 0},
+		"the host pauses":          {second, 0, second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+				l := newSharedLine(tr, 10*mbit, 10*mbit, func(age time.Duration) bool {
+					return age > time.Minute && age%(c.stands+c.lapses) < c.stands
+				})
+				for range 80 {
+					l.burst(4 * second)
+					time.Sleep(c.pause)
+				}
+				up, _ := tr.Rates()
+				within(t, "the rate found", float64(up)/(10*mbit), 0.45, 1.08)
+			})
+		})
+	}
+}
+
+// A calm host would report it to the keepers for ever, since it never needs more.
+func TestATrickleBehindSomebodyElsesQueueIsForgotten(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+		l := newSharedLine(tr, 10*mbit, 10*mbit, func(age time.Duration) bool { return age/(30*time.Second) == 3 })
+		l.fill(time.Minute)
+		l.push(0, 0.3*mbit)
+		time.Sleep(2 * guessLife)
+		if up, _ := tr.Rates(); up != 0 {
+			within(t, "the rate found", float64(up)/(10*mbit), 0.9, 1.08)
+		}
+	})
+}
+
+func TestAConfirmedRateOutlastsAnIdleLink(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+		newLine(tr, 10*mbit, 10*mbit).fill(time.Minute)
+		time.Sleep(2 * guessLife)
+		up, _ := tr.Rates()
+		within(t, "the rate found", float64(up)/(10*mbit), 0.9, 1.08)
+	})
+}
+
+func TestALinkThatShrinksByStepsIsFollowedBelowHalf(t *testing.T) {
+	simulate(t, 0, 0, func(t *testing.T, tr *traffic) {
+		l := newLine(tr, 10*mbit, 10*mbit)
+		l.push(0, greedy)
+		for rate := 10.0 * mbit; rate > 3*mbit; rate *= 0.85 {
+			l.modems[0].setRate(rate)
+			time.Sleep(30 * time.Second)
+			within(t, "the delay", l.meanDelay(20*time.Second), 0, mostQueue)
+			up, _ := tr.Rates()
+			within(t, "the rate found", float64(up)/rate, 0.9, 1.08)
+		}
 	})
 }
 

@@ -20,6 +20,8 @@ const (
 	// deepestCut is the part of its rate that a host keeps, whatever the queue
 	// does. The queue may be somebody else's.
 	deepestCut = 0.5
+	// lull is how long a queue must stay away to be over. It is less than a rest.
+	lull = 10 * time.Second
 	// A trial offers a link trialGain times its capacity, which shows as a queue at
 	// the very next sounding. The next trial then waits for a rest.
 	trialGain = 1.25
@@ -44,7 +46,8 @@ type finder struct {
 	shown     []float64 // the latest last
 	free      float64   // the capacity, before any queue that has outlasted our cuts
 	queue     time.Duration
-	confirmed bool      // a trial has brought a queue, so those are of our making
+	stood     time.Time // when a queue last did
+	confirmed bool      // a trial has brought a queue to a calm link, so those are of our making
 	rests     time.Time // no trial before then
 	felt      time.Time // when the capacity last mattered
 }
@@ -57,16 +60,17 @@ func (f *finder) note(now time.Time, s sounding) {
 	if f.queue = s.queue; full || onTrial && s.carried > f.capacity {
 		f.learn(s)
 	}
-	if !full || !s.bound {
-		f.free = max(f.capacity, 0.8*f.free)
+	if standing > tooLong {
+		f.stood = now
 	}
+	f.followCapacity(now)
 	if full || s.bound {
 		f.felt = now
 	} else if !f.confirmed && now.Sub(f.felt) > guessLife {
 		*f = finder{queue: s.queue}
 	}
 	if onTrial && s.queue > tooLong {
-		f.confirmed, f.rests = true, now.Add(rest)
+		f.confirmed, f.rests = f.confirmed || f.calm(now), now.Add(rest)
 	}
 
 	if s.bound && s.queue <= tooLong && now.After(f.rests) {
@@ -85,6 +89,19 @@ func (f *finder) learn(s sounding) {
 	f.shown = append(f.shown[max(0, len(f.shown)+1-maxShown):], s.carried)
 	f.capacity = slices.Sorted(slices.Values(f.shown))[(len(f.shown)-1)*3/4]
 }
+
+// followCapacity keeps free up while queues come and go, or each would halve the last one's half.
+func (f *finder) followCapacity(now time.Time) {
+	switch {
+	case f.capacity < deepestCut*f.free:
+		// No cut goes so deep. The link has shrunk, or we had little to send.
+		f.free, f.confirmed = f.capacity, false
+	case f.capacity > f.free || f.calm(now):
+		f.free = f.capacity
+	}
+}
+
+func (f *finder) calm(now time.Time) bool { return now.Sub(f.stood) > lull }
 
 // unwatched ends a trial or a cut whose outcome cannot be seen.
 func (f *finder) unwatched() { f.limit = f.capacity }
