@@ -316,7 +316,7 @@ func TestALookUpThatFailsBehindOurOwnReadsIsTriedAgain(t *testing.T) {
 			usual.brief = 0 // as the first look-up would have used it up
 			client.timingOf = func(settings.Deadline) timing { return usual }
 			loc := s.location(s.mustPut(client, data))
-			other, err := client.Find(t.Context(), s.mustPut(client, randomFile(1<<20)))
+			other, err := client.Find(t.Context(), s.mustPut(client, randomFile(2<<20)))
 			if err != nil {
 				t.Fatal(err)
 			}
