@@ -104,6 +104,18 @@ func TestAHostIsNeverHandedMoreThanItAskedFor(t *testing.T) {
 	w.wantOneMoveTo(t, moves[0].To)
 }
 
+func TestHostsThatLeaveAFullRegionAreReplacedWithinIt(t *testing.T) {
+	w := newWorld(26, 1)
+	w.hosts[1].Reachable, w.hosts[2].Member = true, false
+	for _, num := range []int{1, 2, 3, 4, 25, 26} {
+		w.hosts[num].Region = "full"
+	}
+	moves := w.dispatch()
+	if len(moves) != 2 || moves[0].Limits != placement.Ideal(code) || moves[1].Limits != placement.Ideal(code) {
+		t.Errorf("got %d moves: %+v", len(moves), moves)
+	}
+}
+
 func TestLoadNeverLoosensPlacementButShapeDoes(t *testing.T) {
 	w := newWorld(26, 1)
 	w.hosts[25].Spare, w.hosts[26].Machine = 0, w.hosts[2].Machine

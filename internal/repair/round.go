@@ -175,6 +175,9 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 	seated := r.Seated(rec, need.Shelf.Index)
 	for i, seat := range rec.Seats {
 		if to, ok := r.moving[group.ShelfID{Group: rec.ID, Index: i}]; ok && to != seat.Host {
+			if !r.host(seat.Host).Member { // one or the other will have the seat
+				seated = slices.DeleteFunc(seated, func(h placement.Host) bool { return h.Num == seat.Host })
+			}
 			seated = append(seated, r.host(to).Host)
 		}
 	}
