@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/repair"
@@ -72,5 +74,31 @@ func TestAFirstProofThatNeverComesIsAStallOnlyIfWeCanReachTheHost(t *testing.T) 
 	wire.Ping.Handle(k.server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) { return wire.Vitals{}, nil })
 	for !stalls() { // on a busy machine, the ping may be late too
 		check(t, k.chores.ctx.Err())
+	}
+}
+
+func TestAMoveIsCalledOffWhenItsHolderIsBack(t *testing.T) {
+	k := newUnindexed(t)
+	to, server := k.addHost(t)
+	pulse := &k.roster.hosts[k.host.Num].pulse
+	pulse.Standing, pulse.Missed = wire.Silent, true
+	k.recount()
+	v := k.view.Load()
+	need, ok := v.NeedOf(k.rec, 0, v.Holder)
+	if !ok || need.Reason != repair.AtRisk {
+		t.Fatalf("a silent host's seat needs %+v", need)
+	}
+
+	var polls atomic.Int32
+	wire.AwaitRebuild.Handle(server, func(context.Context, wire.Caller, wire.RebuildWait) (wire.Progress, error) {
+		if polls.Add(1) == 2 {
+			k.withWatch(k.host.Num, nil, func(h *host, _ judge.Time) { h.pulse.Standing, h.pulse.Missed = wire.Good, false })
+			k.recount()
+		}
+		return wire.Progress{Bytes: int64(polls.Load()), Done: polls.Load() > 2}, nil
+	})
+	_, err := k.awaitRebuild(t.Context(), &move{Move: &repair.Move{Need: need, To: to.Num}, to: to})
+	if !errors.Is(err, errCalledOff) || polls.Load() != 2 {
+		t.Errorf("%v, after %d reports", err, polls.Load())
 	}
 }

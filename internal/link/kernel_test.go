@@ -18,6 +18,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/identity"
+	kernel "github.com/ferrowood/holdfast/internal/traffic"
 	"github.com/ferrowood/holdfast/internal/unit"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -89,7 +90,8 @@ func BenchmarkStorm(b *testing.B) {
 		l = New(0, 0)
 	}
 	keys := wiretest.NewNetwork()
-	host, asHost := startHost(b, keys, l)
+	var meter kernel.Meter
+	host, asHost := startHost(b, keys, l, &meter)
 	far := wiretest.StartOn(b, keys.Keeper(), listen(b, othersIP), wire.ServerOptions{})
 	wire.Clock.Handle(far.Server, tellTime(0))
 
@@ -97,7 +99,7 @@ func BenchmarkStorm(b *testing.B) {
 	defer load.Wait()
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
-	load.Go(func() { l.FindLimits(ctx, Gauges{NewSounder(asHost, hostIP, only(far.Peer)).Queues, l.Moved}) })
+	load.Go(func() { l.FindLimits(ctx, Gauges{NewSounder(asHost, hostIP, only(far.Peer)).Queues, meter.Totals}) })
 	time.Sleep(time.Second) // It begins on an idle link, as a host does.
 
 	const batch = 256 << 10
@@ -196,12 +198,12 @@ func clientOf(b *testing.B, self *identity.Self) *wire.Client {
 	return client
 }
 
-func startHost(b *testing.B, keys wiretest.Network, l *Link) (wire.Peer, *wire.Client) {
+func startHost(b *testing.B, keys wiretest.Network, l *Link, meter *kernel.Meter) (wire.Peer, *wire.Client) {
 	self := keys.Anyone()
-	node := wiretest.StartOn(b, self, l.Listen(listen(b, hostIP)), wire.ServerOptions{Pacer: l})
+	node := wiretest.StartOn(b, self, meter.Listen(l.Listen(listen(b, hostIP))), wire.ServerOptions{Pacer: l})
 	fetch.Handle(node.Server, serveZeros)
 	wire.Echo.Handle(node.Server, func(context.Context, wire.Caller, wire.None) (wire.None, error) { return wire.None{}, nil })
-	client := wire.NewClient(self, wire.ClientOptions{Source: hostIP, Pacer: l, Prepare: l.PrepareDial})
+	client := wire.NewClient(self, wire.ClientOptions{Source: hostIP, Pacer: l, Prepare: l.PrepareDial, Watch: meter.Watch})
 	b.Cleanup(client.Close)
 	return node.Peer, client
 }
