@@ -16,7 +16,7 @@ const (
 	// counted, such as retransmissions, and drains any queue that forms.
 	usable = 0.965
 	// pieceTime is how long one piece holds the link, and so how long anything
-	// waits for its turn. No piece is under three packets.
+	// waits for its turn. No piece is under two packets.
 	pieceTime = 4 * time.Millisecond
 	// burst is how much idle time may be made up for, to cover late timers.
 	burst = 10 * time.Millisecond
@@ -77,7 +77,7 @@ func (d *direction) piece() int {
 		return wire.MaxPiece
 	}
 	packets := int(min(float64(capacity)*pieceTime.Seconds(), wire.MaxPiece)) / payload
-	whole := max(packets, 3) * payload
+	whole := max(packets, 2) * payload
 	return whole - framing(whole)
 }
 

@@ -18,7 +18,7 @@ const (
 	// acceptWindow lets a lone upload from far away use most of the link.
 	acceptWindow = 80 * time.Millisecond
 
-	minWindow    = 4 * payload
+	minWindow    = 3 * payload
 	systemWindow = 64 << 10
 )
 
