@@ -306,14 +306,15 @@ func TestAReaderAsksAgainWhenNoKeeperGaveASecondOpinion(t *testing.T) {
 func TestALookUpThatFailsBehindOurOwnReadsIsTriedAgain(t *testing.T) {
 	for _, c := range []struct {
 		reading bool
+		brief   time.Duration // zero if the first look-up has used it up
 		lost    int32
 		found   bool
-	}{{false, 2, false}, {true, 3, true}, {true, 100, false}} {
+	}{{false, 0, 2, false}, {true, 0, 3, true}, {true, 0, 100, false}, {true, patient, maxFruitless + 2, true}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
 			client, data := s.client(patient), randomFile(small)
 			usual := client.timing()
-			usual.brief = 0 // as the first look-up would have used it up
+			usual.brief = c.brief
 			client.timingOf = func(settings.Deadline) timing { return usual }
 			loc := s.location(s.mustPut(client, data))
 			other, err := client.Find(t.Context(), s.mustPut(client, randomFile(2<<20)))

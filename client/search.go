@@ -74,10 +74,17 @@ func (s *search) run(ctx context.Context, read reader) error {
 				break // The other answers are stale by now.
 			}
 		}
-		if anyNew || !heard && s.client.gatherer.Received()-received > crowding {
+		crowded := !heard && s.client.gatherer.Received()-received > crowding
+		switch {
+		case anyNew:
 			s.fruitless++
-		} else if s.never || heard && s.readErr != nil || !retry(ctx) {
-			break
+		case s.never || heard && s.readErr != nil:
+			return interrupted(ctx, s.failure())
+		case retry(ctx): // These rounds do not count, or quick refusals would use them all up.
+		case crowded:
+			s.fruitless++
+		default:
+			return interrupted(ctx, s.failure())
 		}
 	}
 	return interrupted(ctx, s.failure())
