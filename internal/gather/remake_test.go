@@ -199,6 +199,57 @@ func TestMendingReadsOnlyTheStripesThatRotted(t *testing.T) {
 	})
 }
 
+// Padded blocks end inside a leaf, and a wrong bit there spoils the proofs of two.
+func TestRotInALeafThatTwoBlocksShareIsMended(t *testing.T) {
+	simulate(t, []int{4 * mib}, func(t *testing.T, s *swarm) {
+		own, helper, layout := s.hosts[0].shelf, s.hosts[1], s.places[0].Entry.Layout()
+		whole := slices.Clone(own.bytes)
+		_, _, seam, _ := layout.Stripe(9)
+		if seam%(16*kib) == 0 {
+			if s.code.D == 16 {
+				t.Error("no leaf is shared")
+			}
+			return
+		}
+		mend := func(when string) remade {
+			t.Helper()
+			r := s.remakeOn(own)
+			if s.wantGaps(r, nil, nil); !bytes.Equal(own.bytes, whole) || len(s.accused(wire.Wrong)) > 0 {
+				t.Fatalf("%s: the shelf is not as it was, or a host is blamed: %v", when, s.complaints)
+			}
+			return r
+		}
+		s.leave(s.code.D) // so that the helper is asked
+
+		for _, at := range []int64{layout.BodyAt() + seam - 1, layout.BodyAt() + seam} {
+			s.forget()
+			own.bytes[at] ^= 1
+			if r := mend("with our own rot"); r.ratio > 1.1*s.floor()*2/16 {
+				t.Errorf("two stripes in 16 took %.2f bytes for each of the slot", r.ratio)
+			}
+
+			s.forget()
+			s.lose(own, 0)
+			helper.shelf.bytes[at] ^= 1
+			if mend("with a helper's rot"); helper.failed == 0 {
+				t.Error("the helper did not notice its rot")
+			}
+			e := s.receiptOf(helper, 0, 0)
+			for stripe := range layout.Stripes() {
+				if _, signed := e.Digest(helper.Source, s.places[0].Entry.Root, stripe); signed == (stripe == 8 || stripe == 9) {
+					t.Errorf("stripe %d: signed for: %v", stripe, signed)
+				}
+			}
+
+			s.forget()
+			own.bytes[at] ^= 1
+			mend("with both")
+			helper.shelf.bytes[at] ^= 1
+			helper.failed = 0
+		}
+	})
+}
+
 // leave kills all hosts but the first n after host 0.
 func (s *swarm) leave(n int) {
 	for _, h := range s.hosts[1+n:] {
