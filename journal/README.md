@@ -29,9 +29,10 @@ One file for each decision: the problem and how we knew, what was tried and its 
 |---|---|
 | [The regenerating code](regenerating-code.md) | and what it costs in processor time |
 | [Choosing sources](choosing-sources.md) | whom a reader or a rebuilder asks, and when it asks another |
-| [Sharing a link](sharing-a-link.md) | between proofs, readers, stores and repair |
+| [Sharing a link](sharing-a-link.md) | between proofs, readers, stores and repair; and measuring a limit that nobody gave |
 | [Admitting stores](admitting-stores.md) | a link counts only as far as its host has shelves to help with; and what age does to that |
-| [Healing a region](healing-a-region.md) | all of it tuned together: every run, the bars that are missed, and why |
+| [Healing a region](healing-a-region.md) | all of it tuned together: every run of two attempts, and why both missed |
+| [One more helper](one-more-helper.md) | what at last brought a region inside its bar, and what it costs |
 | [A hole and its neighbours](a-hole-and-its-neighbours.md) | a file that cannot be rebuilt must not hold up its shelf |
 | [Slow links for the storm](storm-links.md) | how the benchmark is made honest on one machine |
 | [The storm on real machines](storm-on-real-machines.md) | 100 machines, real delay and slow disks: just past the deadline |

@@ -73,3 +73,8 @@ for the record's file, whose lock is now four fifths of all the waiting. More th
 | `drill links`, one run: a restore's share of the link | 86.8% | 88.2% |
 | a store's | 92.7% | 92.1% |
 | p99 of a fetch with slow hosts | 606 ms | 520 ms |
+
+## A look-up behind our own reads
+In one storm of about fifty, a fetch failed with "no keeper could answer in time", while the keeper's log showed nothing amiss. A fetch retried only for its first
+three seconds, which one slow look-up uses up, so it gave up after two. We infer that it was a restore's, and that both lost packets on the link that its own reads had filled. Storms with 25 restores and short queues did not bring it back.
+A fetch now asks up to four times more, if its client was receiving meanwhile. The price is that a busy client takes longer to report keepers that are really silent.

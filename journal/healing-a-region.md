@@ -4,7 +4,7 @@
 The code, the link scheduler and the choice of sources had each been measured alone. Together, in `drill storm --true-weight
 --link 1200kbit`, a random 5% took 1.45 deadlines or more to heal, and most runs took the shelves of honest hosts.
 
-There were two attempts, and [the second](#the-second-attempt) has the figures as they now stand. In the first,
+Here are two attempts, both with 15 helpers. [A third](one-more-helper.md) met the bars for heal time. In the first,
 every figure is one run on an eight-core machine of its own, with 100 hosts, a deadline of 3 minutes and seed 1 unless
 it says otherwise. The machines are not all alike. The trial builds also logged their bytes by class, and each race. From
 the third round to the fifth the calm was halved, so its p99 rests on 92 fetches.
@@ -200,7 +200,7 @@ Skipping the survey for small shelves (`eed3b10`) should by arithmetic have save
 
 **The number of helpers cannot be chosen for each rebuild:** a share's size is fixed when the file is encoded. With 17, at once took 1.10 and 1.14, and a region
 0.82, so it is a few hundredths better. But with a fifth lost, 4,279 slots had healed at 4 deadlines, against 6,064 with 15 a little sooner, and over half the
-bytes were whole blocks. I stopped it there. The default stays 15.
+bytes were whole blocks. I stopped it there. The default stayed 15.
 
 ### A fifth at once
 It now runs to its end: **5.76 deadlines** with a liar (about `db7d245`, on a busy machine), and **5.57** without (`c4751fc`). The 5% storm's pace, on the links

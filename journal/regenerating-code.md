@@ -9,6 +9,8 @@ That inversion cannot be cached away. A reader takes whichever 8 of 24 hosts ans
 a small file uses its set for a single stripe. Our first trial, before there was a product, read a stripe with all its data
 blocks missing at 0.7 GB/s. That is 1.4 of the 3.5 CPU-seconds a gigabyte that a whole fetch may take.
 
+"The default code" here has 15 helpers. It [now has 16](one-more-helper.md).
+
 ## The idea
 The code's matrices are Vandermonde matrices, so a stripe is really one polynomial F(x, y), and a node holds F(its point, y).
 Every operation is then interpolation, whose coefficients have a closed form. Making any blocks from any k others takes three

@@ -63,6 +63,8 @@ I had looked for bursts, and the cause was once more a wire at 99 to 100%: a win
 data resent. The 3% stayed.
 
 ## Finding a limit that nobody gave
+This was a search, by raises and cuts. It has been [replaced](#measuring-it-instead).
+
 A rate alone cannot tell a full link from a slow peer, so the sign is a queue that stands. Until one does, nothing is paced.
 
 I first timed a TCP handshake to a keeper, which gives the two directions' queues as one sum. The host cut both and raised
@@ -105,9 +107,49 @@ We took the best of the simulation, and it was a mistake. In `drill storm --true
 | raises stay small | 0.39 | 1.44 |
 | only near the rate that failed (abe6951) | 0.48, **0.14** | 1.52, 1.33 |
 
-The last run of the second row was without the sparing of busy keepers, and the last of the first row with it, so that is not the cause. We infer that real links are cut far more
-often than simulated ones, and climbed back slowly, so that admission went by lower rates. We kept the last row on the strength of its first run, and its second shows that
-**this is not mended.** The search as it was is at e485f6d's parent, and fails the test of delay. Next to try: have a host report the most that it has lately proved, and not its limit of the moment.
+We kept the last row on the strength of its first run, and its second showed that nothing was mended.
+
+## Measuring it instead
+Only then did we log what the hosts were finding. **The search was wrong both ways.** In the calm, a burst was enough to earn a raise, and no queue stood
+to refute it: the median host reported 1.41 times its link, so keepers would have admitted far more than they could heal. In the storm it sat at 0.86 to 0.91, between cuts. There the forecast
+was 3m02s to 3m23s against a deadline of 3m, so a few hundredths decided whether stores were refused. Our next idea, to report the most that was lately proved, would have made the first fault permanent.
+
+A search is needless. While a queue stands the link is carrying all that it can, and the kernel counts that. From one storm's soundings, as % of the true link:
+
+| over half a second with a queue at both ends | lower quartile, median, upper: in the calm | in the storm |
+|---|---|---|
+| up, as the pacer counts | 44, 86, 96 | 76, 86, 94 |
+| **up, as the kernel sent** | 88, 97, 101 | 86, 95, 104 |
+| up, as acknowledged | 85, 97, 101 | 81, 92, 101 |
+| down, as the pacer counts | 22, 80, 99 | 71, 81, 93 |
+| **down, as the kernel received** | 19, 98, 99 (a quarter were slow hosts) | 91, 97, 99 |
+
+So the capacity is now the upper quartile of the last 16 such rates, and it is what a host reports (88f48f5). The pacer holds to it, less whatever drains a
+standing queue in two seconds. To find a link that has grown, it offers a quarter more until a queue shows, which on a full link is the very next sounding, and then rests
+for 15 s. Nothing is proved by the mere lack of a queue, and there are no steps to tune.
+
+| unconfigured, 5% at once, 15 helpers | found up, median host: calm; storm | stores acknowledged | heal time | fetch p99, times calm |
+|---|---|---|---|---|
+| the search (abe6951), seeds 4 and 5 | 1.41; 0.88 | 0.50, 0.49 | 1.51, 1.53 | 2.16, 2.95 |
+| **measured** | 1.02; 1.01 | 0.99, 0.97 | 1.18, 1.16 | 2.07, 2.04 |
+
+In the simulation above it has a delay of 32 / 38 ms, and 0.972 of the link. On the kernel, beside the first table of this section, on a busy machine:
+
+| Mbit/s, not told | found, % up / down | repair, % up / down | ping, ms: median / p95 |
+|---|---|---|---|
+| 1.5 | 101 / 99 | 87 / 81 | 76 / 319 |
+| 10 | 100 / 100 | 87 / 88 | 22 / 62 |
+| 4 / 40 | 105 / 100 | 67 / 92 | 14 / 99 |
+| 100 | none needed / 100 | 81 / 91 | 13 / 163 |
+
+A reader then wore it down with somebody else's queue that came and went, as a video in the same house would: each return halved the last half, down to 2% of the link. The
+floor now holds until there has been no queue for 10 s (169e228).
+
+What is left:
+- Such a queue that stands for 5 s in exactly every 16 keeps in step with the trials, and still wears the rate down to 3% in a quarter of an hour. 34 other rhythms, and random ones, left 42% or more.
+- A host that sends only a trickle behind somebody else's queue reports that trickle for five minutes.
+- macOS and Windows have no kernel counts, and use the pacer's. With those, a 2 / 40 link's upload was found a quarter too high.
+- Traffic that stays on the local network is counted too, and may inflate the rate. That was not tried.
 
 ## Not known
 - Narrow windows under real delay. By arithmetic, 32 streams fill the link up to a round trip of 250 ms, but a lone copy from
