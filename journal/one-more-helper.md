@@ -26,7 +26,7 @@ TCP's probes for a lost tail, which fire when the delay *varies*, and the fulles
 Pieces of 3 with windows of 4 (271ecf6, removed in ac22206) did heal sooner at true weight: 197 s against 204, and 135 against 140. But the fetch p99
 rose from 0.97 to 1.00 s and from 0.93 to 1.06, and that bar has no more room than the other.
 
-The trial did find a bug. Pieces of 4 made as many small packets as there were pieces. `net/http` splits anything over 4 KiB into two TLS records or
+The trial did find a bug. Pieces of 4 made half as many small packets again. `net/http` splits anything over 4 KiB into two TLS records or
 three, so on every link from 9 Mbit/s up, each piece ran 20 to 64 bytes into a packet of its own (1e13766). The storm's links are too slow to have shown it.
 
 ## A cheaper code
@@ -49,7 +49,7 @@ proofs only once it has caught a liar (0536978). 17 was not run again after that
 | | 15 | 16 |
 |---|---|---|
 | after a fifth is lost, the median heal of files that lack 8 or 9 slots | 40 to 59 s | **80 to 152 s** |
-| of those that lack 10 | 147, 264 s | 117 to 131 s |
+| of those that lack 10 | 114 to 264 s | 117 to 131 s |
 | fetch 2,000 files of 256 KiB, CPU-s: median of five on a quiet machine, in turn (worst) | 8.5 (8.9) | 8.5 (8.9) |
 | fetch large files, CPU-s/GB | 5.2 (5.4) | 5.4 (5.4) |
 | store them | 16.0 (16.8) | 15.8 (16.3) |

@@ -85,6 +85,7 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | c7d1f14 | **50 of 50**, likewise |
 | 145e9b2 | **50 of 50**, after the fixes that three readers asked for |
 | abe6951 | **50 of 50**, after one to the finding of limits |
+| 4c086a0 | **50 of 50**, with 16 helpers, and after the fixes that three more readers asked for |
 
 The first three rounds found these.
 

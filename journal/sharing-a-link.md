@@ -112,7 +112,7 @@ We kept the last row on the strength of its first run, and its second showed tha
 ## Measuring it instead
 Only then did we log what the hosts were finding. **The search was wrong both ways.** In the calm, a burst was enough to earn a raise, and no queue stood
 to refute it: the median host reported 1.41 times its link, so keepers would have admitted far more than they could heal. In the storm it sat at 0.86 to 0.91, between cuts. There the forecast
-was 3m02s to 3m23s against a deadline of 3m, so a few hundredths decided whether stores were refused. Our next idea, to report the most that was lately proved, would have made the first fault permanent.
+was about 2m55s to 3m25s against a deadline of 3m, so a few hundredths decided whether stores were refused. Our next idea, to report the most that was lately proved, would have made the first fault permanent.
 
 A search is needless. While a queue stands the link is carrying all that it can, and the kernel counts that. From one storm's soundings, as % of the true link:
 
@@ -131,7 +131,7 @@ for 15 s. Nothing is proved by the mere lack of a queue, and there are no steps 
 | unconfigured, 5% at once, 15 helpers | found up, median host: calm; storm | stores acknowledged | heal time | fetch p99, times calm |
 |---|---|---|---|---|
 | the search (abe6951), seeds 4 and 5 | 1.41; 0.88 | 0.50, 0.49 | 1.51, 1.53 | 2.16, 2.95 |
-| **measured** | 1.02; 1.01 | 0.99, 0.97 | 1.18, 1.16 | 2.07, 2.04 |
+| **measured** | 1.03; 1.01 | 0.99, 0.97 | 1.18, 1.16 | 2.07, 2.04 |
 
 In the simulation above it has a delay of 32 / 38 ms, and 0.972 of the link. On the kernel, beside the first table of this section, on a busy machine:
 
