@@ -48,7 +48,9 @@ proofs only once it has caught a liar (0536978). 17 was not run again after that
 
 | | 15 | 16 |
 |---|---|---|
-| after a fifth is lost, the median heal of files that lack 8 or 9 slots | 40 to 59 s | **80 to 152 s** |
+| a fifth at once at true weight, with a liar (4c086a0, seed 1, one run each) | 5.85 | **6.24** |
+| rebuilds abandoned there; a host's memory | 0; 68 MiB | **48; 78 MiB** |
+| a fifth at weight 3: the median heal of files that lack 8 or 9 slots | 40 to 59 s | **80 to 152 s** |
 | of those that lack 10 | 114 to 264 s | 117 to 131 s |
 | fetch 2,000 files of 256 KiB, CPU-s: median of five on a quiet machine, in turn (worst) | 8.5 (8.9) | 8.5 (8.9) |
 | fetch large files, CPU-s/GB | 5.2 (5.4) | 5.4 (5.4) |
@@ -61,8 +63,11 @@ proofs only once it has caught a liar (0536978). 17 was not run again after that
 
 At first fetches also cost 7% more processor time, since buffers were reused only if they were exactly 32 KiB (9fe048a).
 
-The first row is the real price: a group needs whole blocks one loss sooner, and those take minutes. It still has seven slots or more to spare
-then, and still goes before all that lack five or fewer. The storm that we must be good at is a twentieth, so **16 is the default** for 8-of-24, and `--helpers 15` and `17` remain.
+The first rows are the real price, and the runs at weight 3 had hidden some of it. A group needs whole blocks one loss sooner, and those take minutes. By their counts of bytes, the 48 had all but one of
+their shares, turned to whole blocks, and ran out of time near the end of those. The one group that I traced had just been brought back to about 16 quick helpers, with none to spare. Which helper failed them, and why, I did not find.
+
+Against that, on the same build and seed a region took 0.79 with 16 and 0.84 with 15. That is the storm that we must be good at, and in the larger one the worst-hit groups
+still go first. So **16 is the default** for 8-of-24, and `--helpers 15` and `17` remain.
 
 ## What it broke
 - **An upgrade changed a network's code**, as its settings named no helpers. Old files were safe, but each one that was pushed again was stored twice. A
