@@ -70,7 +70,7 @@ func NewCode(kind Kind, k, n int) (Code, error) {
 }
 
 // spareHelpers is how many of the other slots a rebuild must be able to do
-// without, if a swarm that has lost a fifth of its hosts is to heal as quickly.
+// without, if a swarm that has lost a fifth of its hosts is to heal nearly as quickly.
 const spareHelpers = 7
 
 // UsualCode is [NewCode] with one more helper, where that can be afforded.

@@ -99,7 +99,7 @@ func (c *race) costOf(s wire.Source, remembered float64) float64 {
 		return math.Inf(-1)
 	case s.Index == c.target:
 		return math.Inf(1) // never in between, where it would make those before it needless
-	case s.Index >= c.code.K && c.form == wire.Blocks && c.reader && !spread:
+	case s.Index >= c.code.K && c.plainRead() && !spread:
 		return cost + costParity
 	}
 	return cost
@@ -108,6 +108,10 @@ func (c *race) costOf(s wire.Source, remembered float64) float64 {
 // forReader reports whether a race is for a fetch, where time matters more than
 // bytes. A suspect that is asked for its proof keeps the benefit of every doubt.
 func (c *race) forReader() bool { return c.reader && !c.hasty }
+
+// plainRead reports whether a race is a fetch's first try. A rebuild asks for
+// unproved blocks too, but its bytes matter more than its time.
+func (c *race) plainRead() bool { return c.reader && c.form == wire.Blocks }
 
 // recruit asks more sources wherever those that are on time cannot fill a row.
 // It reports whether any row is still worth waiting for.
@@ -145,7 +149,7 @@ func (c *race) recruit(ctx context.Context) (open bool) {
 // of so many that their bytes matter more than its time.
 func (c *race) spares() int {
 	const crowd = 96 // requests
-	if c.spared || !c.reader || c.form != wire.Blocks || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.outlook().stormy {
+	if c.spared || !c.plainRead() || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.outlook().stormy {
 		return 0
 	}
 	c.spared = true
@@ -281,7 +285,7 @@ func (c *race) lateness(q *request, now time.Time, link outlook) (times float64,
 	if c.hasty && q.runner.Doubtful && p.crawls(c.peersOf(q, now), c.patience+c.paused) {
 		times, byPeers = max(times, stalledBy), true
 	}
-	if c.reader && c.form == wire.Blocks && times < lateBy && p.brokeOff(c.peersOf(q, now), link) {
+	if c.plainRead() && times < lateBy && p.brokeOff(c.peersOf(q, now), link) {
 		times, byPeers = lateBy, true
 	}
 	if c.forReader() && times < lateBy && p.straggles(c.peersOf(q, now)) {

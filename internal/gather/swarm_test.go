@@ -141,9 +141,12 @@ func (s *swarm) store(size int, spoil func(head *slot.Head, bodies [][]byte)) in
 	data := make([]byte, size)
 	rand.NewChaCha8([32]byte{byte(len(s.files)), byte(len(s.files) >> 8)}).Read(data)
 	bodies := make([][]byte, s.code.N)
+	for i := range bodies {
+		bodies[i] = make([]byte, 0, slot.Entry{Code: s.code, Size: int64(size)}.Layout().Body())
+	}
 	head, err := slot.Encode(s.code, bytes.NewReader(data), int64(size), func(blocks [][]byte) error {
 		for i, block := range blocks {
-			bodies[i] = append(slices.Grow(bodies[i], max(0, size/s.code.K+size/1000-len(bodies[i]))+kib), block...)
+			bodies[i] = append(bodies[i], block...)
 		}
 		return nil
 	})

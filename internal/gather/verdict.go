@@ -43,7 +43,7 @@ func (c *race) strike(q *request) {
 func (c *race) finish(ctx context.Context) {
 	close(c.over)
 	now, link := time.Now(), c.inflow.outlook()
-	if c.reader && c.form == wire.Blocks {
+	if c.plainRead() {
 		// Those that have ended shared our link too. Otherwise all would seem slow,
 		// and a reader would leave hosts that it has met for others that it must dial.
 		link.rate = min(link.rate, max(c.inflow.rate(), worstRate)/float64(max(len(c.requests), 1)))

@@ -213,19 +213,29 @@ func (k *Keeper) attendanceOf(num group.HostNum) (a attendance, there bool) {
 	return a, there
 }
 
+// admitsLoss challenges a host's shelf as it is now, which may have been mended
+// or lost since its trial began.
+func (k *Keeper) admitsLoss(ctx context.Context, h catalog.Host, id group.ID) bool {
+	rec, ok := k.catalog.Group(id)
+	if !ok {
+		return false
+	}
+	held, ok := holdingOf(rec, h.Num)
+	if !ok {
+		return false
+	}
+	q, ok := k.questionFor(rec, held.shelf.Index, h.Peer)
+	return ok && k.attempt(ctx, held, q).Slots == judge.Admitted
+}
+
 // ownsUp tells a host that has lost what it withheld from one that keeps it
 // back. An honest one admits it when challenged, or reports the damage that the
 // triers ran into within a few beats, and then the shelf is lost already.
 func (k *Keeper) ownsUp(ctx context.Context, accused catalog.Host, id group.ID) bool {
 	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Beat())
 	defer cancel()
-	if rec, ok := k.catalog.Group(id); ok {
-		// As it is now: it may have been mended or lost since the trial began.
-		if held, ok := holdingOf(rec, accused.Num); ok {
-			if q, ok := k.questionFor(rec, held.shelf.Index, accused.Peer); ok && k.attempt(ctx, held, q).Slots == judge.Admitted {
-				return true
-			}
-		}
+	if k.admitsLoss(ctx, accused, id) {
+		return true
 	}
 	<-ctx.Done()
 	return false

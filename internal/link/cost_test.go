@@ -50,8 +50,8 @@ func TestAPieceFillsItsLastPacket(t *testing.T) {
 			seen.mu.Lock()
 			defer seen.mu.Unlock()
 			full := 0
-			for size, n := range seen.writes {
-				if size > payload && (payload-size%payload)%payload < perRecord {
+			for bytes, n := range seen.writes {
+				if bytes > payload && (payload-bytes%payload)%payload < perRecord {
 					full += n
 				}
 			}
