@@ -14,9 +14,11 @@ win most of those last two back. At a weight of 3, 5% at once, seed 2, one run e
 |---|---|---|---|
 | as it is: pieces of 2 packets, windows of 3 (two runs) | 2.9; 1.5 | 96, 100 | 0.8, 1.3 |
 | delayed acknowledgements, and Reno, which sends a piece's packets together | 2.6; 2.2 | 97 | 1.6 |
-| the same, paced to 94% | 2.5; 2.9 | 97 | 1.4 |
+| the same, windows of 5 | 2.5; 1.7 | 95 | 1.4 |
+| windows of 3 again, paced to 94% | 2.5; 2.9 | 97 | 1.4 |
 | delayed acknowledgements, windows of 12 | 2.3; 1.8 | 97 | 1.3 |
 | pieces of 4, windows of 6 | 3.1; 0.5 | 100 | 0.9 |
+| the same, with delayed acknowledgements and Reno | 2.6; 0.5 | 98 | 1.0 |
 | pieces of 8, windows of 12, delayed acknowledgements, Reno | 2.2; 1.2 | 96 | 1.9 |
 | paced to 100% | 2.7; 0.4 | 97 | 1.6 |
 
@@ -24,7 +26,8 @@ None is outside the noise. These were switches in a trial build. I had blamed a 
 TCP's probes for a lost tail, which fire when the delay *varies*, and the fullest links had the fewest. No socket option turns them off.
 
 Pieces of 3 with windows of 4 (271ecf6, removed in ac22206) did heal sooner at true weight: 197 s against 204, and 135 against 140. But the fetch p99
-rose from 0.97 to 1.00 s and from 0.93 to 1.06, and that bar has no more room than the other.
+rose from 0.97 to 1.00 s and from 0.93 to 1.06, and that bar has no more room than the other. Pieces of 4 gained nothing there: 204 s with a p99 of 1.26 s, or 202 and 1.53 when paced
+to 98%. With large files they once left a tail, and moved 2.40 bytes a byte against 2.10.
 
 The trial did find a bug. Pieces of 4 made half as many small packets again. `net/http` splits anything over 4 KiB into two TLS records or
 three, so on every link from 9 Mbit/s up, each piece ran 20 to 64 bytes into a packet of its own (1e13766). The storm's links are too slow to have shown it.
@@ -73,4 +76,6 @@ still go first. So **16 is the default** for 8-of-24, and `--helpers 15` and `17
 - **An upgrade changed a network's code**, as its settings named no helpers. Old files were safe, but each one that was pushed again was stored twice. A
   reader found that. The number is now saved, and where it is missing it means 15 (2767e9f).
 - The simulator's storms fell out differently, and its checker found five seats of a group in one region. A host that was out, but answering, had not been
-  counted, though it may come back. I first guessed that it was a banned one, and that the checker was wrong (11b1f7d).
+  counted, though it may come back. I first guessed that it was a banned one, and that the checker was wrong, and changed it. It still failed, and I put it back (11b1f7d).
+  That mend counted both a leaver and its replacement, which a reader saw would loosen a tight swarm's limits for nothing.
+- Two tests of rot took a bit at a block's start to spoil that block alone. They now flip one in its middle, and a new test has the shared leaf. A reader checked both.

@@ -262,6 +262,9 @@ Reading the code against the list found these. Each has a test that fails withou
 | `overload` | a store whose time ran out in its own client's line said that no keeper had answered | `busy` |
 | stalling hides nothing | whether a proof may be abridged was drawn anew at each try, so a host could drop the other slots' roots and stall until it was asked for less | the seed decides |
 
+A keeper's test that a staller gets only one challenge failed once in 192 runs on starved cores. A trial that ended just after the shelf was lost had drawn it a second.
+Passing that could not have saved the shelf. The trial now looks at the seat afresh (14fe187).
+
 ## What it cannot see
 - A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn
   that kind of bug into one that lasts.

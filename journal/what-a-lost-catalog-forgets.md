@@ -57,5 +57,8 @@ Two more readers found five holes in that, each shown by a test. Stallers could 
 the inventory. A holder that merely left made no source of the stray. Four disputes crowded out the seat's true holder. A forged claim earned no strike, and
 after our fix earned one at every hearing, enough for a ban from one shelf. And a seat that had just been healed could be put in doubt.
 
+A stray used to become a source in two ways, one of them bounded at four. There is now one, bounded only by the labels that keepers have signed (2b37218). By a reader's
+arithmetic, about 85 strays in one group would outgrow a look-up's allowance for it. That was not tried.
+
 ## What is still forgotten
 Bans and probation. After a lost catalog a staller is given one more shelf, which costs that shelf a grace.
