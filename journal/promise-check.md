@@ -86,6 +86,7 @@ Each round took fresh seeds, on eight-core machines with two or three seeds at o
 | 145e9b2 | **50 of 50**, after the fixes that three readers asked for |
 | abe6951 | **50 of 50**, after one to the finding of limits |
 | 4c086a0 | **50 of 50**, with 16 helpers, and after the fixes that three more readers asked for |
+| 190201c | **34 of 35**: see [below](#two-whole-copies) |
 
 The first three rounds found these.
 
@@ -264,6 +265,16 @@ Reading the code against the list found these. Each has a test that fails withou
 
 A keeper's test that a staller gets only one challenge failed once in 192 runs on starved cores. A trial that ended just after the shelf was lost had drawn it a second.
 Passing that could not have saved the shelf. The trial now looks at the seat afresh (14fe187).
+
+## Two whole copies
+Seed 1955 broke `kept` at 190201c. A file that had been stored at 12 s was stored again from 48 to 53 s, while one keeper was cut off one way. All 24 slots went into a second
+group, and all 24 went again within a fifth of a second of the acknowledgement. The first copy was whole at that moment, and all eleven fetches from then on were right.
+
+The check must guess which copy an acknowledgement meant. Both were complete, so it takes the one that lasted. But the drill was erasing another file in the second group just then, so most of
+that copy counted as destroyed and not as dropped. That made a tie, which goes to the newer. Judging the record again showed the tie. We infer, and no log shows, that the second upload was given
+up, and the store acknowledged as a duplicate. If that is wrong, a copy that had been acknowledged was dropped.
+
+**Neither the check nor the system has been changed, and the seed was not run again.** The mend would be for an erasure to name its slot, and not its whole group.
 
 ## What it cannot see
 - A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn
