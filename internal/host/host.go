@@ -72,7 +72,6 @@ type Host struct {
 	complaints chan wire.Complaint
 
 	uploads   chan struct{} // holds a token for each one under way
-	unproved  unproved
 	verifiers verifiers
 	suspects  chan suspect
 	pinged    chan struct{}

@@ -55,7 +55,6 @@ func (h *Host) sealShelf(_ context.Context, _ wire.Caller, order wire.SealOrder)
 		return wire.None{}, refusal(err)
 	}
 	defer sh.Close()
-	h.unproved.forgetShelf(sh.ID)
 	return wire.None{}, refusal(sh.Seal(order.Seal, order.List))
 }
 
@@ -69,7 +68,6 @@ func (h *Host) dropShelf(_ context.Context, _ wire.Caller, signed identity.Signe
 	}
 	dropped, err := h.store.Drop(drop.Label)
 	if dropped {
-		h.unproved.forgetShelf(drop.Label.Shelf)
 		h.log.Info("moved a shelf to the trash", "group", drop.Label.Shelf.Group, "index", drop.Label.Shelf.Index)
 		h.store.EmptyTrash() // in case it is over a lowered limit
 	}
@@ -83,14 +81,13 @@ func (h *Host) inventory(ctx context.Context, _ wire.Caller, _ wire.None) ([]wir
 	if err != nil {
 		return nil, refusal(err)
 	}
-	holdings, trust := make([]wire.Holding, 0, len(ids)), h.cfg.Self.Trust()
+	holdings := make([]wire.Holding, 0, len(ids))
 	for _, id := range ids {
-		switch head, err := h.headOf(id); {
+		switch held, err := h.holding(id); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err == nil:
-			void := head.SignedLabel.Void(trust) || head.Sealed() && head.SignedSeal.Void(trust)
-			holdings = append(holdings, wire.Holding{Shelf: id, Order: head.Label.Order, Sealed: head.Sealed(), Void: void})
+			holdings = append(holdings, held)
 		case shelf.IsLoss(err):
 			h.suspect(id, noSlot)
 		default:
@@ -98,6 +95,25 @@ func (h *Host) inventory(ctx context.Context, _ wire.Caller, _ wire.None) ([]wir
 		}
 	}
 	return holdings, nil
+}
+
+func (h *Host) holding(id group.ShelfID) (wire.Holding, error) {
+	sh, err := h.store.Get(id)
+	if err != nil {
+		return wire.Holding{}, err
+	}
+	defer sh.Close()
+	head, err := sh.Head()
+	if err != nil {
+		return wire.Holding{}, err
+	}
+	unlisted, err := sh.Unlisted()
+	if err != nil && !errors.Is(err, shelf.ErrDamaged) {
+		return wire.Holding{}, err
+	}
+	trust := h.cfg.Self.Trust()
+	void := head.SignedLabel.Void(trust) || head.Sealed() && head.SignedSeal.Void(trust)
+	return wire.Holding{Shelf: id, Order: head.Label.Order, Sealed: head.Sealed(), Void: void, Unlisted: len(unlisted)}, nil
 }
 
 func (h *Host) headOf(id group.ShelfID) (shelf.Head, error) {
@@ -123,11 +139,12 @@ func (h *Host) describe(_ context.Context, _ wire.Caller, id group.ShelfID) (wir
 	} else if err != nil {
 		return wire.Description{}, refusal(err)
 	}
-	all := len(places)
-	if !head.Sealed() {
-		places = h.unproved.leaveOut(id, places)
+	unlisted, err := sh.Unlisted()
+	if err != nil && !errors.Is(err, shelf.ErrDamaged) {
+		return wire.Description{}, refusal(err)
 	}
-	return wire.Description{Label: head.SignedLabel, Seal: head.SignedSeal, Places: places, Unproved: len(places) < all}, nil
+	unlisted = unlisted[:min(len(unlisted), group.MaxFiles)]
+	return wire.Description{Label: head.SignedLabel, Seal: head.SignedSeal, Places: places, Unlisted: unlisted, Unproved: sh.Unproved()}, nil
 }
 
 // refusal gives an error from the shelves its code. Only a sure loss is

@@ -22,7 +22,7 @@ func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire
 		return wire.Answer{}, refusal(err)
 	}
 	defer sh.Close()
-	defer h.unproved.forget(c.Shelf, c.Offsets...)
+	sh.Keep(c.Offsets...)
 	if farApart(c.Offsets) {
 		sh.Scatter()
 	}

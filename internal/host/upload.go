@@ -63,13 +63,7 @@ func (h *Host) receive(id group.ShelfID, places group.List, body io.Reader) erro
 		return err
 	}
 	defer sh.Close()
-	h.unproved.expect(sh, places)
-	if err = sh.Put(places, body); err != nil {
-		for _, p := range places {
-			h.unproved.forget(id, p.Offset)
-		}
-	}
-	return err
+	return sh.Put(places, body)
 }
 
 // uploadRefusal is [refusal] for a caller who may be the one at fault.

@@ -16,7 +16,14 @@ import (
 // slot that is already there is never overwritten: Put succeeds only if that
 // slot is this one and is whole.
 func (s *Shelf) Put(places group.List, upload io.Reader) error {
-	return explain(s.ID, s.put(places, upload))
+	s.store.unproved.expect(s, places)
+	err := s.put(places, upload)
+	if err != nil {
+		for _, p := range places {
+			s.store.unproved.forget(s.ID, p.Offset)
+		}
+	}
+	return explain(s.ID, err)
 }
 
 func (s *Shelf) put(places group.List, upload io.Reader) error {
@@ -99,6 +106,7 @@ func (s *Shelf) restore(place group.Place, head slot.Head, write func(io.Writer)
 		s.order.Lock()
 		defer s.order.Unlock()
 		s.note(place.Offset, nil)
+		s.Keep(place.Offset)
 	}
 	return err
 }

@@ -118,6 +118,9 @@ func (r *rig) wantDamaged(want bool) {
 
 func (r *rig) wantPlaces(want group.List) {
 	r.t.Helper()
+	for _, s := range r.Slots {
+		r.shelf.Keep(s.Offset)
+	}
 	if _, got, err := r.shelf.Describe(); err != nil || !slices.Equal(got, want) {
 		r.t.Fatalf("described %d places, want %d: %v", len(got), len(want), err)
 	}

@@ -16,6 +16,7 @@ import (
 func (s *Shelf) Seal(signed identity.Signed[group.Seal], list []byte) error {
 	s.order.Lock()
 	defer s.order.Unlock()
+	s.store.unproved.forgetShelf(s.ID)
 	return explain(s.ID, s.seal(signed, list))
 }
 

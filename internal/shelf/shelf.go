@@ -142,7 +142,7 @@ func (s *Shelf) Describe() (head Head, places group.List, err error) {
 		return head, places, err
 	}
 	err = scan(s.file, s.ID, func(p group.Place, good bool) bool {
-		if good {
+		if good && !s.store.unproved.has(s.ID, p.Offset) {
 			places = append(places, p)
 		}
 		return len(places) < group.MaxFiles

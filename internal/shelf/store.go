@@ -56,6 +56,8 @@ type Store struct {
 	fs    disk.FS
 	space *space
 
+	unproved unproved
+
 	mu     sync.Mutex
 	inUse  map[group.ShelfID]*shared
 	damage map[group.ShelfID]map[int64]bool // by slot offset, or a spot
@@ -214,6 +216,7 @@ func (s *Store) forget(id group.ShelfID, sh *shared) {
 	sh.stopWriters(func(*writer) bool { return true })
 	sh.syncer.reset()
 	s.space.remove(id)
+	s.unproved.forgetShelf(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.damage, id)

@@ -197,13 +197,18 @@ type Holding struct {
 	Order  uint32 // from its label
 	Sealed bool   // a rebuilt shelf is sealed last, once it has its seat
 	Void   bool   // its label or seal was signed by a key that has been revoked
+	// Unlisted counts the slots that a sealed shelf keeps and its packing list omits.
+	Unlisted int
 }
 
 // Description is what a shelf says of itself.
 type Description struct {
 	Label  identity.Signed[group.Label]
 	Seal   *identity.Signed[group.Seal] `cbor:",omitempty"`
-	Places group.List                   // the packing list if sealed; else the slots found on it
+	Places group.List                   // the packing list if sealed; else the slots that it keeps
+	// Unlisted has the slots that a sealed shelf keeps and its packing list omits:
+	// the first [group.MaxFiles] of them. They may overlap places of that list.
+	Unlisted group.List `cbor:",omitempty"`
 	// Unproved means that an open shelf has more slots, which nobody has challenged.
 	Unproved bool `cbor:",omitempty"`
 }
