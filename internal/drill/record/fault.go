@@ -12,6 +12,7 @@ type Fault struct {
 	Effects []Effect `json:",omitempty"`
 	Nodes   []string `json:",omitempty"`
 	Groups  []string `json:",omitempty"` // the shelves touched; none means all
+	Slots   []Slot   `json:",omitempty"` // the slots destroyed on those shelves; none means all
 }
 
 // Effect is what a fault does to its nodes.

@@ -85,6 +85,13 @@ func (s *story) spoil(host string, t float64, effects ...record.Effect) {
 	s.lose(host, int(host[0]-'a'), t)
 }
 
+// eraseAt has the drill erase one slot, and none of the others on its shelf.
+func (s *story) eraseAt(host string, t float64, slot record.Slot) {
+	s.fault(host, t-0.1, t, record.Erased)
+	f := &s.Faults[len(s.Faults)-1]
+	f.Groups, f.Slots = []string{slot.Group}, []record.Slot{slot}
+}
+
 func (s *story) seats(t float64, hosts ...string) *record.Seats {
 	s.Seats = append(s.Seats, record.Seats{Span: span(t, t+0.01), CID: "file", Hosts: hosts})
 	return &s.Seats[len(s.Seats)-1]

@@ -47,6 +47,25 @@ var cases = []struct {
 			s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(25, 25.2), Host: host, Lost: []record.Slot{{Root: "file", Group: "other", Index: i}}})
 		}
 	}},
+	{"a second copy is given up and freed while the drill erases its neighbour", "", func(s *story) {
+		s.place("file", "other", 50, "x", "y", "z")
+		s.store("file", "", 50.2, ok)
+		for i, host := range []string{"x", "y", "z"} {
+			s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(50.2, 50.4), Host: host, Lost: []record.Slot{{Root: "file", Group: "other", Index: i}}})
+		}
+		s.eraseAt("x", 50.3, record.Slot{Root: "neighbour", Group: "other", Offset: 4096})
+		s.eraseAt("y", 50.3, record.Slot{Root: "neighbour", Group: "other", Offset: 4096, Index: 1})
+	}},
+	{"a slot is dropped while the drill erases its neighbour", "kept", func(s *story) {
+		s.eraseAt("a", 20, record.Slot{Root: "neighbour", Group: "g", Offset: 4096})
+		s.lose("a", 0, 20)
+		s.gain("d", 0, 30)
+	}},
+	{"or is the one that the drill erases", "", func(s *story) {
+		s.eraseAt("a", 20, record.Slot{Root: "file", Group: "g"})
+		s.lose("a", 0, 20)
+		s.gain("d", 0, 30)
+	}},
 	{"a duplicate leans on a host that is frozen", "placed", func(s *story) {
 		s.fault("a", 20, 24, down)
 		s.store("file", "", 23, ok)
