@@ -274,7 +274,9 @@ The check must guess which copy an acknowledgement meant. Both were complete, so
 that copy counted as destroyed and not as dropped. That made a tie, which goes to the newer. Judging the record again showed the tie. We infer, and no log shows, that the second upload was given
 up, and the store acknowledged as a duplicate. If that is wrong, a copy that had been acknowledged was dropped.
 
-**Neither the check nor the system has been changed, and the seed was not run again.** The mend would be for an erasure to name its slot, and not its whole group.
+The fault was the check's. A made-up record of that story passes, and fails once the drill erases another file of the second group. The same
+coarseness excused a real drop: a slot that the swarm let go while the drill erased its neighbour counted as the drill's doing. An erasure now
+names its slots, and excuses those alone. Both stories are among the check's own tests. The seed's record was not kept, so it was not judged again.
 
 ## What it cannot see
 - A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn

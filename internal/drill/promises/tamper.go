@@ -18,12 +18,20 @@ import (
 // challenges to miss them all less than once in a million times.
 const sureDamage = 20
 
-// tamper spoils some slots behind a host's back, and records which shelves.
+// tamper spoils some slots behind a host's back, and records which.
 func (s *strike) tamper(host *node, spots []ledger.Spot, spoil func(ledger.Spot) error, effects ...record.Effect) error {
+	f := s.fault([]*node{host}, effects...)
+	for _, spot := range spots {
+		f.Slots = append(f.Slots, spot.Slot)
+	}
+	return s.tamperShelves(f, host, spots, spoil)
+}
+
+// tamperShelves applies spoil to some spots, and records f for the shelves that they lie on.
+func (s *strike) tamperShelves(f record.Fault, host *node, spots []ledger.Spot, spoil func(ledger.Spot) error) error {
 	if len(spots) == 0 {
 		return errNoTarget
 	}
-	f := s.fault([]*node{host}, effects...)
 	for _, spot := range spots {
 		f.Groups = append(f.Groups, spot.Group)
 	}
@@ -74,7 +82,8 @@ func deleteShelves(every int) func(*strike) error {
 		freeze, thaw := pause(s, hosts)
 		return s.during(s.fault(hosts, record.Down), freeze, func() error {
 			defer thaw()
-			return s.tamper(hosts[0], firsts, func(spot ledger.Spot) error { return os.Remove(spot.Path) }, record.Erased, record.Dishonest)
+			f := s.fault(hosts, record.Erased, record.Dishonest)
+			return s.tamperShelves(f, hosts[0], firsts, func(spot ledger.Spot) error { return os.Remove(spot.Path) })
 		})
 	}
 }

@@ -43,3 +43,8 @@ func (f Fault) Has(effects ...Effect) bool {
 func (f Fault) Covers(group string) bool {
 	return len(f.Groups) == 0 || slices.Contains(f.Groups, group)
 }
+
+// Hits reports whether the fault touches one slot on its nodes.
+func (f Fault) Hits(s Slot) bool {
+	return f.Covers(s.Group) && (len(f.Slots) == 0 || slices.Contains(f.Slots, s))
+}

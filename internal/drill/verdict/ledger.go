@@ -68,8 +68,8 @@ func (h *history) apply(sweep record.Sweep, held map[record.Slot]*holding) {
 	for _, s := range lost {
 		if c := held[s]; c != nil {
 			c.went = when
-			c.destroyed = h.struck(c.shelf, when, record.Forgets, record.Erased, record.Rotted)
-			c.rotted = h.struck(c.shelf, when, record.Rotted)
+			c.destroyed = h.hit(c.host, s, when, record.Forgets, record.Erased, record.Rotted)
+			c.rotted = h.hit(c.host, s, when, record.Rotted)
 			c.hidden = c.rotted && !h.struck(c.shelf, when, record.Erased)
 			delete(held, s)
 		}
@@ -101,6 +101,14 @@ func notAmong(held map[record.Slot]*holding, found []record.Slot) (lost []record
 func (h *history) struck(s shelf, when record.Span, effects ...record.Effect) bool {
 	return slices.ContainsFunc(h.faultsOf[s.host], func(f record.Fault) bool {
 		return f.Has(effects...) && f.Covers(s.group) && f.Touches(when)
+	})
+}
+
+// hit is [history.struck] for one slot. The drill's damage to its neighbours
+// does not excuse its loss.
+func (h *history) hit(host string, s record.Slot, when record.Span, effects ...record.Effect) bool {
+	return slices.ContainsFunc(h.faultsOf[host], func(f record.Fault) bool {
+		return f.Has(effects...) && f.Hits(s) && f.Touches(when)
 	})
 }
 
