@@ -199,11 +199,11 @@ func TestRestoreStaysInItsFolderAndCarriesOn(t *testing.T) {
 	got := restore(t, m, into,
 		Item{Path: "../up", CID: x}, Item{Path: "link/through", CID: x}, Item{Path: "/abs/path", CID: x}, Item{Path: "stale", CID: x},
 		Item{Path: "missing/file", CID: cidOf("z")}, Item{Path: "twice", CID: x}, Item{Path: "twice", CID: x}, Item{Path: "./twice", CID: y})
-	want := []string{"../up:usage", "./twice:usage", "/abs/path:", "link/through:failed", "missing/file:not_found", "stale:", "twice:"}
+	want := []string{"../up:usage", "./twice:", "/abs/path:", "link/through:failed", "missing/file:not_found", "stale:", "twice:usage"}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	wantTree(t, outer, tree{"into/abs/path": "x", "into/stale": "x", "into/twice": "x"})
+	wantTree(t, outer, tree{"into/abs/path": "x", "into/stale": "x", "into/twice": "y"})
 }
 
 func TestRestoreResumes(t *testing.T) {

@@ -1,0 +1,32 @@
+package bulk
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestRemoveLeavesAFileThatIsOpenForWriting(t *testing.T) {
+	dir := tree{"open": "a", "opened late": "b", "read": "c"}.write(t)
+	open := func(name string, flag int) {
+		f, err := os.OpenFile(filepath.Join(dir, name), flag, 0)
+		if err != nil {
+			t.Error(err)
+		}
+		t.Cleanup(func() { f.Close() })
+	}
+	open("open", os.O_WRONLY|os.O_APPEND)
+	open("read", os.O_RDONLY)
+	failed := map[string]bool{}
+	job := &Store{Sink: &memory{}, Remove: true, Report: func(r Result) error {
+		if failed[r.Path] = r.Err != nil; r.Path == "opened late" && r.Err == nil {
+			open(r.Path, os.O_RDWR)
+		}
+		return nil
+	}}
+	job.Run(t.Context(), []string{dir})
+	wantTree(t, dir, tree{"open": "a", "opened late": "b"})
+	if !failed["open"] || !failed["opened late"] || failed["read"] {
+		t.Errorf("failed: %v", failed)
+	}
+}
