@@ -129,7 +129,8 @@ func restore(t *testing.T, m *memory, dir string, items ...Item) (codes []string
 }
 
 func TestFolderComesBackFromEitherFormOfList(t *testing.T) {
-	files := tree{"a": "one", "empty": "", "-": "dash", "deep/er/ two  spaces ": "two", "line\nbreak\\n": "three", `back\n`: "four", "{": "five"}
+	files := tree{"a": "one", "empty": "", "-": "dash", "deep/er/ two  spaces ": "two", "line\nbreak\\n": "three", `back\n`: "four", "{": "five",
+		cidOf("").String() + "  like a line": "seven", `{"path":"like JSON`: "eight"}
 	dir, m := files.write(t), &memory{}
 	if os.WriteFile(filepath.Join(dir, "\xff"), []byte("six"), 0o600) == nil { // Not every system allows the name.
 		files["\xff"] = "six"
@@ -150,11 +151,44 @@ func TestFolderComesBackFromEitherFormOfList(t *testing.T) {
 		t.Fatalf("skipped %v, and listed\n%s", skipped, &inJSON)
 	}
 	for _, list := range []io.Reader{&plain, &inJSON} {
-		items, _, err := ReadList(list)
+		list, err := ReadList(list)
 		check(t, err)
 		into := t.TempDir()
-		restore(t, m, into, items...)
+		restore(t, m, into, list.Items...)
 		wantTree(t, into, files)
+	}
+}
+
+// Whatever a crash or a full disk leaves of a line, and whether or not a later
+// run writes after it, no file is given a path that is not its own.
+func TestACutListNamesNoFileWrongly(t *testing.T) {
+	inJSON := func(r Result) string { line, _ := json.Marshal(r); return string(line) }
+	first, second, third := Result{Path: "a", CID: cidOf("a")}, Result{Path: "operators.md", CID: cidOf("b")}, Result{Path: "c", CID: cidOf("c")}
+	for _, cutLine := range []string{second.Line(), inJSON(second)} {
+		for _, later := range []string{"", third.Line() + "\n", inJSON(third) + "\n"} {
+			for n := 1; n < len(cutLine); n++ {
+				text := first.Line() + "\n" + cutLine[:n] + later
+				list, err := ReadList(strings.NewReader(text))
+				if err != nil || !slices.Equal(list.Items, []Item{{Path: "a", CID: first.CID}}) || len(list.Bad) != 1 || list.Bad[0].Number != 2 {
+					t.Fatalf("%q gave %+v, %v", text, list, err)
+				}
+			}
+		}
+	}
+}
+
+func TestAListFileTakesLinesOnlyWhereTheyWillBeFound(t *testing.T) {
+	dir := tree{"cut": "bafk", "ids": "one\n"}.write(t)
+	if _, err := OpenListFile(filepath.Join(dir, "cut")); client.CodeOf(err) != client.Usage {
+		t.Errorf("a list whose last line is cut gave %v", err)
+	}
+	list, err := OpenListFile(filepath.Join(dir, "ids"))
+	check(t, err)
+	defer list.Close()
+	check(t, errors.Join(list.Append("two"), list.Sync()))
+	wantTree(t, dir, tree{"cut": "bafk", "ids": "one\ntwo\n"})
+	if os.Remove(filepath.Join(dir, "ids")) == nil && list.Sync() == nil { // Windows does not let an open file go.
+		t.Error("a list that had been deleted was synced")
 	}
 }
 
@@ -308,11 +342,11 @@ func FuzzReadList(f *testing.F) {
 	f.Add(r.Line() + "\n\n" + string(inJSON) + "\n" + `{"path":"x","code":"busy"}`)
 	f.Add("nonsense  path")
 	f.Fuzz(func(t *testing.T, list string) {
-		items, _, err := ReadList(strings.NewReader(list))
+		read, err := ReadList(strings.NewReader(list))
 		if err != nil && client.CodeOf(err) != client.Usage {
 			t.Fatalf("a bad list gave %v", err)
 		}
-		for _, item := range items {
+		for _, item := range read.Items {
 			again, err := parseLine(Result{Path: item.Path, CID: item.CID}.Line())
 			if err != nil || again.Path != item.Path || again.CID != item.CID {
 				t.Fatalf("%+v came back as %+v, %v", item, again, err)

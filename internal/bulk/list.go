@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -15,19 +16,24 @@ import (
 // maxLine bounds a line of a list: a path of 4 KiB, escaped at its worst, twice.
 const maxLine = 64 << 10
 
+// lineStart matches the start of a line in either form. Inside a path, it shows
+// that the line was cut short and another was then written after it.
+var lineStart = regexp.MustCompile(`bafkr4[a-z2-7]{53}  |\{"path":"`)
+
 // A path with a line break in it is escaped, and its line starts with a
-// backslash, as in the output of b3sum.
+// backslash, as in the output of b3sum. So is a path that matches lineStart.
 var (
 	escaper   = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
-	unescaper = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r")
+	unescaper = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r", `\x20`, " ", `\x22`, `"`)
 )
 
 // Line returns a file's line in the plain form of a list.
 func (r Result) Line() string {
-	if strings.ContainsAny(r.Path, "\n\r") {
-		return `\` + r.CID.String() + "  " + escaper.Replace(r.Path)
+	if !strings.ContainsAny(r.Path, "\n\r") && !lineStart.MatchString(r.Path) {
+		return r.CID.String() + "  " + r.Path
 	}
-	return r.CID.String() + "  " + r.Path
+	path := lineStart.ReplaceAllStringFunc(escaper.Replace(r.Path), strings.NewReplacer(" ", `\x20`, `"`, `\x22`).Replace)
+	return `\` + r.CID.String() + "  " + path
 }
 
 // record is a line in the JSON form of a list.
@@ -65,33 +71,52 @@ type Item struct {
 	Size int64 // a hint for showing progress; zero if the list does not say
 }
 
-// ReadList reads a list in either form, or a mix of the two. It also returns the
-// paths that the list only records as failures, so that there is nothing to fetch.
-func ReadList(r io.Reader) (items []Item, unstored []string, err error) {
-	lines := bufio.NewScanner(r)
-	lines.Buffer(nil, maxLine)
-	for n := 1; lines.Scan(); n++ {
-		if strings.TrimSpace(lines.Text()) == "" {
+// List is what a list says.
+type List struct {
+	Items    []Item
+	Unstored []string  // paths that it only records as failures, so that there is nothing to fetch
+	Bad      []BadLine // lines that cannot be trusted
+}
+
+// BadLine is a line that names no file, or may name one wrongly.
+type BadLine struct {
+	Number int
+	Err    error
+}
+
+// ReadList reads a list in either form, or a mix of the two. A bad line spoils no other.
+func ReadList(r io.Reader) (list List, err error) {
+	lines := bufio.NewReaderSize(r, maxLine)
+	for n := 1; err == nil; n++ {
+		var line []byte
+		if line, err = lines.ReadSlice('\n'); err != nil && err != io.EOF {
+			return List{}, wire.Errorf(wire.Usage, "read line %d of the list: %v", n, err)
+		}
+		text, whole := strings.CutSuffix(string(line), "\n")
+		if strings.TrimSpace(text) == "" {
 			continue
 		}
-		switch item, err := parseLine(lines.Text()); {
-		case errors.Is(err, errUnstored):
-			unstored = append(unstored, item.Path)
-		case err != nil:
-			return nil, nil, wire.Errorf(wire.Usage, "line %d of the list: %v", n, err)
+		item, bad := parseLine(strings.TrimSuffix(text, "\r"))
+		if bad == nil && !whole && text[0] != '{' { // A line of JSON shows its own end.
+			bad = errCut
+		}
+		switch {
+		case bad == nil:
+			list.Items = append(list.Items, item)
+		case errors.Is(bad, errUnstored):
+			list.Unstored = append(list.Unstored, item.Path)
 		default:
-			items = append(items, item)
+			list.Bad = append(list.Bad, BadLine{n, wire.Errorf(wire.Usage, "%v", bad)})
 		}
 	}
-	if err := lines.Err(); err != nil {
-		return nil, nil, wire.Errorf(wire.Usage, "read the list: %v", err)
-	}
-	return items, unstored, nil
+	return list, nil
 }
 
 var (
 	errUnstored = errors.New("the file was not stored")
 	errNotALine = errors.New("it is not a content ID and a path, as `holdfast put` prints them")
+	errCut      = errors.New("it has no line break, so its path may be cut short: check it, and end the line")
+	errJoined   = errors.New("it was cut short, and the next line follows without a break: part them, and check the first one's path")
 )
 
 func parseLine(line string) (item Item, err error) {
@@ -100,7 +125,9 @@ func parseLine(line string) (item Item, err error) {
 	}
 	line, escaped := strings.CutPrefix(line, `\`)
 	cid, path, _ := strings.Cut(line, "  ")
-	if escaped {
+	if lineStart.MatchString(path) {
+		return item, errJoined
+	} else if escaped {
 		path = unescaper.Replace(path)
 	}
 	if path == "" {

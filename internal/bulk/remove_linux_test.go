@@ -30,3 +30,19 @@ func TestRemoveLeavesAFileThatIsOpenForWriting(t *testing.T) {
 		t.Errorf("failed: %v", failed)
 	}
 }
+
+func TestAWriterIsFoundWithoutALease(t *testing.T) {
+	path := filepath.Join(tree{"file": "a"}.write(t), "file")
+	reader, err := os.Open(path)
+	check(t, err)
+	defer reader.Close()
+	if hasWriter(reader) {
+		t.Error("a reader was taken for a writer")
+	}
+	writer, err := os.OpenFile(path, os.O_WRONLY, 0)
+	check(t, err)
+	defer writer.Close()
+	if !hasWriter(reader) {
+		t.Error("the writer was not found")
+	}
+}

@@ -24,6 +24,9 @@ type Restore struct {
 	Source   Source
 	Report   func(Result) // is told of each file, one at a time
 	Progress Progress
+	// Latest accepts that a path's last line replaces its earlier ones. The last
+	// is restored in any case, but without Latest the others are reported as failed.
+	Latest bool
 
 	unanswered atomic.Int64 // look-ups in a row
 }
@@ -61,22 +64,30 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	return nil
 }
 
-// plan gives each item its place, and drops those that repeat an earlier one.
+// plan gives each item its place, and drops those that repeat another.
 func (r *Restore) plan(items []Item) []download {
+	type version struct {
+		name string
+		cid  client.ContentID
+	}
+	latest := make(map[string]client.ContentID, len(items))
+	for _, item := range items {
+		name, _ := localName(item.Path) // The error is reported below.
+		latest[name] = item.CID
+	}
 	var downloads []download
-	taken := make(map[string]client.ContentID, len(items))
+	seen := make(map[version]bool, len(items))
 	for _, item := range items {
 		d := download{Item: item}
 		d.name, d.err = localName(item.Path)
-		switch cid, clash := taken[d.name]; {
+		switch replaced := latest[d.name] != d.CID; {
 		case d.err != nil:
-		case !clash:
-			taken[d.name] = item.CID
-		case cid == item.CID:
+		case seen[version{d.name, d.CID}] || replaced && r.Latest:
 			continue
-		default:
-			d.err = wire.Errorf(wire.Usage, "the list has already given this path to %v: fetch %v with -o", cid, item.CID)
+		case replaced:
+			d.err = wire.Errorf(wire.Usage, "a later line gives this path to another file, which is the one restored: fetch %v with -o, or pass it over with --latest", d.CID)
 		}
+		seen[version{d.name, d.CID}] = true
 		if d.tally = r.Progress.add(); item.Size > 0 {
 			d.tally.setSize(item.Size)
 		}

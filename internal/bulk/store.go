@@ -8,7 +8,9 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -29,14 +31,17 @@ type Store struct {
 	Stdin io.Reader
 	// Remove deletes each file once it is acknowledged and reported.
 	Remove bool
+	// MinAge is how long a file must have been unchanged, if it is to be removed.
+	// A younger one, or one that is open for writing, is not stored either.
+	MinAge time.Duration
 	// Report is told of each file, one at a time. If it fails, the content ID is
 	// on no record, so the file is not removed. A file that cannot be removed is
 	// reported a second time, with the reason.
 	Report func(Result) error
-	// Skipped is told of what in a folder is not stored: links, devices, and Except.
+	// Skipped is told of what is not stored: links and devices in folders, and Except.
 	Skipped func(path string)
-	// Except is a file to pass over in folders: the one that Report writes to.
-	Except   fs.FileInfo
+	// Except is the files to pass over: those that Report writes to.
+	Except   []fs.FileInfo
 	Progress Progress
 
 	reporting sync.Mutex
@@ -45,7 +50,8 @@ type Store struct {
 type upload struct {
 	path  string // to open
 	name  string // to report
-	err   error  // that makes it pointless to try
+	info  fs.FileInfo
+	err   error // that makes it pointless to try
 	tally *tally
 }
 
@@ -56,22 +62,49 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 		uploads = append(uploads, s.expand(ctx, path)...)
 	}
 	window := newWindow()
-	each(uploads, widest, func(u upload) {
+	each(distinct(uploads), widest, func(u upload) {
 		defer u.tally.finish()
-		result := Result{Path: u.name, Err: u.err}
-		if u.err == nil {
-			result.Err = window.through(func() (err error) {
-				result.CID, result.Size, err = s.put(ctx, u)
-				return err
-			})
+		result, removing := Result{Path: u.name, Err: u.err}, s.Remove && u.path != Stdin
+		if result.Err == nil && removing {
+			result.Err = checkAtRest(u.path, s.MinAge)
 		}
-		if s.report(result) != nil || result.Err != nil || !s.Remove || u.path == Stdin {
+		if result.Err == nil {
+			result.Err = window.through(func() error { return s.put(ctx, u, &result) })
+		}
+		if s.report(result) != nil || result.Err != nil || !removing {
 			return
 		}
-		if result.Err = remove(ctx, u.path, result.CID); result.Err != nil {
+		if err := remove(ctx, u.path, result.CID); err != nil {
+			result.Err = fmt.Errorf("stored, but not removed: %w", err)
 			_ = s.report(result) // The file is still there, so nothing hangs on it.
 		}
 	})
+}
+
+// distinct drops a file that is named twice, and fails one whose path in the
+// list is already another's, since a restore could bring back only one of them.
+func distinct(uploads []upload) []upload {
+	var kept []upload
+	taken := make(map[string]int, len(uploads))
+	for _, u := range uploads {
+		name, err := localName(u.name)
+		switch first, clash := taken[name]; {
+		case u.err != nil || err != nil:
+		case !clash:
+			taken[name] = len(kept)
+		case os.SameFile(u.info, kept[first].info):
+			u.tally.finish()
+			continue
+		default:
+			u.err = wire.Errorf(wire.Usage, "%s is not stored, since this path already stands for %s: give each folder a list of its own, or store a folder that has both", u.path, kept[first].path)
+		}
+		kept = append(kept, u)
+	}
+	return kept
+}
+
+func (s *Store) excepts(info fs.FileInfo) bool {
+	return slices.ContainsFunc(s.Except, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
 }
 
 // expand returns the files that an argument stands for.
@@ -83,7 +116,10 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = wire.Errorf(wire.Usage, "there is no such file or folder")
 	}
-	if err != nil || !info.IsDir() {
+	if err == nil && s.excepts(info) {
+		s.Skipped(path)
+		return nil
+	} else if err != nil || !info.IsDir() {
 		return []upload{s.upload(path, filepath.ToSlash(path), info, err)}
 	}
 	var uploads []upload
@@ -99,7 +135,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 			switch info, err := entry.Info(); {
 			case entry.IsDir():
 				walk(path, name+"/")
-			case err == nil && (!info.Mode().IsRegular() || os.SameFile(info, s.Except)):
+			case err == nil && (!info.Mode().IsRegular() || s.excepts(info)):
 				s.Skipped(path)
 			default:
 				// A file called "-" is not standard input.
@@ -112,22 +148,24 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 }
 
 func (s *Store) upload(path, name string, info fs.FileInfo, err error) upload {
-	u := upload{path, name, err, s.Progress.add()}
+	u := upload{path, name, info, err, s.Progress.add()}
 	if err == nil {
 		u.tally.setSize(info.Size())
 	}
 	return u
 }
 
-func (s *Store) put(ctx context.Context, u upload) (client.ContentID, int64, error) {
-	progress := client.WithProgress(func(done, size int64) {
+func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
+	opts := []client.PutOption{client.WithProgress(func(done, size int64) {
 		u.tally.setSize(size)
 		u.tally.moveTo(done)
-	})
+	})}
 	if u.path == Stdin {
-		return s.Sink.PutStream(ctx, interruptible(ctx, s.Stdin), progress)
+		r.CID, r.Size, err = s.Sink.PutStream(ctx, interruptible(ctx, s.Stdin), opts...)
+	} else {
+		r.CID, r.Size, err = s.Sink.PutFile(ctx, u.path, opts...)
 	}
-	return s.Sink.PutFile(ctx, u.path, progress)
+	return err
 }
 
 // interruptible returns a reader that ends with ctx even while r blocks, as a
@@ -147,33 +185,4 @@ func (s *Store) report(r Result) error {
 	s.reporting.Lock()
 	defer s.reporting.Unlock()
 	return s.Report(r)
-}
-
-// remove deletes the file at path if it still is what was acknowledged. Times
-// can be coarse or set back, so it reads the file again to be sure.
-func remove(ctx context.Context, path string, cid client.ContentID) error {
-	before, err := os.Lstat(path)
-	if err != nil {
-		return fmt.Errorf("stored, but not removed: %w", err)
-	}
-	if !before.Mode().IsRegular() {
-		return errors.New("stored, but not removed: it is not a regular file")
-	}
-	f, err := os.Open(path)
-	if err != nil {
-		return fmt.Errorf("stored, but not removed: %w", err)
-	}
-	_, same := holds(ctx, f, cid)
-	f.Close()
-	if ctx.Err() != nil {
-		return fmt.Errorf("stored, but not removed: %w", ctx.Err())
-	}
-	after, err := os.Lstat(path)
-	if !same || err != nil || !os.SameFile(before, after) || after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime()) {
-		return errors.New("not removed, since it has changed after it was stored: store it again")
-	}
-	if err := os.Remove(path); err != nil {
-		return fmt.Errorf("stored, but not removed: %w", err)
-	}
-	return nil
 }

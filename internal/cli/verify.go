@@ -33,7 +33,7 @@ is "failed", and one that cannot be read is "unavailable".`,
 	var timeout unit.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		items, err := namedFiles(cmd, *list, args)
+		files, err := namedFiles(cmd, *list, args)
 		if err != nil {
 			return err
 		}
@@ -51,15 +51,15 @@ is "failed", and one that cannot be read is "unavailable".`,
 		if *proofsOnly {
 			depth = client.ProofsOnly
 		}
-		return verify(ctx, cmd, c, items, depth)
+		return verify(ctx, cmd, c, files, depth)
 	}
 	return cmd
 }
 
 // namedFiles returns the files of a list, or those of some content IDs.
-func namedFiles(cmd *cobra.Command, list string, ids []string) (items []bulk.Item, err error) {
+func namedFiles(cmd *cobra.Command, list string, ids []string) (files bulk.List, err error) {
 	if (len(ids) > 0) == (list != "") {
-		return nil, usagef("give either --list or some content IDs; see `%s --help`", cmd.CommandPath())
+		return files, usagef("give either --list or some content IDs; see `%s --help`", cmd.CommandPath())
 	}
 	if list != "" {
 		return readList(cmd, list)
@@ -67,20 +67,21 @@ func namedFiles(cmd *cobra.Command, list string, ids []string) (items []bulk.Ite
 	for _, id := range ids {
 		cid, err := parseContentID(id)
 		if err != nil {
-			return nil, err
+			return files, err
 		}
-		items = append(items, bulk.Item{Path: id, CID: cid})
+		files.Items = append(files.Items, bulk.Item{Path: id, CID: cid})
 	}
-	return items, nil
+	return files, nil
 }
 
-func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, items []bulk.Item, depth client.Depth) error {
+func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bulk.List, depth client.Depth) error {
+	items := files.Items
 	cids := make([]client.ContentID, len(items))
 	for i, item := range items {
 		cids[i] = item.CID
 	}
 	var failed failures
-	total, slots := int64(len(items)), 0
+	total, slots := int64(len(items))+tellBadLines(cmd, files, &failed), 0
 	for verdict := range c.Verify(ctx, cids, depth) {
 		path := items[0].Path
 		if client.CodeOf(verdict.Err) == client.Denied {

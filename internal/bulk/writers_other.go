@@ -1,0 +1,9 @@
+//go:build !linux
+
+package bulk
+
+import "os"
+
+// watchWriters cannot see writers here. Windows refuses by itself to remove a
+// file that is open. Elsewhere only [Store.MinAge] protects one.
+func watchWriters(*os.File) (written func() bool) { return func() bool { return false } }
