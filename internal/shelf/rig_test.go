@@ -143,3 +143,11 @@ func (r *rig) scrub() {
 	r.t.Helper()
 	r.want(nil, r.shelf.Scrub(func(int) error { return nil }))
 }
+
+// drop sends the shelf to the trash.
+func (r *rig) drop(order uint32) {
+	r.t.Helper()
+	if !must(r.store.Drop(r.Label(order))) {
+		r.t.Fatal("the shelf was not dropped")
+	}
+}

@@ -47,63 +47,6 @@ func TestTheLimitHoldsAgainstManyWritersAndLeavesRoomToSeal(t *testing.T) {
 	}
 }
 
-func TestALoweredLimitEmptiesTheTrash(t *testing.T) {
-	fsys := disktest.New()
-	r := newRig(t, fsys, Options{}, 1200_000).putAll()
-	must(r.store.Drop(r.Label(1)))
-	for _, limit := range []int64{1 << 20, 100_000} {
-		must(Open(fsys, Options{Space: limit})).EmptyTrash()
-		if kept := fsys.Used() > 0; kept != (limit == 1<<20) {
-			t.Errorf("under a limit of %d, %d bytes are used", limit, fsys.Used())
-		}
-	}
-}
-
-func TestTheTrashGivesWayOnlyWhenThatHelps(t *testing.T) {
-	for name, tight := range map[string]func(*disktest.FS) Options{
-		"limit": func(*disktest.FS) Options { return Options{Space: 1 << 20} },
-		"disk":  func(fsys *disktest.FS) Options { fsys.SetCapacity(maxSlack + 1<<20); return Options{} },
-	} {
-		t.Run(name, func(t *testing.T) {
-			fsys := disktest.New()
-			old := newRig(t, fsys, tight(fsys), 1200_000).putAll()
-			r := old.another(5000, 4<<20, 1200_000)
-			free := r.store.Free()
-			must(r.store.Drop(old.Label(1)))
-			if r.store.Free() < free+600_000 {
-				t.Errorf("the trash does not count as free: %d, then %d", free, r.store.Free())
-			}
-			r = r.restart(fsys, tight(fsys))
-			r.want(nil, r.put(r.Slots[0]))
-			r.want(ErrFull, r.put(r.Slots[1]))
-			wantFiles(t, fsys, 2)
-			r.want(nil, r.put(r.Slots[2]))
-			wantFiles(t, fsys, 1)
-		})
-	}
-}
-
-func wantFiles(t *testing.T, fsys *disktest.FS, want int) {
-	t.Helper()
-	if files := must(fsys.List()); len(files) != want {
-		t.Fatalf("want %d files, have %v", want, files)
-	}
-}
-
-func TestTheTrashIsEmptiedAfterADay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		fsys := disktest.New()
-		r := newRig(t, fsys, Options{})
-		must(r.store.Drop(r.Label(1)))
-		time.Sleep(23 * time.Hour)
-		r.store.EmptyTrash()
-		wantFiles(t, fsys, 1)
-		time.Sleep(time.Hour)
-		r.store.EmptyTrash()
-		wantFiles(t, fsys, 0)
-	})
-}
-
 func TestADiskThatFillsMidwayHarmsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fsys := disktest.New()
