@@ -87,13 +87,8 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	store, err := shelf.Open(fsys, shelf.Options{Space: cfg.Space})
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
-	}
 	h := &Host{
 		cfg: cfg, log: cfg.Log, boot: rand.Uint64(), started: time.Now(),
-		store:     store,
 		memory:    recall(fsys, cfg.Self.Trust(), cfg.Log),
 		link:      link.New(cfg.Up, cfg.Down),
 		uploads:   make(chan struct{}, maxUploads),
@@ -104,6 +99,11 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 
 		complaints: make(chan wire.Complaint, maxComplaints),
 	}
+	store, err := shelf.Open(fsys, shelf.Options{Space: cfg.Space, Deadline: h.deadline})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
+	}
+	h.store = store
 	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial, Watch: h.traffic.Watch})
 	h.server = wire.NewServer(cfg.Self, wire.ServerOptions{Pacer: h.link, Log: h.log, Patience: h.patience})
 	h.keepers = wire.NewKeepers(h.client, cfg.Keepers)
@@ -164,7 +164,13 @@ func (h *Host) keepHouse(ctx context.Context) {
 		case <-time.After(h.deadline().Grace()):
 		}
 		h.save()
-		h.store.EmptyTrash()
+		h.emptyTrash()
+	}
+}
+
+func (h *Host) emptyTrash() {
+	if err := h.store.EmptyTrash(); err != nil {
+		h.log.Warn("cannot save the age of the trash, so a restart would make it last longer", "error", err)
 	}
 }
 

@@ -69,7 +69,7 @@ func (h *Host) dropShelf(_ context.Context, _ wire.Caller, signed identity.Signe
 	dropped, err := h.store.Drop(drop.Label)
 	if dropped {
 		h.log.Info("moved a shelf to the trash", "group", drop.Label.Shelf.Group, "index", drop.Label.Shelf.Index)
-		h.store.EmptyTrash() // in case it is over a lowered limit
+		h.emptyTrash() // in case it is over a lowered limit
 	}
 	return wire.None{}, refusal(err)
 }

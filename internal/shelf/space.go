@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/settings"
 )
 
 const (
@@ -18,22 +19,19 @@ const (
 	// lists, or a thousand short ones.
 	maxSlack = 4 << 20
 
-	// trashLife is counted by the monotonic clock while the host runs, so a
-	// wrong date cannot cut it short.
-	trashLife = 24 * time.Hour
-
 	// fullFor is how long a write that found no room is believed over the
 	// disk's own figure, which knows nothing of quotas.
 	fullFor = 5 * time.Second
 )
 
 // Free returns how many more bytes of slots the store would take. The trash
-// counts as free.
+// counts as free once it has had its first day.
 func (s *Store) Free() int64 {
 	onDisk := s.space.diskFree()
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
-	return max(0, s.space.room(onDisk, forSlots)+s.space.trashed)
+	trash := s.space.trash.totals()
+	return max(0, s.space.room(onDisk, trash, forSlots)+trash.reclaimable)
 }
 
 // Used returns the bytes of disk that the shelves take, without the trash.
@@ -41,15 +39,6 @@ func (s *Store) Used() int64 {
 	s.space.mu.Lock()
 	defer s.space.mu.Unlock()
 	return s.space.used
-}
-
-// EmptyTrash removes the shelves that have lain in the trash for a day, and
-// any that a lowered limit has no room for.
-func (s *Store) EmptyTrash() {
-	s.space.reserving.Lock()
-	defer s.space.reserving.Unlock()
-	for s.space.removeOldest(trashLife) || s.space.overLimit() && s.space.removeOldest(0) {
-	}
 }
 
 // Surplus returns the shelves that must go for the rest, and the slack, to fit a
@@ -71,10 +60,13 @@ func (s *Store) Surplus() (cut group.Cut) {
 	return cut
 }
 
-func (s *space) overLimit() bool {
+// overLoweredLimit reports whether the store has been over its limit ever since
+// it was opened. Only the volunteer can bring that about.
+func (s *space) overLoweredLimit() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.used+s.trashed > s.limit
+	s.lowered = s.lowered && s.used+s.trash.totals().bytes > s.limit
+	return s.lowered
 }
 
 // need is what room is wanted for.
@@ -90,33 +82,31 @@ const (
 type space struct {
 	fs    disk.FS
 	limit int64
+	trash *trash
 
 	// reserving is held while the trash is emptied, which is too slow for mu.
 	reserving sync.Mutex
 
 	mu        sync.Mutex
 	sizes     map[group.ShelfID]int64
-	used      int64   // the sum of sizes
-	trash     []trash // oldest first
-	trashed   int64   // the sum of its sizes
-	reserved  int64   // for writes under way
+	used      int64 // the sum of sizes
+	reserved  int64 // for writes under way
 	fullUntil time.Time
 	// reprieve is how far upkeep may go over a lowered limit, until the surplus
 	// has moved. Without it no shelf could be sealed, and all would have to move.
 	reprieve int64
+	lowered  bool // see overLoweredLimit
 }
 
-type trash struct {
-	name  string
-	size  int64
-	since time.Time
+func newSpace(fsys disk.FS, opts Options) *space {
+	t := &trash{fs: fsys, deadline: opts.Deadline}
+	if t.deadline == nil {
+		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
+	}
+	return &space{fs: fsys, limit: cmp.Or(opts.Space, math.MaxInt64/2), trash: t, sizes: map[group.ShelfID]int64{}}
 }
 
-func newSpace(fsys disk.FS, limit int64) *space {
-	return &space{fs: fsys, limit: cmp.Or(limit, math.MaxInt64/2), sizes: map[group.ShelfID]int64{}}
-}
-
-// reserve sets n bytes aside, emptying the trash if it must. The caller books
+// reserve sets n bytes aside, removing old trash if it must. The caller books
 // what it has written, and then releases them.
 func (s *space) reserve(n int64, need need) (release func(), err error) {
 	s.reserving.Lock()
@@ -125,21 +115,25 @@ func (s *space) reserve(n int64, need need) (release func(), err error) {
 		taken, hopeless := s.take(n, need)
 		if taken {
 			return func() { s.release(n) }, nil
-		} else if hopeless || !s.removeOldest(0) {
+		} else if hopeless || !s.trash.removeOldest(s.trash.day()) {
 			return nil, ErrFull
 		}
+		s.mu.Lock()
+		s.fullUntil = time.Time{}
+		s.mu.Unlock()
 	}
 }
 
-// take reserves n bytes if they are free. If not, it says whether even an
-// empty trash would leave too few.
+// take reserves n bytes if they are free. If not, it says whether there would be
+// too few even without the trash that may give way.
 func (s *space) take(n int64, need need) (taken, hopeless bool) {
 	onDisk := s.diskFree()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	room := s.room(onDisk, need)
+	trash := s.trash.totals()
+	room := s.room(onDisk, trash, need)
 	if room < n {
-		return false, room+s.trashed < n
+		return false, room+trash.reclaimable < n
 	}
 	s.reserved += n
 	return true, false
@@ -152,8 +146,8 @@ func (s *space) release(n int64) {
 }
 
 // room returns the bytes that are free without emptying the trash.
-func (s *space) room(onDisk int64, need need) int64 {
-	underLimit := s.limit - s.used - s.trashed
+func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
+	underLimit := s.limit - s.used - trash.bytes
 	if need == forSlots {
 		underLimit -= s.slack()
 		onDisk -= maxSlack
@@ -205,36 +199,4 @@ func (s *space) shelves() []group.ShelfID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Keys(s.sizes))
-}
-
-func (s *space) addTrash(name string, size int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.trash = append(s.trash, trash{name, size, time.Now()})
-	s.trashed += size
-}
-
-// removeOldest removes the oldest shelf in the trash, if it has lain there for
-// age. The caller holds s.reserving.
-func (s *space) removeOldest(age time.Duration) bool {
-	s.mu.Lock()
-	if len(s.trash) == 0 || time.Since(s.trash[0].since) < age {
-		s.mu.Unlock()
-		return false
-	}
-	oldest := s.trash[0]
-	s.mu.Unlock()
-
-	err := s.fs.Remove(oldest.name)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.trash = s.trash[1:]
-	if err != nil && !disk.IsMissing(err) {
-		s.trash = append(s.trash, oldest) // Let the others go first next time.
-		return false
-	}
-	s.trashed -= oldest.size
-	s.fullUntil = time.Time{}
-	return true
 }

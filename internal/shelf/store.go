@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
@@ -49,6 +50,9 @@ func IsLoss(err error) bool {
 // Options configures a [Store].
 type Options struct {
 	Space int64 // most bytes of disk for shelves and trash; zero for no limit
+	// Deadline gives the network's, with which the trash's day and week scale.
+	// Nil means the default.
+	Deadline func() settings.Deadline
 }
 
 // Store is a host's shelves. It is safe for concurrent use.
@@ -72,7 +76,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 	}
 	s := &Store{
 		fs:     fsys,
-		space:  newSpace(fsys, opts.Space),
+		space:  newSpace(fsys, opts),
 		inUse:  map[group.ShelfID]*shared{},
 		damage: map[group.ShelfID]map[int64]bool{},
 	}
@@ -80,7 +84,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		if id, ok := parseName(name); ok {
 			s.space.set(id, size)
 		} else if strings.HasSuffix(name, trashSuffix) {
-			s.space.addTrash(name, size)
+			s.space.trash.found(name, size)
 		} else if strings.HasSuffix(name, disk.TempSuffix) {
 			_ = fsys.Remove(name) // If it stays, it only wastes space.
 		}
@@ -88,6 +92,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 	if over := s.space.used - s.space.limit; over > 0 {
 		s.space.reprieve = over + maxSlack
 	}
+	s.space.lowered = s.space.used+s.space.trash.totals().bytes > s.space.limit
 	return s, nil
 }
 

@@ -120,7 +120,7 @@ func (r Report) space() string {
 		text += " of " + unit.Size(r.Space).String()
 	}
 	if r.Trash > 0 {
-		text += ", of which " + bytes(r.Trash) + " is trash that goes within a day"
+		text += ", of which " + bytes(r.Trash) + " is trash that goes within a week"
 	}
 	if r.Running != nil && !r.Leaving {
 		text += "; room for " + bytes(r.Running.Free) + " more"
