@@ -91,6 +91,9 @@ type Mark struct {
 	// Its low bits are random, so two histories never share one.
 	Generation uint64
 	Revision   int64
+	// Seats is how many shelves had files then. It tells a catalog that has been
+	// lost how many it has yet to hear of.
+	Seats int64
 }
 
 // Label is a keeper's order to one host to hold one shelf. It lies at the head

@@ -48,7 +48,7 @@ var (
 	sampleSeed     = slot.Seed{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 	sampleID       = ID{0xAB, 15: 0xCD}
 	sampleContents = Contents{List: slot.Hash{0x11, 31: 0x22}, Files: 40, Bytes: 780_000, End: 1 << 20}
-	sampleMark     = Mark{Generation: 1<<32 | 7, Revision: 1234}
+	sampleMark     = Mark{Generation: 1<<32 | 7, Revision: 1234, Seats: 96}
 	sampleLabel    = Label{Mark: sampleMark, Shelf: ShelfID{Group: sampleID, Index: 3}, Code: sampleCode, Host: identity.ID{0x33, 31: 0x44}, Order: 5}
 	sampleSeal     = Seal{Mark: sampleMark, Group: sampleID, Contents: sampleContents}
 	sampleRecord   = Record{
