@@ -2,6 +2,7 @@ package rogue
 
 import (
 	"crypto/rand"
+	"io"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
@@ -19,8 +20,13 @@ type Parcel struct {
 
 // Pack encodes a file as an honest client would.
 func Pack(code erasure.Code, file load.File) (Parcel, error) {
+	return PackFrom(code, file.Reader(), file.Size)
+}
+
+// PackFrom is [Pack] for any bytes.
+func PackFrom(code erasure.Code, r io.Reader, size int64) (Parcel, error) {
 	bodies := make([][]byte, code.N)
-	head, err := slot.Encode(code, file.Reader(), file.Size, func(blocks [][]byte) error {
+	head, err := slot.Encode(code, r, size, func(blocks [][]byte) error {
 		for i, block := range blocks {
 			bodies[i] = append(bodies[i], block...)
 		}
@@ -38,6 +44,14 @@ func (p Parcel) Falsify(first int) Parcel {
 		rand.Read(p.bodies[i])
 		p.Roots[i] = merkle.Sum(p.bodies[i])
 	}
+	p.Root = p.root()
+	return p
+}
+
+// Impersonate returns p under the content ID and tree of another file of its
+// size. Every stripe that the two files share passes a reader's check.
+func (p Parcel) Impersonate(other slot.Head) Parcel {
+	p.CID, p.Tree = other.CID, other.Tree
 	p.Root = p.root()
 	return p
 }

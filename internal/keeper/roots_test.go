@@ -1,0 +1,64 @@
+package keeper_test
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// storeFalseCopy stores f with one byte changed, under f's content ID and tree.
+func (s *swarm) storeFalseCopy(f file) {
+	pack := func(data []byte) rogue.Parcel {
+		p, err := rogue.PackFrom(s.code, bytes.NewReader(data), int64(len(data)))
+		s.must(err)
+		return p
+	}
+	changed := slices.Clone(f.data)
+	changed[erasure.StripeSize]++
+	p := pack(changed).Impersonate(pack(f.data).Head)
+	forger := rogue.New(s.network.Operator(), []wire.Peer{s.keeper.peer()})
+	defer forger.Close()
+	s.await("the false copy to be stored", func() bool {
+		t, err := forger.Offer(s.Context(), p)
+		return err == nil && forger.Send(s.Context(), t, p, s.code.N) == nil && forger.Commit(s.Context(), t) == nil
+	})
+}
+
+func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(8 * erasure.StripeSize)
+	holders := s.awaitWhole(f)
+	var shelves []string
+	for _, h := range holders {
+		shelves = append(shelves, s.shelvesOn(h)...)
+	}
+	s.storeFalseCopy(f)
+	verify := func() error {
+		return slices.Collect(s.client.Verify(t.Context(), []client.ContentID{f.cid}, client.ProofsAndSample))[0].Err
+	}
+	if got := s.awaitWhole(f); !slices.Equal(got, holders) || verify() != nil {
+		t.Fatalf("beside a false copy, the true one was passed over: %v", verify())
+	}
+
+	for _, name := range shelves {
+		s.must(os.Remove(name))
+	}
+	for range 5 {
+		if verify() == nil {
+			t.Fatal("a file that is lost passed")
+		}
+	}
+	s.await("stat to say that the file is lost", func() bool {
+		report, err := s.client.Stat(t.Context(), f.cid)
+		if err == nil && report.State == "whole" {
+			t.Fatal("a file that is lost is said to be whole")
+		}
+		return report.State == "lost"
+	})
+}
