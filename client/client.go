@@ -30,8 +30,13 @@ const MaxFileSize = slot.MaxFileSize
 type (
 	// ContentID names a file by the BLAKE3 of its bytes. As text it is a CIDv1.
 	ContentID = slot.ContentID
+	// Root names one encoding of a file. Anyone who may store can claim a content
+	// ID for other bytes, but only the same bytes have the same root.
+	Root = slot.Hash
 	// FileReport is the health of a file.
 	FileReport = wire.FileReport
+	// RootReport is the health of one of several roots under a content ID.
+	RootReport = wire.RootReport
 	// SlotReport is the health of one of a file's slots.
 	SlotReport = wire.SlotReport
 	// SwarmReport is the health of the swarm.
@@ -132,11 +137,6 @@ func (c *Client) Close() error {
 	c.end()
 	c.wire.Close()
 	return nil
-}
-
-// Stat reports on the slots of a file.
-func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
-	return ask(ctx, c, wire.Stat, cid)
 }
 
 // Status reports on the swarm.

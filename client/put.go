@@ -18,6 +18,7 @@ type PutOption func(*putOptions)
 type putOptions struct {
 	progress  func(done, size int64)
 	unchanged func() error
+	root      *Root
 }
 
 // WithProgress has f told now and then how much of the file has been sent. The
@@ -26,13 +27,17 @@ func WithProgress(f func(done, size int64)) PutOption {
 	return func(o *putOptions) { o.progress = f }
 }
 
+// WithRoot has root set once the file is acknowledged. Keep it with the content
+// ID: it spares [Client.Verify] reading the whole file.
+func WithRoot(root *Root) PutOption { return func(o *putOptions) { o.root = root } }
+
 // Put stores the first size bytes of r, and returns their content ID once the
 // swarm has acknowledged them. Storing a file again is cheap, and harmless.
 //
 // A large file is read more than once. If it reads differently, Put returns
 // [ErrChanged].
 func (c *Client) Put(ctx context.Context, r io.ReaderAt, size int64, opts ...PutOption) (ContentID, error) {
-	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }}
+	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }, root: new(Root)}
 	for _, opt := range opts {
 		opt(&o)
 	}

@@ -62,6 +62,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	switch {
 	case err == nil:
 		s.options.progress(size, size)
+		*s.options.root = s.cargo.entry.Root
 		return s.cargo.entry.CID, nil
 	case ctx.Err() != nil:
 		return ContentID{}, interrupted(ctx, s.lastSetback())

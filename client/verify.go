@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"math/rand/v2"
@@ -11,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -23,9 +25,16 @@ const (
 	sampleWidth = 16
 )
 
+// Stored names a file to verify.
+type Stored struct {
+	CID  ContentID
+	Root Root // from [WithRoot] or an earlier [Verdict]; zero if it is not known
+}
+
 // Verdict is what [Client.Verify] found of one file.
 type Verdict struct {
 	CID      ContentID      `json:"cid"`
+	Root     Root           `json:"root,omitzero"` // if one is known to be the file's
 	K        int            `json:"k"`
 	N        int            `json:"n"`
 	Proved   int            `json:"proved"` // slots, each by a different host
@@ -42,14 +51,12 @@ type UnprovedSlot struct {
 	Reason string      `json:"reason"`
 }
 
-// Depth is how far [Client.Verify] goes.
+// Depth is how far [Client.Verify] goes with a file whose root is known.
 type Depth int
 
 const (
 	// ProofsAndSample also reads one random stripe of each file, of at most
-	// 256 KiB, and checks it against the content ID. A proof shows only that a
-	// host has what was stored, and anyone with a key can store other bytes
-	// under a content ID that they know.
+	// 256 KiB, to show that its hosts serve readers.
 	ProofsAndSample Depth = iota
 	// ProofsOnly reads no stripe.
 	ProofsOnly
@@ -58,9 +65,12 @@ const (
 // Verify has every slot of some files proved now, and yields a verdict for each
 // file, in order. It draws the cells and checks the proofs itself: keepers only
 // say where to ask. It takes an operator's key.
-func (c *Client) Verify(ctx context.Context, cids []ContentID, depth Depth) iter.Seq[Verdict] {
+//
+// A proof shows only that a host has what was stored under some root. So a copy
+// whose root is not known to be the file's is also read in full.
+func (c *Client) Verify(ctx context.Context, files []Stored, depth Depth) iter.Seq[Verdict] {
 	return func(yield func(Verdict) bool) {
-		for batch := range slices.Chunk(cids, verifyBatch) {
+		for batch := range slices.Chunk(files, verifyBatch) {
 			for _, verdict := range c.verifyBatch(ctx, batch, depth) {
 				if verdict.Err != nil {
 					verdict.Err = interrupted(ctx, verdict.Err)
@@ -74,8 +84,20 @@ func (c *Client) Verify(ctx context.Context, cids []ContentID, depth Depth) iter
 }
 
 // verifyBatch tries each file's locations in turn, until one is whole.
-func (c *Client) verifyBatch(ctx context.Context, cids []ContentID, depth Depth) []Verdict {
+func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) []Verdict {
+	cids := make([]ContentID, len(files))
+	for i, f := range files {
+		cids[i] = f.CID
+	}
 	verdicts, pages := c.locateAll(ctx, cids)
+	for i, f := range files {
+		verdicts[i].Root = f.Root
+		known := func(loc wire.Location) bool { return loc.Place.Entry.Root == f.Root }
+		all := pages[i].Locations // The known root goes first, as it is the cheap one to check.
+		pages[i].Locations = slices.Concat(
+			slices.DeleteFunc(slices.Clone(all), func(loc wire.Location) bool { return !known(loc) }),
+			slices.DeleteFunc(all, known))
+	}
 	for {
 		var copies []*storedCopy
 		for i := range verdicts {
@@ -93,7 +115,8 @@ func (c *Client) verifyBatch(ctx context.Context, cids []ContentID, depth Depth)
 		sampling.SetLimit(sampleWidth)
 		for _, stored := range copies {
 			sampling.Go(func() error {
-				if v, best := c.judge(ctx, stored, depth), &verdicts[stored.file]; best.N == 0 || v.compare(*best) > 0 {
+				best := &verdicts[stored.file]
+				if v := c.judge(ctx, stored, best.Root, depth); best.N == 0 || v.compare(*best) > 0 {
 					*best = v
 				}
 				return nil
@@ -145,9 +168,9 @@ func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]wire.Whe
 	}
 }
 
-func (c *Client) judge(ctx context.Context, stored *storedCopy, depth Depth) Verdict {
+func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, depth Depth) Verdict {
 	entry := stored.Place.Entry
-	v := Verdict{CID: entry.CID, K: entry.Code.K, N: entry.Code.N}
+	v := Verdict{CID: entry.CID, Root: known, K: entry.Code.K, N: entry.Code.N}
 	for _, s := range stored.slots {
 		if s.Reason == "" {
 			v.Proved++
@@ -157,19 +180,31 @@ func (c *Client) judge(ctx context.Context, stored *storedCopy, depth Depth) Ver
 	}
 	if v.Proved < v.K {
 		v.Err = wire.Errorf(Unavailable, "only %d of its %d slots were proved, and it takes %d to read it: check your connection and `holdfast status`, and store it again if you have it", v.Proved, v.N, v.K)
-	} else if err := c.sample(ctx, stored.Location, depth); err != nil {
-		v.Err = because(err, Unavailable, "its slots were proved, but a sample of them did not give its content: verify it again, and store it again if you have it")
-	} else if v.Proved < v.N {
+		return v
+	}
+	var err error
+	if entry.Root != known {
+		err = c.authenticate(ctx, stored.Location)
+	} else if depth == ProofsAndSample {
+		err = c.sample(ctx, stored.Location)
+	}
+	switch {
+	case errors.Is(err, gather.ErrFalse):
+		// Its proofs say nothing of this file.
+		v.Proved, v.Unproved = 0, nil
+		v.Err = because(err, Unavailable, "a copy under its content ID is false, and no true one was proved: store it again if you have it")
+		return v
+	case err != nil:
+		v.Err = because(err, Unavailable, "its slots were proved, but it could not be read: verify it again, and store it again if you have it")
+		return v
+	case v.Proved < v.N:
 		v.Err = wire.Errorf(Failed, "%d of its %d slots were proved. It can be read, and lost slots are rebuilt: verify it again later", v.Proved, v.N)
 	}
+	v.Root = entry.Root
 	return v
 }
 
-// sample also ties the file's tree to both its root and its content ID, as every fetch does.
-func (c *Client) sample(ctx context.Context, loc wire.Location, depth Depth) error {
-	if depth == ProofsOnly {
-		return nil
-	}
+func (c *Client) sample(ctx context.Context, loc wire.Location) error {
 	size := loc.Place.Entry.Size
 	from := lastStripe(1 + rand.Int64N(max(size, 1)))
 	_, err := c.gatherer.Fetch(ctx, loc, io.Discard, from, min(from+erasure.StripeSize, size))

@@ -45,7 +45,7 @@ func newProvingSwarm(t *testing.T) (*swarm, *Client) {
 }
 
 func verifyOne(t *testing.T, c *Client, cid ContentID, depth Depth) Verdict {
-	return slices.Collect(c.Verify(t.Context(), []ContentID{cid}, depth))[0]
+	return slices.Collect(c.Verify(t.Context(), []Stored{{CID: cid}}, depth))[0]
 }
 
 func TestVerifyBelievesNeitherHostsNorKeepers(t *testing.T) {
@@ -120,7 +120,7 @@ func TestVerifySeesThroughAFalseEntry(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, "")
+	wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, Unavailable)
 	err = verifyOne(t, c, cid, ProofsAndSample).Err
 	if wantCode(t, err, Unavailable); !errors.Is(err, gather.ErrFalse) {
 		t.Errorf("refused for another reason: %v", err)
@@ -129,7 +129,22 @@ func TestVerifySeesThroughAFalseEntry(t *testing.T) {
 	unlock = s.lock()
 	s.stored[cid] = []wire.Location{forged, genuine}
 	unlock()
-	wantCode(t, verifyOne(t, c, cid, ProofsAndSample).Err, "")
+	if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil || v.Root != genuine.Place.Entry.Root {
+		t.Errorf("%+v", v)
+	}
+}
+
+func TestVerifyReadsNothingOfAFileWhoseRootIsKnown(t *testing.T) {
+	s, c := newProvingSwarm(t)
+	data := randomFile(large)
+	var f Stored
+	var err error
+	if f.CID, err = c.Put(t.Context(), bytes.NewReader(data), large, WithRoot(&f.Root)); err != nil || f.Root != s.location(f.CID).Place.Entry.Root {
+		t.Fatalf("%+v, %v", f, err)
+	}
+	if v := slices.Collect(c.Verify(t.Context(), []Stored{f}, ProofsOnly))[0]; v.Err != nil || c.gatherer.Received() != 0 {
+		t.Errorf("%+v, after reading %d bytes", v, c.gatherer.Received())
+	}
 }
 
 // rootOf follows docs/format.md, as a forger would.

@@ -24,6 +24,7 @@ var ErrNotTried = errors.New("not tried")
 type Result struct {
 	Path string
 	CID  client.ContentID
+	Root client.Root // of a file that was stored
 	Size int64
 	Had  bool // a restore found it already there
 	Err  error

@@ -39,20 +39,26 @@ func (r Result) Line() string {
 // record is a line in the JSON form of a list.
 type record struct {
 	Path    string            `json:"path"`
-	RawPath []byte            `json:"raw_path,omitempty"` // if it is not UTF-8, which JSON would spoil
+	RawPath []byte            `json:"raw_path,omitempty"`
 	CID     *client.ContentID `json:"cid,omitempty"`
 	Size    *int64            `json:"size,omitempty"`
+	Root    client.Root       `json:"root,omitzero"`
 	Had     bool              `json:"had,omitempty"`
 	Code    client.Code       `json:"code,omitempty"`
 	Error   string            `json:"error,omitempty"`
 }
 
+// RawPath returns the bytes of a path that is not UTF-8, which JSON would spoil, or else nil.
+func RawPath(path string) []byte {
+	if utf8.ValidString(path) {
+		return nil
+	}
+	return []byte(path)
+}
+
 // MarshalJSON returns a file's line in the JSON form of a list.
 func (r Result) MarshalJSON() ([]byte, error) {
-	line := record{Path: r.Path, Had: r.Had}
-	if !utf8.ValidString(r.Path) {
-		line.RawPath = []byte(r.Path)
-	}
+	line := record{Path: r.Path, RawPath: RawPath(r.Path), Root: r.Root, Had: r.Had}
 	if r.CID != (client.ContentID{}) {
 		line.CID = &r.CID
 	}
@@ -68,7 +74,8 @@ func (r Result) MarshalJSON() ([]byte, error) {
 type Item struct {
 	Path string
 	CID  client.ContentID
-	Size int64 // a hint for showing progress; zero if the list does not say
+	Root client.Root // zero if the list does not say
+	Size int64       // a hint for showing progress; zero if the list does not say
 }
 
 // List is what a list says.
@@ -143,7 +150,7 @@ func parseRecord(line string) (Item, error) {
 	if err := json.Unmarshal([]byte(line), &r); err != nil {
 		return Item{}, err
 	}
-	item := Item{Path: r.Path}
+	item := Item{Path: r.Path, Root: r.Root}
 	if len(r.RawPath) > 0 {
 		item.Path = string(r.RawPath)
 	}

@@ -156,7 +156,7 @@ func (s *Store) upload(path, name string, info fs.FileInfo, err error) upload {
 }
 
 func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
-	opts := []client.PutOption{client.WithProgress(func(done, size int64) {
+	opts := []client.PutOption{client.WithRoot(&r.Root), client.WithProgress(func(done, size int64) {
 		u.tally.setSize(size)
 		u.tally.moveTo(done)
 	})}

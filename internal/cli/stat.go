@@ -14,8 +14,12 @@ import (
 
 func newStat() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "stat CID...",
-		Short:   "Show where a file's slots are, and when each last passed a proof",
+		Use:   "stat CID...",
+		Short: "Show where a file's slots are, and when each last passed a proof",
+		Long: `Show where a file's slots are, and when each last passed a proof.
+
+Anyone who may store can claim a content ID for other bytes. If an ID has several
+roots, each is listed, and they are read in full until the file's own is found.`,
 		Example: `  holdfast stat bafkr4if...`,
 		Args:    cobra.MinimumNArgs(1),
 	}
@@ -68,5 +72,19 @@ func describeFile(r client.FileReport, now time.Time) string {
 		fmt.Fprintf(table, "  %d\t%s\t%s\t%s\n", s.Index, s.Host.Short(), s.State, proved)
 	}
 	table.Flush()
+	if len(r.Roots) > 0 {
+		fmt.Fprintln(table, "  ROOT\tBYTES\tSTATE\tCONTENT")
+	}
+	for _, root := range r.Roots {
+		content := "not read"
+		if root.Genuine != nil {
+			content = map[bool]string{true: "genuine", false: "false"}[*root.Genuine]
+		}
+		fmt.Fprintf(table, "  %.16s\t%d\t%s\t%s\n", root.Root, root.Size, root.State, content)
+	}
+	table.Flush()
+	if r.MoreRoots > 0 {
+		fmt.Fprintf(&text, "  and %d more\n", r.MoreRoots)
+	}
 	return text.String()
 }

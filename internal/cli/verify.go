@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,9 +20,12 @@ func newVerify() *cobra.Command {
 		Short: "Have every slot of some files proved now, and check the proofs here",
 		Long: `Have every slot of some files proved now, and check the proofs here.
 
-Each host is asked for random cells, a few KiB a slot. One random stripe of each
-file, of at most 256 KiB, is also read, to show that what they hold is the content
-that the ID names. It takes an operator's key.
+Each host is asked for random cells, a few KiB a slot. It takes an operator's key.
+
+Anyone who may store can claim a content ID for other bytes, so proofs count only
+under the file's own root. A list that "put --json" or "verify --json" wrote has
+the roots, and then one random stripe of each file is read, of at most 256 KiB.
+Any other file is read in full.
 
 It exits 0 only if every slot was proved. A file that lacks some but can be read
 is "failed", and one that cannot be read is "unavailable".`,
@@ -29,13 +33,16 @@ is "failed", and one that cannot be read is "unavailable".`,
 	}
 	config := addConfigFlag(cmd)
 	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
-	proofsOnly := cmd.Flags().Bool("proofs-only", false, "read no stripe")
+	proofsOnly := cmd.Flags().Bool("proofs-only", false, "read no stripe; needs a list with roots")
 	var timeout unit.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		files, err := namedFiles(cmd, *list, args)
 		if err != nil {
 			return err
+		}
+		if *proofsOnly && slices.ContainsFunc(files.Items, func(item bulk.Item) bool { return item.Root == client.Root{} }) {
+			return usagef("--proofs-only needs each file's root: give it a list from `put --json`, or from `verify --json`")
 		}
 		c, err := openClient(config)
 		if err != nil {
@@ -76,13 +83,13 @@ func namedFiles(cmd *cobra.Command, list string, ids []string) (files bulk.List,
 
 func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bulk.List, depth client.Depth) error {
 	items := files.Items
-	cids := make([]client.ContentID, len(items))
+	stored := make([]client.Stored, len(items))
 	for i, item := range items {
-		cids[i] = item.CID
+		stored[i] = client.Stored{CID: item.CID, Root: item.Root}
 	}
 	var failed failures
 	total, slots := int64(len(items))+tellBadLines(cmd, files, &failed), 0
-	for verdict := range c.Verify(ctx, cids, depth) {
+	for verdict := range c.Verify(ctx, stored, depth) {
 		path := items[0].Path
 		if client.CodeOf(verdict.Err) == client.Denied {
 			return verdict.Err // The same for every file.
@@ -105,10 +112,11 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 
 func printVerdict(cmd *cobra.Command, path string, v client.Verdict) error {
 	line := struct {
-		Path string `json:"path"`
+		Path    string `json:"path"`
+		RawPath []byte `json:"raw_path,omitempty"`
 		client.Verdict
 		*failure
-	}{Path: path, Verdict: v}
+	}{Path: path, RawPath: bulk.RawPath(path), Verdict: v}
 	word, details := "ok", ""
 	if v.Err != nil {
 		line.failure, word = new(failureOf(v.Err)), "FAILED"

@@ -81,6 +81,9 @@ func judgeFile(f wire.FileReport) verdict {
 	}
 	reason := fmt.Sprintf("%d of its %d slots are held, and any %d give it back.", held, f.N, f.K)
 	switch t := toneOf(held-f.K, f.N-f.K); {
+	case len(f.Roots) > 0:
+		return verdict{unknown, "This content ID has several roots",
+			fmt.Sprintf("Only reading them tells which of the %d is the file's, as holdfast stat does. This is the one that is worst off. %s", len(f.Roots)+f.MoreRoots, reason)}
 	case held < f.K:
 		return verdict{danger, "This file cannot be read now", reason + " Bring back any of its hosts that can be."}
 	case t == danger:

@@ -175,6 +175,7 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.Lookup.Handle(s, k.lookup)
 	wire.Complain.Handle(s, k.complain)
 	wire.Stat.Handle(s, k.stat)
+	wire.StatRoot.Handle(s, k.statRoot)
 	wire.Status.Handle(s, k.status)
 	wire.Overview.Handle(s, k.overview)
 	wire.ListHosts.Handle(s, k.listHosts)

@@ -40,7 +40,7 @@ func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {
 	}
 	s.storeFalseCopy(f)
 	verify := func() error {
-		return slices.Collect(s.client.Verify(t.Context(), []client.ContentID{f.cid}, client.ProofsAndSample))[0].Err
+		return slices.Collect(s.client.Verify(t.Context(), []client.Stored{{CID: f.cid}}, client.ProofsAndSample))[0].Err
 	}
 	if got := s.awaitWhole(f); !slices.Equal(got, holders) || verify() != nil {
 		t.Fatalf("beside a false copy, the true one was passed over: %v", verify())

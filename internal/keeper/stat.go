@@ -1,9 +1,12 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
@@ -11,12 +14,18 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// stat reports on the healthiest copy of a file.
-func (k *Keeper) stat(ctx context.Context, _ wire.Caller, cid slot.ContentID) (wire.FileReport, error) {
+func (k *Keeper) stat(ctx context.Context, from wire.Caller, cid slot.ContentID) (wire.FileReport, error) {
+	return k.statRoot(ctx, from, wire.RootRequest{CID: cid})
+}
+
+// statRoot reports on the root that is asked for, or else on the one that is worst
+// off: any operator can store other bytes under a content ID, and keep those whole.
+func (k *Keeper) statRoot(ctx context.Context, _ wire.Caller, req wire.RootRequest) (wire.FileReport, error) {
+	cid := req.CID
 	indexed := k.catalog.StaysIndexed()
 	complete := len(k.catalog.Find(cid)) == 0 && k.knowsAll(ctx)
 	v := k.view.Load()
-	copies := k.healthiestFirst(v, k.catalog.Find(cid))
+	copies := k.bestOfEachRoot(v, k.catalog.Find(cid))
 	if !v.Surveyed {
 		return wire.FileReport{}, errNoQuorum // the hosts may yet show that our disk is old, and its seats others'
 	} else if len(copies) == 0 && complete && indexed() {
@@ -25,19 +34,59 @@ func (k *Keeper) stat(ctx context.Context, _ wire.Caller, cid slot.ContentID) (w
 		return wire.FileReport{}, errNoQuorum
 	}
 
-	c := copies[0]
+	worstFirst := []string{wire.FileLost, wire.FileRepairing, wire.FileWhole}
+	c := slices.MinFunc(copies, func(a, b copyOf) int {
+		return cmp.Compare(slices.Index(worstFirst, a.state(v)), slices.Index(worstFirst, b.state(v)))
+	})
+	if req.Root != (slot.Hash{}) {
+		i := slices.IndexFunc(copies, func(c copyOf) bool { return c.place.Entry.Root == req.Root })
+		if i < 0 {
+			return wire.FileReport{}, wire.Errorf(wire.Unavailable, "this keeper knows of no root %v under %v", req.Root, cid)
+		}
+		c = copies[i]
+	}
 	code := c.record.Code
-	report := wire.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, State: "whole"}
-	if lost := c.count(v, census.Lost); lost > code.N-code.K {
-		report.State = "lost"
-	} else if lost > 0 {
-		report.State = "repairing"
+	report := wire.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, State: c.state(v), Root: c.place.Entry.Root}
+	if len(copies) > 1 {
+		others := slices.DeleteFunc(copies, func(other copyOf) bool { return other == c })
+		for _, c := range append([]copyOf{c}, others[:min(len(others), wire.MaxRoots-1)]...) {
+			report.Roots = append(report.Roots, wire.RootReport{Root: c.place.Entry.Root, Size: c.place.Entry.Size, State: c.state(v)})
+		}
+		report.MoreRoots = 1 + len(others) - len(report.Roots)
 	}
 	proved := k.gatherLastProofs(ctx, v, wire.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
 	for i, peer := range k.peersOf(c.record) {
 		report.Slots = append(report.Slots, wire.SlotReport{Index: i, Host: peer.ID, State: v.SlotState(c.record, i, c.place.Offset), LastProof: proved[i]})
 	}
 	return report, nil
+}
+
+// bestOfEachRoot returns the healthiest copy of each root, in the order in which they were found.
+func (k *Keeper) bestOfEachRoot(v *census.View, found []catalog.Found) (best []copyOf) {
+	at := map[slot.Hash]int{}
+	for _, f := range found {
+		rec, ok := k.catalog.Group(f.Group)
+		if !ok {
+			continue
+		}
+		c := copyOf{rec, f.Place}
+		if i, seen := at[f.Place.Entry.Root]; !seen {
+			at[f.Place.Entry.Root], best = len(best), append(best, c)
+		} else if c.count(v, census.Held) > best[i].count(v, census.Held) {
+			best[i] = c
+		}
+	}
+	return best
+}
+
+func (c copyOf) state(v *census.View) string {
+	switch lost := c.count(v, census.Lost); {
+	case lost > c.record.Code.N-c.record.Code.K:
+		return wire.FileLost
+	case lost > 0:
+		return wire.FileRepairing
+	}
+	return wire.FileWhole
 }
 
 // Passed proofs are not written down, so only the keeper that checked one knows of it.

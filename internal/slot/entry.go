@@ -31,6 +31,19 @@ type Hash [32]byte
 
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
+// MarshalText implements [encoding.TextMarshaler].
+func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (h *Hash) UnmarshalText(text []byte) error {
+	b, err := hex.DecodeString(string(text))
+	if err != nil || len(b) != len(h) {
+		return fmt.Errorf("hash %.80q: want 64 hexadecimal digits", text)
+	}
+	*h = Hash(b)
+	return nil
+}
+
 // Seed is the secret randomness of a challenge. It picks the cells.
 type Seed [16]byte
 

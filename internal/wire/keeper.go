@@ -38,8 +38,11 @@ var (
 	Lookup = Call[LookupRequest, []Whereabouts]{Path: "/v1/lookup", Class: Control, Limit: 16 << 20}
 	// Complain reports a host that served a reader or rebuilder badly.
 	Complain = Call[Complaint, None]{Path: "/v1/complain", Class: Control}
-	// Stat reports on the healthiest entry of one file.
+	// Stat reports on one file. A keeper cannot tell which of several roots is
+	// the file's, so it lists them, and reports on the one that is worst off.
 	Stat = Call[slot.ContentID, FileReport]{Path: "/v1/stat", Class: Control}
+	// StatRoot is Stat for a caller who knows which root to report on.
+	StatRoot = Call[RootRequest, FileReport]{Path: "/v1/stat/root", Class: Control}
 	// Status reports on the swarm.
 	Status = Call[None, SwarmReport]{Path: "/v1/status", Class: Control, Limit: 64 << 20}
 
@@ -188,14 +191,46 @@ const (
 	Banned  Standing = "banned"  // caught lying, more than once
 )
 
-// FileReport is the health of a file. Its JSON is what `holdfast stat` prints.
+// RootRequest names one of the roots under a content ID.
+type RootRequest struct {
+	CID  slot.ContentID
+	Root slot.Hash
+}
+
+// FileReport is the health of a file, by the healthiest copy of one root. Its
+// JSON is what `holdfast stat` prints.
 type FileReport struct {
 	CID   slot.ContentID `json:"cid"`
 	Size  int64          `json:"size"`
 	K     int            `json:"k"`
 	N     int            `json:"n"`
-	State string         `json:"state"` // whole, repairing or lost
+	State string         `json:"state"`
 	Slots []SlotReport   `json:"slots"`
+	Root  slot.Hash      `json:"root"`
+	// Roots lists those under the content ID, if there are several: the one that
+	// is reported on, and then the oldest, up to [MaxRoots] in all.
+	Roots     []RootReport `json:"roots,omitempty"`
+	MoreRoots int          `json:"more_roots,omitempty"`
+}
+
+// The states of a file.
+const (
+	FileWhole     = "whole"
+	FileRepairing = "repairing"
+	FileLost      = "lost"
+)
+
+// MaxRoots is the most roots in a report.
+const MaxRoots = 128
+
+// RootReport is the health of one of several roots under a content ID.
+type RootReport struct {
+	Root  slot.Hash `json:"root"`
+	Size  int64     `json:"size"`
+	State string    `json:"state"`
+	// Genuine is whether it is an encoding of the content that the ID names. Only
+	// a client that has read all of it can say.
+	Genuine *bool `json:"genuine,omitempty"`
 }
 
 // SlotReport is the health of one slot.
