@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -344,4 +345,28 @@ func TestKeepersTogetherCannotOverspendAQuota(t *testing.T) {
 	if wg.Wait(); stored.Load() != 5 {
 		t.Errorf("%d files were committed, and the quota has room for 5", stored.Load())
 	}
+}
+
+func TestGapsBetweenFilesAreNotCountedAsHeld(t *testing.T) {
+	a, _ := twoKeepers(t)
+	rec, list := a.open(), files(2)
+	list[1].Offset = 1 << 30 // after places that were given back
+	a.commit(rec, list)
+	want := int64(code.N) * 2 * slot.Align
+	if got := a.Totals().SlotBytes; got != want {
+		t.Errorf("the open group counts as %d bytes, and its slots take %d", got, want)
+	}
+	a.rollUp(rec.ID)
+	if got := a.Totals().SlotBytes; got != want {
+		t.Errorf("the sealed group counts as %d bytes, and its slots take %d", got, want)
+	}
+}
+
+func TestEmptyFilesUseUpAQuota(t *testing.T) {
+	a, _ := twoKeepers(t)
+	rec, list := a.open(), files(2)
+	list[0].Entry.Size, list[1].Entry.Size = 0, 0
+	limited := catalog.Operator{ID: identity.ID{2}, Quota: int64(code.K) * slot.Align}
+	must(t, a.Commit(t.Context(), rec, list[0], limited))
+	wantErr(t, "a second empty file", a.Commit(t.Context(), rec, list[1], limited), catalog.ErrOverQuota)
 }
