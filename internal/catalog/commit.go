@@ -29,7 +29,7 @@ type commit struct {
 // Operator is who pays for a file.
 type Operator struct {
 	ID    identity.ID
-	Quota int64 // bytes; zero for no limit
+	Quota int64 // in the bytes of [Cost]; zero for no limit
 }
 
 // ErrOverQuota means that a commit would take its operator past its quota.
@@ -104,11 +104,11 @@ func (p *commitPlan) add(request *commit) error {
 	if !fitsCommitted || !fitsAdded || len(committed)+len(p.added[id]) >= group.MaxFiles {
 		return fmt.Errorf("group %v has no room at offset %d: %w", id, place.Offset, ErrConflict)
 	}
-	if op := request.operator; op.Quota > 0 && p.state.used(op.ID)+p.charged[op]+place.Entry.Size > op.Quota {
+	if op := request.operator; op.Quota > 0 && p.state.used(op.ID)+p.charged[op]+Cost(place.Entry) > op.Quota {
 		return ErrOverQuota
 	}
 	p.added[id] = slices.Insert(p.added[id], i, place)
-	p.charged[request.operator] += place.Entry.Size
+	p.charged[request.operator] += Cost(place.Entry)
 	return nil
 }
 

@@ -26,6 +26,7 @@ func OldestFirst(found []Found) []Found {
 type entries struct {
 	lists  map[group.ID]group.List
 	bytes  map[group.ID]int64
+	spans  map[group.ID]int64
 	byFile map[slot.ContentID][]group.Spot
 }
 
@@ -33,6 +34,7 @@ func newEntries() entries {
 	return entries{
 		lists:  make(map[group.ID]group.List),
 		bytes:  make(map[group.ID]int64),
+		spans:  make(map[group.ID]int64),
 		byFile: make(map[slot.ContentID][]group.Spot),
 	}
 }
@@ -42,6 +44,7 @@ func (e entries) add(id group.ID, places group.List) {
 		if i, taken := search(e.lists[id], p.Offset); !taken {
 			e.lists[id] = slices.Insert(e.lists[id], i, p)
 			e.bytes[id] += p.Entry.Size
+			e.spans[id] += p.Entry.Layout().Span()
 			e.byFile[p.Entry.CID] = append(e.byFile[p.Entry.CID], group.Spot{Group: id, Offset: p.Offset})
 		}
 	}
@@ -57,6 +60,7 @@ func (e entries) drop(id group.ID) {
 	}
 	delete(e.lists, id)
 	delete(e.bytes, id)
+	delete(e.spans, id)
 }
 
 func (e entries) find(cid slot.ContentID) (found []Found) {

@@ -84,7 +84,7 @@ type Totals struct {
 	Files     int64
 	Bytes     int64 // of the files, before redundancy
 	Groups    int64 // that have seats
-	SlotBytes int64 // on all shelves together
+	SlotBytes int64 // that slots take on all shelves together, committed or only kept
 }
 
 // Totals returns the sums over all groups, open or not.
@@ -96,7 +96,7 @@ func (c *Catalog) Totals() Totals {
 		if rec := c.state.group(id).value; rec != nil && rec.Stage == group.Open {
 			t.Files += int64(len(list))
 			t.Bytes += c.state.entries.bytes[id]
-			t.SlotBytes += list[len(list)-1].End() * int64(rec.Code.N)
+			t.SlotBytes += c.state.entries.spans[id] * int64(rec.Code.N)
 		}
 	}
 	return t
@@ -106,8 +106,9 @@ func (c *Catalog) Totals() Totals {
 func (t *Totals) count(rec *group.Record, sign int64) {
 	if len(rec.Seats) > 0 {
 		t.Groups += sign
+		t.SlotBytes += sign * rec.Uncommitted
 	}
 	t.Files += sign * int64(rec.Contents.Files)
 	t.Bytes += sign * rec.Contents.Bytes
-	t.SlotBytes += sign * rec.Contents.End * int64(rec.Code.N)
+	t.SlotBytes += sign * rec.Contents.Span * int64(rec.Code.N)
 }

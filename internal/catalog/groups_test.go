@@ -14,8 +14,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -35,7 +35,7 @@ func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
 		want := catalog.Totals{Files: 100, Bytes: 100 * fileSize, Groups: 1, SlotBytes: 3 * list[99].End()}
 		for _, k := range []*keeper{a, b} {
 			k.wantFiles(rec.ID, list)
-			if k.Totals() != want || k.Usage(operator.ID) != want.Bytes || len(k.Unindexed()) > 0 {
+			if k.Totals() != want || k.Usage(operator.ID) != 100*fileCost || len(k.Unindexed()) > 0 {
 				t.Fatalf("totals %+v, usage %d, unindexed %v; want %+v", k.Totals(), k.Usage(operator.ID), k.Unindexed(), want)
 			}
 		}
@@ -68,7 +68,7 @@ func TestCommitCanBeRepeatedAndIsChargedOnce(t *testing.T) {
 	a.rollUp(rec.ID)
 	a.commit(rec, list)
 	a.wantFiles(rec.ID, list)
-	if got := a.Usage(operator.ID); got != 3*fileSize {
+	if got := a.Usage(operator.ID); got != 3*fileCost {
 		t.Errorf("usage is %d", got)
 	}
 }
@@ -328,7 +328,7 @@ func TestRevocationsOnlyGrow(t *testing.T) {
 
 func TestKeepersTogetherCannotOverspendAQuota(t *testing.T) {
 	a, b := twoKeepers(t)
-	limited := catalog.Operator{ID: identity.ID{2}, Quota: 5*fileSize + 1}
+	limited := catalog.Operator{ID: identity.ID{2}, Quota: 5*fileCost + 1}
 	var stored atomic.Int32
 	var wg sync.WaitGroup
 	for k, rec := range map[*keeper]*group.Record{a: a.open(), b: b.open()} {

@@ -102,7 +102,10 @@ func (k *keeper) open() *group.Record {
 	return rec
 }
 
-const fileSize = 1000
+const (
+	fileSize = 1000
+	fileCost = 2 * slot.Align // k slots of one block each
+)
 
 // files returns new files that lie one after the other.
 func files(n int) group.List {

@@ -4,9 +4,15 @@ import (
 	"context"
 
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/slot"
 )
 
-// Usage returns the bytes that an operator has had committed, before redundancy.
+// Cost returns what a file counts against a quota: all that its n slots take on
+// the hosts, divided by the code's redundancy of n/k. For a large file that is
+// about its size. A small one counts with its padding, 32 KiB at least at 8 of 24.
+func Cost(e slot.Entry) int64 { return e.Layout().Span() * int64(e.Code.K) }
+
+// Usage returns all that an operator has been charged.
 func (c *Catalog) Usage(operator identity.ID) int64 {
 	return read(c, func(s *state) int64 { return s.used(operator) })
 }

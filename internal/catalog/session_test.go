@@ -151,7 +151,7 @@ func TestACommitWhoseAnswerIsLostCanBeMadeAgain(t *testing.T) {
 	wantErr(t, "the first try", k.Commit(t.Context(), rec, list[0], operator), catalog.ErrNoQuorum)
 	k.commit(rec, list)
 	k.wantFiles(rec.ID, list)
-	if got := k.Usage(operator.ID); got != fileSize {
+	if got := k.Usage(operator.ID); got != fileCost {
 		t.Errorf("usage is %d", got)
 	}
 }

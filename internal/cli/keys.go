@@ -65,7 +65,7 @@ func newOperatorAdd() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 	}
 	var quota unit.Size
-	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy (default no limit)")
+	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; a small file counts as 4KiB times k (default no limit)")
 	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
 	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
 		name := args[0]

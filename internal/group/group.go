@@ -127,6 +127,7 @@ type Contents struct {
 	List  slot.Hash // BLAKE3 of the encoded list
 	Files int
 	Bytes int64 // of the files, before redundancy
+	Span  int64 // what their slots take on one shelf: with padding, without the gaps between them
 	End   int64 // offset just past the last slot
 }
 

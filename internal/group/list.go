@@ -97,7 +97,7 @@ func DecodePlace(b []byte) (Place, error) {
 
 // Contents sums up a valid list.
 func (l List) Contents() Contents {
-	c := Contents{List: merkle.Sum(l.Encode()), Files: len(l)}
+	c := Contents{List: merkle.Sum(l.Encode()), Files: len(l), Span: l.Span()}
 	for _, p := range l {
 		c.Bytes += p.Entry.Size
 	}
@@ -105,6 +105,15 @@ func (l List) Contents() Contents {
 		c.End = l[len(l)-1].End()
 	}
 	return c
+}
+
+// Span returns the bytes that the files' slots take on one shelf. Places that were
+// given back leave gaps between them, which take none.
+func (l List) Span() (span int64) {
+	for _, p := range l {
+		span += p.Entry.Layout().Span()
+	}
+	return span
 }
 
 // At returns the place that starts at offset.

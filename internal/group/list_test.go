@@ -46,7 +46,7 @@ func TestListComesBack(t *testing.T) {
 
 func TestContents(t *testing.T) {
 	l := sampleList(3) // Each slot takes one block, and each gap another.
-	want := Contents{List: blake3.Sum256(l.Encode()), Files: 3, Bytes: 3000, End: 5 * slot.Align}
+	want := Contents{List: blake3.Sum256(l.Encode()), Files: 3, Bytes: 3000, Span: 3 * slot.Align, End: 5 * slot.Align}
 	if got := l.Contents(); got != want {
 		t.Errorf("got %+v, want %+v", got, want)
 	}

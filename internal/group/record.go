@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
@@ -39,6 +40,12 @@ type Record struct {
 	Seats    []Seat   // Code.N of them; none if the group was sealed empty
 	Troubles []Trouble
 	Miscoded []Miscoded
+	// Uncommitted is the bytes, on all shelves together, of slots that hosts were
+	// found at sealing to keep for stores that were never committed.
+	Uncommitted int64
+	// ChosenBy is the operator whose word alone ruled out some of the group's hosts,
+	// if any. No other operator's store may count on a copy here.
+	ChosenBy *identity.ID
 }
 
 // Seat says who holds one of a group's shelves.

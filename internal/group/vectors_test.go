@@ -47,7 +47,7 @@ func TestFrozenLists(t *testing.T) {
 var (
 	sampleSeed     = slot.Seed{0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15}
 	sampleID       = ID{0xAB, 15: 0xCD}
-	sampleContents = Contents{List: slot.Hash{0x11, 31: 0x22}, Files: 40, Bytes: 780_000, End: 1 << 20}
+	sampleContents = Contents{List: slot.Hash{0x11, 31: 0x22}, Files: 40, Bytes: 780_000, Span: 1 << 19, End: 1 << 20}
 	sampleMark     = Mark{Generation: 1<<32 | 7, Revision: 1234, Seats: 96}
 	sampleLabel    = Label{Mark: sampleMark, Shelf: ShelfID{Group: sampleID, Index: 3}, Code: sampleCode, Host: identity.ID{0x33, 31: 0x44}, Order: 5}
 	sampleSeal     = Seal{Mark: sampleMark, Group: sampleID, Contents: sampleContents}
@@ -59,6 +59,8 @@ var (
 			{Index: 3, Kind: Holed, UnixMS: 1_800_000_000_001, Holes: []int64{8192}, Former: []HostNum{4}},
 		},
 		Miscoded: []Miscoded{{Index: 3, Offset: 8192, By: []HostNum{70_000}}},
+
+		Uncommitted: 12_288, ChosenBy: &identity.ID{0x55, 31: 0x66},
 	}
 )
 

@@ -62,7 +62,7 @@ func (r Role) String() string {
 // Grant is what a certificate says besides the role.
 type Grant struct {
 	Name  string // for people; nothing depends on it
-	Quota int64  // file bytes that an operator may store; zero for no limit
+	Quota int64  // bytes that an operator may store, with padding, before redundancy; zero for no limit
 }
 
 // Holder is the owner of a checked certificate.

@@ -80,9 +80,9 @@ func (k *Keeper) listShelves(v *census.View, num group.HostNum, detail *wire.Hos
 		}
 		index, contents := rec.IndexOf(num), k.contentsOf(rec)
 		shelves = append(shelves, wire.ShelfReport{
-			ID: group.ShelfID{Group: id, Index: index}, Slots: int64(contents.Files), Bytes: contents.End, State: v.SlotState(rec, index, noFile),
+			ID: group.ShelfID{Group: id, Index: index}, Slots: int64(contents.Files), Bytes: contents.Span, State: v.SlotState(rec, index, noFile),
 		})
-		detail.Slots, detail.Bytes = detail.Slots+int64(contents.Files), detail.Bytes+contents.End
+		detail.Slots, detail.Bytes = detail.Slots+int64(contents.Files), detail.Bytes+contents.Span
 	}
 	worstFirst := []string{census.Lost, census.Suspect, census.Held}
 	slices.SortFunc(shelves, func(a, b wire.ShelfReport) int {

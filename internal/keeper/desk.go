@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -92,10 +93,10 @@ func (k *Keeper) claim(from wire.Caller, entry slot.Entry) (*ticket, <-chan stru
 	if other := d.sending[entry.Root]; other != nil && now.Before(other.exclusive) {
 		return nil, other.done, nil
 	}
-	l := d.loads[from.ID]
-	if used, quota := k.catalog.Usage(from.ID), from.Grant.Quota; quota > 0 && used+entry.Size > quota {
-		return nil, nil, wire.Errorf(wire.Denied, "over quota: %d of %d bytes are used, and this file has %d; ask the network's admin for more", used, quota, entry.Size)
-	} else if quota > 0 && used+l.bytes+entry.Size > quota {
+	l, cost := d.loads[from.ID], catalog.Cost(entry)
+	if used, quota := k.catalog.Usage(from.ID), from.Grant.Quota; quota > 0 && used+cost > quota {
+		return nil, nil, wire.Errorf(wire.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)
+	} else if quota > 0 && used+l.bytes+cost > quota {
 		return nil, nil, k.busy("this operator's other stores may use up its quota")
 	}
 	if len(d.tickets) >= maxTickets || l.tickets >= maxTickets/4 {
@@ -107,7 +108,7 @@ func (k *Keeper) claim(from wire.Caller, entry slot.Entry) (*ticket, <-chan stru
 		expires: now.Add(3 * k.patience()), exclusive: now.Add(4*k.patience() + longestUpload(entry)),
 	}
 	d.tickets[t], d.sending[entry.Root] = true, t
-	d.loads[from.ID] = load{l.tickets + 1, l.bytes + entry.Size}
+	d.loads[from.ID] = load{l.tickets + 1, l.bytes + cost}
 	return t, nil, nil
 }
 
@@ -165,7 +166,7 @@ func (d *desk) releaseLocked(t *ticket) {
 	close(t.done)
 	var bytes int64
 	for _, p := range t.places() {
-		if bytes += p.Entry.Size; d.sending[p.Entry.Root] == t {
+		if bytes += catalog.Cost(p.Entry); d.sending[p.Entry.Root] == t {
 			delete(d.sending, p.Entry.Root)
 		}
 	}

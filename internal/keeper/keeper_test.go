@@ -59,7 +59,7 @@ func TestNothingIsAcknowledgedUntilEverySlotIsProved(t *testing.T) {
 
 func TestAQuotaIsKept(t *testing.T) {
 	s := newSwarm(t)
-	self := s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 1500})
+	self := s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 3 * slot.Align}) // a small file counts as k blocks
 	c, first := s.clientOf(self), random(1000)
 	for i, want := range []client.Code{"", "", client.Denied} { // a duplicate is free
 		data := [][]byte{first, first, random(1000)}[i]

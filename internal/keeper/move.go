@@ -111,7 +111,7 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
-	mv.order, mv.Bytes = rec.Version, rec.Contents.End
+	mv.order, mv.Bytes = rec.Version, rec.Contents.Span
 	sources := slices.DeleteFunc(k.sources(k.view.Load(), rec, true), func(s wire.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
 	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
 		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources, Unseated: !mv.inPlace(),

@@ -78,7 +78,7 @@ func (k *Keeper) needsAmong(v *census.View, wanted func(group.ID) bool) (needs [
 	for id := range troubled {
 		if rec, ok := k.catalog.Group(id); ok {
 			all := repair.Needs(rec, v.Holder)
-			if backlog += int64(len(all)) * rec.Contents.End; wanted(id) {
+			if backlog += int64(len(all)) * rec.Contents.Span; wanted(id) {
 				needs = append(needs, all...)
 			}
 		}
@@ -93,7 +93,7 @@ func (k *Keeper) needsAmong(v *census.View, wanted func(group.ID) bool) (needs [
 			if troubled[rec.ID] || holder.Keeps(rec.ID) {
 				continue
 			}
-			if backlog += rec.Contents.End; !wanted(rec.ID) {
+			if backlog += rec.Contents.Span; !wanted(rec.ID) {
 				continue
 			}
 			// A group is met once for each absent holder, and counted at the first.

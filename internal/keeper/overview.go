@@ -139,11 +139,11 @@ func (k *Keeper) proofTotals(v *census.View) map[identity.ID]int64 {
 	return totals
 }
 
-// contentsOf returns a group's count of files and its end, sealed or not.
+// contentsOf returns a group's count of files and their span, sealed or not.
 func (k *Keeper) contentsOf(rec *group.Record) group.Contents {
 	if rec.Stage == group.Open {
 		if list, _ := k.catalog.Places(rec.ID); len(list) > 0 {
-			return group.Contents{Files: len(list), End: list[len(list)-1].End()}
+			return group.Contents{Files: len(list), Span: list.Span()}
 		}
 	}
 	return rec.Contents

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -33,11 +34,11 @@ func (k *Keeper) claimRider(t *ticket, from wire.Caller, e slot.Entry) bool {
 	defer d.mu.Unlock()
 	l, quota := d.loads[from.ID], from.Grant.Quota
 	// A store is committed before it leaves d.sending, so one of the two shows it.
-	if !d.tickets[t] || d.sending[e.Root] != nil || len(k.copiesOf(e)) > 0 || quota > 0 && k.catalog.Usage(from.ID)+l.bytes+e.Size > quota {
+	if !d.tickets[t] || d.sending[e.Root] != nil || len(k.copiesOf(e)) > 0 || quota > 0 && k.catalog.Usage(from.ID)+l.bytes+catalog.Cost(e) > quota {
 		return false
 	}
 	t.riders, t.exclusive = append(t.riders, group.Place{Entry: e}), t.exclusive.Add(longestUpload(e))
-	d.sending[e.Root], d.loads[from.ID] = t, load{l.tickets, l.bytes + e.Size}
+	d.sending[e.Root], d.loads[from.ID] = t, load{l.tickets, l.bytes + catalog.Cost(e)}
 	return true
 }
 

@@ -117,7 +117,7 @@ func (s *swarm) spoilSlots(e slot.Entry) {
 func TestFilesStoredAtOnceEachGetTheirOwnOutcome(t *testing.T) {
 	s := newSwarm(t)
 	s.put(1)
-	c := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 20_500}))
+	c := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 41 * slot.Align}))
 	var stores sync.WaitGroup
 	codes := make([]client.Code, 30)
 	for i := range codes {

@@ -34,7 +34,7 @@ func CountFiles(v *census.View, now time.Time, groups iter.Seq[*group.Record], c
 		countGroup(o, rec, int64(held.Files), needs)
 		for _, need := range needs {
 			if need.Reason == repair.Lost || need.Reason == repair.AtRisk {
-				backlog += held.End
+				backlog += held.Span
 			}
 			// A seat that nobody is known to have held has no date.
 			if need.Reason != repair.Departing && need.SinceMS > 0 && held.Files > 0 {

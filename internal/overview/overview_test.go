@@ -115,7 +115,7 @@ func TestTheProofRateOutlivesKeepersComingAndGoing(t *testing.T) {
 func someGroups(count int) []*group.Record {
 	rng, groups := rand.New(rand.NewPCG(1, 1)), make([]*group.Record, count)
 	for i := range groups {
-		groups[i] = &group.Record{Code: erasure.Code{K: 8, N: 24}, Stage: group.RolledUp, Contents: group.Contents{Files: 60, End: 1000}, Seats: make([]group.Seat, 24)}
+		groups[i] = &group.Record{Code: erasure.Code{K: 8, N: 24}, Stage: group.RolledUp, Contents: group.Contents{Files: 60, Span: 1000}, Seats: make([]group.Seat, 24)}
 		for j := range groups[i].Seats {
 			groups[i].Seats[j].Host = 1 + group.HostNum(rng.IntN(40_000))
 		}

@@ -29,6 +29,6 @@ func (s Swarm) Misplaced(rec *group.Record) (Need, bool) {
 	}
 	return Need{
 		Shelf: group.ShelfID{Group: rec.ID, Index: surplus}, Holder: rec.Seats[surplus].Host, Reason: Misplaced,
-		SinceMS: math.MaxInt64, Bytes: rec.Contents.End, Margin: rec.Code.N - rec.Code.K, Extant: true, // so after all else
+		SinceMS: math.MaxInt64, Bytes: rec.Contents.Span, Margin: rec.Code.N - rec.Code.K, Extant: true, // so after all else
 	}, true
 }

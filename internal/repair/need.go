@@ -81,7 +81,7 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 			margin--
 		}
 		needs = append(needs, Need{
-			Shelf: group.ShelfID{Group: rec.ID, Index: i}, Holder: seat.Host, Reason: reason, SinceMS: since, Bytes: rec.Contents.End,
+			Shelf: group.ShelfID{Group: rec.ID, Index: i}, Holder: seat.Host, Reason: reason, SinceMS: since, Bytes: rec.Contents.Span,
 			Extant: reason == Departing || h.Dismissed,
 		})
 	}

@@ -15,7 +15,7 @@ var code, _ = erasure.NewCode(erasure.ReedSolomon, 8, 24)
 
 // sealed returns a group of three files, on hosts 1 to 24.
 func sealed(id byte) *group.Record {
-	rec := &group.Record{ID: group.ID{id}, Code: code, Version: 5, Stage: group.RolledUp, Contents: group.Contents{Files: 3, End: 3 << 20}}
+	rec := &group.Record{ID: group.ID{id}, Code: code, Version: 5, Stage: group.RolledUp, Contents: group.Contents{Files: 3, Span: 3 << 20}}
 	for i := range code.N {
 		rec.Seats = append(rec.Seats, group.Seat{Host: group.HostNum(i + 1)})
 	}

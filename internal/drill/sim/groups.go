@@ -78,7 +78,7 @@ func (w *world) evenPool() *placement.Pool {
 func (w *world) open(g int, hosts []placement.Host) {
 	rec := &w.groups[g].Record
 	*rec = group.Record{Code: w.Code, Stage: group.RolledUp, Seats: make([]group.Seat, len(hosts))}
-	rec.Contents.Files, rec.Contents.End = w.Files, int64(w.ShelfSize)
+	rec.Contents.Files, rec.Contents.Span = w.Files, int64(w.ShelfSize)
 	binary.BigEndian.PutUint64(rec.ID[:], w.rng.Uint64())
 	binary.BigEndian.PutUint32(rec.ID[12:], uint32(g))
 	for i, h := range hosts {

@@ -38,7 +38,7 @@ func (f *flow) offer() float64 {
 // begin starts a rebuild. Holders that have dropped their shelves are no help.
 func (w *world) begin(s seat, builder group.HostNum) rebuild {
 	g := &w.groups[s.group()]
-	r := rebuild{builder: builder, helpers: make([]group.HostNum, 0, len(g.Seats)), owed: float64(g.Contents.End)}
+	r := rebuild{builder: builder, helpers: make([]group.HostNum, 0, len(g.Seats)), owed: float64(g.Contents.Span)}
 	for index, seat := range g.Seats {
 		if (g.dropped|s.bit())>>index&1 == 0 {
 			r.helpers = append(r.helpers, seat.Host)
