@@ -57,6 +57,32 @@ func TestGroupsKeepTheTightestLimitsThatTheShapeAllows(t *testing.T) {
 	}
 }
 
+// Hosts have no label unless their volunteers give one, and anyone may give any.
+func TestLabelsEarnHostsNoMoreThanTheirShare(t *testing.T) {
+	for _, idleKeys := range []int{0, 1000} {
+		hosts := network(80+idleKeys, 80+idleKeys, 80+idleKeys)
+		for i := range 60 {
+			hosts[i].Region = ""
+		}
+		for i := 80; i < len(hosts); i++ { // they hold nothing, and only make the others look few
+			hosts[i].Machine, hosts[i].Weight = "one", 0
+		}
+		const groups = 500
+		limits, pool, rng, labelled := Tightest(code, hosts), NewPool(hosts), rand.New(rand.NewPCG(1, 2)), 0
+		for range groups {
+			chosen, _ := pool.Fill(rng, limits, nil, code.N, nil)
+			for _, h := range chosen {
+				if h.Region != "" {
+					labelled++
+				}
+			}
+		}
+		if mean := float64(labelled) / groups; math.Abs(mean-6) > 0.5 {
+			t.Errorf("with %d idle keys, a quarter of the hosts have %.1f of a group's 24 seats", idleKeys, mean)
+		}
+	}
+}
+
 func TestTooFewHostsIsARefusalNotAThinnerGroup(t *testing.T) {
 	hosts := network(48, 48, 12)
 	idle := func(h Host) bool { return h.Num <= 23 }

@@ -1,10 +1,12 @@
 package repair
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/placement"
 )
 
 func TestAMisplacedShelfMovesOnlyToABetterPlace(t *testing.T) {
@@ -37,6 +39,27 @@ func TestAMisplacedShelfMovesOnlyToABetterPlace(t *testing.T) {
 	setTrouble(rec, group.Trouble{Index: 20, Kind: group.Lost})
 	if _, ok := w.swarm().Misplaced(rec); ok {
 		t.Error("a shelf is to move while another is lost")
+	}
+}
+
+func TestLabelledNewcomersDrawNoShelvesFromUnlabelledHosts(t *testing.T) {
+	w, rec := newWorld(80, 0), sealed(1)
+	w.groups[rec.ID] = rec
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	var shape []placement.Host
+	for num := 1; num <= 80; num++ {
+		if w.hosts[num].Region = ""; num > 60 {
+			w.hosts[num].Region = fmt.Sprint("label ", num)
+		}
+		shape = append(shape, w.hosts[num].Host)
+	}
+	s := w.swarm()
+	s.Limits = placement.Tightest(code, shape)
+	if need, ok := s.Misplaced(rec); ok {
+		t.Errorf("spreading would move %+v", need)
+	}
+	if !s.Limits.Admits(s.Seated(rec, 0), w.hosts[60].Host) {
+		t.Error("a repair could only go to a labelled host")
 	}
 }
 
