@@ -113,7 +113,7 @@ func (k *Keeper) count(v, last *census.View, now judge.Time) {
 	// Newcomers come of age without any record changing.
 	if changed := k.shareOut(v); changed || now.Real-v.Limited > k.deadline.Grace() {
 		v.Limits, v.Limited = placement.Tightest(k.cfg.Settings.Code, v.Shape()), now.Real
-		if v.Limits.PerMachine != last.Limits.PerMachine || v.Limits.PerRegion != last.Limits.PerRegion {
+		if !v.Limits.SpreadsLike(last.Limits) {
 			v.Shaped = now.Real
 		}
 	}

@@ -62,9 +62,9 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))
 	}
-	if ideal := placement.Ideal(code); v.Limits.PerMachine > ideal.PerMachine || v.Limits.PerRegion > ideal.PerRegion {
+	if ideal := placement.Ideal(code); v.Limits.PerMachine > ideal.PerMachine || v.Limits.LargestRegion() > ideal.PerRegion {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("too few machines or regions: a file may have %d slots on one machine and %d in one region, not %d and %d",
-			v.Limits.PerMachine, v.Limits.PerRegion, ideal.PerMachine, ideal.PerRegion))
+			v.Limits.PerMachine, v.Limits.LargestRegion(), ideal.PerMachine, ideal.PerRegion))
 	}
 	return r
 }

@@ -4,6 +4,8 @@
 package placement
 
 import (
+	"maps"
+	"math"
 	"math/rand/v2"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
@@ -23,6 +25,23 @@ type Host struct {
 // has two, whatever the limits.
 type Limits struct {
 	PerMachine, PerRegion, Newcomers int
+	// Extra is the seats beyond PerRegion that each large region may have. It is
+	// never changed once made.
+	Extra map[string]int
+}
+
+// LargestRegion returns the most seats that any one region may have.
+func (l Limits) LargestRegion() int {
+	most := 0
+	for _, extra := range l.Extra {
+		most = max(most, extra)
+	}
+	return l.PerRegion + most
+}
+
+// SpreadsLike reports whether two limits are the same for machines and regions.
+func (l Limits) SpreadsLike(other Limits) bool {
+	return l.PerMachine == other.PerMachine && l.PerRegion == other.PerRegion && maps.Equal(l.Extra, other.Extra)
 }
 
 // Ideal returns the limits for a network of any size. A region gets a quarter
@@ -37,8 +56,9 @@ func Ideal(code erasure.Code) Limits {
 func Tightest(code erasure.Code, hosts []Host) Limits {
 	ideal := Ideal(code)
 	l := Limits{
-		PerMachine: leastCap(hosts, code.N, ideal.PerMachine, func(h Host) string { return h.Machine }),
-		PerRegion:  leastCap(hosts, code.N, ideal.PerRegion, func(h Host) string { return h.Region }),
+		PerMachine: leastPerMachine(hosts, code.N),
+		PerRegion:  ideal.PerRegion,
+		Extra:      extraSeats(hosts, code.N, ideal.PerRegion),
 		Newcomers:  max(ideal.Newcomers, newcomersShare(hosts, code.N)),
 	}
 	if len(hosts) < code.N {
@@ -57,7 +77,7 @@ func Tightest(code erasure.Code, hosts []Host) Limits {
 
 // Loosen returns limits that are one step laxer.
 func (l Limits) Loosen() Limits {
-	return Limits{l.PerMachine + 1, l.PerRegion + 1, l.Newcomers + 1}
+	return Limits{l.PerMachine + 1, l.PerRegion + 1, l.Newcomers + 1, l.Extra}
 }
 
 // Admits reports whether h may join the hosts already seated.
@@ -77,17 +97,46 @@ func (l Limits) Admits(seated []Host, h Host) bool {
 			newcomers++
 		}
 	}
-	return machine < l.PerMachine && region < l.PerRegion && (!h.Newcomer || newcomers < l.Newcomers)
+	return machine < l.PerMachine && region < l.PerRegion+l.Extra[h.Region] && (!h.Newcomer || newcomers < l.Newcomers)
 }
 
-// leastCap returns the smallest cap, from floor up, with which n hosts can be
-// taken from the classes that class sorts them into.
-func leastCap(hosts []Host, n, floor int, class func(Host) string) int {
+// extraSeats raises each region's limit to twice its share of n seats, or to all
+// its hosts if they are fewer. A label is a host's own word, and most give none.
+// Under one limit for all, a few hosts with a label each would be given every seat
+// that the unlabelled ones were denied.
+//
+// Shares are counted in machines, since more keys on one would else make every
+// other region look small.
+func extraSeats(hosts []Host, n, perRegion int) map[string]int {
+	onMachine := hostsPerMachine(hosts)
+	machines, sizes := map[string]float64{}, map[string]int{}
+	for _, h := range hosts {
+		machines[h.Region] += 1 / float64(onMachine[h.Machine])
+		sizes[h.Region]++
+	}
+	const rounding = 1e-6 // in the sums above, which must not earn a seat
+	extra := map[string]int{}
+	for region, size := range sizes {
+		twice := int(math.Ceil(2*float64(n)*machines[region]/float64(len(onMachine)) - rounding))
+		if seats := min(twice, size, n); seats > perRegion {
+			extra[region] = seats - perRegion
+		}
+	}
+	return extra
+}
+
+func hostsPerMachine(hosts []Host) map[string]int {
 	sizes := map[string]int{}
 	for _, h := range hosts {
-		sizes[class(h)]++
+		sizes[h.Machine]++
 	}
-	for limit := floor; limit < n; limit++ {
+	return sizes
+}
+
+// leastPerMachine returns the smallest limit with which n hosts can be taken.
+func leastPerMachine(hosts []Host, n int) int {
+	sizes := hostsPerMachine(hosts)
+	for limit := 1; limit < n; limit++ {
 		total := 0
 		for _, size := range sizes {
 			total += min(size, limit)

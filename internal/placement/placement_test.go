@@ -27,14 +27,14 @@ func TestGroupsKeepTheTightestLimitsThatTheShapeAllows(t *testing.T) {
 		{1000, 1000, 20, 1, 4},
 		{48, 48, 12, 1, 4},
 		{24, 24, 6, 1, 4},
-		{48, 48, 3, 1, 8},
-		{100, 10, 10, 3, 4},
+		{48, 48, 3, 1, 16},
+		{100, 10, 10, 3, 5},
 		{30, 1, 1, 24, 24},
 	} {
 		t.Run(fmt.Sprint(c.hosts, c.machines, c.regions), func(t *testing.T) {
 			hosts := network(c.hosts, c.machines, c.regions)
 			l := Tightest(code, hosts)
-			if l.PerMachine != c.perMachine || l.PerRegion != c.perRegion {
+			if l.PerMachine != c.perMachine || l.LargestRegion() != c.perRegion {
 				t.Fatalf("limits are %+v", l)
 			}
 			pool, rng := NewPool(hosts), rand.New(rand.NewPCG(1, 2))

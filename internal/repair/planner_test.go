@@ -3,6 +3,7 @@ package repair
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -111,7 +112,7 @@ func TestHostsThatLeaveAFullRegionAreReplacedWithinIt(t *testing.T) {
 		w.hosts[num].Region = "full"
 	}
 	moves := w.dispatch()
-	if len(moves) != 2 || moves[0].Limits != placement.Ideal(code) || moves[1].Limits != placement.Ideal(code) {
+	if len(moves) != 2 || !reflect.DeepEqual(moves[0].Limits, placement.Ideal(code)) || !reflect.DeepEqual(moves[1].Limits, placement.Ideal(code)) {
 		t.Errorf("got %d moves: %+v", len(moves), moves)
 	}
 }
