@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -105,6 +106,9 @@ func (t *hearing) batchAround(q query) (batch []stripe) {
 	return batch
 }
 
+// handoverPolls is how often a read of a shelf that is being handed over is tried.
+const handoverPolls = 16
+
 // ask makes one read, and returns a row for each piece that came.
 func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*row) {
 	if len(stripes) == 0 || t.silent {
@@ -112,8 +116,8 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.Within)
 	defer cancel()
-	d := t.begin(t.Source, q)
-	err := t.read(ctx, d, stripes, func(piece []byte) bool {
+	var d *delivery
+	take := func(piece []byte) bool {
 		if piece == nil {
 			t.withheld = true
 		} else {
@@ -123,7 +127,13 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 		}
 		stripes = stripes[1:]
 		return true
-	})
+	}
+	var err error
+	// A handover ends within a move, which is well inside the time allowed.
+	for again := true; again; again = errors.Is(err, wire.ErrHandingOver) && pause.For(ctx, t.Within/handoverPolls) {
+		d = t.begin(t.Source, q)
+		err = t.read(ctx, d, stripes, take)
+	}
 	_, refused := errors.AsType[*wire.Error](err)
 	switch {
 	case errors.Is(err, errWrong):

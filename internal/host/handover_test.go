@@ -1,24 +1,227 @@
 package host
 
 import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
+
+// successorOf starts another host, whose own copy of a shelf has some of its slots.
+func (r *rig) successorOf(s *shelftest.Shelf, slots ...int) *rig {
+	r.t.Helper()
+	other := &rig{t: r.t, network: r.network, keeper: r.keeper, operator: r.operator, asKeeper: r.asKeeper, asOperator: r.asOperator}
+	other.cfg = Config{Self: r.network.Anyone(), DataDir: r.t.TempDir(), Keepers: r.cfg.Keepers}
+	other.start(disk.Dir(other.cfg.DataDir))
+	other.furnish(s, slots...)
+	return other
+}
+
+// furnish gives the host its own open copy of a shelf.
+func (r *rig) furnish(s *shelftest.Shelf, slots ...int) {
+	r.t.Helper()
+	r.want("", errOf(order(r, wire.OpenShelf, r.own(s).SignedLabel(1))))
+	for _, i := range slots {
+		r.want("", r.put(s, s.Slots[i]))
+	}
+}
+
+func (r *rig) own(s *shelftest.Shelf) *shelftest.Shelf {
+	own := *s
+	own.Host = r.peer.ID
+	return &own
+}
+
+func (r *rig) drop(s *shelftest.Shelf, successor wire.Peer) (wire.DropReply, error) {
+	return order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: r.own(s).Label(1), Successor: &successor}))
+}
+
+func (r *rig) wantDropped(s *shelftest.Shelf, successor wire.Peer) {
+	r.t.Helper()
+	if reply, err := r.drop(s, successor); err != nil || len(reply.Lacking) > 0 {
+		r.t.Fatalf("the successor lacks %d slots: %v", len(reply.Lacking), err)
+	}
+	r.wantProofs(s, "not_found")
+}
+
+// impostor says that it has every slot, and leaves the challenge to prove.
+func (r *rig) impostor(prove func(context.Context, wire.SuccessorRequest) (wire.Answer, error)) wire.Peer {
+	node := wiretest.Start(r.t, r.network.Anyone())
+	wire.AskSuccessor.Handle(node.Server, func(context.Context, wire.Caller, wire.SuccessorRequest) ([]int64, error) { return nil, nil })
+	wire.ProveSuccessor.Handle(node.Server, func(ctx context.Context, _ wire.Caller, req wire.SuccessorRequest) (wire.Answer, error) {
+		return prove(ctx, req)
+	})
+	return node.Peer
+}
+
+// relay puts a successor's challenge to a host as a keeper's.
+func (r *rig) relay(req wire.SuccessorRequest) (wire.Answer, error) {
+	c := wire.Challenge{Shelf: must(req.Drop.Peek()).Label.Shelf, Seed: req.Seed}
+	for _, p := range req.Places {
+		c.Offsets = append(c.Offsets, p.Offset)
+	}
+	return order(r, wire.Prove, c)
+}
 
 func TestAKeepersWordAloneDropsNoKeptSlot(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.stock(5000, 70_000)
 	r.wantProofs(s, "+++")
-	r.want("", errOf(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)}))))
+	if reply := must(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)}))); !slices.Equal(reply.Lacking, s.List(0, 1)) {
+		t.Errorf("with no successor, %d slots are lacking", len(reply.Lacking))
+	}
+	r.want(wire.Denied, errOf(r.drop(s, r.peer)))
+
+	// The same files under another root, at the same offsets.
+	others := *shelftest.New(r.keeper, r.peer.ID, 5001, 70_001)
+	others.ID = s.ID
+	liar := r.successorOf(&others, 0, 1)
+	if reply := must(r.drop(s, liar.peer)); len(reply.Lacking) != 2 {
+		t.Errorf("a successor with other files lacks %d slots", len(reply.Lacking))
+	}
+	r.want(wire.Unavailable, errOf(r.drop(s, r.impostor(func(_ context.Context, req wire.SuccessorRequest) (wire.Answer, error) { return liar.relay(req) }))))
 	r.wantProofs(s, "+++")
+}
+
+func TestAShelfWithNoKeptSlotNeedsNoSuccessor(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000)
+	r.want("", r.put(s, s.Slots[0]))
+	must(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)})))
+	r.wantProofs(s, "not_found")
+}
+
+func TestAShelfIsBusyWhileItsSuccessorIsChallengedAndOnlyOnceAPeriod(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000, 6000)
+	r.want("", r.put(s, s.Slots[0]))
+	r.wantProofs(s, "+--")
+	var challenges atomic.Int32
+	diskless := r.impostor(func(ctx context.Context, req wire.SuccessorRequest) (wire.Answer, error) {
+		challenges.Add(1)
+		body, readErr := wire.ReadShelf.Do(ctx, r.asOperator, r.peer, wire.ReadRequest{Shelf: s.ID})
+		if readErr == nil {
+			readErr = errors.Join(errOf(io.ReadAll(body)), body.Close())
+		}
+		answer, proveErr := r.relay(req)
+		for name, err := range map[string]error{
+			"a read": readErr, "a challenge": proveErr, "an upload": r.put(s, s.Slots[1]), "a seal": r.seal(s, 2, 0),
+			"a label": errOf(order(r, wire.OpenShelf, s.SignedLabel(2))),
+		} {
+			if !errors.Is(err, wire.ErrHandingOver) {
+				t.Errorf("%s got: %v", name, err)
+			}
+		}
+		if holdings, err := order(r, wire.Inventory, wire.None{}); len(holdings) != 1 {
+			t.Errorf("the inventory is %v: %v", holdings, err)
+		}
+		return answer, proveErr
+	})
+	r.want(wire.Unavailable, errOf(r.drop(s, diskless)))
+	r.want(wire.Busy, errOf(r.drop(s, diskless)))
+	if r.wantProofs(s, "+--"); challenges.Load() != 1 {
+		t.Errorf("the successor had %d challenges", challenges.Load())
+	}
+}
+
+func TestAShelfServesAgainAfterAMoveIfItsSuccessorStalls(t *testing.T) {
+	r := newRig(t, 10*time.Second)
+	r.await("the deadline", func() bool { return time.Duration(r.host.deadline()) == 10*time.Second })
+	s := r.stock(5000)
+	r.wantProofs(s, "++")
+	r.want(wire.Unavailable, errOf(r.drop(s, r.impostor(func(ctx context.Context, _ wire.SuccessorRequest) (wire.Answer, error) {
+		<-ctx.Done()
+		return wire.Answer{}, ctx.Err()
+	}))))
+	r.wantProofs(s, "++")
+}
+
+func TestTwoHostsCannotEachSucceedTheOther(t *testing.T) {
+	a := newRig(t, time.Hour)
+	s := a.stock(5000)
+	b := a.successorOf(s, 0)
+	a.wantProofs(s, "++")
+	b.wantProofs(s, "+-")
+	// The go-between has b's answer to a's challenge in hand when b is told to drop.
+	a.wantDropped(s, a.impostor(func(_ context.Context, req wire.SuccessorRequest) (wire.Answer, error) {
+		answer, err := b.relay(req)
+		if _, err := b.drop(s, a.peer); err == nil {
+			t.Error("a succeeded b while it was handing its own shelf over")
+		}
+		return answer, err
+	}))
+	b.wantProofs(s, "+-")
+}
+
+func TestASuccessorCopiesWhatItLacksAndHasItOnDiskBeforeTheDrop(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000, 300_000)
+	r.furnish(s, 0, 1)
+	r.wantProofs(s, "++-")
+	successor, fsys := r.successorOf(s), disktest.New()
+	successor.restartOn(fsys)
+	successor.furnish(s, 0)
+	successor.want("", successor.seal(s, 2, 0))
+
+	reply := must(r.drop(s, successor.peer))
+	if !slices.Equal(reply.Lacking, s.List(1)) {
+		t.Fatalf("the successor lacks %v", reply.Lacking)
+	}
+	must(order(successor, wire.CopySlots, wire.CopyOrder{Shelf: s.ID, Places: reply.Lacking, From: r.peer}))
+	r.wantDropped(s, successor.peer)
+	successor.restartOn(fsys.Crash(nil))
+	if marks := successor.challenge(s); marks[:2] != "++" {
+		t.Errorf("after a power cut, the successor's proofs are %q", marks)
+	}
+}
+
+// A rebuild's slots are not synced until it ends.
+func TestASuccessorSyncsBeforeItAnswers(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.stock(5000)
+	r.wantProofs(s, "++")
+	successor, fsys := r.successorOf(s), disktest.New()
+	successor.restartOn(fsys)
+	successor.furnish(s)
+	sh := must(successor.host.store.Get(s.ID))
+	r.want("", errors.Join(sh.Restore(s.Slots[0].Place, s.Slots[0].Head, s.Slots[0].Write), sh.Close()))
+	r.wantDropped(s, successor.peer)
+	successor.restartOn(fsys.Crash(nil))
+	successor.wantProofs(s, "+-")
+}
+
+func TestOnlyTheSuccessorThatAKeeperNamedAnswers(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.stock(5000)
+	stranger := r.network.Anyone()
+	for _, drop := range []identity.Signed[wire.Drop]{
+		identity.Sign(stranger, wire.Drop{Label: s.Label(1), Successor: &r.peer}),
+		identity.Sign(r.keeper, wire.Drop{Label: s.Label(1), Successor: &wire.Peer{ID: stranger.ID()}}),
+	} {
+		r.want(wire.Denied, errOf(wire.ProveSuccessor.Do(t.Context(), wiretest.Client(t, stranger), r.peer, wire.SuccessorRequest{Drop: drop, Places: s.List(0)})))
+	}
 }
 
 func TestAHostHoldsOneShelfOfAGroup(t *testing.T) {
 	r := newRig(t, time.Hour)
-	second := *r.stock(5000)
-	second.ID.Index++
-	r.want(wire.Conflict, errOf(order(r, wire.OpenShelf, second.SignedLabel(3))))
+	s := r.stock(5000)
+	second := *s
+	second.ID = group.ShelfID{Group: s.ID.Group, Index: s.ID.Index + 1}
+	_, err := order(r, wire.OpenShelf, second.SignedLabel(3))
+	if index, ok := wire.OtherShelf(err); !ok || index != s.ID.Index {
+		t.Fatalf("a second shelf got: %v", err)
+	}
+	r.wantDropped(s, r.successorOf(s, 0).peer)
+	r.want("", errOf(order(r, wire.OpenShelf, second.SignedLabel(3))))
 }

@@ -73,6 +73,7 @@ type Host struct {
 
 	uploads   chan struct{} // holds a token for each one under way
 	verifiers verifiers
+	handovers *handovers
 	suspects  chan suspect
 	pinged    chan struct{}
 	marksRead chan struct{} // closed once memory has seen the marks on the shelves
@@ -93,6 +94,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		link:      link.New(cfg.Up, cfg.Down),
 		uploads:   make(chan struct{}, maxUploads),
 		verifiers: newVerifiers(),
+		handovers: newHandovers(),
 		suspects:  make(chan suspect, maxSuspects),
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
@@ -125,6 +127,9 @@ func (h *Host) route() {
 	wire.PutSlot.Handle(h.server, h.putSlot)
 	wire.SealShelf.Handle(h.server, h.sealShelf)
 	wire.DropShelf.Handle(h.server, h.dropShelf)
+	wire.CopySlots.Handle(h.server, h.copySlots)
+	wire.AskSuccessor.Handle(h.server, h.askSuccessor)
+	wire.ProveSuccessor.Handle(h.server, h.proveSuccessor)
 	wire.Inventory.Handle(h.server, h.inventory)
 	wire.Describe.Handle(h.server, h.describe)
 	wire.ReadShelf.Handle(h.server, h.readShelf)

@@ -58,22 +58,6 @@ func (h *Host) sealShelf(_ context.Context, _ wire.Caller, order wire.SealOrder)
 	return wire.None{}, refusal(sh.Seal(order.Seal, order.List))
 }
 
-func (h *Host) dropShelf(_ context.Context, _ wire.Caller, signed identity.Signed[wire.Drop]) (wire.None, error) {
-	drop, err := signed.Open(h.cfg.Self.Trust())
-	if err != nil {
-		return wire.None{}, wire.Errorf(wire.Denied, "drop: %v", err)
-	}
-	if err := h.checkOurs(drop.Label); err != nil {
-		return wire.None{}, err
-	}
-	dropped, err := h.store.Drop(drop.Label)
-	if dropped {
-		h.log.Info("moved a shelf to the trash", "group", drop.Label.Shelf.Group, "index", drop.Label.Shelf.Index)
-		h.emptyTrash() // in case it is over a lowered limit
-	}
-	return wire.None{}, refusal(err)
-}
-
 // inventory leaves out a shelf that has lost its head, which is reported as
 // damaged instead. It fails rather than leave out one that may be fine.
 func (h *Host) inventory(ctx context.Context, _ wire.Caller, _ wire.None) ([]wire.Holding, error) {
@@ -98,7 +82,7 @@ func (h *Host) inventory(ctx context.Context, _ wire.Caller, _ wire.None) ([]wir
 }
 
 func (h *Host) holding(id group.ShelfID) (wire.Holding, error) {
-	sh, err := h.store.Get(id)
+	sh, err := h.store.Examine(id)
 	if err != nil {
 		return wire.Holding{}, err
 	}
@@ -117,7 +101,7 @@ func (h *Host) holding(id group.ShelfID) (wire.Holding, error) {
 }
 
 func (h *Host) headOf(id group.ShelfID) (shelf.Head, error) {
-	sh, err := h.store.Get(id)
+	sh, err := h.store.Examine(id)
 	if err != nil {
 		return shelf.Head{}, err
 	}
@@ -128,7 +112,7 @@ func (h *Host) headOf(id group.ShelfID) (shelf.Head, error) {
 // describe gives no places for a shelf whose packing list is damaged. Its label
 // and seal are still of use, and the other shelves have the list.
 func (h *Host) describe(_ context.Context, _ wire.Caller, id group.ShelfID) (wire.Description, error) {
-	sh, err := h.store.Get(id)
+	sh, err := h.store.Examine(id)
 	if err != nil {
 		return wire.Description{}, refusal(err)
 	}
@@ -150,12 +134,17 @@ func (h *Host) describe(_ context.Context, _ wire.Caller, id group.ShelfID) (wir
 // refusal gives an error from the shelves its code. Only a sure loss is
 // NotFound, since a keeper takes that as an admission.
 func refusal(err error) error {
+	if other, ok := errors.AsType[shelf.OtherShelfError](err); ok {
+		return wire.HoldsOtherShelf(other.Index)
+	}
 	code := wire.Unavailable
 	switch {
 	case err == nil, wire.CodeOf(err) != wire.Failed:
 		return err
 	case errors.Is(err, shelf.ErrFull):
 		return &wire.Error{Code: wire.Busy, Message: err.Error(), RetryAfter: time.Second}
+	case errors.Is(err, shelf.ErrBusy):
+		return wire.ErrHandingOver
 	case errors.Is(err, shelf.ErrStale):
 		code = wire.Conflict
 	case errors.Is(err, shelf.ErrInvalid):

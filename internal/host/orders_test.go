@@ -47,7 +47,7 @@ func TestAShelfsLifeWithPowerLostAfterEachConfirmation(t *testing.T) {
 	r.wantProofs(s, "++++")
 	r.want(wire.Conflict, r.put(s, s.Slots[1]))
 
-	r.want("", errOf(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)}))))
+	r.wantDropped(s, r.successorOf(s, 0, 1, 2).peer)
 	cutPower()
 	r.wantProofs(s, "not_found")
 	r.want(wire.NotFound, r.seal(s, 2, 0, 1, 2))
@@ -90,6 +90,7 @@ func TestAShelfOutlivesTheRevocationOfItsSigner(t *testing.T) {
 	if v := r.vitals(); v.Mark != nil || v.Revoked == nil {
 		t.Errorf("mark %v, revocations %v", v.Mark, v.Revoked)
 	}
-	r.want("", errOf(order(r, wire.DropShelf, identity.Sign(honest, wire.Drop{Label: s.Label(1)}))))
+	s.Keeper = honest
+	r.wantDropped(s, r.successorOf(s, 0).peer)
 	r.wantProofs(s, "not_found")
 }

@@ -116,7 +116,7 @@ func (h *Host) scrubShelf(ctx context.Context, id group.ShelfID) {
 // examine runs a check on a shelf, and logs what it finds.
 func (h *Host) examine(ctx context.Context, id group.ShelfID, check func(*shelf.Shelf) error) {
 	known := h.isDamaged(id)
-	sh, err := h.store.Get(id)
+	sh, err := h.store.Examine(id)
 	if err == nil {
 		err = check(sh)
 		sh.Close()

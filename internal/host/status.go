@@ -70,7 +70,7 @@ func (h *Host) acceptLabel(signed identity.Signed[group.Label]) error {
 	if err != nil || !h.leaving() {
 		return err
 	}
-	sh, err := h.store.Get(label.Shelf)
+	sh, err := h.store.Examine(label.Shelf)
 	if err != nil {
 		return wire.Errorf(wire.Busy, "this host is leaving")
 	}

@@ -46,9 +46,9 @@ func (c claim) furnish(s *wire.Server, h catalog.Host, order uint32) {
 	seal, _ := c.shelf.Seal(0, 0, 1)
 	d := wire.Description{Label: c.shelf.SignedLabel(order), Seal: &seal, Places: c.shelf.List(0, 1)}
 	wire.Describe.Handle(s, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) { return d, nil })
-	wire.DropShelf.Handle(s, func(context.Context, wire.Caller, identity.Signed[wire.Drop]) (wire.None, error) {
+	wire.DropShelf.Handle(s, func(context.Context, wire.Caller, identity.Signed[wire.Drop]) (wire.DropReply, error) {
 		c.dropped.Store(true)
-		return wire.None{}, nil
+		return wire.DropReply{}, nil
 	})
 	c.proves(s, func([][]byte) error { return nil })
 }
@@ -163,6 +163,7 @@ func TestAStrayThatFailedItsProofIsKeptUntilTheSeatIsMended(t *testing.T) {
 	c.edit(func(rec *group.Record) {
 		repair.Swap(rec, repair.Rebuilt{Index: shelftest.Index, Host: c.host.Num, Order: rec.Version}, repair.Need{Reason: repair.Holed})
 	})
+	c.fillSeats()
 	if c.find(true); !c.dropped.Load() {
 		t.Error("it outlasts the mend")
 	}

@@ -47,7 +47,9 @@
 //	mover.go       asks package repair what to move, and where
 //	move.go        one move, from the order to the seat
 //	spread.go      finds groups that the swarm could now spread more widely
-//	stray.go       drops a shelf that has no seat, or gives it its seat back
+//	stray.go       decides whether a shelf that has no seat should have one
+//	handover.go    has a leftover shelf handed over to the one in its seat
+//	leftovers.go   counts the shelves that have yet to be
 //
 // # A catalog that has gone back in time
 //

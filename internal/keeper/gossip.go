@@ -22,6 +22,7 @@ type gossip struct {
 	Pulses        []census.Pulse
 	ProofsChecked int64
 	ProofLag      time.Duration
+	Leftovers     leftoverCounts
 
 	heard time.Duration // by the listener's clock
 }
@@ -31,6 +32,7 @@ type gossip struct {
 func (k *Keeper) gossip(_ context.Context, _ wire.Caller, since time.Duration) (gossip, error) {
 	v := k.view.Load()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, ProofsChecked: k.examiner.Checked(), ProofLag: k.docket.lag(k.steady())}
+	g.Leftovers = k.countLeftovers()
 	for _, num := range v.Own {
 		if h := v.Host(num); h.Pulse.Standing != "" && (h.Dated > since || h.Pulse.Standing != wire.Good) {
 			p := h.Pulse

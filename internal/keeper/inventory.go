@@ -102,6 +102,7 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (amiss []wir
 	if err = eachOf(best, shelvesAtOnce, look); err == nil {
 		err = eachOf(rest, shelvesAtOnce, look)
 	}
+	k.noteLeftovers(h, holdings)
 	return amiss, err
 }
 

@@ -68,6 +68,8 @@ type Keeper struct {
 	spreader spreader
 	chores   chores
 
+	leftovers leftovers
+
 	starvedAt atomic.Int64 // steady time
 	absorbing sync.Mutex   // many hosts bring the same unknown mark at once
 

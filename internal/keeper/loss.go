@@ -93,7 +93,7 @@ func (k *Keeper) recordDamage(ctx context.Context, num group.HostNum, shelf grou
 	case slices.Contains(k.view.Load().Host(num).Pulse.Building, shelf):
 		return nil
 	case rec.IndexOf(num) != shelf.Index:
-		return k.dropHeadless(ctx, num, rec, shelf)
+		return k.dropUnlabelled(ctx, num, rec, shelf)
 	case !ok || repair.TroubleOf(rec, shelf.Index).Kind == group.Holed:
 		return nil // it is being replaced or mended already
 	case repair.WrittenOff(rec, shelf.Index):

@@ -102,6 +102,13 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
+	if mv.Leftover != nil {
+		if err := k.makeRoom(ctx, mv, rec); err != nil {
+			return err
+		} else if rec, _, err = k.wanted(mv); err != nil {
+			return err
+		}
+	}
 	if mv.Claimed {
 		if d, err := k.describe(ctx, mv.to.Peer, mv.Shelf); err != nil || d.Label.Order < rec.Seats[mv.Shelf.Index].Since {
 			return fmt.Errorf("%w: it has no standing order for the shelf that it claims", errAbandoned)
@@ -116,7 +123,7 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
 		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources, Unseated: !mv.inPlace(),
 	})
-	if err != nil && (wire.CodeOf(err) != wire.Busy || mv.Claimed) {
+	if _, occupied := wire.OtherShelf(err); err != nil && (wire.CodeOf(err) != wire.Busy && !occupied || mv.Claimed) {
 		err = fmt.Errorf("%w: %v", errAbandoned, err)
 	}
 	return err

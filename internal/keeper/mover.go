@@ -20,6 +20,8 @@ type mover struct {
 	kick    chan struct{}
 	stormed atomic.Int64 // when the backlog was last that of a storm, by the steady clock
 
+	awaitingHandover atomic.Int64 // the planner's count, for reports, which must not wait for its lock
+
 	mu      sync.Mutex
 	planner *repair.Planner
 }
@@ -132,6 +134,7 @@ func (k *Keeper) dispatch(v *census.View, queue []repair.Need) []repair.Need {
 	k.mover.mu.Lock()
 	defer k.mover.mu.Unlock()
 	moves, rest := k.mover.planner.Dispatch(time.Now(), swarm, queue)
+	k.mover.awaitingHandover.Store(int64(k.mover.planner.AwaitingHandover()))
 	for _, planned := range moves {
 		mv := &move{Move: planned, to: v.Host(planned.To).Record}
 		k.chores.spawn(func(ctx context.Context) { k.ended(mv, k.move(ctx, mv)) })
@@ -150,6 +153,9 @@ func (m *mover) release(mv *move, spare int) {
 func (k *Keeper) ended(mv *move, err error) {
 	how := endingOf(err)
 	k.mover.mu.Lock()
+	if index, occupied := wire.OtherShelf(err); occupied {
+		k.mover.planner.NoteLeftover(time.Now(), mv.Move, index)
+	}
 	tries := k.mover.planner.End(time.Now(), mv.Move, how)
 	k.mover.mu.Unlock()
 	k.mover.wake()
@@ -159,10 +165,11 @@ func (k *Keeper) ended(mv *move, err error) {
 }
 
 func endingOf(err error) repair.Ending {
+	_, occupied := wire.OtherShelf(err)
 	switch {
 	case err == nil:
 		return repair.Healed
-	case errors.Is(err, errCalledOff) || wire.CodeOf(err) == wire.Busy:
+	case errors.Is(err, errCalledOff) || wire.CodeOf(err) == wire.Busy || occupied:
 		return repair.CalledOff
 	case errors.Is(err, errHoles):
 		return repair.Unhealed

@@ -11,7 +11,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -19,7 +18,7 @@ import (
 
 // settleStray deals with a shelf that has no seat: the old shelf of a move, the
 // new shelf of one that was called off, or that of one that the catalog forgot.
-// It is dropped only if the seat's own shelf is whole and proves it now.
+// If it has no claim to the seat, it is handed over to the shelf that has.
 func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Record, stray wire.Holding) error {
 	index := stray.Shelf.Index
 	empty := rec.Stage != group.Open && rec.Contents.Files == 0
@@ -32,10 +31,14 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	}
 	// The inventory is only the host's word. From here on, its label is.
 	d, err := k.describe(ctx, h.Peer, stray.Shelf)
-	if err != nil {
+	left := leftover{host: h, label: d.Label, ordered: true}
+	switch {
+	case errors.Is(err, errUnsound):
+		return k.dropUnlabelled(ctx, h.Num, rec, stray.Shelf)
+	case err != nil:
 		return err
-	} else if empty {
-		return k.drop(ctx, h, d)
+	case empty:
+		return k.dropLeftover(ctx, left, rec)
 	}
 	// Even while it is being built: a keeper that died may have been mending it in its seat.
 	if reclaimed, err := k.reclaim(ctx, h, rec, d); reclaimed || err != nil {
@@ -52,7 +55,7 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 		// A catalog that was lost has forgotten who held the seat before.
 		return cmp.Or(k.dispute(ctx, h, rec, index), errTooSoon)
 	}
-	if err := k.confirmSeat(ctx, rec, index, d.Label.Order); err != nil {
+	if err := k.dropLeftover(ctx, left, rec); err != nil {
 		// One that was ordered for a move has nothing unlisted, and must not seem to have had the seat.
 		list, _ := k.catalog.Places(rec.ID)
 		if !d.Sealed && d.Label.Order < rec.Seats[index].Since && (d.Unproved || hasUnlisted(d, list)) {
@@ -60,7 +63,7 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 		}
 		return err
 	}
-	return k.drop(ctx, h, d)
+	return nil
 }
 
 var errBuilding = errors.New("it is being built")
@@ -166,80 +169,6 @@ func (k *Keeper) contest(ctx context.Context, rec *group.Record, stray repair.Sh
 	return err == nil && stray.Supersedes(seated, v.Sure), err
 }
 
-// confirmSeat has a seat's holder prove its shelf, and then fences the seat
-// against the given order.
-func (k *Keeper) confirmSeat(ctx context.Context, rec *group.Record, index int, order uint32) error {
-	v := k.view.Load()
-	holder, _ := k.catalog.Host(rec.Seats[index].Host)
-	held, _ := holdingOf(rec, holder.Num)
-	q, ok := k.questionFor(rec, index, holder.Peer)
-	if !ok || holder.Standing != wire.Good || !v.Host(holder.Num).Reachable() || repair.TroubleOf(rec, index).Kind != 0 {
-		return errors.New("the seat's own shelf is in doubt")
-	}
-	proving, cancel := context.WithTimeout(ctx, k.patience())
-	defer cancel()
-	switch a := k.attempt(proving, held, q); {
-	case a.Slots.Loss():
-		return errors.Join(errors.New("the seat's own shelf is lost"), k.recordLoss(ctx, held, a.Slots))
-	case a.Slots != judge.Passed:
-		return errors.New("the seat's own shelf did not answer")
-	case a.List.Loss():
-		return errors.New("the seat's own shelf has yet to get its packing list")
-	case order < held.seat.Since:
-		return nil
-	}
-	return k.amend(ctx, held, func(rec *group.Record) { repair.Fence(rec, index, order) }, holder)
-}
-
-// drop signs away a shelf whose label can never take the seat.
-func (k *Keeper) drop(ctx context.Context, h catalog.Host, d repair.Shown) error {
-	shelf := d.Label.Shelf
-	if err := k.catalog.Sync(ctx); err != nil {
-		return err
-	}
-	rec, ok := k.catalog.Group(shelf.Group)
-	if !ok || rec.Stage == group.Open {
-		return catalog.ErrConflict
-	}
-	if list, _ := k.catalog.Places(rec.ID); (d.Sealed || len(list) == 0 && forgotten(k.catalog.Generation(), d.Label.Mark)) && hasUnlisted(d, list) {
-		return fmt.Errorf("shelf %v has files that the catalog may have forgotten", shelf)
-	}
-	if rec.Contents.Files > 0 {
-		if seat := rec.Seats[shelf.Index]; seat.Host == h.Num || seat.Since <= d.Label.Order || repair.TroubleOf(rec, shelf.Index).Kind != 0 {
-			return fmt.Errorf("shelf %v may still be needed", shelf)
-		}
-	}
-	return k.sendDrop(ctx, h, d.Label)
-}
-
 func hasUnlisted(shelf repair.Shown, list group.List) bool {
 	return slices.ContainsFunc(shelf.Places, func(p group.Place) bool { return !slices.Contains(list, p) })
-}
-
-// dropHeadless drops a stray that has lost its label, and so is in no
-// inventory. The drop names a label that was never given, so it can hit no
-// shelf that has one.
-func (k *Keeper) dropHeadless(ctx context.Context, num group.HostNum, rec *group.Record, shelf group.ShelfID) error {
-	if time.Since(k.headless.get(num)) < k.deadline.Grace() {
-		return nil // it costs another host a proof, on this one's word
-	}
-	k.headless.set(num)
-	h, _ := k.catalog.Host(num)
-	if _, err := k.describe(ctx, h.Peer, shelf); wire.CodeOf(err) != wire.NotFound {
-		return errors.New("it is for an inventory to settle")
-	}
-	if shelf.Index >= 0 && shelf.Index < len(rec.Seats) {
-		if err := k.confirmSeat(ctx, rec, shelf.Index, 0); err != nil {
-			return err
-		}
-	}
-	return k.sendDrop(ctx, h, group.Label{Shelf: shelf, Code: rec.Code, Host: h.Peer.ID})
-}
-
-func (k *Keeper) sendDrop(ctx context.Context, h catalog.Host, label group.Label) error {
-	_, err := ask(ctx, k, k.deadline.Grace(), wire.DropShelf, h.Peer, identity.Sign(k.cfg.Self, wire.Drop{Label: label}))
-	if err == nil {
-		k.log.Info("shelf dropped", "group", label.Shelf.Group, "index", label.Shelf.Index, "host", h.Peer.ID.Short())
-	}
-	return err
 }

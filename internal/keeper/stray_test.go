@@ -41,29 +41,6 @@ func TestNoShelfIsSealedUntilALostCatalogHasHeardItsHosts(t *testing.T) {
 	}
 }
 
-func TestAnOldShelfIsNotDroppedWhileItsSuccessorHasHoles(t *testing.T) {
-	k := newUnindexed(t)
-	var dropped atomic.Bool
-	wire.DropShelf.Handle(k.server, func(context.Context, wire.Caller, identity.Signed[wire.Drop]) (wire.None, error) {
-		dropped.Store(true)
-		return wire.None{}, nil
-	})
-	successor, err := k.catalog.AddHost(t.Context(), catalog.Host{Peer: wire.Peer{ID: identity.ID{1}}, Standing: wire.Good})
-	check(t, err)
-	old := repair.Shown{Label: group.Label{Shelf: group.ShelfID{Group: k.rec.ID}}}
-	for _, troubles := range [][]group.Trouble{{{Kind: group.Holed, Holes: []int64{0}}}, nil} {
-		_, err := k.catalog.UpdateGroup(t.Context(), k.rec.ID, func(rec *group.Record) error {
-			rec.Seats[0].Host, rec.Troubles = successor.Num, troubles
-			repair.Fence(rec, 0, old.Label.Order)
-			return nil
-		})
-		check(t, err)
-		if err := k.drop(t.Context(), k.host, old); dropped.Load() != (troubles == nil) {
-			t.Errorf("with troubles %v, dropped: %v (%v)", troubles, dropped.Load(), err)
-		}
-	}
-}
-
 func TestAHostCannotInventAShelf(t *testing.T) {
 	k := newUnindexed(t)
 	shelf := group.ShelfID{Group: group.NewID()}
@@ -208,9 +185,9 @@ func TestAHostThatWasSentAwayIsClearedOutWhenItAsksToJoin(t *testing.T) {
 		return wire.Description{Label: label}, nil
 	})
 	var drops atomic.Int32
-	wire.DropShelf.Handle(k.server, func(context.Context, wire.Caller, identity.Signed[wire.Drop]) (wire.None, error) {
+	wire.DropShelf.Handle(k.server, func(context.Context, wire.Caller, identity.Signed[wire.Drop]) (wire.DropReply, error) {
 		drops.Add(1)
-		return wire.None{}, nil
+		return wire.DropReply{}, nil
 	})
 	for range 2 { // neither by asking again nor by naming a shelf twice can it make more work
 		_, err := k.join(t.Context(), wire.Caller{ID: k.host.Peer.ID}, wire.JoinRequest{Addr: k.host.Peer.Addr})

@@ -23,13 +23,14 @@ const maxBlame = 4
 // link to spare. Nothing in it need be saved: the needs follow from the
 // catalog, and the hosts say what they are already building.
 type Planner struct {
-	deadline settings.Deadline
-	rng      *rand.Rand
-	moving   map[group.ShelfID]group.HostNum
-	setbacks map[group.ShelfID]setback
-	builders []builder // by number
-	storm    bool      // as of the last queue
-	urgent   int       // moves under way of shelves that are not extant
+	deadline  settings.Deadline
+	rng       *rand.Rand
+	moving    map[group.ShelfID]group.HostNum
+	setbacks  map[group.ShelfID]setback
+	leftovers leftovers
+	builders  []builder // by number
+	storm     bool      // as of the last queue
+	urgent    int       // moves under way of shelves that are not extant
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -40,6 +41,8 @@ type Move struct {
 	// Claimed means that the host was not drawn, but says that it has begun
 	// already. It must show the order, or it could choose its own groups.
 	Claimed bool
+	// Leftover is another shelf of the group, which the host must hand over first.
+	Leftover *group.ShelfID
 
 	released bool
 }
@@ -107,6 +110,7 @@ func NewPlanner(d settings.Deadline, rng *rand.Rand) *Planner {
 	return &Planner{
 		deadline: d, rng: rng,
 		moving: map[group.ShelfID]group.HostNum{}, setbacks: map[group.ShelfID]setback{},
+		leftovers: leftovers{of: map[group.ID]map[group.HostNum]leftover{}, waiting: map[group.ShelfID]bool{}},
 	}
 }
 
@@ -115,6 +119,7 @@ func NewPlanner(d settings.Deadline, rng *rand.Rand) *Planner {
 func (p *Planner) Queue(now time.Time, needs []Need, early bool) []Need {
 	maps.DeleteFunc(p.setbacks, func(_ group.ShelfID, s setback) bool { return now.Sub(s.until) > time.Duration(p.deadline) })
 	needs = slices.DeleteFunc(needs, func(n Need) bool { return n.Reason == AtRisk && !early && !n.Endangered })
+	p.leftovers.prune(now.Add(-time.Duration(p.deadline)), needs)
 	Sort(needs, p.deadline.Grace())
 	p.storm = early
 	return needs
@@ -141,6 +146,9 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 		if mv == nil {
 			rest = append(rest, need)
 			continue
+		}
+		if mv.Leftover == nil {
+			delete(p.leftovers.waiting, need.Shelf)
 		}
 		r.assign(mv.To, mv.To == begun)
 		if p.moving[need.Shelf] = mv.To; !mv.Extant {

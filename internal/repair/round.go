@@ -181,7 +181,8 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 			seated = append(seated, r.host(to).Host)
 		}
 	}
-	fits := func(h placement.Host) bool { return rec.IndexOf(h.Num) < 0 && r.host(h.Num).Free >= need.Bytes }
+	hasRoom := func(h placement.Host) bool { return rec.IndexOf(h.Num) < 0 && r.host(h.Num).Free >= need.Bytes }
+	fits := func(h placement.Host) bool { return hasRoom(h) && !r.leftovers.blocks(h.Num, need.Shelf) }
 	failed := r.past(need).hosts
 	well := func(h placement.Host) bool {
 		return fits(h) && !r.host(h.Num).Slow && !slices.Contains(failed, h.Num) && !r.failing(h, need)
@@ -197,6 +198,9 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 			} else if _, exists := r.Pool.Draw(r.rng, limits, seated, kind); exists {
 				return nil, true
 			}
+		}
+		if mv, exists := r.afterHandover(need, limits, seated, hasRoom); exists {
+			return mv, true
 		}
 		if need.Reason == Misplaced {
 			break // it would be no better off

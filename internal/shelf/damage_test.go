@@ -73,7 +73,7 @@ func TestAShelfWithoutAHeadServesItsSlotsAndCanBeDropped(t *testing.T) {
 	r.wantSlots(0, 1, 2)
 	r.want(ErrDamaged, r.shelf.Recheck(0))
 	r.wantDamaged(true)
-	must(r.store.Drop(r.Label(9)))
+	must(r.store.Drop(r.Label(9), succeeded))
 	r.wantDamaged(false)
 }
 
@@ -109,7 +109,7 @@ func TestInspect(t *testing.T) {
 	r.rot(r.bodyAt(0))
 	r.want(nil, r.shelf.file.Punch(headSize+r.Slots[2].Offset, page))
 	open := r.another(9000).putAll()
-	must(r.store.Drop(r.another(9000).putAll().Label(1)))
+	must(r.store.Drop(r.another(9000).putAll().Label(1), succeeded))
 	r.want(nil, os.WriteFile(filepath.Join(dir, fileName(r.another().ID)), []byte("rubbish"), 0o644))
 
 	type key struct {

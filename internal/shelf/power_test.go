@@ -55,7 +55,7 @@ func life(s *shelftest.Shelf) []step {
 		return errors.Join(sh.Restore(s.Slots[1].Place, s.Slots[1].Head, s.Slots[1].Write), sh.Sync())
 	})
 	drop := func(store *Store) error {
-		_, err := store.Drop(s.Label(4))
+		_, err := store.Drop(s.Label(4), succeeded)
 		return err
 	}
 	return []step{

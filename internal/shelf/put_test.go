@@ -127,7 +127,7 @@ func TestAFailedSyncIsNeverRetriedIntoASuccess(t *testing.T) {
 	r.wantDamaged(true)
 	r.wantSlots() // So a restart cannot confirm it from the page cache either.
 
-	must(r.store.Drop(r.Label(1)))
+	must(r.store.Drop(r.Label(1), succeeded))
 	r.create().putAll().wantDamaged(false)
 }
 

@@ -147,7 +147,10 @@ func (r *rig) scrub() {
 // drop sends the shelf to the trash.
 func (r *rig) drop(order uint32) {
 	r.t.Helper()
-	if !must(r.store.Drop(r.Label(order))) {
+	if !must(r.store.Drop(r.Label(order), succeeded)) {
 		r.t.Fatal("the shelf was not dropped")
 	}
 }
+
+// succeeded stands for a successor that has proved every slot.
+func succeeded(group.List) error { return nil }

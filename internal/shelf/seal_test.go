@@ -100,11 +100,11 @@ func TestOnlyALaterLabelUnseals(t *testing.T) {
 func TestADropNamesTheVeryShelf(t *testing.T) {
 	r := newRig(t, disktest.New(), Options{}, 1<<20)
 	r.want(nil, r.store.Create(r.SignedLabel(2)))
-	if must(r.store.Drop(r.Label(1))) {
+	if must(r.store.Drop(r.Label(1), succeeded)) {
 		t.Fatal("an old drop hit a shelf that was ordered since")
 	}
 	finish := r.startPut(r.Slots[0])
-	if !must(r.store.Drop(r.Label(2))) || must(r.store.Drop(r.Label(2))) {
+	if !must(r.store.Drop(r.Label(2), succeeded)) || must(r.store.Drop(r.Label(2), succeeded)) {
 		t.Fatal("the shelf was not dropped exactly once")
 	}
 	r.want(ErrStale, finish())

@@ -17,8 +17,9 @@ import (
 type Shelf struct {
 	ID group.ShelfID
 
-	store *Store
-	file  disk.File
+	store  *Store
+	file   disk.File
+	opened uint64 // what handovers read when it was opened
 	*shared
 }
 
@@ -35,6 +36,8 @@ type shared struct {
 
 	sizing sync.Mutex // keeps an older measurement from being booked last
 	syncer syncer
+
+	handovers handoverCount
 }
 
 func (s *Store) share(id group.ShelfID) *shared {
@@ -82,7 +85,7 @@ func settled[T any](s *Shelf, read func() (T, error)) (T, error) {
 
 // Slot opens the slot at an offset. It checks the slot's header, not its body.
 func (s *Shelf) Slot(offset int64) (*slot.Stored, error) {
-	return openSlot(s.file, s.ID, offset)
+	return openSlot(servedFile{s}, s.ID, offset)
 }
 
 func openSlot(r io.ReaderAt, id group.ShelfID, offset int64) (*slot.Stored, error) {

@@ -200,3 +200,14 @@ func (s *space) shelves() []group.ShelfID {
 	defer s.mu.Unlock()
 	return slices.Collect(maps.Keys(s.sizes))
 }
+
+func (s *space) shelvesOf(id group.ID) (held []group.ShelfID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shelf := range s.sizes {
+		if shelf.Group == id {
+			held = append(held, shelf)
+		}
+	}
+	return held
+}

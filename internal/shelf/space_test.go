@@ -86,7 +86,7 @@ func TestAShelfOverALoweredLimitIsSurplusAndCanBeSealed(t *testing.T) {
 		t.Errorf("it cuts at %d, and has %d bytes free", r.store.Surplus(), r.store.Free())
 	}
 	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
-	must(r.store.Drop(r.Label(1)))
+	must(r.store.Drop(r.Label(1), succeeded))
 	if cut := r.store.Surplus(); cut != 0 {
 		t.Errorf("an empty store cuts at %d", cut)
 	}

@@ -32,6 +32,8 @@ var (
 	ErrFull = errors.New("no room left")
 	// ErrStale means that an order or a write was overtaken by another.
 	ErrStale = errors.New("overtaken")
+	// ErrBusy means that the shelf is being handed over.
+	ErrBusy = errors.New("the shelf is being handed over")
 	// ErrInvalid means that what was offered could never belong on the shelf.
 	ErrInvalid = errors.New("does not belong on this shelf")
 )
@@ -119,18 +121,39 @@ func (s *Store) Shelves() ([]group.ShelfID, error) {
 }
 
 // Get opens a shelf, which the caller must close. One whose head is damaged
-// still opens, and serves its good slots.
+// still opens, and serves its good slots. It is [ErrBusy] during a handover, and so
+// are the slots of a shelf that was opened before one.
 func (s *Store) Get(id group.ShelfID) (*Shelf, error) {
+	sh, err := s.Examine(id)
+	if err != nil {
+		return nil, err
+	}
+	if sh.handovers.underWay(sh.opened) {
+		sh.Close()
+		return nil, explain(id, ErrBusy)
+	}
+	return sh, nil
+}
+
+// Examine is like [Store.Get], but works during a handover too. It is for reading
+// the shelf's head and lists, and for checks whose bytes never leave the host.
+func (s *Store) Examine(id group.ShelfID) (*Shelf, error) {
+	sh := s.share(id)
+	opened := sh.handovers.now() // before the file is opened, which a handover may then rename
 	f, err := s.fs.Open(fileName(id))
 	if err != nil {
+		s.unshare(id, sh)
 		return nil, explain(id, err)
 	}
-	return &Shelf{ID: id, store: s, file: f, shared: s.share(id)}, nil
+	return &Shelf{ID: id, store: s, file: f, shared: sh, opened: opened}, nil
 }
 
 // Create makes an empty shelf, or relabels the one that is there and keeps all
 // that it holds. A label older than the present one is [ErrStale]. The shelf
 // is on disk when Create returns.
+//
+// A shelf that is in the trash comes back, so that no empty namesake can keep
+// [Store.Untrash] from it. A second shelf of a group is an [OtherShelfError].
 func (s *Store) Create(signed identity.Signed[group.Label]) error { return s.label(signed, false) }
 
 // CreateUnsealed is like [Store.Create], but a later label takes the shelf's seal
@@ -144,10 +167,17 @@ func (s *Store) label(signed identity.Signed[group.Label], unseal bool) error {
 	if err != nil || label.Code.Validate() != nil || label.Shelf.Index < 0 || label.Shelf.Index >= label.Code.N {
 		return fmt.Errorf("the label %w", ErrInvalid)
 	}
-	sh := s.share(label.Shelf)
-	defer s.unshare(label.Shelf, sh)
-	sh.order.Lock()
-	defer sh.order.Unlock()
+	// No shelf has this index, so its lock can stand for the group.
+	_, unlockGroup := s.lock(group.ShelfID{Group: label.Shelf.Group, Index: -1})
+	defer unlockGroup()
+	if err := s.checkOnlyShelf(label.Shelf); err != nil {
+		return explain(label.Shelf, err)
+	}
+	sh, unlock := s.lock(label.Shelf)
+	defer unlock()
+	if _, err := s.restore(label.Shelf); err != nil {
+		return explain(label.Shelf, err)
+	}
 
 	old, err := s.Get(label.Shelf)
 	if errors.Is(err, ErrMissing) {
@@ -157,6 +187,34 @@ func (s *Store) label(signed identity.Signed[group.Label], unseal bool) error {
 	}
 	defer old.Close()
 	return explain(label.Shelf, old.relabel(signed, label, unseal))
+}
+
+// OtherShelfError refuses a shelf, because the store has another of its group.
+// Were several indexes handed over to one host, one failure would take them all.
+type OtherShelfError struct{ Index int }
+
+func (e OtherShelfError) Error() string {
+	return fmt.Sprintf("the host has shelf %d of its group", e.Index)
+}
+
+func (s *Store) checkOnlyShelf(id group.ShelfID) error {
+	for _, held := range s.space.shelvesOf(id.Group) {
+		s.forgetIfGone(held)
+	}
+	if held := s.space.shelvesOf(id.Group); len(held) > 0 && !slices.Contains(held, id) {
+		return OtherShelfError{held[0].Index}
+	}
+	return nil
+}
+
+// lock takes a shelf's order lock, whether or not there is such a shelf.
+func (s *Store) lock(id group.ShelfID) (_ *shared, unlock func()) {
+	sh := s.share(id)
+	sh.order.Lock()
+	return sh, func() {
+		sh.order.Unlock()
+		s.unshare(id, sh)
+	}
 }
 
 func (s *Store) create(id group.ShelfID, label identity.Signed[group.Label], sh *shared) error {
@@ -180,35 +238,10 @@ func (s *Store) create(id group.ShelfID, label identity.Signed[group.Label], sh 
 	return err
 }
 
-// Drop moves a shelf to the trash, if it has this very label or has lost its
-// head. Any other shelf stays, and that is no error.
-func (s *Store) Drop(label group.Label) (dropped bool, err error) {
-	sh, err := s.Get(label.Shelf)
-	if errors.Is(err, ErrMissing) {
-		_ = s.fs.Sync() // A killed process may have left this undone. At worst the shelf comes back.
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	defer sh.Close()
-	sh.order.Lock()
-	defer sh.order.Unlock()
-	head, err := sh.readHead()
-	if err == nil && head.Label != label || errors.Is(err, ErrMissing) {
-		return false, nil
-	} else if err != nil && !IsLoss(err) {
-		return false, explain(sh.ID, err)
-	}
-	err = sh.discard(toTrash)
-	return err == nil, explain(sh.ID, err)
-}
-
 // forgetIfGone corrects the books for a shelf that was deleted by hand.
 func (s *Store) forgetIfGone(id group.ShelfID) {
-	sh := s.share(id)
-	defer s.unshare(id, sh)
-	sh.order.Lock()
-	defer sh.order.Unlock()
+	sh, unlock := s.lock(id)
+	defer unlock()
 	if f, err := s.fs.Open(fileName(id)); err == nil {
 		f.Close()
 	} else if disk.IsMissing(err) {

@@ -36,11 +36,9 @@ func (s *Store) Trashed() int { return s.space.trash.totals().recent }
 // A group may then have two shelves here: the other must not keep this one out.
 func (s *Store) Untrash() (restored int, err error) {
 	for _, id := range s.space.trash.shelves() {
-		sh := s.share(id)
-		sh.order.Lock()
+		_, unlock := s.lock(id)
 		ok, failure := s.restore(id)
-		sh.order.Unlock()
-		s.unshare(id, sh)
+		unlock()
 		if err = errors.Join(err, explain(id, failure)); ok {
 			restored++
 		}

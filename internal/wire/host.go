@@ -33,8 +33,6 @@ var (
 	// SealShelf puts the packing list on a shelf and frees what it omits. An
 	// empty list removes the shelf. A missing shelf is NotFound.
 	SealShelf = Call[SealOrder, None]{Path: "/v1/seal", From: identity.Keeper, Class: Control, Limit: 1 << 20}
-	// DropShelf moves a shelf to the trash, if it still has the label named.
-	DropShelf = Call[identity.Signed[Drop], None]{Path: "/v1/drop", From: identity.Keeper, Class: Control}
 
 	// Inventory lists a host's shelves.
 	Inventory = Call[None, []Holding]{Path: "/v1/inventory", From: identity.Keeper, Class: Control, Limit: 16 << 20}
@@ -177,18 +175,8 @@ type SealOrder struct {
 	List  []byte // encoded
 }
 
-// Drop names the very shelf to drop by its whole label, so that a late or
-// replayed drop cannot hit a shelf that was ordered since.
-type Drop struct {
-	_     struct{} `cbor:",toarray"`
-	Label group.Label
-}
-
 // Purpose implements [identity.Statement].
 func (Ticket) Purpose() string { return "holdfast ticket v1" }
-
-// Purpose implements [identity.Statement].
-func (Drop) Purpose() string { return "holdfast drop v1" }
 
 // Holding is a line of an inventory.
 type Holding struct {

@@ -258,6 +258,10 @@ type SwarmReport struct {
 	Sure          bool         `json:"sure"`    // the catalog is known to be complete
 	Warnings      []string     `json:"warnings,omitempty"`
 	Hosts         []HostReport `json:"hosts"`
+
+	Leftovers        int64 `json:"shelves_leftover"`          // that have no seat, and have not been handed over
+	StuckLeftovers   int64 `json:"shelves_leftover_stuck"`    // those of them that only a purge can free
+	AwaitingHandover int64 `json:"shelves_awaiting_handover"` // lost ones, for which no host is free until it has handed another over
 }
 
 // HostReport is one host in a [SwarmReport].

@@ -82,6 +82,8 @@ func New(config Config) *Host {
 	pass(h, wire.OpenShelf)
 	pass(h, wire.SealShelf)
 	pass(h, wire.DropShelf)
+	pass(h, wire.CopySlots)
+	pass(h, wire.AskSuccessor)
 	pass(h, wire.Inventory)
 	pass(h, wire.Describe)
 	pass(h, wire.Rebuild)
@@ -91,6 +93,7 @@ func New(config Config) *Host {
 	pass(h, wire.AskLoad)
 	pass(h, wire.Verify)
 	wire.Prove.Handle(h.server, h.prove)
+	wire.ProveSuccessor.Handle(h.server, h.proveSuccessor)
 	wire.PutSlot.Handle(h.server, h.put)
 	wire.ReadShelf.Handle(h.server, h.read)
 	return h
@@ -141,17 +144,28 @@ func (h *Host) told(vice Vice, id group.ID) {
 }
 
 func (h *Host) prove(ctx context.Context, from wire.Caller, c wire.Challenge) (wire.Answer, error) {
-	vice := h.viceFor(c.Shelf.Group)
+	return answer(ctx, h, from, wire.Prove, c, c.Shelf.Group, h.told)
+}
+
+// proveSuccessor lies to a host as it would to a keeper. No keeper sees that, so
+// it does not count towards a ban.
+func (h *Host) proveSuccessor(ctx context.Context, from wire.Caller, req wire.SuccessorRequest) (wire.Answer, error) {
+	drop, _ := req.Drop.Peek() // The real host refuses one that is malformed.
+	return answer(ctx, h, from, wire.ProveSuccessor, req, drop.Label.Shelf.Group, func(Vice, group.ID) {})
+}
+
+func answer[Req any](ctx context.Context, h *Host, from wire.Caller, call wire.Call[Req, wire.Answer], req Req, id group.ID, told func(Vice, group.ID)) (wire.Answer, error) {
+	vice := h.viceFor(id)
 	if vice == Stall {
-		h.told(vice, c.Shelf.Group)
+		told(vice, id)
 		<-ctx.Done()
 	}
-	answer, err := wire.Prove.Do(h.dawdle(ctx, from), h.as(from), h.real, c)
+	answer, err := call.Do(h.dawdle(ctx, from), h.as(from), h.real, req)
 	if vice == Forge && err == nil {
 		for _, proof := range append(answer.Proofs, answer.List) {
 			spoil(proof)
 		}
-		h.told(vice, c.Shelf.Group)
+		told(vice, id)
 	}
 	return answer, err
 }

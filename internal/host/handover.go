@@ -1,0 +1,214 @@
+package host
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// maxHandovers is how many shelves a host hands over at once, and also how many it
+// answers for, or copies to, as a successor. Each answer must arrive within a
+// move, so they should not share a link with many others.
+const maxHandovers = 4
+
+// handovers bounds the work of handing shelves over, on both sides.
+type handovers struct {
+	giving, answering, copying limiter
+
+	mu         sync.Mutex
+	challenged map[group.ShelfID]time.Time // when each shelf's successor last was
+}
+
+func newHandovers() *handovers {
+	return &handovers{
+		giving: make(limiter, maxHandovers), answering: make(limiter, maxHandovers), copying: make(limiter, maxHandovers),
+		challenged: map[group.ShelfID]time.Time{},
+	}
+}
+
+// takeTurn allows a shelf one challenge of a successor in a period. More would let
+// a keeper keep it busy, and a successor that has few of its cells draw again and again.
+func (hs *handovers) takeTurn(id group.ShelfID, period time.Duration) bool {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	maps.DeleteFunc(hs.challenged, func(_ group.ShelfID, at time.Time) bool { return time.Since(at) >= period })
+	if _, tooSoon := hs.challenged[id]; tooSoon {
+		return false
+	}
+	hs.challenged[id] = time.Now()
+	return true
+}
+
+func (hs *handovers) forget(id group.ShelfID) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	delete(hs.challenged, id)
+}
+
+// limiter lets as many run at once as it has capacity.
+type limiter chan struct{}
+
+func (l limiter) enter(ctx context.Context) error {
+	select {
+	case l <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (l limiter) leave() { <-l }
+
+// handover is one attempt to hand one shelf over.
+type handover struct {
+	wire.Drop
+	signed identity.Signed[wire.Drop]
+	client *wire.Client
+	waived group.List // slots that the network's key has purged, and nobody need prove
+}
+
+func (h *Host) dropShelf(ctx context.Context, _ wire.Caller, signed identity.Signed[wire.Drop]) (wire.DropReply, error) {
+	ho, err := h.openDrop(signed)
+	if err != nil {
+		return wire.DropReply{}, err
+	}
+	return h.handOver(ctx, ho)
+}
+
+func (h *Host) openDrop(signed identity.Signed[wire.Drop]) (handover, error) {
+	drop, err := signed.Open(h.cfg.Self.Trust())
+	if err != nil {
+		return handover{}, wire.Errorf(wire.Denied, "drop: %v", err)
+	} else if drop.Successor != nil && drop.Successor.ID == h.cfg.Self.ID() {
+		return handover{}, wire.Errorf(wire.Denied, "a host cannot be its own successor")
+	}
+	return handover{Drop: drop, signed: signed, client: h.client}, h.checkOurs(drop.Label)
+}
+
+// handOver first asks the successor what it lacks. That reveals no challenge, so
+// the shelf can go on serving, and does not use up its turn.
+func (h *Host) handOver(ctx context.Context, ho handover) (wire.DropReply, error) {
+	id := ho.Label.Shelf
+	if err := h.handovers.giving.enter(ctx); err != nil {
+		return wire.DropReply{}, err
+	}
+	defer h.handovers.giving.leave()
+	if slices.Contains(h.rebuilder.Building(), id) {
+		return wire.DropReply{}, wire.Errorf(wire.Conflict, "the shelf is being rebuilt")
+	}
+	kept, err := h.store.KeptUnder(ho.Label)
+	if errors.Is(err, shelf.ErrMissing) {
+		return wire.DropReply{}, nil
+	} else if err != nil {
+		return wire.DropReply{}, refusal(err)
+	}
+	if err = ho.askSuccessor(ctx, kept, h.deadline().Move()); err == nil {
+		err = h.challengeAndDrop(ctx, ho)
+	}
+	if lacking, ok := errors.AsType[lackingError](err); ok {
+		return wire.DropReply{Lacking: group.List(lacking[:min(len(lacking), group.MaxFiles)])}, nil
+	}
+	return wire.DropReply{}, refusal(err)
+}
+
+func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
+	id, deadline := ho.Label.Shelf, h.deadline()
+	if !h.handovers.takeTurn(id, settings.Network{Deadline: deadline}.ProofPeriod()) {
+		return wire.Errorf(wire.Busy, "a handover of this shelf failed less than a period ago")
+	}
+	ctx, cancel := context.WithTimeout(ctx, deadline.Move())
+	defer cancel()
+	dropped, err := h.store.Drop(ho.Label, func(kept group.List) error { return ho.challenge(ctx, kept, deadline.Beat()) })
+	if dropped {
+		h.handovers.forget(id)
+		h.log.Info("moved a shelf to the trash", "group", id.Group, "index", id.Index, "successor", ho.Successor)
+		h.emptyTrash() // in case it is over a lowered limit
+	}
+	return err
+}
+
+// lackingError lists kept slots that the successor says that it lacks.
+type lackingError group.List
+
+func (e lackingError) Error() string { return fmt.Sprintf("the successor lacks %d slots", len(e)) }
+
+// askSuccessor returns nil if the successor says that it has all the kept slots.
+func (ho handover) askSuccessor(ctx context.Context, kept group.List, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return ho.inParts(kept, func(places group.List) (lacking group.List, _ error) {
+		offsets, err := wire.AskSuccessor.Do(ctx, ho.client, *ho.Successor, wire.SuccessorRequest{Drop: ho.signed, Places: places})
+		return slices.DeleteFunc(slices.Clone(places), func(p group.Place) bool { return !slices.Contains(offsets, p.Offset) }), err
+	})
+}
+
+// challenge returns nil once the successor has proved all the kept slots, at our
+// own index and against our own roots. A call that fails is repeated with the same
+// seed until ctx ends, since there is no other turn for a period.
+func (ho handover) challenge(ctx context.Context, kept group.List, retry time.Duration) error {
+	var seed slot.Seed
+	rand.Read(seed[:])
+	return ho.inParts(kept, func(places group.List) (group.List, error) {
+		for {
+			answer, err := wire.ProveSuccessor.Do(ctx, ho.client, *ho.Successor, wire.SuccessorRequest{Drop: ho.signed, Places: places, Seed: seed})
+			if err == nil {
+				return checkAnswer(answer, ho.Label.Shelf.Index, seed, places)
+			} else if wire.CodeOf(err) != wire.Failed || !pause.For(ctx, retry) {
+				return nil, err
+			}
+		}
+	})
+}
+
+// checkAnswer returns the places whose loss an answer admits.
+func checkAnswer(answer wire.Answer, index int, seed slot.Seed, places group.List) (lacking group.List, _ error) {
+	if len(answer.Proofs) != len(places) {
+		return nil, fmt.Errorf("%d proofs for %d slots", len(answer.Proofs), len(places))
+	}
+	for i, p := range places {
+		if len(answer.Proofs[i]) == 0 {
+			lacking = append(lacking, p)
+		} else if err := slot.Check(p.Entry, index, seed, p.Offset, answer.Proofs[i]); err != nil {
+			return nil, err
+		}
+	}
+	return lacking, nil
+}
+
+// inParts puts the slots that need a successor to ask, a challenge's worth at a
+// time, and returns a [lackingError] if it lacks any.
+func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.List, _ error)) error {
+	owed := slices.DeleteFunc(slices.Clone(kept), func(p group.Place) bool {
+		waived, ok := ho.waived.At(p.Offset)
+		return ok && waived == p
+	})
+	if ho.Successor == nil && len(owed) > 0 {
+		return lackingError(owed)
+	}
+	var lacking lackingError
+	for places := range slices.Chunk(owed, wire.MaxChallenge) {
+		part, err := ask(places)
+		if err != nil {
+			// Without its code, which a keeper would take for this host's own.
+			return wire.Errorf(wire.Unavailable, "successor %v: %v", ho.Successor, err)
+		}
+		lacking = append(lacking, part...)
+	}
+	if len(lacking) > 0 {
+		return lacking
+	}
+	return nil
+}
