@@ -34,6 +34,7 @@ type swarm struct {
 	network  wiretest.Network
 	code     erasure.Code
 	keeper   *node
+	members  []quorum.Member
 	hosts    []*node
 	operator *identity.Self
 	client   *client.Client
@@ -77,7 +78,7 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 		}
 		return node.Run(ctx, l)
 	}
-	s.keeper = s.start(k)
+	s.keeper, s.members = s.start(k), members
 
 	ip, _, _ := net.SplitHostPort(k.addr)
 	for range 7 {
