@@ -139,9 +139,18 @@ func (c *Client) Close() error {
 	return nil
 }
 
-// Status reports on the swarm.
+// Status reports on the swarm. If no keeper has a quorum, the report is what one
+// of them last knew: it is not Sure, and has a warning that says why.
 func (c *Client) Status(ctx context.Context) (SwarmReport, error) {
-	return ask(ctx, c, wire.Status, wire.None{})
+	report, err := ask(ctx, c, wire.Status, wire.None{})
+	if CodeOf(err) == Unavailable {
+		ctx, cancel := context.WithTimeout(ctx, c.timing().answer)
+		defer cancel()
+		if last, err := wire.Ask(ctx, c.keepers, wire.LastStatus, wire.None{}); err == nil {
+			return last, nil
+		}
+	}
+	return report, err
 }
 
 // ask puts a question to any keeper, and again for a moment if none can answer.

@@ -26,6 +26,21 @@ groups:
         annotations:
           summary: "A slot has been lost for {{ $value | humanizeDuration }}, which breaks the repair promise"
           runbook: docs/runbook.md#a-region-drops
+      # These two take any keeper's word, as the one that is failing may see nothing wrong.
+      - alert: SlotsUnproved
+        expr: max(holdfast_swarm_oldest_unproved_seconds) > max(holdfast_swarm_deadline_seconds) / 4
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A proof has been due for {{ $value | humanizeDuration }}, so losses may go unseen"
+          runbook: docs/runbook.md#repair-has-stalled
+      - alert: LossNearDeadline
+        expr: max(holdfast_swarm_oldest_loss_seconds) > max(holdfast_swarm_deadline_seconds) * 11 / 12
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A slot has been lost for {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#repair-has-stalled
       - alert: SlotsCannotBeRebuilt
         expr: min(holdfast_swarm_holes) > 0
         for: 15m
@@ -79,13 +94,13 @@ groups:
         annotations:
           summary: "Members that are down: {{ $value }}"
           runbook: docs/runbook.md#a-keeper-dies
-      - alert: KeeperCutOff
-        expr: min(holdfast_swarm_keepers_resting) > 0
+      - alert: KeeperUnfit
+        expr: max(holdfast_swarm_keepers_resting) > 0
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: A keeper cannot reach hosts that the others can
-          runbook: docs/runbook.md#a-keeper-dies
+          summary: A keeper cannot do its work; holdfast status says why
+          runbook: docs/runbook.md#repair-has-stalled
       - alert: CatalogIncomplete
         expr: max(holdfast_swarm_sure) == 0
         for: 30m

@@ -16,6 +16,21 @@ tests:
             exp_annotations:
               summary: A slot has been lost for 35m 0s, which breaks the repair promise
               runbook: docs/runbook.md#a-region-drops
+  - name: a keeper that sees nothing wrong cannot hide overdue proofs
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_swarm_oldest_unproved_seconds{instance="a"}', values: 0+60x20}
+      - {series: 'holdfast_swarm_oldest_unproved_seconds{instance="b"}', values: 0+0x20}
+      - {series: 'holdfast_swarm_deadline_seconds{instance="a"}', values: 1800+0x20}
+    alert_rule_test:
+      - {eval_time: 7m, alertname: SlotsUnproved}
+      - eval_time: 9m
+        alertname: SlotsUnproved
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: A proof has been due for 9m 0s, so losses may go unseen
+              runbook: docs/runbook.md#repair-has-stalled
   - name: keepers that cannot be scraped count as having no quorum
     interval: 1m
     input_series:

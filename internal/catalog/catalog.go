@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/disk"
@@ -40,6 +41,8 @@ var (
 	ErrConflict error = wire.Errorf(wire.Conflict, "the catalog has changed")
 	// ErrNoQuorum means that the outcome is unknown.
 	ErrNoQuorum error = wire.Errorf(wire.Unavailable, "this keeper is not in touch with a quorum of keepers")
+	// ErrFull means that etcd takes no writes from any keeper. The outcome is unknown.
+	ErrFull error = wire.Errorf(wire.Unavailable, "the catalog has met etcd's quota, so nothing can be stored or repaired; stop all members, then start them")
 )
 
 // Options are what a catalog needs from its keeper.
@@ -77,7 +80,9 @@ type Catalog struct {
 	enrolments chan enrolment
 	parcels    chan *parcel
 
-	resting atomic.Bool
+	resting  atomic.Value // a string; see [Catalog.SetResting]
+	provedMS atomic.Int64 // see [Catalog.SetProved]
+	health   health
 }
 
 // Open loads what the catalog in dir knew when it was last open.
@@ -111,7 +116,7 @@ func Open(dir string, opts Options) (*Catalog, error) {
 func (c *Catalog) Run(ctx context.Context) error {
 	c.notify(c.everything())
 	var wg sync.WaitGroup
-	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.serveEnrolments, c.keepSession, c.keepFlushing, c.tendIndex} {
+	for _, loop := range []func(context.Context){c.mirror, c.serveSyncs, c.serveCommits, c.serveEnrolments, c.keepSession, c.keepFlushing, c.keepProbing, c.tendIndex} {
 		wg.Go(func() { loop(ctx) })
 	}
 	for range couriers {
@@ -125,9 +130,8 @@ func (c *Catalog) Run(ctx context.Context) error {
 // quorum, has forgotten.
 func (c *Catalog) keepFlushing(ctx context.Context) {
 	for pause.For(ctx, min(c.opts.Deadline.Beat(), time.Second)) {
-		if err := errors.Join(c.index.Flush(), c.saved.db.flush()); err != nil {
-			c.log.Warn("cannot sync the index", "err", err)
-		}
+		c.report(&c.health.flush, "sync the index", c.index.Flush())
+		c.report(&c.health.save, "sync the saved catalog", c.saved.db.flush())
 	}
 }
 
@@ -138,8 +142,8 @@ func (c *Catalog) tendIndex(ctx context.Context) {
 			c.wantOnlyListsOf(c.state)
 			c.applying.Unlock()
 		}
-		if err := c.index.Merge(ctx); err != nil && ctx.Err() == nil {
-			c.log.Warn("cannot merge the index's runs", "err", err)
+		if err := c.index.Merge(ctx); ctx.Err() == nil {
+			c.report(&c.health.merge, "merge the index's runs", err)
 		}
 	}
 }
@@ -159,10 +163,12 @@ func (c *Catalog) patience() time.Duration { return min(c.lease(), 10*time.Secon
 // retryPause spaces out attempts that fail at once.
 const retryPause = 50 * time.Millisecond
 
-// noQuorum makes an error from etcd into an [ErrNoQuorum].
+// noQuorum makes an error from etcd into an [ErrNoQuorum], or an [ErrFull].
 func noQuorum(err error) error {
-	if err == nil || errors.Is(err, ErrNoQuorum) {
+	if err == nil || errors.Is(err, ErrNoQuorum) || errors.Is(err, ErrFull) {
 		return err
+	} else if errors.Is(err, rpctypes.ErrNoSpace) {
+		return ErrFull
 	}
 	return fmt.Errorf("%w: %w", ErrNoQuorum, err)
 }

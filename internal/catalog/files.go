@@ -76,7 +76,11 @@ func (c *Catalog) AddList(id group.ID, list group.List) error {
 	if rec, ok := c.Group(id); !ok || !valid || rec.Stage == group.Open || rec.Contents != contents {
 		return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
 	}
-	return c.index.Add(id, list)
+	return c.addToIndex(id, list)
+}
+
+func (c *Catalog) addToIndex(id group.ID, list group.List) error {
+	return c.report(&c.health.add, "add to the index", c.index.Add(id, list))
 }
 
 // Totals sums up the swarm.

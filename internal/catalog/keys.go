@@ -20,13 +20,16 @@ const (
 	kindRoll        = "j" // how many hosts have ever joined
 	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease
 	kindGeneration  = "n" // a generationRecord
+	kindProved      = "p" // the Unix time, in milliseconds, through which every shelf has been proved
 	kindRevocations = "r" // an identity.Revoked
+	kindStarts      = "s" // keeper ID: the Unix times, in milliseconds, at which its last sessions began
 	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
 )
 
 func entriesPrefix(id group.ID) string { return kindEntries + string(id[:]) }
 func groupKey(id group.ID) string      { return kindGroup + string(id[:]) }
 func keeperKey(id identity.ID) string  { return kindKeeper + string(id[:]) }
+func startsKey(id identity.ID) string  { return kindStarts + string(id[:]) }
 
 func entriesKey(id group.ID, offset int64) string {
 	return string(binary.BigEndian.AppendUint64([]byte(entriesPrefix(id)), uint64(offset)))

@@ -23,7 +23,9 @@ func (c *Catalog) mirror(ctx context.Context) {
 	for stale := true; ; {
 		var err error
 		if stale {
-			err = c.load(ctx)
+			if err = c.load(ctx); ctx.Err() == nil {
+				c.report(&c.health.load, "load the catalog from etcd", err)
+			}
 		}
 		if err == nil {
 			err = c.follow(ctx)
@@ -32,7 +34,7 @@ func (c *Catalog) mirror(ctx context.Context) {
 		if !pause.For(ctx, retryPause) {
 			return
 		}
-		c.log.Debug("the mirror was interrupted", "err", err)
+		c.log.Debug("the mirror was interrupted", "err", err) // If that lasts, the session ends.
 	}
 }
 
@@ -195,7 +197,7 @@ func (c *Catalog) indexRolledUp(groups []*group.Record) {
 			continue
 		}
 		list := c.state.entries.lists[rec.ID]
-		if len(list) == 0 || !matches(list, rec) || c.index.Add(rec.ID, list) != nil {
+		if len(list) == 0 || !matches(list, rec) || c.addToIndex(rec.ID, list) != nil {
 			c.index.Want(rec.ID, rec.Contents.List)
 		}
 	}

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -20,7 +22,10 @@ type Keeper struct {
 	_       struct{} `cbor:",toarray"`
 	Peer    wire.Peer
 	Session uint64 // the ID of its lease
-	Resting bool   // it has given up its hosts for now
+	Resting string // why it cannot do its share of the work; empty if it can
+	// Unsteady means that its last few sessions were short. Work that it took
+	// would be dropped again before anything came of it.
+	Unsteady bool
 }
 
 // Keepers returns the keepers with a session, in the order of their IDs.
@@ -50,25 +55,49 @@ func (c *Catalog) RenewalLate() bool {
 	return left < c.lease()*3/4
 }
 
-// SetResting tells the other keepers whether to look after our hosts. If it
-// fails, they are told as soon as they can be.
-func (c *Catalog) SetResting(ctx context.Context, resting bool) error {
-	c.resting.Store(resting)
+// SetResting tells the other keepers why they should do our share of the work, or
+// with no reason that they need not. If it fails, they are told as soon as they can be.
+func (c *Catalog) SetResting(ctx context.Context, why string) error {
+	c.resting.Store(why)
 	return c.reannounce(ctx)
 }
 
 func (c *Catalog) reannounce(ctx context.Context) error {
 	return c.transact(ctx, func(t *txn, session uint64) error {
-		if read(c, func(s *state) bool { return s.keepers[c.opts.Self.ID].Resting }) != c.resting.Load() {
-			t.do(c.announce(session))
+		if self := c.self(session); self != read(c, func(s *state) Keeper { return s.keepers[c.opts.Self.ID] }) {
+			t.do(announce(self))
 		}
 		return nil
 	})
 }
 
-func (c *Catalog) announce(session uint64) clientv3.Op {
-	self := Keeper{Peer: c.opts.Self, Session: session, Resting: c.resting.Load()}
-	return put(keeperKey(self.Peer.ID), self, clientv3.WithLease(clientv3.LeaseID(session)))
+// self returns what the other keepers should know of this one.
+func (c *Catalog) self(session uint64) Keeper {
+	why, _ := c.resting.Load().(string)
+	return Keeper{Peer: c.opts.Self, Session: session, Resting: why, Unsteady: unsteady(c.opts.Deadline, c.starts(), time.Now())}
+}
+
+func announce(self Keeper) clientv3.Op {
+	return put(keeperKey(self.Peer.ID), self, clientv3.WithLease(clientv3.LeaseID(self.Session)))
+}
+
+// unsteadyAt is how many sessions a keeper must begin within a deadline to be
+// unsteady. One start and one restart are ordinary.
+const unsteadyAt = 3
+
+// starts returns when this keeper's last sessions began, oldest first.
+func (c *Catalog) starts() []int64 {
+	return read(c, func(s *state) []int64 { return s.starts[c.opts.Self.ID] })
+}
+
+// unsteady reports whether a keeper has begun too many sessions, and has yet to
+// hold the last of them for two graces: time enough to find a host gone and repair it.
+func unsteady(d settings.Deadline, startsMS []int64, now time.Time) bool {
+	if len(startsMS) < unsteadyAt {
+		return false
+	}
+	first, last := time.UnixMilli(startsMS[0]), time.UnixMilli(startsMS[len(startsMS)-1])
+	return last.Sub(first).Abs() < time.Duration(d) && now.Sub(last).Abs() < 2*d.Grace()
 }
 
 // session is a lease, as far as we can vouch for it.
@@ -109,13 +138,13 @@ func (s *session) end() {
 func (c *Catalog) keepSession(ctx context.Context) {
 	defer c.leave(ctx)
 	for pause.For(ctx, retryPause) {
-		if err := c.beginSession(ctx); err != nil {
-			c.log.Debug("no session yet", "err", err)
+		if err := c.beginSession(ctx); ctx.Err() != nil || c.report(&c.health.session, "begin a session", noQuorum(err)) != nil {
 			continue
 		}
+		c.report(&c.health.write, "write to etcd", nil)
 		c.log.Info("began a session")
 		if c.holdSession(ctx); ctx.Err() == nil {
-			c.log.Warn("lost the session: this keeper was paused or cut off, or there was no quorum")
+			c.log.Warn("lost the session: this keeper was paused, cut off or unable to write, or there was no quorum")
 		}
 	}
 }
@@ -136,7 +165,15 @@ func (c *Catalog) beginSession(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := c.exchange(ctx, txn{writes: []clientv3.Op{c.announce(uint64(lease.ID))}}); err != nil {
+	now, self, starts := time.Now(), c.self(uint64(lease.ID)), c.starts()
+	starts = append(slices.Clone(starts[max(0, len(starts)-unsteadyAt+1):]), now.UnixMilli())
+	self.Unsteady = unsteady(c.opts.Deadline, starts, now)
+	var t txn
+	t.do(announce(self), put(startsKey(self.Peer.ID), starts))
+	if _, known := c.Proved(); !known {
+		t.do(put(kindProved, now.UnixMilli()))
+	}
+	if _, err := c.exchange(ctx, t); err != nil {
 		return err
 	}
 	c.session.begin(uint64(lease.ID), until)
@@ -156,10 +193,11 @@ func (c *Catalog) holdSession(ctx context.Context) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.session.end()
+	renewals.Go(func() { c.keepWriting(ctx) })
 	for id, alive := c.Session(); alive; id, alive = c.Session() {
 		renewals.Go(func() {
 			if err := c.renew(ctx, id); err != nil {
-				c.log.Debug("could not renew the session", "err", err)
+				c.log.Debug("could not renew the session", "err", err) // If that lasts, the session ends.
 			}
 		})
 		if !pause.For(ctx, min(c.lease()/10, time.Second)) {
@@ -182,6 +220,40 @@ func (c *Catalog) renew(ctx context.Context, id uint64) error {
 	}
 	c.session.extend(id, until)
 	return c.reannounce(ctx)
+}
+
+// keepWriting has a session prove that it can write, since a lease is renewed
+// without a write. One that cannot is ended, so that others take its work. But at
+// etcd's quota nobody can write, and a keeper that stays can still count the losses.
+func (c *Catalog) keepWriting(ctx context.Context) {
+	every, wrote := c.lease()/2, time.Now()
+	for wait := every; pause.For(ctx, wait); {
+		err := c.transact(ctx, func(t *txn, _ uint64) error {
+			t.do(put(kindProved, cmp.Or(c.provedMS.Load(), read(c, func(s *state) int64 { return s.provedMS }))))
+			return nil
+		})
+		switch {
+		case ctx.Err() != nil:
+		case c.report(&c.health.write, "write to etcd", err) == nil || err == ErrFull:
+			wait, wrote = every, time.Now()
+		case time.Since(wrote) > 2*c.lease():
+			c.session.end()
+			c.leave(ctx)
+			return
+		default:
+			wait = min(every, time.Second)
+		}
+	}
+}
+
+// SetProved gives the time through which every shelf in the swarm has been proved.
+// It is saved with the session's next write, for keepers that have just started.
+func (c *Catalog) SetProved(through time.Time) { c.provedMS.Store(through.UnixMilli()) }
+
+// Proved returns what some keeper last saved. If writes fail it only grows older.
+func (c *Catalog) Proved() (through time.Time, known bool) {
+	ms := read(c, func(s *state) int64 { return s.provedMS })
+	return time.UnixMilli(ms), ms != 0
 }
 
 // leave spares the others the wait for our lease, if etcd is there to hear it.

@@ -15,9 +15,9 @@ import (
 
 func TestKeepersSeeEachOtherComeRestAndGo(t *testing.T) {
 	a, b := twoKeepers(t)
-	must(t, b.SetResting(t.Context(), true))
+	must(t, b.SetResting(t.Context(), "its disk is full"))
 	a.sync()
-	want := catalog.Keeper{Peer: b.opts.Self, Session: b.session(), Resting: true}
+	want := catalog.Keeper{Peer: b.opts.Self, Session: b.session(), Resting: "its disk is full"}
 	if got := a.Keepers(); len(got) != 2 || !slices.Contains(got, want) {
 		t.Fatalf("keepers are %+v; want %+v among two", got, want)
 	}

@@ -15,8 +15,8 @@ import (
 // state is etcd's keys, decoded and cross-referenced. It does no I/O.
 type state struct {
 	cluster uint64 // that it was loaded from; zero if from our own disk
-	// revision is that of the latest record. Keepers coming and going do not
-	// count, so it follows from the keys alone, however they were loaded.
+	// revision is that of the latest record. Keepers coming, going and reporting
+	// progress do not count, so it follows from the keys alone, however they were loaded.
 	revision int64
 
 	// Groups are never deleted. A group is known in here by its
@@ -34,6 +34,8 @@ type state struct {
 	roll     versioned[int64]
 
 	keepers     map[identity.ID]Keeper
+	starts      map[identity.ID][]int64 // see kindStarts
+	provedMS    int64
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
 	generation  versioned[generationRecord]
 	revocations versioned[identity.Revoked]
@@ -54,6 +56,7 @@ func newState() *state {
 		hosts:    make(map[group.HostNum]Host),
 		hostNums: make(map[identity.ID]group.HostNum),
 		keepers:  make(map[identity.ID]Keeper),
+		starts:   make(map[identity.ID][]int64),
 		usage:    make(map[identity.ID]map[identity.ID]versioned[int64]),
 	}
 }
@@ -98,6 +101,12 @@ func (s *state) applyOne(ch change, n *news) error {
 	}
 	if ch.deleted() {
 		return nil // An entry. It stays in memory until the index has its list.
+	}
+	switch {
+	case kind == kindStarts && len(name) == nodeID:
+		return decode(ch, func(v versioned[[]int64]) { s.starts[identity.ID([]byte(name))] = v.value })
+	case kind == kindProved:
+		return decode(ch, func(v versioned[int64]) { s.provedMS = v.value })
 	}
 	s.revision = max(s.revision, ch.revision)
 	switch {

@@ -77,7 +77,10 @@ func (c *Catalog) roundTrip(ctx context.Context, t txn) (*clientv3.TxnResponse, 
 	before := c.shown.now()
 	reply, err := c.opts.Etcd.Txn(clientv3.WithRequireLeader(ctx)).If(t.conditions...).Then(t.writes...).Commit()
 	if err != nil {
-		return nil, noQuorum(err)
+		if err = noQuorum(err); err == ErrFull {
+			c.report(&c.health.write, "write to etcd", err)
+		}
+		return nil, err
 	}
 	at := positionOf(reply.Header)
 	if before != (position{}) && !at.follows(before) {

@@ -29,6 +29,20 @@ type Pulse struct {
 	Building    []group.ShelfID
 	Word        uint32        // counts its answers
 	AgeOfVitals time.Duration // in gossip only
+
+	// Proved is the steady time through which its shelves have been proved; see
+	// [judge.Host.ProvedThrough]. Every keeper holds on to the latest that it has
+	// heard, so it ages everywhere if the host's own keeper fails.
+	Proved     time.Duration
+	Unrecorded Unrecorded
+}
+
+// Unrecorded is what a host's keeper has found lost, and the catalog does not show yet.
+type Unrecorded struct {
+	_       struct{} `cbor:",toarray"`
+	Gone    bool     // all its shelves
+	Slots   int64    // on its shelves that have failed
+	SinceMS int64    // of the oldest of those
 }
 
 // Host is one host, as a view has it.
@@ -104,4 +118,9 @@ func (h *Host) Source(record catalog.Host) wire.Source {
 // Dismissed reports whether a host that is gone was sent away by trials.
 func Dismissed(h catalog.Host) bool {
 	return h.Convictions >= judge.DismissAt && h.ConvictedMS >= h.SinceMS
+}
+
+// Retired reports whether the catalog has given up all of the host's shelves.
+func (h *Host) Retired() bool {
+	return h.Record.Standing == wire.Gone || h.Record.Standing == wire.Banned
 }

@@ -178,3 +178,15 @@ func (v *View) Others() []wire.Peer {
 	}
 	return peers
 }
+
+// ProvedThrough returns the steady time through which every host's shelves have
+// been proved, and the host that is furthest behind, if any is.
+func (v *View) ProvedThrough() (through time.Duration, last *Host) {
+	through = v.Counted
+	for h := range v.All() {
+		if h.Pulse.Proved < through {
+			through, last = h.Pulse.Proved, h
+		}
+	}
+	return through, last
+}

@@ -49,6 +49,8 @@ func describeSwarm(r client.SwarmReport) string {
 	fmt.Fprintf(table, "Files\t%d (% .1f)\n", r.Files, decor.SizeB1024(r.Bytes))
 	fmt.Fprintf(table, "Groups\t%d\n", r.Groups)
 	fmt.Fprintf(table, "Slots lost\t%d, of which %d cannot be rebuilt now; %d shelves are moving\n", r.SlotsLost, r.Holes, r.Moving)
+	fmt.Fprintf(table, "Oldest loss\t%v old\n", roundSeconds(r.OldestLoss))
+	fmt.Fprintf(table, "Oldest unproved slot\thas waited %v for its proof\n", roundSeconds(r.OldestUnproved))
 	fmt.Fprintf(table, "Leftover shelves\t%d, of which %d cannot be handed over\n", r.Leftovers, r.StuckLeftovers)
 	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)

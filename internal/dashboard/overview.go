@@ -15,6 +15,7 @@ type overviewPage struct {
 	Verdict   verdict
 	Deadline  time.Duration
 	Lag       time.Duration // of proofs
+	Unproved  time.Duration // the oldest slot's wait for a proof
 	StormHeal time.Duration
 	Bars      []bar
 
@@ -29,7 +30,7 @@ func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
 	}
 	p := overviewPage{
 		SwarmOverview: o, Verdict: judge(o), Deadline: time.Duration(o.Settings.Deadline), Bars: bars(o),
-		Lag: inSeconds(o.Report.ProofLag), StormHeal: inSeconds(o.Report.StormHeal),
+		Lag: inSeconds(o.Report.ProofLag), Unproved: inSeconds(o.Report.OldestUnproved), StormHeal: inSeconds(o.Report.StormHeal),
 		ProofsNeeded: float64(o.Report.Files) * float64(o.Settings.Code.N) / o.Settings.ProofPeriod().Seconds(),
 	}
 	// By name, so that a region keeps its place as its trouble comes and goes.

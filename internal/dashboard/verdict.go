@@ -59,6 +59,9 @@ func judge(o wire.SwarmOverview) verdict {
 	case o.Now.Oldest > deadline:
 		return verdict{danger, "Repair is late",
 			fmt.Sprintf("Every file can be read, but the oldest loss is %s old, and the deadline is %s. %s", span(o.Now.Oldest), span(deadline), weakest)}
+	case inSeconds(o.Report.OldestUnproved) > o.Settings.Deadline.ProofLimit():
+		return verdict{danger, "Slots are going unproved",
+			fmt.Sprintf("A proof has been due for %s, so these figures may miss losses. The warnings below say more.", span(inSeconds(o.Report.OldestUnproved)))}
 	case !o.Report.Sure:
 		return verdict{unknown, "Too soon to say", "The catalog is catching up with the hosts, so these figures may be low."}
 	case least < 0:

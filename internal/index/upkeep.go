@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/ferrowood/holdfast/internal/disk"
 )
 
 // steepness is how many times as long as the next a run is kept. A look-up reads
@@ -143,7 +145,7 @@ func (x *Index) check(damage error) {
 	x.wipes.Add(1)
 	x.contents = noContents()
 	if x.err = x.cut(0); x.err != nil {
-		x.log.Error("the index cannot be made again; see to the keeper's disk and restart it", "err", x.err)
+		x.log.Error("the index cannot be made again; see to the keeper's disk", "err", x.err)
 	}
 	select {
 	case x.emptied <- struct{}{}:
@@ -170,4 +172,21 @@ func (x *Index) cut(claims int) error {
 		return err
 	}
 	return x.rows.Truncate(rowAt(x.end.rows))
+}
+
+// Probe checks that the index could take a list now, by writing a file beside it.
+// If a failing disk has stopped it from being made again, it tries that once more.
+func (x *Index) Probe() error {
+	if err := disk.WriteFile(x.fs, "probe", make([]byte, blockSize)); err != nil {
+		return err
+	}
+	x.mu.RLock()
+	stopped := x.err != nil && x.err != errClosed
+	x.mu.RUnlock()
+	if !stopped {
+		return nil
+	}
+	defer x.lockAll()()
+	x.err = x.cut(0)
+	return x.err
 }

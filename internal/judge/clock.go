@@ -53,10 +53,6 @@ func (c *Clock) Tick(real time.Duration, fit bool) (excuse bool) {
 	return excuse
 }
 
-// ShouldRest reports whether the keeper has been unfit for so long that it
-// should give its hosts to others.
-func (c *Clock) ShouldRest() bool { return c.unfit > c.deadline.Grace()/2 }
-
 // Reach tallies how many of a keeper's hosts it misses although no witness has
 // confirmed their silence.
 type Reach struct {

@@ -50,7 +50,9 @@ type conduct struct {
 func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	s := h.shelves[id]
 	s.open, s.owed, s.bare = false, o == Void, o == Excused
-	h.open--
+	if h.open--; o != Void {
+		s.next = s.asked + h.untilTurn(id, s.asked)
+	}
 	switch o {
 	case Passed:
 		s.proved, h.stallsInARow = now.Real, 0

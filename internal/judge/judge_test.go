@@ -107,8 +107,8 @@ func TestTheKeepersOwnTroubleCountsAgainstNobody(t *testing.T) {
 		s := newStory()
 		s.play(grace*9/10, silent, nil)
 		trouble(s)
-		if s.gone() || !s.clock.ShouldRest() {
-			t.Errorf("%s: gone is %v, and should rest is %v", name, s.gone(), s.clock.ShouldRest())
+		if s.gone() {
+			t.Errorf("%s: the host is gone", name)
 		}
 		between(t, name+": gone", s.play(time.Hour, silent, s.gone), grace, grace+3*beat)
 	}

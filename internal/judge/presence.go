@@ -9,6 +9,7 @@ import (
 
 // Host is a keeper's file on one of its hosts. A keeper that takes a host over
 // starts a new file: the grace begins again and every shelf is owed a proof.
+// What outlives the file is in [Host.Resume] and [Silence].
 type Host struct {
 	num      group.HostNum
 	deadline settings.Deadline

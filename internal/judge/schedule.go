@@ -16,6 +16,9 @@ const maxOpen = 64
 type schedule struct {
 	shelves   map[group.ID]*shelf
 	open      int
+	listed    time.Duration // real; when shelves was last brought up to date
+	inherited bool          // listed is another keeper's; see [Host.Resume]
+	through   time.Duration // real; see [Host.ProvedThrough]
 	hurry     bool          // every shelf is to be owed a proof
 	lastHurry time.Duration // real
 	lagged    time.Duration // real; when it last passed a challenge late
@@ -26,11 +29,24 @@ type shelf struct {
 	asked  time.Duration // real
 	due    time.Duration // real; when the challenge last asked fell due
 	proved time.Duration // real; zero if this keeper has not seen it
+	sound  time.Duration // real; it passed a proof at this time or later
+	next   time.Duration // real; its first turn that no finished challenge covers
 	owed   bool          // a proof ahead of its turn
 	bare   bool          // it had nothing to prove, when last asked
 	open   bool
 	listed bool // scratch, for forgetting shelves that have left
 }
+
+// Resume carries on from another keeper's [Host.ProvedThrough], so that the turns
+// which that keeper missed are due, and are seen to be late. Call it before [Host.Due].
+func (h *Host) Resume(through time.Duration) {
+	h.through, h.listed, h.inherited = through, through-1, true
+}
+
+// ProvedThrough returns a real time before which every turn of every shelf has
+// been followed by a proof or by a recorded loss. It stands still whenever that
+// work does, for whatever reason.
+func (h *Host) ProvedThrough() time.Duration { return h.through }
 
 // Hurry has all the host's shelves proved ahead of their turn.
 func (h *Host) Hurry() { h.hurry = true }
@@ -106,14 +122,19 @@ func (h *Host) DueSince(id group.ID) time.Duration { return h.shelves[id].due }
 // update brings the list of shelves into line with the catalog's. A new shelf
 // has just passed its first proof, and can wait for its turn.
 func (h *Host) update(now Time, held []group.ID) {
+	since := cmp.Or(h.listed, now.Real)
+	h.listed, h.through = now.Real, now.Real
 	for _, id := range held {
 		s := h.shelves[id]
 		if s == nil {
-			s = &shelf{asked: now.Real}
-			h.shelves[id] = s
+			s = &shelf{asked: since, sound: since, next: since + h.untilTurn(id, since)}
+			if h.shelves[id] = s; h.inherited {
+				s.sound = s.next - h.period
+			}
 		}
-		s.listed, s.owed = true, s.owed || h.hurry
+		s.listed, s.owed, h.through = true, s.owed || h.hurry, min(h.through, s.next)
 	}
+	h.inherited = false
 	for id, s := range h.shelves {
 		if !s.listed && !s.open {
 			delete(h.shelves, id)
@@ -136,6 +157,15 @@ func (h *Host) untilTurn(id group.ID, t time.Duration) time.Duration {
 func (h *Host) LastProof(id group.ID) time.Duration {
 	if s := h.shelves[id]; s != nil {
 		return s.proved
+	}
+	return 0
+}
+
+// LastSound returns the earliest real time at which the shelf can have been lost.
+// Unlike [Host.LastProof] it counts other keepers' proofs. It is zero for an unknown shelf.
+func (h *Host) LastSound(id group.ID) time.Duration {
+	if s := h.shelves[id]; s != nil {
+		return max(s.proved, s.sound)
 	}
 	return 0
 }

@@ -52,6 +52,7 @@ func (k *Keeper) questionFor(rec *group.Record, index int, holder wire.Peer) (ex
 // challenge sees one challenge of one shelf through, and records a loss.
 func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Host, w *watch, id group.ID) judge.Outcome {
 	if !k.fetchList(ctx, id) {
+		k.fitness.noteWork(errNoList)
 		return judge.Void
 	}
 	rec, ok := k.catalog.Group(id)
@@ -64,6 +65,7 @@ func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Hos
 	}
 	q, ok := k.questionFor(rec, held.shelf.Index, host.Peer)
 	if !ok {
+		k.fitness.noteWork(errNoList)
 		return judge.Void
 	} else if len(q.Places) == 0 {
 		return judge.Excused
@@ -78,7 +80,7 @@ func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Hos
 	} else if outcome == judge.Passed && written {
 		err = k.amend(ctx, held, func(rec *group.Record) { repair.Answered(rec, held.shelf.Index) })
 	}
-	if err != nil {
+	if k.fitness.noteWork(err); err != nil {
 		return judge.Void
 	}
 	return outcome
@@ -154,6 +156,7 @@ func (k *Keeper) attempt(ctx context.Context, held holding, q examine.Question) 
 	defer cancel()
 	a, err := k.examiner.Ask(ctx, k.client, q)
 	if err != nil {
+		k.fitness.noteCall(err)
 		return examine.Answer{Slots: judge.Void}
 	}
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })

@@ -14,6 +14,7 @@
 //	ledger.go      the groups that are open, sealed or troubled
 //	chores.go      background work, bounded by kind
 //	starved.go     what gives way when the session is at risk
+//	fitness.go     gives up the work that it cannot do, and takes it back
 //	recent.go      a bounded memory of when things happened
 //
 // # A store, and a look-up
@@ -33,6 +34,7 @@
 //	watch.go       pings them, and starts whatever is due for each
 //	gossip.go      shares what the pings show with the other keepers
 //	witness.go     asks others about a silence
+//	silence.go     times a silence across a change of keepers
 //	docket.go      lines up the challenges that are due
 //	challenge.go   sees one through
 //	visit.go       sends each host a reader now and then
@@ -61,6 +63,7 @@
 //
 //	stat.go        of one file
 //	status.go      of the swarm, for the command
+//	ages.go        the oldest unproved slot and the oldest loss
 //	overview.go    of the swarm, with its history, for the dashboard
 //	browse.go      the dashboard's pages of hosts
 //	readings.go    for monitoring

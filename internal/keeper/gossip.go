@@ -19,6 +19,7 @@ var (
 type gossip struct {
 	Generation    uint64        // gives the hosts' numbers their meaning
 	AsOf          time.Duration // to ask from next time, by the teller's clock
+	Now           time.Duration // by the same clock, which gives times in the pulses their meaning
 	Pulses        []census.Pulse
 	ProofsChecked int64
 	ProofLag      time.Duration
@@ -31,7 +32,7 @@ type gossip struct {
 // beat, so a listener that missed some needs no other way to catch up.
 func (k *Keeper) gossip(_ context.Context, _ wire.Caller, since time.Duration) (gossip, error) {
 	v := k.view.Load()
-	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, ProofsChecked: k.examiner.Checked(), ProofLag: k.docket.lag(k.steady())}
+	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: k.steady(), ProofsChecked: k.examiner.Checked(), ProofLag: k.docket.lag(k.steady())}
 	g.Leftovers = k.countLeftovers()
 	for _, num := range v.Own {
 		if h := v.Host(num); h.Pulse.Standing != "" && (h.Dated > since || h.Pulse.Standing != wire.Good) {
@@ -48,11 +49,12 @@ func (k *Keeper) listenToKeepers(v *census.View) {
 		k.do(gossipChore, keeper.ID, func(ctx context.Context) error {
 			next := time.After(k.upkeep(min(k.deadline.Beat(), time.Second)))
 			last, _ := k.lastGossip(keeper.ID)
+			asked := k.steady()
 			g, err := ask(ctx, k, 4*k.deadline.Beat(), gossipCall, keeper, last.AsOf)
 			if err != nil {
 				return err
 			}
-			if g.Generation != k.view.Load().Generation.Number || !k.roster.hear(keeper.ID, g.Pulses) {
+			if g.Generation != k.view.Load().Generation.Number || !k.roster.hear(keeper.ID, g.Pulses, asked-g.Now) {
 				g.AsOf = last.AsOf
 			}
 			g.Pulses, g.heard = nil, k.steady()
@@ -74,14 +76,17 @@ func (k *Keeper) lastGossip(from identity.ID) (gossip, bool) {
 }
 
 // hear takes in a keeper's word on those hosts that are indeed its own, and
-// reports whether they all were.
-func (r *roster) hear(from identity.ID, pulses []census.Pulse) (all bool) {
+// reports whether they all were. Our clock is ahead of that keeper's by skew.
+func (r *roster) hear(from identity.ID, pulses []census.Pulse, skew time.Duration) (all bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	all = true
 	for _, p := range pulses {
 		if h := r.hosts[p.Num]; h != nil && h.keeper == from {
-			p.Surveyed = max(p.Surveyed, h.pulse.Surveyed)
+			p.Surveyed, p.Proved = max(p.Surveyed, h.pulse.Surveyed), max(p.Proved+skew, h.pulse.Proved)
+			if p.Standing == wire.Silent && h.pulse.Standing == wire.Silent {
+				p.SilentMS = min(p.SilentMS, h.pulse.SilentMS) // Its keeper may have restarted since.
+			}
 			h.pulse, h.pulseAt = p, time.Now().Add(-p.AgeOfVitals)
 		} else {
 			all = false

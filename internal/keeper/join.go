@@ -38,7 +38,7 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 		return wire.Welcome{}, wire.Errorf(wire.Usage, "a host's address must be host:port, and it and the region at most %d bytes", maxLabel)
 	}
 	if k.view.Load().Session == 0 {
-		return wire.Welcome{}, errNoQuorum
+		return wire.Welcome{}, k.unavailable()
 	}
 	applicant := catalog.Host{
 		Peer: wire.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region, Machine: machineOf(from.IP, req.Addr),
@@ -64,7 +64,7 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 		err = k.enrol(ctx, applicant, starting)
 	}
 	if err != nil {
-		return wire.Welcome{}, errNoQuorum
+		return wire.Welcome{}, k.unavailable()
 	}
 	k.log.Info("host joined", "host", from.ID.Short(), "addr", req.Addr, "region", req.Region)
 	return k.welcome(), nil

@@ -67,6 +67,8 @@ type Keeper struct {
 	survey   census.Survey
 	spreader spreader
 	chores   chores
+	fitness  fitness
+	silences silences
 
 	leftovers leftovers
 
@@ -109,6 +111,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.desk.init()
 	k.docket.room = firstHearings
 	k.mover.init(k.deadline)
+	k.fitness.init(k.deadline)
 	return k, nil
 }
 
@@ -179,6 +182,7 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.Stat.Handle(s, k.stat)
 	wire.StatRoot.Handle(s, k.statRoot)
 	wire.Status.Handle(s, k.status)
+	wire.LastStatus.Handle(s, k.lastStatus)
 	wire.Overview.Handle(s, k.overview)
 	wire.ListHosts.Handle(s, k.listHosts)
 	wire.StatHost.Handle(s, k.statHost)
@@ -206,8 +210,10 @@ func (k *Keeper) keepTime(ctx context.Context) {
 		k.heedRevocations()
 		k.listenToKeepers(v)
 		k.tidyDesk(v)
+		k.reviewFitness(v)
 		if v.Session != 0 {
 			k.watchHosts(v)
+			k.timeSilences(v)
 			k.tendGroups(v)
 			k.keepSpreading(v)
 		}
@@ -244,11 +250,24 @@ func (secretSource) Uint64() uint64 { return rand.Uint64() } // the runtime's Ch
 
 var errNoQuorum = wire.Errorf(wire.Unavailable, "this keeper has no quorum, or is catching up")
 
+// unavailable is [errNoQuorum], unless a better reason is known why this keeper
+// cannot write to the catalog.
+func (k *Keeper) unavailable() error {
+	if err := k.catalog.WriteError(); errors.Is(err, catalog.ErrFull) {
+		return err
+	} else if why := k.fitness.reason(); why != "" && err == nil {
+		return wire.Errorf(wire.Unavailable, "this keeper has given up its work: %s", why)
+	}
+	return errNoQuorum
+}
+
 // ask makes a call that may take at most timeout.
 func ask[Req, Reply any](ctx context.Context, k *Keeper, timeout time.Duration, call wire.Call[Req, Reply], to wire.Peer, req Req) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return call.Do(ctx, k.client, to, req)
+	reply, err := call.Do(ctx, k.client, to, req)
+	k.fitness.noteCall(err)
+	return reply, err
 }
 
 // eachOf runs f on all the items, so many at a time.

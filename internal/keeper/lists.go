@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -29,7 +30,7 @@ func (k *Keeper) fetchLists(ctx context.Context) error {
 	each(len(errs), func(w int) {
 		for i := w; i < len(missing) && ctx.Err() == nil; i += workers {
 			if !k.fetchList(ctx, missing[i]) {
-				errs[w] = fmt.Errorf("nobody has the packing list of group %v", missing[i])
+				errs[w] = fmt.Errorf("cannot fetch or keep the packing list of group %v", missing[i])
 			}
 		}
 	})
@@ -51,8 +52,12 @@ func (k *Keeper) fetchList(ctx context.Context, id group.ID) bool {
 	for _, i := range secret.Perm(len(rec.Seats)) {
 		if h := v.Host(rec.Seats[i].Host); h.Standing() == wire.Good {
 			d, err := ask(ctx, k, k.patience()/2, wire.Describe, h.Record.Peer, group.ShelfID{Group: id, Index: i})
-			if err == nil && k.catalog.AddList(id, d.Places) == nil {
-				return true
+			if err != nil {
+				continue
+			}
+			// Any other error is our own disk's, and the next host's list would fare no better.
+			if err := k.catalog.AddList(id, d.Places); !errors.Is(err, catalog.ErrConflict) {
+				return err == nil
 			}
 		}
 	}

@@ -61,7 +61,7 @@ func (k *Keeper) doubt(ctx context.Context, held holding) error {
 func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome) error {
 	since := k.steady() - k.cfg.Settings.ProofPeriod()
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) {
-		since = cmp.Or(h.watch.dossier.LastProof(held.shelf.Group), since)
+		since = cmp.Or(h.watch.dossier.LastSound(held.shelf.Group), since)
 	})
 	holder, _ := k.catalog.Host(held.seat.Host)
 	// The stall goes first, as no later keeper would ask about a shelf that is lost
@@ -70,6 +70,7 @@ func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome
 		k.noteStall(ctx, holder)
 	}
 	if err := k.amend(ctx, held, func(rec *group.Record) { repair.Lose(rec, held.shelf.Index, since.Milliseconds()) }); err != nil {
+		k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { h.watch.unrecorded[held] = since.Milliseconds() })
 		return err
 	}
 	k.withWatch(held.seat.Host, nil, func(h *host, _ judge.Time) { delete(h.watch.unanswered, held) })
@@ -79,6 +80,21 @@ func (k *Keeper) recordLoss(ctx context.Context, held holding, why judge.Outcome
 		return k.strike(ctx, holder)
 	}
 	return nil
+}
+
+// countUnrecorded sums up, in a host's pulse, the losses that could not be written
+// to the catalog. It forgets those that have been since, or that a proof has disproved.
+func (k *Keeper) countUnrecorded(h *host) {
+	sum := &h.pulse.Unrecorded
+	sum.Slots, sum.SinceMS = 0, 0
+	for held, sinceMS := range h.watch.unrecorded {
+		rec, ok := k.catalog.Group(held.shelf.Group)
+		if !ok || !held.standsIn(rec) || h.watch.dossier.LastProof(rec.ID).Milliseconds() > sinceMS {
+			delete(h.watch.unrecorded, held)
+			continue
+		}
+		sum.Slots, sum.SinceMS = sum.Slots+int64(k.contentsOf(rec).Files), min(cmp.Or(sum.SinceMS, sinceMS), sinceMS)
+	}
 }
 
 // recordDamage acts on a host's own word, given no earlier than asked, that a

@@ -151,6 +151,7 @@ func (m *mover) release(mv *move, spare int) {
 }
 
 func (k *Keeper) ended(mv *move, err error) {
+	k.fitness.noteWork(err)
 	how := endingOf(err)
 	k.mover.mu.Lock()
 	if index, occupied := wire.OtherShelf(err); occupied {

@@ -165,7 +165,7 @@ func (k *Keeper) open(ctx context.Context, t *ticket, w *wish, hosts []placement
 
 	err := k.catalog.CreateGroup(ctx, rec, nil)
 	if err != nil {
-		err = errNoQuorum
+		err = k.unavailable()
 	} else if failed := k.openShelves(ctx, rec, indexes(len(hosts)), k.patience()/4); failed != nil {
 		rec, err = k.furnish(ctx, g, w, failed)
 	}
@@ -190,7 +190,7 @@ func (k *Keeper) furnish(ctx context.Context, g *openGroup, w *wish, seats []int
 		if _, refused := err.(*wire.Error); refused {
 			return nil, err
 		} else if err != nil {
-			return nil, errNoQuorum
+			return nil, k.unavailable()
 		}
 		if seats = k.openShelves(ctx, rec, seats, k.patience()/2); seats == nil {
 			return rec, nil

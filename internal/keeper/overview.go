@@ -103,6 +103,7 @@ func (k *Keeper) makeOverview(v *census.View, now time.Time) wire.SwarmOverview 
 	r.Hosts, r.Sure, r.Files, r.Bytes, r.Groups = nil, v.Sure, totals.Files, totals.Bytes, totals.Groups
 
 	backlog := overview.CountFiles(v, now, k.catalog.Groups(), k.contentsOf, &o)
+	o.Now.Lost, o.Now.Oldest = max(o.Now.Lost, r.SlotsLost), max(o.Now.Oldest, time.Duration(r.OldestLoss*float64(time.Second)))
 	o.Now.Floor = repair.Floor(k.cfg.Settings.Code, backlog, v.Capacity.Links)
 	overview.CountHosts(v, k.isFormer, &o)
 	o.Now.UnixMS, o.Now.ProofRate = now.UnixMilli(), k.chronicle.meter.Rate(now, k.proofTotals(v), k.sampleEvery())
@@ -123,7 +124,7 @@ func (k *Keeper) keeperReports(v *census.View) []wire.KeeperReport {
 	}
 	for _, keeper := range v.Keepers {
 		id := keeper.Peer.ID
-		reports[id] = wire.KeeperReport{Peer: keeper.Peer, Member: reports[id].Member, Resting: keeper.Resting, Hosts: shares[id]}
+		reports[id] = wire.KeeperReport{Peer: keeper.Peer, Member: reports[id].Member, Resting: restingReason(keeper), Hosts: shares[id]}
 	}
 	return slices.SortedFunc(maps.Values(reports), func(a, b wire.KeeperReport) int { return cmp.Compare(a.Peer.Addr, b.Peer.Addr) })
 }

@@ -2,7 +2,9 @@ package keeper
 
 import (
 	"context"
+	"errors"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -25,6 +27,8 @@ func (k *Keeper) Readings(ctx context.Context) Readings {
 func (k *Keeper) Ready(context.Context) error {
 	if k.view.Load().Session == 0 {
 		return errNoQuorum
+	} else if k.fitness.reason() != "" || errors.Is(k.catalog.WriteError(), catalog.ErrFull) {
+		return k.unavailable()
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func (k *Keeper) look() *census.View {
 		k.log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.ProofLag, "ours", k.docket.lag(k.steady()))
 	}
 
-	now := k.roster.tick(k.steady(), v.Session != 0)
+	now := k.roster.tick(k.steady(), v.Session != 0 && k.fitness.callError() == nil)
 	stale := now.Real-last.Counted >= k.upkeep(min(time.Duration(len(last.Hosts))*countCost, k.deadline.Beat()/2))
 	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) {
 		k.count(&v, last, now)
@@ -120,15 +120,23 @@ func (k *Keeper) count(v, last *census.View, now judge.Time) {
 	for _, num := range v.Own {
 		v.Hosts[num].Date(last.Host(num), now.Real)
 	}
+	if v.Session != 0 {
+		through, _ := v.ProvedThrough()
+		k.catalog.SetProved(time.Now().Add(through - now.Real))
+	}
 	v.Weigh()
 	v.Capacity = v.Measure(k.cfg.Settings.Code)
 	v.Sure, v.Surveyed = k.survey.Update(v, now.Fair, k.cfg.Settings)
 }
 
 // shareOut gives each host its keeper, and adds it to v. It reports whether any
-// host's record has changed since it last did.
+// host's record has changed since it last did. A keeper that is starting has
+// only the catalog's word for how far the hosts have been proved.
 func (k *Keeper) shareOut(v *census.View) (changed bool) {
-	r := &k.roster
+	r, proved, starting := &k.roster, v.Counted, k.view.Load().Session == 0
+	if through, known := k.catalog.Proved(); known {
+		proved -= max(0, time.Since(through))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	reshare, wall := !slices.Equal(r.working, v.Working), time.Now()
@@ -141,33 +149,26 @@ func (k *Keeper) shareOut(v *census.View) (changed bool) {
 		if reshare || h.keeper == (identity.ID{}) {
 			h.keeper = v.KeeperOfHost(h.record)
 		}
+		shelves := k.catalog.ShelfCount(num)
+		if shelves == 0 || h.retired() {
+			h.pulse.Proved = v.Counted // It owes no proof.
+		} else if starting || h.pulse.Proved == 0 {
+			h.pulse.Proved = max(h.pulse.Proved, proved)
+		}
 		// A retired host with no shelves is not watched. If it comes back, it will join.
-		if ours := h.keeper == v.Self && (!h.retired() || k.catalog.ShelfCount(num) > 0); !ours {
+		if ours := h.keeper == v.Self && (!h.retired() || shelves > 0); !ours {
 			h.watch = nil
 		} else if r.watched = append(r.watched, h); h.watch == nil {
-			h.watch = &watch{dossier: judge.NewHost(num, k.cfg.Settings), unanswered: map[holding]slot.Seed{}}
+			h.watch = &watch{dossier: judge.NewHost(num, k.cfg.Settings), unanswered: map[holding]slot.Seed{}, unrecorded: map[holding]int64{}}
+			h.watch.dossier.Resume(h.pulse.Proved)
+		} else {
+			k.countUnrecorded(h)
 		}
 		v.Add(k.stateOf(h, wall))
 	}
 	// There may not be room for all, and some must not have two before another has one.
 	slices.SortFunc(r.watched, func(a, b *host) int { return cmp.Compare(a.watch.lastInventory, b.watch.lastInventory) })
 	return changed
-}
-
-// working returns the keepers that take a share of the work. If all are
-// resting then all do, since there is nobody better.
-func working(keepers []catalog.Keeper) []identity.ID {
-	var all, awake []identity.ID
-	for _, keeper := range keepers {
-		if all = append(all, keeper.Peer.ID); !keeper.Resting {
-			awake = append(awake, keeper.Peer.ID)
-		}
-	}
-	if len(awake) == 0 {
-		awake = all
-	}
-	slices.SortFunc(awake, func(a, b identity.ID) int { return slices.Compare(a[:], b[:]) })
-	return awake
 }
 
 func (k *Keeper) stateOf(h *host, now time.Time) census.Host {
@@ -181,6 +182,14 @@ func (k *Keeper) stateOf(h *host, now time.Time) census.Host {
 	}
 	s.Shelves = k.catalog.ShelfCount(s.Num)
 	return s
+}
+
+// now returns the time of the last tick, and whether the keeper then missed so
+// many hosts that it suspects itself.
+func (r *roster) now() (_ judge.Time, blind bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.clock.Now(), r.blind
 }
 
 // withWatch runs f under the roster's lock, if w is still how we watch the host.

@@ -21,15 +21,24 @@ type cachedReport struct {
 	keep   time.Time // in a great storm a report is slow to make, and outlives its view
 }
 
-func (k *Keeper) status(ctx context.Context, _ wire.Caller, _ wire.None) (wire.SwarmReport, error) {
+// status refuses without a session, so that the caller tries a keeper that knows more.
+func (k *Keeper) status(ctx context.Context, from wire.Caller, _ wire.None) (wire.SwarmReport, error) {
+	if k.view.Load().Session == 0 {
+		return wire.SwarmReport{}, errNoQuorum
+	}
+	return k.lastStatus(ctx, from, wire.None{})
+}
+
+func (k *Keeper) lastStatus(ctx context.Context, _ wire.Caller, _ wire.None) (wire.SwarmReport, error) {
 	v, c := k.view.Load(), &k.report
-	if v.Session == 0 {
+	if v.Counted == 0 {
 		return wire.SwarmReport{}, errNoQuorum
 	}
 	sure := k.knowsAll(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if began := time.Now(); c.view != v && began.After(c.keep) {
+	// A view that is never replaced means that the keeper is stuck, and the ages must show that.
+	if began := time.Now(); began.After(c.keep) && (c.view != v || began.Sub(c.keep) > k.deadline.Beat()) {
 		c.view, c.report = v, k.reportOn(v)
 		c.keep = time.Now().Add(k.restAfter(time.Since(began)))
 	}
@@ -60,6 +69,8 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
 	}
 
+	k.reportKeepers(v, &r)
+	k.reportAges(v, &r)
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))
 	}
@@ -76,14 +87,18 @@ func (k *Keeper) countLosses(v *census.View, r *wire.SwarmReport) {
 		if !ok {
 			continue
 		}
-		holes := int64(len(repair.TroubleOf(rec, need.Shelf.Index).Holes))
+		holes, files := int64(len(repair.TroubleOf(rec, need.Shelf.Index).Holes)), int64(k.contentsOf(rec).Files)
 		if r.Holes += holes; need.Reason == repair.Lost {
-			r.SlotsLost += int64(k.contentsOf(rec).Files)
-		} else {
+			r.SlotsLost += files
+		} else if !v.Host(need.Holder).Pulse.Unrecorded.Gone { // else all its slots are counted later
 			r.SlotsLost += holes
+		}
+		if need.Reason != repair.Departing && files > 0 {
+			noteLoss(r, need.SinceMS)
 		}
 	}
 	for h := range v.All() {
+		k.countUnwritten(h, r)
 		r.Moving += int64(len(h.Pulse.Building))
 	}
 }

@@ -28,7 +28,7 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 	}
 	v := k.view.Load()
 	if v.Session == 0 || !slices.Contains(v.Working, k.id()) {
-		return wire.OfferReply{}, errNoQuorum
+		return wire.OfferReply{}, k.unavailable()
 	}
 
 	if taker := v.Taker(req.Entry.CID); req.Refer && taker != k.id() {
@@ -155,7 +155,7 @@ func (k *Keeper) enter(ctx context.Context, from wire.Caller, proved *group.Reco
 		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
 			return err
 		} else if !errors.Is(err, catalog.ErrConflict) {
-			return errNoQuorum
+			return k.unavailable()
 		}
 		// A late challenge changes the record too, and that need not undo a store.
 		newer, ok := k.catalog.Group(rec.ID)

@@ -22,6 +22,7 @@ type watch struct {
 	checked uint64 // the generation in which its mark was checked
 
 	unanswered map[holding]slot.Seed // the one question that each shelf owes, if any
+	unrecorded map[holding]int64     // since when, in Unix milliseconds, each has been lost
 
 	told          wire.Standing
 	warned        wire.Conduct
@@ -51,6 +52,7 @@ const maxGreetings = 128
 const maxClaims = 64
 
 func (w *watch) takePulse(now judge.Time, p *census.Pulse) {
+	p.Proved, p.Unrecorded.Gone = max(p.Proved, w.dossier.ProvedThrough()), w.dossier.Gone(now)
 	switch silent := w.dossier.Silent(now); {
 	case silent:
 		// A silence that the last keeper saw begin keeps its date.
@@ -112,7 +114,6 @@ func (k *Keeper) watchHosts(v *census.View) {
 	}
 	r.blind = reach.Blind()
 	k.startWitnessing(v, silent, now)
-	k.restOrWake(v, r.blind && r.clock.ShouldRest())
 }
 
 func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {

@@ -3,7 +3,6 @@ package keeper
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
@@ -13,10 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-var (
-	witnessChore = &chore{"ask witnesses", 1}
-	restChore    = &chore{"rest or wake", 1}
-)
+var witnessChore = &chore{"ask witnesses", 1}
 
 // startWitnessing asks others whether they can reach the hosts that we cannot.
 func (k *Keeper) startWitnessing(v *census.View, silent []catalog.Host, asked judge.Time) {
@@ -101,35 +97,4 @@ func (k *Keeper) probe(ctx context.Context, _ wire.Caller, req wire.ProbeRequest
 		reached[i] = err == nil
 	})
 	return reached, nil
-}
-
-// restOrWake gives up our share of the work when we cannot reach hosts that
-// others can, and takes it back once we reach them again.
-func (k *Keeper) restOrWake(v *census.View, shouldRest bool) {
-	resting := slices.ContainsFunc(v.Keepers, func(keeper catalog.Keeper) bool { return keeper.Peer.ID == k.id() && keeper.Resting })
-	switch {
-	case resting:
-		k.do(restChore, nil, k.tryWaking)
-	case shouldRest && len(v.Working) > 1:
-		k.do(restChore, nil, func(ctx context.Context) error {
-			k.log.Warn("cut off from many hosts; giving them to the other keepers")
-			return k.catalog.SetResting(ctx, true)
-		})
-	}
-}
-
-func (k *Keeper) tryWaking(ctx context.Context) error {
-	hosts := k.view.Load().Sample(secret, 32, func(*census.Host) bool { return true })
-	var reached atomic.Int32
-	each(len(hosts), func(i int) {
-		if _, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Ping, hosts[i].Record.Peer, wire.PingRequest{}); err == nil {
-			reached.Add(1)
-		}
-	})
-	// Stricter than the third that made it rest, so that it does not waver.
-	if missed := len(hosts) - int(reached.Load()); 8*missed > len(hosts) {
-		return wire.Errorf(wire.Unavailable, "%d of %d hosts are still out of reach", missed, len(hosts))
-	}
-	k.log.Info("hosts are in reach again; taking a share of the work")
-	return k.catalog.SetResting(ctx, false)
 }

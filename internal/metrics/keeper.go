@@ -56,6 +56,7 @@ func (r report) repair(o *wire.SwarmOverview) {
 	r.gauge("swarm_holes", "Lost slots that a rebuild could not make.", float64(o.Report.Holes))
 	r.gauge("swarm_shelves_moving", "Shelves being rebuilt now.", float64(o.Report.Moving))
 	r.gauge("swarm_oldest_loss_seconds", "Age of the oldest loss that is not yet repaired.", o.Now.Oldest.Seconds())
+	r.gauge("swarm_oldest_unproved_seconds", "Time since the oldest proof that is still owed fell due.", o.Report.OldestUnproved)
 	r.gauge("swarm_repair_floor_seconds", "The least time that the links need for the backlog.", o.Now.Floor.Seconds())
 	r.gauge("swarm_storm_heal_seconds", "How long repair would take if 5% of the hosts left now.", o.Report.StormHeal)
 	r.gauge("swarm_deadline_seconds", "The repair promise.", time.Duration(o.Settings.Deadline).Seconds())
@@ -69,9 +70,9 @@ func (r report) nodes(o *wire.SwarmOverview) {
 	}
 	var down, resting float64
 	for _, k := range o.Keepers {
-		down, resting = down+oneIf(k.Down), resting+oneIf(k.Resting)
+		down, resting = down+oneIf(k.Down), resting+oneIf(k.Resting != "")
 	}
 	r.gauge("swarm_keepers", "Keepers that are running.", float64(o.Report.Keepers))
-	r.gauge("swarm_keepers_resting", "Keepers that are cut off from many hosts, and have given them up.", resting)
+	r.gauge("swarm_keepers_resting", "Keepers that cannot do their work, and have asked the others to.", resting)
 	r.gauge("swarm_members_down", "Members that are not running.", down)
 }

@@ -27,6 +27,15 @@ func (d Deadline) Grace() time.Duration { return time.Duration(d) / 6 }
 // Move is how long one shelf should take to rebuild.
 func (d Deadline) Move() time.Duration { return time.Duration(d) / 20 }
 
+// ProofLimit is how long a proof may be overdue before people are warned. It is
+// more than the grace that a silent or stalling host gets. With the default period
+// it comes to [Deadline.LossLimit] after the slot's last proof.
+func (d Deadline) ProofLimit() time.Duration { return time.Duration(d) / 4 }
+
+// LossLimit is how old a loss may be before people are warned. It is short of the
+// deadline, so that they hear before the promise is broken.
+func (d Deadline) LossLimit() time.Duration { return time.Duration(d) / 12 * 11 }
+
 // Scrub is how long a host takes to read all of its disk: a week, by default.
 func (d Deadline) Scrub() time.Duration { return 336 * time.Duration(d) }
 

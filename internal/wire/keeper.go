@@ -45,6 +45,9 @@ var (
 	StatRoot = Call[RootRequest, FileReport]{Path: "/v1/stat/root", Class: Control}
 	// Status reports on the swarm.
 	Status = Call[None, SwarmReport]{Path: "/v1/status", Class: Control, Limit: 64 << 20}
+	// LastStatus is for when no keeper gives a [Status]. One without a session
+	// answers too, with what it last knew and a warning that says so.
+	LastStatus = Call[None, SwarmReport]{Path: "/v1/last-status", Class: Control, Limit: 64 << 20}
 
 	// Revoke adds keys to those that nobody may trust.
 	Revoke = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/revoke", From: identity.Admin, Class: Control, Limit: identity.MaxRevoked}
@@ -262,6 +265,9 @@ type SwarmReport struct {
 	Leftovers        int64 `json:"shelves_leftover"`          // that have no seat, and have not been handed over
 	StuckLeftovers   int64 `json:"shelves_leftover_stuck"`    // those of them that only a purge can free
 	AwaitingHandover int64 `json:"shelves_awaiting_handover"` // lost ones, for which no host is free until it has handed another over
+
+	OldestUnproved float64 `json:"oldest_unproved_seconds"` // since the oldest proof that is still owed fell due
+	OldestLoss     float64 `json:"oldest_loss_seconds"`     // since the oldest slot that is lost, or on a silent host, was last known to be held
 }
 
 // HostReport is one host in a [SwarmReport].

@@ -82,7 +82,7 @@ type KeeperReport struct {
 	Peer    Peer
 	Member  bool
 	Down    bool
-	Resting bool // cut off from many hosts, so it has given them up
+	Resting string // why it asks the others to do its work, if it does
 	Hosts   int
 }
 

@@ -1,0 +1,72 @@
+package keeper
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/census"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// reportAges warns when the oldest unproved slot or the oldest loss is past its
+// limit. It knows nothing of causes, and so covers those that nobody has thought of.
+// Both ages grow by themselves, and only news of finished work lowers them.
+func (k *Keeper) reportAges(v *census.View, r *wire.SwarmReport) {
+	through, last := v.ProvedThrough()
+	if last != nil {
+		r.OldestUnproved = (k.steady() - through).Seconds()
+	}
+	if limit := k.deadline.ProofLimit(); r.OldestUnproved > limit.Seconds() {
+		hosts := 0
+		for h := range v.All() {
+			if h.Pulse.Proved < v.Counted && k.steady()-h.Pulse.Proved > limit {
+				hosts++
+			}
+		}
+		r.Warnings = append(r.Warnings, fmt.Sprintf("proofs are overdue on %d hosts, so a loss there may not be repaired in time; host %v, whose keeper is %s, has had one due for %v",
+			hosts, last.Record.Peer.ID.Short(), addrOfKeeper(v, last), inSeconds(r.OldestUnproved)))
+	}
+	if r.OldestLoss > k.deadline.LossLimit().Seconds() {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the oldest loss is %v old and not yet repaired, and the deadline is %v", inSeconds(r.OldestLoss), time.Duration(k.deadline)))
+	}
+}
+
+func addrOfKeeper(v *census.View, h *census.Host) string {
+	for _, keeper := range v.Keepers {
+		if keeper.Peer.ID == h.Keeper {
+			return keeper.Peer.Addr
+		}
+	}
+	return "not running"
+}
+
+func inSeconds(s float64) time.Duration { return time.Duration(s+0.5) * time.Second }
+
+// noteLoss takes in the date of a loss. A seat that nobody is known to have held has none.
+func noteLoss(r *wire.SwarmReport, sinceMS int64) {
+	if sinceMS > 0 {
+		r.OldestLoss = max(r.OldestLoss, time.Since(time.UnixMilli(sinceMS)).Seconds())
+	}
+}
+
+// countUnwritten adds to a report what is known of a host and is not in the
+// catalog: a silence, with or without witnesses, and the losses that its keeper
+// could not record.
+func (k *Keeper) countUnwritten(h *census.Host, r *wire.SwarmReport) {
+	if h.Retired() || h.Shelves == 0 {
+		return
+	}
+	if h.Pulse.Standing == wire.Silent {
+		noteLoss(r, h.Pulse.SilentMS)
+	}
+	noteLoss(r, h.Pulse.Unrecorded.SinceMS)
+	if !h.Pulse.Unrecorded.Gone {
+		r.SlotsLost += h.Pulse.Unrecorded.Slots
+		return
+	}
+	for _, rec := range k.catalog.RecordsOf(h.Num) {
+		if _, ok := holdingOf(rec, h.Num); ok {
+			r.SlotsLost += int64(k.contentsOf(rec).Files)
+		}
+	}
+}
