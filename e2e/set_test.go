@@ -1,0 +1,72 @@
+//go:build unix
+
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+func TestARemovedKeepersKeyIsRefusedEverywhere(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(8)
+	admin, hostsDir := filepath.Join(root, "network"), filepath.Join(root, "hosts")
+	keeperDir := filepath.Join(admin, "keeper-1")
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port))
+	stopKeeper := start(t, "keeper", keeperDir)
+	stopHosts := start(t, "host", hostsDir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+4), "--count", "4")
+	alice := operator{t, filepath.Join(admin, "operator.toml")}
+	alice.awaitStoring(1, 4)
+
+	want(t, done, "keeper", "add", "--dir", admin, loopback(port+3))
+	key, err := config.LoadKey(filepath.Join(admin, "keeper-2"))
+	check(t, err)
+	keeperKey, err := config.LoadKey(keeperDir)
+	check(t, err)
+	nodes := []wire.Peer{{ID: keeperKey.ID(), Addr: loopback(port)}}
+	for i := range 4 {
+		host, err := config.LoadKey(config.NthDir(hostsDir, i))
+		check(t, err)
+		nodes = append(nodes, wire.Peer{ID: host.ID(), Addr: loopback(port + 4 + i)})
+	}
+	// Only keepers may order a probe, and both roles answer one.
+	caller := wiretest.Client(t, key)
+	wantFromAll := func(when string, code wire.Code, nodes ...wire.Peer) {
+		t.Helper()
+		for _, node := range nodes {
+			if _, err := wire.Probe.Do(t.Context(), caller, node, wire.ProbeRequest{}); wire.CodeOf(err) != code {
+				t.Fatalf("%s, %v answered %v, want %q", when, node, err, code)
+			}
+		}
+	}
+	awaitListening := func(nodes ...wire.Peer) {
+		for _, node := range nodes {
+			before(t, time.Now().Add(patience), func() error {
+				conn, err := net.Dial("tcp", node.Addr)
+				if err != nil {
+					return fmt.Errorf("%v: %w", node, err)
+				}
+				return conn.Close()
+			})
+		}
+	}
+	wantFromAll("once it was added", "", nodes...)
+
+	want(t, done, "keeper", "remove", "--dir", admin, "keeper-2")
+	wantFromAll("once it was removed", wire.Denied, nodes...)
+
+	stopKeeper()
+	stopHosts()
+	check(t, os.RemoveAll(config.DataDir(keeperDir)))
+	start(t, "host", hostsDir)
+	awaitListening(nodes[1:]...)
+	wantFromAll("after the hosts restarted with no keeper", wire.Denied, nodes[1:]...)
+}
