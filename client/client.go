@@ -12,6 +12,7 @@ import (
 	"context"
 	"net/netip"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -70,7 +71,7 @@ type Client struct {
 	replies   replies
 	errands   errands
 
-	deadline atomic.Int64 // the network's, once a keeper has told it
+	compared atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds
 	timingOf func(settings.Deadline) timing
 
 	life context.Context // of work that no single call owns
@@ -96,8 +97,9 @@ func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.rate = 
 // Open returns a client for the swarm that a config file describes. It makes
 // no connection yet. A config without an operator's key can only read.
 //
-// Keepers that join later are remembered beside the config, in a file of the
-// same name with ".keepers" added, if that can be written.
+// Keepers that join later, and the newest set that the network's key has signed,
+// are remembered beside the config, in a file of the same name
+// with ".keepers" added, if that can be written.
 func Open(configPath string, opts ...Option) (*Client, error) {
 	cfg, err := config.LoadClient(configPath)
 	if err != nil {
@@ -125,7 +127,6 @@ func newClient(self *identity.Self, keepers []wire.Peer, opts ...Option) *Client
 	c.wire = wire.NewClient(self, wire.ClientOptions{Source: o.source})
 	c.keepers = wire.NewKeepers(c.wire, keepers)
 	c.gatherer = gather.New(c.wire, gather.Options{Complain: c.complain})
-	c.deadline.Store(int64(settings.DefaultDeadline))
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }
@@ -167,17 +168,35 @@ func ask[Req, Reply any](ctx context.Context, c *Client, call wire.Call[Req, Rep
 	}
 }
 
-// welcome returns the network's settings. They are cached.
-func (c *Client) welcome(ctx context.Context) (settings.Network, error) {
+// welcome returns the newest signed set, having lately asked a keeper for it.
+func (c *Client) welcome(ctx context.Context) (identity.Set, error) {
+	c.compareSets()
 	ctx, cancel := context.WithTimeout(ctx, c.timing().answer)
 	defer cancel()
 	w, err := c.keepers.Welcome(ctx)
 	if err != nil {
-		return settings.Network{}, err
+		return identity.Set{}, err
 	}
-	c.deadline.Store(int64(w.Settings.Deadline))
-	c.directory.note(w.Keepers)
-	return w.Settings, nil
+	c.directory.note(c.trust().SignedSet(), w.Keepers)
+	return c.trust().Set(), nil
 }
 
-func (c *Client) timing() timing { return c.timingOf(settings.Deadline(c.deadline.Load())) }
+// compareSets asks a second keeper for its set, at first and then once a grace.
+// Nothing waits for the answer.
+func (c *Client) compareSets() {
+	last, now := c.compared.Load(), time.Now().UnixNano()
+	if now-last < int64(c.trust().Set().Deadline.Grace()) || !c.compared.CompareAndSwap(last, now) {
+		return
+	}
+	go func() {
+		ctx, cancel := context.WithTimeout(c.life, c.timing().answer)
+		defer cancel()
+		if c.keepers.AskAnother(ctx); ctx.Err() == nil {
+			c.directory.note(c.trust().SignedSet(), nil)
+		}
+	}()
+}
+
+func (c *Client) trust() *identity.Trust { return c.wire.Self().Trust() }
+
+func (c *Client) timing() timing { return c.timingOf(c.trust().Set().Deadline) }

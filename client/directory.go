@@ -9,42 +9,44 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// directory remembers the working keepers in a file beside the config, so that
-// a config outlives all the keepers that it names. There is no file until a
-// keeper appears that it does not name, and a client can do without.
+// directory remembers the newest set and the working keepers in a file beside the
+// config, so that a config outlives all the keepers that it names, and a removed
+// one stays removed. There is no file until there is something to add to the
+// config, and a client can do without.
 type directory struct {
-	path    string
-	network identity.ID
+	configPath string
 
 	mu    sync.Mutex
-	known []wire.Peer // from the file, or else the config
+	known config.Invitation // from the file, or else the config
 }
 
 // openDirectory also returns the keepers that were working when last heard of.
 func openDirectory(configPath string, cfg config.Invitation) (*directory, []wire.Peer) {
-	d := &directory{path: configPath + ".keepers", network: cfg.Network, known: cfg.Keepers}
-	var saved config.Invitation
-	if config.Load(d.path, &saved) != nil || saved.Network != cfg.Network {
-		return d, nil
+	learned, ok := config.LoadLearned(configPath, cfg.Network)
+	if !ok {
+		return &directory{configPath: configPath, known: cfg}, nil
 	}
-	d.known = saved.Keepers
-	return d, saved.Keepers
+	return &directory{configPath: configPath, known: learned}, learned.Keepers
 }
 
-// note writes the working keepers down if any of them is new. The list never gets
-// shorter, as the first keeper to be back after an outage knows only of itself.
-func (d *directory) note(working []wire.Peer) {
+// note writes down a set and the working keepers, if the set or any of them is new.
+// The list never gets shorter, as the first keeper to be back after an outage knows
+// only of itself.
+func (d *directory) note(set identity.SignedSet, working []wire.Peer) {
 	if d == nil {
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if slices.ContainsFunc(working, func(p wire.Peer) bool { return !slices.Contains(d.known, p) }) {
-		absent := slices.DeleteFunc(slices.Clone(d.known), func(old wire.Peer) bool {
+	known := d.known.Keepers
+	if slices.ContainsFunc(working, func(p wire.Peer) bool { return !slices.Contains(known, p) }) {
+		absent := slices.DeleteFunc(slices.Clone(known), func(old wire.Peer) bool {
 			return slices.ContainsFunc(working, func(p wire.Peer) bool { return p.ID == old.ID })
 		})
-		d.known = slices.Concat(working, absent[:min(len(absent), max(0, len(d.known)-len(working)))])
-		// The config's folder may well be read-only.
-		_ = config.Save(d.path, "The keepers that a Holdfast client last heard of.", config.Invitation{Network: d.network, Keepers: d.known})
+		d.known.Keepers = slices.Concat(working, absent[:min(len(absent), max(0, len(known)-len(working)))])
+	} else if set.Equal(d.known.Set) {
+		return
 	}
+	d.known.Set = set
+	_ = config.SaveLearned(d.configPath, d.known) // The config's folder may well be read-only.
 }

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"context"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -9,19 +8,13 @@ import (
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAConfigOutlivesTheKeepersThatItNames(t *testing.T) {
-	network := wiretest.NewNetwork()
-	first, later := wiretest.Start(t, network.Keeper()), wiretest.Start(t, network.Keeper())
-	for _, server := range []*wire.Server{first.Server, later.Server} {
-		wire.Hello.Handle(server, func(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
-			return wire.Welcome{Keepers: []wire.Peer{first.Peer, later.Peer}}, nil
-		})
-	}
+	s := newSwarm(t, 2, 0)
+	first := s.keepers[0]
 	path := filepath.Join(t.TempDir(), "reader.toml")
-	if err := (config.Client{Invitation: config.Invitation{Network: network.Admin.ID(), Keepers: []wire.Peer{first.Peer}}}).Save(path); err != nil {
+	if err := (config.Client{Invitation: s.invitation(first.Peer)}).Save(path); err != nil {
 		t.Fatal(err)
 	}
 	greet := func(when string) {
@@ -44,10 +37,11 @@ func TestOneNewKeeperDoesNotDisplaceAllThatAreKnown(t *testing.T) {
 	for i := range keepers {
 		keepers[i] = wire.Peer{ID: identity.ID{byte(1 + i)}, Addr: "keeper.test:1"}
 	}
-	d, _ := openDirectory(path, config.Invitation{})
-	d.note(keepers[1:])
-	d.note(keepers[:1])
-	if _, saved := openDirectory(path, config.Invitation{}); !slices.Equal(saved, keepers[:3]) {
+	s := newSwarm(t, 0, 0)
+	d, _ := openDirectory(path, s.invitation())
+	d.note(s.set, keepers[1:])
+	d.note(s.set, keepers[:1])
+	if _, saved := openDirectory(path, s.invitation()); !slices.Equal(saved, keepers[:3]) {
 		t.Errorf("the file has %v", saved)
 	}
 }

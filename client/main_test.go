@@ -17,7 +17,7 @@ func TestMain(m *testing.M) {
 	}
 	defer os.RemoveAll(dir)
 	s, path := startSwarm(process{}, 1, testN), filepath.Join(dir, "operator.toml")
-	cfg := config.Client{Self: s.network.Operator(), Invitation: config.Invitation{Network: s.network.Admin.ID(), Keepers: peers(s.keepers)}}
+	cfg := config.Client{Self: s.network.Operator(), Invitation: s.invitation(peers(s.keepers)...)}
 	if err := cfg.Save(path); err != nil {
 		log.Fatal(err)
 	}

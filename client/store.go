@@ -10,7 +10,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -70,9 +69,9 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	return ContentID{}, err
 }
 
-// network returns the settings, waiting for a keeper until the caller's
+// network returns the signed set, waiting for a keeper until the caller's
 // deadline, or only briefly if there is none.
-func (s *store) network(ctx context.Context) (settings.Network, error) {
+func (s *store) network(ctx context.Context) (identity.Set, error) {
 	t := s.client.timing()
 	if deadline, ok := ctx.Deadline(); ok {
 		t.brief = max(t.brief, time.Until(deadline))
@@ -81,7 +80,7 @@ func (s *store) network(ctx context.Context) (settings.Network, error) {
 	for tries := 0; ; tries++ {
 		network, err := s.client.welcome(ctx)
 		if err == nil {
-			return network, network.Code.Validate()
+			return network, nil
 		}
 		if CodeOf(err) != Unavailable || time.Now().After(end) || !pause.For(ctx, s.client.timing().backoff(tries, 0)) {
 			return network, interrupted(ctx, err)

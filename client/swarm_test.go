@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -32,6 +33,7 @@ const (
 type swarm struct {
 	t       testing.TB
 	network wiretest.Network
+	set     identity.SignedSet
 	code    erasure.Code
 	signer  *identity.Self
 	keepers []*wiretest.Node
@@ -79,6 +81,7 @@ func startSwarm(t testing.TB, keepers, hosts int) *swarm {
 		tickets: map[group.ID]*grant{}, slots: map[slotKey]disk{},
 		stored: map[ContentID][]wire.Location{}, uploads: map[identity.ID]int{},
 	}
+	s.set = s.network.Set(1, code, settings.DefaultDeadline)
 	s.signer = s.network.Keeper()
 	for range hosts {
 		host := wiretest.Start(t, s.network.Anyone())
@@ -114,6 +117,9 @@ const (
 )
 
 func (s *swarm) clientAs(self *identity.Self, patience time.Duration, opts ...Option) *Client {
+	if _, err := self.Trust().Adopt(s.set); err != nil {
+		s.t.Fatal(err)
+	}
 	c := newClient(self, peers(s.keepers), opts...)
 	c.timingOf = func(settings.Deadline) timing {
 		return timing{
@@ -123,6 +129,10 @@ func (s *swarm) clientAs(self *identity.Self, patience time.Duration, opts ...Op
 	}
 	s.t.Cleanup(func() { c.Close() })
 	return c
+}
+
+func (s *swarm) invitation(keepers ...wire.Peer) config.Invitation {
+	return config.Invitation{Network: s.network.Admin.ID(), Keepers: keepers, Set: s.set}
 }
 
 // sleep holds up a handler, unless its caller hangs up.
@@ -142,7 +152,7 @@ func peers(nodes []*wiretest.Node) []wire.Peer {
 // ranked returns the keepers in the order in which they are offered cid.
 func (s *swarm) ranked(cid ContentID) []*wiretest.Node {
 	var nodes []*wiretest.Node
-	for _, p := range wire.NewKeepers(nil, peers(s.keepers)).Ranked(cid[:]) {
+	for _, p := range wire.NewKeepers(wiretest.Client(s.t, s.signer), peers(s.keepers)).Ranked(cid[:]) {
 		nodes = append(nodes, s.keepers[slices.Index(peers(s.keepers), p)])
 	}
 	return nodes
@@ -154,7 +164,7 @@ func (s *swarm) lock() func() {
 }
 
 func (s *swarm) hello(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
-	return wire.Welcome{Settings: settings.Network{Code: s.code, Deadline: settings.DefaultDeadline}, Keepers: peers(s.keepers)}, nil
+	return wire.Welcome{Set: s.set, Keepers: peers(s.keepers)}, nil
 }
 
 func (s *swarm) offer(_ context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {

@@ -11,7 +11,7 @@ import (
 // draws them. A package may import from lower floors, and from those before it
 // on its own.
 var floors = [][]string{
-	{"codec", "identity", "merkle", "erasure", "slot", "group", "settings", "unit"},
+	{"codec", "merkle", "erasure", "settings", "identity", "slot", "group", "unit"},
 	{"placement", "judge", "repair", "plan"},
 	{"pause", "wire", "link", "traffic", "reach", "strain", "disk", "shelf", "index", "quorum", "catalog", "config"},
 	{"gather", "rebuild", "examine", "census", "overview"},

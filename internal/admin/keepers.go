@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -19,20 +18,26 @@ const MemberPorts = 3
 func usefulMembers(keepers int) int { return min(5, keepers-1+keepers%2) }
 
 // AddKeeper makes the folder of a keeper that is no member, and returns its index.
+// It signs the next set, which that keeper brings to the swarm if nobody has before.
 func (n *Network) AddKeeper(addr string) (int, error) {
 	i, key := len(n.record.Keepers), n.enrol(addr)
 	if err := n.record.validate(); err != nil {
 		n.record.Keepers = n.record.Keepers[:i]
 		return 0, usagef("%v", err)
 	}
-	if err := n.writeKeeper(i, key); err != nil {
+	n.signSet()
+	if err := config.SaveKey(n.KeeperDir(i), key); err != nil {
+		return 0, err
+	}
+	if err := n.keeperConfig(i).Save(n.KeeperDir(i)); err != nil {
 		return 0, err
 	}
 	return i, n.publish()
 }
 
-// Change rewrites the settings in every keeper's folder. It is for a network
-// whose keepers run from those very folders, and are all stopped.
+// Change rewrites the settings in every keeper's folder, and signs the next set if
+// it would differ. It is for a network whose keepers run from those very folders,
+// and are all stopped.
 func (n *Network) Change(settings config.Settings) error {
 	r := n.record
 	if old := r.Settings; settings.Helpers == 0 && settings.Code == old.Code && settings.K == old.K && settings.N == old.N {
@@ -43,7 +48,7 @@ func (n *Network) Change(settings config.Settings) error {
 }
 
 func (n *Network) enrol(addr string) *identity.Self {
-	key := n.self.Issue(identity.Keeper, identity.Grant{})
+	key := n.self.Issue(identity.Keeper, identity.Grant{FirstSet: n.SetNumber() + 1})
 	k := keeper{wire.Peer{ID: key.ID(), Addr: config.WithPort(addr, config.KeeperPort)}, 1}
 	if len(n.record.Keepers) > 0 {
 		k.Number += n.record.Keepers[len(n.record.Keepers)-1].Number
@@ -55,16 +60,10 @@ func (n *Network) enrol(addr string) *identity.Self {
 	return key
 }
 
-func (n *Network) writeKeeper(i int, key *identity.Self) error {
-	if err := config.SaveKey(n.KeeperDir(i), key); err != nil {
-		return err
-	}
-	return n.record.keeper(i).Save(n.KeeperDir(i))
-}
-
-// keeper returns the settings of the i-th keeper of a valid record.
-func (r record) keeper(i int) config.Keeper {
-	k := config.Keeper{Addr: r.Keepers[i].Addr, Settings: r.Settings}
+// keeperConfig returns the settings of the i-th keeper.
+func (n *Network) keeperConfig(i int) config.Keeper {
+	r := n.record
+	k := config.Keeper{Addr: r.Keepers[i].Addr, Set: n.signedSet(), Settings: r.Settings}
 	for j, member := range r.Keepers[:r.Members] {
 		addrs, _ := r.addrs(j)
 		k.Members = append(k.Members, config.Member{ID: member.ID, Addr: addrs[0], PeerAddr: addrs[1], ClientAddr: addrs[2]})
@@ -90,8 +89,8 @@ func (r record) addrs(i int) (addrs []string, err error) {
 }
 
 func (r record) validate() error {
-	if len(r.Keepers) == 0 {
-		return errors.New("a network needs a keeper")
+	if len(r.Keepers) == 0 || len(r.Keepers) > identity.MaxKeepers {
+		return fmt.Errorf("a network needs a keeper, and has at most %d", identity.MaxKeepers)
 	}
 	if r.Members < 1 || r.Members != usefulMembers(r.Members) || r.Members > len(r.Keepers) {
 		return fmt.Errorf("%d of %d keepers cannot be the members: choose 1, 3 or 5, and no more than there are", r.Members, len(r.Keepers))

@@ -23,8 +23,8 @@ func (n *Network) FindKeeper(name string) (int, error) {
 // RemoveKeeper takes the i-th keeper out of the network. If that was a member,
 // the first plain keeper becomes one, and every keeper's settings change.
 //
-// Its key is not revoked. That would void the labels and seals that it signed,
-// and every one would have to be signed again. That is for a key that was stolen.
+// It signs the next set, which the caller must announce. The key is not revoked,
+// so the labels and seals that it signed still count until others replace them.
 func (n *Network) RemoveKeeper(i int) error {
 	r := n.record
 	switch member := i < r.Members; {
@@ -44,18 +44,19 @@ func (n *Network) SetMembers(count int) error {
 	return n.rewrite(r)
 }
 
-// rewrite makes r the record, and writes each keeper's settings from it. A
+// rewrite makes r the record, and writes its set and each keeper's settings. A
 // folder that has been moved to its machine is made again, without its key.
 func (n *Network) rewrite(r record) error {
 	if err := r.validate(); err != nil {
 		return usagef("%v", err)
 	}
 	n.record = r
+	n.signSet()
 	for i := range r.Keepers {
 		if err := os.MkdirAll(n.KeeperDir(i), 0o700); err != nil {
 			return err
 		}
-		if err := r.keeper(i).Save(n.KeeperDir(i)); err != nil {
+		if err := n.keeperConfig(i).Save(n.KeeperDir(i)); err != nil {
 			return err
 		}
 	}

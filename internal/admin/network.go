@@ -31,6 +31,10 @@ type record struct {
 	Settings config.Settings `toml:"settings"`
 	Keepers  []keeper        `toml:"keepers"` // the members come first
 	Members  int             `toml:"members"`
+	// Sets are all that this folder has signed, oldest first. One that the swarm has
+	// and this lacks is from another copy of the folder, unless it has been overruled.
+	Sets      []identity.SignedSet `toml:"sets"`
+	Overruled uint64               `toml:"overruled,omitzero"` // the number of the last such set
 }
 
 type keeper struct {
@@ -64,14 +68,15 @@ func Init(dir string, settings config.Settings, addrs []string, members int) (*N
 		return nil, err
 	}
 	for i, key := range keys {
-		if err := n.writeKeeper(i, key); err != nil {
+		if err := config.SaveKey(n.KeeperDir(i), key); err != nil {
 			return nil, err
 		}
 	}
+	n.signSet()
 	if _, err := n.AddOperator(identity.Grant{Name: firstOperator}, n.OperatorConfig()); err != nil {
 		return nil, err
 	}
-	return n, n.publish()
+	return n, n.rewrite(n.record)
 }
 
 // Exists reports whether dir holds a network.
@@ -102,6 +107,9 @@ func Open(dir string) (n *Network, err error) {
 	} else if n.self.Role() != identity.Admin {
 		return nil, usagef("%s is not the network's key", config.KeyFile(dir))
 	}
+	if _, err := n.signedSet().Open(n.self.ID()); err != nil {
+		return nil, usagef("%s: %v", recordFile(dir), err)
+	}
 	return n, nil
 }
 
@@ -119,7 +127,7 @@ func (n *Network) publish() error {
 
 // Invitation returns what hosts and readers need.
 func (n *Network) Invitation() config.Invitation {
-	invitation := config.Invitation{Network: n.self.ID()}
+	invitation := config.Invitation{Network: n.self.ID(), Set: n.signedSet()}
 	for _, k := range n.record.Keepers {
 		invitation.Keepers = append(invitation.Keepers, k.Peer)
 	}

@@ -131,6 +131,9 @@ func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Lo
 	if cfg.Self, err = hostKey(dir, settings.Network); err != nil {
 		return err
 	}
+	if _, err := cfg.Self.Trust().Adopt(settings.Set); err != nil {
+		return err
+	}
 	if err := settings.Save(dir); err != nil {
 		return err
 	}

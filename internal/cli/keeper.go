@@ -30,7 +30,7 @@ func newKeeper() *cobra.Command {
 	listenAddr := cmd.Flags().String("listen", "", "the `address` to listen on (default: as in its settings)")
 	var metricsAddr string
 	addMetricsFlag(cmd, &metricsAddr)
-	cmd.AddCommand(newKeeperAdd(), newKeeperRemove(), newKeeperMembers())
+	cmd.AddCommand(newKeeperAdd(), newKeeperRemove(), newKeeperMembers(), newKeeperAnnounce())
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		settings, err := config.LoadKeeper(*dir)
@@ -51,6 +51,9 @@ func runKeeper(ctx context.Context, dir string, settings config.Keeper, metricsA
 		return usagef("%v", err)
 	} else if cfg.Self.Role() != identity.Keeper {
 		return usagef("%s is not a keeper's key", config.KeyFile(dir))
+	}
+	if _, err := cfg.Self.Trust().Adopt(settings.Set); err != nil {
+		return usagef("%v", err)
 	}
 	if cfg.Settings, err = settings.Settings.Network(); err != nil {
 		return usagef("%v", err)

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"time"
 
@@ -36,8 +37,15 @@ repairs as soon as it runs, but is no member: it has no vote on the catalog.`,
 		Args:    cobra.ExactArgs(1),
 	}
 	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+		if err := network.CheckCurrent(cmd.Context()); err != nil {
+			return err
+		}
 		i, err := network.AddKeeper(args[0])
 		if err != nil {
+			return err
+		}
+		// The new keeper has the set in its folder, so it will do if no other hears now.
+		if err := network.AnnounceOnce(cmd.Context()); err != nil && !errors.Is(err, admin.ErrNotAnnounced) {
 			return err
 		}
 		line := keeperLineOf(network, i)

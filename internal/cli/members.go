@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -8,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/internal/admin"
+	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func newKeeperRemove() *cobra.Command {
@@ -16,15 +18,19 @@ func newKeeperRemove() *cobra.Command {
 		Short: "Take a keeper out of the network",
 		Long: `Take a keeper out of the network. KEEPER is its folder's name, its address or its ID.
 
-If it is a member, the first plain keeper takes its place. This changes only the
-network's folder, and prints what to do on the keepers' machines. If the keeper's
-key may have been stolen, also run holdfast operator revoke on its ID.`,
+This signs a set of keepers without it, and tells the swarm, which then refuses its
+key. If it is a member, the first plain keeper takes its place, and this prints what
+to do on the keepers' machines. If its key may have been stolen, see the runbook.`,
 		Example: "  holdfast keeper remove --dir network k2.example.org",
 		Args:    cobra.ExactArgs(1),
 	}
+	withTimeout := addAnnounceTimeout(cmd)
 	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
 		i, err := network.FindKeeper(args[0])
 		if err != nil {
+			return err
+		}
+		if err := network.CheckCurrent(cmd.Context()); err != nil {
 			return err
 		}
 		removed := keeperLineOf(network, i)
@@ -35,8 +41,17 @@ key may have been stolen, also run holdfast operator revoke on its ID.`,
 		if removed.Member {
 			next = describeKeepers(network) + reseating
 		}
-		return printResult(cmd, map[string]any{"removed": removed, "keepers": keeperLines(network)},
-			"Removed keeper %v at %s. Stop it, and erase its folder there and here: the key in it still works.\n%s", removed.ID, removed.Addr, next)
+		ctx, cancel := withTimeout()
+		defer cancel()
+		unheard := network.Announce(ctx, wire.Peer{ID: removed.ID, Addr: removed.Addr})
+		if err := printResult(cmd, map[string]any{"removed": removed, "keepers": keeperLines(network), "set": network.SetNumber(), "announced": unheard == nil},
+			"Removed keeper %v at %s. Stop it, and erase its folder there and here.\n%s", removed.ID, removed.Addr, next); err != nil {
+			return err
+		}
+		if errors.Is(unheard, admin.ErrNotAnnounced) {
+			return fmt.Errorf("its key may still work: run `holdfast keeper announce` once the keepers are working: %w", unheard)
+		}
+		return unheard
 	})
 }
 

@@ -22,17 +22,46 @@ type pemText string
 
 func (p pemText) MarshalTOML() ([]byte, error) { return []byte("'''\n" + p + "'''"), nil }
 
-// LoadClient reads a client's config.
+// LoadClient reads a client's config. Its key trusts the config's set, or a newer
+// one that the client has saved since.
 func LoadClient(path string) (Client, error) {
 	var file clientFile
 	if err := Load(path, &file); err != nil {
 		return Client{}, err
 	}
 	client, err := file.client()
+	if err == nil {
+		_, err = client.Self.Trust().Adopt(client.Set)
+	}
 	if err != nil {
 		return Client{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return client, nil
+	if learned, ok := LoadLearned(path, client.Network); ok {
+		_, err = client.Self.Trust().Adopt(learned.Set)
+	}
+	return client, err
+}
+
+// learnedFile holds what a client has learned since its config was made.
+func learnedFile(configPath string) string { return configPath + ".keepers" }
+
+// LoadLearned returns what [SaveLearned] saved, if that is sound.
+func LoadLearned(configPath string, network identity.ID) (learned Invitation, ok bool) {
+	ok = Load(learnedFile(configPath), &learned) == nil && learned.Network == network && learned.validate() == nil
+	return learned, ok
+}
+
+// SaveLearned saves a set and a list of keepers beside a client's config. It keeps
+// a newer set that another process has saved there.
+func SaveLearned(configPath string, learned Invitation) error {
+	newest := identity.NewTrust(learned.Network)
+	saved, _ := LoadLearned(configPath, learned.Network)
+	_, _ = newest.Adopt(saved.Set) // if it is sound
+	if _, err := newest.Adopt(learned.Set); err != nil {
+		return err
+	}
+	learned.Set = newest.SignedSet()
+	return Save(learnedFile(configPath), "The keepers and the signed set that a Holdfast client last heard of.", learned)
 }
 
 func (f clientFile) client() (Client, error) {

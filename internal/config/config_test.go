@@ -11,9 +11,15 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-var invitation = Invitation{
-	Network: identity.ID{1},
-	Keepers: []wire.Peer{{ID: identity.ID{2}, Addr: "k.example.org:7400"}, {ID: identity.ID{3}, Addr: "[2001:db8::1]:7400"}},
+var invitation = invitationTo(identity.NewNetwork())
+
+func invitationTo(admin *identity.Self) Invitation {
+	network, _ := DefaultSettings.Network()
+	return Invitation{
+		Network: admin.ID(),
+		Keepers: []wire.Peer{{ID: identity.ID{2}, Addr: "k.example.org:7400"}, {ID: identity.ID{3}, Addr: "[2001:db8::1]:7400"}},
+		Set:     identity.SignSet(admin, identity.Set{Number: 1, Keepers: []identity.ID{{2}, {3}}, Code: network.Code, Deadline: network.Deadline}),
+	}
 }
 
 func TestAnInvitationWithAnySlipIsRefused(t *testing.T) {
@@ -32,7 +38,7 @@ func TestAnInvitationWithAnySlipIsRefused(t *testing.T) {
 
 func TestAClientsKeyMustBeOfItsNetwork(t *testing.T) {
 	path, admin := filepath.Join(t.TempDir(), "client.toml"), identity.NewNetwork()
-	saved := Client{admin.Issue(identity.Operator, identity.Grant{}), Invitation{admin.ID(), invitation.Keepers}}
+	saved := Client{admin.Issue(identity.Operator, identity.Grant{}), invitationTo(admin)}
 	load := func() (Client, error) {
 		if err := saved.Save(path); err != nil {
 			t.Fatal(err)

@@ -17,6 +17,8 @@ import (
 type Invitation struct {
 	Network identity.ID `toml:"network" cbor:"1,keyasint"`
 	Keepers []wire.Peer `toml:"keepers" cbor:"2,keyasint"` // any one can name the rest
+	// Set is the newest when the invitation was made. Nodes save the later ones.
+	Set identity.SignedSet `toml:"set" cbor:"3,keyasint"`
 }
 
 const invitationPrefix = "holdfast1:"
@@ -62,5 +64,6 @@ func (v Invitation) validate() error {
 			return err
 		}
 	}
-	return nil
+	_, err := v.Set.Open(v.Network)
+	return err
 }

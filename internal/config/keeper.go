@@ -15,10 +15,11 @@ import (
 
 // Keeper is a keeper's settings.
 type Keeper struct {
-	Addr     string   `toml:"addr"`             // where others reach it
-	Listen   string   `toml:"listen,omitempty"` // if that is not where it listens
-	Settings Settings `toml:"settings"`
-	Members  []Member `toml:"members"`
+	Addr     string             `toml:"addr"`             // where others reach it
+	Listen   string             `toml:"listen,omitempty"` // if that is not where it listens
+	Set      identity.SignedSet `toml:"set"`              // the newest when this was written
+	Settings Settings           `toml:"settings"`
+	Members  []Member           `toml:"members"`
 }
 
 // Member is one of the keepers that embed etcd.

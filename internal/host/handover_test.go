@@ -21,7 +21,7 @@ import (
 // successorOf starts another host, whose own copy of a shelf has some of its slots.
 func (r *rig) successorOf(s *shelftest.Shelf, slots ...int) *rig {
 	r.t.Helper()
-	other := &rig{t: r.t, network: r.network, keeper: r.keeper, operator: r.operator, asKeeper: r.asKeeper, asOperator: r.asOperator}
+	other := &rig{t: r.t, network: r.network, set: r.set, keeper: r.keeper, operator: r.operator, asKeeper: r.asKeeper, asOperator: r.asOperator}
 	other.cfg = Config{Self: r.network.Anyone(), DataDir: r.t.TempDir(), Keepers: r.cfg.Keepers}
 	other.start(disk.Dir(other.cfg.DataDir))
 	other.furnish(s, slots...)

@@ -4,6 +4,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -31,7 +32,7 @@ const maxIdle = 256
 
 // Config describes a host.
 type Config struct {
-	Self    *identity.Self
+	Self    *identity.Self // must trust a signed set
 	DataDir string
 	Addr    string // where others can reach it, unless Locate is set
 	Region  string
@@ -88,6 +89,9 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
+	if cfg.Self.Trust().Set().Number == 0 {
+		return nil, errors.New("a host needs the network's signed set")
+	}
 	h := &Host{
 		cfg: cfg, log: cfg.Log, boot: rand.Uint64(), started: time.Now(),
 		memory:    recall(fsys, cfg.Self.Trust(), cfg.Log),
@@ -119,6 +123,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 func (h *Host) route() {
 	wire.Ping.Handle(h.server, h.ping)
 	wire.Distrust.Handle(h.server, h.distrust)
+	wire.AdoptSet.Handle(h.server, h.adoptSet)
 	wire.Probe.Handle(h.server, h.probe)
 	wire.Echo.Handle(h.server, echo)
 	wire.Prove.Handle(h.server, h.prove)
@@ -203,13 +208,9 @@ func (h *Host) findLimits(ctx context.Context) {
 	h.link.FindLimits(ctx, link.Gauges{Queues: sounder.Queues, Totals: h.totals})
 }
 
-// deadline returns the network's deadline, from which all timers follow.
-func (h *Host) deadline() settings.Deadline {
-	if d := h.memory.get().Deadline; d > 0 {
-		return d
-	}
-	return settings.DefaultDeadline
-}
+// deadline returns the network's deadline, from which all timers follow. It is the
+// signed set's, so that no keeper can shorten the life of the trash.
+func (h *Host) deadline() settings.Deadline { return h.cfg.Self.Trust().Set().Deadline }
 
 // nudge signals on a channel of capacity one, without waiting.
 func nudge(c chan struct{}) {

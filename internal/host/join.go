@@ -18,7 +18,7 @@ const (
 	// forgottenAfter is the beats without a ping after which a host joins again.
 	forgottenAfter = 4
 	// A join that fails is tried again after a wait that doubles from
-	// firstRetry to two beats, or to lastRetry while the beat is unknown.
+	// firstRetry to two beats, or to lastRetry until a keeper has first answered.
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = 2 * time.Second
 	// joinTimeout allows for a few silent keepers, and for the ping back.
@@ -65,8 +65,8 @@ func (h *Host) join(ctx context.Context) bool {
 			return false
 		}
 		longest := lastRetry
-		if d := h.memory.get().Deadline; d > 0 {
-			longest = max(2*d.Beat(), 2*firstRetry)
+		if len(h.memory.get().Keepers) > 0 {
+			longest = max(2*h.deadline().Beat(), 2*firstRetry)
 		}
 		wait = min(2*wait, longest)
 	}
@@ -91,8 +91,7 @@ func (h *Host) joinOnce(ctx context.Context) error {
 	} else if err != nil {
 		return err
 	}
-	h.keepers.Learn(welcome.Keepers)
-	h.memory.learn(welcome.Settings.Deadline, welcome.Keepers)
+	h.learn(welcome.Set, welcome.Keepers)
 	h.log.Info("joined the swarm", "addr", address.Addr)
 	return nil
 }

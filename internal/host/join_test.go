@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/reach"
-	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -24,7 +23,7 @@ func TestAHostFollowsItsAddressAndSaysWhenItIsCutOff(t *testing.T) {
 	})
 	wire.Join.Handle(r.keeperNode.Server, func(_ context.Context, _ wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
 		joined.Store(req.Addr)
-		return wire.Welcome{Settings: settings.Network{Deadline: settings.Deadline(deadline)}}, nil
+		return wire.Welcome{}, nil
 	})
 	r.cfg.Locate = func(_ context.Context, seen netip.Addr) (reach.Address, error) {
 		return reach.Address{Addr: seen.String() + ":7500", Advice: "forward the port"}, nil

@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/merkle"
-	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -24,7 +23,7 @@ const (
 
 // recollection is all that a host keeps besides its shelves. It can do without.
 type recollection struct {
-	Deadline settings.Deadline
+	Set      identity.SignedSet
 	Keepers  []wire.Peer
 	Revoked  identity.Revoked
 	Mark     *wire.SignedMark // the highest seen
@@ -57,16 +56,19 @@ func recall(fsys disk.FS, trust *identity.Trust, log *slog.Logger) *memory {
 		log.Warn("starting without the host's memory", "error", err)
 	}
 	m.saved = data
-	_, _ = trust.Revoke(m.now.Revoked...) // It fails only on another network's disk.
+	// These fail only on another network's disk.
+	_, _ = trust.Revoke(m.now.Revoked...)
+	_, _ = trust.Adopt(m.now.Set)
+	m.now.Set = trust.SignedSet()
 	m.reopenMark()
 	return m
 }
 
-// KnownKeepers returns the keepers that the host in a folder last heard of, if any.
-func KnownKeepers(dataDir string) []wire.Peer {
+// KnownKeepers returns the keepers and the set that the host in a folder last heard of, if any.
+func KnownKeepers(dataDir string) ([]wire.Peer, identity.SignedSet) {
 	data, _ := disk.ReadFile(disk.ReadOnly(dataDir), memoryFile, maxMemory)
 	r, _ := decodeRecollection(data)
-	return r.Keepers
+	return r.Keepers, r.Set
 }
 
 func decodeRecollection(data []byte) (r recollection, err error) {
@@ -108,13 +110,20 @@ func (m *memory) update(change func(*recollection)) {
 	change(&m.now)
 }
 
-// learn takes a keeper's word for the deadline and the working keepers.
-func (m *memory) learn(deadline settings.Deadline, keepers []wire.Peer) {
+// adopt obeys a set if it is newer, now and after a restart.
+func (m *memory) adopt(set identity.SignedSet) error {
+	changed, err := m.trust.Adopt(set)
+	// Even if nothing changed: whoever changed it may not have got this far.
+	m.update(func(r *recollection) { r.Set = m.trust.SignedSet() })
+	if changed {
+		nudge(m.urgent)
+	}
+	return err
+}
+
+// learn takes a keeper's word for which keepers are working, and where.
+func (m *memory) learn(keepers []wire.Peer) {
 	m.update(func(r *recollection) {
-		if deadline > 0 && deadline != r.Deadline {
-			r.Deadline = deadline
-			nudge(m.urgent)
-		}
 		if len(keepers) > 0 && !slices.Equal(keepers, r.Keepers) {
 			r.Keepers = keepers
 			nudge(m.urgent)
@@ -135,7 +144,7 @@ func (m *memory) revoke(lists ...identity.Signed[identity.Revocations]) error {
 }
 
 // see remembers a mark if it is the highest so far, and signed by a keeper that
-// is still trusted. A new revision can wait to be saved; a new generation cannot.
+// has not been revoked. A new revision can wait to be saved; a new generation cannot.
 func (m *memory) see(mark group.Mark, signed wire.SignedMark) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -149,6 +158,18 @@ func (m *memory) see(mark group.Mark, signed wire.SignedMark) {
 		nudge(m.urgent)
 	}
 	m.mark, m.now.Mark = mark, &signed
+}
+
+// supersede is [memory.see] for a working keeper's own mark, which it sends only
+// once it has checked ours. That replaces any mark of a removed keeper, which could
+// otherwise stand in the way of all later ones.
+func (m *memory) supersede(mark group.Mark, signed wire.SignedMark) {
+	m.update(func(r *recollection) {
+		if r.Mark != nil && r.Mark.Void(m.trust) {
+			m.mark, r.Mark = group.Mark{}, nil
+		}
+	})
+	m.see(mark, signed)
 }
 
 // reopenMark forgets a mark whose signer has been revoked. No keeper would
@@ -166,15 +187,6 @@ func (m *memory) reopenMark() {
 }
 
 func openMark(signed wire.SignedMark, trust *identity.Trust) (group.Mark, error) {
-	switch {
-	case signed.Mark != nil:
-		return signed.Mark.Open(trust)
-	case signed.Label != nil:
-		label, err := signed.Label.Open(trust)
-		return label.Mark, err
-	case signed.Seal != nil:
-		seal, err := signed.Seal.Open(trust)
-		return seal.Mark, err
-	}
-	return group.Mark{}, errors.New("no mark")
+	mark, _, err := signed.OpenPast(trust)
+	return mark, err
 }

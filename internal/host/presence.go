@@ -30,7 +30,8 @@ func (h *Host) ping(ctx context.Context, _ wire.Caller, req wire.PingRequest) (w
 		case <-ctx.Done():
 			return wire.Vitals{}, ctx.Err()
 		}
-		vitals.Mark, vitals.Revoked = h.memory.get().Mark, h.cfg.Self.Trust().Revocations()
+		trust := h.cfg.Self.Trust()
+		vitals.Mark, vitals.Set, vitals.Revoked = h.memory.get().Mark, trust.SignedSet(), trust.Revocations()
 	}
 	return vitals, nil
 }
@@ -57,11 +58,26 @@ func (h *Host) hear(news wire.News) {
 	if err := h.memory.revoke(news.Revoked...); err != nil {
 		h.log.Warn("ignoring a list of revoked keys", "error", err)
 	}
+	h.learn(news.Set, news.Keepers)
 	if mark, err := news.Mark.Peek(); err == nil {
-		h.memory.see(mark, wire.SignedMark{Mark: &news.Mark})
+		h.memory.supersede(mark, wire.SignedMark{Mark: &news.Mark})
 	}
-	h.keepers.Learn(news.Keepers)
-	h.memory.learn(news.Deadline, news.Keepers)
+}
+
+// learn takes in what a keeper says of the network.
+func (h *Host) learn(set identity.SignedSet, working []wire.Peer) {
+	if err := h.memory.adopt(set); err != nil {
+		h.log.Warn("ignoring a set", "error", err)
+	}
+	h.keepers.Learn(working)
+	h.memory.learn(working)
+}
+
+func (h *Host) adoptSet(_ context.Context, _ wire.Caller, set identity.SignedSet) (wire.None, error) {
+	if err := h.memory.adopt(set); err != nil {
+		return wire.None{}, wire.Errorf(wire.Denied, "%v", err)
+	}
+	return wire.None{}, refusal(h.memory.save())
 }
 
 func (h *Host) distrust(_ context.Context, _ wire.Caller, list identity.Signed[identity.Revocations]) (wire.None, error) {

@@ -26,7 +26,7 @@ func TestAHostThatIsNotPingedJoinsAgain(t *testing.T) {
 
 func TestAHostFindsAKeeperThatItOnlyHeardOf(t *testing.T) {
 	r := newRig(t, time.Hour)
-	r.await("the first join", func() bool { return r.host.memory.get().Deadline > 0 })
+	r.await("the first join", func() bool { return len(r.host.memory.get().Keepers) > 0 })
 	joined, refusals := make(chan string, 1), 2
 	heir := wiretest.Start(t, r.network.Keeper())
 	wire.Join.Handle(heir.Server, func(_ context.Context, _ wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
@@ -93,7 +93,7 @@ func FuzzRecall(f *testing.F) {
 	m := recall(seed, self.Trust(), quiet)
 	mark := identity.Sign(self, group.Mark{Generation: 1})
 	m.see(group.Mark{Generation: 1}, wire.SignedMark{Mark: &mark})
-	m.learn(settings.DefaultDeadline, []wire.Peer{{Addr: "keeper:1"}})
+	m.learn([]wire.Peer{{Addr: "keeper:1"}})
 	if err := m.save(); err != nil {
 		f.Fatal(err)
 	}

@@ -109,9 +109,7 @@ func TestTheScrubFindsOneRottenByteOnEveryShelf(t *testing.T) {
 }
 
 func TestTheScrubAndItsFindingsOutliveARestart(t *testing.T) {
-	r := newRig(t, time.Hour)
-	r.await("the deadline to be known", func() bool { return r.host.memory.get().Deadline > 0 })
-	r.restart() // Now the host's own scrub is ten minutes off.
+	r := newRig(t, time.Hour) // The host's own scrub is ten minutes off.
 	shelves := []*shelftest.Shelf{r.stock(5000), r.stock(5000), r.stock(5000)}
 	slices.SortFunc(shelves, func(a, b *shelftest.Shelf) int { return a.ID.Compare(b.ID) })
 	for _, s := range shelves {

@@ -16,7 +16,7 @@ import (
 
 // neighbour starts another host in the same network.
 func (r *rig) neighbour() *rig {
-	n := &rig{t: r.t, keeper: r.keeper, asKeeper: r.asKeeper, cfg: r.cfg}
+	n := &rig{set: r.set, t: r.t, keeper: r.keeper, asKeeper: r.asKeeper, cfg: r.cfg}
 	n.cfg.Self, n.cfg.DataDir, n.stop = r.network.Anyone(), r.t.TempDir(), func() {}
 	n.restart()
 	return n

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -23,6 +24,7 @@ import (
 type rig struct {
 	t       testing.TB
 	network wiretest.Network
+	set     identity.SignedSet // the first
 	cfg     Config
 	host    *Host
 	peer    wire.Peer
@@ -37,15 +39,13 @@ type rig struct {
 // newRig starts a host on a real folder, in a network with some deadline.
 func newRig(t testing.TB, deadline time.Duration) *rig {
 	r := &rig{t: t, network: wiretest.NewNetwork()}
+	r.set = r.network.Set(1, must(erasure.NewCode(erasure.ReedSolomon, 2, 4)), settings.Deadline(deadline))
 	r.keeper, r.operator = r.network.Keeper(), r.network.Operator()
 	r.asKeeper, r.asOperator = wiretest.Client(t, r.keeper), wiretest.Client(t, r.operator)
 	r.keeperNode = wiretest.Start(t, r.keeper)
 	wire.Join.Handle(r.keeperNode.Server, func(context.Context, wire.Caller, wire.JoinRequest) (wire.Welcome, error) {
 		r.joins.Add(1)
-		return wire.Welcome{
-			Settings: settings.Network{Deadline: settings.Deadline(deadline)},
-			Keepers:  []wire.Peer{r.keeperNode.Peer},
-		}, nil
+		return wire.Welcome{Set: r.set, Keepers: []wire.Peer{r.keeperNode.Peer}}, nil
 	})
 	r.cfg = Config{Self: r.network.Anyone(), DataDir: t.TempDir(), Keepers: []wire.Peer{r.keeperNode.Peer}}
 	r.start(disk.Dir(r.cfg.DataDir))
@@ -56,6 +56,7 @@ func newRig(t testing.TB, deadline time.Duration) *rig {
 func (r *rig) start(fsys disk.FS) {
 	listener := wiretest.Listen(r.t)
 	r.cfg.Self, r.cfg.Addr = must(identity.DecodePEM(r.cfg.Self.EncodePEM())), listener.Addr().String()
+	must(r.cfg.Self.Trust().Adopt(r.set))
 	h := must(newOn(fsys, r.cfg))
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})

@@ -65,7 +65,7 @@ func (h *Host) scrub(ctx context.Context) {
 
 	// It starts a shelf behind, or a host that restarts often would scrub none.
 	owed := 1.0
-	for last := time.Now(); pause.For(ctx, h.scrubRound()); {
+	for last := time.Now(); pause.For(ctx, h.deadline().Grace()); {
 		ids, err := h.store.Shelves()
 		if err != nil || len(ids) == 0 {
 			last = time.Now()
@@ -80,14 +80,6 @@ func (h *Host) scrub(ctx context.Context) {
 			h.scrubShelf(ctx, sample(damaged, 1)[0])
 		}
 	}
-}
-
-// scrubRound is short until the host has heard the network's deadline.
-func (h *Host) scrubRound() time.Duration {
-	if d := h.memory.get().Deadline; d > 0 {
-		return d.Grace()
-	}
-	return time.Second
 }
 
 // scrubNext scrubs the shelf that follows the last one, going round.

@@ -25,7 +25,7 @@ const maxCertSize = 2048
 
 // certify returns holder's certificate, signed by signer in the role issuer.
 // The subject's common name is the role, its unit the name, and its serial
-// number the quota.
+// number an operator's quota or a keeper's first set.
 func certify(holder Holder, issuer Role, signer ed25519.PrivateKey) []byte {
 	cert := &x509.Certificate{
 		SerialNumber: new(big.Int).SetBytes(holder.ID[:8]),
@@ -53,7 +53,9 @@ func subject(role Role, grant Grant) pkix.Name {
 	if grant.Name != "" {
 		name.OrganizationalUnit = []string{fmt.Sprintf("%.64s", string([]rune(grant.Name)))}
 	}
-	if grant.Quota != 0 {
+	if role == Keeper && grant.FirstSet != 0 {
+		name.SerialNumber = strconv.FormatUint(grant.FirstSet, 10)
+	} else if role != Keeper && grant.Quota != 0 {
 		name.SerialNumber = strconv.FormatInt(grant.Quota, 10)
 	}
 	return name
@@ -80,15 +82,17 @@ func readCert(der []byte, network ID) (Holder, error) {
 	if !ed25519.Verify(network[:], cert.RawTBSCertificate, cert.Signature) {
 		return Holder{}, fmt.Errorf("%v %s was not certified by network %s", Role(role), id.Short(), network.Short())
 	}
-	grant, err := grantOf(cert.Subject)
+	grant, err := grantOf(Role(role), cert.Subject)
 	return Holder{ID: id, Role: Role(role), Grant: grant}, err
 }
 
-func grantOf(name pkix.Name) (grant Grant, err error) {
+func grantOf(role Role, name pkix.Name) (grant Grant, err error) {
 	if len(name.OrganizationalUnit) > 0 {
 		grant.Name = name.OrganizationalUnit[0]
 	}
-	if name.SerialNumber != "" {
+	if name.SerialNumber != "" && role == Keeper {
+		grant.FirstSet, err = strconv.ParseUint(name.SerialNumber, 10, 64)
+	} else if name.SerialNumber != "" {
 		grant.Quota, err = strconv.ParseInt(name.SerialNumber, 10, 64)
 	}
 	return grant, err

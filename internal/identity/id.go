@@ -63,6 +63,8 @@ func (r Role) String() string {
 type Grant struct {
 	Name  string // for people; nothing depends on it
 	Quota int64  // bytes that an operator may store, with padding, before redundancy; zero for no limit
+	// FirstSet is the number of the [Set] that added a keeper.
+	FirstSet uint64
 }
 
 // Holder is the owner of a checked certificate.

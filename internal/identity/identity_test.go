@@ -104,7 +104,7 @@ func TestListsOfRevocationsAreBounded(t *testing.T) {
 
 func TestKeysSurviveTheirFile(t *testing.T) {
 	admin := NewNetwork()
-	for _, self := range []*Self{admin, admin.Issue(Operator, Grant{"Zoë", 1 << 50}), admin.Issue(Keeper, Grant{}), NewAnyone(admin.ID())} {
+	for _, self := range []*Self{admin, admin.Issue(Operator, Grant{Name: "Zoë", Quota: 1 << 50}), admin.Issue(Keeper, Grant{FirstSet: 7}), NewAnyone(admin.ID())} {
 		got, err := DecodePEM(self.EncodePEM())
 		if err != nil || got.holder != self.holder || !bytes.Equal(got.EncodePEM(), self.EncodePEM()) {
 			t.Errorf("%v: got %+v, %v", self.Role(), got, err)

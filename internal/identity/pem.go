@@ -36,7 +36,7 @@ func (s *Self) NetworkCertPEM() []byte {
 	return encodePEM(pemCert, s.networkCert)
 }
 
-// EncodePEM returns all of s but the revocations. It holds the private key.
+// EncodePEM returns all of s but its set and revocations. It holds the private key.
 func (s *Self) EncodePEM() []byte {
 	network := s.trust.Network()
 	return slices.Concat(encodePEM(pemNetwork, network[:]), s.KeyPEM(), s.CertPEM(), s.NetworkCertPEM())

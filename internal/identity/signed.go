@@ -31,10 +31,23 @@ func Sign[T Statement](self *Self, statement T) Signed[T] {
 // [Revocations], if the network's key did.
 func (s Signed[T]) Open(trust *Trust) (T, error) {
 	var none T
-	if err := s.verify(trust, authority(none)); err != nil {
-		return none, fmt.Errorf("%s: %w", none.Purpose(), err)
+	statement, removed, err := s.OpenPast(trust)
+	if removed {
+		return none, fmt.Errorf("%s: its signer: %w", none.Purpose(), ErrRemoved)
 	}
-	return s.Peek()
+	return statement, err
+}
+
+// OpenPast is like [Signed.Open], but also accepts a keeper that has since been
+// removed, and reports whether it has. It is for reading what a shelf records of
+// the past, and never for an order: that key may have signed it just now.
+func (s Signed[T]) OpenPast(trust *Trust) (statement T, removed bool, _ error) {
+	signer, err := s.verify(trust, authority(statement))
+	if err != nil {
+		return statement, false, fmt.Errorf("%s: %w", statement.Purpose(), err)
+	}
+	statement, err = s.Peek()
+	return statement, trust.removed(signer), err
 }
 
 // Peek returns the statement without asking who signed it. It is for bytes
@@ -47,25 +60,24 @@ func (s Signed[T]) Peek() (T, error) {
 	return statement, nil
 }
 
-// Void reports whether the statement's signer has been revoked.
+// Void reports whether the statement's signer has been revoked or removed.
 func (s Signed[T]) Void(trust *Trust) bool {
 	signer, err := trust.Identify(s.Cert)
-	return err == nil && trust.Revoked(signer.ID)
+	return err == nil && trust.Check(signer) != nil
 }
 
-func (s Signed[T]) verify(trust *Trust, want Role) error {
+func (s Signed[T]) verify(trust *Trust, want Role) (Holder, error) {
 	signer, err := trust.Identify(s.Cert)
 	switch {
 	case err != nil:
-		return err
 	case signer.Role != want:
-		return fmt.Errorf("signer %s is no %v", signer.ID.Short(), want)
+		err = fmt.Errorf("signer %s is no %v", signer.ID.Short(), want)
 	case trust.Revoked(signer.ID):
-		return fmt.Errorf("signer %s: %w", signer.ID.Short(), ErrRevoked)
+		err = fmt.Errorf("signer %s: %w", signer.ID.Short(), ErrRevoked)
 	case !ed25519.Verify(signer.ID[:], s.message(), s.Sig):
-		return fmt.Errorf("signature is not that of %s", signer.ID.Short())
+		err = fmt.Errorf("signature is not that of %s", signer.ID.Short())
 	}
-	return nil
+	return signer, err
 }
 
 // Signature returns a node's bare signature of a statement. It is for those who

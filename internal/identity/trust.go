@@ -3,19 +3,26 @@ package identity
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 )
 
-// ErrRevoked means that the network no longer trusts a key.
-var ErrRevoked = errors.New("key has been revoked")
+var (
+	// ErrRevoked means that the network no longer trusts a key, nor anything that it signed.
+	ErrRevoked = errors.New("key has been revoked")
+	// ErrRemoved means that a keeper is not in the network's newest [Set].
+	ErrRemoved = errors.New("keeper has been removed from the network")
+)
 
 // maxChecked is the most certificates remembered: several times the target's
 // operators. A bound is needed since one signed certificate has many encodings.
 const maxChecked = 1 << 14
 
-// Trust is a network's public key, and the keys that it has revoked. It is
-// safe for concurrent use.
+// Trust is a network's public key, its newest [Set], and the keys that it has
+// revoked. Until it has a set it goes by certificates alone, so hosts, keepers and
+// clients all refuse to start without one. It is safe for concurrent use.
 type Trust struct {
 	network ID
+	set     atomic.Pointer[openSet]
 
 	mu      sync.RWMutex
 	lists   Revoked
@@ -23,9 +30,11 @@ type Trust struct {
 	checked map[string]Holder // by certificate; none of Anyone, which cost nothing to make
 }
 
-// NewTrust returns the trust of a node that has heard of no revocations.
+// NewTrust returns the trust of a node that has heard of no set and no revocations.
 func NewTrust(network ID) *Trust {
-	return &Trust{network: network, revoked: map[ID]bool{}, checked: map[string]Holder{}}
+	t := &Trust{network: network, revoked: map[ID]bool{}, checked: map[string]Holder{}}
+	t.set.Store(&openSet{})
+	return t
 }
 
 // Network returns the network's public key.
@@ -49,6 +58,18 @@ func (t *Trust) Identify(cert []byte) (Holder, error) {
 		t.mu.Unlock()
 	}
 	return holder, err
+}
+
+// Check returns [ErrRevoked] or [ErrRemoved] if a certificate's holder is no longer
+// to be obeyed.
+func (t *Trust) Check(h Holder) error {
+	switch {
+	case t.Revoked(h.ID):
+		return ErrRevoked
+	case t.removed(h):
+		return ErrRemoved
+	}
+	return nil
 }
 
 // Revoke takes up some lists, and reports whether those held have changed.

@@ -16,7 +16,11 @@ import (
 // bareKeeper has a catalog with a session, and does nothing unless it is asked.
 func bareKeeper(t *testing.T) (*Keeper, wiretest.Network) {
 	q, log := quorumtest.Start(t, 1), slog.New(slog.DiscardHandler)
-	k, err := New(Config{Self: q.NewKeeper(), Settings: settings.Network{Code: twoOfFour, Deadline: settings.DefaultDeadline}, Log: log})
+	network := wiretest.NetworkOf(q.Admin, q.Configs[0].Self)
+	self := network.Keeper()
+	_, err := self.Trust().Adopt(network.Set(1, twoOfFour, settings.DefaultDeadline))
+	check(t, err)
+	k, err := New(Config{Self: self, DataDir: t.TempDir(), Settings: settings.Network{Code: twoOfFour, Deadline: settings.DefaultDeadline}, Log: log})
 	check(t, err)
 	k.client = wiretest.Client(t, k.cfg.Self)
 	k.catalog, err = catalog.Open(t.TempDir(), catalog.Options{Etcd: q.Dial(k.cfg.Self), Self: k.peer(), Deadline: k.deadline, Log: log, OnHost: k.roster.note})
@@ -34,7 +38,7 @@ func bareKeeper(t *testing.T) (*Keeper, wiretest.Network) {
 		check(t, ctx.Err())
 		time.Sleep(10 * time.Millisecond)
 	}
-	return k, wiretest.Network{Admin: q.Admin}
+	return k, network
 }
 
 func check(t *testing.T, err error) {

@@ -7,7 +7,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -29,9 +28,9 @@ func (k *Keeper) keepGeneration(v *census.View) {
 func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vitals) error {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
-	trust := k.cfg.Self.Trust()
-	trust.Revoke(vitals.Revoked...) // false or old lists change nothing
-	mark, ok := openMark(trust, vitals.Mark)
+	k.sets.hear(vitals.Set)
+	k.cfg.Self.Trust().Revoke(vitals.Revoked...) // false or old lists change nothing
+	mark, ok := k.openMark(vitals.Mark)
 	if !ok || k.catalog.Generation().Knows(mark) {
 		return nil
 	}
@@ -55,21 +54,15 @@ func wholeOf(mark group.Mark) group.Mark {
 	return group.Mark{Generation: mark.Generation, Revision: math.MaxInt64}
 }
 
-// openMark returns the mark that a host holds, if a keeper truly signed it.
-func openMark(trust *identity.Trust, m *wire.SignedMark) (group.Mark, bool) {
-	switch {
-	case m == nil:
-	case m.Mark != nil:
-		mark, err := m.Mark.Open(trust)
-		return mark, err == nil
-	case m.Label != nil:
-		label, err := m.Label.Open(trust)
-		return label.Mark, err == nil
-	case m.Seal != nil:
-		seal, err := m.Seal.Open(trust)
-		return seal.Mark, err == nil
+// openMark returns the mark that a host holds, if a keeper truly signed it. That
+// of a removed keeper counts only during a survey, where it may be the only sign
+// of what was lost. Otherwise its key could begin one survey after another.
+func (k *Keeper) openMark(m *wire.SignedMark) (group.Mark, bool) {
+	if m == nil {
+		return group.Mark{}, false
 	}
-	return group.Mark{}, false
+	mark, removed, err := m.OpenPast(k.cfg.Self.Trust())
+	return mark, err == nil && !(removed && k.view.Load().Surveyed)
 }
 
 // knowsAll reports whether the catalog, as this keeper has it now, holds every

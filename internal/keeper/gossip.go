@@ -24,6 +24,7 @@ type gossip struct {
 	ProofsChecked int64
 	ProofLag      time.Duration
 	Leftovers     leftoverCounts
+	Set           identity.SignedSet
 
 	heard time.Duration // by the listener's clock
 }
@@ -34,6 +35,7 @@ func (k *Keeper) gossip(_ context.Context, _ wire.Caller, since time.Duration) (
 	v := k.view.Load()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: k.steady(), ProofsChecked: k.examiner.Checked(), ProofLag: k.docket.lag(k.steady())}
 	g.Leftovers = k.countLeftovers()
+	g.Set = k.cfg.Self.Trust().SignedSet()
 	for _, num := range v.Own {
 		if h := v.Host(num); h.Pulse.Standing != "" && (h.Dated > since || h.Pulse.Standing != wire.Good) {
 			p := h.Pulse
@@ -54,6 +56,7 @@ func (k *Keeper) listenToKeepers(v *census.View) {
 			if err != nil {
 				return err
 			}
+			k.sets.hear(g.Set)
 			if g.Generation != k.view.Load().Generation.Number || !k.roster.hear(keeper.ID, g.Pulses, asked-g.Now) {
 				g.AsOf = last.AsOf
 			}

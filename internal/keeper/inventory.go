@@ -124,11 +124,20 @@ func (k *Keeper) settle(ctx context.Context, h catalog.Host, held wire.Holding) 
 	return nil
 }
 
-// renewLabel signs again what a revoked keeper had signed on a shelf that has
-// its seat. Without that, a lost catalog could not be rebuilt from the shelf.
+// renewLabel signs again what a revoked or removed keeper had signed on a shelf
+// that has its seat, so that a recovery need not rest on that key. The shelf must
+// pass a proof first, as that key may have given it the seat without one.
 func (k *Keeper) renewLabel(ctx context.Context, h catalog.Host, rec *group.Record, index int) error {
 	if rec.Stage == group.Open || !k.view.Load().Sure {
 		return errTooSoon
+	}
+	held, _ := holdingOf(rec, h.Num)
+	if q, ok := k.questionFor(rec, index, h.Peer); !ok {
+		return errNoList
+	} else if a := k.attempt(ctx, held, q); a.Slots.Loss() {
+		return errors.Join(errors.New("the shelf failed its proof"), k.recordLoss(ctx, held, a.Slots))
+	} else if a.Slots != judge.Passed {
+		return errors.New("the shelf did not answer")
 	}
 	if _, err := ask(ctx, k, k.deadline.Grace(), wire.OpenShelf, h.Peer, k.label(rec, index, h)); err != nil {
 		return err
@@ -231,12 +240,15 @@ func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.Shelf
 		}
 	}
 	trust := k.cfg.Self.Trust()
-	if d.Label, err = reply.Label.Open(trust); err != nil || d.Label.Shelf != shelf || d.Label.Host != host.ID {
+	if d.Label, d.SignerRemoved, err = reply.Label.OpenPast(trust); err != nil || d.Label.Shelf != shelf || d.Label.Host != host.ID {
 		return repair.Shown{Places: d.Places}, errUnsound // as when its signer has been revoked
 	}
 	if reply.Seal != nil && len(d.Places) > 0 {
-		seal, err := reply.Seal.Open(trust)
-		d.Sealed = err == nil && seal.Group == shelf.Group && seal.Contents == d.Places.Contents()
+		seal, removed, err := reply.Seal.OpenPast(trust)
+		// A working keeper's open group has never been sealed, whatever a removed key says.
+		rec, known := k.catalog.Group(shelf.Group)
+		forged := removed && known && rec.Stage == group.Open && !orphaned(rec, k.catalog.Keepers())
+		d.Sealed = err == nil && !forged && seal.Group == shelf.Group && seal.Contents == d.Places.Contents()
 	}
 	return d, nil
 }

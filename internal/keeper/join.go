@@ -20,7 +20,7 @@ func (k *Keeper) hello(_ context.Context, from wire.Caller, _ wire.None) (wire.W
 }
 
 func (k *Keeper) welcome() wire.Welcome {
-	v, w := k.view.Load(), wire.Welcome{Settings: k.cfg.Settings}
+	v, w := k.view.Load(), wire.Welcome{Set: k.cfg.Self.Trust().SignedSet(), Settings: k.cfg.Settings}
 	for _, keeper := range v.Keepers {
 		if slices.Contains(v.Working, keeper.Peer.ID) {
 			w.Keepers = append(w.Keepers, keeper.Peer)

@@ -37,7 +37,7 @@ const maxCallers = 6_000
 
 // Config is what a keeper needs to start.
 type Config struct {
-	Self     *identity.Self
+	Self     *identity.Self // must trust a signed set that names it
 	DataDir  string
 	Addr     string     // where others find it
 	Source   netip.Addr // of its own connections, if that matters
@@ -56,6 +56,7 @@ type Keeper struct {
 	log      *slog.Logger
 	client   *wire.Client
 	catalog  *catalog.Catalog
+	sets     *setStore
 	started  time.Time
 
 	roster   roster
@@ -103,7 +104,11 @@ func New(cfg Config) (*Keeper, error) {
 	if err := cfg.Settings.Code.Validate(); err != nil {
 		return nil, err
 	}
-	k := &Keeper{cfg: cfg, deadline: cfg.Settings.Deadline, log: cfg.Log, started: time.Now()}
+	sets, err := openSetStore(cfg)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keeper{cfg: cfg, sets: sets, deadline: cfg.Settings.Deadline, log: cfg.Log, started: time.Now()}
 	k.roster.init(k.deadline, k.steady())
 	k.view.Store(&census.View{})
 	k.examiner = examine.New(cfg.Settings.ProofPeriod())
@@ -186,6 +191,7 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.Overview.Handle(s, k.overview)
 	wire.ListHosts.Handle(s, k.listHosts)
 	wire.StatHost.Handle(s, k.statHost)
+	wire.AnnounceSet.Handle(s, k.announceSet)
 	wire.Revoke.Handle(s, k.revoke)
 	wire.Revoked.Handle(s, k.revoked)
 	gossipCall.Handle(s, k.gossip)

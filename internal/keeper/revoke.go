@@ -23,22 +23,22 @@ func (k *Keeper) revoke(ctx context.Context, _ wire.Caller, list identity.Signed
 	if _, err := k.cfg.Self.Trust().Revoke(list); err != nil {
 		return wire.None{}, err
 	}
-	return wire.None{}, k.deposit(ctx, list)
+	return wire.None{}, deposit(ctx, k, wire.Distrust, list)
 }
 
-// depositaries is how many hosts are told of a revocation before it is confirmed.
+// depositaries is how many hosts are told of a revocation or a set before it is confirmed.
 // A keeper that starts meets one of them among its first few hundred, even at the
 // target. All others hear of it with their next ping.
 const depositaries = 256
 
-// deposit has hosts write a list down, since the catalog may lose its last writes.
-// Like a file, the list is safe once k have it.
-func (k *Keeper) deposit(ctx context.Context, list identity.Signed[identity.Revocations]) error {
+// deposit has hosts write down what the admin has signed, since keepers may lose
+// their disks. Like a file, it is safe once k have it.
+func deposit[T any](ctx context.Context, k *Keeper, call wire.Call[T, wire.None], signed T) error {
 	v, trust := k.view.Load(), k.cfg.Self.Trust()
 	hosts := v.Sample(secret, depositaries, func(h *census.Host) bool { return !trust.Revoked(h.Record.Peer.ID) })
 	var saved atomic.Int32
 	each(len(hosts), func(i int) {
-		if _, err := ask(ctx, k, k.patience()/2, wire.Distrust, hosts[i].Record.Peer, list); err == nil {
+		if _, err := ask(ctx, k, k.patience()/2, call, hosts[i].Record.Peer, signed); err == nil {
 			saved.Add(1)
 		}
 	})
@@ -47,7 +47,7 @@ func (k *Keeper) deposit(ctx context.Context, list identity.Signed[identity.Revo
 	}
 	members := slices.DeleteFunc(k.catalog.Hosts(), func(h catalog.Host) bool { return h.Standing != wire.Good || trust.Revoked(h.Peer.ID) })
 	if want := min(k.cfg.Settings.Code.K, len(members)); int(saved.Load()) < want {
-		return wire.Errorf(wire.Unavailable, "the keys are revoked, but only %d hosts would remember that if the catalog were lost, and %d should", saved.Load(), want)
+		return wire.Errorf(wire.Unavailable, "this keeper has heard, but only %d hosts would remember it if the catalog were lost, and %d should", saved.Load(), want)
 	}
 	return nil
 }

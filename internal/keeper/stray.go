@@ -99,6 +99,10 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	if h.Standing == wire.Banned || !k.hasClaim(h, rec, stray) {
 		return false, nil
 	}
+	// Or a removed key could sign labels that move every seat to hosts of its own.
+	if stray.SignerRemoved && k.view.Load().Surveyed {
+		return false, nil
+	}
 	if wins, err := k.contest(ctx, rec, stray); !wins {
 		return false, err
 	}

@@ -32,6 +32,7 @@ import (
 type swarm struct {
 	*testing.T
 	network  wiretest.Network
+	set      identity.SignedSet // the first
 	code     erasure.Code
 	keeper   *node
 	members  []quorum.Member
@@ -64,6 +65,7 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 	q := quorumtest.New(t, 1).Configs[0]
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
 	s := &swarm{T: t, network: wiretest.NewNetwork(), code: code}
+	s.set = s.network.Set(1, code, deadline)
 	log := slog.New(slog.NewTextHandler(t.Output(), nil))
 
 	k := &node{self: s.network.Keeper(), addr: q.Members[0].Peer.Addr, dir: t.TempDir()}
@@ -101,9 +103,12 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 	return s
 }
 
-// afresh returns a key as a new process would have it, knowing of no revocations.
+// afresh returns a key as a new process would have it, knowing of the first set and of no revocations.
 func (s *swarm) afresh(self *identity.Self) *identity.Self {
 	self, err := identity.DecodePEM(self.EncodePEM())
+	if err == nil {
+		_, err = self.Trust().Adopt(s.set)
+	}
 	if err != nil {
 		s.Error(err)
 	}
@@ -138,7 +143,7 @@ func (s *swarm) start(n *node) *node {
 
 func (s *swarm) clientOf(self *identity.Self) *client.Client {
 	path := filepath.Join(s.TempDir(), "client.toml")
-	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.ID(), Keepers: []wire.Peer{s.keeper.peer()}}}.Save(path))
+	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.ID(), Keepers: []wire.Peer{s.keeper.peer()}, Set: s.set}}.Save(path))
 	c, err := client.Open(path)
 	s.must(err)
 	s.Cleanup(func() { c.Close() })

@@ -27,6 +27,7 @@ type watch struct {
 	told          wire.Standing
 	warned        wire.Conduct
 	revoked       identity.Revoked
+	set           identity.SignedSet
 	toldAt        time.Duration
 	lastRound     time.Duration // of challenges
 	lastInventory time.Duration // when it began
@@ -121,16 +122,16 @@ func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 	// Our news would overwrite the host's mark, so none goes before that is checked.
 	req := wire.PingRequest{AskMark: w.checked != v.Generation.Number}
 	standing, conduct := v.Host(record.Num).Standing(), k.conductOf(record)
-	revoked := k.cfg.Self.Trust().Revocations()
-	tell := !req.AskMark && (standing != w.told || conduct != w.warned || !revoked.Equal(w.revoked) || now.Real-w.toldAt > 10*k.deadline.Beat())
+	set, revoked := k.cfg.Self.Trust().SignedSet(), k.cfg.Self.Trust().Revocations()
+	tell := !req.AskMark && (standing != w.told || conduct != w.warned || !set.Equal(w.set) || !revoked.Equal(w.revoked) || now.Real-w.toldAt > 10*k.deadline.Beat())
 	if tell {
-		w.told, w.warned, w.revoked, w.toldAt = standing, conduct, revoked, now.Real
+		w.told, w.warned, w.set, w.revoked, w.toldAt = standing, conduct, set, revoked, now.Real
 	}
 	k.chores.spawn(func(ctx context.Context) {
 		if tell {
 			req.News = &wire.News{
 				Mark: identity.Sign(k.cfg.Self, k.catalog.Mark()), Keepers: k.welcome().Keepers,
-				Deadline: k.deadline, Standing: standing, Conduct: conduct, Revoked: revoked,
+				Set: set, Standing: standing, Conduct: conduct, Revoked: revoked,
 			}
 		}
 		sent := time.Now()

@@ -90,8 +90,8 @@ func (l *line) dial(ctx context.Context, _ string) (conn net.Conn, err error) {
 func (l *line) connect(ctx context.Context, m Member) (net.Conn, error) {
 	dialer := tls.Dialer{
 		NetDialer: &net.Dialer{Timeout: l.cfg.election()},
-		Config: keepersOnly(l.cfg.Self, func(id identity.ID) error {
-			if id != m.Peer.ID {
+		Config: keepersOnly(l.cfg.Self, func(holder identity.Holder) error {
+			if id := holder.ID; id != m.Peer.ID {
 				return fmt.Errorf("%s is keeper %v, not %v", m.ClientAddr, id, m.Peer.ID)
 			}
 			return nil

@@ -17,7 +17,7 @@ const handshakeTimeout = 5 * time.Second
 
 // keepersOnly returns TLS settings for either end of a connection between
 // keepers. admit has the last word on the key at the other end.
-func keepersOnly(self *identity.Self, admit func(identity.ID) error) *tls.Config {
+func keepersOnly(self *identity.Self, admit func(identity.Holder) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{self.TLSCertificate()},
@@ -29,10 +29,10 @@ func keepersOnly(self *identity.Self, admit func(identity.ID) error) *tls.Config
 			switch {
 			case err != nil:
 				return err
-			case holder.Role != identity.Keeper || self.Trust().Revoked(holder.ID):
+			case holder.Role != identity.Keeper || self.Trust().Check(holder) != nil:
 				return fmt.Errorf("%v is not a keeper in good standing", holder.ID)
 			}
-			return admit(holder.ID)
+			return admit(holder)
 		},
 	}
 }
@@ -43,7 +43,7 @@ type port struct {
 	self     *identity.Self
 	listener net.Listener
 	door     atomic.Pointer[door]
-	guests   sync.Map // *guest to identity.ID
+	guests   sync.Map // *guest to identity.Holder
 }
 
 func listen(cfg Config, addr string) (*port, error) {
@@ -71,8 +71,8 @@ func (p *port) accept() {
 			continue
 		}
 		g := &guest{conn, p}
-		secured := tls.Server(g, keepersOnly(p.self, func(id identity.ID) error {
-			p.guests.Store(g, id)
+		secured := tls.Server(g, keepersOnly(p.self, func(holder identity.Holder) error {
+			p.guests.Store(g, holder)
 			return nil
 		}))
 		if d := p.door.Load(); d == nil || !d.admit(secured) {
@@ -90,8 +90,8 @@ func (p *port) open() net.Listener {
 }
 
 func (p *port) evictRevoked() {
-	for g, id := range p.guests.Range {
-		if p.self.Trust().Revoked(id.(identity.ID)) {
+	for g, holder := range p.guests.Range {
+		if p.self.Trust().Check(holder.(identity.Holder)) != nil {
 			_ = g.(*guest).Close()
 		}
 	}

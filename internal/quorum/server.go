@@ -130,13 +130,13 @@ func (s *server) hasStopped() bool {
 	}
 }
 
-// shunRevoked ends what keepers began before their keys were revoked.
+// shunRevoked ends what keepers began before their keys were revoked or removed.
 func (s *server) shunRevoked() {
 	for _, p := range s.ports {
 		p.evictRevoked()
 	}
 	for _, m := range s.cfg.Members {
-		if s.cfg.Self.Trust().Revoked(m.Peer.ID) {
+		if trust := s.cfg.Self.Trust(); trust.Revoked(m.Peer.ID) || trust.Omits(m.Peer.ID) {
 			s.etcd.CutPeer(types.ID(m.raftID())) // It also speaks over connections that we made.
 		}
 	}

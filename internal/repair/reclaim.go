@@ -11,6 +11,8 @@ import (
 // that a catalog that has lost its own record of a seat has to go by.
 type Shown struct {
 	Label group.Label
+	// SignerRemoved means that the keeper that signed the label has since been removed.
+	SignerRemoved bool
 	// An honest host seals a rebuilt shelf only once it has its seat. But the seal
 	// comes with the order, so a liar can show it, and have none of the slots.
 	Sealed bool

@@ -59,7 +59,11 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 	client := wire.NewClient(self, wire.ClientOptions{})
 	defer client.Close()
 	keepers := wire.NewKeepers(client, settings.Keepers)
-	keepers.Learn(host.KnownKeepers(config.DataDir(string(f))))
+	working, set := host.KnownKeepers(config.DataDir(string(f)))
+	keepers.Learn(working)
+	for _, set := range []identity.SignedSet{settings.Set, set} {
+		_, _ = self.Trust().Adopt(set) // The host ignores a false one too.
+	}
 	r.conclude(askAccount(ctx, keepers, r.Leaving, usage.Shelves))
 	return r, nil
 }

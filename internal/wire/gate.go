@@ -142,7 +142,7 @@ func (c *guest) Close() error {
 }
 
 // identify returns who is making a call. The certificate is checked once for a
-// connection, and the revocations every time.
+// connection, and the set and revocations every time.
 func (c *guest) identify(trust *identity.Trust, state *tls.ConnectionState) (Caller, error) {
 	if c.caller == nil {
 		holder, err := trust.Identify(state.PeerCertificates[0].Raw)
@@ -151,8 +151,8 @@ func (c *guest) identify(trust *identity.Trust, state *tls.ConnectionState) (Cal
 		}
 		c.caller = &Caller{ID: holder.ID, Role: holder.Role, Grant: holder.Grant, IP: c.ip}
 	}
-	if trust.Revoked(c.caller.ID) {
-		return Caller{}, fmt.Errorf("%v %s: %w", c.caller.Role, c.caller.ID.Short(), identity.ErrRevoked)
+	if err := trust.Check(identity.Holder{ID: c.caller.ID, Role: c.caller.Role, Grant: c.caller.Grant}); err != nil {
+		return Caller{}, fmt.Errorf("%v %s: %w", c.caller.Role, c.caller.ID.Short(), err)
 	}
 	c.gate.called(c, c.caller.Role)
 	return *c.caller, nil

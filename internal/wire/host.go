@@ -1,11 +1,11 @@
 package wire
 
 import (
+	"errors"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
@@ -20,6 +20,8 @@ var (
 	Echo = Call[None, None]{Path: "/v1/echo", Class: Control}
 	// Distrust has a host remember a list of revoked keys, on disk before it returns.
 	Distrust = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/distrust", From: identity.Keeper, Class: Control, Limit: identity.MaxRevoked}
+	// AdoptSet has a host take up a set if it is newer, on disk before it returns.
+	AdoptSet = Call[identity.SignedSet, None]{Path: "/v1/set/adopt", From: identity.Keeper, Class: Control}
 	// Prove answers a challenge. A missing shelf is NotFound.
 	Prove = Call[Challenge, Answer]{Path: "/v1/prove", From: identity.Keeper, Class: Control, Limit: 16 << 20}
 	// Verify is an operator's own challenge. It takes its turn, or is Busy.
@@ -81,7 +83,7 @@ type Source struct {
 
 // PingRequest is usually empty.
 type PingRequest struct {
-	AskMark bool  `cbor:",omitempty"` // and for the revocations
+	AskMark bool  `cbor:",omitempty"` // and for the set and the revocations
 	News    *News `cbor:",omitempty"`
 }
 
@@ -89,7 +91,7 @@ type PingRequest struct {
 type News struct {
 	Mark     identity.Signed[group.Mark]
 	Keepers  []Peer
-	Deadline settings.Deadline
+	Set      identity.SignedSet
 	Standing Standing
 	Conduct  Conduct
 	Revoked  identity.Revoked `cbor:",omitempty"`
@@ -109,8 +111,9 @@ type Vitals struct {
 	Damaged  []group.ShelfID `cbor:",omitempty"` // some shelves that it knows to be damaged
 
 	// On request: the highest mark on any label, seal or news that it has seen.
-	Mark    *SignedMark      `cbor:",omitempty"`
-	Revoked identity.Revoked `cbor:",omitempty"`
+	Mark    *SignedMark        `cbor:",omitempty"`
+	Set     identity.SignedSet `cbor:",omitempty"`
+	Revoked identity.Revoked   `cbor:",omitempty"`
 }
 
 // SignedMark is a mark, on whichever statement brought it.
@@ -118,6 +121,26 @@ type SignedMark struct {
 	Mark  *identity.Signed[group.Mark]  `cbor:",omitempty"`
 	Label *identity.Signed[group.Label] `cbor:",omitempty"`
 	Seal  *identity.Signed[group.Seal]  `cbor:",omitempty"`
+}
+
+// OpenPast is [identity.Signed.OpenPast] for the statement that has the mark.
+func (m SignedMark) OpenPast(trust *identity.Trust) (_ group.Mark, removed bool, _ error) {
+	switch {
+	case m.Mark != nil:
+		return m.Mark.OpenPast(trust)
+	case m.Label != nil:
+		label, removed, err := m.Label.OpenPast(trust)
+		return label.Mark, removed, err
+	case m.Seal != nil:
+		seal, removed, err := m.Seal.OpenPast(trust)
+		return seal.Mark, removed, err
+	}
+	return group.Mark{}, false, errors.New("no mark")
+}
+
+// Void is [identity.Signed.Void] for the statement that has the mark.
+func (m SignedMark) Void(trust *identity.Trust) bool {
+	return m.Mark != nil && m.Mark.Void(trust) || m.Label != nil && m.Label.Void(trust) || m.Seal != nil && m.Seal.Void(trust)
 }
 
 // ProbeRequest names at most [MaxProbe] hosts.
@@ -184,7 +207,7 @@ type Holding struct {
 	Shelf  group.ShelfID
 	Order  uint32 // from its label
 	Sealed bool   // a rebuilt shelf is sealed last, once it has its seat
-	Void   bool   // its label or seal was signed by a key that has been revoked
+	Void   bool   // its label or seal was signed by a key that has been revoked or removed
 	// Unlisted counts the slots that a sealed shelf keeps and its packing list omits.
 	Unlisted int
 }

@@ -12,7 +12,7 @@ import (
 
 // What a keeper answers. One that cannot act says Unavailable: ask another.
 var (
-	// Hello tells a client the network's settings and its working keepers.
+	// Hello tells a client the network's signed set and its working keepers.
 	Hello = Call[None, Welcome]{Path: "/v1/hello", Class: Control}
 	// Join enrols the calling host, or records its new address. The keeper
 	// pings it there before it believes that.
@@ -49,6 +49,9 @@ var (
 	// answers too, with what it last knew and a warning that says so.
 	LastStatus = Call[None, SwarmReport]{Path: "/v1/last-status", Class: Control, Limit: 64 << 20}
 
+	// AnnounceSet gives a keeper a new set, and succeeds once hosts have saved it.
+	// It is a Conflict if the keeper has a newer one.
+	AnnounceSet = Call[identity.SignedSet, None]{Path: "/v1/set/announce", From: identity.Admin, Class: Control}
 	// Revoke adds keys to those that nobody may trust.
 	Revoke = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/revoke", From: identity.Admin, Class: Control, Limit: identity.MaxRevoked}
 	// Revoked returns the lists so far.
@@ -57,7 +60,8 @@ var (
 
 // Welcome is a keeper's greeting.
 type Welcome struct {
-	Settings settings.Network
+	Set      identity.SignedSet
+	Settings settings.Network // the keeper's own, for people to read; nodes go by Set
 	Keepers  []Peer
 	Seen     string `cbor:",omitempty"` // the IP address that a Hello came from
 }

@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -84,6 +85,7 @@ func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
 	if err != nil {
 		return Welcome{}, err
 	}
+	k.adopt(welcome.Set)
 	k.Learn(welcome.Keepers)
 	k.mu.Lock()
 	defer k.mu.Unlock()
@@ -92,6 +94,19 @@ func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
 		k.expires = time.Now().Add(welcomeLife)
 	}
 	return welcome, nil
+}
+
+// adopt ignores a set that the network's key did not sign. The one held still stands.
+func (k *Keepers) adopt(set identity.SignedSet) { _, _ = k.client.Self().Trust().Adopt(set) }
+
+// AskAnother asks some keeper other than the usual one for its set. A keeper that
+// has been removed need not say so, and could otherwise keep its callers for ever.
+func (k *Keepers) AskAnother(ctx context.Context) {
+	if keepers := k.Ranked(k.habit); len(keepers) > 1 {
+		if welcome, err := Hello.Do(ctx, k.client, keepers[1+mathrand.N(len(keepers)-1)], None{}); err == nil {
+			k.adopt(welcome.Set)
+		}
+	}
 }
 
 // Learn takes a keeper's word for which keepers are working.
@@ -118,7 +133,7 @@ func (k *Keepers) Follow(keeper Peer, call func() (acted bool)) bool {
 	k.mu.Lock()
 	at, misled := k.misled[keeper.ID]
 	k.mu.Unlock()
-	if misled && time.Since(at) < shunTime {
+	if misled && time.Since(at) < shunTime || k.omitted(keeper) {
 		return false
 	}
 	if call() {
@@ -131,13 +146,16 @@ func (k *Keepers) Follow(keeper Peer, call func() (acted bool)) bool {
 	return false
 }
 
+// omitted reports whether the signed set leaves a keeper out. It is never called.
+func (k *Keepers) omitted(keeper Peer) bool { return k.client.Self().Trust().Omits(keeper.ID) }
+
 func (k *Keepers) answered(keeper Peer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	delete(k.failed, keeper.ID)
 }
 
-// Ranked returns every known keeper, in the order in which to ask about key:
+// Ranked returns every known keeper of the signed set, in the order in which to ask about key:
 // the working ones by [identity.Rank], then the other seeds, and last those
 // that have just failed.
 func (k *Keepers) Ranked(key []byte) []Peer {
@@ -146,7 +164,7 @@ func (k *Keepers) Ranked(key []byte) []Peer {
 	var first, last []Peer
 	for _, keeper := range slices.Concat(rank(key, k.live), rank(key, k.seeds)) {
 		switch at, failed := k.failed[keeper.ID]; {
-		case slices.Contains(first, keeper) || slices.Contains(last, keeper):
+		case k.omitted(keeper) || slices.Contains(first, keeper) || slices.Contains(last, keeper):
 		case failed && time.Since(at) < shunTime:
 			last = append(last, keeper)
 		default:

@@ -14,7 +14,7 @@ func TestHandlersKnowTheirCaller(t *testing.T) {
 	f := newFixture(t, wire.ServerOptions{})
 	alice := f.network.Admin.Issue(identity.Operator, identity.Grant{Name: "alice", Quota: 99})
 	got, err := whoami.Do(t.Context(), wiretest.Client(t, alice), f.Peer, wire.None{})
-	if want := fmt.Sprint(alice.ID(), " operator {alice 99} 127.0.0.1"); err != nil || got != want {
+	if want := fmt.Sprint(alice.ID(), " operator {alice 99 0} 127.0.0.1"); err != nil || got != want {
 		t.Errorf("got %q, %v; want %q", got, err, want)
 	}
 }

@@ -77,6 +77,7 @@ func New(config Config) *Host {
 
 	pass(h, wire.Ping)
 	pass(h, wire.Distrust)
+	pass(h, wire.AdoptSet)
 	pass(h, wire.Probe)
 	pass(h, wire.Echo)
 	pass(h, wire.OpenShelf)

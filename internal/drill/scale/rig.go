@@ -115,7 +115,8 @@ func (r *rig) peer(keeper int) wire.Peer {
 
 // invitation names only the keepers that are processes.
 func (r *rig) invitation() config.Invitation {
-	invitation := config.Invitation{Network: r.admin.Invitation().Network}
+	invitation := r.admin.Invitation()
+	invitation.Keepers = nil
 	for i := range r.keepers {
 		invitation.Keepers = append(invitation.Keepers, r.peer(i))
 	}

@@ -4,21 +4,54 @@ package wiretest
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // Network makes keys that trust one another.
-type Network struct{ Admin *identity.Self }
+type Network struct {
+	Admin   *identity.Self
+	keepers []*identity.Self // all that its sets name
+	issued  *atomic.Int32
+}
+
+// maxKeepers is how many keepers one test may ask for.
+const maxKeepers = 16
 
 // NewNetwork returns a network of its own.
-func NewNetwork() Network { return Network{identity.NewNetwork()} }
+func NewNetwork() Network { return NetworkOf(identity.NewNetwork()) }
+
+// NetworkOf returns the network of an admin's key, which may have some keepers already.
+func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
+	n := Network{Admin: admin, keepers: slices.Clone(keepers), issued: new(atomic.Int32)}
+	n.issued.Store(int32(len(keepers)))
+	for range maxKeepers {
+		n.keepers = append(n.keepers, n.Admin.Issue(identity.Keeper, identity.Grant{}))
+	}
+	return n
+}
+
+// Set signs a set of all the keepers that [Network.Keeper] has given or will
+// give, less those removed.
+func (n Network) Set(number uint64, code erasure.Code, deadline settings.Deadline, removed ...identity.ID) identity.SignedSet {
+	set := identity.Set{Number: number, Code: code, Deadline: deadline}
+	for _, keeper := range n.keepers {
+		if !slices.Contains(removed, keeper.ID()) {
+			set.Keepers = append(set.Keepers, keeper.ID())
+		}
+	}
+	return identity.SignSet(n.Admin, set)
+}
 
 // Keeper returns a new keeper's key.
-func (n Network) Keeper() *identity.Self { return n.Admin.Issue(identity.Keeper, identity.Grant{}) }
+func (n Network) Keeper() *identity.Self { return n.keepers[n.issued.Add(1)-1] }
 
 // Operator returns a new operator's key, without a quota.
 func (n Network) Operator() *identity.Self { return n.Admin.Issue(identity.Operator, identity.Grant{}) }
