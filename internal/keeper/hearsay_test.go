@@ -1,0 +1,93 @@
+package keeper_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// enrolFalseReaders enrols keys that hold nothing, and that report one finding of
+// every host that they are asked to read from.
+func (s *swarm) enrolFalseReaders(count int, finding wire.Finding) {
+	for range count {
+		self := s.network.Anyone()
+		stranger, c := wiretest.Start(s.T, self), wiretest.Client(s.T, self)
+		wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
+			return wire.Vitals{Boot: 1}, nil
+		})
+		wire.Try.Handle(stranger.Server, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) { return finding, nil })
+		s.await("a stranger to join", func() bool {
+			_, err := wire.Join.Do(s.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+			return err == nil
+		})
+	}
+}
+
+// complainOf returns what sends one anonymous complaint of a file's slot.
+func (s *swarm) complainOf(f file, index int, holder *node) func(stripe int64) {
+	c, id := wiretest.Client(s.T, s.network.Anyone()), s.shelfOf(f, index).Group
+	return func(stripe int64) {
+		complaint := wire.Complaint{Host: holder.self.ID(), Group: id, Stripe: stripe, Finding: wire.Wrong}
+		if _, err := wire.Complain.Do(s.Context(), c, s.keeper.peer(), complaint); wire.CodeOf(err) != wire.Unavailable {
+			s.must(err)
+		}
+	}
+}
+
+// corrupt puts a liar at a host's address, with the real host behind it.
+func (s *swarm) corrupt(h *node, vice liar.Vice) *liar.Host {
+	h.stop()
+	ip, _, _ := net.SplitHostPort(h.addr)
+	real := s.start(&node{addr: net.JoinHostPort(ip, "0"), run: h.run})
+	front := liar.New(liar.Config{Self: h.self, Real: real.addr, Callers: []*identity.Self{s.keeper.self, s.operator}})
+	front.Behave(liar.Conduct{Vice: vice})
+	s.start(&node{addr: h.addr, run: front.Serve})
+	return front
+}
+
+func TestTheWordOfManyKeysCostsAnHonestHostNothing(t *testing.T) {
+	for name, finding := range map[string]wire.Finding{"wrong": wire.Wrong, "withheld": wire.Withheld} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t)
+			f := s.put(3 << 20)
+			holders := s.awaitWhole(f)
+			s.enrolFalseReaders(30, finding)
+			complain := s.complainOf(f, 0, holders[0])
+			for n, end := int64(0), time.Now().Add(quorumtest.Deadline.Grace()); time.Now().Before(end); n++ {
+				complain(n % 12)
+				time.Sleep(50 * time.Millisecond)
+			}
+			detail, err := wire.StatHost.Do(t.Context(), wiretest.Client(t, s.network.Anyone()), s.keeper.peer(), holders[0].self.ID())
+			s.must(err)
+			if now := s.awaitWhole(f); detail.Strikes+detail.Convictions > 0 || !slices.Equal(now, holders) {
+				t.Fatalf("it has %d strikes and %d convictions, and its seat is with %v", detail.Strikes, detail.Convictions, now[0].peer())
+			}
+		})
+	}
+}
+
+func TestTheWordOfManyKeysSavesNoHostThatFailsItsReaders(t *testing.T) {
+	for name, vice := range map[string]liar.Vice{"garbles": liar.Garble, "trickles": liar.Trickle, "spoils shares": liar.Sabotage} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t)
+			f := s.put(3 << 20)
+			cheat := s.awaitWhole(f)[0]
+			complain := s.complainOf(f, 0, cheat)
+			s.enrolFalseReaders(30, wire.Served)
+			s.corrupt(cheat, vice)
+			s.await("its seat to move", func() bool {
+				complain(0)
+				holder := s.holders(f)[0]
+				return holder != nil && holder != cheat
+			})
+		})
+	}
+}
