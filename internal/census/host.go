@@ -27,6 +27,7 @@ type Pulse struct {
 	Crowded     bool
 	Shed        group.Cut
 	Building    []group.ShelfID
+	BadVisits   int           // how many of its latest visits, in a row, went badly
 	Word        uint32        // counts its answers
 	AgeOfVitals time.Duration // in gossip only
 
@@ -102,7 +103,7 @@ func HolderOf(h catalog.Host) repair.Holder {
 	case wire.Leaving:
 		return repair.Holder{Presence: repair.Leaving, SinceMS: h.SinceMS}
 	}
-	// Lies to triers ban a host before they dismiss it.
+	// Lies to readers ban a host before they dismiss it.
 	failedReaders := Dismissed(h) || h.Standing == wire.Banned && h.Convictions > 0
 	return repair.Holder{Presence: repair.Gone, SinceMS: h.SinceMS, Dismissed: failedReaders}
 }

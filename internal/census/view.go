@@ -145,6 +145,31 @@ func (v *View) Sample(rng *rand.Rand, n int, ok func(*Host) bool) []*Host {
 	return append(first, again...)[:min(n, len(hosts))]
 }
 
+// SampleBySeats returns up to n hosts that are answering and are ok, each drawn in
+// proportion to the seats that it holds, so that making keys earns no say. Hosts
+// with no seat are drawn only when none has one.
+func (v *View) SampleBySeats(rng *rand.Rand, n int, ok func(*Host) bool) []*Host {
+	var holders []*Host
+	seats := 0
+	for h := range v.All() {
+		if h.Shelves > 0 && h.Answering() && ok(h) {
+			holders, seats = append(holders, h), seats+h.Shelves
+		}
+	}
+	if seats == 0 {
+		return v.Sample(rng, n, ok)
+	}
+	n = min(n, len(holders))
+	for i := range n {
+		j := i
+		for seat := rng.IntN(seats); seat >= holders[j].Shelves; j++ {
+			seat -= holders[j].Shelves
+		}
+		holders[i], holders[j], seats = holders[j], holders[i], seats-holders[j].Shelves
+	}
+	return holders[:n]
+}
+
 // KeeperOfHost returns the keeper that is to look after a host.
 func (v *View) KeeperOfHost(h catalog.Host) identity.ID {
 	if slices.Contains(v.Working, h.Keeper) {

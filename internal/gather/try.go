@@ -147,8 +147,8 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 }
 
 // steady reports whether a read that ran out of time was slow rather than
-// stalled: it brought more than a trickle, and not all at the start. The other
-// triers are reading too, and the host may have no more to give between them.
+// stalled: it brought more than a trickle, and not all at the start. Others
+// are reading too, and the host may have no more to give between them.
 func steady(d *delivery, within time.Duration) bool {
 	const sharers = 4
 	return !trickle(sharers*d.got.Load(), within) && time.Duration(d.heard.Load()) > within/4

@@ -96,29 +96,6 @@ func (h *Host) Slow(now Time) bool {
 	return now.Real < max(h.lateUntil, h.owesUntil) || h.losses >= maxLosses && now.Real-h.lastLoss < time.Duration(h.deadline)
 }
 
-const (
-	// Triers is how many hosts try a complaint.
-	Triers = 5
-	// triersToConfirm makes framing hard. If one host in fifty is crooked, a
-	// false complaint succeeds less than once in a million.
-	triersToConfirm = 4
-)
-
-// Trial returns the outcome of a complaint, given how many triers were served,
-// got nothing in time, and got wrong bytes. It is Void while the triers who
-// could not say might yet have confirmed it.
-func Trial(served, withheld, wrong int) Outcome {
-	switch {
-	case wrong >= triersToConfirm:
-		return Lied
-	case wrong+withheld >= triersToConfirm:
-		return Stalled
-	case served > Triers-triersToConfirm:
-		return Passed
-	}
-	return Void
-}
-
 // DismissAt is how many trials a host may lose before all its shelves move.
 // That is no ban: a host can be made to fail its readers by flooding it.
 const DismissAt = 3

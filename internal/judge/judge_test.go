@@ -191,16 +191,6 @@ func TestAHostThatStallsOnEverythingIsAsGoodAsSilent(t *testing.T) {
 	}
 }
 
-func TestAComplaintNeedsFourOfFiveTriers(t *testing.T) {
-	for found, want := range map[[3]int]Outcome{
-		{0, 0, 5}: Lied, {1, 0, 4}: Lied, {1, 1, 3}: Stalled, {0, 4, 0}: Stalled, {2, 0, 3}: Passed, {1, 0, 3}: Void, {0, 2, 1}: Void,
-	} {
-		if got := Trial(found[0], found[1], found[2]); got != want {
-			t.Errorf("served, withheld and wrong %v: %v, want %v", found, got, want)
-		}
-	}
-}
-
 func TestOneMachineCannotBlindAKeeper(t *testing.T) {
 	var r Reach
 	for _, machine := range []string{"a", "b", "c", "d"} {

@@ -1,6 +1,6 @@
 // Package keeper is the node that the chain's operators run. It hands out
-// places, keeps the catalog, challenges hosts and orders repairs. It never
-// carries a file's bytes.
+// places, keeps the catalog, challenges hosts and orders repairs. No store,
+// fetch or repair passes a file's bytes through it.
 //
 // Keepers share the work by rendezvous hashing: each host, and each group, has
 // one keeper that looks after it. That is for economy alone. Every change is a
@@ -16,6 +16,7 @@
 //	starved.go     what gives way when the session is at risk
 //	fitness.go     gives up the work that it cannot do, and takes it back
 //	recent.go      a bounded memory of when things happened
+//	ration.go      limits how often they may
 //
 // # A store, and a look-up
 //
@@ -38,7 +39,7 @@
 //	docket.go      lines up the challenges that are due
 //	challenge.go   sees one through
 //	visit.go       sends each host a reader now and then
-//	trial.go       has other hosts try a complaint
+//	trial.go       tries a complaint, by reading from the accused
 //	charges.go     keeps the complaints that still stand, and convicts
 //	standing.go    records that a host is gone, back, leaving or banned
 //	revoke.go      keeps the lists of revoked keys

@@ -79,6 +79,7 @@ type Keeper struct {
 	chronicle chronicle
 	report    cachedReport
 
+	complaints  complaintRation
 	examiner    *examine.Examiner
 	firstProofs recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs recent[seatOf]        // and each lately moved shelf
@@ -112,6 +113,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.roster.init(k.deadline, k.steady())
 	k.view.Store(&census.View{})
 	k.examiner = examine.New(cfg.Settings.ProofPeriod())
+	k.complaints = newComplaintRation(k.deadline)
 	k.ledger.init()
 	k.desk.init()
 	k.docket.room = firstHearings

@@ -87,7 +87,8 @@ func TestAChargeIsNotDroppedForWantOfItsList(t *testing.T) {
 	k := newUnindexed(t)
 	charge := catalog.Charge{Group: k.rec.ID}
 	check(t, k.charge(t.Context(), k.host, charge))
-	err := k.try(t.Context(), k.host, charge, nil) // with nobody to try it
+	k.withWatch(k.host.Num, nil, func(h *host, _ judge.Time) { h.watch = nil }) // so no trial can be judged
+	err := k.try(t.Context(), k.host, charge, nil)
 	if h, _ := k.catalog.Host(k.host.Num); !slices.Contains(h.Charges, charge) {
 		t.Errorf("the charge was withdrawn untried (%v)", err)
 	}

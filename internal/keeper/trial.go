@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
-	"github.com/ferrowood/holdfast/internal/census"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -22,13 +23,46 @@ var (
 	forwardChore = &chore{"pass a complaint on", 32}
 )
 
+// Complaints are anonymous, and a trial reads about a megabyte. These bound what
+// false ones can cost: a host 3 MB in a grace, and a keeper 5 MB a second.
+const (
+	trialsPerHost   = 4  // in a grace; more than it takes to ban or dismiss one
+	trialsPerKeeper = 32 // in a beat
+)
+
+// complaintRation limits the trials that complaints start. Those that follow a
+// visit or a conviction have limits of their own.
+type complaintRation struct {
+	byHost *ration[group.HostNum]
+	inAll  *ration[struct{}]
+}
+
+func newComplaintRation(d settings.Deadline) complaintRation {
+	return complaintRation{newRation[group.HostNum](trialsPerHost, d.Grace()), newRation[struct{}](trialsPerKeeper, d.Beat())}
+}
+
+func (r complaintRation) take(accused group.HostNum, now time.Time) bool {
+	if !r.byHost.take(accused, now) {
+		return false
+	} else if !r.inAll.take(struct{}{}, now) {
+		r.byHost.refund(accused)
+		return false
+	}
+	return true
+}
+
+func (r complaintRation) refund(accused group.HostNum) {
+	r.byHost.refund(accused)
+	r.inAll.refund(struct{}{})
+}
+
 type accusation struct {
 	host   group.HostNum
 	charge catalog.Charge
 }
 
 // complain takes anyone's word against a host, and so proves nothing by it. It
-// has the matter tried by hosts, as a liar may be good to keepers alone.
+// only has the host's keeper read that stripe for itself.
 func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint) (wire.None, error) {
 	v := k.view.Load()
 	if v.Session == 0 {
@@ -76,8 +110,24 @@ func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge,
 			return nil
 		}
 		defer k.trying.Delete(subject)
+		if kind == trialChore {
+			return k.tryComplaint(ctx, accused, c, evidence)
+		}
 		return k.try(ctx, accused, c, evidence)
 	})
+}
+
+// tryComplaint drops a complaint that is over the ration. Only a trial that leaves
+// the host its shelf uses that up, so a liar is tried as fast as it is accused.
+func (k *Keeper) tryComplaint(ctx context.Context, accused catalog.Host, c catalog.Charge, evidence *wire.Evidence) error {
+	if !k.complaints.take(accused.Num, time.Now()) {
+		return nil
+	}
+	err := k.try(ctx, accused, c, evidence)
+	if _, _, owed := k.trialOf(accused, c); !owed {
+		k.complaints.refund(accused.Num)
+	}
+	return err
 }
 
 // trialOf returns the trial of a charge, unless the host does not owe that stripe.
@@ -111,9 +161,9 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 	if !known || !ok {
 		return k.withdrawCharge(ctx, accused.Num, c)
 	}
-	trial.Evidence = evidence // for the triers to check: that takes a block of the file
+	trial.Evidence = evidence // checked against the host's own proved block
 	late := time.AfterFunc(k.deadline.Grace()/6, func() { k.charge(ctx, accused, c) })
-	outcome := k.sendTriers(ctx, accused, trial)
+	outcome := k.verdictOn(ctx, accused, trial)
 	late.Stop()
 	if outcome == judge.Void {
 		return errors.Join(errMistrial, k.charge(ctx, accused, c))
@@ -138,56 +188,68 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 	return k.withdrawCharge(ctx, accused.Num, c)
 }
 
-// sendTriers has random hosts read from the accused. One that can say nothing is replaced.
-func (k *Keeper) sendTriers(ctx context.Context, accused catalog.Host, trial wire.Trial) judge.Outcome {
+// verdictOn rests on what this keeper reads, and on no other host's word. Wrong
+// bytes always count, and withheld ones only if the host was there and able to send.
+func (k *Keeper) verdictOn(ctx context.Context, accused catalog.Host, trial wire.Trial) judge.Outcome {
 	swamped := k.swamped(accused.Num)
 	before, there := k.attendanceOf(accused.Num)
 	if !there {
 		return judge.Void
 	}
-	triers := k.view.Load().Sample(secret, 2*judge.Triers, func(h *census.Host) bool { return h.Num != accused.Num && !h.Feeble })
-	findings := make([]wire.Finding, judge.Triers)
-	each(judge.Triers, func(i int) {
-		findings[i] = wire.Unreachable
-		for j := i; j < len(triers) && findings[i] == wire.Unreachable; j += judge.Triers {
-			findings[i] = k.sendTrier(ctx, triers[j].Record, trial)
-		}
-	})
-	count := map[wire.Finding]int{}
-	for _, f := range findings {
-		count[f]++
+	outcome := k.readUntilServed(ctx, accused, trial)
+	if outcome != judge.Stalled {
+		return outcome
 	}
 	if after, there := k.attendanceOf(accused.Num); !there || after.watch != before.watch || after.unseen-before.unseen > k.deadline.Grace()/3 {
-		count[wire.Withheld] = 0 // silence is judged on its own, and a shorter one leaves time to answer
+		return judge.Void // silence is judged on its own, and a shorter one leaves time to answer
 	}
 	if swamped || k.swamped(accused.Num) {
-		count[wire.Withheld] = 0 // the charge stands until the storm is over
+		return judge.Void // the charge stands until the storm is over
 	}
-	return judge.Trial(count[wire.Served], count[wire.Withheld], count[wire.Wrong])
+	return judge.Stalled
 }
 
-// sendTrier does without a trier that goes silent for long itself. When it woke,
-// or was back, its time would be up, and it would blame the accused.
-func (k *Keeper) sendTrier(ctx context.Context, trier catalog.Host, trial wire.Trial) wire.Finding {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	k.chores.spawn(func(context.Context) {
-		defer cancel()
-		for silence := time.Duration(0); silence <= k.deadline.Grace()/3 && pause.For(ctx, k.tick()); {
-			if !k.view.Load().Host(trier.Num).Reachable() {
-				silence += k.tick()
-			}
+// readsPerTrial is the most times that a trial asks a host that refuses at once.
+const readsPerTrial = 4
+
+// readUntilServed gives a host the whole of a trial's time to serve, as a
+// challenge does, so that one broken connection or a passing refusal costs nothing.
+func (k *Keeper) readUntilServed(ctx context.Context, accused catalog.Host, trial wire.Trial) judge.Outcome {
+	for began := time.Now(); ; {
+		next := time.Now().Add(trial.Within / (readsPerTrial - 1))
+		switch k.readAnonymously(ctx, trial) {
+		case wire.Served:
+			return judge.Passed
+		case wire.Wrong:
+			return judge.Lied
+		case wire.Unreachable:
+			return judge.Void
 		}
-	})
-	finding, err := ask(ctx, k, wire.TrialSteps*trial.Within, wire.Try, trier.Peer, trial)
-	if err != nil {
-		return wire.Unreachable
+		if time.Since(began) >= trial.Within {
+			return judge.Stalled
+		}
+		if k.admitsLoss(ctx, accused, trial.Group) {
+			return judge.Admitted
+		}
+		if _, _, owed := k.trialOf(accused, catalog.Charge{Group: trial.Group, Offset: trial.Place.Offset, Stripe: trial.Stripe}); !owed {
+			return judge.Excused // its loss has been recorded meanwhile
+		}
+		if !pause.For(ctx, time.Until(next)) {
+			return judge.Void
+		}
 	}
-	return finding
+}
+
+// readAnonymously reads as a reader would, under a key that has never been seen,
+// since a liar may be good to keepers' keys alone.
+func (k *Keeper) readAnonymously(ctx context.Context, trial wire.Trial) wire.Finding {
+	client := wire.NewClient(identity.NewAnyone(k.cfg.Self.Trust().Network()), wire.ClientOptions{Source: k.cfg.Source})
+	defer client.Close()
+	return gather.New(client, gather.Options{}).Try(ctx, trial)
 }
 
 // swamped reports whether a host is slow while a storm is on. It may then have
-// nothing to give a trier, and to move its shelves would feed the storm.
+// nothing to give a reader, and to move its shelves would feed the storm.
 func (k *Keeper) swamped(num group.HostNum) bool {
 	h := k.view.Load().Host(num)
 	return (h.Feeble || h.Standing() == wire.Slow) && k.storming()
@@ -216,6 +278,8 @@ func (k *Keeper) attendanceOf(num group.HostNum) (a attendance, there bool) {
 // admitsLoss challenges a host's shelf as it is now, which may have been mended
 // or lost since its trial began.
 func (k *Keeper) admitsLoss(ctx context.Context, h catalog.Host, id group.ID) bool {
+	ctx, cancel := context.WithTimeout(ctx, k.ownUpTime())
+	defer cancel()
 	rec, ok := k.catalog.Group(id)
 	if !ok {
 		return false
@@ -230,13 +294,14 @@ func (k *Keeper) admitsLoss(ctx context.Context, h catalog.Host, id group.ID) bo
 
 // ownsUp tells a host that has lost what it withheld from one that keeps it
 // back. An honest one admits it when challenged, or reports the damage that the
-// triers ran into within a few beats, and then the shelf is lost already.
+// trial ran into within a few beats, and then the shelf is lost already.
 func (k *Keeper) ownsUp(ctx context.Context, accused catalog.Host, id group.ID) bool {
-	ctx, cancel := context.WithTimeout(ctx, 3*k.deadline.Beat())
-	defer cancel()
+	end := time.Now().Add(k.ownUpTime())
 	if k.admitsLoss(ctx, accused, id) {
 		return true
 	}
-	<-ctx.Done()
+	pause.For(ctx, time.Until(end))
 	return false
 }
+
+func (k *Keeper) ownUpTime() time.Duration { return 3 * k.deadline.Beat() }

@@ -2,15 +2,19 @@ package keeper
 
 import (
 	"context"
+	"errors"
+	"io"
+	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
-	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -40,45 +44,88 @@ func TestOnlyASlowHostIsExcusedAndOnlyByAStorm(t *testing.T) {
 	}
 }
 
-func TestATrierThatWentSilentItselfAccusesNobody(t *testing.T) {
+// withhold has the accused refuse every read, and something happen during the first.
+func (k unindexed) withhold(meanwhile func()) {
+	once := sync.OnceFunc(meanwhile)
+	wire.ReadShelf.Handle(k.server, func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
+		once()
+		return wire.Errorf(wire.Busy, "no")
+	})
+}
+
+// verdict tries the host's one file, and gives it so long to serve.
+func (k unindexed) verdict(t *testing.T, within time.Duration) judge.Outcome {
+	check(t, k.catalog.AddList(k.rec.ID, oneFile))
+	trial, _, _ := k.trialOf(k.host, catalog.Charge{Group: k.rec.ID})
+	trial.Within = within
+	return k.verdictOn(t.Context(), k.host, trial)
+}
+
+func TestATrialReadsUnderNewAnonymousKeysUntilItsTimeIsUp(t *testing.T) {
 	k := newUnindexed(t)
-	k.deadline = settings.Deadline(6 * time.Second)
-	for standing, want := range map[wire.Standing]wire.Finding{wire.Good: wire.Withheld, wire.Silent: wire.Unreachable} {
-		wire.Try.Handle(k.server, func(ctx context.Context, _ wire.Caller, _ wire.Trial) (wire.Finding, error) {
-			if standing == wire.Silent {
-				pause.For(ctx, 30*time.Second)
-			}
-			return wire.Withheld, nil
-		})
-		v := new(census.View)
-		v.Add(census.Host{Host: placement.Host{Num: k.host.Num}, Pulse: census.Pulse{Standing: standing}})
-		k.view.Store(v)
-		if got := k.sendTrier(t.Context(), k.host, wire.Trial{Within: time.Minute}); got != want {
-			t.Errorf("a %s trier's finding is %v", standing, got)
+	var keys sync.Map
+	var count atomic.Int32
+	wire.ReadShelf.Handle(k.server, func(_ context.Context, from wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
+		if from.Role != identity.Anyone {
+			t.Errorf("the reader showed that it is a %v", from.Role)
 		}
+		if _, seen := keys.LoadOrStore(from.ID, true); !seen {
+			count.Add(1)
+		}
+		return wire.Errorf(wire.Busy, "no")
+	})
+	if got := k.verdict(t, 2*time.Second); got != judge.Stalled || count.Load() < 2 {
+		t.Errorf("the trial was %v, after reads under %d keys", got, count.Load())
 	}
 }
 
-// addTriers enrols hosts that get nothing from the accused, while something else happens.
-func (k unindexed) addTriers(t *testing.T, meanwhile func()) {
-	once := sync.OnceFunc(meanwhile)
-	for range judge.Triers {
-		_, server := k.addHost(t)
-		wire.Try.Handle(server, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) {
-			once()
-			return wire.Withheld, nil
-		})
+func TestComplaintsThatComeToNothingAreRationed(t *testing.T) {
+	k := newUnindexed(t)
+	var tries atomic.Int32
+	wire.ReadShelf.Handle(k.server, func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
+		tries.Add(1)
+		panic(http.ErrAbortHandler) // It answers no echo either, so each trial is void after one read.
+	})
+	for range 3 * trialsPerHost { // These name no file, and use up nothing.
+		check(t, k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID, Offset: 1}, nil))
+	}
+	for range 3 * trialsPerHost {
+		if err := k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil); !errors.Is(err, errMistrial) {
+			check(t, err)
+		}
+	}
+	if tries.Load() != trialsPerHost {
+		t.Errorf("the host was tried %d times", tries.Load())
+	}
+}
+
+func TestStatusWarnsOfAHostThatFailsEveryVisitor(t *testing.T) {
+	k := newUnindexed(t)
+	check(t, k.catalog.AddList(k.rec.ID, oneFile))
+	_, visitor := k.addHost(t)
+	for _, step := range []struct {
+		finding          wire.Finding
+		visits, disputed int
+	}{{wire.Withheld, disputedAt - 1, 0}, {wire.Wrong, 1, 1}, {wire.Served, 1, 0}} {
+		wire.Try.Handle(visitor, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) { return step.finding, nil })
+		for range step.visits {
+			k.visit(t.Context(), k.host)
+		}
+		k.recount()
+		var r wire.SwarmReport
+		if reportDisputed(k.view.Load(), &r); r.HostsDisputed != step.disputed || len(r.Warnings) != step.disputed {
+			t.Errorf("%+v: %d hosts are disputed, with warnings %q", step, r.HostsDisputed, r.Warnings)
+		}
 	}
 }
 
 func TestAHostThatOwnsUpDuringItsTrialIsNotPutOnProbation(t *testing.T) {
 	k := newUnindexed(t)
-	k.addTriers(t, func() {
+	k.withhold(func() {
 		if err := k.recordDamage(t.Context(), k.host.Num, group.ShelfID{Group: k.rec.ID}, time.Now()); err != nil {
 			t.Error(err)
 		}
 	})
-	k.deadline = settings.Deadline(time.Minute) // it is given three beats more to own up
 	check(t, k.try(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil))
 	if h, _ := k.catalog.Host(k.host.Num); k.onProbation(h, time.Now()) {
 		t.Errorf("it stalled at %d, and has %d convictions", h.StalledMS, h.Convictions)
@@ -92,7 +139,7 @@ func TestAShelfThatIsLostDuringItsTrialGetsNoNewChallenge(t *testing.T) {
 		return wire.Answer{}, wire.Errorf(wire.NotFound, "deleted")
 	})
 	held, _ := holdingOf(k.rec, k.host.Num)
-	k.addTriers(t, func() { _ = k.recordLoss(t.Context(), held, judge.Stalled) }) // Only the first trier's counts.
+	k.withhold(func() { _ = k.recordLoss(t.Context(), held, judge.Stalled) })
 	check(t, k.try(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil))
 	if rec, _ := k.catalog.Group(k.rec.ID); held.standsIn(rec) {
 		t.Error("the shelf was never lost")
@@ -129,8 +176,8 @@ func TestATrialConvictsOnlyAHostThatWasSeenToBeThere(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			k := newUnindexed(t)
-			k.addTriers(t, func() { c.meanwhile(k) })
-			if got := k.sendTriers(t.Context(), k.host, wire.Trial{Within: time.Minute}); got != c.want {
+			k.withhold(func() { c.meanwhile(k) })
+			if got := k.verdict(t, time.Second); got != c.want {
 				t.Errorf("the trial was %v", got)
 			}
 		})
@@ -140,8 +187,8 @@ func TestATrialConvictsOnlyAHostThatWasSeenToBeThere(t *testing.T) {
 func TestAPauseVoidsATrialThatEndsBeforeTheNextTick(t *testing.T) {
 	k := newUnindexed(t)
 	k.deadline = settings.Deadline(time.Second)
-	k.addTriers(t, func() { time.Sleep(k.deadline.Grace()) })
-	if got := k.sendTriers(t.Context(), k.host, wire.Trial{Within: time.Minute}); got != judge.Void {
+	k.withhold(func() { time.Sleep(k.deadline.Grace()) })
+	if got := k.verdict(t, time.Second); got != judge.Void {
 		t.Errorf("the trial was %v", got)
 	}
 }

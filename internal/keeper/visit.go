@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
@@ -28,14 +29,22 @@ func (k *Keeper) startVisit(h *host, now judge.Time) {
 	}
 }
 
-// visit proves nothing against a host. If it goes badly, a trial follows.
+// visit proves nothing against a host. If it goes badly, a trial follows. The reader
+// is drawn by seats, or keys that hold nothing could report every liar as good.
 func (k *Keeper) visit(ctx context.Context, visited catalog.Host) {
-	readers := k.view.Load().Sample(secret, 1, func(h *census.Host) bool { return h.Num != visited.Num && !h.Feeble })
+	readers := k.view.Load().SampleBySeats(secret, 1, func(h *census.Host) bool { return h.Num != visited.Num })
 	if len(readers) == 0 {
 		return
 	}
 	for c, trial := range k.randomCharges(visited) {
-		if f, err := ask(ctx, k, k.visitTime(visited), wire.Try, readers[0].Record.Peer, trial); err != nil || f != wire.Served {
+		finding, err := ask(ctx, k, k.visitTime(visited), wire.Try, readers[0].Record.Peer, trial)
+		served := err == nil && finding == wire.Served
+		k.withWatch(visited.Num, nil, func(h *host, _ judge.Time) {
+			if h.pulse.BadVisits++; served {
+				h.pulse.BadVisits = 0
+			}
+		})
+		if !served {
 			k.startTrial(chargeChore, visited, c, nil)
 		}
 		return
@@ -43,7 +52,7 @@ func (k *Keeper) visit(ctx context.Context, visited catalog.Host) {
 }
 
 // visitTime is how long a visit may take before it counts as going badly. On a
-// slow link it needs more than beats, or each would bring five triers after it.
+// slow link it needs more than beats, or each would bring a trial after it.
 func (k *Keeper) visitTime(visited catalog.Host) time.Duration {
 	const bytes = 3 << 20 // its three reads, on a link that is shared four ways
 	wait := 2 * k.deadline.Beat()
@@ -51,4 +60,24 @@ func (k *Keeper) visitTime(visited catalog.Host) time.Duration {
 		wait += min(time.Duration(bytes*int64(time.Second)/up), k.deadline.Grace())
 	}
 	return wait
+}
+
+// disputedAt is how many visits in a row must go badly for a warning: those of two
+// deadlines. Liars with a tenth of the seats would fake that once in a million times.
+const disputedAt = 6
+
+// reportDisputed counts the hosts that fail other hosts, and keep their seats
+// because no trial has borne that out. Such a host may be serving the keepers'
+// addresses alone, which a keeper cannot check for itself.
+func reportDisputed(v *census.View, r *wire.SwarmReport) {
+	var example *census.Host
+	for h := range v.All() {
+		if h.Pulse.BadVisits >= disputedAt && h.Answering() && h.Shelves > 0 {
+			r.HostsDisputed, example = r.HostsDisputed+1, h
+		}
+	}
+	if example != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts, such as %v, have failed the last %d hosts sent to read from them, and keep their seats because no keeper can confirm that; try them from another address",
+			r.HostsDisputed, example.Record.Peer.ID, disputedAt))
+	}
 }

@@ -34,7 +34,7 @@ type Account struct {
 type Conduct struct {
 	Strikes     int `json:"strikes"`     // times it was caught giving wrong bytes
 	BanAt       int `json:"ban_at"`      // strikes
-	Convictions int `json:"convictions"` // times other hosts confirmed that it failed its readers
+	Convictions int `json:"convictions"` // times a keeper confirmed that it failed its readers
 	DismissAt   int `json:"dismiss_at"`  // convictions, at which all its shelves move
 }
 

@@ -51,7 +51,8 @@ var (
 	// EndRebuild stops a rebuild, or forgets a finished one. The shelf stays.
 	EndRebuild = Call[RebuildEnd, None]{Path: "/v1/rebuild/end", From: identity.Keeper, Class: Control}
 
-	// Try has a host read from another as any reader would, to test a complaint.
+	// Try has a host read from another as any reader would. Its finding is
+	// only its word, and at most has the keeper make the same read.
 	Try = Call[Trial, Finding]{Path: "/v1/try", From: identity.Keeper, Class: Control}
 )
 
@@ -256,7 +257,7 @@ type Progress struct {
 	Miscoded []int64 // those holes where k proved slots gave a slot that fails the root
 }
 
-// Trial is a complaint for a host to try for itself.
+// Trial names a stripe to read from a host, to see how it serves its readers.
 type Trial struct {
 	Source Source
 	Group  group.ID
@@ -267,16 +268,13 @@ type Trial struct {
 	Evidence *Evidence `cbor:",omitempty"`
 }
 
-// TrialSteps is the most calls that a trial makes, one after another.
-const TrialSteps = 5
-
 // Finding is what a reader made of a host.
 type Finding uint8
 
 // The findings.
 const (
 	Served      Finding = iota // right bytes, in good time
-	Unreachable                // no connection, or the trier's own fault: says nothing
+	Unreachable                // no connection, or the reader's own fault: says nothing
 	Withheld                   // refused, missing, or a trickle
 	Wrong                      // bytes that fail the root
 )

@@ -261,8 +261,9 @@ type SwarmReport struct {
 	Deadline      float64      `json:"deadline_seconds"`
 	StormHeal     float64      `json:"storm_heal_seconds"` // if 5% of the hosts left now, over a third of the deadline
 	Keepers       int          `json:"keepers"`
-	Storing       bool         `json:"storing"` // a store would be taken now
-	Sure          bool         `json:"sure"`    // the catalog is known to be complete
+	Storing       bool         `json:"storing"`        // a store would be taken now
+	Sure          bool         `json:"sure"`           // the catalog is known to be complete
+	HostsDisputed int          `json:"hosts_disputed"` // fail other hosts' reads, though not their keeper's
 	Warnings      []string     `json:"warnings,omitempty"`
 	Hosts         []HostReport `json:"hosts"`
 

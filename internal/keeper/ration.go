@@ -1,0 +1,53 @@
+package keeper
+
+import (
+	"sync"
+	"time"
+)
+
+// A ration limits how often something may happen for each key: burst times at
+// once, and then that many in each period. Like a [recent], it forgets the
+// oldest keys when it has too many.
+type ration[K comparable] struct {
+	burst int
+	each  time.Duration // in which one use comes back
+
+	mu       sync.Mutex
+	new, old map[K]time.Time // when each key will have all its uses back
+}
+
+func newRation[K comparable](burst int, period time.Duration) *ration[K] {
+	return &ration[K]{burst: burst, each: period / time.Duration(burst), new: map[K]time.Time{}}
+}
+
+// take spends one use, and reports whether there was one.
+func (r *ration[K]) take(key K, now time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	full := r.fullAt(key)
+	if full.Before(now) {
+		full = now
+	}
+	if full.Sub(now) > time.Duration(r.burst-1)*r.each {
+		return false
+	}
+	if len(r.new) >= recentSize {
+		r.new, r.old = map[K]time.Time{}, r.new
+	}
+	r.new[key] = full.Add(r.each)
+	return true
+}
+
+// refund undoes a take.
+func (r *ration[K]) refund(key K) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.new[key] = r.fullAt(key).Add(-r.each)
+}
+
+func (r *ration[K]) fullAt(key K) time.Time {
+	if t, ok := r.new[key]; ok {
+		return t
+	}
+	return r.old[key]
+}
