@@ -55,6 +55,25 @@ groups:
         annotations:
           summary: "For every good host, {{ $value | humanize }} are silent"
           runbook: docs/runbook.md#a-region-drops
+      - alert: ManyHostsGone
+        expr: min(holdfast_swarm_gone_surge) > 0
+        labels: {severity: page}
+        annotations:
+          summary: Far more hosts have been declared gone than churn explains
+          runbook: docs/runbook.md#a-region-drops
+      - alert: BansPaused
+        expr: min(holdfast_swarm_bans_waiting) > 0 or min(holdfast_swarm_banned_share) >= 0.05
+        labels: {severity: page}
+        annotations:
+          summary: Hosts with a twentieth of the bytes were banned within a day, so further bans wait for the admin
+          runbook: docs/runbook.md#bans-wait-for-you
+      - alert: HostsDisputed
+        expr: min(holdfast_swarm_hosts_disputed) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} hosts keep failing other hosts' reads, and no keeper can confirm it"
+          runbook: docs/runbook.md#bans-wait-for-you
       - alert: StormWouldHealLate
         expr: min(holdfast_swarm_storm_heal_seconds) > 0.9 * max(holdfast_swarm_deadline_seconds)
         for: 1h

@@ -28,18 +28,24 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	if slices.Contains(ids, n.self.ID()) {
 		return usagef("the network's own key cannot be revoked")
 	}
+	return n.tell(ctx, "the keys may not be revoked yet", func(keepers *wire.Keepers) error { return n.extendRevocations(ctx, keepers, ids) })
+}
+
+// tell gives the keepers an order in the network's name, again while they are
+// unavailable. If ctx ends first, doubt says what that leaves unknown.
+func (n *Network) tell(ctx context.Context, doubt string, order func(*wire.Keepers) error) error {
 	client := wire.NewClient(n.self, wire.ClientOptions{})
 	defer client.Close()
 	keepers := wire.NewKeepers(client, n.Invitation().Keepers)
 	for {
-		err := n.extendRevocations(ctx, keepers, ids)
+		err := order(keepers)
 		if wire.CodeOf(err) != wire.Unavailable {
 			return err
 		}
 		select {
 		case <-time.After(250 * time.Millisecond):
 		case <-ctx.Done():
-			return fmt.Errorf("%w: %w", wire.Errorf(wire.Unavailable, "the keys may not be revoked yet: run this again"), err)
+			return fmt.Errorf("%w: %w", wire.Errorf(wire.Unavailable, "%s: run this again", doubt), err)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -23,6 +24,8 @@ type Host struct {
 	SinceMS  int64         // when it took that standing, in Unix time
 	Strikes  int           // recent lies
 	StruckMS int64         // when it told the last
+	BanWaits bool          // it has the strikes for a ban, but bans are paused
+	Share    judge.Share   // what it held when it took its standing
 	Keeper   identity.ID   // if set, overrides rendezvous hashing
 
 	Charges     []Charge // complaints against it that are still to be tried
@@ -148,6 +151,10 @@ func (s *state) forgettable(by time.Time, most int) (nums []group.HostNum) {
 // UpdateHost applies change to a host's record, again if it loses a race. An
 // error from change is returned as it is. The number and key cannot change.
 func (c *Catalog) UpdateHost(ctx context.Context, num group.HostNum, change func(*Host) error) (Host, error) {
+	return c.updateHost(ctx, num, func(_ *txn, h *Host) error { return change(h) })
+}
+
+func (c *Catalog) updateHost(ctx context.Context, num group.HostNum, change func(*txn, *Host) error) (Host, error) {
 	if _, ok := c.Host(num); !ok {
 		if err := c.Sync(ctx); err != nil {
 			return Host{}, err
@@ -160,7 +167,7 @@ func (c *Catalog) UpdateHost(ctx context.Context, num group.HostNum, change func
 		}
 		h := old
 		h.Charges = slices.Clone(old.Charges)
-		if err := change(&h); err != nil {
+		if err := change(t, &h); err != nil {
 			return err
 		}
 		h.Num, h.Peer.ID = old.Num, old.Peer.ID

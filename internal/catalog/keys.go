@@ -14,6 +14,7 @@ import (
 // A key in etcd is one of these letters and then what the comment lists.
 // Values are CBOR, but for entries.
 const (
+	kindBans        = "b" // how many bans have ever been decided
 	kindEntries     = "e" // group ID, first offset: an encoded group.List, usually of one place
 	kindGroup       = "g" // group ID: a group.Record
 	kindHost        = "h" // number: a Host

@@ -32,6 +32,7 @@ type state struct {
 	hostNums map[identity.ID]group.HostNum
 	lastHost group.HostNum
 	roll     versioned[int64]
+	banCount versioned[int64]
 
 	keepers     map[identity.ID]Keeper
 	starts      map[identity.ID][]int64 // see kindStarts
@@ -123,6 +124,8 @@ func (s *state) applyOne(ch change, n *news) error {
 	case kind == kindUsage && len(name) == 2*nodeID:
 		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
 		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
+	case kind == kindBans:
+		return decode(ch, func(v versioned[int64]) { s.banCount = v })
 	case kind == kindRoll:
 		return decode(ch, func(v versioned[int64]) { s.roll = v })
 	case kind == kindGeneration:

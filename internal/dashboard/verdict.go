@@ -62,6 +62,9 @@ func judge(o wire.SwarmOverview) verdict {
 	case inSeconds(o.Report.OldestUnproved) > o.Settings.Deadline.ProofLimit():
 		return verdict{danger, "Slots are going unproved",
 			fmt.Sprintf("A proof has been due for %s, so these figures may miss losses. The warnings below say more.", span(inSeconds(o.Report.OldestUnproved)))}
+	case o.Report.BansWaiting > 0:
+		return verdict{danger, "Bans are waiting for the admin",
+			fmt.Sprintf("So many hosts were banned within a day that the fault may be the keepers'. Repair goes on, and %s must wait for holdfast ban or holdfast unban.", counted(o.Report.BansWaiting, "more ban"))}
 	case !o.Report.Sure:
 		return verdict{unknown, "Too soon to say", "The catalog is catching up with the hosts, so these figures may be low."}
 	case least < 0:

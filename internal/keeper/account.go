@@ -44,7 +44,7 @@ func (k *Keeper) account(ctx context.Context, from wire.Caller, req wire.Account
 // next offence.
 func (k *Keeper) conductOf(h catalog.Host) wire.Conduct {
 	c := wire.Conduct{BanAt: judge.BanAt, DismissAt: judge.DismissAt}
-	if h.Standing == wire.Banned || time.Since(time.UnixMilli(h.StruckMS)) <= k.deadline.Day() {
+	if h.Standing == wire.Banned || h.BanWaits || time.Since(time.UnixMilli(h.StruckMS)) <= k.deadline.Day() {
 		c.Strikes = h.Strikes
 	}
 	if judge.OnProbation(k.deadline, h.Convictions, time.Since(time.UnixMilli(h.ConvictedMS))) {

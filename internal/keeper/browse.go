@@ -30,6 +30,7 @@ func (k *Keeper) listHosts(_ context.Context, _ wire.Caller, q wire.HostQuery) (
 func (k *Keeper) hostReport(h *census.Host) wire.HostReport {
 	return wire.HostReport{
 		ID: h.Record.Peer.ID, Addr: h.Record.Peer.Addr, Region: h.Region, Standing: h.Standing(), Shelves: k.catalog.ShelfCount(h.Num),
+		BanWaits: h.Record.BanWaits,
 	}
 }
 

@@ -56,7 +56,7 @@ func (k *Keeper) convict(ctx context.Context, num group.HostNum) error {
 		}
 		h.Convictions, h.ConvictedMS = h.Convictions+1, now.UnixMilli()
 		if h.Charges = k.topUpCharges(*h); h.Convictions >= judge.DismissAt && h.Standing == wire.Good {
-			h.Standing, h.SinceMS, h.Charges = wire.Gone, now.UnixMilli(), nil
+			h.Standing, h.SinceMS, h.Share, h.Charges = wire.Gone, now.UnixMilli(), k.shareHeldBy(num), nil
 		}
 		return nil
 	})

@@ -41,7 +41,8 @@
 //	visit.go       sends each host a reader now and then
 //	trial.go       tries a complaint, by reading from the accused
 //	charges.go     keeps the complaints that still stand, and convicts
-//	standing.go    records that a host is gone, back, leaving or banned
+//	standing.go    records that a host is gone, back or leaving
+//	bans.go        strikes and bans; pauses them, and lifts them for the admin
 //	revoke.go      keeps the lists of revoked keys
 //
 // # A repair

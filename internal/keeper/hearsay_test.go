@@ -43,14 +43,13 @@ func (s *swarm) complainOf(f file, index int, holder *node) func(stripe int64) {
 }
 
 // corrupt puts a liar at a host's address, with the real host behind it.
-func (s *swarm) corrupt(h *node, vice liar.Vice) *liar.Host {
+func (s *swarm) corrupt(h *node, conduct liar.Conduct) {
 	h.stop()
 	ip, _, _ := net.SplitHostPort(h.addr)
 	real := s.start(&node{addr: net.JoinHostPort(ip, "0"), run: h.run})
 	front := liar.New(liar.Config{Self: h.self, Real: real.addr, Callers: []*identity.Self{s.keeper.self, s.operator}})
-	front.Behave(liar.Conduct{Vice: vice})
+	front.Behave(conduct)
 	s.start(&node{addr: h.addr, run: front.Serve})
-	return front
 }
 
 func TestTheWordOfManyKeysCostsAnHonestHostNothing(t *testing.T) {
@@ -82,7 +81,7 @@ func TestTheWordOfManyKeysSavesNoHostThatFailsItsReaders(t *testing.T) {
 			cheat := s.awaitWhole(f)[0]
 			complain := s.complainOf(f, 0, cheat)
 			s.enrolFalseReaders(30, wire.Served)
-			s.corrupt(cheat, vice)
+			s.corrupt(cheat, liar.Conduct{Vice: vice})
 			s.await("its seat to move", func() bool {
 				complain(0)
 				holder := s.holders(f)[0]

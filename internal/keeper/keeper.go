@@ -195,6 +195,8 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.StatHost.Handle(s, k.statHost)
 	wire.AnnounceSet.Handle(s, k.announceSet)
 	wire.Revoke.Handle(s, k.revoke)
+	wire.Unban.Handle(s, k.unban)
+	wire.ConfirmBans.Handle(s, k.confirmBans)
 	wire.Revoked.Handle(s, k.revoked)
 	gossipCall.Handle(s, k.gossip)
 	lastProofsCall.Handle(s, k.lastProofs)

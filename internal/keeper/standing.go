@@ -27,6 +27,8 @@ func (k *Keeper) reviewStanding(h *host, now judge.Time) {
 			}
 			k.setStanding(record, wire.Gone, since)
 		}
+	case wire.Banned:
+		w.returning = false // if it is unbanned, it must prove its shelves afresh
 	case wire.Gone:
 		// Proofs cannot restore one that was dismissed for failing its readers.
 		if !w.dossier.Met() || w.dossier.Silent(now) || census.Dismissed(record) {
@@ -43,7 +45,7 @@ func (k *Keeper) reviewStanding(h *host, now judge.Time) {
 }
 
 func (k *Keeper) setStanding(h catalog.Host, to wire.Standing, sinceMS int64) {
-	k.changeHost(h, func(h *catalog.Host) { h.Standing, h.SinceMS = to, sinceMS }, "host changed standing", "standing", to)
+	k.changeHost(h, func(h *catalog.Host) { h.Standing, h.SinceMS, h.Share = to, sinceMS, k.shareHeldBy(h.Num) }, "host changed standing", "standing", to)
 }
 
 func (k *Keeper) handOver(h catalog.Host, to identity.ID) {
@@ -85,29 +87,9 @@ func (k *Keeper) noteStall(ctx context.Context, staller catalog.Host) {
 	})
 }
 
-// onProbation reports whether a host has lately failed its readers, or stalled.
+// onProbation reports whether a host has lately failed its readers or stalled, or
+// would be banned but for the pause.
 func (k *Keeper) onProbation(h catalog.Host, now time.Time) bool {
-	return judge.OnProbation(k.deadline, h.Convictions, now.Sub(time.UnixMilli(h.ConvictedMS))) ||
+	return h.BanWaits || judge.OnProbation(k.deadline, h.Convictions, now.Sub(time.UnixMilli(h.ConvictedMS))) ||
 		judge.OnProbation(k.deadline, 1, now.Sub(time.UnixMilli(h.StalledMS)))
-}
-
-// strike records that a host was caught lying, and bans it if that is a habit.
-func (k *Keeper) strike(ctx context.Context, liar catalog.Host) error {
-	h, err := k.catalog.UpdateHost(ctx, liar.Num, func(h *catalog.Host) error {
-		if h.Peer.ID != liar.Peer.ID {
-			return catalog.ErrConflict // its number is another's by now
-		}
-		if time.Since(time.UnixMilli(h.StruckMS)) > k.deadline.Day() {
-			h.Strikes = 0
-		}
-		h.StruckMS = time.Now().UnixMilli()
-		if h.Strikes++; h.Strikes >= judge.BanAt && h.Standing != wire.Banned {
-			h.Standing, h.SinceMS = wire.Banned, time.Now().UnixMilli()
-		}
-		return nil
-	})
-	if err == nil {
-		k.log.Warn("host caught lying", "host", h.Peer.ID.Short(), "strikes", h.Strikes, "standing", h.Standing)
-	}
-	return err
 }

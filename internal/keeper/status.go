@@ -63,6 +63,8 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 	k.countLosses(v, &r)
 	k.reportLeftovers(v, &r)
 	reportDisputed(v, &r)
+	k.reportBans(v, &r)
+	k.reportGone(v, &r)
 	r.Deadline, r.StormHeal = time.Duration(k.deadline).Seconds(), repair.Forecast(k.cfg.Settings, v.Holdings).Seconds()
 	if r.ProofLag = v.ProofLag.Seconds(); k.behind(v.ProofLag) {
 		r.Storing, r.Warnings = false, append(r.Warnings, lagWarning(v.ProofLag))

@@ -27,6 +27,7 @@ func OfKeeper(k Keeper) Node {
 			r.files(o)
 			r.repair(o)
 			r.nodes(o)
+			r.verdicts(o)
 		}
 	})}}
 }
@@ -75,4 +76,12 @@ func (r report) nodes(o *wire.SwarmOverview) {
 	r.gauge("swarm_keepers", "Keepers that are running.", float64(o.Report.Keepers))
 	r.gauge("swarm_keepers_resting", "Keepers that cannot do their work, and have asked the others to.", resting)
 	r.gauge("swarm_members_down", "Members that are not running.", down)
+}
+
+func (r report) verdicts(o *wire.SwarmOverview) {
+	r.gauge("swarm_banned_share", "The share of all bytes that the hosts banned within a day held.", o.Report.BannedShare)
+	r.gauge("swarm_bans_waiting", "Hosts whose ban waits for the admin.", float64(o.Report.BansWaiting))
+	r.gauge("swarm_gone_share", "The share of all bytes that the hosts declared gone within a deadline held.", o.Report.GoneShare)
+	r.gauge("swarm_gone_surge", "Whether that is far more than churn explains.", oneIf(o.Report.GoneSurge))
+	r.gauge("swarm_hosts_disputed", "Hosts that keep failing other hosts' reads, though no trial bears that out.", float64(o.Report.HostsDisputed))
 }

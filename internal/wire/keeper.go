@@ -263,6 +263,10 @@ type SwarmReport struct {
 	Keepers       int          `json:"keepers"`
 	Storing       bool         `json:"storing"`        // a store would be taken now
 	Sure          bool         `json:"sure"`           // the catalog is known to be complete
+	BannedShare   float64      `json:"banned_share"`   // of all bytes, held by the hosts that were banned within a day
+	BansWaiting   int          `json:"bans_waiting"`   // for the admin, since that share was too large
+	GoneShare     float64      `json:"gone_share"`     // likewise, by those that were declared gone within a deadline
+	GoneSurge     bool         `json:"gone_surge"`     // which is far more than churn explains
 	HostsDisputed int          `json:"hosts_disputed"` // fail other hosts' reads, though not their keeper's
 	Warnings      []string     `json:"warnings,omitempty"`
 	Hosts         []HostReport `json:"hosts"`
@@ -282,4 +286,5 @@ type HostReport struct {
 	Region   string      `json:"region"`
 	Standing Standing    `json:"standing"`
 	Shelves  int         `json:"shelves"`
+	BanWaits bool        `json:"ban_waits,omitempty"` // for the admin
 }
