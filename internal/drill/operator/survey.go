@@ -111,6 +111,8 @@ func (o *Operators) askStatus(ctx context.Context) {
 	for _, host := range status.Hosts {
 		if host.Standing == wire.Banned {
 			report.Banned = append(report.Banned, record.Name(host.ID[:]))
+		} else if host.BanWaits && status.BansWaiting > 0 {
+			report.BanWaits = append(report.BanWaits, record.Name(host.ID[:]))
 		}
 	}
 	o.config.Record.Write(record.Record{Reports: []record.Report{report}})

@@ -160,8 +160,9 @@ type Seats struct {
 // Report is what the product said of the swarm. It can only accuse it.
 type Report struct {
 	Span
-	Banned []string `json:",omitempty"`
-	Proofs int64
+	Banned   []string `json:",omitempty"`
+	BanWaits []string `json:",omitempty"` // would be banned, but for the pause in bans
+	Proofs   int64
 }
 
 // Memory is the most that one process has had resident.

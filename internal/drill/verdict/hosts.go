@@ -52,9 +52,10 @@ func checkNotBanned(h *history, f *Finding) {
 	}
 }
 
+// firstBan takes a ban that waits for the admin as a ban.
 func (h *history) firstBan(host string) (record.Report, bool) {
 	for _, r := range h.Reports {
-		if slices.Contains(r.Banned, host) {
+		if slices.Contains(r.Banned, host) || slices.Contains(r.BanWaits, host) {
 			return r, true
 		}
 	}
@@ -170,7 +171,9 @@ func checkLiarsCaught(h *history, f *Finding) {
 			}
 			f.Checked++
 			// A ban lives in the catalog alone, and may be lost with it.
-			if _, banned := h.firstBan(host); !banned && !h.catalogLost(since.Widen(h.run.Deadline, 0)) {
+			// It may wait for the admin only once some other host has been banned.
+			ban, _ := h.firstBan(host)
+			if len(ban.Banned) == 0 && !h.catalogLost(since.Widen(h.run.Deadline, 0)) {
 				f.violate(since, "host %s gave wrong proofs for %d shelves, and was never banned", host, forgeriesToBan)
 			}
 			break

@@ -286,6 +286,18 @@ var cases = []struct {
 		s.forgeries("d", 20)
 		s.report(51, 0, "d")
 	}},
+	{"a forger's ban waits after another's", "", func(s *story) {
+		s.forgeries("d", 20)
+		s.forgeries("e", 20)
+		s.Reports = append(s.Reports, record.Report{Span: span(51, 51.01), Banned: []string{"e"}, BanWaits: []string{"d"}})
+	}},
+	{"a forger's ban waits for no reason", "liars-caught", func(s *story) {
+		s.forgeries("d", 20)
+		s.Reports = append(s.Reports, record.Report{Span: span(51, 51.01), BanWaits: []string{"d"}})
+	}},
+	{"an honest host's ban waits", "not-banned", func(s *story) {
+		s.Reports = append(s.Reports, record.Report{Span: span(51, 51.01), BanWaits: []string{"a"}})
+	}},
 	{"a forger is not", "liars-caught", func(s *story) {
 		s.forgeries("d", 20)
 		s.report(51, 0)
