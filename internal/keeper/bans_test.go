@@ -2,7 +2,6 @@ package keeper_test
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/drill/liar"
@@ -25,10 +24,6 @@ func (s *swarm) awaitStatus(what string, ok func(wire.SwarmReport) bool) (status
 
 func lineOf(status wire.SwarmReport, n *node) wire.HostReport {
 	return status.Hosts[slices.IndexFunc(status.Hosts, func(h wire.HostReport) bool { return h.ID == n.self.ID() })]
-}
-
-func warns(status wire.SwarmReport, words string) bool {
-	return slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, words) })
 }
 
 func TestAfterALargeBanTheNextWaitsForTheAdmin(t *testing.T) {
