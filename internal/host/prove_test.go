@@ -38,7 +38,7 @@ func TestHarmDoneBehindTheHostsBackIsAdmitted(t *testing.T) {
 		harm func(middle shelf.Report) error
 	}{
 		{"+-++", func(m shelf.Report) error { return overwrite(m.File, m.Offset, m.Length) }},
-		{"+---", func(m shelf.Report) error { return os.Truncate(m.File, m.Offset) }},
+		{"+--+", func(m shelf.Report) error { return os.Truncate(m.File, m.Offset) }},
 		{"+++-", func(m shelf.Report) error { return overwrite(m.File, 0, 8192) }},
 		{"----", func(m shelf.Report) error { return os.WriteFile(m.File, bytes.Repeat([]byte{1}, 1<<20), 0) }},
 		{"not_found", func(m shelf.Report) error { return os.Remove(m.File) }},

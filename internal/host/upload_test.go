@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/disk/disktest"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -83,7 +84,8 @@ func TestStalledUploadsAreBoundedAndCutOff(t *testing.T) {
 
 	r.await("the uploads to be cut off", func() bool { return len(r.host.uploads) == 0 })
 	// A file system may keep a block or two of its own for a file that had holes.
-	if used := r.host.store.Used(); used > empty+16<<10 {
+	// The places stay in the log: two pages of it, and two for the list.
+	if used := r.host.store.Used(); used > empty+16<<10+4*slot.Align {
 		t.Errorf("%d bytes are still used", used)
 	}
 	r.want("", r.put(s, s.Slots[0]))

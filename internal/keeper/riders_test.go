@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -103,8 +104,8 @@ func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
 func (s *swarm) spoilSlots(e slot.Entry) {
 	for _, h := range s.hosts {
 		for _, name := range s.shelvesOn(h) {
-			shelf, _ := os.ReadFile(name)
-			if at := bytes.Index(shelf, e.Root[:]); at >= 0 {
+			data, _ := os.ReadFile(name)
+			if at := bytes.LastIndex(data, e.Root[:]); at >= shelf.SlotsAt {
 				f, err := os.OpenFile(name, os.O_WRONLY, 0)
 				s.must(err)
 				_, err = f.WriteAt(make([]byte, len(e.Root)), int64(at))

@@ -3,6 +3,7 @@ package rebuild
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -71,6 +72,11 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 	if err != nil {
 		return gather.Gaps{}, err
 	}
+	taken := len(missing)
+	if missing, err = sh.Expect(missing); err != nil {
+		return gather.Gaps{}, err
+	}
+	taken -= len(missing)
 	for ; ; o = j.latest() {
 		gaps, err := cfg.Gatherer.Remake(ctx, gather.Job{
 			ID: j.shelf, Shelf: sh, Places: missing,
@@ -83,7 +89,11 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 		}
 		if j.close(o) {
 			j.last = o
-			return gaps, o.finish(sh)
+			if err := o.finish(sh); err != nil || taken == 0 {
+				return gaps, err
+			}
+			// These are no holes, since this host will never fill them. Another must.
+			return gaps, fmt.Errorf("%d slots cannot go on this shelf: %w", taken, shelf.ErrTaken)
 		}
 		missing = missing[:0]
 		for _, offset := range gaps.Holes {

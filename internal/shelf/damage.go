@@ -57,8 +57,14 @@ func (s *Store) keepDamage(id group.ShelfID, places group.List) {
 }
 
 // Check verifies the slot at a place in full, and returns what is wrong with
-// it. Damage is noted if the shelf is meant to hold that slot.
-func (s *Shelf) Check(place group.Place) error { return s.check(s.file, place) }
+// it. A slot that passes is kept, since a rebuild will count it as made. Damage is
+// noted if the shelf is meant to hold that slot.
+func (s *Shelf) Check(place group.Place) error {
+	if _, err := openPlace(s.file, s.ID, place); err == nil {
+		s.Keep(place.Offset)
+	}
+	return s.check(s.file, place)
+}
 
 func (s *Shelf) check(r io.ReaderAt, place group.Place) error {
 	err := verifySlot(r, s.ID, place)
@@ -125,7 +131,7 @@ func (s *Shelf) Scrub(pace func(n int) error) error {
 	s.order.Lock()
 	places, err := s.audit()
 	if err == nil {
-		err = s.mendTwin()
+		err = errors.Join(s.mendTwin(), s.mendLog(places))
 	}
 	s.order.Unlock()
 	for _, place := range places {

@@ -32,13 +32,15 @@ func (r *rig) rebuild() {
 
 func TestTheScrubFindsDamageAndARebuildClearsIt(t *testing.T) {
 	for name, harm := range map[string]func(*rig){
-		"one byte of a body": func(r *rig) { r.rot(r.bodyAt(1) + 200_000) },
-		"a slot's header":    func(r *rig) { r.rot(headSize + r.Slots[1].Offset) },
-		"a punched slot":     func(r *rig) { r.want(nil, r.shelf.file.Punch(headSize, r.Slots[1].Offset)) },
-		"the list":           func(r *rig) { r.rot(r.listAt() + 9) },
-		"both heads":         func(r *rig) { r.rot(100); r.rot(page + 100) },
-		"cut short":          func(r *rig) { r.want(nil, r.shelf.file.Truncate(r.bodyAt(1))) },
-		"emptied":            func(r *rig) { r.want(nil, r.shelf.file.Truncate(0)) },
+		"one byte of a body":  func(r *rig) { r.rot(r.bodyAt(1) + 200_000) },
+		"a slot's header":     func(r *rig) { r.rot(SlotsAt + r.Slots[1].Offset) },
+		"a punched slot":      func(r *rig) { r.want(nil, r.shelf.file.Punch(SlotsAt, r.Slots[1].Offset)) },
+		"the list":            func(r *rig) { r.rot(r.listAt() + 9) },
+		"both heads":          func(r *rig) { r.rot(100); r.rot(page + 100) },
+		"the log":             func(r *rig) { r.want(nil, r.shelf.file.Punch(logAt, listsAt-logAt)); r.rot(r.bodyAt(1)) },
+		"a slot's first page": func(r *rig) { r.want(nil, r.shelf.file.Punch(SlotsAt+r.Slots[1].Offset, page)) },
+		"cut short":           func(r *rig) { r.want(nil, r.shelf.file.Truncate(r.bodyAt(1))) },
+		"emptied":             func(r *rig) { r.want(nil, r.shelf.file.Truncate(0)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := sealedRig(t, disk.Dir(t.TempDir()))
@@ -94,20 +96,30 @@ func TestOnlyARealLossIsDamage(t *testing.T) {
 	unbuilt.wantDamaged(false)
 }
 
+// Without its log a shelf can only be searched, and a slot may then seem to cover
+// another.
 func TestAFalseHeaderHidesNoSlot(t *testing.T) {
-	r := newRig(t, disktest.New(), Options{}, 600_000, 5000)
+	dir := t.TempDir()
+	r := newRig(t, disk.Dir(dir), Options{}, 600_000, 5000)
 	r.want(nil, r.put(r.Slots[0]))
-	r.want(nil, r.shelf.file.Punch(headSize+page, 1<<20)) // Only its header is left.
-	r.Slots[1].Offset = 10 * page
-	r.want(nil, r.put(r.Slots[1]))
-	r.wantPlaces(r.List(1))
+	r.want(nil, r.shelf.file.Punch(SlotsAt+page, 1<<20)) // Only its header is left.
+	r.want(nil, slot.Write(r.shelf.file, SlotsAt+10*page, r.Slots[1].Head, r.ID.Index, r.Slots[1].Reader()))
+	r.want(nil, r.shelf.file.Punch(0, SlotsAt))
+	whole := map[slot.ContentID]bool{}
+	for report, err := range Inspect(dir) {
+		r.want(nil, err)
+		whole[report.CID] = report.OK
+	}
+	if len(whole) != 2 || whole[r.Slots[0].Entry.CID] || !whole[r.Slots[1].Entry.CID] {
+		t.Errorf("found: %v", whole)
+	}
 }
 
 func TestInspect(t *testing.T) {
 	dir := t.TempDir()
 	r := sealedRig(t, disk.Dir(dir))
 	r.rot(r.bodyAt(0))
-	r.want(nil, r.shelf.file.Punch(headSize+r.Slots[2].Offset, page))
+	r.want(nil, r.shelf.file.Punch(SlotsAt+r.Slots[2].Offset, page))
 	open := r.another(9000).putAll()
 	must(r.store.Drop(r.another(9000).putAll().Label(1), succeeded))
 	r.want(nil, os.WriteFile(filepath.Join(dir, fileName(r.another().ID)), []byte("rubbish"), 0o644))

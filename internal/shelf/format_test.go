@@ -2,6 +2,8 @@ package shelf
 
 import (
 	"bytes"
+	"compress/gzip"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,7 +11,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/disk/disktest"
 	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/merkle"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
 )
 
@@ -18,14 +19,18 @@ import (
 func frozen() (group.ShelfID, []byte) {
 	const name = "000102030405060708090a0b0c0d0e0f-1.shelf"
 	id, _ := parseName(name)
-	return id, must(os.ReadFile(filepath.Join("testdata", name)))
+	packed := must(os.ReadFile(filepath.Join("testdata", name+".gz")))
+	return id, must(io.ReadAll(must(gzip.NewReader(bytes.NewReader(packed)))))
 }
 
 func TestTheFrozenShelfIsReadAndWrittenAsEver(t *testing.T) {
 	id, want := frozen()
 	r := &rig{t: t, Shelf: shelftest.New(nil, [32]byte{1}, 3000, 10, 0)}
 	r.ID = id
-	r = r.restart(disk.ReadOnly("testdata"), Options{})
+	copied := disktest.New() // and so without holes
+	r.want(nil, disk.WriteFile(copied, fileName(id), want))
+	r = r.restart(copied, Options{})
+	r.wantKept(0, 2)
 	r.wantSlots(0, 2)
 	r.wantPlaces(r.List(0, 2))
 	head := must(r.shelf.Head())
@@ -37,7 +42,7 @@ func TestTheFrozenShelfIsReadAndWrittenAsEver(t *testing.T) {
 	r.want(nil, must(Open(fsys, Options{})).Create(head.SignedLabel))
 	r = r.restart(fsys, Options{}).putAll()
 	r.want(nil, r.shelf.Seal(*head.SignedSeal, r.List(0, 2).Encode()))
-	if got := must(disk.ReadFile(fsys, fileName(id), 1<<20)); !bytes.Equal(got, want) {
+	if got := must(disk.ReadFile(fsys, fileName(id), 2*SlotsAt)); !bytes.Equal(got, want) {
 		t.Errorf("the same orders now give %d other bytes", len(got))
 	}
 }
@@ -46,15 +51,14 @@ func TestTheFrozenShelfIsReadAndWrittenAsEver(t *testing.T) {
 // patch is not simply thrown out. What still passes for a slot must be one.
 func FuzzShelf(f *testing.F) {
 	id, whole := frozen()
-	for _, at := range []int{len(magic), bodyAt + 1, headSize + 20, len(whole) - page} {
-		f.Add(uint16(at), []byte{0xff, 0x7f})
+	for _, at := range []int{len(magic), bodyAt + 1, logAt + 20, listsAt + 20, SlotsAt + 20, len(whole) - page} {
+		f.Add(uint32(at), []byte{0xff, 0x7f})
 	}
 	slots := shelftest.New(nil, [32]byte{}, 3000, 10, 0)
-	f.Fuzz(func(t *testing.T, at uint16, patch []byte) {
+	f.Fuzz(func(t *testing.T, at uint32, patch []byte) {
 		data := bytes.Clone(whole)
-		copy(data[int(at)%len(data):], patch)
-		digest := merkle.Sum(data[:digestAt])
-		copy(data[digestAt:], digest[:])
+		copy(data[at%uint32(len(data)):], patch)
+		putDigest(data[:page])
 		copy(data[page:], data[:page])
 
 		r := &rig{t: t, Shelf: &shelftest.Shelf{ID: id}}

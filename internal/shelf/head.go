@@ -6,27 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/merkle"
-	"github.com/ferrowood/holdfast/internal/slot"
 )
 
 // A shelf begins with two copies of its head, a page each. They are written
 // one at a time, so a torn write leaves one whole, and so does a rotten page.
 const (
-	page       = slot.Align
-	headCopies = 2
-	headSize   = headCopies * page // and so where the slots begin
-
-	magic    = "holdfast shelf 1"
-	bodyAt   = len(magic) + 2 // after the body's length
-	digestAt = page - 32      // BLAKE3 of all before it
-
-	maxOffset = 1 << 40 // far beyond any shelf, and far from overflowing
+	magicStem = "holdfast shelf " // Every version begins so.
+	magic     = magicStem + "1"
+	bodyAt    = len(magic) + 2 // after the body's length
 )
 
 // record is a head as it is written down.
@@ -35,24 +28,8 @@ type record struct {
 	Serial uint64   // rises with each change, to tell the newer copy
 	Label  identity.Signed[group.Label]
 	Seal   *identity.Signed[group.Seal]
-	List   extent // where the packing list lies, once sealed
+	List   int // which of the two areas has the packing list, once sealed
 }
-
-// extent is a range of a shelf, counted like a slot's offset.
-type extent struct {
-	_      struct{} `cbor:",toarray"`
-	Offset int64
-	Length int64
-}
-
-func extentOf(p group.Place) extent { return extent{Offset: p.Offset, Length: p.Entry.Layout().Span()} }
-
-// end returns the first aligned offset past e.
-func (e extent) end() int64 { return e.Offset + (e.Length+page-1)/page*page }
-
-func (e extent) overlaps(o extent) bool { return e.Offset < o.end() && o.Offset < e.end() }
-
-func validOffset(offset int64) bool { return offset >= 0 && offset <= maxOffset && offset%page == 0 }
 
 func (r record) encode() ([]byte, error) {
 	body, err := codec.Marshal(r)
@@ -63,8 +40,7 @@ func (r record) encode() ([]byte, error) {
 	copy(p, magic)
 	binary.LittleEndian.PutUint16(p[len(magic):], uint16(len(body)))
 	copy(p[bodyAt:], body)
-	digest := merkle.Sum(p[:digestAt])
-	copy(p[digestAt:], digest[:])
+	putDigest(p)
 	return p, nil
 }
 
@@ -76,7 +52,7 @@ type Head struct {
 	SignedSeal  *identity.Signed[group.Seal]
 
 	serial uint64
-	list   extent
+	list   int  // its area
 	copy   int  // the one that this was read from
 	twin   bool // the other copy is the same
 }
@@ -91,7 +67,7 @@ func (h Head) next() record {
 
 // decodeHead reads one copy of a head.
 func decodeHead(p []byte) (h Head, ok bool) {
-	if len(p) != page || !bytes.HasPrefix(p, []byte(magic)) || merkle.Sum(p[:digestAt]) != [merkle.HashSize]byte(p[digestAt:]) {
+	if !bytes.HasPrefix(p, []byte(magic)) || !hasDigest(p) {
 		return Head{}, false
 	}
 	var r record
@@ -104,7 +80,16 @@ func decodeHead(p []byte) (h Head, ok bool) {
 	if h.Label, err = r.Label.Peek(); err == nil && h.Sealed() {
 		h.Seal, err = r.Seal.Peek()
 	}
-	return h, err == nil && validOffset(r.List.Offset) && r.List.Length >= 0 && r.List.Length <= group.MaxListSize
+	files := h.Seal.Contents.Files
+	return h, err == nil && (r.List == 0 || r.List == 1) && files >= 0 && files <= group.MaxFiles
+}
+
+// ofLaterVersion reports whether a copy of a head that does not decode was written
+// by another program. If its hash is wrong too it may only have rotted, and then a
+// whole twin is to be believed.
+func ofLaterVersion(p []byte, twinIsWhole bool) bool {
+	otherMagic := !bytes.HasPrefix(p, []byte(magic))
+	return bytes.HasPrefix(p, []byte(magicStem)) && (hasDigest(p) || otherMagic && !twinIsWhole)
 }
 
 var headBuffers = sync.Pool{New: func() any { return new([headCopies][page]byte) }}
@@ -116,17 +101,22 @@ func readHead(r io.ReaderAt, id group.ShelfID) (Head, error) {
 	defer headBuffers.Put(pages)
 	clear(pages[:]) // A read may be cut short.
 	found := false
+	var undecoded [][]byte
 	for i := range pages {
 		if _, err := r.ReadAt(pages[i][:], int64(i)*page); err != nil && !IsLoss(err) {
 			return Head{}, err
 		}
 		if found && pages[i] == pages[best.copy] {
 			best.twin = true
-		} else if h, ok := decodeHead(pages[i][:]); ok && h.Label.Shelf == id && (!found || h.serial > best.serial) {
+		} else if h, ok := decodeHead(pages[i][:]); !ok {
+			undecoded = append(undecoded, pages[i][:])
+		} else if h.Label.Shelf == id && (!found || h.serial > best.serial) {
 			best, best.copy, found = h, i, true
 		}
 	}
-	if !found {
+	if slices.ContainsFunc(undecoded, func(p []byte) bool { return ofLaterVersion(p, found) }) {
+		return Head{}, ErrUnknownVersion
+	} else if !found {
 		return Head{}, fmt.Errorf("%w: neither copy of its head is whole", ErrDamaged)
 	}
 	return best, nil
@@ -165,7 +155,7 @@ func (s *Shelf) writeHead(old Head, r record) error {
 func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label, unseal bool) error {
 	head, err := s.readHead()
 	switch {
-	case errors.Is(err, ErrDamaged):
+	case errors.Is(err, ErrDamaged) && !errors.Is(err, ErrUnknownVersion):
 	case err != nil:
 		return err
 	case label.Code != head.Label.Code:
@@ -178,7 +168,7 @@ func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label, 
 	} else {
 		r := head.next()
 		if r.Label = signed; unseal && label.Compare(head.Label) > 0 {
-			r.Seal, r.List = nil, extent{}
+			r.Seal, r.List = nil, 0
 		}
 		err = s.writeHead(head, r)
 	}

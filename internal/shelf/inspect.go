@@ -1,8 +1,10 @@
 package shelf
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"maps"
 	"os"
@@ -26,12 +28,14 @@ type Report struct {
 	Group  group.ID `json:"group"`
 	Order  uint32   `json:"order"` // from the shelf's label; zero if its head is lost
 	Sealed bool     `json:"sealed"`
+	// Unlisted means that the shelf has a packing list, which omits this slot.
+	Unlisted bool `json:"unlisted,omitempty"`
 }
 
 // Inspect reads and checks every slot in a host's data folder, whether or not
-// the host is running, and changes nothing. It goes by a shelf's packing list
-// where there is one, and otherwise by what it finds. The trash is left out.
-// A shelf that cannot be read gives an error, and the others follow.
+// the host is running, and changes nothing. It reports what a shelf's packing
+// list names, what its log names and it holds, and any slot that it finds outside
+// both. The trash is left out. A shelf that cannot be read gives an error, and the others follow.
 func Inspect(dir string) iter.Seq2[Report, error] {
 	return func(yield func(Report, error) bool) {
 		dir, files, err := listFolder(dir)
@@ -74,32 +78,76 @@ func inspectShelf(dir string, id group.ShelfID) ([]Report, error) {
 		return nil, err
 	}
 	defer f.Close()
-	head, places, err := readPlaces(f, id)
+	head, listed, err := readPlaces(f, id)
 	if err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	hasList := err == nil && head.Sealed()
+	places, err := findSlots(f, id, listed)
+	if err != nil {
 		return nil, err
 	}
 
 	var reports []Report
-	add := func(p group.Place, good bool) bool {
-		layout := p.Entry.Layout()
-		reports = append(reports, Report{
-			CID: p.Entry.CID, Index: id.Index, OK: good,
-			File:   filepath.Join(dir, fileName(id)),
-			Offset: headSize + p.Offset + layout.BodyAt(), Length: layout.Body(),
-			Group: id.Group, Order: head.Label.Order, Sealed: head.Sealed(),
-		})
-		return true
-	}
-	if places == nil {
-		err := scan(f, id, add)
-		return reports, err
-	}
 	for _, p := range places {
 		err := verifySlot(f, id, p)
 		if err != nil && !IsLoss(err) {
 			return reports, err
 		}
-		add(p, err == nil)
+		layout := p.Entry.Layout()
+		reports = append(reports, Report{
+			CID: p.Entry.CID, Index: id.Index, OK: err == nil,
+			File:   filepath.Join(dir, fileName(id)),
+			Offset: SlotsAt + p.Offset + layout.BodyAt(), Length: layout.Body(),
+			Group: id.Group, Order: head.Label.Order, Sealed: head.Sealed(), Unlisted: hasList && !names(listed, p),
+		})
 	}
 	return reports, nil
+}
+
+// findSlots returns the listed places and those of all other slots, by rising offset.
+func findSlots(f disk.File, id group.ShelfID, listed group.List) (group.List, error) {
+	l, err := readLog(f)
+	if err != nil {
+		return nil, err
+	}
+	others, err := search(f, id, l.places())
+	if err != nil {
+		return nil, err
+	}
+	for _, p := range without(l.places(), listed) {
+		if c, err := contentsAt(f, p); err != nil {
+			return nil, err
+		} else if c == finished {
+			others = append(others, p)
+		}
+	}
+	all := slices.Concat(listed, without(others, listed))
+	slices.SortStableFunc(all, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
+	return all, nil
+}
+
+// search looks for a header in every page outside the logged places, for when the
+// log is lost. It skips no slot that it finds: an unfinished upload can hold a
+// forged one, which must not hide the next. The host never acts on a search.
+func search(f disk.File, id group.ShelfID, logged group.List) (found group.List, _ error) {
+	for offset := int64(0); ; {
+		at, err := f.NextData(SlotsAt + offset)
+		if errors.Is(err, io.EOF) {
+			return found, nil
+		} else if err != nil {
+			return nil, err
+		}
+		offset = (at - SlotsAt) / page * page
+		if len(logged) > 0 && logged[0].Offset <= offset {
+			offset, logged = max(offset, logged[0].End()), logged[1:]
+			continue
+		}
+		if stored, err := openSlot(f, id, offset); err == nil {
+			found = append(found, group.Place{Offset: offset, Entry: stored.Entry})
+		} else if !IsLoss(err) {
+			return nil, err
+		}
+		offset += page
+	}
 }

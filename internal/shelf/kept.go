@@ -4,95 +4,231 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/slot"
 )
+
+// unfinishedMark is the first thing written at a place, and the slot's header is
+// written over it last. So the remains of an upload can be told from a slot whose
+// header has been lost.
+const unfinishedMark = "unfinished slot."
+
+// contents is what lies at a logged place.
+type contents int
+
+const (
+	nothing    contents = iota // only zeros
+	unfinished                 // a slot that was begun and never completed
+	finished                   // anything else: a slot, be it whole, damaged or of a later version
+)
+
+func contentsAt(f disk.File, p group.Place) (contents, error) {
+	if blank, err := isBlank(f, SlotsAt+p.Offset, spanOf(p)); blank || err != nil {
+		return nothing, err
+	}
+	start := make([]byte, len(unfinishedMark))
+	if _, err := f.ReadAt(start, SlotsAt+p.Offset); err != nil && !IsLoss(err) {
+		return nothing, err
+	} else if string(start) == unfinishedMark {
+		return unfinished, nil
+	}
+	return finished, nil
+}
 
 // Kept returns the slots that the host keeps, by rising offset, whether or not
 // the packing list names them. A slot is kept from the moment that the host
 // begins to prove it, or has rebuilt it, and stays so if it is damaged later.
-// After a restart every whole slot is kept. There may be more than
+// After a restart every finished slot is kept. There may be more than
 // [group.MaxFiles].
-func (s *Shelf) Kept() (kept group.List, _ error) {
-	err := scan(s.file, s.ID, func(p group.Place, _ bool) bool {
-		if !s.store.unproved.has(s.ID, p.Offset) {
-			kept = append(kept, p)
-		}
-		return true
-	})
+//
+// Kept waits for no writer, and needs no head unless that is of an unknown version.
+func (s *Shelf) Kept() (group.List, error) {
+	kept, err := s.kept()
 	return kept, explain(s.ID, err)
 }
 
-// Keep marks the whole slots at some offsets as kept, and ignores other offsets.
-// Call it before reading a slot for a proof. It waits for no write or sync.
-func (s *Shelf) Keep(offsets ...int64) { s.store.unproved.forget(s.ID, offsets...) }
+func (s *Shelf) kept() (group.List, error) {
+	_, listed, err := readPlaces(s.file, s.ID)
+	if errors.Is(err, ErrUnknownVersion) || err != nil && !errors.Is(err, ErrDamaged) {
+		return nil, err
+	}
+	l, err := s.log()
+	if err != nil {
+		return nil, err
+	}
+	lost, err := s.unlogged(l, listed)
+	if err != nil {
+		return nil, err
+	}
+	return s.keptOf(withPlaces(slices.Clone(l.places()), lost))
+}
 
-// Unlisted returns the kept slots that a sealed shelf's packing list omits.
+// Unlisted returns the kept slots that a sealed shelf's packing list omits. It
+// reads no listed slot.
 func (s *Shelf) Unlisted() (group.List, error) {
-	head, listed, err := readPlaces(s.file, s.ID)
-	if err != nil || !head.Sealed() {
-		return nil, explain(s.ID, err)
-	}
-	kept, err := s.Kept()
-	return slices.DeleteFunc(kept, func(p group.Place) bool { return names(listed, p) }), err
+	return settled(s, func() (group.List, error) {
+		head, listed, err := readPlaces(s.file, s.ID)
+		if err != nil || !head.Sealed() {
+			return nil, err
+		}
+		l, err := s.log()
+		if err != nil {
+			return nil, err
+		}
+		return s.keptOf(without(l.places(), listed))
+	})
 }
 
-// Unproved reports whether the shelf has uploaded slots that are not kept.
-func (s *Shelf) Unproved() bool { return s.store.unproved.any(s.ID) }
-
-// unproved holds the uploaded slots that nobody has challenged. A file is
-// acknowledged only once all its hosts have proved it, so these never were.
-// Forgetting one costs space at worst, so a restart may.
-type unproved struct {
-	mu    sync.Mutex
-	slots map[group.ShelfID]map[int64]bool
-}
-
-// expect notes those of an upload's places that are still empty. It looks under
-// the lock, so a proof of what lands there is always noted later.
-func (u *unproved) expect(sh *Shelf, places group.List) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if u.slots == nil {
-		u.slots = map[group.ShelfID]map[int64]bool{}
-	}
+func (s *Shelf) keptOf(places group.List) (kept group.List, _ error) {
 	for _, p := range places {
-		if _, err := sh.Slot(p.Offset); !errors.Is(err, slot.ErrAbsent) {
+		if c, err := contentsAt(s.file, p); err != nil {
+			return nil, err
+		} else if c == finished && !s.unproved.has(p.Offset) {
+			kept = append(kept, p)
+		}
+	}
+	return kept, nil
+}
+
+// Keep marks the slots at some offsets as kept, and so too any that is finished
+// there before s is closed. Call it before reading a slot for a proof. It waits for
+// no upload or sync.
+func (s *Shelf) Keep(offsets ...int64) { s.unproved.keep(s, offsets) }
+
+// Unproved reports whether the shelf has uploads that are not kept.
+func (s *Shelf) Unproved() bool { return s.unproved.any() }
+
+// free gives back the space of a logged place, and reports whether the place is
+// now empty. It leaves a kept slot alone. The caller sees to it that nobody writes
+// there meanwhile.
+func (s *Shelf) free(p group.Place) (empty bool, _ error) {
+	c, err := contentsAt(s.file, p)
+	if err != nil {
+		return false, err
+	}
+	u := &s.unproved
+	u.mu.Lock() // so that no proof begins between the decision and the deed
+	defer u.mu.Unlock()
+	if c == finished && !u.offsets[p.Offset] {
+		return false, nil
+	} else if c != nothing {
+		if err := s.punch(p); err != nil {
+			return false, err
+		}
+	}
+	delete(u.offsets, p.Offset)
+	return true, nil
+}
+
+func (s *Shelf) punch(p group.Place) error { return s.file.Punch(SlotsAt+p.Offset, spanOf(p)) }
+
+// Purge frees slots even though they are kept, which only the network's key may
+// ask for. It passes over places that are in the packing list or not in the log.
+func (s *Shelf) Purge(places group.List) error {
+	s.order.Lock()
+	defer s.order.Unlock()
+	return explain(s.ID, s.purge(places))
+}
+
+func (s *Shelf) purge(places group.List) error {
+	_, listed, err := readPlaces(s.file, s.ID)
+	if err != nil {
+		return err
+	}
+	l, err := s.log()
+	if err != nil {
+		return err
+	}
+	defer s.measure()
+	for _, p := range without(places, listed) {
+		if !names(l.places(), p) {
 			continue
 		}
-		if u.slots[sh.ID] == nil {
-			u.slots[sh.ID] = map[int64]bool{}
+		s.stopWriters(func(w *writer) bool { return w.place == p })
+		if err := s.punch(p); err != nil {
+			return err
 		}
-		u.slots[sh.ID][p.Offset] = true
 	}
+	return s.sync()
 }
 
-func (u *unproved) forget(id group.ShelfID, offsets ...int64) {
+func names(list group.List, p group.Place) bool {
+	listed, ok := list.At(p.Offset)
+	return ok && listed == p
+}
+
+// without returns the places that a sorted list does not name.
+func without(places, list group.List) group.List {
+	return slices.DeleteFunc(slices.Clone(places), func(p group.Place) bool { return names(list, p) })
+}
+
+// unproved holds a shelf's uploads that nobody has challenged. A file is
+// acknowledged only once all its hosts have proved it, so these never were, and
+// they are the only finished slots that may be freed. They are held in memory
+// alone, since forgetting one costs only space.
+type unproved struct {
+	// filling is true from the first upload until the seal. For that long the store
+	// holds on to the shelf's shared state, even if nobody has it open.
+	filling atomic.Bool
+
+	mu      sync.Mutex
+	offsets map[int64]bool
+	proving map[*Shelf][]int64 // what each opening of the shelf has been asked to keep
+}
+
+// add notes an upload to an empty place.
+func (u *unproved) add(offset int64) {
+	u.filling.Store(true)
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	for _, offsets := range u.proving {
+		if slices.Contains(offsets, offset) {
+			return // A challenge that is under way may yet read it.
+		}
+	}
+	if u.offsets == nil {
+		u.offsets = map[int64]bool{}
+	}
+	u.offsets[offset] = true
+}
+
+func (u *unproved) keep(by *Shelf, offsets []int64) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.proving == nil {
+		u.proving = map[*Shelf][]int64{}
+	}
+	u.proving[by] = append(u.proving[by], offsets...)
 	for _, offset := range offsets {
-		delete(u.slots[id], offset)
-	}
-	if len(u.slots[id]) == 0 {
-		delete(u.slots, id)
+		delete(u.offsets, offset)
 	}
 }
 
-func (u *unproved) forgetShelf(id group.ShelfID) {
+// closed forgets what one opening of the shelf was asked to keep.
+func (u *unproved) closed(by *Shelf) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	delete(u.slots, id)
+	delete(u.proving, by)
 }
 
-func (u *unproved) has(id group.ShelfID, offset int64) bool {
+// reset forgets all uploads, so that any that are still there are kept.
+func (u *unproved) reset() {
+	u.filling.Store(false)
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return u.slots[id][offset]
+	u.offsets = nil
 }
 
-func (u *unproved) any(id group.ShelfID) bool {
+func (u *unproved) has(offset int64) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return len(u.slots[id]) > 0
+	return u.offsets[offset]
+}
+
+func (u *unproved) any() bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return len(u.offsets) > 0
 }

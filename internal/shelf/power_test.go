@@ -26,7 +26,8 @@ type step struct {
 	then promise
 }
 
-// life is all that can be done to a shelf.
+// life is all that can be done to a shelf. Each step follows a restart, so every
+// slot is kept.
 func life(s *shelftest.Shelf) []step {
 	on := func(do func(*Shelf) error) func(*Store) error {
 		return func(store *Store) error {
@@ -52,7 +53,8 @@ func life(s *shelftest.Shelf) []step {
 		return on(func(sh *Shelf) error { return sh.Seal(signed, list) })
 	}
 	restore := on(func(sh *Shelf) error {
-		return errors.Join(sh.Restore(s.Slots[1].Place, s.Slots[1].Head, s.Slots[1].Write), sh.Sync())
+		_, err := sh.Expect(s.List(1))
+		return errors.Join(err, sh.Restore(s.Slots[1].Place, s.Slots[1].Head, s.Slots[1].Write), sh.Sync())
 	})
 	drop := func(store *Store) error {
 		_, err := store.Drop(s.Label(4), succeeded)
@@ -63,12 +65,14 @@ func life(s *shelftest.Shelf) []step {
 		{"put 2", put(2), promise{1, 0, []int{2}}},
 		{"put 0", put(0), promise{1, 0, []int{0, 2}}},
 		{"put 3", put(3), promise{1, 0, []int{0, 2, 3}}},
-		{"seal", seal(2, 0, 1, 2), promise{1, 2, []int{0, 2}}},
-		{"relabel", label(4), promise{4, 2, []int{0, 2}}},
-		{"fill a hole", restore, promise{4, 2, []int{0, 1, 2}}},
-		{"seal again", seal(5, 0, 1, 2), promise{4, 5, []int{0, 1, 2}}},
-		{"seal with a list that ends in the same place", seal(6, 1, 2), promise{4, 6, []int{1, 2}}},
-		{"seal with a shorter list", seal(7, 1), promise{4, 7, []int{1}}},
+		{"seal", seal(2, 0, 1, 2), promise{1, 2, []int{0, 2, 3}}},
+		{"relabel", label(4), promise{4, 2, []int{0, 2, 3}}},
+		{"fill a hole", restore, promise{4, 2, []int{0, 1, 2, 3}}},
+		{"seal again", seal(5, 0, 1, 2), promise{4, 5, []int{0, 1, 2, 3}}},
+		{"seal with a list that ends in the same place", seal(6, 1, 2), promise{4, 6, []int{0, 1, 2, 3}}},
+		{"seal with a shorter list", seal(7, 1), promise{4, 7, []int{0, 1, 2, 3}}},
+		{"seal with an empty list", seal(8), promise{4, 8, []int{0, 1, 2, 3}}},
+		{"seal with a longer list", seal(9, 0, 1, 2, 3), promise{4, 9, []int{0, 1, 2, 3}}},
 		{"drop", drop, promise{}},
 	}
 }
@@ -93,9 +97,15 @@ func keeps(fsys *disktest.FS, s *shelftest.Shelf, before, after promise) error {
 	if got := head.Seal.Mark.Revision; got != before.sealed && got != after.sealed {
 		return fmt.Errorf("the seal has revision %d", got)
 	}
+	kept, err := sh.Kept()
+	if err != nil {
+		return err
+	}
 	for _, i := range before.slots {
-		if err := verifySlot(sh.file, s.ID, s.Slots[i].Place); err != nil && slices.Contains(after.slots, i) {
+		if err := verifySlot(sh.file, s.ID, s.Slots[i].Place); err != nil {
 			return fmt.Errorf("slot %d: %w", i, err)
+		} else if !slices.Contains(kept, s.Slots[i].Place) {
+			return fmt.Errorf("slot %d is not kept", i)
 		}
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 
-	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
@@ -16,14 +15,7 @@ import (
 // slot that is already there is never overwritten: Put succeeds only if that
 // slot is this one and is whole.
 func (s *Shelf) Put(places group.List, upload io.Reader) error {
-	s.store.unproved.expect(s, places)
-	err := s.put(places, upload)
-	if err != nil {
-		for _, p := range places {
-			s.store.unproved.forget(s.ID, p.Offset)
-		}
-	}
-	return explain(s.ID, err)
+	return explain(s.ID, s.put(places, upload))
 }
 
 func (s *Shelf) put(places group.List, upload io.Reader) error {
@@ -34,13 +26,9 @@ func (s *Shelf) put(places group.List, upload io.Reader) error {
 	if err != nil {
 		return err
 	}
-	empty, err := s.vacant(writers)
-	if err != nil {
-		return err
-	}
-	return s.fill(empty, func() error {
+	return s.fill(writers, func() error {
 		for _, w := range writers {
-			if err := w.receive(upload, slices.Contains(empty, w)); err != nil {
+			if err := w.receive(upload); err != nil {
 				return err
 			}
 		}
@@ -48,39 +36,65 @@ func (s *Shelf) put(places group.List, upload io.Reader) error {
 	})
 }
 
-// vacant returns the writers whose places are empty. The other places must hold
-// the very slots that belong there.
-func (s *Shelf) vacant(writers []*writer) (empty []*writer, _ error) {
-	for _, w := range writers {
-		switch err := verifySlot(s.file, s.ID, w.place); {
-		case err == nil:
-		case errors.Is(err, slot.ErrAbsent):
-			empty = append(empty, w)
-		case IsLoss(err):
-			return nil, fmt.Errorf("%w: the place is taken (%v)", ErrStale, err)
-		default:
-			return nil, err
+// receive reads the next slot of an upload, and writes it if its place is empty.
+// If not, the place must hold that very slot.
+func (w *writer) receive(upload io.Reader) error {
+	if !w.empty {
+		if err := verifySlot(w.shelf.file, w.shelf.ID, w.place); IsLoss(err) {
+			return fmt.Errorf("%w (%v)", ErrTaken, err)
+		} else if err != nil {
+			return err
 		}
 	}
-	return empty, nil
-}
-
-// receive reads the next slot of an upload, and writes it if it is wanted.
-func (w *writer) receive(upload io.Reader, wanted bool) error {
 	head, err := slot.ReadHead(upload, w.place.Entry)
 	if err != nil {
 		return err
 	}
-	if wanted {
-		return slot.Write(w, w.at(), head, w.shelf.ID.Index, upload)
+	if !w.empty {
+		_, _ = io.CopyN(io.Discard, upload, head.Layout().Body()) // If more is wanted, that will fail too.
+		return nil
 	}
-	_, _ = io.CopyN(io.Discard, upload, head.Layout().Body()) // If more is wanted, that will fail too.
-	return nil
+	if err := w.markUnfinished(); err != nil {
+		return err
+	}
+	return slot.Write(w, w.at(), head, w.shelf.ID.Index, upload)
 }
 
-// Restore writes one slot of a rebuild, whose body comes from write. The slot
-// is checked but not synced. If Restore fails, whatever good cells were at
-// that place are still there.
+// Expect logs the places that a rebuild is about to fill, and syncs the log, so
+// that what a power cut leaves at them can be mended. It returns those of them
+// that are not [ErrTaken].
+func (s *Shelf) Expect(places group.List) (usable group.List, err error) {
+	if len(places) == 0 {
+		return nil, nil
+	}
+	if usable, err = s.expect(places); err == nil {
+		err = s.sync()
+	}
+	return usable, explain(s.ID, err)
+}
+
+func (s *Shelf) expect(places group.List) (usable group.List, _ error) {
+	s.order.Lock()
+	defer s.order.Unlock()
+	l, err := s.admit(places, true)
+	if err != nil {
+		return nil, err
+	}
+	defer s.measure()
+	for _, place := range places {
+		s.stopWriters(func(w *writer) bool { return overlap(w.place, place) })
+		if _, err := s.makeWay(l, place, true); err == nil {
+			usable = append(usable, place)
+		} else if !errors.Is(err, ErrTaken) {
+			return nil, err
+		}
+	}
+	return usable, s.logPlaces(l, without(usable, l.places()))
+}
+
+// Restore writes one slot of a rebuild, whose body comes from write. The slot is
+// checked and kept, but may not be synced. If Restore fails, whatever good cells
+// were at that place are still there.
 func (s *Shelf) Restore(place group.Place, head slot.Head, write func(body io.Writer) error) error {
 	return explain(s.ID, s.restore(place, head, write))
 }
@@ -90,34 +104,67 @@ func (s *Shelf) restore(place group.Place, head slot.Head, write func(io.Writer)
 		return errWrongEntry
 	}
 	writers, err := s.begin(group.List{place}, true)
+	for _, w := range writers {
+		defer w.close()
+	}
 	if err != nil {
 		return err
 	}
 	w := writers[0]
-	defer w.close()
-
-	_, err = s.Slot(place.Offset)
-	if errors.Is(err, slot.ErrAbsent) {
-		err = s.fill(writers, func() error { return s.writeSlot(w, w.at(), head, write) })
-	} else if err == nil || IsLoss(err) {
+	s.Keep(place.Offset)
+	if w.empty {
+		err = s.fill(writers, func() error {
+			if err := w.markUnfinished(); err != nil {
+				return err
+			}
+			return s.writeSlot(w, w.at(), head, write)
+		})
+	} else {
 		err = s.replace(w, head, write)
 	}
 	if err == nil {
 		s.order.Lock()
 		defer s.order.Unlock()
 		s.note(place.Offset, nil)
-		s.Keep(place.Offset)
 	}
 	return err
 }
 
 var errWrongEntry = fmt.Errorf("the file's entry %w", ErrInvalid)
 
-// begin checks that some slots may be written, and claims their places. The
-// caller must close the writers, even beside an error.
+// begin checks that the slots of a valid list may be written, and claims and logs
+// their places. The caller must close the writers, even beside an error.
 func (s *Shelf) begin(places group.List, rebuild bool) (writers []*writer, _ error) {
 	s.order.Lock()
 	defer s.order.Unlock()
+	l, err := s.admit(places, rebuild)
+	if err != nil {
+		return nil, err
+	}
+	for _, place := range places {
+		w, err := s.claim(place, rebuild)
+		if err != nil {
+			return writers, err
+		}
+		writers = append(writers, w)
+		if w.empty, err = s.makeWay(l, place, rebuild); err != nil {
+			return writers, err
+		}
+	}
+	if err := s.logPlaces(l, without(places, l.places())); err != nil {
+		return writers, err
+	}
+	for _, w := range writers {
+		if w.empty && !rebuild {
+			s.unproved.add(w.place.Offset)
+		}
+	}
+	return writers, nil
+}
+
+// admit checks that places could belong on the shelf now, and returns its log.
+// The caller holds s.order.
+func (s *Shelf) admit(places group.List, rebuild bool) (*placeLog, error) {
 	head, err := s.readHead()
 	if err != nil {
 		return nil, err
@@ -126,77 +173,82 @@ func (s *Shelf) begin(places group.List, rebuild bool) (writers []*writer, _ err
 	}
 	for _, place := range places {
 		if !validOffset(place.Offset) {
-			return writers, fmt.Errorf("offset %d %w", place.Offset, ErrInvalid)
+			return nil, fmt.Errorf("offset %d %w", place.Offset, ErrInvalid)
 		} else if place.Entry.Validate() != nil || place.Entry.Code != head.Label.Code {
-			return writers, errWrongEntry
+			return nil, errWrongEntry
 		}
-		w, err := s.claim(place, rebuild)
-		if err != nil {
-			return writers, err
-		}
-		writers = append(writers, w)
 	}
-	return writers, nil
+	if err := places.Validate(); err != nil {
+		return nil, fmt.Errorf("%v, and so %w", err, ErrInvalid)
+	}
+	return s.log()
 }
 
-// fill finds room for slots at empty places, and gives it back if write fails.
-func (s *Shelf) fill(empty []*writer, write func() error) error {
+// makeWay decides whether a slot may be written at a place that nobody else is
+// writing to. It may if the place is empty, once unfinished slots have been freed,
+// and for a rebuild unproved ones too. Or the place may hold that very slot, whole
+// or not, by the log or by its header. Anything else there is [ErrTaken].
+func (s *Shelf) makeWay(l *placeLog, place group.Place, rebuild bool) (empty bool, _ error) {
+	for _, old := range overlapping(l.places(), place) {
+		c, err := contentsAt(s.file, old)
+		switch {
+		case err != nil:
+			return false, err
+		case c == finished && old == place:
+			return false, s.checkNotAnothers(place)
+		case c == finished && !rebuild:
+			return false, ErrTaken
+		}
+		if freed, err := s.free(old); err != nil {
+			return false, err
+		} else if !freed {
+			return false, ErrTaken
+		}
+	}
+	if blank, err := isBlank(s.file, SlotsAt+place.Offset, spanOf(place)); blank || err != nil {
+		return blank, err
+	}
+	_, err := openPlace(s.file, s.ID, place)
+	if IsLoss(err) {
+		err = ErrTaken
+	}
+	return false, err
+}
+
+// checkNotAnothers refuses a logged place that has the whole header of another
+// file. A power cut can undo the freeing of a slot, and yet keep its successor's place.
+func (s *Shelf) checkNotAnothers(place group.Place) error {
+	stored, err := openSlot(s.file, s.ID, place.Offset)
+	if err == nil && stored.Entry != place.Entry {
+		return ErrTaken
+	} else if IsLoss(err) {
+		return nil
+	}
+	return err
+}
+
+// fill finds room for the slots whose places are empty, and gives it back if
+// write fails.
+func (s *Shelf) fill(writers []*writer, write func() error) error {
+	empty := slices.DeleteFunc(slices.Clone(writers), func(w *writer) bool { return !w.empty })
 	if len(empty) == 0 {
 		return write() // even on a full disk
 	}
 	var room int64
 	for _, w := range empty {
-		room += w.extent.Length
+		room += spanOf(w.place)
 	}
 	release, err := s.store.space.reserve(room, forSlots)
-	if err != nil {
-		return err
+	if err == nil {
+		defer release()
+		err = write()
 	}
-	defer release()
 	defer s.measure()
-	if err = write(); err != nil {
+	if err != nil {
 		for _, w := range empty {
 			w.erase()
 		}
 	}
-	return err
-}
-
-// pin returns those of some slots that are still there, and sees that they stay.
-// An upload that fails takes back even its finished slots, unless it is stopped.
-func (s *Shelf) pin(places group.List) group.List {
-	s.order.Lock()
-	defer s.order.Unlock()
-	s.stopWriters(func(w *writer) bool { return !w.rebuild })
-	return slices.DeleteFunc(places, func(p group.Place) bool {
-		_, err := s.Slot(p.Offset)
-		return errors.Is(err, slot.ErrAbsent)
-	})
-}
-
-// replace mends a damaged slot. The new one is made and checked in a scratch
-// file first, so that a lying helper cannot turn one bad cell into many.
-func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) error {
-	span := w.extent.Length
-	release, err := s.store.space.reserve(2*span, forUpkeep) // The damage may be a hole.
-	if err != nil {
-		return err
-	}
-	defer release()
-	defer s.measure()
-
-	name := freshName(s.ID, disk.TempSuffix)
-	scratch, err := s.store.fs.Create(name)
-	if err != nil {
-		return err
-	}
-	defer s.store.fs.Remove(name)
-	defer scratch.Close()
-	// At the same position, since a slot's header is good for that one alone.
-	if err := s.writeSlot(scratch, w.at(), head, write); err != nil {
-		return err
-	}
-	_, err = io.Copy(io.NewOffsetWriter(w, w.at()), io.NewSectionReader(scratch, w.at(), span))
 	return err
 }
 

@@ -33,7 +33,8 @@ func TestAFailedUploadGivesItsSpaceBack(t *testing.T) {
 	s, free := r.Slots[0], r.store.Free()
 	r.want(slot.ErrDamaged, r.put(s.Spoiled()))
 	r.want(io.ErrUnexpectedEOF, r.shelf.Put(group.List{s.Place}, s.Upload(bytes.NewReader(s.Body[:len(s.Body)-1]))))
-	if fsys.Used() != headSize || r.store.Free() != free {
+	const logged = 2 * page // one of the log, and one for the list
+	if fsys.Used() != headSize+logged || r.store.Free() != free-logged {
 		t.Errorf("%d bytes are used, and %d of %d free", fsys.Used(), r.store.Free(), free)
 	}
 	r.putAll().wantSlots(0)
@@ -201,8 +202,8 @@ func TestTheSlotsOfAnUploadShareOneSyncAndOneFate(t *testing.T) {
 	}
 }
 
-// A keeper may put what is described in the packing list, and acknowledge it.
-func TestAFailedUploadTakesBackNoSlotThatWasDescribed(t *testing.T) {
+// A keeper may put what is proved or described in the packing list, and acknowledge it.
+func TestAFailedUploadTakesBackNoSlotThatWasProved(t *testing.T) {
 	r := newRig(t, disktest.New(), Options{}, 5000, 70_000)
 	first, second := r.Slots[0], r.Slots[1]
 	body, w := io.Pipe()
@@ -211,7 +212,8 @@ func TestAFailedUploadTakesBackNoSlotThatWasDescribed(t *testing.T) {
 		done <- r.shelf.Put(r.List(0, 1), io.MultiReader(first.Upload(first.Reader()), second.Upload(body)))
 	}()
 	must(w.Write(second.Body[:1]))
-	r.wantPlaces(r.List(0))
+	r.wantPlaces(nil)
+	r.prove(0, 1).wantPlaces(r.List(0))
 	w.Close()
 	r.want(io.ErrUnexpectedEOF, <-done)
 	r.wantSlots(0)

@@ -118,11 +118,25 @@ func (r *rig) wantDamaged(want bool) {
 
 func (r *rig) wantPlaces(want group.List) {
 	r.t.Helper()
-	for _, s := range r.Slots {
-		r.shelf.Keep(s.Offset)
-	}
 	if _, got, err := r.shelf.Describe(); err != nil || !slices.Equal(got, want) {
 		r.t.Fatalf("described %d places, want %d: %v", len(got), len(want), err)
+	}
+}
+
+// prove has the shelf keep some slots, as a challenge does.
+func (r *rig) prove(slots ...int) *rig {
+	sh := must(r.store.Get(r.ID))
+	defer sh.Close()
+	for _, i := range slots {
+		sh.Keep(r.Slots[i].Offset)
+	}
+	return r
+}
+
+func (r *rig) wantKept(slots ...int) {
+	r.t.Helper()
+	if got, err := r.shelf.Kept(); err != nil || !slices.Equal(got, r.List(slots...)) {
+		r.t.Fatalf("%d slots are kept, want those numbered %v: %v", len(got), slots, err)
 	}
 }
 
@@ -134,10 +148,10 @@ func (r *rig) rot(at int64) {
 }
 
 func (r *rig) bodyAt(i int) int64 {
-	return headSize + r.Slots[i].Offset + r.Slots[i].Entry.Layout().BodyAt()
+	return SlotsAt + r.Slots[i].Offset + r.Slots[i].Entry.Layout().BodyAt()
 }
 
-func (r *rig) listAt() int64 { return headSize + must(r.shelf.Head()).list.Offset }
+func (r *rig) listAt() int64 { return listAt(must(r.shelf.Head()).list) }
 
 func (r *rig) scrub() {
 	r.t.Helper()

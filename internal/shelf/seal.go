@@ -9,14 +9,14 @@ import (
 )
 
 // Seal puts a packing list on the shelf, syncs it with every slot written so
-// far, and frees all that the list omits. An empty list removes the shelf.
+// far, and frees the uploads that the list omits and nobody has challenged. All
+// else stays. An empty list removes the shelf, if that leaves nothing on it.
 //
 // A later seal replaces an earlier one. An earlier one with the same list only
 // mends that list, and with another it is [ErrStale].
 func (s *Shelf) Seal(signed identity.Signed[group.Seal], list []byte) error {
 	s.order.Lock()
 	defer s.order.Unlock()
-	s.store.unproved.forgetShelf(s.ID)
 	return explain(s.ID, s.seal(signed, list))
 }
 
@@ -33,14 +33,20 @@ func (s *Shelf) seal(signed identity.Signed[group.Seal], list []byte) error {
 	if !later && seal.Contents != head.Seal.Contents {
 		return fmt.Errorf("%w: the shelf has a later seal", ErrStale)
 	}
-	if len(places) == 0 && head.Sealed() {
-		return s.discard(toTrash) // A keeper once said that these slots mattered.
-	} else if len(places) == 0 {
-		return s.discard(forGood)
+
+	defer s.measure()
+	s.stopWriters(func(w *writer) bool { return len(places) == 0 || !w.rebuild && !names(places, w.place) })
+	if err := s.freeUnlisted(places); err != nil {
+		return err
+	}
+	if len(places) == 0 {
+		if blank, err := isBlank(s.file, SlotsAt, 2*maxOffset); err != nil {
+			return err
+		} else if blank {
+			return s.discard(forGood)
+		}
 	}
 
-	s.stopWriters(func(w *writer) bool { return !names(places, w.place) })
-	defer s.measure()
 	r := head.next()
 	if r.List, err = s.putList(head, seal.Contents, list); err != nil {
 		return err
@@ -49,15 +55,19 @@ func (s *Shelf) seal(signed identity.Signed[group.Seal], list []byte) error {
 		r.Seal = &signed
 	}
 	if later || !head.twin {
-		if err := s.writeHead(head, r); err != nil {
-			return err
-		}
+		err = s.writeHead(head, r)
+	} else {
+		err = s.sync()
 	}
-	if err := s.sync(); err != nil {
+	if err != nil {
 		return err
 	}
+	s.unproved.reset()
 	s.store.keepDamage(s.ID, places)
-	return s.trim(places, r.List)
+	if err := s.trimLists(r.List, len(list)); err != nil {
+		return err
+	}
+	return s.mendLog(places)
 }
 
 // openList checks that a seal and a list go together, and with the shelf.
@@ -73,56 +83,71 @@ func openList(signed identity.Signed[group.Seal], list []byte, label group.Label
 	return seal, places, nil
 }
 
-func names(places group.List, p group.Place) bool {
-	listed, ok := places.At(p.Offset)
-	return ok && listed == p
-}
-
-// putList writes a list after its last slot, unless it is on the shelf already.
-// It spares the list that the head names, which a crash would fall back on.
-func (s *Shelf) putList(head Head, contents group.Contents, list []byte) (extent, error) {
-	at := extent{Offset: contents.End, Length: int64(len(list))}
-	if head.Sealed() && head.Seal.Contents == contents {
-		at = head.list
-		if _, err := readList(s.file, head); !errors.Is(err, ErrDamaged) {
-			return at, err
-		}
-	} else if head.Sealed() && at.overlaps(head.list) {
-		at.Offset = head.list.end()
-	}
-	release, err := s.store.space.reserve(at.end()-at.Offset, forUpkeep)
+// freeUnlisted frees what it may of the logged places that a list omits.
+func (s *Shelf) freeUnlisted(listed group.List) error {
+	l, err := s.log()
 	if err != nil {
-		return at, err
-	}
-	defer release()
-	defer s.measure()
-	// Whole pages, since writing part of an unreadable one would have to read it.
-	padded := make([]byte, at.end()-at.Offset)
-	copy(padded, list)
-	_, err = s.file.WriteAt(padded, headSize+at.Offset)
-	return at, s.store.space.noticeFull(err)
-}
-
-// trim frees all but the head, the slots at places and the list after them.
-func (s *Shelf) trim(places group.List, list extent) error {
-	var from int64
-	keep := func(e extent) (err error) {
-		if e.Offset > from {
-			err = s.file.Punch(headSize+from, e.Offset-from)
-		}
-		from = e.end()
 		return err
 	}
-	for _, p := range places {
-		if err := keep(extentOf(p)); err != nil {
+	for _, p := range without(l.places(), listed) {
+		if s.isWritten(p) {
+			continue // by a rebuild, which frees it if it fails
+		}
+		if _, err := s.free(p); err != nil {
 			return err
 		}
 	}
-	if err := keep(list); err != nil {
+	return nil
+}
+
+func listAt(area int) int64 { return listsAt + int64(area)*listPages*page }
+
+func pagesFor(bytes int) int { return (bytes + page - 1) / page }
+
+// putList writes a list unless it is on the shelf already, and returns its area.
+// It spares the list that the head names, which a crash would fall back on.
+func (s *Shelf) putList(head Head, contents group.Contents, list []byte) (area int, _ error) {
+	l, err := s.log()
+	if err != nil {
+		return 0, err
+	}
+	lacking := pagesFor(len(list))
+	switch {
+	case !head.Sealed():
+		lacking -= len(l.pages) // See addLogPage.
+	case head.Seal.Contents != contents:
+		area = 1 - head.list
+	default:
+		area = head.list
+		if _, err := readList(s.file, head); !errors.Is(err, ErrDamaged) {
+			return area, err
+		}
+	}
+	if !head.twin { // The head that counts may not be durable yet, and the other may name this area.
+		if err := s.sync(); err != nil {
+			return 0, err
+		}
+	}
+	if lacking > 0 {
+		release, err := s.store.space.reserve(int64(lacking)*page, forUpkeep)
+		if err != nil {
+			return 0, err
+		}
+		defer release()
+		defer s.measure()
+	}
+	// Whole pages, since writing part of an unreadable one would have to read it.
+	padded := make([]byte, pagesFor(len(list))*page)
+	copy(padded, list)
+	_, err = s.file.WriteAt(padded, listAt(area))
+	return area, s.store.space.noticeFull(err)
+}
+
+// trimLists frees all of the two areas but the list that the head names.
+func (s *Shelf) trimLists(area, length int) error {
+	end := listAt(area) + int64(pagesFor(length))*page
+	if err := s.file.Punch(listsAt, listAt(area)-listsAt); err != nil {
 		return err
 	}
-	if err := s.file.Truncate(headSize + list.end()); err != nil {
-		return err
-	}
-	return s.sync()
+	return s.file.Punch(end, SlotsAt-end)
 }

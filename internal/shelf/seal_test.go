@@ -7,20 +7,20 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 )
 
-func TestSealingFreesWhatTheListOmits(t *testing.T) {
+func TestSealingFreesUnprovedUploadsThatTheListOmits(t *testing.T) {
 	fsys := disktest.New()
 	r := newRig(t, fsys, Options{}, 40_000, 50_000, 60_000, 70_000, 80_000).putAll()
 	r.want(nil, r.shelf.Seal(r.Seal(2, 1, 3)))
 	r.wantSlots(1, 3)
 	r.wantPlaces(r.List(1, 3))
-	want := headSize + extentOf(r.Slots[1].Place).Length + extentOf(r.Slots[3].Place).Length + page
+	want := headSize + logCopies*page + spanOf(r.Slots[1].Place) + spanOf(r.Slots[3].Place) + page
 	if fsys.Used() != want || r.store.Used() != want {
 		t.Errorf("%d bytes are used and %d booked, want %d", fsys.Used(), r.store.Used(), want)
 	}
 	r.want(ErrStale, r.put(r.Slots[0]))
 }
 
-func TestSealingStopsAnUploadWhereTheListGoes(t *testing.T) {
+func TestSealingStopsAnUploadThatTheListOmits(t *testing.T) {
 	r := newRig(t, disktest.New(), Options{}, 5000, 1<<20)
 	r.want(nil, r.put(r.Slots[0]))
 	finish := r.startPut(r.Slots[1])
@@ -45,7 +45,7 @@ func TestOnlyALaterSealChangesTheList(t *testing.T) {
 	}
 
 	r.want(nil, r.shelf.Seal(r.Seal(6, 0, 2)))
-	r.wantSlots(0, 2)
+	r.wantSlots(0, 1, 2)
 	r.wantPlaces(r.List(0, 2))
 }
 
@@ -58,7 +58,7 @@ func TestASealMustGoWithItsListAndShelf(t *testing.T) {
 	r.wantSlots(0, 1)
 }
 
-func TestAnEmptyListRemovesTheShelf(t *testing.T) {
+func TestAnEmptyListRemovesAShelfThatKeepsNothing(t *testing.T) {
 	fsys := disktest.New()
 	r := newRig(t, fsys, Options{}, 5000).putAll()
 	r.want(nil, r.shelf.Seal(r.Seal(2)))

@@ -34,6 +34,10 @@ type shared struct {
 	writersMu sync.Mutex
 	writers   []*writer
 
+	logMu    sync.Mutex
+	placeLog *placeLog // nil until it is needed
+	unproved unproved
+
 	sizing sync.Mutex // keeps an older measurement from being booked last
 	syncer syncer
 
@@ -54,13 +58,14 @@ func (s *Store) unshare(id group.ShelfID, sh *shared) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// A failed sync must be remembered for as long as the file is there.
-	if sh.users--; sh.users == 0 && sh.syncer.failure() == nil {
+	if sh.users--; sh.users == 0 && sh.syncer.failure() == nil && !sh.unproved.filling.Load() {
 		delete(s.inUse, id)
 	}
 }
 
 // Close releases the shelf. Slots opened from it can no longer be read.
 func (s *Shelf) Close() error {
+	s.unproved.closed(s)
 	s.store.unshare(s.ID, s.shared)
 	return s.file.Close()
 }
@@ -92,20 +97,27 @@ func openSlot(r io.ReaderAt, id group.ShelfID, offset int64) (*slot.Stored, erro
 	if !validOffset(offset) {
 		return nil, slot.ErrAbsent
 	}
-	stored, err := slot.Open(r, headSize+offset)
+	stored, err := slot.Open(r, SlotsAt+offset)
 	if err == nil && stored.Index != id.Index {
 		return nil, fmt.Errorf("%w: it has index %d", slot.ErrDamaged, stored.Index)
 	}
 	return stored, err
 }
 
+// openPlace opens the slot at a place, if its header is that file's.
+func openPlace(r io.ReaderAt, id group.ShelfID, place group.Place) (*slot.Stored, error) {
+	stored, err := openSlot(r, id, place.Offset)
+	if err == nil && stored.Entry != place.Entry {
+		return nil, fmt.Errorf("%w: it is another file's", slot.ErrDamaged)
+	}
+	return stored, err
+}
+
 // verifySlot checks in full that the shelf holds the right slot at a place.
 func verifySlot(r io.ReaderAt, id group.ShelfID, place group.Place) error {
-	stored, err := openSlot(r, id, place.Offset)
+	stored, err := openPlace(r, id, place)
 	if err != nil {
 		return err
-	} else if stored.Entry != place.Entry {
-		return fmt.Errorf("%w: it is another file's", slot.ErrDamaged)
 	}
 	return stored.Verify()
 }
@@ -123,8 +135,8 @@ func (s *Shelf) List() ([]byte, error) {
 }
 
 func readList(r io.ReaderAt, head Head) ([]byte, error) {
-	list := make([]byte, head.list.Length)
-	if _, err := r.ReadAt(list, headSize+head.list.Offset); err != nil && !IsLoss(err) {
+	list := make([]byte, head.Seal.Contents.Files*group.PlaceSize)
+	if _, err := r.ReadAt(list, listAt(head.list)); err != nil && !IsLoss(err) {
 		return nil, err
 	}
 	if merkle.Sum(list) != head.Seal.Contents.List {
@@ -134,8 +146,8 @@ func readList(r io.ReaderAt, head Head) ([]byte, error) {
 }
 
 // Describe returns the shelf's head and its packing list, or the head alone
-// with [ErrDamaged]. For an open shelf it reads all of it, and lists the good
-// slots that it finds; the uploads under way then fail, and leave those be.
+// with [ErrDamaged]. For an open shelf it reads all of it, and lists the kept
+// slots that are whole, up to [group.MaxFiles].
 func (s *Shelf) Describe() (head Head, places group.List, err error) {
 	places, err = settled(s, func() (places group.List, err error) {
 		head, places, err = readPlaces(s.file, s.ID)
@@ -144,13 +156,15 @@ func (s *Shelf) Describe() (head Head, places group.List, err error) {
 	if err != nil || head.Sealed() {
 		return head, places, err
 	}
-	err = scan(s.file, s.ID, func(p group.Place, good bool) bool {
-		if good && !s.store.unproved.has(s.ID, p.Offset) {
+	kept, err := s.Kept()
+	for _, p := range kept {
+		if err := verifySlot(s.file, s.ID, p); err != nil && !IsLoss(err) {
+			return head, nil, explain(s.ID, err)
+		} else if err == nil && len(places) < group.MaxFiles {
 			places = append(places, p)
 		}
-		return len(places) < group.MaxFiles
-	})
-	return head, s.pin(places), explain(s.ID, err)
+	}
+	return head, places, err
 }
 
 // readPlaces returns as much of a shelf's head and packing list as there is.
@@ -165,36 +179,6 @@ func readPlaces(r io.ReaderAt, id group.ShelfID) (Head, group.List, error) {
 	}
 	places, err := group.DecodeList(list)
 	return head, places, err
-}
-
-// scan finds slots by their headers, until found returns false. It leaps only
-// over slots that verify: a cut upload may have left bytes that pose as a
-// header, and these must not hide the slots after them.
-func scan(f disk.File, id group.ShelfID, found func(p group.Place, good bool) bool) error {
-	for offset := int64(0); ; {
-		at, err := f.NextData(headSize + offset)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		offset = (at - headSize) / page * page
-		step := int64(page)
-		stored, err := openSlot(f, id, offset)
-		if err == nil {
-			place := group.Place{Offset: offset, Entry: stored.Entry}
-			if err = stored.Verify(); err == nil {
-				step = extentOf(place).Length
-			}
-			if (err == nil || IsLoss(err)) && !found(place, err == nil) {
-				return nil
-			}
-		}
-		if err != nil && !IsLoss(err) {
-			return err
-		}
-		offset += step
-	}
 }
 
 // measure brings the books up to date with the space that the shelf takes.

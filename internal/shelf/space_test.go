@@ -37,8 +37,8 @@ func TestTheLimitHoldsAgainstManyWritersAndLeavesRoomToSeal(t *testing.T) {
 			stored = append(stored, i)
 		}
 	}
-	span := extentOf(r.Slots[0].Place).Length
-	if want := int((limit - limit/8 - headSize) / span); len(stored) != want || r.store.Free() >= span {
+	span := spanOf(r.Slots[0].Place)
+	if want := int((limit - limit/8 - headSize - (logCopies+1)*page) / span); len(stored) != want || r.store.Free() >= span {
 		t.Errorf("stored %d slots, want %d; %d bytes are free", len(stored), want, r.store.Free())
 	}
 	r.want(nil, r.shelf.Seal(r.Seal(2, stored...)))

@@ -1,8 +1,12 @@
 // Package shelf is a host's disk: one sparse file for each shelf, which says
 // what it is and needs no index. docs/format.md has the layout.
 //
-// Nothing read from a shelf is cached, and no file stays open between uses, so
-// what is deleted or overwritten behind the host's back shows at the next use.
+// A host keeps what it has proved or rebuilt. No packing list, upload or rebuild
+// frees or overwrites such a slot, or any bytes that the host cannot account for.
+// All freeing goes through [Shelf.free], and all writing through [Shelf.makeWay].
+//
+// No slot, head or list is cached, and no file stays open between uses, so what is
+// deleted or overwritten behind the host's back shows at the next use.
 // Callers check signatures. What is on the disk is taken to have been checked,
 // so a shelf outlives the revocation of the keeper that ordered it.
 package shelf
@@ -34,6 +38,12 @@ var (
 	ErrStale = errors.New("overtaken")
 	// ErrBusy means that the shelf is being handed over.
 	ErrBusy = errors.New("the shelf is being handed over")
+	// ErrTaken is the [ErrStale] of a slot whose place holds another slot, or bytes
+	// that the host cannot account for.
+	ErrTaken = fmt.Errorf("%w: the place is taken", ErrStale)
+	// ErrUnknownVersion is the [ErrDamaged] of a shelf whose head a later program
+	// wrote. Nothing on such a shelf is changed.
+	ErrUnknownVersion = fmt.Errorf("%w, or was written by a later version of holdfast", ErrDamaged)
 	// ErrInvalid means that what was offered could never belong on the shelf.
 	ErrInvalid = errors.New("does not belong on this shelf")
 )
@@ -62,15 +72,13 @@ type Store struct {
 	fs    disk.FS
 	space *space
 
-	unproved unproved
-
 	mu     sync.Mutex
 	inUse  map[group.ShelfID]*shared
 	damage map[group.ShelfID]map[int64]bool // by slot offset, or a spot
 }
 
-// Open opens the shelves in a folder. It reads none of them, so it is quick
-// and no shelf can stop it.
+// Open opens the shelves in a folder. It reads none of them, except to finish
+// mending a slot, so it is quick and no shelf can stop it.
 func Open(fsys disk.FS, opts Options) (*Store, error) {
 	files, err := fsys.List()
 	if err != nil {
@@ -95,6 +103,11 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		s.space.reprieve = over + maxSlack
 	}
 	s.space.lowered = s.space.used+s.space.trash.totals().bytes > s.space.limit
+	for name := range files {
+		if strings.HasSuffix(name, mendSuffix) {
+			s.resumeMend(name)
+		}
+	}
 	return s, nil
 }
 
@@ -253,8 +266,11 @@ func (s *Store) forgetIfGone(id group.ShelfID) {
 func (s *Store) forget(id group.ShelfID, sh *shared) {
 	sh.stopWriters(func(*writer) bool { return true })
 	sh.syncer.reset()
+	sh.unproved.reset()
+	sh.logMu.Lock()
+	sh.placeLog = nil
+	sh.logMu.Unlock()
 	s.space.remove(id)
-	s.unproved.forgetShelf(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.damage, id)

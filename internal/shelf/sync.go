@@ -25,6 +25,8 @@ type syncer struct {
 	begun  atomic.Uint64
 	failed atomic.Pointer[error]
 
+	beginning sync.Mutex // held to add to begun
+
 	mu   sync.Mutex
 	done uint64 // the number of the last sync that succeeded
 }
@@ -41,7 +43,9 @@ func (s *syncer) sync(f disk.File) error {
 	if s.done >= need {
 		return f.Linked()
 	}
+	s.beginning.Lock()
 	n := s.begun.Add(1)
+	s.beginning.Unlock()
 	if err := s.fail(f.Sync()); err != nil {
 		return err
 	}
@@ -50,6 +54,17 @@ func (s *syncer) sync(f disk.File) error {
 	}
 	s.done = n
 	return nil
+}
+
+// between runs write while no sync can begin, and tells it how many have. The last
+// of those may still be under way, and the next covers the write.
+func (s *syncer) between(write func(begun uint64) error) error {
+	s.beginning.Lock()
+	defer s.beginning.Unlock()
+	if err := s.failure(); err != nil {
+		return err
+	}
+	return write(s.begun.Load())
 }
 
 // fail records the outcome of a sync, if it was an error, and returns it.

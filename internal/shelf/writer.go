@@ -15,8 +15,8 @@ var errStopped = fmt.Errorf("%w: the shelf was sealed or dropped, or the slot wa
 type writer struct {
 	shelf   *Shelf
 	place   group.Place
-	extent  extent // of the place
-	rebuild bool   // it gives way to no upload
+	rebuild bool // it gives way to no upload
+	empty   bool // the place held nothing when it was claimed
 
 	mu      sync.Mutex
 	stopped bool
@@ -28,14 +28,13 @@ func (s *Shelf) claim(place group.Place, rebuild bool) (*writer, error) {
 	if err := s.syncer.failure(); err != nil {
 		return nil, err
 	}
-	wanted := extentOf(place)
-	s.stopWriters(func(w *writer) bool { return w.extent.overlaps(wanted) && (rebuild || !w.rebuild) })
-	s.writersMu.Lock()
-	defer s.writersMu.Unlock()
-	if slices.ContainsFunc(s.writers, func(w *writer) bool { return w.extent.overlaps(wanted) }) {
+	s.stopWriters(func(w *writer) bool { return overlap(w.place, place) && (rebuild || !w.rebuild) })
+	if s.isWritten(place) {
 		return nil, fmt.Errorf("%w: the slot is being rebuilt", ErrStale)
 	}
-	w := &writer{shelf: s, place: place, extent: wanted, rebuild: rebuild}
+	s.writersMu.Lock()
+	defer s.writersMu.Unlock()
+	w := &writer{shelf: s, place: place, rebuild: rebuild}
 	s.writers = append(s.writers, w)
 	return w, nil
 }
@@ -55,8 +54,15 @@ func (sh *shared) stopWriters(match func(*writer) bool) {
 	})
 }
 
+// isWritten reports whether anybody is writing to a place.
+func (sh *shared) isWritten(place group.Place) bool {
+	sh.writersMu.Lock()
+	defer sh.writersMu.Unlock()
+	return slices.ContainsFunc(sh.writers, func(w *writer) bool { return overlap(w.place, place) })
+}
+
 // at returns where the writer's place begins in the file.
-func (w *writer) at() int64 { return headSize + w.place.Offset }
+func (w *writer) at() int64 { return SlotsAt + w.place.Offset }
 
 // do runs f, unless the writer has been stopped.
 func (w *writer) do(f func() error) error {
@@ -89,9 +95,18 @@ func (s *Shelf) confirm(writers []*writer) error {
 	return nil
 }
 
-// erase gives the place's space back. If it cannot, sealing will.
+func (w *writer) markUnfinished() error {
+	_, err := w.WriteAt([]byte(unfinishedMark), w.at())
+	return err
+}
+
+// erase gives the place's space back, unless its slot has been finished and
+// challenged meanwhile. If it cannot, sealing will.
 func (w *writer) erase() {
-	_ = w.do(func() error { return w.shelf.file.Punch(w.at(), w.extent.Length) })
+	_ = w.do(func() error {
+		_, err := w.shelf.free(w.place)
+		return err
+	})
 }
 
 func (w *writer) close() { w.shelf.stopWriters(func(o *writer) bool { return o == w }) }

@@ -34,7 +34,7 @@ func writeShelf(path string) error {
 		if err != nil {
 			return err
 		}
-		if err := slot.Write(shelf, int64(i+1)*8*slot.Align, head, 1, &body); err != nil {
+		if err := slot.Write(shelf, slotsAt+int64(i+1)*8*slot.Align, head, 1, &body); err != nil {
 			return err
 		}
 	}

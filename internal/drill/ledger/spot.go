@@ -16,6 +16,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
+// slotsAt is where a shelf's slots begin, by docs/format.md.
+const slotsAt = 2 << 20
+
 // Spot is a good slot, and where its bytes lie.
 type Spot struct {
 	record.Slot // whose Offset counts from the start of the file
@@ -50,7 +53,7 @@ func scan(path string, trusted []Spot) (spots []Spot, err error) {
 	if err != nil {
 		return nil, err
 	}
-	for at := int64(0); at < info.Size(); {
+	for at := int64(slotsAt); at < info.Size(); {
 		spot, err := read(file, id, at, trusted)
 		switch {
 		case err == nil:

@@ -1,0 +1,304 @@
+package shelf
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+const (
+	logMagic      = "holdfast log v1"
+	placesAt      = len(logMagic) + 1 // after their number
+	placesPerPage = (digestAt - placesAt) / group.PlaceSize
+)
+
+var errLogFull = fmt.Errorf("%w in the shelf's log of places", ErrFull)
+
+// placeLog is the host's own record of where it has put which file. A place is
+// logged before any byte of its slot is written, so the host never has to search
+// for slots among bytes that a stranger chose. The log only grows: a place
+// cancels any earlier one that it overlaps.
+//
+// A place becomes durable with the sync of its slot, so the last page is rewritten
+// while other slots depend on it. That is why each page has three copies: one that
+// is synced, one that may be being synced, and one to write to. Of a page's whole
+// copies, the longest counts.
+type placeLog struct {
+	current atomic.Pointer[group.List] // by rising offset; never changed in place
+
+	// These are guarded by Shelf.order.
+	pages []logPage
+	// unsynced means that pages were read from a file that has not been synced
+	// since. A killed host may have left two copies of one in the page cache alone.
+	unsynced bool
+}
+
+type logPage struct {
+	places group.List
+	counts [logCopies]int // how many of them each copy has
+
+	written bool   // by this process, and if so:
+	copy    int    // which copy last,
+	round   uint64 // and after how many syncs had begun
+}
+
+func logCopyAt(number, copy int) int64 { return logAt + int64(number*logCopies+copy)*page }
+
+func encodeLogPage(places group.List) []byte {
+	p := make([]byte, page)
+	copy(p, logMagic)
+	p[len(logMagic)] = byte(len(places))
+	copy(p[placesAt:], places.Encode())
+	putDigest(p)
+	return p
+}
+
+// decodeLogPage returns no places unless p is whole.
+func decodeLogPage(p []byte) (places group.List) {
+	count := int(p[len(logMagic)])
+	if !bytes.HasPrefix(p, []byte(logMagic)) || count > placesPerPage || !hasDigest(p) {
+		return nil
+	}
+	for encoded := range slices.Chunk(p[placesAt:][:count*group.PlaceSize], group.PlaceSize) {
+		place, err := group.DecodePlace(encoded)
+		if err != nil || !validOffset(place.Offset) {
+			return nil
+		}
+		places = append(places, place)
+	}
+	return places
+}
+
+// readLogCopy reads one copy of a page into p. What is lost reads as zeros.
+func readLogCopy(r io.ReaderAt, p []byte, number, copy int) error {
+	clear(p)
+	if _, err := r.ReadAt(p, logCopyAt(number, copy)); err != nil && !IsLoss(err) {
+		return err
+	}
+	return nil
+}
+
+// readLog needs no head, and passes over pages that have no whole copy.
+func readLog(f disk.File) (*placeLog, error) {
+	var current group.List
+	l, buf := new(placeLog), make([]byte, page)
+	for number := 0; ; number++ {
+		at, err := f.NextData(logCopyAt(number, 0))
+		if errors.Is(err, io.EOF) || err == nil && at >= listsAt {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		number = int(at-logAt) / (logCopies * page)
+		var pg logPage
+		for c := range logCopies {
+			if err := readLogCopy(f, buf, number, c); err != nil {
+				return nil, err
+			}
+			places := decodeLogPage(buf)
+			if pg.counts[c] = len(places); len(places) > len(pg.places) {
+				pg.places = places
+			}
+		}
+		if len(pg.places) > 0 {
+			l.pages = append(append(l.pages, make([]logPage, number-len(l.pages))...), pg)
+			current = withPlaces(current, pg.places)
+		}
+	}
+	l.current.Store(&current)
+	l.unsynced = len(l.pages) > 0
+	return l, nil
+}
+
+// places returns the places that have not been cancelled, by rising offset.
+func (l *placeLog) places() group.List { return *l.current.Load() }
+
+// overlapping returns the places of a sorted list that p overlaps.
+func overlapping(list group.List, p group.Place) group.List {
+	from, to := overlapRange(list, p)
+	return list[from:to]
+}
+
+func overlapRange(list group.List, p group.Place) (from, to int) {
+	end := p.End()
+	from = sort.Search(len(list), func(i int) bool { return list[i].End() > p.Offset })
+	return from, sort.Search(len(list), func(i int) bool { return list[i].Offset >= end })
+}
+
+// withPlaces adds places to a sorted list, each instead of any that it overlaps.
+func withPlaces(list, places group.List) group.List {
+	for _, p := range places {
+		from, to := overlapRange(list, p)
+		list = slices.Replace(list, from, to, p)
+	}
+	return list
+}
+
+// log returns the shelf's log, which is read once for all who have it open.
+func (s *Shelf) log() (*placeLog, error) {
+	s.logMu.Lock()
+	defer s.logMu.Unlock()
+	if s.placeLog == nil {
+		l, err := readLog(s.file)
+		if err != nil {
+			return nil, err
+		} else if err := s.file.Linked(); err != nil {
+			return nil, err // The others may have another file of this name open.
+		}
+		s.placeLog = l
+	}
+	return s.placeLog, nil
+}
+
+// logPlaces appends to the log, and leaves the sync to the caller, who holds s.order.
+func (s *Shelf) logPlaces(l *placeLog, places group.List) error {
+	if l.unsynced && len(places) > 0 {
+		if err := s.sync(); err != nil {
+			return err
+		}
+		l.unsynced = false
+	}
+	for len(places) > 0 {
+		if n := len(l.pages); n == 0 || len(l.pages[n-1].places) == placesPerPage {
+			if err := s.addLogPage(l); err != nil {
+				return err
+			}
+		}
+		number := len(l.pages) - 1
+		pg := &l.pages[number]
+		added := places[:min(len(places), placesPerPage-len(pg.places))]
+		if err := s.writeLogPage(pg, number, slices.Concat(pg.places, added)); err != nil {
+			return err
+		}
+		l.current.Store(new(withPlaces(slices.Clone(l.places()), added)))
+		places = places[len(added):]
+	}
+	return nil
+}
+
+// addLogPage begins a page of the log. It also takes a page of disk for the packing
+// list, which has room for as many places. So a shelf can be sealed even if
+// something else has filled the disk by then.
+func (s *Shelf) addLogPage(l *placeLog) error {
+	number := len(l.pages)
+	if number == logPages {
+		return errLogFull
+	}
+	release, err := s.store.space.reserve((logCopies+1)*page, forUpkeep)
+	if err != nil {
+		return err
+	}
+	defer release()
+	defer s.measure()
+	if number < listPages {
+		at := listAt(0) + int64(number)*page
+		blank, err := isBlank(s.file, at, page)
+		if blank {
+			_, err = s.file.WriteAt(zeroPage[:], at)
+		}
+		if err != nil {
+			return s.store.space.noticeFull(err)
+		}
+	}
+	l.pages = append(l.pages, logPage{})
+	return nil
+}
+
+// writeLogPage writes to the same copy as before, until a sync has begun. Then it
+// takes the oldest.
+func (s *Shelf) writeLogPage(pg *logPage, number int, places group.List) error {
+	encoded := encodeLogPage(places)
+	return s.syncer.between(func(round uint64) error {
+		if !pg.written || pg.round != round {
+			pg.written, pg.round = true, round
+			pg.copy = slices.Index(pg.counts[:], slices.Min(pg.counts[:]))
+		}
+		if _, err := s.file.WriteAt(encoded, logCopyAt(number, pg.copy)); err != nil {
+			pg.counts[pg.copy] = 0
+			return s.store.space.noticeFull(err)
+		}
+		pg.places, pg.counts[pg.copy] = places, len(places)
+		return nil
+	})
+}
+
+// mendLog logs any listed slots that the log has lost, and sees that each page has
+// two whole copies. On a full disk that waits for the next scrub. The caller holds
+// s.order.
+func (s *Shelf) mendLog(listed group.List) error {
+	l, err := s.log()
+	if err != nil {
+		return err
+	}
+	lost, err := s.unlogged(l, listed)
+	if err == nil {
+		err = s.logPlaces(l, lost)
+	}
+	for range 2 { // A page that has lost every copy needs two.
+		if err == nil {
+			err = s.copyLogPages(l)
+		}
+	}
+	if errors.Is(err, ErrFull) || disk.IsFull(err) {
+		return nil
+	}
+	return err
+}
+
+// copyLogPages writes one more copy of each page that has fewer than two, and syncs.
+func (s *Shelf) copyLogPages(l *placeLog) error {
+	var short []int
+	buf := make([]byte, page)
+	for number := range l.pages {
+		pg, whole := &l.pages[number], 0
+		for c := range logCopies {
+			if err := readLogCopy(s.file, buf, number, c); err != nil {
+				return err
+			}
+			if pg.counts[c] = len(decodeLogPage(buf)); pg.counts[c] == len(pg.places) {
+				whole++
+			}
+		}
+		if whole < 2 && len(pg.places) > 0 {
+			short = append(short, number)
+		}
+	}
+	if len(short) == 0 {
+		return nil
+	}
+	defer s.measure()
+	if err := s.sync(); err != nil {
+		return err
+	}
+	for _, number := range short {
+		pg := &l.pages[number]
+		if err := s.writeLogPage(pg, number, pg.places); err != nil {
+			return err
+		}
+	}
+	return s.sync()
+}
+
+// unlogged returns those of some places that the log knows nothing of, though the
+// headers of their slots are on the shelf. That takes damage to the log.
+func (s *Shelf) unlogged(l *placeLog, places group.List) (found group.List, _ error) {
+	logged := l.places()
+	for _, p := range places {
+		if len(overlapping(logged, p)) > 0 {
+			continue
+		}
+		if _, err := openPlace(s.file, s.ID, p); err == nil {
+			found = append(found, p)
+		} else if !IsLoss(err) {
+			return nil, err
+		}
+	}
+	return found, nil
+}
