@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/shelf"
 )
 
 func hostKill(s *strike) error {
@@ -69,8 +70,9 @@ func hostDiskFull(s *strike) error {
 	return s.withHost(func(hosts []*node) error {
 		dir := hosts[0].DataDir()
 		mount := func(n *node) error {
-			size := fmt.Sprint("size=", 2*folderSize(dir)+8<<20)
-			return errors.Join(copyDisk(n), command("mount", "-t", "tmpfs", "-o", size, "tmpfs", dir), restoreDisk(n))
+			usage, err := shelf.Measure(dir) // Too small a guess fails the copy, loudly.
+			size := fmt.Sprint("size=", 2*usage.Total+8<<20)
+			return errors.Join(err, copyDisk(n), command("mount", "-t", "tmpfs", "-o", size, "tmpfs", dir), restoreDisk(n))
 		}
 		if err := s.refit(hosts, mount); err != nil {
 			return err
@@ -79,16 +81,6 @@ func hostDiskFull(s *strike) error {
 			func() error { return s.keepFull(filepath.Join(dir, "ballast"), s.draw(long)) },
 			func() error { return command("mount", "-o", "remount,size=2g", dir) })
 	})
-}
-
-func folderSize(dir string) (total int64) {
-	entries, _ := os.ReadDir(dir) // Too small a guess fails the copy, loudly.
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			total += info.Size()
-		}
-	}
-	return total
 }
 
 // keepFull takes all the room on a file system, and any that is freed.
@@ -124,7 +116,7 @@ func hostMidStore(s *strike) error {
 	storing.Go(func() { s.clients.Store(s.ctx, door, "", file) })
 	return s.ambush(3*s.grace(), func(n *node, name string) bool {
 		info, err := os.Stat(filepath.Join(n.DataDir(), name))
-		return err == nil && info.Size() > 128<<10 && !s.holds(groupOf(name))
+		return err == nil && info.Size() > shelf.SlotsAt+120<<10 && !s.holds(groupOf(name))
 	})
 }
 
