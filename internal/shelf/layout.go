@@ -55,8 +55,6 @@ func hasDigest(p []byte) bool {
 	return len(p) == page && merkle.Sum(p[:digestAt]) == [merkle.HashSize]byte(p[digestAt:])
 }
 
-var zeroPage [page]byte
-
 // isBlank reports whether the pages in a range of a file hold only zeros. Whether
 // they are holes depends on the file system, and on how the file was last copied.
 // A page that cannot be read is not blank.
@@ -77,7 +75,7 @@ func isBlank(f disk.File, at, length int64) (bool, error) {
 		} else if err != nil && err != io.EOF {
 			return false, err
 		}
-		if bytes.Count(buf, zeroPage[:1]) < len(buf) {
+		if bytes.Count(buf, []byte{0}) < len(buf) {
 			return false, nil
 		}
 	}

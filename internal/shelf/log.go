@@ -200,8 +200,8 @@ func (s *Shelf) addLogPage(l *placeLog) error {
 	if number < listPages {
 		at := listAt(0) + int64(number)*page
 		blank, err := isBlank(s.file, at, page)
-		if blank {
-			_, err = s.file.WriteAt(zeroPage[:], at)
+		if blank { // Not with zeros, which a copy of the file might turn into a hole.
+			_, err = s.file.WriteAt(bytes.Repeat([]byte{0xff}, page), at)
 		}
 		if err != nil {
 			return s.store.space.noticeFull(err)
