@@ -10,6 +10,7 @@ package client
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"sync/atomic"
 	"time"
@@ -84,10 +85,16 @@ type Option func(*options)
 type options struct {
 	source netip.Addr
 	rate   int64
+	dial   wire.Dial
 }
 
 // WithSource makes every connection from the given local address.
 func WithSource(addr netip.Addr) Option { return func(o *options) { o.source = addr } }
+
+// WithDialer makes every connection with dial, such as through a proxy.
+func WithDialer(dial func(ctx context.Context, network, addr string) (net.Conn, error)) Option {
+	return func(o *options) { o.dial = dial }
+}
 
 // WithRate limits the bytes a second that all stores together send (slots, so
 // three times the files' size by default), and that all fetches together
@@ -124,7 +131,7 @@ func newClient(self *identity.Self, keepers []wire.Peer, opts ...Option) *Client
 		turns:    newTurns(strain.High),
 		timingOf: timingOf,
 	}
-	c.wire = wire.NewClient(self, wire.ClientOptions{Source: o.source})
+	c.wire = wire.NewClient(self, wire.ClientOptions{Source: o.source, Dial: o.dial})
 	c.keepers = wire.NewKeepers(c.wire, keepers)
 	c.gatherer = gather.New(c.wire, gather.Options{Complain: c.complain})
 	c.life, c.end = context.WithCancel(context.Background())

@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -45,12 +46,27 @@ var (
 	ErrFull error = wire.Errorf(wire.Unavailable, "the catalog has met etcd's quota, so nothing can be stored or repaired; stop all members, then start them")
 )
 
+// Store is as much of etcd's client as a catalog uses.
+type Store interface {
+	Txn(ctx context.Context) clientv3.Txn
+	GetStream(ctx context.Context, key string, opts ...clientv3.OpOption) (clientv3.GetStreamChan, error)
+	Watch(ctx context.Context, key string, opts ...clientv3.OpOption) clientv3.WatchChan
+	Grant(ctx context.Context, seconds int64) (*clientv3.LeaseGrantResponse, error)
+	KeepAliveOnce(ctx context.Context, id clientv3.LeaseID) (*clientv3.LeaseKeepAliveResponse, error)
+	Revoke(ctx context.Context, id clientv3.LeaseID) (*clientv3.LeaseRevokeResponse, error)
+}
+
 // Options are what a catalog needs from its keeper.
 type Options struct {
-	Etcd     *clientv3.Client
+	Etcd     Store
 	Self     wire.Peer
 	Deadline settings.Deadline
 	Log      *slog.Logger
+
+	// IndexFS and SavedFS stand in for the folders of the index and of the saved
+	// mirror. Both are optional.
+	IndexFS disk.FS
+	SavedFS vfs.FS
 
 	// OnGroup and OnHost are called by Run, one call at a time, for each record
 	// that is loaded or changed. They may read the catalog, but must not wait
@@ -88,11 +104,11 @@ type Catalog struct {
 // Open loads what the catalog in dir knew when it was last open.
 func Open(dir string, opts Options) (*Catalog, error) {
 	log := cmp.Or(opts.Log, slog.New(slog.DiscardHandler))
-	saved, err := openSaved(dir, log) // first, as it locks the folder
+	saved, err := openSaved(cmp.Or(opts.SavedFS, vfs.Default), dir, log) // first, as it locks the folder
 	if err != nil {
 		return nil, err
 	}
-	lists, err := index.Open(disk.Dir(filepath.Join(dir, "lists")), log)
+	lists, err := index.Open(cmp.Or(opts.IndexFS, disk.Dir(filepath.Join(dir, "lists"))), log)
 	if err != nil {
 		return nil, errors.Join(err, saved.db.close())
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 // database is a Pebble database that can be thrown away while it is in use. Writes
 // are synced only now and then: a crash may lose the latest batches, but only whole ones.
 type database struct {
+	fs   vfs.FS
 	dir  string
 	log  *slog.Logger
 	lock io.Closer // keeps a second process out, so that it cannot wipe ours
@@ -35,15 +35,15 @@ type write struct {
 
 var errClosed = errors.New("the saved catalog is closed")
 
-func openDatabase(dir string, log *slog.Logger) (*database, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+func openDatabase(fs vfs.FS, dir string, log *slog.Logger) (*database, error) {
+	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, fmt.Errorf("open the saved catalog: %w", err)
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(dir, "lock"))
+	lock, err := fs.Lock(filepath.Join(dir, "lock"))
 	if err != nil {
 		return nil, fmt.Errorf("lock the index in %s (is this keeper running already?): %w", dir, err)
 	}
-	d := &database{dir: filepath.Join(dir, "pebble"), log: log, lock: lock}
+	d := &database{fs: fs, dir: filepath.Join(dir, "pebble"), log: log, lock: lock}
 	if err = d.open(); err != nil {
 		log.Error("the saved catalog cannot be read; it will be copied from etcd again", "err", err)
 		err = d.wipe()
@@ -67,6 +67,7 @@ func (d *database) open() (err error) {
 // options suit a database that is written all day, and read once.
 func (d *database) options() *pebble.Options {
 	o := &pebble.Options{
+		FS:                 d.fs,
 		Logger:             pebbleLog{d.log},
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		MemTableSize:       32 << 20,
@@ -85,7 +86,7 @@ func (d *database) wipe() error {
 		_ = d.db.Close() // Whatever is wrong with it is about to go.
 		d.db = nil
 	}
-	if err := os.RemoveAll(d.dir); err != nil {
+	if err := d.fs.RemoveAll(d.dir); err != nil {
 		return err
 	}
 	return d.open()

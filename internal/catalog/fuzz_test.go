@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -33,7 +35,7 @@ func FuzzAnotherKeepersList(f *testing.F) {
 // FuzzSaved puts a value under a key of the saved mirror. It must either be read,
 // or have the copy emptied to be made again.
 func FuzzSaved(f *testing.F) {
-	s, err := openSaved(f.TempDir(), slog.New(slog.DiscardHandler))
+	s, err := openSaved(vfs.Default, f.TempDir(), slog.New(slog.DiscardHandler))
 	if err != nil {
 		f.Fatal(err)
 	}

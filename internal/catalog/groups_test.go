@@ -54,7 +54,7 @@ func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
 
 	must(t, a.RollUp(t.Context(), rec.ID))
 	check()
-	left, err := a.opts.Etcd.Get(t.Context(), "e", clientv3.WithPrefix(), clientv3.WithCountOnly())
+	left, err := a.etcd().Get(t.Context(), "e", clientv3.WithPrefix(), clientv3.WithCountOnly())
 	if must(t, err); left.Count != 0 {
 		t.Errorf("%d entries are still in etcd", left.Count)
 	}

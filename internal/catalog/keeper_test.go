@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -175,3 +177,6 @@ func await(t testing.TB, what string, done func() bool) {
 		}
 	}
 }
+
+// etcd returns the real client behind the keeper's store.
+func (k *keeper) etcd() *clientv3.Client { return k.opts.Etcd.(*clientv3.Client) }

@@ -215,14 +215,14 @@ func TestAMirrorThatFallsBehindACompactionReloads(t *testing.T) {
 	t.Parallel()
 	c := quorumtest.Start(t, 1)
 	a, b := startKeeper(t, c), newKeeper(t, c)
-	watcher := &heldWatcher{Watcher: b.opts.Etcd.Watcher, asked: make(chan struct{}), release: make(chan struct{})}
-	b.opts.Etcd.Watcher = watcher
+	watcher := &heldWatcher{Watcher: b.etcd().Watcher, asked: make(chan struct{}), release: make(chan struct{})}
+	b.etcd().Watcher = watcher
 	b.start()
 	<-watcher.asked
 	rec, list := a.open(), files(5)
 	a.commit(rec, list[:1])
 	a.commit(rec, list[1:])
-	_, err := a.opts.Etcd.Compact(t.Context(), a.Mark().Revision, clientv3.WithCompactPhysical())
+	_, err := a.etcd().Compact(t.Context(), a.Mark().Revision, clientv3.WithCompactPhysical())
 	close(watcher.release)
 	must(t, err)
 	b.sync()

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/codec"
@@ -25,8 +26,8 @@ type savedValue struct {
 	Value    []byte
 }
 
-func openSaved(dir string, log *slog.Logger) (*saved, error) {
-	db, err := openDatabase(dir, log)
+func openSaved(fs vfs.FS, dir string, log *slog.Logger) (*saved, error) {
+	db, err := openDatabase(fs, dir, log)
 	return &saved{db: db, log: log, wiped: make(chan struct{}, 1)}, err
 }
 

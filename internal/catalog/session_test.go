@@ -55,8 +55,8 @@ func (l *faultyLeases) Revoke(context.Context, clientv3.LeaseID) (*clientv3.Leas
 }
 
 func withFaultyLeases(k *keeper) *faultyLeases {
-	leases := &faultyLeases{Lease: k.opts.Etcd.Lease}
-	k.opts.Etcd.Lease = leases
+	leases := &faultyLeases{Lease: k.etcd().Lease}
+	k.etcd().Lease = leases
 	return leases
 }
 
@@ -138,8 +138,8 @@ func (t *faultyTxn) Commit() (reply *clientv3.TxnResponse, err error) {
 func startWithFaultyKV(t *testing.T) (*keeper, *faultyKV) {
 	t.Parallel()
 	k := newKeeper(t, quorumtest.Start(t, 1))
-	kv := &faultyKV{KV: k.opts.Etcd.KV}
-	k.opts.Etcd.KV = kv
+	kv := &faultyKV{KV: k.etcd().KV}
+	k.etcd().KV = kv
 	k.start()
 	return k, kv
 }
@@ -160,7 +160,7 @@ func TestAWriteThatIsOvertakenByTheEndOfItsSessionFails(t *testing.T) {
 	k, kv := startWithFaultyKV(t)
 	rec := k.open()
 	kv.around.Store(new(func(commit func() error) error {
-		_, err := k.opts.Etcd.Revoke(t.Context(), clientv3.LeaseID(rec.Owner))
+		_, err := k.etcd().Revoke(t.Context(), clientv3.LeaseID(rec.Owner))
 		return errors.Join(err, commit())
 	}))
 	wantErr(t, "commit", k.Commit(t.Context(), rec, files(1)[0], operator), catalog.ErrNoQuorum)

@@ -3,6 +3,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,6 +45,10 @@ type Config struct {
 	Source   netip.Addr // where its own connections come from; optional
 	Log      *slog.Logger
 
+	// FS stands in for DataDir, and Dial for TCP. Both are optional.
+	FS   disk.FS
+	Dial wire.Dial
+
 	// Locate is asked before each join, with the IP that a keeper sees. Optional.
 	Locate func(ctx context.Context, seen netip.Addr) (reach.Address, error)
 	// Leaving says whether the owner wants the shelves moved. Optional.
@@ -83,7 +88,7 @@ type Host struct {
 }
 
 // New opens a host's disk. It starts nothing.
-func New(cfg Config) (*Host, error) { return newOn(disk.Dir(cfg.DataDir), cfg) }
+func New(cfg Config) (*Host, error) { return newOn(cmp.Or(cfg.FS, disk.Dir(cfg.DataDir)), cfg) }
 
 func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	if cfg.Log == nil {
@@ -110,7 +115,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
 	}
 	h.store = store
-	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial, Watch: h.traffic.Watch})
+	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Dial: cfg.Dial, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial, Watch: h.traffic.Watch})
 	h.server = wire.NewServer(cfg.Self, wire.ServerOptions{Pacer: h.link, Log: h.log, Patience: h.patience})
 	h.keepers = wire.NewKeepers(h.client, cfg.Keepers)
 	h.keepers.Learn(h.memory.get().Keepers)

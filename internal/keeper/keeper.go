@@ -14,10 +14,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
+	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -47,6 +49,14 @@ type Config struct {
 	// lost from one that is new, before any host has had the chance to.
 	HasRun bool
 	Log    *slog.Logger
+
+	// These stand in for TCP, for the members' etcd, and for what lies in DataDir.
+	// All are optional.
+	Dial    wire.Dial
+	Etcd    catalog.Store
+	FS      disk.FS // the keeper's own files
+	IndexFS disk.FS
+	SavedFS vfs.FS
 }
 
 // Keeper is one keeper.
@@ -124,7 +134,7 @@ func New(cfg Config) (*Keeper, error) {
 
 // Run serves on l until ctx ends, and returns once all its work has stopped.
 func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
-	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Source: k.cfg.Source})
+	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Dial: k.cfg.Dial, Source: k.cfg.Source})
 	defer k.client.Close()
 	server := wire.NewServer(k.cfg.Self, wire.ServerOptions{Log: k.log, MaxConns: maxCallers})
 	g, ctx := errgroup.WithContext(ctx)
@@ -141,13 +151,19 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 		}
 		member.Register(server)
 	}
-	etcd, err := quorum.Dial(agreement, member)
-	if err != nil {
-		return err
+	etcd := k.cfg.Etcd
+	if etcd == nil {
+		client, err := quorum.Dial(agreement, member)
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		etcd = client
 	}
-	defer etcd.Close()
+	var err error
 	k.catalog, err = catalog.Open(filepath.Join(k.cfg.DataDir, "index"), catalog.Options{
 		Etcd: etcd, Self: k.peer(), Deadline: k.deadline, Log: k.log,
+		IndexFS: k.cfg.IndexFS, SavedFS: k.cfg.SavedFS,
 		OnGroup: k.ledger.note, OnHost: k.roster.note,
 	})
 	if err != nil {

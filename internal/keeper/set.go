@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ type setStore struct {
 
 // openSetStore adopts the saved set, and checks that the keeper may run under it.
 func openSetStore(cfg Config) (*setStore, error) {
-	s, trust := &setStore{fs: disk.Dir(cfg.DataDir), self: cfg.Self, log: cfg.Log}, cfg.Self.Trust()
+	s, trust := &setStore{fs: cmp.Or(cfg.FS, disk.Dir(cfg.DataDir)), self: cfg.Self, log: cfg.Log}, cfg.Self.Trust()
 	var err error
 	if s.saved, err = disk.ReadFile(s.fs, setFile, maxSetFile); err == nil {
 		_, err = trust.Adopt(s.saved)

@@ -18,11 +18,16 @@ import (
 // their context.
 const dialTimeout = 30 * time.Second
 
+// Dial makes a connection, as [net.Dialer.DialContext] does.
+type Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+
 // ClientOptions are all optional.
 type ClientOptions struct {
 	Source  netip.Addr // the address that connections come from
 	Pacer   Pacer
 	MaxIdle int // connections kept between calls
+	// Dial stands in for TCP. Source and Prepare then have no effect.
+	Dial Dial
 	// Prepare sets the options of each socket before it connects.
 	Prepare func(syscall.RawConn)
 	// Watch stands in for each connection once it is made.
@@ -32,28 +37,35 @@ type ClientOptions struct {
 // Client makes calls, over connections that it keeps for the next ones. It is
 // safe for concurrent use.
 type Client struct {
-	self   *identity.Self
-	pacer  Pacer
-	dialer net.Dialer
-	watch  func(net.Conn) net.Conn
-	idle   pool
-	shakes handshakes
+	self    *identity.Self
+	pacer   Pacer
+	connect Dial
+	watch   func(net.Conn) net.Conn
+	idle    pool
+	shakes  handshakes
 }
 
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
-	c.dialer.KeepAlive = probeAfter
+	if c.connect = opts.Dial; c.connect == nil {
+		c.connect = dialTCP(opts)
+	}
+	return c
+}
+
+func dialTCP(opts ClientOptions) Dial {
+	dialer := &net.Dialer{KeepAlive: probeAfter}
 	if opts.Prepare != nil {
-		c.dialer.Control = func(_, _ string, socket syscall.RawConn) error {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
 			opts.Prepare(socket)
 			return nil
 		}
 	}
 	if opts.Source.IsValid() {
-		c.dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(opts.Source, 0))
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(opts.Source, 0))
 	}
-	return c
+	return dialer.DialContext
 }
 
 // Self returns whom the client calls as.
@@ -108,7 +120,7 @@ func (c *Client) dial(ctx context.Context, to Peer, class Class) (*conn, error) 
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	tcp, err := c.dialer.DialContext(ctx, "tcp", to.Addr)
+	tcp, err := c.connect(ctx, "tcp", to.Addr)
 	if err != nil {
 		return nil, err
 	}
