@@ -37,11 +37,12 @@ func (s *store) deliver(ctx context.Context, keeper wire.Peer, offer wire.OfferR
 	if err == nil && len(failed) == 0 {
 		return nil
 	}
-	d.abandon(ctx, err)
+	blamed := culprits(failed, n)
+	d.abandon(ctx, err, blamed)
 	if err != nil {
 		return err
 	}
-	return d.blame(failed, culprits(failed, n))
+	return d.blame(failed, blamed)
 }
 
 // run returns no failures and no error only if the keeper says Stored.
@@ -120,7 +121,8 @@ func (d *delivery) mendable(err error) bool { return d.offer.Alone || wire.CodeO
 
 // mend makes the failed slots ready to be sent again, and reports whether it
 // could. A busy host is waited for. In a group of its own, a file swaps the
-// hosts that failed, and those that stay busy.
+// hosts that failed, and those that stay busy. One that the keeper finds sound has
+// a second chance, as insisting makes a copy that no other operator shares.
 func (d *delivery) mend(ctx context.Context, failed map[int]error, volleys int) bool {
 	var swap []int
 	var wait time.Duration
@@ -138,12 +140,12 @@ func (d *delivery) mend(ctx context.Context, failed map[int]error, volleys int) 
 		return false // The fault is ours, or the ticket's.
 	}
 	for _, i := range swap {
-		host, err := attend(ctx, d.store, d.keeper, wire.Replace, wire.ReplaceRequest{Ticket: d.offer.ID, Index: i})
-		if err != nil {
+		req := wire.ReplaceRequest{Ticket: d.offer.ID, Index: i, Insist: d.avoid(d.offer.Hosts[i].ID)}
+		if host, err := attend(ctx, d.store, d.keeper, wire.Replace, req); err == nil {
+			d.offer.Hosts[i] = host
+		} else if !errors.Is(err, wire.ErrHostSound) {
 			return false
 		}
-		d.avoid(d.offer.Hosts[i].ID)
-		d.offer.Hosts[i] = host
 	}
 	return pause.For(ctx, wait)
 }
@@ -188,12 +190,12 @@ func (d *delivery) blame(failed map[int]error, blamed []int) error {
 
 // abandon frees the ticket's place and those who wait on it, even when the
 // caller has gone. If it fails, the ticket lapses by itself.
-func (d *delivery) abandon(ctx context.Context, reason error) {
+func (d *delivery) abandon(ctx context.Context, reason error, blamed []int) {
 	within := d.timing.silence
 	if ctx.Err() != nil || CodeOf(reason) == Unavailable {
 		within = flushTime // The caller is leaving, or the keeper is not likely to hear.
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), within)
 	defer cancel()
-	_, _ = wire.Abandon.Do(ctx, d.client.wire, d.keeper, wire.AbandonRequest{Ticket: d.offer.ID})
+	_, _ = wire.Abandon.Do(ctx, d.client.wire, d.keeper, wire.AbandonRequest{Ticket: d.offer.ID, Failed: blamed})
 }

@@ -152,6 +152,27 @@ func TestBadHostIsSwappedInAGroupOfOne(t *testing.T) {
 	}
 }
 
+func TestAHostThatFailsOnlyThisClientHasASecondChanceAndNoThird(t *testing.T) {
+	s := newSwarm(t, 1, testN+1)
+	s.alone = true
+	var uploads atomic.Int32
+	wire.PutSlot.Handle(s.hosts[3].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
+		uploads.Add(1)
+		return wire.None{}, wire.Errorf(wire.Denied, "no")
+	})
+	wire.Replace.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.ReplaceRequest) (wire.Peer, error) {
+		if !req.Insist {
+			return wire.Peer{}, wire.ErrHostSound
+		}
+		return s.replace(ctx, from, req)
+	})
+	s.mustPut(s.client(patient), randomFile(small))
+	defer s.lock()()
+	if uploads.Load() != 2 || len(s.offers) != 1 {
+		t.Fatalf("it was sent %d slots, in %d offers", uploads.Load(), len(s.offers))
+	}
+}
+
 func TestSlowHostIsWaitedForWhenThereIsNoOther(t *testing.T) {
 	s := newSwarm(t, 1, testN)
 	slow := s.hosts[0]

@@ -32,6 +32,7 @@ type store struct {
 	riders  []*cargo // on the ticket in hand; see convoy.go
 
 	shunned []identity.ID // hosts that have failed this store
+	insists bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
 	stalls  int           // tickets that were given up for slow hosts
 	hasTurn bool          // see turns.go
 	queued  bool          // it was still waiting for one when its time ran out
@@ -104,7 +105,7 @@ func (s *store) persist(ctx context.Context) error {
 			return s.lastSetback()
 		}
 		if next.forgive {
-			s.shunned = nil
+			s.shunned, s.insists = nil, false
 		}
 		if !pause.For(ctx, next.pause) {
 			return ctx.Err()
@@ -155,7 +156,7 @@ func (s *store) offerToAny(ctx context.Context, riders []slot.Entry) (keeper wir
 	if _, err := s.client.welcome(ctx); err != nil { // It also renews the list of keepers.
 		return keeper, reply, err
 	}
-	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned, Riders: riders}
+	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned, Insist: s.insists, Riders: riders}
 	err = wire.Errorf(Unavailable, "no keeper is known; check the config")
 	for _, keeper = range s.client.keepers.Ranked(req.Entry.CID[:]) {
 		if keeper, reply, err = s.offerTo(ctx, keeper, req); CodeOf(err) != Unavailable {
@@ -195,8 +196,12 @@ func (s *store) slotSize() int64 {
 	return size
 }
 
-func (s *store) avoid(host identity.ID) {
-	if !slices.Contains(s.shunned, host) {
-		s.shunned = append(s.shunned[max(0, len(s.shunned)-maxAvoid+1):], host)
+// avoid records that a host has failed this store, and reports whether it had before.
+func (s *store) avoid(host identity.ID) (again bool) {
+	if slices.Contains(s.shunned, host) {
+		s.insists = true
+		return true
 	}
+	s.shunned = append(s.shunned[max(0, len(s.shunned)-maxAvoid+1):], host)
+	return false
 }

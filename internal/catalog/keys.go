@@ -15,6 +15,7 @@ import (
 // Values are CBOR, but for entries.
 const (
 	kindBans        = "b" // how many bans have ever been decided
+	kindSecret      = "d" // 32 random bytes, from which hosts are drawn
 	kindEntries     = "e" // group ID, first offset: an encoded group.List, usually of one place
 	kindGroup       = "g" // group ID: a group.Record
 	kindHost        = "h" // number: a Host

@@ -40,6 +40,7 @@ type state struct {
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
 	generation  versioned[generationRecord]
 	revocations versioned[identity.Revoked]
+	secret      versioned[[32]byte]
 }
 
 // versioned is a value, with the revision at which it was written.
@@ -126,6 +127,8 @@ func (s *state) applyOne(ch change, n *news) error {
 		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
 	case kind == kindBans:
 		return decode(ch, func(v versioned[int64]) { s.banCount = v })
+	case kind == kindSecret:
+		return decode(ch, func(v versioned[[32]byte]) { s.secret = v })
 	case kind == kindRoll:
 		return decode(ch, func(v versioned[int64]) { s.roll = v })
 	case kind == kindGeneration:

@@ -49,13 +49,14 @@ type Unrecorded struct {
 // Host is one host, as a view has it.
 type Host struct {
 	placement.Host
-	Record  catalog.Host
-	Shelves int
-	Feeble  bool
-	Keeper  identity.ID
-	Pulse   Pulse
-	PulseAt time.Time
-	Dated   time.Duration // if it is ours, the first count that had this pulse
+	Record   catalog.Host
+	Shelves  int
+	Unfilled int // those of them that are open or empty, which any offer can add to
+	Feeble   bool
+	Keeper   identity.ID
+	Pulse    Pulse
+	PulseAt  time.Time
+	Dated    time.Duration // if it is ours, the first count that had this pulse
 }
 
 // Date notes whether there is news of the host since the last count.

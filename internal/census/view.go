@@ -98,7 +98,7 @@ func (v *View) Weigh() {
 	answering, means := make([]*Host, 0, len(v.Hosts)), make([]placement.Means, 0, len(v.Hosts))
 	for h := range v.All() {
 		if h.Answering() {
-			answering, means = append(answering, h), append(means, placement.Means{Free: h.Pulse.Free, Up: h.Pulse.Up, Shelves: h.Shelves})
+			answering, means = append(answering, h), append(means, placement.Means{Free: h.Pulse.Free, Up: h.Pulse.Up, Shelves: h.Shelves - h.Unfilled})
 		}
 	}
 	v.Typical = placement.Typical(means)

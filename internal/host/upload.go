@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -48,7 +49,7 @@ func (h *Host) openTicket(req wire.SlotUpload, from wire.Caller) (wire.Ticket, e
 	if err != nil {
 		return ticket, wire.Errorf(wire.Denied, "ticket: %v", err)
 	}
-	if ticket.Operator != from.ID {
+	if ticket.Operator != from.ID || from.Role == identity.Anyone {
 		return ticket, wire.Errorf(wire.Denied, "the ticket is operator %s's", ticket.Operator.Short())
 	}
 	if err := ticket.Places().Validate(); err != nil {

@@ -24,7 +24,11 @@
 //	desk.go        the tickets and the open groups
 //	riders.go      small files that share another's ticket
 //	admission.go   refuses what could not be proved, or healed in time
+//	senders.go     who waits when several store one file
+//	waste.go       bounds the places that an operator takes and does not commit
 //	open.go        finds a ticket a place, and opens groups
+//	draw.go        chooses their hosts, so that no operator can
+//	hostcheck.go   tests a host that an operator says has failed it
 //	seal.go        puts a sealed group's packing list on its shelves
 //	lists.go       fetches the packing lists that the index lacks
 //	lookup.go      says where a file may be

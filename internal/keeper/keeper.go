@@ -86,6 +86,8 @@ type Keeper struct {
 	starvedAt atomic.Int64 // steady time
 	absorbing sync.Mutex   // many hosts bring the same unknown mark at once
 
+	hostChecks hostChecks
+
 	chronicle chronicle
 	report    cachedReport
 
@@ -125,7 +127,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.examiner = examine.New(cfg.Settings.ProofPeriod())
 	k.complaints = newComplaintRation(k.deadline)
 	k.ledger.init()
-	k.desk.init()
+	k.desk.init(k.deadline)
 	k.docket.room = firstHearings
 	k.mover.init(k.deadline)
 	k.fitness.init(k.deadline)

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -80,4 +81,10 @@ func (l *ledger) troubledGroups() map[group.ID]bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return maps.Clone(l.troubled)
+}
+
+func (l *ledger) unrolledGroups() []group.ID {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Collect(maps.Keys(l.unrolled))
 }

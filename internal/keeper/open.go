@@ -1,6 +1,7 @@
 package keeper
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -17,80 +18,124 @@ import (
 const (
 	// ticketsPerGroup is how many stores share a group's hosts before another opens.
 	ticketsPerGroup = 32
-	// maxShared bounds a keeper's open groups, since etcd's size and the odds
-	// of loss both follow the number of groups.
+	// maxShared bounds a keeper's open groups, since etcd's size and the odds of loss
+	// both follow the number of groups. It is also the number of shared keys.
 	maxShared = 16
 )
 
-// wish is what a store asks of its hosts.
-type wish struct {
-	room  int64
-	avoid []identity.ID
-}
-
-// grants reports whether h will do. Slow hosts do only at a pinch.
-func (w *wish) grants(h *census.Host, pinch bool) bool {
-	return h.Answering() && (pinch || h.Standing() == wire.Good) &&
-		!h.Pulse.Crowded && h.Pulse.Free >= w.room && !slices.Contains(w.avoid, h.Record.Peer.ID)
-}
-
-// draw returns count hosts to join those seated, and whether any may be slow.
-func (w *wish) draw(v *census.View, seated []placement.Host, count int, except []group.HostNum) (hosts []placement.Host, pinch, ok bool) {
-	for _, pinch = range []bool{false, true} {
-		hosts, ok = v.Pool.Fill(secret, v.Limits, seated, count, func(h placement.Host) bool {
-			return w.grants(v.Host(h.Num), pinch) && !slices.Contains(except, h.Num)
-		})
-		if ok {
-			break
-		}
-	}
-	return hosts, pinch, ok
-}
-
 // place gives a ticket a place in an open group, opening one if need be.
-func (k *Keeper) place(ctx context.Context, t *ticket, avoid []identity.ID) (*group.Record, error) {
-	ctx, cancel := context.WithTimeout(ctx, 2*k.patience())
+func (k *Keeper) place(ctx context.Context, t *ticket, req wire.OfferRequest) (*group.Record, error) {
+	// An operator that hangs up must not make the hosts seem to fail.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*k.patience())
 	defer cancel()
-	// With no bound, one client could choose the hosts of a group that others share.
-	code := k.cfg.Settings.Code
-	w := &wish{avoid: avoid[max(0, len(avoid)-(code.N-code.K)):]}
-	for _, p := range t.places() {
-		w.room += p.Entry.Layout().Span()
-	}
-	if v := k.view.Load(); v.Pool.Len() >= code.N { // else that is the better thing to say
+	code, v := k.cfg.Settings.Code, k.view.Load()
+	w := wish{room: t.places().Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
+	if v.Pool.Len() >= code.N { // else that is the better thing to say
 		if err := k.admit(v, w.room); err != nil {
 			return nil, err
 		}
 	}
-	size := k.shelfSize(k.view.Load())
-	alone := 2*w.room >= size && len(t.riders) == 0
-	if !alone {
-		if rec := k.share(t, w, false); rec != nil {
-			return rec, nil
-		}
-		select {
-		case k.desk.opening <- struct{}{}:
-			defer func() { <-k.desk.opening }()
-		case <-ctx.Done():
-			return nil, k.busy("hosts are slow to open a group")
-		}
-		if rec := k.share(t, w, false); rec != nil {
-			return rec, nil
-		}
+	if 2*w.room >= k.shelfSize(v) && len(t.riders) == 0 {
+		return k.placeAlone(ctx, v, t, w)
 	}
+	return k.placeShared(ctx, t, w)
+}
 
-	v := k.view.Load()
-	hosts, pinch, ok := w.draw(v, nil, code.N, nil)
-	if !alone && (!ok || pinch || !k.desk.makeRoom()) {
-		// A new group would be no better than those that are open.
-		if rec := k.share(t, w, true); rec != nil {
-			return rec, nil
+// placeAlone gives a large file a group of its own.
+func (k *Keeper) placeAlone(ctx context.Context, v *census.View, t *ticket, w wish) (*group.Record, error) {
+	if !w.insist {
+		w = w.plain()
+	}
+	if rec := k.resume(v, t, w); rec != nil {
+		return rec, nil
+	}
+	key, err := k.keyOf(ctx, t.place.Entry)
+	if err != nil {
+		return nil, err
+	}
+	g := k.newGroup(v, key)
+	g.alone, g.file, g.operator = true, t.place.Entry, t.operator
+	hosts, _ := k.draw(v, key, w.plain())
+	if w.avoidsAny(v, hosts) {
+		if others, _ := k.draw(v, key, w); others != nil {
+			hosts, g.chosen = others, true
 		}
 	}
-	if !ok {
-		return nil, k.tooFewHosts(v)
+	return k.open(ctx, v, t, w, hosts, g)
+}
+
+// resume seats t in the group that its operator last gave back for the same file,
+// if that will still do. The slots that were sent there are then not wasted.
+func (k *Keeper) resume(v *census.View, t *ticket, w wish) *group.Record {
+	d := &k.desk
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, g := range d.groups {
+		if !g.alone || g.tickets > 0 || g.file != t.place.Entry || g.operator != t.operator {
+			continue
+		}
+		if rec := k.suits(v, g, w, slowHost); rec != nil && d.seat(t, g, k.patience()) {
+			return rec
+		}
 	}
-	return k.open(ctx, t, w, hosts, &openGroup{id: group.NewID(), session: v.Session, alone: alone, size: size, opened: time.Now()})
+	return nil
+}
+
+// placeShared seats small files in a shared group. The hosts that the operator would
+// avoid only choose among the groups that the shared keys give.
+func (k *Keeper) placeShared(ctx context.Context, t *ticket, w wish) (*group.Record, error) {
+	if rec := k.share(t, w, goodHost); rec != nil {
+		return rec, nil
+	}
+	select {
+	case k.desk.opening <- struct{}{}:
+		defer func() { <-k.desk.opening }()
+	case <-ctx.Done():
+		return nil, k.busy("hosts are slow to open a group")
+	}
+	for ; ; w = w.plain() {
+		if rec := k.share(t, w, goodHost); rec != nil {
+			return rec, nil
+		}
+		v := k.view.Load()
+		g, hosts, worst := k.drawShared(v, w)
+		if hosts == nil || worst > goodHost || k.desk.inUse(g.keyNum) {
+			// A new group would be no better than those that are open.
+			if rec := k.share(t, w, max(worst, slowHost)); rec != nil {
+				return rec, nil
+			}
+		}
+		if hosts == nil && w.insist {
+			g = k.newGroup(v, newSharedKey().key)
+			g.chosen, g.operator = true, t.operator
+			hosts, _ = k.draw(v, g.key, w)
+		}
+		if hosts != nil || len(w.avoid) == 0 {
+			return k.open(ctx, v, t, w, hosts, g)
+		}
+	}
+}
+
+// drawShared returns a new shared group and its hosts, which are nil if no key gives
+// any that will do. Only a wish that avoids nobody may take a key that is in use.
+func (k *Keeper) drawShared(v *census.View, w wish) (g *openGroup, hosts []placement.Host, worst grade) {
+	for _, num := range k.desk.keysByUse() {
+		if len(w.avoid) > 0 && k.desk.inUse(num) {
+			break
+		}
+		g = k.newGroup(v, k.desk.key(num))
+		g.keyNum = num
+		if hosts, worst = k.draw(v, g.key, w.plain()); hosts == nil {
+			break
+		} else if !w.avoidsAny(v, hosts) {
+			return g, hosts, worst
+		}
+	}
+	return nil, nil, goodHost
+}
+
+func (k *Keeper) newGroup(v *census.View, key placement.Key) *openGroup {
+	return &openGroup{id: group.NewID(), session: v.Session, key: key, size: k.shelfSize(v), opened: time.Now()}
 }
 
 func (k *Keeper) tooFewHosts(v *census.View) error {
@@ -109,20 +154,19 @@ func (k *Keeper) shelfSize(v *census.View) int64 {
 	return placement.ShelfSize(held, v.Typical.Up, repair.Cost(k.cfg.Settings.Code), k.deadline.Move())
 }
 
-// share seats t in the fullest open group that will do, if there is one.
-func (k *Keeper) share(t *ticket, w *wish, pinch bool) *group.Record {
+// share seats t in the fullest open group whose hosts are no worse than given, if
+// there is one. Unless they must all be good, that may be a busy one.
+func (k *Keeper) share(t *ticket, w wish, worst grade) *group.Record {
 	v, d := k.view.Load(), &k.desk
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	var best *openGroup
 	var bestRec *group.Record
 	for _, g := range d.groups {
-		if g.closed || g.alone || g.lastUsed.IsZero() || g.session != v.Session || !pinch && g.tickets >= ticketsPerGroup || best != nil && best.next >= g.next {
+		if g.alone || g.chosen && g.operator != t.operator || worst == goodHost && g.tickets >= ticketsPerGroup || best != nil && best.next >= g.next {
 			continue
 		}
-		rec, ok := k.catalog.Group(g.id)
-		if ok && rec.Stage == group.Open && !damaged(rec) && (pinch || len(rec.Troubles) == 0) &&
-			!slices.ContainsFunc(rec.Seats, func(s group.Seat) bool { return !w.grants(v.Host(s.Host), pinch) }) {
+		if rec := k.suits(v, g, w, worst); rec != nil {
 			best, bestRec = g, rec
 		}
 	}
@@ -132,61 +176,64 @@ func (k *Keeper) share(t *ticket, w *wish, pinch bool) *group.Record {
 	return bestRec
 }
 
-// makeRoom reports whether there is room for another shared group. If not, it
-// closes the one that has been idle for longest, in case none of them will do.
-func (d *desk) makeRoom() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	var shared []*openGroup
-	for _, g := range d.groups {
-		if !g.closed && !g.alone {
-			shared = append(shared, g)
-		}
+// suits returns an open group's record if it could take a store. The caller holds
+// the desk's lock.
+func (k *Keeper) suits(v *census.View, g *openGroup, w wish, worst grade) *group.Record {
+	if g.closed || g.lastUsed.IsZero() || g.session != v.Session {
+		return nil
 	}
-	if len(shared) < maxShared {
-		return true
+	rec, ok := k.catalog.Group(g.id)
+	if !ok || rec.Stage != group.Open || damaged(rec) || worst == goodHost && len(rec.Troubles) > 0 ||
+		rec.ChosenBy != nil && !w.insist || k.worstSeat(v, rec, w) > worst {
+		return nil
 	}
-	slices.MinFunc(shared, func(a, b *openGroup) int { return a.lastUsed.Compare(b.lastUsed) }).closed = true
-	return false
+	return rec
 }
 
 // open records a new group, has its shelves made, and gives t its first place.
 // The record comes first, so that no shelf is ever made that the catalog could
 // not account for.
-func (k *Keeper) open(ctx context.Context, t *ticket, w *wish, hosts []placement.Host, g *openGroup) (*group.Record, error) {
+func (k *Keeper) open(ctx context.Context, v *census.View, t *ticket, w wish, hosts []placement.Host, g *openGroup) (*group.Record, error) {
+	if hosts == nil {
+		return nil, k.tooFewHosts(v)
+	}
 	rec := &group.Record{ID: g.id, Code: k.cfg.Settings.Code, Owner: g.session}
 	for _, h := range hosts {
 		rec.Seats = append(rec.Seats, group.Seat{Host: h.Num})
 	}
+	if g.chosen {
+		rec.ChosenBy = new(t.operator)
+	} else {
+		w = w.plain()
+	}
 	d := &k.desk
-	d.mu.Lock()
-	d.groups[g.id] = g
-	d.mu.Unlock()
+	d.add(g)
 
 	err := k.catalog.CreateGroup(ctx, rec, nil)
 	if err != nil {
 		err = k.unavailable()
 	} else if failed := k.openShelves(ctx, rec, indexes(len(hosts)), k.patience()/4); failed != nil {
-		rec, err = k.furnish(ctx, g, w, failed)
+		rec, err = k.furnish(ctx, g, w, failed, nil)
 	}
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	g.closed, g.lastUsed = err != nil, time.Now()
+	g.closed, g.lastUsed = g.closed || err != nil, time.Now()
 	if err == nil && !d.seat(t, g, k.patience()) {
 		err = k.busy("hosts were slow to open a group")
 	}
 	return rec, err
 }
 
-// furnish finds other hosts for some seats of a group that has no files yet,
-// and has their shelves made.
-func (k *Keeper) furnish(ctx context.Context, g *openGroup, w *wish, seats []int) (*group.Record, error) {
-	if w == nil {
-		w = &wish{room: g.next}
-	}
+// furnish gives some seats of a group that has no files yet to the next hosts in its
+// draw, and has their shelves made. chosenBy is the operator on whose word alone
+// that is done, if any.
+func (k *Keeper) furnish(ctx context.Context, g *openGroup, w wish, seats []int, chosenBy *identity.ID) (*group.Record, error) {
 	for range 3 {
-		rec, err := k.catalog.UpdateGroup(ctx, g.id, func(rec *group.Record) error { return k.reseat(rec, g, w, seats) })
+		rec, err := k.catalog.UpdateGroup(ctx, g.id, func(rec *group.Record) error {
+			rec.ChosenBy = cmp.Or(rec.ChosenBy, chosenBy)
+			return k.reseat(rec, g, w, seats)
+		})
 		if _, refused := err.(*wire.Error); refused {
 			return nil, err
 		} else if err != nil {
@@ -199,7 +246,7 @@ func (k *Keeper) furnish(ctx context.Context, g *openGroup, w *wish, seats []int
 	return nil, k.busy("hosts are failing to open a group")
 }
 
-func (k *Keeper) reseat(rec *group.Record, g *openGroup, w *wish, seats []int) error {
+func (k *Keeper) reseat(rec *group.Record, g *openGroup, w wish, seats []int) error {
 	if places, _ := k.catalog.Places(rec.ID); rec.Stage != group.Open || len(places) > 0 {
 		return errSealed
 	}
@@ -212,8 +259,8 @@ func (k *Keeper) reseat(rec *group.Record, g *openGroup, w *wish, seats []int) e
 		for _, seat := range rec.Seats {
 			except = append(except, seat.Host)
 		}
-		hosts, _, ok := w.draw(v, v.Swarm.Seated(rec, i), 1, except)
-		if !ok {
+		hosts, _ := k.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, except)
+		if hosts == nil {
 			return k.tooFewHosts(v)
 		}
 		rec.Seats[i] = group.Seat{Host: hosts[0].Num, Since: rec.Version}

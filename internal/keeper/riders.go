@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -33,22 +34,23 @@ func (k *Keeper) claimRider(t *ticket, from wire.Caller, e slot.Entry) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	l, quota := d.loads[from.ID], from.Grant.Quota
-	// A store is committed before it leaves d.sending, so one of the two shows it.
-	if !d.tickets[t] || d.sending[e.Root] != nil || len(k.copiesOf(e)) > 0 || quota > 0 && k.catalog.Usage(from.ID)+l.bytes+catalog.Cost(e) > quota {
+	// A store is committed before it leaves d.senders, so one of the two shows it.
+	if !d.tickets[t] || len(d.senders.tickets[e]) > 0 || len(k.copiesOf(e, from.ID)) > 0 || quota > 0 && k.catalog.Usage(from.ID)+l.bytes+catalog.Cost(e) > quota {
 		return false
 	}
-	t.riders, t.exclusive = append(t.riders, group.Place{Entry: e}), t.exclusive.Add(longestUpload(e))
-	d.sending[e.Root], d.loads[from.ID] = t, load{l.tickets, l.bytes + catalog.Cost(e)}
+	t.riders = append(t.riders, group.Place{Entry: e})
+	d.senders.add(e, t)
+	d.loads[from.ID] = load{l.tickets, l.bytes + catalog.Cost(e)}
 	return true
 }
 
 // wholeRiders returns the indexes of those riders that the swarm has too. Files
 // that one operator stored together are pushed together by the next, so they
 // share groups, and each group takes one challenge.
-func (k *Keeper) wholeRiders(ctx context.Context, riders []slot.Entry) []int {
+func (k *Keeper) wholeRiders(ctx context.Context, operator identity.ID, riders []slot.Entry) []int {
 	byGroup := map[group.ID]map[int]group.Place{}
 	for i, e := range riders[:min(len(riders), wire.MaxRiders)] {
-		if copies := k.copiesOf(e); len(copies) > 0 {
+		if copies := k.copiesOf(e, operator); len(copies) > 0 {
 			if byGroup[copies[0].Group] == nil {
 				byGroup[copies[0].Group] = map[int]group.Place{}
 			}

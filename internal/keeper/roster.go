@@ -124,6 +124,7 @@ func (k *Keeper) count(v, last *census.View, now judge.Time) {
 		through, _ := v.ProvedThrough()
 		k.catalog.SetProved(time.Now().Add(through - now.Real))
 	}
+	k.countUnfilled(v)
 	v.Weigh()
 	v.Capacity = v.Measure(k.cfg.Settings.Code)
 	v.Sure, v.Surveyed = k.survey.Update(v, now.Fair, k.cfg.Settings)

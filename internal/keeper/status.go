@@ -56,7 +56,7 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 	for h := range v.All() {
 		r.Hosts = append(r.Hosts, k.hostReport(h))
 	}
-	_, _, r.Storing = (&wish{room: slot.Align}).draw(v, nil, code.N, nil)
+	r.Storing = k.enoughHosts(v)
 	if !r.Storing {
 		r.Warnings = append(r.Warnings, k.tooFewHosts(v).Error())
 	}

@@ -46,15 +46,15 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 
 	var t *ticket
 	for held := time.After(k.hold()); t == nil; {
-		copies := k.copiesOf(req.Entry)
+		copies := k.copiesOf(req.Entry, from.ID)
 		if k.anyWhole(ctx, copies) {
-			return wire.OfferReply{Stored: true, Riders: k.wholeRiders(ctx, req.Riders)}, nil
+			return wire.OfferReply{Stored: true, Riders: k.wholeRiders(ctx, from.ID, req.Riders)}, nil
 		}
 		var other <-chan struct{}
 		var err error
-		if t, other, err = k.claim(from, req.Entry); err != nil {
+		if t, other, err = k.claim(from, req.Entry, len(copies) == 0); err != nil {
 			return wire.OfferReply{}, err
-		} else if t != nil && len(k.copiesOf(req.Entry)) > len(copies) {
+		} else if t != nil && len(k.copiesOf(req.Entry, from.ID)) > len(copies) {
 			k.desk.release(t) // another store of it ended between our look and our claim
 			t = nil
 		} else if t == nil {
@@ -67,7 +67,7 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 	}
 
 	riders := k.board(t, from, req.Riders)
-	rec, err := k.place(ctx, t, req.Avoid)
+	rec, err := k.place(ctx, t, req)
 	if k.cfg.Self.Trust().Revoked(from.ID) { // as a host may have told us while we waited for enough of them
 		err = errRevoked
 	}
@@ -86,10 +86,14 @@ var errRevoked = wire.Errorf(wire.Denied, "this key has been revoked; ask the ne
 // hold is how long an offer waits on what is not its own file's business.
 func (k *Keeper) hold() time.Duration { return min(k.deadline.Beat(), time.Second) }
 
-// copiesOf matches the whole entry, root and all, so a false file under the
-// same content ID is never taken for this one.
-func (k *Keeper) copiesOf(entry slot.Entry) []catalog.Found {
-	return slices.DeleteFunc(k.catalog.Find(entry.CID), func(f catalog.Found) bool { return f.Place.Entry != entry })
+// copiesOf returns the copies of a file that an operator may count on. It matches the
+// whole entry, root and all, so a false file under the same content ID is never taken
+// for this one. And it leaves out those whose hosts another operator had a say in.
+func (k *Keeper) copiesOf(entry slot.Entry, operator identity.ID) []catalog.Found {
+	return slices.DeleteFunc(k.catalog.Find(entry.CID), func(f catalog.Found) bool {
+		rec, ok := k.catalog.Group(f.Group)
+		return f.Place.Entry != entry || ok && rec.ChosenBy != nil && *rec.ChosenBy != operator
+	})
 }
 
 // anyWhole reports whether one of the copies proves all its n slots just now.
@@ -144,7 +148,9 @@ func (k *Keeper) commit(ctx context.Context, from wire.Caller, id wire.TicketID)
 	defer cancel()
 	errs := make([]error, len(places))
 	each(len(places), func(i int) { errs[i] = k.enter(ctx, from, proved, places[i]) })
-	err = cmp.Or(errs...)
+	if err = cmp.Or(errs...); err == nil {
+		k.desk.committed(t, proved.ChosenBy == nil)
+	}
 	return wire.CommitReply{Stored: err == nil}, err
 }
 
@@ -173,12 +179,25 @@ func damaged(rec *group.Record) bool {
 	return slices.ContainsFunc(rec.Troubles, func(t group.Trouble) bool { return t.Kind != group.Stalled })
 }
 
-// abandon takes no client's word against a host. The client avoids that host by
-// itself, when it offers the file again.
+var checkChore = &chore{"test a host that failed a store", 64}
+
+// abandon takes no client's word against a host, but tests those that it names.
 func (k *Keeper) abandon(_ context.Context, from wire.Caller, req wire.AbandonRequest) (wire.None, error) {
-	if t, err := k.desk.renew(from.ID, req.Ticket, 0); err == nil {
-		k.desk.release(t)
+	t, err := k.desk.renew(from.ID, req.Ticket, 0)
+	if err != nil {
+		return wire.None{}, nil
 	}
+	if rec, ok := k.catalog.Group(req.Ticket.Group); ok {
+		for i, seat := range rec.Seats {
+			if slices.Contains(req.Failed, i) {
+				k.do(checkChore, seat.Host, func(ctx context.Context) error {
+					k.checkHost(ctx, t.group, rec, i)
+					return nil
+				})
+			}
+		}
+	}
+	k.desk.giveBack(t)
 	return wire.None{}, nil
 }
 
@@ -188,17 +207,30 @@ func (k *Keeper) replace(ctx context.Context, from wire.Caller, req wire.Replace
 	if err != nil {
 		return wire.Peer{}, err
 	}
-	rec, ok := k.catalog.Group(req.Ticket.Group)
-	if !ok || !t.group.alone || req.Index < 0 || req.Index >= len(rec.Seats) {
+	g := t.group
+	g.reseating.Lock()
+	defer g.reseating.Unlock()
+	rec, ok := k.catalog.Group(g.id)
+	if !ok || !g.alone || req.Index < 0 || req.Index >= len(rec.Seats) {
 		return wire.Peer{}, wire.Errorf(wire.Usage, "only a file in a group of its own can have a host replaced")
 	}
-	t.group.reseating.Lock()
-	defer t.group.reseating.Unlock()
-	// Without a bound, a client could draw again until it had hosts of its own.
-	if len(t.group.refused) >= rec.Code.N-rec.Code.K {
+	if len(g.refused) >= rec.Code.N-rec.Code.K {
+		k.desk.close(g)
 		return wire.Peer{}, wire.Errorf(wire.Conflict, "too many of this store's hosts have failed; offer the file again")
 	}
-	if rec, err = k.furnish(ctx, t.group, nil, []int{req.Index}); err != nil {
+
+	var chosenBy *identity.ID
+	w, host := wish{room: t.places().Span()}, k.view.Load().Host(rec.Seats[req.Index].Host)
+	if k.gradeOf(host, w) == goodHost && !k.checkHost(ctx, g, rec, req.Index) {
+		if !req.Insist {
+			return wire.Peer{}, wire.ErrHostSound
+		}
+		chosenBy = &from.ID
+	}
+	// An operator that hangs up must not leave the new host without its shelf.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*k.patience())
+	defer cancel()
+	if rec, err = k.furnish(ctx, g, w, []int{req.Index}, chosenBy); err != nil {
 		return wire.Peer{}, err
 	}
 	return k.peersOf(rec)[req.Index], nil
@@ -215,6 +247,9 @@ func (k *Keeper) proveFiles(ctx context.Context, rec *group.Record, places group
 		if h, ok := k.catalog.Host(rec.Seats[i].Host); ok {
 			a, err := k.examiner.Ask(ctx, k.client, examine.NewQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places))
 			passed[i] = err == nil && a.Slots == judge.Passed
+			if err == nil && a.Slots == judge.Lied { // which no operator can bring about
+				k.hostChecks.failed.set(h.Num)
+			}
 		}
 	})
 	for i, ok := range passed {

@@ -27,8 +27,8 @@ func TestAReplacedHostIsANewOneAndMustProveItsSlot(t *testing.T) {
 		send(i, host)
 	}
 
-	// After n-k, the client might be drawing until it has hosts of its own.
-	drawn, replace := offer.Hosts, wire.ReplaceRequest{Ticket: offer.ID}
+	// Even a client that insists has only n-k swaps.
+	drawn, replace := offer.Hosts, wire.ReplaceRequest{Ticket: offer.ID, Insist: true}
 	for range s.code.N - s.code.K {
 		host, err := wire.Replace.Do(ctx, c, s.keeper.peer(), replace)
 		if err != nil || slices.Contains(drawn, host) {

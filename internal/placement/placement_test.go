@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -125,6 +126,29 @@ func TestDrawsFollowTheWeights(t *testing.T) {
 		if math.Abs(first/second-3) > 0.4 {
 			t.Errorf("with %d eligible, the heavier host was drawn %.2f times as often", eligible, first/second)
 		}
+	}
+}
+
+func TestAKeyChoosesByWeightAndAHostThatGoesChangesOneSeat(t *testing.T) {
+	hosts := network(200, 200, 200)
+	hosts[0].Weight = 2
+	pool, limits, all := NewPool(hosts), Ideal(code), func(Host) bool { return true }
+	const keys = 2000
+	heavy := 0
+	for i := range keys {
+		key := Key{byte(i), byte(i >> 8)}
+		chosen, _ := pool.Choose(key, limits, nil, code.N, all)
+		if slices.Contains(chosen, hosts[0]) {
+			heavy++
+		}
+		without, _ := pool.Only(func(h Host) bool { return h != chosen[0] }).Choose(key, limits, nil, code.N, all)
+		if !slices.Equal(without[:code.N-1], chosen[1:]) {
+			t.Fatalf("without its first host, %v became %v", chosen, without)
+		}
+	}
+	// Others are in 12% of the groups. It has two such chances.
+	if share, want := float64(heavy)/keys, 1-0.88*0.88; math.Abs(share-want) > 0.03 {
+		t.Errorf("a host of double weight is in %.3f of the groups, want %.3f", share, want)
 	}
 }
 

@@ -72,10 +72,13 @@ func (p *Pool) Draw(rng *rand.Rand, l Limits, seated []Host, ok func(Host) bool)
 	return chosen, total > 0
 }
 
+// fillTries is more than one because early draws can shut out later ones, when
+// machines span regions.
+const fillTries = 8
+
 // Fill returns count hosts that may all join those seated.
 func (p *Pool) Fill(rng *rand.Rand, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
-	// Early draws can shut out later ones when machines span regions.
-	for range 8 {
+	for range fillTries {
 		all := slices.Clone(seated)
 		for len(all) < len(seated)+count {
 			h, found := p.Draw(rng, l, all, ok)

@@ -30,8 +30,9 @@ var (
 	// OpenShelf makes an empty shelf, on disk before it returns.
 	OpenShelf = Call[identity.Signed[group.Label], None]{Path: "/v1/open", From: identity.Keeper, Class: Control}
 	// PutSlot stores a slot for each place of a ticket, sent as slot.Head and then
-	// the body, on an open shelf. A missing or sealed shelf is a Conflict.
-	PutSlot = Upload[SlotUpload, None]{Path: "/v1/put", From: identity.Operator, Class: Store}
+	// the body, on an open shelf. A missing or sealed shelf is a Conflict. The caller
+	// is the one whom the ticket names: an operator, or a keeper that tests the host.
+	PutSlot = Upload[SlotUpload, None]{Path: "/v1/put", Class: Store}
 	// SealShelf puts the packing list on a shelf and frees what it omits. An
 	// empty list removes the shelf. A missing shelf is NotFound.
 	SealShelf = Call[SealOrder, None]{Path: "/v1/seal", From: identity.Keeper, Class: Control, Limit: 1 << 20}

@@ -27,7 +27,8 @@ var (
 	Offer = Call[OfferRequest, OfferReply]{Path: "/v1/offer", From: identity.Operator, Class: Control}
 	// Renew keeps a ticket alive. A ticket that has lapsed is a Conflict.
 	Renew = Call[TicketID, None]{Path: "/v1/renew", From: identity.Operator, Class: Control}
-	// Replace swaps one host of a file that has a group of its own.
+	// Replace swaps one host of a file that has a group of its own. It is
+	// [ErrHostSound] unless the keeper too finds fault with it, or the client insists.
 	Replace = Call[ReplaceRequest, Peer]{Path: "/v1/replace", From: identity.Operator, Class: Control}
 	// Commit has all n slots proved and the entry committed.
 	Commit = Call[TicketID, CommitReply]{Path: "/v1/commit", From: identity.Operator, Class: Control}
@@ -75,7 +76,12 @@ type JoinRequest struct {
 // OfferRequest describes a file, already encoded with the network's code.
 type OfferRequest struct {
 	Entry slot.Entry
-	Avoid []identity.ID // hosts that have just failed this client
+	// Avoid names hosts that have just failed this client. It only chooses among the
+	// few shared groups that a keeper would open anyway, unless the client insists.
+	Avoid []identity.ID
+	// Insist has Avoid obeyed in any case. If that changes the hosts, the copy is this
+	// operator's alone: another who stores the same file makes its own.
+	Insist bool `cbor:",omitempty"`
 	// Riders are other small files, at most [MaxRiders], that may share the ticket
 	// and with it every call, signature and sync. They are stored together or
 	// offered again.
@@ -114,7 +120,11 @@ type TicketID struct {
 type ReplaceRequest struct {
 	Ticket TicketID
 	Index  int
+	Insist bool `cbor:",omitempty"` // as in an offer
 }
+
+// ErrHostSound matches the refusal to replace a host that passes the keeper's own test.
+var ErrHostSound = &Error{Code: Conflict, Message: "that host takes slots from the keeper; send it the slot again", Cause: "host_sound"}
 
 // CommitReply acknowledges a store, unless some first proofs failed. Then the
 // ticket still stands, to be mended or abandoned.
@@ -123,9 +133,10 @@ type CommitReply struct {
 	Failed []int `cbor:",omitempty"` // indexes
 }
 
-// AbandonRequest names no host, as a keeper takes no client's word against one.
+// AbandonRequest gives a ticket back.
 type AbandonRequest struct {
 	Ticket TicketID
+	Failed []int `cbor:",omitempty"` // the indexes of hosts for the keeper to test
 }
 
 // MaxLookup is the most files in a look-up.

@@ -1,0 +1,57 @@
+package placement
+
+import (
+	"cmp"
+	"crypto/aes"
+	"encoding/binary"
+	"math"
+	"slices"
+)
+
+// Key decides a choice of hosts. To whoever lacks it the choice looks random.
+type Key [32]byte
+
+// Choose is [Pool.Fill] with no second draw. The key puts all hosts in an order,
+// and Choose takes the first that fit. So a host that comes, goes or is passed
+// over changes one seat, and a small change of weights seldom changes any.
+func (p *Pool) Choose(key Key, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
+	for try := range fillTries {
+		all := slices.Clone(seated)
+		for _, r := range p.rank(key, try, ok) {
+			if h := p.hosts[r.at]; l.Admits(all, h) {
+				if all = append(all, h); len(all) == len(seated)+count {
+					return all[len(seated):], true
+				}
+			}
+		}
+	}
+	return nil, false
+}
+
+type ranked struct {
+	at    int // in the pool
+	score float64
+}
+
+// rank orders the hosts that are ok by weighted rendezvous hashing, which makes
+// each first as often as a draw by weight would.
+func (p *Pool) rank(key Key, try int, ok func(Host) bool) []ranked {
+	prf, _ := aes.NewCipher(key[:]) // The length is valid.
+	var in, out [aes.BlockSize]byte
+	in[0] = byte(try)
+	order := make([]ranked, 0, len(p.hosts))
+	for i, h := range p.hosts {
+		if ok(h) {
+			binary.LittleEndian.PutUint32(in[1:], uint32(h.Num))
+			prf.Encrypt(out[:], in[:])
+			uniform := float64(binary.LittleEndian.Uint64(out[:])>>11+1) / (1 << 53) // in (0, 1]
+			order = append(order, ranked{i, -math.Log(uniform) / rounded(h.Weight)})
+		}
+	}
+	slices.SortFunc(order, func(a, b ranked) int { return cmp.Compare(a.score, b.score) })
+	return order
+}
+
+// rounded moves a weight by at most 5%, to one of eight steps in each doubling, so
+// that the order holds while hosts' free space drifts.
+func rounded(weight float64) float64 { return math.Exp2(math.Round(8*math.Log2(weight)) / 8) }
