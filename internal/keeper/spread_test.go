@@ -1,7 +1,8 @@
 package keeper_test
 
 import (
-	"fmt"
+	"net/netip"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -10,23 +11,27 @@ import (
 	"github.com/ferrowood/holdfast/internal/settings"
 )
 
-func TestAGroupIsSpreadOutOnceTheSwarmHasMoreRegions(t *testing.T) {
+func TestAGroupIsSpreadOutOnceTheSwarmHasMoreMachines(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs several loopback addresses")
+	}
 	s := newSwarmWith(t, settings.Deadline(3*time.Second)) // a quarter of its day is 36 s
 	f := s.put(3 << 20)
 	first := s.awaitWhole(f)
 	for i, h := range s.hosts {
 		if !slices.Contains(first, h) {
 			h.stop()
-			h.region = fmt.Sprint("region-", i)
+			h.source = netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)})
+			h.addr = netip.AddrPortFrom(h.source, 0).String()
 			s.start(h)
 		}
 	}
-	s.await("a region for each slot", func() bool {
-		regions := map[string]bool{}
+	s.await("a machine for each slot", func() bool {
+		machines := map[netip.Addr]bool{}
 		for _, h := range s.awaitWhole(f) {
-			regions[h.region] = true
+			machines[h.source] = true
 		}
-		return len(regions) == s.code.N
+		return len(machines) == s.code.N
 	})
 	s.awaitFile(f)
 }

@@ -46,8 +46,8 @@ type node struct {
 	self   *identity.Self
 	addr   string
 	dir    string
-	region string
-	disk   int64 // the speed that it gives
+	source netip.Addr // of its connections, which tells its machine
+	disk   int64      // the speed that it gives
 	run    func(context.Context, net.Listener) error
 	stop   func()
 }
@@ -86,7 +86,7 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 	for range 7 {
 		h := &node{self: s.network.Anyone(), addr: net.JoinHostPort(ip, "0"), dir: t.TempDir()}
 		h.run = func(ctx context.Context, l net.Listener) error {
-			node, err := host.New(host.Config{Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Region: h.region, Disk: h.disk, Keepers: []wire.Peer{k.peer()}})
+			node, err := host.New(host.Config{Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Source: h.source, Disk: h.disk, Keepers: []wire.Peer{k.peer()}})
 			if err != nil {
 				return err
 			}

@@ -61,6 +61,16 @@ func TestLabelledNewcomersDrawNoShelvesFromUnlabelledHosts(t *testing.T) {
 	if !s.Limits.Admits(s.Seated(rec, 0), w.hosts[60].Host) {
 		t.Error("a repair could only go to a labelled host")
 	}
+
+	// But a region of five hosts has no right to five seats.
+	for i := range 5 {
+		w.hosts[1+i].Region, shape[i].Region = "small", "small"
+	}
+	s = w.swarm()
+	s.Limits = placement.Tightest(code, shape)
+	if need, ok := s.Misplaced(rec); !ok || need.Holder > 5 {
+		t.Errorf("with five seats in a small region, spreading would move %+v", need)
+	}
 }
 
 func TestALossDoesNotWaitOutThePauseAfterAFailureToSpread(t *testing.T) {
