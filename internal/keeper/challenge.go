@@ -168,13 +168,16 @@ func (k *Keeper) attempt(ctx context.Context, held holding, q examine.Question) 
 }
 
 // restoreList gives a shelf the packing list that it lacks, as one may that has
-// only just moved. One that will not keep it is asked to mend itself.
+// only just moved. One that will not keep it is asked to mend itself, unless it
+// only has no room for it.
 func (k *Keeper) restoreList(ctx context.Context, held holding, holder wire.Peer) error {
 	if k.view.Load().Surveying() {
 		return errTooSoon // its seat may be another's, and the lack is no fault of its own
 	}
-	if rec, ok := k.catalog.Group(held.shelf.Group); ok && k.sealShelf(ctx, rec, held.shelf.Index, holder) == nil {
-		return nil
+	if rec, ok := k.catalog.Group(held.shelf.Group); ok {
+		if err := k.sealShelf(ctx, rec, held.shelf.Index, holder); err == nil || wire.CodeOf(err) == wire.Busy {
+			return err
+		}
 	}
 	return k.doubt(ctx, held)
 }

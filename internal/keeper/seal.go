@@ -72,7 +72,9 @@ func (k *Keeper) rollUp(v *census.View, rec *group.Record, p *progress) {
 }
 
 // noteList records whether a shelf took its list. One that goes on failing to
-// is asked to mend itself, which ends in a move if it will not.
+// is asked to mend itself, which ends in a move if it will not. But one whose disk
+// is full has lost nothing. Its group is rolled up without it, once most of the
+// others have the list, and it is sent the list again after each challenge.
 func (k *Keeper) noteList(ctx context.Context, p *progress, held holding, err error, optional bool) error {
 	p.mu.Lock()
 	p.listed[held] = err == nil || optional
@@ -80,6 +82,9 @@ func (k *Keeper) noteList(ctx context.Context, p *progress, held holding, err er
 		p.failing[held] = time.Now()
 	}
 	overdue := !p.listed[held] && time.Since(p.failing[held]) > 2*k.deadline.Grace()
+	if rec, ok := k.catalog.Group(held.shelf.Group); ok && overdue && wire.CodeOf(err) == wire.Busy {
+		p.listed[held], overdue = 2*p.countListed() > rec.Code.N, false
+	}
 	p.mu.Unlock()
 	if overdue {
 		return errors.Join(err, k.doubt(ctx, held))
@@ -97,6 +102,16 @@ func (k *Keeper) finishRollUp(ctx context.Context, rec *group.Record) error {
 		}
 	}
 	return k.catalog.RollUp(ctx, rec.ID)
+}
+
+// countListed returns how many shelves the roll-up no longer waits for. The caller holds p.mu.
+func (p *progress) countListed() (n int) {
+	for _, listed := range p.listed {
+		if listed {
+			n++
+		}
+	}
+	return n
 }
 
 var errNoList = errors.New("this keeper lacks the group's packing list")
