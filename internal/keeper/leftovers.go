@@ -29,6 +29,7 @@ const maxLeftovers = 2048
 type leftoverNote struct {
 	seen     time.Time
 	seatless bool
+	unlisted int  // its kept slots that no packing list names
 	stuck    bool // it has slots that no successor can take
 }
 
@@ -41,7 +42,7 @@ func (k *Keeper) noteLeftovers(h catalog.Host, holdings []wire.Holding) {
 			continue
 		}
 		if seatless := rec.IndexOf(h.Num) != held.Shelf.Index; seatless || held.Unlisted > 0 {
-			notes[held.Shelf] = leftoverNote{seen: time.Now(), seatless: seatless}
+			notes[held.Shelf] = leftoverNote{seen: time.Now(), seatless: seatless, unlisted: min(max(held.Unlisted, 0), group.MaxFiles)}
 		}
 	}
 	k.leftovers.replace(h.Peer.ID, notes)
@@ -56,7 +57,7 @@ func (l *leftovers) replace(host identity.ID, notes map[group.ShelfID]leftoverNo
 		if note, listed := notes[shelf]; old.stuck && !listed {
 			notes[shelf] = old
 		} else if old.stuck && note.seatless {
-			note.stuck = true
+			note.stuck, note.unlisted = true, max(note.unlisted, old.unlisted)
 			notes[shelf] = note
 		}
 	}
@@ -65,14 +66,15 @@ func (l *leftovers) replace(host identity.ID, notes map[group.ShelfID]leftoverNo
 	}
 }
 
-// markStuck reports whether that is news.
-func (l *leftovers) markStuck(host identity.ID, shelf group.ShelfID, now time.Time) bool {
+// markStuck notes that no successor can take some of a shelf's slots, and reports
+// whether that is news. An inventory counts no slots of a shelf that has no list.
+func (l *leftovers) markStuck(host identity.ID, shelf group.ShelfID, slots int, now time.Time) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	notes := l.of(host)
 	old, known := notes[shelf]
 	if known || len(notes) < maxLeftovers {
-		notes[shelf] = leftoverNote{seen: now, seatless: true, stuck: true}
+		notes[shelf] = leftoverNote{seen: now, seatless: true, stuck: true, unlisted: max(old.unlisted, slots)}
 	}
 	return !old.stuck
 }
@@ -129,6 +131,7 @@ func (k *Keeper) eachLeftover(f func(catalog.Host, group.ShelfID, leftoverNote))
 // leftoverCounts is one keeper's share of the figures in a report.
 type leftoverCounts struct {
 	Shelves, Stuck   int64 // on its hosts
+	UnlistedSlots    int64 // likewise
 	AwaitingHandover int64 // among its groups
 }
 
@@ -140,6 +143,7 @@ func (k *Keeper) countLeftovers() (c leftoverCounts) {
 		if note.stuck {
 			c.Stuck++
 		}
+		c.UnlistedSlots += int64(note.unlisted)
 	})
 	c.AwaitingHandover = k.mover.awaitingHandover.Load()
 	return c
@@ -153,6 +157,7 @@ func (k *Keeper) reportLeftovers(v *census.View, r *wire.SwarmReport) {
 		counts = append(counts, g.Leftovers)
 	}
 	for _, c := range counts {
+		r.SlotsUnlisted += c.UnlistedSlots
 		r.Leftovers, r.StuckLeftovers, r.AwaitingHandover = r.Leftovers+c.Shelves, r.StuckLeftovers+c.Stuck, r.AwaitingHandover+c.AwaitingHandover
 	}
 	if r.AwaitingHandover > 0 {

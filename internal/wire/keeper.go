@@ -284,6 +284,7 @@ type SwarmReport struct {
 
 	Leftovers        int64 `json:"shelves_leftover"`          // that have no seat, and have not been handed over
 	StuckLeftovers   int64 `json:"shelves_leftover_stuck"`    // those of them that only a purge can free
+	SlotsUnlisted    int64 `json:"slots_unlisted"`            // that hosts keep, though no packing list on their shelves names them
 	AwaitingHandover int64 `json:"shelves_awaiting_handover"` // lost ones, for which no host is free until it has handed another over
 
 	OldestUnproved float64 `json:"oldest_unproved_seconds"` // since the oldest proof that is still owed fell due
