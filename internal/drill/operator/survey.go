@@ -107,7 +107,7 @@ func (o *Operators) askStatus(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	report := record.Report{Span: when, Proofs: status.ProofsChecked}
+	report := record.Report{Span: when, Proofs: status.ProofsChecked, Unlisted: status.SlotsUnlisted}
 	for _, host := range status.Hosts {
 		if host.Standing == wire.Banned {
 			report.Banned = append(report.Banned, record.Name(host.ID[:]))

@@ -30,6 +30,7 @@ func (s *strike) possess() ([]*node, *liar.Host, error) {
 	}})
 	argv := swarm.WithFlag(swarm.WithFlag(host.Argv, "--listen", hidden), "--advertise", host.Addr.String())
 	return hosts, mask, s.during(s.fault(hosts, record.Down), func() error {
+		s.noteStart(host)
 		if err := host.RestartAs(argv); err != nil {
 			return err
 		}

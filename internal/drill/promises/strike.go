@@ -159,11 +159,16 @@ func pause(_ *strike, nodes []*node) (begin, end func() error) {
 
 func kill(s *strike, nodes []*node) (begin, end func() error) {
 	return each(nodes, (*node).Kill), each(nodes, func(n *node) error {
+		s.noteStart(n)
 		if err := n.Restart(); err != nil {
 			return err
 		}
 		return n.AwaitListening(s.ctx)
 	})
+}
+
+func (s *strike) noteStart(n *node) {
+	s.Record.Write(record.Record{Starts: []record.Start{{At: record.Now(), Node: n.name}}})
 }
 
 func cut(s *strike, nodes []*node) (begin, end func() error) {

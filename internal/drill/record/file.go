@@ -102,6 +102,7 @@ func (r *Record) add(e Record) {
 	r.Sweeps = append(r.Sweeps, e.Sweeps...)
 	r.Lies = append(r.Lies, e.Lies...)
 	r.Seats = append(r.Seats, e.Seats...)
+	r.Starts = append(r.Starts, e.Starts...)
 	r.Reports = append(r.Reports, e.Reports...)
 	r.Memory = append(r.Memory, e.Memory...)
 }

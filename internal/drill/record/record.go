@@ -13,6 +13,7 @@ type Record struct {
 	Runs    []Run    `json:",omitempty"`
 	Nodes   []Node   `json:",omitempty"`
 	Faults  []Fault  `json:",omitempty"`
+	Starts  []Start  `json:",omitempty"`
 	Stores  []Store  `json:",omitempty"`
 	Fetches []Fetch  `json:",omitempty"`
 	Probes  []Probe  `json:",omitempty"`
@@ -163,6 +164,13 @@ type Report struct {
 	Banned   []string `json:",omitempty"`
 	BanWaits []string `json:",omitempty"` // would be banned, but for the pause in bans
 	Proofs   int64
+	Unlisted int64 `json:",omitempty"` // slots that hosts keep and no packing list names
+}
+
+// Start is a node's process being started again, as opposed to woken or reconnected.
+type Start struct {
+	At   Time
+	Node string
 }
 
 // Memory is the most that one process has had resident.

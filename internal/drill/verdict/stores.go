@@ -125,25 +125,82 @@ func checkNotBlocked(h *history, f *Finding) {
 	}
 }
 
+// checkSpaceBack allows a slot to stay only if its host had to keep it, and only if
+// the last status counts at least as many unlisted slots as are so allowed.
 func checkSpaceBack(h *history, f *Finding) {
+	var unlisted int64
+	var since record.Span
 	for _, s := range h.Stores {
-		since := record.Span{From: s.To, To: h.run.To}
 		if s.Manner != record.Vanished && s.Manner != record.Killed || len(h.acksOf[s.CID]) > 0 {
 			continue
 		}
+		after := record.Span{From: s.To, To: h.run.To}
 		for _, p := range h.placings[s.Root] {
 			if s.Manner == record.Killed && p.wasWhole(s.To.Add(h.grace/2)) {
 				continue // its commit may have been on the way
 			}
-			hosts := h.remains(p, h.run.To)
-			if len(hosts) > 0 && !h.freedBy(since) {
+			remains := len(h.remains(p, h.run.To)) > 0
+			if remains && !h.freedBy(after) {
 				continue
 			}
-			if f.Checked++; len(hosts) > 0 {
-				f.violate(since, "slots of %s, whose client vanished, still lie in group %s on %v", s.CID, p.group, hosts)
+			f.Checked++
+			kept, rest := h.splitKept(s, p)
+			if hosts := h.remains(rest, h.run.To); len(hosts) > 0 {
+				f.violate(after, "slots of %s, whose client vanished, still lie in group %s on %v", s.CID, p.group, hosts)
+			}
+			if n := len(h.remains(kept, h.run.To)); n > 0 {
+				unlisted, since = unlisted+int64(n), after
 			}
 		}
 	}
+	if counted := h.lastReport().Unlisted; counted < unlisted {
+		f.violate(since, "hosts keep %d slots of clients that vanished, and status counts %d", unlisted, counted)
+	}
+}
+
+// splitKept sorts an abandoned store's slots into those that their hosts had to keep,
+// and the rest. A host keeps a slot that it may have proved, or found at a restart,
+// or has copied from a host that kept it. A file that was kept at k indexes joins its
+// group's list; once that has made it whole, its slots are in neither part.
+func (h *history) splitKept(s record.Store, p *placing) (kept, rest *placing) {
+	// A client asks for proofs once it has sent every slot, though some may be lost by then.
+	challenged := s.Manner == record.Killed && !slices.ContainsFunc(p.holdings, func(holdings []*holding) bool {
+		return len(holdings) == 0 || holdings[0].came.To > s.To.Add(h.grace/2)
+	})
+	kept, rest = new(placing), new(placing)
+	for _, holdings := range p.holdings {
+		var ofIndex []*holding
+		for _, c := range holdings {
+			copied := slices.ContainsFunc(ofIndex, func(from *holding) bool { return from.came.To < c.came.From && c.came.From < from.went.To })
+			if challenged || copied || h.foundAtRestart(c, s.To) {
+				ofIndex = append(ofIndex, c)
+			} else {
+				rest.holdings = append(rest.holdings, []*holding{c})
+			}
+		}
+		if len(ofIndex) > 0 {
+			kept.holdings = append(kept.holdings, ofIndex)
+		}
+	}
+	if len(kept.holdings) >= h.run.K && p.wasWhole(h.run.To) {
+		return new(placing), new(placing)
+	}
+	return kept, rest
+}
+
+// foundAtRestart reports whether a slot's host was restarted while it had the slot,
+// and before it must have freed that of a store that was given up at some time.
+func (h *history) foundAtRestart(c *holding, givenUp record.Time) bool {
+	return slices.ContainsFunc(h.Starts, func(s record.Start) bool {
+		return s.Node == c.host && c.came.From <= s.At && s.At <= c.went.To && !h.freedBy(record.Span{From: givenUp, To: max(givenUp, s.At)})
+	})
+}
+
+func (h *history) lastReport() (last record.Report) {
+	if len(h.Reports) > 0 {
+		last = h.Reports[len(h.Reports)-1]
+	}
+	return last
 }
 
 // wasWhole reports whether, by t, there may have been a moment at which a placing

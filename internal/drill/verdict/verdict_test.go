@@ -336,6 +336,33 @@ var cases = []struct {
 		s.place("new", "g", 20, "", "b", "")
 		s.store("new", record.Killed, 20, failed("killed"))
 	}},
+	{"a host keeps what it finds at a restart, and status counts it", "", func(s *story) { s.abandon(1, "a", "", "").restart("a", 21) }},
+	{"but status must count it", "space-back", func(s *story) { s.abandon(0, "a", "", "").restart("a", 21) }},
+	{"and every such slot", "space-back", func(s *story) { s.abandon(1, "a", "b", "").restart("a", 21).restart("b", 21) }},
+	{"to count a slot is no reason to keep it", "space-back", func(s *story) { s.abandon(9, "a", "", "") }},
+	{"nor is another host's restart", "space-back", func(s *story) { s.abandon(9, "a", "b", "").restart("a", 21) }},
+	{"nor one before the slot came", "space-back", func(s *story) { s.abandon(9, "a", "", "").restart("a", 15) }},
+	{"nor one after it was due to be freed", "space-back", func(s *story) { s.abandon(9, "a", "", "").restart("a", 90) }},
+	{"a successor copies a kept slot", "", func(s *story) {
+		s.abandon(2, "a", "", "").restart("a", 21)
+		s.place("new", "g", 30, "d", "", "")
+	}},
+	{"but nobody makes up the rest from fewer than k", "space-back", func(s *story) {
+		s.abandon(9, "a", "", "").restart("a", 21)
+		s.place("new", "g", 30, "", "b", "c")
+	}},
+	{"a file that is kept at k indexes is listed, and made whole", "", func(s *story) {
+		s.abandon(0, "a", "b", "").restart("a", 21).restart("b", 21)
+		s.place("new", "g", 30, "", "", "c")
+	}},
+	{"a client that sent every slot may have had them proved", "", func(s *story) {
+		s.place("new", "g", 18, "a", "", "d")
+		s.fault("d", 19, 19.1, record.Forgets)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(19, 19.2), Host: "d", Lost: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
+		s.place("new", "g", 20, "", "b", "")
+		s.store("new", record.Killed, 20, failed("killed"))
+		s.Reports = append(s.Reports, record.Report{Span: span(149, 149.01), Unlisted: 2})
+	}},
 	{"an intruder gets in", "denied", func(s *story) { s.Probes = []record.Probe{{Span: span(20, 21)}} }},
 	{"an intruder is told to try later", "denied", func(s *story) {
 		s.Probes = []record.Probe{{Span: span(20, 21), Outcome: failed(record.Busy), Store: true}}
@@ -345,6 +372,19 @@ var cases = []struct {
 		s.store("new", "", 141, failed(record.Busy))
 		s.store("new", "", 142, failed(record.Busy))
 	}},
+}
+
+// abandon has a client vanish at 20 s, and the last status count some unlisted slots.
+func (s *story) abandon(counted int64, hosts ...string) *story {
+	s.place("new", "g", 20, hosts...)
+	s.store("new", record.Vanished, 20, failed("failed"))
+	s.Reports = append(s.Reports, record.Report{Span: span(149, 149.01), Unlisted: counted})
+	return s
+}
+
+func (s *story) restart(host string, t float64) *story {
+	s.Starts = append(s.Starts, record.Start{At: at(t), Node: host})
+	return s
 }
 
 // moved has a go silent at 20 s, and d sit in its seat at 26 s.
