@@ -32,6 +32,8 @@ type desk struct {
 	senders senders
 	waste   waste
 
+	unbilled map[group.ID]uncommitted // groups that have left it
+
 	opening chan struct{} // held while a shared group is opened, so that one serves all who wait
 }
 
@@ -74,6 +76,8 @@ type openGroup struct {
 	opened   time.Time
 	lastUsed time.Time
 
+	uncommitted uncommitted
+
 	reseating sync.Mutex
 	refused   []group.HostNum // hosts that it has given up on
 }
@@ -104,6 +108,7 @@ func (d *desk) init(deadline settings.Deadline) {
 	d.tickets, d.placed, d.senders.tickets = map[*ticket]bool{}, map[wire.TicketID]*ticket{}, map[slot.Entry][]*ticket{}
 	d.loads, d.groups, d.opening = map[identity.ID]load{}, map[group.ID]*openGroup{}, make(chan struct{}, 1)
 	d.waste = waste{day: deadline.Day(), clearAt: map[identity.ID]time.Time{}}
+	d.unbilled = map[group.ID]uncommitted{}
 	for i := range d.keys {
 		d.keys[i] = newSharedKey()
 	}
@@ -161,6 +166,9 @@ func (d *desk) seat(t *ticket, g *openGroup, lease time.Duration) bool {
 		}
 		g.closed = g.next >= g.size || g.places+wire.MaxRiders >= group.MaxFiles
 		d.waste.take(t.operator, g.part(t.places()), now)
+	}
+	for _, p := range t.places() {
+		g.uncommitted.operators[p] = t.operator
 	}
 	d.placed[t.id()] = t
 	return true
@@ -282,24 +290,31 @@ func (d *desk) has(id group.ID) bool {
 var closeChore = &chore{"seal an open group", 32}
 
 // tidyDesk ends lapsed tickets, and seals the groups that are full, idle or old.
-// Sealing is also what frees the slots of stores that never ended.
+// Sealing also frees the slots of stores that never ended, or has them charged for.
 func (k *Keeper) tidyDesk(v *census.View) {
 	d, now := &k.desk, time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for id, g := range d.groups {
 		rec, known := k.catalog.Group(id)
+		if known && len(rec.Seats) > 0 {
+			g.uncommitted.seats = rec.Seats
+		}
 		switch {
 		case g.lastUsed.IsZero(): // still being furnished
 		case !known || rec.Stage != group.Open || v.Session != 0 && v.Session != g.session:
 			g.closed = true
 			delete(d.groups, id)
+			if len(g.uncommitted.operators) > 0 {
+				d.unbilled[id] = g.uncommitted
+			}
 		case g.spent(now, k.deadline):
 			if g.closed = true; g.tickets == 0 || g.overdue(now, k.deadline) {
 				k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
 			}
 		}
 	}
+	k.startBilling()
 	for t := range d.tickets {
 		if now.After(t.expires) || t.group != nil && d.groups[t.group.id] == nil {
 			d.releaseLocked(t)

@@ -1,10 +1,12 @@
 package keeper
 
 import (
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -52,4 +54,17 @@ func TestAStoreWaitsOneTurnForEachOtherSender(t *testing.T) {
 			t.Fatal("all who waited may send at once")
 		}
 	})
+}
+
+func TestOneHostCannotSpendAnOperatorsQuota(t *testing.T) {
+	honest, wasteful := identity.ID{1}, identity.ID{2}
+	at := func(block int64) group.Place {
+		return group.Place{Offset: block * slot.Align, Entry: slot.Entry{Code: twoOfFour}}
+	}
+	u := uncommitted{operators: map[group.Place]identity.ID{at(0): honest, at(1): wasteful}}
+	liar := group.List{at(0), at(0), at(1), at(0), at(2)}
+	due := u.due([]group.List{u.among(liar), u.among(group.List{at(1), at(2)}), nil, nil})
+	if want := map[identity.ID]int64{wasteful: 2 * slot.Align}; !maps.Equal(due, want) {
+		t.Errorf("the charges are %v, want %v", due, want)
+	}
 }

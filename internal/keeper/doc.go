@@ -26,6 +26,7 @@
 //	admission.go   refuses what could not be proved, or healed in time
 //	senders.go     who waits when several store one file
 //	waste.go       bounds the places that an operator takes and does not commit
+//	uncommitted.go charges for the slots that hosts keep of those
 //	open.go        finds a ticket a place, and opens groups
 //	draw.go        chooses their hosts, so that no operator can
 //	hostcheck.go   tests a host that an operator says has failed it

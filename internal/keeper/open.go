@@ -135,7 +135,10 @@ func (k *Keeper) drawShared(v *census.View, w wish) (g *openGroup, hosts []place
 }
 
 func (k *Keeper) newGroup(v *census.View, key placement.Key) *openGroup {
-	return &openGroup{id: group.NewID(), session: v.Session, key: key, size: k.shelfSize(v), opened: time.Now()}
+	return &openGroup{
+		id: group.NewID(), session: v.Session, key: key, size: k.shelfSize(v), opened: time.Now(),
+		uncommitted: uncommitted{operators: map[group.Place]identity.ID{}},
+	}
 }
 
 func (k *Keeper) tooFewHosts(v *census.View) error {

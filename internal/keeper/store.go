@@ -144,10 +144,15 @@ func (k *Keeper) commit(ctx context.Context, from wire.Caller, id wire.TicketID)
 	}
 
 	defer k.desk.release(t)
-	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	// The slots are kept from now on, so the operator may not hang up to avoid the charge.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), k.patience())
 	defer cancel()
 	errs := make([]error, len(places))
-	each(len(places), func(i int) { errs[i] = k.enter(ctx, from, proved, places[i]) })
+	each(len(places), func(i int) {
+		if errs[i] = k.enter(ctx, from, proved, places[i]); errs[i] != errSealed && !errors.Is(errs[i], catalog.ErrOverQuota) {
+			k.desk.charged(t.group, places[i])
+		}
+	})
 	if err = cmp.Or(errs...); err == nil {
 		k.desk.committed(t, proved.ChosenBy == nil)
 	}

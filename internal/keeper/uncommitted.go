@@ -1,0 +1,114 @@
+package keeper
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/examine"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// A host keeps every slot that it has proved, so a store that is never committed can
+// still take space for good. Only the keeper that gave the ticket knows whose it
+// was, and it charges that operator once the group is sealed.
+
+var billChore = &chore{"charge for uncommitted slots", 8}
+
+// uncommitted is the places of one group that were given out and never committed.
+type uncommitted struct {
+	seats     []group.Seat // as they last were; a group that is sealed empty gives them up
+	operators map[group.Place]identity.ID
+}
+
+// charged records that a commit has, or may have, charged for a place.
+func (d *desk) charged(g *openGroup, place group.Place) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(g.uncommitted.operators, place)
+}
+
+// due returns the bytes that each operator has left on the hosts, given the places
+// that each shelf has proved. A slot on one host alone is free: a host could refuse
+// uploads, keep them all the same, and so spend an operator's quota.
+func (u uncommitted) due(proved []group.List) map[identity.ID]int64 {
+	hosts := map[group.Place]int64{}
+	for _, place := range slices.Concat(proved...) {
+		hosts[place]++
+	}
+	due := map[identity.ID]int64{}
+	for place, count := range hosts {
+		if count > 1 {
+			due[u.operators[place]] += count * place.Entry.Layout().Span()
+		}
+	}
+	return due
+}
+
+// among returns those of a shelf's places that are u's, in order and once each.
+func (u uncommitted) among(reported group.List) (places group.List) {
+	for _, p := range slices.SortedFunc(slices.Values(reported), func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) }) {
+		if _, ok := u.operators[p]; ok && (len(places) == 0 || p.Offset > places[len(places)-1].Offset) {
+			places = append(places, p)
+		}
+	}
+	return places
+}
+
+// bill charges for the uncommitted slots of a sealed group. A host that does not
+// answer now is taken to have none.
+func (k *Keeper) bill(ctx context.Context, rec *group.Record, u uncommitted) error {
+	proved := make([]group.List, len(u.seats))
+	each(len(u.seats), func(i int) {
+		ctx, cancel := context.WithTimeout(ctx, k.patience())
+		defer cancel()
+		if h, ok := k.catalog.Host(u.seats[i].Host); ok {
+			proved[i] = k.provedOn(ctx, rec, i, h.Peer, u)
+		}
+	})
+	return k.catalog.ChargeUncommitted(ctx, rec.ID, u.due(proved))
+}
+
+// provedOn returns the places of u that a shelf keeps, and can prove.
+func (k *Keeper) provedOn(ctx context.Context, rec *group.Record, index int, host wire.Peer, u uncommitted) group.List {
+	// The seal frees what is not kept. If the shelf has had it already, this changes nothing.
+	_ = k.sealShelf(ctx, rec, index, host)
+	shelf := group.ShelfID{Group: rec.ID, Index: index}
+	d, err := wire.Describe.Do(ctx, k.client, host, shelf)
+	places := u.among(slices.Concat(d.Unlisted, d.Places)) // it may have joined the list since
+	if err != nil || len(places) == 0 {
+		return nil
+	}
+	if a, err := k.examiner.Ask(ctx, k.client, examine.NewQuestion(host, shelf, places)); err != nil || a.Slots != judge.Passed {
+		return nil
+	}
+	return places
+}
+
+// startBilling bills the groups that have left the desk. The caller holds its lock.
+func (k *Keeper) startBilling() {
+	d := &k.desk
+	for id, u := range d.unbilled {
+		rec, ok := k.catalog.Group(id)
+		if !ok {
+			delete(d.unbilled, id)
+		} else if rec.Stage != group.Open {
+			k.do(billChore, id, func(ctx context.Context) error {
+				d.mu.Lock()
+				u.operators = maps.Clone(u.operators) // A last commit may still be returning.
+				d.mu.Unlock()
+				if err := k.bill(ctx, rec, u); err != nil {
+					return err
+				}
+				d.mu.Lock()
+				defer d.mu.Unlock()
+				delete(d.unbilled, id)
+				return nil
+			})
+		}
+	}
+}
