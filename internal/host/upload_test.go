@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestTicketsAreChecked(t *testing.T) {
@@ -69,7 +70,7 @@ func (s stall) Read([]byte) (int, error) {
 func TestStalledUploadsAreBoundedAndCutOff(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 6*time.Second)
-	s := r.open(slices.Repeat([]int64{400_000}, maxUploads+1)...)
+	s := r.open(slices.Repeat([]int64{400_000}, maxUploads+2)...)
 	empty := r.host.store.Used()
 	ctx, hangUp := context.WithCancel(t.Context())
 	var uploads sync.WaitGroup
@@ -81,11 +82,14 @@ func TestStalledUploadsAreBoundedAndCutOff(t *testing.T) {
 	}
 	r.await("the uploads to begin", func() bool { return len(r.host.uploads) == maxUploads })
 	r.want(wire.Busy, r.put(s, s.Slots[maxUploads]))
+	other := &rig{t: t, peer: r.peer, keeper: r.keeper, operator: r.network.Operator()}
+	other.asOperator = wiretest.Client(t, other.operator)
+	r.want("", other.put(s, s.Slots[maxUploads+1])) // One operator holds up no other.
 
 	r.await("the uploads to be cut off", func() bool { return len(r.host.uploads) == 0 })
 	// A file system may keep a block or two of its own for a file that had holes.
 	// The places stay in the log: two pages of it, and two for the list.
-	if used := r.host.store.Used(); used > empty+16<<10+4*slot.Align {
+	if used := r.host.store.Used(); used > empty+s.Slots[0].Entry.Layout().Span()+16<<10+4*slot.Align {
 		t.Errorf("%d bytes are still used", used)
 	}
 	r.want("", r.put(s, s.Slots[0]))
