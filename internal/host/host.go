@@ -77,7 +77,7 @@ type Host struct {
 	helps      atomic.Int32 // and to rebuilders
 	complaints chan wire.Complaint
 
-	uploads   chan struct{} // holds a token for each one under way
+	uploads   *uploadTurns
 	verifiers verifiers
 	handovers *handovers
 	suspects  chan suspect
@@ -101,7 +101,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		cfg: cfg, log: cfg.Log, boot: rand.Uint64(), started: time.Now(),
 		memory:    recall(fsys, cfg.Self.Trust(), cfg.Log),
 		link:      link.New(cfg.Up, cfg.Down),
-		uploads:   make(chan struct{}, maxUploads),
+		uploads:   newUploadTurns(),
 		verifiers: newVerifiers(),
 		handovers: newHandovers(),
 		suspects:  make(chan suspect, maxSuspects),

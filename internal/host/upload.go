@@ -14,9 +14,6 @@ import (
 )
 
 const (
-	// maxUploads bounds the memory of stores. Each holds 128 KiB of its body
-	// and its head, which is 1 KiB for a small file and 512 KiB for the largest.
-	maxUploads = 64
 	// uploadWait rides out a burst, which is cheaper than having the client
 	// send all n slots again.
 	uploadWait = time.Second
@@ -32,14 +29,10 @@ func (h *Host) putSlot(ctx context.Context, from wire.Caller, req wire.SlotUploa
 	if err != nil {
 		return wire.None{}, err
 	}
-	select {
-	case h.uploads <- struct{}{}:
-		defer func() { <-h.uploads }()
-	case <-time.After(uploadWait):
+	if !h.uploads.take(ctx, from.ID, uploadWait) {
 		return wire.None{}, &wire.Error{Code: wire.Busy, Message: "the host has too many uploads; try again", RetryAfter: uploadWait}
-	case <-ctx.Done():
-		return wire.None{}, ctx.Err()
 	}
+	defer h.uploads.end(from.ID)
 	id := group.ShelfID{Group: ticket.Group, Index: req.Index}
 	return wire.None{}, uploadRefusal(h.receive(id, ticket.Places(), body))
 }

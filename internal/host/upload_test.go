@@ -70,23 +70,23 @@ func (s stall) Read([]byte) (int, error) {
 func TestStalledUploadsAreBoundedAndCutOff(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 6*time.Second)
-	s := r.open(slices.Repeat([]int64{400_000}, maxUploads+2)...)
+	s := r.open(slices.Repeat([]int64{400_000}, operatorUploads+2)...)
 	empty := r.host.store.Used()
 	ctx, hangUp := context.WithCancel(t.Context())
 	var uploads sync.WaitGroup
 	defer uploads.Wait()
 	defer hangUp()
-	for _, sl := range s.Slots[:maxUploads] {
+	for _, sl := range s.Slots[:operatorUploads] {
 		body := io.MultiReader(io.LimitReader(sl.Reader(), 199_000), stall{ctx})
 		uploads.Go(func() { _ = r.upload(ctx, identity.Sign(r.keeper, r.ticket(s, sl)), sl, body) })
 	}
-	r.await("the uploads to begin", func() bool { return len(r.host.uploads) == maxUploads })
-	r.want(wire.Busy, r.put(s, s.Slots[maxUploads]))
+	r.await("the uploads to begin", func() bool { return r.host.uploads.count() == operatorUploads })
+	r.want(wire.Busy, r.put(s, s.Slots[operatorUploads]))
 	other := &rig{t: t, peer: r.peer, keeper: r.keeper, operator: r.network.Operator()}
 	other.asOperator = wiretest.Client(t, other.operator)
-	r.want("", other.put(s, s.Slots[maxUploads+1])) // One operator holds up no other.
+	r.want("", other.put(s, s.Slots[operatorUploads+1])) // One operator holds up no other.
 
-	r.await("the uploads to be cut off", func() bool { return len(r.host.uploads) == 0 })
+	r.await("the uploads to be cut off", func() bool { return r.host.uploads.count() == 0 })
 	// A file system may keep a block or two of its own for a file that had holes.
 	// The places stay in the log: two pages of it, and two for the list.
 	if used := r.host.store.Used(); used > empty+s.Slots[0].Entry.Layout().Span()+16<<10+4*slot.Align {
