@@ -520,3 +520,27 @@ func TestProgressShowsLongBeforeABatchIsDone(t *testing.T) {
 		}
 	})
 }
+
+// A keeper abandons a rebuild that takes half the deadline, which is three graces.
+func TestMiscodedFilesHoldUpNoOtherFile(t *testing.T) {
+	const grace = 5 * time.Second
+	for name, sizes := range map[string][]int{"many tiny ones": slices.Repeat([]int{8}, 200), "a large one": {6 * mib}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, nil, func(t *testing.T, s *swarm) {
+				s.delay, s.down.rate = 100*time.Millisecond, 10*mbit
+				var junk []int
+				for _, size := range sizes {
+					junk = append(junk, s.store(size, func(_ *slot.Head, bodies [][]byte) { bodies[20][0]++ }))
+				}
+				s.store(64*kib, nil)
+				job, started := s.job(&memShelf{index: 20}), time.Now()
+				job.Grace = grace
+				gaps, err := s.Remake(t.Context(), job)
+				must(t, err)
+				if s.wantGaps(remade{Gaps: gaps}, junk, junk); time.Since(started) > 2*grace {
+					t.Errorf("took %v", time.Since(started))
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,186 @@
+package keeper_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// These tests are of what a stranger, or one bad file, can do to a repair.
+
+const ownGroup = 3 << 20 // a file of this size has a group to itself
+
+func (s *swarm) awaitReport(what string, happened func(wire.SwarmReport) bool) (report wire.SwarmReport) {
+	s.Helper()
+	s.await(what, func() bool {
+		var err error
+		report, err = s.client.Status(s.Context())
+		return err == nil && happened(report)
+	})
+	return report
+}
+
+func anyReport(wire.SwarmReport) bool { return true }
+
+// spareHosts returns the hosts that are not among some holders.
+func (s *swarm) spareHosts(holders []*node) []*node {
+	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return slices.Contains(holders, h) })
+}
+
+// putMiscoded stores a file whose slots are noise from the given index on.
+func (s *swarm) putMiscoded(content load.File, from int) file {
+	s.Helper()
+	parcel, err := rogue.Pack(s.code, content)
+	s.must(err)
+	parcel = parcel.Falsify(from)
+	c := rogue.New(s.afresh(s.operator), []wire.Peer{s.keeper.peer()})
+	defer c.Close()
+	s.await("the miscoded file to be acknowledged", func() bool {
+		ticket, err := c.Offer(s.Context(), parcel)
+		return err == nil && c.Send(s.Context(), ticket, parcel, s.code.N) == nil && c.Commit(s.Context(), ticket) == nil
+	})
+	return file{cid: parcel.CID}
+}
+
+// claimMiscoded replaces a host with one that has no disk. It takes every rebuild,
+// and reports that all the slots were wrongly encoded.
+func (s *swarm) claimMiscoded(h *node, ended func()) *wiretest.Node {
+	h.stop()
+	fake := wiretest.StartOn(s.T, h.self, s.listen(h), wire.ServerOptions{})
+	var offsets atomic.Pointer[[]int64]
+	wire.Ping.Handle(fake.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
+		return wire.Vitals{Boot: 1, Free: 1 << 40, Spare: 8}, nil
+	})
+	wire.Rebuild.Handle(fake.Server, func(_ context.Context, _ wire.Caller, o wire.RebuildOrder) (wire.None, error) {
+		list, err := group.DecodeList(o.List)
+		var all []int64
+		for _, p := range list {
+			all = append(all, p.Offset)
+		}
+		offsets.Store(&all)
+		return wire.None{}, err
+	})
+	wire.AwaitRebuild.Handle(fake.Server, func(context.Context, wire.Caller, wire.RebuildWait) (wire.Progress, error) {
+		return wire.Progress{Done: true, Spare: 8, Holes: *offsets.Load(), Miscoded: *offsets.Load()}, nil
+	})
+	wire.Prove.Handle(fake.Server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) { return wire.Answer{}, nil })
+	wire.EndRebuild.Handle(fake.Server, func(context.Context, wire.Caller, wire.RebuildEnd) (wire.None, error) {
+		ended()
+		return wire.None{}, nil
+	})
+	return fake
+}
+
+func TestRebuildersCannotWriteOffAGoodSlot(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(ownGroup)
+	holders := s.awaitWhole(f)
+	liars := s.spareHosts(holders)
+	var heard atomic.Int32
+	var fakes []*wiretest.Node
+	for _, h := range liars {
+		fakes = append(fakes, s.claimMiscoded(h, sync.OnceFunc(func() { heard.Add(1) })))
+	}
+	holders[0].stop()
+	s.await("every liar to have reported", func() bool { return int(heard.Load()) == len(liars) })
+
+	report, err := s.client.Stat(t.Context(), f.cid)
+	if s.must(err); report.Slots[0].Host != holders[0].self.ID() {
+		t.Fatalf("a shelf with nothing on it has the seat: %+v", report.Slots[0])
+	}
+	s.awaitReport("the slot to count as lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
+	fakes[0].Stop()
+	s.start(liars[0])
+	s.awaitWhole(f, holders[0])
+}
+
+func TestMiscodedSlotsAreWrittenOffAndCounted(t *testing.T) {
+	s := newSwarm(t)
+	wrongParity, noise := s.putMiscoded(load.NewFile(1, 5000), 3), s.putMiscoded(load.NewFile(2, 8), 0)
+	honest := s.put(5000)
+	leaver := s.awaitWhole(wrongParity)[3]
+	s.awaitWhole(noise)
+	leaver.stop()
+	s.awaitWhole(honest, leaver)
+	s.awaitReport("the write-offs to be reported", func(r wire.SwarmReport) bool {
+		return r.SlotsLost == 0 && slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.Contains(w, "wrongly encoded") })
+	})
+
+	// The right slots of a file with one wrong one are still repaired.
+	next := s.holders(wrongParity)[0]
+	next.stop()
+	s.await("a right slot to be rebuilt", func() bool {
+		h := s.holders(wrongParity)[0]
+		return h != nil && h != next
+	})
+}
+
+func TestADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot(t *testing.T) {
+	s := newSwarm(t)
+	content := load.NewFile(1, ownGroup)
+	put := func() file {
+		cid, err := s.client.Put(t.Context(), content.Reader(), content.Size)
+		s.must(err)
+		return file{cid: cid}
+	}
+	holders := s.awaitWhole(put())
+	for _, h := range holders[1:] {
+		h.stop()
+	}
+	s.awaitReport("the file to be lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 3 })
+	left := s.shelvesOn(holders[0])
+
+	s.putMiscoded(content, 0)
+	time.Sleep(quorumtest.Deadline.Grace()) // in which the keeper looks twice
+	if r := s.awaitReport("a status", anyReport); r.SlotsLost != 3 {
+		t.Fatalf("with only a false copy under its ID, %d of the file's slots count as lost", r.SlotsLost)
+	}
+
+	put()
+	s.awaitReport("the dead copy to be retired", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 })
+	if now := s.shelvesOn(holders[0]); len(left) != 1 || !slices.Contains(now, left[0]) {
+		t.Errorf("the dead copy's last shelf was %v, and its host now has %v", left, now)
+	}
+}
+
+func TestAClaimToBeBuildingSteersNothingWithoutAnOrder(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(ownGroup)
+	holders, self := s.awaitWhole(f), s.network.Anyone()
+	c, stranger := wiretest.Client(t, self), wiretest.Start(t, self)
+	found, err := wire.Lookup.Do(t.Context(), c, s.keeper.peer(), wire.LookupRequest{CIDs: []slot.ContentID{f.cid}})
+	s.must(err)
+	var pings, waitedFor atomic.Int32
+	wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
+		pings.Add(1)
+		return wire.Vitals{Boot: 1, Free: 1 << 30, Building: []group.ShelfID{{Group: found[0].Locations[0].Group}}}, nil
+	})
+	wire.Describe.Handle(stranger.Server, func(ctx context.Context, _ wire.Caller, _ group.ShelfID) (wire.Description, error) {
+		waitedFor.Add(1)
+		<-ctx.Done()
+		return wire.Description{}, ctx.Err()
+	})
+	s.await("the stranger to be heard", func() bool {
+		wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+		return pings.Load() > 3
+	})
+	if r := s.awaitReport("a status", anyReport); r.Moving != 0 {
+		t.Errorf("on a stranger's word, %d shelves are moving", r.Moving)
+	}
+	holders[0].stop()
+	if s.awaitWhole(f, holders[0]); waitedFor.Load() > 0 {
+		t.Errorf("the repair waited %d times for a host that was never given the shelf", waitedFor.Load())
+	}
+}
