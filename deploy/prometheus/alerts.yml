@@ -48,6 +48,12 @@ groups:
         annotations:
           summary: "{{ $value }} slots could not be rebuilt"
           runbook: docs/runbook.md#files-are-close-to-loss
+      - alert: SlotsWrittenOff
+        expr: min(delta(holdfast_swarm_slots_written_off[1d])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} more slots were found to be wrongly encoded, and written off"
+          runbook: docs/runbook.md#slots-are-written-off
       - alert: ManyHostsSilent
         expr: min(holdfast_swarm_hosts{standing="silent"}) / max(holdfast_swarm_hosts{standing="good"}) > 0.02
         for: 2m

@@ -89,6 +89,8 @@ type Totals struct {
 	Bytes     int64 // of the files, before redundancy
 	Groups    int64 // that have seats
 	SlotBytes int64 // that slots take on all shelves together, committed or only kept
+
+	MiscodedSlots, RetiredCopies int64 // that have been written off
 }
 
 // Totals returns the sums over all groups, open or not.
@@ -111,6 +113,13 @@ func (t *Totals) count(rec *group.Record, sign int64) {
 	if len(rec.Seats) > 0 {
 		t.Groups += sign
 		t.SlotBytes += sign * rec.Uncommitted
+	}
+	for _, w := range rec.WriteOffs {
+		if w.Cause == group.Retired {
+			t.RetiredCopies += sign
+		} else {
+			t.MiscodedSlots += sign * int64(w.Slots.Count())
+		}
 	}
 	t.Files += sign * int64(rec.Contents.Files)
 	t.Bytes += sign * rec.Contents.Bytes

@@ -26,10 +26,11 @@ type Pulse struct {
 	Spare       int
 	Crowded     bool
 	Shed        group.Cut
-	Building    []group.ShelfID
-	BadVisits   int           // how many of its latest visits, in a row, went badly
-	Word        uint32        // counts its answers
-	AgeOfVitals time.Duration // in gossip only
+	Building    []group.ShelfID // by its own word
+	Orders      []repair.Order  // those of them whose signed labels its keeper has checked
+	BadVisits   int             // how many of its latest visits, in a row, went badly
+	Word        uint32          // counts its answers
+	AgeOfVitals time.Duration   // in gossip only
 
 	// Proved is the steady time through which its shelves have been proved; see
 	// [judge.Host.ProvedThrough]. Every keeper holds on to the latest that it has

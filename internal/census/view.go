@@ -115,7 +115,7 @@ func (v *View) Weigh() {
 		v.sources[h.Num] = h.Source(h.Record)
 		v.Swarm.Hosts[h.Num] = repair.Host{
 			Host: h.Host, Member: h.Record.Standing == wire.Good, Reachable: h.Reachable(), Slow: h.Pulse.Standing == wire.Slow || h.Feeble,
-			Free: h.Pulse.Free, Spare: h.Pulse.Spare, Building: h.Pulse.Building, AsOf: h.PulseAt, Word: h.Pulse.Word,
+			Free: h.Pulse.Free, Spare: h.Pulse.Spare, Orders: h.Pulse.Orders, AsOf: h.PulseAt, Word: h.Pulse.Word,
 		}
 	}
 }

@@ -69,6 +69,9 @@ func describeFile(r client.FileReport, now time.Time) string {
 		if !s.LastProof.IsZero() {
 			proved = fmt.Sprintf("%v ago", max(now.Sub(s.LastProof), 0).Round(time.Second))
 		}
+		if s.WrittenOff {
+			s.State += ", written off"
+		}
 		fmt.Fprintf(table, "  %d\t%s\t%s\t%s\n", s.Index, s.Host.Short(), s.State, proved)
 	}
 	table.Flush()

@@ -53,6 +53,9 @@ func describeSwarm(r client.SwarmReport) string {
 	fmt.Fprintf(table, "Oldest unproved slot\thas waited %v for its proof\n", roundSeconds(r.OldestUnproved))
 	fmt.Fprintf(table, "Leftover shelves\t%d, of which %d cannot be handed over\n", r.Leftovers, r.StuckLeftovers)
 	fmt.Fprintf(table, "Unlisted slots\t%d, kept by their hosts and in no packing list\n", r.SlotsUnlisted)
+	if r.SlotsWrittenOff+r.CopiesRetired > 0 {
+		fmt.Fprintf(table, "Written off\t%d wrongly encoded slots, and %d lost copies of files that are whole elsewhere\n", r.SlotsWrittenOff, r.CopiesRetired)
+	}
 	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
 	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)

@@ -54,6 +54,11 @@ func provedBy(source wire.Source) query {
 // checked reports whether each piece is checked against the root as it comes.
 func (q query) checked() bool { return q.form == wire.ProvedBlocks || q.form == wire.Heads }
 
+// suits reports whether a file's slot of some index is worth asking for.
+func (q query) suits(f *file, index int) bool {
+	return q.form == wire.Heads || index == q.target || !f.writtenOff.Has(index) && !f.writtenOff.Has(q.target)
+}
+
 func (q query) enough(have *indexes) bool {
 	return have.count() >= q.need || q.target != noTarget && have.has(q.target)
 }

@@ -130,7 +130,7 @@ func (c *race) recruit(ctx context.Context) (open bool) {
 		open = true
 		for j, runner := range c.runners {
 			short := desperate || !c.enough(&sure) || spares > 0 && sure.count() < c.need+spares
-			if short && !runner.out && runner.asked[i] == nil && sure.add(runner.Index) {
+			if short && !runner.out && runner.asked[i] == nil && c.suits(w.file, runner.Index) && sure.add(runner.Index) {
 				wanted[j] = append(wanted[j], i)
 			}
 		}
@@ -176,7 +176,7 @@ func (c *race) prospects(row int) (sure, possible indexes) {
 	sure, possible = c.rows[row].has, c.rows[row].has
 	for _, runner := range c.runners {
 		switch q := runner.asked[row]; {
-		case runner.out:
+		case runner.out || !c.suits(c.rows[row].file, runner.Index):
 		case q == nil:
 			possible.add(runner.Index)
 		case !q.owes(row):

@@ -29,12 +29,17 @@ type Job struct {
 	ID     group.ShelfID
 	Shelf  Shelf
 	Places group.List // valid, and all under one code
+	// WriteOffs are never read to make other slots. Those of the shelf's own index
+	// are copied if a source has them, and are no holes if none has.
+	WriteOffs group.WriteOffs
 	// Sources is asked afresh for each batch. Those of the shelf's own index are
 	// copied from.
 	Sources func() []wire.Source
 	// Progress is told, as pieces arrive, how many bytes of slots they are worth.
 	// Work that must be done again counts again.
 	Progress func(bytes int)
+	// Spoiled, if not nil, is told at once of each slot that may end in [Gaps.Miscoded].
+	Spoiled func(offset int64)
 	// Grace, if not zero, is how long the caller can bear to see no progress.
 	// Silent sources are given up on well within it.
 	Grace time.Duration
@@ -43,20 +48,21 @@ type Job struct {
 // Gaps lists the slots that could not be made, by offset.
 type Gaps struct {
 	Holes    []int64
-	Miscoded []int64 // those holes where k proved slots gave a slot that fails the root
+	Miscoded []int64 // those holes that failed their roots, though no helper was found to have lied
 }
 
 // Remake makes a job's slots from other hosts. What they cannot supply leaves a
 // gap and holds up no other slot. An error is the shelf's own, or that of ctx.
 func (g *Gatherer) Remake(ctx context.Context, job Job) (Gaps, error) {
-	if len(job.Places) == 0 {
+	if job.Places = job.worthTrying(); len(job.Places) == 0 {
 		return Gaps{}, nil
 	}
 	r, err := g.newRun(job.ID.Group, job.Places[0].Entry.Code, job.Sources)
 	if err != nil {
 		return Gaps{}, err
 	}
-	r.progress, r.patience, r.vigil = job.Progress, min(cmp.Or(job.Grace/3, patience), patience), newVigil(job.Grace)
+	r.progress = job.Progress
+	r.limitWaits(job.Grace)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if r.worthSurveying(job.Places) {
@@ -64,38 +70,69 @@ func (g *Gatherer) Remake(ctx context.Context, job Job) (Gaps, error) {
 	}
 	ctx = wire.WithClass(ctx, wire.Repair)
 	m := &remake{run: r, Job: job}
-	for files := m.files(ctx); len(files) > 0; {
+	files := r.files(ctx, job.Places)
+	for _, f := range files {
+		f.writtenOff = job.WriteOffs.Of(f.Offset)
+	}
+	for len(files) > 0 {
 		if files, err = m.pass(ctx, files); err != nil {
 			return Gaps{}, err
 		}
 	}
+	if err := m.redoSpoiled(ctx); err != nil {
+		return Gaps{}, err
+	}
+	slices.Sort(m.gaps.Holes)
+	slices.Sort(m.gaps.Miscoded)
 	return m.gaps, nil
 }
 
+// worthTrying leaves out the written-off slots, unless there is a host to copy them from.
+func (job Job) worthTrying() group.List {
+	if slices.ContainsFunc(job.Sources(), func(s wire.Source) bool { return s.Index == job.ID.Index && !s.Silent }) {
+		return job.Places
+	}
+	return slices.DeleteFunc(slices.Clone(job.Places), func(p group.Place) bool { return job.WriteOffs.Of(p.Offset).Has(job.ID.Index) })
+}
+
 // remake is a run over the files of a shelf.
+//
+// A slot that fails its root has a lying helper, or was wrongly encoded. Telling which
+// takes several round trips and many times the slot's bytes, and an operator can store
+// thousands of such files. So that work has a limit while other files wait for it.
 type remake struct {
 	*run
 	Job
-	gaps Gaps
+	gaps      Gaps
+	made      int           // slots
+	spoiled   []spoiled     // put off until the other files are made
+	fruitless time.Duration // spent on spot checks that caught no liar
 }
 
-func (m *remake) files(ctx context.Context) []*file {
-	files := make([]*file, len(m.Places))
-	first, bytes := 0, int64(0)
-	for i, place := range m.Places {
-		files[i] = newFile(place)
-		bytes += files[i].layout.Head()
-		if i+1 == len(files) || i+1-first == wire.MaxSpans || bytes >= batchBytes/int64(m.code.K) {
-			m.shareHeads(ctx, files[first:i+1]...)
-			first, bytes = i+1, 0
-		}
+// spoiled is a file whose slot failed its root, with what went into each stripe.
+type spoiled struct {
+	*file
+	claims [][]claim
+}
+
+// The limits on that work, as parts of the grace. Together they leave most of the
+// half deadline, or three graces, that a keeper waits for a shelf.
+const (
+	spotChecksPerGrace = 8
+	redoPerGrace       = 4
+)
+
+// within returns a context that ends once an nth of the grace is spent.
+func (m *remake) within(ctx context.Context, nth, spent time.Duration) (context.Context, context.CancelFunc) {
+	if m.Grace == 0 {
+		return context.WithCancel(ctx)
 	}
-	return files
+	return context.WithTimeout(ctx, m.Grace/nth-spent)
 }
 
-// pass makes files the quick way, from unproved shares, and carefully any that
-// then fails its root. Once that has caught a liar, what was read ahead is
-// likely spoiled too: it returns the files that are left, for a fresh pass.
+// pass makes files the quick way, from unproved shares. Once it has caught a liar,
+// what was read ahead is likely spoiled too: it returns the files that are left,
+// for a fresh pass.
 func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err error) {
 	liars := m.liarsCaught()
 	blocks := m.stream(ctx, files, shares(m.code, m.ID.Index), m.withoutHelpers(liars > 0))
@@ -108,20 +145,43 @@ func (m *remake) pass(ctx context.Context, files []*file) (left []*file, err err
 				claims[w.number] = claimsIn(w)
 			}
 		})
-		spoiled := errors.Is(err, slot.ErrDamaged)
-		if spoiled && m.spotCheck(ctx, f, claims) || errors.Is(err, ErrTooFew) && liars == 0 && m.liarsCaught() > 0 {
+		damaged := errors.Is(err, slot.ErrDamaged)
+		switch {
+		case damaged && m.spotCheck(ctx, f, claims), errors.Is(err, ErrTooFew) && liars == 0 && m.liarsCaught() > 0:
 			return files[i:], nil
-		} else if spoiled {
-			err = m.redo(ctx, f, claims)
-		}
-		if err := m.settle(ctx, f, err); err != nil {
-			return nil, err
-		}
-		if spoiled && m.liarsCaught() > liars {
-			return files[i+1:], nil
+		case damaged:
+			if m.spoiled = append(m.spoiled, spoiled{f, claims}); m.Spoiled != nil {
+				m.Spoiled(f.Offset)
+			}
+		default:
+			if err := m.settle(ctx, f, err); err != nil {
+				return nil, err
+			}
 		}
 	}
 	return nil, nil
+}
+
+// redoSpoiled makes the spoiled slots carefully, the smallest first, until its time is
+// up. If no slot has been made then none is waiting, and the one in hand may finish.
+func (m *remake) redoSpoiled(ctx context.Context) error {
+	limited, cancel := m.within(ctx, redoPerGrace, 0)
+	defer cancel()
+	slices.SortStableFunc(m.spoiled, func(a, b spoiled) int { return cmp.Compare(a.Entry.Size, b.Entry.Size) })
+	for _, s := range m.spoiled {
+		err := errMiscoded
+		if limited.Err() == nil && m.made == 0 {
+			err = m.redo(ctx, s.file, s.claims)
+		} else if limited.Err() == nil {
+			if err = m.redo(limited, s.file, s.claims); errors.Is(err, ErrTooFew) && limited.Err() != nil {
+				err = errMiscoded
+			}
+		}
+		if err := m.settle(ctx, s.file, err); err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
 }
 
 // withoutHelpers returns how to make a block from k others. A proof takes whole
@@ -139,10 +199,14 @@ func (m *remake) withoutHelpers(liars bool) query {
 // has been in one, and reports whether a liar had a hand in it. Mostly one had, and
 // then shares from the others cost a quarter of what k blocks would.
 func (m *remake) spotCheck(ctx context.Context, f *file, claims [][]claim) bool {
+	began := time.Now()
+	// A check that has begun is finished, as it may take a slow link longer than the limit.
+	limit, cancel := m.within(ctx, spotChecksPerGrace, m.fruitless)
+	defer cancel()
 	checked, checks := map[identity.ID]bool{}, 0
 	fresh := func(c claim) bool { return !checked[c.source.Peer.ID] }
 	for _, n := range rand.Perm(len(claims)) {
-		if m.anyLied(claims) || checks == len(claims)/2 {
+		if m.anyLied(claims) || checks == max(len(claims)/2, 1) || limit.Err() != nil {
 			break
 		} else if !slices.ContainsFunc(claims[n], fresh) {
 			continue
@@ -156,7 +220,11 @@ func (m *remake) spotCheck(ctx context.Context, f *file, claims [][]claim) bool 
 		}
 		checks++
 	}
-	return m.anyLied(claims)
+	lied := m.anyLied(claims)
+	if !lied {
+		m.fruitless += time.Since(began)
+	}
+	return lied
 }
 
 // anyLied counts a liar that was caught in some other batch, too.
@@ -166,7 +234,7 @@ func (m *remake) anyLied(claims [][]claim) bool {
 	})
 }
 
-var errMiscoded = errors.New("the file was wrongly encoded")
+var errMiscoded = errors.New("the file seems to be wrongly encoded")
 
 // redo makes a slot from proved blocks, and finds whose claims spoiled it.
 func (m *remake) redo(ctx context.Context, f *file, claims [][]claim) error {
@@ -193,10 +261,15 @@ func (m *remake) settle(ctx context.Context, f *file, err error) error {
 	switch {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
+	case err == nil:
+		m.made++
+		return nil
+	case !errors.Is(err, ErrTooFew) && !errors.Is(err, errMiscoded):
+		return err
+	case f.writtenOff.Has(m.ID.Index):
+		return nil
 	case errors.Is(err, errMiscoded):
 		m.gaps.Miscoded = append(m.gaps.Miscoded, f.Offset)
-	case !errors.Is(err, ErrTooFew):
-		return err
 	}
 	m.gaps.Holes = append(m.gaps.Holes, f.Offset)
 	return nil

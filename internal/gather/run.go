@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"slices"
@@ -43,6 +44,11 @@ func (g *Gatherer) newRun(id group.ID, code erasure.Code, sources func() []wire.
 		Gatherer: g, group: id, code: code, coder: coder, sources: sources, patience: patience,
 		liars: map[identity.ID]bool{}, exhausted: map[identity.ID]bool{},
 	}, nil
+}
+
+// limitWaits has silent sources given up on well within a grace, if that is not zero.
+func (r *run) limitWaits(grace time.Duration) {
+	r.patience, r.vigil = min(cmp.Or(grace/3, patience), patience), newVigil(grace)
 }
 
 // usable returns the sources that may be asked for q.

@@ -28,16 +28,7 @@ type stream struct {
 // stream starts to make blocks, each by the first of the ways that can.
 func (m *remake) stream(ctx context.Context, files []*file, ways ...query) *stream {
 	s := &stream{left: map[*file]bool{}}
-	wanted := func(yield func(stripe) bool) {
-		for _, f := range files {
-			for n := int64(0); n < f.layout.Stripes() && !s.left[f]; n++ {
-				if !yield(stripe{f, n}) {
-					return
-				}
-			}
-		}
-	}
-	s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], wanted), func() int { return lookahead }, func(ctx context.Context, batch []stripe) []made {
+	s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], stripesOf(files, s.left)), func() int { return lookahead }, func(ctx context.Context, batch []stripe) []made {
 		return m.makeBatch(ctx, batch, ways)
 	}))
 	return s

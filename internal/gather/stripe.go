@@ -20,6 +20,8 @@ type file struct {
 	// head waits for the file's head, and returns nil if no source served it.
 	// It is read at the first call.
 	head func() *slot.Head
+	// writtenOff slots are no use for making others, and can only be copied.
+	writtenOff group.Indexes
 }
 
 func newFile(p group.Place) *file { return &file{Place: p, layout: p.Entry.Layout()} }
@@ -39,6 +41,19 @@ func (s stripe) blockLen() int {
 func (f *file) stripes(from, to int64) iter.Seq[stripe] {
 	return func(yield func(stripe) bool) {
 		for n := from; n < to && yield(stripe{f, n}); n++ {
+		}
+	}
+}
+
+// stripesOf yields the stripes of some files, but no more of one that is in skip.
+func stripesOf(files []*file, skip map[*file]bool) iter.Seq[stripe] {
+	return func(yield func(stripe) bool) {
+		for _, f := range files {
+			for n := int64(0); n < f.layout.Stripes() && !skip[f]; n++ {
+				if !yield(stripe{f, n}) {
+					return
+				}
+			}
 		}
 	}
 }
@@ -73,6 +88,21 @@ func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
 			yield(batch)
 		}
 	}
+}
+
+// files returns the files at some places, whose heads are read a batch at a time.
+func (r *run) files(ctx context.Context, places group.List) []*file {
+	files := make([]*file, len(places))
+	first, bytes := 0, int64(0)
+	for i, place := range places {
+		files[i] = newFile(place)
+		bytes += files[i].layout.Head()
+		if i+1 == len(files) || i+1-first == wire.MaxSpans || bytes >= batchBytes/int64(r.code.K) {
+			r.shareHeads(ctx, files[first:i+1]...)
+			first, bytes = i+1, 0
+		}
+	}
+	return files
 }
 
 // shareHeads has the heads of some files read together, from one source unless

@@ -30,16 +30,16 @@ const (
 // Record is the catalog's account of a group. Records are shared between
 // goroutines: change only a [Record.Clone].
 type Record struct {
-	_        struct{} `cbor:",toarray"`
-	ID       ID
-	Code     erasure.Code
-	Version  uint32 // rises with every write
-	Stage    Stage
-	Owner    uint64   // while open, the session of the keeper that hands out places
-	Contents Contents // once sealed
-	Seats    []Seat   // Code.N of them; none if the group was sealed empty
-	Troubles []Trouble
-	Miscoded []Miscoded
+	_         struct{} `cbor:",toarray"`
+	ID        ID
+	Code      erasure.Code
+	Version   uint32 // rises with every write
+	Stage     Stage
+	Owner     uint64   // while open, the session of the keeper that hands out places
+	Contents  Contents // once sealed
+	Seats     []Seat   // Code.N of them; none if the group was sealed empty
+	Troubles  []Trouble
+	WriteOffs WriteOffs
 	// Uncommitted is the bytes, on all shelves together, of slots that hosts were
 	// found at sealing to keep for stores that were never committed.
 	Uncommitted int64
@@ -81,16 +81,6 @@ type Trouble struct {
 	Former []HostNum // earlier holders, whose shelves may have what the holes lack
 }
 
-// Miscoded collects the rebuilders that found one slot of a file to be wrongly
-// encoded. It speaks for that slot alone, so false witnesses can cost a file
-// one slot and no more.
-type Miscoded struct {
-	_      struct{} `cbor:",toarray"`
-	Index  int
-	Offset int64
-	By     []HostNum
-}
-
 // Clone returns a copy that shares nothing with r.
 func (r *Record) Clone() *Record {
 	c := *r
@@ -100,9 +90,9 @@ func (r *Record) Clone() *Record {
 		t := &c.Troubles[i]
 		t.Holes, t.Former = slices.Clone(t.Holes), slices.Clone(t.Former)
 	}
-	c.Miscoded = slices.Clone(r.Miscoded)
-	for i := range c.Miscoded {
-		c.Miscoded[i].By = slices.Clone(c.Miscoded[i].By)
+	c.WriteOffs = slices.Clone(r.WriteOffs)
+	for i := range c.WriteOffs {
+		c.WriteOffs[i].Slots = slices.Clone(c.WriteOffs[i].Slots)
 	}
 	return &c
 }

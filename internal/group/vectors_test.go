@@ -58,7 +58,7 @@ var (
 			{Index: 1, Kind: Stalled, UnixMS: 1_800_000_000_000, Seed: sampleSeed},
 			{Index: 3, Kind: Holed, UnixMS: 1_800_000_000_001, Holes: []int64{8192}, Former: []HostNum{4}},
 		},
-		Miscoded: []Miscoded{{Index: 3, Offset: 8192, By: []HostNum{70_000}}},
+		WriteOffs: WriteOffs{{Offset: 4096, Cause: Miscoded, Slots: Indexes{0b1000}}, {Offset: 16384, Cause: Retired, Slots: AllIndexes(4)}},
 
 		Uncommitted: 12_288, ChosenBy: &identity.ID{0x55, 31: 0x66},
 	}
@@ -97,7 +97,7 @@ func TestCloneSharesNothing(t *testing.T) {
 	c.Seats[0].Host++
 	c.Troubles[1].Holes[0]++
 	c.Troubles[1].Former[0]++
-	c.Miscoded[0].By[0]++
+	c.WriteOffs[0].Slots[0]++
 	if !bytes.Equal(codec.MustMarshal(sampleRecord), before) {
 		t.Error("a change to the clone reached the record")
 	}

@@ -146,6 +146,8 @@ func (h *Host) route() {
 	wire.AskLoad.Handle(h.server, h.askLoad)
 	wire.Rebuild.Handle(h.server, h.startRebuild)
 	wire.AwaitRebuild.Handle(h.server, h.awaitRebuild)
+	wire.ShowOrders.Handle(h.server, h.showOrders)
+	wire.ListDamage.Handle(h.server, h.listDamage)
 	wire.EndRebuild.Handle(h.server, h.endRebuild)
 	wire.Try.Handle(h.server, h.try)
 }

@@ -3,6 +3,8 @@ package host
 import (
 	"context"
 
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -22,6 +24,14 @@ func (h *Host) startRebuild(_ context.Context, _ wire.Caller, order wire.Rebuild
 func (h *Host) awaitRebuild(ctx context.Context, _ wire.Caller, req wire.RebuildWait) (wire.Progress, error) {
 	progress, err := h.rebuilder.Await(ctx, req)
 	return progress, refusal(err)
+}
+
+func (h *Host) showOrders(context.Context, wire.Caller, wire.None) ([]identity.Signed[group.Label], error) {
+	return h.rebuilder.Orders(), nil
+}
+
+func (h *Host) listDamage(_ context.Context, _ wire.Caller, id group.ShelfID) ([]int64, error) {
+	return h.store.DamageOn(id), nil
 }
 
 func (h *Host) endRebuild(_ context.Context, _ wire.Caller, end wire.RebuildEnd) (wire.None, error) {

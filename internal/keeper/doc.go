@@ -55,6 +55,9 @@
 //	loss.go        records that a shelf is lost or in doubt
 //	mover.go       asks package repair what to move, and where
 //	move.go        one move, from the order to the seat
+//	orders.go      checks the orders of the rebuilds that hosts say they have begun
+//	holes.go       checks the holes that a rebuilder reports, and writes off miscoded slots
+//	retire.go      stops the repair of a lost copy whose file is whole elsewhere
 //	spread.go      finds groups that the swarm could now spread more widely
 //	stray.go       decides whether a shelf that has no seat should have one
 //	handover.go    has a leftover shelf handed over to the one in its seat

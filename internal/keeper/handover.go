@@ -144,10 +144,12 @@ func (k *Keeper) worthCopying(l leftover, rec *group.Record, lacking group.List)
 }
 
 // prepareDrop names a shelf's successor, once that has proved its own shelf and the
-// leftover one can never take the seat. A group with no files has no successor.
+// leftover one can never take the seat. A seat that owes nothing has no successor.
 func (k *Keeper) prepareDrop(ctx context.Context, l leftover, rec *group.Record) (wire.Drop, error) {
 	index := l.label.Shelf.Index
-	hasSeat := func(rec *group.Record) bool { return rec.Contents.Files > 0 && index >= 0 && index < len(rec.Seats) }
+	hasSeat := func(rec *group.Record) bool {
+		return repair.OwesAny(rec, index) && index >= 0 && index < len(rec.Seats)
+	}
 	if hasSeat(rec) {
 		if err := k.confirmSeat(ctx, rec, index, l.order()); err != nil {
 			return wire.Drop{}, err

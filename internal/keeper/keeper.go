@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/examine"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/quorum"
@@ -75,6 +76,7 @@ type Keeper struct {
 	desk     desk
 	docket   docket
 	mover    mover
+	holes    holeChecks
 	survey   census.Survey
 	spreader spreader
 	chores   chores
@@ -96,7 +98,8 @@ type Keeper struct {
 	firstProofs recent[wire.TicketID] // when each lately stored file was proved
 	movedProofs recent[seatOf]        // and each lately moved shelf
 	tried       recent[accusation]    // when each was last tried
-	doubted     recent[seatOf]        // when each shelf with a written-off slot was last mended
+	askedDamage recent[seatOf]        // when each shelf with a written-off slot was last asked what is damaged
+	retiring    recent[group.ID]      // when each group's lost files were last looked for elsewhere
 	headless    recent[group.HostNum] // when each host last had a shelf without a label looked into
 	cleared     recent[group.HostNum] // when each host that was sent away was last cleared out
 	trying      sync.Map              // the shelves on trial now
@@ -138,6 +141,7 @@ func New(cfg Config) (*Keeper, error) {
 func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Dial: k.cfg.Dial, Source: k.cfg.Source})
 	defer k.client.Close()
+	k.holes.gatherer = gather.New(k.client, gather.Options{})
 	server := wire.NewServer(k.cfg.Self, wire.ServerOptions{Log: k.log, MaxConns: maxCallers})
 	g, ctx := errgroup.WithContext(ctx)
 

@@ -112,13 +112,9 @@ func (k *Keeper) recordDamage(ctx context.Context, num group.HostNum, shelf grou
 		return k.dropUnlabelled(ctx, num, rec, shelf)
 	case !ok || repair.TroubleOf(rec, shelf.Index).Kind == group.Holed:
 		return nil // it is being replaced or mended already
-	case repair.WrittenOff(rec, shelf.Index):
-		// The host takes such a slot for damage too, and no mend will change that.
-		if time.Since(k.doubted.get(seatOf{shelf.Group, num})) < time.Duration(k.deadline)/2 {
-			return nil
-		}
-		k.doubted.set(seatOf{shelf.Group, num})
-		return k.doubt(ctx, held)
+	}
+	if harmless, err := k.onlyWrittenOff(ctx, rec, held); harmless || err != nil {
+		return err
 	}
 	if err := k.recordLoss(ctx, held, judge.Admitted); err != nil {
 		return err

@@ -37,16 +37,27 @@ func (k *Keeper) move(ctx context.Context, mv *move) error {
 	if err := k.order(ctx, mv); err != nil {
 		return err
 	}
-	defer k.chores.spawn(func(ctx context.Context) { k.endRebuild(ctx, mv) })
-	progress, err := k.awaitRebuild(ctx, mv)
+	report, err := k.rebuildAndSeat(ctx, mv)
+	k.chores.spawn(func(ctx context.Context) { k.endRebuild(ctx, mv) })
+	if errors.Is(err, errHoles) {
+		return k.judgeHoles(ctx, mv, report, err)
+	} else if errors.Is(err, errAbandoned) && len(report.Miscoded) > 0 {
+		k.startHoleCheck(mv.Shelf, report, func() {}) // so that the next host need not try those files
+	}
+	return err
+}
+
+// rebuildAndSeat returns the last that the new host said of its rebuild.
+func (k *Keeper) rebuildAndSeat(ctx context.Context, mv *move) (wire.Progress, error) {
+	report, err := k.awaitRebuild(ctx, mv)
 	if err != nil {
-		return err
+		return report, err
 	}
-	k.mover.release(mv, progress.Spare)
+	k.mover.release(mv, report.Spare)
 	if err := k.awaitGrace(ctx, mv); err != nil {
-		return err
+		return report, err
 	}
-	return k.takeSeat(ctx, mv, progress.Holes, progress.Miscoded)
+	return report, k.takeSeat(ctx, mv, report.Holes)
 }
 
 // inPlace reports whether the move is a mend by the seat's own holder.
@@ -109,11 +120,6 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 			return err
 		}
 	}
-	if mv.Claimed {
-		if d, err := k.describe(ctx, mv.to.Peer, mv.Shelf); err != nil || d.Label.Order < rec.Seats[mv.Shelf.Index].Since {
-			return fmt.Errorf("%w: it has no standing order for the shelf that it claims", errAbandoned)
-		}
-	}
 	sealed, err := k.sealOrder(rec)
 	if err != nil {
 		return err
@@ -121,7 +127,8 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	mv.order, mv.Bytes = rec.Version, rec.Contents.Span
 	sources := slices.DeleteFunc(k.sources(k.view.Load(), rec, true), func(s wire.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
 	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
-		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources, Unseated: !mv.inPlace(),
+		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
+		WriteOffs: rec.WriteOffs, Unseated: !mv.inPlace(),
 	})
 	if _, occupied := wire.OtherShelf(err); err != nil && (wire.CodeOf(err) != wire.Busy && !occupied || mv.Claimed) {
 		err = fmt.Errorf("%w: %v", errAbandoned, err)
@@ -189,7 +196,7 @@ func (k *Keeper) awaitGrace(ctx context.Context, mv *move) error {
 }
 
 // takeSeat has a shelf pass its first proof, and puts it in its seat.
-func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64) error {
+func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes []int64) error {
 	shelf := mv.Shelf
 	rec, known := k.catalog.Group(shelf.Group)
 	list, listed := k.catalog.Places(shelf.Group)
@@ -201,11 +208,12 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes, miscoded []int64
 	if mv.inPlace() {
 		q.List = &rec.Contents
 	}
+	holes = slices.Sorted(slices.Values(holes))
 	for _, p := range list {
-		if !slices.Contains(holes, p.Offset) {
+		if _, hole := slices.BinarySearch(holes, p.Offset); hole || repair.WrittenOff(rec, shelf.Index, p.Offset) {
+			built.Holes = append(built.Holes, p.Offset)
+		} else {
 			q.Places = append(q.Places, p)
-		} else if built.Holes = append(built.Holes, p.Offset); slices.Contains(miscoded, p.Offset) {
-			built.Miscoded = append(built.Miscoded, p.Offset)
 		}
 	}
 	proving, cancel := context.WithTimeout(ctx, k.deadline.Grace())

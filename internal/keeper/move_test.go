@@ -64,7 +64,7 @@ func TestAFirstProofThatNeverComesIsAStallOnlyIfWeCanReachTheHost(t *testing.T) 
 		return wire.Answer{}, ctx.Err()
 	})
 	stalls := func() bool {
-		k.takeSeat(t.Context(), &move{Move: &repair.Move{Need: repair.Need{Shelf: group.ShelfID{Group: k.rec.ID}}}, to: k.host}, nil, nil)
+		k.takeSeat(t.Context(), &move{Move: &repair.Move{Need: repair.Need{Shelf: group.ShelfID{Group: k.rec.ID}}}, to: k.host}, nil)
 		h, _ := k.catalog.Host(k.host.Num)
 		return h.StalledMS != 0
 	}

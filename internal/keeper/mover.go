@@ -114,6 +114,7 @@ func (k *Keeper) plan(v *census.View) []repair.Need {
 	if early {
 		k.mover.stormed.Store(int64(k.steady()))
 	}
+	k.startRetiring(needs)
 	needs = append(needs, k.misplaced(v)...)
 	k.mover.mu.Lock()
 	defer k.mover.mu.Unlock()
@@ -172,6 +173,8 @@ func endingOf(err error) repair.Ending {
 		return repair.Healed
 	case errors.Is(err, errCalledOff) || wire.CodeOf(err) == wire.Busy || occupied:
 		return repair.CalledOff
+	case errors.Is(err, errFalseHoles):
+		return repair.Refuted
 	case errors.Is(err, errHoles):
 		return repair.Unhealed
 	case errors.Is(err, errAbandoned):

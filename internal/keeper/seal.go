@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -49,14 +50,14 @@ func (k *Keeper) rollUp(v *census.View, rec *group.Record, p *progress) {
 	defer p.mu.Unlock()
 	empty, waiting := rec.Contents.Files == 0, false
 	order := sync.OnceValues(func() (wire.SealOrder, error) { return k.sealOrder(rec) })
-	for _, seat := range rec.Seats {
+	for index, seat := range rec.Seats {
 		host := v.Host(seat.Host)
 		held, ok := holdingOf(rec, seat.Host)
 		switch {
 		case p.listed[held]:
 		case !ok || !host.Reachable():
 			delete(p.failing, held)
-			waiting = waiting || !empty // an empty group's shelf can turn up as a stray
+			waiting = waiting || repair.OwesAny(rec, index) // a shelf that owes nothing can turn up as a stray
 		default:
 			waiting = true
 			// A few lanes to each host, so that one that stalls holds up only its own.

@@ -20,18 +20,6 @@ import (
 
 // These tests are of what a stranger, or one bad file, can do to a repair.
 
-const ownGroup = 3 << 20 // a file of this size has a group to itself
-
-func (s *swarm) awaitReport(what string, happened func(wire.SwarmReport) bool) (report wire.SwarmReport) {
-	s.Helper()
-	s.await(what, func() bool {
-		var err error
-		report, err = s.client.Status(s.Context())
-		return err == nil && happened(report)
-	})
-	return report
-}
-
 func anyReport(wire.SwarmReport) bool { return true }
 
 // spareHosts returns the hosts that are not among some holders.
@@ -100,7 +88,7 @@ func TestRebuildersCannotWriteOffAGoodSlot(t *testing.T) {
 	if s.must(err); report.Slots[0].Host != holders[0].self.ID() {
 		t.Fatalf("a shelf with nothing on it has the seat: %+v", report.Slots[0])
 	}
-	s.awaitReport("the slot to count as lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
+	s.awaitStatus("the slot to count as lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
 	fakes[0].Stop()
 	s.start(liars[0])
 	s.awaitWhole(f, holders[0])
@@ -114,9 +102,16 @@ func TestMiscodedSlotsAreWrittenOffAndCounted(t *testing.T) {
 	s.awaitWhole(noise)
 	leaver.stop()
 	s.awaitWhole(honest, leaver)
-	s.awaitReport("the write-offs to be reported", func(r wire.SwarmReport) bool {
-		return r.SlotsLost == 0 && slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.Contains(w, "wrongly encoded") })
+	s.awaitStatus("the write-offs to be reported", func(r wire.SwarmReport) bool {
+		return r.SlotsLost == 0 && r.SlotsWrittenOff == 1+4 && slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.Contains(w, "wrongly encoded") })
 	})
+	report, err := s.client.Stat(t.Context(), wrongParity.cid)
+	s.must(err)
+	for i, slot := range report.Slots {
+		if slot.WrittenOff != (i == 3) || (slot.State == "lost") != (i == 3) {
+			t.Errorf("slot %d: %+v", i, slot)
+		}
+	}
 
 	// The right slots of a file with one wrong one are still repaired.
 	next := s.holders(wrongParity)[0]
@@ -139,17 +134,17 @@ func TestADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot(t *testing.T) {
 	for _, h := range holders[1:] {
 		h.stop()
 	}
-	s.awaitReport("the file to be lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 3 })
+	s.awaitStatus("the file to be lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 3 })
 	left := s.shelvesOn(holders[0])
 
 	s.putMiscoded(content, 0)
 	time.Sleep(quorumtest.Deadline.Grace()) // in which the keeper looks twice
-	if r := s.awaitReport("a status", anyReport); r.SlotsLost != 3 {
+	if r := s.awaitStatus("a status", anyReport); r.SlotsLost != 3 {
 		t.Fatalf("with only a false copy under its ID, %d of the file's slots count as lost", r.SlotsLost)
 	}
 
 	put()
-	s.awaitReport("the dead copy to be retired", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 })
+	s.awaitStatus("the dead copy to be retired", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
 	if now := s.shelvesOn(holders[0]); len(left) != 1 || !slices.Contains(now, left[0]) {
 		t.Errorf("the dead copy's last shelf was %v, and its host now has %v", left, now)
 	}
@@ -176,7 +171,7 @@ func TestAClaimToBeBuildingSteersNothingWithoutAnOrder(t *testing.T) {
 		wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
 		return pings.Load() > 3
 	})
-	if r := s.awaitReport("a status", anyReport); r.Moving != 0 {
+	if r := s.awaitStatus("a status", anyReport); r.Moving != 0 {
 		t.Errorf("on a stranger's word, %d shelves are moving", r.Moving)
 	}
 	holders[0].stop()

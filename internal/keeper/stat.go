@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
+	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -56,7 +57,10 @@ func (k *Keeper) statRoot(ctx context.Context, _ wire.Caller, req wire.RootReque
 	}
 	proved := k.gatherLastProofs(ctx, v, wire.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
 	for i, peer := range k.peersOf(c.record) {
-		report.Slots = append(report.Slots, wire.SlotReport{Index: i, Host: peer.ID, State: v.SlotState(c.record, i, c.place.Offset), LastProof: proved[i]})
+		report.Slots = append(report.Slots, wire.SlotReport{
+			Index: i, Host: peer.ID, State: v.SlotState(c.record, i, c.place.Offset), LastProof: proved[i],
+			WrittenOff: repair.WrittenOff(c.record, i, c.place.Offset),
+		})
 	}
 	return report, nil
 }

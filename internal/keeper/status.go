@@ -65,6 +65,7 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 	reportDisputed(v, &r)
 	k.reportBans(v, &r)
 	k.reportGone(v, &r)
+	k.countWriteOffs(&r)
 	r.Deadline, r.StormHeal = time.Duration(k.deadline).Seconds(), repair.Forecast(k.cfg.Settings, v.Holdings).Seconds()
 	if r.ProofLag = v.ProofLag.Seconds(); k.behind(v.ProofLag) {
 		r.Storing, r.Warnings = false, append(r.Warnings, lagWarning(v.ProofLag))
@@ -92,7 +93,7 @@ func (k *Keeper) countLosses(v *census.View, r *wire.SwarmReport) {
 		}
 		holes, files := int64(len(repair.TroubleOf(rec, need.Shelf.Index).Holes)), int64(k.contentsOf(rec).Files)
 		if r.Holes += holes; need.Reason == repair.Lost {
-			r.SlotsLost += files
+			r.SlotsLost += files - int64(rec.WriteOffs.OnShelf(need.Shelf.Index))
 		} else if !v.Host(need.Holder).Pulse.Unrecorded.Gone { // else all its slots are counted later
 			r.SlotsLost += holes
 		}
@@ -102,6 +103,6 @@ func (k *Keeper) countLosses(v *census.View, r *wire.SwarmReport) {
 	}
 	for h := range v.All() {
 		k.countUnwritten(h, r)
-		r.Moving += int64(len(h.Pulse.Building))
 	}
+	r.Moving = k.countMoves(v)
 }

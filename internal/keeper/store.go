@@ -102,9 +102,13 @@ func (k *Keeper) anyWhole(ctx context.Context, copies []catalog.Found) bool {
 }
 
 // allWhole reports whether some files of a group prove all their slots just now.
+// One with a write-off does not, whatever it proves, since it is not fully repaired.
 func (k *Keeper) allWhole(ctx context.Context, id group.ID, places group.List) bool {
 	rec, ok := k.catalog.Group(id)
-	return ok && len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, k.view.Load().Holder)) == 0 && k.proveFiles(ctx, rec, places) == nil
+	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return rec.WriteOffs.Of(p.Offset) != nil }) {
+		return false
+	}
+	return len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, k.view.Load().Holder)) == 0 && k.proveFiles(ctx, rec, places) == nil
 }
 
 func (k *Keeper) peersOf(rec *group.Record) []wire.Peer {

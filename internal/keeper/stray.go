@@ -21,7 +21,7 @@ import (
 // If it has no claim to the seat, it is handed over to the shelf that has.
 func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Record, stray wire.Holding) error {
 	index := stray.Shelf.Index
-	empty := rec.Stage != group.Open && rec.Contents.Files == 0
+	empty := !repair.OwesAny(rec, index)
 	building := slices.Contains(k.view.Load().Host(h.Num).Pulse.Building, stray.Shelf)
 	switch {
 	case !empty && (index < 0 || index >= len(rec.Seats)):

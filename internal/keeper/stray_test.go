@@ -148,7 +148,7 @@ func TestASeatIsNotConfirmedUntilItsShelfHasThePackingList(t *testing.T) {
 	check(t, k.catalog.AddList(k.rec.ID, oneFile))
 	rec := k.rec.Clone()
 	// Written off, so that the list is all there is to prove.
-	rec.Miscoded = []group.Miscoded{{By: []group.HostNum{2, 3, 4}}}
+	rec.WriteOffs = group.WriteOffs{{Cause: group.Miscoded, Slots: group.AllIndexes(1)}}
 	rec.Seats[0].Since = 1
 	var list atomic.Pointer[[]byte]
 	wire.Prove.Handle(k.server, func(_ context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {

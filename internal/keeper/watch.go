@@ -161,6 +161,7 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 	p.Free, p.Up, p.Down, p.Crowded = max(0, vitals.Free), plausible(vitals.Up), plausible(vitals.Down), vitals.Crowded
 	p.Disk, p.Shed = max(0, vitals.Disk), vitals.Shed
 	p.Spare, p.Building = vitals.Spare, slices.Clone(vitals.Building[:min(len(vitals.Building), maxClaims)])
+	k.followOrders(h)
 
 	num := h.record.Num
 	if p.Shed != 0 {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -31,13 +34,18 @@ type job struct {
 	err  error
 
 	mu       sync.Mutex
-	order    *order // the latest; nil once it is too late to amend
+	order    *order                       // the latest; nil once it is too late to amend
+	label    identity.Signed[group.Label] // of the latest order
 	attended time.Time
+	spoiled  map[int64]bool // slots that have failed their roots so far
 }
 
 func startJob(cfg Config, o *order) *job {
 	ctx, cancel := context.WithCancel(context.Background())
-	j := &job{shelf: o.shelf, code: o.code, span: spanOf(o.places), cancel: cancel, done: make(chan struct{}), order: o, attended: time.Now()}
+	j := &job{
+		shelf: o.shelf, code: o.code, span: spanOf(o.places), cancel: cancel, done: make(chan struct{}),
+		order: o, label: o.Label, attended: time.Now(), spoiled: map[int64]bool{},
+	}
 	j.memory = min(j.traffic(j.span), gather.MaxMemory)
 	go func() {
 		defer close(j.done)
@@ -79,9 +87,10 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 	taken -= len(missing)
 	for ; ; o = j.latest() {
 		gaps, err := cfg.Gatherer.Remake(ctx, gather.Job{
-			ID: j.shelf, Shelf: sh, Places: missing,
+			ID: j.shelf, Shelf: sh, Places: missing, WriteOffs: o.WriteOffs,
 			Sources:  func() []wire.Source { return j.latest().Sources },
 			Progress: func(bytes int) { j.bytes.Add(int64(bytes)) },
+			Spoiled:  j.noteSpoiled,
 			Grace:    cfg.Deadline().Grace(),
 		})
 		if err != nil {
@@ -130,6 +139,18 @@ func (j *job) latest() *order {
 	return j.order
 }
 
+func (j *job) signedLabel() identity.Signed[group.Label] {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.label
+}
+
+func (j *job) noteSpoiled(offset int64) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.spoiled[offset] = true
+}
+
 // amend has the job go on under a new order, if it still can.
 func (j *job) amend(o *order) bool {
 	j.mu.Lock()
@@ -137,7 +158,7 @@ func (j *job) amend(o *order) bool {
 	if j.order == nil || j.order.contents != o.contents {
 		return false
 	}
-	j.order, j.attended = o, time.Now()
+	j.order, j.label, j.attended = o, o.Label, time.Now()
 	return true
 }
 
@@ -183,6 +204,10 @@ func (j *job) ended() bool {
 func (j *job) progress() (wire.Progress, error) {
 	p := wire.Progress{Bytes: j.bytes.Load()}
 	if !j.ended() {
+		// A large miscoded file can take longer than the keeper will wait.
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		p.Miscoded = slices.Sorted(maps.Keys(j.spoiled))
 		return p, nil
 	}
 	p.Done, p.Holes, p.Miscoded = j.err == nil, j.gaps.Holes, j.gaps.Miscoded

@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -179,6 +180,16 @@ func (r *Rebuilder) Building() []group.ShelfID {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return slices.SortedFunc(maps.Keys(r.jobs), group.ShelfID.Compare)
+}
+
+// Orders returns the labels of those rebuilds, which show that keepers ordered them.
+func (r *Rebuilder) Orders() (labels []identity.Signed[group.Label]) {
+	for _, id := range r.Building() {
+		if j := r.job(id); j != nil {
+			labels = append(labels, j.signedLabel())
+		}
+	}
+	return labels
 }
 
 // Spare returns how many more rebuilds the host would take now.

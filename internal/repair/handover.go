@@ -14,6 +14,9 @@ import (
 // after seat, have each honest shelf handed over to it, and delete them all.
 func Whole(rec *group.Record, holder func(group.HostNum) Holder) bool {
 	for i, seat := range rec.Seats {
+		if !OwesAny(rec, i) {
+			continue
+		}
 		presence := holder(seat.Host).Presence
 		rebuildable := func(offset int64) bool { return seatsWith(rec, offset) >= rec.Code.K }
 		if presence == Silent || presence == Gone || InDoubt(rec, i) || slices.ContainsFunc(TroubleOf(rec, i).Holes, rebuildable) {

@@ -54,8 +54,8 @@ type Need struct {
 	Reason  Reason
 	SinceMS int64
 	Bytes   int64
-	// Margin is how many more of the group's shelves could be lost. Below zero,
-	// its files cannot be read from whole shelves alone.
+	// Margin is how many more of the group's shelves could be lost before one of the
+	// files that this need is for. Below zero, one cannot be read from whole slots.
 	Margin int
 	// Endangered groups go before all others, and do not wait for the grace.
 	Endangered bool
@@ -65,31 +65,62 @@ type Need struct {
 
 // Needs returns the work that a group needs.
 func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
-	if rec.Stage != group.Open && rec.Contents.Files == 0 {
-		return nil
-	}
 	var needs []Need
-	spare := rec.Code.N - rec.Code.K
-	margin := spare
 	for i, seat := range rec.Seats {
 		h := holder(seat.Host)
 		reason, since := reasonFor(rec.ID, TroubleOf(rec, i), h)
-		if reason == 0 {
+		if reason == 0 || !OwesAny(rec, i) {
 			continue
-		}
-		if reason != Departing {
-			margin--
 		}
 		needs = append(needs, Need{
 			Shelf: group.ShelfID{Group: rec.ID, Index: i}, Holder: seat.Host, Reason: reason, SinceMS: since, Bytes: rec.Contents.Span,
 			Extant: reason == Departing || h.Dismissed,
 		})
 	}
-	for i := range needs {
-		// The storm in the brief takes over a third of the spare from one group in a thousand.
-		needs[i].Margin, needs[i].Endangered = margin, 3*margin < 2*spare
-	}
+	setMargins(rec, needs)
 	return needs
+}
+
+// setMargins gives a group's needs the margin of its weakest file. Files that over n-k
+// rebuilders have failed to make are left out, since no haste will help them, and they
+// would keep their group at the head of the queue for ever.
+func setMargins(rec *group.Record, needs []Need) {
+	spare := rec.Code.N - rec.Code.K
+	margin := spare
+	var holes map[int64]int // by file, on shelves that are otherwise good
+	for _, need := range needs {
+		if known := knownHoles(rec, need); len(known) > 0 {
+			if holes == nil {
+				holes = map[int64]int{}
+			}
+			for offset := range setOf(known) {
+				holes[offset]++
+			}
+		} else if need.Reason != Departing {
+			margin--
+		}
+	}
+	worst := 0
+	for _, n := range holes {
+		if n <= spare {
+			worst = max(worst, n)
+		}
+	}
+	for i, need := range needs {
+		// The storm in the brief takes over a third of the spare from one group in a thousand.
+		needs[i].Margin, needs[i].Endangered = margin-worst, 3*(margin-worst) < 2*spare
+		if known := knownHoles(rec, need); len(known) > 0 && !slices.ContainsFunc(known, func(offset int64) bool { return holes[offset] <= spare }) {
+			needs[i].Margin, needs[i].Endangered = margin-holes[known[0]], false
+		}
+	}
+}
+
+// knownHoles returns the slots that a need is for, unless it may be for all of them.
+func knownHoles(rec *group.Record, need Need) []int64 {
+	if need.Reason != Holed {
+		return nil
+	}
+	return TroubleOf(rec, need.Shelf.Index).Holes
 }
 
 func reasonFor(id group.ID, t group.Trouble, h Holder) (Reason, int64) {

@@ -15,9 +15,17 @@ import (
 const maxMovesPerHost = 8
 
 // maxBlame is when a holder's holes become another host's to try. A mend that
-// leaves holes counts two. One that is abandoned counts one, as that may have
-// been the keeper's doing.
+// leaves holes counts two, or three if the keeper could have filled them. One that
+// is abandoned counts one, as that may have been the keeper's doing.
 const maxBlame = 4
+
+const (
+	// maxFailed is how many of the hosts that have failed a shelf are remembered.
+	maxFailed = 32
+	// promptTries is how many hosts may fail a shelf before the next waits a beat.
+	// Without that wait, an order that every host refuses would put them all to rest.
+	promptTries = 4
+)
 
 // Planner matches the shelves that need rebuilding with the hosts that have
 // link to spare. Nothing in it need be saved: the needs follow from the
@@ -38,8 +46,8 @@ type Move struct {
 	Need
 	To     group.HostNum
 	Limits placement.Limits // to check again when it takes its seat
-	// Claimed means that the host was not drawn, but says that it has begun
-	// already. It must show the order, or it could choose its own groups.
+	// Claimed means that the host was not drawn now, but has begun by an order
+	// that still stands.
 	Claimed bool
 	// Leftover is another shelf of the group, which the host must hand over first.
 	Leftover *group.ShelfID
@@ -62,7 +70,7 @@ type setback struct {
 	count int
 	blame int // of the holder, for mending in vain; see maxBlame
 	until time.Time
-	hosts []group.HostNum // the last few that failed
+	hosts []group.HostNum // the last maxFailed that failed
 }
 
 // past returns the setbacks that bear on a need. A new loss starts with none:
@@ -84,13 +92,27 @@ type builder struct {
 	asOf    time.Time // its word from before this is out of date
 	offered time.Time // since when its word has been that it has some to spare
 	moves   int       // that we have given it
-	shunned time.Time // until when it gets none, having abandoned one
+
+	failures   int       // in a row
+	shunned    time.Time // until when it gets no new shelf, having failed one
+	lastResort time.Time // and until when it gets only those that nobody else can take
 }
 
 func (b *builder) trusted(now time.Time) bool {
 	return b.moves < maxMovesPerHost && !now.Before(b.shunned)
 }
-func (b *builder) ready(now time.Time) bool { return b.spare > 0 && b.trusted(now) }
+func (b *builder) free() bool               { return b.spare > 0 && b.moves < maxMovesPerHost }
+func (b *builder) ready(now time.Time) bool { return b.free() && b.trusted(now) }
+
+// fail backs a host off, four times as long for each failure in a row, up to a day.
+// Moves that fail together, as when its link drops, count once.
+func (b *builder) fail(now time.Time, d settings.Deadline) {
+	if !now.Before(b.shunned) {
+		b.failures++
+		b.lastResort = now.Add(min(d.Move()<<(2*min(b.failures-1, 5)), d.Day()))
+	}
+	b.shunned = now.Add(d.Move())
+}
 
 // hear takes a host's latest word. Every keeper hears it, and if all answered,
 // all but one would be refused. So one has first call on each word, and the
@@ -177,40 +199,62 @@ const (
 	Hindered         // by something other than its host
 	Unhealed         // its host finished, with holes
 	Abandoned        // its host did not finish, or failed its first proof
+	Refuted          // its host finished without a slot that the keeper could make
 )
 
 // End records how a move went, and returns how many have now failed in a row.
+//
+// A host's failure backs off that host, and the shelf goes straight to another. The
+// shelf itself waits only if the fault may be its own: no host is to blame, or it has
+// come back to one that has failed it before.
 func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	p.Release(now, mv, 0) // its next word will tell
 	if delete(p.moving, mv.Shelf); !mv.Extant {
 		p.urgent--
 	}
-	s := p.past(mv.Need)
+	s, b := p.past(mv.Need), &p.builders[mv.To]
 	switch how {
 	case Healed:
 		delete(p.setbacks, mv.Shelf)
+		b.failures, b.lastResort = 0, time.Time{}
 		return 0
 	case CalledOff:
 		return s.count
 	}
 	s.count++
-	wait, blame := backoff(p.deadline, s.count), 0
-	switch how {
-	case Abandoned:
-		p.builders[mv.To].shunned, blame = now.Add(p.deadline.Move()), 1
-	case Unhealed: // It had every source to choose from, so there is no hurry.
-		wait, blame = max(wait, min(p.deadline.Grace()*time.Duration(s.count)/4, p.deadline.Grace())), 2
-	}
-	if s.until = now.Add(wait); blame > 0 {
-		s.hosts = append(s.hosts[max(0, len(s.hosts)-3):], mv.To)
-		if mv.To == mv.Holder {
-			s.blame += blame
-		} else if how == Unhealed {
-			s.blame = 0 // another host could do no better
+	wait := backoff(p.deadline, s.count)
+	switch hostsFault := how == Abandoned || how == Refuted; {
+	case hostsFault && !slices.Contains(s.hosts, mv.To):
+		b.fail(now, p.deadline)
+		if wait = 0; s.count >= promptTries {
+			wait = p.deadline.Beat()
 		}
+	case hostsFault:
+		b.shunned = now.Add(p.deadline.Move())
+	case how == Unhealed && (mv.Reason == Holed || mv.To == mv.Holder):
+		// It had every source to choose from, so there is no hurry.
+		wait = max(wait, min(p.deadline.Grace()*time.Duration(s.count)/4, p.deadline.Grace()))
+	}
+	if s.until = now.Add(wait); how != Hindered {
+		s.hosts = append(s.hosts[max(0, len(s.hosts)+1-maxFailed):], mv.To)
+		s.blame = blameAfter(s.blame, mv, how)
 	}
 	p.setbacks[mv.Shelf] = s
 	return s.count
+}
+
+// blameAfter returns the blame of whoever holds a seat after a move that failed.
+func blameAfter(blame int, mv *Move, how Ending) int {
+	count := map[Ending]int{Abandoned: 1, Unhealed: 2, Refuted: 3}[how]
+	switch {
+	case mv.To == mv.Holder:
+		return blame + count
+	case how == Refuted: // It may have the seat now, and then it has one mend.
+		return max(blame, count)
+	case how == Unhealed: // Another host could do no better.
+		return 0
+	}
+	return blame
 }
 
 // backoff returns how long to wait after a shelf's nth failed rebuild. It is

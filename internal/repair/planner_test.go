@@ -180,8 +180,90 @@ func TestAStormPaysForKBlocksOnlyUntilThereAreDHelpers(t *testing.T) {
 
 func TestANewKeeperPicksUpARebuildWhereItIs(t *testing.T) {
 	w := newWorld(100, 1)
-	w.hosts[77].Spare, w.hosts[77].Building = 0, []group.ShelfID{{}}
+	w.hosts[77].Spare, w.hosts[77].Orders = 0, []Order{{}}
 	w.wantOneMoveTo(t, 77)
+}
+
+func TestAnOldOrderSteersNothing(t *testing.T) {
+	w := newWorld(26, 1)
+	w.hosts[25].Spare, w.hosts[25].Orders = 0, []Order{{Version: 3}, {Shelf: group.ShelfID{Index: -1}}}
+	Fence(w.groups[group.ID{}], 0, 3)
+	w.wantOneMoveTo(t, 26)
+}
+
+func TestHostsWithOrdersCannotTakeTurnsAtAShelf(t *testing.T) {
+	w := newWorld(27, 1)
+	for _, num := range []int{25, 26} {
+		w.hosts[num].Spare, w.hosts[num].Orders = 0, []Order{{}}
+	}
+	w.End(w.now, w.wantOneMoveTo(t, 26), Abandoned)
+	w.hosts[26].Orders = nil
+	w.wantOneMoveTo(t, 27)
+}
+
+func TestAHostsFailureDoesNotDelayTheShelf(t *testing.T) {
+	for _, how := range []Ending{Abandoned, Refuted} {
+		w, failed := newWorld(100, 1), map[group.HostNum]bool{}
+		for try := range 20 {
+			if try >= promptTries {
+				w.wait(settings.DefaultDeadline.Beat())
+			}
+			moves := w.dispatch()
+			if len(moves) != 1 || failed[moves[0].To] {
+				t.Fatalf("after %d hosts have failed, the moves are %+v", try, moves)
+			}
+			failed[moves[0].To] = true
+			w.End(w.now, moves[0], how)
+		}
+	}
+}
+
+func TestAHostThatKeepsFailingIsALastResortForLongerEachTime(t *testing.T) {
+	w, move := newWorld(26, 0), settings.DefaultDeadline.Move()
+	w.hosts[26].Spare = 0
+	lose := func(id byte) { w.groups = map[group.ID]*group.Record{{id}: sealed(id)} }
+	for id, rest := range []time.Duration{move, 4 * move, 16 * move} {
+		lose(byte(id))
+		w.End(w.now, w.wantOneMoveTo(t, 25), Abandoned)
+		lose(byte(id + 1))
+		if w.wait(rest - time.Second); len(w.dispatch()) != 0 {
+			t.Fatalf("after %d failures it rested for under %v", id+1, rest)
+		}
+		w.wait(time.Second)
+	}
+	w.End(w.now, w.wantOneMoveTo(t, 25), Abandoned)
+	lose(9)
+	w.hosts[26].Member = false
+	w.wait(move)
+	w.wantOneMoveTo(t, 25) // as there is nobody else
+}
+
+func TestAShelfThatEveryHostFailsDoesNotKeepThemFromOthers(t *testing.T) {
+	w, tries := newWorld(25, 2), 0
+	stuck, other := w.groups[group.ID{0}], w.groups[group.ID{1}]
+	delete(w.groups, other.ID)
+	for ; tries < 10; w.wait(time.Second) {
+		for _, mv := range w.dispatch() {
+			tries = w.End(w.now, mv, Abandoned)
+		}
+	}
+	w.groups[other.ID] = other
+	if w.wait(settings.DefaultDeadline.Move()); w.wantOneMoveTo(t, 25).Shelf.Group == stuck.ID {
+		t.Error("the shelf that cannot be rebuilt went first again")
+	}
+}
+
+func TestAHolderOfFalseHolesHasOneMend(t *testing.T) {
+	for _, mend := range []Ending{Refuted, Unhealed, Abandoned} {
+		w := newWorld(26, 1)
+		rec, first := w.groups[group.ID{}], w.dispatch()[0]
+		mustSwap(t, rec, Rebuilt{Host: first.To, Holes: []int64{1}}, Lost, true)
+		w.End(w.now, first, Refuted)
+		w.wait(time.Second)
+		w.End(w.now, w.wantOneMoveTo(t, first.To), mend)
+		w.wait(settings.DefaultDeadline.Grace() / 2)
+		w.wantOneMoveTo(t, 25+26-first.To)
+	}
 }
 
 func TestAnAbandonedMoveGoesToAnotherHost(t *testing.T) {

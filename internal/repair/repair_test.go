@@ -153,20 +153,55 @@ func TestHolesStayQueuedAndRememberWhoMayFillThem(t *testing.T) {
 	}
 }
 
-func TestAWrongEncodingTakesThreeRebuildersAndCostsOneSlot(t *testing.T) {
+func TestAWriteOffHoldsForEverySeatAndEndsItsHoles(t *testing.T) {
 	rec := sealed(1)
-	for i, host := range []group.HostNum{30, 30, 31, 32} {
-		if WrittenOff(rec, 0) {
-			t.Fatalf("written off after %d rebuilds", i)
+	Doubt(rec, 20, []int64{1}, 1)
+	Doubt(rec, 21, []int64{1, 2}, 1)
+	Doubt(rec, 22, nil, 1)
+	Doubt(rec, 0, []int64{1}, 1)
+	parity := group.Indexes{0, 0xff, 0xff}
+	WriteOff(rec, group.WriteOff{Offset: 1, Cause: group.Miscoded, Slots: parity})
+	var holed []int
+	for _, n := range Needs(rec, goneUpTo(0, 0)) {
+		holed = append(holed, n.Shelf.Index)
+	}
+	if !slices.Equal(holed, []int{0, 21, 22}) || !slices.Equal(TroubleOf(rec, 21).Holes, []int64{2}) {
+		t.Fatalf("troubles %v", rec.Troubles)
+	}
+	if mustSwap(t, rec, Rebuilt{Index: 9, Host: 30, Holes: []int64{1}}, Lost, true); TroubleOf(rec, 9).Kind != 0 || !Lacks(rec, 9, 1) || Lacks(rec, 1, 1) {
+		t.Errorf("troubles %v", rec.Troubles)
+	}
+}
+
+func TestAShelfWithNothingOnItHoldsNoSeat(t *testing.T) {
+	rec := sealed(1)
+	Lose(rec, 9, 1)
+	for offset := range int64(3) {
+		mustSwap(t, rec, Rebuilt{Index: 9, Host: 30, Holes: []int64{0, 1, 2}}, Lost, false)
+		WriteOff(rec, group.WriteOff{Offset: offset, Cause: group.Miscoded, Slots: group.Indexes{0, 0b10}})
+	}
+	if needs := Needs(rec, goneUpTo(0, 0)); rec.Seats[9].Host != group.Vacant || rec.Seats[8].Host != 9 || len(needs) > 0 {
+		t.Errorf("seats %v, needs %v", rec.Seats, needs)
+	}
+}
+
+func TestTheMarginIsThatOfTheWeakestFileThatCanBeSaved(t *testing.T) {
+	rec := sealed(1)
+	for index := 2; index < 19; index++ {
+		Doubt(rec, index, []int64{0}, 1) // the first file is beyond repair
+	}
+	Doubt(rec, 18, []int64{1}, 1)
+	Doubt(rec, 19, []int64{1, 2}, 1)
+	Doubt(rec, 20, []int64{2}, 1)
+	for _, n := range Needs(rec, goneUpTo(2, 0)) {
+		hopeless := n.Shelf.Index >= 2 && n.Shelf.Index < 18
+		if n.Endangered || hopeless && n.Margin >= 0 || !hopeless && n.Margin != 16-2-2 {
+			t.Errorf("%+v", n)
 		}
-		mustSwap(t, rec, Rebuilt{Host: host, Holes: []int64{1}, Miscoded: []int64{1}}, Lost, true)
 	}
-	if len(rec.Troubles) != 0 || !Lacks(rec, 0, 1) || Lacks(rec, 1, 1) {
-		t.Fatalf("troubles %v, miscoded %v", rec.Troubles, rec.Miscoded)
-	}
-	// So the three were lying, and the next honest rebuilder puts it right.
-	if mustSwap(t, rec, Rebuilt{Host: 33}, Lost, true); Lacks(rec, 0, 1) {
-		t.Fatalf("miscoded %v", rec.Miscoded)
+	list := group.List{{Offset: 0}, {Offset: 1}, {Offset: 2}}
+	if got := Unreadable(rec, list, Needs(rec, goneUpTo(2, 0))); !slices.Equal(got, list[:1]) {
+		t.Errorf("unreadable: %v", got)
 	}
 }
 

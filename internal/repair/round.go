@@ -47,11 +47,11 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 		if b.ready(now) {
 			r.idle, r.capacity = r.idle+h.Weight, r.capacity+min(b.spare, maxMovesPerHost-b.moves)
 		}
-		for _, shelf := range h.Building {
-			if _, followed := p.moving[shelf]; followed {
+		for _, order := range h.Orders {
+			if _, followed := p.moving[order.Shelf]; followed {
 				continue
-			} else if _, ours := s.Group(shelf.Group); ours {
-				r.unfollowed[shelf] = h.Num
+			} else if rec, ours := s.Group(order.Shelf.Group); ours && order.StandsIn(rec) {
+				r.unfollowed[order.Shelf] = h.Num
 			}
 		}
 	}
@@ -93,10 +93,12 @@ func (r *round) assign(to group.HostNum, begun bool) {
 func (r *round) spent() bool { return r.capacity <= 0 || r.searched > maxSearch }
 
 // plan returns the move that meets a need, or nil if the need must wait. begun
-// is a host that says that it has begun on the shelf, if there is one.
+// is a host that has begun on the shelf by an earlier order, if there is one.
 func (r *round) plan(need Need, begun group.HostNum) *Move {
 	index, past := need.Shelf.Index, r.past(need)
-	if begun != group.Vacant && !r.builders[begun].trusted(r.now) {
+	// Once a host has failed the shelf the next is drawn, or hosts that had saved
+	// up old orders could take turns to sit on it.
+	if begun != group.Vacant && (!r.builders[begun].trusted(r.now) || len(past.hosts) > 0) {
 		begun = group.Vacant
 	}
 	if r.now.Before(past.until) || r.spent() && begun == group.Vacant {
@@ -116,7 +118,7 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 			return mv
 		}
 	}
-	if holder.answering() && (begun == holder.Num || r.builders[holder.Num].ready(r.now)) {
+	if holder.answering() && (begun == holder.Num || r.builders[holder.Num].free()) {
 		return &Move{Need: need, To: holder.Num}
 	}
 	return nil
@@ -185,7 +187,8 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 	fits := func(h placement.Host) bool { return hasRoom(h) && !r.leftovers.blocks(h.Num, need.Shelf) }
 	failed := r.past(need).hosts
 	well := func(h placement.Host) bool {
-		return fits(h) && !r.host(h.Num).Slow && !slices.Contains(failed, h.Num) && !r.failing(h, need)
+		return fits(h) && !r.host(h.Num).Slow && !slices.Contains(failed, h.Num) && !r.failing(h, need) &&
+			!r.now.Before(r.builders[h.Num].lastResort)
 	}
 	if h := r.host(begun).Host; begun != group.Vacant && well(h) && r.Limits.Admits(seated, h) {
 		return &Move{Need: need, To: begun, Limits: r.Limits, Claimed: true}, true

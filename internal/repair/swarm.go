@@ -22,16 +22,29 @@ type Swarm struct {
 // Host is what a [Planner] knows of a host.
 type Host struct {
 	placement.Host
-	Member    bool // neither gone, banned nor leaving
-	Reachable bool // whatever its standing, it is there to be read
-	Slow      bool // in its answers or its link; it rebuilds only what nobody else can
+	Member    bool    // neither gone, banned nor leaving
+	Reachable bool    // whatever its standing, it is there to be read
+	Slow      bool    // in its answers or its link; it rebuilds only what nobody else can
+	Orders    []Order // of the rebuilds that it has under way
 
 	// Its own word, as of a time.
-	Free     int64
-	Spare    int // more rebuilds that it would take
-	Building []group.ShelfID
-	AsOf     time.Time
-	Word     uint32 // counts them
+	Free  int64
+	Spare int // more rebuilds that it would take
+	AsOf  time.Time
+	Word  uint32 // counts them
+}
+
+// Order is a keeper's order to rebuild a shelf, whose signed label a host has shown.
+type Order struct {
+	_       struct{} `cbor:",toarray"`
+	Shelf   group.ShelfID
+	Version uint32 // of the group's record, when it was given
+}
+
+// StandsIn reports whether a shelf that is made by the order could still take its seat.
+func (o Order) StandsIn(rec *group.Record) bool {
+	index := o.Shelf.Index
+	return index >= 0 && index < len(rec.Seats) && o.Version >= rec.Seats[index].Since
 }
 
 func (h Host) answering() bool { return h.Member && h.Reachable }

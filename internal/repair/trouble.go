@@ -8,10 +8,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
-// miscodedAt is how many rebuilders must find a slot wrongly encoded before its
-// seat is let off holding it.
-const miscodedAt = 3
-
 // maxFormer is how many sources a seat must have before a holder that it replaces
 // is not added, unless that one's successor has a new hole.
 const maxFormer = 4
@@ -80,54 +76,50 @@ func Doubt(rec *group.Record, index int, holes []int64, unixMS int64) {
 
 // Lacks reports whether a seat is known not to hold the slot at offset.
 func Lacks(rec *group.Record, index int, offset int64) bool {
-	return slices.Contains(TroubleOf(rec, index).Holes, offset) || writtenOff(rec, index, offset)
+	return slices.Contains(TroubleOf(rec, index).Holes, offset) || WrittenOff(rec, index, offset)
 }
 
 // Owed returns the slots that a seat's holder must be able to prove.
 func Owed(rec *group.Record, index int, list group.List) group.List {
-	if len(rec.Troubles) == 0 && len(rec.Miscoded) == 0 {
+	if len(rec.Troubles) == 0 && len(rec.WriteOffs) == 0 {
 		return list
 	}
-	return slices.DeleteFunc(slices.Clone(list), func(p group.Place) bool { return Lacks(rec, index, p.Offset) })
+	holes := setOf(TroubleOf(rec, index).Holes)
+	return slices.DeleteFunc(slices.Clone(list), func(p group.Place) bool { return holes[p.Offset] || WrittenOff(rec, index, p.Offset) })
 }
 
-// WrittenOff reports whether a seat has been let off holding any slot.
-func WrittenOff(rec *group.Record, index int) bool {
-	return slices.ContainsFunc(rec.Miscoded, func(m group.Miscoded) bool { return m.Index == index && len(m.By) >= miscodedAt })
-}
-
-func writtenOff(rec *group.Record, index int, offset int64) bool {
-	return slices.ContainsFunc(rec.Miscoded, func(m group.Miscoded) bool {
-		return m.Index == index && m.Offset == offset && len(m.By) >= miscodedAt
-	})
+func setOf(offsets []int64) map[int64]bool {
+	set := make(map[int64]bool, len(offsets))
+	for _, offset := range offsets {
+		set[offset] = true
+	}
+	return set
 }
 
 // Rebuilt is a shelf that a host has made and proved.
 type Rebuilt struct {
-	Index    int
-	Host     group.HostNum
-	Order    uint32  // from its label
-	Holes    []int64 // slots that it could not make
-	Miscoded []int64 // those of the holes that it blames on the file's encoding
+	Index int
+	Host  group.HostNum
+	Order uint32  // from its label
+	Holes []int64 // the listed slots that it has not proved, each once
 }
 
 // ErrOvertaken means that a seat no longer wants the shelf that was made for it.
 var ErrOvertaken = errors.New("the seat has changed since the shelf was ordered")
 
 // Swap puts a rebuilt shelf in its seat, if it is better than the one there,
-// and reports whether it did. Either way rec keeps the rebuilder's word on
-// wrong encodings. The caller has checked placement, and that the seat needs
-// work for the reason given.
+// and reports whether it did. One that has proved nothing never is. The caller has
+// checked placement, and that the seat needs work for the reason given.
 func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 	seat := &rec.Seats[r.Index]
 	if at := rec.IndexOf(r.Host); seat.Since > r.Order || at >= 0 && at != r.Index || need.Reason == AtRisk {
 		return false, ErrOvertaken
 	}
-	vote(rec, r)
 	old := TroubleOf(rec, r.Index)
-	holes := slices.DeleteFunc(slices.Clone(r.Holes), func(offset int64) bool { return writtenOff(rec, r.Index, offset) })
-	newHole := slices.ContainsFunc(holes, func(offset int64) bool { return !slices.Contains(old.Holes, offset) })
-	if len(holes) == rec.Contents.Files || newHole && need.Reason != Lost && r.Host != seat.Host {
+	holes, oldHoles := owedAmong(rec, r.Index, r.Holes), setOf(old.Holes)
+	newHole := slices.ContainsFunc(holes, func(offset int64) bool { return !oldHoles[offset] })
+	empty := len(holes)+rec.WriteOffs.OnShelf(r.Index) >= rec.Contents.Files
+	if empty || newHole && need.Reason != Lost && r.Host != seat.Host {
 		return false, nil
 	}
 
@@ -140,24 +132,9 @@ func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 		}
 	}
 	setTrouble(rec, t)
-	rec.Miscoded = slices.DeleteFunc(rec.Miscoded, func(m group.Miscoded) bool {
-		return m.Index == r.Index && !slices.Contains(r.Holes, m.Offset)
-	})
 	seat.Host = r.Host
 	Fence(rec, r.Index, r.Order)
 	return true, nil
-}
-
-func vote(rec *group.Record, r Rebuilt) {
-	for _, offset := range r.Miscoded {
-		i := slices.IndexFunc(rec.Miscoded, func(m group.Miscoded) bool { return m.Index == r.Index && m.Offset == offset })
-		if i < 0 {
-			i, rec.Miscoded = len(rec.Miscoded), append(rec.Miscoded, group.Miscoded{Index: r.Index, Offset: offset})
-		}
-		if m := &rec.Miscoded[i]; len(m.By) < miscodedAt && !slices.Contains(m.By, r.Host) {
-			m.By = append(m.By, r.Host)
-		}
-	}
 }
 
 // Fence makes sure that no shelf ordered so far can ever take the seat, which

@@ -26,6 +26,14 @@ func (s *Store) Damaged() []group.ShelfID {
 	return slices.SortedFunc(maps.Keys(s.damage), group.ShelfID.Compare)
 }
 
+// DamageOn returns the offsets of a shelf's slots that are known to be damaged, in
+// order. A negative one stands for some other part of the shelf.
+func (s *Store) DamageOn(id group.ShelfID) []int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.damage[id]))
+}
+
 // note records what is wrong at a spot: nothing, if err is nil.
 func (s *Shelf) note(spot int64, err error) {
 	damage := s.store.damage

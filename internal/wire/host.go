@@ -41,6 +41,9 @@ var (
 	Inventory = Call[None, []Holding]{Path: "/v1/inventory", From: identity.Keeper, Class: Control, Limit: 16 << 20}
 	// Describe reads out what a shelf says of itself.
 	Describe = Call[group.ShelfID, Description]{Path: "/v1/describe", From: identity.Keeper, Class: Control, Limit: 1 << 20}
+	// ListDamage returns the offsets of the slots that a host knows to be damaged on a
+	// shelf. A negative one stands for any other part of it.
+	ListDamage = Call[group.ShelfID, []int64]{Path: "/v1/damage", From: identity.Keeper, Class: Control, Limit: 64 << 10}
 
 	// Rebuild starts a rebuild and returns at once, or refuses as Busy. Good
 	// slots already on the shelf are kept, and a rebuild of it that is under
@@ -49,6 +52,8 @@ var (
 	// AwaitRebuild returns when a rebuild ends or the wait is over. One that
 	// the host does not know, as after a restart, is NotFound.
 	AwaitRebuild = Call[RebuildWait, Progress]{Path: "/v1/rebuild/await", From: identity.Keeper, Class: Control, Limit: 1 << 20}
+	// ShowOrders returns the labels of the rebuilds in [Vitals.Building], in the same order.
+	ShowOrders = Call[None, []identity.Signed[group.Label]]{Path: "/v1/rebuild/orders", From: identity.Keeper, Class: Control, Limit: 64 << 10}
 	// EndRebuild stops a rebuild, or forgets a finished one. The shelf stays.
 	EndRebuild = Call[RebuildEnd, None]{Path: "/v1/rebuild/end", From: identity.Keeper, Class: Control}
 
@@ -232,6 +237,8 @@ type RebuildOrder struct {
 	Seal    identity.Signed[group.Seal]
 	List    []byte   // encoded
 	Sources []Source // those with the label's own index can be copied from
+	// WriteOffs are slots not to rebuild, and not to rebuild from.
+	WriteOffs group.WriteOffs `cbor:",omitempty"`
 	// Unseated means that the seat is another's so far. The shelf is then sealed
 	// only once it has the seat, which is how a lost catalog tells that it had.
 	Unseated bool `cbor:",omitempty"`
@@ -251,11 +258,13 @@ type RebuildWait struct {
 
 // Progress is how far a rebuild has come.
 type Progress struct {
-	Bytes    int64 // of slots gathered, or checked and kept; work done twice counts twice
-	Done     bool  // everything but the holes is synced, and the shelf is sealed
-	Spare    int   // as in Vitals
-	Holes    []int64
-	Miscoded []int64 // those holes where k proved slots gave a slot that fails the root
+	Bytes int64 // of slots gathered, or checked and kept; work done twice counts twice
+	Done  bool  // everything but the holes is synced, and the shelf is sealed
+	Spare int   // as in Vitals
+	Holes []int64
+	// Miscoded are slots that failed their roots, though no helper was found to have lied.
+	// They are told before the end too, and only make the keeper read those files.
+	Miscoded []int64
 }
 
 // Trial names a stripe to read from a host, to see how it serves its readers.

@@ -257,6 +257,9 @@ type SlotReport struct {
 	Host      identity.ID `json:"host"`
 	State     string      `json:"state"` // held, suspect or lost
 	LastProof time.Time   `json:"last_proof"`
+	// WrittenOff slots are lost, and will not be rebuilt: they were wrongly encoded,
+	// or belong to a copy that was retired.
+	WrittenOff bool `json:"written_off,omitempty"`
 }
 
 // SwarmReport is the health of the swarm. Its JSON is what `holdfast status` prints.
@@ -289,6 +292,9 @@ type SwarmReport struct {
 
 	OldestUnproved float64 `json:"oldest_unproved_seconds"` // since the oldest proof that is still owed fell due
 	OldestLoss     float64 `json:"oldest_loss_seconds"`     // since the oldest slot that is lost, or on a silent host, was last known to be held
+
+	SlotsWrittenOff int64 `json:"slots_written_off"` // wrongly encoded, and so not rebuilt
+	CopiesRetired   int64 `json:"copies_retired"`    // lost copies of files that are whole elsewhere
 }
 
 // HostReport is one host in a [SwarmReport].

@@ -89,6 +89,8 @@ func New(config Config) *Host {
 	pass(h, wire.Describe)
 	pass(h, wire.Rebuild)
 	pass(h, wire.AwaitRebuild)
+	pass(h, wire.ShowOrders)
+	pass(h, wire.ListDamage)
 	pass(h, wire.EndRebuild)
 	pass(h, wire.Try)
 	pass(h, wire.AskLoad)

@@ -1,0 +1,97 @@
+package gather
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// spoil returns what makes some slots of a file wrong, in their last stripe.
+func spoil(indexes ...int) func(*slot.Head, [][]byte) {
+	return func(_ *slot.Head, bodies [][]byte) {
+		for _, i := range indexes {
+			bodies[i][len(bodies[i])-1] += byte(1 + i)
+			bodies[i][0] += byte(1 + i)
+		}
+	}
+}
+
+func setOf(indexes ...int) (set group.Indexes) {
+	for _, i := range indexes {
+		set.Add(i)
+	}
+	return set
+}
+
+func (s *swarm) wantWrong(want map[int]group.Indexes) {
+	s.t.Helper()
+	got, err := s.CheckEncodings(s.t.Context(), EncodingCheck{Places: s.places, Sources: s.sources(), Rate: 100 * mbit, Grace: time.Minute})
+	must(s.t, err)
+	byOffset := map[int64]group.Indexes{}
+	for file, wrong := range want {
+		byOffset[s.places[file].Offset] = wrong
+	}
+	if !maps.EqualFunc(got, byOffset, slices.Equal) {
+		s.t.Errorf("the wrong slots are %v, want %v", got, byOffset)
+	}
+}
+
+func TestACheckOfEncodingsNamesTheWrongSlots(t *testing.T) {
+	simulate(t, []int{1, 3 * mib}, func(t *testing.T, s *swarm) {
+		want := map[int]group.Indexes{0: nil, 1: nil}
+		want[s.store(300*kib, spoil(2))] = setOf(2)
+		want[s.store(8, spoil(20, 21))] = setOf(20, 21)
+		want[s.store(8, spoil(0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18))] = group.AllIndexes(s.code.N)
+		lost := s.store(3*mib, nil)
+		for _, h := range s.hosts[s.code.K-1:] {
+			s.rot(h.shelf, lost, 5)
+		}
+		want[s.store(kib, nil)] = nil
+		s.wantWrong(want)
+	})
+}
+
+func TestNoHostCanMakeASoundFileSeemMiscoded(t *testing.T) {
+	eachFault(t, []int{1, 300 * kib}, func(t *testing.T, s *swarm) { s.wantWrong(map[int]group.Indexes{0: nil, 1: nil}) })
+}
+
+func TestACheckOfEncodingsKeepsToItsRate(t *testing.T) {
+	simulate(t, []int{4 * mib}, func(t *testing.T, s *swarm) {
+		began := time.Now()
+		_, err := s.CheckEncodings(t.Context(), EncodingCheck{Places: s.places, Sources: s.sources(), Rate: mib})
+		if must(t, err); time.Since(began) < 4*time.Second {
+			t.Errorf("it read 4 MiB in %v", time.Since(began))
+		}
+	})
+}
+
+func TestWrittenOffSlotsAreOnlyCopied(t *testing.T) {
+	simulate(t, nil, func(t *testing.T, s *swarm) {
+		wrong := []int{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22}
+		s.store(64*kib, spoil(wrong...))
+		remake := func(index int, extra ...wire.Source) bool {
+			shelf := &memShelf{index: index}
+			job := s.job(shelf, extra...)
+			job.WriteOffs = group.WriteOffs{{Slots: setOf(wrong...)}}
+			gaps, err := s.Remake(t.Context(), job)
+			must(t, err)
+			s.wantGaps(remade{Gaps: gaps}, nil, nil)
+			_, err = shelf.Slot(0)
+			return err == nil
+		}
+		if remake(8) || len(s.requests) > 0 {
+			t.Errorf("a written-off slot cost %d requests", len(s.requests))
+		}
+		if !remake(8, s.hosts[8].Source) {
+			t.Error("a written-off slot was not copied from its holder")
+		}
+		if !remake(0) {
+			t.Error("a right slot was not made from the only k right ones")
+		}
+	})
+}
