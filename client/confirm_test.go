@@ -1,0 +1,75 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// falseAcknowledgements are ways for a keeper to say that a file is stored when it is not.
+var falseAcknowledgements = map[string]func(*swarm, *wiretest.Node){
+	"it skips the proofs of a host that kept nothing": func(s *swarm, keeper *wiretest.Node) {
+		hollow := s.hosts[testN]
+		wire.PutSlot.Handle(hollow.Server, func(_ context.Context, _ wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
+			_, err := io.Copy(io.Discard, body)
+			return wire.None{}, err
+		})
+		s.editOffers(keeper, func(reply *wire.OfferReply) { reply.Hosts[0] = hollow.Peer })
+	},
+	"it names one host twice": func(s *swarm, keeper *wiretest.Node) {
+		s.editOffers(keeper, func(reply *wire.OfferReply) { reply.Hosts[0] = reply.Hosts[1] })
+	},
+	"it says already stored, and names no host": func(s *swarm, keeper *wiretest.Node) {
+		s.editOffers(keeper, func(reply *wire.OfferReply) { *reply = wire.OfferReply{Stored: true} })
+	},
+}
+
+// editOffers has a keeper change its replies, and commit whatever it is asked to.
+func (s *swarm) editOffers(keeper *wiretest.Node, edit func(*wire.OfferReply)) {
+	wire.Offer.Handle(keeper.Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+		req.Avoid = nil
+		reply, err := s.offer(ctx, from, req)
+		edit(&reply)
+		return reply, err
+	})
+	wire.Commit.Handle(keeper.Server, func(context.Context, wire.Caller, wire.TicketID) (wire.CommitReply, error) {
+		return wire.CommitReply{Stored: true}, nil
+	})
+}
+
+func TestAKeepersWordAloneAcknowledgesNothing(t *testing.T) {
+	for name, lie := range falseAcknowledgements {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, testN+1)
+			lie(s, s.keepers[0])
+			if _, err := put(t.Context(), s.client(patient), randomFile(small)); CodeOf(err) != Busy && CodeOf(err) != Unavailable {
+				t.Errorf("the store ended in %v", err)
+			}
+		})
+	}
+}
+
+func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
+	for name, lie := range falseAcknowledgements {
+		t.Run(name, func(t *testing.T) {
+			s, data := newSwarm(t, 2, 2*testN), randomFile(small)
+			cargo, err := load(t.Context(), s.code, bytes.NewReader(data), small)
+			if err != nil {
+				t.Fatal(err)
+			}
+			ranked := s.ranked(cargo.entry.CID)
+			lie(s, ranked[0])
+			wire.Offer.Handle(ranked[1].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+				if req.Refer {
+					return wire.OfferReply{Keeper: &ranked[0].Peer}, nil
+				}
+				return s.offer(ctx, from, req)
+			})
+			s.mustPut(s.client(patient), data)
+		})
+	}
+}
