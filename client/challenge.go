@@ -129,14 +129,18 @@ func (c *Client) challenge(ctx context.Context, host wire.Peer, claims []claim) 
 	return answered(err) && CodeOf(err) != Busy
 }
 
-// askForProofs waits for a host that is busy with other operators.
 func (c *Client) askForProofs(ctx context.Context, host wire.Peer, q wire.Challenge) (wire.Answer, error) {
-	t := c.timing()
-	ctx, cancel := context.WithTimeout(ctx, t.limit)
+	ctx, cancel := context.WithTimeout(ctx, c.timing().limit)
 	defer cancel()
+	return callWhileBusy(ctx, c, wire.Verify, host, q)
+}
+
+// callWhileBusy repeats a challenge until ctx ends, for as long as the host is busy
+// with other operators or with a handover.
+func callWhileBusy[Req any](ctx context.Context, c *Client, call wire.Call[Req, wire.Answer], host wire.Peer, req Req) (wire.Answer, error) {
 	for tries := 0; ; tries++ {
-		answer, err := wire.Verify.Do(ctx, c.wire, host, q)
-		if CodeOf(err) != Busy || !pause.For(ctx, t.backoff(tries, RetryAfter(err))) {
+		answer, err := call.Do(ctx, c.wire, host, req)
+		if CodeOf(err) != Busy || !pause.For(ctx, c.timing().backoff(tries, RetryAfter(err))) {
 			return answer, err
 		}
 	}

@@ -1,8 +1,9 @@
 // Package client stores files in a Holdfast swarm and fetches them by content ID.
 //
 // A store that returns nil is acknowledged: every slot is on a distinct host
-// that has passed a proof. A fetch writes only bytes that it has checked against
-// the content ID. Every error has a kind; see [CodeOf].
+// that has passed a keeper's proof, and the client's own challenge. A fetch writes
+// only bytes that it has checked against the content ID. Every error has a kind;
+// see [CodeOf].
 //
 // Both retry by themselves. A store that the swarm is too busy for waits until
 // its context's deadline, or for half a minute at most if there is none.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -22,6 +23,21 @@ var falseAcknowledgements = map[string]func(*swarm, *wiretest.Node){
 	},
 	"it names one host twice": func(s *swarm, keeper *wiretest.Node) {
 		s.editOffers(keeper, func(reply *wire.OfferReply) { reply.Hosts[0] = reply.Hosts[1] })
+	},
+	"it says already stored, on hosts that lack it": func(s *swarm, keeper *wiretest.Node) {
+		s.editOffers(keeper, func(reply *wire.OfferReply) {
+			ticket, _ := reply.Ticket.Peek()
+			*reply = wire.OfferReply{Stored: true, Copies: []wire.Copy{{Group: ticket.Group, Hosts: reply.Hosts, Places: ticket.Places()}}}
+		})
+	},
+	"it says already stored, and points to another file": func(s *swarm, keeper *wiretest.Node) {
+		other := s.mustPut(s.client(patient), randomFile(small+1))
+		wire.Offer.Handle(keeper.Server, func(_ context.Context, _ wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+			defer s.lock()()
+			c := copyAt(s.stored[other][0])
+			c.Places[0].Entry = req.Entry
+			return wire.OfferReply{Stored: true, Copies: []wire.Copy{c}}, nil
+		})
 	},
 	"it says already stored, and names no host": func(s *swarm, keeper *wiretest.Node) {
 		s.editOffers(keeper, func(reply *wire.OfferReply) { *reply = wire.OfferReply{Stored: true} })
@@ -56,7 +72,7 @@ func TestAKeepersWordAloneAcknowledgesNothing(t *testing.T) {
 func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 	for name, lie := range falseAcknowledgements {
 		t.Run(name, func(t *testing.T) {
-			s, data := newSwarm(t, 2, 2*testN), randomFile(small)
+			s, data := newSwarm(t, 2, 3*testN), randomFile(small)
 			cargo, err := load(t.Context(), s.code, bytes.NewReader(data), small)
 			if err != nil {
 				t.Fatal(err)
@@ -71,5 +87,35 @@ func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 			})
 			s.mustPut(s.client(patient), data)
 		})
+	}
+}
+
+func TestAReplacementThatIsAlreadyAHostIsRefused(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	s.alone = true
+	wire.PutSlot.Handle(s.hosts[0].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
+		return wire.None{}, wire.Errorf(wire.Failed, "a bad disk")
+	})
+	s.editOffers(s.keepers[0], func(*wire.OfferReply) {})
+	wire.Replace.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.ReplaceRequest) (wire.Peer, error) {
+		return s.hosts[1].Peer, nil
+	})
+	_, err := put(t.Context(), s.client(patient), randomFile(small))
+	wantCode(t, err, Unavailable)
+}
+
+func TestAStoreWaitsForAHostThatIsTooBusyToConfirm(t *testing.T) {
+	s := newSwarm(t, 1, testN)
+	var asked atomic.Int32
+	wire.Confirm.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, q wire.Confirmation) (wire.Answer, error) {
+		if asked.Add(1) < 3 {
+			return wire.Answer{}, wire.ErrHandingOver
+		}
+		return s.confirm(s.hosts[0])(ctx, from, q)
+	})
+	s.mustPut(s.client(patient), randomFile(small))
+	defer s.lock()()
+	if len(s.offers) != 1 || asked.Load() != 3 {
+		t.Errorf("it took %d offers and %d challenges", len(s.offers), asked.Load())
 	}
 }

@@ -155,17 +155,21 @@ func (s *store) lead(ctx context.Context, c *convoy) (stored bool) {
 		r.offered.Store(s.hasTurn)
 	}
 	keeper, reply, err := s.offerToAny(ctx, entries)
-	duplicate, ticketed := err == nil && reply.Stored, err == nil && !reply.Stored && !reply.Wait
+	var duplicates []slot.Entry
+	if err == nil && reply.Stored {
+		duplicates, _ = s.confirmDuplicates(ctx, keeper, reply.Copies, entries)
+	}
+	ticketed := err == nil && !reply.Stored && !reply.Wait
 	var aboard []*rider
 	for i, r := range riders {
 		if ticketed && slices.Contains(reply.Riders, i) {
 			aboard, s.riders = append(aboard, r), append(s.riders, r.cargo)
 		} else {
-			r.done <- trip{stored: duplicate && slices.Contains(reply.Riders, i)}
+			r.done <- trip{stored: slices.Contains(duplicates, r.cargo.entry)}
 		}
 	}
 	if !ticketed {
-		return duplicate
+		return slices.Contains(duplicates, s.cargo.entry)
 	}
 	stored = s.deliver(ctx, keeper, reply) == nil
 	s.riders = nil

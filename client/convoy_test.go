@@ -1,15 +1,17 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -46,9 +48,12 @@ func TestRidersGoOnAloneWhenTheirConvoyFails(t *testing.T) {
 	wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
 		reply, err := s.offer(ctx, from, req)
 		defer s.lock()()
-		for i := range req.Riders {
+		ticket, _ := reply.Ticket.Peek()
+		for i, entry := range req.Riders {
 			reply.Riders, boarded = append(reply.Riders, i), boarded+1
+			ticket.Riders = append(ticket.Riders, group.Place{Entry: entry})
 		}
+		reply.Ticket = identity.Sign(s.signer, ticket)
 		return reply, err
 	})
 	wire.PutSlot.Handle(s.hosts[0].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
@@ -69,29 +74,43 @@ func storeFourTogether(s *swarm, put func(*Client, []byte)) {
 	c.timingOf = func(settings.Deadline) timing { return usual }
 	c.convoys.stores = 1 // so that the first waits for the others
 
-	const files = 4
 	var stores sync.WaitGroup
-	for i := range files {
-		stores.Go(func() { put(c, randomFile(testK*convoyBytes/files-4096-i)) })
+	for i := range 4 {
+		stores.Go(func() { put(c, convoyFile(i)) })
 	}
 	stores.Wait()
 }
 
-func TestADuplicateAcknowledgesOnlyTheRidersThatTheKeeperNames(t *testing.T) {
+func convoyFile(i int) []byte { return randomFile(testK*convoyBytes/4 - 4096 - i) }
+
+func TestADuplicateAcknowledgesOnlyTheRidersThatTheirHostsProve(t *testing.T) {
 	s := newSwarm(t, 1, testN)
+	for i := range 4 {
+		s.mustPut(s.client(patient), convoyFile(i))
+	}
+	// The keeper leaves the second rider out, and names the third though a slot of it is lost.
+	var wantAlone, alone []ContentID
 	wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
-		if len(req.Riders) > 0 {
-			return wire.OfferReply{Stored: true, Riders: []int{0, 2}}, nil
+		unlock := s.lock()
+		if len(req.Riders) == 0 {
+			alone, req.Avoid = append(alone, req.Entry.CID), nil
+			unlock()
+			return s.offer(ctx, from, req)
 		}
-		return s.offer(ctx, from, req)
-	})
-	storeFourTogether(s, func(c *Client, data []byte) {
-		if _, err := c.Put(t.Context(), bytes.NewReader(data), int64(len(data))); err != nil {
-			t.Error(err)
+		defer unlock()
+		reply := wire.OfferReply{Stored: true, Riders: []int{0, 2}}
+		for _, entry := range []slot.Entry{req.Entry, req.Riders[0], req.Riders[2]} {
+			reply.Copies = append(reply.Copies, copyAt(s.stored[entry.CID][0]))
 		}
+		lost := reply.Copies[2]
+		delete(s.slots, slotKey{lost.Hosts[0].ID, group.ShelfID{Group: lost.Group}})
+		delete(s.stored, req.Riders[2].CID)
+		wantAlone = []ContentID{req.Riders[1].CID, req.Riders[2].CID}
+		return reply, nil
 	})
+	storeFourTogether(s, func(c *Client, data []byte) { s.mustPut(c, data) })
 	defer s.lock()()
-	if len(s.stored) != 1 {
-		t.Errorf("%d files were sent, and not just the one that was left out", len(s.stored))
+	if len(alone) != 2 || !slices.Contains(alone, wantAlone[0]) || !slices.Contains(alone, wantAlone[1]) {
+		t.Errorf("%v were offered again, want %v", alone, wantAlone)
 	}
 }

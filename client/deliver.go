@@ -29,9 +29,6 @@ type delivery struct {
 // Any other outcome gives the ticket back.
 func (s *store) deliver(ctx context.Context, keeper wire.Peer, offer wire.OfferReply) error {
 	n := s.cargo.entry.Code.N
-	if len(offer.Hosts) != n {
-		return wire.Errorf(Unavailable, "keeper %s named %d hosts for %d slots", keeper.Addr, len(offer.Hosts), n)
-	}
 	d := &delivery{s, keeper, offer, newStallWatch(n, s.timing.patience, s.stalls)}
 	failed, err := d.run(ctx)
 	if err == nil && len(failed) == 0 {
@@ -45,8 +42,12 @@ func (s *store) deliver(ctx context.Context, keeper wire.Peer, offer wire.OfferR
 	return d.blame(failed, blamed)
 }
 
-// run returns no failures and no error only if the keeper says Stored.
+// run returns no failures and no error only if the keeper says Stored, and the
+// hosts confirm it.
 func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
+	if _, err := d.ticketedCopy(); err != nil {
+		return nil, err
+	}
 	ticket, lapse := context.WithCancelCause(ctx)
 	defer lapse(nil)
 	go d.renew(ticket, lapse)
@@ -96,13 +97,25 @@ func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
 	}
 }
 
+// commit challenges the hosts while the keeper does, so that it adds no round trip.
+// It is no part of the upload, since a host keeps for good what it has proved.
 func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	if err := d.options.unchanged(); err != nil {
 		return nil, err
 	}
-	reply, err := attend(ctx, d.store, d.keeper, wire.Commit, d.offer.ID)
-	if err != nil || reply.Stored {
+	sent, err := d.ticketedCopy() // again, as hosts may have been replaced
+	if err != nil {
 		return nil, err
+	}
+	confirming, cancel := context.WithCancel(ctx)
+	defer cancel()
+	unconfirmed := make(chan map[int]error, 1)
+	go func() { unconfirmed <- d.confirm(confirming, sent, true) }()
+	reply, err := attend(ctx, d.store, d.keeper, wire.Commit, d.offer.ID)
+	if err != nil {
+		return nil, err
+	} else if reply.Stored {
+		return nil, d.unconfirmed(d.keeper, sent.Hosts, <-unconfirmed)
 	}
 	failed := map[int]error{}
 	for _, i := range reply.Failed {

@@ -22,8 +22,8 @@ var (
 	errQueued  = wire.Errorf(Busy, "earlier stores were still under way")
 )
 
-// store is one call of Put: it offers a file until a keeper says Stored.
-// Offering again is always safe, since keepers know a duplicate.
+// store is one call of Put: it offers a file until a keeper says Stored and its
+// hosts confirm that. Offering again is always safe, since keepers know a duplicate.
 type store struct {
 	client  *Client
 	options putOptions
@@ -33,6 +33,7 @@ type store struct {
 
 	shunned []identity.ID // hosts that have failed this store
 	insists bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
+	doubted []identity.ID // keepers whose word did not hold, the latest last
 	stalls  int           // tickets that were given up for slow hosts
 	hasTurn bool          // see turns.go
 	queued  bool          // it was still waiting for one when its time ran out
@@ -124,12 +125,15 @@ func (s *store) try(ctx context.Context, resolve *resolve) (step, error) {
 	switch {
 	case err != nil:
 		return resolve.refused(err, time.Since(asked), len(s.shunned) > 0), err
-	case reply.Stored:
-		return step{}, nil
 	case reply.Wait:
 		return resolve.waited(time.Since(asked)), wire.Errorf(Busy, "another operator was still sending the same file")
 	}
-	if err := s.deliver(ctx, keeper, reply); err != nil {
+	if reply.Stored {
+		_, err = s.confirmDuplicates(ctx, keeper, reply.Copies, nil)
+	} else {
+		err = s.deliver(ctx, keeper, reply)
+	}
+	if err != nil {
 		return resolve.fumbled(err, time.Since(asked)), err
 	}
 	return step{}, nil
@@ -150,15 +154,14 @@ func (s *store) lastSetback() error {
 	return errNoAnswer
 }
 
-// offerToAny asks keepers in the order that all clients agree on for this file,
-// until one can act.
+// offerToAny asks keepers in turn, until one can act.
 func (s *store) offerToAny(ctx context.Context, riders []slot.Entry) (keeper wire.Peer, reply wire.OfferReply, err error) {
 	if _, err := s.client.welcome(ctx); err != nil { // It also renews the list of keepers.
 		return keeper, reply, err
 	}
 	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned, Insist: s.insists, Riders: riders}
 	err = wire.Errorf(Unavailable, "no keeper is known; check the config")
-	for _, keeper = range s.client.keepers.Ranked(req.Entry.CID[:]) {
+	for _, keeper = range s.keepersInOrder() {
 		if keeper, reply, err = s.offerTo(ctx, keeper, req); CodeOf(err) != Unavailable {
 			s.heard = true
 			return keeper, reply, err
@@ -177,7 +180,7 @@ func (s *store) offerTo(ctx context.Context, keeper wire.Peer, req wire.OfferReq
 		return keeper, reply, err
 	}
 	other := *reply.Keeper
-	if s.client.keepers.Follow(other, func() bool {
+	if !slices.Contains(s.doubted, other.ID) && s.client.keepers.Follow(other, func() bool {
 		reply, err = attend(ctx, s, other, wire.Offer, req)
 		return CodeOf(err) != Unavailable
 	}) {

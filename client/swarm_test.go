@@ -86,6 +86,7 @@ func startSwarm(t testing.TB, keepers, hosts int) *swarm {
 	for range hosts {
 		host := wiretest.Start(t, s.network.Anyone())
 		wire.PutSlot.Handle(host.Server, s.putSlot(host))
+		wire.Confirm.Handle(host.Server, s.confirm(host))
 		wire.ReadShelf.Handle(host.Server, s.readShelf(host, nil))
 		wire.Echo.Handle(host.Server, func(context.Context, wire.Caller, wire.None) (wire.None, error) { return wire.None{}, nil })
 		s.hosts = append(s.hosts, host)
@@ -170,8 +171,10 @@ func (s *swarm) hello(context.Context, wire.Caller, wire.None) (wire.Welcome, er
 func (s *swarm) offer(_ context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
 	defer s.lock()()
 	s.offers = append(s.offers, req)
-	if len(s.stored[req.Entry.CID]) > 0 {
-		return wire.OfferReply{Stored: true}, nil
+	for _, loc := range s.stored[req.Entry.CID] {
+		if c := copyAt(loc); !slices.ContainsFunc(c.Hosts, func(p wire.Peer) bool { return slices.Contains(req.Avoid, p.ID) }) {
+			return wire.OfferReply{Stored: true, Copies: []wire.Copy{c}}, nil
+		}
 	}
 	hosts := slices.DeleteFunc(peers(s.hosts), func(p wire.Peer) bool { return slices.Contains(req.Avoid, p.ID) })
 	if len(hosts) < testN {
@@ -183,6 +186,14 @@ func (s *swarm) offer(_ context.Context, from wire.Caller, req wire.OfferRequest
 		Ticket: identity.Sign(s.signer, wire.Ticket{Group: id, Place: group.Place{Entry: req.Entry}, Operator: from.ID}),
 		ID:     wire.TicketID{Group: id}, Hosts: hosts[:testN], Lease: s.lease, Alone: s.alone,
 	}, nil
+}
+
+func copyAt(loc wire.Location) wire.Copy {
+	c := wire.Copy{Group: loc.Group, Places: group.List{loc.Place}}
+	for _, source := range loc.Sources {
+		c.Hosts = append(c.Hosts, source.Peer)
+	}
+	return c
 }
 
 func (s *swarm) renew(context.Context, wire.Caller, wire.TicketID) (wire.None, error) {
@@ -253,6 +264,19 @@ func (s *swarm) putSlot(host *wiretest.Node) putSlotFunc {
 		s.uploads[host.Peer.ID]++
 		s.slots[slotKey{host.Peer.ID, group.ShelfID{Group: ticket.Group, Index: req.Index}}] = d
 		return none, nil
+	}
+}
+
+// confirm proves the one slot that each shelf here has.
+func (s *swarm) confirm(host *wiretest.Node) func(context.Context, wire.Caller, wire.Confirmation) (wire.Answer, error) {
+	return func(_ context.Context, _ wire.Caller, q wire.Confirmation) (wire.Answer, error) {
+		defer s.lock()()
+		stored, err := slot.Open(bytes.NewReader(s.slots[slotKey{host.Peer.ID, q.Shelf}]), 0)
+		if err != nil {
+			return wire.Answer{}, wire.Errorf(wire.NotFound, "no such shelf")
+		}
+		proof, err := stored.Prove(q.Seed, 0)
+		return wire.Answer{Proofs: [][]byte{proof}}, err
 	}
 }
 

@@ -79,6 +79,7 @@ type Host struct {
 
 	uploads   *uploadTurns
 	verifiers verifiers
+	confirms  *confirmQueue
 	handovers *handovers
 	suspects  chan suspect
 	pinged    chan struct{}
@@ -103,6 +104,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		link:      link.New(cfg.Up, cfg.Down),
 		uploads:   newUploadTurns(),
 		verifiers: newVerifiers(),
+		confirms:  newConfirmQueue(),
 		handovers: newHandovers(),
 		suspects:  make(chan suspect, maxSuspects),
 		pinged:    make(chan struct{}, 1),
@@ -133,6 +135,7 @@ func (h *Host) route() {
 	wire.Echo.Handle(h.server, echo)
 	wire.Prove.Handle(h.server, h.prove)
 	wire.Verify.Handle(h.server, h.verify)
+	wire.Confirm.Handle(h.server, h.confirm)
 	wire.OpenShelf.Handle(h.server, h.openShelf)
 	wire.PutSlot.Handle(h.server, h.putSlot)
 	wire.SealShelf.Handle(h.server, h.sealShelf)

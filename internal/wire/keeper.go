@@ -24,7 +24,7 @@ var (
 
 	// Offer begins a store. It goes to the keeper that ranks first for the
 	// content ID, so that those who store one file at once meet there.
-	Offer = Call[OfferRequest, OfferReply]{Path: "/v1/offer", From: identity.Operator, Class: Control}
+	Offer = Call[OfferRequest, OfferReply]{Path: "/v1/offer", From: identity.Operator, Class: Control, Limit: 512 << 10}
 	// Renew keeps a ticket alive. A ticket that has lapsed is a Conflict.
 	Renew = Call[TicketID, None]{Path: "/v1/renew", From: identity.Operator, Class: Control}
 	// Replace swaps one host of a file that has a group of its own. It is
@@ -94,10 +94,12 @@ type OfferRequest struct {
 // MaxRiders is the most files that share a ticket with the one offered.
 const MaxRiders = 63
 
-// OfferReply acknowledges the file, has the client wait, or gives it a ticket.
+// OfferReply says that the swarm has the file, has the client wait, or gives it a ticket.
 type OfferReply struct {
 	Stored bool `cbor:",omitempty"` // the swarm has it, and all n slots have just been proved
-	Wait   bool `cbor:",omitempty"` // another client is sending it: offer it again at once
+	// Copies says where the file and its Stored riders are, for the client's own challenge.
+	Copies []Copy `cbor:",omitempty"`
+	Wait   bool   `cbor:",omitempty"` // another client is sending it: offer it again at once
 	// Keeper is whom to ask instead, if the offer allowed a referral.
 	Keeper *Peer `cbor:",omitempty"`
 
@@ -126,7 +128,7 @@ type ReplaceRequest struct {
 // ErrHostSound matches the refusal to replace a host that passes the keeper's own test.
 var ErrHostSound = &Error{Code: Conflict, Message: "that host takes slots from the keeper; send it the slot again", Cause: "host_sound"}
 
-// CommitReply acknowledges a store, unless some first proofs failed. Then the
+// CommitReply says that a store is committed, unless some first proofs failed. Then the
 // ticket still stands, to be mended or abandoned.
 type CommitReply struct {
 	Stored bool

@@ -95,6 +95,7 @@ func New(config Config) *Host {
 	pass(h, wire.Try)
 	pass(h, wire.AskLoad)
 	pass(h, wire.Verify)
+	pass(h, wire.Confirm)
 	wire.Prove.Handle(h.server, h.prove)
 	wire.ProveSuccessor.Handle(h.server, h.proveSuccessor)
 	wire.PutSlot.Handle(h.server, h.put)

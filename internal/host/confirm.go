@@ -1,0 +1,115 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+const (
+	// confirmsAtOnce may read the disk together. Most read what has just been
+	// written, and is still in memory.
+	confirmsAtOnce = 8
+	// maxConfirms may be waiting or under way, and maxConfirmsEach of one operator:
+	// as many as there can be uploads, each of which ends in one.
+	maxConfirms     = 4 * maxConfirmsEach
+	maxConfirmsEach = maxUploads
+)
+
+var errTooManyConfirms = &wire.Error{Code: wire.Busy, Message: "too many stores want proofs", RetryAfter: time.Second / 4}
+
+// confirmQueue bounds the challenges that end stores. It is apart from [verifiers],
+// so that an operator who verifies an archive holds up no store.
+type confirmQueue struct {
+	turns chan struct{}
+
+	mu         sync.Mutex
+	total      int
+	byOperator map[identity.ID]int
+}
+
+func newConfirmQueue() *confirmQueue {
+	return &confirmQueue{turns: make(chan struct{}, confirmsAtOnce), byOperator: map[identity.ID]int{}}
+}
+
+// do runs f in its turn, unless the queue or the operator's share of it is full.
+func (q *confirmQueue) do(ctx context.Context, operator identity.ID, f func() error) error {
+	if !q.join(operator) {
+		return errTooManyConfirms
+	}
+	defer q.leave(operator)
+	select {
+	case q.turns <- struct{}{}:
+		defer func() { <-q.turns }()
+		return f()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (q *confirmQueue) join(operator identity.ID) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.total == maxConfirms || q.byOperator[operator] == maxConfirmsEach {
+		return false
+	}
+	q.total++
+	q.byOperator[operator]++
+	return true
+}
+
+func (q *confirmQueue) leave(operator identity.ID) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.total--
+	if q.byOperator[operator]--; q.byOperator[operator] == 0 {
+		delete(q.byOperator, operator)
+	}
+}
+
+func (h *Host) confirm(ctx context.Context, from wire.Caller, c wire.Confirmation) (answer wire.Answer, _ error) {
+	if len(c.Places) == 0 || len(c.Places) > wire.MaxRiders+1 {
+		return answer, wire.Errorf(wire.Usage, "a store has 1 to %d files", wire.MaxRiders+1)
+	}
+	err := h.confirms.do(ctx, from.ID, func() (err error) {
+		answer, err = h.keepAndProve(c)
+		return refusal(err)
+	})
+	return answer, err
+}
+
+// keepAndProve keeps the slots before it looks at them, so that none can be freed
+// or overwritten between the look and the acknowledgement.
+func (h *Host) keepAndProve(c wire.Confirmation) (answer wire.Answer, _ error) {
+	sh, err := h.store.Get(c.Shelf)
+	if err != nil {
+		return answer, err
+	}
+	defer sh.Close()
+	offsets := make([]int64, len(c.Places))
+	for i, p := range c.Places {
+		offsets[i] = p.Offset
+	}
+	sh.Keep(offsets...)
+	proved := c.Proved()
+	for _, p := range c.Places {
+		stored, err := sh.Slot(p.Offset)
+		if err != nil {
+			return answer, err
+		} else if stored.Entry != p.Entry {
+			return answer, wire.Errorf(wire.NotFound, "another file's slot is at offset %d", p.Offset)
+		}
+		if len(proved) > 0 && p == proved[0] {
+			proof, err := stored.Prove(c.Seed, p.Offset)
+			if err != nil {
+				h.suspect(c.Shelf, p.Offset)
+				return answer, err
+			}
+			answer.Proofs, proved = append(answer.Proofs, proof), proved[1:]
+		}
+	}
+	return answer, nil
+}

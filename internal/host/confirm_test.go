@@ -1,0 +1,73 @@
+package host
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func (r *rig) confirm(c wire.Confirmation) (wire.Answer, error) {
+	return wire.Confirm.Do(r.t.Context(), r.asOperator, r.peer, c)
+}
+
+func TestAConfirmationNeedsEverySlotAndProvesTheOneThatTheSeedPicks(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000, 6000, 7000)
+	r.want("", r.put(s, s.Slots[0]))
+	r.want("", r.put(s, s.Slots[1]))
+	c := wire.Confirmation{Shelf: s.ID, Places: s.List(0, 1, 2), Sample: true}
+	r.want(wire.NotFound, errOf(r.confirm(c)))
+	r.want("", r.put(s, s.Slots[2]))
+
+	for i, p := range c.Places {
+		c.Seed = slot.Seed{byte(i)}
+		answer := must(r.confirm(c))
+		if len(answer.Proofs) != 1 || slot.Check(p.Entry, s.ID.Index, c.Seed, p.Offset, answer.Proofs[0]) != nil {
+			t.Errorf("seed %d did not prove slot %[1]d alone", i)
+		}
+	}
+	if c.Sample = false; len(must(r.confirm(c)).Proofs) != 3 {
+		t.Error("not every duplicate was proved")
+	}
+	c.Sample, c.Seed, c.Places[2].Entry = true, slot.Seed{}, c.Places[1].Entry
+	r.want(wire.NotFound, errOf(r.confirm(c)))
+}
+
+func TestAConfirmedSlotIsKeptThoughAnotherWasSampled(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000, 6000, 7000)
+	for _, sl := range s.Slots {
+		r.want("", r.put(s, sl))
+	}
+	must(r.confirm(wire.Confirmation{Shelf: s.ID, Places: s.List(0, 1), Sample: true}))
+	r.want("", r.seal(s, 2, 0))
+	if got := r.challenge(s)[:3]; got != "++-" {
+		t.Errorf("after a seal that lists only the first, the slots are %q", got)
+	}
+}
+
+func TestOneOperatorCannotFillTheQueueOfConfirmations(t *testing.T) {
+	q := newConfirmQueue()
+	for operator := range maxConfirms / maxConfirmsEach {
+		id := identity.ID{byte(operator)}
+		for range maxConfirmsEach {
+			if !q.join(id) {
+				t.Fatalf("operator %d was refused within its share", operator)
+			}
+		}
+		if q.join(id) {
+			t.Fatalf("operator %d got more than its share", operator)
+		}
+	}
+	late := func() error { return q.do(context.Background(), identity.ID{99}, func() error { return nil }) }
+	if err := late(); wire.CodeOf(err) != wire.Busy {
+		t.Errorf("a full queue gave %v", err)
+	}
+	if q.leave(identity.ID{}); late() != nil {
+		t.Error("a place that was left stays taken")
+	}
+}
