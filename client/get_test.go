@@ -452,3 +452,37 @@ func TestTimeoutIsUnavailable(t *testing.T) {
 	wire.Lookup.Handle(s.keepers[0].Server, hang[wire.LookupRequest, []wire.Whereabouts])
 	timesOut(s.client(patient))
 }
+
+func TestAReaderWithADeadlineWaitsForKeepersThatAreDownOrUnsure(t *testing.T) {
+	for name, outage := range map[string]func() ([]wire.Whereabouts, error){
+		"down":      func() ([]wire.Whereabouts, error) { return nil, wire.Errorf(wire.Unavailable, "restarting") },
+		"just back": func() ([]wire.Whereabouts, error) { return []wire.Whereabouts{{}}, nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSwarm(t, 1, testN)
+			c := s.client(patient)
+			cid, back := s.mustPut(c, randomFile(small)), time.Now().Add(5*c.timing().brief)
+			wire.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
+				if time.Now().Before(back) {
+					return outage()
+				}
+				return s.lookup(ctx, from, req)
+			})
+			ctx, cancel := context.WithTimeout(t.Context(), patient)
+			defer cancel()
+			wantCode(t, c.Get(ctx, cid, io.Discard), "")
+		})
+	}
+}
+
+func TestAReaderWithADeadlineDoesNotWaitOutADenial(t *testing.T) {
+	s := newSwarm(t, 1, 0)
+	wire.Lookup.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.LookupRequest) ([]wire.Whereabouts, error) {
+		return nil, wire.Errorf(wire.Denied, "revoked")
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), patient)
+	defer cancel()
+	if wantCode(t, s.client(patient).Get(ctx, ContentID{1}, io.Discard), Denied); ctx.Err() != nil {
+		t.Error("it waited until its deadline")
+	}
+}
