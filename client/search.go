@@ -53,7 +53,7 @@ func (c *Client) newSearch(cid ContentID) *search { return &search{client: c, ci
 // run gives locations to read until it returns nil.
 func (s *search) run(ctx context.Context, read reader) error {
 	*s = search{client: s.client, cid: s.cid, served: s.served}
-	retry := s.client.timing().briefly()
+	retry := s.client.timing().untilDeadline(ctx)
 	var first answer
 	if s.served != nil {
 		first.Locations = []wire.Location{*s.served}
@@ -78,7 +78,7 @@ func (s *search) run(ctx context.Context, read reader) error {
 		switch {
 		case anyNew:
 			s.fruitless++
-		case s.never || heard && s.readErr != nil:
+		case s.never || heard && s.readErr != nil || !s.answered && CodeOf(s.lookErr) == Denied:
 			return interrupted(ctx, s.failure())
 		case retry(ctx): // These rounds do not count, or quick refusals would use them all up.
 		case crowded:

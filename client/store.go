@@ -74,18 +74,12 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 // network returns the signed set, waiting for a keeper until the caller's
 // deadline, or only briefly if there is none.
 func (s *store) network(ctx context.Context) (identity.Set, error) {
-	t := s.client.timing()
-	if deadline, ok := ctx.Deadline(); ok {
-		t.brief = max(t.brief, time.Until(deadline))
-	}
-	end := time.Now().Add(t.brief)
-	for tries := 0; ; tries++ {
-		network, err := s.client.welcome(ctx)
+	for retry := s.client.timing().untilDeadline(ctx); ; {
+		set, err := s.client.welcome(ctx)
 		if err == nil {
-			return network, nil
-		}
-		if CodeOf(err) != Unavailable || time.Now().After(end) || !pause.For(ctx, s.client.timing().backoff(tries, 0)) {
-			return network, interrupted(ctx, err)
+			return set, nil
+		} else if CodeOf(err) != Unavailable || !retry(ctx) {
+			return set, interrupted(ctx, err)
 		}
 	}
 }

@@ -45,8 +45,19 @@ func (t timing) backoff(n int, asked time.Duration) time.Duration {
 
 // briefly returns a function that pauses before another try, and reports false
 // instead once the brief time is over.
-func (t timing) briefly() func(context.Context) bool {
-	end, tries := time.Now().Add(t.brief), 0
+func (t timing) briefly() func(context.Context) bool { return t.until(time.Now().Add(t.brief)) }
+
+// untilDeadline is like [timing.briefly], but goes on until ctx's deadline if it has
+// one: a caller that has said how long it will wait outlasts a keeper's restart.
+func (t timing) untilDeadline(ctx context.Context) func(context.Context) bool {
+	if deadline, ok := ctx.Deadline(); ok {
+		return t.until(deadline.Add(t.brief)) // so that it is ctx that ends the wait
+	}
+	return t.briefly()
+}
+
+func (t timing) until(end time.Time) func(context.Context) bool {
+	tries := 0
 	return func(ctx context.Context) bool {
 		left := time.Until(end)
 		tries++
