@@ -7,10 +7,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -69,4 +71,28 @@ func TestARemovedKeepersKeyIsRefusedEverywhere(t *testing.T) {
 	start(t, "host", hostsDir)
 	awaitListening(nodes[1:]...)
 	wantFromAll("after the hosts restarted with no keeper", wire.Denied, nodes[1:]...)
+}
+
+func TestAGroupKeepsItsCodeWhenTheNetworkChangesIt(t *testing.T) {
+	t.Parallel()
+	files := someFiles(25, 100<<10, 100<<10)
+	old := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 5, Deadline: time.Hour})
+	old.put(files[0])
+	check(t, old.Close())
+
+	d := startDev(t, swarm.Options{Dir: old.Dir, K: 3, N: 4, Deadline: 12 * time.Second})
+	d.put(files[1])
+	lost := d.holders(files[0])[0]
+	d.kill(lost)
+	before(t, time.Now().Add(patience), func() error {
+		reports := lines[wire.FileReport](t, want(t, done, "stat", "--json", "--config", d.Config, files[0].CID, files[1].CID))
+		for i, code := range [][2]int{{2, 5}, {3, 4}} {
+			r := reports[i]
+			if r.K != code[0] || r.N != code[1] || r.State != "whole" || slices.ContainsFunc(r.Slots, func(s wire.SlotReport) bool { return s.Host.String() == lost.ID }) {
+				return fmt.Errorf("want %d of %d, repaired: %+v", code[0], code[1], r)
+			}
+		}
+		return nil
+	})
+	d.get(files...)
 }

@@ -48,8 +48,11 @@ func (n *Network) signSet() {
 }
 
 func (n *Network) signAfter(number uint64) {
-	set := n.describeSet()
-	set.Number = number + 1
+	set, last := n.describeSet(), n.currentSet()
+	set.Number, set.Former = number+1, last.Former
+	if last.Number > 0 && last.Code != set.Code && !slices.Contains(set.Former, last.Code) {
+		set.Former = append(set.Former, last.Code)
+	}
 	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
 }
 

@@ -22,6 +22,16 @@ type Set struct {
 	Keepers  []ID
 	Code     erasure.Code // for new files; a group is always read and repaired under its own
 	Deadline settings.Deadline
+	Former   []erasure.Code // of earlier sets, which stored groups may still have
+}
+
+// LeastK returns the fewest hosts that may be all that is left of a readable file.
+func (s Set) LeastK() int {
+	k := s.Code.K
+	for _, code := range s.Former {
+		k = min(k, code.K)
+	}
+	return k
 }
 
 // Purpose implements [Statement].

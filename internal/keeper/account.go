@@ -32,7 +32,11 @@ func (k *Keeper) account(ctx context.Context, from wire.Caller, req wire.Account
 			a.Needed++
 		}
 	}
-	if n := k.cfg.Settings.Code.N; h.Standing == wire.Leaving {
+	n := 0 // seats in its widest group
+	for _, rec := range k.catalog.RecordsOf(h.Num) {
+		n = max(n, rec.Code.N)
+	}
+	if h.Standing == wire.Leaving {
 		a.NoHeirs = len(v.Shape()) < n
 	} else if v.Holder(h.Num).Shed != 0 {
 		a.NoHeirs = len(v.Shape()) <= n // it is one of them

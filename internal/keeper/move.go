@@ -139,7 +139,11 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 // awaitRebuild follows a rebuild until it ends, stalls or is no longer wanted.
 func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, error) {
 	wait := wire.RebuildWait{Shelf: mv.Shelf, Wait: 2 * k.deadline.Beat()}
-	code := k.cfg.Settings.Code
+	rec, ok := k.catalog.Group(mv.Shelf.Group)
+	if !ok {
+		return wire.Progress{}, errCalledOff
+	}
+	code := rec.Code
 	if survivors := code.K + mv.Margin; survivors < code.D+2 {
 		code.D = code.K // with a slow helper or two, it takes k whole blocks
 	}

@@ -127,7 +127,7 @@ func (k *Keeper) count(v, last *census.View, now judge.Time) {
 	k.countUnfilled(v)
 	v.Weigh()
 	v.Capacity = v.Measure(k.cfg.Settings.Code)
-	v.Sure, v.Surveyed = k.survey.Update(v, now.Fair, k.cfg.Settings)
+	v.Sure, v.Surveyed = k.survey.Update(v, now.Fair, k.surveySettings())
 }
 
 // shareOut gives each host its keeper, and adds it to v. It reports whether any

@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -94,4 +95,12 @@ func (k *Keeper) announceSet(ctx context.Context, _ wire.Caller, signed identity
 		return wire.None{}, wire.Errorf(wire.Unavailable, "this keeper has been removed")
 	}
 	return wire.None{}, deposit(ctx, k, wire.AdoptSet, signed)
+}
+
+// surveySettings has a survey allow for the smallest k that any group may have. A
+// lost catalog cannot say what codes its groups had, but the set can.
+func (k *Keeper) surveySettings() settings.Network {
+	network := k.cfg.Settings
+	network.Code.K = k.cfg.Self.Trust().Set().LeastK()
+	return network
 }

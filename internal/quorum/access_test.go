@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
@@ -64,14 +65,30 @@ func TestOnlyKeepersReachEtcd(t *testing.T) {
 }
 
 func TestARevokedKeeperLosesTheConnectionsItHas(t *testing.T) {
+	testEviction(t, func(c *quorumtest.Cluster, key, _ identity.ID) { revoke(t, c, 0, key) })
+}
+
+func TestARemovedKeeperLosesTheConnectionsItHas(t *testing.T) {
+	testEviction(t, func(c *quorumtest.Cluster, _, other identity.ID) {
+		member := c.Configs[0].Self
+		code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+		set := identity.Set{Number: 2, Keepers: []identity.ID{member.ID(), other}, Code: code, Deadline: quorumtest.Deadline}
+		if _, err := member.Trust().Adopt(identity.SignSet(c.Admin, set)); err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+// testEviction checks that distrust ends one keeper's writes, and not another's.
+func testEviction(t *testing.T, distrust func(c *quorumtest.Cluster, key, other identity.ID)) {
 	t.Parallel()
 	c := quorumtest.Start(t, 1)
-	key := c.NewKeeper()
+	key, other := c.NewKeeper(), c.NewKeeper()
 	client := c.Dial(key)
 	write := func(ctx context.Context) error { _, err := client.Put(ctx, "key", "value"); return err }
 	retry(t, "write", write)
 
-	revoke(t, c, 0, key.ID())
+	distrust(c, key.ID(), other.ID())
 	for start := time.Now(); ; {
 		ctx, cancel := context.WithTimeout(clientv3.WithRequireLeader(t.Context()), time.Second)
 		err := write(ctx)
@@ -81,7 +98,8 @@ func TestARevokedKeeperLosesTheConnectionsItHas(t *testing.T) {
 			t.Fatal("it can still write")
 		}
 	}
-	newLedger(t, c).write(1)
+	client = c.Dial(other)
+	retry(t, "write as another keeper", write)
 }
 
 // A member that shuns the others is as good as cut off from them.
