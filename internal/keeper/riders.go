@@ -1,14 +1,8 @@
 package keeper
 
 import (
-	"cmp"
-	"context"
-	"maps"
-	"slices"
-
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -42,30 +36,4 @@ func (k *Keeper) claimRider(t *ticket, from wire.Caller, e slot.Entry) bool {
 	d.senders.add(e, t)
 	d.loads[from.ID] = load{l.tickets, l.bytes + catalog.Cost(e)}
 	return true
-}
-
-// wholeRiders returns the indexes of those riders that the swarm has too. Files
-// that one operator stored together are pushed together by the next, so they
-// share groups, and each group takes one challenge.
-func (k *Keeper) wholeRiders(ctx context.Context, operator identity.ID, riders []slot.Entry) []int {
-	byGroup := map[group.ID]map[int]group.Place{}
-	for i, e := range riders[:min(len(riders), wire.MaxRiders)] {
-		if copies := k.copiesOf(e, operator); len(copies) > 0 {
-			if byGroup[copies[0].Group] == nil {
-				byGroup[copies[0].Group] = map[int]group.Place{}
-			}
-			byGroup[copies[0].Group][i] = copies[0].Place
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, k.hold())
-	defer cancel()
-	ids := slices.Collect(maps.Keys(byGroup))
-	proved := make([][]int, len(ids))
-	each(len(ids), func(g int) {
-		places := slices.SortedFunc(maps.Values(byGroup[ids[g]]), func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
-		if k.allWhole(ctx, ids[g], slices.Compact(places)) {
-			proved[g] = slices.Collect(maps.Keys(byGroup[ids[g]]))
-		}
-	})
-	return slices.Sorted(slices.Values(slices.Concat(proved...)))
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -93,6 +94,13 @@ func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
 	}
 	if reply := offer(); !reply.Stored || !slices.Equal(reply.Riders, []int{0, 3, 4}) {
 		t.Fatalf("an offer of duplicates got %+v", reply)
+	}
+	for _, entry := range entries[:3] {
+		if !slices.ContainsFunc(offer().Copies, func(c wire.Copy) bool {
+			return len(c.Hosts) == s.code.N && slices.ContainsFunc(c.Places, func(p group.Place) bool { return p.Entry == entry })
+		}) {
+			t.Fatalf("the reply does not say where %v is", entry.CID)
+		}
 	}
 	s.spoilSlots(entries[1])
 	if reply := offer(); slices.Contains(reply.Riders, 3) {

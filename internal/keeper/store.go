@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
-	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -47,8 +46,8 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 	var t *ticket
 	for held := time.After(k.hold()); t == nil; {
 		copies := k.copiesOf(req.Entry, from.ID)
-		if k.anyWhole(ctx, copies) {
-			return wire.OfferReply{Stored: true, Riders: k.wholeRiders(ctx, from.ID, req.Riders)}, nil
+		if reply, ok := k.answerDuplicate(ctx, from.ID, req, copies); ok {
+			return reply, nil
 		}
 		var other <-chan struct{}
 		var err error
@@ -94,21 +93,6 @@ func (k *Keeper) copiesOf(entry slot.Entry, operator identity.ID) []catalog.Foun
 		rec, ok := k.catalog.Group(f.Group)
 		return f.Place.Entry != entry || ok && rec.ChosenBy != nil && *rec.ChosenBy != operator
 	})
-}
-
-// anyWhole reports whether one of the copies proves all its n slots just now.
-func (k *Keeper) anyWhole(ctx context.Context, copies []catalog.Found) bool {
-	return slices.ContainsFunc(copies, func(c catalog.Found) bool { return k.allWhole(ctx, c.Group, group.List{c.Place}) })
-}
-
-// allWhole reports whether some files of a group prove all their slots just now.
-// One with a write-off does not, whatever it proves, since it is not fully repaired.
-func (k *Keeper) allWhole(ctx context.Context, id group.ID, places group.List) bool {
-	rec, ok := k.catalog.Group(id)
-	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return rec.WriteOffs.Of(p.Offset) != nil }) {
-		return false
-	}
-	return len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, k.view.Load().Holder)) == 0 && k.proveFiles(ctx, rec, places) == nil
 }
 
 func (k *Keeper) peersOf(rec *group.Record) []wire.Peer {
