@@ -80,7 +80,7 @@ func TestAGroupKeepsItsCodeWhenTheNetworkChangesIt(t *testing.T) {
 	old.put(files[0])
 	check(t, old.Close())
 
-	d := startDev(t, swarm.Options{Dir: old.Dir, K: 3, N: 4, Deadline: 12 * time.Second})
+	d := startDev(t, swarm.Options{Dir: old.Dir, Code: "rs", K: 3, N: 4, Deadline: 12 * time.Second})
 	d.put(files[1])
 	lost := d.holders(files[0])[0]
 	d.kill(lost)

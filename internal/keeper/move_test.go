@@ -48,7 +48,7 @@ func TestASlowHolderHasTheGraceToReportItsMend(t *testing.T) {
 		pause.For(ctx, k.deadline.Grace()*4/10)
 		return wire.Progress{Done: true}, ctx.Err()
 	})
-	mv := &move{Move: &repair.Move{Need: repair.Need{Holder: k.host.Num}, To: k.host.Num}, to: k.host}
+	mv := &move{Move: &repair.Move{Need: repair.Need{Shelf: group.ShelfID{Group: k.rec.ID}, Holder: k.host.Num}, To: k.host.Num}, to: k.host}
 	if p, err := k.awaitRebuild(t.Context(), mv); !p.Done {
 		t.Errorf("got %v", err)
 	}
