@@ -44,14 +44,21 @@ func inOrder(places group.List) group.List {
 	return slices.Compact(places)
 }
 
-// wholeCopy reports whether some files of a group prove all their slots just now, and where.
+// allWhole reports whether some files of a group prove all their slots just now.
 // One with a write-off does not, whatever it proves, since it is not fully repaired.
-func (k *Keeper) wholeCopy(ctx context.Context, id group.ID, places group.List) (wire.Copy, bool) {
+func (k *Keeper) allWhole(ctx context.Context, id group.ID, places group.List) bool {
 	rec, ok := k.catalog.Group(id)
 	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return rec.WriteOffs.Of(p.Offset) != nil }) {
-		return wire.Copy{}, false
+		return false
 	}
-	if len(rec.Seats) != rec.Code.N || len(repair.Needs(rec, k.view.Load().Holder)) > 0 || k.proveFiles(ctx, rec, places) != nil {
+	return len(rec.Seats) == rec.Code.N && len(repair.Needs(rec, k.view.Load().Holder)) == 0 && k.proveFiles(ctx, rec, places) == nil
+}
+
+// wholeCopy returns where some files of a group are, if they are [Keeper.allWhole].
+func (k *Keeper) wholeCopy(ctx context.Context, id group.ID, places group.List) (wire.Copy, bool) {
+	whole := k.allWhole(ctx, id, places)
+	rec, ok := k.catalog.Group(id)
+	if !whole || !ok {
 		return wire.Copy{}, false
 	}
 	return wire.Copy{Group: id, Hosts: k.peersOf(rec), Places: places}, true
