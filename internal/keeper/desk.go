@@ -48,6 +48,7 @@ type ticket struct {
 	place    group.Place
 	riders   group.List // the files that share it, in the places after its own
 	group    *openGroup // nil until it has a place
+	claimed  time.Time
 	expires  time.Time
 	yields   bool // the swarm had no copy of its file, so it ends if another store makes one
 	done     chan struct{}
@@ -137,7 +138,7 @@ func (k *Keeper) claim(from wire.Caller, entry slot.Entry, yields bool) (*ticket
 
 	t := &ticket{
 		operator: from.ID, place: group.Place{Entry: entry}, done: make(chan struct{}),
-		expires: now.Add(3 * k.patience()), yields: yields,
+		claimed: now, expires: now.Add(3 * k.patience()), yields: yields,
 	}
 	d.tickets[t] = true
 	d.senders.add(entry, t)

@@ -36,7 +36,7 @@ func TestWasteIsMadeUpForByCommitsAndByTime(t *testing.T) {
 	}
 }
 
-func TestAStoreWaitsOneTurnForEachOtherSender(t *testing.T) {
+func TestEachOperatorHasOneTurnAtAFile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const turn = time.Second
 		s, entry := senders{tickets: map[slot.Entry][]*ticket{}}, slot.Entry{Size: 1}
@@ -47,10 +47,11 @@ func TestAStoreWaitsOneTurnForEachOtherSender(t *testing.T) {
 			t.Fatal("a file that is being sent may be sent again at once")
 		}
 		time.Sleep(turn)
-		if s.add(entry, &ticket{operator: stranger}); waits(first) {
+		if s.add(entry, &ticket{operator: stranger, claimed: time.Now()}); waits(first) {
 			t.Fatal("another ticket has bought the stranger more time")
 		}
-		if s.add(entry, &ticket{operator: first}); !waits(second) || !waits(first) {
+		time.Sleep(5 * turn) // However long they have waited, a new sender has its turn.
+		if s.add(entry, &ticket{operator: first, claimed: time.Now()}); !waits(second) || !waits(first) {
 			t.Fatal("all who waited may send at once")
 		}
 	})

@@ -10,16 +10,16 @@ import (
 )
 
 // senders decides who may send a file that others are sending too. Waiting for them
-// saves a second copy, but they may have died, or never meant to send it. So for
-// each other sender a store waits as long as sending would take, and no longer.
-// The desk's lock guards it.
+// saves a second copy, but they may have died, or never meant to send it. So each
+// operator has one turn at a file, as long as sending it would take, in which others
+// wait for it. The desk's lock guards it.
 type senders struct {
-	tickets map[slot.Entry][]*ticket // all of the entry, as nothing has checked its root yet
-	waiting recent[waiter]           // since when
+	tickets map[slot.Entry][]*ticket // by the whole entry, as nothing has checked its root yet
+	turns   recent[turn]             // when each began, which is when another first waited
 }
 
-type waiter struct {
-	root     slot.Hash
+type turn struct {
+	entry    slot.Entry
 	operator identity.ID
 }
 
@@ -32,29 +32,22 @@ func (s *senders) remove(entry slot.Entry, t *ticket) {
 }
 
 // ahead returns a ticket that an operator must wait for, or nil if it may send the
-// file. The clock is the waiter's, and another operator counts once, so that more
-// tickets or newer ones buy that operator no time.
-func (s *senders) ahead(entry slot.Entry, operator identity.ID, turn time.Duration) *ticket {
-	tickets := s.tickets[entry]
-	if len(tickets) == 0 {
-		return nil
-	}
-	own, others := 0, map[identity.ID]bool{}
-	for _, t := range tickets {
-		if t.operator == operator {
-			own++
-		} else {
-			others[t.operator] = true
+// file. More tickets, or newer ones, buy another operator no time. Its own each have
+// a turn, since many clients may share one key.
+func (s *senders) ahead(entry slot.Entry, operator identity.ID, length time.Duration) *ticket {
+	for _, t := range s.tickets[entry] {
+		began := t.claimed
+		if key := (turn{entry, t.operator}); t.operator != operator {
+			if s.turns.get(key).IsZero() {
+				s.turns.set(key)
+			}
+			began = s.turns.get(key)
+		}
+		if time.Since(began) < length {
+			return t
 		}
 	}
-	w := waiter{entry.Root, operator}
-	if s.waiting.get(w).IsZero() {
-		s.waiting.set(w)
-	}
-	if time.Since(s.waiting.get(w)) >= time.Duration(own+len(others))*turn {
-		return nil
-	}
-	return tickets[0]
+	return nil
 }
 
 // sendingTime is how long a store of a file should take over an ordinary link.
