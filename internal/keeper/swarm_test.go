@@ -34,6 +34,7 @@ type swarm struct {
 	network  wiretest.Network
 	set      identity.SignedSet // the first
 	code     erasure.Code
+	deadline settings.Deadline
 	keeper   *node
 	members  []quorum.Member
 	hosts    []*node
@@ -62,24 +63,11 @@ func newPatientSwarm(t *testing.T) *swarm { return newSwarmWith(t, settings.Dead
 
 func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 	t.Parallel()
-	q := quorumtest.New(t, 1).Configs[0]
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
 	s := &swarm{T: t, network: wiretest.NewNetwork(), code: code}
 	s.set = s.network.Set(1, code, deadline)
-	log := slog.New(slog.NewTextHandler(t.Output(), nil))
-
-	k := &node{self: s.network.Keeper(), addr: q.Members[0].Peer.Addr, dir: t.TempDir()}
-	members := []quorum.Member{{Peer: k.peer(), PeerAddr: q.Members[0].PeerAddr, ClientAddr: q.Members[0].ClientAddr}}
-	k.run = func(ctx context.Context, l net.Listener) error {
-		node, err := keeper.New(keeper.Config{
-			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: members, Log: log,
-			Settings: settings.Network{Code: code, Deadline: deadline},
-		})
-		if err != nil {
-			return err
-		}
-		return node.Run(ctx, l)
-	}
+	s.deadline = deadline
+	k, members := s.newKeeper(s.network.Keeper())
 	s.keeper, s.members = s.start(k), members
 
 	ip, _, _ := net.SplitHostPort(k.addr)
@@ -101,6 +89,25 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 		return status.Sure && len(status.Hosts) == len(s.hosts) && !slices.ContainsFunc(status.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good })
 	})
 	return s
+}
+
+// newKeeper returns a keeper that is a quorum by itself, and has yet to be started.
+func (s *swarm) newKeeper(self *identity.Self) (*node, []quorum.Member) {
+	at := quorumtest.New(s.T, 1).Configs[0].Members[0]
+	k := &node{self: self, addr: at.Peer.Addr, dir: s.TempDir()}
+	members := []quorum.Member{{Peer: k.peer(), PeerAddr: at.PeerAddr, ClientAddr: at.ClientAddr}}
+	log := slog.New(slog.NewTextHandler(s.Output(), nil))
+	k.run = func(ctx context.Context, l net.Listener) error {
+		node, err := keeper.New(keeper.Config{
+			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: members, Log: log,
+			Settings: settings.Network{Code: s.code, Deadline: s.deadline},
+		})
+		if err != nil {
+			return err
+		}
+		return node.Run(ctx, l)
+	}
+	return k, members
 }
 
 // afresh returns a key as a new process would have it, knowing of the first set and of no revocations.
@@ -234,14 +241,22 @@ func (s *swarm) standing(n *node) wire.Standing {
 	return status.Hosts[slices.IndexFunc(status.Hosts, func(h wire.HostReport) bool { return h.ID == n.self.ID() })].Standing
 }
 
-// backup copies a stopped node's disk, and returns what puts the copy back.
+// backup copies a node's disk, and returns what puts the copy back.
 func (s *swarm) backup(n *node) (restore func()) {
-	saved := s.TempDir()
-	s.must(os.CopyFS(saved, os.DirFS(n.dir)))
+	saved := s.copyDisk(n)
 	return func() {
 		s.must(os.RemoveAll(n.dir))
 		s.must(os.CopyFS(n.dir, os.DirFS(saved)))
 	}
+}
+
+// copyDisk starts again if a file of a running node goes away under it.
+func (s *swarm) copyDisk(n *node) (dir string) {
+	s.await("a copy of a disk", func() bool {
+		dir = s.TempDir()
+		return os.CopyFS(dir, os.DirFS(n.dir)) == nil
+	})
+	return dir
 }
 
 func (s *swarm) shelvesOn(n *node) []string {

@@ -1,0 +1,307 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// These are the ways in which the catalog and the shelves have come to disagree.
+// Each must end with every file fetched, every slot proved, and a true status.
+
+// The keeper and k hosts share a machine, and it is restored from a snapshot while
+// the other hosts are off. Nothing that is running knows of the second file.
+func TestASnapshotOfAKeeperAndKHostsLosesNoFile(t *testing.T) {
+	s := newSwarm(t)
+	first := s.put(1000)
+	machine := append([]*node{s.keeper}, s.awaitWhole(first)[:s.code.K]...)
+	shelf := s.shelfOf(first, 0)
+	var restores []func()
+	for _, n := range machine {
+		restores = append(restores, s.backup(n))
+	}
+	second := s.put(1000)
+	s.awaitSealed(machine[1], shelf)
+
+	stop(append(s.hosts, s.keeper)...)
+	for i, n := range machine {
+		restores[i]()
+		s.start(n)
+	}
+	others := s.hostsBut(machine...)
+	s.awaitSealed(machine[1], shelf)
+	s.await("the other hosts to be gone", func() bool { return s.standing(others[0]) == wire.Gone })
+	s.wantUnavailable(second)
+	s.awaitWarning("have been heard")
+
+	for _, h := range others {
+		s.start(h)
+	}
+	s.awaitAllWell(first, second)
+}
+
+// The copy takes the live keeper's open groups for those of a dead one.
+func TestACopyOfTheKeeperThatIsStartedElsewhereLosesNoFile(t *testing.T) {
+	s := newSwarm(t)
+	files := []file{s.put(1000)}
+	holder, shelf := s.awaitWhole(files[0])[0], s.shelfOf(files[0], 0)
+	rehearsal, _ := s.newKeeper(s.keeper.self)
+	rehearsal.dir = s.copyDisk(s.keeper)
+	s.start(rehearsal)
+
+	// The stores keep the group from being sealed by its own keeper.
+	s.await("the copy to seal the group", func() bool {
+		files = append(files, s.put(1000))
+		return s.describe(holder, shelf).Seal != nil
+	})
+	files = append(files, s.put(1000))
+	rehearsal.stop()
+	s.awaitAllWell(files...)
+}
+
+func TestALostCatalogDeniesNoFileWhileItsHostsAreAway(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(1000)
+	holders := s.awaitWhole(f)
+	s.awaitMarks(int64(s.code.N))
+	stop(holders...)
+	s.loseCatalog()
+
+	// More than k hosts are heard, and then no more come.
+	s.awaitWarning("0 of 4 seats")
+	time.Sleep(2 * s.deadline.Grace())
+	s.wantUnavailable(f)
+
+	for _, h := range holders {
+		s.start(h)
+	}
+	s.awaitAllWell(f)
+}
+
+func TestAnOpenGroupIsRepairedWhileALostCatalogWaitsForHosts(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(1000)
+	dead := s.awaitWhole(f)[:s.code.N-s.code.K]
+	s.awaitMarks(int64(s.code.N))
+	stop(dead...)
+	s.loseCatalog()
+	for range s.code.K {
+		s.joinAndShowNothing()
+	}
+
+	s.awaitWhole(f, dead...)
+	s.awaitWarning("2 of 4 seats") // the two that were rebuilt say nothing of the dead hosts
+	s.wantUnavailable(file{cid: client.ContentID{1}})
+	s.awaitAllWell(f)
+}
+
+func TestALeftoverShelfPutsInDoubtOnlyTheFileThatItShows(t *testing.T) {
+	s := newSwarm(t)
+	leftover, offer := s.offer(random(1000))
+	s.upload(leftover, offer.Ticket, offer.Hosts, 0)
+	s.failToCommit(offer)
+	holder := s.hostOf(offer.Hosts[0])
+	holder.stop()
+	s.await("the empty shelves to go", func() bool {
+		return !slices.ContainsFunc(s.hostsBut(holder), func(h *node) bool { return len(s.shelvesOn(h)) > 0 })
+	})
+	s.loseCatalog()
+	s.start(holder)
+
+	s.awaitSure()
+	s.wantUnavailable(leftover)
+	s.awaitWarning(leftover.cid.String())
+	s.putAgain(leftover)
+	s.awaitAllWell(leftover)
+}
+
+// The keeper cannot tell such a file from one whose commit it has forgotten.
+func TestAFileThatKShelvesProveJoinsAListThatWasRolledUp(t *testing.T) {
+	s := newSwarm(t)
+	listed := s.put(1000)
+	late, offer := s.offer(random(1000))
+	s.upload(late, offer.Ticket, offer.Hosts, 1, 3)
+	s.failToCommit(offer)
+
+	s.await("the file to be listed", func() bool {
+		_, err := s.client.Stat(t.Context(), late.cid)
+		return err == nil
+	})
+	s.awaitAllWell(listed, late)
+	for i, h := range s.awaitWhole(late) {
+		if h.peer() != offer.Hosts[i] {
+			t.Errorf("seat %d was taken from its host", i)
+		}
+		s.await("the longer list", func() bool {
+			d := s.describe(h, group.ShelfID{Group: offer.ID.Group, Index: i})
+			return d.Seal != nil && slices.ContainsFunc(d.Places, func(p group.Place) bool { return p.Entry.CID == late.cid })
+		})
+	}
+}
+
+// Only a keeper's bug, or its stolen key, gives out one offset twice.
+func TestOfTwoFilesAtOneOffsetOneIsListedAndBothAreServed(t *testing.T) {
+	s := newSwarm(t)
+	one, offer := s.offer(random(1000))
+	ticket, err := offer.Ticket.Peek()
+	s.must(err)
+	other := file{data: random(1000)}
+	ticket.Place.Entry, _ = s.encode(other.data)
+	other.cid = ticket.Place.Entry.CID
+	s.upload(one, offer.Ticket, offer.Hosts, 0, 1)
+	s.upload(other, identity.Sign(s.keeper.self, ticket), offer.Hosts, 2, 3)
+	s.failToCommit(offer)
+
+	isListed := func(f file) bool { return !slices.Contains(s.holders(f), nil) }
+	s.await("one file to be whole", func() bool { return isListed(one) || isListed(other) })
+	if isListed(other) {
+		one, other = other, one
+	}
+	s.awaitWarning(other.cid.String())
+	s.awaitFile(other)
+	s.putAgain(other)
+	s.awaitAllWell(one, other)
+}
+
+func stop(nodes ...*node) {
+	for _, n := range nodes {
+		n.stop()
+	}
+}
+
+func (s *swarm) loseCatalog() {
+	s.keeper.stop()
+	s.must(os.RemoveAll(s.keeper.dir))
+	s.start(s.keeper)
+}
+
+// joinAndShowNothing adds a stranger that answers pings, and nothing else.
+func (s *swarm) joinAndShowNothing() {
+	self := s.network.Anyone()
+	c, stranger := wiretest.Client(s.T, self), wiretest.Start(s.T, self)
+	wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
+		return wire.Vitals{Boot: 1}, nil
+	})
+	s.await("a stranger to join", func() bool {
+		_, err := wire.Join.Do(s.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+		return err == nil
+	})
+}
+
+func (s *swarm) hostsBut(some ...*node) []*node {
+	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return slices.Contains(some, h) })
+}
+
+func (s *swarm) hostOf(peer wire.Peer) *node {
+	return s.hosts[slices.IndexFunc(s.hosts, func(h *node) bool { return h.self.ID() == peer.ID })]
+}
+
+// askAsKeeper makes one call to a host with the keeper's key.
+func askAsKeeper[Req, Reply any](s *swarm, call wire.Call[Req, Reply], h *node, req Req) (Reply, error) {
+	c := wire.NewClient(s.keeper.self, wire.ClientOptions{})
+	defer c.Close()
+	return call.Do(s.Context(), c, h.peer(), req)
+}
+
+// describe returns nothing for a shelf that the host does not have.
+func (s *swarm) describe(h *node, shelf group.ShelfID) wire.Description {
+	d, _ := askAsKeeper(s, wire.Describe, h, shelf)
+	return d
+}
+
+func (s *swarm) awaitSealed(h *node, shelf group.ShelfID) {
+	s.Helper()
+	s.await("a shelf to be sealed", func() bool { return s.describe(h, shelf).Seal != nil })
+}
+
+// awaitMarks waits until every host has been told how many seats there are.
+func (s *swarm) awaitMarks(seats int64) {
+	s.Helper()
+	for _, h := range s.hosts {
+		s.await("a host to be told of the seats", func() bool {
+			vitals, _ := askAsKeeper(s, wire.Ping, h, wire.PingRequest{AskMark: true})
+			if vitals.Mark == nil || vitals.Mark.Mark == nil {
+				return false
+			}
+			mark, _ := vitals.Mark.Mark.Peek()
+			return mark.Seats == seats
+		})
+	}
+}
+
+// offer gets a ticket for a file, and sends nothing.
+func (s *swarm) offer(data []byte) (f file, offer wire.OfferReply) {
+	entry, _ := s.encode(data)
+	c := wiretest.Client(s.T, s.operator)
+	s.await("a ticket", func() bool {
+		var err error
+		offer, err = wire.Offer.Do(s.Context(), c, s.keeper.peer(), wire.OfferRequest{Entry: entry})
+		return err == nil && !offer.Wait
+	})
+	return file{entry.CID, data}, offer
+}
+
+func (s *swarm) upload(f file, ticket identity.Signed[wire.Ticket], hosts []wire.Peer, indexes ...int) {
+	_, slots := s.encode(f.data)
+	c := wiretest.Client(s.T, s.operator)
+	for _, i := range indexes {
+		_, err := wire.PutSlot.Do(s.Context(), c, hosts[i], wire.SlotUpload{Ticket: ticket, Index: i}, bytes.NewReader(slots[i]), int64(len(slots[i])))
+		s.must(err)
+	}
+}
+
+// failToCommit has the slots that were sent proved, which makes their hosts keep them.
+func (s *swarm) failToCommit(offer wire.OfferReply) {
+	reply, err := wire.Commit.Do(s.Context(), wiretest.Client(s.T, s.operator), s.keeper.peer(), offer.ID)
+	if s.must(err); reply.Stored {
+		s.Fatal("a store with missing slots was acknowledged")
+	}
+}
+
+func (s *swarm) putAgain(f file) {
+	_, err := s.client.Put(s.Context(), bytes.NewReader(f.data), int64(len(f.data)))
+	s.must(err)
+}
+
+func (s *swarm) wantUnavailable(f file) {
+	s.Helper()
+	_, statErr := s.client.Stat(s.Context(), f.cid)
+	if err := s.client.Get(s.Context(), f.cid, io.Discard); client.CodeOf(err) != client.Unavailable || client.CodeOf(statErr) != client.Unavailable {
+		s.Fatalf("want the file unavailable, but get gives %v, and stat gives %v", err, statErr)
+	}
+}
+
+// awaitAllWell waits until the files can be fetched, the client's own challenge finds
+// all their slots, and status says as much. No host may have been blamed meanwhile.
+func (s *swarm) awaitAllWell(files ...file) {
+	s.Helper()
+	var stored []client.Stored
+	for _, f := range files {
+		s.awaitFile(f)
+		stored = append(stored, client.Stored{CID: f.cid})
+	}
+	s.await("every slot to be proved", func() bool {
+		verdicts := slices.Collect(s.client.Verify(s.Context(), stored, client.ProofsOnly))
+		return !slices.ContainsFunc(verdicts, func(v client.Verdict) bool { return v.Err != nil })
+	})
+	s.awaitStatus("status to be sure of every file", func(status wire.SwarmReport) bool {
+		return status.Sure && status.Files >= int64(len(files)) && status.SlotsLost == 0 &&
+			!warns(status, "have been heard") && !warns(status, "no packing list")
+	})
+	for _, h := range s.hosts {
+		c := wiretest.Client(s.T, h.self)
+		if account, _ := wire.AccountOf.Do(s.Context(), c, s.keeper.peer(), wire.AccountRequest{}); account.Conduct.Strikes+account.Conduct.Convictions > 0 {
+			s.Errorf("an honest host was blamed: %+v", account.Conduct)
+		}
+	}
+}
