@@ -133,6 +133,13 @@ groups:
         annotations:
           summary: The keepers are still not sure that they know of every file
           runbook: docs/runbook.md#all-keepers-are-lost
+      - alert: FilesUnprotected
+        expr: min(holdfast_swarm_files_unprotected) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} files are on shelves but in no packing list, so nothing repairs them"
+          runbook: docs/runbook.md#files-are-in-no-packing-list
       - alert: NodeNotReady
         expr: holdfast_ready == 0
         for: 10m

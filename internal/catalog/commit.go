@@ -99,8 +99,8 @@ func (p *commitPlan) add(request *commit) error {
 		return nil
 	}
 	committed := p.state.entries.lists[id]
-	_, fitsCommitted := fit(committed, place)
-	i, fitsAdded := fit(p.added[id], place)
+	_, fitsCommitted := committed.Fit(place)
+	i, fitsAdded := p.added[id].Fit(place)
 	if !fitsCommitted || !fitsAdded || len(committed)+len(p.added[id]) >= group.MaxFiles {
 		return fmt.Errorf("group %v has no room at offset %d: %w", id, place.Offset, ErrConflict)
 	}

@@ -72,13 +72,5 @@ func (e entries) find(cid slot.ContentID) (found []Found) {
 }
 
 func search(list group.List, offset int64) (i int, taken bool) {
-	return slices.BinarySearchFunc(list, group.Place{Offset: offset}, byOffset)
-}
-
-// fit returns where in list a place would go, and whether there is room for it.
-func fit(list group.List, p group.Place) (i int, ok bool) {
-	i, _ = search(list, p.Offset)
-	return i, len(list) < group.MaxFiles &&
-		(i == 0 || list[i-1].End() <= p.Offset) &&
-		(i == len(list) || p.End() <= list[i].Offset)
+	return slices.BinarySearchFunc(list, group.Place{Offset: offset}, group.ByOffset)
 }

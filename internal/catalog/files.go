@@ -19,12 +19,27 @@ func (c *Catalog) Find(cid slot.ContentID) []Found {
 	c.mu.RUnlock()
 
 	for _, in := range c.index.Find(cid) {
-		// After etcd has gone back in time, a group may be sealed with another list.
-		if rec, ok := c.Group(in.Group); ok && rec.Contents.List == in.List {
+		// The list may have grown since, or be from before etcd went back in time.
+		if rec, ok := c.Group(in.Group); ok && (rec.Contents.List == in.List || c.lists(in.Group, in.Place)) {
 			found = append(found, Found{in.Group, in.Place})
 		}
 	}
 	return OldestFirst(found)
+}
+
+func (c *Catalog) lists(id group.ID, p group.Place) bool {
+	list, _ := c.Places(id)
+	return list.Has(p)
+}
+
+// ListOf is [Catalog.Places] for one record of a group, and false if the list has
+// been sealed or has grown since. Only that record says which seats lack which files.
+func (c *Catalog) ListOf(rec *group.Record) (group.List, bool) {
+	list, ok := c.Places(rec.ID)
+	if now, known := c.Group(rec.ID); !ok || !known || now.Contents != rec.Contents {
+		return nil, false
+	}
+	return list, true
 }
 
 // Places returns a group's committed files, or false if it is rolled up and
@@ -88,6 +103,7 @@ type Totals struct {
 	Files     int64
 	Bytes     int64 // of the files, before redundancy
 	Groups    int64 // that have seats
+	Seats     int64 // that are held, in groups that have files
 	SlotBytes int64 // that slots take on all shelves together, committed or only kept
 
 	MiscodedSlots, RetiredCopies int64 // that have been written off
@@ -101,6 +117,7 @@ func (c *Catalog) Totals() Totals {
 	for id, list := range c.state.entries.lists {
 		if rec := c.state.group(id).value; rec != nil && rec.Stage == group.Open {
 			t.Files += int64(len(list))
+			t.Seats += int64(rec.Code.N)
 			t.Bytes += c.state.entries.bytes[id]
 			t.SlotBytes += c.state.entries.spans[id] * int64(rec.Code.N)
 		}
@@ -119,6 +136,11 @@ func (t *Totals) count(rec *group.Record, sign int64) {
 			t.RetiredCopies += sign
 		} else {
 			t.MiscodedSlots += sign * int64(w.Slots.Count())
+		}
+	}
+	for _, seat := range rec.Seats {
+		if seat.Host != group.Vacant && rec.Contents.Files > 0 {
+			t.Seats += sign
 		}
 	}
 	t.Files += sign * int64(rec.Contents.Files)

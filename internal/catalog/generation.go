@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -17,6 +18,23 @@ type Generation struct {
 	Behind   bool         // hosts showed a mark that the catalog did not know
 	Past     []group.Mark // where each earlier generation ended, oldest first
 	Revision int64        `cbor:"-"` // how far this one has come
+	Wait     Wait
+}
+
+// Wait is what the hosts have to show before the catalog can be taken to know of
+// every file. One begins with a generation, unless the last is still going on.
+type Wait struct {
+	Over  bool
+	Seats int64 // the most that the catalog, or any mark up to Through, has counted
+	// Through is the last generation whose shelves count towards Seats. Those that
+	// are ordered during the wait say nothing of the hosts that are missing.
+	Through uint64
+	Began   int64 // the catalog's revision at the time
+}
+
+// Raises reports whether a mark counts more seats than are being waited for.
+func (w Wait) Raises(mark group.Mark) bool {
+	return !w.Over && mark.Generation <= w.Through && mark.Seats > w.Seats
 }
 
 // maxPast keeps the record under 100 KiB. Hosts hear the present mark every few
@@ -35,14 +53,22 @@ func (g Generation) Knows(mark group.Mark) bool {
 }
 
 // next ends g, and begins a generation that is above it and all that it absorbs.
-func (g Generation) next(behind bool, absorb []group.Mark, random uint32) Generation {
+// seats is the catalog's own count.
+func (g Generation) next(behind bool, absorb []group.Mark, seats int64) Generation {
+	wait := g.Wait
+	if wait.Over {
+		wait = Wait{Seats: seats, Through: g.Number, Began: g.Revision}
+	}
+	for _, mark := range absorb {
+		wait.Seats, wait.Through = max(wait.Seats, mark.Seats), max(wait.Through, mark.Generation)
+	}
 	past := slices.Concat(g.Past, absorb, []group.Mark{{Generation: g.Number, Revision: g.Revision}})
 	slices.SortFunc(past, func(a, b group.Mark) int {
 		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(b.Revision, a.Revision))
 	})
 	past = slices.CompactFunc(past, func(a, b group.Mark) bool { return a.Generation == b.Generation })
 	count := past[len(past)-1].Generation>>32 + 1
-	return Generation{Number: count<<32 | uint64(random), Behind: behind, Past: past[max(0, len(past)-maxPast):]}
+	return Generation{Number: count<<32 | uint64(rand.Uint32()), Behind: behind, Past: past[max(0, len(past)-maxPast):], Wait: wait}
 }
 
 // generationRecord ties a generation to the cluster in which it began.
@@ -82,34 +108,61 @@ func (c *Catalog) generation() versioned[generationRecord] {
 	})
 }
 
-// Mark returns the moment that the mirror has reached.
+// Mark returns the moment that the mirror has reached. During a wait it passes on the
+// count of seats that is waited for, in case the catalog is lost again.
 func (c *Catalog) Mark() group.Mark {
 	g := c.Generation()
-	return group.Mark{Generation: g.Number, Revision: g.Revision}
+	mark := group.Mark{Generation: g.Number, Revision: g.Revision, Seats: c.Totals().Seats}
+	if !g.Wait.Over {
+		mark.Seats = max(mark.Seats, g.Wait.Seats)
+	}
+	return mark
 }
 
 // NewGeneration ends the present generation and begins another, which also
-// knows the marks that it absorbs, and stays behind until [Catalog.CaughtUp].
+// knows the marks that it absorbs, and stays behind until [Catalog.EndWait].
 // It is not needed after etcd has been founded
 // anew: the first keeper to arrive there turns the generation by itself.
 func (c *Catalog) NewGeneration(ctx context.Context, behind bool, absorb ...group.Mark) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
 		old := c.generation()
 		t.require(stillAt(kindGeneration, old.revision))
-		t.do(c.putGeneration(old.value.next(behind || old.value.Behind, absorb, rand.Uint32()), old.value.Number))
+		t.do(c.putGeneration(old.value.next(behind || old.value.Behind, absorb, c.Totals().Seats), old.value.Number))
 		return nil
 	})
 }
 
-// CaughtUp records that a generation that was behind no longer is. It does
-// nothing if another has begun since.
-func (c *Catalog) CaughtUp(ctx context.Context, number uint64) error {
-	return c.transact(ctx, func(t *txn, _ uint64) error {
-		if old := c.generation(); old.value.Number == number && old.value.Behind {
-			old.value.Behind = false
-			t.require(stillAt(kindGeneration, old.revision))
-			t.do(c.putGeneration(old.value.Generation, 0))
+// EndWait records that a generation is no longer behind, and waits for no more
+// hosts. It is an [ErrConflict] if another has begun since.
+func (c *Catalog) EndWait(ctx context.Context, number uint64) error {
+	return c.amendGeneration(ctx, func(g *Generation) error {
+		if g.Number != number {
+			return fmt.Errorf("a new generation has begun: %w", ErrConflict)
 		}
+		g.Behind, g.Wait.Over = false, true
+		return nil
+	})
+}
+
+// RaiseWait has the wait go by a mark's count of seats, if the mark [Wait.Raises] it.
+func (c *Catalog) RaiseWait(ctx context.Context, mark group.Mark) error {
+	return c.amendGeneration(ctx, func(g *Generation) error {
+		if g.Wait.Raises(mark) {
+			g.Wait.Seats = mark.Seats
+		}
+		return nil
+	})
+}
+
+func (c *Catalog) amendGeneration(ctx context.Context, change func(*Generation) error) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		old := c.generation()
+		g := old.value.Generation
+		if err := change(&g); err != nil || g.Wait == old.value.Wait {
+			return err
+		}
+		t.require(stillAt(kindGeneration, old.revision))
+		t.do(c.putGeneration(g, 0))
 		return nil
 	})
 }
@@ -130,7 +183,7 @@ func (c *Catalog) turnGeneration(ctx context.Context) error {
 		}
 		var t txn
 		t.require(stillAt(kindGeneration, old.revision))
-		t.do(c.putGeneration(old.value.next(old.value.Behind, nil, rand.Uint32()), 0))
+		t.do(c.putGeneration(old.value.next(old.value.Behind, nil, c.Totals().Seats), 0))
 		t.do(clientv3.OpDelete(kindKeeper, clientv3.WithPrefix()))
 		if _, err := c.exchange(ctx, t); err != nil {
 			return err

@@ -105,7 +105,7 @@ func matches(list group.List, rec *group.Record) bool {
 // change is returned as it is. If the record of one of the unchanged hosts has
 // been written since the caller read it, it is an [ErrConflict].
 //
-// Only [Catalog.Seal] can end a group's open stage or set its contents.
+// Only [Catalog.Seal] and [Catalog.Extend] can end a group's open stage or set its contents.
 func (c *Catalog) UpdateGroup(ctx context.Context, id group.ID, change func(*group.Record) error, unchanged ...Host) (*group.Record, error) {
 	return c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
 		for _, h := range unchanged {
@@ -118,21 +118,24 @@ func (c *Catalog) UpdateGroup(ctx context.Context, id group.ID, change func(*gro
 			return err
 		}
 		if rec.Contents != old.Contents || rec.Stage < old.Stage || old.Stage == group.Open && rec.Stage != group.Open {
-			return fmt.Errorf("update group %v: only a seal fixes its files, and only once", id)
+			return fmt.Errorf("update group %v: only a seal sets its files", id)
 		}
 		return nil
 	})
 }
 
 // RollUp records that every shelf has the packing list, and so lets the
-// group's entries leave etcd.
-func (c *Catalog) RollUp(ctx context.Context, id group.ID) error {
+// group's entries leave etcd. It is an [ErrConflict] unless that list is still the
+// one that contents sums up.
+func (c *Catalog) RollUp(ctx context.Context, id group.ID, contents group.Contents) error {
 	_, err := c.rewrite(ctx, id, func(_ *txn, old, rec *group.Record) error {
-		switch old.Stage {
-		case group.Open:
-			return fmt.Errorf("group %v is still open: %w", id, ErrConflict)
-		case group.RolledUp:
+		switch {
+		case old.Stage == group.Open || old.Contents != contents:
+			return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
+		case old.Stage == group.RolledUp:
 			return errDone
+		case contents.Files == 0: // so that no host is kept for it
+			rec.Seats, rec.Troubles = nil, nil
 		}
 		rec.Stage = group.RolledUp
 		return nil

@@ -32,7 +32,7 @@ func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
 	check := func() {
 		t.Helper()
 		b.sync()
-		want := catalog.Totals{Files: 100, Bytes: 100 * fileSize, Groups: 1, SlotBytes: 3 * list[99].End()}
+		want := catalog.Totals{Files: 100, Bytes: 100 * fileSize, Groups: 1, Seats: 3, SlotBytes: 3 * list[99].End()}
 		for _, k := range []*keeper{a, b} {
 			k.wantFiles(rec.ID, list)
 			if k.Totals() != want || k.Usage(operator.ID) != 100*fileCost || len(k.Unindexed()) > 0 {
@@ -43,7 +43,7 @@ func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
 	a.commit(rec, list)
 	check()
 
-	wantErr(t, "roll up an open group", a.RollUp(t.Context(), rec.ID), catalog.ErrConflict)
+	wantErr(t, "roll up an open group", a.RollUp(t.Context(), rec.ID, rec.Contents), catalog.ErrConflict)
 	sealed, err := b.Seal(t.Context(), rec.ID, nil, nil)
 	must(t, err)
 	if sealed.Stage != group.Sealed || sealed.Contents != list.Contents() {
@@ -52,7 +52,7 @@ func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
 	a.sync()
 	check()
 
-	must(t, a.RollUp(t.Context(), rec.ID))
+	must(t, a.RollUp(t.Context(), rec.ID, sealed.Contents))
 	check()
 	left, err := a.etcd().Get(t.Context(), "e", clientv3.WithPrefix(), clientv3.WithCountOnly())
 	if must(t, err); left.Count != 0 {

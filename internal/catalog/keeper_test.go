@@ -136,9 +136,9 @@ func (k *keeper) commit(rec *group.Record, list group.List) {
 
 func (k *keeper) rollUp(id group.ID) {
 	k.t.Helper()
-	_, err := k.Seal(k.t.Context(), id, nil, nil)
+	rec, err := k.Seal(k.t.Context(), id, nil, nil)
 	must(k.t, err)
-	must(k.t, k.RollUp(k.t.Context(), id))
+	must(k.t, k.RollUp(k.t.Context(), id, rec.Contents))
 }
 
 // wantFiles requires a group to hold just these files, and each to be found there alone.

@@ -17,6 +17,7 @@ const (
 	kindBans        = "b" // how many bans have ever been decided
 	kindSecret      = "d" // 32 random bytes, from which hosts are drawn
 	kindEntries     = "e" // group ID, first offset: an encoded group.List, usually of one place
+	kindUnlisted    = "f" // host's number: an unlistedRecord
 	kindGroup       = "g" // group ID: a group.Record
 	kindHost        = "h" // number: a Host
 	kindRoll        = "j" // how many hosts have ever joined

@@ -172,10 +172,12 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 	c.applying.Lock()
 	c.mu.Lock()
 	n := c.state.apply(changes, c.log)
+	// A group may have been rolled up and have grown again within these events.
+	standing := slices.DeleteFunc(slices.Clone(n.groups), func(rec *group.Record) bool { return c.state.group(rec.ID).value != rec })
 	c.mu.Unlock()
-	c.indexRolledUp(n.groups)
+	c.indexRolledUp(standing)
 	c.mu.Lock()
-	for _, rec := range n.groups {
+	for _, rec := range standing {
 		if rec.Stage == group.RolledUp {
 			c.state.entries.drop(rec.ID)
 		}
@@ -193,6 +195,9 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 // caller holds c.applying, so the state cannot change.
 func (c *Catalog) indexRolledUp(groups []*group.Record) {
 	for _, rec := range groups {
+		if rec.Stage == group.Sealed {
+			c.index.Unwant(rec.ID) // if its list has grown, all of it is in etcd again
+		}
 		if rec.Stage != group.RolledUp || rec.Contents.Files == 0 || c.index.Holds(rec.ID, rec.Contents.List) {
 			continue
 		}

@@ -27,6 +27,7 @@ type state struct {
 	former   map[group.HostNum]int // holes that a host might yet fill, should it come back
 	totals   Totals                // all but the files of open groups
 	entries  entries
+	unlisted unlistedFiles
 
 	hosts    map[group.HostNum]Host
 	hostNums map[identity.ID]group.HostNum
@@ -55,6 +56,7 @@ func newState() *state {
 		shelves:  make(map[group.HostNum][]uint32),
 		former:   make(map[group.HostNum]int),
 		entries:  newEntries(),
+		unlisted: newUnlistedFiles(),
 		hosts:    make(map[group.HostNum]Host),
 		hostNums: make(map[identity.ID]group.HostNum),
 		keepers:  make(map[identity.ID]Keeper),
@@ -129,6 +131,8 @@ func (s *state) applyOne(ch change, n *news) error {
 		return decode(ch, func(v versioned[int64]) { s.banCount = v })
 	case kind == kindSecret:
 		return decode(ch, func(v versioned[[32]byte]) { s.secret = v })
+	case kind == kindUnlisted:
+		return decode(ch, s.unlisted.set)
 	case kind == kindRoll:
 		return decode(ch, func(v versioned[int64]) { s.roll = v })
 	case kind == kindGeneration:

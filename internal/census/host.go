@@ -20,6 +20,7 @@ type Pulse struct {
 	Missed      bool          // witnesses confirm its silence
 	SilentMS    int64
 	Surveyed    uint64 // the generation in which its inventory was last taken
+	Shown       int    // the seats that it has shown in that generation, of those that are waited for
 	Free        int64
 	Up, Down    int64
 	Disk        int64
@@ -47,6 +48,14 @@ type Unrecorded struct {
 	SinceMS int64    // of the oldest of those
 }
 
+// NoteSurvey takes in an inventory. A shelf that has been shown once stays heard,
+// though it is then dropped or labelled again.
+func (p *Pulse) NoteSurvey(generation uint64, shown int) {
+	if generation != p.Surveyed || shown > p.Shown {
+		p.Surveyed, p.Shown = generation, shown
+	}
+}
+
 // Host is one host, as a view has it.
 type Host struct {
 	placement.Host
@@ -63,7 +72,7 @@ type Host struct {
 // Date notes whether there is news of the host since the last count.
 func (h *Host) Date(last *Host, now time.Duration) {
 	h.Dated = now
-	if h.Keeper == last.Keeper && h.PulseAt.Equal(last.PulseAt) && h.Pulse.Standing == last.Pulse.Standing && h.Pulse.Surveyed == last.Pulse.Surveyed {
+	if h.Keeper == last.Keeper && h.PulseAt.Equal(last.PulseAt) && h.Pulse.Standing == last.Pulse.Standing && h.Pulse.Surveyed == last.Pulse.Surveyed && h.Pulse.Shown == last.Pulse.Shown {
 		h.Dated = last.Dated
 	}
 }

@@ -10,55 +10,86 @@ import (
 // Survey follows the check that begins each generation of the catalog.
 //
 // A keeper cannot tell by itself that its disk went back in time. So whenever
-// etcd starts from disks, not from a running quorum, a new generation begins,
-// and nobody says not_found until the hosts have shown their shelves.
+// etcd starts from disks, not from a running quorum, a new generation begins.
+// Repairs wait a little, for the hosts that are in reach to show their shelves.
+// Nobody says not_found until nearly all hosts have, however long that takes: one
+// that has not been heard may hold anything.
 type Survey struct {
 	generation uint64
+	behind     bool
 	began      time.Duration // in fair time
 	rush       time.Duration // when hosts were last coming in faster than newcomers do
 	heard      int           // hosts, at that time
-	done       bool
+	sure, over bool
 }
 
-// mostSurvey is how many graces a catalog that is behind waits for hosts that
-// are there but slow. Each of a survey's four steps may take them nearly one.
+// mostSurvey is how many graces repairs wait for hosts that are there but slow.
+// Each of a survey's four steps may take them nearly one.
 const mostSurvey = 4
 
-// Update reports whether every group must have come to light, and whether
-// repairs have waited for that as long as they can.
+// Update reports whether every group must have come to light, and whether repairs
+// have waited for that as long as they should.
 func (s *Survey) Update(v *View, now time.Duration, network settings.Network) (sure, over bool) {
-	if s.generation != v.Generation.Number {
-		s.generation, s.began, s.rush, s.heard, s.done = v.Generation.Number, now, now, 0, false
+	g, k, grace := v.Generation, network.Code.K, network.Deadline.Grace()
+	if s.generation != g.Number {
+		began := now
+		if s.behind && now-s.began < 2*mostSurvey*grace {
+			// Two catalogs that run at once keep finding that they are behind each other.
+			// Repairs still have half of the time.
+			began = s.began
+		}
+		*s = Survey{generation: g.Number, began: began, rush: now}
 	}
-	grace := network.Deadline.Grace()
-	over = now-s.began > mostSurvey*grace
-	if s.done || v.Session == 0 {
-		return s.done, s.done || over
+	if s.behind = g.Behind; g.Wait.Over {
+		s.sure = true
 	}
-	var heard, unheard int
+	s.over = s.over || s.sure || now-s.began > mostSurvey*grace
+	if s.sure || v.Session == 0 {
+		return s.sure, s.over
+	}
+
+	var heard, unheard, gone int
 	for h := range v.All() {
 		switch {
-		case h.Pulse.Surveyed == s.generation:
+		case h.Pulse.Surveyed == g.Number:
 			heard++
-		case over && h.Shelves == 0 && !v.Generation.Behind: // anyone can join, and show nothing
 		case h.Record.Standing == wire.Good || h.Record.Standing == wire.Leaving:
 			unheard++
+		case h.Record.Standing == wire.Gone && h.Record.Revision > g.Wait.Began:
+			gone++ // giving a host up tells us nothing of what it holds
 		}
 	}
 	if heard > s.heard+s.heard/100 {
 		s.rush, s.heard = now, heard
 	}
-	// A file that is still promised is on k honest hosts, so with fewer than k
-	// unheard, one of them has shown it.
-	// A large swarm may have k that never will. Once they have had their time, and
-	// nearly all others have answered, they are among a file's gone or lying hosts.
-	s.done = heard >= network.Code.K && (unheard < network.Code.K || over && 10*unheard < heard)
-	if v.Generation.Behind {
-		// But this catalog may not know of all the hosts, nor of the seats of those
-		// that it does. It gives them the grace to join again, and time to be heard.
-		s.done = s.done && now-s.rush > grace && (unheard == 0 || over)
+	if heard < k {
+		return false, s.over
 	}
-	return s.done, s.done || over
+	// Keys are free, so they count only towards a longer wait, or where the catalog knew
+	// of them all. A file that is still promised is on k honest hosts: with fewer than k
+	// hosts unheard, or k seats, one of them has shown it.
+	missing := g.Wait.Seats - v.SeatsHeard()
+	nearlyAll := missing < int64(k) || 10*missing <= g.Wait.Seats
+	if g.Behind {
+		// This catalog may not know of all the hosts, so it gives them the grace to join
+		// again. Until one brings a mark, it does not know how many seats there were.
+		s.over = s.over || unheard == 0 && now-s.rush > grace
+		s.sure = s.over && nearlyAll && g.Wait.Through != 0
+	} else {
+		s.over = s.over || unheard < k
+		s.sure = unheard+gone < k || s.over && nearlyAll && g.Wait.Seats > 0
+	}
+	return s.sure, s.over
+}
+
+// SeatsHeard returns how many of the seats that are waited for have been shown.
+func (v *View) SeatsHeard() (seats int64) {
+	for h := range v.All() {
+		if h.Pulse.Surveyed == v.Generation.Number {
+			seats += int64(h.Pulse.Shown)
+		}
+	}
+	return seats
 }
 
 // Surveying reports whether the catalog has gone back in time, and hosts may yet

@@ -25,11 +25,12 @@ type View struct {
 	Session    uint64 // zero while this keeper may not write
 	Generation catalog.Generation
 	Sure       bool // the hosts have shown that the catalog knows of all their groups
-	Surveyed   bool // they have, or have had their time to
+	Surveyed   bool // those in reach have, or have had their time to. Sure may come days later
 	Keepers    []catalog.Keeper
 	Working    []identity.ID
 	ProofLag   time.Duration // of the slowest keeper
 	Holdings   repair.Holdings
+	Seats      int64 // of the groups that have files
 
 	// The rest may be older, by up to half a beat. Times are steady ones.
 	Counted  time.Duration

@@ -41,6 +41,7 @@ func NewQuestion(host wire.Peer, shelf group.ShelfID, places group.List) Questio
 type Answer struct {
 	Slots, List judge.Outcome
 	anchors     anchorDigest // of one part of a routine question, if its slots passed
+	passed      group.List   // of one part of any other question
 }
 
 // Outcome is the worse of the two.
@@ -151,7 +152,10 @@ func (q Question) check(reply borrowedAnswer, abridged bool) (Answer, error) {
 		check = slot.CheckAbridged
 	}
 	for i, p := range q.Places {
-		a.Slots = max(a.Slots, outcomeOf(reply.Proofs[i], check(p.Entry, q.Shelf.Index, q.Seed, p.Offset, reply.Proofs[i])))
+		outcome := outcomeOf(reply.Proofs[i], check(p.Entry, q.Shelf.Index, q.Seed, p.Offset, reply.Proofs[i]))
+		if a.Slots = max(a.Slots, outcome); outcome == judge.Passed && !q.Routine {
+			a.passed = append(a.passed, p)
+		}
 	}
 	if q.List != nil {
 		a.List = outcomeOf(reply.List, group.CheckList(*q.List, q.Seed, reply.List))

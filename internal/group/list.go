@@ -125,6 +125,39 @@ func (l List) At(offset int64) (Place, bool) {
 	return l[i], true
 }
 
+// Has reports whether p is in l.
+func (l List) Has(p Place) bool {
+	listed, ok := l.At(p.Offset)
+	return ok && listed == p
+}
+
+// Without returns the places of l, which may be in any order, that other lacks.
+func (l List) Without(other List) (rest List) {
+	for _, p := range l {
+		if !other.Has(p) {
+			rest = append(rest, p)
+		}
+	}
+	return rest
+}
+
+// Fit returns where in l a place would go, and whether there is room for it.
+func (l List) Fit(p Place) (i int, ok bool) {
+	i, _ = slices.BinarySearchFunc(l, p, ByOffset)
+	return i, len(l) < MaxFiles && (i == 0 || l[i-1].End() <= p.Offset) && (i == len(l) || p.End() <= l[i].Offset)
+}
+
+// Offsets returns where each place starts.
+func (l List) Offsets() (offsets []int64) {
+	for _, p := range l {
+		offsets = append(offsets, p.Offset)
+	}
+	return offsets
+}
+
+// ByOffset is the order of a list.
+func ByOffset(a, b Place) int { return cmp.Compare(a.Offset, b.Offset) }
+
 // ProveList answers a challenge to an encoded list with one cell and its path.
 // An empty list has no cells, and an empty proof.
 func ProveList(encoded []byte, seed slot.Seed) []byte {

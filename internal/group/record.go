@@ -20,7 +20,8 @@ type Stage uint8
 const (
 	// Open groups take files. Their entries are in etcd.
 	Open Stage = iota
-	// Sealed groups have a fixed packing list, not yet on every shelf.
+	// Sealed groups take no stores, and have a packing list that is not yet on every
+	// shelf. A group comes back to this stage if its list grows.
 	Sealed
 	// RolledUp groups have had their list proved by all n hosts, so their
 	// entries have left etcd.

@@ -97,7 +97,10 @@ func (h *Host) holding(id group.ShelfID) (wire.Holding, error) {
 	}
 	trust := h.cfg.Self.Trust()
 	void := head.SignedLabel.Void(trust) || head.Sealed() && head.SignedSeal.Void(trust)
-	return wire.Holding{Shelf: id, Order: head.Label.Order, Sealed: head.Sealed(), Void: void, Unlisted: len(unlisted)}, nil
+	return wire.Holding{
+		Shelf: id, Order: head.Label.Order, Sealed: head.Sealed(), Void: void, Unlisted: len(unlisted),
+		List: head.Seal.Contents.List, Generation: head.Label.Mark.Generation,
+	}, nil
 }
 
 func (h *Host) headOf(id group.ShelfID) (shelf.Head, error) {

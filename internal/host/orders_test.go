@@ -25,7 +25,10 @@ func TestAShelfsLifeWithPowerLostAfterEachConfirmation(t *testing.T) {
 		if err != nil || (d.Seal != nil) != sealed || !slices.Equal(d.Places, s.List(slots...)) {
 			t.Fatalf("described with %d places and seal %v: %v", len(d.Places), d.Seal != nil, err)
 		}
-		want := []wire.Holding{{Shelf: s.ID, Order: 1, Sealed: sealed}}
+		want := []wire.Holding{{Shelf: s.ID, Order: 1, Sealed: sealed, Generation: 1}}
+		if sealed {
+			want[0].List = d.Places.Contents().List
+		}
 		if got, err := order(r, wire.Inventory, wire.None{}); !slices.Equal(got, want) {
 			t.Fatalf("inventory: %v, %v", got, err)
 		}

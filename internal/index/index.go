@@ -96,9 +96,7 @@ func (x *Index) Add(id group.ID, list group.List) error {
 			return fmt.Errorf("index the packing list of group %v: %w", id, err)
 		}
 	}
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	delete(x.wanted, id)
+	x.Unwant(id)
 	return nil
 }
 
@@ -189,6 +187,13 @@ func (x *Index) Want(id group.ID, hash slot.Hash) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	x.wanted[id] = hash
+}
+
+// Unwant undoes [Index.Want].
+func (x *Index) Unwant(id group.ID) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	delete(x.wanted, id)
 }
 
 // WantOnly forgets about the missing lists for which keep returns false.

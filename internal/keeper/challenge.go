@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
@@ -32,7 +33,7 @@ func (k *Keeper) startChallenges(h *host, now judge.Time) {
 
 // questionFor returns a challenge of every slot that a seat's holder owes.
 func (k *Keeper) questionFor(rec *group.Record, index int, holder wire.Peer) (examine.Question, bool) {
-	list, ok := k.catalog.Places(rec.ID)
+	list, ok := k.catalog.ListOf(rec)
 	q := examine.NewQuestion(holder, group.ShelfID{Group: rec.ID, Index: index}, repair.Owed(rec, index, list))
 	if q.Routine = true; rec.Stage == group.RolledUp {
 		q.List = &rec.Contents
@@ -175,7 +176,7 @@ func (k *Keeper) restoreList(ctx context.Context, held holding, holder wire.Peer
 		return errTooSoon // its seat may be another's, and the lack is no fault of its own
 	}
 	if rec, ok := k.catalog.Group(held.shelf.Group); ok {
-		if err := k.sealShelf(ctx, rec, held.shelf.Index, holder); err == nil || wire.CodeOf(err) == wire.Busy {
+		if err := k.sealShelf(ctx, rec, held.shelf.Index, holder); err == nil || wire.CodeOf(err) == wire.Busy || errors.Is(err, errTooSoon) {
 			return err
 		}
 	}

@@ -82,7 +82,7 @@ func (c claim) edit(change func(*group.Record)) {
 // find has an inventory find the stray, during the survey or after it.
 func (c claim) find(sure bool) {
 	v := *c.view.Load()
-	v.Sure = sure
+	v.Surveyed = sure
 	c.view.Store(&v)
 	c.settle(c.t.Context(), c.stray, wire.Holding{Shelf: c.shelf.ID, Sealed: true})
 }

@@ -67,7 +67,9 @@
 //
 //	generation.go  notices, and says when it is whole again
 //	inventory.go   learns from hosts of the groups and seats that it forgot
-//	salvage.go     seals a dead keeper's open groups from their shelves
+//	follow.go      adds to the packing lists the files that the shelves keep
+//	unprotected.go reports the files that cannot be added
+//	wait.go        reports the wait for hosts, and ends it on the admin's word
 //
 // # Reports
 //

@@ -13,14 +13,14 @@ import (
 var generationChore = &chore{"record a generation", 1}
 
 // keepGeneration begins a generation when one is due, and records the end of a
-// survey, so that the next one need not wait for hosts to join again.
+// survey, so that a keeper that starts later need not make its own.
 func (k *Keeper) keepGeneration(v *census.View) {
 	_, alive := k.catalog.Session()
 	switch {
 	case alive && v.Generation.Number == 0: // The catalog begins the later ones by itself.
 		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.NewGeneration(ctx, k.cfg.HasRun) })
-	case v.Sure && v.Generation.Behind:
-		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.CaughtUp(ctx, v.Generation.Number) })
+	case v.Sure && !v.Generation.Wait.Over:
+		k.do(generationChore, nil, func(ctx context.Context) error { return k.catalog.EndWait(ctx, v.Generation.Number) })
 	}
 }
 
@@ -31,16 +31,26 @@ func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vi
 	k.sets.hear(vitals.Set)
 	k.cfg.Self.Trust().Revoke(vitals.Revoked...) // false or old lists change nothing
 	mark, ok := k.openMark(vitals.Mark)
-	if !ok || k.catalog.Generation().Knows(mark) {
+	if g := k.catalog.Generation(); !ok || g.Knows(mark) && !g.Wait.Raises(mark) {
 		return nil
 	}
 	k.absorbing.Lock()
 	defer k.absorbing.Unlock()
-	if err := k.catalog.Sync(ctx); err != nil || k.catalog.Generation().Knows(mark) {
+	if err := k.catalog.Sync(ctx); err != nil {
 		return err
+	} else if k.catalog.Generation().Knows(mark) {
+		return k.catalog.RaiseWait(ctx, mark)
 	}
 	k.log.Warn("the catalog has gone back in time; catching up from the shelves", "host", h.Peer.ID.Short(), "generation", mark.Generation, "revision", mark.Revision)
 	return k.catalog.NewGeneration(ctx, true, wholeOf(mark))
+}
+
+// overtaken reports whether a host has heard from a catalog other than this one, as from
+// a copy that has been started elsewhere. If so, a generation above that one's has begun.
+func (k *Keeper) overtaken(ctx context.Context, host wire.Peer) bool {
+	before := k.catalog.Generation().Number
+	vitals, err := ask(ctx, k, k.patience(), wire.Ping, host, wire.PingRequest{AskMark: true})
+	return err == nil && (k.checkMemory(ctx, catalog.Host{Peer: host}, vitals) != nil || k.catalog.Generation().Number != before)
 }
 
 // forgotten reports whether the catalog may lack what was written around a mark.
@@ -51,7 +61,8 @@ func forgotten(g catalog.Generation, mark group.Mark) bool {
 // wholeOf stands for all of a lost generation. A survey finds whatever was
 // written in it, up to any revision.
 func wholeOf(mark group.Mark) group.Mark {
-	return group.Mark{Generation: mark.Generation, Revision: math.MaxInt64}
+	mark.Revision = math.MaxInt64
+	return mark
 }
 
 // openMark returns the mark that a host holds, if a keeper truly signed it. That
@@ -66,7 +77,7 @@ func (k *Keeper) openMark(m *wire.SignedMark) (group.Mark, bool) {
 }
 
 // knowsAll reports whether the catalog, as this keeper has it now, holds every
-// file that was acknowledged before the call.
+// file that was acknowledged before the call, in a list or among the unlisted files.
 func (k *Keeper) knowsAll(ctx context.Context) bool {
 	v := k.view.Load()
 	if v.Session == 0 || !v.Sure {
@@ -74,14 +85,5 @@ func (k *Keeper) knowsAll(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, k.patience()/4)
 	defer cancel()
-	if k.catalog.Sync(ctx) != nil || k.catalog.Generation().Number != v.Generation.Number {
-		return false
-	}
-	keepers := k.catalog.Keepers()
-	for id := range k.ledger.openGroups() {
-		if rec, ok := k.catalog.Group(id); ok && orphaned(rec, keepers) {
-			return false
-		}
-	}
-	return k.catalog.Indexed()
+	return k.catalog.Sync(ctx) == nil && k.catalog.Generation().Number == v.Generation.Number && k.catalog.Indexed()
 }

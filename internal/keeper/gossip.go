@@ -86,9 +86,12 @@ func (r *roster) hear(from identity.ID, pulses []census.Pulse, skew time.Duratio
 	all = true
 	for _, p := range pulses {
 		if h := r.hosts[p.Num]; h != nil && h.keeper == from {
-			p.Surveyed, p.Proved = max(p.Surveyed, h.pulse.Surveyed), max(p.Proved+skew, h.pulse.Proved)
+			p.Proved = max(p.Proved+skew, h.pulse.Proved)
 			if p.Standing == wire.Silent && h.pulse.Standing == wire.Silent {
 				p.SilentMS = min(p.SilentMS, h.pulse.SilentMS) // Its keeper may have restarted since.
+			}
+			if h.pulse.Surveyed >= p.Surveyed {
+				p.NoteSurvey(h.pulse.Surveyed, h.pulse.Shown)
 			}
 			h.pulse, h.pulseAt = p, time.Now().Add(-p.AgeOfVitals)
 		} else {

@@ -27,12 +27,12 @@ const shelvesAtOnce = 32
 // each new generation, and whenever there is reason to think that they differ.
 func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 	w, record, generation := h.watch, h.record, v.Generation.Number
-	if w.checked != generation || now.Real < w.nextInventory && h.pulse.Surveyed == generation {
+	if w.checked != generation || now.Real < max(w.nextInventory, w.holdInventory) && h.pulse.Surveyed == generation {
 		return
 	}
 	if k.do(inventoryChore, record.Num, func(ctx context.Context) error {
-		amiss, err := k.takeInventory(ctx, record)
-		settled := err == nil && k.settleAll(ctx, record, amiss) == nil
+		amiss, compared, err := k.takeInventory(ctx, record)
+		settled := compared != nil && k.settleAll(ctx, record, amiss) == nil && err == nil && !compared.growing
 		k.withWatch(record.Num, w, func(h *host, now judge.Time) {
 			if err == nil && h.pulse.Surveyed != generation && v.Generation.Behind {
 				// The catalog may have forgotten that it fails its readers, and gone
@@ -41,8 +41,12 @@ func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 				w.dossier.Hurry()
 			}
 			if err == nil {
-				h.pulse.Surveyed = generation
+				h.pulse.NoteSurvey(generation, len(compared.awaited))
 			}
+			if compared != nil && compared.places > catalog.UnlistedAllowance { // or it could have a megabyte written to etcd every beat
+				w.holdInventory = now.Real + k.deadline.Grace()/2
+			}
+			w.checked = 0 // it may since have heard from another catalog
 			if !settled {
 				w.nextInventory = min(w.nextInventory, now.Real+k.deadline.Grace()/2)
 			}
@@ -57,27 +61,28 @@ func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 // it once its last shelf has moved, but it goes on asking to join. Were its old
 // shelves kept, a lost catalog would seat them again.
 func (k *Keeper) startClearing(h catalog.Host) {
-	if !k.view.Load().Sure || time.Since(k.cleared.get(h.Num)) < k.deadline.Grace() {
+	if !k.view.Load().Surveyed || time.Since(k.cleared.get(h.Num)) < k.deadline.Grace() {
 		return
 	}
 	k.do(clearChore, h.Num, func(ctx context.Context) error {
 		defer k.cleared.set(h.Num)
-		amiss, err := k.takeInventory(ctx, h)
+		amiss, _, err := k.takeInventory(ctx, h)
 		return errors.Join(err, k.settleAll(ctx, h, amiss))
 	})
 }
 
-// takeInventory tells the catalog of every group and seal that the host has and
-// the catalog has forgotten. It returns the shelves that have no seat, or are void.
-func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (amiss []wire.Holding, err error) {
+// takeInventory tells the catalog of every group, seat and file that the host has and
+// the catalog lacks. It returns the shelves that have no seat, or are void,
+// and how all of them compare with the lists, if it got that far.
+func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (amiss []wire.Holding, compared *comparison, err error) {
 	holdings, err := ask(ctx, k, k.deadline.Grace()+k.deadline.Beat(), wire.Inventory, h.Peer, wire.None{})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// A shelf is ordered only after its record is written. So once we have caught
 	// up, a shelf that the records cannot explain is news.
 	if err := k.catalog.Sync(ctx); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	// A shelf that is named many times would cost its seat's holder as many proofs.
 	slices.SortFunc(holdings, func(a, b wire.Holding) int { return a.Shelf.Compare(b.Shelf) })
@@ -103,7 +108,10 @@ func (k *Keeper) takeInventory(ctx context.Context, h catalog.Host) (amiss []wir
 		err = eachOf(rest, shelvesAtOnce, look)
 	}
 	k.noteLeftovers(h, holdings)
-	return amiss, err
+	if err == nil {
+		compared, err = k.followShelves(ctx, h, holdings)
+	}
+	return amiss, compared, err
 }
 
 func (k *Keeper) settleAll(ctx context.Context, h catalog.Host, amiss []wire.Holding) error {
@@ -128,7 +136,7 @@ func (k *Keeper) settle(ctx context.Context, h catalog.Host, held wire.Holding) 
 // that has its seat, so that a recovery need not rest on that key. The shelf must
 // pass a proof first, as that key may have given it the seat without one.
 func (k *Keeper) renewLabel(ctx context.Context, h catalog.Host, rec *group.Record, index int) error {
-	if rec.Stage == group.Open || !k.view.Load().Sure {
+	if rec.Stage == group.Open || !k.view.Load().Surveyed {
 		return errTooSoon
 	}
 	held, _ := holdingOf(rec, h.Num)
@@ -166,7 +174,7 @@ func bestOfEachGroup(holdings []wire.Holding) (best, rest []wire.Holding) {
 }
 
 // recall returns the record of a shelf's group, first bringing it up to date
-// with what the shelf can prove: that the group exists, that it was sealed, and
+// with what the shelf can prove: that the group exists, and
 // who holds a seat that the catalog has as vacant.
 func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) (*group.Record, error) {
 	id, index := held.Shelf.Group, held.Shelf.Index
@@ -174,7 +182,7 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 		return index >= 0 && index < len(rec.Seats) && rec.Seats[index].Host == group.Vacant && rec.IndexOf(h.Num) < 0
 	}
 	rec, known := k.catalog.Group(id)
-	if known && !vacant(rec) && (rec.Stage != group.Open || !held.Sealed) {
+	if known && !vacant(rec) {
 		return rec, nil
 	}
 	d, err := k.describe(ctx, h.Peer, held.Shelf)
@@ -192,11 +200,6 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 	if rec, known = k.catalog.Group(id); !known {
 		return nil, catalog.ErrConflict
 	}
-	if rec.Stage == group.Open && d.Sealed {
-		if err := k.sealAs(ctx, id, d.Places); err != nil {
-			return nil, err
-		}
-	}
 	if vacant(rec) && k.hasClaim(h, rec, d) {
 		if err := k.restoreSeat(ctx, h, rec, d); err != nil && !errors.Is(err, catalog.ErrConflict) {
 			return nil, err
@@ -209,7 +212,7 @@ func (k *Keeper) recall(ctx context.Context, h catalog.Host, held wire.Holding) 
 }
 
 // adopt writes the record of a group that the catalog has never heard of. If it
-// was open it has no owner, and will be salvaged.
+// was open it has no owner, and its files are listed as k shelves prove them.
 func (k *Keeper) adopt(ctx context.Context, d repair.Shown) error {
 	rec := &group.Record{ID: d.Label.Shelf.Group, Code: d.Label.Code, Seats: make([]group.Seat, d.Label.Code.N)}
 	var list group.List
@@ -230,15 +233,10 @@ func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.Shelf
 	if err != nil {
 		return repair.Shown{}, err
 	}
-	if len(reply.Places) > group.MaxFiles {
+	if max(len(reply.Places), len(reply.Unlisted)) > group.MaxFiles {
 		return repair.Shown{}, errUnsound
 	}
-	d := repair.Shown{Unproved: reply.Unproved}
-	for _, p := range reply.Places {
-		if p.Validate() == nil {
-			d.Places = append(d.Places, p)
-		}
-	}
+	d := repair.Shown{Places: validPlaces(reply.Places), Unlisted: validPlaces(reply.Unlisted), Unproved: reply.Unproved}
 	trust := k.cfg.Self.Trust()
 	if d.Label, d.SignerRemoved, err = reply.Label.OpenPast(trust); err != nil || d.Label.Shelf != shelf || d.Label.Host != host.ID {
 		return repair.Shown{Places: d.Places}, errUnsound // as when its signer has been revoked
@@ -249,6 +247,13 @@ func (k *Keeper) describe(ctx context.Context, host wire.Peer, shelf group.Shelf
 		rec, known := k.catalog.Group(shelf.Group)
 		forged := removed && known && rec.Stage == group.Open && !orphaned(rec, k.catalog.Keepers())
 		d.Sealed = err == nil && !forged && seal.Group == shelf.Group && seal.Contents == d.Places.Contents()
+		d.SealerRemoved = removed
 	}
 	return d, nil
+}
+
+// validPlaces returns the places that could be on a shelf, in the order of a list.
+func validPlaces(places group.List) group.List {
+	slices.SortStableFunc(places, group.ByOffset)
+	return slices.DeleteFunc(places, func(p group.Place) bool { return p.Validate() != nil })
 }

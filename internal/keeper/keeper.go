@@ -219,6 +219,7 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.Revoke.Handle(s, k.revoke)
 	wire.Unban.Handle(s, k.unban)
 	wire.ConfirmBans.Handle(s, k.confirmBans)
+	wire.EndWait.Handle(s, k.endWait)
 	wire.Revoked.Handle(s, k.revoked)
 	gossipCall.Handle(s, k.gossip)
 	lastProofsCall.Handle(s, k.lastProofs)

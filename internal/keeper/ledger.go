@@ -8,7 +8,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/repair"
 )
 
 // ledger lists the groups that are not at rest, so that nothing has to walk a
@@ -20,13 +19,13 @@ type ledger struct {
 	troubled map[group.ID]bool // with a trouble or a vacant seat
 }
 
-// progress is how far this keeper has come in rolling a group up.
+// progress is how far this keeper has come in rolling a group up, with one packing list.
 type progress struct {
-	mu         sync.Mutex
-	orphanedAt time.Time
-	described  map[holding]repair.Shown // what an orphan's shelves have shown
-	listed     map[holding]bool         // the shelves that have proved the list
-	failing    map[holding]time.Time    // since when the others, though in reach, have not
+	contents group.Contents
+
+	mu      sync.Mutex
+	listed  map[holding]bool      // the shelves that have proved the list
+	failing map[holding]time.Time // since when the others, though in reach, have not
 }
 
 func (l *ledger) init() {
@@ -39,8 +38,8 @@ func (l *ledger) note(rec *group.Record) {
 	defer l.mu.Unlock()
 	if rec.Stage == group.RolledUp {
 		delete(l.unrolled, rec.ID)
-	} else if l.unrolled[rec.ID] == nil {
-		l.unrolled[rec.ID] = &progress{described: map[holding]repair.Shown{}, listed: map[holding]bool{}, failing: map[holding]time.Time{}}
+	} else if p := l.unrolled[rec.ID]; p == nil || p.contents != rec.Contents {
+		l.unrolled[rec.ID] = &progress{contents: rec.Contents, listed: map[holding]bool{}, failing: map[holding]time.Time{}}
 	}
 	include(l.open, rec.ID, rec.Stage == group.Open)
 	include(l.troubled, rec.ID, damaged(rec) || rec.IndexOf(group.Vacant) >= 0)
@@ -63,16 +62,6 @@ func (l *ledger) toTend(v *census.View) map[group.ID]*progress {
 		if l.open[id] || v.Ours(id) {
 			groups[id] = p
 		}
-	}
-	return groups
-}
-
-func (l *ledger) openGroups() map[group.ID]*progress {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	groups := make(map[group.ID]*progress, len(l.open))
-	for id := range l.open {
-		groups[id] = l.unrolled[id]
 	}
 	return groups
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -38,18 +39,27 @@ func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupReque
 	v := k.view.Load()
 	for i, cid := range req.CIDs {
 		if req.Fresh || len(found[i]) == 0 {
-			all := k.catalog.Find(cid)
-			if req.Fresh && !complete {
-				all = catalog.OldestFirst(append(all, k.glimpsed(cid)...))
-			}
+			all := k.findAnywhere(cid)
 			reply[i].Never = complete && len(all) == 0 && indexed()
 			found[i], reply[i].Next = page(all, req)
 		}
 		for _, c := range k.healthiestFirst(v, found[i]) {
-			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sources(v, c.record, req.Fresh)})
+			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sourcesOf(v, c, req.Fresh)})
 		}
 	}
 	return reply, nil
+}
+
+// findAnywhere is [catalog.Catalog.Find] with the places that are in no list. Readers check
+// what they get, so the hosts' word is enough. But it takes k hosts to add to the places
+// of a file that is listed, or any one could slow its readers with false ones.
+func (k *Keeper) findAnywhere(cid slot.ContentID) []catalog.Found {
+	unlisted := k.catalog.FindUnlisted(cid, 1)
+	listed := k.catalog.Find(cid)
+	if len(listed) > 0 && len(unlisted) > 0 {
+		unlisted = k.catalog.FindUnlisted(cid, listed[0].Place.Entry.Code.K)
+	}
+	return catalog.OldestFirst(append(listed, unlisted...))
 }
 
 // page returns those of a file's places that a look-up is to name, and where the
@@ -92,6 +102,21 @@ func (k *Keeper) healthiestFirst(v *census.View, found []catalog.Found) []copyOf
 	}
 	slices.SortStableFunc(copies, func(a, b copyOf) int { return cmp.Compare(b.count(v, census.Held), a.count(v, census.Held)) })
 	return copies
+}
+
+// sourcesOf adds to a group's sources the shelves without a seat that keep one of its
+// files beyond the list.
+func (k *Keeper) sourcesOf(v *census.View, c copyOf, fresh bool) []wire.Source {
+	sources := k.sources(v, c.record, fresh)
+	for _, u := range k.catalog.UnlistedIn(c.record.ID) {
+		s, ok := k.source(v, u.Host, fresh)
+		s.Index = u.Shelf.Index
+		named := slices.ContainsFunc(sources, func(other wire.Source) bool { return other.Index == s.Index && other.Peer == s.Peer })
+		if ok && !named && u.Places.Has(c.place) {
+			sources = append(sources, s)
+		}
+	}
+	return sources
 }
 
 // sources returns every host that may have some of a group's slots. Health is

@@ -23,6 +23,10 @@ type move struct {
 	to     catalog.Host
 	order  uint32 // on its label
 	seated bool
+	// The packing list in its order. Files that join it later are holes in the new shelf,
+	// so that a list that keeps growing cannot keep the rest from being repaired.
+	contents group.Contents
+	list     group.List
 }
 
 var (
@@ -39,7 +43,9 @@ func (k *Keeper) move(ctx context.Context, mv *move) error {
 	}
 	report, err := k.rebuildAndSeat(ctx, mv)
 	k.chores.spawn(func(ctx context.Context) { k.endRebuild(ctx, mv) })
-	if errors.Is(err, errHoles) {
+	if err != nil && k.hasGrown(mv.Shelf.Group, mv.contents) {
+		return errCalledOff // the longer list may be the cause, so neither host nor shelf is held back
+	} else if errors.Is(err, errHoles) {
 		return k.judgeHoles(ctx, mv, report, err)
 	} else if errors.Is(err, errAbandoned) && len(report.Miscoded) > 0 {
 		k.startHoleCheck(mv.Shelf, report, func() {}) // so that the next host need not try those files
@@ -124,6 +130,10 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	if err != nil {
 		return err
 	}
+	mv.contents = rec.Contents
+	if mv.list, err = group.DecodeList(sealed.List); err != nil {
+		return err
+	}
 	mv.order, mv.Bytes = rec.Version, rec.Contents.Span
 	sources := slices.DeleteFunc(k.sources(k.view.Load(), rec, true), func(s wire.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
 	_, err = ask(ctx, k, k.deadline.Grace(), wire.Rebuild, mv.to.Peer, wire.RebuildOrder{
@@ -203,17 +213,16 @@ func (k *Keeper) awaitGrace(ctx context.Context, mv *move) error {
 func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes []int64) error {
 	shelf := mv.Shelf
 	rec, known := k.catalog.Group(shelf.Group)
-	list, listed := k.catalog.Places(shelf.Group)
-	if !known || !listed || shelf.Index >= len(rec.Seats) {
+	if !known || shelf.Index >= len(rec.Seats) {
 		return errNoList
 	}
 	built := repair.Rebuilt{Index: shelf.Index, Host: mv.to.Num, Order: mv.order}
 	q := examine.NewQuestion(mv.to.Peer, shelf, nil)
 	if mv.inPlace() {
-		q.List = &rec.Contents
+		q.List = &mv.contents
 	}
 	holes = slices.Sorted(slices.Values(holes))
-	for _, p := range list {
+	for _, p := range mv.list {
 		if _, hole := slices.BinarySearch(holes, p.Offset); hole || repair.WrittenOff(rec, shelf.Index, p.Offset) {
 			built.Holes = append(built.Holes, p.Offset)
 		} else {
@@ -273,6 +282,14 @@ func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repa
 		}
 		if built.Host != from.Host && !mv.Limits.Admits(v.Swarm.Seated(rec, built.Index), v.Host(built.Host).Host) {
 			return repair.ErrOvertaken
+		}
+		built := built
+		if rec.Contents != mv.contents {
+			list, ok := k.catalog.ListOf(rec)
+			if !ok {
+				return catalog.ErrConflict
+			}
+			built.Holes = slices.Concat(built.Holes, list.Without(mv.list).Offsets())
 		}
 		swapped, err = repair.Swap(rec, built, need)
 		return err

@@ -102,6 +102,10 @@ func TestAnOpenGroupIsRepairedWhileALostCatalogWaitsForHosts(t *testing.T) {
 	s.awaitWhole(f, dead...)
 	s.awaitWarning("2 of 4 seats") // the two that were rebuilt say nothing of the dead hosts
 	s.wantUnavailable(file{cid: client.ContentID{1}})
+	if ended, err := wire.EndWait.Do(t.Context(), wiretest.Client(t, s.network.Admin), s.keeper.peer(), wire.None{}); err != nil || ended.SeatsUnheard != 2 {
+		t.Fatalf("ending the wait gives %+v, %v", ended, err)
+	}
+	s.awaitSure()
 	s.awaitAllWell(f)
 }
 

@@ -87,7 +87,7 @@ func (k *Keeper) look() *census.View {
 	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) {
 		k.count(&v, last, now)
 	}
-	v.Holdings = k.holdings(&v)
+	v.Holdings, v.Seats = k.holdings(&v), k.catalog.Totals().Seats
 	k.view.Store(&v)
 	return &v
 }

@@ -3,9 +3,11 @@ package keeper
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -31,16 +33,28 @@ func (k *Keeper) tendGroups(v *census.View) {
 			// Its record was written after the store that wanted it gave up.
 			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
 		case orphaned(rec, v.Keepers) && orphaned(rec, k.catalog.Keepers()): // its keeper may be newer than v
-			k.tendOrphan(v, rec, p)
+			// Its keeper has died, and the catalog may have lost its last commits. Those files
+			// are listed from the shelves, and mostly have been by the end of a survey.
+			if v.Surveyed && v.Ours(id) {
+				k.do(closeChore, id, func(ctx context.Context) error {
+					_, err := k.catalog.Seal(ctx, id, nil, nil)
+					return err
+				})
+			}
 		case v.Surveying():
 			// A seat may be in the wrong hands yet, and a seal would keep it there.
-		case rec.Stage == group.Sealed && v.Ours(id):
+		case rec.Stage == group.Sealed && v.Ours(id) && p.contents == rec.Contents:
 			k.rollUp(v, rec, p)
 		}
 	}
 	if !k.catalog.Indexed() {
 		k.do(indexChore, nil, k.fetchLists)
 	}
+}
+
+// orphaned reports whether a group is open, and its keeper's session is over.
+func orphaned(rec *group.Record, keepers []catalog.Keeper) bool {
+	return rec.Stage == group.Open && !slices.ContainsFunc(keepers, func(k catalog.Keeper) bool { return k.Session == rec.Owner })
 }
 
 // rollUp puts a sealed group's packing list on its shelves. Once all n have
@@ -68,7 +82,7 @@ func (k *Keeper) rollUp(v *census.View, rec *group.Record, p *progress) {
 		}
 	}
 	if !waiting {
-		k.do(rollUpChore, rec.ID, func(ctx context.Context) error { return k.finishRollUp(ctx, rec) })
+		k.do(rollUpChore, rec.ID, func(ctx context.Context) error { return k.catalog.RollUp(ctx, rec.ID, rec.Contents) })
 	}
 }
 
@@ -77,6 +91,9 @@ func (k *Keeper) rollUp(v *census.View, rec *group.Record, p *progress) {
 // is full has lost nothing. Its group is rolled up without it, once most of the
 // others have the list, and it is sent the list again after each challenge.
 func (k *Keeper) noteList(ctx context.Context, p *progress, held holding, err error, optional bool) error {
+	if errors.Is(err, errTooSoon) {
+		return err
+	}
 	p.mu.Lock()
 	p.listed[held] = err == nil || optional
 	if p.failing[held].IsZero() {
@@ -93,18 +110,6 @@ func (k *Keeper) noteList(ctx context.Context, p *progress, held holding, err er
 	return err
 }
 
-func (k *Keeper) finishRollUp(ctx context.Context, rec *group.Record) error {
-	if rec.Contents.Files == 0 {
-		if _, err := k.catalog.UpdateGroup(ctx, rec.ID, func(rec *group.Record) error {
-			rec.Seats, rec.Troubles = nil, nil
-			return nil
-		}); err != nil {
-			return err
-		}
-	}
-	return k.catalog.RollUp(ctx, rec.ID)
-}
-
 // countListed returns how many shelves the roll-up no longer waits for. The caller holds p.mu.
 func (p *progress) countListed() (n int) {
 	for _, listed := range p.listed {
@@ -119,11 +124,12 @@ var errNoList = errors.New("this keeper lacks the group's packing list")
 
 // sealOrder signs a sealed group's packing list, for any index.
 func (k *Keeper) sealOrder(rec *group.Record) (wire.SealOrder, error) {
+	// The mark is read first, so that a longer list always has a later one.
+	seal := group.Seal{Mark: k.catalog.Mark(), Group: rec.ID, Contents: rec.Contents}
 	list, ok := k.catalog.Places(rec.ID)
 	if !ok || list.Contents() != rec.Contents {
 		return wire.SealOrder{}, errNoList
 	}
-	seal := group.Seal{Mark: k.catalog.Mark(), Group: rec.ID, Contents: rec.Contents}
 	return wire.SealOrder{Seal: identity.Sign(k.cfg.Self, seal), List: list.Encode()}, nil
 }
 
@@ -132,8 +138,23 @@ func (k *Keeper) sealShelf(ctx context.Context, rec *group.Record, index int, ho
 	return k.sendList(ctx, func() (wire.SealOrder, error) { return k.sealOrder(rec) }, rec, index, host)
 }
 
-// sendList puts the packing list on one shelf, and has it proved.
+// sendList puts the packing list on one shelf, and has it proved. A failure is
+// [errTooSoon], and not the host's, if there is a later list than the one in rec.
 func (k *Keeper) sendList(ctx context.Context, signed func() (wire.SealOrder, error), rec *group.Record, index int, host wire.Peer) error {
+	err := k.putList(ctx, signed, rec, index, host)
+	if wire.CodeOf(err) == wire.Conflict && k.overtaken(ctx, host) || err != nil && k.hasGrown(rec.ID, rec.Contents) {
+		return errTooSoon
+	}
+	return err
+}
+
+// hasGrown reports whether a sealed group's list is no longer the one that contents sums up.
+func (k *Keeper) hasGrown(id group.ID, contents group.Contents) bool {
+	rec, ok := k.catalog.Group(id)
+	return ok && rec.Contents != contents
+}
+
+func (k *Keeper) putList(ctx context.Context, signed func() (wire.SealOrder, error), rec *group.Record, index int, host wire.Peer) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*k.deadline.Grace())
 	defer cancel()
 	order, err := signed()

@@ -31,7 +31,7 @@ func (k *Keeper) keepSpreading(v *census.View) {
 		return
 	}
 	k.spreader.next = now + k.deadline.Move()
-	if !v.Sure || k.storming() || now-v.Shaped < k.deadline.Day()/4 {
+	if !v.Surveyed || k.storming() || now-v.Shaped < k.deadline.Day()/4 {
 		k.spreader.groups.Store(nil)
 		return
 	}

@@ -25,10 +25,12 @@ func (k *Keeper) statRoot(ctx context.Context, _ wire.Caller, req wire.RootReque
 	cid := req.CID
 	indexed := k.catalog.StaysIndexed()
 	complete := len(k.catalog.Find(cid)) == 0 && k.knowsAll(ctx)
-	v := k.view.Load()
+	v, unlisted := k.view.Load(), len(k.catalog.FindUnlisted(cid, 1)) > 0
 	copies := k.bestOfEachRoot(v, k.catalog.Find(cid))
 	if !v.Surveyed {
 		return wire.FileReport{}, errNoQuorum // the hosts may yet show that our disk is old, and its seats others'
+	} else if len(copies) == 0 && unlisted {
+		return wire.FileReport{}, wire.Errorf(wire.Unavailable, "some hosts keep slots of %v, but it is in no packing list, so nothing repairs it; store it again", cid)
 	} else if len(copies) == 0 && complete && indexed() {
 		return wire.FileReport{}, wire.Errorf(wire.NotFound, "the swarm has never stored %v", cid)
 	} else if len(copies) == 0 {

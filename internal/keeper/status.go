@@ -75,6 +75,8 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 
 	k.reportKeepers(v, &r)
 	k.reportAges(v, &r)
+	reportWait(v, &r)
+	k.reportUnprotected(&r)
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))
 	}

@@ -49,7 +49,7 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	switch {
 	case building:
 		return errBuilding
-	case rec.Stage == group.Open || !v.Sure:
+	case rec.Stage == group.Open || !v.Surveyed:
 		return errTooSoon
 	case repair.MayFill(rec, d, holderGone && h.Standing != wire.Banned) && !repair.IsSource(rec, index, h.Num):
 		// A catalog that was lost has forgotten who held the seat before.
@@ -77,11 +77,16 @@ func (k *Keeper) hasClaim(h catalog.Host, rec *group.Record, d repair.Shown) boo
 // restoreSeat gives a shelf the seat that it claims, if that is still as it was seen.
 func (k *Keeper) restoreSeat(ctx context.Context, h catalog.Host, seen *group.Record, d repair.Shown) error {
 	index := d.Label.Shelf.Index
+	if d.Sealed {
+		k.catalog.AddList(seen.ID, d.Places) // if it is the group's, that saves fetching it
+	}
+	k.fetchList(ctx, seen.ID)
 	_, err := k.catalog.UpdateGroup(ctx, seen.ID, func(rec *group.Record) error {
 		if !repair.MayReclaim(rec, h.Num, d.Label) || rec.Seats[index] != seen.Seats[index] {
 			return catalog.ErrConflict
 		}
-		repair.Reclaim(rec, h.Num, d)
+		list, _ := k.catalog.Places(rec.ID) // without it, a challenge finds what the shelf lacks
+		repair.Reclaim(rec, h.Num, d, d.Lacking(list).Offsets(), time.Now().UnixMilli())
 		return nil
 	})
 	if err == nil { // or its first challenge could be a period away
@@ -106,7 +111,7 @@ func (k *Keeper) reclaim(ctx context.Context, h catalog.Host, rec *group.Record,
 	if wins, err := k.contest(ctx, rec, stray); !wins {
 		return false, err
 	}
-	if rec.Stage == group.Open { // it has no list to prove, until it is salvaged from its seats
+	if rec.Stage == group.Open { // it has no list to prove, until it is sealed
 		return true, k.restoreSeat(ctx, h, rec, stray)
 	}
 	err := k.dispute(ctx, h, rec, stray.Label.Shelf.Index)
@@ -141,6 +146,8 @@ func (k *Keeper) proveClaim(ctx context.Context, h catalog.Host, rec *group.Reco
 	list, ok := k.catalog.Places(rec.ID)
 	if !ok {
 		return errNoList
+	} else if len(stray.Lacking(list)) > 0 {
+		return errors.New("the list has files that it does not claim")
 	}
 	proving, cancel := context.WithTimeout(ctx, k.deadline.Grace())
 	defer cancel()
@@ -170,7 +177,7 @@ func (k *Keeper) contest(ctx context.Context, rec *group.Record, stray repair.Sh
 	if wire.CodeOf(err) == wire.NotFound || stray.Sealed && (err != nil || lost) {
 		return true, nil
 	}
-	return err == nil && stray.Supersedes(seated, v.Sure), err
+	return err == nil && stray.Supersedes(seated, v.Surveyed), err
 }
 
 func hasUnlisted(shelf repair.Shown, list group.List) bool {

@@ -79,7 +79,7 @@ func TestAStrayBecomesASourceForTheHolesInItsSeat(t *testing.T) {
 	})
 	check(t, err)
 	v := *k.view.Load()
-	v.Sure = true
+	v.Surveyed = true
 	k.view.Store(&v)
 
 	if k.settleStray(t.Context(), k.host, rec, wire.Holding{Shelf: group.ShelfID{Group: rec.ID, Index: 1}}) == nil {
@@ -102,7 +102,7 @@ func TestAStrayThatIsKeptIsSealedOnlyToFreeWhatWasNeverListed(t *testing.T) {
 	})
 	check(t, err)
 	v := *k.view.Load()
-	v.Sure = true
+	v.Surveyed = true
 	k.view.Store(&v)
 	var sealed atomic.Bool
 	wire.SealShelf.Handle(k.server, func(context.Context, wire.Caller, wire.SealOrder) (wire.None, error) {
@@ -174,7 +174,7 @@ func TestAHostThatWasSentAwayIsClearedOutWhenItAsksToJoin(t *testing.T) {
 	_, err := k.catalog.UpdateHost(t.Context(), k.host.Num, func(h *catalog.Host) error { h.Standing = wire.Banned; return nil })
 	check(t, err)
 	v := *k.view.Load()
-	v.Session, v.Sure = 1, true
+	v.Session, v.Surveyed = 1, true
 	k.view.Store(&v)
 
 	shelf, label := group.ShelfID{Group: rec.ID}, k.label(rec, 0, k.host)

@@ -137,7 +137,7 @@ func (k *Keeper) trialOf(accused catalog.Host, c catalog.Charge) (wire.Trial, ho
 		return wire.Trial{}, holding{}, false
 	}
 	held, holds := holdingOf(rec, accused.Num)
-	list, _ := k.catalog.Places(c.Group)
+	list, _ := k.catalog.ListOf(rec)
 	place, listed := list.At(c.Offset)
 	if !holds || !listed || repair.Lacks(rec, held.shelf.Index, c.Offset) || c.Stripe < 0 || c.Stripe >= place.Entry.Layout().Stripes() {
 		return wire.Trial{}, holding{}, false

@@ -28,11 +28,13 @@ type watch struct {
 	warned        wire.Conduct
 	revoked       identity.Revoked
 	set           identity.SignedSet
+	toldSeats     int64
 	toldAt        time.Duration
 	lastRound     time.Duration // of challenges
 	lastInventory time.Duration // when it began
 	nextInventory time.Duration
-	seats         int // when it last wanted to shed some
+	holdInventory time.Duration // until when there is none, whatever reason the host gives for one
+	seats         int           // when it last wanted to shed some
 	nextVisit     time.Duration
 	witness       identity.ID // a keeper that reached it when we could not
 	returning     bool        // it was gone, and is proving what it still has
@@ -124,7 +126,9 @@ func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 	standing, conduct := v.Host(record.Num).Standing(), k.conductOf(record)
 	set, revoked := k.cfg.Self.Trust().SignedSet(), k.cfg.Self.Trust().Revocations()
 	tell := !req.AskMark && (standing != w.told || conduct != w.warned || !set.Equal(w.set) || !revoked.Equal(w.revoked) || now.Real-w.toldAt > 10*k.deadline.Beat())
-	if tell {
+	// A young swarm's count of seats soon outgrows the one that a lost catalog would go by.
+	if tell = tell || !req.AskMark && v.Seats > w.toldSeats+w.toldSeats/16; tell {
+		w.toldSeats = v.Seats
 		w.told, w.warned, w.set, w.revoked, w.toldAt = standing, conduct, set, revoked, now.Real
 	}
 	k.chores.spawn(func(ctx context.Context) {

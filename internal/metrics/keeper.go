@@ -39,6 +39,8 @@ func (r report) files(o *wire.SwarmOverview) {
 	r.gauge("swarm_groups", "Groups that they are in.", float64(o.Report.Groups))
 	r.gauge("swarm_storing", "Whether a store would be taken now.", oneIf(o.Report.Storing))
 	r.gauge("swarm_sure", "Whether the catalog is known to be complete.", oneIf(o.Report.Sure))
+	r.gauge("swarm_seats_unheard", "Seats whose hosts have yet to show their shelves to a catalog that may be old.", float64(o.Report.SeatsAwaited-o.Report.SeatsHeard))
+	r.gauge("swarm_files_unprotected", "Files that may have been acknowledged, and are in no packing list.", float64(o.Report.FilesUnprotected))
 	r.gauge("swarm_files_unreadable", "Files with fewer than k slots in reach.", float64(o.Unreadable))
 	full := o.Settings.Code.N - o.Settings.Code.K
 	least := full

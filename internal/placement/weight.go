@@ -78,8 +78,8 @@ func (m Means) room(typical Means) float64 {
 }
 
 const (
-	// maxShelf makes a group of 2 GiB at 8 of 24, and a million groups at the target.
-	maxShelf = 256 << 20
+	// MaxShelf makes a group of 2 GiB at 8 of 24, and a million groups at the target.
+	MaxShelf = 256 << 20
 	// youngShelf keeps an empty swarm from spending a group on every few files.
 	youngShelf = 2 << 20
 	// leastShelf still holds a few of the smallest slots on the slowest link.
@@ -91,7 +91,7 @@ const (
 // cost bytes for each one made. And a host that holds held bytes should have
 // them on dozens of shelves, so that its loss is mended by many hosts at once.
 func ShelfSize(held, rate int64, cost float64, move time.Duration) int64 {
-	size := min(maxShelf, max(youngShelf, held/48))
+	size := min(MaxShelf, max(youngShelf, held/48))
 	if rate > 0 {
 		size = min(size, max(leastShelf, int64(float64(rate)*move.Seconds()/cost)))
 	}

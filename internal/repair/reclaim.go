@@ -11,15 +11,26 @@ import (
 // that a catalog that has lost its own record of a seat has to go by.
 type Shown struct {
 	Label group.Label
-	// SignerRemoved means that the keeper that signed the label has since been removed.
-	SignerRemoved bool
+	// SignerRemoved means that the keeper that signed the label has since been removed,
+	// and SealerRemoved the same of the seal.
+	SignerRemoved, SealerRemoved bool
 	// An honest host seals a rebuilt shelf only once it has its seat. But the seal
 	// comes with the order, so a liar can show it, and have none of the slots.
 	Sealed bool
 	Places group.List // if sealed, the true packing list; else the host's word
+	// Unlisted is what a sealed shelf keeps beyond its list, by the host's word.
+	Unlisted group.List
 	// Unproved means that it has more slots, of stores that cannot have been acknowledged.
 	Unproved bool
 }
+
+// Kept returns all the slots that a shelf names, by rising offset. They may overlap.
+func (s Shown) Kept() group.List {
+	return slices.Compact(slices.SortedStableFunc(slices.Values(slices.Concat(s.Places, s.Unlisted)), group.ByOffset))
+}
+
+// Lacking returns the files of a list that a shelf does not name.
+func (s Shown) Lacking(list group.List) group.List { return list.Without(s.Places).Without(s.Unlisted) }
 
 // Supersedes reports whether s has a better claim to a seat than the shelf in it.
 // Once the hosts have all been heard a sealed shelf stays, since the catalog may
@@ -44,14 +55,18 @@ func MayReclaim(rec *group.Record, host group.HostNum, label group.Label) bool {
 
 // Reclaim seats a host on the strength of its label. It fences only earlier
 // orders, as a still later shelf may turn up, and none at all for a shelf that
-// may never have had the seat.
-func Reclaim(rec *group.Record, host group.HostNum, shelf Shown) {
+// may never have had the seat. The shelf is not held to the holes, which are of
+// files that may have been listed in its absence.
+func Reclaim(rec *group.Record, host group.HostNum, shelf Shown, holes []int64, unixMS int64) {
 	label := shelf.Label
 	seat := &rec.Seats[label.Shelf.Index]
 	rec.Version = max(rec.Version, label.Order+1)
-	if seat.Host != group.Vacant {
-		setTrouble(rec, group.Trouble{Index: label.Shelf.Index})
+	t := group.Trouble{Index: label.Shelf.Index}
+	if len(holes) > 0 {
+		t.Kind, t.UnixMS, t.Holes = group.Holed, unixMS, holes
+		t.Former = slices.DeleteFunc(TroubleOf(rec, t.Index).Former, func(former group.HostNum) bool { return former == host })
 	}
+	setTrouble(rec, t)
 	if seat.Host = host; shelf.Sealed {
 		seat.Since = max(seat.Since, label.Order+1)
 	}
@@ -80,5 +95,5 @@ func IsSource(rec *group.Record, index int, host group.HostNum) bool {
 func MayFill(rec *group.Record, stray Shown, holderGone bool) bool {
 	t := TroubleOf(rec, stray.Label.Shelf.Index)
 	return stray.Sealed && (holderGone || t.Kind == group.Lost) ||
-		slices.ContainsFunc(stray.Places, func(p group.Place) bool { return slices.Contains(t.Holes, p.Offset) })
+		slices.ContainsFunc(stray.Kept(), func(p group.Place) bool { return slices.Contains(t.Holes, p.Offset) })
 }

@@ -205,43 +205,6 @@ func TestTheMarginIsThatOfTheWeakestFileThatCanBeSaved(t *testing.T) {
 	}
 }
 
-func TestSalvageKeepsWhateverMayHaveBeenAcknowledged(t *testing.T) {
-	file := func(offset int64, root byte) group.Place {
-		return group.Place{Offset: offset, Entry: slot.Entry{Size: 64 << 10, Code: code, Root: slot.Hash{root}}}
-	}
-	committed, forgotten, invented := file(0, 1), file(1<<20, 2), file(1<<20+slot.Align, 3)
-	for name, c := range map[string]struct {
-		answered, have, liars int
-		kept, certain         bool
-	}{
-		"on every shelf":                  {24, 24, 0, true, true},
-		"sixteen hosts have deleted it":   {24, 8, 0, true, true},
-		"an upload that barely began":     {24, 7, 0, false, true},
-		"the unheard could make it k":     {22, 6, 0, true, false},
-		"sixteen hosts are gone":          {8, 8, 0, true, false},
-		"liars invent one on top of it":   {24, 15, 9, true, true},
-		"too few answer to rule anything": {16, 0, 0, false, false},
-	} {
-		found := map[int]group.List{}
-		for i := range c.answered {
-			if found[i] = (group.List{committed}); i < c.have {
-				found[i] = append(found[i], forgotten)
-			} else if i < c.have+c.liars {
-				found[i] = append(found[i], invented)
-			}
-		}
-		if s := Salvaged(code, group.List{committed}, found, true); c.have > 0 && !slices.Equal(s.Extra, group.List{forgotten}) {
-			t.Errorf("%s, with history lost: extra %v", name, s.Extra)
-		}
-		s := Salvaged(code, group.List{committed}, found, false)
-		if kept := slices.Equal(s.Extra, group.List{forgotten}); kept != c.kept || !kept && len(s.Extra) > 0 || s.Certain != c.certain {
-			t.Errorf("%s: extra %v, certain %v", name, s.Extra, s.Certain)
-		} else if kept && len(s.Holes) != code.N-c.have {
-			t.Errorf("%s: %d seats have holes", name, len(s.Holes))
-		}
-	}
-}
-
 func TestFloorOfTheBriefsStorm(t *testing.T) {
 	const lost, links = 2000 * 150e9, 38000 * 100e6 / 8
 	for minutes, code := range map[time.Duration]erasure.Code{84: code, 20: {K: 8, N: 24, D: 15}} {

@@ -216,7 +216,9 @@ type Holding struct {
 	Sealed bool   // a rebuilt shelf is sealed last, once it has its seat
 	Void   bool   // its label or seal was signed by a key that has been revoked or removed
 	// Unlisted counts the slots that a sealed shelf keeps and its packing list omits.
-	Unlisted int
+	Unlisted   int
+	List       slot.Hash // of that list, by its seal
+	Generation uint64    // from its label
 }
 
 // Description is what a shelf says of itself.

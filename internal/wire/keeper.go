@@ -55,9 +55,18 @@ var (
 	AnnounceSet = Call[identity.SignedSet, None]{Path: "/v1/set/announce", From: identity.Admin, Class: Control}
 	// Revoke adds keys to those that nobody may trust.
 	Revoke = Call[identity.Signed[identity.Revocations], None]{Path: "/v1/revoke", From: identity.Admin, Class: Control, Limit: identity.MaxRevoked}
+	// EndWait has the keepers stop waiting for hosts that they have not heard since the
+	// catalog went back in time, so that they say not_found again.
+	EndWait = Call[None, WaitEnded]{Path: "/v1/end-wait", From: identity.Admin, Class: Control}
 	// Revoked returns the lists so far.
 	Revoked = Call[None, identity.Revoked]{Path: "/v1/revoked", Class: Control, Limit: withRevoked}
 )
+
+// WaitEnded is what the keepers have given up on. Its JSON is what `holdfast end-wait` prints.
+type WaitEnded struct {
+	Waiting      bool  `json:"was_waiting"`
+	SeatsUnheard int64 `json:"seats_unheard"`
+}
 
 // Welcome is a keeper's greeting.
 type Welcome struct {
@@ -286,6 +295,10 @@ type SwarmReport struct {
 	HostsDisputed int          `json:"hosts_disputed"` // fail other hosts' reads, though not their keeper's
 	Warnings      []string     `json:"warnings,omitempty"`
 	Hosts         []HostReport `json:"hosts"`
+
+	SeatsAwaited     int64 `json:"seats_awaited"`     // that hosts must show, nearly all, before the catalog is sure
+	SeatsHeard       int64 `json:"seats_heard"`       // those of them that have been shown
+	FilesUnprotected int64 `json:"files_unprotected"` // that may have been acknowledged, and are in no packing list
 
 	Leftovers        int64 `json:"shelves_leftover"`          // that have no seat, and have not been handed over
 	StuckLeftovers   int64 `json:"shelves_leftover_stuck"`    // those of them that only a purge can free

@@ -1,0 +1,52 @@
+package keeper
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// maxNamed is how many content IDs a warning gives.
+const maxNamed = 8
+
+// reportUnprotected counts the files that may have been acknowledged, and that nothing
+// proves or repairs because they cannot be listed: another file has their offset, or
+// fewer than k shelves are left of a group that the catalog had forgotten. Any other
+// unlisted file on so few shelves is what remains of a store that failed.
+func (k *Keeper) reportUnprotected(r *wire.SwarmReport) {
+	ids, cut := k.catalog.UnlistedGroups()
+	files := map[slot.ContentID]bool{}
+	for _, id := range ids {
+		shelves := map[group.Place]int{}
+		for _, u := range k.catalog.UnlistedIn(id) {
+			for _, p := range u.Places {
+				if shelves[p]++; u.Forgotten {
+					shelves[p] += p.Entry.Code.K
+				}
+			}
+		}
+		for p, n := range shelves {
+			same := func(f catalog.Found) bool { return f.Place.Entry == p.Entry }
+			if n >= p.Entry.Code.K && !slices.ContainsFunc(k.catalog.Find(p.Entry.CID), same) {
+				files[p.Entry.CID] = true
+			}
+		}
+	}
+	if r.FilesUnprotected = int64(len(files)); len(files) > 0 {
+		var names []string
+		for _, cid := range slices.SortedFunc(maps.Keys(files), func(a, b slot.ContentID) int { return slices.Compare(a[:], b[:]) })[:min(len(files), maxNamed)] {
+			names = append(names, cid.String())
+		}
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d files are on shelves but in no packing list, so nothing repairs them. Bring back any hosts that can be, or store the files again. Among them: %s",
+			len(files), strings.Join(names, " ")))
+	}
+	if cut > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts say that they keep more unlisted files than the catalog has room for, so a look-up may miss some of those", cut))
+	}
+}

@@ -1,0 +1,121 @@
+package repair
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+// A packing list follows its shelves. A catalog cannot know that it has all its last
+// writes, so any file that k shelves can prove may have been acknowledged, and joins
+// the list. To keep one that never was costs only space. No file ever leaves a list.
+
+// Extras is what one shelf has beyond its group's packing list.
+type Extras struct {
+	Host  group.HostNum
+	Shown Shown
+	Kept  group.List // by the host's word, or what it has proved; in any order
+	// Signed are the files on a packing list of the shelf's own, which a keeper signed
+	// in a history that this catalog does not have.
+	Signed group.List
+}
+
+// Candidates returns the files that may join a list, the best supported first: those
+// that a keeper has signed for, and those that k hosts keep at k indexes. Each fits
+// the list, but they may overlap each other.
+//
+// Unless it is a group's only one, a file that no keeper signed for must end by limit.
+// Otherwise k liars could make the shelves too long for any host to rebuild.
+func Candidates(rec *group.Record, list group.List, shelves []Extras, limit int64) group.List {
+	type support struct {
+		signed  bool
+		indexes []int
+		hosts   []group.HostNum
+	}
+	supports := map[group.Place]support{}
+	for _, shelf := range shelves {
+		for _, p := range shelf.Kept {
+			s := supports[p]
+			s.indexes, s.hosts = with(s.indexes, shelf.Shown.Label.Shelf.Index), with(s.hosts, shelf.Host)
+			supports[p] = s
+		}
+		for _, p := range shelf.Signed {
+			s := supports[p]
+			s.signed = true
+			supports[p] = s
+		}
+	}
+	weights := map[group.Place]int{}
+	var candidates group.List
+	for p, s := range supports {
+		weight := min(len(s.indexes), len(s.hosts))
+		if s.signed {
+			weight += rec.Code.N + 1
+		}
+		within := s.signed || p.End() <= limit || p.Offset == 0
+		if _, fits := list.Fit(p); fits && within && weight >= rec.Code.K && p.Entry.Code == rec.Code {
+			candidates, weights[p] = append(candidates, p), weight
+		}
+	}
+	slices.SortFunc(candidates, func(a, b group.Place) int {
+		return cmp.Or(cmp.Compare(weights[b], weights[a]), group.ByOffset(a, b), slices.Compare(a.Entry.Root[:], b.Entry.Root[:]))
+	})
+	return candidates
+}
+
+func with[T comparable](set []T, item T) []T {
+	if slices.Contains(set, item) {
+		return set
+	}
+	return append(set, item)
+}
+
+// Grow returns the files that join a list, given what its shelves have proved. In rec,
+// each seat gets a hole for those of them that its holder has not proved, and any other
+// shelf that has proved one becomes a source for the hole.
+func Grow(rec *group.Record, list group.List, proved []Extras, limit, unixMS int64) group.List {
+	longer := slices.Clone(list)
+	for _, p := range Candidates(rec, list, proved, limit) {
+		if at, fits := longer.Fit(p); fits {
+			longer = slices.Insert(longer, at, p)
+		}
+	}
+	added := longer.Without(list)
+	if len(added) == 0 {
+		return nil
+	}
+	if len(rec.Seats) == 0 { // it was sealed empty
+		rec.Seats = make([]group.Seat, rec.Code.N)
+	}
+	var others []Extras
+	holes := slices.Repeat([]group.List{added}, len(rec.Seats))
+	for _, shelf := range proved {
+		index := shelf.Shown.Label.Shelf.Index
+		lacking := added.Without(slices.SortedFunc(slices.Values(shelf.Kept), group.ByOffset))
+		if len(lacking) == len(added) {
+			continue
+		}
+		if len(list) == 0 && rec.Seats[index].Host == group.Vacant && MayReclaim(rec, shelf.Host, shelf.Shown.Label) {
+			Reclaim(rec, shelf.Host, shelf.Shown, nil, unixMS)
+		}
+		if rec.Seats[index].Host == shelf.Host {
+			holes[index] = lacking
+		} else {
+			others = append(others, shelf)
+		}
+		// The record now counts them among its files.
+		rec.Uncommitted = max(0, rec.Uncommitted-added.Span()+lacking.Span())
+	}
+	for index, lacking := range holes {
+		if len(lacking) > 0 {
+			Doubt(rec, index, lacking.Offsets(), unixMS)
+		}
+	}
+	for _, shelf := range others {
+		if index := shelf.Shown.Label.Shelf.Index; len(holes[index]) > 0 {
+			Dispute(rec, index, shelf.Host, unixMS)
+		}
+	}
+	return added
+}
