@@ -54,6 +54,20 @@ groups:
         annotations:
           summary: "{{ $value }} more slots were found to be wrongly encoded, and written off"
           runbook: docs/runbook.md#slots-are-written-off
+      - alert: DropSurge
+        expr: max(holdfast_swarm_drop_surge) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: Hosts are moving many shelves to the trash, where they are safe for only a day
+          runbook: docs/runbook.md#a-keepers-key-is-stolen
+      - alert: RepairAwaitsHandover
+        expr: max(holdfast_swarm_shelves_awaiting_handover) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} lost shelves have no host to go to until an old shelf is handed over"
+          runbook: docs/runbook.md#shelves-are-left-over
       - alert: ManyHostsSilent
         expr: min(holdfast_swarm_hosts{standing="silent"}) / max(holdfast_swarm_hosts{standing="good"}) > 0.02
         for: 2m

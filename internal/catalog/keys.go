@@ -27,6 +27,7 @@ const (
 	kindRevocations = "r" // an identity.Revoked
 	kindStarts      = "s" // keeper ID: the Unix times, in milliseconds, at which its last sessions began
 	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
+	kindUntrash     = "x" // the number of the admin's last order to bring back the trash
 )
 
 func entriesPrefix(id group.ID) string { return kindEntries + string(id[:]) }

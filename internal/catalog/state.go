@@ -38,6 +38,7 @@ type state struct {
 	keepers     map[identity.ID]Keeper
 	starts      map[identity.ID][]int64 // see kindStarts
 	provedMS    int64
+	untrash     versioned[uint64]
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
 	generation  versioned[generationRecord]
 	revocations versioned[identity.Revoked]
@@ -133,6 +134,8 @@ func (s *state) applyOne(ch change, n *news) error {
 		return decode(ch, func(v versioned[[32]byte]) { s.secret = v })
 	case kind == kindUnlisted:
 		return decode(ch, s.unlisted.set)
+	case kind == kindUntrash:
+		return decode(ch, func(v versioned[uint64]) { s.untrash = v })
 	case kind == kindRoll:
 		return decode(ch, func(v versioned[int64]) { s.roll = v })
 	case kind == kindGeneration:

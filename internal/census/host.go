@@ -27,6 +27,7 @@ type Pulse struct {
 	Spare       int
 	Crowded     bool
 	Shed        group.Cut
+	Trashed     int             // shelves that it has dropped within a day
 	Building    []group.ShelfID // by its own word
 	Orders      []repair.Order  // those of them whose signed labels its keeper has checked
 	BadVisits   int             // how many of its latest visits, in a row, went badly

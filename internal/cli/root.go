@@ -56,6 +56,7 @@ func plainly(cmd *cobra.Command, err error) string {
 const (
 	filesGroup = "files"
 	nodesGroup = "nodes"
+	undoGroup  = "undo"
 )
 
 func newRoot() *cobra.Command {
@@ -74,7 +75,8 @@ Exit status: 0 done, 1 failed, 2 usage, 3 not_found, 4 unavailable, 5 busy, 6 de
 	root.PersistentFlags().Bool("json", false, "print one JSON object a line")
 	addLogFlag(root)
 	addGroup(root, filesGroup, "Files:", newPut(), newGet(), newVerify(), newStat(), newStatus(), newGateway())
-	addGroup(root, nodesGroup, "Nodes and networks:", newDev(), newPlan(), newInit(), newKeeper(), newHost(), newInspect(), newOperator(), newEndWait(), newUnban(), newBan())
+	addGroup(root, nodesGroup, "Nodes and networks:", newDev(), newPlan(), newInit(), newKeeper(), newHost(), newInspect(), newOperator(), newEndWait())
+	addGroup(root, undoGroup, "Undoing and purging:", newUnban(), newBan(), newUntrash(), newPurge())
 	root.AddCommand(newVersion())
 	return root
 }

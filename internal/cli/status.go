@@ -51,11 +51,11 @@ func describeSwarm(r client.SwarmReport) string {
 	fmt.Fprintf(table, "Slots lost\t%d, of which %d cannot be rebuilt now; %d shelves are moving\n", r.SlotsLost, r.Holes, r.Moving)
 	fmt.Fprintf(table, "Oldest loss\t%v old\n", roundSeconds(r.OldestLoss))
 	fmt.Fprintf(table, "Oldest unproved slot\thas waited %v for its proof\n", roundSeconds(r.OldestUnproved))
-	fmt.Fprintf(table, "Leftover shelves\t%d, of which %d cannot be handed over\n", r.Leftovers, r.StuckLeftovers)
 	fmt.Fprintf(table, "Unlisted slots\t%d, kept by their hosts and in no packing list\n", r.SlotsUnlisted)
 	if r.SlotsWrittenOff+r.CopiesRetired > 0 {
 		fmt.Fprintf(table, "Written off\t%d wrongly encoded slots, and %d lost copies of files that are whole elsewhere\n", r.SlotsWrittenOff, r.CopiesRetired)
 	}
+	fmt.Fprintf(table, "Leftover shelves\t%d, of which %d cannot be handed over; %d went to the trash within a day\n", r.Leftovers, r.StuckLeftovers, r.Trashed)
 	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))
 	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
 	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)

@@ -52,7 +52,8 @@ func newHostLeave() *cobra.Command {
 		Long: `Hand a host's shelves to others, and wait until it is safe to switch off for good.
 
 Keep the host running meanwhile. It goes on leaving if this command is interrupted
-or the machine restarts, until --cancel. For a reboot, there is no need to leave.`,
+or the machine restarts, until --cancel. For a reboot, there is no need to leave.
+If some shelves cannot be handed over, it names them and fails.`,
 		Example: `  holdfast host leave --dir holdfast
   holdfast host leave --dir holdfast --cancel`,
 		Args: cobra.NoArgs,
@@ -98,6 +99,8 @@ func awaitLeaving(cmd *cobra.Command, folder volunteer.Folder) error {
 			return err
 		case report.Safe:
 			return printResult(cmd, report, "%s\n", report.Progress())
+		case report.Stuck():
+			return errors.New(report.Progress())
 		case !report.Leaving:
 			return errors.New("the leaving was cancelled, so keep the host running")
 		}

@@ -30,12 +30,13 @@ type handovers struct {
 
 	mu         sync.Mutex
 	challenged map[group.ShelfID]time.Time // when each shelf's successor last was
+	lacked     map[group.ShelfID]int       // how many drops of each shelf found slots without a successor
 }
 
 func newHandovers() *handovers {
 	return &handovers{
 		giving: make(limiter, maxHandovers), answering: make(limiter, maxHandovers), copying: make(limiter, maxHandovers),
-		challenged: map[group.ShelfID]time.Time{},
+		challenged: map[group.ShelfID]time.Time{}, lacked: map[group.ShelfID]int{},
 	}
 }
 
@@ -56,6 +57,30 @@ func (hs *handovers) forget(id group.ShelfID) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
 	delete(hs.challenged, id)
+	delete(hs.lacked, id)
+}
+
+// stuckAfter allows for the first drop, which tells the keeper what to have copied.
+const stuckAfter = 2
+
+func (hs *handovers) noteLacking(ho handover) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	if hs.lacked[ho.Label.Shelf]++; ho.Successor == nil {
+		hs.lacked[ho.Label.Shelf] = stuckAfter
+	}
+}
+
+// stuck returns the shelves that have slots that no successor could take.
+func (hs *handovers) stuck() (ids []group.ShelfID) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	for id, drops := range hs.lacked {
+		if drops >= stuckAfter {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // limiter lets as many run at once as it has capacity.
@@ -119,6 +144,7 @@ func (h *Host) handOver(ctx context.Context, ho handover) (wire.DropReply, error
 		err = h.challengeAndDrop(ctx, ho)
 	}
 	if lacking, ok := errors.AsType[lackingError](err); ok {
+		h.handovers.noteLacking(ho)
 		return wire.DropReply{Lacking: group.List(lacking[:min(len(lacking), group.MaxFiles)])}, nil
 	}
 	return wire.DropReply{}, refusal(err)

@@ -140,6 +140,8 @@ func (h *Host) route() {
 	wire.PutSlot.Handle(h.server, h.putSlot)
 	wire.SealShelf.Handle(h.server, h.sealShelf)
 	wire.DropShelf.Handle(h.server, h.dropShelf)
+	wire.RestoreTrash.Handle(h.server, h.restoreTrash)
+	wire.PurgeShelf.Handle(h.server, h.purgeShelf)
 	wire.CopySlots.Handle(h.server, h.copySlots)
 	wire.AskSuccessor.Handle(h.server, h.askSuccessor)
 	wire.ProveSuccessor.Handle(h.server, h.proveSuccessor)
@@ -185,12 +187,6 @@ func (h *Host) keepHouse(ctx context.Context) {
 		}
 		h.save()
 		h.emptyTrash()
-	}
-}
-
-func (h *Host) emptyTrash() {
-	if err := h.store.EmptyTrash(); err != nil {
-		h.log.Warn("cannot save the age of the trash, so a restart would make it last longer", "error", err)
 	}
 }
 

@@ -29,6 +29,8 @@ type recollection struct {
 	Mark     *wire.SignedMark // the highest seen
 	Scrubbed group.ShelfID    // the last shelf that the scrub finished
 	Damaged  []group.ShelfID  // to be scrubbed first after a restart
+
+	Untrashed uint64 // the admin's last order that was obeyed
 }
 
 // memory holds a recollection, and writes it down when asked.

@@ -41,6 +41,7 @@ func (h *Host) vitals() wire.Vitals {
 	v.Up, v.Down = h.link.Rates()
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()
 	v.Leaving, v.Shed = h.leaving(), h.store.Surplus()
+	v.Trashed, v.Untrashed = h.store.Trashed(), h.memory.get().Untrashed
 	v.Damaged = sample(h.store.Damaged(), maxDamaged)
 	return v
 }

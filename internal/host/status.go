@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
@@ -20,6 +21,7 @@ type Status struct {
 	Free     int64 `json:"bytes_free"` // that it would still take
 	Damaged  int   `json:"shelves_damaged"`
 	Building int   `json:"shelves_building"`
+	Stuck    int   `json:"shelves_stuck"` // that have slots that no successor could take
 	Up       Flow  `json:"up"`
 	Down     Flow  `json:"down"`
 	// Estimated means that the totals are not the system's count, and err on the high side.
@@ -41,6 +43,7 @@ func (h *Host) Status() Status {
 	s.Up.Limit, s.Down.Limit = h.link.Rates()
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
 	s.Up.Total, s.Down.Total = h.totals()
+	s.Stuck = len(slices.DeleteFunc(h.handovers.stuck(), func(id group.ShelfID) bool { return !h.store.Has(id) }))
 	s.Estimated = !traffic.Counted
 
 	c := &h.contact
@@ -70,10 +73,8 @@ func (h *Host) acceptLabel(signed identity.Signed[group.Label]) error {
 	if err != nil || !h.leaving() {
 		return err
 	}
-	sh, err := h.store.Examine(label.Shelf)
-	if err != nil {
+	if !h.store.Has(label.Shelf) {
 		return wire.Errorf(wire.Busy, "this host is leaving")
 	}
-	sh.Close()
 	return nil
 }

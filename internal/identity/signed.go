@@ -12,6 +12,12 @@ import (
 // signature, so one kind of statement never passes for another.
 type Statement interface{ Purpose() string }
 
+// AdminStatement is a statement that only the network's key may make.
+type AdminStatement interface {
+	Statement
+	ByAdmin()
+}
+
 // Signed is a statement with its signer's certificate and signature.
 type Signed[T Statement] struct {
 	_    struct{} `cbor:",toarray"`
@@ -28,7 +34,7 @@ func Sign[T Statement](self *Self, statement T) Signed[T] {
 }
 
 // Open returns the statement if a keeper in good standing signed it or, for
-// [Revocations], if the network's key did.
+// [Revocations] or an [AdminStatement], if the network's key did.
 func (s Signed[T]) Open(trust *Trust) (T, error) {
 	var none T
 	statement, removed, err := s.OpenPast(trust)
@@ -98,7 +104,8 @@ func (s Signed[T]) message() []byte {
 
 // authority returns who may make a statement.
 func authority(statement Statement) Role {
-	if _, ok := statement.(Revocations); ok {
+	switch statement.(type) {
+	case Revocations, AdminStatement:
 		return Admin
 	}
 	return Keeper

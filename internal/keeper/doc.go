@@ -62,6 +62,8 @@
 //	stray.go       decides whether a shelf that has no seat should have one
 //	handover.go    has a leftover shelf handed over to the one in its seat
 //	leftovers.go   counts the shelves that have yet to be
+//	trash.go       warns of a surge of drops, and has hosts bring their trash back
+//	purge.go       shows the admin what no handover can free, and has it freed
 //
 // # A catalog that has gone back in time
 //

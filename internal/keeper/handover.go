@@ -20,8 +20,8 @@ import (
 type leftover struct {
 	host  catalog.Host
 	label group.Label
-	// ordered means that a keeper's signature on the label has been checked. If not,
-	// the host may have invented the shelf, and no successor is made to copy from it.
+	// ordered means that a current keeper signed the label. If none did, the
+	// host may have invented the shelf, and no successor is made to copy from it.
 	ordered bool
 }
 
@@ -51,16 +51,21 @@ func (k *Keeper) leftoverOn(ctx context.Context, h catalog.Host, rec *group.Reco
 	return leftover{host: h, label: label, ordered: err == nil}, nil
 }
 
-var errNotWhole = errors.New("its group is not whole")
-
 // dropLeftover has a leftover shelf handed over, once its group is whole. One that
 // has slots that no successor can take is settled too: it stays until a purge.
 func (k *Keeper) dropLeftover(ctx context.Context, l leftover, rec *group.Record) error {
-	if rec.Contents.Files > 0 && !repair.Whole(rec, k.view.Load().Seeming) {
-		return errNotWhole
+	if err := k.checkWhole(rec); err != nil {
+		return err
 	}
 	_, err := k.handOverShelf(ctx, l, rec)
 	return err
+}
+
+func (k *Keeper) checkWhole(rec *group.Record) error {
+	if rec.Contents.Files > 0 && !repair.Whole(rec, k.view.Load().Seeming) {
+		return errors.New("its group is not whole")
+	}
+	return nil
 }
 
 // dropUnlabelled is [Keeper.dropLeftover] for a shelf that has lost its head, or

@@ -31,7 +31,7 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	}
 	// The inventory is only the host's word. From here on, its label is.
 	d, err := k.describe(ctx, h.Peer, stray.Shelf)
-	left := leftover{host: h, label: d.Label, ordered: true}
+	left := leftover{host: h, label: d.Label, ordered: !d.SignerRemoved}
 	switch {
 	case errors.Is(err, errUnsound):
 		return k.dropUnlabelled(ctx, h.Num, rec, stray.Shelf)

@@ -167,9 +167,14 @@ func (k *Keeper) heard(h *host, now, asked judge.Time, sent time.Time, vitals wi
 	p.Spare, p.Building = vitals.Spare, slices.Clone(vitals.Building[:min(len(vitals.Building), maxClaims)])
 	k.followOrders(h)
 
+	p.Trashed = min(max(0, vitals.Trashed), maxLeftovers)
+	k.startUntrash(h, vitals.Untrashed)
+
 	num := h.record.Num
 	if p.Shed != 0 {
 		p.Free = 0 // whatever it says, or it could have shelves moved without end
+	}
+	if p.Shed != 0 || vitals.Leaving {
 		// Other keepers move its shelves, and it waits for us to drop them.
 		if seats := k.catalog.ShelfCount(num); seats != w.seats {
 			w.seats, w.nextInventory = seats, 0

@@ -26,6 +26,7 @@ func OfKeeper(k Keeper) Node {
 		if o := readings.Swarm; o != nil {
 			r.files(o)
 			r.repair(o)
+			r.leftovers(o)
 			r.nodes(o)
 			r.verdicts(o)
 		}
@@ -67,6 +68,14 @@ func (r report) repair(o *wire.SwarmOverview) {
 	r.gauge("swarm_storm_heal_seconds", "How long repair would take if 5% of the hosts left now.", o.Report.StormHeal)
 	r.gauge("swarm_deadline_seconds", "The repair promise.", time.Duration(o.Settings.Deadline).Seconds())
 	r.gauge("swarm_proof_lag_seconds", "How far the slowest keeper is behind with its challenges.", o.Report.ProofLag)
+}
+
+func (r report) leftovers(o *wire.SwarmOverview) {
+	r.gauge("swarm_shelves_leftover", "Shelves that have no seat, and have not been handed over.", float64(o.Report.Leftovers))
+	r.gauge("swarm_shelves_leftover_stuck", "Leftover shelves that only a purge can free.", float64(o.Report.StuckLeftovers))
+	r.gauge("swarm_shelves_awaiting_handover", "Lost shelves for which no host is free until it has handed another over.", float64(o.Report.AwaitingHandover))
+	r.gauge("swarm_shelves_trashed", "Shelves that hosts have moved to the trash within a day.", float64(o.Report.Trashed))
+	r.gauge("swarm_drop_surge", "Whether that is more than churn explains.", oneIf(o.Report.DropSurge))
 }
 
 // nodes has no label for regions: hosts choose them, and could make series without end.

@@ -33,3 +33,6 @@ func parseName(name string) (id group.ShelfID, ok bool) {
 	id.Index, _ = strconv.Atoi(index)
 	return id, id.Index >= 0 && name == fileName(id)
 }
+
+// Name returns how a shelf is known to people: as its file is, less the suffix.
+func Name(id group.ShelfID) string { return stem(id) }

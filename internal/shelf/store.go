@@ -133,6 +133,9 @@ func (s *Store) Shelves() ([]group.ShelfID, error) {
 	return ids, nil
 }
 
+// Has reports whether a shelf was on the disk when the store last looked.
+func (s *Store) Has(id group.ShelfID) bool { return slices.Contains(s.space.shelvesOf(id.Group), id) }
+
 // Get opens a shelf, which the caller must close. One whose head is damaged
 // still opens, and serves its good slots. It is [ErrBusy] during a handover, and so
 // are the slots of a shelf that was opened before one.

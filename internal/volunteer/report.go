@@ -2,6 +2,7 @@ package volunteer
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/codec"
@@ -32,9 +33,11 @@ type Report struct {
 	Account *wire.Account `json:"account"` // nil if the keepers gave none
 	Why     string        `json:"why"`     // it has that standing, or no account
 
-	Leaving  bool     `json:"leaving"`
-	Safe     bool     `json:"safe_to_switch_off"` // for good
-	Warnings []string `json:"warnings,omitempty"`
+	Leaving bool `json:"leaving"`
+	Safe    bool `json:"safe_to_switch_off"` // for good
+	// NotHandedOver names the shelves that a leaving host still has, once it has no seat.
+	NotHandedOver []string `json:"shelves_not_handed_over,omitempty"`
+	Warnings      []string `json:"warnings,omitempty"`
 }
 
 // Report asks the host's disk, the host if it is running, and the keepers. Only
@@ -65,7 +68,19 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 		_, _ = self.Trust().Adopt(set) // The host ignores a false one too.
 	}
 	r.conclude(askAccount(ctx, keepers, r.Leaving, usage.Shelves))
+	if r.Leaving && r.Account != nil && r.Account.Seats == 0 {
+		for _, id := range slices.SortedFunc(slices.Values(usage.Shelves), group.ShelfID.Compare) {
+			r.NotHandedOver = append(r.NotHandedOver, shelf.Name(id))
+		}
+	}
 	return r, nil
+}
+
+// Stuck reports whether a leaving host has only shelves that no successor can take,
+// so that waiting will not help.
+func (r Report) Stuck() bool {
+	a := r.Account
+	return r.Leaving && a != nil && a.Sure && a.Seats == 0 && a.Needed == 0 && r.Running != nil && r.Shelves > 0 && r.Running.Stuck >= r.Shelves
 }
 
 // askAccount names the shelves only once they can make a difference, and are few.
@@ -91,7 +106,7 @@ func (r *Report) conclude(account wire.Account, err error) {
 		if s := r.Running; account.Standing == wire.Silent && s != nil && s.Trouble == "" && time.Since(s.PingedAt) < newsTime {
 			r.Why = "but a keeper has just reached it, and the others should hear of that in a moment"
 		}
-		r.Safe = r.Leaving && account.Sure && account.Seats == 0 && account.Needed == 0
+		r.Safe = r.Leaving && account.Sure && account.Seats == 0 && account.Needed == 0 && r.Shelves == 0
 	case wire.CodeOf(err) == wire.NotFound:
 		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0
 	default:

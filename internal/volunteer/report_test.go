@@ -31,8 +31,10 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 		"Keep it running: the keepers are catching up": {leaving, wire.Account{}, nil},
 		"Keep it running: no keeper":                   {leaving, wire.Account{}, errors.New("no keeper")},
 		// Keepers that have lost their disks do not know it either.
-		"Keep it running: it has not joined": {leaving, wire.Account{}, wire.Errorf(wire.NotFound, "")},
-		"It is safe to switch off":           {leaving, wire.Account{Sure: true}, nil},
+		"Keep it running: it has not joined":   {leaving, wire.Account{}, wire.Errorf(wire.NotFound, "")},
+		"2 shelves have yet to be handed over": {leaving, wire.Account{Sure: true}, nil},
+		"1 shelf cannot be handed over: abc-3": {Report{Running: &host.Status{Stuck: 1}, Leaving: true, Shelves: 1, NotHandedOver: []string{"abc-3"}}, wire.Account{Sure: true}, nil},
+		"It is safe to switch off":             {Report{Running: new(host.Status), Leaving: true}, wire.Account{Sure: true}, nil},
 	} {
 		c.conclude(c.account, c.err)
 		if got := c.Describe(time.Now()); !strings.Contains(got, want) || c.Safe != strings.Contains(want, "safe") {

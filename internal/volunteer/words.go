@@ -65,8 +65,21 @@ func (r Report) Progress() string {
 		return "Keep it running: " + count(a.Seats, "shelf has", "shelves have") + " yet to move"
 	case a.Needed > 0:
 		return "Keep it running: " + count(a.Needed, "shelf has", "shelves have") + " moved to hosts that cannot yet serve every slot"
+	case r.Stuck():
+		return count(r.Shelves, "shelf", "shelves") + " cannot be handed over: " + firstFew(r.NotHandedOver) +
+			". No other host can take some slots there, which are most likely of abandoned stores. Ask the network's admin to run `holdfast purge`"
+	case a.Sure:
+		return "Keep it running: " + count(r.Shelves, "shelf has", "shelves have") + " yet to be handed over: " + firstFew(r.NotHandedOver)
 	}
 	return "Keep it running: the keepers are catching up, and cannot be sure yet"
+}
+
+func firstFew(names []string) string {
+	const few = 5
+	if len(names) > few {
+		return fmt.Sprintf("%s and %d more, which `holdfast host status --json` lists", strings.Join(names[:few], ", "), len(names)-few)
+	}
+	return strings.Join(names, ", ")
 }
 
 // Describe returns the report for a person to read.

@@ -117,6 +117,9 @@ type Vitals struct {
 	Building []group.ShelfID `cbor:",omitempty"` // rebuilds not yet ended by a keeper
 	Damaged  []group.ShelfID `cbor:",omitempty"` // some shelves that it knows to be damaged
 
+	Trashed   int    `cbor:",omitempty"` // shelves that it has dropped within a day
+	Untrashed uint64 `cbor:",omitempty"` // the number of the last RestoreTrash that it obeyed
+
 	// On request: the highest mark on any label, seal or news that it has seen.
 	Mark    *SignedMark        `cbor:",omitempty"`
 	Set     identity.SignedSet `cbor:",omitempty"`

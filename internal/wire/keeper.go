@@ -304,6 +304,8 @@ type SwarmReport struct {
 	StuckLeftovers   int64 `json:"shelves_leftover_stuck"`    // those of them that only a purge can free
 	SlotsUnlisted    int64 `json:"slots_unlisted"`            // that hosts keep, though no packing list on their shelves names them
 	AwaitingHandover int64 `json:"shelves_awaiting_handover"` // lost ones, for which no host is free until it has handed another over
+	Trashed          int64 `json:"shelves_trashed"`           // within a day, as the hosts that answer say
+	DropSurge        bool  `json:"drop_surge"`                // that is more than churn explains
 
 	OldestUnproved float64 `json:"oldest_unproved_seconds"` // since the oldest proof that is still owed fell due
 	OldestLoss     float64 `json:"oldest_loss_seconds"`     // since the oldest slot that is lost, or on a silent host, was last known to be held

@@ -84,6 +84,8 @@ func New(config Config) *Host {
 	pass(h, wire.SealShelf)
 	pass(h, wire.DropShelf)
 	pass(h, wire.CopySlots)
+	pass(h, wire.RestoreTrash)
+	pass(h, wire.PurgeShelf)
 	pass(h, wire.AskSuccessor)
 	pass(h, wire.Inventory)
 	pass(h, wire.Describe)

@@ -1,0 +1,202 @@
+package e2e
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+func (d dev) networkDir() string { return filepath.Join(d.Dir, "network") }
+
+func (d dev) awaitStatus(what string, ok func(wire.SwarmReport) bool) {
+	d.t.Helper()
+	before(d.t, time.Now().Add(patience), func() error {
+		got := want(d.t, done, "status", "--json", "--config", d.Config)
+		if !ok(lines[wire.SwarmReport](d.t, got)[0]) {
+			return fmt.Errorf("status does not show %s: %v", what, got)
+		}
+		return nil
+	})
+}
+
+func (d dev) peerOf(node *swarm.Node) wire.Peer {
+	id, err := identity.ParseID(node.ID)
+	check(d.t, err)
+	return wire.Peer{ID: id, Addr: node.Addr.String()}
+}
+
+func (d dev) usageOf(node *swarm.Node) shelf.Usage {
+	usage, err := shelf.Measure(config.DataDir(node.Dir))
+	check(d.t, err)
+	return usage
+}
+
+// thief has a keeper's key, and a host of its own for each index.
+type thief struct {
+	key    *identity.Self
+	client *wire.Client
+	hosts  []wire.Peer
+}
+
+func newThief(d dev, key *identity.Self, hosts int) *thief {
+	th := &thief{key: key, client: wiretest.Client(d.t, key)}
+	welcome, err := wire.Hello.Do(d.t.Context(), th.client, d.peerOf(d.Keepers()[0]), wire.None{})
+	check(d.t, err)
+	for range hosts {
+		self, listener := identity.NewAnyone(key.Trust().Network()), wiretest.Listen(d.t)
+		_, err := self.Trust().Adopt(welcome.Set)
+		check(d.t, err)
+		node, err := host.New(host.Config{Self: self, DataDir: d.t.TempDir(), Addr: listener.Addr().String()})
+		check(d.t, err)
+		var running sync.WaitGroup
+		running.Go(func() { _ = node.Run(d.t.Context(), listener) })
+		d.t.Cleanup(running.Wait)
+		th.hosts = append(th.hosts, wire.Peer{ID: self.ID(), Addr: listener.Addr().String()})
+	}
+	return th
+}
+
+// rob has a host hand all its shelves over to the thief's, which copy them first.
+func (th *thief) rob(ctx context.Context, victim wire.Peer) error {
+	holdings, err := wire.Inventory.Do(ctx, th.client, victim, wire.None{})
+	for _, held := range holdings {
+		d, describeErr := wire.Describe.Do(ctx, th.client, victim, held.Shelf)
+		label, _ := d.Label.Peek()
+		own, successor := label, th.hosts[held.Shelf.Index]
+		own.Host = successor.ID
+		_, openErr := wire.OpenShelf.Do(ctx, th.client, successor, identity.Sign(th.key, own))
+		_, copyErr := wire.CopySlots.Do(ctx, th.client, successor, wire.CopyOrder{Shelf: held.Shelf, Places: d.Places, From: victim})
+		_, dropErr := wire.DropShelf.Do(ctx, th.client, victim, identity.Sign(th.key, wire.Drop{Label: label, Successor: &successor}))
+		err = errors.Join(err, describeErr, openErr, copyErr, dropErr)
+	}
+	return err
+}
+
+// This follows "A keeper's key is stolen" in the runbook.
+func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Deadline: deadline})
+	files := someFiles(30, 1000, 100<<10, 2<<20, 2<<20+1)
+	d.put(files...)
+	want(t, done, "keeper", "add", "--dir", d.networkDir(), "127.0.0.1:1")
+	key, err := config.LoadKey(filepath.Join(d.networkDir(), "keeper-2"))
+	check(t, err)
+	th, away := newThief(d, key, 4), d.holders(files[3])[0]
+	before(t, time.Now().Add(patience), func() (err error) {
+		for _, victim := range d.Hosts() {
+			if robErr := th.rob(t.Context(), d.peerOf(victim)); len(d.usageOf(victim).Shelves) > 0 {
+				err = fmt.Errorf("%v still has shelves: %v", victim, robErr)
+			}
+		}
+		return err
+	})
+	for _, f := range files {
+		want(t, unavailable, "get", "--timeout", "2s", "--config", d.Config, f.CID)
+	}
+
+	d.awaitStatus("a surge of drops, and the losses", func(r wire.SwarmReport) bool {
+		return r.DropSurge && r.SlotsLost > 0 && strings.Contains(strings.Join(r.Warnings, "\n"), "holdfast untrash")
+	})
+	d.kill(away)
+	want(t, done, "keeper", "remove", "--dir", d.networkDir(), "keeper-2")
+	want(t, done, "untrash", "--dir", d.networkDir())
+	d.awaitStatus("an empty trash", func(r wire.SwarmReport) bool { return !r.DropSurge })
+	for _, f := range files {
+		before(t, time.Now().Add(patience), func() error { return f.Check(&run(t, "get", "--config", d.Config, f.CID).stdout) })
+	}
+
+	trash, err := filepath.Glob(filepath.Join(config.DataDir(away.Dir), "*.trash"))
+	check(t, err)
+	check(t, away.Restart())
+	before(t, time.Now().Add(patience), func() error {
+		if left, _ := filepath.Glob(trash[0][:strings.LastIndex(strings.TrimSuffix(trash[0], ".trash"), ".")] + "*"); len(left) > 0 {
+			return fmt.Errorf("the host that was away still has %v", left)
+		}
+		return nil
+	})
+	d.awaitStatus("every slot back", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 })
+	d.get(files...)
+}
+
+// abandon has the first host of a ticket prove its slot, and commits nothing.
+func (d dev) abandon(f load.File) (holder *swarm.Node) {
+	d.t.Helper()
+	operator, err := config.LoadClient(d.Config)
+	check(d.t, err)
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	parcel, err := rogue.Pack(code, f)
+	check(d.t, err)
+	c := rogue.New(operator.Self, operator.Keepers)
+	defer c.Close()
+	ticket, err := c.Offer(d.t.Context(), parcel)
+	check(d.t, err)
+	check(d.t, c.Send(d.t.Context(), ticket, parcel, 1))
+	challenge := wire.Challenge{Offsets: []int64{ticket.ID.Offset}}
+	challenge.Shelf.Group = ticket.ID.Group
+	_, err = wire.Verify.Do(d.t.Context(), c.Client, ticket.Hosts[0], challenge)
+	check(d.t, err)
+	return d.Node(ticket.Hosts[0].ID.String())
+}
+
+// The large file has a group to itself, so its shelf has no successor. The small
+// one shares a group, so its slot goes with the seat.
+func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
+	t.Parallel()
+	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Code: "rs", Deadline: deadline})
+	files := someFiles(31, 1000, 2000, 3<<20)
+	stored, small, large := files[0], files[1], files[2]
+	d.put(stored)
+	first, leaver := d.abandon(small), d.abandon(large)
+	if first != leaver {
+		want(t, done, "host", "leave", "--dir", first.Dir)
+	}
+	if got := want(t, failed, "host", "leave", "--dir", leaver.Dir); !strings.Contains(got.stderr.String(), "1 shelf cannot be handed over: "+shelf.Name(d.usageOf(leaver).Shelves[0])) {
+		t.Fatal(got)
+	}
+	d.awaitStatus("the leftover shelf", func(r wire.SwarmReport) bool { return r.Leftovers == 1 && r.StuckLeftovers == 1 })
+	successor := d.holders(stored)[0]
+
+	want(t, usage, "purge", "--dir", d.networkDir(), "--yes")
+	type line struct {
+		Host             string
+		CIDs             []string
+		Leftover, Purged bool
+	}
+	wantLines := func(purged bool, got *outcome) error {
+		all := lines[line](t, got)
+		for _, l := range []line{{successor.ID, []string{small.CID}, false, purged}, {leaver.ID, []string{large.CID}, true, purged}} {
+			if len(all) != 2 || !slices.ContainsFunc(all, func(other line) bool { return fmt.Sprint(other) == fmt.Sprint(l) }) {
+				return fmt.Errorf("want %v from %v", l, got)
+			}
+		}
+		return nil
+	}
+	before(t, time.Now().Add(patience), func() error { return wantLines(false, want(t, done, "purge", "--json", "--dir", d.networkDir())) })
+	_, err := d.slotOn(successor, small, 0)
+	check(t, err)
+
+	check(t, wantLines(true, want(t, done, "purge", "--json", "--dir", d.networkDir(), "--yes")))
+	if _, err := d.slotOn(successor, small, 0); err == nil {
+		t.Error("the purged slot is still there")
+	}
+	want(t, done, "host", "leave", "--dir", leaver.Dir)
+	d.awaitStatus("no leftover shelf", func(r wire.SwarmReport) bool { return r.Leftovers == 0 })
+	want(t, done, "verify", "--config", d.Config, stored.CID)
+}

@@ -1,0 +1,82 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// purgesAtOnce is how many shelves are purged at a time.
+const purgesAtOnce = 16
+
+// PlanPurge asks every working keeper what only a purge can free, in some groups or
+// else in all. It saves the answer for [Network.Purge], and frees nothing.
+func (n *Network) PlanPurge(ctx context.Context, groups []group.ID) (plan wire.Purgeable, _ error) {
+	if err := os.Remove(n.planFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return plan, err
+	}
+	client := wire.NewClient(n.self, wire.ClientOptions{})
+	defer client.Close()
+	err := n.tell(ctx, "the keepers cannot say what to purge", func(keepers *wire.Keepers) error {
+		welcome, err := wire.Ask(ctx, keepers, wire.Hello, wire.None{})
+		if plan = (wire.Purgeable{}); err != nil {
+			return err
+		} else if len(welcome.Keepers) == 0 {
+			return wire.Errorf(wire.Unavailable, "no keeper is working")
+		}
+		for _, keeper := range welcome.Keepers {
+			part, err := wire.ListPurgeable.Do(ctx, client, keeper, groups)
+			if err != nil {
+				return wire.Errorf(wire.Unavailable, "keeper %v: %v", keeper, err)
+			}
+			plan.Items, plan.Omitted = append(plan.Items, part.Items...), plan.Omitted+part.Omitted
+		}
+		return nil
+	})
+	if err != nil {
+		return plan, err
+	} else if slices.ContainsFunc(plan.Items, func(p wire.Purge) bool { return p.Slots.Validate() != nil }) {
+		return plan, errors.New("a keeper named slots that could not be on one shelf")
+	}
+	slices.SortFunc(plan.Items, func(a, b wire.Purge) int { return a.Label.Shelf.Compare(b.Label.Shelf) })
+	return plan, config.WriteFile(n.planFile(), codec.MustMarshal(plan.Items))
+}
+
+// Purge signs and sends exactly what [Network.PlanPurge] last returned, so that no
+// keeper can add to what the admin has seen. It returns each item with its error.
+func (n *Network) Purge(ctx context.Context) (items []wire.Purge, errs []error, _ error) {
+	saved, err := os.ReadFile(n.planFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, usagef("nothing has been shown yet: run this without --yes first")
+	} else if err != nil {
+		return nil, nil, err
+	} else if err := codec.Unmarshal(saved, &items); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", n.planFile(), err)
+	}
+	client := wire.NewClient(n.self, wire.ClientOptions{})
+	defer client.Close()
+	keepers, errs := wire.NewKeepers(client, n.Invitation().Keepers), make([]error, len(items))
+	var calls errgroup.Group
+	calls.SetLimit(purgesAtOnce)
+	for i, item := range items {
+		calls.Go(func() error {
+			_, errs[i] = wire.Ask(ctx, keepers, wire.OrderPurge, identity.Sign(n.self, item))
+			return nil
+		})
+	}
+	return items, errs, errors.Join(calls.Wait(), os.Remove(n.planFile()))
+}
+
+func (n *Network) planFile() string { return filepath.Join(n.dir, "purge-plan") }

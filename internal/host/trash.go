@@ -1,0 +1,78 @@
+package host
+
+import (
+	"context"
+
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func (h *Host) emptyTrash() {
+	if err := h.store.EmptyTrash(); err != nil {
+		h.log.Warn("cannot save the age of the trash, so a restart would make it last longer", "error", err)
+	}
+}
+
+// restoreTrash remembers the order only once all of it is done, so that a keeper
+// repeats one that failed.
+func (h *Host) restoreTrash(_ context.Context, _ wire.Caller, order uint64) (int, error) {
+	restored, err := h.store.Untrash()
+	if restored > 0 {
+		h.log.Info("brought shelves back from the trash, as the admin ordered", "shelves", restored)
+	}
+	if err != nil {
+		h.log.Warn("cannot bring a shelf back from the trash", "error", err)
+		return restored, refusal(err)
+	}
+	h.memory.update(func(r *recollection) { r.Untrashed = order })
+	nudge(h.memory.urgent)
+	return restored, nil
+}
+
+var errNotThePurgedShelf = wire.Errorf(wire.Conflict, "the shelf is not the one that the purge names")
+
+func (h *Host) purgeShelf(ctx context.Context, _ wire.Caller, order wire.PurgeOrder) (wire.None, error) {
+	purge, err := order.Purge.Open(h.cfg.Self.Trust())
+	switch {
+	case err != nil:
+		return wire.None{}, wire.Errorf(wire.Denied, "purge: %v", err)
+	case purge.Leftover != (order.Drop != nil):
+		return wire.None{}, wire.Errorf(wire.Usage, "the purge of a leftover shelf comes with a drop, and no other does")
+	case purge.Leftover:
+		return wire.None{}, h.purgeLeftover(ctx, purge, order)
+	}
+	return wire.None{}, refusal(h.purgeUnlisted(purge))
+}
+
+func (h *Host) purgeLeftover(ctx context.Context, purge wire.Purge, order wire.PurgeOrder) error {
+	ho, err := h.openDrop(*order.Drop)
+	if err != nil {
+		return err
+	} else if ho.Label != purge.Label {
+		return errNotThePurgedShelf
+	}
+	ho.waived = purge.Slots
+	reply, err := h.handOver(ctx, ho)
+	if len(reply.Lacking) > 0 {
+		return wire.Errorf(wire.Conflict, "the shelf has %d more slots that no successor has", len(reply.Lacking))
+	}
+	return err
+}
+
+func (h *Host) purgeUnlisted(purge wire.Purge) error {
+	id := purge.Label.Shelf
+	sh, err := h.store.Get(id)
+	if err != nil {
+		return err
+	}
+	defer sh.Close()
+	if head, err := sh.Head(); err != nil {
+		return err
+	} else if head.Label != purge.Label || !head.Sealed() {
+		return errNotThePurgedShelf
+	}
+	if err := sh.Purge(purge.Slots); err != nil {
+		return err
+	}
+	h.log.Info("purged slots, as the admin ordered", "group", id.Group, "index", id.Index, "slots", len(purge.Slots))
+	return nil
+}

@@ -1,0 +1,66 @@
+package host
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+func TestNoOtherShelfKeepsOneFromComingBack(t *testing.T) {
+	r := newRig(t, time.Hour)
+	namesake, sibling := r.stock(5000), r.stock(6000)
+	r.wantDropped(namesake, r.successorOf(namesake, 0).peer)
+	r.wantDropped(sibling, r.successorOf(sibling, 0).peer)
+	other := *sibling
+	other.ID.Index++
+	must(order(r, wire.OpenShelf, other.SignedLabel(5)))
+	must(order(r, wire.OpenShelf, namesake.SignedLabel(5)))
+
+	r.restart()
+	must(order(r, wire.RestoreTrash, 77))
+	r.restart()
+	r.wantProofs(namesake, "++")
+	r.wantProofs(sibling, "++")
+	if v := r.vitals(); v.Untrashed != 77 || v.Trashed != 0 {
+		t.Errorf("it has obeyed order %d, and has %d shelves in the trash", v.Untrashed, v.Trashed)
+	}
+}
+
+func TestAPurgeNeedsTheNetworksKeyAndFreesOnlyWhatItNames(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(5000, 6000, 7000)
+	r.furnish(s, 0, 1, 2)
+	r.wantProofs(s, "+++-")
+	r.want("", r.seal(s, 2, 0))
+	wantSlots := func(want string) {
+		t.Helper()
+		if got := r.challenge(s)[:3]; got != want {
+			t.Fatalf("the slots are %q, want %q", got, want)
+		}
+	}
+	purge := func(signer *identity.Self, p wire.Purge, label uint32) error {
+		o := wire.PurgeOrder{Purge: identity.Sign(signer, p)}
+		if p.Leftover {
+			o.Drop = new(identity.Sign(r.keeper, wire.Drop{Label: s.Label(label)}))
+		}
+		return errOf(order(r, wire.PurgeShelf, o))
+	}
+	all := s.List(0, 1, 2)
+	for _, leftover := range []bool{false, true} {
+		r.want(wire.Denied, purge(r.keeper, wire.Purge{Label: s.Label(1), Slots: all, Leftover: leftover}, 1))
+	}
+	must(order(r, wire.OpenShelf, s.SignedLabel(3)))
+	for _, leftover := range []bool{false, true} { // replayed against a later shelf
+		r.want(wire.Conflict, purge(r.network.Admin, wire.Purge{Label: s.Label(1), Slots: all, Leftover: leftover}, 3))
+	}
+	wantSlots("+++")
+
+	r.want("", purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(0, 1)}, 3))
+	wantSlots("+-+") // The first is listed.
+	r.want(wire.Conflict, purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(2), Leftover: true}, 3))
+	wantSlots("+-+")
+	r.want("", purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(0, 2), Leftover: true}, 3))
+	r.wantProofs(s, "not_found")
+}
