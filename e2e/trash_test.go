@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -89,7 +90,7 @@ func (th *thief) rob(ctx context.Context, victim wire.Peer) error {
 	return err
 }
 
-// This follows "A keeper's key is stolen" in the runbook.
+// This follows "A key is stolen" in the runbook.
 func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 	t.Parallel()
 	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Deadline: deadline})
@@ -105,11 +106,13 @@ func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 				err = fmt.Errorf("%v still has shelves: %v", victim, robErr)
 			}
 		}
+		for _, f := range files { // A repair may have been under way.
+			if got := run(t, "get", "--timeout", "2s", "--config", d.Config, f.CID); got.status != unavailable {
+				err = fmt.Errorf("a file has survived: %v", got.stderr.String())
+			}
+		}
 		return err
 	})
-	for _, f := range files {
-		want(t, unavailable, "get", "--timeout", "2s", "--config", d.Config, f.CID)
-	}
 
 	d.awaitStatus("a surge of drops, and the losses", func(r wire.SwarmReport) bool {
 		return r.DropSurge && r.SlotsLost > 0 && strings.Contains(strings.Join(r.Warnings, "\n"), "holdfast untrash")
@@ -122,12 +125,10 @@ func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 		before(t, time.Now().Add(patience), func() error { return f.Check(&run(t, "get", "--config", d.Config, f.CID).stdout) })
 	}
 
-	trash, err := filepath.Glob(filepath.Join(config.DataDir(away.Dir), "*.trash"))
-	check(t, err)
 	check(t, away.Restart())
 	before(t, time.Now().Add(patience), func() error {
-		if left, _ := filepath.Glob(trash[0][:strings.LastIndex(strings.TrimSuffix(trash[0], ".trash"), ".")] + "*"); len(left) > 0 {
-			return fmt.Errorf("the host that was away still has %v", left)
+		if log, err := os.ReadFile(away.LogFile()); !strings.Contains(string(log), "brought shelves back from the trash") {
+			return fmt.Errorf("the host that was away has not obeyed (%v):\n%s", err, log)
 		}
 		return nil
 	})

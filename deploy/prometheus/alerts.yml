@@ -60,7 +60,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Hosts are moving many shelves to the trash, where they are safe for only a day
-          runbook: docs/runbook.md#a-keepers-key-is-stolen
+          runbook: docs/runbook.md#a-key-is-stolen
       - alert: RepairAwaitsHandover
         expr: max(holdfast_swarm_shelves_awaiting_handover) > 0
         for: 10m

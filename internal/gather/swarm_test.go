@@ -62,6 +62,8 @@ type host struct {
 	unsigned bool
 	// hangAfter is the bytes that it sends in all before it hangs, if positive.
 	hangAfter int
+	// busyUntil is when it stops saying that it is handing its shelf over.
+	busyUntil time.Time
 
 	sent, failed int // under swarm.mu
 }
@@ -257,6 +259,8 @@ func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) 
 	}
 	if h.shelf == nil {
 		return nil, wire.Errorf(wire.NotFound, "no such shelf")
+	} else if time.Now().Before(h.busyUntil) {
+		return nil, wire.ErrHandingOver
 	}
 	var out flushed
 	reply := Reply{Self: h.self, Slot: h.shelf.Slot, Load: h.ownLoad(), Failed: func(int64, error) {

@@ -35,6 +35,8 @@ func TestTrials(t *testing.T) {
 		{"slow", func(_ *swarm, h *host) { h.up.rate = 4 * kib }, wire.Served},
 		{"slow and swamped", func(_ *swarm, h *host) { h.up.rate = 700 }, wire.Served},
 		{"far away", func(s *swarm, _ *host) { s.delay = within * 9 / 10 }, wire.Served},
+		{"handing its shelf over", func(_ *swarm, h *host) { h.busyUntil = time.Now().Add(within * 3 / 10) }, wire.Served},
+		{"always handing it over", func(_ *swarm, h *host) { h.busyUntil = time.Now().Add(time.Hour) }, wire.Withheld},
 		{"rotten elsewhere", func(s *swarm, h *host) { s.rot(h.shelf, 0, 0) }, wire.Served},
 		{"rotten", func(s *swarm, h *host) { s.rot(h.shelf, file, stripe) }, wire.Withheld},
 		{"without the slot", func(s *swarm, h *host) { s.lose(h.shelf, file) }, wire.Withheld},
