@@ -46,7 +46,7 @@ func TestTheRunbook(t *testing.T) {
 		env = append(env, fmt.Sprintf("keeper%d=%d", i+1, keeper.FirstPID))
 	}
 	dir, metrics := filepath.Join(d.Dir, "network"), loopback(freePorts(1))
-	guide{path: "docs/runbook.md", dir: dir, env: env, swap: []string{"localhost:9740", metrics, ":9740", metrics}}.run(t)
+	guide{path: "docs/runbook.md", dir: dir, env: env, swap: []string{"localhost:9740", metrics, ":9740", metrics, "--dir network", "--dir ."}}.run(t)
 
 	fetched, err := os.Open(filepath.Join(dir, "block.dat"))
 	check(t, err)
