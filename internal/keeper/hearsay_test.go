@@ -24,11 +24,16 @@ func (s *swarm) enrolFalseReaders(count int, finding wire.Finding) {
 			return wire.Vitals{Boot: 1}, nil
 		})
 		wire.Try.Handle(stranger.Server, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) { return finding, nil })
-		s.await("a stranger to join", func() bool {
-			_, err := wire.Join.Do(s.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
-			return err == nil
-		})
+		s.join(c, wire.JoinRequest{Addr: stranger.Peer.Addr})
 	}
+}
+
+func (s *swarm) join(c *wire.Client, req wire.JoinRequest) {
+	s.Helper()
+	s.await("a stranger to join", func() bool {
+		_, err := wire.Join.Do(s.Context(), c, s.keeper.peer(), req)
+		return err == nil
+	})
 }
 
 // complainOf returns what sends one anonymous complaint of a file's slot.
