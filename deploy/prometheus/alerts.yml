@@ -81,6 +81,13 @@ groups:
         annotations:
           summary: Far more hosts have been declared gone than churn explains
           runbook: docs/runbook.md#a-region-drops
+      - alert: VerdictsWithheld
+        expr: min(holdfast_swarm_verdicts_withheld) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} hosts are silent past the grace, and their shelves are not being moved"
+          runbook: docs/runbook.md#repair-has-stalled
       - alert: BansPaused
         expr: min(holdfast_swarm_bans_waiting) > 0 or min(holdfast_swarm_banned_share) >= 0.05
         labels: {severity: page}

@@ -53,32 +53,29 @@ func (c *Clock) Tick(real time.Duration, fit bool) (excuse bool) {
 	return excuse
 }
 
-// Reach tallies how many of a keeper's hosts it misses although no witness has
-// confirmed their silence.
+// Reach tallies which of a keeper's hosts it misses. It goes by their seats, since
+// keys and addresses are cheap, and a host that holds nothing must not stop the clock.
 type Reach struct {
-	machines    map[string][2]int // hosts in all, and those so missed
-	unconfirmed int
+	seats       int
+	silent      int // seats on hosts that the keeper misses
+	unconfirmed int // and on those of them whose silence no witness has confirmed
+	doubtful    int // the number of those hosts
 }
 
 // Count adds a host, with the latest testimony on it.
-func (r *Reach) Count(machine string, t Testimony) {
-	if r.machines == nil {
-		r.machines = map[string][2]int{}
+func (r *Reach) Count(seats int, silent bool, t Testimony) {
+	if r.seats += seats; silent {
+		r.silent += seats
 	}
-	tally := r.machines[machine]
-	if tally[0]++; t == Reached || t == NoWitness {
-		tally[1]++
-		r.unconfirmed++
+	if seats > 0 && (t == Reached || t == NoWitness) {
+		r.unconfirmed, r.doubtful = r.unconfirmed+seats, r.doubtful+1
 	}
-	r.machines[machine] = tally
 }
 
-// Blind reports whether the keeper should suspect itself: it misses more than a
-// third. Each machine counts once, or one with many keys could stop the clock.
-func (r *Reach) Blind() bool {
-	missed := 0.0
-	for _, tally := range r.machines {
-		missed += float64(tally[1]) / float64(tally[0])
-	}
-	return r.unconfirmed >= 2 && 3*missed > float64(len(r.machines))
-}
+// Wide reports whether the silence is so wide that it may be the keepers who are
+// cut off, all of them together. It is less than it takes to be [Reach.Blind], so
+// that hosts are asked about every silence that could come to that.
+func (r *Reach) Wide() bool { return 4*r.silent > r.seats }
+
+// Blind reports whether the keeper should suspect itself: it misses more than a third.
+func (r *Reach) Blind() bool { return r.doubtful >= 2 && 3*r.unconfirmed > r.seats }

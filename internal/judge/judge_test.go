@@ -191,21 +191,20 @@ func TestAHostThatStallsOnEverythingIsAsGoodAsSilent(t *testing.T) {
 	}
 }
 
-func TestOneMachineCannotBlindAKeeper(t *testing.T) {
+func TestOnlySeatsCanBlindAKeeper(t *testing.T) {
 	var r Reach
-	for _, machine := range []string{"a", "b", "c", "d"} {
-		r.Count(machine, NotAsked)
-	}
+	r.Count(40, false, NotAsked)
 	for range 100 {
-		r.Count("many keys", Reached)
-		r.Count("dead", Missed)
+		r.Count(0, true, Reached)
 	}
-	if r.Blind() {
-		t.Fatal("blind, though it misses one machine in six")
+	if r.Count(10, true, Missed); r.Blind() || r.Wide() {
+		t.Fatal("it doubts itself, though it misses one seat in five")
 	}
-	r.Count("e", NoWitness)
-	if r.Count("f", Reached); !r.Blind() {
-		t.Fatal("not blind, though it misses three machines in eight")
+	if r.Count(30, true, NoWitness); r.Blind() || !r.Wide() {
+		t.Fatalf("with half the seats silent, and one host in doubt: blind %v, wide %v", r.Blind(), r.Wide())
+	}
+	if r.Count(1, true, Reached); !r.Blind() {
+		t.Fatal("not blind, though nobody confirms the silence of 31 seats in 81")
 	}
 }
 

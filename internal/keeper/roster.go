@@ -102,7 +102,7 @@ func (r *roster) tick(real time.Duration, fit bool) judge.Time {
 		if excuse {
 			h.watch.dossier.Excuse(now)
 		}
-		h.watch.takePulse(now, &h.pulse)
+		h.watch.takePulse(now, r.blind, &h.pulse)
 	}
 	return now
 }

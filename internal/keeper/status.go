@@ -67,6 +67,7 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 	k.reportGone(v, &r)
 	k.countWriteOffs(&r)
 	k.reportTrash(v, &r)
+	k.reportWithheld(v, &r)
 	r.Deadline, r.StormHeal = time.Duration(k.deadline).Seconds(), repair.Forecast(k.cfg.Settings, v.Holdings).Seconds()
 	if r.ProofLag = v.ProofLag.Seconds(); k.behind(v.ProofLag) {
 		r.Storing, r.Warnings = false, append(r.Warnings, lagWarning(v.ProofLag))

@@ -54,7 +54,7 @@ const maxGreetings = 128
 // maxClaims bounds how much of a host's own word is kept or acted on at a time.
 const maxClaims = 64
 
-func (w *watch) takePulse(now judge.Time, p *census.Pulse) {
+func (w *watch) takePulse(now judge.Time, blind bool, p *census.Pulse) {
 	p.Proved, p.Unrecorded.Gone = max(p.Proved, w.dossier.ProvedThrough()), w.dossier.Gone(now)
 	switch silent := w.dossier.Silent(now); {
 	case silent:
@@ -62,7 +62,8 @@ func (w *watch) takePulse(now judge.Time, p *census.Pulse) {
 		if p.Standing != wire.Silent {
 			p.Standing, p.SilentMS = wire.Silent, w.dossier.SilentSince().Milliseconds()
 		}
-		p.Missed = p.Missed || w.dossier.Testimony() == judge.Missed
+		// Other keepers act on this, so a blind one does not stand by earlier witnesses.
+		p.Missed = p.Missed && !blind || w.dossier.Testimony() == judge.Missed
 	case !w.dossier.Met():
 	case w.dossier.Slow(now):
 		p.Standing, p.Missed = wire.Slow, false
@@ -93,7 +94,7 @@ func (k *Keeper) watchHosts(v *census.View) {
 			k.startPing(v, h, now)
 		}
 		if !retired {
-			reach.Count(h.record.Machine, w.dossier.Testimony())
+			reach.Count(v.Host(h.record.Num).Shelves, w.dossier.Silent(now), w.dossier.Testimony())
 		}
 		switch {
 		case w.dossier.Silent(now):
@@ -116,7 +117,7 @@ func (k *Keeper) watchHosts(v *census.View) {
 		}
 	}
 	r.blind = reach.Blind()
-	k.startWitnessing(v, silent, now)
+	k.startWitnessing(v, silent, reach.Wide(), now)
 }
 
 func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {

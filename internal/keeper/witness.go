@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -14,15 +15,32 @@ import (
 
 var witnessChore = &chore{"ask witnesses", 1}
 
+const (
+	keeperWitnesses = 2
+	hostWitnesses   = 5
+	// maxSeatlessAsked bounds what silent keys that hold nothing add to a round of
+	// questions. The others wait for a later one.
+	maxSeatlessAsked = 8 * wire.MaxProbe
+)
+
 // startWitnessing asks others whether they can reach the hosts that we cannot.
-func (k *Keeper) startWitnessing(v *census.View, silent []catalog.Host, asked judge.Time) {
+func (k *Keeper) startWitnessing(v *census.View, silent []catalog.Host, wide bool, asked judge.Time) {
 	if len(silent) == 0 {
 		return
 	}
 	k.do(witnessChore, nil, func(ctx context.Context) error {
 		pause := time.After(k.deadline.Beat()) // refusals come back at once
+		secret.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
+		seatless := 0
+		silent = slices.DeleteFunc(silent, func(h catalog.Host) bool {
+			if v.Host(h.Num).Shelves > 0 {
+				return false
+			}
+			seatless++
+			return seatless > maxSeatlessAsked
+		})
 		batches := slices.Collect(slices.Chunk(silent, wire.MaxProbe))
-		each(len(batches), func(i int) { k.askWitnesses(ctx, v, batches[i], asked) })
+		each(len(batches), func(i int) { k.askWitnesses(ctx, v, batches[i], wide, asked) })
 		select {
 		case <-pause:
 		case <-ctx.Done():
@@ -31,28 +49,30 @@ func (k *Keeper) startWitnessing(v *census.View, silent []catalog.Host, asked ju
 	})
 }
 
-// askWitnesses believes any keeper that has reached a host. Hosts are asked
-// only if no keeper answers, and as they may lie, their majority decides.
-func (k *Keeper) askWitnesses(ctx context.Context, v *census.View, silent []catalog.Host, asked judge.Time) {
+// askWitnesses believes any keeper that has reached a host, and in an ordinary loss
+// any that has missed it. Keepers may all be cut off together, so a wide silence is
+// confirmed only by hosts. As those may lie, they are drawn by seats and their
+// majority decides. No testimony counts against a host that answers us.
+func (k *Keeper) askWitnesses(ctx context.Context, v *census.View, silent []catalog.Host, wide bool, asked judge.Time) {
 	keepers := slices.DeleteFunc(v.Others(), func(p wire.Peer) bool { return !slices.Contains(v.Working, p.ID) })
 	secret.Shuffle(len(keepers), func(i, j int) { keepers[i], keepers[j] = keepers[j], keepers[i] })
-	answered, reachedBy := k.probeThrough(ctx, keepers[:min(2, len(keepers))], silent)
-	byKeepers := answered > 0
-	if !byKeepers {
+	answered, byKeepers := k.probeThrough(ctx, keepers[:min(keeperWitnesses, len(keepers))], silent)
+	byHosts := make([][]identity.ID, len(silent))
+	if wide || answered == 0 {
 		var hosts []wire.Peer
-		for _, h := range k.view.Load().Sample(secret, 5, func(*census.Host) bool { return true }) {
+		for _, h := range k.view.Load().SampleBySeats(secret, hostWitnesses, func(*census.Host) bool { return true }) {
 			hosts = append(hosts, h.Record.Peer)
 		}
-		answered, reachedBy = k.probeThrough(ctx, hosts, silent)
+		answered, byHosts = k.probeThrough(ctx, hosts, silent)
 	}
 	for i, record := range silent {
 		testimony, witness := judge.Missed, identity.ID{}
 		switch {
+		case len(byKeepers[i]) > 0:
+			testimony, witness = judge.Reached, byKeepers[i][0]
 		case answered == 0:
 			testimony = judge.NoWitness
-		case byKeepers && len(reachedBy[i]) > 0:
-			testimony, witness = judge.Reached, reachedBy[i][0]
-		case 2*len(reachedBy[i]) >= answered:
+		case 2*len(byHosts[i]) >= answered:
 			testimony = judge.Reached
 		}
 		k.withWatch(record.Num, nil, func(h *host, _ judge.Time) {
@@ -97,4 +117,19 @@ func (k *Keeper) probe(ctx context.Context, _ wire.Caller, req wire.ProbeRequest
 		reached[i] = err == nil
 	})
 	return reached, nil
+}
+
+// reportWithheld counts the hosts whose verdict is overdue, whatever the reason:
+// witnesses that reach them, no witnesses, or a keeper's clock that stands still.
+func (k *Keeper) reportWithheld(v *census.View, r *wire.SwarmReport) {
+	limit, seats := k.deadline.Grace()*3/2, 0
+	for h := range v.All() {
+		if h.Shelves > 0 && !h.Retired() && h.Pulse.Standing == wire.Silent && k.steady()-time.Duration(h.Pulse.SilentMS)*time.Millisecond > limit {
+			r.VerdictsWithheld, seats = r.VerdictsWithheld+1, seats+h.Shelves
+		}
+	}
+	if r.VerdictsWithheld > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts with %d seats have been silent for over %v and have not been declared gone, so their shelves are neither proved nor moved; "+
+			"if other hosts reach them, mend the keepers' network", r.VerdictsWithheld, seats, limit))
+	}
 }

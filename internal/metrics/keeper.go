@@ -97,5 +97,6 @@ func (r report) verdicts(o *wire.SwarmOverview) {
 	r.gauge("swarm_bans_waiting", "Hosts whose ban waits for the admin.", float64(o.Report.BansWaiting))
 	r.gauge("swarm_gone_share", "The share of all bytes that the hosts declared gone within a deadline held.", o.Report.GoneShare)
 	r.gauge("swarm_gone_surge", "Whether that is far more than churn explains.", oneIf(o.Report.GoneSurge))
+	r.gauge("swarm_verdicts_withheld", "Hosts with seats that are silent well past the grace, and not declared gone.", float64(o.Report.VerdictsWithheld))
 	r.gauge("swarm_hosts_disputed", "Hosts that keep failing other hosts' reads, though no trial bears that out.", float64(o.Report.HostsDisputed))
 }

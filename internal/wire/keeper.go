@@ -275,26 +275,27 @@ type SlotReport struct {
 
 // SwarmReport is the health of the swarm. Its JSON is what `holdfast status` prints.
 type SwarmReport struct {
-	Files         int64        `json:"files"`
-	Bytes         int64        `json:"bytes"`
-	Groups        int64        `json:"groups"`
-	SlotsLost     int64        `json:"slots_lost"`
-	Holes         int64        `json:"holes"` // lost slots that a rebuild could not make
-	Moving        int64        `json:"shelves_moving"`
-	ProofsChecked int64        `json:"proofs_checked"`
-	ProofLag      float64      `json:"proof_lag_seconds"` // how far the slowest keeper is behind with its challenges
-	Deadline      float64      `json:"deadline_seconds"`
-	StormHeal     float64      `json:"storm_heal_seconds"` // if 5% of the hosts left now, over a third of the deadline
-	Keepers       int          `json:"keepers"`
-	Storing       bool         `json:"storing"`        // a store would be taken now
-	Sure          bool         `json:"sure"`           // the catalog is known to be complete
-	BannedShare   float64      `json:"banned_share"`   // of all bytes, held by the hosts that were banned within a day
-	BansWaiting   int          `json:"bans_waiting"`   // for the admin, since that share was too large
-	GoneShare     float64      `json:"gone_share"`     // likewise, by those that were declared gone within a deadline
-	GoneSurge     bool         `json:"gone_surge"`     // which is far more than churn explains
-	HostsDisputed int          `json:"hosts_disputed"` // fail other hosts' reads, though not their keeper's
-	Warnings      []string     `json:"warnings,omitempty"`
-	Hosts         []HostReport `json:"hosts"`
+	Files            int64        `json:"files"`
+	Bytes            int64        `json:"bytes"`
+	Groups           int64        `json:"groups"`
+	SlotsLost        int64        `json:"slots_lost"`
+	Holes            int64        `json:"holes"` // lost slots that a rebuild could not make
+	Moving           int64        `json:"shelves_moving"`
+	ProofsChecked    int64        `json:"proofs_checked"`
+	ProofLag         float64      `json:"proof_lag_seconds"` // how far the slowest keeper is behind with its challenges
+	Deadline         float64      `json:"deadline_seconds"`
+	StormHeal        float64      `json:"storm_heal_seconds"` // if 5% of the hosts left now, over a third of the deadline
+	Keepers          int          `json:"keepers"`
+	Storing          bool         `json:"storing"`           // a store would be taken now
+	Sure             bool         `json:"sure"`              // the catalog is known to be complete
+	BannedShare      float64      `json:"banned_share"`      // of all bytes, held by the hosts that were banned within a day
+	BansWaiting      int          `json:"bans_waiting"`      // for the admin, since that share was too large
+	GoneShare        float64      `json:"gone_share"`        // likewise, by those that were declared gone within a deadline
+	GoneSurge        bool         `json:"gone_surge"`        // which is far more than churn explains
+	VerdictsWithheld int          `json:"verdicts_withheld"` // hosts with seats that are silent well past the grace, and not gone
+	HostsDisputed    int          `json:"hosts_disputed"`    // fail other hosts' reads, though not their keeper's
+	Warnings         []string     `json:"warnings,omitempty"`
+	Hosts            []HostReport `json:"hosts"`
 
 	SeatsAwaited     int64 `json:"seats_awaited"`     // that hosts must show, nearly all, before the catalog is sure
 	SeatsHeard       int64 `json:"seats_heard"`       // those of them that have been shown
