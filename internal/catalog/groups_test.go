@@ -212,6 +212,11 @@ func TestUpdateGroupRefuses(t *testing.T) {
 	_, err = a.UpdateGroup(ctx, rec.ID, nothing, host)
 	must(t, err)
 
+	_, err = b.UpdateHost(ctx, host.Num, func(h *catalog.Host) error { h.Region = "of its own choosing"; return nil })
+	must(t, err)
+	_, err = a.UpdateGroup(ctx, rec.ID, nothing, host)
+	must(t, err)
+
 	_, err = b.UpdateHost(ctx, host.Num, func(h *catalog.Host) error { h.Standing = wire.Good; return nil })
 	must(t, err)
 	_, err = a.UpdateGroup(ctx, rec.ID, nothing, host)

@@ -18,13 +18,8 @@ import (
 // every host that they are asked to read from.
 func (s *swarm) enrolFalseReaders(count int, finding wire.Finding) {
 	for range count {
-		self := s.network.Anyone()
-		stranger, c := wiretest.Start(s.T, self), wiretest.Client(s.T, self)
-		wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
-			return wire.Vitals{Boot: 1}, nil
-		})
+		stranger, _ := s.enrol(answerPing)
 		wire.Try.Handle(stranger.Server, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) { return finding, nil })
-		s.join(c, wire.JoinRequest{Addr: stranger.Peer.Addr})
 	}
 }
 
