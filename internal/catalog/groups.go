@@ -102,17 +102,18 @@ func matches(list group.List, rec *group.Record) bool {
 
 // UpdateGroup applies change to a copy of a group's record, whose Version has
 // been raised by one, and does so again if it loses a race. An error from
-// change is returned as it is. If the record of one of the unchanged hosts has
-// been written since the caller read it, it is an [ErrConflict].
+// change is returned as it is. If one of the unchanged hosts has had a new
+// standing or conviction since the caller read it, it is an [ErrConflict]. The rest
+// of a host's record has no say, since the host can change that at will.
 //
 // Only [Catalog.Seal] and [Catalog.Extend] can end a group's open stage or set its contents.
 func (c *Catalog) UpdateGroup(ctx context.Context, id group.ID, change func(*group.Record) error, unchanged ...Host) (*group.Record, error) {
 	return c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
 		for _, h := range unchanged {
-			if now, _ := c.Host(h.Num); now.Revision != h.Revision {
+			if now, _ := c.Host(h.Num); now.Peer.ID != h.Peer.ID || now.judged != h.judged {
 				return fmt.Errorf("host %d is not as it was: %w", h.Num, ErrConflict)
 			}
-			t.require(stillAt(hostKey(h.Num), h.Revision))
+			t.require(stillAt(standingKey(h.Num), h.judged))
 		}
 		if err := change(rec); err != nil {
 			return err

@@ -203,17 +203,29 @@ func TestUpdateGroupLosesNoChangeAndKeepsTheReverseIndex(t *testing.T) {
 	}
 }
 
+func TestAHostsOwnChangesHoldUpNoWriteThatDependsOnItsStanding(t *testing.T) {
+	a, b := twoKeepers(t)
+	ctx, rec := t.Context(), a.open()
+	host, err := a.AddHost(ctx, catalog.Host{Peer: wire.Peer{ID: identity.ID{7}}, Standing: wire.Good})
+	must(t, err)
+	host, err = a.UpdateHost(ctx, host.Num, func(h *catalog.Host) error { h.Standing = wire.Gone; return nil })
+	must(t, err)
+	after := func(change func(*catalog.Host)) error {
+		_, err := b.UpdateHost(ctx, host.Num, func(h *catalog.Host) error { change(h); return nil })
+		must(t, err)
+		_, err = a.UpdateGroup(ctx, rec.ID, func(*group.Record) error { return nil }, host)
+		return err
+	}
+	must(t, after(func(h *catalog.Host) { h.Region, h.Peer.Addr = "elsewhere", "192.0.2.1:7500" }))
+	wantErr(t, "a host that was convicted", after(func(h *catalog.Host) { h.Convictions++ }), catalog.ErrConflict)
+}
+
 func TestUpdateGroupRefuses(t *testing.T) {
 	a, b := twoKeepers(t)
 	ctx, rec := t.Context(), a.open()
 	host, err := a.AddHost(ctx, catalog.Host{Peer: wire.Peer{ID: identity.ID{7}}, Standing: wire.Gone})
 	must(t, err)
 	nothing := func(*group.Record) error { return nil }
-	_, err = a.UpdateGroup(ctx, rec.ID, nothing, host)
-	must(t, err)
-
-	_, err = b.UpdateHost(ctx, host.Num, func(h *catalog.Host) error { h.Region = "of its own choosing"; return nil })
-	must(t, err)
 	_, err = a.UpdateGroup(ctx, rec.ID, nothing, host)
 	must(t, err)
 

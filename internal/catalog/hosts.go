@@ -34,6 +34,7 @@ type Host struct {
 	StalledMS   int64    // when it last sat on a challenge for a whole grace
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
+	judged   int64 // the revision at which its standing or convictions last changed
 }
 
 // Charge names a stripe that a host is said to serve badly.
@@ -72,6 +73,10 @@ const maxEnrolments = 100
 // gives up its number to a newcomer. Every keeper has tables by number, and at
 // the target they would otherwise grow by 4,000 lines a day. Bans are kept.
 const forgetAfter = 7
+
+// manyHosts is well over the 68,000 numbers that the target uses. A swarm with more
+// has had a flood of keys, and forgets those that are gone after one grace.
+const manyHosts = 100_000
 
 // enrolment is a call of [Catalog.AddHost] that waits its turn.
 type enrolment struct {
@@ -112,7 +117,11 @@ func (c *Catalog) planEnrolments(t *txn, batch []enrolment) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	s, added := c.state, map[identity.ID]bool{}
-	free, last := s.forgettable(time.Now().Add(-forgetAfter*c.opts.Deadline.Day()), len(batch)), s.lastHost
+	memory := forgetAfter * c.opts.Deadline.Day()
+	if s.lastHost >= manyHosts {
+		memory = c.opts.Deadline.Grace()
+	}
+	free, last := s.forgettable(time.Now().Add(-memory), len(batch)), s.lastHost
 	for _, request := range batch {
 		free = slices.DeleteFunc(free, func(num group.HostNum) bool { return num == s.hostNums[request.host.Peer.ID] })
 	}
@@ -173,6 +182,9 @@ func (c *Catalog) updateHost(ctx context.Context, num group.HostNum, change func
 		h.Num, h.Peer.ID = old.Num, old.Peer.ID
 		t.require(stillAt(hostKey(num), old.Revision))
 		t.do(put(hostKey(num), h))
+		if h.Standing != old.Standing || h.Convictions != old.Convictions || h.ConvictedMS != old.ConvictedMS {
+			t.do(put(standingKey(num), h.Standing))
+		}
 		return nil
 	})
 	if err != nil {

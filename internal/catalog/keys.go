@@ -26,6 +26,7 @@ const (
 	kindProved      = "p" // the Unix time, in milliseconds, through which every shelf has been proved
 	kindRevocations = "r" // an identity.Revoked
 	kindStarts      = "s" // keeper ID: the Unix times, in milliseconds, at which its last sessions began
+	kindStanding    = "t" // a host's number: its standing. Written with each verdict, for other writes to depend on
 	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
 	kindUntrash     = "x" // the number of the admin's last order to bring back the trash
 )
@@ -42,6 +43,8 @@ func entriesKey(id group.ID, offset int64) string {
 func hostKey(num group.HostNum) string {
 	return string(binary.BigEndian.AppendUint32([]byte(kindHost), uint32(num)))
 }
+
+func standingKey(num group.HostNum) string { return kindStanding + hostKey(num)[len(kindHost):] }
 
 // usageKey has a counter for each keeper, so that keepers never race for one.
 func usageKey(operator, keeper identity.ID) string {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,6 +32,7 @@ type state struct {
 
 	hosts    map[group.HostNum]Host
 	hostNums map[identity.ID]group.HostNum
+	judged   map[group.HostNum]int64 // the revisions of their standing keys
 	lastHost group.HostNum
 	roll     versioned[int64]
 	banCount versioned[int64]
@@ -59,6 +61,7 @@ func newState() *state {
 		entries:  newEntries(),
 		unlisted: newUnlistedFiles(),
 		hosts:    make(map[group.HostNum]Host),
+		judged:   make(map[group.HostNum]int64),
 		hostNums: make(map[identity.ID]group.HostNum),
 		keepers:  make(map[identity.ID]Keeper),
 		starts:   make(map[identity.ID][]int64),
@@ -128,6 +131,9 @@ func (s *state) applyOne(ch change, n *news) error {
 	case kind == kindUsage && len(name) == 2*nodeID:
 		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
 		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
+	case kind == kindStanding && len(name) == 4:
+		s.setJudged(group.HostNum(binary.BigEndian.Uint32([]byte(name))), ch.revision)
+		return nil
 	case kind == kindBans:
 		return decode(ch, func(v versioned[int64]) { s.banCount = v })
 	case kind == kindSecret:
@@ -167,13 +173,21 @@ func (s *state) setKeeper(id identity.ID, ch change) error {
 
 func (s *state) setHost(v versioned[Host]) Host {
 	h := v.value
-	h.Revision = v.revision
+	h.Revision, h.judged = v.revision, s.judged[h.Num]
 	if old, ok := s.hosts[h.Num]; ok && s.hostNums[old.Peer.ID] == h.Num {
 		delete(s.hostNums, old.Peer.ID)
 	}
 	s.hosts[h.Num], s.hostNums[h.Peer.ID] = h, h.Num
 	s.lastHost = max(s.lastHost, h.Num)
 	return h
+}
+
+func (s *state) setJudged(num group.HostNum, revision int64) {
+	s.judged[num] = revision
+	if h, ok := s.hosts[num]; ok {
+		h.judged = revision
+		s.hosts[num] = h
+	}
 }
 
 func (s *state) setUsage(operator, keeper identity.ID, v versioned[int64]) {

@@ -239,7 +239,7 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes []int64) error {
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
 	}
-	// Either host's record may change for reasons that are nothing to the move.
+	// Either host's standing may change in a way that is nothing to the move.
 	for tries := 1; ; tries++ {
 		if err := k.swap(ctx, mv, rec.Seats[shelf.Index], built); !errors.Is(err, catalog.ErrConflict) || tries == 5 {
 			return err
@@ -258,7 +258,7 @@ func (k *Keeper) answersUs(ctx context.Context, h catalog.Host) bool {
 }
 
 // swap is the one write that moves a shelf. It goes by the catalog's records
-// alone, and holds only if those of both hosts are still what it went by.
+// alone, and holds only if the standings of both hosts are still what it went by.
 func (k *Keeper) swap(ctx context.Context, mv *move, from group.Seat, built repair.Rebuilt) error {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
