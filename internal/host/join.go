@@ -87,7 +87,7 @@ func (h *Host) joinOnce(ctx context.Context) error {
 	welcome, err := wire.Ask(ctx, h.keepers, wire.Join, wire.JoinRequest{Addr: address.Addr, Region: h.cfg.Region})
 	if errors.Is(err, context.DeadlineExceeded) && !h.pingedSince(asked) {
 		// A firewall that drops the call back keeps the keeper waiting for longer than we do.
-		return wire.NoCallBack(address.Addr, context.DeadlineExceeded)
+		return wire.NoCallBack(address.Addr)
 	} else if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@
 //	roster.go      what is known of each host beyond the catalog; makes the view
 //	ledger.go      the groups that are open, sealed or troubled
 //	chores.go      background work, bounded by kind
+//	budget.go      bounds the calls to hosts
 //	starved.go     what gives way when the session is at risk
 //	fitness.go     gives up the work that it cannot do, and takes it back
 //	recent.go      a bounded memory of when things happened
@@ -37,7 +38,9 @@
 // # Watching hosts
 //
 //	join.go        enrols them
+//	joinmeter.go   bounds how many, and how often
 //	watch.go       pings them, and starts whatever is due for each
+//	pings.go       bounds the pings that one may leave open
 //	gossip.go      shares what the pings show with the other keepers
 //	witness.go     asks others about a silence
 //	silence.go     times a silence across a change of keepers

@@ -55,9 +55,22 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 		return k.welcome(), nil
 	}
 
-	vitals, err := ask(ctx, k, k.deadline.Grace(), wire.Ping, applicant.Peer, wire.PingRequest{AskMark: true})
+	if err := k.joins.admitCallBack(applicant.Machine, time.Now()); err != nil {
+		return wire.Welcome{}, err
+	}
+	calling := wire.WithDialCheck(ctx, func(target netip.Addr) bool { return mayCallBack(from.IP, target) })
+	vitals, err := ask(calling, k, k.deadline.Grace(), wire.PingForMark, applicant.Peer, wire.PingRequest{AskMark: true})
 	if err != nil {
-		return wire.Welcome{}, wire.NoCallBack(req.Addr, err)
+		k.log.Debug("cannot call a host back", "host", from.ID.Short(), "addr", req.Addr, "error", err)
+		return wire.Welcome{}, wire.NoCallBack(req.Addr)
+	}
+	if starting {
+		err = k.joins.admitSeatless(k.view.Load(), applicant.Machine)
+	} else {
+		err = k.joins.admitChange(from.ID, time.Now())
+	}
+	if err != nil {
+		return wire.Welcome{}, err
 	}
 	// Before anything is written, so that a catalog that is behind knows it first.
 	if err = k.checkMemory(ctx, applicant, vitals); err == nil {
@@ -114,4 +127,38 @@ func machineOf(ip netip.Addr, advertised string) string {
 		return prefix.String()
 	}
 	return ip.String()
+}
+
+// A scope is how far an address can be reached from.
+type scope int
+
+const (
+	nowhere scope = iota // not one machine's address
+	thisMachine
+	thisLink
+	privateNetwork
+	internet
+)
+
+// sharedSpace is what carriers and overlay networks number their private sides from.
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+func scopeOf(ip netip.Addr) scope {
+	switch ip = ip.Unmap(); {
+	case ip.IsLoopback():
+		return thisMachine
+	case ip.IsLinkLocalUnicast():
+		return thisLink
+	case ip.IsPrivate() || sharedSpace.Contains(ip):
+		return privateNetwork
+	case ip.IsGlobalUnicast():
+		return internet
+	}
+	return nowhere
+}
+
+// mayCallBack reports whether a caller may have the keeper dial an address: only one
+// that is no more private than its own, which it could have dialled itself.
+func mayCallBack(caller, target netip.Addr) bool {
+	return scopeOf(target) >= max(scopeOf(caller), thisMachine)
 }

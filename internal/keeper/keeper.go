@@ -31,8 +31,8 @@ import (
 
 // maxIdle connections must outnumber a keeper's hosts. It pings them in turn, so
 // with fewer, each would be closed just before it was needed. With its server's,
-// they still fit a limit of 20,000 open files.
-const maxIdle = 12_000
+// and its budget of calls, they still fit a limit of 20,000 open files.
+const maxIdle = 10_000
 
 // maxCallers has room for each of the target's 3,000 operators, who store through
 // every keeper, for the hosts that sound their links against this one, and for readers.
@@ -93,6 +93,8 @@ type Keeper struct {
 	chronicle chronicle
 	report    cachedReport
 
+	budget      callBudget
+	joins       *joinMeter
 	complaints  complaintRation
 	examiner    *examine.Examiner
 	firstProofs recent[wire.TicketID] // when each lately stored file was proved
@@ -128,7 +130,7 @@ func New(cfg Config) (*Keeper, error) {
 	k.roster.init(k.deadline, k.steady())
 	k.view.Store(&census.View{})
 	k.examiner = examine.New(cfg.Settings.ProofPeriod())
-	k.complaints = newComplaintRation(k.deadline)
+	k.budget, k.joins, k.complaints = newCallBudget(k.deadline), newJoinMeter(k.deadline), newComplaintRation(k.deadline)
 	k.ledger.init()
 	k.desk.init(k.deadline)
 	k.docket.room = firstHearings
@@ -139,14 +141,16 @@ func New(cfg Config) (*Keeper, error) {
 
 // Run serves on l until ctx ends, and returns once all its work has stopped.
 func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
-	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Dial: k.cfg.Dial, Source: k.cfg.Source})
+	k.client = wire.NewClient(k.cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Dial: k.cfg.Dial, Source: k.cfg.Source, Payer: k.payerOf})
 	defer k.client.Close()
+	members := wire.NewClient(k.cfg.Self, wire.ClientOptions{Dial: k.cfg.Dial, Source: k.cfg.Source}) // which calls before there is a catalog
+	defer members.Close()
 	k.holes.gatherer = gather.New(k.client, gather.Options{})
 	server := wire.NewServer(k.cfg.Self, wire.ServerOptions{Log: k.log, MaxConns: maxCallers})
 	g, ctx := errgroup.WithContext(ctx)
 
 	agreement := quorum.Config{
-		Dir: filepath.Join(k.cfg.DataDir, "etcd"), Self: k.cfg.Self, Client: k.client,
+		Dir: filepath.Join(k.cfg.DataDir, "etcd"), Self: k.cfg.Self, Client: members,
 		Members: k.cfg.Members, Listen: k.cfg.Source, Deadline: k.deadline, Log: k.log,
 	}
 	var member *quorum.Node

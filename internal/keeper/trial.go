@@ -243,7 +243,7 @@ func (k *Keeper) readUntilServed(ctx context.Context, accused catalog.Host, tria
 // readAnonymously reads as a reader would, under a key that has never been seen,
 // since a liar may be good to keepers' keys alone.
 func (k *Keeper) readAnonymously(ctx context.Context, trial wire.Trial) wire.Finding {
-	client := wire.NewClient(identity.NewAnyone(k.cfg.Self.Trust().Network()), wire.ClientOptions{Source: k.cfg.Source})
+	client := wire.NewClient(identity.NewAnyone(k.cfg.Self.Trust().Network()), wire.ClientOptions{Dial: k.cfg.Dial, Source: k.cfg.Source, Payer: k.payerOf})
 	defer client.Close()
 	return gather.New(client, gather.Options{}).Try(ctx, trial)
 }

@@ -17,6 +17,7 @@ import (
 // watch is how the keeper follows one of its own hosts. The roster's lock guards it.
 type watch struct {
 	dossier *judge.Host
+	pings   openPings
 	greeted bool // it has been pinged
 	boot    uint64
 	checked uint64 // the generation in which its mark was checked
@@ -132,7 +133,13 @@ func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 		w.toldSeats = v.Seats
 		w.told, w.warned, w.set, w.revoked, w.toldAt = standing, conduct, set, revoked, now.Real
 	}
+	call := wire.Ping
+	if req.AskMark {
+		call = wire.PingForMark
+	}
+	pinging, cancel := w.pings.add(k.chores.ctx)
 	k.chores.spawn(func(ctx context.Context) {
+		defer cancel()
 		if tell {
 			req.News = &wire.News{
 				Mark: identity.Sign(k.cfg.Self, k.catalog.Mark()), Keepers: k.welcome().Keepers,
@@ -140,7 +147,7 @@ func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 			}
 		}
 		sent := time.Now()
-		vitals, err := ask(ctx, k, k.deadline.Grace()+k.deadline.Beat(), wire.Ping, record.Peer, req)
+		vitals, err := ask(pinging, k, k.deadline.Grace()+k.deadline.Beat(), call, record.Peer, req)
 		if err != nil {
 			return
 		}

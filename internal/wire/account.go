@@ -41,9 +41,10 @@ type Conduct struct {
 // ErrNoCallBack matches the refusal of a host that a keeper could not ping.
 var ErrNoCallBack = &Error{Code: Unavailable, Message: "no keeper's call comes through to this host", Cause: "no_call_back"}
 
-// NoCallBack returns that refusal. Another keeper might do better.
-func NoCallBack(addr string, reason error) error {
-	e := Errorf(Unavailable, "a keeper could not call this host back at %s (%v)", addr, reason)
+// NoCallBack returns that refusal. Another keeper might do better. It gives no
+// reason, which would tell a stranger what there is at any address that it names.
+func NoCallBack(addr string) error {
+	e := Errorf(Unavailable, "a keeper could not call this host back at %s", addr)
 	e.Cause = ErrNoCallBack.Cause
 	return e
 }

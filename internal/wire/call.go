@@ -15,6 +15,8 @@ type Call[Req, Reply any] struct {
 	From  identity.Role // the one role that may call; all may if it is Anyone
 	Class Class
 	Limit int64 // bytes in either message; 64 KiB if zero
+	// ReplyLimit, if set, is all that a caller reads of a reply.
+	ReplyLimit int64
 }
 
 // Upload is a call whose request is followed by a stream of bytes.
@@ -29,10 +31,11 @@ type route struct {
 	from  identity.Role
 	class Class
 	limit int64
+	reply int64 // the caller's limit
 }
 
 func (c Call[Req, Reply]) route() route {
-	return route{path: c.Path, from: c.From, class: c.Class, limit: cmp.Or(c.Limit, smallMessage)}
+	return route{path: c.Path, from: c.From, class: c.Class, limit: cmp.Or(c.Limit, smallMessage), reply: cmp.Or(c.ReplyLimit, c.Limit, smallMessage)}
 }
 
 // Do makes the call, and waits for as long as ctx allows. A refusal comes back

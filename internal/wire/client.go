@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -32,6 +33,8 @@ type ClientOptions struct {
 	Prepare func(syscall.RawConn)
 	// Watch stands in for each connection once it is made.
 	Watch func(net.Conn) net.Conn
+	// Payer says what a call to a peer is charged to.
+	Payer func(Peer) Payer
 }
 
 // Client makes calls, over connections that it keeps for the next ones. It is
@@ -41,6 +44,7 @@ type Client struct {
 	pacer   Pacer
 	connect Dial
 	watch   func(net.Conn) net.Conn
+	payer   func(Peer) Payer
 	idle    pool
 	shakes  handshakes
 }
@@ -51,21 +55,37 @@ func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	if c.connect = opts.Dial; c.connect == nil {
 		c.connect = dialTCP(opts)
 	}
+	if c.payer = opts.Payer; c.payer == nil {
+		c.payer = func(Peer) Payer { return Payer{} }
+	}
 	return c
 }
 
 func dialTCP(opts ClientOptions) Dial {
 	dialer := &net.Dialer{KeepAlive: probeAfter}
-	if opts.Prepare != nil {
-		dialer.Control = func(_, _ string, socket syscall.RawConn) error {
-			opts.Prepare(socket)
-			return nil
+	dialer.ControlContext = func(ctx context.Context, _, address string, socket syscall.RawConn) error {
+		if allowed, ok := ctx.Value(dialCheckKey{}).(func(netip.Addr) bool); ok {
+			if to, err := netip.ParseAddrPort(address); err != nil || !allowed(to.Addr()) {
+				return errors.New("that address may not be dialled")
+			}
 		}
+		if opts.Prepare != nil {
+			opts.Prepare(socket)
+		}
+		return nil
 	}
 	if opts.Source.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(opts.Source, 0))
 	}
 	return dialer.DialContext
+}
+
+type dialCheckKey struct{}
+
+// WithDialCheck has the calls that are made in ctx dial only addresses that are
+// allowed. The check is made on the socket, so a name cannot resolve its way past it.
+func WithDialCheck(ctx context.Context, allowed func(netip.Addr) bool) context.Context {
+	return context.WithValue(ctx, dialCheckKey{}, allowed)
 }
 
 // Self returns whom the client calls as.
@@ -78,13 +98,20 @@ func (c *Client) Close() { c.idle.close() }
 func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
 	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class))}
 	defer req.release()
+	ctx, charge, err := c.payer(to).open(ctx)
+	if err != nil {
+		return nil, req.failure(ctx, err)
+	}
 	if err := req.prepare(message, body, size); err != nil {
+		charge.close()
 		return nil, err
 	}
 	res, err := c.deliver(ctx, req)
 	if err != nil {
+		defer charge.close()
 		return nil, req.failure(ctx, err)
 	}
+	res.charge = charge
 	if res.status == statusRefused {
 		defer res.Close()
 		return nil, res.refusal()

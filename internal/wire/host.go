@@ -13,7 +13,9 @@ import (
 var (
 	// Ping is the heartbeat. Keepers call hosts, not the reverse, since a host
 	// that cannot be called is no use to readers either.
-	Ping = Call[PingRequest, Vitals]{Path: "/v1/ping", From: identity.Keeper, Class: Control, Limit: withRevoked}
+	Ping = Call[PingRequest, Vitals]{Path: "/v1/ping", From: identity.Keeper, Class: Control, Limit: withRevoked, ReplyLimit: maxVitals}
+	// PingForMark is a Ping whose request has AskMark, and whose reply may so be large.
+	PingForMark = Call[PingRequest, Vitals]{Path: Ping.Path, From: Ping.From, Class: Ping.Class, Limit: Ping.Limit}
 	// Probe asks a witness, host or keeper, which of some hosts it can reach.
 	Probe = Call[ProbeRequest, []bool]{Path: "/v1/probe", From: identity.Keeper, Class: Control}
 	// Echo is how a witness finds out.
@@ -61,6 +63,10 @@ var (
 	// only its word, and at most has the keeper make the same read.
 	Try = Call[Trial, Finding]{Path: "/v1/try", From: identity.Keeper, Class: Control}
 )
+
+// maxVitals is the limit of the usual answer to a ping, which has about 20 bytes for
+// each shelf that is damaged or being built.
+const maxVitals = 16 << 10
 
 // withRevoked is the limit of a small message that carries an [identity.Revoked].
 const withRevoked = smallMessage + identity.MaxRevoked

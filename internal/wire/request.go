@@ -95,7 +95,9 @@ func readBody(body io.Reader, p []byte) error {
 // that is what closes a connection under a call.
 func (r *request) failure(ctx context.Context, err error) error {
 	if ctx.Err() != nil {
-		err = ctx.Err()
+		if err = ctx.Err(); errors.Is(context.Cause(ctx), errDisplaced) {
+			err = errDisplaced
+		}
 	}
 	return fmt.Errorf("call %s on %v: %w", r.path, r.to, notEOF(err))
 }

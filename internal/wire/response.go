@@ -19,6 +19,7 @@ type response struct {
 	ctx     context.Context
 	req     *request
 	conn    *conn
+	charge  *charge     // nil if the call has no budget
 	unwatch func() bool // stops the end of ctx from closing conn
 
 	status int
@@ -53,6 +54,7 @@ func (r *response) Read(p []byte) (int, error) {
 // Close hangs up, unless the reply has been read to its end.
 func (r *response) Close() error {
 	r.release(false)
+	r.charge.close()
 	return nil
 }
 
@@ -72,8 +74,11 @@ func (r *response) decode(v any) error { return r.lend(v, func() {}) }
 
 // lend is decode for a v that borrows from the message, and is good only during use.
 func (r *response) lend(v any, use func()) error {
-	if r.length < 0 || r.length > max(r.req.limit, maxHead) {
+	if r.length < 0 || r.length > max(r.req.reply, maxHead) {
 		return r.req.failure(r.ctx, errors.New("reply is over the size limit"))
+	}
+	if err := r.charge.expect(r.ctx, r.length); err != nil {
+		return r.req.failure(r.ctx, err)
 	}
 	err := readMessage(r, r.length, v, use)
 	if err != nil && err != r.err {
