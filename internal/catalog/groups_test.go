@@ -44,8 +44,7 @@ func TestFilesAreFoundAtEveryStageOfTheirGroup(t *testing.T) {
 	check()
 
 	wantErr(t, "roll up an open group", a.RollUp(t.Context(), rec.ID, rec.Contents), catalog.ErrConflict)
-	sealed, err := b.Seal(t.Context(), rec.ID, nil, nil)
-	must(t, err)
+	sealed := b.seal(rec.ID)
 	if sealed.Stage != group.Sealed || sealed.Contents != list.Contents() {
 		t.Fatalf("sealed as %+v", sealed)
 	}
@@ -85,16 +84,16 @@ func TestCommitNeedsOurOwnUnchangedOpenGroup(t *testing.T) {
 	must(t, err)
 	wantErr(t, "a group that has changed", a.Commit(ctx, rec, list[1], operator), catalog.ErrConflict)
 
-	_, err = b.Seal(ctx, rec.ID, nil, nil)
-	must(t, err)
+	b.seal(rec.ID)
 	wantErr(t, "a sealed group", a.Commit(ctx, changed, list[1], operator), catalog.ErrConflict)
 	a.wantFiles(rec.ID, list[:1])
 }
 
 func TestASealThatRacesCommitsHoldsExactlyThoseAcknowledged(t *testing.T) {
 	a, b := twoKeepers(t)
-	for range 10 {
+	for round := range 20 {
 		rec, list := a.open(), files(group.MaxFiles)
+		extra, list := list[:round%2], list[round%2:]
 		const writers = 8
 		errs, underWay := make([]error, len(list)), make(chan struct{}, len(list))
 		var wg sync.WaitGroup
@@ -107,11 +106,17 @@ func TestASealThatRacesCommitsHoldsExactlyThoseAcknowledged(t *testing.T) {
 			})
 		}
 		<-underWay
-		sealed, err := b.Seal(t.Context(), rec.ID, nil, nil)
+		var err error
+		if round%2 == 0 {
+			err = b.Seal(t.Context(), rec.ID)
+		} else { // which seals it too
+			err = b.extend(rec.ID, extra)
+		}
 		wg.Wait()
 		must(t, err)
+		sealed, _ := b.Group(rec.ID)
 
-		var acknowledged group.List
+		acknowledged := slices.Clone(extra)
 		for i, err := range errs {
 			if err == nil {
 				acknowledged = append(acknowledged, list[i])
@@ -126,21 +131,26 @@ func TestASealThatRacesCommitsHoldsExactlyThoseAcknowledged(t *testing.T) {
 	}
 }
 
-func TestSealTakesAFullGroupOfExtrasButNoneThatClash(t *testing.T) {
+func TestAListGrowsToAFullGroupButTakesNoFileThatClashes(t *testing.T) {
 	a, b := twoKeepers(t)
 	rec, list := a.open(), files(group.MaxFiles+10)
 	a.commit(rec, list[:5])
+	b.sync()
 	misaligned := list[9]
 	misaligned.Offset++
-	extra := slices.Concat(files(3), group.List{misaligned}, list[2:])
-	sealed, err := b.Seal(t.Context(), rec.ID, extra, func(r *group.Record) { r.Seats[0].Since = r.Version })
-	must(t, err)
-	if want := list[:group.MaxFiles]; sealed.Contents != want.Contents() || sealed.Seats[0].Since != 2 {
-		t.Fatalf("sealed as %+v", sealed)
+	for name, extra := range map[string]group.List{"at taken offsets": files(3), "misaligned": {misaligned}, "listed already": list[2:9], "too many": list[5:]} {
+		if b.extend(rec.ID, extra) == nil {
+			t.Errorf("it took files that are %s", name)
+		}
 	}
-	again, err := a.Seal(t.Context(), rec.ID, nil, func(r *group.Record) { r.Seats = nil })
-	if must(t, err); again.Version != sealed.Version || len(again.Seats) != 3 {
-		t.Errorf("a second seal changed the record to %+v", again)
+	_, err := b.Extend(t.Context(), rec.ID, func(r *group.Record, _ group.List) group.List {
+		r.Seats[0].Since = r.Version
+		return list[5:group.MaxFiles]
+	})
+	must(t, err)
+	a.sync()
+	if sealed := a.seal(rec.ID); sealed.Contents != list[:group.MaxFiles].Contents() || sealed.Seats[0].Since != 2 || sealed.Version != 2 {
+		t.Fatalf("after a second seal, which should change nothing, it is %+v", sealed)
 	}
 	a.wantFiles(rec.ID, list[:group.MaxFiles])
 }

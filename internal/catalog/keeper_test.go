@@ -134,11 +134,16 @@ func (k *keeper) commit(rec *group.Record, list group.List) {
 	must(k.t, errors.Join(errs...))
 }
 
+func (k *keeper) seal(id group.ID) *group.Record {
+	k.t.Helper()
+	must(k.t, k.Seal(k.t.Context(), id))
+	rec, _ := k.Group(id)
+	return rec
+}
+
 func (k *keeper) rollUp(id group.ID) {
 	k.t.Helper()
-	rec, err := k.Seal(k.t.Context(), id, nil, nil)
-	must(k.t, err)
-	must(k.t, k.RollUp(k.t.Context(), id, rec.Contents))
+	must(k.t, k.RollUp(k.t.Context(), id, k.seal(id).Contents))
 }
 
 // wantFiles requires a group to hold just these files, and each to be found there alone.

@@ -311,7 +311,7 @@ func (k *Keeper) tidyDesk(v *census.View) {
 			}
 		case g.spent(now, k.deadline):
 			if g.closed = true; g.tickets == 0 || g.overdue(now, k.deadline) {
-				k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
+				k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.Seal(ctx, id) })
 			}
 		}
 	}

@@ -85,7 +85,7 @@ func (k *Keeper) compare(ctx context.Context, c *comparison, h catalog.Host, hel
 		if shelf, err = k.extrasOf(ctx, h, held.Shelf); errors.Is(err, errUnsound) || wire.CodeOf(err) == wire.NotFound {
 			return nil
 		} else if owned && shelf.Shown.Sealed { // by another catalog, so it takes no more stores
-			err = k.catalog.SealOwned(ctx, rec.ID)
+			err = k.catalog.Seal(ctx, rec.ID)
 		}
 		held.Generation = shelf.Shown.Label.Mark.Generation
 	}

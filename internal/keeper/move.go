@@ -112,7 +112,7 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 	}
 	rec, _, err := k.wanted(mv)
 	if err == nil && rec.Stage == group.Open {
-		if err = k.catalog.SealOwned(ctx, rec.ID); err == nil {
+		if err = k.catalog.Seal(ctx, rec.ID); err == nil {
 			rec, _, err = k.wanted(mv)
 		}
 	}

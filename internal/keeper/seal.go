@@ -31,15 +31,12 @@ func (k *Keeper) tendGroups(v *census.View) {
 		case !ok:
 		case rec.Stage == group.Open && rec.Owner == v.Session && !k.desk.has(id):
 			// Its record was written after the store that wanted it gave up.
-			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.SealOwned(ctx, id) })
+			k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.Seal(ctx, id) })
 		case orphaned(rec, v.Keepers) && orphaned(rec, k.catalog.Keepers()): // its keeper may be newer than v
 			// Its keeper has died, and the catalog may have lost its last commits. Those files
 			// are listed from the shelves, and mostly have been by the end of a survey.
 			if v.Surveyed && v.Ours(id) {
-				k.do(closeChore, id, func(ctx context.Context) error {
-					_, err := k.catalog.Seal(ctx, id, nil, nil)
-					return err
-				})
+				k.do(closeChore, id, func(ctx context.Context) error { return k.catalog.Seal(ctx, id) })
 			}
 		case v.Surveying():
 			// A seat may be in the wrong hands yet, and a seal would keep it there.

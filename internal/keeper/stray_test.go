@@ -23,8 +23,9 @@ func TestNoShelfIsSealedUntilALostCatalogHasHeardItsHosts(t *testing.T) {
 	rec.ID, rec.Stage = group.NewID(), group.Open
 	rec.Contents = group.Contents{}
 	check(t, k.catalog.CreateGroup(t.Context(), rec, nil))
-	rec, err := k.catalog.Seal(t.Context(), rec.ID, oneFile, nil)
+	_, err := k.catalog.Extend(t.Context(), rec.ID, func(*group.Record, group.List) group.List { return oneFile })
 	check(t, err)
+	rec, _ = k.catalog.Group(rec.ID)
 	k.ledger.note(rec)
 	var sealed atomic.Bool
 	wire.SealShelf.Handle(k.server, func(context.Context, wire.Caller, wire.SealOrder) (wire.None, error) {
