@@ -129,6 +129,27 @@ func TestALeftoverShelfPutsInDoubtOnlyTheFileThatItShows(t *testing.T) {
 	s.awaitAllWell(leftover)
 }
 
+func TestAnUnlistedFileIsNotDeniedOnceItsSlotHasBeenHandedOver(t *testing.T) {
+	s := newSwarm(t)
+	listed := s.put(1000)
+	unlisted, offer := s.offer(random(1000))
+	s.upload(unlisted, offer.Ticket, offer.Hosts, 0)
+	s.failToCommit(offer)
+	old := s.hostOf(offer.Hosts[0])
+	old.stop()
+	s.awaitWhole(listed, old)
+
+	s.start(old)
+	s.await("the old shelf to be handed over", func() bool { return len(s.shelvesOn(old)) == 0 })
+	old.stop()
+	s.start(old) // so that its next inventory is now
+	for end := time.Now().Add(s.deadline.Grace()); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+		if _, err := s.client.Stat(t.Context(), unlisted.cid); client.CodeOf(err) == client.NotFound {
+			t.Fatal(err)
+		}
+	}
+}
+
 // The keeper cannot tell such a file from one whose commit it has forgotten.
 func TestAFileThatKShelvesProveJoinsAListThatWasRolledUp(t *testing.T) {
 	s := newSwarm(t)
