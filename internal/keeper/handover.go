@@ -118,6 +118,12 @@ func (k *Keeper) handOverShelf(ctx context.Context, l leftover, rec *group.Recor
 	if places := k.worthCopying(l, rec, reply.Lacking); err == nil && drop.Successor != nil && len(places) > 0 {
 		_, err = ask(ctx, k, k.deadline.Grace(), wire.CopySlots, *drop.Successor, wire.CopyOrder{Shelf: shelf, Places: places, From: l.host.Peer})
 		if err == nil || wire.CodeOf(err) == wire.Conflict { // it keeps another slot at one of those places
+			// The catalog knows of unlisted files by their host, and must hear of the new one first.
+			if successor, ok := k.catalog.HostByID(drop.Successor.ID); ok {
+				if _, _, err := k.takeInventory(ctx, successor); err != nil {
+					return nil, err
+				}
+			}
 			reply, err = ask(ctx, k, k.deadline.Grace(), wire.DropShelf, l.host.Peer, signed)
 		}
 	}
