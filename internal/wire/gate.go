@@ -1,11 +1,14 @@
 package wire
 
 import (
+	"cmp"
 	"container/list"
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -69,11 +72,11 @@ func (g *gate) Accept() (net.Conn, error) {
 	return newcomer, nil
 }
 
-// Close closes the listener and every connection.
+// Close closes the listener and every connection, in an order that does not depend on their addresses.
 func (g *gate) Close() error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	for guest := range g.guests {
+	for _, guest := range slices.SortedFunc(maps.Keys(g.guests), func(a, b *guest) int { return cmp.Compare(a.seen, b.seen) }) {
 		guest.Conn.Close()
 	}
 	g.guests = nil

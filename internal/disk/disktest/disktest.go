@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/disk"
 )
@@ -81,6 +82,43 @@ func (d *FS) Crash(rng *rand.Rand) *FS {
 	return from(after)
 }
 
+// Clone returns a copy of the disk, with its unsynced changes still unsynced. It
+// is what the next process finds after this one is killed.
+func (d *FS) Clone() *FS {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	copies := map[*inode]*inode{}
+	clone := func(names folder) folder {
+		cloned := folder{}
+		for name, node := range names {
+			if copies[node] == nil {
+				copies[node] = &inode{now: node.now.clone(), synced: node.synced, version: node.version}
+			}
+			cloned[name] = copies[node]
+		}
+		return cloned
+	}
+	c := &FS{capacity: d.capacity, names: clone(d.names)}
+	for _, names := range d.history {
+		c.history = append(c.history, clone(names))
+	}
+	return c
+}
+
+// Versions returns a number for each file, which is another whenever its bytes may be.
+func (d *FS) Versions() map[string]uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	versions := make(map[string]uint64, len(d.names))
+	for name, node := range d.names {
+		versions[name] = node.version
+	}
+	return versions
+}
+
+// lastVersion is shared, so that versions differ between a disk and its copies.
+var lastVersion atomic.Uint64
+
 // do runs the hook and then, unless that fails, f under the lock.
 func (d *FS) do(op Op, f func() error) error {
 	d.mu.Lock()
@@ -115,7 +153,7 @@ func (d *FS) Open(name string) (f disk.File, err error) {
 // Create implements [disk.FS].
 func (d *FS) Create(name string) (f disk.File, err error) {
 	err = d.do(Name, func() error {
-		d.names[name] = &inode{now: content{pages: map[int64]*page{}}}
+		d.names[name] = &inode{now: content{pages: map[int64]*page{}}, version: lastVersion.Add(1)}
 		f = &file{d, name, d.names[name]}
 		return nil
 	})

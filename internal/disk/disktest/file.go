@@ -32,7 +32,10 @@ func (c content) clone() content {
 	return content{c.size, pages}
 }
 
-type inode struct{ now, synced content }
+type inode struct {
+	now, synced content
+	version     uint64
+}
 
 func (n *inode) allocated() int64 { return int64(len(n.now.pages)) * pageSize }
 
@@ -50,7 +53,7 @@ func (n *inode) crash(rng *rand.Rand) *inode {
 			}
 		}
 	}
-	return &inode{now: after, synced: after.clone()}
+	return &inode{now: after, synced: after.clone(), version: lastVersion.Add(1)}
 }
 
 // tear returns what a page holds when the power fails on its way from old to next.
@@ -97,12 +100,22 @@ func (f *file) ReadAt(p []byte, off int64) (n int, err error) {
 	return n, err
 }
 
+func (f *file) write(change func() error) error {
+	return f.fs.do(Write, func() error {
+		f.version = lastVersion.Add(1)
+		return change()
+	})
+}
+
 func (f *file) WriteAt(p []byte, off int64) (n int, err error) {
-	err = f.fs.do(Write, func() error {
+	err = f.write(func() error {
+		room := f.fs.capacity - f.fs.used()
 		for n < len(p) {
 			old := f.now.pages[off/pageSize]
-			if old == nil && f.fs.used()+pageSize > f.fs.capacity {
-				return syscall.ENOSPC
+			if old == nil {
+				if room -= pageSize; room < 0 {
+					return syscall.ENOSPC
+				}
 			}
 			pg := old.clone()
 			copied := copy(pg[off%pageSize:], p[n:])
@@ -123,7 +136,7 @@ func (f *file) Sync() error {
 }
 
 func (f *file) Truncate(size int64) error {
-	return f.fs.do(Write, func() error {
+	return f.write(func() error {
 		f.zero(size, f.now.size+pageSize)
 		f.now.size = size
 		return nil
@@ -131,7 +144,7 @@ func (f *file) Truncate(size int64) error {
 }
 
 func (f *file) Punch(off, n int64) error {
-	return f.fs.do(Write, func() error {
+	return f.write(func() error {
 		f.zero(off, off+n)
 		return nil
 	})

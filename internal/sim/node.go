@@ -1,0 +1,257 @@
+package sim
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/sim/seeded"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Node is a keeper or a host, on a machine of its own. One goroutine at a time may change it.
+type Node struct {
+	Name   string
+	Self   *identity.Self
+	Addr   netip.AddrPort // where others call it
+	Region string
+	// Port is where it listens from its next start. If that is not Addr's, another
+	// program may stand at Addr.
+	Port uint16
+
+	swarm   *Swarm
+	member  *Member // nil unless it runs etcd
+	disk    atomic.Pointer[Disk]
+	onWrite func()
+	process *process // nil while it is down
+	hasRun  bool
+	powerOn func() // set while its machine is off
+}
+
+// Disk is all that a node has saved.
+type Disk struct {
+	Data  *disktest.FS // a host's shelves, or a keeper's own files
+	Index *disktest.FS
+	saved *vfs.MemFS
+	etcd  MemberDisk
+}
+
+// process is one run of a node.
+type process struct {
+	seeded.Process
+	sockets *Sockets
+	stop    context.CancelFunc
+	paused  bool
+}
+
+func (s *Swarm) newNode(name string, self *identity.Self, addr netip.AddrPort) *Node {
+	n := &Node{Name: name, Self: self, Addr: addr, Port: addr.Port(), swarm: s}
+	n.disk.Store(NewDisk())
+	return n
+}
+
+// diskSize is far more than a simulated swarm stores.
+const diskSize = 16 << 30
+
+// NewDisk returns an empty disk.
+func NewDisk() *Disk {
+	d := &Disk{Data: disktest.New(), Index: disktest.New(), saved: vfs.NewCrashableMem()}
+	d.SetFull(false)
+	return d
+}
+
+// Peer returns the node's key and address.
+func (n *Node) Peer() wire.Peer { return wire.Peer{ID: n.Self.ID(), Addr: n.Addr.String()} }
+
+// Disk returns the node's disk. It is another after each kill.
+func (n *Node) Disk() *Disk { return n.disk.Load() }
+
+// CopyDisk returns a snapshot of the node's disk, unsynced writes included.
+func (n *Node) CopyDisk() *Disk {
+	d := n.Disk()
+	c := &Disk{Data: d.Data.Clone(), Index: d.Index.Clone(), saved: d.saved.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: n.swarm.rng})}
+	if n.member != nil {
+		c.etcd = n.member.Disk()
+	}
+	return c
+}
+
+// SetFull has the disk take no more bytes, as if something else had filled it, or undoes that.
+func (d *Disk) SetFull(full bool) {
+	capacity := int64(diskSize)
+	if full {
+		capacity = 0
+	}
+	d.Data.SetCapacity(capacity)
+	d.Index.SetCapacity(capacity)
+}
+
+// SetDisk gives a node that is down another disk.
+func (n *Node) SetDisk(d *Disk) {
+	n.Disk().Data.SetHook(nil)
+	n.disk.Store(d)
+	if n.member != nil {
+		n.member.SetDisk(d.etcd)
+	}
+	if n.onWrite != nil {
+		n.OnWrite(n.onWrite)
+		n.onWrite()
+	}
+}
+
+// OnWrite has f called before each change to the node's Data, and when it gets another disk.
+func (n *Node) OnWrite(f func()) {
+	n.onWrite = f
+	n.Disk().Data.SetHook(func(op disktest.Op) error {
+		if op == disktest.Write || op == disktest.Name {
+			f()
+		}
+		return nil
+	})
+}
+
+// Start starts a node that is down.
+func (n *Node) Start() {
+	if n.powerOn != nil {
+		n.powerOn()
+		n.powerOn = nil
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	p := &process{sockets: n.Sockets(), stop: stop}
+	log := slog.New(untilDeath{n.swarm.log.With("node", n.Name).Handler(), p.sockets})
+	listener, hasRun, disk := p.sockets.Listen(n.Port), n.hasRun, n.Disk()
+	n.process, n.hasRun = p, true
+	p.Process = seeded.Go(n.Name, func() {
+		var err error
+		if n.Self.Role() == identity.Keeper {
+			err = n.runKeeper(ctx, p.sockets, listener, disk, hasRun, log)
+		} else {
+			err = n.runHost(ctx, p.sockets, listener, disk, log)
+		}
+		if ctx.Err() == nil {
+			log.Error("the process has ended", "error", err)
+			p.sockets.Close()
+		}
+	})
+	if n.member != nil {
+		n.member.SetRunning(true)
+	}
+}
+
+// Sockets returns those of a new process on the node's machine.
+func (n *Node) Sockets() *Sockets {
+	if n.Self.Role() == identity.Keeper {
+		return n.swarm.Network.Open(n.Addr.Addr(), fastLink)
+	}
+	return n.swarm.Network.Open(n.Addr.Addr(), n.swarm.Link)
+}
+
+// loadKey returns the node's key as a new process would have it.
+func (n *Node) loadKey() (*identity.Self, error) {
+	self, err := identity.DecodePEM(n.Self.EncodePEM())
+	if err == nil {
+		_, err = self.Trust().Adopt(n.swarm.set)
+	}
+	return self, err
+}
+
+func (n *Node) runKeeper(ctx context.Context, sockets *Sockets, l net.Listener, d *Disk, hasRun bool, log *slog.Logger) error {
+	self, err := n.loadKey()
+	if err != nil {
+		return err
+	}
+	k, err := keeper.New(keeper.Config{
+		Self: self, Addr: n.Addr.String(), Settings: n.swarm.Settings, HasRun: hasRun, Log: log,
+		Dial: sockets.Dial, Etcd: n.swarm.Etcd.Client(sockets), FS: d.Data, IndexFS: d.Index, SavedFS: d.saved,
+	})
+	if err != nil {
+		return err
+	}
+	return k.Run(ctx, l)
+}
+
+func (n *Node) runHost(ctx context.Context, sockets *Sockets, l net.Listener, d *Disk, log *slog.Logger) error {
+	self, err := n.loadKey()
+	if err != nil {
+		return err
+	}
+	h, err := host.New(host.Config{
+		Self: self, Addr: n.Addr.String(), Region: n.Region, Keepers: n.swarm.Invitation().Keepers,
+		Up: n.swarm.Link, Down: n.swarm.Link, Log: log, Dial: sockets.Dial, FS: d.Data,
+	})
+	if err != nil {
+		return err
+	}
+	return h.Run(ctx, l)
+}
+
+// Kill ends the node's process, as SIGKILL would. Its goroutines wind down on a
+// disk and sockets that nobody sees any more.
+func (n *Node) Kill() {
+	p := n.process
+	if p == nil {
+		return
+	}
+	p.sockets.Close()
+	if n.member != nil {
+		n.member.Leave()
+	}
+	n.SetDisk(n.CopyDisk())
+	if p.stop(); p.paused {
+		p.Resume()
+	}
+	n.process = nil
+}
+
+// PowerCut is a kill that loses or tears unsynced writes, and of which no peer
+// hears until the node starts again.
+func (n *Node) PowerCut() {
+	if n.powerOn == nil {
+		n.powerOn = n.swarm.Network.Cut([]netip.Addr{n.Addr.Addr()}, nil)
+	}
+	rng := n.swarm.rng
+	saved := n.Disk().saved.CrashClone(vfs.CrashCloneCfg{})
+	n.Kill()
+	d := n.Disk()
+	after := &Disk{Data: d.Data.Crash(rng), Index: d.Index.Crash(rng), saved: saved, etcd: d.etcd}
+	after.SetFull(false)
+	n.SetDisk(after)
+}
+
+// Pause freezes the node's process, as SIGSTOP would. It takes package seeded's patches.
+func (n *Node) Pause() { n.setPaused(true, n.process.Pause) }
+
+// Resume undoes [Node.Pause].
+func (n *Node) Resume() { n.setPaused(false, n.process.Resume) }
+
+func (n *Node) setPaused(paused bool, signal func()) {
+	if n.process.paused == paused {
+		return
+	}
+	n.process.paused = paused
+	if signal(); n.member != nil {
+		n.member.SetRunning(!paused)
+	}
+}
+
+// untilDeath drops what a process logs while it winds down after a kill.
+type untilDeath struct {
+	slog.Handler
+	sockets *Sockets
+}
+
+func (h untilDeath) Enabled(ctx context.Context, level slog.Level) bool {
+	return h.Handler.Enabled(ctx, level) && !h.sockets.Closed()
+}
+
+func (h untilDeath) WithAttrs(attrs []slog.Attr) slog.Handler {
+	return untilDeath{h.Handler.WithAttrs(attrs), h.sockets}
+}

@@ -1,0 +1,140 @@
+// Package sim runs the product's own keepers, hosts and clients in one
+// [testing/synctest] bubble, over a network, disks and an etcd in memory. Time is
+// fake, so a swarm lives through hours in seconds. With package seeded, a run
+// replays exactly.
+//
+// Processor time is free here, and disks take no time. What depends on those, or
+// on the kernel or real etcd, is left to the drill's processes.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+)
+
+// Config is the shape of a swarm.
+type Config struct {
+	Settings settings.Network
+	Keepers  int
+	Members  int // how many of the keepers run etcd
+	Hosts    int
+	Regions  int   // zero for hosts without a label
+	Link     int64 // of each host, in bytes a second
+	Log      io.Writer
+}
+
+// fastLink is that of keepers and clients, in bytes a second.
+const fastLink = 1e9 / 8
+
+// Swarm is a network of nodes. Make one inside a bubble, and close it there.
+type Swarm struct {
+	Config
+	Network *Network
+	Etcd    *Etcd
+	Admin   *identity.Self
+	Keepers []*Node
+	Hosts   []*Node
+
+	set     identity.SignedSet // the first
+	rng     *rand.Rand
+	log     *slog.Logger
+	clients []*Sockets
+	stop    context.CancelFunc
+}
+
+// Start starts every node of a new swarm. All that it draws comes from seed.
+func Start(seed uint64, c Config) *Swarm {
+	s := &Swarm{Config: c, Admin: identity.NewNetwork(), rng: rand.New(rand.NewPCG(seed, 1)), log: newLog(c.Log)}
+	s.Network = NewNetwork(rand.New(rand.NewPCG(seed, 2)))
+	s.Etcd = NewEtcd(s.Network, s.log.With("node", "etcd"))
+	ctx, stop := context.WithCancel(context.Background())
+	s.stop = stop
+	go s.Etcd.Run(ctx)
+
+	set := identity.Set{Number: 1, Code: c.Settings.Code, Deadline: c.Settings.Deadline}
+	for i := range c.Keepers {
+		n := s.newNode(fmt.Sprint("keeper-", i+1), s.Admin.Issue(identity.Keeper, identity.Grant{}), address(1, i))
+		set.Keepers = append(set.Keepers, n.Self.ID())
+		if s.Keepers = append(s.Keepers, n); i < c.Members {
+			n.member = s.Etcd.AddMember(n.Addr.Addr())
+		}
+	}
+	s.set = identity.SignSet(s.Admin, set)
+	for _, n := range s.Keepers {
+		n.Start()
+	}
+	for range c.Hosts {
+		s.AddHost()
+	}
+	return s
+}
+
+// newLog writes the time since the start, which is all that a fake date says.
+func newLog(w io.Writer) *slog.Logger {
+	if w == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	began := time.Now()
+	return slog.New(slog.NewTextHandler(w, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+		if a.Key == slog.TimeKey && a.Value.Kind() == slog.KindTime {
+			return slog.String("t", fmt.Sprintf("%.3f", a.Value.Time().Sub(began).Seconds()))
+		}
+		return a
+	}}))
+}
+
+// address gives each machine a /24 of its own.
+func address(kind byte, i int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, kind<<6 | byte(i>>8), byte(i), 1}), 7400)
+}
+
+// Log returns the log that the nodes write to.
+func (s *Swarm) Log() *slog.Logger { return s.log }
+
+// AddHost starts one more host.
+func (s *Swarm) AddHost() *Node {
+	i := len(s.Hosts)
+	n := s.newNode(fmt.Sprint("host-", i+1), identity.NewAnyone(s.Admin.ID()), address(2, i))
+	if s.Regions > 0 {
+		n.Region = fmt.Sprint("region-", 1+i%s.Regions)
+	}
+	s.Hosts = append(s.Hosts, n)
+	n.Start()
+	return n
+}
+
+// Invitation is what a client's config needs.
+func (s *Swarm) Invitation() config.Invitation {
+	invitation := config.Invitation{Network: s.Admin.ID(), Set: s.set}
+	for _, n := range s.Keepers {
+		invitation.Keepers = append(invitation.Keepers, n.Peer())
+	}
+	return invitation
+}
+
+// NewMachine returns the sockets of a process on a new machine, as for a client.
+func (s *Swarm) NewMachine() *Sockets {
+	s.clients = append(s.clients, s.Network.Open(address(3, len(s.clients)).Addr(), fastLink))
+	return s.clients[len(s.clients)-1]
+}
+
+// Close ends every process.
+func (s *Swarm) Close() {
+	for _, n := range slices.Concat(s.Keepers, s.Hosts) {
+		n.Kill()
+	}
+	for _, sockets := range s.clients {
+		sockets.Close()
+	}
+	s.stop()
+}
