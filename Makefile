@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build dist demo test promises fuzz race lint clean
+.PHONY: build dist demo test promises sim fuzz race lint clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -28,6 +28,11 @@ test: build
 # on a swarm that two cores can carry. It takes a little over five minutes.
 promises: build
 	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4
+
+# The real nodes in a simulator, on every core. Each seed replays exactly.
+SEEDS = 1-100
+sim:
+	@go run ./cmd/drill sim --seeds $(SEEDS) $(SIMFLAGS)
 
 # make test runs only the seeds of the fuzz tests. This runs each for a while.
 # Inputs are not minimised, since that stalls on the large ones.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -92,7 +93,7 @@ func runSeed(cmd *cobra.Command, c *common, o promises.Options) (err error) {
 	if o.Network, err = netns.Enter(); err != nil && !errors.Is(err, netns.ErrUnsupported) {
 		return err
 	}
-	o.Seed, o.Swarm.Holdfast, o.Swarm.Dir, o.Log = c.seed, c.holdfast, c.dir, cmd.ErrOrStderr()
+	o.Seed, o.Swarm.Holdfast, o.Swarm.Dir, o.Log = c.seed, c.holdfast, c.dir, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	return recording(filepath.Join(c.dir, promises.RecordFile), func(w *record.Writer) error {
 		o.Record = w
 		return promises.Run(cmd.Context(), o)

@@ -7,27 +7,17 @@ import (
 	"context"
 	"errors"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
-const (
-	// sweepEvery is how finely the ledger tells time.
-	sweepEvery = 200 * time.Millisecond
-	// settleTime is how long after a change a shelf is still read at every
-	// sweep. A file's time stamp is coarse, and is set before the bytes are.
-	settleTime = 500 * time.Millisecond
-)
-
 // Disk is one host's data folder. It is safe for concurrent use.
 type Disk struct {
-	host, dir string
-	report    func(record.Sweep)
+	host   string
+	folder Folder
+	report func(record.Sweep)
 
 	mu      sync.Mutex
 	shelves map[string]*shelf // by file name
@@ -35,22 +25,15 @@ type Disk struct {
 }
 
 // shelf is what was last seen in one file.
-type shelf struct {
-	info    fs.FileInfo
-	changed record.Time
-	settled bool // it has been read in full since it stopped changing
-	spots   []Spot
-}
+type shelf struct{ spots []Spot }
 
-// NewDisk returns a ledger of the shelves in dir, which reports each change.
-func NewDisk(host, dir string, report func(record.Sweep)) *Disk {
-	return &Disk{host: host, dir: dir, report: report}
+// NewDisk returns a ledger of the shelves in a folder, which reports each change.
+func NewDisk(host string, folder Folder, report func(record.Sweep)) *Disk {
+	return &Disk{host: host, folder: folder, report: report}
 }
 
 // Watch sweeps until ctx ends, and once more.
 func (d *Disk) Watch(ctx context.Context) error {
-	tick := time.NewTicker(sweepEvery)
-	defer tick.Stop()
 	for {
 		ending := ctx.Err() != nil
 		d.mu.Lock()
@@ -59,10 +42,7 @@ func (d *Disk) Watch(ctx context.Context) error {
 		if err != nil || ending {
 			return err
 		}
-		select {
-		case <-tick.C:
-		case <-ctx.Done():
-		}
+		d.folder.Wait(ctx)
 	}
 }
 
@@ -100,50 +80,34 @@ func (d *Disk) Holds(prefix string) bool {
 func (d *Disk) sweep(thorough bool) error {
 	sweep := record.Sweep{Host: d.host, First: d.last == 0}
 	began := record.Now()
-	names, err := ShelfFiles(d.dir)
+	files, unchanged, err := d.folder.Look()
 	if err != nil {
 		return err
 	}
-	now := make(map[string]*shelf, len(names))
-	for _, name := range names {
-		s, err := look(filepath.Join(d.dir, name), d.shelves[name], thorough)
-		if errors.Is(err, fs.ErrNotExist) {
+	now := make(map[string]*shelf, len(files))
+	for name, change := range files {
+		was := d.shelves[name]
+		if was != nil && change == Unchanged {
+			now[name] = was
 			continue
-		} else if err != nil {
+		}
+		var trusted []Spot
+		if was != nil && change == Changing && !thorough {
+			trusted = was.spots
+		}
+		if spots, err := scan(d.folder, name, trusted); err == nil {
+			now[name] = &shelf{spots}
+		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
-		now[name] = s
 	}
 	sweep.Gained, sweep.Lost = onlyIn(now, d.shelves), onlyIn(d.shelves, now)
-	sweep.Span = record.Since(d.last)
+	sweep.Span = record.Since(max(d.last, unchanged))
 	if sweep.First || len(sweep.Gained)+len(sweep.Lost) > 0 {
 		d.report(sweep)
 	}
 	d.shelves, d.last = now, began
 	return nil
-}
-
-// look returns what a shelf holds now: was itself, if nothing can have changed.
-func look(path string, was *shelf, thorough bool) (*shelf, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
-	}
-	s := &shelf{info: info, changed: record.Now()}
-	var trusted []Spot
-	if was != nil {
-		if os.SameFile(info, was.info) && info.Size() == was.info.Size() && info.ModTime().Equal(was.info.ModTime()) {
-			if was.settled {
-				return was, nil
-			}
-			s.changed, s.settled = was.changed, record.Now().Sub(was.changed) > settleTime
-		}
-		if !s.settled && !thorough {
-			trusted = was.spots
-		}
-	}
-	s.spots, err = scan(path, trusted)
-	return s, err
 }
 
 // onlyIn returns the slots that are in a and not in b.
@@ -165,20 +129,4 @@ func onlyIn(a, b map[string]*shelf) (slots []record.Slot) {
 		}
 	}
 	return slots
-}
-
-// ShelfFiles returns the names of the shelves in a data folder, in order. The
-// trash is left out: a host may empty it whenever it likes.
-func ShelfFiles(dir string) ([]string, error) {
-	entries, err := os.ReadDir(dir)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	var names []string
-	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), ".shelf") {
-			names = append(names, entry.Name())
-		}
-	}
-	return names, nil
 }

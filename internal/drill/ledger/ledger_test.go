@@ -45,7 +45,7 @@ func TestLedgerFollowsTheBytes(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, group.NewID().String()+"-1.shelf")
 	held := 0
-	disk := NewDisk("host", dir, func(s record.Sweep) { held += len(s.Gained) - len(s.Lost) })
+	disk := NewDisk("host", Dir(dir), func(s record.Sweep) { held += len(s.Gained) - len(s.Lost) })
 	for _, step := range []struct {
 		name   string
 		change func([]Spot) error

@@ -5,11 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
+	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/merkle"
@@ -24,7 +23,8 @@ type Spot struct {
 	record.Slot // whose Offset counts from the start of the file
 	GroupID     group.ID
 	Entry       slot.Entry
-	Path        string
+	File        string // the shelf's, by name
+	folder      Folder
 	bodyAt      int64
 }
 
@@ -32,29 +32,31 @@ func (d *Disk) spots() (all []Spot) {
 	for _, s := range d.shelves {
 		all = append(all, s.spots...)
 	}
-	slices.SortFunc(all, func(a, b Spot) int { return cmp.Or(cmp.Compare(a.Path, b.Path), cmp.Compare(a.Offset, b.Offset)) })
+	slices.SortFunc(all, func(a, b Spot) int { return cmp.Or(cmp.Compare(a.File, b.File), cmp.Compare(a.Offset, b.Offset)) })
 	return all
 }
 
 // scan finds the good slots in a shelf's file. Of those in trusted it checks
 // only that they still have their headers.
-func scan(path string, trusted []Spot) (spots []Spot, err error) {
-	digits, _, _ := strings.Cut(filepath.Base(path), "-")
+func scan(folder Folder, name string, trusted []Spot) (spots []Spot, err error) {
+	digits, _, _ := strings.Cut(name, "-")
 	id, err := group.ParseID(digits)
 	if err != nil {
-		return nil, fmt.Errorf("the name of shelf %s: %w", path, err)
+		return nil, fmt.Errorf("the name of shelf %s: %w", name, err)
 	}
-	file, err := os.Open(path)
+	file, err := folder.FS().Open(name)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	for at := int64(slotsAt); at < info.Size(); {
-		spot, err := read(file, id, at, trusted)
+	for at := int64(slotsAt); ; {
+		if at, err = file.NextData(at); err == io.EOF {
+			return spots, nil
+		}
+		spot := Spot{GroupID: id, File: name, folder: folder}
+		if at -= at % slot.Align; err == nil {
+			err = spot.read(file, at, trusted)
+		}
 		switch {
 		case err == nil:
 			spots = append(spots, spot)
@@ -62,26 +64,28 @@ func scan(path string, trusted []Spot) (spots []Spot, err error) {
 		case errors.Is(err, slot.ErrAbsent) || errors.Is(err, slot.ErrDamaged):
 			at += slot.Align
 		default:
-			return nil, fmt.Errorf("read %s at %d: %w", path, at, err)
+			return nil, fmt.Errorf("read %s at %d: %w", name, at, err)
 		}
 	}
-	return spots, nil
 }
 
-func read(file *os.File, id group.ID, at int64, trusted []Spot) (Spot, error) {
+func (s *Spot) read(file disk.File, at int64, trusted []Spot) error {
 	stored, err := slot.Open(file, at)
 	if err != nil {
-		return Spot{}, err
+		return err
 	}
-	spot := Spot{
-		Slot:    record.Slot{Root: record.Name(stored.Entry.Root[:]), Group: record.Name(id[:]), Offset: at, Index: stored.Index},
-		GroupID: id, Entry: stored.Entry, Path: file.Name(), bodyAt: stored.BodyAt(),
-	}
+	s.Slot = record.Slot{Root: record.Name(stored.Entry.Root[:]), Group: record.Name(s.GroupID[:]), Offset: at, Index: stored.Index}
+	s.Entry, s.bodyAt = stored.Entry, stored.BodyAt()
 	i, known := slices.BinarySearchFunc(trusted, at, func(s Spot, at int64) int { return cmp.Compare(s.Offset, at) })
-	if known && trusted[i] == spot {
-		return spot, nil
+	if known && trusted[i] == *s {
+		return nil
 	}
-	return spot, stored.Verify()
+	return stored.Verify()
+}
+
+// RemoveShelf deletes the whole shelf that the slot lies on.
+func (s Spot) RemoveShelf() error {
+	return cmp.Or(s.folder.FS().Remove(s.File), s.folder.FS().Sync())
 }
 
 // Cells returns the number of cells in the slot's body.
@@ -102,7 +106,7 @@ func (s Spot) Rot(cells ...int64) error {
 }
 
 func (s Spot) rewrite(at, length int64, change func([]byte)) error {
-	file, err := os.OpenFile(s.Path, os.O_RDWR, 0)
+	file, err := s.folder.FS().Open(s.File)
 	if err != nil {
 		return err
 	}
@@ -115,5 +119,5 @@ func (s Spot) rewrite(at, length int64, change func([]byte)) error {
 		change(b)
 		_, err = file.WriteAt(b[:n], at)
 	}
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }

@@ -43,6 +43,7 @@ type Conduct struct {
 type Config struct {
 	Self *identity.Self // the real host's key
 	Real string         // where the real host listens now
+	Dial wire.Dial      // to there; nil for TCP
 	// Callers are the keys of keepers and operators. The real host obeys only
 	// them, so their calls are passed on in their own names.
 	Callers []*identity.Self
@@ -67,11 +68,11 @@ func New(config Config) *Host {
 		config:   config,
 		real:     wire.Peer{ID: config.Self.ID(), Addr: config.Real},
 		server:   wire.NewServer(config.Self, wire.ServerOptions{}),
-		stranger: wire.NewClient(identity.NewAnyone(config.Self.Trust().Network()), wire.ClientOptions{}),
+		stranger: wire.NewClient(identity.NewAnyone(config.Self.Trust().Network()), wire.ClientOptions{Dial: config.Dial}),
 		clients:  map[identity.ID]*wire.Client{},
 	}
 	for _, caller := range config.Callers {
-		h.clients[caller.ID()] = wire.NewClient(caller, wire.ClientOptions{})
+		h.clients[caller.ID()] = wire.NewClient(caller, wire.ClientOptions{Dial: config.Dial})
 	}
 	h.Behave(Conduct{})
 

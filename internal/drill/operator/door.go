@@ -54,7 +54,7 @@ func (c clientDoor) Get(ctx context.Context, file load.File, from, to int64, w i
 // Shifts is a client that is replaced by a new one now and then. A new client
 // has not learnt which hosts and keepers to avoid, so it meets every fault.
 type Shifts struct {
-	config string
+	open   func() (Door, error)
 	length time.Duration
 
 	mu       sync.Mutex
@@ -69,8 +69,8 @@ type shift struct {
 }
 
 // NewShifts returns a client that starts afresh after each length of time.
-func NewShifts(config string, length time.Duration) *Shifts {
-	return &Shifts{config: config, length: length}
+func NewShifts(open func() (Door, error), length time.Duration) *Shifts {
+	return &Shifts{open: open, length: length}
 }
 
 func (s *Shifts) String() string { return "new client" }
@@ -102,7 +102,7 @@ func (s *Shifts) join() (*shift, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.current == nil || time.Now().After(s.current.ends) {
-		door, err := OpenClient(s.config)
+		door, err := s.open()
 		if err != nil {
 			return nil, err
 		}

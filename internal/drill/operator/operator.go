@@ -23,8 +23,9 @@ import (
 
 // Config says which swarm to load, and how hard.
 type Config struct {
-	Client          string // an operator's config file
-	Gateway         string // a URL; optional
+	Client          string    // an operator's config file
+	Gateway         string    // a URL; optional
+	Dial            wire.Dial // nil for TCP
 	Seed            uint64
 	Stores, Fetches float64 // a second
 	Record          *record.Writer
@@ -52,16 +53,21 @@ func Open(ctx context.Context, c Config) (*Operators, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &Operators{config: c, wire: wire.NewClient(cfg.Self, wire.ClientOptions{})}
+	o := &Operators{config: c, wire: wire.NewClient(cfg.Self, wire.ClientOptions{Dial: c.Dial})}
 	o.keepers = wire.NewKeepers(o.wire, cfg.Keepers)
 	welcome, err := o.keepers.Welcome(ctx)
 	if err != nil {
 		return nil, err
 	}
 	o.settings = welcome.Settings
-	o.novices = NewShifts(c.Client, o.Deadline()/3)
-	o.veteran, err = OpenClient(c.Client)
+	o.novices = NewShifts(func() (Door, error) { return o.NewClient() }, o.Deadline()/3)
+	o.veteran, err = o.NewClient()
 	return o, err
+}
+
+// NewClient returns one more client, which the caller must close.
+func (o *Operators) NewClient(options ...client.Option) (Door, error) {
+	return OpenClient(o.config.Client, append(options, client.WithDialer(o.config.Dial))...)
 }
 
 // Close closes the clients. Other calls must have returned.

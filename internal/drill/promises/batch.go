@@ -100,6 +100,11 @@ func (b Batch) runSeed(ctx context.Context, seed uint64, dir string) (*verdict.V
 	if err := b.spawn(ctx, seed, dir); err != nil {
 		return nil, err
 	}
+	return JudgeFolder(dir)
+}
+
+// JudgeFolder judges the record in a seed's folder, and leaves the verdict beside it.
+func JudgeFolder(dir string) (*verdict.Verdict, error) {
 	r, _, err := record.Read(filepath.Join(dir, RecordFile))
 	if err != nil {
 		return nil, err

@@ -2,8 +2,6 @@ package promises
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
 )
 
 func (s *strike) newFile() load.File { return load.Mix{Min: 16 << 10, Max: 128 << 10}.File(s.rng) }
@@ -23,7 +22,7 @@ func (s *strike) misdeed(do func() error) error { return s.during(s.fault(nil), 
 // openClients returns some new clients, and a function that closes them.
 func (s *strike) openClients(count int) (doors []operator.Door, close func(), err error) {
 	for range count {
-		door, err := operator.OpenClient(s.swarm.Config)
+		door, err := s.clients.NewClient()
 		if err != nil {
 			return nil, nil, err
 		}
@@ -60,17 +59,19 @@ func clientCrowd(s *strike) error {
 }
 
 func flood(s *strike) error {
-	const waves, wave = 3, 300
+	const waves = 3
 	doors, close, err := s.openClients(3)
 	if err != nil {
 		return err
 	}
 	defer close()
-	doors = append(slices.Clone(doors), operator.OpenGateway(s.swarm.Gateway))
+	if url := s.swarm.gateway(); url != "" {
+		doors = append(slices.Clone(doors), operator.OpenGateway(url))
+	}
 	var stores sync.WaitGroup
 	return s.during(s.fault(nil, record.Overload), func() error {
 		for range waves {
-			for i := range wave {
+			for i := range s.Flood {
 				file := load.NewFile(s.rng.Uint64(), 16<<10)
 				stores.Go(func() { s.clients.Store(s.ctx, doors[i%len(doors)], record.Flood, file) })
 			}
@@ -84,25 +85,23 @@ func flood(s *strike) error {
 // clientKill kills the real command as soon as a host has one of its slots.
 func clientKill(s *strike) error {
 	file := load.NewFile(s.rng.Uint64(), bulky)
-	path := filepath.Join(s.swarm.Dir, file.CID)
-	if err := file.WriteFile(path); err != nil {
-		return err
-	}
-	defer os.Remove(path)
 	store := record.Store{CID: file.CID, Root: s.clients.Root(file), Size: file.Size, Manner: record.Killed}
-	put := s.swarm.Command(s.ctx, "put", path)
 	began := record.Now()
 	return s.misdeed(func() error {
-		if err := put.Start(); err != nil {
+		kill, err := s.swarm.startPut(s.ctx, file)
+		if err != nil {
 			return err
 		}
 		s.sleep(time.Duration(30+s.rng.IntN(120)) * time.Millisecond)
-		put.Process.Kill()
-		put.Wait()
+		kill()
 		store.Span, store.Outcome = record.Since(began), record.Outcome{Code: "killed"}
 		s.Record.Write(record.Record{Stores: []record.Store{store}})
 		return nil
 	})
+}
+
+func (s *strike) rogue(self *identity.Self) *rogue.Client {
+	return rogue.NewOver(s.swarm.dial(), self, s.operator.Keepers)
 }
 
 // attempt is one store by a rogue client.
@@ -117,7 +116,7 @@ type attempt struct {
 // which was acknowledged if act returns nil. It tries again until enough says
 // that the outcome will do.
 func (s *strike) goRogue(manner record.Manner, p rogue.Parcel, act func(attempt) error, enough func(error) bool) error {
-	c := rogue.New(s.operator.Self, s.operator.Keepers)
+	c := s.rogue(s.operator.Self)
 	defer c.Close()
 	return s.misdeed(func() error {
 		done := s.await(func() bool {
@@ -197,7 +196,7 @@ func clientForge(first func(erasure.Code) int) func(*strike) error {
 }
 
 func clientReplay(s *strike) error {
-	thief := rogue.New(s.guests.thief, s.operator.Keepers)
+	thief := s.rogue(s.guests.thief)
 	defer thief.Close()
 	file := s.newFile()
 	err := s.goRogue(record.Replayed, s.pack(file), func(a attempt) error {

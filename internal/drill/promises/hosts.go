@@ -3,20 +3,15 @@ package promises
 import (
 	"context"
 	"errors"
-	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/shelf"
 )
 
 func hostKill(s *strike) error {
@@ -39,7 +34,7 @@ func hostRestart(s *strike) error { return hostOut(kill, moment)(s) }
 func hostOldDisk(s *strike) error { return s.withHost(s.goBack) }
 
 func hostEmptyDisk(s *strike) error {
-	return s.withHost(func(hosts []*node) error { return s.refit(hosts, emptyDisk, record.Forgets) })
+	return s.withHost(func(hosts []*node) error { return s.refit(hosts, (*node).emptyDisk, record.Forgets) })
 }
 
 func hostClock(s *strike) error {
@@ -51,8 +46,8 @@ func regionOut(s *strike) error {
 	if len(idle) == 0 {
 		return errNoTarget
 	}
-	region := idle[s.rng.IntN(len(idle))].Region
-	hosts := s.free.take(len(s.hosts), func(n *node) bool { return n.Region == region })
+	region := idle[s.rng.IntN(len(idle))].region
+	hosts := s.free.take(len(s.hosts), func(n *node) bool { return n.region == region })
 	defer s.free.giveBack(s.grace(), hosts...)
 	return s.silence(hosts, pause, length{6.5, 7})
 }
@@ -65,38 +60,15 @@ func tooFewHosts(l length) func(*strike) error {
 	}
 }
 
-// hostDiskFull moves a host onto a small file system, and fills that up.
 func hostDiskFull(s *strike) error {
 	return s.withHost(func(hosts []*node) error {
-		dir := hosts[0].DataDir()
-		mount := func(n *node) error {
-			usage, err := shelf.Measure(dir) // Too small a guess fails the copy, loudly.
-			size := fmt.Sprint("size=", 2*usage.Total+8<<20)
-			return errors.Join(err, copyDisk(n), command("mount", "-t", "tmpfs", "-o", size, "tmpfs", dir), restoreDisk(n))
-		}
-		if err := s.refit(hosts, mount); err != nil {
+		if err := s.refit(hosts, (*node).shrinkDisk); err != nil {
 			return err
 		}
-		return s.during(s.fault(hosts, record.Full, record.Overload),
-			func() error { return s.keepFull(filepath.Join(dir, "ballast"), s.draw(long)) },
-			func() error { return command("mount", "-o", "remount,size=2g", dir) })
+		ctx, cancel := context.WithTimeout(s.ctx, s.draw(long))
+		defer cancel()
+		return s.during(s.fault(hosts, record.Full, record.Overload), func() error { return hosts[0].fill(ctx) })
 	})
-}
-
-// keepFull takes all the room on a file system, and any that is freed.
-func (s *strike) keepFull(path string, d time.Duration) error {
-	ballast, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, d)
-	defer cancel()
-	for block := make([]byte, 64<<10); ctx.Err() == nil; {
-		if _, err := ballast.Write(block); err != nil {
-			load.Sleep(ctx, 10*time.Millisecond)
-		}
-	}
-	return errors.Join(ballast.Close(), os.Remove(path))
 }
 
 // bulky is the size of a file that has a group of its own, and takes a while to send.
@@ -105,7 +77,7 @@ const bulky = 3 << 20
 // hostMidStore sends a file slowly, and kills a host that has half a slot of it.
 func hostMidStore(s *strike) error {
 	perSecond := 3 * bulky / s.grace().Seconds() * 2
-	door, err := operator.OpenClient(s.swarm.Config, client.WithRate(int64(perSecond)))
+	door, err := s.clients.NewClient(client.WithRate(int64(perSecond)))
 	if err != nil {
 		return err
 	}
@@ -115,9 +87,19 @@ func hostMidStore(s *strike) error {
 	defer storing.Wait()
 	storing.Go(func() { s.clients.Store(s.ctx, door, "", file) })
 	return s.ambush(3*s.grace(), func(n *node, name string) bool {
-		info, err := os.Stat(filepath.Join(n.DataDir(), name))
-		return err == nil && info.Size() > shelf.SlotsAt+120<<10 && !s.holds(groupOf(name))
+		return allocated(n.folder.FS(), name) > 128<<10 && !s.holds(groupOf(name))
 	})
+}
+
+// allocated returns zero for a file that cannot be read.
+func allocated(fsys disk.FS, name string) int64 {
+	f, err := fsys.Open(name)
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	size, _ := f.Allocated()
+	return size
 }
 
 // hostMidRebuild silences a host, and kills another as it begins a shelf that
@@ -149,12 +131,13 @@ func (s *strike) holds(prefix string) bool {
 func (s *strike) ambush(within time.Duration, ripe func(n *node, shelfFile string) bool) error {
 	ctx, cancel := context.WithTimeout(s.ctx, within)
 	defer cancel()
-	watched := map[*node]*arrivals{}
+	var watched []*arrivals
 	for _, n := range s.free.idle() {
-		watched[n] = &arrivals{host: n}
+		watched = append(watched, &arrivals{host: n})
 	}
-	for load.Sleep(ctx, 10*time.Millisecond) == nil {
-		for n, shelves := range watched {
+	for load.Sleep(ctx, s.grace()/500) == nil {
+		for _, shelves := range watched {
+			n := shelves.host
 			if !slices.ContainsFunc(shelves.empty(), func(name string) bool { return ripe(n, name) }) {
 				continue
 			}
@@ -171,20 +154,19 @@ func (s *strike) ambush(within time.Duration, ripe func(n *node, shelfFile strin
 // the ledger's own watch reports.
 type arrivals struct {
 	host       *node
-	changed    time.Time
+	begun      bool
 	all, fresh []string
 }
 
 // empty returns the shelves that have appeared, and have no good slot yet.
 func (a *arrivals) empty() []string {
-	if info, err := os.Stat(a.host.DataDir()); err == nil && !info.ModTime().Equal(a.changed) {
-		names, _ := ledger.ShelfFiles(a.host.DataDir())
+	if names := a.host.folder.Shelves(); !a.begun || !slices.Equal(names, a.all) {
 		for _, name := range names {
-			if !a.changed.IsZero() && !slices.Contains(a.all, name) {
+			if a.begun && !slices.Contains(a.all, name) {
 				a.fresh = append(a.fresh, name)
 			}
 		}
-		a.changed, a.all = info.ModTime(), names
+		a.begun, a.all = true, names
 	}
 	a.fresh = slices.DeleteFunc(a.fresh, a.host.disk.Holds)
 	return a.fresh

@@ -10,11 +10,11 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -75,7 +75,7 @@ func (s *strike) giveOrders() error {
 		}
 		spot := shelves[0][0]
 		for who, self := range s.impostors() {
-			c := rogue.New(self, s.operator.Keepers)
+			c := s.rogue(self)
 			for _, order := range c.Orders(host.peer(), group.ShelfID{Group: spot.GroupID, Index: spot.Index}, spot.Entry.Code) {
 				s.probe(fmt.Sprintf("%s telling a host to %s", who, order.Name), order.Give)
 			}
@@ -91,7 +91,11 @@ func (s *strike) giveOrders() error {
 
 // callEtcd asks each of etcd's ports for something that it would give a keeper.
 func (s *strike) callEtcd() error {
-	keeper, err := config.LoadKeeper(s.keepers[0].Dir)
+	real, ok := s.keepers[0].machine.(process)
+	if !ok {
+		return nil // A simulated etcd has no ports.
+	}
+	keeper, err := config.LoadKeeper(real.Dir)
 	if err != nil {
 		return err
 	}
@@ -118,12 +122,12 @@ func (s *strike) callEtcd() error {
 
 // as returns a client with another key, or with none.
 func (s *strike) as(self *identity.Self) (operator.Door, error) {
-	path := filepath.Join(s.swarm.Dir, fmt.Sprint("guest-", s.rng.Uint64()))
+	path := filepath.Join(filepath.Dir(s.swarm.config()), fmt.Sprint("guest-", s.rng.Uint64()))
 	defer os.Remove(path)
 	if err := (config.Client{Self: self, Invitation: s.operator.Invitation}).Save(path); err != nil {
 		return nil, err
 	}
-	return operator.OpenClient(path)
+	return operator.OpenClient(path, client.WithDialer(s.swarm.dial()))
 }
 
 // wantDenied tries a store as an ordinary client would, and then asks the
@@ -134,7 +138,7 @@ func (s *strike) wantDenied(what string, door operator.Door, self *identity.Self
 		_, err := door.Put(ctx, file)
 		return err
 	})
-	c := rogue.New(self, s.operator.Keepers)
+	c := s.rogue(self)
 	defer c.Close()
 	s.probe("asking for a ticket "+what, func(ctx context.Context) error {
 		_, err := c.Offer(ctx, s.pack(load.NewFile(s.rng.Uint64(), quota)))
@@ -171,7 +175,7 @@ func (s *strike) storeRevoked() error {
 		return err
 	}
 	defer door.Close()
-	admin := wire.NewClient(s.guests.admin, wire.ClientOptions{})
+	admin := wire.NewClient(s.guests.admin, wire.ClientOptions{Dial: s.swarm.dial()})
 	defer admin.Close()
 	ctx, cancel := s.clients.Patience(s.ctx)
 	defer cancel()

@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
@@ -26,7 +25,7 @@ func keeperOldDisk(pick which) func(*strike) error {
 
 // keeperEmptyDisk needs no step but the restart: recovery is the same command.
 func keeperEmptyDisk(pick which) func(*strike) error {
-	return func(s *strike) error { return s.refit(pick(s), emptyDisk, record.Forgets) }
+	return func(s *strike) error { return s.refit(pick(s), (*node).emptyDisk, record.Forgets) }
 }
 
 func keeperMinority(s *strike) error {
@@ -42,9 +41,7 @@ func keeperIsolate(pick which) func(*strike) error {
 		alone := pick(s)
 		var begins, ends []func() error
 		for _, keeper := range alone {
-			begin, end := sever(func() (*netns.Cut, error) {
-				return s.Network.Partition(netns.Addrs{keeper.IP()}, addrs(without(s.keepers, keeper)))
-			})
+			begin, end := s.sever([]*node{keeper}, without(s.keepers, keeper), true)
 			begins, ends = append(begins, begin), append(ends, end)
 		}
 		return s.during(s.fault(alone, record.Isolated), append(append(begins, s.wait(long)), ends...)...)
@@ -61,19 +58,15 @@ func without(nodes []*node, left *node) (rest []*node) {
 }
 
 // blind cuts one keeper off from three quarters of the hosts.
-func (s *strike) blind(cut func(keeper, hosts netns.Addrs) (*netns.Cut, error)) error {
+func (s *strike) blind(bothWays bool) error {
 	keeper, hosts := one(s), shuffled(s.rng, s.hosts)[:len(s.hosts)*3/4]
-	begin, end := sever(func() (*netns.Cut, error) { return cut(addrs(keeper), addrs(hosts)) })
+	from, to := keeper, hosts
+	if s.rng.IntN(2) == 0 {
+		from, to = to, from
+	}
+	begin, end := s.sever(from, to, bothWays)
 	return s.during(s.fault(keeper, record.Blind), begin, s.wait(long), end)
 }
 
-func keeperBlind(s *strike) error { return s.blind(s.Network.Partition) }
-
-func keeperOneWay(s *strike) error {
-	return s.blind(func(from, to netns.Addrs) (*netns.Cut, error) {
-		if s.rng.IntN(2) == 0 {
-			from, to = to, from
-		}
-		return s.Network.OneWay(from, to)
-	})
-}
+func keeperBlind(s *strike) error  { return s.blind(true) }
+func keeperOneWay(s *strike) error { return s.blind(false) }

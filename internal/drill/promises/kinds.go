@@ -24,6 +24,8 @@ const (
 	cuts need = 1 << iota
 	mounts
 	threeKeepers
+	kernel // real processes
+	simulator
 )
 
 // Kinds lists every fault. A short one ends inside the grace; a long one outlasts it.
@@ -37,7 +39,7 @@ var Kinds = []Kind{
 	{Name: "host-old-disk", Text: "a host comes back with its disk of a while ago", inject: hostOldDisk, lasts: 1},
 	{Name: "host-empty-disk", Text: "a host comes back with an empty disk", inject: hostEmptyDisk, lasts: 0.2},
 	{Name: "host-disk-full", Text: "a host's file system has no room left", inject: hostDiskFull, lasts: 0.8, needs: mounts},
-	{Name: "host-clock", Text: "a host comes back to files dated years ahead or behind", inject: hostClock, lasts: 0.2},
+	{Name: "host-clock", Text: "a host comes back to files dated years ahead or behind", inject: hostClock, lasts: 0.2, needs: kernel},
 	{Name: "host-mid-store", Text: "a host is killed while a slot is arriving", inject: hostMidStore, lasts: 0.5},
 	{Name: "host-mid-rebuild", Text: "a host is killed as it starts to rebuild a shelf", inject: hostMidRebuild, lasts: 1},
 	{Name: "host-slow", Text: "an honest host answers everything late, but inside the grace", inject: hostSlow, lasts: 1.2},
@@ -65,7 +67,7 @@ var Kinds = []Kind{
 	{Name: "client-replay", Text: "a ticket is used by another key, at another host, and again", inject: clientReplay, lasts: 0.5},
 	{Name: "client-lost-file", Text: "a file is destroyed, and stored again", inject: lostFile, lasts: 1},
 	{Name: "intruder", Text: "stores and orders come with no key, a wrong one, a spent one and a revoked one", inject: intrude, lasts: 1},
-	{Name: "flood", Text: "900 stores arrive in three waves", inject: flood, lasts: 0.8},
+	{Name: "flood", Text: "far too many stores arrive, in three waves", inject: flood, lasts: 0.8},
 
 	{Name: "keeper-kill", Text: "a keeper is killed, and started again later", inject: keeperOut(kill), wide: true},
 	{Name: "keeper-blind", Text: "a keeper is cut off from most hosts", inject: keeperBlind, wide: true, needs: cuts},

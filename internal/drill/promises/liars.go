@@ -1,12 +1,11 @@
 package promises
 
 import (
-	"net"
+	"context"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 )
@@ -18,37 +17,24 @@ func (s *strike) possess() ([]*node, *liar.Host, error) {
 		return nil, nil, err
 	}
 	host := hosts[0]
-	port, err := swarm.FreePort(host.IP())
-	if err != nil {
-		return nil, nil, err
-	}
-	hidden := port.String()
-	mask := liar.New(liar.Config{Self: host.self, Real: hidden, Callers: s.callers(), Told: func(vice liar.Vice, id group.ID) {
+	told := func(vice liar.Vice, id group.ID) {
 		if vice != liar.Stall && vice != liar.Swallow {
 			s.Record.Write(record.Record{Lies: []record.Lie{{At: record.Now(), Host: host.name, Group: record.Name(id[:]), Proof: vice == liar.Forge}}})
 		}
-	}})
-	argv := swarm.WithFlag(swarm.WithFlag(host.Argv, "--listen", hidden), "--advertise", host.Addr.String())
-	return hosts, mask, s.during(s.fault(hosts, record.Down), func() error {
+	}
+	var mask *liar.Host
+	err = s.during(s.fault(hosts, record.Down), func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, s.deadline())
+		defer cancel()
 		s.noteStart(host)
-		if err := host.RestartAs(argv); err != nil {
-			return err
-		}
-		s.await(func() bool { return answers(hidden) })
-		listener, err := net.Listen("tcp", host.Addr.String())
+		listener, hidden, dial, err := host.hide(ctx)
 		if err == nil {
+			mask = liar.New(liar.Config{Self: host.self, Real: hidden, Dial: dial, Callers: s.callers(), Told: told})
 			s.background.Go(func() error { return mask.Serve(s.lasting, listener) })
 		}
 		return err
 	})
-}
-
-func answers(addr string) bool {
-	conn, err := net.Dial("tcp", addr)
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil
+	return hosts, mask, err
 }
 
 func (r *run) callers() []*identity.Self {

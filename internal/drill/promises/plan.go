@@ -22,6 +22,7 @@ const (
 const (
 	planStream  = 10
 	hostStream  = 11
+	shapeStream = 12
 	faultStream = 100 // and those after it, one for each step
 )
 

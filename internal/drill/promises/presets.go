@@ -16,7 +16,7 @@ func Full() Options {
 			Hosts: 48, K: 8, N: 24, Deadline: 30 * time.Second,
 			Link: 100 * unit.Mbit, ShelfSize: 256 * unit.KiB, // about 30 files a group
 		},
-		Stores: 10, Fetches: 45,
+		Stores: 10, Fetches: 45, Flood: 300,
 		Least: record.Least{Deadlines: 5, Stores: 1000, Fetches: 5000},
 	}
 }
@@ -32,7 +32,7 @@ func Short() Options {
 	}
 	return Options{
 		Swarm:  swarm.Options{Hosts: 16, Keepers: 1, K: 3, N: 8, Deadline: 20 * time.Second, ShelfSize: 256 * unit.KiB},
-		Faults: faults, Stores: 5, Fetches: 25,
+		Faults: faults, Stores: 5, Fetches: 25, Flood: 300,
 		Least: record.Least{Deadlines: 3, Stores: 200, Fetches: 1000},
 	}
 }

@@ -3,12 +3,9 @@
 package promises
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"io"
-	"path/filepath"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -16,14 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // Options describe one run.
@@ -32,21 +26,22 @@ type Options struct {
 	Seed            uint64
 	Faults          []Kind // none means all
 	Stores, Fetches float64
+	Flood           int // stores in each wave of a flood
 	Least           record.Least
 
 	Network   *netns.Network // nil if packets cannot be dropped
 	OwnMounts bool           // the process has a mount namespace of its own
 	Record    *record.Writer
-	Log       io.Writer
+	Log       *slog.Logger
 }
 
 // run is a swarm under test, and all that faults need to get at it.
 type run struct {
 	Options
-	swarm    *swarm.Swarm
+	swarm    testbed
 	clients  *operator.Operators
 	operator config.Client
-	nodes    map[*swarm.Node]*node
+	nodes    []*node
 	hosts    []*node
 	keepers  []*node
 	free     *pool
@@ -56,30 +51,14 @@ type run struct {
 	lasting    context.Context
 }
 
-// node is a node of the swarm with its key and, for a host, its ledger.
-type node struct {
-	*swarm.Node
-	name string
-	self *identity.Self
-	disk *ledger.Disk
-}
-
-func (n *node) peer() wire.Peer { return wire.Peer{ID: n.self.ID(), Addr: n.Addr.String()} }
-
-// Run starts a swarm, drills it and stops it. An error means that the drill
-// itself failed; whether the swarm did is for the verdict to say.
-func Run(ctx context.Context, o Options) (err error) {
-	o.Swarm.Keepers = cmp.Or(o.Swarm.Keepers, keepersFor(o.Seed, o.Faults))
-	r := &run{Options: o}
-	if r.swarm, err = swarm.Start(ctx, o.Swarm); err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, r.swarm.Close()) }()
+// drill loads a swarm and injects the faults.
+func drill(ctx context.Context, swarm testbed, o Options) (err error) {
+	r := &run{Options: o, swarm: swarm}
 	if err := r.meet(); err != nil {
 		return err
 	}
 	r.clients, err = operator.Open(ctx, operator.Config{
-		Client: r.swarm.Config, Gateway: r.swarm.Gateway, Seed: o.Seed, Stores: o.Stores, Fetches: o.Fetches, Record: o.Record,
+		Client: swarm.config(), Gateway: swarm.gateway(), Dial: swarm.dial(), Seed: o.Seed, Stores: o.Stores, Fetches: o.Fetches, Record: o.Record,
 	})
 	if err != nil {
 		return err
@@ -91,46 +70,39 @@ func Run(ctx context.Context, o Options) (err error) {
 	for _, host := range r.hosts {
 		r.background.Go(func() error { return host.disk.Watch(r.lasting) })
 	}
-	r.background.Go(r.watchMemory)
-	err = r.drill(r.lasting)
+	if swarm.lacks(kernel) == "" {
+		r.background.Go(r.watchMemory)
+	}
+	err = r.play(r.lasting)
 	stop()
 	return errors.Join(err, r.background.Wait())
 }
 
-// meet reads the nodes' keys, and names them in the record.
+// meet names the nodes in the record, and gives each host a ledger.
 func (r *run) meet() (err error) {
-	if r.operator, err = config.LoadClient(r.swarm.Config); err != nil {
+	if r.operator, err = config.LoadClient(r.swarm.config()); err != nil {
 		return err
 	}
-	admin, err := config.LoadKey(filepath.Join(r.swarm.Dir, "network"))
-	if err != nil {
-		return err
-	}
-	r.guests = newGuests(admin)
-	r.nodes = map[*swarm.Node]*node{}
-	for _, process := range r.swarm.Nodes {
-		n := &node{Node: process, name: process.String()}
-		if process.Role != swarm.Gateway {
-			if n.self, err = config.LoadKey(process.Dir); err != nil {
-				return err
-			}
+	r.guests, r.nodes = newGuests(r.swarm.admin()), r.swarm.nodes()
+	for _, n := range r.nodes {
+		if n.name = n.label; n.self != nil {
 			n.name = NameOf(n.self)
 		}
-		switch r.nodes[process] = n; process.Role {
-		case swarm.Keeper:
+		switch n.role {
+		case record.Keeper:
 			r.keepers = append(r.keepers, n)
-		case swarm.Host:
-			n.disk = newDisk(n.name, n.Dir, r.Record)
+		case record.Host:
+			n.disk = newDisk(n.name, n.folder, r.Record)
 			r.hosts = append(r.hosts, n)
 		}
-		r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: record.Role(n.Role), Dir: filepath.Base(n.Dir)}}})
+		r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label}}})
 	}
 	r.free = newPool(shuffled(load.NewRand(r.Seed, hostStream), r.hosts))
 	return nil
 }
 
-// drill plays the load and the plan together.
-func (r *run) drill(ctx context.Context) error {
+// play runs the load and the plan together.
+func (r *run) play(ctx context.Context) error {
 	kinds := r.Faults
 	if len(kinds) == 0 {
 		kinds = Kinds
@@ -156,15 +128,11 @@ func (r *run) drill(ctx context.Context) error {
 
 // cannot reports whether this machine or swarm rules a kind of fault out.
 func (r *run) cannot(kind Kind) bool {
-	switch {
-	case kind.needs&cuts != 0 && r.Network == nil:
-		fmt.Fprintf(r.Log, "leaving out %s: it takes a network namespace\n", kind.Name)
-	case kind.needs&mounts != 0 && !r.OwnMounts:
-		fmt.Fprintf(r.Log, "leaving out %s: it takes root, on Linux\n", kind.Name)
-	default:
-		return kind.needs&threeKeepers != 0 && len(r.keepers) < 3
+	if why := r.swarm.lacks(kind.needs); why != "" {
+		r.Log.Info("leaving out a fault", "kind", kind.Name, "why", why)
+		return true
 	}
-	return true
+	return kind.needs&threeKeepers != 0 && len(r.keepers) < 3
 }
 
 // watchMemory records each rise in a node's memory.

@@ -4,17 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
-	"os"
-	"os/exec"
-	"path/filepath"
+	"net/netip"
 	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
@@ -34,10 +30,10 @@ func (s *strike) carryOut(inject func(*strike) error) error {
 	if s.ctx.Err() != nil {
 		return nil
 	}
-	fmt.Fprintf(s.Log, "%s %s\n", time.Now().Format("15:04:05.000"), s.kind)
+	s.Log.Info("fault begins", "kind", s.kind)
 	err := inject(s)
 	if errors.Is(err, errNoTarget) {
-		fmt.Fprintf(s.Log, "leaving out %s: %v\n", s.kind, err)
+		s.Log.Info("leaving out a fault", "kind", s.kind, "why", err)
 	} else if err != nil {
 		return fmt.Errorf("inject %s: %w", s.kind, err)
 	}
@@ -73,9 +69,11 @@ func (s *strike) wait(l length) func() error {
 // fault returns what to record of this strike on some nodes.
 func (s *strike) fault(nodes []*node, effects ...record.Effect) record.Fault {
 	f := record.Fault{Kind: s.kind, Effects: effects}
+	var labels []string
 	for _, n := range nodes {
-		f.Nodes = append(f.Nodes, n.name)
+		f.Nodes, labels = append(f.Nodes, n.name), append(labels, n.label)
 	}
+	s.Log.Info("fault", "kind", s.kind, "nodes", labels, "effects", effects)
 	return f
 }
 
@@ -95,6 +93,7 @@ func (s *strike) during(f record.Fault, steps ...func() error) (err error) {
 		}
 	}
 	f.Span = record.Since(began)
+	s.Log.Info("fault over", "kind", s.kind, "effects", f.Effects)
 	s.Record.Write(record.Record{Faults: []record.Fault{f}})
 	return nil
 }
@@ -157,13 +156,12 @@ func pause(_ *strike, nodes []*node) (begin, end func() error) {
 	return each(nodes, (*node).Pause), each(nodes, (*node).Resume)
 }
 
+// kill is a power cut half of the time, where a disk can lose its unsynced writes.
 func kill(s *strike, nodes []*node) (begin, end func() error) {
-	return each(nodes, (*node).Kill), each(nodes, func(n *node) error {
+	stop := pick(s.rng, []func(*node) error{(*node).Kill, (*node).powerCut})
+	return each(nodes, stop), each(nodes, func(n *node) error {
 		s.noteStart(n)
-		if err := n.Restart(); err != nil {
-			return err
-		}
-		return n.AwaitListening(s.ctx)
+		return n.start(s.ctx)
 	})
 }
 
@@ -171,21 +169,20 @@ func (s *strike) noteStart(n *node) {
 	s.Record.Write(record.Record{Starts: []record.Start{{At: record.Now(), Node: n.name}}})
 }
 
-func cut(s *strike, nodes []*node) (begin, end func() error) {
-	return sever(func() (*netns.Cut, error) { return s.Network.Isolate(addrs(nodes)...) })
-}
+func cut(s *strike, nodes []*node) (begin, end func() error) { return s.sever(nodes, nil, true) }
 
-func sever(make func() (*netns.Cut, error)) (begin, end func() error) {
-	var c *netns.Cut
+// sever returns the steps that begin and end a [testbed.cut].
+func (s *strike) sever(from, to []*node, bothWays bool) (begin, end func() error) {
+	var mend func() error
 	return func() (err error) {
-		c, err = make()
+		mend, err = s.swarm.cut(addrs(from), addrs(to), bothWays)
 		return err
-	}, func() error { return c.Mend() }
+	}, func() error { return mend() }
 }
 
-func addrs(nodes []*node) (ips netns.Addrs) {
+func addrs(nodes []*node) (ips []netip.Addr) {
 	for _, n := range nodes {
-		ips = append(ips, n.IP())
+		ips = append(ips, n.addr.Addr())
 	}
 	return ips
 }
@@ -213,28 +210,11 @@ func (s *strike) refit(nodes []*node, change func(*node) error, effects ...recor
 func (s *strike) goBack(nodes []*node) error {
 	freeze, thaw := pause(s, nodes)
 	settle := func() error { return load.Sleep(s.ctx, 20*time.Millisecond) } // A signal takes a moment to land.
-	if err := s.during(s.fault(nodes, record.Down), freeze, settle, each(nodes, copyDisk), thaw); err != nil {
+	if err := s.during(s.fault(nodes, record.Down), freeze, settle, each(nodes, (*node).copyDisk), thaw); err != nil {
 		return err
 	}
 	s.sleep(s.draw(long))
-	return s.refit(nodes, restoreDisk, record.Forgets)
-}
-
-func spare(n *node) string { return n.DataDir() + ".copy" }
-
-func copyDisk(n *node) error { return command("cp", "-Rp", n.DataDir(), spare(n)) }
-
-// emptyDisk keeps the folder itself, which may be a mount point.
-func emptyDisk(n *node) error {
-	entries, err := os.ReadDir(n.DataDir())
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(n.DataDir(), entry.Name())))
-	}
-	return err
-}
-
-func restoreDisk(n *node) error {
-	return errors.Join(emptyDisk(n), command("cp", "-Rp", spare(n)+"/.", n.DataDir()), os.RemoveAll(spare(n)))
+	return s.refit(nodes, (*node).restoreDisk, record.Forgets)
 }
 
 // misdate returns a change that dates every file years ahead or behind. It is
@@ -242,16 +222,5 @@ func restoreDisk(n *node) error {
 // clock, and Go reads it where no preloaded library can bend it.
 func (s *strike) misdate() func(*node) error {
 	wrong := time.Now().AddDate(10*(2*s.rng.IntN(2)-1), 0, 0)
-	return func(n *node) error {
-		return filepath.WalkDir(n.DataDir(), func(path string, _ fs.DirEntry, err error) error {
-			return errors.Join(err, os.Chtimes(path, wrong, wrong))
-		})
-	}
-}
-
-func command(name string, args ...string) error {
-	if said, err := exec.Command(name, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", name, err, said)
-	}
-	return nil
+	return func(n *node) error { return n.misdate(wrong) }
 }

@@ -3,7 +3,6 @@ package promises
 import (
 	"errors"
 	"io/fs"
-	"os"
 	"slices"
 	"time"
 
@@ -58,7 +57,7 @@ func (s *strike) shelves(host *node) (shelves [][]ledger.Spot) {
 	for _, spot := range host.disk.Spots() {
 		switch last := len(shelves) - 1; {
 		case !acked[spot.Entry.CID.String()] || spot.Cells() == 0:
-		case last >= 0 && shelves[last][0].Path == spot.Path:
+		case last >= 0 && shelves[last][0].File == spot.File:
 			shelves[last] = append(shelves[last], spot)
 		default:
 			shelves = append(shelves, []ledger.Spot{spot})
@@ -83,7 +82,7 @@ func deleteShelves(every int) func(*strike) error {
 		return s.during(s.fault(hosts, record.Down), freeze, func() error {
 			defer thaw()
 			f := s.fault(hosts, record.Erased, record.Dishonest)
-			return s.tamperShelves(f, hosts[0], firsts, func(spot ledger.Spot) error { return os.Remove(spot.Path) })
+			return s.tamperShelves(f, hosts[0], firsts, ledger.Spot.RemoveShelf)
 		})
 	}
 }

@@ -22,8 +22,8 @@ func NameOf(self *identity.Self) string {
 	return record.Name(id[:])
 }
 
-func newDisk(name, dir string, out *record.Writer) *ledger.Disk {
-	return ledger.NewDisk(name, config.DataDir(dir), func(s record.Sweep) { out.Write(record.Record{Sweeps: []record.Sweep{s}}) })
+func newDisk(name string, folder ledger.Folder, out *record.Writer) *ledger.Disk {
+	return ledger.NewDisk(name, folder, func(s record.Sweep) { out.Write(record.Record{Sweeps: []record.Sweep{s}}) })
 }
 
 // Watch keeps the ledgers of all the hosts under a folder until ctx ends. It
@@ -40,7 +40,7 @@ func Watch(ctx context.Context, dir, machine string, out *record.Writer) error {
 			return err
 		}
 		out.Write(record.Record{Nodes: []record.Node{{Name: NameOf(self), Role: record.Host, Machine: machine, Dir: dir}}})
-		disks = append(disks, newDisk(NameOf(self), dir, out))
+		disks = append(disks, newDisk(NameOf(self), ledger.Dir(config.DataDir(dir)), out))
 	}
 	watches, ctx := errgroup.WithContext(ctx)
 	for _, disk := range disks {

@@ -19,8 +19,11 @@ type Client struct {
 }
 
 // New returns a client that calls as self.
-func New(self *identity.Self, keepers []wire.Peer) *Client {
-	c := wire.NewClient(self, wire.ClientOptions{})
+func New(self *identity.Self, keepers []wire.Peer) *Client { return NewOver(nil, self, keepers) }
+
+// NewOver is [New] for a client that makes its connections with dial.
+func NewOver(dial wire.Dial, self *identity.Self, keepers []wire.Peer) *Client {
+	c := wire.NewClient(self, wire.ClientOptions{Dial: dial})
 	return &Client{c, wire.NewKeepers(c, keepers)}
 }
 

@@ -1,0 +1,122 @@
+package promises
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Simulation is a run in the simulator, as drawn from a seed.
+type Simulation struct {
+	Options
+	Shape sim.Config
+}
+
+// Draw draws a swarm's shape, its code, and which kinds of fault are on. With only
+// some on, mixes come up that a run with all of them would drown out.
+func Draw(seed uint64) Simulation {
+	rng := load.NewRand(seed, shapeStream)
+	code := drawCode(rng)
+	keepers := pick(rng, [][2]int{{1, 1}, {2, 1}, {3, 3}, {3, 3}, {4, 3}})
+	s := Simulation{Shape: sim.Config{
+		Settings: settings.Network{Code: code, Deadline: settings.DefaultDeadline, ShelfSize: pick(rng, []int64{64 << 10, 256 << 10, 1 << 20})},
+		Keepers:  keepers[0], Members: keepers[1],
+		Hosts: code.N + 6 + rng.IntN(code.N/2+1),
+		Link:  pick(rng, []int64{10e6 / 8, 100e6 / 8}),
+	}}
+	s.Shape.Regions = pick(rng, []int{0, s.Shape.Hosts / 2, s.Shape.Hosts})
+
+	const deadlines, stores, fetches = 4, 80, 160
+	seconds := deadlines * time.Duration(settings.DefaultDeadline).Seconds()
+	s.Options = Options{
+		Seed: seed, Stores: stores / seconds, Fetches: fetches / seconds, Flood: 20,
+		Least: record.Least{Deadlines: deadlines, Stores: stores / 4, Fetches: fetches / 4},
+	}
+	for _, kind := range shuffled(rng, Kinds) {
+		if kind.wide && rng.IntN(4) == 0 || !kind.wide && rng.IntN(6) == 0 {
+			s.Faults = append(s.Faults, kind)
+		}
+	}
+	if len(s.Faults) == 0 {
+		s.Faults = []Kind{pick(rng, Kinds)}
+	}
+	return s
+}
+
+// drawCode gives a tenth of the seeds the default code. The others are narrower, and so quicker.
+func drawCode(rng *rand.Rand) erasure.Code {
+	kind, shape := pick(rng, []erasure.Kind{erasure.ReedSolomon, erasure.Regenerating}), pick(rng, [][2]int{{2, 6}, {3, 8}, {3, 9}, {4, 10}})
+	if rng.IntN(10) == 0 {
+		kind, shape = erasure.Regenerating, [2]int{8, 24}
+	}
+	code, err := erasure.UsualCode(kind, shape[0], shape[1])
+	if err != nil {
+		panic(err)
+	}
+	return code
+}
+
+func pick[T any](rng *rand.Rand, among []T) T { return among[rng.IntN(len(among))] }
+
+func (s Simulation) String() string {
+	var faults []string
+	for _, kind := range s.Faults {
+		faults = append(faults, kind.Name)
+	}
+	slices.Sort(faults)
+	return fmt.Sprintf("%v; %d hosts in %d regions, at %d Mbit/s; %d keepers, %d with etcd; faults %v",
+		s.Shape.Settings.Code, s.Shape.Hosts, s.Shape.Regions, s.Shape.Link*8/1e6, s.Shape.Keepers, s.Shape.Members, faults)
+}
+
+// Run is [Run] for a simulation, inside a synctest bubble. It writes clients'
+// configs in dir, and returns the checksum of all that crossed the network.
+func (s Simulation) Run(ctx context.Context, dir string, out *record.Writer, trace io.Writer) (checksum uint32, err error) {
+	s.Shape.Log = trace
+	swarm := sim.Start(s.Seed, s.Shape)
+	defer swarm.Close()
+	s.Record, s.Log = out, swarm.Log().With("node", "drill")
+	bed := &simulated{swarm: swarm, configPath: filepath.Join(dir, "operator.toml"), clients: swarm.NewMachine()}
+	operator := config.Client{Self: swarm.Admin.Issue(identity.Operator, identity.Grant{Name: "operator"}), Invitation: swarm.Invitation()}
+	if err := operator.Save(bed.configPath); err != nil {
+		return 0, err
+	}
+	if err := bed.awaitReady(ctx); err != nil {
+		return 0, err
+	}
+	err = drill(ctx, bed, s.Options)
+	return swarm.Network.Checksum(), err
+}
+
+// awaitReady returns once every host has joined, and the swarm takes stores.
+func (s *simulated) awaitReady(ctx context.Context) error {
+	c, err := client.Open(s.configPath, client.WithDialer(s.dial()))
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(s.swarm.Settings.Deadline))
+	defer cancel()
+	for {
+		status, _ := c.Status(ctx) // The zero report is not ready.
+		good := slices.DeleteFunc(status.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good })
+		if status.Sure && status.Storing && len(good) == len(s.swarm.Hosts) {
+			return nil
+		} else if load.Sleep(ctx, time.Second) != nil {
+			return fmt.Errorf("the swarm did not start: %d hosts are good, and status warns %q", len(good), status.Warnings)
+		}
+	}
+}

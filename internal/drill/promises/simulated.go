@@ -1,0 +1,160 @@
+package promises
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/sim"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// simulated is a swarm in memory.
+type simulated struct {
+	swarm      *sim.Swarm
+	configPath string
+	clients    *sim.Sockets
+}
+
+func (s *simulated) nodes() (all []*node) {
+	for _, sn := range slices.Concat(s.swarm.Keepers, s.swarm.Hosts) {
+		n := &node{machine: &simulatedNode{node: sn}, role: record.Keeper, label: sn.Name, self: sn.Self, addr: sn.Addr, region: sn.Region}
+		if sn.Self.Role() != identity.Keeper {
+			n.role, n.folder = record.Host, newMemoryFolder(sn)
+		}
+		all = append(all, n)
+	}
+	return all
+}
+
+func (s *simulated) admin() *identity.Self { return s.swarm.Admin }
+func (s *simulated) config() string        { return s.configPath }
+func (s *simulated) gateway() string       { return "" }
+func (s *simulated) dial() wire.Dial       { return s.clients.Dial }
+
+func (s *simulated) lacks(needs need) string {
+	if needs&kernel != 0 {
+		return "it takes real processes"
+	}
+	return ""
+}
+
+// cut has no use for bothWays, since a stream needs both.
+func (s *simulated) cut(from, to []netip.Addr, _ bool) (func() error, error) {
+	mend := s.swarm.Network.Cut(from, to)
+	return func() error { mend(); return nil }, nil
+}
+
+// untilUpload is about how long the round trips before an upload take here, and do not on loopback.
+const untilUpload = 600 * time.Millisecond
+
+func (s *simulated) startPut(ctx context.Context, file load.File) (kill func(), err error) {
+	sockets := s.swarm.NewMachine()
+	door, err := operator.OpenClient(s.configPath, client.WithDialer(sockets.Dial))
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	go func() {
+		defer door.Close()
+		door.Put(ctx, file) // Nobody is left to hear how it ends.
+	}()
+	load.Sleep(ctx, untilUpload)
+	return func() { sockets.Close(); stop() }, nil
+}
+
+// simulatedNode is a node of such a swarm.
+type simulatedNode struct {
+	node  *sim.Node
+	spare *sim.Disk
+}
+
+func (n *simulatedNode) Pause() error                { n.node.Pause(); return nil }
+func (n *simulatedNode) Resume() error               { n.node.Resume(); return nil }
+func (n *simulatedNode) Kill() error                 { n.node.Kill(); return nil }
+func (n *simulatedNode) powerCut() error             { n.node.PowerCut(); return nil }
+func (n *simulatedNode) start(context.Context) error { n.node.Start(); return nil }
+func (n *simulatedNode) Memory() int64               { return 0 }
+func (n *simulatedNode) copyDisk() error             { n.spare = n.node.CopyDisk(); return nil }
+func (n *simulatedNode) restoreDisk() error          { n.node.SetDisk(n.spare); return nil }
+func (n *simulatedNode) emptyDisk() error            { n.node.SetDisk(sim.NewDisk()); return nil }
+func (n *simulatedNode) misdate(time.Time) error     { return nil } // Its files have no dates.
+func (n *simulatedNode) shrinkDisk() error           { return nil }
+
+func (n *simulatedNode) hide(context.Context) (net.Listener, string, wire.Dial, error) {
+	n.node.Kill()
+	n.node.Port++
+	n.node.Start()
+	sockets := n.node.Sockets()
+	return sockets.Listen(n.node.Addr.Port()), netip.AddrPortFrom(n.node.Addr.Addr(), n.node.Port).String(), sockets.Dial, nil
+}
+
+func (n *simulatedNode) fill(ctx context.Context) error {
+	n.node.Disk().SetFull(true)
+	<-ctx.Done()
+	n.node.Disk().SetFull(false)
+	return nil
+}
+
+// memoryFolder is a simulated host's disk, which says when it is written to.
+type memoryFolder struct {
+	node     *sim.Node
+	written  chan struct{}
+	since    atomic.Int64 // the first write that no look has seen, or zero
+	versions map[string]uint64
+}
+
+// writeBurst is how long the ledger lets a host go on writing before it looks.
+const writeBurst = 5 * time.Millisecond
+
+func newMemoryFolder(n *sim.Node) *memoryFolder {
+	f := &memoryFolder{node: n, written: make(chan struct{}, 1)}
+	n.OnWrite(func() {
+		f.since.CompareAndSwap(0, int64(record.Now()))
+		select {
+		case f.written <- struct{}{}:
+		default:
+		}
+	})
+	return f
+}
+
+func (f *memoryFolder) FS() disk.FS { return f.node.Disk().Data }
+
+func (f *memoryFolder) Shelves() []string { return ledger.ListShelves(f.FS()) }
+
+func (f *memoryFolder) Wait(ctx context.Context) {
+	select {
+	case <-f.written:
+		load.Sleep(ctx, writeBurst)
+	case <-ctx.Done():
+	}
+}
+
+func (f *memoryFolder) Look() (map[string]ledger.Change, record.Time, error) {
+	since := record.Time(f.since.Swap(0))
+	if since == 0 {
+		since = record.Now()
+	}
+	versions, changes := f.node.Disk().Data.Versions(), map[string]ledger.Change{}
+	for name, version := range versions {
+		if !ledger.IsShelf(name) {
+			continue
+		}
+		if changes[name] = ledger.Changed; f.versions[name] == version {
+			changes[name] = ledger.Unchanged
+		}
+	}
+	f.versions = versions
+	return changes, since, nil
+}

@@ -1,0 +1,74 @@
+package promises
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// A testbed is a running swarm, and the ways to get at it. One is made of
+// processes, and one is simulated. The load, the faults and the judge are the same.
+type testbed interface {
+	nodes() []*node
+	admin() *identity.Self
+	config() string  // an operator's config file
+	gateway() string // its URL, if there is one
+	dial() wire.Dial // for clients; nil for TCP
+	// lacks returns why faults with some needs cannot be injected, or nothing.
+	lacks(need) string
+
+	// cut drops the packets from some machines to others, or both ways. With
+	// no others it cuts each off from all.
+	cut(from, to []netip.Addr, bothWays bool) (mend func() error, err error)
+	// startPut begins a store by a process of its own.
+	startPut(ctx context.Context, file load.File) (kill func(), err error)
+}
+
+// machine is one node's process and disk.
+type machine interface {
+	Pause() error
+	Resume() error
+	Kill() error
+	// powerCut is a kill that also loses unsynced writes, where that can be done.
+	powerCut() error
+	// start returns once the node listens.
+	start(ctx context.Context) error
+	// hide starts a host again at another port, and returns a listener at its
+	// address, the port's address, and a way to call that from the same machine.
+	hide(ctx context.Context) (net.Listener, string, wire.Dial, error)
+	// Memory returns the bytes that the process has resident, or zero.
+	Memory() int64
+
+	// These need a node that is paused or down.
+	copyDisk() error
+	restoreDisk() error
+	emptyDisk() error
+	misdate(time.Time) error
+	// shrinkDisk gives the node a disk that fill can fill.
+	shrinkDisk() error
+	// fill takes all the room on the disk, and any that is freed, until ctx ends.
+	fill(ctx context.Context) error
+}
+
+// node is a node of the swarm with its key and, for a host, its ledger.
+type node struct {
+	machine
+	role   record.Role
+	label  string // for people, such as host-7
+	self   *identity.Self
+	addr   netip.AddrPort
+	region string
+	folder ledger.Folder
+
+	name string // in the record
+	disk *ledger.Disk
+}
+
+func (n *node) peer() wire.Peer { return wire.Peer{ID: n.self.ID(), Addr: n.addr.String()} }

@@ -1,0 +1,118 @@
+// Package simrun builds the simulator with a seeded runtime, and runs seeds of it,
+// each in a process of its own.
+package simrun
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/sim/seeded/overlay"
+)
+
+// TraceFile has the nodes' logs and the faults, in the order in which they happened.
+const TraceFile = "trace.log"
+
+// longestRun is the real time after which a seed is taken to hang. Most take seconds.
+const longestRun = 20 * time.Minute
+
+// Batch is some seeds to run.
+type Batch struct {
+	Seeds    []uint64
+	Parallel int
+	Replays  int      // how many of the seeds are run twice, and must end alike
+	Args     []string // for each run, beside its seed and folder
+	Dir      string   // gets a folder for each seed
+	Keep     bool     // the folders of seeds that pass
+}
+
+// Run prints a line for each seed as it ends, and tells of the failures on log.
+// It must be called inside the repository.
+func (b Batch) Run(ctx context.Context, out, log io.Writer) error {
+	work, err := os.MkdirTemp("", "holdfast-sim-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(work)
+	program, err := build(ctx, work)
+	if err != nil {
+		return err
+	}
+	var mu sync.Mutex
+	var failed []uint64
+	began := time.Now()
+	err = load.Each(ctx, b.Seeds, b.Parallel, func(ctx context.Context, i int, seed uint64) error {
+		dir := filepath.Join(b.Dir, fmt.Sprint("seed-", seed))
+		line, ok := b.runSeed(ctx, program, seed, dir)
+		if ok && i < b.Replays {
+			if again, _ := b.runSeed(ctx, program, seed, filepath.Join(dir, "again")); again != line {
+				line, ok = fmt.Sprintf("seed %d FAILED to replay: %q, and then %q", seed, line, again), false
+			}
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if fmt.Fprintln(out, line); !ok {
+			failed = append(failed, seed)
+			fmt.Fprintf(log, "  see %s; repeat it with: make sim SEEDS=%d\n", dir, seed)
+		} else if !b.Keep {
+			return os.RemoveAll(dir)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	took := time.Since(began)
+	fmt.Fprintf(log, "sim: %d passed, %d failed\nThat took %v: %.0f seeds an hour.\n", len(b.Seeds)-len(failed), len(failed), took.Round(time.Second), float64(len(b.Seeds))/took.Hours())
+	if len(failed) > 0 {
+		return fmt.Errorf("seeds %v failed", failed)
+	}
+	return nil
+}
+
+func build(ctx context.Context, dir string) (program string, _ error) {
+	env, err := exec.CommandContext(ctx, "go", "env", "GOROOT", "GOVERSION").Output()
+	if err != nil {
+		return "", fmt.Errorf("the simulator is built with Go: %w", err)
+	}
+	root, version, _ := strings.Cut(strings.TrimSpace(string(env)), "\n")
+	patches, err := overlay.Write(dir, strings.TrimSpace(root), version)
+	if err != nil {
+		return "", err
+	}
+	program = filepath.Join(dir, "sim.exe")
+	cmd := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-tags=seeded", "-overlay="+patches, "-o", program, "github.com/ferrowood/holdfast/internal/drill/simrun")
+	cmd.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if said, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build the simulator: %w\n%s", err, said)
+	}
+	return program, nil
+}
+
+// runSeed returns the seed's line.
+func (b Batch) runSeed(ctx context.Context, program string, seed uint64, dir string) (line string, ok bool) {
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)); err != nil {
+		return fmt.Sprintf("seed %d FAILED %v", seed, err), false
+	}
+	cmd := exec.CommandContext(ctx, program, append([]string{"-test.timeout", longestRun.String(), "-seed", fmt.Sprint(seed), "-dir", dir}, b.Args...)...)
+	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	said, err := cmd.CombinedOutput()
+	line, _, _ = strings.Cut(string(said), "\n")
+	if !strings.HasPrefix(line, fmt.Sprint("seed ", seed, " ")) {
+		_ = os.WriteFile(filepath.Join(dir, "crash.txt"), said, 0o644) // Its first line is printed anyway.
+		return fmt.Sprintf("seed %d FAILED %s", seed, cmp.Or(line, fmt.Sprint(err))), false
+	}
+	return line, err == nil
+}
