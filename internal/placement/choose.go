@@ -16,8 +16,11 @@ type Key [32]byte
 // over changes one seat, and a small change of weights seldom changes any.
 func (p *Pool) Choose(key Key, l Limits, seated []Host, count int, ok func(Host) bool) ([]Host, bool) {
 	for try := range fillTries {
-		all := slices.Clone(seated)
-		for _, r := range p.rank(key, try, ok) {
+		all, order := slices.Clone(seated), p.rank(key, try, ok)
+		if len(order) < count {
+			break
+		}
+		for _, r := range order {
 			if h := p.hosts[r.at]; l.Admits(all, h) {
 				if all = append(all, h); len(all) == len(seated)+count {
 					return all[len(seated):], true
