@@ -398,14 +398,12 @@ func TestEmptyFilesUseUpAQuota(t *testing.T) {
 	wantErr(t, "a second empty file", a.Commit(t.Context(), rec, list[1], limited), catalog.ErrOverQuota)
 }
 
-func TestUncommittedSlotsAreChargedAndCountedOnce(t *testing.T) {
+func TestUncommittedSlotsAreChargedAndCounted(t *testing.T) {
 	a, _ := twoKeepers(t)
 	rec := a.open()
 	a.commit(rec, files(1))
 	a.rollUp(rec.ID)
-	for range 2 {
-		must(t, a.ChargeUncommitted(t.Context(), rec.ID, map[identity.ID]int64{operator.ID: 3 * slot.Align}))
-	}
+	must(t, a.ChargeUncommitted(t.Context(), rec.ID, map[identity.ID]int64{operator.ID: fileCost}, 3*slot.Align))
 	if used, held := a.Usage(operator.ID), a.Totals().SlotBytes; used != 2*fileCost || held != 6*slot.Align {
 		t.Errorf("after a file and the three slots of another, usage is %d and the hosts hold %d", used, held)
 	}

@@ -31,22 +31,21 @@ func (s *state) used(operator identity.ID) (sum int64) {
 // maxCharges is how many operators fit a transaction, at a condition and a write each.
 const maxCharges = 100
 
-// ChargeUncommitted charges operators for the bytes that a sealed group's shelves keep
-// of their uncommitted stores, at the rate of [Cost] and even beyond their quotas. A
-// group is charged once, for the operators that have left most.
-func (c *Catalog) ChargeUncommitted(ctx context.Context, id group.ID, left map[identity.ID]int64) error {
-	operators := slices.SortedFunc(maps.Keys(left), func(a, b identity.ID) int { return cmp.Compare(left[b], left[a]) })
+// ChargeUncommitted charges operators, even beyond their quotas, for what a sealed
+// group's shelves keep of their uncommitted stores, and records how many bytes of that
+// no packing list will count. If there are too many, those that owe least go free.
+func (c *Catalog) ChargeUncommitted(ctx context.Context, id group.ID, costs map[identity.ID]int64, unlisted int64) error {
+	operators := slices.SortedFunc(maps.Keys(costs), func(a, b identity.ID) int { return cmp.Compare(costs[b], costs[a]) })
 	_, err := c.rewrite(ctx, id, func(t *txn, _, rec *group.Record) error {
-		if len(left) == 0 || rec.Uncommitted > 0 {
+		if len(costs) == 0 {
 			return errDone
 		}
-		for i, operator := range operators {
-			if rec.Uncommitted += left[operator]; i < maxCharges {
-				key := usageKey(operator, c.opts.Self.ID)
-				used := read(c, func(s *state) versioned[int64] { return s.usage[operator][c.opts.Self.ID] })
-				t.require(stillAt(key, used.revision))
-				t.do(put(key, used.value+left[operator]*int64(rec.Code.K)/int64(rec.Code.N)))
-			}
+		rec.Uncommitted += unlisted
+		for _, operator := range operators[:min(len(operators), maxCharges)] {
+			key := usageKey(operator, c.opts.Self.ID)
+			used := read(c, func(s *state) versioned[int64] { return s.usage[operator][c.opts.Self.ID] })
+			t.require(stillAt(key, used.revision))
+			t.do(put(key, used.value+costs[operator]))
 		}
 		return nil
 	})

@@ -42,7 +42,8 @@ type Record struct {
 	Troubles  []Trouble
 	WriteOffs WriteOffs
 	// Uncommitted is the bytes, on all shelves together, of slots that hosts were
-	// found at sealing to keep for stores that were never committed.
+	// found at sealing to keep for stores that were never committed, and that are
+	// on too few shelves to be listed.
 	Uncommitted int64
 	// ChosenBy is the operator whose word alone ruled out some of the group's hosts,
 	// if any. No other operator's store may count on a copy here.

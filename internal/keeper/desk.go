@@ -315,7 +315,9 @@ func (k *Keeper) tidyDesk(v *census.View) {
 			}
 		}
 	}
-	k.startBilling()
+	if v.Session != 0 {
+		k.startBilling()
+	}
 	for t := range d.tickets {
 		if now.After(t.expires) || t.group != nil && d.groups[t.group.id] == nil {
 			d.releaseLocked(t)

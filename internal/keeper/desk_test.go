@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -57,15 +58,16 @@ func TestEachOperatorHasOneTurnAtAFile(t *testing.T) {
 	})
 }
 
-func TestOneHostCannotSpendAnOperatorsQuota(t *testing.T) {
-	honest, wasteful := identity.ID{1}, identity.ID{2}
+func TestUncommittedSlotsCostWhatTheyWillTakeButOneHostCannotSpendAQuota(t *testing.T) {
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 3, 6)
+	honest, few, many := identity.ID{1}, identity.ID{2}, identity.ID{3}
 	at := func(block int64) group.Place {
-		return group.Place{Offset: block * slot.Align, Entry: slot.Entry{Code: twoOfFour}}
+		return group.Place{Offset: block * slot.Align, Entry: slot.Entry{Code: code}}
 	}
-	u := uncommitted{operators: map[group.Place]identity.ID{at(0): honest, at(1): wasteful}}
-	liar := group.List{at(0), at(0), at(1), at(0), at(2)}
-	due := u.due([]group.List{u.among(liar), u.among(group.List{at(1), at(2)}), nil, nil})
-	if want := map[identity.ID]int64{wasteful: 2 * slot.Align}; !maps.Equal(due, want) {
-		t.Errorf("the charges are %v, want %v", due, want)
+	u := uncommitted{operators: map[group.Place]identity.ID{at(0): honest, at(1): few, at(2): many}}
+	liar := group.List{at(0), at(0), at(1), at(0), at(2), at(3)}
+	costs, unlisted := u.due([]group.List{u.among(liar), u.among(group.List{at(3), at(2), at(1)}), {at(2)}, nil})
+	if want := map[identity.ID]int64{few: slot.Align, many: 3 * slot.Align}; !maps.Equal(costs, want) || unlisted != 2*slot.Align {
+		t.Errorf("the charges are %v, with %d bytes unlisted; want %v", costs, unlisted, want)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -32,21 +33,28 @@ func (d *desk) charged(g *openGroup, place group.Place) {
 	delete(g.uncommitted.operators, place)
 }
 
-// due returns the bytes that each operator has left on the hosts, given the places
-// that each shelf has proved. A slot on one host alone is free: a host could refuse
-// uploads, keep them all the same, and so spend an operator's quota.
-func (u uncommitted) due(proved []group.List) map[identity.ID]int64 {
-	hosts := map[group.Place]int64{}
+// due returns what each operator owes, given the places that each shelf has proved, and
+// the bytes of those that no packing list will count.
+//
+// A file on k shelves is listed and repaired, so it costs as much as if it had been
+// committed. One on fewer costs its slots' part of that. A slot on one host alone is
+// free: a host could refuse uploads, keep them all the same, and so spend a quota.
+func (u uncommitted) due(proved []group.List) (costs map[identity.ID]int64, unlisted int64) {
+	slots := map[group.Place]int{}
 	for _, place := range slices.Concat(proved...) {
-		hosts[place]++
+		slots[place]++
 	}
-	due := map[identity.ID]int64{}
-	for place, count := range hosts {
-		if count > 1 {
-			due[u.operators[place]] += count * place.Entry.Layout().Span()
+	costs = map[identity.ID]int64{}
+	for place, count := range slots {
+		switch e, operator := place.Entry, u.operators[place]; {
+		case count >= e.Code.K:
+			costs[operator] += catalog.Cost(e)
+		case count > 1:
+			costs[operator] += catalog.Cost(e) * int64(count) / int64(e.Code.N)
+			unlisted += e.Layout().Span() * int64(count)
 		}
 	}
-	return due
+	return costs, unlisted
 }
 
 // among returns those of a shelf's places that are u's, in order and once each.
@@ -70,7 +78,8 @@ func (k *Keeper) bill(ctx context.Context, rec *group.Record, u uncommitted) err
 			proved[i] = k.provedOn(ctx, rec, i, h.Peer, u)
 		}
 	})
-	return k.catalog.ChargeUncommitted(ctx, rec.ID, u.due(proved))
+	costs, unlisted := u.due(proved)
+	return k.catalog.ChargeUncommitted(ctx, rec.ID, costs, unlisted)
 }
 
 // provedOn returns the places of u that a shelf keeps, and can prove.
@@ -89,26 +98,17 @@ func (k *Keeper) provedOn(ctx context.Context, rec *group.Record, index int, hos
 	return places
 }
 
-// startBilling bills the groups that have left the desk. The caller holds its lock.
+// startBilling bills the groups that have left the desk, whose lock the caller holds.
+// Each has one try, since a write that seems to fail may have been made.
 func (k *Keeper) startBilling() {
-	d := &k.desk
-	for id, u := range d.unbilled {
+	for id, u := range k.desk.unbilled {
 		rec, ok := k.catalog.Group(id)
-		if !ok {
-			delete(d.unbilled, id)
-		} else if rec.Stage != group.Open {
-			k.do(billChore, id, func(ctx context.Context) error {
-				d.mu.Lock()
-				u.operators = maps.Clone(u.operators) // A last commit may still be returning.
-				d.mu.Unlock()
-				if err := k.bill(ctx, rec, u); err != nil {
-					return err
-				}
-				d.mu.Lock()
-				defer d.mu.Unlock()
-				delete(d.unbilled, id)
-				return nil
-			})
+		if ok && rec.Stage == group.Open {
+			continue
+		}
+		u.operators = maps.Clone(u.operators) // A last commit may still be returning.
+		if !ok || k.do(billChore, id, func(ctx context.Context) error { return k.bill(ctx, rec, u) }) {
+			delete(k.desk.unbilled, id)
 		}
 	}
 }

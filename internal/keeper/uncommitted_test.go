@@ -21,16 +21,16 @@ func TestSlotsThatAreProvedAndNeverCommittedUseUpAQuota(t *testing.T) {
 	}
 	op.abandon(offer)
 
-	// Three of four slots count as three quarters of the file, which leaves as much again.
+	// With k slots the file will be listed and repaired, so it counts in full, and once.
 	ofSize := func(size int64) wire.OfferRequest {
 		return wire.OfferRequest{Entry: slot.Entry{Size: size, Code: s.code}}
 	}
 	s.await("the quota to be charged", func() bool {
-		offer, err := op.tryOffer(ofSize(ownGroup))
+		offer, err := op.tryOffer(ofSize(ownGroup * 6 / 10))
 		if err == nil {
 			op.abandon(offer)
 		}
 		return wire.CodeOf(err) == wire.Denied
 	})
-	op.offer(ofSize(ownGroup * 7 / 10))
+	op.offer(ofSize(ownGroup * 4 / 10))
 }
