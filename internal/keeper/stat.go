@@ -115,18 +115,32 @@ func (k *Keeper) lastProofs(_ context.Context, _ wire.Caller, file wire.TicketID
 	return times, nil
 }
 
+// gatherLastProofs asks every keeper. A late one is not worth waiting for if the
+// others know of a proof of every slot. But of a new file's proofs only one keeper knows.
 func (k *Keeper) gatherLastProofs(ctx context.Context, v *census.View, file wire.TicketID, n int) []time.Time {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	others := v.Others()
-	replies := make([][]int64, len(others)+1)
-	each(len(others), func(i int) {
-		replies[i], _ = ask(ctx, k, min(k.deadline.Beat(), time.Second), lastProofsCall, others[i], file)
-	})
-	replies[len(others)], _ = k.lastProofs(ctx, wire.Caller{}, file)
-	times := make([]time.Time, n)
-	for _, reply := range replies {
-		for i, ms := range reply[:min(n, len(reply))] {
-			if t := time.UnixMilli(ms).UTC(); ms > 0 && t.After(times[i]) {
-				times[i] = t
+	replies := make(chan []int64, len(others)+1)
+	own, _ := k.lastProofs(ctx, wire.Caller{}, file)
+	replies <- own
+	for _, other := range others {
+		go func() {
+			reply, _ := ask(ctx, k, k.patience()/2, lastProofsCall, other, file) // What it knows is then left out.
+			replies <- reply
+		}()
+	}
+	times, late := make([]time.Time, n), time.After(min(k.deadline.Beat(), time.Second))
+	for waiting := len(others) + 1; waiting > 0 && (late != nil || slices.ContainsFunc(times, time.Time.IsZero)); {
+		select {
+		case <-late:
+			late = nil
+		case reply := <-replies:
+			waiting--
+			for i, ms := range reply[:min(n, len(reply))] {
+				if t := time.UnixMilli(ms).UTC(); ms > 0 && t.After(times[i]) {
+					times[i] = t
+				}
 			}
 		}
 	}
