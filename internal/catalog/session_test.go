@@ -99,6 +99,7 @@ func TestASessionThatLapsesByOurOwnClockIsOver(t *testing.T) {
 type faultyKV struct {
 	clientv3.KV
 	around atomic.Pointer[func(commit func() error) error] // for the next one that has conditions
+	refuse atomic.Bool                                     // every one that writes
 }
 
 func (kv *faultyKV) Txn(ctx context.Context) clientv3.Txn {
@@ -109,6 +110,7 @@ type faultyTxn struct {
 	clientv3.Txn
 	kv          *faultyKV
 	conditional bool
+	writes      bool
 }
 
 func (t *faultyTxn) If(cmps ...clientv3.Cmp) clientv3.Txn {
@@ -117,7 +119,7 @@ func (t *faultyTxn) If(cmps ...clientv3.Cmp) clientv3.Txn {
 }
 
 func (t *faultyTxn) Then(ops ...clientv3.Op) clientv3.Txn {
-	t.Txn = t.Txn.Then(ops...)
+	t.Txn, t.writes = t.Txn.Then(ops...), slices.ContainsFunc(ops, clientv3.Op.IsPut)
 	return t
 }
 
@@ -126,7 +128,9 @@ func (t *faultyTxn) Commit() (reply *clientv3.TxnResponse, err error) {
 		reply, err = t.Txn.Commit()
 		return err
 	}
-	if t.conditional {
+	if t.writes && t.kv.refuse.Load() {
+		return nil, errCut
+	} else if t.conditional {
 		if around := t.kv.around.Swap(nil); around != nil {
 			err = (*around)(commit)
 			return reply, err
@@ -166,4 +170,33 @@ func TestAWriteThatIsOvertakenByTheEndOfItsSessionFails(t *testing.T) {
 	wantErr(t, "commit", k.Commit(t.Context(), rec, files(1)[0], operator), catalog.ErrNoQuorum)
 	k.session(rec.Owner)
 	k.wantFiles(rec.ID, nil)
+}
+
+func TestASessionThatCannotWriteEnds(t *testing.T) {
+	t.Parallel()
+	q := quorumtest.Start(t, 1)
+	other, k := startKeeper(t, q), newKeeper(t, q)
+	kv := &faultyKV{KV: k.etcd().KV}
+	k.etcd().KV, k.opts.Deadline = kv, quorumtest.Deadline
+	k.start()
+	old := k.session()
+	await(t, "both keepers to be known", func() bool { return len(other.Keepers()) == 2 })
+	kv.refuse.Store(true)
+	await(t, "the other keeper to be alone", func() bool { return len(other.Keepers()) == 1 })
+	await(t, "the reason", func() bool { return errors.Is(k.WriteError(), errCut) })
+	kv.refuse.Store(false)
+	k.session(old)
+}
+
+func TestAKeeperIsUnsteadyFromItsThirdSessionInADeadline(t *testing.T) {
+	t.Parallel()
+	k := newKeeper(t, quorumtest.Start(t, 1))
+	for i, want := range []bool{false, false, true} {
+		k.start()
+		k.session()
+		if got := k.Keepers()[0].Unsteady; got != want {
+			t.Errorf("in session %d, unsteady is %v", i+1, got)
+		}
+		k.stop()
+	}
 }

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/census"
@@ -42,7 +43,21 @@ func addrOfKeeper(v *census.View, h *census.Host) string {
 
 func inSeconds(s float64) time.Duration { return time.Duration(s+0.5) * time.Second }
 
-// noteLoss takes in the date of a loss. A seat that nobody is known to have held has none.
+// undatedLosses gives an age to the seats that nobody is known to have held, as
+// after a lost catalog. It runs from when this keeper first saw any.
+type undatedLosses struct{ sinceMS atomic.Int64 }
+
+// since takes in whether there are any now, and returns their date or zero.
+func (u *undatedLosses) since(some bool, now time.Time) int64 {
+	if some {
+		u.sinceMS.CompareAndSwap(0, now.UnixMilli())
+	} else {
+		u.sinceMS.Store(0)
+	}
+	return u.sinceMS.Load()
+}
+
+// noteLoss takes in the date of a loss, if it has one.
 func noteLoss(r *wire.SwarmReport, sinceMS int64) {
 	if sinceMS > 0 {
 		r.OldestLoss = max(r.OldestLoss, time.Since(time.UnixMilli(sinceMS)).Seconds())

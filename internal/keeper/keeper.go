@@ -92,6 +92,7 @@ type Keeper struct {
 
 	chronicle chronicle
 	report    cachedReport
+	undated   undatedLosses
 
 	budget      callBudget
 	joins       *joinMeter

@@ -201,3 +201,25 @@ func TestAKeeperWithoutAQuorumSaysWhatItKnows(t *testing.T) {
 		t.Errorf("status is %+v", status)
 	}
 }
+
+func TestAnOrdinaryRestartRaisesNoWarning(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(1000)
+	// Longer than the limit on a proof, so that a date that stood still would show.
+	for end := time.Now().Add(2 * quorumtest.Deadline.ProofLimit()); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		s.wantCalm()
+	}
+	s.keeper.stop()
+	s.start(s.keeper)
+	s.await("a session", func() bool { status, _ := s.client.Status(t.Context()); return status.Storing })
+	s.wantCalm()
+	s.awaitWhole(f)
+	s.wantCalm()
+}
+
+func (s *swarm) wantCalm() {
+	s.Helper()
+	if status, _ := s.client.Status(s.Context()); warns(status, "overdue") || warns(status, "oldest loss") {
+		s.Fatalf("status warns: %q", status.Warnings)
+	}
+}

@@ -90,6 +90,7 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 }
 
 func (k *Keeper) countLosses(v *census.View, r *wire.SwarmReport) {
+	undated := false
 	for _, need := range k.needs(v) {
 		rec, ok := k.catalog.Group(need.Shelf.Group)
 		if !ok {
@@ -103,8 +104,10 @@ func (k *Keeper) countLosses(v *census.View, r *wire.SwarmReport) {
 		}
 		if need.Reason != repair.Departing && files > 0 {
 			noteLoss(r, need.SinceMS)
+			undated = undated || need.SinceMS == 0
 		}
 	}
+	noteLoss(r, k.undated.since(undated && v.Surveyed, time.Now()))
 	for h := range v.All() {
 		k.countUnwritten(h, r)
 	}
