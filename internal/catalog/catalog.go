@@ -43,7 +43,7 @@ var (
 	// ErrNoQuorum means that the outcome is unknown.
 	ErrNoQuorum error = wire.Errorf(wire.Unavailable, "this keeper is not in touch with a quorum of keepers")
 	// ErrFull means that etcd takes no writes from any keeper. The outcome is unknown.
-	ErrFull error = wire.Errorf(wire.Unavailable, "the catalog has met etcd's quota, so nothing can be stored or repaired; stop all members, then start them")
+	ErrFull error = wire.ErrCatalogFull
 )
 
 // Store is as much of etcd's client as a catalog uses.

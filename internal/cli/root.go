@@ -121,7 +121,7 @@ func failureOf(err error) failure { return failure{codeOf(err), err.Error()} }
 
 // adviceFor returns a line on what to do, for errors that any command may meet.
 func adviceFor(err error) string {
-	if errors.Is(err, wire.ErrNoKeeper) && !errors.Is(err, context.Canceled) {
+	if errors.Is(err, wire.ErrNoKeeper) && !errors.Is(err, context.Canceled) && !errors.Is(err, wire.ErrCatalogFull) {
 		return "\nCheck this machine's connection, and that most of the keepers in the config are running."
 	}
 	return ""

@@ -69,6 +69,12 @@ func Ask[Req, Reply any](ctx context.Context, k *Keepers, call Call[Req, Reply],
 // ErrNoKeeper matches a failure that is the keepers', and no one file's or host's.
 var ErrNoKeeper = &Error{Code: Unavailable, Message: "no keeper could answer", Cause: "no_keeper"}
 
+// ErrCatalogFull is a keeper's answer to a write while etcd is at its quota.
+var ErrCatalogFull = &Error{
+	Code: Unavailable, Cause: "catalog_full",
+	Message: "the keepers' catalog has met etcd's quota, so nothing can be stored or repaired until their admin restarts all members",
+}
+
 func noKeeper(reason error) error {
 	return fmt.Errorf("%w: %w", ErrNoKeeper, reason)
 }
