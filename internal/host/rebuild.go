@@ -68,7 +68,7 @@ func (h *Host) sendComplaints(ctx context.Context) {
 				h.log.Warn("a helper sent wrong bytes", "host", c.Host.Short(), "group", c.Group)
 			}
 			if _, err := wire.Ask(ctx, h.keepers, wire.Complain, c); err != nil && ctx.Err() == nil {
-				h.log.Debug("cannot complain to a keeper", "host", c.Host.Short(), "error", err)
+				h.log.Warn("cannot complain to a keeper", "host", c.Host.Short(), "error", err)
 			}
 		}
 	}

@@ -67,7 +67,10 @@ func (h *Host) scrub(ctx context.Context) {
 	owed := 1.0
 	for last := time.Now(); pause.For(ctx, h.deadline().Grace()); {
 		ids, err := h.store.Shelves()
-		if err != nil || len(ids) == 0 {
+		if err != nil {
+			h.log.Warn("cannot list the shelves to check them", "error", err)
+		}
+		if len(ids) == 0 {
 			last = time.Now()
 			continue
 		}

@@ -2,6 +2,7 @@ package keeper
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 )
@@ -28,10 +29,27 @@ type chores struct {
 	running map[choreKey]bool
 	counts  map[*chore]int
 	failed  recent[choreKey]
+	failing map[*chore]time.Time // since when each kind has only failed, or was last warned of
 }
 
 func (c *chores) init(ctx context.Context) {
-	c.ctx, c.running, c.counts = ctx, map[choreKey]bool{}, map[*chore]int{}
+	c.ctx, c.running, c.counts, c.failing = ctx, map[choreKey]bool{}, map[*chore]int{}, map[*chore]time.Time{}
+}
+
+// keepsFailing records how a chore ended, and reports true once in each stretch
+// of time through which its kind has failed and never succeeded. One failure means
+// little, as hosts come and go.
+func (c *chores) keepsFailing(kind *chore, err error, now time.Time, stretch time.Duration) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	since, failing := c.failing[kind]
+	if err == nil {
+		delete(c.failing, kind)
+	} else if !failing || now.Sub(since) > stretch {
+		c.failing[kind] = now
+		return failing
+	}
+	return false
 }
 
 func (c *chores) wait() { c.wg.Wait() }
@@ -74,9 +92,13 @@ func (k *Keeper) begin(kind *chore, subject any, f func(context.Context) error) 
 		// No chore is worth more than this, and none may hang on a lost quorum.
 		ctx, cancel := context.WithTimeout(ctx, time.Duration(k.deadline))
 		defer cancel()
-		if err := f(ctx); err != nil {
+		err, level := f(ctx), slog.LevelDebug
+		if c.keepsFailing(kind, err, time.Now(), k.deadline.Grace()) {
+			level = slog.LevelWarn
+		}
+		if err != nil {
 			c.failed.set(key)
-			k.log.Debug("chore failed", "chore", kind.name, "subject", subject, "error", err)
+			k.log.Log(ctx, level, "chore failed", "chore", kind.name, "subject", subject, "error", err)
 		}
 		c.mu.Lock()
 		defer c.mu.Unlock()

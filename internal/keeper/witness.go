@@ -116,6 +116,9 @@ func (k *Keeper) probe(ctx context.Context, _ wire.Caller, req wire.ProbeRequest
 		_, err := ask(ctx, k, min(req.Within, k.deadline.Grace()), wire.Ping, req.Hosts[i], wire.PingRequest{})
 		reached[i] = err == nil
 	})
+	if err := k.fitness.callError(); err != nil {
+		return nil, wire.Errorf(wire.Unavailable, "this keeper cannot make calls: %v", err) // so it would miss any host
+	}
 	return reached, nil
 }
 

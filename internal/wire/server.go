@@ -171,6 +171,8 @@ func (h httpLog) Write(p []byte) (int, error) {
 	level := slog.LevelDebug
 	if strings.HasPrefix(string(p), "http: panic") {
 		level = slog.LevelError
+	} else if strings.HasPrefix(string(p), "http: Accept error") { // our own trouble, where the rest are callers'
+		level = slog.LevelWarn
 	}
 	h.log.Log(context.Background(), level, strings.TrimSpace(string(p)))
 	return len(p), nil
