@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -89,4 +90,25 @@ func TestTheWordOfManyKeysSavesNoHostThatFailsItsReaders(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Its own complaints of a shelf that it serves well use up all that anonymous ones may start.
+func TestALiarCannotHideBehindItsOwnComplaints(t *testing.T) {
+	s := newPatientSwarm(t) // whose first visits are minutes apart, and whose rations do not come back
+	sound, spoiled := s.put(3<<20), s.put(3<<20)
+	holders, others := s.awaitWhole(sound), s.awaitWhole(spoiled)
+	cheat := holders[slices.IndexFunc(holders, func(h *node) bool { return slices.Contains(others, h) })] // twice four of seven
+	s.corrupt(cheat, liar.Conduct{Vice: liar.Garble, Groups: []group.ID{s.shelfOf(spoiled, 0).Group}})
+	complain := s.complainOf(sound, 0, cheat)
+	for stripe := range int64(12) {
+		complain(stripe)
+		time.Sleep(100 * time.Millisecond)
+	}
+	operator := wiretest.Client(t, s.operator)
+	_, err := wire.Complain.Do(t.Context(), operator, s.keeper.peer(), wire.Complaint{Host: cheat.self.ID(), Group: s.shelfOf(spoiled, 0).Group})
+	s.must(err)
+	s.await("a strike", func() bool {
+		detail, _ := wire.StatHost.Do(t.Context(), operator, s.keeper.peer(), cheat.self.ID())
+		return detail.Strikes > 0
+	})
 }
