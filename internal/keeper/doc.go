@@ -47,6 +47,7 @@
 //	docket.go      lines up the challenges that are due
 //	challenge.go   sees one through
 //	visit.go       sends each host a reader now and then
+//	complaints.go  takes readers' complaints, and rations the trials that they start
 //	trial.go       tries a complaint, by reading from the accused
 //	charges.go     keeps the complaints that still stand, and convicts
 //	standing.go    records that a host is gone, back or leaving

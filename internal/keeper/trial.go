@@ -12,82 +12,15 @@ import (
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/repair"
-	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-var (
-	trialChore = &chore{"try a complaint", 32}
-	// Apart from the others, so that a flood of complaints cannot hold these up.
-	chargeChore  = &chore{"try a charge", 64}
-	forwardChore = &chore{"pass a complaint on", 32}
-)
-
-// Complaints are anonymous, and a trial reads about a megabyte. These bound what
-// false ones can cost: a host 3 MB in a grace, and a keeper 5 MB a second.
-const (
-	trialsPerHost   = 4  // in a grace; more than it takes to ban or dismiss one
-	trialsPerKeeper = 32 // in a beat
-)
-
-// complaintRation limits the trials that complaints start. Those that follow a
-// visit or a conviction have limits of their own.
-type complaintRation struct {
-	byHost *ration[group.HostNum]
-	inAll  *ration[struct{}]
-}
-
-func newComplaintRation(d settings.Deadline) complaintRation {
-	return complaintRation{newRation[group.HostNum](trialsPerHost, d.Grace()), newRation[struct{}](trialsPerKeeper, d.Beat())}
-}
-
-func (r complaintRation) take(accused group.HostNum, now time.Time) bool {
-	if !r.byHost.take(accused, now) {
-		return false
-	} else if !r.inAll.take(struct{}{}, now) {
-		r.byHost.refund(accused)
-		return false
-	}
-	return true
-}
-
-func (r complaintRation) refund(accused group.HostNum) {
-	r.byHost.refund(accused)
-	r.inAll.refund(struct{}{})
-}
+// chargeChore is apart from those of complaints, so that a flood cannot hold these up.
+var chargeChore = &chore{"try a charge", 64}
 
 type accusation struct {
 	host   group.HostNum
 	charge catalog.Charge
-}
-
-// complain takes anyone's word against a host, and so proves nothing by it. It
-// only has the host's keeper read that stripe for itself.
-func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint) (wire.None, error) {
-	v := k.view.Load()
-	if v.Session == 0 {
-		return wire.None{}, errNoQuorum
-	}
-	accused, ok := k.catalog.HostByID(c.Host)
-	if !ok {
-		return wire.None{}, nil
-	}
-	// Only its own keeper knows whether the host was there throughout a trial.
-	keeper, charge := v.Host(accused.Num).Keeper, catalog.Charge{Group: c.Group, Offset: c.Offset, Stripe: c.Stripe}
-	if keeper == k.id() {
-		k.startTrial(trialChore, accused, charge, c.Evidence)
-	}
-	for _, other := range v.Others() {
-		if other.ID == keeper && from.Role != identity.Keeper {
-			k.do(forwardChore, seatOf{c.Group, accused.Num}, func(ctx context.Context) error {
-				if _, err := ask(ctx, k, k.patience()/2, wire.Complain, other, c); err != nil {
-					return k.charge(ctx, accused, charge) // for whoever takes over
-				}
-				return nil
-			})
-		}
-	}
-	return wire.None{}, nil
 }
 
 // startTrials takes up the charges that stand against one of our hosts.
@@ -97,7 +30,8 @@ func (k *Keeper) startTrials(h catalog.Host) {
 	}
 }
 
-func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge, evidence *wire.Evidence) {
+// startTrial tries a charge, under the ration if it has just come in a complaint.
+func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge, complaint *wire.Complaint) {
 	subject := seatOf{c.Group, accused.Num}
 	if k.swamped(accused.Num) {
 		subject = seatOf{host: accused.Num} // one at a time, as trials load it too
@@ -110,24 +44,11 @@ func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge,
 			return nil
 		}
 		defer k.trying.Delete(subject)
-		if kind == trialChore {
-			return k.tryComplaint(ctx, accused, c, evidence)
+		if complaint != nil {
+			return k.tryComplaint(ctx, accused, c, complaint)
 		}
-		return k.try(ctx, accused, c, evidence)
+		return k.try(ctx, accused, c, nil)
 	})
-}
-
-// tryComplaint drops a complaint that is over the ration. Only a trial that leaves
-// the host its shelf uses that up, so a liar is tried as fast as it is accused.
-func (k *Keeper) tryComplaint(ctx context.Context, accused catalog.Host, c catalog.Charge, evidence *wire.Evidence) error {
-	if !k.complaints.take(accused.Num, time.Now()) {
-		return nil
-	}
-	err := k.try(ctx, accused, c, evidence)
-	if _, _, owed := k.trialOf(accused, c); !owed {
-		k.complaints.refund(accused.Num)
-	}
-	return err
 }
 
 // trialOf returns the trial of a charge, unless the host does not owe that stripe.

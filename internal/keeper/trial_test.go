@@ -87,10 +87,10 @@ func TestComplaintsThatComeToNothingAreRationed(t *testing.T) {
 		panic(http.ErrAbortHandler) // It answers no echo either, so each trial is void after one read.
 	})
 	for range 3 * trialsPerHost { // These name no file, and use up nothing.
-		check(t, k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID, Offset: 1}, nil))
+		check(t, k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID, Offset: 1}, &wire.Complaint{}))
 	}
 	for range 3 * trialsPerHost {
-		if err := k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil); !errors.Is(err, errMistrial) {
+		if err := k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, &wire.Complaint{}); !errors.Is(err, errMistrial) {
 			check(t, err)
 		}
 	}

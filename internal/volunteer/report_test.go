@@ -20,6 +20,7 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 	}{
 		"wrong bytes 2 times lately, and is banned at 3":  {running, wire.Account{Standing: wire.Good, Conduct: wire.Conduct{Strikes: 2, BanAt: 3}}, nil},
 		"readers 1 time lately, and loses its shelves at": {running, wire.Account{Standing: wire.Slow, Conduct: wire.Conduct{Convictions: 1, DismissAt: 3}}, nil},
+		"admin will decide whether it is banned":          {running, wire.Account{Standing: wire.Slow, Conduct: wire.Conduct{Strikes: 4, BanAt: 3}}, nil},
 		"banned: it gave wrong bytes 3 times":             {running, wire.Account{Standing: wire.Banned, Conduct: wire.Conduct{Strikes: 3}}, nil},
 		"gone: it did not answer for 5m":                  {running, wire.Account{Standing: wire.Gone, Grace: 5 * time.Minute, Sure: true, Conduct: wire.Conduct{DismissAt: 3}}, nil},
 		"a keeper has just reached it":                    {Report{Running: &host.Status{PingedAt: time.Now()}}, wire.Account{Standing: wire.Silent}, nil},

@@ -17,6 +17,8 @@ func why(a wire.Account) string {
 	switch {
 	case a.Standing == wire.Banned:
 		return fmt.Sprintf("it gave wrong bytes %s. Test this machine's memory and disk, then join again in a new folder", count(a.Strikes, "time", "times"))
+	case a.Strikes >= a.BanAt && a.BanAt > 0:
+		return fmt.Sprintf("it gave wrong bytes %s, and the network's admin will decide whether it is banned. Test this machine's memory and disk", count(a.Strikes, "time", "times"))
 	case a.Standing == wire.Gone && a.Convictions >= a.DismissAt:
 		return "it kept failing its readers, so its shelves move to others. That is no ban: check its link and disk, and it may start afresh in a day"
 	case a.Standing == wire.Gone:

@@ -205,6 +205,9 @@ type Complaint struct {
 	Finding Finding
 	// Evidence, if a rebuilder has it, is the host's own word for the wrong share.
 	Evidence *Evidence `cbor:",omitempty"`
+	// By is set by a keeper that passes on the complaint of an operator, or of a
+	// host with seats. From anyone else it is ignored.
+	By *identity.ID `cbor:",omitempty"`
 }
 
 // Standing is what the keepers make of a host.
