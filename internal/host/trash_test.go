@@ -64,3 +64,12 @@ func TestAPurgeNeedsTheNetworksKeyAndFreesOnlyWhatItNames(t *testing.T) {
 	r.want("", purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(0, 2), Leftover: true}, 3))
 	r.wantProofs(s, "not_found")
 }
+
+// Or one keeper's key could gather a whole group on one host, a shelf at a time.
+func TestOnlyAFreshOrderOfTheAdminsBringsBackTheTrash(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.stock(5000)
+	r.wantDropped(s, r.successorOf(s, 0).peer)
+	r.want(wire.Denied, errOf(order(r, wire.RestoreTrash, 8)))
+	r.wantProofs(s, "not_found")
+}
