@@ -2,7 +2,9 @@ package admin
 
 import (
 	"context"
+	"time"
 
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -10,7 +12,15 @@ import (
 // keepers have written the order down; each host obeys when it is next heard from.
 func (n *Network) Untrash(ctx context.Context) error {
 	return n.tell(ctx, "the hosts may not get the order", func(keepers *wire.Keepers) error {
-		_, err := wire.Ask(ctx, keepers, wire.Untrash, wire.None{})
+		signed, err := wire.Ask(ctx, keepers, wire.LastUntrash, wire.None{})
+		if err != nil {
+			return err
+		}
+		// The number must rise. The clock sees to that if the catalog has lost the
+		// last order, and the last order does if the clock has gone back.
+		last, _ := signed.Open(n.self.Trust()) // zero if there is none, or it is forged
+		order := wire.UntrashOrder{Number: max(last.Number+1, uint64(time.Now().UnixMilli()))}
+		_, err = wire.Ask(ctx, keepers, wire.Untrash, identity.Sign(n.self, order))
 		return err
 	})
 }

@@ -28,7 +28,7 @@ const (
 	kindStarts      = "s" // keeper ID: the Unix times, in milliseconds, at which its last sessions began
 	kindStanding    = "t" // a host's number: its standing. Written with each verdict, for other writes to depend on
 	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
-	kindUntrash     = "x" // the number of the admin's last order to bring back the trash
+	kindUntrash     = "x" // an Untrash
 )
 
 func entriesPrefix(id group.ID) string { return kindEntries + string(id[:]) }

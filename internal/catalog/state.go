@@ -40,7 +40,7 @@ type state struct {
 	keepers     map[identity.ID]Keeper
 	starts      map[identity.ID][]int64 // see kindStarts
 	provedMS    int64
-	untrash     versioned[uint64]
+	untrash     versioned[Untrash]
 	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
 	generation  versioned[generationRecord]
 	revocations versioned[identity.Revoked]
@@ -141,7 +141,7 @@ func (s *state) applyOne(ch change, n *news) error {
 	case kind == kindUnlisted:
 		return decode(ch, s.unlisted.set)
 	case kind == kindUntrash:
-		return decode(ch, func(v versioned[uint64]) { s.untrash = v })
+		return decode(ch, func(v versioned[Untrash]) { s.untrash = v })
 	case kind == kindRoll:
 		return decode(ch, func(v versioned[int64]) { s.roll = v })
 	case kind == kindGeneration:

@@ -1,17 +1,27 @@
 package catalog
 
-import "context"
+import (
+	"context"
 
-// UntrashOrder returns the number of the admin's last order to bring back the
-// trash, or zero if there has been none.
-func (c *Catalog) UntrashOrder() uint64 {
-	return read(c, func(s *state) uint64 { return s.untrash.value })
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Untrash is the admin's last order to bring back the trash.
+type Untrash struct {
+	Number uint64 // as signed; zero if there has been no order
+	Signed identity.Signed[wire.UntrashOrder]
 }
 
-// OrderUntrash records such an order.
-func (c *Catalog) OrderUntrash(ctx context.Context, number uint64) error {
+// Untrash returns the last order.
+func (c *Catalog) Untrash() Untrash {
+	return read(c, func(s *state) Untrash { return s.untrash.value })
+}
+
+// SetUntrash records an order. The caller has checked its signature.
+func (c *Catalog) SetUntrash(ctx context.Context, order Untrash) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
-		t.do(put(kindUntrash, number))
+		t.do(put(kindUntrash, order))
 		return nil
 	})
 }

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -14,7 +15,13 @@ func (h *Host) emptyTrash() {
 
 // restoreTrash remembers the order only once all of it is done, so that a keeper
 // repeats one that failed.
-func (h *Host) restoreTrash(_ context.Context, _ wire.Caller, order uint64) (int, error) {
+func (h *Host) restoreTrash(_ context.Context, _ wire.Caller, signed identity.Signed[wire.UntrashOrder]) (int, error) {
+	order, err := signed.Open(h.cfg.Self.Trust())
+	if err != nil {
+		return 0, wire.Errorf(wire.Denied, "untrash: %v", err)
+	} else if order.Number <= h.memory.get().Untrashed {
+		return 0, nil
+	}
 	restored, err := h.store.Untrash()
 	if restored > 0 {
 		h.log.Info("brought shelves back from the trash, as the admin ordered", "shelves", restored)
@@ -23,7 +30,7 @@ func (h *Host) restoreTrash(_ context.Context, _ wire.Caller, order uint64) (int
 		h.log.Warn("cannot bring a shelf back from the trash", "error", err)
 		return restored, refusal(err)
 	}
-	h.memory.update(func(r *recollection) { r.Untrashed = order })
+	h.memory.update(func(r *recollection) { r.Untrashed = max(r.Untrashed, order.Number) })
 	nudge(h.memory.urgent)
 	return restored, nil
 }

@@ -8,6 +8,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
+func (r *rig) untrash(signer *identity.Self, number uint64) error {
+	return errOf(order(r, wire.RestoreTrash, identity.Sign(signer, wire.UntrashOrder{Number: number})))
+}
+
 func TestNoOtherShelfKeepsOneFromComingBack(t *testing.T) {
 	r := newRig(t, time.Hour)
 	namesake, sibling := r.stock(5000), r.stock(6000)
@@ -19,7 +23,7 @@ func TestNoOtherShelfKeepsOneFromComingBack(t *testing.T) {
 	must(order(r, wire.OpenShelf, namesake.SignedLabel(5)))
 
 	r.restart()
-	must(order(r, wire.RestoreTrash, 77))
+	r.want("", r.untrash(r.network.Admin, 77))
 	r.restart()
 	r.wantProofs(namesake, "++")
 	r.wantProofs(sibling, "++")
@@ -68,8 +72,14 @@ func TestAPurgeNeedsTheNetworksKeyAndFreesOnlyWhatItNames(t *testing.T) {
 // Or one keeper's key could gather a whole group on one host, a shelf at a time.
 func TestOnlyAFreshOrderOfTheAdminsBringsBackTheTrash(t *testing.T) {
 	r := newRig(t, time.Hour)
+	r.want("", r.untrash(r.network.Admin, 7))
 	s := r.stock(5000)
 	r.wantDropped(s, r.successorOf(s, 0).peer)
-	r.want(wire.Denied, errOf(order(r, wire.RestoreTrash, 8)))
+	r.restart()
+	r.want(wire.Denied, r.untrash(r.keeper, 8))
+	r.want("", r.untrash(r.network.Admin, 7))
+	r.want("", r.untrash(r.network.Admin, 6))
 	r.wantProofs(s, "not_found")
+	r.want("", r.untrash(r.network.Admin, 8))
+	r.wantProofs(s, "++")
 }

@@ -227,6 +227,7 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.EndWait.Handle(s, k.endWait)
 	wire.Revoked.Handle(s, k.revoked)
 	wire.Untrash.Handle(s, k.untrash)
+	wire.LastUntrash.Handle(s, k.lastUntrash)
 	wire.ListPurgeable.Handle(s, k.listPurgeable)
 	wire.OrderPurge.Handle(s, k.purge)
 	gossipCall.Handle(s, k.gossip)

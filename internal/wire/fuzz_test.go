@@ -19,7 +19,7 @@ func (d Download[Req]) types() []reflect.Type      { return Call[Req, None](d).t
 func messageTypes() []reflect.Type {
 	types := []reflect.Type{reflect.TypeFor[Error](), reflect.TypeFor[Ticket](), reflect.TypeFor[Drop]()}
 	for _, call := range []interface{ types() []reflect.Type }{
-		Ping, Probe, Echo, Prove, OpenShelf, PutSlot, SealShelf, DropShelf, CopySlots, RestoreTrash, PurgeShelf, ListPurgeable, OrderPurge, AskSuccessor, ProveSuccessor, Inventory, Describe, Rebuild, AwaitRebuild, EndRebuild, Try, ReadShelf,
+		Ping, Probe, Echo, Prove, OpenShelf, PutSlot, SealShelf, DropShelf, CopySlots, Untrash, RestoreTrash, PurgeShelf, ListPurgeable, OrderPurge, AskSuccessor, ProveSuccessor, Inventory, Describe, Rebuild, AwaitRebuild, EndRebuild, Try, ReadShelf,
 		Hello, Join, Offer, Renew, Replace, Commit, Abandon, Lookup, Complain, Stat, Status, Revoke, Revoked,
 		Verify, Distrust, AskLoad, Clock, AccountOf, Overview, ListHosts, StatHost,
 	} {

@@ -9,7 +9,9 @@ import (
 var (
 	// Untrash has every host bring back the shelves in its trash, now or when it is
 	// next heard from. It returns once the order is in the catalog.
-	Untrash = Call[None, None]{Path: "/v1/untrash", From: identity.Admin, Class: Control}
+	Untrash = Call[identity.Signed[UntrashOrder], None]{Path: "/v1/untrash", From: identity.Admin, Class: Control}
+	// LastUntrash returns the order that is there, if any.
+	LastUntrash = Call[None, identity.Signed[UntrashOrder]]{Path: "/v1/untrash/last", From: identity.Admin, Class: Control}
 	// ListPurgeable returns what only a purge can free on this keeper's own hosts,
 	// in the groups named or else in all.
 	ListPurgeable = Call[[]group.ID, Purgeable]{Path: "/v1/purgeable", From: identity.Admin, Class: Control, Limit: 16 << 20}
@@ -19,13 +21,26 @@ var (
 
 // And the keeper's calls to a host.
 var (
-	// RestoreTrash takes the number of an Untrash, which the host then gives in its
-	// vitals. It returns how many shelves came back. That destroys nothing, so a
-	// keeper's word is enough.
-	RestoreTrash = Call[uint64, int]{Path: "/v1/trash/restore", From: identity.Keeper, Class: Control}
+	// RestoreTrash returns how many shelves came back. The host then gives the order's
+	// number in its vitals.
+	RestoreTrash = Call[identity.Signed[UntrashOrder], int]{Path: "/v1/trash/restore", From: identity.Keeper, Class: Control}
 	// PurgeShelf is a Conflict if the shelf is not the one that the purge names.
 	PurgeShelf = Call[PurgeOrder, None]{Path: "/v1/shelf/purge", From: identity.Keeper, Class: Control, Limit: 1 << 20}
 )
+
+// UntrashOrder is the network key's, and a host obeys it only if it has obeyed none
+// with as high a number. It can leave a host with two shelves of a group, so a
+// keeper that could give or repeat it could gather a whole group on one host.
+type UntrashOrder struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+}
+
+// Purpose implements [identity.Statement].
+func (UntrashOrder) Purpose() string { return "holdfast untrash v1" }
+
+// ByAdmin implements [identity.AdminStatement].
+func (UntrashOrder) ByAdmin() {}
 
 // Purge is the network key's word that some kept slots need no successor. It names
 // one shelf by its whole label and each slot by its root, so a replay can free
