@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/internal/admin"
-	"github.com/ferrowood/holdfast/internal/unit"
 )
 
 func newKeeperAnnounce() *cobra.Command {
@@ -40,11 +39,6 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 	})
 }
 
-// addAnnounceTimeout adds --timeout, and returns what makes a context that ends with it.
 func addAnnounceTimeout(cmd *cobra.Command) func() (context.Context, context.CancelFunc) {
-	timeout := unit.Duration(30 * time.Second)
-	cmd.Flags().Var(&timeout, "timeout", "how long to try to tell the swarm")
-	return func() (context.Context, context.CancelFunc) {
-		return context.WithTimeout(cmd.Context(), time.Duration(timeout))
-	}
+	return addTimeoutFlag(cmd, 30*time.Second, "how long to try to tell the swarm")
 }

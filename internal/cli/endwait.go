@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"context"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/internal/admin"
-	"github.com/ferrowood/holdfast/internal/unit"
 )
 
 func newEndWait() *cobra.Command {
@@ -22,10 +20,9 @@ Nothing is deleted.`,
 		Example: "  holdfast end-wait --dir network",
 		Args:    cobra.NoArgs,
 	}
-	timeout := unit.Duration(30 * time.Second)
-	cmd.Flags().Var(&timeout, "timeout", "how long to try for")
+	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
 	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
-		ctx, cancel := context.WithTimeout(cmd.Context(), time.Duration(timeout))
+		ctx, cancel := withTimeout()
 		defer cancel()
 		ended, err := network.EndWait(ctx)
 		if err != nil {

@@ -27,6 +27,15 @@ func runOnNetwork(cmd *cobra.Command, run func(network *admin.Network, args []st
 	return cmd
 }
 
+// addTimeoutFlag adds --timeout, and returns what makes a context that ends with it.
+func addTimeoutFlag(cmd *cobra.Command, usual time.Duration, usage string) func() (context.Context, context.CancelFunc) {
+	timeout := unit.Duration(usual)
+	cmd.Flags().Var(&timeout, "timeout", usage)
+	return func() (context.Context, context.CancelFunc) {
+		return context.WithTimeout(cmd.Context(), time.Duration(timeout))
+	}
+}
+
 func newKeeperAdd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add --dir DIR ADDRESS",
@@ -100,8 +109,7 @@ config file, or any node's ID. The files that an operator stored stay.`,
 		Example: "  holdfast operator revoke --dir network alice",
 		Args:    cobra.MinimumNArgs(1),
 	}
-	timeout := unit.Duration(30 * time.Second)
-	cmd.Flags().Var(&timeout, "timeout", "how long to try for")
+	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
 	return runOnNetwork(cmd, func(network *admin.Network, keys []string) (err error) {
 		ids := make([]identity.ID, len(keys))
 		for i, key := range keys {
@@ -109,7 +117,7 @@ config file, or any node's ID. The files that an operator stored stay.`,
 				return err
 			}
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), time.Duration(timeout))
+		ctx, cancel := withTimeout()
 		defer cancel()
 		if err := network.Revoke(ctx, ids...); err != nil {
 			return err

@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/unit"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -31,10 +30,9 @@ a keeper: the list is the keepers' word.`,
   holdfast purge --dir network --yes`,
 	}
 	yes := cmd.Flags().Bool("yes", false, "free what the last run showed")
-	timeout := unit.Duration(5 * time.Minute)
-	cmd.Flags().Var(&timeout, "timeout", "how long to try for")
+	withTimeout := addTimeoutFlag(cmd, 5*time.Minute, "how long to try for")
 	return runOnNetwork(cmd, func(network *admin.Network, args []string) (err error) {
-		ctx, cancel := context.WithTimeout(cmd.Context(), time.Duration(timeout))
+		ctx, cancel := withTimeout()
 		defer cancel()
 		if *yes && len(args) > 0 {
 			return usagef("--yes frees what was last shown: name the groups in that run")

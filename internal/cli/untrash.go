@@ -1,13 +1,11 @@
 package cli
 
 import (
-	"context"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/internal/admin"
-	"github.com/ferrowood/holdfast/internal/unit"
 )
 
 func newUntrash() *cobra.Command {
@@ -22,10 +20,9 @@ If a keeper's key was stolen, remove it first, or it can undo this.`,
 		Example: "  holdfast untrash --dir network",
 		Args:    cobra.NoArgs,
 	}
-	timeout := unit.Duration(30 * time.Second)
-	cmd.Flags().Var(&timeout, "timeout", "how long to try for")
+	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
 	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
-		ctx, cancel := context.WithTimeout(cmd.Context(), time.Duration(timeout))
+		ctx, cancel := withTimeout()
 		defer cancel()
 		if err := network.Untrash(ctx); err != nil {
 			return err
