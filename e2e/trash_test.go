@@ -160,10 +160,10 @@ func (d dev) abandon(f load.File) (holder *swarm.Node) {
 // one shares a group, so its slot goes with the seat.
 func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 	t.Parallel()
-	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Code: "rs", Deadline: deadline})
-	files := someFiles(31, 1000, 2000, 3<<20)
-	stored, small, large := files[0], files[1], files[2]
-	d.put(stored)
+	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Keepers: 3, Code: "rs", Deadline: deadline})
+	// So many that every keeper has a group open.
+	stored, small, large := someFiles(31, slices.Repeat([]int64{1000}, 60)...), load.NewFile(32, 2000), load.NewFile(33, 3<<20)
+	d.put(stored...)
 	first, leaver := d.abandon(small), d.abandon(large)
 	if first != leaver {
 		want(t, done, "host", "leave", "--dir", first.Dir)
@@ -172,7 +172,11 @@ func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 		t.Fatal(got)
 	}
 	d.awaitStatus("the leftover shelf", func(r wire.SwarmReport) bool { return r.Leftovers == 1 && r.StuckLeftovers == 1 })
-	successor := d.holders(stored)[0]
+	at := slices.IndexFunc(d.Hosts(), func(h *swarm.Node) bool { _, err := d.slotOn(h, small, 0); return err == nil })
+	if at < 0 || d.Hosts()[at] == first {
+		t.Fatal("the small file's slot was not handed over")
+	}
+	successor := d.Hosts()[at]
 
 	want(t, usage, "purge", "--dir", d.networkDir(), "--yes")
 	type line struct {
@@ -199,5 +203,5 @@ func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 	}
 	want(t, done, "host", "leave", "--dir", leaver.Dir)
 	d.awaitStatus("no leftover shelf", func(r wire.SwarmReport) bool { return r.Leftovers == 0 })
-	want(t, done, "verify", "--config", d.Config, stored.CID)
+	want(t, done, "verify", "--config", d.Config, stored[0].CID)
 }
