@@ -99,6 +99,19 @@ func (c *Catalog) UnlistedGroups() (ids []group.ID, cut int) {
 	return ids, c.state.unlisted.cut
 }
 
+// UnlistedHosts returns the hosts of which anything is recorded, in order.
+func (c *Catalog) UnlistedHosts() (nums []group.HostNum) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	for num, r := range c.state.unlisted.byHost {
+		if len(r.value.Shelves) > 0 {
+			nums = append(nums, num)
+		}
+	}
+	slices.Sort(nums)
+	return nums
+}
+
 // FindUnlisted returns the places where at least so many shelves are recorded to keep
 // a file, oldest first. A file leaves these records only after it has been listed, so
 // a caller that must not miss it calls this before [Catalog.Find].

@@ -40,10 +40,8 @@ func (s *Survey) Update(v *View, now time.Duration, network settings.Network) (s
 		}
 		*s = Survey{generation: g.Number, began: began, rush: now}
 	}
-	if s.behind = g.Behind; g.Wait.Over {
-		s.sure = true
-	}
-	s.over = s.over || s.sure || now-s.began > mostSurvey*grace
+	s.behind, s.over = g.Behind, s.over || now-s.began > mostSurvey*grace
+	s.sure = s.sure || s.over && g.Wait.Over // by another keeper's survey, or the admin's word
 	if s.sure || v.Session == 0 {
 		return s.sure, s.over
 	}
@@ -77,7 +75,7 @@ func (s *Survey) Update(v *View, now time.Duration, network settings.Network) (s
 		s.sure = s.over && nearlyAll && g.Wait.Through != 0
 	} else {
 		s.over = s.over || unheard < k
-		s.sure = unheard+gone < k || s.over && nearlyAll && g.Wait.Seats > 0
+		s.sure = unheard+gone < k || s.over && (g.Wait.Over || nearlyAll && g.Wait.Seats > 0)
 	}
 	return s.sure, s.over
 }

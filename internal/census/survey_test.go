@@ -42,8 +42,8 @@ func viewOf(behind bool, seats int64, kinds ...hosts) *View {
 func TestASurveyIsSureOnlyOnceNearlyAllSeatsAreHeard(t *testing.T) {
 	heard := func(count, seats int) hosts { return hosts{count: count, seats: seats, heard: true} }
 	mute := func(count, seats int) hosts { return hosts{count: count, seats: seats} }
-	unmarked, ended := viewOf(true, 0, heard(30, 0)), viewOf(true, 500, heard(8, 5))
-	unmarked.Generation.Wait.Through, ended.Generation.Wait.Over = 0, true
+	unmarked, ended, restarted := viewOf(true, 0, heard(30, 0)), viewOf(false, 500, heard(8, 5), hosts{count: 92, goneAt: 101}), viewOf(false, 150, mute(30, 5))
+	unmarked.Generation.Wait.Through, ended.Generation.Wait.Over, restarted.Generation.Wait.Over = 0, true, true
 
 	grace := surveyed.Deadline.Grace()
 	const atOnce, never = 0, time.Duration(1 << 62)
@@ -52,22 +52,23 @@ func TestASurveyIsSureOnlyOnceNearlyAllSeatsAreHeard(t *testing.T) {
 		view       *View
 		over, sure time.Duration
 	}{
-		"fewer than k hosts are away":               {viewOf(false, 185, heard(30, 5), mute(7, 5)), atOnce, atOnce},
-		"strangers with no shelves":                 {viewOf(false, 150, heard(30, 5), mute(100, 0)), most, most},
-		"a few of a large swarm":                    {viewOf(false, 5100, heard(1000, 5), mute(20, 5)), most, most},
-		"enough to hide a group":                    {viewOf(false, 190, heard(30, 5), mute(8, 5)), most, never},
-		"the same, given up for gone in the wait":   {viewOf(false, 190, heard(30, 5), hosts{count: 8, seats: 5, goneAt: 101}), atOnce, never},
-		"the same, gone before it":                  {viewOf(false, 190, heard(30, 5), hosts{count: 8, seats: 5, goneAt: 100}), atOnce, atOnce},
-		"a snapshot from before the first file":     {viewOf(false, 0, heard(8, 0), hosts{count: 16, goneAt: 101}), atOnce, never},
-		"a lost catalog hears every host":           {viewOf(true, 150, heard(30, 5)), quiet, quiet},
-		"it hears all but a few of a large swarm":   {viewOf(true, 5100, heard(1000, 5), mute(20, 0)), most, most},
-		"it hears every seat, and mute strangers":   {viewOf(true, 150, heard(30, 5), mute(100, 0)), most, most},
-		"it knows of hosts whose shelves it lacks":  {viewOf(true, 650, heard(30, 5), mute(100, 0)), most, never},
-		"it hears k hosts of a hundred":             {viewOf(true, 500, heard(8, 5)), quiet, never},
-		"and a thousand keys that hold nothing":     {viewOf(true, 500, heard(8, 5), heard(1000, 0)), quiet, never},
-		"it hears just under nine tenths":           {viewOf(true, 500, heard(89, 5), heard(1, 4)), quiet, never},
-		"it hears only hosts that bring no mark":    {unmarked, quiet, never},
-		"the admin has said that no more will come": {ended, atOnce, atOnce},
+		"fewer than k hosts are away":                {viewOf(false, 185, heard(30, 5), mute(7, 5)), atOnce, atOnce},
+		"strangers with no shelves":                  {viewOf(false, 150, heard(30, 5), mute(100, 0)), most, most},
+		"a few of a large swarm":                     {viewOf(false, 5100, heard(1000, 5), mute(20, 5)), most, most},
+		"enough to hide a group":                     {viewOf(false, 190, heard(30, 5), mute(8, 5)), most, never},
+		"the same, given up for gone in the wait":    {viewOf(false, 190, heard(30, 5), hosts{count: 8, seats: 5, goneAt: 101}), atOnce, never},
+		"the same, gone before it":                   {viewOf(false, 190, heard(30, 5), hosts{count: 8, seats: 5, goneAt: 100}), atOnce, atOnce},
+		"a snapshot from before the first file":      {viewOf(false, 0, heard(8, 0), hosts{count: 16, goneAt: 101}), atOnce, never},
+		"a lost catalog hears every host":            {viewOf(true, 150, heard(30, 5)), quiet, quiet},
+		"it hears all but a few of a large swarm":    {viewOf(true, 5100, heard(1000, 5), mute(20, 0)), most, most},
+		"it hears every seat, and mute strangers":    {viewOf(true, 150, heard(30, 5), mute(100, 0)), most, most},
+		"it knows of hosts whose shelves it lacks":   {viewOf(true, 650, heard(30, 5), mute(100, 0)), most, never},
+		"it hears k hosts of a hundred":              {viewOf(true, 500, heard(8, 5)), quiet, never},
+		"and a thousand keys that hold nothing":      {viewOf(true, 500, heard(8, 5), heard(1000, 0)), quiet, never},
+		"it hears just under nine tenths":            {viewOf(true, 500, heard(89, 5), heard(1, 4)), quiet, never},
+		"it hears only hosts that bring no mark":     {unmarked, quiet, never},
+		"the admin has said that no more will come":  {ended, atOnce, atOnce},
+		"one keeper has restarted, and heard nobody": {restarted, most, most},
 	} {
 		var s Survey
 		for _, now := range []time.Duration{0, grace, quiet, most - time.Second, most, 1000 * most} {

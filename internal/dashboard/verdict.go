@@ -68,8 +68,8 @@ func judge(o wire.SwarmOverview) verdict {
 	case !o.Report.Sure:
 		return verdict{unknown, "Too soon to say", "The catalog is catching up with the hosts, so these figures may be low."}
 	case o.Report.FilesUnprotected > 0:
-		return verdict{danger, counted(o.Report.FilesUnprotected, "file") + " cannot be repaired",
-			"They are on shelves, but in no packing list. Store them again: the warnings below name them."}
+		return verdict{unknown, counted(o.Report.FilesUnprotected, "file") + " may be unprotected",
+			"Hosts say that they keep them, but they are in no packing list. Store them again: the warnings below name them."}
 	case least < 0:
 		return verdict{unknown, "Nothing is stored yet", "Store a file with holdfast put, and it will show here."}
 	case float64(backlog) > routine*float64(o.Report.Files)*float64(code.N):

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -22,7 +23,10 @@ import (
 // those files. Once k shelves are recorded to keep one, they are challenged for it,
 // and it joins its group's list. [repair.Grow] has the rule.
 
-var growChore = &chore{"add to a packing list", 32}
+var (
+	growChore   = &chore{"add to a packing list", 32}
+	expireChore = &chore{"forget the unlisted files of hosts that have left", 1}
+)
 
 const (
 	// maxExtras bounds the places that one inventory holds in memory, to 4 MB.
@@ -46,6 +50,9 @@ type comparison struct {
 // list what can be. A shelf that cannot be compared holds up no other.
 func (k *Keeper) followShelves(ctx context.Context, h catalog.Host, holdings []wire.Holding) (*comparison, error) {
 	c := &comparison{awaited: map[group.ID]bool{}}
+	if h.Standing == wire.Banned && k.givenUp(h) {
+		return c, nil
+	}
 	unread := eachOf(holdings, shelvesAtOnce, func(held wire.Holding) error { return k.compare(ctx, c, h, held) })
 	all, err := k.recordExtras(ctx, h, c)
 	if err == nil && !all {
@@ -238,4 +245,34 @@ func (k *Keeper) shelvesOf(rec *group.Record) (shelves []hostShelf) {
 		}
 	}
 	return shelves
+}
+
+// unlistedDays is how long the word of a host that is gone or banned stays on record.
+const unlistedDays = 7
+
+// givenUp reports whether what a host has said of unlisted files no longer counts.
+func (k *Keeper) givenUp(h catalog.Host) bool {
+	retired := h.Standing == wire.Gone || h.Standing == wire.Banned
+	return k.cfg.Self.Trust().Revoked(h.Peer.ID) || retired && time.Since(time.UnixMilli(h.SinceMS)) > unlistedDays*k.deadline.Day()
+}
+
+// expireUnlisted takes back the word of those of our hosts that no inventory will reach again.
+func (k *Keeper) expireUnlisted(ctx context.Context) error {
+	v := k.view.Load()
+	for _, num := range k.catalog.UnlistedHosts() {
+		if h, ok := k.catalog.Host(num); ok && v.Host(num).Keeper == v.Self && k.givenUp(h) {
+			if _, err := k.catalog.SetUnlisted(ctx, num, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keepExpiring runs [Keeper.expireUnlisted] once in a grace.
+func (k *Keeper) keepExpiring() {
+	k.do(expireChore, nil, func(ctx context.Context) error {
+		defer pause.For(ctx, k.deadline.Grace())
+		return k.expireUnlisted(ctx)
+	})
 }

@@ -3,9 +3,11 @@ package keeper
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -116,6 +118,22 @@ func TestAListGrowsThoughStrangersHaveFilledTheRoomForUnlistedFiles(t *testing.T
 	g.holders = g.holders[:1]
 	if list := g.inventory(); len(list) != 3 {
 		t.Errorf("the list has the offsets %v", list.Offsets())
+	}
+}
+
+func TestAHostsWordOutlastsItByAWeek(t *testing.T) {
+	g := newGrowing(t)
+	g.holders = g.holders[:1]
+	g.inventory()
+	for _, days := range []time.Duration{6, 8} {
+		_, err := g.catalog.UpdateHost(t.Context(), g.host.Num, func(h *catalog.Host) error {
+			h.Standing, h.SinceMS = wire.Gone, time.Now().Add(-days*g.deadline.Day()).UnixMilli()
+			return nil
+		})
+		check(t, errors.Join(err, g.expireUnlisted(t.Context())))
+		if found := g.findAnywhere(g.extra[0].Entry.CID); (len(found) > 0) != (days < 7) {
+			t.Errorf("after %d days, its unlisted file is found at %v", days, found)
+		}
 	}
 }
 

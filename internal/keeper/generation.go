@@ -13,7 +13,7 @@ import (
 var generationChore = &chore{"record a generation", 1}
 
 // keepGeneration begins a generation when one is due, and records the end of a
-// survey, so that a keeper that starts later need not make its own.
+// survey, so that a keeper that starts later need not wait for the same hosts.
 func (k *Keeper) keepGeneration(v *census.View) {
 	_, alive := k.catalog.Session()
 	switch {

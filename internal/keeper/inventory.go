@@ -23,11 +23,18 @@ var (
 // shelvesAtOnce keeps a host that is slow to answer from costing that much for each shelf.
 const shelvesAtOnce = 32
 
+// inventoryHold puts off a host's next inventory in a generation, whatever reason the
+// host gives for one.
+type inventoryHold struct {
+	generation uint64
+	until      time.Duration
+}
+
 // startInventory compares a host's shelves with the catalog: once a period, in
 // each new generation, and whenever there is reason to think that they differ.
 func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 	w, record, generation := h.watch, h.record, v.Generation.Number
-	if w.checked != generation || now.Real < max(w.nextInventory, w.holdInventory) && h.pulse.Surveyed == generation {
+	if w.checked != generation || now.Real < w.nextInventory && h.pulse.Surveyed == generation || now.Real < w.held.until && w.held.generation == generation {
 		return
 	}
 	if k.do(inventoryChore, record.Num, func(ctx context.Context) error {
@@ -44,7 +51,7 @@ func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 				h.pulse.NoteSurvey(generation, len(compared.awaited))
 			}
 			if compared != nil && compared.places > catalog.UnlistedAllowance { // or it could have a megabyte written to etcd every beat
-				w.holdInventory = now.Real + k.deadline.Grace()/2
+				w.held = inventoryHold{generation, now.Real + k.deadline.Grace()/2}
 			}
 			w.checked = 0 // it may since have heard from another catalog
 			if !settled {

@@ -257,6 +257,7 @@ func (k *Keeper) keepTime(ctx context.Context) {
 			k.watchHosts(v)
 			k.timeSilences(v)
 			k.tendGroups(v)
+			k.keepExpiring()
 			k.keepSpreading(v)
 		}
 	}

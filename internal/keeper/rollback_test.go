@@ -88,6 +88,23 @@ func TestALostCatalogDeniesNoFileWhileItsHostsAreAway(t *testing.T) {
 	s.awaitAllWell(f)
 }
 
+// With one shelf to go by, the group is sealed empty, and gives up its seats.
+func TestAnOpenGroupThatALostCatalogSealedEmptyGetsItsFileBack(t *testing.T) {
+	s := newSwarm(t)
+	f := s.put(1000)
+	holders, shelf := s.awaitWhole(f), s.shelfOf(f, 0)
+	stop(holders[1:]...)
+	s.loseCatalog()
+
+	s.awaitSealed(holders[0], shelf)
+	s.awaitStatus("the group to have no seats", func(status wire.SwarmReport) bool { return status.Groups == 0 })
+	s.wantUnavailable(f)
+	for _, h := range holders[1:] {
+		s.start(h)
+	}
+	s.awaitAllWell(f)
+}
+
 func TestAnOpenGroupIsRepairedWhileALostCatalogWaitsForHosts(t *testing.T) {
 	s := newSwarm(t)
 	f := s.put(1000)

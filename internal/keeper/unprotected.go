@@ -21,30 +21,30 @@ const maxNamed = 8
 // unlisted file on so few shelves is what remains of a store that failed.
 func (k *Keeper) reportUnprotected(r *wire.SwarmReport) {
 	ids, cut := k.catalog.UnlistedGroups()
-	files := map[slot.ContentID]bool{}
+	files := map[slot.ContentID]group.HostNum{} // with one of the hosts that say so
 	for _, id := range ids {
-		shelves := map[group.Place]int{}
+		shelves, hosts := map[group.Place]int{}, map[group.Place]group.HostNum{}
 		for _, u := range k.catalog.UnlistedIn(id) {
 			for _, p := range u.Places {
-				if shelves[p]++; u.Forgotten {
-					shelves[p] += p.Entry.Code.K
+				if shelves[p]++; u.Forgotten || shelves[p] >= p.Entry.Code.K {
+					hosts[p] = max(hosts[p], u.Host)
 				}
 			}
 		}
-		for p, n := range shelves {
+		for p, host := range hosts {
 			same := func(f catalog.Found) bool { return f.Place.Entry == p.Entry }
-			if n >= p.Entry.Code.K && !slices.ContainsFunc(k.catalog.Find(p.Entry.CID), same) {
-				files[p.Entry.CID] = true
+			if !slices.ContainsFunc(k.catalog.Find(p.Entry.CID), same) {
+				files[p.Entry.CID] = max(files[p.Entry.CID], host)
 			}
 		}
 	}
 	if r.FilesUnprotected = int64(len(files)); len(files) > 0 {
 		var names []string
 		for _, cid := range slices.SortedFunc(maps.Keys(files), func(a, b slot.ContentID) int { return slices.Compare(a[:], b[:]) })[:min(len(files), maxNamed)] {
-			names = append(names, cid.String())
+			names = append(names, fmt.Sprintf("%v on host %s", cid, k.name(files[cid])))
 		}
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d files are on shelves but in no packing list, so nothing repairs them. Bring back any hosts that can be, or store the files again. Among them: %s",
-			len(files), strings.Join(names, " ")))
+			len(files), strings.Join(names, ", ")))
 	}
 	if cut > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts say that they keep more unlisted files than the catalog has room for, so a look-up may miss some of those", cut))

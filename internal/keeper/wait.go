@@ -12,7 +12,7 @@ import (
 // them from saying not_found.
 func reportWait(v *census.View, r *wire.SwarmReport) {
 	g := v.Generation
-	if v.Sure || !g.Behind && g.Wait.Through == 0 { // a new network has nothing to forget
+	if v.Sure || g.Wait.Over || !g.Behind && g.Wait.Through == 0 { // a new network has nothing to forget
 		return
 	}
 	r.SeatsAwaited = g.Wait.Seats
@@ -42,7 +42,7 @@ func (k *Keeper) endWait(ctx context.Context, _ wire.Caller, _ wire.None) (wire.
 		return wire.WaitEnded{}, wire.Errorf(wire.Unavailable, "the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
 	case k.catalog.Sync(ctx) != nil || k.catalog.EndWait(ctx, v.Generation.Number) != nil:
 		return wire.WaitEnded{}, errNoQuorum
-	case v.Sure:
+	case v.Sure || v.Generation.Wait.Over:
 		return wire.WaitEnded{}, nil
 	}
 	ended := wire.WaitEnded{Waiting: true, SeatsUnheard: max(0, v.Generation.Wait.Seats-v.SeatsHeard())}

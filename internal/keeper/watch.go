@@ -34,8 +34,8 @@ type watch struct {
 	lastRound     time.Duration // of challenges
 	lastInventory time.Duration // when it began
 	nextInventory time.Duration
-	holdInventory time.Duration // until when there is none, whatever reason the host gives for one
-	seats         int           // when it last wanted to shed some
+	held          inventoryHold
+	seats         int // when it last wanted to shed some
 	nextVisit     time.Duration
 	witness       identity.ID // a keeper that reached it when we could not
 	returning     bool        // it was gone, and is proving what it still has
