@@ -49,7 +49,7 @@ func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vi
 // a copy that has been started elsewhere. If so, a generation above that one's has begun.
 func (k *Keeper) overtaken(ctx context.Context, host wire.Peer) bool {
 	before := k.catalog.Generation().Number
-	vitals, err := ask(ctx, k, k.patience(), wire.Ping, host, wire.PingRequest{AskMark: true})
+	vitals, err := ask(ctx, k, k.patience(), wire.PingForMark, host, wire.PingRequest{AskMark: true})
 	return err == nil && (k.checkMemory(ctx, catalog.Host{Peer: host}, vitals) != nil || k.catalog.Generation().Number != before)
 }
 

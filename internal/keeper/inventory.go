@@ -53,7 +53,6 @@ func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 			if compared != nil && compared.places > catalog.UnlistedAllowance { // or it could have a megabyte written to etcd every beat
 				w.held = inventoryHold{generation, now.Real + k.deadline.Grace()/2}
 			}
-			w.checked = 0 // it may since have heard from another catalog
 			if !settled {
 				w.nextInventory = min(w.nextInventory, now.Real+k.deadline.Grace()/2)
 			}

@@ -271,7 +271,7 @@ func (s *swarm) awaitMarks(seats int64) {
 	s.Helper()
 	for _, h := range s.hosts {
 		s.await("a host to be told of the seats", func() bool {
-			vitals, _ := askAsKeeper(s, wire.Ping, h, wire.PingRequest{AskMark: true})
+			vitals, _ := askAsKeeper(s, wire.PingForMark, h, wire.PingRequest{AskMark: true})
 			if vitals.Mark == nil || vitals.Mark.Mark == nil {
 				return false
 			}

@@ -16,11 +16,12 @@ import (
 
 // watch is how the keeper follows one of its own hosts. The roster's lock guards it.
 type watch struct {
-	dossier *judge.Host
-	pings   openPings
-	greeted bool // it has been pinged
-	boot    uint64
-	checked uint64 // the generation in which its mark was checked
+	dossier   *judge.Host
+	pings     openPings
+	greeted   bool // it has been pinged
+	boot      uint64
+	checked   uint64 // the generation in which its mark was checked
+	checkedAt time.Duration
 
 	unanswered map[holding]slot.Seed // the one question that each shelf owes, if any
 	unrecorded map[holding]int64     // since when, in Unix milliseconds, each has been lost
@@ -124,7 +125,8 @@ func (k *Keeper) watchHosts(v *census.View) {
 func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 	w, record := h.watch, h.record
 	// Our news would overwrite the host's mark, so none goes before that is checked.
-	req := wire.PingRequest{AskMark: w.checked != v.Generation.Number}
+	// It is checked again each period, in case the host has heard from another catalog.
+	req := wire.PingRequest{AskMark: w.checked != v.Generation.Number || now.Real-w.checkedAt > k.cfg.Settings.ProofPeriod()}
 	standing, conduct := v.Host(record.Num).Standing(), k.conductOf(record)
 	set, revoked := k.cfg.Self.Trust().SignedSet(), k.cfg.Self.Trust().Revocations()
 	tell := !req.AskMark && (standing != w.told || conduct != w.warned || !set.Equal(w.set) || !revoked.Equal(w.revoked) || now.Real-w.toldAt > 10*k.deadline.Beat())
@@ -153,7 +155,7 @@ func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 		}
 		k.withWatch(record.Num, w, func(h *host, heard judge.Time) { k.heard(h, heard, now, sent, vitals) })
 		if req.AskMark && k.checkMemory(ctx, record, vitals) == nil {
-			k.withWatch(record.Num, w, func(*host, judge.Time) { w.checked = v.Generation.Number })
+			k.withWatch(record.Num, w, func(*host, judge.Time) { w.checked, w.checkedAt = v.Generation.Number, now.Real })
 		}
 	})
 }
