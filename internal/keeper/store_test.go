@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -47,4 +49,29 @@ func TestAReplacedHostIsANewOneAndMustProveItsSlot(t *testing.T) {
 	if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
 		t.Fatalf("with the slot on the new host, a commit got %+v, %v", reply, err)
 	}
+}
+
+// Such a host never gets a committed file, so no other challenge would catch it.
+func TestAHostThatForgesFirstProofsIsBanned(t *testing.T) {
+	s := newPatientSwarm(t)
+	forger, op := s.hosts[0], s.byHand(s.operator)
+	s.corrupt(forger, liar.Conduct{Vice: liar.Forge})
+	var offers []wire.OfferReply
+	for len(offers) < judge.BanAt {
+		entry, slots := s.encode(random(ownGroup))
+		if offer := op.offer(wire.OfferRequest{Entry: entry}); slices.Contains(offer.Hosts, forger.peer()) {
+			op.send(offer, slots, slices.Index(offer.Hosts, forger.peer()))
+			offers = append(offers, offer)
+		}
+	}
+	for range judge.BanAt {
+		op.commit(offers[0])
+	}
+	if s.standing(forger) == wire.Banned {
+		t.Fatal("one shelf has counted against it more than once")
+	}
+	for _, offer := range offers[1:] {
+		op.commit(offer)
+	}
+	s.await("a ban", func() bool { return s.standing(forger) == wire.Banned })
 }
