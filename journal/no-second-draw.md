@@ -40,6 +40,9 @@ The odds are binomial, for n−k+1 of the seats at 8 of 24. They leave out the l
 A host's weight falls with each shelf that it has, and an offer makes shelves. So abandoned offers would have pushed the first hosts down the order, which is
 a new draw after all. Open and empty groups no longer count for weights, and weights are rounded so that a drift in free space changes no order.
 
+The drill then found a forger that was never banned. It had lost its two shelves, and all its later lies were first proofs, which counted against no host.
+A missing first proof still does not, but no operator can cause a wrong one, so that is now a strike.
+
 ## What is left
 - An operator can choose among the shared groups that are open, up to 16 at each keeper, and can wait for later ones. Those fill with others' files in any case. It chooses
   which files a bad draw would take, but makes no bad draw more likely.

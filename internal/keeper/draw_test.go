@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -143,4 +144,18 @@ func TestCommittedFilesBringNewHostsForSmallFiles(t *testing.T) {
 	if len(sets) == 1 {
 		t.Error("every group has the same hosts")
 	}
+}
+
+func TestTheKeepersTestSlotIsNotKept(t *testing.T) {
+	s := newSwarm(t)
+	op := s.byHand(s.operator)
+	s.await("a host to pass the test", func() bool {
+		offer := op.offer(wire.OfferRequest{Entry: slot.Entry{Size: ownGroup, Code: s.code}})
+		_, err := op.replace(wire.ReplaceRequest{Ticket: offer.ID})
+		op.abandon(offer)
+		return errors.Is(err, wire.ErrHostSound)
+	})
+	s.await("the empty shelves to go", func() bool {
+		return !slices.ContainsFunc(s.hosts, func(h *node) bool { return len(s.shelvesOn(h)) > 0 })
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
+	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -27,11 +28,33 @@ import (
 type hostChecks struct {
 	running         singleflight.Group // by host
 	checked, failed recent[group.HostNum]
+	struck          recent[seatOf] // for a wrong first proof
 }
 
 func (c *hostChecks) failing(host group.HostNum, d settings.Deadline) bool {
 	return time.Since(c.failed.get(host)) < time.Duration(d)
 }
+
+// noteWrongProof records a lie in a store, which no operator can bring about: a host
+// checks each upload against its ticket, and each proof before sending it. In an open
+// group it is a strike, once for each shelf, since a host that fails every first proof
+// has no committed file to be challenged for.
+func (k *Keeper) noteWrongProof(rec *group.Record, h catalog.Host) {
+	c, seat := &k.hostChecks, seatOf{rec.ID, h.Num}
+	c.failed.set(h.Num)
+	if rec.Stage != group.Open {
+		return
+	}
+	k.do(strikeChore, seat, func(ctx context.Context) error {
+		if !c.struck.get(seat).IsZero() {
+			return nil
+		}
+		c.struck.set(seat)
+		return k.strike(ctx, h)
+	})
+}
+
+var strikeChore = &chore{"record a wrong first proof", 64}
 
 // checkHost reports whether the host in one of an open group's seats fails stores.
 // However many ask, a host is tested once in a beat.

@@ -230,7 +230,7 @@ func (k *Keeper) replace(ctx context.Context, from wire.Caller, req wire.Replace
 }
 
 // proveFiles has all n slots of some files proved now, and returns the indexes of
-// those that were not. Failure counts against no host: for a new file the
+// those that were not. A missing proof counts against no host: for a new file the
 // client may have sent nothing, and for an old one its own keeper will see.
 func (k *Keeper) proveFiles(ctx context.Context, rec *group.Record, places group.List) (failed []int) {
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
@@ -240,8 +240,8 @@ func (k *Keeper) proveFiles(ctx context.Context, rec *group.Record, places group
 		if h, ok := k.catalog.Host(rec.Seats[i].Host); ok {
 			a, err := k.examiner.Ask(ctx, k.client, examine.NewQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places))
 			passed[i] = err == nil && a.Slots == judge.Passed
-			if err == nil && a.Slots == judge.Lied { // which no operator can bring about
-				k.hostChecks.failed.set(h.Num)
+			if err == nil && a.Slots == judge.Lied {
+				k.noteWrongProof(rec, h)
 			}
 		}
 	})
