@@ -178,6 +178,27 @@ func TestAStormPaysForKBlocksOnlyUntilThereAreDHelpers(t *testing.T) {
 	}
 }
 
+func TestAGroupsLastKSourcesServeTwoRebuildsAtATime(t *testing.T) {
+	w := newWorld(100, 1)
+	rec := w.groups[group.ID{}]
+	for num := 1; num <= 16; num++ {
+		w.hosts[num].Member, w.hosts[num].Reachable = false, false
+	}
+	first := w.dispatch()
+	if len(first) != 2 || len(w.dispatch()) != 0 {
+		t.Fatalf("%d moves with k sources, want 2 and no more", len(first))
+	}
+	w.Release(w.now, first[0], 0) // It has read all that it needs, and waits for its seat.
+	if next := w.dispatch(); len(next) != 1 {
+		t.Fatalf("%d moves in the place of one", len(next))
+	}
+	rec.Seats[first[0].Shelf.Index].Host = first[0].To
+	w.End(w.now, first[0], Healed)
+	if rest := w.dispatch(); len(rest) != 13 {
+		t.Errorf("%d moves with a source to spare, want all 13", len(rest))
+	}
+}
+
 func TestANewKeeperPicksUpARebuildWhereItIs(t *testing.T) {
 	w := newWorld(100, 1)
 	w.hosts[77].Spare, w.hosts[77].Orders = 0, []Order{{}}
