@@ -45,6 +45,8 @@ type View struct {
 	Typical  placement.Means
 	Capacity Capacity
 	Swarm    repair.Swarm
+	// Rebuilding has the groups that some host has a checked order to rebuild a shelf of.
+	Rebuilding map[group.ID]bool
 }
 
 // Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete.
@@ -111,8 +113,13 @@ func (v *View) Weigh() {
 	v.Pool = placement.NewPool(hosts)
 
 	v.Swarm = repair.Swarm{Hosts: make([]repair.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits}
-	v.sources = make([]wire.Source, len(v.Hosts))
+	v.sources, v.Rebuilding = make([]wire.Source, len(v.Hosts)), map[group.ID]bool{}
 	for h := range v.All() {
+		for _, order := range h.Pulse.Orders {
+			if h.Reachable() {
+				v.Rebuilding[order.Shelf.Group] = true
+			}
+		}
 		v.sources[h.Num] = h.Source(h.Record)
 		v.Swarm.Hosts[h.Num] = repair.Host{
 			Host: h.Host, Member: h.Record.Standing == wire.Good, Reachable: h.Reachable(), Slow: h.Pulse.Standing == wire.Slow || h.Feeble,

@@ -81,6 +81,9 @@ func (h *Host) Heard(now, asked Time) {
 	}
 }
 
+// PingsLate reports whether the host has lately taken over two beats to answer a ping.
+func (h *Host) PingsLate(now Time) bool { return now.Real < h.lateUntil }
+
 // Met reports whether the host has ever answered this keeper.
 func (h *Host) Met() bool { return h.met }
 

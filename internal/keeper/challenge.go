@@ -92,8 +92,8 @@ func (k *Keeper) challenge(ctx context.Context, place *hearing, host catalog.Hos
 // host may only be slow, and another joins it, since the connection may be dead.
 func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held holding, q examine.Question, late func()) judge.Outcome {
 	num := held.seat.Host
-	var timer judge.Challenge
-	if !k.withWatch(num, w, func(_ *host, now judge.Time) { timer = w.dossier.Open(now) }) {
+	var timer, grace judge.Challenge // the grace begins again while the host is swamped
+	if !k.withWatch(num, w, func(_ *host, now judge.Time) { timer, grace = w.dossier.Open(now), w.dossier.Open(now) }) {
 		return judge.Void
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -123,12 +123,16 @@ func (k *Keeper) awaitAnswer(ctx context.Context, place *hearing, w *watch, held
 			continue
 		case <-beat.C:
 		}
-		var isLate, expired, again, silent, gone bool
+		var isLate, expired, again, silent, gone, pingsLate bool
 		ours := k.withWatch(num, w, func(h *host, now judge.Time) {
-			isLate, expired, silent = w.dossier.Late(now, timer), w.dossier.Expired(now, timer), w.dossier.Silent(now)
-			again = w.dossier.Again(now, timer, began)
+			isLate, expired, silent = w.dossier.Late(now, timer), w.dossier.Expired(now, grace), w.dossier.Silent(now)
+			again, pingsLate = w.dossier.Again(now, timer, began), w.dossier.PingsLate(now)
 			gone, q.Host = silent && h.record.Standing == wire.Gone, h.record.Peer
 		})
+		// Any host that owes an answer counts as slow, so it must show more sign than that.
+		if isLate && (pingsLate || k.view.Load().Host(num).Feeble) && k.swamped(num) {
+			k.withWatch(num, w, func(_ *host, now judge.Time) { grace, expired = w.dossier.Open(now), false })
+		}
 		// A host that keeps us waiting must not keep others out. But while this
 		// keeper is behind, the answer may be waiting for it.
 		overtaken := k.docket.overtaken(place, k.deadline.Beat())

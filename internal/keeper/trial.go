@@ -3,6 +3,7 @@ package keeper
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
@@ -125,7 +126,7 @@ func (k *Keeper) verdictOn(ctx context.Context, accused catalog.Host, trial wire
 		return judge.Void // silence is judged on its own, and a shorter one leaves time to answer
 	}
 	if swamped || k.swamped(accused.Num) {
-		return judge.Void // the charge stands until the storm is over
+		return judge.Void // the charge stands until the load is gone
 	}
 	return judge.Stalled
 }
@@ -169,11 +170,17 @@ func (k *Keeper) readAnonymously(ctx context.Context, trial wire.Trial) wire.Fin
 	return gather.New(client, gather.Options{}).Try(ctx, trial)
 }
 
-// swamped reports whether a host is slow while a storm is on. It may then have
-// nothing to give a reader, and to move its shelves would feed the storm.
+// swamped reports whether a host is slow while it bears load that keepers have ordered:
+// in a storm, or because some rebuild has too few quicker sources. It may then have
+// nothing to give a reader or a challenge, and to move its shelves would add to the load.
 func (k *Keeper) swamped(num group.HostNum) bool {
-	h := k.view.Load().Host(num)
-	return (h.Feeble || h.Standing() == wire.Slow) && k.storming()
+	v := k.view.Load()
+	if h := v.Host(num); !h.Feeble && h.Standing() != wire.Slow {
+		return false
+	}
+	return k.storming() || len(v.Rebuilding) > 0 && slices.ContainsFunc(k.catalog.RecordsOf(num), func(rec *group.Record) bool {
+		return v.Rebuilding[rec.ID] && v.Swarm.QuickSources(rec) < rec.Code.D
+	})
 }
 
 func (k *Keeper) storming() bool {

@@ -31,10 +31,11 @@ func Patience(d settings.Deadline, code erasure.Code, bytes, rate int64) time.Du
 }
 
 // Overdue reports whether to abandon a rebuild that has made so much of its shelf.
-// In a storm one that is half done gets as long again: its links are likelier to
-// blame than its host, and the next would begin with nothing on the same links.
-func Overdue(took, patience time.Duration, made, bytes int64, storm bool) bool {
-	if storm && 2*made >= bytes {
+// If its sources are crowded, in a storm or for being the last k, one that is half done
+// gets as long again: they are likelier to blame than its host, and the next would
+// begin with nothing on the same links.
+func Overdue(took, patience time.Duration, made, bytes int64, crowded bool) bool {
+	if crowded && 2*made >= bytes {
 		patience *= 2
 	}
 	return took > patience

@@ -33,7 +33,7 @@ const (
 type Planner struct {
 	deadline  settings.Deadline
 	rng       *rand.Rand
-	moving    map[group.ShelfID]group.HostNum
+	moving    map[group.ShelfID]*Move
 	setbacks  map[group.ShelfID]setback
 	leftovers leftovers
 	builders  []builder // by number
@@ -131,7 +131,7 @@ func (b *builder) hear(h *Host, firstCall bool, beat time.Duration) {
 func NewPlanner(d settings.Deadline, rng *rand.Rand) *Planner {
 	return &Planner{
 		deadline: d, rng: rng,
-		moving: map[group.ShelfID]group.HostNum{}, setbacks: map[group.ShelfID]setback{},
+		moving: map[group.ShelfID]*Move{}, setbacks: map[group.ShelfID]setback{},
 		leftovers: leftovers{of: map[group.ID]map[group.HostNum]leftover{}, waiting: map[group.ShelfID]bool{}},
 	}
 }
@@ -173,7 +173,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 			delete(p.leftovers.waiting, need.Shelf)
 		}
 		r.assign(mv.To, mv.To == begun)
-		if p.moving[need.Shelf] = mv.To; !mv.Extant {
+		if p.moving[need.Shelf] = mv; !mv.Extant {
 			p.urgent++
 		}
 		moves = append(moves, mv)

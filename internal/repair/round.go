@@ -108,7 +108,7 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 	if !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) {
 		return nil
 	}
-	if r.storm && (r.yields(need) || r.awaitsHelpers(need, rec)) {
+	if r.storm && (r.yields(need) || r.awaitsHelpers(need, rec)) || begun == group.Vacant && r.awaitsSources(need, rec) {
 		return nil
 	}
 	holder := r.host(need.Holder)
@@ -149,6 +149,27 @@ func (r *round) awaitsHelpers(need Need, rec *group.Record) bool {
 	return helpers < rec.Code.D && helpers+coming >= rec.Code.D
 }
 
+// maxOnLastSources is how many rebuilds may read from a group's last k sources at once.
+// It is two so that no one new host can keep the group waiting.
+const maxOnLastSources = 2
+
+// awaitsSources reports whether a need should wait because its group has no source to
+// spare. Every rebuild then reads a whole shelf from each source, and the slowest sets
+// the pace. Together they would fill its link, shut out its readers and proofs, and all
+// finish last. Once a few have finished, the others can do without it.
+func (r *round) awaitsSources(need Need, rec *group.Record) bool {
+	if need.Extant || r.QuickSources(rec) > rec.Code.K {
+		return false
+	}
+	reading := 0
+	for i := range rec.Seats {
+		if mv := r.moving[group.ShelfID{Group: rec.ID, Index: i}]; mv != nil && !mv.released && !mv.Extant && mv.Reason != Holed {
+			reading++
+		}
+	}
+	return reading >= maxOnLastSources
+}
+
 // failing reports whether a host shares a region with a holder that has just
 // vanished in a storm, and so may be the next. A region that is much of the swarm
 // cannot be done without.
@@ -176,11 +197,11 @@ func (r *round) holderHasFailed(need Need) bool {
 func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv *Move, exists bool) {
 	seated := r.Seated(rec, need.Shelf.Index)
 	for i, seat := range rec.Seats {
-		if to, ok := r.moving[group.ShelfID{Group: rec.ID, Index: i}]; ok && to != seat.Host {
+		if other, ok := r.moving[group.ShelfID{Group: rec.ID, Index: i}]; ok && other.To != seat.Host {
 			if !r.host(seat.Host).Member { // one or the other will have the seat
 				seated = slices.DeleteFunc(seated, func(h placement.Host) bool { return h.Num == seat.Host })
 			}
-			seated = append(seated, r.host(to).Host)
+			seated = append(seated, r.host(other.To).Host)
 		}
 	}
 	hasRoom := func(h placement.Host) bool { return rec.IndexOf(h.Num) < 0 && r.host(h.Num).Free >= need.Bytes }

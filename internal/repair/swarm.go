@@ -89,6 +89,17 @@ func (s Swarm) canRebuild(rec *group.Record, index int) bool {
 	return false
 }
 
+// QuickSources returns how many of a group's shelves are in reach, not known to be
+// lost, and on hosts that are not slow.
+func (s Swarm) QuickSources(rec *group.Record) (n int) {
+	for i, seat := range rec.Seats {
+		if h := s.host(seat.Host); h.Reachable && !h.Slow && TroubleOf(rec, i).Kind != group.Lost {
+			n++
+		}
+	}
+	return n
+}
+
 // Holders returns the hosts that may have some of a seat's slots, its own first.
 func Holders(rec *group.Record, index int) []group.HostNum {
 	return append([]group.HostNum{rec.Seats[index].Host}, TroubleOf(rec, index).Former...)
