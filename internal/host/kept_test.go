@@ -140,7 +140,7 @@ func TestASlotOfAnUnknownVersionOutlivesAFailedRebuild(t *testing.T) {
 
 // An operator leaves an upload unfinished. Inside it lies a sound slot of its own
 // making, whose last page is the first of the next file's slot.
-func TestASlotForgedInsideAnUploadHidesNoOther(t *testing.T) {
+func TestASlotForgedInsideAnUploadIsNoSlot(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.open(2<<20, 5000)
 	outer, honest := s.Slots[0], s.Slots[1]
@@ -162,6 +162,12 @@ func TestASlotForgedInsideAnUploadHidesNoOther(t *testing.T) {
 
 	if d := must(order(r, wire.Describe, s.ID)); !slices.Equal(d.Places, s.List(1)) {
 		t.Errorf("described: %+v", d.Places)
+	}
+
+	// Nor is it proved, since it will be freed with the upload.
+	forged := wire.Challenge{Shelf: s.ID, Offsets: []int64{honest.Offset + slot.Align - head.Layout().Span()}}
+	if answer := must(order(r, wire.Prove, forged)); len(answer.Proofs[0]) > 0 {
+		t.Error("the forged slot was proved")
 	}
 }
 
