@@ -67,7 +67,7 @@ func farApart(offsets []int64) bool {
 }
 
 func proveSlot(sh *shelf.Shelf, c wire.Challenge, offset int64) ([]byte, error) {
-	stored, err := sh.Slot(offset)
+	stored, err := sh.SlotToProve(offset)
 	if err != nil {
 		return nil, err
 	}

@@ -3,11 +3,13 @@ package shelf
 import (
 	"errors"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
 )
 
 // unfinishedMark is the first thing written at a place, and the slot's header is
@@ -96,6 +98,21 @@ func (s *Shelf) keptOf(places group.List) (kept group.List, _ error) {
 // there before s is closed. Call it before reading a slot for a proof. It waits for
 // no upload or sync.
 func (s *Shelf) Keep(offsets ...int64) { s.unproved.keep(s, offsets) }
+
+// SlotToProve is like [Shelf.Slot], but finds nothing inside another slot's place.
+// An upload can hold what looks like a slot, which would be freed along with it.
+func (s *Shelf) SlotToProve(offset int64) (*slot.Stored, error) {
+	l, err := s.log()
+	if err != nil {
+		return nil, explain(s.ID, err)
+	}
+	logged := l.places()
+	after := sort.Search(len(logged), func(i int) bool { return logged[i].Offset >= offset })
+	if after > 0 && logged[after-1].End() > offset {
+		return nil, slot.ErrAbsent
+	}
+	return s.Slot(offset)
+}
 
 // Unproved reports whether the shelf has uploads that are not kept.
 func (s *Shelf) Unproved() bool { return s.unproved.any() }

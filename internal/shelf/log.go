@@ -60,12 +60,21 @@ func encodeLogPage(places group.List) []byte {
 	return p
 }
 
+// countOf returns how many places a copy of a page says that it has.
+func countOf(p []byte) int {
+	if count := int(p[len(logMagic)]); bytes.HasPrefix(p, []byte(logMagic)) && count <= placesPerPage {
+		return count
+	}
+	return 0
+}
+
 // decodeLogPage returns no places unless p is whole.
-func decodeLogPage(p []byte) (places group.List) {
-	count := int(p[len(logMagic)])
-	if !bytes.HasPrefix(p, []byte(logMagic)) || count > placesPerPage || !hasDigest(p) {
+func decodeLogPage(p []byte) group.List {
+	count := countOf(p)
+	if count == 0 || !hasDigest(p) {
 		return nil
 	}
+	places := make(group.List, 0, count)
 	for encoded := range slices.Chunk(p[placesAt:][:count*group.PlaceSize], group.PlaceSize) {
 		place, err := group.DecodePlace(encoded)
 		if err != nil || !validOffset(place.Offset) {
@@ -76,19 +85,33 @@ func decodeLogPage(p []byte) (places group.List) {
 	return places
 }
 
-// readLogCopy reads one copy of a page into p. What is lost reads as zeros.
-func readLogCopy(r io.ReaderAt, p []byte, number, copy int) error {
-	clear(p)
-	if _, err := r.ReadAt(p, logCopyAt(number, copy)); err != nil && !IsLoss(err) {
-		return err
+// readLogCopies reads the copies of a page into buf. What is lost reads as zeros.
+func readLogCopies(r io.ReaderAt, buf *[logCopies][page]byte, number int) error {
+	for c := range buf {
+		clear(buf[c][:])
+		if _, err := r.ReadAt(buf[c][:], logCopyAt(number, c)); err != nil && !IsLoss(err) {
+			return err
+		}
 	}
 	return nil
 }
 
+// longestCopy checks no more copies than it must, since every challenge reads the log.
+func longestCopy(copies *[logCopies][page]byte) (pg logPage) {
+	for c := range copies {
+		pg.counts[c] = countOf(copies[c][:])
+	}
+	for pg.places == nil && slices.Max(pg.counts[:]) > 0 {
+		c := slices.Index(pg.counts[:], slices.Max(pg.counts[:]))
+		pg.places = decodeLogPage(copies[c][:])
+		pg.counts[c] = len(pg.places)
+	}
+	return pg
+}
+
 // readLog needs no head, and passes over pages that have no whole copy.
 func readLog(f disk.File) (*placeLog, error) {
-	var current group.List
-	l, buf := new(placeLog), make([]byte, page)
+	l, copies, count := new(placeLog), new([logCopies][page]byte), 0
 	for number := 0; ; number++ {
 		at, err := f.NextData(logCopyAt(number, 0))
 		if errors.Is(err, io.EOF) || err == nil && at >= listsAt {
@@ -97,20 +120,17 @@ func readLog(f disk.File) (*placeLog, error) {
 			return nil, err
 		}
 		number = int(at-logAt) / (logCopies * page)
-		var pg logPage
-		for c := range logCopies {
-			if err := readLogCopy(f, buf, number, c); err != nil {
-				return nil, err
-			}
-			places := decodeLogPage(buf)
-			if pg.counts[c] = len(places); len(places) > len(pg.places) {
-				pg.places = places
-			}
+		if err := readLogCopies(f, copies, number); err != nil {
+			return nil, err
 		}
-		if len(pg.places) > 0 {
+		if pg := longestCopy(copies); len(pg.places) > 0 {
 			l.pages = append(append(l.pages, make([]logPage, number-len(l.pages))...), pg)
-			current = withPlaces(current, pg.places)
+			count += len(pg.places)
 		}
+	}
+	current := make(group.List, 0, count)
+	for _, pg := range l.pages {
+		current = withPlaces(current, pg.places)
 	}
 	l.current.Store(&current)
 	l.unsynced = len(l.pages) > 0
@@ -135,8 +155,12 @@ func overlapRange(list group.List, p group.Place) (from, to int) {
 // withPlaces adds places to a sorted list, each instead of any that it overlaps.
 func withPlaces(list, places group.List) group.List {
 	for _, p := range places {
-		from, to := overlapRange(list, p)
-		list = slices.Replace(list, from, to, p)
+		if n := len(list); n == 0 || list[n-1].End() <= p.Offset {
+			list = append(list, p) // as most are
+		} else {
+			from, to := overlapRange(list, p)
+			list = slices.Replace(list, from, to, p)
+		}
 	}
 	return list
 }
@@ -255,14 +279,14 @@ func (s *Shelf) mendLog(listed group.List) error {
 // copyLogPages writes one more copy of each page that has fewer than two, and syncs.
 func (s *Shelf) copyLogPages(l *placeLog) error {
 	var short []int
-	buf := make([]byte, page)
+	copies := new([logCopies][page]byte)
 	for number := range l.pages {
+		if err := readLogCopies(s.file, copies, number); err != nil {
+			return err
+		}
 		pg, whole := &l.pages[number], 0
-		for c := range logCopies {
-			if err := readLogCopy(s.file, buf, number, c); err != nil {
-				return err
-			}
-			if pg.counts[c] = len(decodeLogPage(buf)); pg.counts[c] == len(pg.places) {
+		for c := range copies {
+			if pg.counts[c] = len(decodeLogPage(copies[c][:])); pg.counts[c] == len(pg.places) {
 				whole++
 			}
 		}
