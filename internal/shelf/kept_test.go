@@ -229,6 +229,21 @@ func TestNoConfirmedPlaceIsTornOutOfTheLog(t *testing.T) {
 	uploads.Wait()
 }
 
+// Each host is killed before it syncs, and leaves its copy of the log in the page cache.
+func TestKillsInARowTearNoConfirmedPlaceOutOfTheLog(t *testing.T) {
+	fsys, rng := disktest.New(), rand.New(rand.NewPCG(9, 10))
+	r := newRig(t, fsys, Options{}, slices.Repeat([]int64{10}, 1+logCopies)...)
+	r.want(nil, r.put(r.Slots[0]))
+	for _, s := range r.Slots[1:] {
+		r.want(nil, r.restart(fsys, Options{}).restore(s))
+	}
+	for range 100 {
+		if kept := must(r.restart(fsys.Crash(rng), Options{}).shelf.Kept()); !names(kept, r.Slots[0].Place) {
+			t.Fatal("the place was lost")
+		}
+	}
+}
+
 func TestAnUploadCostsOneSync(t *testing.T) {
 	fsys, syncs := disktest.New(), 0
 	r := newRig(t, fsys, Options{}, slices.Repeat([]int64{10}, placesPerPage+1)...)
@@ -273,9 +288,9 @@ func TestAPowerCutLeavesAMendUndoneOrDone(t *testing.T) {
 		defer sh.Close()
 		return sh.Restore(r.Slots[0].Place, r.Slots[0].Head, r.Slots[0].Write)
 	}
-	r.want(nil, crashes(fsys, rng, 8, mend, func(crashed *disktest.FS) {
+	r.want(nil, crashes(fsys, rng, 24, mend, func(crashed *disktest.FS) {
 		// The power fails again while the next start finishes the work.
-		r.want(nil, crashes(crashed, rng, 2, func(*Store) error { return nil }, check))
+		r.want(nil, crashes(crashed, rng, 1, func(*Store) error { return nil }, check))
 		check(crashed)
 	}))
 	r.restart(fsys.Crash(nil), Options{}).wantSlots(0)
