@@ -185,6 +185,16 @@ func TestTheLogOutlivesTheLossOfAnyOneCopyAndOfTheHead(t *testing.T) {
 	r.restart(fsys, Options{}).wantKept(all...)
 }
 
+// A shelf is handed over once a successor has proved all that is kept.
+func TestSlotsAreKeptEvenIfTheHeadLogAndListAreLost(t *testing.T) {
+	r := sealedRig(t, disktest.New())
+	r.want(nil, r.shelf.file.Punch(0, SlotsAt))
+	r = r.restart(r.fs, Options{})
+	r.want(nil, r.store.Create(r.SignedLabel(2)))
+	r.wantKept(0, 1, 2)
+	r.wantPlaces(nil) // What a search finds may be forged, and must not be listed.
+}
+
 func TestALostLogIsMadeAgainFromThePackingList(t *testing.T) {
 	r := sealedRig(t, disktest.New())
 	r.want(nil, r.shelf.file.Punch(logAt, listsAt-logAt))
