@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -122,14 +121,12 @@ func findSlots(f disk.File, id group.ShelfID, listed group.List) (group.List, er
 			others = append(others, p)
 		}
 	}
-	all := slices.Concat(listed, without(others, listed))
-	slices.SortStableFunc(all, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
-	return all, nil
+	return byOffset(listed, without(others, listed)), nil
 }
 
 // search looks for a header in every page outside the logged places, for when the
 // log is lost. It skips no slot that it finds: an unfinished upload can hold a
-// forged one, which must not hide the next. The host never acts on a search.
+// forged one, which must not hide the next.
 func search(f disk.File, id group.ShelfID, logged group.List) (found group.List, _ error) {
 	for offset := int64(0); ; {
 		at, err := f.NextData(SlotsAt + offset)

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -46,25 +47,30 @@ func contentsAt(f disk.File, p group.Place) (contents, error) {
 // [group.MaxFiles].
 //
 // Kept waits for no writer, and needs no head unless that is of an unknown version.
+// In case the log is damaged, it adds any whole slots that lie outside the logged
+// places. One of those may be forged, so use the answer only to refuse to let go.
 func (s *Shelf) Kept() (group.List, error) {
 	kept, err := s.kept()
 	return kept, explain(s.ID, err)
 }
 
 func (s *Shelf) kept() (group.List, error) {
-	_, listed, err := readPlaces(s.file, s.ID)
-	if errors.Is(err, ErrUnknownVersion) || err != nil && !errors.Is(err, ErrDamaged) {
+	if _, err := s.readHead(); errors.Is(err, ErrUnknownVersion) || err != nil && !errors.Is(err, ErrDamaged) {
 		return nil, err
 	}
 	l, err := s.log()
 	if err != nil {
 		return nil, err
 	}
-	lost, err := s.unlogged(l, listed)
+	logged := l.places()
+	found, err := search(s.file, s.ID, logged)
+	if err == nil {
+		found, err = s.wholeOf(found)
+	}
 	if err != nil {
 		return nil, err
 	}
-	return s.keptOf(withPlaces(slices.Clone(l.places()), lost))
+	return s.keptOf(byOffset(logged, found))
 }
 
 // Unlisted returns the kept slots that a sealed shelf's packing list omits. It
@@ -92,6 +98,18 @@ func (s *Shelf) keptOf(places group.List) (kept group.List, _ error) {
 		}
 	}
 	return kept, nil
+}
+
+// wholeOf reads the slots at some places, and returns those that pass.
+func (s *Shelf) wholeOf(places group.List) (whole group.List, _ error) {
+	for _, p := range places {
+		if err := verifySlot(s.file, s.ID, p); err == nil {
+			whole = append(whole, p)
+		} else if !IsLoss(err) {
+			return nil, err
+		}
+	}
+	return whole, nil
 }
 
 // Keep marks the slots at some offsets as kept, and so too any that is finished
@@ -174,6 +192,12 @@ func (s *Shelf) purge(places group.List) error {
 func names(list group.List, p group.Place) bool {
 	listed, ok := list.At(p.Offset)
 	return ok && listed == p
+}
+
+func byOffset(lists ...group.List) group.List {
+	all := slices.Concat(lists...)
+	slices.SortStableFunc(all, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
+	return all
 }
 
 // without returns the places that a sorted list does not name.

@@ -147,7 +147,7 @@ func readList(r io.ReaderAt, head Head) ([]byte, error) {
 
 // Describe returns the shelf's head and its packing list, or the head alone
 // with [ErrDamaged]. For an open shelf it reads all of it, and lists the kept
-// slots that are whole, up to [group.MaxFiles].
+// slots of its log that are whole, up to [group.MaxFiles].
 func (s *Shelf) Describe() (head Head, places group.List, err error) {
 	places, err = settled(s, func() (places group.List, err error) {
 		head, places, err = readPlaces(s.file, s.ID)
@@ -156,15 +156,14 @@ func (s *Shelf) Describe() (head Head, places group.List, err error) {
 	if err != nil || head.Sealed() {
 		return head, places, err
 	}
-	kept, err := s.Kept()
-	for _, p := range kept {
-		if err := verifySlot(s.file, s.ID, p); err != nil && !IsLoss(err) {
-			return head, nil, explain(s.ID, err)
-		} else if err == nil && len(places) < group.MaxFiles {
-			places = append(places, p)
-		}
+	l, err := s.log()
+	if err == nil {
+		places, err = s.keptOf(l.places())
 	}
-	return head, places, err
+	if err == nil {
+		places, err = s.wholeOf(places)
+	}
+	return head, places[:min(len(places), group.MaxFiles)], explain(s.ID, err)
 }
 
 // readPlaces returns as much of a shelf's head and packing list as there is.
