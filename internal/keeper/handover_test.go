@@ -94,3 +94,22 @@ func TestASuccessorCopiesOnlyFromAnOrderedShelfAndWithinBounds(t *testing.T) {
 	})
 	wantCopied()
 }
+
+func TestAStuckShelfIsNoLongerCountedOnceAnInventoryLacksIt(t *testing.T) {
+	c := newLeftover(t)
+	v := *c.view.Load()
+	v.Working = []identity.ID{c.id()}
+	c.count(&v, c.view.Load(), c.roster.clock.Now())
+	c.view.Store(&v)
+	lacking := wire.DropReply{Lacking: c.shelf.List(0)}
+	headless := group.Label{Shelf: group.ShelfID{Group: group.NewID()}}
+	c.noteDrop(leftover{host: c.stray, label: c.shelf.Label(5)}, lacking)
+	c.noteDrop(leftover{host: c.stray, label: headless}, lacking)
+	if got := c.countLeftovers(); got.Stuck != 2 {
+		t.Fatalf("before the inventory: %+v", got)
+	}
+	c.noteLeftovers(c.stray, nil)
+	if got := c.countLeftovers(); got.Shelves != 1 || got.Stuck != 1 { // A shelf without a head is in no inventory.
+		t.Errorf("after it: %+v", got)
+	}
+}
