@@ -72,11 +72,23 @@ func (n *Network) Purge(ctx context.Context) (items []wire.Purge, errs []error, 
 	calls.SetLimit(purgesAtOnce)
 	for i, item := range items {
 		calls.Go(func() error {
-			_, errs[i] = wire.Ask(ctx, keepers, wire.OrderPurge, identity.Sign(n.self, item))
+			errs[i] = n.sendPurge(ctx, client, keepers, item)
 			return nil
 		})
 	}
 	return items, errs, errors.Join(calls.Wait(), os.Remove(n.planFile()))
+}
+
+// sendPurge begins with the host's own keeper, whose counts then show it at once.
+func (n *Network) sendPurge(ctx context.Context, client *wire.Client, keepers *wire.Keepers, item wire.Purge) error {
+	_, err := keepers.Welcome(ctx)
+	for _, keeper := range keepers.Ranked(item.Label.Host[:]) {
+		_, err = wire.OrderPurge.Do(ctx, client, keeper, identity.Sign(n.self, item))
+		if code := wire.CodeOf(err); code != wire.Failed && code != wire.Unavailable {
+			break
+		}
+	}
+	return err
 }
 
 func (n *Network) planFile() string { return filepath.Join(n.dir, "purge-plan") }

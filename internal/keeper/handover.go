@@ -139,7 +139,7 @@ func (k *Keeper) noteDrop(l leftover, reply wire.DropReply) {
 	if len(reply.Lacking) == 0 {
 		k.leftovers.forget(l.host.Peer.ID, shelf)
 		log.Info("shelf dropped")
-	} else if k.leftovers.markStuck(l.host.Peer.ID, shelf, len(reply.Lacking), time.Now()) {
+	} else if k.leftovers.markStuck(l.host.Peer.ID, l.label, len(reply.Lacking), time.Now()) {
 		log.Warn("a leftover shelf has slots that no successor can take; it stays until a purge", "slots", len(reply.Lacking))
 	}
 }

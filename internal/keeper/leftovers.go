@@ -31,6 +31,7 @@ type leftoverNote struct {
 	seatless bool
 	unlisted int  // its kept slots that no packing list names
 	stuck    bool // it has slots that no successor can take
+	headless bool
 }
 
 // noteLeftovers takes in a host's inventory.
@@ -48,13 +49,13 @@ func (k *Keeper) noteLeftovers(h catalog.Host, holdings []wire.Holding) {
 	k.leftovers.replace(h.Peer.ID, notes)
 }
 
-// replace takes a host's new notes. A stuck shelf stays so. If it is missing from
-// them it stays until it expires, as one that has lost its head is in no inventory.
+// replace takes a host's new notes. A stuck shelf stays so. One that has lost its
+// head is in no inventory, and stays until its note expires.
 func (l *leftovers) replace(host identity.ID, notes map[group.ShelfID]leftoverNote) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for shelf, old := range l.hosts[host] {
-		if note, listed := notes[shelf]; old.stuck && !listed {
+		if note, listed := notes[shelf]; old.headless && !listed {
 			notes[shelf] = old
 		} else if old.stuck && note.seatless {
 			note.stuck, note.unlisted = true, max(note.unlisted, old.unlisted)
@@ -68,13 +69,14 @@ func (l *leftovers) replace(host identity.ID, notes map[group.ShelfID]leftoverNo
 
 // markStuck notes that no successor can take some of a shelf's slots, and reports
 // whether that is news. An inventory counts no slots of a shelf that has no list.
-func (l *leftovers) markStuck(host identity.ID, shelf group.ShelfID, slots int, now time.Time) bool {
+func (l *leftovers) markStuck(host identity.ID, label group.Label, slots int, now time.Time) bool {
+	shelf, headless := label.Shelf, label.Mark == group.Mark{}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	notes := l.of(host)
 	old, known := notes[shelf]
 	if known || len(notes) < maxLeftovers {
-		notes[shelf] = leftoverNote{seen: now, seatless: true, stuck: true, unlisted: max(old.unlisted, slots)}
+		notes[shelf] = leftoverNote{seen: now, seatless: true, stuck: true, headless: headless, unlisted: max(old.unlisted, slots)}
 	}
 	return !old.stuck
 }
