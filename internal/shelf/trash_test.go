@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/group"
 )
 
 const day = 24 * time.Hour
@@ -79,4 +80,20 @@ func TestTheTrashLastsAWeekOfRunningTimeThroughRestarts(t *testing.T) {
 		}
 		wantFiles(t, fsys, 0)
 	})
+}
+
+// Or a challenge that began just before could prove a slot that the successor is never asked for.
+func TestAHandoverCutsOffThoseWhoHadTheShelfOpen(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 1<<20).putAll()
+	stored := must(r.shelf.Slot(0))
+	wantBusy := func(group.List) error {
+		_, err := r.shelf.Slot(0)
+		r.want(ErrBusy, err)
+		r.want(ErrBusy, stored.Verify())
+		return nil
+	}
+	if !must(r.store.Drop(r.Label(1), wantBusy)) {
+		t.Fatal("the shelf was not dropped")
+	}
+	_ = wantBusy(nil)
 }
