@@ -2,11 +2,16 @@ package keeper_test
 
 import (
 	"bytes"
+	"log/slog"
 	"os"
 	"testing"
 
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -88,4 +93,22 @@ func TestWhatARemovedKeeperSignedRebuildsALostCatalogAndIsSignedAgain(t *testing
 	for i := range holders {
 		s.await("the shelf to be signed again", func() bool { label, seal := signatures(i); return !label && !seal })
 	}
+}
+
+// A stolen key can give itself a session that never lapses, and with it a share of
+// the hosts, which would then be watched and told of its removal by nobody.
+func TestARemovedKeepersSessionIsEnded(t *testing.T) {
+	s := newSwarm(t)
+	stolen := s.network.Keeper()
+	etcd, err := quorum.Dial(quorum.Config{
+		Self: stolen, Client: wiretest.Client(t, stolen), Members: s.members, Deadline: quorumtest.Deadline, Log: slog.New(slog.DiscardHandler),
+	}, nil)
+	s.must(err)
+	defer etcd.Close()
+	session := catalog.Keeper{Peer: wire.Peer{ID: stolen.ID(), Addr: "127.0.0.1:1"}, Session: 1}
+	_, err = etcd.Put(t.Context(), "k"+string(session.Peer.ID[:]), string(codec.MustMarshal(session)))
+	s.must(err)
+	s.awaitStatus("two keepers", func(status client.SwarmReport) bool { return status.Keepers == 2 })
+	s.remove(stolen)
+	s.awaitStatus("one keeper", func(status client.SwarmReport) bool { return status.Keepers == 1 })
 }
