@@ -12,6 +12,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -46,6 +47,14 @@ func (c *Catalog) Session() (uint64, bool) {
 		return 0, false
 	}
 	return id, true
+}
+
+// EndSession ends another keeper's session, whatever is left of its lease.
+func (c *Catalog) EndSession(ctx context.Context, keeper identity.ID) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		t.do(clientv3.OpDelete(keeperKey(keeper)))
+		return nil
+	})
 }
 
 // RenewalLate reports whether a quarter of the lease has gone by unrenewed, where a

@@ -53,10 +53,12 @@ func (k *Keeper) listenToKeepers(v *census.View) {
 			last, _ := k.lastGossip(keeper.ID)
 			asked := k.steady()
 			g, err := ask(ctx, k, 4*k.deadline.Beat(), gossipCall, keeper, last.AsOf)
-			if err != nil {
+			// In this order, since a keeper that has just been added brings the set that names it.
+			if k.sets.hear(g.Set); k.cfg.Self.Trust().Omits(keeper.ID) {
+				return k.endSession(ctx, keeper)
+			} else if err != nil {
 				return err
 			}
-			k.sets.hear(g.Set)
 			if g.Generation != k.view.Load().Generation.Number || !k.roster.hear(keeper.ID, g.Pulses, asked-g.Now) {
 				g.AsOf = last.AsOf
 			}

@@ -104,3 +104,15 @@ func (k *Keeper) surveySettings() settings.Network {
 	network.Code.K = k.cfg.Self.Trust().Set().LeastK()
 	return network
 }
+
+// endSession shares a removed keeper's work out among the others. Its lease need
+// never lapse, if its key was stolen.
+func (k *Keeper) endSession(ctx context.Context, removed wire.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, k.patience())
+	defer cancel()
+	err := k.catalog.EndSession(ctx, removed.ID)
+	if err == nil {
+		k.log.Info("ended the session of a keeper that is not in the set", "keeper", removed.ID.Short())
+	}
+	return err
+}
