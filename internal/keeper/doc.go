@@ -24,6 +24,7 @@
 //	store.go       offer, commit, and the calls between them
 //	desk.go        the tickets and the open groups
 //	riders.go      small files that share another's ticket
+//	duplicates.go  says where a file that is offered again already is
 //	admission.go   refuses what could not be proved, or healed in time
 //	senders.go     who waits when several store one file
 //	waste.go       bounds the places that an operator takes and does not commit
@@ -53,6 +54,7 @@
 //	standing.go    records that a host is gone, back or leaving
 //	bans.go        strikes and bans; pauses them, and lifts them for the admin
 //	revoke.go      keeps the lists of revoked keys
+//	set.go         keeps and spreads the signed set of keepers, code and deadline
 //
 // # A repair
 //
