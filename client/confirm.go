@@ -126,20 +126,26 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper wire.Peer, copies 
 			}
 		}
 	}
-	return proved, s.unconfirmed(keeper, copies[own].Hosts, failed[own])
+	return proved, s.unconfirmed(keeper, s.refuted, copies[own].Hosts, failed[own])
 }
 
-// unconfirmed returns nil if no host failed its challenge. Otherwise the client
-// cannot tell whether those hosts or the keeper are at fault, so the store's next
-// offer avoids both.
-func (s *store) unconfirmed(keeper wire.Peer, hosts []wire.Peer, failed map[int]error) error {
+// unconfirmed returns nil if no host failed its challenge. Otherwise the store's
+// next offer avoids those hosts. If the keeper claims to have proved them, the client
+// cannot tell who is at fault, and avoids it too.
+func (s *store) unconfirmed(keeper wire.Peer, claimsProof bool, hosts []wire.Peer, failed map[int]error) error {
 	for _, i := range culprits(failed, len(hosts)) {
 		s.avoid(hosts[i].ID)
 	}
 	for i, host := range hosts {
-		if err := failed[i]; err != nil {
-			return s.doubt(keeper, because(err, Busy, "keeper %s says that the file is stored, but host %s did not prove it", keeper.Addr, host.Addr))
+		if failed[i] == nil {
+			continue
 		}
+		s.refuted = true
+		err := because(failed[i], Busy, "keeper %s says that the file is stored, but host %s did not prove it", keeper.Addr, host.Addr)
+		if claimsProof {
+			return s.doubt(keeper, err)
+		}
+		return err
 	}
 	return nil
 }

@@ -45,6 +45,7 @@ type rider struct {
 // trip is how a convoy went for a rider, and what it may learn from that.
 type trip struct {
 	stored  bool
+	refuted bool
 	shunned []identity.ID
 	stalls  int
 }
@@ -131,7 +132,7 @@ func (cs *convoys) depart(c *convoy, linger time.Duration) []*rider {
 func (s *store) ride(ctx context.Context, me *rider) bool {
 	select {
 	case t := <-me.done:
-		s.shunned, s.stalls = t.shunned, t.stalls
+		s.refuted, s.shunned, s.stalls = t.refuted, t.shunned, t.stalls
 		return t.stored
 	case <-ctx.Done():
 		s.cargo.buffer = nil // The leader may still be sending it, so it must not be reused.
@@ -165,7 +166,8 @@ func (s *store) lead(ctx context.Context, c *convoy) (stored bool) {
 		if ticketed && slices.Contains(reply.Riders, i) {
 			aboard, s.riders = append(aboard, r), append(s.riders, r.cargo)
 		} else {
-			r.done <- trip{stored: slices.Contains(duplicates, r.cargo.entry)}
+			proved := slices.Contains(duplicates, r.cargo.entry)
+			r.done <- trip{stored: proved, refuted: !proved && reply.Stored && slices.Contains(reply.Riders, i)}
 		}
 	}
 	if !ticketed {
@@ -174,7 +176,7 @@ func (s *store) lead(ctx context.Context, c *convoy) (stored bool) {
 	stored = s.deliver(ctx, keeper, reply) == nil
 	s.riders = nil
 	for _, r := range aboard {
-		r.done <- trip{stored, slices.Clone(s.shunned), s.stalls}
+		r.done <- trip{stored, s.refuted, slices.Clone(s.shunned), s.stalls}
 	}
 	return stored
 }

@@ -115,7 +115,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	if err != nil {
 		return nil, err
 	} else if reply.Stored {
-		return nil, d.unconfirmed(d.keeper, sent.Hosts, <-unconfirmed)
+		return nil, d.unconfirmed(d.keeper, true, sent.Hosts, <-unconfirmed)
 	}
 	failed := map[int]error{}
 	for _, i := range reply.Failed {

@@ -34,6 +34,7 @@ type store struct {
 	shunned []identity.ID // hosts that have failed this store
 	insists bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
 	doubted []identity.ID // keepers whose word did not hold, the latest last
+	refuted bool          // its own challenge has failed, so keepers are to prove a duplicate first
 	stalls  int           // tickets that were given up for slow hosts
 	hasTurn bool          // see turns.go
 	queued  bool          // it was still waiting for one when its time ran out
@@ -153,7 +154,7 @@ func (s *store) offerToAny(ctx context.Context, riders []slot.Entry) (keeper wir
 	if _, err := s.client.welcome(ctx); err != nil { // It also renews the list of keepers.
 		return keeper, reply, err
 	}
-	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned, Insist: s.insists, Riders: riders}
+	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned, Insist: s.insists, SkipProof: !s.refuted, Riders: riders}
 	err = wire.Errorf(Unavailable, "no keeper is known; check the config")
 	for _, keeper = range s.keepersInOrder() {
 		if keeper, reply, err = s.offerTo(ctx, keeper, req); CodeOf(err) != Unavailable {

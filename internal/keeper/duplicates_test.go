@@ -43,3 +43,15 @@ func TestAHostThatProvesToKeepersAloneCannotBlockAStore(t *testing.T) {
 func relay[Req, Reply any](front *wiretest.Node, call wire.Call[Req, Reply], as *wire.Client, to wire.Peer) {
 	call.Handle(front.Server, func(ctx context.Context, _ wire.Caller, req Req) (Reply, error) { return call.Do(ctx, as, to, req) })
 }
+
+func TestADuplicateWhoseSlotsAreSecretlyLostIsStoredAgain(t *testing.T) {
+	s := newPatientSwarm(t)
+	f := s.put(5000)
+	entry, _ := s.encode(f.data)
+	s.spoilSlots(entry)
+	_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), 5000)
+	s.must(err)
+	if reply := s.byHand(s.operator).offer(wire.OfferRequest{Entry: entry}); !reply.Stored {
+		t.Errorf("the store was acknowledged, and the keeper can prove no copy: %+v", reply)
+	}
+}

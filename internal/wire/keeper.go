@@ -91,6 +91,9 @@ type OfferRequest struct {
 	// Insist has Avoid obeyed in any case. If that changes the hosts, the copy is this
 	// operator's alone: another who stores the same file makes its own.
 	Insist bool `cbor:",omitempty"`
+	// SkipProof spares the keeper from proving a duplicate, which the client is about
+	// to do. A client whose challenge has failed leaves it unset.
+	SkipProof bool `cbor:",omitempty"`
 	// Riders are other small files, at most [MaxRiders], that may share the ticket
 	// and with it every call, signature and sync. They are stored together or
 	// offered again.
@@ -105,7 +108,7 @@ const MaxRiders = 63
 
 // OfferReply says that the swarm has the file, has the client wait, or gives it a ticket.
 type OfferReply struct {
-	Stored bool `cbor:",omitempty"` // the swarm has it, and all n slots have just been proved
+	Stored bool `cbor:",omitempty"` // the swarm has it, and unless SkipProof all n slots have just been proved
 	// Copies says where the file and its Stored riders are, for the client's own challenge.
 	Copies []Copy `cbor:",omitempty"`
 	Wait   bool   `cbor:",omitempty"` // another client is sending it: offer it again at once

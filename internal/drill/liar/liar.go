@@ -98,8 +98,8 @@ func New(config Config) *Host {
 	pass(h, wire.Try)
 	pass(h, wire.AskLoad)
 	pass(h, wire.Verify)
-	pass(h, wire.Confirm)
 	wire.Prove.Handle(h.server, h.prove)
+	wire.Confirm.Handle(h.server, h.confirm)
 	wire.ProveSuccessor.Handle(h.server, h.proveSuccessor)
 	wire.PutSlot.Handle(h.server, h.put)
 	wire.ReadShelf.Handle(h.server, h.read)
@@ -152,6 +152,11 @@ func (h *Host) told(vice Vice, id group.ID) {
 
 func (h *Host) prove(ctx context.Context, from wire.Caller, c wire.Challenge) (wire.Answer, error) {
 	return answer(ctx, h, from, wire.Prove, c, c.Shelf.Group, h.told)
+}
+
+// confirm lies to a storing client as to a keeper. That earns no strike, so nobody is told.
+func (h *Host) confirm(ctx context.Context, from wire.Caller, c wire.Confirmation) (wire.Answer, error) {
+	return answer(ctx, h, from, wire.Confirm, c, c.Shelf.Group, func(Vice, group.ID) {})
 }
 
 // proveSuccessor lies to a host as it would to a keeper. No keeper sees that, so
