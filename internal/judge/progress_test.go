@@ -92,3 +92,28 @@ func TestAKeeperRestsWhileItsWorkMostlyFails(t *testing.T) {
 	between(t, "failing mostly, unfit", until(true, 8), grace/2, grace)
 	between(t, "after a relapse, fit", until(false, 0), time.Duration(deadline), time.Duration(deadline))
 }
+
+// A keeper that starts knows only how far the slowest host of all has been proved.
+func TestLaterWordOfAHostsProofsReplacesAnOldGuess(t *testing.T) {
+	s, held := newStory(), manyGroups()
+	s.host.Resume(s.now().Real - 3*period)
+	for _, id := range s.host.Due(s.now(), held) {
+		if waited := s.now().Real - s.host.DueSince(id); waited > 0 {
+			t.Fatalf("this keeper has only just come, and is %v behind", waited)
+		}
+		s.host.Close(s.now(), id, Passed)
+	}
+	s.host.Resume(s.now().Real - beat)
+	s.host.Due(s.now(), held)
+	between(t, "proved", s.now().Real-s.host.ProvedThrough(), 0, beat)
+}
+
+func TestTheTurnsThatWereMissedFirstAreAskedFirst(t *testing.T) {
+	s, held := newStory(), manyGroups()
+	s.host.Resume(s.now().Real - period)
+	for _, id := range s.host.Due(s.now(), held) {
+		s.host.Close(s.now(), id, Passed)
+	}
+	s.host.Due(s.now(), held)
+	between(t, "after a twelfth of the shelves, proved", s.now().Real-s.host.ProvedThrough(), period*5/6, period*23/24)
+}
