@@ -26,13 +26,20 @@ groups:
         annotations:
           summary: "A slot has been lost for {{ $value | humanizeDuration }}, which breaks the repair promise"
           runbook: docs/runbook.md#a-region-drops
-      # These two take any keeper's word, as the one that is failing may see nothing wrong.
+      # These three take any keeper's word, as the one that is failing may see nothing wrong.
       - alert: SlotsUnproved
         expr: max(holdfast_swarm_oldest_unproved_seconds) > max(holdfast_swarm_deadline_seconds) / 4
         for: 1m
-        labels: {severity: page}
+        labels: {severity: ticket}
         annotations:
           summary: "A proof has been due for {{ $value | humanizeDuration }}, so losses may go unseen"
+          runbook: docs/runbook.md#repair-has-stalled
+      - alert: ManyHostsUnproved
+        expr: max(holdfast_swarm_hosts_overdue) > 0.01 * max(holdfast_swarm_hosts{standing="good"})
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Proofs are overdue on {{ $value }} hosts, which points to a keeper"
           runbook: docs/runbook.md#repair-has-stalled
       - alert: LossNearDeadline
         expr: max(holdfast_swarm_oldest_loss_seconds) > max(holdfast_swarm_deadline_seconds) * 11 / 12

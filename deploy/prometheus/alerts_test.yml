@@ -27,7 +27,7 @@ tests:
       - eval_time: 9m
         alertname: SlotsUnproved
         exp_alerts:
-          - exp_labels: {severity: page}
+          - exp_labels: {severity: ticket}
             exp_annotations:
               summary: A proof has been due for 9m 0s, so losses may go unseen
               runbook: docs/runbook.md#repair-has-stalled

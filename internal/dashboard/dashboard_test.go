@@ -181,6 +181,7 @@ func TestTheWorstNewsComesFirst(t *testing.T) {
 		{func() { o = storm() }, verdict{Tone: healing, Headline: "The history is safe, and healing"}},
 		{func() { o.Report.FilesUnprotected = 2 }, verdict{Tone: unknown, Headline: "2 files may be unprotected"}},
 		{func() { o.Report.Sure = false }, verdict{Tone: unknown, Headline: "Too soon to say"}},
+		{func() { o.Report.OldestUnproved = 8 * 60 }, verdict{Tone: danger, Headline: "Slots are going unproved"}},
 		{func() { o.Now.Oldest = 31 * time.Minute }, verdict{Tone: danger, Headline: "Repair is late"}},
 		{func() { o.Spare[5] = 1 }, verdict{Tone: danger, Headline: "Some files are close to loss"}},
 		{func() { o.Unreadable = 1 }, verdict{Tone: danger, Headline: "1 file cannot be read now"}},

@@ -61,7 +61,7 @@ func judge(o wire.SwarmOverview) verdict {
 			fmt.Sprintf("Every file can be read, but the oldest loss is %s old, and the deadline is %s. %s", span(o.Now.Oldest), span(deadline), weakest)}
 	case inSeconds(o.Report.OldestUnproved) > o.Settings.Deadline.ProofLimit():
 		return verdict{danger, "Slots are going unproved",
-			fmt.Sprintf("A proof has been due for %s, so these figures may miss losses. The warnings below say more.", span(inSeconds(o.Report.OldestUnproved)))}
+			fmt.Sprintf("Proofs on %s are overdue by up to %s, so these figures may miss losses.", counted(o.Report.HostsOverdue, "host"), span(inSeconds(o.Report.OldestUnproved)))}
 	case o.Report.BansWaiting > 0:
 		return verdict{danger, "Bans are waiting for the admin",
 			fmt.Sprintf("So many hosts were banned within a day that the fault may be the keepers'. Repair goes on, and %s must wait for holdfast ban or holdfast unban.", counted(o.Report.BansWaiting, "more ban"))}

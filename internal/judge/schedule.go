@@ -17,7 +17,6 @@ type schedule struct {
 	shelves   map[group.ID]*shelf
 	open      int
 	listed    time.Duration // real; when shelves was last brought up to date
-	inherited bool          // listed is another keeper's; see [Host.Resume]
 	through   time.Duration // real; see [Host.ProvedThrough]
 	hurry     bool          // every shelf is to be owed a proof
 	lastHurry time.Duration // real
@@ -34,13 +33,29 @@ type shelf struct {
 	owed   bool          // a proof ahead of its turn
 	bare   bool          // it had nothing to prove, when last asked
 	open   bool
-	listed bool // scratch, for forgetting shelves that have left
+	// inherited means that this keeper has yet to ask about it, and has its
+	// times from [Host.Resume].
+	inherited bool
+	listed    bool // scratch, for forgetting shelves that have left
 }
 
 // Resume carries on from another keeper's [Host.ProvedThrough], so that the turns
-// which that keeper missed are due, and are seen to be late. Call it before [Host.Due].
+// which that keeper missed are due, and are seen to be late. It may be called
+// again when a later time becomes known.
 func (h *Host) Resume(through time.Duration) {
-	h.through, h.listed, h.inherited = through, through-1, true
+	h.through = max(h.through, through)
+	for id, s := range h.shelves {
+		if s.inherited {
+			h.inherit(id, s)
+		}
+	}
+}
+
+// inherit dates a shelf by the last of its turns that is known to have been taken.
+func (h *Host) inherit(id group.ID, s *shelf) {
+	s.inherited, s.asked = true, h.through-1 // as a turn at that very time was not taken
+	s.next = s.asked + h.untilTurn(id, s.asked)
+	s.sound = s.next - h.period
 }
 
 // ProvedThrough returns a real time before which every turn of every shelf has
@@ -79,7 +94,9 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 				fresh++
 			}
 		case h.untilTurn(id, s.asked) <= now.Real-s.asked:
-			due, s.due = append(due, id), s.asked+h.untilTurn(id, s.asked)
+			if due, s.due = append(due, id), s.asked+h.untilTurn(id, s.asked); s.inherited {
+				s.due = now.Real // The delay so far is not this keeper's.
+			}
 		case s.owed:
 			owed, s.due = append(owed, id), now.Real
 		case s.bare && now.Real-s.asked > h.deadline.Grace()/2:
@@ -88,12 +105,15 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 	}
 	from := now.Real - 2*h.deadline.Grace()
 	slices.SortFunc(owed, func(a, b group.ID) int { return cmp.Compare(h.untilTurn(a, from), h.untilTurn(b, from)) })
-	slices.SortFunc(due, func(a, b group.ID) int { return cmp.Compare(h.shelves[a].asked, h.shelves[b].asked) })
+	slices.SortFunc(due, func(a, b group.ID) int {
+		return cmp.Or(cmp.Compare(h.shelves[a].asked, h.shelves[b].asked), cmp.Compare(h.shelves[a].next, h.shelves[b].next))
+	})
 	room := min(h.window(now, len(held))-fresh, maxOpen-h.open)
 	due = slices.Concat(due, owed, bare)
 	due = due[:min(len(due), max(0, room))]
 	for _, id := range due {
-		h.shelves[id].asked, h.shelves[id].open = now.Real, true
+		s := h.shelves[id]
+		s.asked, s.open, s.inherited = now.Real, true, false
 	}
 	h.open += len(due)
 	return due
@@ -122,19 +142,18 @@ func (h *Host) DueSince(id group.ID) time.Duration { return h.shelves[id].due }
 // update brings the list of shelves into line with the catalog's. A new shelf
 // has just passed its first proof, and can wait for its turn.
 func (h *Host) update(now Time, held []group.ID) {
-	since := cmp.Or(h.listed, now.Real)
-	h.listed, h.through = now.Real, now.Real
+	since, through := cmp.Or(h.listed, now.Real), now.Real
 	for _, id := range held {
 		s := h.shelves[id]
 		if s == nil {
 			s = &shelf{asked: since, sound: since, next: since + h.untilTurn(id, since)}
-			if h.shelves[id] = s; h.inherited {
-				s.sound = s.next - h.period
+			if h.shelves[id] = s; h.listed == 0 && h.through != 0 {
+				h.inherit(id, s)
 			}
 		}
-		s.listed, s.owed, h.through = true, s.owed || h.hurry, min(h.through, s.next)
+		s.listed, s.owed, through = true, s.owed || h.hurry, min(through, s.next)
 	}
-	h.inherited = false
+	h.listed, h.through = now.Real, through
 	for id, s := range h.shelves {
 		if !s.listed && !s.open {
 			delete(h.shelves, id)

@@ -18,14 +18,13 @@ func (k *Keeper) reportAges(v *census.View, r *wire.SwarmReport) {
 		r.OldestUnproved = (k.steady() - through).Seconds()
 	}
 	if limit := k.deadline.ProofLimit(); r.OldestUnproved > limit.Seconds() {
-		hosts := 0
 		for h := range v.All() {
 			if h.Pulse.Proved < v.Counted && k.steady()-h.Pulse.Proved > limit {
-				hosts++
+				r.HostsOverdue++
 			}
 		}
 		r.Warnings = append(r.Warnings, fmt.Sprintf("proofs are overdue on %d hosts, so a loss there may not be repaired in time; host %v, whose keeper is %s, has had one due for %v",
-			hosts, last.Record.Peer.ID.Short(), addrOfKeeper(v, last), inSeconds(r.OldestUnproved)))
+			r.HostsOverdue, last.Record.Peer.ID.Short(), addrOfKeeper(v, last), inSeconds(r.OldestUnproved)))
 	}
 	if r.OldestLoss > k.deadline.LossLimit().Seconds() {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("the oldest loss is %v old and not yet repaired, and the deadline is %v", inSeconds(r.OldestLoss), time.Duration(k.deadline)))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/census"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -21,6 +22,7 @@ type gossip struct {
 	AsOf          time.Duration // to ask from next time, by the teller's clock
 	Now           time.Duration // by the same clock, which gives times in the pulses their meaning
 	Pulses        []census.Pulse
+	Proved        []time.Duration // of every host, by number; only for a listener that has just started
 	ProofsChecked int64
 	ProofLag      time.Duration
 	Leftovers     leftoverCounts
@@ -36,6 +38,11 @@ func (k *Keeper) gossip(_ context.Context, _ wire.Caller, since time.Duration) (
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: k.steady(), ProofsChecked: k.examiner.Checked(), ProofLag: k.docket.lag(k.steady())}
 	g.Leftovers = k.countLeftovers()
 	g.Set = k.cfg.Self.Trust().SignedSet()
+	if since == 0 {
+		for i := range v.Hosts {
+			g.Proved = append(g.Proved, v.Hosts[i].Pulse.Proved)
+		}
+	}
 	for _, num := range v.Own {
 		if h := v.Host(num); h.Pulse.Standing != "" && (h.Dated > since || h.Pulse.Standing != wire.Good) {
 			p := h.Pulse
@@ -59,10 +66,14 @@ func (k *Keeper) listenToKeepers(v *census.View) {
 			} else if err != nil {
 				return err
 			}
-			if g.Generation != k.view.Load().Generation.Number || !k.roster.hear(keeper.ID, g.Pulses, asked-g.Now) {
+			current, skew := g.Generation == k.view.Load().Generation.Number, asked-g.Now
+			if current {
+				k.roster.hearProved(g.Proved, skew)
+			}
+			if !current || !k.roster.hear(keeper.ID, g.Pulses, skew) {
 				g.AsOf = last.AsOf
 			}
-			g.Pulses, g.heard = nil, k.steady()
+			g.Pulses, g.Proved, g.heard = nil, nil, k.steady()
 			k.gossiped.Store(keeper.ID, g)
 			select {
 			case <-next:
@@ -101,4 +112,18 @@ func (r *roster) hear(from identity.ID, pulses []census.Pulse, skew time.Duratio
 		}
 	}
 	return all
+}
+
+// hearProved takes in how far another keeper knows each host to have been proved.
+// The catalog has that only for the slowest of them.
+func (r *roster) hearProved(proved []time.Duration, skew time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for num, through := range proved {
+		if h := r.hosts[group.HostNum(num)]; h != nil && through != 0 && through+skew > h.pulse.Proved {
+			if h.pulse.Proved = through + skew; h.watch != nil {
+				h.watch.dossier.Resume(h.pulse.Proved)
+			}
+		}
+	}
 }

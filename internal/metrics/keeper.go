@@ -64,6 +64,7 @@ func (r report) repair(o *wire.SwarmOverview) {
 	r.gauge("swarm_shelves_moving", "Shelves being rebuilt now.", float64(o.Report.Moving))
 	r.gauge("swarm_oldest_loss_seconds", "Age of the oldest loss that is not yet repaired.", o.Now.Oldest.Seconds())
 	r.gauge("swarm_oldest_unproved_seconds", "Time since the oldest proof that is still owed fell due.", o.Report.OldestUnproved)
+	r.gauge("swarm_hosts_overdue", "Hosts with a proof that has been due for over a quarter of the deadline.", float64(o.Report.HostsOverdue))
 	r.gauge("swarm_repair_floor_seconds", "The least time that the links need for the backlog.", o.Now.Floor.Seconds())
 	r.gauge("swarm_storm_heal_seconds", "How long repair would take if 5% of the hosts left now.", o.Report.StormHeal)
 	r.gauge("swarm_deadline_seconds", "The repair promise.", time.Duration(o.Settings.Deadline).Seconds())

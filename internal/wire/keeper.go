@@ -315,6 +315,7 @@ type SwarmReport struct {
 	DropSurge        bool  `json:"drop_surge"`                // that is more than churn explains
 
 	OldestUnproved float64 `json:"oldest_unproved_seconds"` // since the oldest proof that is still owed fell due
+	HostsOverdue   int     `json:"hosts_overdue"`           // on which that is past its limit
 	OldestLoss     float64 `json:"oldest_loss_seconds"`     // since the oldest slot that is lost, or on a silent host, was last known to be held
 
 	SlotsWrittenOff int64 `json:"slots_written_off"` // wrongly encoded, and so not rebuilt
