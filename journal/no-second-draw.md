@@ -41,7 +41,8 @@ A host's weight falls with each shelf that it has, and an offer makes shelves. S
 a new draw after all. Open and empty groups no longer count for weights, and weights are rounded so that a drift in free space changes no order.
 
 The drill then found a forger that was never banned. It had lost its two shelves, and all its later lies were first proofs, which counted against no host.
-A missing first proof still does not, but no operator can cause a wrong one, so that is now a strike.
+A missing first proof still does not, but no operator can cause a wrong one, so that is now a strike. At first we struck honest hosts too, in the test that gives one offset to two files.
+The host must now say that it has the very files that it was asked for.
 
 ## What is left
 - An operator can choose among the shared groups that are open, up to 16 at each keeper, and can wait for later ones. Those fill with others' files in any case. It chooses

@@ -39,7 +39,7 @@ func (c *hostChecks) failing(host group.HostNum, d settings.Deadline) bool {
 // checks each upload against its ticket, and each proof before sending it. In an open
 // group it is a strike, once for each shelf, since a host that fails every first proof
 // has no committed file to be challenged for.
-func (k *Keeper) noteWrongProof(rec *group.Record, h catalog.Host) {
+func (k *Keeper) noteWrongProof(rec *group.Record, h catalog.Host, places group.List) {
 	c, seat := &k.hostChecks, seatOf{rec.ID, h.Num}
 	c.failed.set(h.Num)
 	if rec.Stage != group.Open {
@@ -50,6 +50,11 @@ func (k *Keeper) noteWrongProof(rec *group.Record, h catalog.Host) {
 			return nil
 		}
 		c.struck.set(seat)
+		// If a keeper gave out one offset twice, the host has rightly proved the other file.
+		d, err := k.describe(ctx, h.Peer, group.ShelfID{Group: rec.ID, Index: rec.IndexOf(h.Num)})
+		if err != nil || len(places.Without(d.Kept())) > 0 {
+			return err
+		}
 		return k.strike(ctx, h)
 	})
 }

@@ -241,7 +241,7 @@ func (k *Keeper) proveFiles(ctx context.Context, rec *group.Record, places group
 			a, err := k.examiner.Ask(ctx, k.client, examine.NewQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places))
 			passed[i] = err == nil && a.Slots == judge.Passed
 			if err == nil && a.Slots == judge.Lied {
-				k.noteWrongProof(rec, h)
+				k.noteWrongProof(rec, h, places)
 			}
 		}
 	})
