@@ -225,3 +225,14 @@ func TestAHostHoldsOneShelfOfAGroup(t *testing.T) {
 	r.wantDropped(s, r.successorOf(s, 0).peer)
 	r.want("", errOf(order(r, wire.OpenShelf, second.SignedLabel(3))))
 }
+
+// Its group may gain files after all, and give it its seat back.
+func TestAShelfIsStuckOnlyUntilAKeeperChallengesItAgain(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.stock(5000)
+	must(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)})))
+	stuck := r.host.Status().Stuck
+	if r.wantProofs(s, "++"); stuck != 1 || r.host.Status().Stuck != 0 {
+		t.Errorf("%d shelves were stuck before the challenge, and %d after", stuck, r.host.Status().Stuck)
+	}
+}
