@@ -71,6 +71,13 @@ func (hs *handovers) noteLacking(ho handover) {
 	}
 }
 
+// noteChallenge records that a keeper counts on a shelf, which is then no leftover.
+func (hs *handovers) noteChallenge(id group.ShelfID) {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	delete(hs.lacked, id)
+}
+
 // stuck returns the shelves that have slots that no successor could take.
 func (hs *handovers) stuck() (ids []group.ShelfID) {
 	hs.mu.Lock()

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -13,7 +14,10 @@ import (
 // prove answers a challenge, reading in the order of the disk. Each proof has
 // been checked before it is sent, so rot is admitted and never taken for a lie.
 // A passing trouble fails the whole call, which admits nothing.
-func (h *Host) prove(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
+func (h *Host) prove(ctx context.Context, from wire.Caller, c wire.Challenge) (wire.Answer, error) {
+	if from.Role == identity.Keeper {
+		h.handovers.noteChallenge(c.Shelf)
+	}
 	if len(c.Offsets) > wire.MaxChallenge || !slices.IsSorted(c.Offsets) {
 		return wire.Answer{}, wire.Errorf(wire.Usage, "a challenge has at most %d offsets, rising", wire.MaxChallenge)
 	}
