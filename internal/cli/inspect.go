@@ -47,7 +47,11 @@ func inspect(cmd *cobra.Command, dataDir string) error {
 		if slots++; !slot.OK {
 			verdict, damaged = "DAMAGED", damaged+1
 		}
-		err = printResult(cmd, slot, "%v  slot %-3d %-7s  %s:%d+%d\n", slot.CID, slot.Index, verdict, slot.File, slot.Offset, slot.Length)
+		note := ""
+		if slot.Unlisted {
+			note = "  (not in its packing list)"
+		}
+		err = printResult(cmd, slot, "%v  slot %-3d %-7s  %s:%d+%d%s\n", slot.CID, slot.Index, verdict, slot.File, slot.Offset, slot.Length, note)
 		if err := errors.Join(err, cmd.Context().Err()); err != nil {
 			return err
 		}

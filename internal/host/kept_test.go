@@ -15,9 +15,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// rebuildFrom has the host rebuild a shelf from a second host that holds it. The
-// rebuild may fail.
-func (r *rig) rebuildFrom(s *shelftest.Shelf, unseated bool) {
+// rebuildFrom has the host rebuild a shelf from a second host that holds it.
+func (r *rig) rebuildFrom(s *shelftest.Shelf, unseated bool) error {
 	source := r.neighbour()
 	source.operator, source.asOperator = r.operator, r.asOperator
 	copied := *s
@@ -29,7 +28,7 @@ func (r *rig) rebuildFrom(s *shelftest.Shelf, unseated bool) {
 	o := r.rebuildOrder(copied, source.peer)
 	o.Unseated = unseated
 	r.want("", errOf(order(r, wire.Rebuild, o)))
-	_, _ = order(r, wire.AwaitRebuild, wire.RebuildWait{Shelf: s.ID, Wait: time.Minute})
+	return errOf(order(r, wire.AwaitRebuild, wire.RebuildWait{Shelf: s.ID, Wait: time.Minute}))
 }
 
 // otherFiles returns other files for the same shelf, from offset zero on.
@@ -92,6 +91,20 @@ func TestNoOrderOrUploadHarmsAProvedSlot(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// The failure is what sends the seat to another host. A hole would be waited for.
+func TestARebuildMakesWhatItCanAndFailsIfAPlaceIsTaken(t *testing.T) {
+	r := newRig(t, time.Hour)
+	s := r.open(10)
+	r.want("", r.put(s, s.Slots[0]))
+	r.wantProofs(s, "+-")
+	other := otherFiles(s, 11, 12)
+	r.want(wire.Conflict, r.rebuildFrom(other, false))
+	r.wantProofs(other, "!++")
+	if d := must(order(r, wire.Describe, s.ID)); !slices.Equal(d.Unlisted, s.List(0)) {
+		t.Errorf("unlisted: %+v", d.Unlisted)
 	}
 }
 
