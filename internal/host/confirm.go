@@ -14,9 +14,9 @@ const (
 	// written, and is still in memory.
 	confirmsAtOnce = 8
 	// maxConfirms may be waiting or under way, and maxConfirmsEach of one operator:
-	// as many as there can be uploads, each of which ends in one.
+	// as many as it may have uploads, each of which ends in one.
 	maxConfirms     = 4 * maxConfirmsEach
-	maxConfirmsEach = maxUploads
+	maxConfirmsEach = operatorUploads
 )
 
 var errTooManyConfirms = &wire.Error{Code: wire.Busy, Message: "too many stores want proofs", RetryAfter: time.Second / 4}
