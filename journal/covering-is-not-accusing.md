@@ -34,6 +34,7 @@ costs one more grace, a sixth of the deadline, and the loss keeps its date for t
 
 **A complaint is tried by five hosts, and four must agree.** With two of three, and one host in a hundred crooked, a false
 complaint would succeed once in 3,400 tries, and anyone may complain. With four of five it is once in 20 million.
+That counted keys, which are free, and [a keeper now reads for itself](a-keeper-reads-for-itself.md).
 
 **A wrong encoding is believed for one slot only.** The first sketch wrote off the *file* once three rebuilders blamed
 its encoding. With 1% of hosts lying and 2.4 million moves a day, three liars in a row would have happened twice a day.
