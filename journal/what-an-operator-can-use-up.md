@@ -36,3 +36,5 @@ We did not reuse places that were given back. The old ticket is still good at th
 - The charge for uncommitted slots comes late. Until its groups are sealed, an operator can go past its quota by up to those 256 groups at each keeper.
 - Nobody is charged if the keeper dies first, or for a host that does not answer just then.
 - A store of small files that fails its first proof at one host is on the others for good, and is charged twice.
+  The simulator reports that as a break of `one-copy`: seed 7, with the faults `liar-swallow,client-crowd,flood,host-disk-full,host-mid-store,host-slow,liar-forge,liar-stall,client-vanish,client-kill`.
+  A forger spoiled a crowd's first try, which was listed later beside the second. The check looks for faults only among the hosts of the acknowledged copy.
