@@ -121,6 +121,23 @@ func TestAListGrowsThoughStrangersHaveFilledTheRoomForUnlistedFiles(t *testing.T
 	}
 }
 
+// With holes for those files it would not be challenged for them, and so never be found to stall.
+func TestAHolderThatClaimsFilesAndGivesNoAnswerIsHeldToThem(t *testing.T) {
+	g := newGrowing(t)
+	staller, server := g.addHost(t)
+	_, err := g.catalog.UpdateGroup(t.Context(), g.rec.ID, func(rec *group.Record) error { rec.Seats[2].Host = staller.Num; return nil })
+	check(t, err)
+	d := wire.Description{Label: g.label(g.rec, 2, staller), Places: g.extra[:1]}
+	wire.Describe.Handle(server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) { return d, nil })
+	wire.Prove.Handle(server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
+		return wire.Answer{}, wire.Errorf(wire.Unavailable, "not now")
+	})
+	g.inventory()
+	if rec, _ := g.catalog.Group(g.rec.ID); !slices.Equal(repair.TroubleOf(rec, 2).Holes, g.extra[1:].Offsets()) {
+		t.Errorf("its seat has %+v", repair.TroubleOf(rec, 2))
+	}
+}
+
 func TestAHostsWordOutlastsItByAWeek(t *testing.T) {
 	g := newGrowing(t)
 	g.holders = g.holders[:1]
