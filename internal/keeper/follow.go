@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/examine"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/repair"
@@ -211,13 +212,18 @@ func (k *Keeper) grow(ctx context.Context, first repair.Extras) error {
 		shelf := &shelves[i]
 		h, _ := k.catalog.Host(shelf.Host)
 		asked := slices.DeleteFunc(slices.Clone(shelf.Kept), func(p group.Place) bool { return !candidates[p] })
-		shelf.Kept = k.examiner.Passed(proving, k.client, examine.NewQuestion(h.Peer, shelf.Shown.Label.Shelf, asked))
+		shelf.Kept, shelf.Unanswered = k.examiner.Passed(proving, k.client, examine.NewQuestion(h.Peer, shelf.Shown.Label.Shelf, asked))
 	})
 
 	added, err := k.catalog.Extend(ctx, id, func(rec *group.Record, list group.List) group.List {
 		return repair.Grow(rec, list, shelves, k.farthestEnd(), time.Now().UnixMilli())
 	})
 	if err == nil && len(added) > 0 {
+		for _, shelf := range shelves {
+			if len(shelf.Unanswered) > 0 { // or its first challenge for them could be a period away
+				k.withWatch(shelf.Host, nil, func(h *host, _ judge.Time) { h.watch.dossier.Hurry() })
+			}
+		}
 		k.log.Info("listed files that the shelves keep", "group", id, "files", len(added))
 		k.mover.wake()
 	}

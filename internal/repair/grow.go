@@ -16,6 +16,9 @@ type Extras struct {
 	Host  group.HostNum
 	Shown Shown
 	Kept  group.List // by the host's word, or what it has proved; in any order
+	// Unanswered are those that it said it keeps, and gave no answer for. They count for
+	// nothing. But a seat's holder is held to them, or a staller could hide behind holes.
+	Unanswered group.List
 	// Signed are the files on a packing list of the shelf's own, which a keeper signed
 	// in a history that this catalog does not have.
 	Signed group.List
@@ -72,7 +75,7 @@ func with[T comparable](set []T, item T) []T {
 }
 
 // Grow returns the files that join a list, given what its shelves have proved. In rec,
-// each seat gets a hole for those of them that its holder has not proved, and any other
+// each seat gets a hole for those of them that its holder lacks or has failed, and any other
 // shelf that has proved one becomes a source for the hole.
 func Grow(rec *group.Record, list group.List, proved []Extras, limit, unixMS int64) group.List {
 	longer := slices.Clone(list)
@@ -93,15 +96,13 @@ func Grow(rec *group.Record, list group.List, proved []Extras, limit, unixMS int
 	for _, shelf := range proved {
 		index := shelf.Shown.Label.Shelf.Index
 		lacking := added.Without(slices.SortedFunc(slices.Values(shelf.Kept), group.ByOffset))
-		if len(lacking) == len(added) {
-			continue
-		}
-		if len(list) == 0 && rec.Seats[index].Host == group.Vacant && MayReclaim(rec, shelf.Host, shelf.Shown.Label) {
+		helps := len(lacking) < len(added)
+		if helps && len(list) == 0 && rec.Seats[index].Host == group.Vacant && MayReclaim(rec, shelf.Host, shelf.Shown.Label) {
 			Reclaim(rec, shelf.Host, shelf.Shown, nil, unixMS)
 		}
 		if rec.Seats[index].Host == shelf.Host {
-			holes[index] = lacking
-		} else {
+			holes[index] = lacking.Without(shelf.Unanswered)
+		} else if helps {
 			others = append(others, shelf)
 		}
 		// The record now counts them among its files.
