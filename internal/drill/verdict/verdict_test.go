@@ -329,13 +329,7 @@ var cases = []struct {
 		s.fault("d", 21, 21.1, record.Forgets)
 		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(21, 21.2), Host: "d", Lost: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
 	}},
-	{"but not if it was lost before the last came", "space-back", func(s *story) {
-		s.place("new", "g", 18, "a", "", "d")
-		s.fault("d", 19, 19.1, record.Forgets)
-		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(19, 19.2), Host: "d", Lost: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
-		s.place("new", "g", 20, "", "b", "")
-		s.store("new", record.Killed, 20, failed("killed"))
-	}},
+	{"but not if it was lost before the last came", "space-back", (*story).killAfterALoss},
 	{"a host keeps what it finds at a restart, and status counts it", "", func(s *story) { s.abandon(1, "a", "", "").restart("a", 21) }},
 	{"but status must count it", "space-back", func(s *story) { s.abandon(0, "a", "", "").restart("a", 21) }},
 	{"and every such slot", "space-back", func(s *story) { s.abandon(1, "a", "b", "").restart("a", 21).restart("b", 21) }},
@@ -356,11 +350,7 @@ var cases = []struct {
 		s.place("new", "g", 30, "", "", "c")
 	}},
 	{"a client that sent every slot may have had them proved", "", func(s *story) {
-		s.place("new", "g", 18, "a", "", "d")
-		s.fault("d", 19, 19.1, record.Forgets)
-		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(19, 19.2), Host: "d", Lost: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
-		s.place("new", "g", 20, "", "b", "")
-		s.store("new", record.Killed, 20, failed("killed"))
+		s.killAfterALoss()
 		s.Reports = append(s.Reports, record.Report{Span: span(149, 149.01), Unlisted: 2})
 	}},
 	{"an intruder gets in", "denied", func(s *story) { s.Probes = []record.Probe{{Span: span(20, 21)}} }},
@@ -372,6 +362,15 @@ var cases = []struct {
 		s.store("new", "", 141, failed(record.Busy))
 		s.store("new", "", 142, failed(record.Busy))
 	}},
+}
+
+// killAfterALoss has a client send every slot and die. One was lost before the last came.
+func (s *story) killAfterALoss() {
+	s.place("new", "g", 18, "a", "", "d")
+	s.fault("d", 19, 19.1, record.Forgets)
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(19, 19.2), Host: "d", Lost: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
+	s.place("new", "g", 20, "", "b", "")
+	s.store("new", record.Killed, 20, failed("killed"))
 }
 
 // abandon has a client vanish at 20 s, and the last status count some unlisted slots.
