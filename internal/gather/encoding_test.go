@@ -56,6 +56,17 @@ func TestACheckOfEncodingsNamesTheWrongSlots(t *testing.T) {
 	})
 }
 
+// The content is then right, whichever wrong slot is among the k that are read.
+func TestWrongPaddingIsNotTakenForTheFile(t *testing.T) {
+	simulate(t, nil, func(t *testing.T, s *swarm) {
+		s.store(8, func(_ *slot.Head, bodies [][]byte) { bodies[1][0]++ })
+		for _, h := range s.hosts[s.code.K:] {
+			h.Doubtful = true
+		}
+		s.wantWrong(map[int]group.Indexes{0: setOf(1)})
+	})
+}
+
 func TestNoHostCanMakeASoundFileSeemMiscoded(t *testing.T) {
 	eachFault(t, []int{1, 300 * kib}, func(t *testing.T, s *swarm) { s.wantWrong(map[int]group.Indexes{0: nil, 1: nil}) })
 }

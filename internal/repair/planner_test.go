@@ -339,6 +339,29 @@ func TestAHolderThatIsAlwaysBusyDoesNotKeepItsHoles(t *testing.T) {
 	}
 }
 
+func TestAHolderThatAStormKeepsBusyKeepsItsSeat(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable, w.hosts[1].Spare = true, true, 0
+	Doubt(w.groups[group.ID{}], 0, []int64{0}, 1)
+	for w.storm = true; w.now.Before(time.Unix(1e9, 0).Add(time.Hour)); w.wait(time.Minute) {
+		if moves := w.dispatch(); len(moves) != 0 {
+			t.Fatalf("its shelf goes to host %d", moves[0].To)
+		}
+	}
+	w.storm, w.hosts[1].Spare = false, 1
+	w.wantOneMoveTo(t, 1)
+}
+
+func TestAbandonedMendsAreAMoveApart(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	Doubt(w.groups[group.ID{}], 0, []int64{0}, 1)
+	w.End(w.now, w.wantOneMoveTo(t, 1), Abandoned)
+	if w.wait(settings.DefaultDeadline.Move() - time.Second); len(w.dispatch()) != 0 {
+		t.Error("a short outage would use up the holder's tries")
+	}
+}
+
 func TestIdleHostsThatSuitNobodyAreNotOfferedTheWholeQueue(t *testing.T) {
 	const hosts, groups = 10_000, 200
 	w := newWorld(hosts, groups)
