@@ -117,7 +117,9 @@ func (e *encoder) add(r *run, w *row) error {
 		return err
 	}
 	_, length, _, size := e.file.layout.Stripe(w.number)
-	if e.verifier != nil && e.verifier.Check(w.number, slices.Concat(blocks[:r.code.K]...)[:length]) != nil {
+	// A wrong slot may spoil only the padding, which the content ID does not cover.
+	data := slices.Concat(blocks[:r.code.K]...)
+	if e.verifier != nil && (e.verifier.Check(w.number, data[:length]) != nil || slices.ContainsFunc(data[length:], func(b byte) bool { return b != 0 })) {
 		e.verifier = nil
 	}
 	for i := r.code.K; i < r.code.N; i++ {

@@ -140,10 +140,23 @@ func (k *Keeper) order(ctx context.Context, mv *move) error {
 		Label: k.label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 		WriteOffs: rec.WriteOffs, Unseated: !mv.inPlace(),
 	})
-	if _, occupied := wire.OtherShelf(err); err != nil && (wire.CodeOf(err) != wire.Busy && !occupied || mv.Claimed) {
-		err = fmt.Errorf("%w: %v", errAbandoned, err)
+	if err != nil {
+		return k.orderFailed(ctx, mv, err)
 	}
-	return err
+	return nil
+}
+
+// orderFailed says whose failure it is that a move's order was not taken.
+func (k *Keeper) orderFailed(ctx context.Context, mv *move, err error) error {
+	_, occupied := wire.OtherShelf(err)
+	_, refused := errors.AsType[*wire.Error](err)
+	switch {
+	case (wire.CodeOf(err) == wire.Busy || occupied) && !mv.Claimed:
+		return err
+	case mv.inPlace() && !refused && !k.answersUs(ctx, mv.to):
+		return errCalledOff // The link may be ours, and blame would cost the holder its seat.
+	}
+	return fmt.Errorf("%w: %v", errAbandoned, err)
 }
 
 // awaitRebuild follows a rebuild until it ends, stalls or is no longer wanted.

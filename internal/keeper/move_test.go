@@ -102,3 +102,18 @@ func TestAMoveIsCalledOffWhenItsHolderIsBack(t *testing.T) {
 		t.Errorf("%v, after %d reports", err, polls.Load())
 	}
 }
+
+func TestAMendThatWeCannotOrderIsNoFaultOfTheHolder(t *testing.T) {
+	k := newUnindexed(t)
+	mend := &move{Move: &repair.Move{Need: repair.Need{Holder: k.host.Num}, To: k.host.Num}, to: k.host}
+	if err := k.orderFailed(t.Context(), mend, context.DeadlineExceeded); endingOf(err) != repair.CalledOff {
+		t.Errorf("with no answer to a ping either: %v", err)
+	}
+	if err := k.orderFailed(t.Context(), mend, wire.Errorf(wire.Failed, "no")); endingOf(err) != repair.Abandoned {
+		t.Errorf("with a refusal: %v", err)
+	}
+	wire.Ping.Handle(k.server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) { return wire.Vitals{}, nil })
+	if err := k.orderFailed(t.Context(), mend, context.DeadlineExceeded); endingOf(err) != repair.Abandoned {
+		t.Errorf("from a host that answers pings: %v", err)
+	}
+}

@@ -38,6 +38,7 @@ type Planner struct {
 	leftovers leftovers
 	builders  []builder // by number
 	storm     bool      // as of the last queue
+	stormAt   time.Time // when that was last so
 	urgent    int       // moves under way of shelves that are not extant
 }
 
@@ -143,7 +144,9 @@ func (p *Planner) Queue(now time.Time, needs []Need, early bool) []Need {
 	needs = slices.DeleteFunc(needs, func(n Need) bool { return n.Reason == AtRisk && !early && !n.Endangered })
 	p.leftovers.prune(now.Add(-time.Duration(p.deadline)), needs)
 	Sort(needs, p.deadline.Grace())
-	p.storm = early
+	if p.storm = early; early {
+		p.stormAt = now
+	}
 	return needs
 }
 
@@ -234,6 +237,9 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	case how == Unhealed && (mv.Reason == Holed || mv.To == mv.Holder):
 		// It had every source to choose from, so there is no hurry.
 		wait = max(wait, min(p.deadline.Grace()*time.Duration(s.count)/4, p.deadline.Grace()))
+	}
+	if how == Abandoned && mv.To == mv.Holder {
+		wait = max(wait, p.deadline.Move()) // or a short outage would use up its tries
 	}
 	if s.until = now.Add(wait); how != Hindered {
 		s.hosts = append(s.hosts[max(0, len(s.hosts)+1-maxFailed):], mv.To)

@@ -179,7 +179,8 @@ func (r *round) failing(h placement.Host, need Need) bool {
 }
 
 // holderHasFailed reports whether a holder has had its chance to fill its holes:
-// it has tried in vain, or has been too busy to for two graces.
+// it has tried in vain, or has been too busy to for two graces of calm. In a storm
+// it is the keepers that keep it busy.
 func (r *round) holderHasFailed(need Need) bool {
 	past := r.past(need)
 	if past.blame >= maxBlame {
@@ -189,7 +190,7 @@ func (r *round) holderHasFailed(need Need) bool {
 		past.until = r.now // its first chance
 		r.setbacks[need.Shelf] = past
 	}
-	return r.now.Sub(past.until) > 2*r.deadline.Grace()
+	return min(r.now.Sub(past.until), r.now.Sub(r.stormAt)) > 2*r.deadline.Grace()
 }
 
 // elsewhere looks for a new host. It waits for the best kind that exists, busy
