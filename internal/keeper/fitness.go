@@ -156,6 +156,9 @@ func (k *Keeper) reviewFitness(v *census.View) {
 	was := k.fitness.reason()
 	k.fitness.observe(k.steady(), 3*k.deadline.Beat(), k.trouble(v))
 	why := k.fitness.reason()
+	if k.fitness.callError() != nil {
+		k.client.CloseIdle() // etcd, and whoever asks for a status, need descriptors more
+	}
 	if why != "" && was == "" {
 		k.log.Error("this keeper cannot do its work, and asks the others to", "why", why)
 	}

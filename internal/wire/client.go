@@ -94,6 +94,9 @@ func (c *Client) Self() *identity.Self { return c.self }
 // Close closes the idle connections, and the others when their calls end.
 func (c *Client) Close() { c.idle.close() }
 
+// CloseIdle gives back the descriptors of the idle connections. Calls can go on.
+func (c *Client) CloseIdle() { c.idle.empty() }
+
 // call returns once the peer has begun a reply that is not a refusal.
 func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
 	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class))}

@@ -84,16 +84,22 @@ func (p *pool) closeStale() {
 	p.sweep = nil
 }
 
-func (p *pool) close() {
+// empty closes every connection that is waiting, and goes on taking others.
+func (p *pool) empty() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.closed = true
 	for p.byAge.Len() > 0 {
 		p.remove(p.oldest()).close()
 	}
-	if p.sweep != nil {
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	if p.closed = true; p.sweep != nil {
 		p.sweep.Stop()
 	}
+	p.mu.Unlock()
+	p.empty()
 }
 
 func (p *pool) oldest() *conn { return p.byAge.Front().Value.(*conn) }
