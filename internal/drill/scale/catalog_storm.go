@@ -25,7 +25,7 @@ type gossip struct {
 func gossipOf(c *catalog.Catalog) gossip {
 	g := gossip{Generation: c.Generation().Number}
 	for _, h := range c.Hosts() {
-		p := census.Pulse{Num: h.Num, Standing: wire.Good, Surveyed: g.Generation, Free: 150e9}
+		p := census.Pulse{Num: h.Num, Standing: wire.Good, Surveyed: g.Generation, Shown: c.ShelfCount(h.Num), Free: 150e9}
 		if h.Standing != wire.Good {
 			p.Standing = wire.Silent
 		}
