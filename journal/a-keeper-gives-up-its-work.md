@@ -49,12 +49,14 @@ their shelves. *Healed* is when every slot was on a disk again. These are single
 | paused for 99% of the time | 3 | 9 s | no warning: the others did the work |
 | etcd's client ports blocked | 3; 4 | 7 s; 7 s | no warning: the others did the work |
 | open files limited to 8 | 1; 3 | **never**; 8 s | **no answer**; at 4 s |
+| open files limited to 45, of about 117 in use | 1 | **never** | at 4 s |
 
-Each keeper that survived took its work back, within 8 s of the mending where `status` showed it.
+Each keeper that survived took its work back, within 8 s of the mending where `status` showed it. At first a lone keeper with 45 descriptors could accept
+no call, and `status` timed out. It now closes its idle connections while it is short.
 
 ## Not done
-- A member that has no descriptors dies within half a minute, as etcd cannot purge its log. If it is the only keeper, `status` cannot connect and exits with
-  `unavailable`. The cause is in its log alone.
+- A member that has no descriptors dies within half a minute, as etcd cannot purge its log. If it is the only keeper, `status` then exits with
+  `unavailable`. With as few as 8 it does so from the start, and the cause is in the log alone.
 - A keeper that has lost its session while others have theirs raises no warning, like one that is down. `status` counts one keeper fewer, and its `/readyz` fails.
 - The timer of a stalled challenge starts again with a new keeper, though the question does not change. The age of the proof goes on.
 - A keeper whose index refuses a list does not keep it in memory. If all keepers' indexes do, those groups wait, and `status` says why.

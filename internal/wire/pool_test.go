@@ -2,6 +2,7 @@ package wire_test
 
 import (
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -48,5 +49,24 @@ func TestClosingASurplusConnectionHoldsUpNoOtherCall(t *testing.T) {
 	call(first)
 	if call(second); !closed.Load() {
 		t.Error("it kept two connections")
+	}
+}
+
+func TestAClientCallsOnAfterClosingItsIdleConnections(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, wire.ServerOptions{})
+	var closed atomic.Int32
+	client := wire.NewClient(f.network.Anyone(), wire.ClientOptions{
+		Watch: func(c net.Conn) net.Conn { return slowToClose{c, sync.OnceFunc(func() { closed.Add(1) })} },
+	})
+	defer client.Close()
+	for round := range int32(2) {
+		if _, err := whoami.Do(t.Context(), client, f.Peer, wire.None{}); err != nil {
+			t.Fatal(err)
+		}
+		before := closed.Load()
+		if client.CloseIdle(); before != round || closed.Load() != round+1 {
+			t.Errorf("in round %d, %d connections had been closed before, and %d after", round, before, closed.Load())
+		}
 	}
 }
