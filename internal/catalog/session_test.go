@@ -200,3 +200,21 @@ func TestAKeeperIsUnsteadyFromItsThirdSessionInADeadline(t *testing.T) {
 		k.stop()
 	}
 }
+
+func TestAKeeperIsNotUnsteadyBecauseEtcdRestarts(t *testing.T) {
+	t.Parallel()
+	q := quorumtest.Start(t, 1)
+	k := newKeeper(t, q)
+	k.opts.Deadline = 3 * quorumtest.Deadline
+	k.start()
+	session := k.session()
+	must(t, k.NewGeneration(t.Context(), false))
+	for range 2 {
+		q.Stop(0)
+		q.Start(0)
+		session = k.session(session)
+	}
+	if k.Keepers()[0].Unsteady {
+		t.Error("it is unsteady")
+	}
+}
