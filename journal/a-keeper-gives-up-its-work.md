@@ -25,7 +25,8 @@ The quota is the exception. No keeper can write then, and one without a session 
 ## A keeper that keeps restarting
 It cannot keep a balance, so the catalog keeps the times of its last three sessions. With three in a deadline it is *unsteady*, and gets no work until one has lasted two graces.
 Making every keeper wait after every start is simpler, but a rolling upgrade would then leave the last keeper with all the hosts. If most keepers are unsteady the
-fault is the quorum's, and all work.
+fault is the quorum's, and all work. I first counted every session, so two restarts of a lone member made the plain keeper beside it unsteady, and gave the member all
+40,000 hosts of `drill scale catalog`. A session that ends because etcd has been founded anew no longer counts.
 
 ## The clock of a silence
 The new keeper could be told how long the silence had lasted. But nobody listens while a dead keeper's lease runs out, which is 0.3 of a grace, and a host that came back just

@@ -99,6 +99,8 @@ type Catalog struct {
 	resting  atomic.Value // a string; see [Catalog.SetResting]
 	provedMS atomic.Int64 // see [Catalog.SetProved]
 	health   health
+
+	sessionIn uint64 // the cluster of this process's last session; for keepSession alone
 }
 
 // Open loads what the catalog in dir knew when it was last open.

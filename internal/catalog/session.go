@@ -175,7 +175,10 @@ func (c *Catalog) beginSession(ctx context.Context) error {
 		return err
 	}
 	now, self, starts := time.Now(), c.self(uint64(lease.ID)), c.starts()
-	starts = append(slices.Clone(starts[max(0, len(starts)-unsteadyAt+1):]), now.UnixMilli())
+	cluster := c.shown.now().cluster
+	if c.sessionIn == 0 || c.sessionIn == cluster { // else the last session ended with etcd, through no fault of ours
+		starts = append(slices.Clone(starts[max(0, len(starts)-unsteadyAt+1):]), now.UnixMilli())
+	}
 	self.Unsteady = unsteady(c.opts.Deadline, starts, now)
 	var t txn
 	t.do(announce(self), put(startsKey(self.Peer.ID), starts))
@@ -185,6 +188,7 @@ func (c *Catalog) beginSession(ctx context.Context) error {
 	if _, err := c.exchange(ctx, t); err != nil {
 		return err
 	}
+	c.sessionIn = cluster
 	c.session.begin(uint64(lease.ID), until)
 	return nil
 }
