@@ -22,7 +22,8 @@ Only the last was built. The others were rejected by reasoning, not by measureme
 
 Every shelf has a fixed turn in the period. So one time says, for all of a host's shelves, which are overdue and when each was last proved at the
 latest. A new keeper asks for those first, and dates a loss by it. Gossip carries the teller's clock too, so a wrong clock changes no age.
-The cost is one number in each host's pulse, and one pass over the hosts for each report. Nothing walks the groups.
+The cost is one number in each host's pulse, and one pass over the hosts for each report. Nothing walks the groups. With 40,000 hosts and 50,000 groups
+(`drill scale catalog`, one run each) a keeper at rest took 7.4% of a core before, and 8.1% after, with other changes of that day included.
 
 A keeper that starts asks the others for these times. If it is alone it has only the catalog, where each session writes the time of the
 slowest host, twice in a lease. If that write fails the time grows older, which errs towards a warning.
