@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -86,6 +87,21 @@ func TestALostCatalogDeniesNoFileWhileItsHostsAreAway(t *testing.T) {
 		s.start(h)
 	}
 	s.awaitAllWell(f)
+}
+
+// Otherwise a lost catalog would never hear a slow host, and would give its seats away.
+func TestAHostIsEnrolledThoughItHangsUpBeforeItAnswersTheCallBack(t *testing.T) {
+	s := newPatientSwarm(t)
+	self := s.network.Anyone()
+	c, slow := wiretest.Client(t, self), wiretest.Start(t, self)
+	joining, hangUp := context.WithCancel(t.Context())
+	wire.Ping.Handle(slow.Server, func(ctx context.Context, _ wire.Caller, _ wire.PingRequest) (wire.Vitals, error) {
+		hangUp()
+		pause.For(ctx, time.Second)
+		return wire.Vitals{Boot: 1}, ctx.Err()
+	})
+	wire.Join.Do(joining, c, s.keeper.peer(), wire.JoinRequest{Addr: slow.Peer.Addr})
+	s.awaitStatus("it to be enrolled", func(status wire.SwarmReport) bool { return len(status.Hosts) > len(s.hosts) })
 }
 
 // With one shelf to go by, the group is sealed empty, and gives up its seats.
