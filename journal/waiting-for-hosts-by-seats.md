@@ -30,3 +30,8 @@ gives the figures and the command. A file whose hosts are all among the last ten
 ## A wrong guess
 We first let a keeper that starts later take the recorded end of the wait as its own. It would then have answered `stat` before it had heard any host.
 It now makes its own short survey, as before, and only skips the count.
+
+## A slow host was never heard
+In the simulator, at the true deadline, 5 of 60 seeds took sound shelves from a slow host after a lost catalog. A host gives up on its call to join after
+10 s, and the keeper's call back ended with it. A host that took longer to answer could so never join, and its seats seemed vacant. The drill's
+deadline of 30 s had hidden that, as its whole grace is 5 s. The call back now has the grace, whatever the caller does. Four of those seeds were run again, and pass.

@@ -33,7 +33,7 @@ func (k *Keeper) welcome() wire.Welcome {
 const maxLabel = 128
 
 // join enrols a host, or follows it to a new address.
-func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
+func (k *Keeper) join(_ context.Context, from wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
 	if _, _, err := net.SplitHostPort(req.Addr); err != nil || len(req.Addr) > maxLabel || len(req.Region) > maxLabel {
 		return wire.Welcome{}, wire.Errorf(wire.Usage, "a host's address must be host:port, and it and the region at most %d bytes", maxLabel)
 	}
@@ -58,6 +58,8 @@ func (k *Keeper) join(ctx context.Context, from wire.Caller, req wire.JoinReques
 	if err := k.joins.admitCallBack(applicant.Machine, time.Now()); err != nil {
 		return wire.Welcome{}, err
 	}
+	// A slow host has the grace to answer, though it gives up on its own call sooner.
+	ctx := k.chores.ctx
 	calling := wire.WithDialCheck(ctx, func(target netip.Addr) bool { return mayCallBack(from.IP, target) })
 	vitals, err := ask(calling, k, k.deadline.Grace(), wire.PingForMark, applicant.Peer, wire.PingRequest{AskMark: true})
 	if err != nil {

@@ -58,7 +58,7 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	if err := k.dropLeftover(ctx, left, rec); err != nil {
 		// One that was ordered for a move has nothing unlisted, and must not seem to have had the seat.
 		list, _ := k.catalog.Places(rec.ID)
-		if !d.Sealed && d.Label.Order < rec.Seats[index].Since && (d.Unproved || hasUnlisted(d, list)) {
+		if !d.Sealed && d.Label.Order < rec.Seats[index].Since && (d.Unproved || len(d.Places.Without(list)) > 0) {
 			k.sealShelf(ctx, rec, index, h.Peer) // it may be kept for long, so have it free what the list omits
 		}
 		return err
@@ -178,8 +178,4 @@ func (k *Keeper) contest(ctx context.Context, rec *group.Record, stray repair.Sh
 		return true, nil
 	}
 	return err == nil && stray.Supersedes(seated, v.Surveyed), err
-}
-
-func hasUnlisted(shelf repair.Shown, list group.List) bool {
-	return slices.ContainsFunc(shelf.Places, func(p group.Place) bool { return !slices.Contains(list, p) })
 }
