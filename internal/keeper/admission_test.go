@@ -5,32 +5,35 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(3 << 20)
-	slowDisks := func(speed int64) {
-		for _, h := range s.hosts {
-			h.stop()
-			h.disk = speed
-			s.start(h)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(3 << 20)
+		slowDisks := func(speed int64) {
+			for _, h := range s.hosts {
+				h.stop()
+				h.disk = speed
+				s.start(h)
+			}
 		}
-	}
-	slowDisks(100)
-	s.await("status to warn", func() bool {
-		status, _ := s.client.Status(t.Context())
-		full := slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "heal in time") })
-		return full && !status.Storing && status.StormHeal > status.Deadline
-	})
-	entry, _ := s.encode(random(1000))
-	if _, err := wire.Offer.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), wire.OfferRequest{Entry: entry}); wire.CodeOf(err) != wire.Busy {
-		t.Fatalf("an offer got %v", err)
-	}
-	s.awaitFile(f)
+		slowDisks(100)
+		s.await("status to warn", func() bool {
+			status, _ := s.client.Status(t.Context())
+			full := slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "heal in time") })
+			return full && !status.Storing && status.StormHeal > status.Deadline
+		})
+		entry, _ := s.encode(random(1000))
+		if _, err := wire.Offer.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), wire.OfferRequest{Entry: entry}); wire.CodeOf(err) != wire.Busy {
+			t.Fatalf("an offer got %v", err)
+		}
+		s.awaitFile(f)
 
-	slowDisks(0)
-	s.put(1000)
+		slowDisks(0)
+		s.put(1000)
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/slot"
@@ -79,7 +80,7 @@ type openGroup struct {
 
 	uncommitted uncommitted
 
-	reseating sync.Mutex
+	reseating pause.Mutex
 	refused   []group.HostNum // hosts that it has given up on
 }
 

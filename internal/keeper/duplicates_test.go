@@ -7,37 +7,40 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAHostThatProvesToKeepersAloneCannotBlockAStore(t *testing.T) {
-	s := newPatientSwarm(t)
-	f := s.put(ownGroup)
-	h := s.awaitWhole(f)[0]
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		f := s.put(ownGroup)
+		h := s.awaitWhole(f)[0]
 
-	// The host moves behind one that passes on its keeper's calls, and no operator's.
-	h.stop()
-	front, real := wiretest.StartOn(t, h.self, s.listen(h), wire.ServerOptions{}), wiretest.Listen(t)
-	ctx, cancel := context.WithCancel(t.Context())
-	done := make(chan error)
-	go func() { done <- h.run(ctx, real) }()
-	t.Cleanup(func() { cancel(); s.must(<-done) })
-	keeper, behind := wiretest.Client(t, s.keeper.self), wire.Peer{ID: h.self.ID(), Addr: real.Addr().String()}
-	relay(front, wire.Ping, keeper, behind)
-	relay(front, wire.Prove, keeper, behind)
-	relay(front, wire.OpenShelf, keeper, behind)
+		// The host moves behind one that passes on its keeper's calls, and no operator's.
+		h.stop()
+		front, real := wiretest.StartOn(t, h.self, s.listen(h), wire.ServerOptions{}), wiretest.Listen(t)
+		ctx, cancel := context.WithCancel(t.Context())
+		done := make(chan error)
+		go func() { done <- h.run(ctx, real) }()
+		t.Cleanup(func() { cancel(); s.must(<-done) })
+		keeper, behind := wiretest.Client(t, s.keeper.self), wire.Peer{ID: h.self.ID(), Addr: real.Addr().String()}
+		relay(front, wire.Ping, keeper, behind)
+		relay(front, wire.Prove, keeper, behind)
+		relay(front, wire.OpenShelf, keeper, behind)
 
-	entry, _ := s.encode(f.data)
-	op := s.byHand(s.operator)
-	if reply := op.offer(wire.OfferRequest{Entry: entry}); !reply.Stored || !slices.Contains(reply.Copies[0].Hosts, h.peer()) {
-		t.Fatalf("the keeper does not count on that host: %+v", reply)
-	}
-	_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), ownGroup)
-	s.must(err)
-	if reply := op.offer(wire.OfferRequest{Entry: entry, Avoid: []identity.ID{h.self.ID()}, Insist: true}); !reply.Stored || slices.Contains(reply.Copies[0].Hosts, h.peer()) {
-		t.Errorf("the store was acknowledged with no copy that avoids the host: %+v", reply)
-	}
+		entry, _ := s.encode(f.data)
+		op := s.byHand(s.operator)
+		if reply := op.offer(wire.OfferRequest{Entry: entry}); !reply.Stored || !slices.Contains(reply.Copies[0].Hosts, h.peer()) {
+			t.Fatalf("the keeper does not count on that host: %+v", reply)
+		}
+		_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), ownGroup)
+		s.must(err)
+		if reply := op.offer(wire.OfferRequest{Entry: entry, Avoid: []identity.ID{h.self.ID()}, Insist: true}); !reply.Stored || slices.Contains(reply.Copies[0].Hosts, h.peer()) {
+			t.Errorf("the store was acknowledged with no copy that avoids the host: %+v", reply)
+		}
+	})
 }
 
 func relay[Req, Reply any](front *wiretest.Node, call wire.Call[Req, Reply], as *wire.Client, to wire.Peer) {
@@ -45,13 +48,15 @@ func relay[Req, Reply any](front *wiretest.Node, call wire.Call[Req, Reply], as 
 }
 
 func TestADuplicateWhoseSlotsAreSecretlyLostIsStoredAgain(t *testing.T) {
-	s := newPatientSwarm(t)
-	f := s.put(5000)
-	entry, _ := s.encode(f.data)
-	s.spoilSlots(entry)
-	_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), 5000)
-	s.must(err)
-	if reply := s.byHand(s.operator).offer(wire.OfferRequest{Entry: entry}); !reply.Stored {
-		t.Errorf("the store was acknowledged, and the keeper can prove no copy: %+v", reply)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		f := s.put(5000)
+		entry, _ := s.encode(f.data)
+		s.spoilSlots(entry)
+		_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), 5000)
+		s.must(err)
+		if reply := s.byHand(s.operator).offer(wire.OfferRequest{Entry: entry}); !reply.Stored {
+			t.Errorf("the store was acknowledged, and the keeper can prove no copy: %+v", reply)
+		}
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -48,14 +49,14 @@ func (s *swarm) corrupt(h *node, conduct liar.Conduct) {
 	h.stop()
 	ip, _, _ := net.SplitHostPort(h.addr)
 	real := s.start(&node{addr: net.JoinHostPort(ip, "0"), run: h.run})
-	front := liar.New(liar.Config{Self: h.self, Real: real.addr, Callers: []*identity.Self{s.keeper.self, s.operator}})
+	front := liar.New(liar.Config{Self: h.self, Real: real.addr, Dial: wiretest.Dial(s.T), Callers: []*identity.Self{s.keeper.self, s.operator}})
 	front.Behave(conduct)
 	s.start(&node{addr: h.addr, run: front.Serve})
 }
 
 func TestTheWordOfManyKeysCostsAnHonestHostNothing(t *testing.T) {
 	for name, finding := range map[string]wire.Finding{"wrong": wire.Wrong, "withheld": wire.Withheld} {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t)
 			f := s.put(3 << 20)
 			holders := s.awaitWhole(f)
@@ -76,7 +77,7 @@ func TestTheWordOfManyKeysCostsAnHonestHostNothing(t *testing.T) {
 
 func TestTheWordOfManyKeysSavesNoHostThatFailsItsReaders(t *testing.T) {
 	for name, vice := range map[string]liar.Vice{"garbles": liar.Garble, "trickles": liar.Trickle, "spoils shares": liar.Sabotage} {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t)
 			f := s.put(3 << 20)
 			cheat := s.awaitWhole(f)[0]
@@ -94,21 +95,23 @@ func TestTheWordOfManyKeysSavesNoHostThatFailsItsReaders(t *testing.T) {
 
 // Its own complaints of a shelf that it serves well use up all that anonymous ones may start.
 func TestALiarCannotHideBehindItsOwnComplaints(t *testing.T) {
-	s := newPatientSwarm(t) // whose first visits are minutes apart, and whose rations do not come back
-	sound, spoiled := s.put(3<<20), s.put(3<<20)
-	holders, others := s.awaitWhole(sound), s.awaitWhole(spoiled)
-	cheat := holders[slices.IndexFunc(holders, func(h *node) bool { return slices.Contains(others, h) })] // twice four of seven
-	s.corrupt(cheat, liar.Conduct{Vice: liar.Garble, Groups: []group.ID{s.shelfOf(spoiled, 0).Group}})
-	complain := s.complainOf(sound, 0, cheat)
-	for stripe := range int64(12) {
-		complain(stripe)
-		time.Sleep(100 * time.Millisecond)
-	}
-	operator := wiretest.Client(t, s.operator)
-	_, err := wire.Complain.Do(t.Context(), operator, s.keeper.peer(), wire.Complaint{Host: cheat.self.ID(), Group: s.shelfOf(spoiled, 0).Group})
-	s.must(err)
-	s.await("a strike", func() bool {
-		detail, _ := wire.StatHost.Do(t.Context(), operator, s.keeper.peer(), cheat.self.ID())
-		return detail.Strikes > 0
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t) // whose first visits are minutes apart, and whose rations do not come back
+		sound, spoiled := s.put(3<<20), s.put(3<<20)
+		holders, others := s.awaitWhole(sound), s.awaitWhole(spoiled)
+		cheat := holders[slices.IndexFunc(holders, func(h *node) bool { return slices.Contains(others, h) })] // twice four of seven
+		s.corrupt(cheat, liar.Conduct{Vice: liar.Garble, Groups: []group.ID{s.shelfOf(spoiled, 0).Group}})
+		complain := s.complainOf(sound, 0, cheat)
+		for stripe := range int64(12) {
+			complain(stripe)
+			time.Sleep(100 * time.Millisecond)
+		}
+		operator := wiretest.Client(t, s.operator)
+		_, err := wire.Complain.Do(t.Context(), operator, s.keeper.peer(), wire.Complaint{Host: cheat.self.ID(), Group: s.shelfOf(spoiled, 0).Group})
+		s.must(err)
+		s.await("a strike", func() bool {
+			detail, _ := wire.StatHost.Do(t.Context(), operator, s.keeper.peer(), cheat.self.ID())
+			return detail.Strikes > 0
+		})
 	})
 }

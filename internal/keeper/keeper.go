@@ -24,6 +24,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/settings"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -86,7 +87,7 @@ type Keeper struct {
 	leftovers leftovers
 
 	starvedAt atomic.Int64 // steady time
-	absorbing sync.Mutex   // many hosts bring the same unknown mark at once
+	absorbing pause.Mutex  // many hosts bring the same unknown mark at once
 
 	hostChecks hostChecks
 

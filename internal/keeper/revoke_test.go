@@ -2,52 +2,58 @@ package keeper_test
 
 import (
 	"bytes"
-	"os"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestARevokedHostLosesItsShelvesAndCannotJoinAgain(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(100_000)
-	revoked := s.awaitWhole(f)[0]
-	s.must(s.tryToRevoke(revoked.self.ID()))
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(100_000)
+		revoked := s.awaitWhole(f)[0]
+		s.must(s.tryToRevoke(revoked.self.ID()))
 
-	s.awaitWhole(f, revoked)
-	s.awaitFile(f)
-	if _, err := wire.Join.Do(t.Context(), wiretest.Client(t, revoked.self), s.keeper.peer(), wire.JoinRequest{Addr: revoked.addr}); err == nil {
-		t.Error("the revoked host joined again")
-	}
+		s.awaitWhole(f, revoked)
+		s.awaitFile(f)
+		if _, err := wire.Join.Do(t.Context(), wiretest.Client(t, revoked.self), s.keeper.peer(), wire.JoinRequest{Addr: revoked.addr}); err == nil {
+			t.Error("the revoked host joined again")
+		}
+	})
 }
 
 func TestARevocationOutlivesTheCatalogFromTheMomentItIsConfirmed(t *testing.T) {
-	s := newSwarm(t)
-	s.revoke(s.operator.ID())
-	s.keeper.stop()
-	s.must(os.RemoveAll(s.keeper.dir))
-	for _, h := range s.hosts {
-		h.stop()
-		s.start(h)
-	}
-	s.start(s.keeper)
-	s.awaitDenial()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.revoke(s.operator.ID())
+		s.keeper.stop()
+		s.erase(s.keeper)
+		for _, h := range s.hosts {
+			h.stop()
+			s.start(h)
+		}
+		s.start(s.keeper)
+		s.awaitDenial()
+	})
 }
 
 func TestARevocationOutlivesAKeepersReturnToAnOldDisk(t *testing.T) {
-	s := newSwarm(t)
-	s.put(1000)
-	s.keeper.stop()
-	restore := s.backup(s.keeper)
-	s.start(s.keeper)
-	s.revoke(s.operator.ID())
-	s.keeper.stop()
-	restore()
-	s.start(s.keeper)
-	s.awaitDenial()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.put(1000)
+		s.keeper.stop()
+		restore := s.backup(s.keeper)
+		s.start(s.keeper)
+		s.revoke(s.operator.ID())
+		s.keeper.stop()
+		restore()
+		s.start(s.keeper)
+		s.awaitDenial()
+	})
 }
 
 // awaitDenial stores until that is denied, and none may succeed meanwhile.
@@ -62,13 +68,15 @@ func (s *swarm) awaitDenial() {
 }
 
 func TestARevocationThatNoHostHeardIsNotConfirmed(t *testing.T) {
-	s := newSwarm(t)
-	for _, h := range s.hosts {
-		h.stop()
-	}
-	if err := s.tryToRevoke(s.operator.ID()); wire.CodeOf(err) != wire.Unavailable {
-		t.Fatalf("got %v", err)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		for _, h := range s.hosts {
+			h.stop()
+		}
+		if err := s.tryToRevoke(s.operator.ID()); wire.CodeOf(err) != wire.Unavailable {
+			t.Fatalf("got %v", err)
+		}
+	})
 }
 
 func (s *swarm) revoke(keys ...identity.ID) {
@@ -83,73 +91,79 @@ func (s *swarm) tryToRevoke(keys ...identity.ID) error {
 
 // The admin signs a longer list while the hosts that know of the first are away.
 func TestARevocationOutlivesALongerListThatLacksIt(t *testing.T) {
-	s := newSwarm(t)
-	s.put(1000)
-	s.keeper.stop()
-	restore := s.backup(s.keeper)
-	s.start(s.keeper)
-	var restoreHosts []func()
-	for _, h := range s.hosts[1:] {
-		h.stop()
-		restoreHosts = append(restoreHosts, s.backup(h))
-		s.start(h)
-	}
-	s.revoke(s.operator.ID())
-	witness := s.hosts[0]
-	s.await("the witness to refuse the key", func() bool { return s.refuses(witness, s.operator) })
-	s.keeper.stop()
-	restore()
-	witness.stop()
-	for i, h := range s.hosts[1:] {
-		h.stop()
-		restoreHosts[i]()
-		s.start(h)
-	}
-	s.start(s.keeper)
-	other := s.network.Operator()
-	s.revoke(other.ID(), identity.ID{1})
-	s.start(witness)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.put(1000)
+		s.keeper.stop()
+		restore := s.backup(s.keeper)
+		s.start(s.keeper)
+		var restoreHosts []func()
+		for _, h := range s.hosts[1:] {
+			h.stop()
+			restoreHosts = append(restoreHosts, s.backup(h))
+			s.start(h)
+		}
+		s.revoke(s.operator.ID())
+		witness := s.hosts[0]
+		s.await("the witness to refuse the key", func() bool { return s.refuses(witness, s.operator) })
+		s.keeper.stop()
+		restore()
+		witness.stop()
+		for i, h := range s.hosts[1:] {
+			h.stop()
+			restoreHosts[i]()
+			s.start(h)
+		}
+		s.start(s.keeper)
+		other := s.network.Operator()
+		s.revoke(other.ID(), identity.ID{1})
+		s.start(witness)
 
-	for _, h := range s.hosts {
-		s.await("a host to refuse both keys", func() bool { return s.refuses(h, s.operator) && s.refuses(h, other) })
-	}
-	admin := wiretest.Client(t, s.network.Admin)
-	s.await("the keeper to give the admin both lists", func() bool {
-		lists, _ := wire.Revoked.Do(t.Context(), admin, s.keeper.peer(), wire.None{})
-		return len(lists) == 2
+		for _, h := range s.hosts {
+			s.await("a host to refuse both keys", func() bool { return s.refuses(h, s.operator) && s.refuses(h, other) })
+		}
+		admin := wiretest.Client(t, s.network.Admin)
+		s.await("the keeper to give the admin both lists", func() bool {
+			lists, _ := wire.Revoked.Do(t.Context(), admin, s.keeper.peer(), wire.None{})
+			return len(lists) == 2
+		})
+		s.awaitDenial()
 	})
-	s.awaitDenial()
 }
 
 // A host that knows of two lists may be the last that does.
 func TestAHostKeepsEveryListForTheKeepers(t *testing.T) {
-	s := newSwarm(t)
-	s.keeper.stop()
-	keeper := wiretest.Client(t, s.network.Keeper())
-	for _, keys := range [][]identity.ID{{{1}, {2}}, {s.operator.ID()}} {
-		_, err := wire.Distrust.Do(t.Context(), keeper, s.hosts[0].peer(), identity.Sign(s.network.Admin, identity.Revocations{Keys: keys}))
-		s.must(err)
-	}
-	s.hosts[0].stop()
-	s.start(s.hosts[0])
-	s.start(s.keeper)
-	s.await("another host to refuse the key", func() bool { return s.refuses(s.hosts[1], s.operator) })
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.keeper.stop()
+		keeper := wiretest.Client(t, s.network.Keeper())
+		for _, keys := range [][]identity.ID{{{1}, {2}}, {s.operator.ID()}} {
+			_, err := wire.Distrust.Do(t.Context(), keeper, s.hosts[0].peer(), identity.Sign(s.network.Admin, identity.Revocations{Keys: keys}))
+			s.must(err)
+		}
+		s.hosts[0].stop()
+		s.start(s.hosts[0])
+		s.start(s.keeper)
+		s.await("another host to refuse the key", func() bool { return s.refuses(s.hosts[1], s.operator) })
+	})
 }
 
 func TestALongListOfRevocationsStopsNoPing(t *testing.T) {
-	s := newSwarm(t)
-	keys := []identity.ID{s.operator.ID()}
-	for range 3000 {
-		keys = append(keys, identity.ID(random(len(identity.ID{}))))
-	}
-	s.hosts[0].stop()
-	s.revoke(keys...)
-	s.start(s.hosts[0])
-	s.await("the host that was away to refuse the key", func() bool { return s.refuses(s.hosts[0], s.operator) })
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		keys := []identity.ID{s.operator.ID()}
+		for range 3000 {
+			keys = append(keys, identity.ID(random(len(identity.ID{}))))
+		}
+		s.hosts[0].stop()
+		s.revoke(keys...)
+		s.start(s.hosts[0])
+		s.await("the host that was away to refuse the key", func() bool { return s.refuses(s.hosts[0], s.operator) })
+	})
 }
 
 func (s *swarm) refuses(h *node, key *identity.Self) bool {
-	c := wire.NewClient(key, wire.ClientOptions{})
+	c := wire.NewClient(key, wire.ClientOptions{Dial: wiretest.Dial(s.T)})
 	defer c.Close()
 	_, err := wire.Echo.Do(s.Context(), c, h.peer(), wire.None{})
 	return wire.CodeOf(err) == wire.Denied

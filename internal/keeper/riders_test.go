@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -34,78 +35,82 @@ func (s *swarm) encode(data []byte) (slot.Entry, [][]byte) {
 }
 
 func TestOnlyNewFilesRideAndEachMustBeProved(t *testing.T) {
-	s := newPatientSwarm(t)
-	c, ctx, data := wiretest.Client(t, s.operator), t.Context(), random(3000)
-	s.put(1) // Once the swarm is ready.
-	_, err := s.clientOf(s.operator).Put(ctx, bytes.NewReader(data), 3000)
-	s.must(err)
-	old, _ := s.encode(data)
-	leader, leaderSlots := s.encode(random(5000))
-	rider, riderSlots := s.encode(random(6000))
-	offer, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: leader, Riders: []slot.Entry{old, leader, rider, rider}})
-	if err != nil || !slices.Equal(offer.Riders, []int{2}) {
-		t.Fatalf("riders %v boarded: %v", offer.Riders, err)
-	}
-	if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: rider}); err != nil || !again.Wait {
-		t.Fatalf("an offer of the rider got %+v, %v", again, err)
-	}
-	send := func(ticket identity.Signed[wire.Ticket], i int, upload []byte) {
-		_, err := wire.PutSlot.Do(ctx, c, offer.Hosts[i], wire.SlotUpload{Ticket: ticket, Index: i}, bytes.NewReader(upload), int64(len(upload)))
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		c, ctx, data := wiretest.Client(t, s.operator), t.Context(), random(3000)
+		s.put(1) // Once the swarm is ready.
+		_, err := s.clientOf(s.operator).Put(ctx, bytes.NewReader(data), 3000)
 		s.must(err)
-	}
-	for i := 1; i < s.code.N; i++ {
-		send(offer.Ticket, i, slices.Concat(leaderSlots[i], riderSlots[i]))
-	}
-	// The first host is made to take the leader's slot alone.
-	lone, _ := offer.Ticket.Peek()
-	lone.Riders = nil
-	send(identity.Sign(s.keeper.self, lone), 0, leaderSlots[0])
-	if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || reply.Stored || !slices.Equal(reply.Failed, []int{0}) {
-		t.Fatalf("with one of the rider's slots missing, a commit got %+v, %v", reply, err)
-	}
-	send(offer.Ticket, 0, slices.Concat(leaderSlots[0], riderSlots[0]))
-	if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
-		t.Fatalf("with every slot sent, a commit got %+v, %v", reply, err)
-	}
-	if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: rider}); err != nil || !again.Stored {
-		t.Fatalf("an offer of the stored rider got %+v, %v", again, err)
-	}
+		old, _ := s.encode(data)
+		leader, leaderSlots := s.encode(random(5000))
+		rider, riderSlots := s.encode(random(6000))
+		offer, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: leader, Riders: []slot.Entry{old, leader, rider, rider}})
+		if err != nil || !slices.Equal(offer.Riders, []int{2}) {
+			t.Fatalf("riders %v boarded: %v", offer.Riders, err)
+		}
+		if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: rider}); err != nil || !again.Wait {
+			t.Fatalf("an offer of the rider got %+v, %v", again, err)
+		}
+		send := func(ticket identity.Signed[wire.Ticket], i int, upload []byte) {
+			_, err := wire.PutSlot.Do(ctx, c, offer.Hosts[i], wire.SlotUpload{Ticket: ticket, Index: i}, bytes.NewReader(upload), int64(len(upload)))
+			s.must(err)
+		}
+		for i := 1; i < s.code.N; i++ {
+			send(offer.Ticket, i, slices.Concat(leaderSlots[i], riderSlots[i]))
+		}
+		// The first host is made to take the leader's slot alone.
+		lone, _ := offer.Ticket.Peek()
+		lone.Riders = nil
+		send(identity.Sign(s.keeper.self, lone), 0, leaderSlots[0])
+		if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || reply.Stored || !slices.Equal(reply.Failed, []int{0}) {
+			t.Fatalf("with one of the rider's slots missing, a commit got %+v, %v", reply, err)
+		}
+		send(offer.Ticket, 0, slices.Concat(leaderSlots[0], riderSlots[0]))
+		if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
+			t.Fatalf("with every slot sent, a commit got %+v, %v", reply, err)
+		}
+		if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: rider}); err != nil || !again.Stored {
+			t.Fatalf("an offer of the stored rider got %+v, %v", again, err)
+		}
+	})
 }
 
 func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
-	s := newPatientSwarm(t)
-	s.put(1)
-	var entries []slot.Entry
-	for size := range int64(3) {
-		data := random(3000 + int(size))
-		_, err := s.clientOf(s.operator).Put(t.Context(), bytes.NewReader(data), 3000+size)
-		s.must(err)
-		entry, _ := s.encode(data)
-		entries = append(entries, entry)
-	}
-	fresh, _ := s.encode(random(5000))
-	forged := entries[1]
-	forged.Root[0]++
-	offer := func() wire.OfferReply {
-		req := wire.OfferRequest{Entry: entries[0], Riders: []slot.Entry{entries[2], fresh, forged, entries[1], entries[2]}}
-		reply, err := wire.Offer.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), req)
-		s.must(err)
-		return reply
-	}
-	if reply := offer(); !reply.Stored || !slices.Equal(reply.Riders, []int{0, 3, 4}) {
-		t.Fatalf("an offer of duplicates got %+v", reply)
-	}
-	for _, entry := range entries[:3] {
-		if !slices.ContainsFunc(offer().Copies, func(c wire.Copy) bool {
-			return len(c.Hosts) == s.code.N && slices.ContainsFunc(c.Places, func(p group.Place) bool { return p.Entry == entry })
-		}) {
-			t.Fatalf("the reply does not say where %v is", entry.CID)
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		s.put(1)
+		var entries []slot.Entry
+		for size := range int64(3) {
+			data := random(3000 + int(size))
+			_, err := s.clientOf(s.operator).Put(t.Context(), bytes.NewReader(data), 3000+size)
+			s.must(err)
+			entry, _ := s.encode(data)
+			entries = append(entries, entry)
 		}
-	}
-	s.spoilSlots(entries[1])
-	if reply := offer(); slices.Contains(reply.Riders, 3) {
-		t.Fatalf("with a rider's slots spoiled, an offer got %+v", reply)
-	}
+		fresh, _ := s.encode(random(5000))
+		forged := entries[1]
+		forged.Root[0]++
+		offer := func() wire.OfferReply {
+			req := wire.OfferRequest{Entry: entries[0], Riders: []slot.Entry{entries[2], fresh, forged, entries[1], entries[2]}}
+			reply, err := wire.Offer.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), req)
+			s.must(err)
+			return reply
+		}
+		if reply := offer(); !reply.Stored || !slices.Equal(reply.Riders, []int{0, 3, 4}) {
+			t.Fatalf("an offer of duplicates got %+v", reply)
+		}
+		for _, entry := range entries[:3] {
+			if !slices.ContainsFunc(offer().Copies, func(c wire.Copy) bool {
+				return len(c.Hosts) == s.code.N && slices.ContainsFunc(c.Places, func(p group.Place) bool { return p.Entry == entry })
+			}) {
+				t.Fatalf("the reply does not say where %v is", entry.CID)
+			}
+		}
+		s.spoilSlots(entries[1])
+		if reply := offer(); slices.Contains(reply.Riders, 3) {
+			t.Fatalf("with a rider's slots spoiled, an offer got %+v", reply)
+		}
+	})
 }
 
 // spoilSlots overwrites a file's root wherever a shelf has it.
@@ -124,23 +129,25 @@ func (s *swarm) spoilSlots(e slot.Entry) {
 }
 
 func TestFilesStoredAtOnceEachGetTheirOwnOutcome(t *testing.T) {
-	s := newSwarm(t)
-	s.put(1)
-	c := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 41 * slot.Align}))
-	var stores sync.WaitGroup
-	codes := make([]client.Code, 30)
-	for i := range codes {
-		stores.Go(func() {
-			data := random(1000)
-			cid, err := c.Put(t.Context(), bytes.NewReader(data), 1000)
-			var back bytes.Buffer
-			if codes[i] = client.CodeOf(err); err == nil && (c.Get(t.Context(), cid, &back) != nil || !bytes.Equal(back.Bytes(), data)) {
-				t.Errorf("file %d was acknowledged, and cannot be read", i)
-			}
-		})
-	}
-	stores.Wait()
-	if slices.Sort(codes); codes[19] != "" || codes[20] != client.Denied || codes[29] != client.Denied {
-		t.Errorf("with a quota of twenty files, the stores got %q", codes)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.put(1)
+		c := s.clientOf(s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "small", Quota: 41 * slot.Align}))
+		var stores sync.WaitGroup
+		codes := make([]client.Code, 30)
+		for i := range codes {
+			stores.Go(func() {
+				data := random(1000)
+				cid, err := c.Put(t.Context(), bytes.NewReader(data), 1000)
+				var back bytes.Buffer
+				if codes[i] = client.CodeOf(err); err == nil && (c.Get(t.Context(), cid, &back) != nil || !bytes.Equal(back.Bytes(), data)) {
+					t.Errorf("file %d was acknowledged, and cannot be read", i)
+				}
+			})
+		}
+		stores.Wait()
+		if slices.Sort(codes); codes[19] != "" || codes[20] != client.Denied || codes[29] != client.Denied {
+			t.Errorf("with a quota of twenty files, the stores got %q", codes)
+		}
+	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"io"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -23,212 +23,232 @@ import (
 // The keeper and k hosts share a machine, and it is restored from a snapshot while
 // the other hosts are off. Nothing that is running knows of the second file.
 func TestASnapshotOfAKeeperAndKHostsLosesNoFile(t *testing.T) {
-	s := newSwarm(t)
-	first := s.put(1000)
-	machine := append([]*node{s.keeper}, s.awaitWhole(first)[:s.code.K]...)
-	shelf := s.shelfOf(first, 0)
-	var restores []func()
-	for _, n := range machine {
-		restores = append(restores, s.backup(n))
-	}
-	second := s.put(1000)
-	s.awaitSealed(machine[1], shelf)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		first := s.put(1000)
+		machine := append([]*node{s.keeper}, s.awaitWhole(first)[:s.code.K]...)
+		shelf := s.shelfOf(first, 0)
+		var restores []func()
+		for _, n := range machine {
+			restores = append(restores, s.backup(n))
+		}
+		second := s.put(1000)
+		s.awaitSealed(machine[1], shelf)
 
-	stop(append(s.hosts, s.keeper)...)
-	for i, n := range machine {
-		restores[i]()
-		s.start(n)
-	}
-	others := s.hostsBut(machine...)
-	s.awaitSealed(machine[1], shelf)
-	s.await("the other hosts to be gone", func() bool { return s.standing(others[0]) == wire.Gone })
-	s.wantUnavailable(second)
-	s.awaitWarning("have been heard")
+		stop(append(s.hosts, s.keeper)...)
+		for i, n := range machine {
+			restores[i]()
+			s.start(n)
+		}
+		others := s.hostsBut(machine...)
+		s.awaitSealed(machine[1], shelf)
+		s.await("the other hosts to be gone", func() bool { return s.standing(others[0]) == wire.Gone })
+		s.wantUnavailable(second)
+		s.awaitWarning("have been heard")
 
-	for _, h := range others {
-		s.start(h)
-	}
-	s.awaitAllWell(first, second)
+		for _, h := range others {
+			s.start(h)
+		}
+		s.awaitAllWell(first, second)
+	})
 }
 
 // The copy takes the live keeper's open groups for those of a dead one.
 func TestACopyOfTheKeeperThatIsStartedElsewhereLosesNoFile(t *testing.T) {
-	s := newSwarm(t)
-	files := []file{s.put(1000)}
-	holder, shelf := s.awaitWhole(files[0])[0], s.shelfOf(files[0], 0)
-	rehearsal, _ := s.newKeeper(s.keeper.self)
-	rehearsal.dir = s.copyDisk(s.keeper)
-	s.start(rehearsal)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		files := []file{s.put(1000)}
+		holder, shelf := s.awaitWhole(files[0])[0], s.shelfOf(files[0], 0)
+		rehearsal, _ := s.newKeeper(s.keeper.self)
+		s.snapshot(s.keeper)(rehearsal)
+		s.start(rehearsal)
 
-	// The stores keep the group from being sealed by its own keeper.
-	s.await("the copy to seal the group", func() bool {
+		// The stores keep the group from being sealed by its own keeper.
+		s.await("the copy to seal the group", func() bool {
+			files = append(files, s.put(1000))
+			return s.describe(holder, shelf).Seal != nil
+		})
 		files = append(files, s.put(1000))
-		return s.describe(holder, shelf).Seal != nil
+		rehearsal.stop()
+		s.awaitAllWell(files...)
 	})
-	files = append(files, s.put(1000))
-	rehearsal.stop()
-	s.awaitAllWell(files...)
 }
 
 func TestALostCatalogDeniesNoFileWhileItsHostsAreAway(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(1000)
-	holders := s.awaitWhole(f)
-	s.awaitMarks(int64(s.code.N))
-	stop(holders...)
-	s.loseCatalog()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		s.awaitMarks(int64(s.code.N))
+		stop(holders...)
+		s.loseCatalog()
 
-	// More than k hosts are heard, and then no more come.
-	s.awaitWarning("0 of 4 seats")
-	time.Sleep(2 * s.deadline.Grace())
-	s.wantUnavailable(f)
+		// More than k hosts are heard, and then no more come.
+		s.awaitWarning("0 of 4 seats")
+		time.Sleep(2 * s.deadline.Grace())
+		s.wantUnavailable(f)
 
-	for _, h := range holders {
-		s.start(h)
-	}
-	s.awaitAllWell(f)
+		for _, h := range holders {
+			s.start(h)
+		}
+		s.awaitAllWell(f)
+	})
 }
 
 // Otherwise a lost catalog would never hear a slow host, and would give its seats away.
 func TestAHostIsEnrolledThoughItHangsUpBeforeItAnswersTheCallBack(t *testing.T) {
-	s := newPatientSwarm(t)
-	self := s.network.Anyone()
-	c, slow := wiretest.Client(t, self), wiretest.Start(t, self)
-	joining, hangUp := context.WithCancel(t.Context())
-	wire.Ping.Handle(slow.Server, func(ctx context.Context, _ wire.Caller, _ wire.PingRequest) (wire.Vitals, error) {
-		hangUp()
-		pause.For(ctx, time.Second)
-		return wire.Vitals{Boot: 1}, ctx.Err()
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		self := s.network.Anyone()
+		c, slow := wiretest.Client(t, self), wiretest.Start(t, self)
+		joining, hangUp := context.WithCancel(t.Context())
+		wire.Ping.Handle(slow.Server, func(ctx context.Context, _ wire.Caller, _ wire.PingRequest) (wire.Vitals, error) {
+			hangUp()
+			pause.For(ctx, time.Second)
+			return wire.Vitals{Boot: 1}, ctx.Err()
+		})
+		wire.Join.Do(joining, c, s.keeper.peer(), wire.JoinRequest{Addr: slow.Peer.Addr})
+		s.awaitStatus("it to be enrolled", func(status wire.SwarmReport) bool { return len(status.Hosts) > len(s.hosts) })
 	})
-	wire.Join.Do(joining, c, s.keeper.peer(), wire.JoinRequest{Addr: slow.Peer.Addr})
-	s.awaitStatus("it to be enrolled", func(status wire.SwarmReport) bool { return len(status.Hosts) > len(s.hosts) })
 }
 
 // With one shelf to go by, the group is sealed empty, and gives up its seats.
 func TestAnOpenGroupThatALostCatalogSealedEmptyGetsItsFileBack(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(1000)
-	holders, shelf := s.awaitWhole(f), s.shelfOf(f, 0)
-	stop(holders[1:]...)
-	s.loseCatalog()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders, shelf := s.awaitWhole(f), s.shelfOf(f, 0)
+		stop(holders[1:]...)
+		s.loseCatalog()
 
-	s.awaitSealed(holders[0], shelf)
-	s.awaitStatus("the group to have no seats", func(status wire.SwarmReport) bool { return status.Groups == 0 })
-	s.wantUnavailable(f)
-	for _, h := range holders[1:] {
-		s.start(h)
-	}
-	s.awaitAllWell(f)
+		s.awaitSealed(holders[0], shelf)
+		s.awaitStatus("the group to have no seats", func(status wire.SwarmReport) bool { return status.Groups == 0 })
+		s.wantUnavailable(f)
+		for _, h := range holders[1:] {
+			s.start(h)
+		}
+		s.awaitAllWell(f)
+	})
 }
 
 func TestAnOpenGroupIsRepairedWhileALostCatalogWaitsForHosts(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(1000)
-	dead := s.awaitWhole(f)[:s.code.N-s.code.K]
-	s.awaitMarks(int64(s.code.N))
-	stop(dead...)
-	s.loseCatalog()
-	for range s.code.K {
-		s.joinAndShowNothing()
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		dead := s.awaitWhole(f)[:s.code.N-s.code.K]
+		s.awaitMarks(int64(s.code.N))
+		stop(dead...)
+		s.loseCatalog()
+		for range s.code.K {
+			s.joinAndShowNothing()
+		}
 
-	s.awaitWhole(f, dead...)
-	s.awaitWarning("2 of 4 seats") // the two that were rebuilt say nothing of the dead hosts
-	s.wantUnavailable(file{cid: client.ContentID{1}})
-	if ended, err := wire.EndWait.Do(t.Context(), wiretest.Client(t, s.network.Admin), s.keeper.peer(), wire.None{}); err != nil || ended.SeatsUnheard != 2 {
-		t.Fatalf("ending the wait gives %+v, %v", ended, err)
-	}
-	s.awaitSure()
-	s.awaitAllWell(f)
+		s.awaitWhole(f, dead...)
+		s.awaitWarning("2 of 4 seats") // the two that were rebuilt say nothing of the dead hosts
+		s.wantUnavailable(file{cid: client.ContentID{1}})
+		if ended, err := wire.EndWait.Do(t.Context(), wiretest.Client(t, s.network.Admin), s.keeper.peer(), wire.None{}); err != nil || ended.SeatsUnheard != 2 {
+			t.Fatalf("ending the wait gives %+v, %v", ended, err)
+		}
+		s.awaitSure()
+		s.awaitAllWell(f)
+	})
 }
 
 func TestALeftoverShelfPutsInDoubtOnlyTheFileThatItShows(t *testing.T) {
-	s := newSwarm(t)
-	leftover, offer := s.offer(random(1000))
-	s.upload(leftover, offer.Ticket, offer.Hosts, 0)
-	s.failToCommit(offer)
-	holder := s.hostOf(offer.Hosts[0])
-	holder.stop()
-	s.await("the empty shelves to go", func() bool {
-		return !slices.ContainsFunc(s.hostsBut(holder), func(h *node) bool { return len(s.shelvesOn(h)) > 0 })
-	})
-	s.loseCatalog()
-	s.start(holder)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		leftover, offer := s.offer(random(1000))
+		s.upload(leftover, offer.Ticket, offer.Hosts, 0)
+		s.failToCommit(offer)
+		holder := s.hostOf(offer.Hosts[0])
+		holder.stop()
+		s.await("the empty shelves to go", func() bool {
+			return !slices.ContainsFunc(s.hostsBut(holder), func(h *node) bool { return len(s.shelvesOn(h)) > 0 })
+		})
+		s.loseCatalog()
+		s.start(holder)
 
-	s.awaitSure()
-	s.wantUnavailable(leftover)
-	s.awaitWarning(leftover.cid.String())
-	s.putAgain(leftover)
-	s.awaitAllWell(leftover)
+		s.awaitSure()
+		s.wantUnavailable(leftover)
+		s.awaitWarning(leftover.cid.String())
+		s.putAgain(leftover)
+		s.awaitAllWell(leftover)
+	})
 }
 
 func TestAnUnlistedFileIsNotDeniedOnceItsSlotHasBeenHandedOver(t *testing.T) {
-	s := newSwarm(t)
-	listed := s.put(1000)
-	unlisted, offer := s.offer(random(1000))
-	s.upload(unlisted, offer.Ticket, offer.Hosts, 0)
-	s.failToCommit(offer)
-	old := s.hostOf(offer.Hosts[0])
-	old.stop()
-	s.awaitWhole(listed, old)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		listed := s.put(1000)
+		unlisted, offer := s.offer(random(1000))
+		s.upload(unlisted, offer.Ticket, offer.Hosts, 0)
+		s.failToCommit(offer)
+		old := s.hostOf(offer.Hosts[0])
+		old.stop()
+		s.awaitWhole(listed, old)
 
-	s.start(old)
-	s.await("the old shelf to be handed over", func() bool { return len(s.shelvesOn(old)) == 0 })
-	old.stop()
-	s.start(old) // so that its next inventory is now
-	for end := time.Now().Add(s.deadline.Grace()); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
-		if _, err := s.client.Stat(t.Context(), unlisted.cid); client.CodeOf(err) == client.NotFound {
-			t.Fatal(err)
+		s.start(old)
+		s.await("the old shelf to be handed over", func() bool { return len(s.shelvesOn(old)) == 0 })
+		old.stop()
+		s.start(old) // so that its next inventory is now
+		for end := time.Now().Add(s.deadline.Grace()); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+			if _, err := s.client.Stat(t.Context(), unlisted.cid); client.CodeOf(err) == client.NotFound {
+				t.Fatal(err)
+			}
 		}
-	}
+	})
 }
 
 // The keeper cannot tell such a file from one whose commit it has forgotten.
 func TestAFileThatKShelvesProveJoinsAListThatWasRolledUp(t *testing.T) {
-	s := newSwarm(t)
-	listed := s.put(1000)
-	late, offer := s.offer(random(1000))
-	s.upload(late, offer.Ticket, offer.Hosts, 1, 3)
-	s.failToCommit(offer)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		listed := s.put(1000)
+		late, offer := s.offer(random(1000))
+		s.upload(late, offer.Ticket, offer.Hosts, 1, 3)
+		s.failToCommit(offer)
 
-	s.await("the file to be listed", func() bool {
-		_, err := s.client.Stat(t.Context(), late.cid)
-		return err == nil
-	})
-	s.awaitAllWell(listed, late)
-	for i, h := range s.awaitWhole(late) {
-		if h.peer() != offer.Hosts[i] {
-			t.Errorf("seat %d was taken from its host", i)
-		}
-		s.await("the longer list", func() bool {
-			d := s.describe(h, group.ShelfID{Group: offer.ID.Group, Index: i})
-			return d.Seal != nil && slices.ContainsFunc(d.Places, func(p group.Place) bool { return p.Entry.CID == late.cid })
+		s.await("the file to be listed", func() bool {
+			_, err := s.client.Stat(t.Context(), late.cid)
+			return err == nil
 		})
-	}
+		s.awaitAllWell(listed, late)
+		for i, h := range s.awaitWhole(late) {
+			if h.peer() != offer.Hosts[i] {
+				t.Errorf("seat %d was taken from its host", i)
+			}
+			s.await("the longer list", func() bool {
+				d := s.describe(h, group.ShelfID{Group: offer.ID.Group, Index: i})
+				return d.Seal != nil && slices.ContainsFunc(d.Places, func(p group.Place) bool { return p.Entry.CID == late.cid })
+			})
+		}
+	})
 }
 
 // Only a keeper's bug, or its stolen key, gives out one offset twice.
 func TestOfTwoFilesAtOneOffsetOneIsListedAndBothAreServed(t *testing.T) {
-	s := newSwarm(t)
-	one, offer := s.offer(random(1000))
-	ticket, err := offer.Ticket.Peek()
-	s.must(err)
-	other := file{data: random(1000)}
-	ticket.Place.Entry, _ = s.encode(other.data)
-	other.cid = ticket.Place.Entry.CID
-	s.upload(one, offer.Ticket, offer.Hosts, 0, 1)
-	s.upload(other, identity.Sign(s.keeper.self, ticket), offer.Hosts, 2, 3)
-	s.failToCommit(offer)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		one, offer := s.offer(random(1000))
+		ticket, err := offer.Ticket.Peek()
+		s.must(err)
+		other := file{data: random(1000)}
+		ticket.Place.Entry, _ = s.encode(other.data)
+		other.cid = ticket.Place.Entry.CID
+		s.upload(one, offer.Ticket, offer.Hosts, 0, 1)
+		s.upload(other, identity.Sign(s.keeper.self, ticket), offer.Hosts, 2, 3)
+		s.failToCommit(offer)
 
-	isListed := func(f file) bool { return !slices.Contains(s.holders(f), nil) }
-	s.await("one file to be whole", func() bool { return isListed(one) || isListed(other) })
-	if isListed(other) {
-		one, other = other, one
-	}
-	s.awaitWarning(other.cid.String())
-	s.awaitFile(other)
-	s.putAgain(other)
-	s.awaitAllWell(one, other)
+		isListed := func(f file) bool { return !slices.Contains(s.holders(f), nil) }
+		s.await("one file to be whole", func() bool { return isListed(one) || isListed(other) })
+		if isListed(other) {
+			one, other = other, one
+		}
+		s.awaitWarning(other.cid.String())
+		s.awaitFile(other)
+		s.putAgain(other)
+		s.awaitAllWell(one, other)
+	})
 }
 
 func stop(nodes ...*node) {
@@ -239,7 +259,7 @@ func stop(nodes ...*node) {
 
 func (s *swarm) loseCatalog() {
 	s.keeper.stop()
-	s.must(os.RemoveAll(s.keeper.dir))
+	s.erase(s.keeper)
 	s.start(s.keeper)
 }
 
@@ -266,7 +286,7 @@ func (s *swarm) hostOf(peer wire.Peer) *node {
 
 // askAsKeeper makes one call to a host with the keeper's key.
 func askAsKeeper[Req, Reply any](s *swarm, call wire.Call[Req, Reply], h *node, req Req) (Reply, error) {
-	c := wire.NewClient(s.keeper.self, wire.ClientOptions{})
+	c := wire.NewClient(s.keeper.self, wire.ClientOptions{Dial: wiretest.Dial(s.T)})
 	defer c.Close()
 	return call.Do(s.Context(), c, h.peer(), req)
 }

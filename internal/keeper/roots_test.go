@@ -9,7 +9,9 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // storeFalseCopy stores f with one byte changed, under f's content ID and tree.
@@ -22,7 +24,7 @@ func (s *swarm) storeFalseCopy(f file) {
 	changed := slices.Clone(f.data)
 	changed[erasure.StripeSize]++
 	p := pack(changed).Impersonate(pack(f.data).Head)
-	forger := rogue.New(s.network.Operator(), []wire.Peer{s.keeper.peer()})
+	forger := rogue.NewOver(wiretest.Dial(s.T), s.network.Operator(), []wire.Peer{s.keeper.peer()})
 	defer forger.Close()
 	s.await("the false copy to be stored", func() bool {
 		t, err := forger.Offer(s.Context(), p)
@@ -31,34 +33,36 @@ func (s *swarm) storeFalseCopy(f file) {
 }
 
 func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(8 * erasure.StripeSize)
-	holders := s.awaitWhole(f)
-	var shelves []string
-	for _, h := range holders {
-		shelves = append(shelves, s.shelvesOn(h)...)
-	}
-	s.storeFalseCopy(f)
-	verify := func() error {
-		return slices.Collect(s.client.Verify(t.Context(), []client.Stored{{CID: f.cid}}, client.ProofsAndSample))[0].Err
-	}
-	if got := s.awaitWhole(f); !slices.Equal(got, holders) || verify() != nil {
-		t.Fatalf("beside a false copy, the true one was passed over: %v", verify())
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(8 * erasure.StripeSize)
+		holders := s.awaitWhole(f)
+		var shelves []string
+		for _, h := range holders {
+			shelves = append(shelves, s.shelvesOn(h)...)
+		}
+		s.storeFalseCopy(f)
+		verify := func() error {
+			return slices.Collect(s.client.Verify(t.Context(), []client.Stored{{CID: f.cid}}, client.ProofsAndSample))[0].Err
+		}
+		if got := s.awaitWhole(f); !slices.Equal(got, holders) || verify() != nil {
+			t.Fatalf("beside a false copy, the true one was passed over: %v", verify())
+		}
 
-	for _, name := range shelves {
-		s.must(os.Remove(name))
-	}
-	for range 5 {
-		if verify() == nil {
-			t.Fatal("a file that is lost passed")
+		for _, name := range shelves {
+			s.must(os.Remove(name))
 		}
-	}
-	s.await("stat to say that the file is lost", func() bool {
-		report, err := s.client.Stat(t.Context(), f.cid)
-		if err == nil && report.State == "whole" {
-			t.Fatal("a file that is lost is said to be whole")
+		for range 5 {
+			if verify() == nil {
+				t.Fatal("a file that is lost passed")
+			}
 		}
-		return report.State == "lost"
+		s.await("stat to say that the file is lost", func() bool {
+			report, err := s.client.Stat(t.Context(), f.cid)
+			if err == nil && report.State == "whole" {
+				t.Fatal("a file that is lost is said to be whole")
+			}
+			return report.State == "lost"
+		})
 	})
 }

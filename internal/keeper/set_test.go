@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"log/slog"
-	"os"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
@@ -13,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -27,16 +27,18 @@ func (s *swarm) remove(keeper *identity.Self) {
 }
 
 func TestASetReachesAKeeperAndAHostThatWereNotTold(t *testing.T) {
-	s := newSwarm(t)
-	other, away, removed := s.addKeeper(), s.hosts[0], s.network.Keeper()
-	away.stop()
-	s.remove(removed)
-	s.start(away)
-	s.await("both to refuse the key", func() bool { return s.refusesKeeper(other, removed) && s.refusesKeeper(away, removed) })
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		other, away, removed := s.addKeeper(), s.hosts[0], s.network.Keeper()
+		away.stop()
+		s.remove(removed)
+		s.start(away)
+		s.await("both to refuse the key", func() bool { return s.refusesKeeper(other, removed) && s.refusesKeeper(away, removed) })
+	})
 }
 
 func (s *swarm) refusesKeeper(n *node, key *identity.Self) bool {
-	c := wire.NewClient(key, wire.ClientOptions{})
+	c := wire.NewClient(key, wire.ClientOptions{Dial: wiretest.Dial(s.T)})
 	defer c.Close()
 	_, err := wire.Probe.Do(s.Context(), c, n.peer(), wire.ProbeRequest{})
 	return wire.CodeOf(err) == wire.Denied
@@ -45,54 +47,56 @@ func (s *swarm) refusesKeeper(n *node, key *identity.Self) bool {
 // The keeper that signed everything on the shelves is removed, and the catalog is
 // lost before another has signed any of it again.
 func TestWhatARemovedKeeperSignedRebuildsALostCatalogAndIsSignedAgain(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(3 << 20)
-	holders, id := s.awaitWhole(f), s.shelfOf(f, 0).Group
-	removed, c := s.network.Keeper(), wiretest.Client(t, s.network.Keeper())
-	describe := func(index int) wire.Description {
-		d, err := wire.Describe.Do(t.Context(), c, holders[index].peer(), group.ShelfID{Group: id, Index: index})
-		s.must(err)
-		return d
-	}
-	for i := range holders {
-		s.await("the seal", func() bool { return describe(i).Seal != nil })
-	}
-	s.keeper.stop()
-	for i, h := range holders {
-		d := describe(i)
-		label, err := d.Label.Peek()
-		s.must(err)
-		seal, err := d.Seal.Peek()
-		s.must(err)
-		seal.Mark.Revision++
-		label.Mark = seal.Mark
-		_, err = wire.OpenShelf.Do(t.Context(), c, h.peer(), identity.Sign(removed, label))
-		s.must(err)
-		_, err = wire.SealShelf.Do(t.Context(), c, h.peer(), wire.SealOrder{Index: i, Seal: identity.Sign(removed, seal), List: d.Places.Encode()})
-		s.must(err)
-	}
-	cert := identity.Sign(removed, group.Mark{}).Cert
-	signatures := func(i int) (label, seal bool) {
-		d := describe(i)
-		return bytes.Equal(d.Label.Cert, cert), bytes.Equal(d.Seal.Cert, cert)
-	}
-	for i, h := range holders {
-		if label, seal := signatures(i); !label || !seal {
-			t.Fatalf("the removed keeper has not signed all of shelf %d", i)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(3 << 20)
+		holders, id := s.awaitWhole(f), s.shelfOf(f, 0).Group
+		removed, c := s.network.Keeper(), wiretest.Client(t, s.network.Keeper())
+		describe := func(index int) wire.Description {
+			d, err := wire.Describe.Do(t.Context(), c, holders[index].peer(), group.ShelfID{Group: id, Index: index})
+			s.must(err)
+			return d
 		}
-		_, err := wire.AdoptSet.Do(t.Context(), c, h.peer(), s.network.Set(2, s.code, quorumtest.Deadline, removed.ID()))
-		s.must(err)
-	}
+		for i := range holders {
+			s.await("the seal", func() bool { return describe(i).Seal != nil })
+		}
+		s.keeper.stop()
+		for i, h := range holders {
+			d := describe(i)
+			label, err := d.Label.Peek()
+			s.must(err)
+			seal, err := d.Seal.Peek()
+			s.must(err)
+			seal.Mark.Revision++
+			label.Mark = seal.Mark
+			_, err = wire.OpenShelf.Do(t.Context(), c, h.peer(), identity.Sign(removed, label))
+			s.must(err)
+			_, err = wire.SealShelf.Do(t.Context(), c, h.peer(), wire.SealOrder{Index: i, Seal: identity.Sign(removed, seal), List: d.Places.Encode()})
+			s.must(err)
+		}
+		cert := identity.Sign(removed, group.Mark{}).Cert
+		signatures := func(i int) (label, seal bool) {
+			d := describe(i)
+			return bytes.Equal(d.Label.Cert, cert), bytes.Equal(d.Seal.Cert, cert)
+		}
+		for i, h := range holders {
+			if label, seal := signatures(i); !label || !seal {
+				t.Fatalf("the removed keeper has not signed all of shelf %d", i)
+			}
+			_, err := wire.AdoptSet.Do(t.Context(), c, h.peer(), s.network.Set(2, s.code, quorumtest.Deadline, removed.ID()))
+			s.must(err)
+		}
 
-	s.must(os.RemoveAll(s.keeper.dir))
-	s.start(s.keeper)
-	s.awaitFile(f)
-	if !s.refusesKeeper(s.keeper, removed) {
-		t.Error("the set was lost with the catalog")
-	}
-	for i := range holders {
-		s.await("the shelf to be signed again", func() bool { label, seal := signatures(i); return !label && !seal })
-	}
+		s.erase(s.keeper)
+		s.start(s.keeper)
+		s.awaitFile(f)
+		if !s.refusesKeeper(s.keeper, removed) {
+			t.Error("the set was lost with the catalog")
+		}
+		for i := range holders {
+			s.await("the shelf to be signed again", func() bool { label, seal := signatures(i); return !label && !seal })
+		}
+	})
 }
 
 // A stolen key can give itself a session that never lapses, and with it a share of

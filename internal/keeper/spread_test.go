@@ -2,44 +2,45 @@ package keeper_test
 
 import (
 	"net/netip"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
 func TestAGroupIsSpreadOutOnceTheSwarmHasMoreMachines(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("it needs several loopback addresses")
-	}
-	s := newSwarmWith(t, settings.Deadline(3*time.Second)) // a quarter of its day is 36 s
-	f := s.put(3 << 20)
-	first := s.awaitWhole(f)
-	for i, h := range s.hosts {
-		if !slices.Contains(first, h) {
-			h.stop()
-			h.source = netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)})
-			h.addr = netip.AddrPortFrom(h.source, 0).String()
-			s.start(h)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.Deadline(3*time.Second)) // a quarter of its day is 36 s
+		f := s.put(3 << 20)
+		first := s.awaitWhole(f)
+		for i, h := range s.hosts {
+			if !slices.Contains(first, h) {
+				h.stop()
+				h.source = netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)})
+				h.addr = netip.AddrPortFrom(h.source, 0).String()
+				s.start(h)
+			}
 		}
-	}
-	s.await("a machine for each slot", func() bool {
-		machines := map[netip.Addr]bool{}
-		for _, h := range s.awaitWhole(f) {
-			machines[h.source] = true
-		}
-		return len(machines) == s.code.N
+		s.await("a machine for each slot", func() bool {
+			machines := map[netip.Addr]bool{}
+			for _, h := range s.awaitWhole(f) {
+				machines[h.source] = true
+			}
+			return len(machines) == s.code.N
+		})
+		s.awaitFile(f)
 	})
-	s.awaitFile(f)
 }
 
 func TestStatusSaysThatOneMachineHasEverySlot(t *testing.T) {
-	s := newSwarm(t)
-	s.await("a warning", func() bool {
-		status, _ := s.client.Status(t.Context())
-		return slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "4 slots on one machine") })
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.await("a warning", func() bool {
+			status, _ := s.client.Status(t.Context())
+			return slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "4 slots on one machine") })
+		})
 	})
 }

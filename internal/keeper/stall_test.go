@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"log/slog"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,10 +15,9 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -28,17 +26,7 @@ import (
 func (s *swarm) addKeeper() *node {
 	ip, _, _ := net.SplitHostPort(s.keeper.addr)
 	k := &node{self: s.network.Keeper(), addr: net.JoinHostPort(ip, "0"), dir: s.TempDir()}
-	k.run = func(ctx context.Context, l net.Listener) error {
-		node, err := keeper.New(keeper.Config{
-			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Members: s.members,
-			Log:      slog.New(slog.NewTextHandler(s.Output(), nil)).With("keeper", "second"),
-			Settings: settings.Network{Code: s.code, Deadline: quorumtest.Deadline},
-		})
-		if err != nil {
-			return err
-		}
-		return node.Run(ctx, l)
-	}
+	k.run = s.runKeeper(k, s.cluster)
 	s.start(k)
 	s.await("the second keeper to work", func() bool { return s.isWorking(k) })
 	return k
@@ -113,108 +101,120 @@ func TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed(t *testing.T) {
 }
 
 func TestAKeeperWhoseDiskFailsGivesUpItsWorkAndTakesItBack(t *testing.T) {
-	s := newSwarm(t)
-	second := s.addKeeper()
-	lists := filepath.Join(second.dir, "index", "lists")
-	s.must(os.Rename(lists, lists+".away"))
-	s.must(os.WriteFile(lists, nil, 0o600))
-	if status := s.awaitWarning("disk"); !warns(status, second.addr) {
-		t.Errorf("no warning names the keeper: %q", status.Warnings)
-	}
-	s.await("it to give up its work", func() bool { return !s.isWorking(second) })
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		second := s.addKeeper()
+		lists := filepath.Join(second.dir, "index", "lists")
+		s.must(os.Rename(lists, lists+".away"))
+		s.must(os.WriteFile(lists, nil, 0o600))
+		if status := s.awaitWarning("disk"); !warns(status, second.addr) {
+			t.Errorf("no warning names the keeper: %q", status.Warnings)
+		}
+		s.await("it to give up its work", func() bool { return !s.isWorking(second) })
 
-	s.must(os.Remove(lists))
-	s.must(os.Rename(lists+".away", lists))
-	s.await("it to take its work back", func() bool { return s.isWorking(second) })
+		s.must(os.Remove(lists))
+		s.must(os.Rename(lists+".away", lists))
+		s.await("it to take its work back", func() bool { return s.isWorking(second) })
+	})
 }
 
 func TestAKeeperThatKeepsRestartingHoldsUpNoRepair(t *testing.T) {
-	s := newSwarm(t)
-	second := s.addKeeper()
-	keepers := []identity.ID{s.keeper.self.ID(), second.self.ID()}
-	var f file
-	var dead *node
-	for tries := 0; dead == nil; tries++ {
-		if tries > 0 { // None of the file's hosts was the second keeper's.
-			second.stop()
-			second = s.addKeeper()
-			keepers[1] = second.self.ID()
-		}
-		f = s.put(1000)
-		for _, h := range s.awaitWhole(f) {
-			if id := h.self.ID(); identity.First(id[:], keepers) == keepers[1] {
-				dead = h
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		second := s.addKeeper()
+		keepers := []identity.ID{s.keeper.self.ID(), second.self.ID()}
+		var f file
+		var dead *node
+		for tries := 0; dead == nil; tries++ {
+			if tries > 0 { // None of the file's hosts was the second keeper's.
+				second.stop()
+				second = s.addKeeper()
+				keepers[1] = second.self.ID()
+			}
+			f = s.put(1000)
+			for _, h := range s.awaitWhole(f) {
+				if id := h.self.ID(); identity.First(id[:], keepers) == keepers[1] {
+					dead = h
+				}
 			}
 		}
-	}
-	dead.stop()
-	s.await("the dead host's slot to move", func() bool {
-		second.stop()
-		s.start(second)
-		time.Sleep(quorumtest.Deadline.Grace() / 3)
-		return !slices.ContainsFunc(s.holders(f), func(h *node) bool { return h == nil || h == dead })
+		dead.stop()
+		s.await("the dead host's slot to move", func() bool {
+			second.stop()
+			s.start(second)
+			time.Sleep(quorumtest.Deadline.Grace() / 3)
+			return !slices.ContainsFunc(s.holders(f), func(h *node) bool { return h == nil || h == dead })
+		})
+		s.awaitWarning("keeps restarting")
 	})
-	s.awaitWarning("keeps restarting")
 }
 
 // No cause is named here: the keeper is sound, and cannot know why nobody answers.
 func TestStatusWarnsOfOldProofsAndOldLossesThoughItsOnlyKeeperKeepsRestarting(t *testing.T) {
-	s := newSwarm(t)
-	for _, h := range s.awaitWhole(s.put(1000)) {
-		h.stop()
-	}
-	s.await("a warning of overdue proofs", func() bool {
-		s.keeper.stop()
-		s.start(s.keeper)
-		var status client.SwarmReport
-		s.await("a session", func() bool { status, _ = s.client.Status(t.Context()); return status.Keepers == 1 })
-		time.Sleep(quorumtest.Deadline.Grace() / 2)
-		status, _ = s.client.Status(t.Context())
-		return warns(status, "overdue")
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		for _, h := range s.awaitWhole(s.put(1000)) {
+			h.stop()
+		}
+		s.await("a warning of overdue proofs", func() bool {
+			s.keeper.stop()
+			s.start(s.keeper)
+			var status client.SwarmReport
+			s.await("a session", func() bool { status, _ = s.client.Status(t.Context()); return status.Keepers == 1 })
+			time.Sleep(quorumtest.Deadline.Grace() / 2)
+			status, _ = s.client.Status(t.Context())
+			return warns(status, "overdue")
+		})
 	})
 }
 
 func TestStatusWarnsOfALossThatIsNotRepaired(t *testing.T) {
-	s := newSwarm(t)
-	holders := s.awaitWhole(s.put(1000))
-	for _, h := range s.hosts {
-		if h == holders[0] || !slices.Contains(holders, h) {
-			h.stop() // so that no host is free to take the slot
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		holders := s.awaitWhole(s.put(1000))
+		for _, h := range s.hosts {
+			if h == holders[0] || !slices.Contains(holders, h) {
+				h.stop() // so that no host is free to take the slot
+			}
 		}
-	}
-	if status := s.awaitWarning("oldest loss"); status.SlotsLost != 1 {
-		t.Errorf("%d slots are lost", status.SlotsLost)
-	}
+		if status := s.awaitWarning("oldest loss"); status.SlotsLost != 1 {
+			t.Errorf("%d slots are lost", status.SlotsLost)
+		}
+	})
 }
 
 func TestAKeeperWithoutAQuorumSaysWhatItKnows(t *testing.T) {
-	s := newSwarm(t)
-	s.addKeeper()
-	s.client = s.clientOf(s.operator) // which learns of both keepers
-	s.put(1000)
-	s.await("both keepers to know of the file", func() bool {
-		status, _ := s.client.Status(t.Context())
-		return status.Files == 1 && status.Sure
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addKeeper()
+		s.client = s.clientOf(s.operator) // which learns of both keepers
+		s.put(1000)
+		s.await("both keepers to know of the file", func() bool {
+			status, _ := s.client.Status(t.Context())
+			return status.Files == 1 && status.Sure
+		})
+		s.keeper.stop()
+		if status := s.awaitWarning("no session"); status.Files != 1 || len(status.Hosts) != len(s.hosts) || status.Sure || status.Storing {
+			t.Errorf("status is %+v", status)
+		}
 	})
-	s.keeper.stop()
-	if status := s.awaitWarning("no session"); status.Files != 1 || len(status.Hosts) != len(s.hosts) || status.Sure || status.Storing {
-		t.Errorf("status is %+v", status)
-	}
 }
 
 func TestAnOrdinaryRestartRaisesNoWarning(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(1000)
-	// Longer than the limit on a proof, so that a date that stood still would show.
-	for end := time.Now().Add(2 * quorumtest.Deadline.ProofLimit()); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		// Longer than the limit on a proof, so that a date that stood still would show.
+		for end := time.Now().Add(2 * quorumtest.Deadline.ProofLimit()); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+			s.wantCalm()
+		}
+		s.keeper.stop()
+		s.start(s.keeper)
+		s.await("a session", func() bool { status, _ := s.client.Status(t.Context()); return status.Storing })
 		s.wantCalm()
-	}
-	s.keeper.stop()
-	s.start(s.keeper)
-	s.await("a session", func() bool { status, _ := s.client.Status(t.Context()); return status.Storing })
-	s.wantCalm()
-	s.awaitWhole(f)
-	s.wantCalm()
+		s.awaitWhole(f)
+		s.wantCalm()
+	})
 }
 
 func (s *swarm) wantCalm() {

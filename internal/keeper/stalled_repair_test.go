@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -33,7 +34,7 @@ func (s *swarm) putMiscoded(content load.File, from int) file {
 	parcel, err := rogue.Pack(s.code, content)
 	s.must(err)
 	parcel = parcel.Falsify(from)
-	c := rogue.New(s.afresh(s.operator), []wire.Peer{s.keeper.peer()})
+	c := rogue.NewOver(wiretest.Dial(s.T), s.afresh(s.operator), []wire.Peer{s.keeper.peer()})
 	defer c.Close()
 	s.await("the miscoded file to be acknowledged", func() bool {
 		ticket, err := c.Offer(s.Context(), parcel)
@@ -72,110 +73,118 @@ func (s *swarm) claimMiscoded(h *node, ended func()) *wiretest.Node {
 }
 
 func TestRebuildersCannotWriteOffAGoodSlot(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(ownGroup)
-	holders := s.awaitWhole(f)
-	liars := s.spareHosts(holders)
-	var heard atomic.Int32
-	var fakes []*wiretest.Node
-	for _, h := range liars {
-		fakes = append(fakes, s.claimMiscoded(h, sync.OnceFunc(func() { heard.Add(1) })))
-	}
-	holders[0].stop()
-	s.await("every liar to have reported", func() bool { return int(heard.Load()) == len(liars) })
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		holders := s.awaitWhole(f)
+		liars := s.spareHosts(holders)
+		var heard atomic.Int32
+		var fakes []*wiretest.Node
+		for _, h := range liars {
+			fakes = append(fakes, s.claimMiscoded(h, sync.OnceFunc(func() { heard.Add(1) })))
+		}
+		holders[0].stop()
+		s.await("every liar to have reported", func() bool { return int(heard.Load()) == len(liars) })
 
-	report, err := s.client.Stat(t.Context(), f.cid)
-	if s.must(err); report.Slots[0].Host != holders[0].self.ID() {
-		t.Fatalf("a shelf with nothing on it has the seat: %+v", report.Slots[0])
-	}
-	s.awaitStatus("the slot to count as lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
-	fakes[0].Stop()
-	s.start(liars[0])
-	s.awaitWhole(f, holders[0])
+		report, err := s.client.Stat(t.Context(), f.cid)
+		if s.must(err); report.Slots[0].Host != holders[0].self.ID() {
+			t.Fatalf("a shelf with nothing on it has the seat: %+v", report.Slots[0])
+		}
+		s.awaitStatus("the slot to count as lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
+		fakes[0].Stop()
+		s.start(liars[0])
+		s.awaitWhole(f, holders[0])
+	})
 }
 
 func TestMiscodedSlotsAreWrittenOffAndCounted(t *testing.T) {
-	s := newSwarm(t)
-	wrongParity, noise := s.putMiscoded(load.NewFile(1, 5000), 3), s.putMiscoded(load.NewFile(2, 8), 0)
-	honest := s.put(5000)
-	leaver := s.awaitWhole(wrongParity)[3]
-	s.awaitWhole(noise)
-	leaver.stop()
-	s.awaitWhole(honest, leaver)
-	s.awaitStatus("the write-offs to be reported", func(r wire.SwarmReport) bool {
-		return r.SlotsLost == 0 && r.SlotsWrittenOff == 1+4 && slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.Contains(w, "wrongly encoded") })
-	})
-	report, err := s.client.Stat(t.Context(), wrongParity.cid)
-	s.must(err)
-	for i, slot := range report.Slots {
-		if slot.WrittenOff != (i == 3) || (slot.State == "lost") != (i == 3) {
-			t.Errorf("slot %d: %+v", i, slot)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		wrongParity, noise := s.putMiscoded(load.NewFile(1, 5000), 3), s.putMiscoded(load.NewFile(2, 8), 0)
+		honest := s.put(5000)
+		leaver := s.awaitWhole(wrongParity)[3]
+		s.awaitWhole(noise)
+		leaver.stop()
+		s.awaitWhole(honest, leaver)
+		s.awaitStatus("the write-offs to be reported", func(r wire.SwarmReport) bool {
+			return r.SlotsLost == 0 && r.SlotsWrittenOff == 1+4 && slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.Contains(w, "wrongly encoded") })
+		})
+		report, err := s.client.Stat(t.Context(), wrongParity.cid)
+		s.must(err)
+		for i, slot := range report.Slots {
+			if slot.WrittenOff != (i == 3) || (slot.State == "lost") != (i == 3) {
+				t.Errorf("slot %d: %+v", i, slot)
+			}
 		}
-	}
 
-	// The right slots of a file with one wrong one are still repaired.
-	next := s.holders(wrongParity)[0]
-	next.stop()
-	s.await("a right slot to be rebuilt", func() bool {
-		h := s.holders(wrongParity)[0]
-		return h != nil && h != next
+		// The right slots of a file with one wrong one are still repaired.
+		next := s.holders(wrongParity)[0]
+		next.stop()
+		s.await("a right slot to be rebuilt", func() bool {
+			h := s.holders(wrongParity)[0]
+			return h != nil && h != next
+		})
 	})
 }
 
 func TestADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot(t *testing.T) {
-	s := newSwarm(t)
-	content := load.NewFile(1, ownGroup)
-	put := func() file {
-		cid, err := s.client.Put(t.Context(), content.Reader(), content.Size)
-		s.must(err)
-		return file{cid: cid}
-	}
-	holders := s.awaitWhole(put())
-	for _, h := range holders[1:] {
-		h.stop()
-	}
-	s.awaitStatus("the file to be lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 3 })
-	left := s.shelvesOn(holders[0])
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		content := load.NewFile(1, ownGroup)
+		put := func() file {
+			cid, err := s.client.Put(t.Context(), content.Reader(), content.Size)
+			s.must(err)
+			return file{cid: cid}
+		}
+		holders := s.awaitWhole(put())
+		for _, h := range holders[1:] {
+			h.stop()
+		}
+		s.awaitStatus("the file to be lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 3 })
+		left := s.shelvesOn(holders[0])
 
-	s.putMiscoded(content, 0)
-	time.Sleep(quorumtest.Deadline.Grace()) // in which the keeper looks twice
-	if r := s.awaitStatus("a status", anyReport); r.SlotsLost != 3 {
-		t.Fatalf("with only a false copy under its ID, %d of the file's slots count as lost", r.SlotsLost)
-	}
+		s.putMiscoded(content, 0)
+		time.Sleep(quorumtest.Deadline.Grace()) // in which the keeper looks twice
+		if r := s.awaitStatus("a status", anyReport); r.SlotsLost != 3 {
+			t.Fatalf("with only a false copy under its ID, %d of the file's slots count as lost", r.SlotsLost)
+		}
 
-	put()
-	s.awaitStatus("the dead copy to be retired", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
-	if now := s.shelvesOn(holders[0]); len(left) != 1 || !slices.Contains(now, left[0]) {
-		t.Errorf("the dead copy's last shelf was %v, and its host now has %v", left, now)
-	}
+		put()
+		s.awaitStatus("the dead copy to be retired", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
+		if now := s.shelvesOn(holders[0]); len(left) != 1 || !slices.Contains(now, left[0]) {
+			t.Errorf("the dead copy's last shelf was %v, and its host now has %v", left, now)
+		}
+	})
 }
 
 func TestAClaimToBeBuildingSteersNothingWithoutAnOrder(t *testing.T) {
-	s := newSwarm(t)
-	f := s.put(ownGroup)
-	holders, self := s.awaitWhole(f), s.network.Anyone()
-	c, stranger := wiretest.Client(t, self), wiretest.Start(t, self)
-	found, err := wire.Lookup.Do(t.Context(), c, s.keeper.peer(), wire.LookupRequest{CIDs: []slot.ContentID{f.cid}})
-	s.must(err)
-	var pings, waitedFor atomic.Int32
-	wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
-		pings.Add(1)
-		return wire.Vitals{Boot: 1, Free: 1 << 30, Building: []group.ShelfID{{Group: found[0].Locations[0].Group}}}, nil
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		holders, self := s.awaitWhole(f), s.network.Anyone()
+		c, stranger := wiretest.Client(t, self), wiretest.Start(t, self)
+		found, err := wire.Lookup.Do(t.Context(), c, s.keeper.peer(), wire.LookupRequest{CIDs: []slot.ContentID{f.cid}})
+		s.must(err)
+		var pings, waitedFor atomic.Int32
+		wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
+			pings.Add(1)
+			return wire.Vitals{Boot: 1, Free: 1 << 30, Building: []group.ShelfID{{Group: found[0].Locations[0].Group}}}, nil
+		})
+		wire.Describe.Handle(stranger.Server, func(ctx context.Context, _ wire.Caller, _ group.ShelfID) (wire.Description, error) {
+			waitedFor.Add(1)
+			<-ctx.Done()
+			return wire.Description{}, ctx.Err()
+		})
+		s.await("the stranger to be heard", func() bool {
+			wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+			return pings.Load() > 3
+		})
+		if r := s.awaitStatus("a status", anyReport); r.Moving != 0 {
+			t.Errorf("on a stranger's word, %d shelves are moving", r.Moving)
+		}
+		holders[0].stop()
+		if s.awaitWhole(f, holders[0]); waitedFor.Load() > 0 {
+			t.Errorf("the repair waited %d times for a host that was never given the shelf", waitedFor.Load())
+		}
 	})
-	wire.Describe.Handle(stranger.Server, func(ctx context.Context, _ wire.Caller, _ group.ShelfID) (wire.Description, error) {
-		waitedFor.Add(1)
-		<-ctx.Done()
-		return wire.Description{}, ctx.Err()
-	})
-	s.await("the stranger to be heard", func() bool {
-		wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
-		return pings.Load() > 3
-	})
-	if r := s.awaitStatus("a status", anyReport); r.Moving != 0 {
-		t.Errorf("on a stranger's word, %d shelves are moving", r.Moving)
-	}
-	holders[0].stop()
-	if s.awaitWhole(f, holders[0]); waitedFor.Load() > 0 {
-		t.Errorf("the repair waited %d times for a host that was never given the shelf", waitedFor.Load())
-	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -30,46 +31,52 @@ func answerPing(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, er
 }
 
 func TestAHostCanKeepOnlyAFewPingsOpen(t *testing.T) {
-	s := newSwarmWith(t, settings.Deadline(time.Minute)) // a ping may take 21 beats
-	var pings, open atomic.Int32
-	s.enrol(func(ctx context.Context, _ wire.Caller, _ wire.PingRequest) (wire.Vitals, error) {
-		if pings.Add(1)%2 == 0 {
-			open.Add(1)
-			defer open.Add(-1)
-			<-ctx.Done()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.Deadline(time.Minute)) // a ping may take 21 beats
+		var pings, open atomic.Int32
+		s.enrol(func(ctx context.Context, _ wire.Caller, _ wire.PingRequest) (wire.Vitals, error) {
+			if pings.Add(1)%2 == 0 {
+				open.Add(1)
+				defer open.Add(-1)
+				<-ctx.Done()
+			}
+			return wire.Vitals{Boot: 1}, nil
+		})
+		s.await("twelve pings", func() bool { return pings.Load() > 12 })
+		if open.Load() > 5 { // one may have just been hung up on
+			t.Fatalf("%d pings are open", open.Load())
 		}
-		return wire.Vitals{Boot: 1}, nil
 	})
-	s.await("twelve pings", func() bool { return pings.Load() > 12 })
-	if open.Load() > 5 { // one may have just been hung up on
-		t.Fatalf("%d pings are open", open.Load())
-	}
 }
 
 func TestAHugeAnswerToAPingIsNoAnswer(t *testing.T) {
-	s := newSwarm(t)
-	stranger, _ := s.enrol(func(_ context.Context, _ wire.Caller, req wire.PingRequest) (wire.Vitals, error) {
-		if req.AskMark {
-			return wire.Vitals{Boot: 1}, nil
-		}
-		return wire.Vitals{Boot: 1, Damaged: make([]group.ShelfID, 10_000)}, nil
-	})
-	s.awaitStatus("the stranger to be gone", func(r wire.SwarmReport) bool {
-		return slices.ContainsFunc(r.Hosts, func(h wire.HostReport) bool { return h.ID == stranger.Peer.ID && h.Standing == wire.Gone })
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		stranger, _ := s.enrol(func(_ context.Context, _ wire.Caller, req wire.PingRequest) (wire.Vitals, error) {
+			if req.AskMark {
+				return wire.Vitals{Boot: 1}, nil
+			}
+			return wire.Vitals{Boot: 1, Damaged: make([]group.ShelfID, 10_000)}, nil
+		})
+		s.awaitStatus("the stranger to be gone", func(r wire.SwarmReport) bool {
+			return slices.ContainsFunc(r.Hosts, func(h wire.HostReport) bool { return h.ID == stranger.Peer.ID && h.Standing == wire.Gone })
+		})
 	})
 }
 
 func TestAHostCannotRewriteItsRecordWithoutEnd(t *testing.T) {
-	s := newPatientSwarm(t)
-	stranger, c := s.enrol(answerPing)
-	for i := range 20 {
-		_, err := wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr, Region: fmt.Sprint(i)})
-		if wire.CodeOf(err) == wire.Busy && i > 1 {
-			return
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		stranger, c := s.enrol(answerPing)
+		for i := range 20 {
+			_, err := wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr, Region: fmt.Sprint(i)})
+			if wire.CodeOf(err) == wire.Busy && i > 1 {
+				return
+			}
+			s.must(err)
 		}
-		s.must(err)
-	}
-	t.Fatal("it changed its region twenty times")
+		t.Fatal("it changed its region twenty times")
+	})
 }
 
 func TestAJoinTellsNothingOfWhatIsAtAnAddress(t *testing.T) {

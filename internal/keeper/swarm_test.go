@@ -13,6 +13,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
@@ -24,11 +25,15 @@ import (
 	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // swarm is one keeper and seven hosts, storing 2 of 4, inside the test's process.
+// Under [simtest.Run] it has fake time, and the simulator's network and etcd.
+// Otherwise it has the real ones, which is only for a test that needs them.
 type swarm struct {
 	*testing.T
 	network  wiretest.Network
@@ -36,10 +41,16 @@ type swarm struct {
 	code     erasure.Code
 	deadline settings.Deadline
 	keeper   *node
-	members  []quorum.Member
+	cluster  // the first keeper's
 	hosts    []*node
 	operator *identity.Self
 	client   *client.Client
+}
+
+// cluster is an etcd with one member.
+type cluster struct {
+	members []quorum.Member // if it is real
+	standIn *sim.Etcd       // if it is not
 }
 
 // node is a keeper or a host that can be stopped, and started again.
@@ -47,8 +58,9 @@ type node struct {
 	self   *identity.Self
 	addr   string
 	dir    string
-	source netip.Addr // of its connections, which tells its machine
-	disk   int64      // the speed that it gives
+	etcd   *sim.Member // of a simulated keeper that is a member
+	source netip.Addr  // of its connections, which tells its machine
+	disk   int64       // the speed that it gives
 	run    func(context.Context, net.Listener) error
 	stop   func()
 }
@@ -62,19 +74,24 @@ func newSwarm(t *testing.T) *swarm { return newSwarmWith(t, quorumtest.Deadline)
 func newPatientSwarm(t *testing.T) *swarm { return newSwarmWith(t, settings.Deadline(10*time.Minute)) }
 
 func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
-	t.Parallel()
+	if simtest.Network(t) == nil {
+		t.Parallel()
+	}
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
 	s := &swarm{T: t, network: wiretest.NewNetwork(), code: code}
 	s.set = s.network.Set(1, code, deadline)
 	s.deadline = deadline
-	k, members := s.newKeeper(s.network.Keeper())
-	s.keeper, s.members = s.start(k), members
+	k, cluster := s.newKeeper(s.network.Keeper())
+	s.keeper, s.cluster = s.start(k), cluster
 
 	ip, _, _ := net.SplitHostPort(k.addr)
 	for range 7 {
 		h := &node{self: s.network.Anyone(), addr: net.JoinHostPort(ip, "0"), dir: t.TempDir()}
 		h.run = func(ctx context.Context, l net.Listener) error {
-			node, err := host.New(host.Config{Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Source: h.source, Disk: h.disk, Keepers: []wire.Peer{k.peer()}})
+			node, err := host.New(host.Config{
+				Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source), Disk: h.disk,
+				Keepers: []wire.Peer{k.peer()},
+			})
 			if err != nil {
 				return err
 			}
@@ -92,22 +109,42 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 }
 
 // newKeeper returns a keeper that is a quorum by itself, and has yet to be started.
-func (s *swarm) newKeeper(self *identity.Self) (*node, []quorum.Member) {
-	at := quorumtest.New(s.T, 1).Configs[0].Members[0]
-	k := &node{self: self, addr: at.Peer.Addr, dir: s.TempDir()}
-	members := []quorum.Member{{Peer: k.peer(), PeerAddr: at.PeerAddr, ClientAddr: at.ClientAddr}}
-	log := slog.New(slog.NewTextHandler(s.Output(), nil))
-	k.run = func(ctx context.Context, l net.Listener) error {
-		node, err := keeper.New(keeper.Config{
-			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: members, Log: log,
-			Settings: settings.Network{Code: s.code, Deadline: s.deadline},
-		})
+func (s *swarm) newKeeper(self *identity.Self) (*node, cluster) {
+	k, c := &node{self: self, dir: s.TempDir()}, cluster{}
+	if s.simulated() {
+		k.addr = netip.AddrPortFrom(simtest.Loopback, 0).String()
+		c.standIn = sim.NewEtcd(simtest.Network(s.T), slog.New(slog.DiscardHandler))
+		k.etcd = c.standIn.AddMember(simtest.Loopback)
+		go c.standIn.Run(s.Context())
+	} else {
+		at := quorumtest.New(s.T, 1).Configs[0].Members[0]
+		k.addr = at.Peer.Addr
+		c.members = []quorum.Member{{Peer: k.peer(), PeerAddr: at.PeerAddr, ClientAddr: at.ClientAddr}}
+	}
+	k.run = s.runKeeper(k, c)
+	return k, c
+}
+
+func (s *swarm) runKeeper(k *node, c cluster) func(context.Context, net.Listener) error {
+	log := slog.New(slog.NewTextHandler(s.Output(), nil)).With("keeper", k.self.ID().Short())
+	return func(ctx context.Context, l net.Listener) error {
+		cfg := keeper.Config{
+			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, Log: log,
+			Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: wiretest.Dial(s.T),
+		}
+		if c.standIn != nil {
+			cfg.Etcd = c.standIn.Client(simtest.Sockets(s.T, cfg.Source))
+		}
+		if k.etcd != nil {
+			k.etcd.SetRunning(true)
+			defer k.etcd.Leave()
+		}
+		node, err := keeper.New(cfg)
 		if err != nil {
 			return err
 		}
 		return node.Run(ctx, l)
 	}
-	return k, members
 }
 
 // afresh returns a key as a new process would have it, knowing of the first set and of no revocations.
@@ -122,9 +159,25 @@ func (s *swarm) afresh(self *identity.Self) *identity.Self {
 	return self
 }
 
+func (s *swarm) simulated() bool { return simtest.Network(s.T) != nil }
+
+// dialFrom returns how a process at source makes connections. The source is optional.
+func (s *swarm) dialFrom(source netip.Addr) wire.Dial {
+	if s.simulated() && source.IsValid() {
+		return simtest.Sockets(s.T, source).Dial
+	}
+	return wiretest.Dial(s.T)
+}
+
 func (s *swarm) listen(n *node) net.Listener {
-	l, err := net.Listen("tcp", n.addr)
-	s.must(err)
+	var l net.Listener
+	if at := netip.MustParseAddrPort(n.addr); s.simulated() {
+		l = simtest.Sockets(s.T, at.Addr()).Listen(at.Port())
+	} else {
+		var err error
+		l, err = net.Listen("tcp", n.addr)
+		s.must(err)
+	}
 	if addr := l.Addr().String(); addr != n.addr { // At a restart, other nodes may be reading it.
 		n.addr = addr
 	}
@@ -151,7 +204,7 @@ func (s *swarm) start(n *node) *node {
 func (s *swarm) clientOf(self *identity.Self) *client.Client {
 	path := filepath.Join(s.TempDir(), "client.toml")
 	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.ID(), Keepers: []wire.Peer{s.keeper.peer()}, Set: s.set}}.Save(path))
-	c, err := client.Open(path)
+	c, err := client.Open(path, client.WithDialer(wiretest.Dial(s.T)))
 	s.must(err)
 	s.Cleanup(func() { c.Close() })
 	return c
@@ -243,10 +296,32 @@ func (s *swarm) standing(n *node) wire.Standing {
 
 // backup copies a node's disk, and returns what puts the copy back.
 func (s *swarm) backup(n *node) (restore func()) {
+	restoreTo := s.snapshot(n)
+	return func() { restoreTo(n) }
+}
+
+// snapshot copies a node's disk, and returns what gives the copy to a node that is down.
+func (s *swarm) snapshot(n *node) (restoreTo func(*node)) {
+	var etcd sim.MemberDisk
+	if n.etcd != nil {
+		synctest.Wait() // so that both copies are of one moment
+		etcd = n.etcd.Disk()
+	}
 	saved := s.copyDisk(n)
-	return func() {
-		s.must(os.RemoveAll(n.dir))
-		s.must(os.CopyFS(n.dir, os.DirFS(saved)))
+	return func(to *node) {
+		s.erase(to)
+		s.must(os.CopyFS(to.dir, os.DirFS(saved)))
+		if to.etcd != nil {
+			to.etcd.SetDisk(etcd)
+		}
+	}
+}
+
+// erase gives a node that is down an empty disk.
+func (s *swarm) erase(n *node) {
+	s.must(os.RemoveAll(n.dir))
+	if n.etcd != nil {
+		n.etcd.SetDisk(sim.MemberDisk{})
 	}
 }
 

@@ -39,7 +39,9 @@ type machine struct {
 	delay    time.Duration
 	rate     int64     // bytes a second
 	busy     time.Time // until its last packet has left
-	lastPort uint16
+	lastPort uint16    // of a connection
+
+	chosenPorts uint16 // for listeners
 }
 
 type cut struct{ from, to []netip.Addr } // an empty list is every machine
@@ -115,6 +117,16 @@ func (n *Network) Open(ip netip.Addr, rate int64) *Sockets {
 	return &Sockets{network: n, machine: n.machines[ip]}
 }
 
+// SetDelay sets how long a packet takes between a machine that has sockets and the
+// middle of the network, in place of the delay that was drawn.
+func (n *Network) SetDelay(ip netip.Addr, delay time.Duration) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if m := n.machines[ip]; m.delay != delay { // Clients of etcd read it without the lock.
+		m.delay = delay
+	}
+}
+
 // Close does what the kernel does for a process that has died.
 func (s *Sockets) Close() {
 	s.network.mu.Lock()
@@ -182,16 +194,24 @@ func (s *Sockets) connect(to netip.AddrPort) (net.Conn, error) {
 // backlog is how many connections wait for a listener, as on Linux.
 const backlog = 4096
 
+// firstChosenPort is where Linux begins too.
+const firstChosenPort = 32768
+
 type listener struct {
 	sockets *Sockets
 	addr    netip.AddrPort
 	backlog chan *conn
 }
 
-// Listen takes a port of the process's machine, which must be free.
+// Listen takes a port of the process's machine, which must be free. For port 0 it
+// takes one that it has not given out before.
 func (s *Sockets) Listen(port uint16) net.Listener {
 	s.network.mu.Lock()
 	defer s.network.mu.Unlock()
+	if port == 0 {
+		s.machine.chosenPorts++
+		port = firstChosenPort + s.machine.chosenPorts
+	}
 	l := &listener{s, netip.AddrPortFrom(s.machine.ip, port), make(chan *conn, backlog)}
 	if s.network.listeners[l.addr] != nil {
 		panic("sim: " + l.addr.String() + " is in use")

@@ -89,10 +89,35 @@ func StartOn(t testing.TB, self *identity.Self, listener net.Listener, opts wire
 	return &Node{Server: server, Peer: wire.Peer{ID: self.ID(), Addr: listener.Addr().String()}, Stop: stop}
 }
 
+// Sockets stands in for TCP.
+type Sockets interface {
+	Dial(ctx context.Context, network, addr string) (net.Conn, error)
+	Listen(port uint16) net.Listener
+}
+
+var standIns sync.Map // the Sockets of each test that has them
+
+// UseSockets has all of a test's servers and clients use sockets, and not TCP.
+func UseSockets(t testing.TB, sockets Sockets) {
+	standIns.Store(t, sockets)
+	t.Cleanup(func() { standIns.Delete(t) })
+}
+
+// Dial returns how a test makes connections. That is nil for TCP.
+func Dial(t testing.TB) wire.Dial {
+	if sockets, ok := standIns.Load(t); ok {
+		return sockets.(Sockets).Dial
+	}
+	return nil
+}
+
 // Listen listens on a free port. Until somebody accepts, it plays a node that
 // has gone silent.
 func Listen(t testing.TB) net.Listener {
 	t.Helper()
+	if sockets, ok := standIns.Load(t); ok {
+		return sockets.(Sockets).Listen(0) // Whoever made the sockets closes them.
+	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -103,7 +128,7 @@ func Listen(t testing.TB) net.Listener {
 
 // Client returns a client that calls as self.
 func Client(t testing.TB, self *identity.Self) *wire.Client {
-	client := wire.NewClient(self, wire.ClientOptions{})
+	client := wire.NewClient(self, wire.ClientOptions{Dial: Dial(t)})
 	t.Cleanup(client.Close)
 	return client
 }

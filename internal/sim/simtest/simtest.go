@@ -1,0 +1,66 @@
+// Package simtest runs a test on fake time, over the simulator's network, on stock
+// Go. Such a test takes only the processor time that it needs, and a busy machine
+// cannot make one of its timers fire early or late.
+//
+// Fake time moves only while every goroutine of the test waits on a channel, a
+// timer or the network. So code under test must not hold a [sync.Mutex] across
+// such a wait, and must leave no goroutine behind.
+package simtest
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/sim"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// Loopback is the machine of a test's own sockets.
+var Loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+
+// Every machine has a fast link, and is near the others.
+const (
+	linkRate = 10e9 / 8
+	delay    = 100 * time.Microsecond
+)
+
+var networks sync.Map // of each running test
+
+// Run runs f in a [synctest] bubble, in parallel with other tests. There, the
+// servers and clients of package wiretest use a simulated network.
+func Run(t *testing.T, f func(*testing.T)) {
+	t.Helper()
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		network := sim.NewNetwork(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		networks.Store(t, network)
+		t.Cleanup(func() { networks.Delete(t) })
+		wiretest.UseSockets(t, Sockets(t, Loopback))
+		f(t)
+	})
+}
+
+// RunNamed is [Run] for a subtest.
+func RunNamed(t *testing.T, name string, f func(*testing.T)) {
+	t.Helper()
+	t.Run(name, func(t *testing.T) { Run(t, f) })
+}
+
+// Network returns the network of a test that [Run] has started, or else nil.
+func Network(t testing.TB) *sim.Network {
+	found, _ := networks.Load(t)
+	network, _ := found.(*sim.Network)
+	return network
+}
+
+// Sockets returns those of a new process at ip, which lasts as long as the test.
+func Sockets(t testing.TB, ip netip.Addr) *sim.Sockets {
+	sockets := Network(t).Open(ip, linkRate)
+	Network(t).SetDelay(ip, delay)
+	t.Cleanup(sockets.Close)
+	return sockets
+}
