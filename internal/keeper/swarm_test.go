@@ -25,7 +25,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/settings"
-	"github.com/ferrowood/holdfast/internal/sim"
+	"github.com/ferrowood/holdfast/internal/sim/simetcd"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -50,7 +50,7 @@ type swarm struct {
 // cluster is an etcd with one member.
 type cluster struct {
 	members []quorum.Member // if it is real
-	standIn *sim.Etcd       // if it is not
+	standIn *simetcd.Etcd   // if it is not
 }
 
 // node is a keeper or a host that can be stopped, and started again.
@@ -58,9 +58,9 @@ type node struct {
 	self   *identity.Self
 	addr   string
 	dir    string
-	etcd   *sim.Member // of a simulated keeper that is a member
-	source netip.Addr  // of its connections, which tells its machine
-	disk   int64       // the speed that it gives
+	etcd   *simetcd.Member // of a simulated keeper that is a member
+	source netip.Addr      // of its connections, which tells its machine
+	disk   int64           // the speed that it gives
 	run    func(context.Context, net.Listener) error
 	stop   func()
 }
@@ -113,7 +113,7 @@ func (s *swarm) newKeeper(self *identity.Self) (*node, cluster) {
 	k, c := &node{self: self, dir: s.TempDir()}, cluster{}
 	if s.simulated() {
 		k.addr = netip.AddrPortFrom(simtest.Loopback, 0).String()
-		c.standIn = sim.NewEtcd(simtest.Network(s.T), slog.New(slog.DiscardHandler))
+		c.standIn = simetcd.New(simtest.Network(s.T), slog.New(slog.DiscardHandler))
 		k.etcd = c.standIn.AddMember(simtest.Loopback)
 		go c.standIn.Run(s.Context())
 	} else {
@@ -302,7 +302,7 @@ func (s *swarm) backup(n *node) (restore func()) {
 
 // snapshot copies a node's disk, and returns what gives the copy to a node that is down.
 func (s *swarm) snapshot(n *node) (restoreTo func(*node)) {
-	var etcd sim.MemberDisk
+	var etcd simetcd.MemberDisk
 	if n.etcd != nil {
 		synctest.Wait() // so that both copies are of one moment
 		etcd = n.etcd.Disk()
@@ -321,7 +321,7 @@ func (s *swarm) snapshot(n *node) (restoreTo func(*node)) {
 func (s *swarm) erase(n *node) {
 	s.must(os.RemoveAll(n.dir))
 	if n.etcd != nil {
-		n.etcd.SetDisk(sim.MemberDisk{})
+		n.etcd.SetDisk(simetcd.MemberDisk{})
 	}
 }
 

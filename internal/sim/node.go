@@ -14,6 +14,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/sim/seeded"
+	"github.com/ferrowood/holdfast/internal/sim/simetcd"
+	"github.com/ferrowood/holdfast/internal/sim/simnet"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -28,7 +30,7 @@ type Node struct {
 	Port uint16
 
 	swarm   *Swarm
-	member  *Member // nil unless it runs etcd
+	member  *simetcd.Member // nil unless it runs etcd
 	disk    atomic.Pointer[Disk]
 	onWrite func()
 	process *process // nil while it is down
@@ -41,13 +43,13 @@ type Disk struct {
 	Data  *disktest.FS // a host's shelves, or a keeper's own files
 	Index *disktest.FS
 	saved *vfs.MemFS
-	etcd  MemberDisk
+	etcd  simetcd.MemberDisk
 }
 
 // process is one run of a node.
 type process struct {
 	seeded.Process
-	sockets *Sockets
+	sockets *simnet.Sockets
 	stop    context.CancelFunc
 	paused  bool
 }
@@ -147,7 +149,7 @@ func (n *Node) Start() {
 }
 
 // Sockets returns those of a new process on the node's machine.
-func (n *Node) Sockets() *Sockets {
+func (n *Node) Sockets() *simnet.Sockets {
 	if n.Self.Role() == identity.Keeper {
 		return n.swarm.Network.Open(n.Addr.Addr(), fastLink)
 	}
@@ -163,7 +165,7 @@ func (n *Node) loadKey() (*identity.Self, error) {
 	return self, err
 }
 
-func (n *Node) runKeeper(ctx context.Context, sockets *Sockets, l net.Listener, d *Disk, hasRun bool, log *slog.Logger) error {
+func (n *Node) runKeeper(ctx context.Context, sockets *simnet.Sockets, l net.Listener, d *Disk, hasRun bool, log *slog.Logger) error {
 	self, err := n.loadKey()
 	if err != nil {
 		return err
@@ -178,7 +180,7 @@ func (n *Node) runKeeper(ctx context.Context, sockets *Sockets, l net.Listener, 
 	return k.Run(ctx, l)
 }
 
-func (n *Node) runHost(ctx context.Context, sockets *Sockets, l net.Listener, d *Disk, log *slog.Logger) error {
+func (n *Node) runHost(ctx context.Context, sockets *simnet.Sockets, l net.Listener, d *Disk, log *slog.Logger) error {
 	self, err := n.loadKey()
 	if err != nil {
 		return err
@@ -245,7 +247,7 @@ func (n *Node) setPaused(paused bool, signal func()) {
 // untilDeath drops what a process logs while it winds down after a kill.
 type untilDeath struct {
 	slog.Handler
-	sockets *Sockets
+	sockets *simnet.Sockets
 }
 
 func (h untilDeath) Enabled(ctx context.Context, level slog.Level) bool {

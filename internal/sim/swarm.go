@@ -20,6 +20,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simetcd"
+	"github.com/ferrowood/holdfast/internal/sim/simnet"
 )
 
 // Config is the shape of a swarm.
@@ -39,8 +41,8 @@ const fastLink = 1e9 / 8
 // Swarm is a network of nodes. Make one inside a bubble, and close it there.
 type Swarm struct {
 	Config
-	Network *Network
-	Etcd    *Etcd
+	Network *simnet.Network
+	Etcd    *simetcd.Etcd
 	Admin   *identity.Self
 	Keepers []*Node
 	Hosts   []*Node
@@ -48,15 +50,15 @@ type Swarm struct {
 	set     identity.SignedSet // the first
 	rng     *rand.Rand
 	log     *slog.Logger
-	clients []*Sockets
+	clients []*simnet.Sockets
 	stop    context.CancelFunc
 }
 
 // Start starts every node of a new swarm. All that it draws comes from seed.
 func Start(seed uint64, c Config) *Swarm {
 	s := &Swarm{Config: c, Admin: identity.NewNetwork(), rng: rand.New(rand.NewPCG(seed, 1)), log: newLog(c.Log)}
-	s.Network = NewNetwork(rand.New(rand.NewPCG(seed, 2)))
-	s.Etcd = NewEtcd(s.Network, s.log.With("node", "etcd"))
+	s.Network = simnet.New(rand.New(rand.NewPCG(seed, 2)))
+	s.Etcd = simetcd.New(s.Network, s.log.With("node", "etcd"))
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	go s.Etcd.Run(ctx)
@@ -123,7 +125,7 @@ func (s *Swarm) Invitation() config.Invitation {
 }
 
 // NewMachine returns the sockets of a process on a new machine, as for a client.
-func (s *Swarm) NewMachine() *Sockets {
+func (s *Swarm) NewMachine() *simnet.Sockets {
 	s.clients = append(s.clients, s.Network.Open(address(3, len(s.clients)).Addr(), fastLink))
 	return s.clients[len(s.clients)-1]
 }

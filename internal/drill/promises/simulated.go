@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/sim"
+	"github.com/ferrowood/holdfast/internal/sim/simnet"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -23,7 +24,7 @@ import (
 type simulated struct {
 	swarm      *sim.Swarm
 	configPath string
-	clients    *sim.Sockets
+	clients    *simnet.Sockets
 }
 
 func (s *simulated) nodes() (all []*node) {

@@ -15,7 +15,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/sim"
+	"github.com/ferrowood/holdfast/internal/sim/simnet"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
@@ -36,7 +36,7 @@ func Run(t *testing.T, f func(*testing.T)) {
 	t.Helper()
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := sim.NewNetwork(rand.New(rand.NewPCG(rand.Uint64(), 0)))
+		network := simnet.New(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 		networks.Store(t, network)
 		t.Cleanup(func() { networks.Delete(t) })
 		wiretest.UseSockets(t, Sockets(t, Loopback))
@@ -51,14 +51,14 @@ func RunNamed(t *testing.T, name string, f func(*testing.T)) {
 }
 
 // Network returns the network of a test that [Run] has started, or else nil.
-func Network(t testing.TB) *sim.Network {
+func Network(t testing.TB) *simnet.Network {
 	found, _ := networks.Load(t)
-	network, _ := found.(*sim.Network)
+	network, _ := found.(*simnet.Network)
 	return network
 }
 
 // Sockets returns those of a new process at ip, which lasts as long as the test.
-func Sockets(t testing.TB, ip netip.Addr) *sim.Sockets {
+func Sockets(t testing.TB, ip netip.Addr) *simnet.Sockets {
 	sockets := Network(t).Open(ip, linkRate)
 	Network(t).SetDelay(ip, delay)
 	t.Cleanup(sockets.Close)

@@ -1,4 +1,4 @@
-package sim
+package simetcd
 
 import (
 	"context"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/sim/simnet"
 )
 
 // cluster is some members of the stand-in, each on a machine of its own.
@@ -25,9 +26,9 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T, members int) cluster {
-	c := cluster{Etcd: NewEtcd(NewNetwork(rand.New(rand.NewPCG(1, 1))), slog.New(slog.DiscardHandler))}
+	c := cluster{Etcd: New(simnet.New(rand.New(rand.NewPCG(1, 1))), slog.New(slog.DiscardHandler))}
 	for i := range members {
-		c.members = append(c.members, c.AddMember(address(1, i).Addr()))
+		c.members = append(c.members, c.AddMember(netip.AddrFrom4([4]byte{10, 0, byte(i), 1})))
 		c.members[i].SetRunning(true)
 	}
 	go c.Run(t.Context())
@@ -36,7 +37,7 @@ func startCluster(t *testing.T, members int) cluster {
 }
 
 func (c cluster) clientAt(member int) catalog.Store {
-	return c.Client(c.network.Open(c.members[member].ip, fastLink))
+	return c.Client(c.network.Open(c.members[member].ip, 1e9))
 }
 
 func TestTheStandInAnswersAsEtcdDoes(t *testing.T) {

@@ -1,4 +1,5 @@
-package sim
+// Package simetcd is the simulator's stand-in for etcd.
+package simetcd
 
 import (
 	"cmp"
@@ -14,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
 	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/sim/simnet"
 )
 
 const (
@@ -30,7 +32,7 @@ const (
 // members that have lost their quorum found a new cluster on the best of their
 // disks, so the catalog goes back in time when those do.
 type Etcd struct {
-	network *Network
+	network *simnet.Network
 	log     *slog.Logger
 
 	mu      sync.Mutex
@@ -65,8 +67,8 @@ type MemberDisk struct {
 	history history
 }
 
-// NewEtcd returns a cluster with no members.
-func NewEtcd(network *Network, log *slog.Logger) *Etcd {
+// New returns a cluster with no members.
+func New(network *simnet.Network, log *slog.Logger) *Etcd {
 	return &Etcd{network: network, log: log, keys: newKeyspace(nil), changed: make(chan struct{})}
 }
 

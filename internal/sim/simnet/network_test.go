@@ -1,4 +1,4 @@
-package sim
+package simnet
 
 import (
 	"bytes"
@@ -17,8 +17,8 @@ import (
 func TestAStreamBehavesAsTCP(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const rate = 1 << 20
-		n := NewNetwork(rand.New(rand.NewPCG(1, 1)))
-		from, to := address(1, 0), address(1, 1)
+		n := New(rand.New(rand.NewPCG(1, 1)))
+		from, to := netip.MustParseAddrPort("10.0.0.1:7400"), netip.MustParseAddrPort("10.0.1.1:7400")
 		caller, callee := n.Open(from.Addr(), rate), n.Open(to.Addr(), rate)
 		if _, err := caller.Dial(t.Context(), "tcp", to.String()); !errors.Is(err, syscall.ECONNREFUSED) {
 			t.Fatalf("with no listener: %v", err)

@@ -1,4 +1,4 @@
-package sim
+package simetcd
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/sim/simnet"
 )
 
 // store is one process's client of an [Etcd].
@@ -20,7 +21,7 @@ type store struct {
 	pb.KVClient // nil: of its methods, only Txn is called
 
 	etcd    *Etcd
-	sockets *Sockets
+	sockets *simnet.Sockets
 }
 
 // txnClient lets etcd's own library build the transactions.
@@ -30,7 +31,7 @@ type txnClient struct {
 }
 
 // Client returns the catalog's store for a process.
-func (e *Etcd) Client(sockets *Sockets) catalog.Store {
+func (e *Etcd) Client(sockets *simnet.Sockets) catalog.Store {
 	s := &store{etcd: e, sockets: sockets}
 	return txnClient{s, clientv3.NewKVFromKVClient(s, nil)}
 }
@@ -40,14 +41,14 @@ func (c txnClient) Txn(ctx context.Context) clientv3.Txn { return c.kv.Txn(ctx) 
 // travel takes a request to the cluster, or an answer back, and then runs f under
 // its lock. So a write may be made, and its answer be lost.
 func (s *store) travel(ctx context.Context, f func() error) error {
-	if !pause.For(ctx, s.sockets.machine.delay) {
+	if !pause.For(ctx, s.sockets.Delay()) {
 		return ctx.Err()
 	}
 	served, err := false, error(nil)
 	func() {
 		s.etcd.mu.Lock()
 		defer s.etcd.mu.Unlock()
-		if served = !s.sockets.Closed() && s.etcd.serves(s.sockets.machine.ip); served {
+		if served = !s.sockets.Closed() && s.etcd.serves(s.sockets.IP()); served {
 			err = f()
 		}
 	}()

@@ -1,4 +1,6 @@
-package sim
+// Package simnet is the simulator's network: streams in memory, with delays, rates
+// and cuts, that wait on the clock of package synctest.
+package simnet
 
 import (
 	"context"
@@ -46,8 +48,8 @@ type machine struct {
 
 type cut struct{ from, to []netip.Addr } // an empty list is every machine
 
-// NewNetwork returns a network with no machines.
-func NewNetwork(rng *rand.Rand) *Network {
+// New returns a network with no machines.
+func New(rng *rand.Rand) *Network {
 	return &Network{rng: rng, machines: map[netip.Addr]*machine{}, listeners: map[netip.AddrPort]*listener{}}
 }
 
@@ -122,9 +124,17 @@ func (n *Network) Open(ip netip.Addr, rate int64) *Sockets {
 func (n *Network) SetDelay(ip netip.Addr, delay time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if m := n.machines[ip]; m.delay != delay { // Clients of etcd read it without the lock.
-		m.delay = delay
-	}
+	n.machines[ip].delay = delay
+}
+
+// IP returns the address of the process's machine.
+func (s *Sockets) IP() netip.Addr { return s.machine.ip }
+
+// Delay returns how long a packet takes to the middle of the network.
+func (s *Sockets) Delay() time.Duration {
+	s.network.mu.Lock()
+	defer s.network.mu.Unlock()
+	return s.machine.delay
 }
 
 // Close does what the kernel does for a process that has died.
