@@ -36,7 +36,7 @@ func newPromisesLoad(c *common) *cobra.Command {
 				}
 				defer clients.Close()
 				cmd.PrintErrf("seed %d: loading for %d deadlines of %v\n", c.seed, o.Least.Deadlines, clients.Deadline())
-				return clients.Run(cmd.Context(), o.Least)
+				return clients.Run(cmd.Context(), o.Least, nil)
 			})
 		},
 	}

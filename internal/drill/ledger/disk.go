@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"maps"
 	"strings"
 	"sync"
 
@@ -21,6 +22,7 @@ type Disk struct {
 
 	mu      sync.Mutex
 	shelves map[string]*shelf // by file name
+	trash   map[string]*shelf // likewise
 	last    record.Time       // when the last sweep began; zero before the first
 }
 
@@ -84,9 +86,12 @@ func (d *Disk) sweep(thorough bool) error {
 	if err != nil {
 		return err
 	}
-	now := make(map[string]*shelf, len(files))
+	shelves, trash := make(map[string]*shelf, len(files)), map[string]*shelf{}
 	for name, change := range files {
-		was := d.shelves[name]
+		was, now := d.shelves[name], shelves
+		if IsTrash(name) {
+			was, now = d.trash[name], trash
+		}
 		if was != nil && change == Unchanged {
 			now[name] = was
 			continue
@@ -101,13 +106,27 @@ func (d *Disk) sweep(thorough bool) error {
 			return err
 		}
 	}
-	sweep.Gained, sweep.Lost = onlyIn(now, d.shelves), onlyIn(d.shelves, now)
+	sweep.Gained, sweep.Lost = onlyIn(shelves, d.shelves), onlyIn(d.shelves, shelves)
+	if !maps.Equal(trash, d.trash) {
+		before, after := asOne(d.trash), asOne(trash)
+		sweep.Trashed, sweep.Emptied = onlyIn(after, before), onlyIn(before, after)
+	}
 	sweep.Span = record.Since(max(d.last, unchanged))
-	if sweep.First || len(sweep.Gained)+len(sweep.Lost) > 0 {
+	if sweep.First || len(sweep.Gained)+len(sweep.Lost)+len(sweep.Trashed)+len(sweep.Emptied) > 0 {
 		d.report(sweep)
 	}
-	d.shelves, d.last = now, began
+	d.shelves, d.trash, d.last = shelves, trash, began
 	return nil
+}
+
+// asOne puts the slots of all files under one name, since files in the trash are
+// renamed as they age.
+func asOne(files map[string]*shelf) map[string]*shelf {
+	all := new(shelf)
+	for _, s := range files {
+		all.spots = append(all.spots, s.spots...)
+	}
+	return map[string]*shelf{"": all}
 }
 
 // onlyIn returns the slots that are in a and not in b.

@@ -22,8 +22,8 @@ type Folder interface {
 	FS() disk.FS
 	// Shelves returns the names of the shelves' files in order, or none if it cannot. It is cheap.
 	Shelves() []string
-	// Look returns the shelves' files, with what has become of each since the last
-	// look. It may know a later time than that, until which nothing had changed.
+	// Look returns the shelves' files, the trash included, with what has become of each
+	// since the last look. It may know a later time than that, until which nothing had changed.
 	Look() (files map[string]Change, unchanged record.Time, err error)
 	// Wait returns when it is time for another look, or ctx has ended.
 	Wait(ctx context.Context)
@@ -41,6 +41,9 @@ const (
 
 // IsShelf reports whether a file is a shelf. The trash is left out.
 func IsShelf(name string) bool { return strings.HasSuffix(name, ".shelf") }
+
+// IsTrash reports whether a file is a shelf in the trash.
+func IsTrash(name string) bool { return strings.HasSuffix(name, ".trash") }
 
 // ListShelves is [Folder.Shelves], read afresh.
 func ListShelves(fsys disk.FS) []string {
@@ -95,7 +98,7 @@ func (d *dir) Look() (map[string]Change, record.Time, error) {
 	files, changes := map[string]stamp{}, map[string]Change{}
 	for _, entry := range entries {
 		name := entry.Name()
-		if !IsShelf(name) {
+		if !IsShelf(name) && !IsTrash(name) {
 			continue
 		}
 		info, err := os.Stat(filepath.Join(d.path, name))

@@ -44,20 +44,27 @@ func writeShelf(path string) error {
 func TestLedgerFollowsTheBytes(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, group.NewID().String()+"-1.shelf")
-	held := 0
-	disk := NewDisk("host", Dir(dir), func(s record.Sweep) { held += len(s.Gained) - len(s.Lost) })
+	held, trashed := 0, 0
+	disk := NewDisk("host", Dir(dir), func(s record.Sweep) {
+		held += len(s.Gained) - len(s.Lost)
+		trashed += len(s.Trashed) - len(s.Emptied)
+	})
 	for _, step := range []struct {
-		name   string
-		change func([]Spot) error
-		want   int
+		name          string
+		change        func([]Spot) error
+		want, inTrash int
 	}{
-		{"written", func([]Spot) error { return writeShelf(path) }, 3},
-		{"one bit rots", func(spots []Spot) error { return spots[1].Rot(spots[1].Cells() - 1) }, 2},
-		{"one is erased", func(spots []Spot) error { return spots[1].Erase() }, 1},
-		{"trashed", func([]Spot) error { return os.Rename(path, path+".trash") }, 0},
+		{"written", func([]Spot) error { return writeShelf(path) }, 3, 0},
+		{"one bit rots", func(spots []Spot) error { return spots[1].Rot(spots[1].Cells() - 1) }, 2, 0},
+		{"one is erased", func(spots []Spot) error { return spots[1].Erase() }, 1, 0},
+		{"trashed", func([]Spot) error { return os.Rename(path, path+".trash") }, 0, 1},
+		{"aged", func([]Spot) error { return os.Rename(path+".trash", path+".30.trash") }, 0, 1},
+		{"emptied", func([]Spot) error { return os.Remove(path + ".30.trash") }, 0, 0},
 	} {
 		if err := disk.Alter(step.change); err != nil || held != step.want || len(disk.Spots()) != step.want {
 			t.Fatalf("%s: reported %d slots and has %d, want %d; %v", step.name, held, len(disk.Spots()), step.want, err)
+		} else if trashed != step.inTrash {
+			t.Fatalf("%s: reported %d slots in the trash, want %d", step.name, trashed, step.inTrash)
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (o *Operators) survey(ctx context.Context) {
 	every := o.Deadline() / 30
 	rounds.Go(func() {
 		for load.Sleep(ctx, every) == nil {
-			o.askStatus(ctx)
+			o.Status(ctx)
 		}
 	})
 	groups, sorted := map[group.ID]bool{}, 0
@@ -102,12 +102,19 @@ func (o *Operators) askSeats(ctx context.Context, cid slot.ContentID) error {
 	return nil
 }
 
-func (o *Operators) askStatus(ctx context.Context) {
+// Status records and returns what a keeper says of the swarm, if one answers.
+func (o *Operators) Status(ctx context.Context) (_ record.Report, ok bool) {
 	status, when, err := ask(ctx, o, wire.Status, wire.None{})
 	if err != nil {
-		return
+		return record.Report{}, false
 	}
-	report := record.Report{Span: when, Proofs: status.ProofsChecked, Unlisted: status.SlotsUnlisted}
+	report := record.Report{
+		Span: when, Proofs: status.ProofsChecked, Unlisted: status.SlotsUnlisted,
+		Lost: status.SlotsLost, GivenUp: status.SlotsWrittenOff + (status.CopiesRetired+status.FilesUnprotected)*int64(o.settings.Code.N),
+		Moving: status.Moving, Leftovers: status.Leftovers, Warnings: status.Warnings,
+		Stalled: status.HostsOverdue > 0 || status.VerdictsWithheld > 0 || status.OldestLoss > o.settings.Deadline.LossLimit().Seconds(),
+		Unsure:  !status.Sure, AwaitsHosts: status.SeatsAwaited > 0,
+	}
 	for _, host := range status.Hosts {
 		if host.Standing == wire.Banned {
 			report.Banned = append(report.Banned, record.Name(host.ID[:]))
@@ -116,4 +123,5 @@ func (o *Operators) askStatus(ctx context.Context) {
 		}
 	}
 	o.config.Record.Write(record.Record{Reports: []record.Report{report}})
+	return report, true
 }

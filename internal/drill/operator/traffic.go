@@ -30,8 +30,9 @@ const (
 const scrubDeadlines = 7 * 24 * 2
 
 // Run stores and fetches for some deadlines, reads every acknowledged file
-// back, and records the run with the least that it needed to count.
-func (o *Operators) Run(ctx context.Context, least record.Least) error {
+// back, and records the run with the least that it needed to count. If settle is
+// not nil, the reading waits for it, and the run's calm is what it returns.
+func (o *Operators) Run(ctx context.Context, least record.Least, settle func(context.Context) record.Span) error {
 	doors := []Door{o.veteran, o.novices, o.novices}
 	if o.config.Gateway != "" {
 		gateway := OpenGateway(o.config.Gateway)
@@ -42,8 +43,9 @@ func (o *Operators) Run(ctx context.Context, least record.Least) error {
 	arriving, cancel := context.WithTimeout(ctx, time.Duration(least.Deadlines)*o.Deadline())
 	defer cancel()
 	stores, fetches := load.NewRand(o.config.Seed, storeStream), load.NewRand(o.config.Seed, fetchStream)
+	surveying, endSurvey := context.WithCancel(ctx)
 	var traffic sync.WaitGroup
-	traffic.Go(func() { o.survey(arriving) })
+	traffic.Go(func() { o.survey(surveying) })
 	traffic.Go(func() {
 		load.Arrive(arriving, stores, o.config.Stores, func() func() { return o.nextStore(ctx, stores, doors) })
 	})
@@ -55,6 +57,10 @@ func (o *Operators) Run(ctx context.Context, least record.Least) error {
 		Span: record.Since(began), K: o.settings.Code.K, N: o.settings.Code.N,
 		Deadline: o.Deadline(), Scrub: scrubDeadlines * o.Deadline(), Least: least,
 	}
+	if settle != nil {
+		run.Calm = settle(ctx)
+	}
+	endSurvey()
 	traffic.Wait()
 	o.config.Record.Write(record.Record{Runs: []record.Run{run}})
 	return o.readBack(ctx)

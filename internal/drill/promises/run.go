@@ -110,10 +110,12 @@ func (r *run) play(ctx context.Context) error {
 	steps := plan(r.Seed, slices.DeleteFunc(slices.Clone(kinds), r.cannot), r.Least.Deadlines)
 
 	work, ctx := errgroup.WithContext(ctx)
-	work.Go(func() error { return r.clients.Run(ctx, r.Least) })
 	var oneWide sync.Mutex
+	var striking sync.WaitGroup
 	for i, step := range steps {
+		striking.Add(1)
 		work.Go(func() error {
+			defer striking.Done()
 			s := &strike{run: r, ctx: ctx, kind: step.Name, rng: load.NewRand(r.Seed, faultStream+uint64(i))}
 			s.sleep(time.Duration(step.at * float64(s.deadline())))
 			if step.wide {
@@ -123,6 +125,14 @@ func (r *run) play(ctx context.Context) error {
 			return s.carryOut(step.inject)
 		})
 	}
+	lastEnded := make(chan record.Time, 1)
+	go func() {
+		striking.Wait()
+		lastEnded <- record.Now()
+	}()
+	work.Go(func() error {
+		return r.clients.Run(ctx, r.Least, func(ctx context.Context) record.Span { return r.settle(ctx, <-lastEnded) })
+	})
 	return work.Wait()
 }
 

@@ -149,7 +149,7 @@ func (f *memoryFolder) Look() (map[string]ledger.Change, record.Time, error) {
 	}
 	versions, changes := f.node.Disk().Data.Versions(), map[string]ledger.Change{}
 	for name, version := range versions {
-		if !ledger.IsShelf(name) {
+		if !ledger.IsShelf(name) && !ledger.IsTrash(name) {
 			continue
 		}
 		if changes[name] = ledger.Changed; f.versions[name] == version {

@@ -1,6 +1,9 @@
 package record
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Fault is something that the drill did. Its span begins before the first step
 // of doing it and ends after the last step of undoing it, or never.
@@ -38,6 +41,9 @@ const (
 func (f Fault) Has(effects ...Effect) bool {
 	return slices.ContainsFunc(effects, func(e Effect) bool { return slices.Contains(f.Effects, e) })
 }
+
+// Sure returns when the fault was surely in force.
+func (f Fault) Sure() Span { return cmp.Or(f.Firm, f.Span) }
 
 // Covers reports whether the fault touches its nodes' shelves of a group.
 func (f Fault) Covers(group string) bool {

@@ -31,6 +31,9 @@ type Run struct {
 	Deadline time.Duration
 	Scrub    time.Duration // how long a host may take to read all that it holds
 	Least    Least
+	// Calm runs from the end of the last fault until the swarm had settled, or the
+	// drill gave up. It is zero if the faults were not the drill's own.
+	Calm Span `json:",omitzero"`
 }
 
 // Least is how much must happen for a run to count.
@@ -140,6 +143,9 @@ type Sweep struct {
 	First  bool   `json:",omitempty"` // a new watch: whatever is not in Gained is lost
 	Gained []Slot `json:",omitempty"`
 	Lost   []Slot `json:",omitempty"`
+	// Trashed and Emptied are Gained and Lost for the host's trash.
+	Trashed []Slot `json:",omitempty"`
+	Emptied []Slot `json:",omitempty"`
 }
 
 // Lie is one bad answer that a lying host really gave.
@@ -165,6 +171,15 @@ type Report struct {
 	BanWaits []string `json:",omitempty"` // would be banned, but for the pause in bans
 	Proofs   int64
 	Unlisted int64 `json:",omitempty"` // slots that hosts keep and no packing list names
+
+	Lost        int64    `json:",omitempty"` // slots that are to be rebuilt
+	GivenUp     int64    `json:",omitempty"` // at most so many more are counted as written off, retired or unprotected
+	Moving      int64    `json:",omitempty"` // shelves
+	Leftovers   int64    `json:",omitempty"` // shelves without a seat
+	Stalled     bool     `json:",omitempty"` // it warns that proofs, verdicts or repairs are overdue
+	Unsure      bool     `json:",omitempty"` // the catalog may be incomplete
+	AwaitsHosts bool     `json:",omitempty"` // and it warns that hosts have yet to be heard
+	Warnings    []string `json:",omitempty"`
 }
 
 // Start is a node's process being started again, as opposed to woken or reconnected.

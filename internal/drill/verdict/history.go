@@ -18,14 +18,16 @@ type history struct {
 	run   record.Run
 	grace time.Duration
 	skew  time.Duration
+	end   record.Time // of the load, or of the calm if that is later
 
 	hosts, keepers []string
 	faultsOf       map[string][]record.Fault
 	noticed        map[shelf]record.Time // when a liar had given liesToNotice bad reads
 	trouble        map[shelf]trouble     // a cache
 
-	noQuorum record.Spans // no majority of keepers could act, or it had only just become able
-	stopped  record.Spans // the repair clock stands still
+	noQuorum  record.Spans // no majority of keepers could act, or it had only just become able
+	unwatched record.Spans // that, or every keeper was blind
+	stopped   record.Spans // the repair clock stands still
 
 	placings map[string][]*placing // by root
 	acks     []ack                 // earliest first
@@ -47,7 +49,7 @@ func newHistory(r *record.Record, skew time.Duration) *history {
 	for _, run := range r.Runs {
 		h.run.From, h.run.To = min(h.run.From, run.From), max(h.run.To, run.To)
 	}
-	h.grace = h.run.Deadline / 6
+	h.grace, h.end = h.run.Deadline/6, max(h.run.To, h.run.Calm.To)
 	h.hosts, h.keepers = h.named(record.Host), h.named(record.Keeper)
 
 	slices.SortStableFunc(r.Faults, func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
@@ -108,7 +110,7 @@ func (h *history) troubleOf(s shelf) trouble {
 		switch {
 		case !f.Covers(s.group):
 		case f.Has(record.Down, record.NoProofs):
-			t.unproved = append(t.unproved, cmp.Or(f.Firm, f.Span).Widen(-h.skew, -h.skew))
+			t.unproved = append(t.unproved, f.Sure().Widen(-h.skew, -h.skew))
 			t.lost, t.unread = append(t.lost, f.Span), append(t.unread, f.Span)
 		case f.Has(record.NoReads):
 			t.unread = append(t.unread, f.Span)
@@ -143,7 +145,8 @@ func (h *history) setClock() {
 	h.noQuorum = record.AtLeast(len(h.keepers)-majority+1, absent...).Prolong(h.grace)
 	allBlind := record.AtLeast(max(len(h.keepers), 1), useless...)
 	tooFewHosts := record.AtLeast(max(len(h.hosts)-h.run.N+1, 1), unfit...)
-	h.stopped = h.noQuorum.Plus(allBlind.Plus(tooFewHosts).Prolong(h.grace))
+	h.unwatched = h.noQuorum.Plus(allBlind.Prolong(h.grace))
+	h.stopped = h.unwatched.Plus(tooFewHosts.Prolong(h.grace))
 }
 
 // clock returns how far the repair clock ran during s.

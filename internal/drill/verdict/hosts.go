@@ -10,32 +10,6 @@ import (
 // nobody could call them a speck of rot.
 const forgeriesToBan = 10
 
-func checkKept(h *history, f *Finding) {
-	told := map[shelf]bool{}
-	for _, p := range h.ackedPlacings() {
-		for i, holdings := range p.holdings {
-			for _, c := range holdings {
-				if c.went == never || !h.settled(p, c, c.went.From) || c.destroyed {
-					continue
-				}
-				f.Checked++
-				if !h.succeeded(c, holdings) && !told[c.shelf] {
-					told[c.shelf] = true
-					f.violate(c.went, "host %s lost slot %d of %v, which no other host had: %s", c.host, i, p, h.story(holdings))
-				}
-			}
-		}
-	}
-}
-
-// succeeded reports whether another host had a slot when one let it go, or
-// had it so lately that the drop may have been on its way.
-func (h *history) succeeded(c *holding, holdings []*holding) bool {
-	return slices.ContainsFunc(holdings, func(o *holding) bool {
-		return o.host != c.host && o.perhaps().Touches(c.went.Widen(h.run.Deadline, 0))
-	})
-}
-
 func checkNotBanned(h *history, f *Finding) {
 	for _, host := range h.hosts {
 		if len(h.Reports) == 0 {

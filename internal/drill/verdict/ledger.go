@@ -13,6 +13,7 @@ import (
 // lie within the sweeps that saw them.
 type holding struct {
 	shelf
+	slot       record.Slot
 	came, went record.Span
 	destroyed  bool // the drill took it
 	rotted     bool // it went by some cells only, so it may still pass a proof
@@ -76,7 +77,7 @@ func (h *history) apply(sweep record.Sweep, held map[record.Slot]*holding) {
 	}
 	for _, s := range sweep.Gained {
 		if held[s] == nil && s.Index >= 0 && s.Index < h.run.N {
-			held[s] = &holding{shelf: shelf{sweep.Host, s.Group}, came: when, went: never}
+			held[s] = &holding{shelf: shelf{sweep.Host, s.Group}, slot: s, came: when, went: never}
 			p := h.placingOf(s)
 			p.began = cmp.Or(p.began, when.To)
 			p.holdings[s.Index] = append(p.holdings[s.Index], held[s])

@@ -31,7 +31,8 @@ var Promises = []Promise{
 
 	{"remembered", "An acknowledged content ID is never said to be not_found.", checkRemembered},
 	{"no-quorum", "A keeper without a quorum still serves the files that it knows.", checkNoQuorum},
-	{"kept", "An honest host never loses or drops a slot that has no successor.", checkKept},
+	{"kept", "The system itself never takes an acknowledged file nearer to loss.", checkKept},
+	{"trash", "What a host drops lies in its trash for a week, or for a day if its disk is full.", checkTrash},
 	{"not-banned", "No honest host is banned, however slow, silent or unlucky.", checkNotBanned},
 	{"not-robbed", "No honest host loses a slot for a silence or lateness shorter than the grace.", checkNotRobbed},
 	{"liars-caught", "A liar's shelves move within the deadline, and one that keeps giving wrong proofs is banned.", checkLiarsCaught},
@@ -40,6 +41,9 @@ var Promises = []Promise{
 	{"space-back", "The space of a store whose client vanished comes back.", checkSpaceBack},
 	{"bounded", "Memory stays bounded and proofs go on, even in a flood.", checkBounded},
 	{"denied", "Storing needs an operator's key, within its quota and not revoked; hosts and etcd obey keepers only.", checkDenied},
+	{"counted", "Status counts every lost slot that there has been time to notice, or warns that it is behind.", checkCounted},
+	{"warned", "Status warns of a loss before it outlasts the deadline, and of no stall in a calm swarm.", checkWarned},
+	{"settled", "Once faults stop, repairs end, leftover shelves are counted, and every file with k slots is fetched.", checkSettled},
 	{"progress", "The swarm does its work, and takes stores again once the faults are over.", checkProgress},
 }
 

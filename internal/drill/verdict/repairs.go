@@ -34,13 +34,9 @@ func checkRepaired(h *history, f *Finding) {
 // wantClosed demands that gaps close within the deadline. It gives one account
 // for each shelf, since its files are late together.
 func (h *history) wantClosed(f *Finding, gaps []gap) {
-	type seat struct {
-		group string
-		index int
-	}
 	late := map[seat][]gap{}
 	for _, g := range gaps {
-		if g.To == h.run.To && g.took <= h.run.Deadline {
+		if g.To == h.end && g.took <= h.run.Deadline {
 			continue // the run ended before its time was up
 		}
 		f.Checked++
@@ -65,7 +61,7 @@ func (h *history) gaps() (gaps []gap) {
 			for _, c := range holdings {
 				had = had.Plus(h.useful(p, i, c))
 			}
-			for _, s := range (record.Span{From: p.acked, To: h.run.To}).Minus(had) {
+			for _, s := range (record.Span{From: p.acked, To: h.end}).Minus(had) {
 				gaps = append(gaps, gap{s, p, i, s.Minus(stopped).Length()})
 			}
 		}
@@ -82,7 +78,7 @@ func (h *history) stoppedFor(p *placing) record.Spans {
 			readable[i] = readable[i].Plus(record.Span{From: c.came.From, To: c.went.From}.Minus(h.troubleOf(c.shelf).unread))
 		}
 	}
-	tooFew := record.Span{From: p.acked, To: h.run.To}.Minus(record.AtLeast(h.run.K, readable...))
+	tooFew := record.Span{From: p.acked, To: h.end}.Minus(record.AtLeast(h.run.K, readable...))
 	return h.stopped.Plus(tooFew.Prolong(h.grace))
 }
 

@@ -222,12 +222,14 @@ func (h *history) freedBy(s record.Span) bool {
 
 // catalogLost reports whether most keepers forgot things at once during s.
 // They must then keep whatever they find whole, as it may have been acknowledged.
-func (h *history) catalogLost(s record.Span) bool {
+func (h *history) catalogLost(s record.Span) bool { return h.catalogLosses().Touches(s) }
+
+func (h *history) catalogLosses() record.Spans {
 	var forgetful []record.Spans
 	for _, k := range h.keepers {
 		forgetful = append(forgetful, h.under(k, record.Forgets))
 	}
-	return record.AtLeast(len(h.keepers)/2+1, forgetful...).Touches(s)
+	return record.AtLeast(len(h.keepers)/2+1, forgetful...)
 }
 
 func checkDenied(h *history, f *Finding) {

@@ -75,8 +75,40 @@ func (s *story) gain(host string, index int, t float64) {
 	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t-0.2, t), Host: host, Gained: []record.Slot{{Root: "file", Group: "g", Index: index}}})
 }
 
+// lose moves a slot to its host's trash.
 func (s *story) lose(host string, index int, t float64) {
-	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t-0.2, t), Host: host, Lost: []record.Slot{{Root: "file", Group: "g", Index: index}}})
+	slot := []record.Slot{{Root: "file", Group: "g", Index: index}}
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t-0.2, t), Host: host, Lost: slot, Trashed: slot})
+}
+
+// handOver has a's slot copied to d at 20 s, and dropped at 30 s.
+func (s *story) handOver() *story {
+	s.gain("d", 0, 20)
+	s.lose("a", 0, 30)
+	return s
+}
+
+// empty takes the slot that a has handed over out of its trash, some deadlines later.
+func (s *story) empty(deadlines float64) {
+	t := 30 + 30*deadlines
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t, t), Host: "a", Emptied: []record.Slot{{Root: "file", Group: "g"}}})
+}
+
+func (s *story) status(t float64) *record.Report {
+	s.report(t, 0)
+	return &s.Reports[len(s.Reports)-1]
+}
+
+func (s *story) warn(t float64) *record.Report {
+	r := s.status(t)
+	r.Stalled, r.Warnings = true, []string{"something is overdue"}
+	return r
+}
+
+// settle ends the calm at t, and returns the last status.
+func (s *story) settle(t float64) *record.Report {
+	s.Runs[0].Calm = span(110, t)
+	return s.status(t - 1)
 }
 
 // spoil has the drill destroy the slot that a host was first given.

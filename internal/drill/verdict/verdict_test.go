@@ -218,11 +218,111 @@ var cases = []struct {
 		s.lose("a", 0, 20)
 		s.gain("d", 0, 21)
 	}},
-	{"a power cut takes a slot", "kept", func(s *story) {
+	{"a power cut takes a slot", "kept trash", func(s *story) {
 		s.fault("a", 18, 20, down)
 		s.Sweeps = append(s.Sweeps, record.Sweep{Span: record.Span{To: at(20)}, Host: "a", First: true})
 		s.gain("d", 0, 25)
 	}},
+	{"handed over", "", func(s *story) { s.handOver() }},
+	{"to a successor that is erased just after its proof", "", func(s *story) {
+		s.handOver().fault("d", 28.5, 28.6, record.Erased)
+		s.lose("d", 0, 28.6)
+		s.gain("e", 0, 40)
+	}},
+	{"or over a move before the drop", "kept", func(s *story) {
+		s.handOver().fault("d", 28, 28.1, record.Erased)
+		s.lose("d", 0, 28.1)
+		s.gain("e", 0, 40)
+	}},
+	{"to one that has been dead for over a move", "kept", func(s *story) {
+		s.handOver().fault("d", 28, forGood, down)
+		s.gain("e", 0, 40)
+	}},
+	{"but the host was frozen between the proof and the drop", "", func(s *story) {
+		s.handOver().fault("d", 28, forGood, down)
+		s.fault("a", 27, 29.5, down)
+		s.gain("e", 0, 40)
+	}},
+	{"to one that has just handed the slot back", "kept", func(s *story) {
+		s.handOver().lose("d", 0, 29.5)
+		s.gain("e", 0, 40)
+	}},
+	{"to one that must keep another slot of the file", "kept", func(s *story) {
+		s.gain("b", 0, 20)
+		s.lose("a", 0, 30)
+		s.gain("e", 0, 40)
+	}},
+	{"a slot is dropped as soon as it is rebuilt", "kept", func(s *story) { s.loseRebuilt() }},
+	{"or is lost in a crash, perhaps unsynced", "", func(s *story) { s.loseRebuilt().fault("d", 30.5, 31.5, down) }},
+
+	{"a dropped slot skips the trash", "trash", func(s *story) { s.handOver().Sweeps[len(s.Sweeps)-1].Trashed = nil }},
+	{"the trash is emptied after a week", "", func(s *story) { s.handOver().empty(week + 1) }},
+	{"or sooner", "trash", func(s *story) { s.handOver().empty(week - 1) }},
+	{"or never", "trash", func(s *story) { s.handOver().settle(30 * (week + day + 2)) }},
+	{"a full disk takes room from it after a day", "", func(s *story) {
+		s.handOver().fault("a", 40, forGood, record.Full)
+		s.empty(day + 1)
+	}},
+	{"or sooner, from the trash of a full disk", "trash", func(s *story) {
+		s.handOver().fault("a", 40, forGood, record.Full)
+		s.empty(day - 1)
+	}},
+	{"the trash goes with its disk", "", func(s *story) {
+		s.handOver().fault("a", 59, 61, down, record.Forgets)
+		s.empty(1)
+	}},
+	{"a slot comes back from the trash", "", func(s *story) {
+		s.handOver().empty(1)
+		s.gain("a", 0, 60.1)
+	}},
+
+	{"a dead host's slot is not counted yet", "", func(s *story) { s.dies(49).status(29.9) }},
+	{"nor after two graces", "counted", func(s *story) { s.dies(49).status(30.1) }},
+	{"it is counted", "", func(s *story) { s.dies(49).status(30.1).Lost = 1 }},
+	{"or status says that it is behind", "", func(s *story) { s.dies(49).warn(30.1) }},
+	{"or its keeper has been away", "", func(s *story) {
+		s.dies(49).status(30.1)
+		s.fault("k", 21, 22, down)
+	}},
+	{"an erased slot is not counted yet", "", func(s *story) { s.erased(49).status(47.4) }},
+	{"nor after a period, and a grace and a half", "counted", func(s *story) { s.erased(49).status(47.6) }},
+	{"a loss outlasts the deadline with no warning", "repaired warned", func(s *story) { s.dies(51).status(49).Lost = 1 }},
+	{"or with one", "repaired", func(s *story) { s.dies(51).warn(49).Lost = 1 }},
+	{"a file has too few slots to repair, and status does not warn", "warned", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.fault("b", 20, forGood, down)
+		s.status(100).Lost = 2
+	}},
+	{"a warning within a deadline of a repair", "", func(s *story) { s.dies(49).warn(78) }},
+	{"a warning in a calm swarm", "warned", func(s *story) { s.dies(49).warn(80) }},
+
+	{"the swarm settles", "", func(s *story) { s.dies(49).settle(160) }},
+	{"a loss runs on into the calm", "repaired", func(s *story) {
+		s.fault("a", 129, forGood, down)
+		s.Runs[0].Calm = span(129, 160)
+		s.warn(159)
+	}},
+	{"no keeper answers at the end", "settled", func(s *story) { s.settle(160).Span = span(150, 151) }},
+	{"the catalog is never sure", "settled", func(s *story) { s.settle(160).Unsure = true }},
+	{"a move never ends", "settled", func(s *story) { s.settle(160).Moving = 1 }},
+	{"a slot is still counted as lost", "settled", func(s *story) { s.dies(49).settle(160).Lost = 1 }},
+	{"as it should be, with fewer than k", "", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.fault("b", 20, forGood, down)
+		r := s.settle(160)
+		r.Lost, r.Stalled, r.Warnings = 2, true, []string{"the oldest loss is old"}
+	}},
+	{"a leftover shelf is counted", "", func(s *story) {
+		s.gain("d", 0, 20)
+		s.settle(160).Leftovers = 1
+	}},
+	{"or is not", "settled", func(s *story) {
+		s.gain("d", 0, 20)
+		s.settle(160)
+	}},
+	{"k slots are left, one of them on an old shelf, and the file is not read back", "settled", func(s *story) { s.onlyByLeftover(); s.fetch(161, failed(record.Unavailable)) }},
+	{"or it is", "", func(s *story) { s.onlyByLeftover(); s.fetch(161, ok) }},
+
 	{"banned for silence", "not-banned", func(s *story) {
 		s.fault("d", 20, 60, down)
 		s.report(50, 0, "d")
@@ -362,6 +462,35 @@ var cases = []struct {
 		s.store("new", "", 141, failed(record.Busy))
 		s.store("new", "", 142, failed(record.Busy))
 	}},
+}
+
+// dies has a leave for good at 20 s, and its slot rebuilt on d.
+func (s *story) dies(rebuilt float64) *story {
+	s.fault("a", 20, forGood, down)
+	s.gain("d", 0, rebuilt)
+	return s
+}
+
+// erased has a's slot erased at 20 s, and rebuilt on d.
+func (s *story) erased(rebuilt float64) *story {
+	s.spoil("a", 20, record.Erased)
+	s.gain("d", 0, rebuilt)
+	return s
+}
+
+// loseRebuilt has d lose a slot a second after it has rebuilt it.
+func (s *story) loseRebuilt() *story {
+	s.dies(30).lose("d", 0, 31)
+	s.gain("e", 0, 40)
+	return s
+}
+
+// onlyByLeftover has the newest holders of two slots die, while an older copy of one lives.
+func (s *story) onlyByLeftover() {
+	s.gain("d", 0, 20)
+	s.fault("d", 155, forGood, down)
+	s.fault("b", 155, forGood, down)
+	s.settle(160)
 }
 
 // killAfterALoss has a client send every slot and die. One was lost before the last came.

@@ -1,0 +1,42 @@
+package promises
+
+import (
+	"context"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// longestCalm is how many deadlines after the last fault the drill stops waiting
+// for the swarm to settle: one to repair, and three for hosts to hand over what
+// kept them from taking a seat.
+const longestCalm = 4
+
+// settle waits, from the end of the last fault, until every loss is overdue and
+// status shows nothing under way. It returns the time that this took.
+func (r *run) settle(ctx context.Context, since record.Time) record.Span {
+	deadline := r.clients.Deadline()
+	load.Sleep(ctx, since.Add(time.Duration(lastCalm*float64(deadline))).Sub(record.Now()))
+	for {
+		status, ok := r.clients.Status(ctx)
+		if status.AwaitsHosts {
+			r.endWait(ctx)
+		}
+		if ok && status.Moving == 0 && !status.Unsure || record.Since(since).Length() > longestCalm*deadline || load.Sleep(ctx, deadline/30) != nil {
+			return record.Since(since)
+		}
+	}
+}
+
+// endWait does as the runbook tells an admin who knows that the missing hosts
+// are gone for good.
+func (r *run) endWait(ctx context.Context) {
+	admin := wire.NewClient(r.swarm.admin(), wire.ClientOptions{Dial: r.swarm.dial()})
+	defer admin.Close()
+	ctx, cancel := r.clients.Patience(ctx)
+	defer cancel()
+	_, err := wire.Ask(ctx, wire.NewKeepers(admin, r.operator.Keepers), wire.EndWait, wire.None{})
+	r.Log.Info("the admin ends the wait for hosts", "error", err)
+}

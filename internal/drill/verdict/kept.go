@@ -1,0 +1,188 @@
+package verdict
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// A day and a week, in deadlines.
+const (
+	day  = 48
+	week = 7 * day
+)
+
+// drop is a slot of an acknowledged file leaving a shelf by the system's own act.
+type drop struct {
+	*holding
+	placing *placing
+	index   int
+}
+
+// drops leaves out a rebuilt slot that was lost to a crash or a failing disk before
+// it had settled, as its host may not have synced it yet.
+func (h *history) drops() (drops []drop) {
+	for _, p := range h.ackedPlacings() {
+		for i, holdings := range p.holdings {
+			for _, c := range holdings {
+				if c.went == never || c.destroyed {
+					continue
+				}
+				if h.settled(p, c, c.went.From) || !h.under(c.host, record.Down, record.Full).Touches(c.perhaps()) {
+					drops = append(drops, drop{c, p, i})
+				}
+			}
+		}
+	}
+	return drops
+}
+
+func checkKept(h *history, f *Finding) {
+	told := map[shelf]bool{}
+	for _, d := range h.drops() {
+		f.Checked++
+		before, after := h.holdersAround(d)
+		switch story := h.story(d.placing.holdings[d.index]); {
+		case told[d.shelf]:
+			continue
+		case len(after[d.index]) == 0:
+			f.violate(d.went, "host %s lost slot %d of %v, which no other host could prove: %s", d.host, d.index, d.placing, story)
+		case len(unmatched(after)) > len(unmatched(before)):
+			f.violate(d.went, "host %s left slot %d of %v to %v, which must keep another of its slots: %s", d.host, d.index, d.placing, after[d.index], story)
+		default:
+			continue
+		}
+		told[d.shelf] = true
+	}
+}
+
+// holdersAround returns, by index, the hosts that could be counted on for a file
+// before a drop and after it. A successor may fail between its proof and the drop,
+// which are at most a move apart, unless the host that drops was stopped meanwhile.
+func (h *history) holdersAround(d drop) (before, after [][]string) {
+	move := h.run.Deadline / 20
+	handover := d.went.Widen(move, 0)
+	for _, down := range slices.Backward(h.under(d.host, record.Down)) {
+		if down.Touches(handover) {
+			handover.From = min(handover.From, down.From.Add(-move))
+		}
+	}
+	after = make([][]string, len(d.placing.holdings))
+	for i, holdings := range d.placing.holdings {
+		for _, c := range holdings {
+			life := c.perhaps()
+			if c.rotted { // It may pass a proof yet.
+				life = life.Widen(0, h.run.Deadline)
+			}
+			if (i != d.index || c.host != d.host) && life.Minus(h.surelyDown(c.host)).Touches(handover) && (c.destroyed || c.went.To >= d.went.From) {
+				after[i] = append(after[i], c.host)
+			}
+		}
+	}
+	before = slices.Clone(after)
+	before[d.index] = append(slices.Clip(after[d.index]), d.host)
+	return before, after
+}
+
+func (h *history) surelyDown(host string) record.Spans {
+	var spans []record.Span
+	for _, f := range h.faultsOf[host] {
+		if f.Has(record.Down) {
+			spans = append(spans, f.Sure().Widen(-h.skew, -h.skew))
+		}
+	}
+	return record.Union(spans...)
+}
+
+// heldSlot is one slot on one host.
+type heldSlot struct {
+	host string
+	record.Slot
+}
+
+// readTrash returns when each slot lay in its host's trash.
+func (h *history) readTrash() map[heldSlot][]record.Span {
+	stays := map[heldSlot][]record.Span{}
+	leave := func(s heldSlot, at record.Time) {
+		if last := len(stays[s]) - 1; last >= 0 {
+			stays[s][last].To = min(stays[s][last].To, at)
+		}
+	}
+	for _, sweep := range h.Sweeps {
+		if sweep.First {
+			for s := range stays {
+				if s.host == sweep.Host {
+					leave(s, sweep.To)
+				}
+			}
+		}
+		for _, s := range sweep.Emptied {
+			leave(heldSlot{sweep.Host, s}, sweep.To)
+		}
+		for _, s := range sweep.Trashed {
+			s := heldSlot{sweep.Host, s}
+			stays[s] = append(stays[s], record.Span{From: sweep.From, To: record.Forever})
+		}
+	}
+	return stays
+}
+
+func checkTrash(h *history, f *Finding) {
+	stays, told := h.readTrash(), map[shelf]bool{}
+	for _, d := range h.drops() {
+		f.Checked++
+		inTrash := stays[heldSlot{d.host, d.slot}]
+		gone, how := h.leftHost(d, inTrash), "destroyed"
+		if gone != record.Forever {
+			f.Longest = max(f.Longest, gone.Sub(d.went.To))
+		}
+		switch {
+		case told[d.shelf]:
+			continue
+		case h.leftTooSoon(d, gone):
+		case h.stayedTooLong(d.host, inTrash):
+			gone, how = min(gone, h.end), "still had"
+		default:
+			continue
+		}
+		told[d.shelf] = true
+		f.violate(record.Span{From: d.went.From, To: gone}, "host %s %s slot %d of %v, %v after it had dropped it",
+			d.host, how, d.index, d.placing, gone.Sub(d.went.To).Round(time.Second))
+	}
+}
+
+// leftHost returns when a dropped slot was neither in its host's trash, nor back on
+// its shelf. A sweep may miss a file that is being renamed, so short absences do not count.
+func (h *history) leftHost(d drop, inTrash []record.Span) record.Time {
+	there := slices.Clone(inTrash)
+	for _, c := range d.placing.holdings[d.index] {
+		if c.host == d.host {
+			there = append(there, c.perhaps())
+		}
+	}
+	for _, absence := range (record.Span{From: d.went.To, To: record.Forever}).Minus(record.Union(there...)) {
+		if absence.Length() > h.grace {
+			return absence.From
+		}
+	}
+	return record.Forever
+}
+
+func (h *history) leftTooSoon(d drop, gone record.Time) bool {
+	when := record.Span{From: gone, To: gone}.Widen(h.skew, h.skew)
+	least := week * h.run.Deadline
+	if h.under(d.host, record.Full).Prolong(h.grace).Touches(when) {
+		least = day * h.run.Deadline
+	}
+	return gone.Sub(d.went.From) < least && !h.hit(d.host, d.slot, when, record.Forgets, record.Erased, record.Rotted)
+}
+
+// stayedTooLong allows a day over the week, as a host's crash may cost the trash
+// some of its age. A host that was at fault for longer is not judged.
+func (h *history) stayedTooLong(host string, inTrash []record.Span) bool {
+	return slices.ContainsFunc(inTrash, func(s record.Span) bool {
+		s.To = min(s.To, h.end)
+		return s.Minus(h.under(host, record.Down, record.Full)).Length() > (week+day)*h.run.Deadline
+	})
+}

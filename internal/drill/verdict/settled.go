@@ -1,0 +1,127 @@
+package verdict
+
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// checkSettled judges the end of the calm. That no slot on the disks is still lost
+// by then is part of [checkRepaired].
+func checkSettled(h *history, f *Finding) {
+	if h.run.Calm == (record.Span{}) {
+		return
+	}
+	h.wantReadBack(f)
+	lately := record.Span{From: h.end.Add(-h.run.Deadline), To: h.end}
+	if h.stopped.Touches(lately) {
+		return
+	}
+	f.Checked++
+	f.Longest = h.run.Calm.Length()
+	r := h.lastReportBy(h.end)
+	switch doubted, leftovers := h.slotsInDoubt(lately), h.leftovers(lately); {
+	case r.To < h.end.Add(-h.grace):
+		f.violate(lately, "no keeper gave a status at the end")
+	case r.Unsure:
+		f.violate(r.Span, "the keepers were still unsure of their catalog: %q", r.Warnings)
+	case r.Moving > 0:
+		f.violate(r.Span, "%d shelves were still moving, %v after the last fault", r.Moving, f.Longest)
+	case r.Lost > doubted:
+		f.violate(r.Span, "status still counted %d slots as lost, and the disks explain %d at most", r.Lost, doubted)
+	case r.Leftovers < int64(len(leftovers)):
+		f.violate(r.Span, "status counted %d leftover shelves, and hosts had %d, as of %v", r.Leftovers, len(leftovers), leftovers[0])
+	}
+}
+
+func (h *history) lastReportBy(t record.Time) (last record.Report) {
+	for _, r := range h.Reports {
+		if r.To <= t {
+			last = r
+		}
+	}
+	return last
+}
+
+// slotsInDoubt returns the most slots that status could rightly count as lost at
+// the end of s: all of each file that is forged, or has fewer than k slots, or lost
+// one during s.
+func (h *history) slotsInDoubt(s record.Span) (slots int64) {
+	forged := map[string]bool{}
+	for _, store := range h.Stores {
+		forged[store.Root] = forged[store.Root] || store.Manner == record.Forged
+	}
+	for root, placings := range h.placings {
+		for _, p := range placings {
+			if p.began > s.To || p.acked == 0 && !p.unfreed(s.To) {
+				continue
+			}
+			if forged[root] || h.readableSlots(p, s) < h.run.K || h.lostDuring(p, s) {
+				slots += int64(h.run.N)
+			}
+		}
+	}
+	return slots
+}
+
+// readableSlots returns at how many indexes some one host served a file throughout
+// the part of s for which it has existed.
+func (h *history) readableSlots(p *placing, s record.Span) (count int) {
+	s.From = min(max(s.From, p.acked), s.To)
+	for _, holdings := range p.holdings {
+		if slices.ContainsFunc(holdings, func(c *holding) bool {
+			return c.came.From <= s.From && c.went.From > s.To && !h.troubleOf(c.shelf).unread.Touches(s)
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
+// lostDuring reports whether some slot of a file was on a liar during s, or was
+// spoiled and may only just have been found.
+func (h *history) lostDuring(p *placing, s record.Span) bool {
+	return slices.ContainsFunc(slices.Concat(p.holdings...), func(c *holding) bool {
+		return c.hidden && c.went.From <= s.To || c.perhaps().Touches(s) && h.under(c.host, record.Dishonest).Touches(s)
+	})
+}
+
+// seat is one index of one group.
+type seat struct {
+	group string
+	index int
+}
+
+// leftovers returns a seat for each shelf that it has had too many throughout s,
+// on hosts that were honest and in reach.
+func (h *history) leftovers(s record.Span) (surplus []seat) {
+	hosts := map[seat][]string{}
+	for _, p := range h.ackedPlacings() {
+		for i, holdings := range p.holdings {
+			for _, c := range holdings {
+				at := seat{p.group, i}
+				if c.came.To > s.From || c.went.From <= s.To || slices.Contains(hosts[at], c.host) || h.under(c.host, record.Down, record.Full, record.Dishonest).Touches(s) {
+					continue
+				}
+				if hosts[at] = append(hosts[at], c.host); len(hosts[at]) > 1 {
+					surplus = append(surplus, at)
+				}
+			}
+		}
+	}
+	return surplus
+}
+
+// wantReadBack demands that every file is fetched after the calm if k of its slots
+// are on honest hosts, whether or not those have their seats.
+func (h *history) wantReadBack(f *Finding) {
+	for _, r := range h.Fetches {
+		since := record.Span{From: h.end.Add(-h.run.Deadline), To: r.To}
+		if r.From < h.end || h.noQuorum.Touches(since) || !slices.ContainsFunc(h.acksBefore(r), func(a ack) bool { return a.placing != nil && h.readableSlots(a.placing, since) >= h.run.K }) {
+			continue
+		}
+		if f.Checked++; !r.OK() {
+			f.violate(r.Span, "%s has k slots, and could not be read at the end: %s: %s", r.CID, r.Code, r.Error)
+		}
+	}
+}

@@ -1,0 +1,114 @@
+package verdict
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// known returns for how long the keepers could have known of what has been so
+// throughout s. They learn nothing without a quorum or when all are blind, and
+// must learn it again when most of them lose their memory.
+func (h *history) known(s record.Span) time.Duration {
+	for _, lost := range h.catalogLosses() {
+		if lost.From <= s.To {
+			s.From = max(s.From, lost.To)
+		}
+	}
+	return s.Minus(h.unwatched).Length()
+}
+
+// noticeable reports whether there has been time by t to find a gap. A host that
+// is silent is gone after a grace, and status has half as long again to say so.
+// Any other loss waits a period for its challenge, and a grace for the answer.
+func (h *history) noticeable(g gap, t record.Time) bool {
+	if h.known(record.Span{From: g.From, To: t}) > h.run.Deadline*2/3+h.grace*3/2 {
+		return true
+	}
+	silence := g.From
+	for _, c := range g.placing.holdings[g.index] {
+		if !c.perhaps().Touches(record.Span{From: g.From, To: t}) {
+			continue
+		}
+		down := h.surelyDown(c.host)
+		i := slices.IndexFunc(down, record.Span{From: t, To: t}.Touches)
+		if i < 0 {
+			return false
+		}
+		silence = max(silence, down[i].From)
+	}
+	return h.known(record.Span{From: silence, To: t}) > 2*h.grace
+}
+
+// openAt returns the gaps that lasted through a report.
+func openAt(gaps []gap, r record.Report) (open []gap) {
+	for _, g := range gaps {
+		if g.From <= r.From && r.To <= g.To {
+			open = append(open, g)
+		}
+	}
+	return open
+}
+
+// toldGaps keeps a gap from being told of at every report.
+type toldGaps map[gap]bool
+
+func (t toldGaps) first(g gap) bool {
+	defer func() { t[g] = true }()
+	return !t[g]
+}
+
+func (h *history) tell(g gap) string {
+	return fmt.Sprintf("slot %d of %v, lost since %s: %s", g.index, g.placing, h.at(g.From), h.story(g.placing.holdings[g.index]))
+}
+
+func checkCounted(h *history, f *Finding) {
+	gaps, told := h.gaps(), toldGaps{}
+	for _, r := range h.Reports {
+		due := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool { return !h.noticeable(g, r.From) })
+		if len(due) == 0 {
+			continue
+		}
+		f.Checked++
+		if shown := r.Lost + r.GivenUp; shown < int64(len(due)) && !(len(r.Warnings) > 0 && (r.Stalled || r.AwaitsHosts)) {
+			if g := due[0]; told.first(g) {
+				f.violate(r.Span, "status counted %d slots of %d that were lost, such as %s", shown, len(due), h.tell(g))
+			}
+		}
+	}
+}
+
+func checkWarned(h *history, f *Finding) {
+	gaps, told := h.gaps(), toldGaps{}
+	for _, r := range h.Reports {
+		open := openAt(gaps, r)
+		late := slices.IndexFunc(open, func(g gap) bool {
+			return h.known(g.Span) > h.run.Deadline && h.known(record.Span{From: g.From, To: r.From}) > h.run.Deadline*19/20
+		})
+		switch {
+		case late >= 0:
+			f.Checked++
+			if g := open[late]; len(r.Warnings) == 0 || !r.Stalled && !r.AwaitsHosts && r.GivenUp == 0 {
+				if told.first(g) {
+					f.violate(r.Span, "status did not warn of %s", h.tell(g))
+				}
+			}
+		case h.calm(record.Span{From: r.From.Add(-h.run.Deadline), To: r.To}, gaps):
+			if f.Checked++; r.Stalled {
+				f.violate(r.Span, "status warned in a calm swarm: %q", r.Warnings)
+			}
+		}
+	}
+}
+
+// calm reports whether, throughout s, the swarm had nothing to repair and nobody was
+// at fault, but for hosts that had left for good.
+func (h *history) calm(s record.Span, gaps []gap) bool {
+	return !h.stopped.Touches(s) && h.slotsInDoubt(s) == 0 &&
+		!slices.ContainsFunc(gaps, func(g gap) bool { return g.Touches(s) }) &&
+		!slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+			return f.Touches(s) && (f.From >= s.From || f.To < h.end || !f.Has(record.Down))
+		})
+}
