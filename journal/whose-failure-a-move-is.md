@@ -16,6 +16,9 @@ and a group's last k sources serve two rebuilds at a time.** Reads took under 4 
 Only the last was built (`keeper/orders.go`). A false claim is no strike, as we had first meant it to be: an honest host's rebuild may end between the ping and
 the question, and a claim that nothing heeds needs no penalty. Once a host has failed a shelf no claim on it is heeded, so old orders cannot be used in turn.
 
+Against 102 such keys, not aged, with 17 of a group's hosts leaving one by one, each seat was repaired before the next host left, and all 240 files ended with 24 good slots on
+the hosts that stayed (one run). The machine was overloaded by then, and 61 of the closing reads did not end within their 8 s.
+
 `shelves_moving` summed every host's last word, so it counted rebuilds that no keeper was left to end, until their hosts forgot them a deadline later. It also counted, for good,
 those of hosts that had gone. We infer that these were the 15 that stayed on 40,000 hosts; we did not repeat that run. It now counts a checked order that stands,
 on a host that answers, for a seat that needs it.
