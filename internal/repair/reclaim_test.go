@@ -44,3 +44,12 @@ func TestADisputeKeepsTheDateOfTheHolesThatItMayFill(t *testing.T) {
 		t.Errorf("its trouble is %+v", got)
 	}
 }
+
+// The shelf of a move that was called off has no seal, and may be the k-th source.
+func TestAnUnsealedStrayMayFillASeatWhoseHolderHasGone(t *testing.T) {
+	rec := &group.Record{Seats: make([]group.Seat, 1)}
+	stray := Shown{Places: group.List{{}}}
+	if !MayFill(rec, stray, true) || MayFill(rec, stray, false) || MayFill(rec, Shown{}, true) {
+		t.Error("it may fill the seat only if the holder has gone, and it keeps a slot")
+	}
+}

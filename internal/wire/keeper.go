@@ -173,6 +173,7 @@ type Whereabouts struct {
 	Locations []Location  // healthiest first; any of them may be false
 	Never     bool        // there are none, and the swarm is sure that there never were
 	Next      *group.Spot // where the next page begins, if there is one
+	Surveying bool        // hosts are still showing their shelves, so more sources may come
 }
 
 // Location is one stored copy of a file.

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+func TestAReaderWithADeadlineWaitsForALateHostThatItCannotDoWithout(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarm(t, 1, testN)
+		c := s.client(patient, WithDialer(wiretest.Dial(t)))
+		cid := s.mustPut(c, randomFile(small))
+		for _, host := range s.hosts[testK:] {
+			host.Stop()
+		}
+		serve := s.readShelf(s.hosts[0], nil)
+		wire.ReadShelf.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+			if err := sleep(ctx, c.timing().call*9/10); err != nil {
+				return err
+			}
+			return serve(ctx, from, req, w)
+		})
+		wantCode(t, c.Get(t.Context(), cid, io.Discard), Unavailable)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		wantCode(t, c.Get(ctx, cid, io.Discard), "")
+
+		// A file that is plainly lost does not hold up those after it.
+		s.hosts[0].Stop()
+		began := time.Now()
+		if wantCode(t, c.Get(ctx, cid, io.Discard), Unavailable); time.Since(began) > c.timing().call/2 {
+			t.Errorf("it waited %v for hosts that had refused", time.Since(began))
+		}
+	})
+}
+
+// A catalog that was lost learns of a group from its first host, and of the others one by one.
+func TestAReaderWithADeadlineWaitsForHostsToJoinALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarm(t, 1, testN)
+		c := s.client(patient, WithDialer(wiretest.Dial(t)))
+		loc := s.location(s.mustPut(c, randomFile(small)))
+		// Those that join first have lost their slots, and are more than the rounds that may be fruitless.
+		var sources wire.Sources
+		for range 2 * maxFruitless {
+			sources = append(sources, wire.Source{Peer: wire.Peer{ID: s.network.Anyone().ID(), Addr: "127.0.0.1:1"}})
+		}
+		sources, began := append(sources, loc.Sources...), time.Now()
+		s.answerWith(func(int, bool) wire.Whereabouts {
+			known := loc
+			known.Sources = slices.Clone(sources[:min(int(time.Since(began)/time.Second), len(sources))])
+			return wire.Whereabouts{Locations: []wire.Location{known}, Surveying: true}
+		})
+		wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		wantCode(t, c.Get(ctx, loc.Place.Entry.CID, io.Discard), "")
+	})
+}
