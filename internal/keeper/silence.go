@@ -14,8 +14,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// silenceChore has room for a keeper's part, twice over, of a fifth of the target's hosts.
-var silenceChore = &chore{"ping a silent host", 1024}
+// silenceChore has room for a keeper's part, twice over, of a fifth of the target's hosts,
+// with two pings each.
+var silenceChore = &chore{"ping a silent host", 2048}
 
 // silences makes the grace outlive a keeper. A host's watch ends when the host
 // changes keepers, so a silent host is also timed by the two keepers that rank
@@ -61,7 +62,7 @@ func (k *Keeper) timeSilences(v *census.View) {
 			}
 			timer = judge.NewSilence(now)
 		}
-		if k.begin(silenceChore, key, func(ctx context.Context) error { return k.pingSilent(ctx, key, h.Record.Peer) }) == crowdedOut {
+		if !k.listenTo(key, h.Record.Peer) {
 			continue // We are not listening, so the time does not count.
 		}
 		s.timers[key] = timer
@@ -77,10 +78,26 @@ func (k *Keeper) confirmedSilent(h *census.Host) bool {
 	return h.Pulse.Missed && (h.Keeper == k.id() || k.steady()-g.heard < k.deadline.Grace()/4)
 }
 
+// listenTo keeps two pings open to a silent host, and reports whether there is room for
+// them. One is soon renewed, as its connection may have been cut. The other has the
+// whole grace, as the host may only be slow.
+func (k *Keeper) listenTo(key silentHost, host wire.Peer) bool {
+	type ping struct {
+		silentHost
+		within time.Duration
+	}
+	for _, within := range []time.Duration{4 * k.deadline.Beat(), k.deadline.Grace() + k.deadline.Beat()} {
+		if k.begin(silenceChore, ping{key, within}, func(ctx context.Context) error { return k.pingSilent(ctx, key, host, within) }) == crowdedOut {
+			return false
+		}
+	}
+	return true
+}
+
 // pingSilent ends a host's timer if the host answers.
-func (k *Keeper) pingSilent(ctx context.Context, key silentHost, host wire.Peer) error {
+func (k *Keeper) pingSilent(ctx context.Context, key silentHost, host wire.Peer, within time.Duration) error {
 	began, every := time.Now(), 2*k.deadline.Beat()
-	if _, err := ask(ctx, k, 2*every, wire.Ping, host, wire.PingRequest{}); err == nil {
+	if _, err := ask(ctx, k, within, wire.Ping, host, wire.PingRequest{}); err == nil {
 		k.silences.mu.Lock()
 		delete(k.silences.timers, key)
 		k.silences.mu.Unlock()
