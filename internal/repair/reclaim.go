@@ -92,8 +92,9 @@ func IsSource(rec *group.Record, index int, host group.HostNum) bool {
 
 // MayFill reports whether a stray may have slots that its seat lacks. If the seat's
 // holder has gone it may be the last of its index, as that one may have been a liar.
+// It needs no seal for that: the shelf of a move that was called off has none.
 func MayFill(rec *group.Record, stray Shown, holderGone bool) bool {
 	t := TroubleOf(rec, stray.Label.Shelf.Index)
-	return stray.Sealed && (holderGone || t.Kind == group.Lost) ||
+	return (stray.Sealed || len(stray.Kept()) > 0) && (holderGone || t.Kind == group.Lost) ||
 		slices.ContainsFunc(stray.Kept(), func(p group.Place) bool { return slices.Contains(t.Holes, p.Offset) })
 }
