@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -46,13 +47,25 @@ type search struct {
 	readErr   error // the latest from a location
 	lookErr   error // the latest from a keeper, unless one has answered
 	answered  bool
+	late      bool // a location failed for want of a host that was slow
 }
 
 func (c *Client) newSearch(cid ContentID) *search { return &search{client: c, cid: cid} }
 
-// run gives locations to read until it returns nil.
+// run gives locations to read until it returns nil. A host may answer as late as the
+// grace, so a caller that has said how long it will wait gets a second, patient search
+// if the first gave up on one.
 func (s *search) run(ctx context.Context, read reader) error {
 	*s = search{client: s.client, cid: s.cid, served: s.served}
+	err := s.runOnce(ctx, read)
+	if _, waits := ctx.Deadline(); err != nil && waits && s.late && ctx.Err() == nil {
+		s.tried, s.fruitless, s.late = nil, 0, false
+		return s.runOnce(gather.WithPatience(ctx, s.client.timing().call), read)
+	}
+	return err
+}
+
+func (s *search) runOnce(ctx context.Context, read reader) error {
 	retry := s.client.timing().untilDeadline(ctx)
 	var first answer
 	if s.served != nil {
@@ -64,18 +77,20 @@ func (s *search) run(ctx context.Context, read reader) error {
 		return nil
 	}
 	for ctx.Err() == nil && !s.never && s.fruitless < maxFruitless {
-		anyNew, heard, received := false, false, s.client.gatherer.Received()
+		anyNew, heard, surveying, received := false, false, false, s.client.gatherer.Received()
 		for a := range s.client.secondOpinions(ctx, s.cid) {
 			done, isNew := s.try(ctx, a, read)
 			if done {
 				return nil
 			}
+			surveying = surveying || a.Surveying
 			if anyNew, heard = isNew, heard || a.err == nil; isNew || s.never {
 				break // The other answers are stale by now.
 			}
 		}
 		crowded := !heard && s.client.gatherer.Received()-received > crowding
 		switch {
+		case surveying && !s.never && !s.late && retry(ctx): // Its sources come one by one, and these rounds do not count.
 		case anyNew:
 			s.fruitless++
 		case s.never || heard && s.readErr != nil || !s.answered && CodeOf(s.lookErr) == Denied:
@@ -136,6 +151,7 @@ func (s *search) round(ctx context.Context, queue []wire.Location, doublings int
 		case !overtime:
 			s.tried = append(s.tried, queue[i])
 		}
+		s.late = s.late || errors.Is(err, gather.ErrLate)
 		if s.readErr = err; overtime {
 			again = append(again, queue[i])
 		}

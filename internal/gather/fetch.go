@@ -3,11 +3,13 @@ package gather
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/erasure"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -31,6 +33,14 @@ func (g *Gatherer) Fetch(ctx context.Context, loc wire.Location, w io.Writer, fr
 	if err != nil {
 		return 0, err
 	}
+	if longer, ok := ctx.Value(patienceKey{}).(time.Duration); ok {
+		r.patience = max(r.patience, longer)
+	}
+	defer func() {
+		if errors.Is(err, ErrTooFew) && r.gaveUp() {
+			err = fmt.Errorf("%w; %w", err, ErrLate)
+		}
+	}()
 	f := newFetch(r, loc.Place)
 	if entry.Size == 0 {
 		_, err := f.verifier()
@@ -43,6 +53,13 @@ func (g *Gatherer) Fetch(ctx context.Context, loc wire.Location, w io.Writer, fr
 		return written, cmp.Or(context.Cause(ctx), err)
 	}
 	return written, nil
+}
+
+type patienceKey struct{}
+
+// WithPatience has a fetch wait so long for a silent host that it cannot do without.
+func WithPatience(ctx context.Context, d time.Duration) context.Context {
+	return context.WithValue(ctx, patienceKey{}, d)
 }
 
 // fetch is a run over one file.

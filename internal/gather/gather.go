@@ -26,6 +26,9 @@ import (
 var (
 	// ErrTooFew means that some stripe could not be had from k hosts.
 	ErrTooFew = errors.New("too few hosts served good slots")
+	// ErrLate goes with [ErrTooFew] if a fetch gave up on a host that was silent or
+	// slow. It may succeed with [WithPatience].
+	ErrLate = errors.New("some were too slow")
 	// ErrFalse means that an entry's slots match its root, but are not the
 	// content that it names. Another entry for that content ID may be true.
 	ErrFalse = errors.New("the stored file is not the content that its ID names")

@@ -69,6 +69,12 @@ func (r *run) giveUpOn(host identity.ID) {
 	r.exhausted[host] = true
 }
 
+func (r *run) gaveUp() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.exhausted) > 0
+}
+
 // restore returns any block of a stripe, given a row that has it or k others.
 func (r *run) restore(w *row, index int) ([]byte, error) {
 	if w.has.has(index) {

@@ -43,6 +43,7 @@ func (k *Keeper) lookup(ctx context.Context, _ wire.Caller, req wire.LookupReque
 			reply[i].Never = complete && len(all) == 0 && indexed()
 			found[i], reply[i].Next = page(all, req)
 		}
+		reply[i].Surveying = !v.Surveyed
 		for _, c := range k.healthiestFirst(v, found[i]) {
 			reply[i].Locations = append(reply[i].Locations, wire.Location{Group: c.record.ID, Place: c.place, Sources: k.sourcesOf(v, c, req.Fresh)})
 		}
