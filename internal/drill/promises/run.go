@@ -95,7 +95,7 @@ func (r *run) meet() (err error) {
 			n.disk = newDisk(n.name, n.folder, r.Record)
 			r.hosts = append(r.hosts, n)
 		}
-		r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label}}})
+		r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label, NoEtcd: n.noEtcd}}})
 	}
 	r.free = newPool(shuffled(load.NewRand(r.Seed, hostStream), r.hosts))
 	return nil

@@ -28,11 +28,12 @@ type simulated struct {
 }
 
 func (s *simulated) nodes() (all []*node) {
-	for _, sn := range slices.Concat(s.swarm.Keepers, s.swarm.Hosts) {
+	for i, sn := range slices.Concat(s.swarm.Keepers, s.swarm.Hosts) {
 		n := &node{machine: &simulatedNode{node: sn}, role: record.Keeper, label: sn.Name, self: sn.Self, addr: sn.Addr, region: sn.Region}
 		if sn.Self.Role() != identity.Keeper {
 			n.role, n.folder = record.Host, newMemoryFolder(sn)
 		}
+		n.noEtcd = n.role == record.Keeper && i >= s.swarm.Members
 		all = append(all, n)
 	}
 	return all

@@ -65,6 +65,7 @@ type node struct {
 	self   *identity.Self
 	addr   netip.AddrPort
 	region string
+	noEtcd bool
 	folder ledger.Folder
 
 	name string // in the record

@@ -58,6 +58,7 @@ type Node struct {
 	Role    Role
 	Machine string `json:",omitempty"`
 	Dir     string `json:",omitempty"`
+	NoEtcd  bool   `json:",omitempty"` // a keeper that is only a client of the others' etcd
 }
 
 // Outcome is how a request ended. The zero Outcome is success.

@@ -21,11 +21,12 @@ type history struct {
 	end   record.Time // of the load, or of the calm if that is later
 
 	hosts, keepers []string
+	members        []string // the keepers that run etcd
 	faultsOf       map[string][]record.Fault
 	noticed        map[shelf]record.Time // when a liar had given liesToNotice bad reads
 	trouble        map[shelf]trouble     // a cache
 
-	noQuorum  record.Spans // no majority of keepers could act, or it had only just become able
+	noQuorum  record.Spans // no majority of etcd's members could act, or it had only just become able
 	unwatched record.Spans // that, or every keeper was blind
 	stopped   record.Spans // the repair clock stands still
 
@@ -51,6 +52,9 @@ func newHistory(r *record.Record, skew time.Duration) *history {
 	}
 	h.grace, h.end = h.run.Deadline/6, max(h.run.To, h.run.Calm.To)
 	h.hosts, h.keepers = h.named(record.Host), h.named(record.Keeper)
+	h.members = slices.DeleteFunc(slices.Clone(h.keepers), func(k string) bool {
+		return slices.ContainsFunc(r.Nodes, func(n record.Node) bool { return n.Name == k && n.NoEtcd })
+	})
 
 	slices.SortStableFunc(r.Faults, func(a, b record.Fault) int { return cmp.Compare(a.From, b.From) })
 	slices.SortStableFunc(r.Seats, func(a, b record.Seats) int { return cmp.Compare(a.From, b.From) })
@@ -134,15 +138,17 @@ func (h *history) absent(keeper string) record.Spans {
 // host could take one, and for a grace afterwards.
 func (h *history) setClock() {
 	var absent, useless, unfit []record.Spans
-	for _, k := range h.keepers {
+	for _, k := range h.members {
 		absent = append(absent, h.absent(k))
+	}
+	for _, k := range h.keepers {
 		useless = append(useless, h.absent(k).Plus(h.under(k, record.Blind)))
 	}
 	for _, host := range h.hosts {
 		unfit = append(unfit, h.under(host, record.Down, record.Full, record.Dishonest))
 	}
-	majority := len(h.keepers)/2 + 1
-	h.noQuorum = record.AtLeast(len(h.keepers)-majority+1, absent...).Prolong(h.grace)
+	majority := len(h.members)/2 + 1
+	h.noQuorum = record.AtLeast(len(h.members)-majority+1, absent...).Prolong(h.grace)
 	allBlind := record.AtLeast(max(len(h.keepers), 1), useless...)
 	tooFewHosts := record.AtLeast(max(len(h.hosts)-h.run.N+1, 1), unfit...)
 	h.unwatched = h.noQuorum.Plus(allBlind.Prolong(h.grace))

@@ -220,16 +220,16 @@ func (h *history) freedBy(s record.Span) bool {
 	return h.clock(s) >= 2*h.run.Deadline && !h.catalogLost(s)
 }
 
-// catalogLost reports whether most keepers forgot things at once during s.
+// catalogLost reports whether most of etcd's members forgot things at once during s.
 // They must then keep whatever they find whole, as it may have been acknowledged.
 func (h *history) catalogLost(s record.Span) bool { return h.catalogLosses().Touches(s) }
 
 func (h *history) catalogLosses() record.Spans {
 	var forgetful []record.Spans
-	for _, k := range h.keepers {
+	for _, k := range h.members {
 		forgetful = append(forgetful, h.under(k, record.Forgets))
 	}
-	return record.AtLeast(len(h.keepers)/2+1, forgetful...)
+	return record.AtLeast(len(h.members)/2+1, forgetful...)
 }
 
 func checkDenied(h *history, f *Finding) {

@@ -146,6 +146,11 @@ func (s *story) forgeries(host string, t float64) {
 	}
 }
 
+// plainKeeper adds keeper p, which runs no etcd.
+func (s *story) plainKeeper() {
+	s.Nodes = append(s.Nodes, record.Node{Name: "p", Role: record.Keeper, NoEtcd: true})
+}
+
 func (s *story) moreKeepers() {
 	s.Nodes = append(s.Nodes, record.Node{Name: "l", Role: record.Keeper}, record.Node{Name: "m", Role: record.Keeper})
 }

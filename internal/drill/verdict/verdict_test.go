@@ -134,6 +134,29 @@ var cases = []struct {
 		s.fetch(20, failed(record.Unavailable))
 	}},
 
+	{"a keeper without etcd is no part of the quorum", "repaired", func(s *story) {
+		s.plainKeeper()
+		s.fault("p", 30, 40, down)
+		s.dies(55)
+	}},
+	{"the only member is all of it", "", func(s *story) {
+		s.plainKeeper()
+		s.fault("k", 30, 40, down)
+		s.dies(55)
+	}},
+	{"the catalog is lost with its only member's disk", "", func(s *story) {
+		s.plainKeeper()
+		s.forgeries("d", 20)
+		s.fault("k", 25, 26, down, record.Forgets)
+		s.report(100, 0)
+	}},
+	{"and not with that of a keeper without etcd", "liars-caught", func(s *story) {
+		s.plainKeeper()
+		s.forgeries("d", 20)
+		s.fault("p", 25, 26, down, record.Forgets)
+		s.report(100, 0)
+	}},
+
 	{"rebuilt in time", "", func(s *story) {
 		s.fault("a", 20, forGood, down)
 		s.gain("d", 0, 49.9)
