@@ -114,7 +114,10 @@ func TestAStrayThatIsKeptIsSealedOnlyToFreeWhatWasNeverListed(t *testing.T) {
 		wire.Describe.Handle(k.server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
 			return wire.Description{Label: label, Places: oneFile, Unproved: unproved}, nil
 		})
-		k.settleStray(t.Context(), k.host, rec, wire.Holding{Shelf: group.ShelfID{Group: rec.ID, Index: 1}})
+		for range 2 { // The first inventory only makes it a source for the vacant seat.
+			rec, _ = k.catalog.Group(rec.ID)
+			k.settleStray(t.Context(), k.host, rec, wire.Holding{Shelf: group.ShelfID{Group: rec.ID, Index: 1}})
+		}
 		if sealed.Load() != unproved {
 			t.Errorf("with unproved slots: %v, sealed: %v", unproved, sealed.Load())
 		}
