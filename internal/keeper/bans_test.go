@@ -34,7 +34,13 @@ func TestAfterALargeBanTheNextWaitsForTheAdmin(t *testing.T) {
 		for range 7 { // 28 seats, so two hosts have four or more
 			files = append(files, s.put(3<<20))
 		}
-		status := s.awaitStatus("a status", func(wire.SwarmReport) bool { return true })
+		status := s.awaitStatus("status to count every seat", func(r wire.SwarmReport) bool {
+			seats := 0
+			for _, h := range r.Hosts {
+				seats += h.Shelves
+			}
+			return seats == len(files)*s.code.N
+		})
 		hosts := slices.SortedFunc(slices.Values(s.hosts), func(a, b *node) int { return lineOf(status, b).Shelves - lineOf(status, a).Shelves })
 		first, second := hosts[0], hosts[1]
 
