@@ -97,3 +97,14 @@ func TestAHandoverCutsOffThoseWhoHadTheShelfOpen(t *testing.T) {
 	}
 	_ = wantBusy(nil)
 }
+
+// A copy or a rebuild keeps its shelf open, and would else add slots that the
+// successor is never asked for.
+func TestNoWriteBeginsDuringAHandover(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 5000)
+	must(r.store.Drop(r.Label(1), func(group.List) error {
+		r.want(ErrBusy, r.restore(r.Slots[0]))
+		r.want(ErrBusy, r.put(r.Slots[0]))
+		return nil
+	}))
+}
