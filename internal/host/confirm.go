@@ -96,7 +96,7 @@ func (h *Host) keepAndProve(c wire.Confirmation) (answer wire.Answer, _ error) {
 	sh.Keep(offsets...)
 	proved := c.Proved()
 	for _, p := range c.Places {
-		stored, err := sh.Slot(p.Offset)
+		stored, err := sh.SlotToProve(p.Offset)
 		if err != nil {
 			return answer, err
 		} else if stored.Entry != p.Entry {

@@ -130,6 +130,15 @@ func (h *Host) openDrop(signed identity.Signed[wire.Drop]) (handover, error) {
 	return handover{Drop: drop, signed: signed, client: h.client}, h.checkOurs(drop.Label)
 }
 
+// checkSigner refuses a drop whose signer has been removed or revoked since it came.
+// A drop can be kept waiting for days, by stalling the successors of those ahead.
+func (h *Host) checkSigner(ho handover) error {
+	if ho.signed.Void(h.cfg.Self.Trust()) {
+		return wire.Errorf(wire.Denied, "the drop's signer is no longer a keeper")
+	}
+	return nil
+}
+
 // handOver first asks the successor what it lacks. That reveals no challenge, so
 // the shelf can go on serving, and does not use up its turn.
 func (h *Host) handOver(ctx context.Context, ho handover) (wire.DropReply, error) {
@@ -138,7 +147,9 @@ func (h *Host) handOver(ctx context.Context, ho handover) (wire.DropReply, error
 		return wire.DropReply{}, err
 	}
 	defer h.handovers.giving.leave()
-	if slices.Contains(h.rebuilder.Building(), id) {
+	if err := h.checkSigner(ho); err != nil {
+		return wire.DropReply{}, err
+	} else if slices.Contains(h.rebuilder.Building(), id) {
 		return wire.DropReply{}, wire.Errorf(wire.Conflict, "the shelf is being rebuilt")
 	}
 	kept, err := h.store.KeptUnder(ho.Label)
@@ -164,7 +175,12 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, deadline.Move())
 	defer cancel()
-	dropped, err := h.store.Drop(ho.Label, func(kept group.List) error { return ho.challenge(ctx, kept, deadline.Beat()) })
+	dropped, err := h.store.Drop(ho.Label, func(kept group.List) error {
+		if err := ho.challenge(ctx, kept, deadline.Beat()); err != nil {
+			return err
+		}
+		return h.checkSigner(ho)
+	})
 	if dropped {
 		h.handovers.forget(id)
 		h.log.Info("moved a shelf to the trash", "group", id.Group, "index", id.Index, "successor", ho.Successor)

@@ -112,7 +112,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 
 		complaints: make(chan wire.Complaint, maxComplaints),
 	}
-	store, err := shelf.Open(fsys, shelf.Options{Space: cfg.Space, Deadline: h.deadline})
+	store, err := shelf.Open(fsys, shelf.Options{Space: cfg.Space, LastLimit: h.memory.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
 	}
@@ -163,7 +163,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
-		h.readMarks, h.stayJoined, h.checkSuspects, h.scrub, h.keepHouse, h.findLimits, h.rebuilder.Run, h.sendComplaints,
+		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.keepHouse, h.findLimits, h.rebuilder.Run, h.sendComplaints,
 	} {
 		work.Go(func() { task(ctx) })
 	}
@@ -192,8 +192,10 @@ func (h *Host) keepHouse(ctx context.Context) {
 
 // save can fail without harm: the keepers will tell the host all of it again.
 func (h *Host) save() {
+	limit := h.store.LastLimit()
+	h.memory.update(func(r *recollection) { r.Limit = limit })
 	if h.damageRecalled.Load() {
-		damaged := h.store.Damaged()
+		damaged := sample(h.store.Damaged(), maxDamagedSaved)
 		h.memory.update(func(r *recollection) { r.Damaged = damaged })
 	}
 	if err := h.memory.save(); err != nil {

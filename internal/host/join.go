@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -50,6 +51,40 @@ func (h *Host) stayJoined(ctx context.Context) {
 			h.worry(wire.ErrNoCallBack)
 		}
 	}
+}
+
+// askForSet asks some keeper for the network's set, about once in a deadline. Pings
+// bring it sooner, but a stolen key can see to it that the only pings are its own: it
+// deletes the host from the catalog, and names no other keeper.
+func (h *Host) askForSet(ctx context.Context) {
+	for {
+		deadline := time.Duration(h.deadline())
+		if !pause.For(ctx, deadline/2+rand.N(deadline)) {
+			return
+		}
+		keeper, ok := h.keeperToAsk()
+		if !ok {
+			continue
+		}
+		asking, cancel := context.WithTimeout(ctx, h.patience())
+		if welcome, err := wire.Hello.Do(asking, h.client, keeper, wire.None{}); err == nil {
+			h.learn(welcome.Set, welcome.Keepers)
+		}
+		cancel()
+	}
+}
+
+// keeperToAsk draws one of the keepers in the host's settings, which no keeper's word
+// can change. Only if all those have been removed does it draw one that it was told of.
+func (h *Host) keeperToAsk() (wire.Peer, bool) {
+	keepers := slices.DeleteFunc(slices.Clone(h.cfg.Keepers), func(k wire.Peer) bool { return h.cfg.Self.Trust().Omits(k.ID) })
+	if len(keepers) == 0 {
+		keepers = h.keepers.Ranked(nil)
+	}
+	if len(keepers) == 0 {
+		return wire.Peer{}, false
+	}
+	return keepers[rand.N(len(keepers))], true
 }
 
 // join tries until it succeeds. It returns false if ctx ends first.

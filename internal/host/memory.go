@@ -19,6 +19,9 @@ const (
 	// The file is a recollection in CBOR, after its BLAKE3.
 	memoryFile = "memory"
 	maxMemory  = 4 << 20 // mostly revocations, which fit a message of 1 MiB
+	// maxDamagedSaved keeps the file readable however many shelves a keeper has made
+	// seem damaged. The scrub finds the rest again.
+	maxDamagedSaved = 1 << 14
 )
 
 // recollection is all that a host keeps besides its shelves. It can do without.
@@ -31,6 +34,7 @@ type recollection struct {
 	Damaged  []group.ShelfID  // to be scrubbed first after a restart
 
 	Untrashed uint64 // the admin's last order that was obeyed
+	Limit     int64  // on its space, to tell when the volunteer has lowered it
 }
 
 // memory holds a recollection, and writes it down when asked.

@@ -154,20 +154,22 @@ func (s *Shelf) writeHead(old Head, r record) error {
 // relabel puts a label on a shelf that exists, even one that has lost its head.
 func (s *Shelf) relabel(signed identity.Signed[group.Label], label group.Label, unseal bool) error {
 	head, err := s.readHead()
+	// A void label may bear the highest mark there is, and must not hold the shelf for ever.
+	later := label.Compare(head.Label) > 0 || head.SignedLabel.Void(s.store.trust)
 	switch {
 	case errors.Is(err, ErrDamaged) && !errors.Is(err, ErrUnknownVersion):
 	case err != nil:
 		return err
 	case label.Code != head.Label.Code:
 		return fmt.Errorf("a label of another code %w", ErrInvalid)
-	case label.Compare(head.Label) < 0:
+	case !later && label.Compare(head.Label) < 0:
 		return fmt.Errorf("%w: the shelf has a later label", ErrStale)
 	}
-	if label == head.Label && head.twin {
+	if !later && label == head.Label && head.twin {
 		err = s.sync()
 	} else {
 		r := head.next()
-		if r.Label = signed; unseal && label.Compare(head.Label) > 0 {
+		if r.Label = signed; unseal && later {
 			r.Seal, r.List = nil, 0
 		}
 		err = s.writeHead(head, r)

@@ -165,6 +165,9 @@ func (s *Shelf) begin(places group.List, rebuild bool) (writers []*writer, _ err
 // admit checks that places could belong on the shelf now, and returns its log.
 // The caller holds s.order.
 func (s *Shelf) admit(places group.List, rebuild bool) (*placeLog, error) {
+	if s.handovers.underWay(s.opened) {
+		return nil, ErrBusy
+	}
 	head, err := s.readHead()
 	if err != nil {
 		return nil, err

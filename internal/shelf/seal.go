@@ -12,8 +12,8 @@ import (
 // far, and frees the uploads that the list omits and nobody has challenged. All
 // else stays. An empty list removes the shelf, if that leaves nothing on it.
 //
-// A later seal replaces an earlier one. An earlier one with the same list only
-// mends that list, and with another it is [ErrStale].
+// A later seal replaces an earlier one, and any seal replaces a void one. Otherwise
+// a seal with the same list only mends that list, and with another it is [ErrStale].
 func (s *Shelf) Seal(signed identity.Signed[group.Seal], list []byte) error {
 	s.order.Lock()
 	defer s.order.Unlock()
@@ -29,7 +29,7 @@ func (s *Shelf) seal(signed identity.Signed[group.Seal], list []byte) error {
 	if err != nil {
 		return err
 	}
-	later := !head.Sealed() || seal.Mark.Compare(head.Seal.Mark) > 0
+	later := !head.Sealed() || seal.Mark.Compare(head.Seal.Mark) > 0 || head.SignedSeal.Void(s.store.trust)
 	if !later && seal.Contents != head.Seal.Contents {
 		return fmt.Errorf("%w: the shelf has a later seal", ErrStale)
 	}

@@ -60,13 +60,48 @@ func (s *Store) Surplus() (cut group.Cut) {
 	return cut
 }
 
-// overLoweredLimit reports whether the store has been over its limit ever since
-// it was opened. Only the volunteer can bring that about.
-func (s *space) overLoweredLimit() bool {
+// LastLimit returns the limit to give as [Options.LastLimit] at the next start. A
+// lowered one counts only once the trash has given way to it.
+func (s *Store) LastLimit() int64 {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	if s.space.loweredBy > 0 {
+		return s.space.loweredFrom
+	}
+	return s.space.limit
+}
+
+// noteExcess deals with a store that is over its limit when it is opened. That alone
+// takes nothing from the trash, since a keeper's orders can overshoot a limit. Only
+// the volunteer can lower one.
+func (s *space) noteExcess(lastLimit int64) {
+	if over := s.used - s.limit; over > 0 {
+		s.reprieve = over + maxSlack
+	}
+	if over := s.used + s.trash.totals().bytes - s.limit; over > 0 && s.limit < lastLimit {
+		s.loweredFrom, s.loweredBy = lastLimit, over+s.slack()
+	}
+}
+
+// yieldToLoweredLimit removes the oldest file of the trash, whatever its age, if a
+// lowered limit still wants room.
+func (s *space) yieldToLoweredLimit() (removed bool) {
+	s.reserving.Lock()
+	defer s.reserving.Unlock()
+	s.mu.Lock()
+	if s.used+s.trash.totals().bytes <= s.limit {
+		s.loweredBy = 0
+	}
+	wanted := s.loweredBy > 0
+	s.mu.Unlock()
+	if !wanted {
+		return false
+	}
+	size, removed := s.trash.removeOldest(0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.lowered = s.lowered && s.used+s.trash.totals().bytes > s.limit
-	return s.lowered
+	s.loweredBy -= size
+	return removed
 }
 
 // need is what room is wanted for.
@@ -95,7 +130,10 @@ type space struct {
 	// reprieve is how far upkeep may go over a lowered limit, until the surplus
 	// has moved. Without it no shelf could be sealed, and all would have to move.
 	reprieve int64
-	lowered  bool // see overLoweredLimit
+	// loweredBy is how many more bytes the trash must give up early, because the limit
+	// was lowered from loweredFrom. Nothing adds to it, so what is stored meanwhile
+	// cannot push more shelves out of the trash.
+	loweredBy, loweredFrom int64
 }
 
 func newSpace(fsys disk.FS, opts Options) *space {
@@ -115,7 +153,9 @@ func (s *space) reserve(n int64, need need) (release func(), err error) {
 		taken, hopeless := s.take(n, need)
 		if taken {
 			return func() { s.release(n) }, nil
-		} else if hopeless || !s.trash.removeOldest(s.trash.day()) {
+		} else if hopeless {
+			return nil, ErrFull
+		} else if _, removed := s.trash.removeOldest(s.trash.day()); !removed {
 			return nil, ErrFull
 		}
 		s.mu.Lock()

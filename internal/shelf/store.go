@@ -13,6 +13,7 @@ package shelf
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -62,6 +63,10 @@ func IsLoss(err error) bool {
 // Options configures a [Store].
 type Options struct {
 	Space int64 // most bytes of disk for shelves and trash; zero for no limit
+	// LastLimit is what [Store.LastLimit] gave before this start; zero if unknown.
+	LastLimit int64
+	// Trust tells which labels and seals are void. Nil means that none is.
+	Trust *identity.Trust
 	// Deadline gives the network's, with which the trash's day and week scale.
 	// Nil means the default.
 	Deadline func() settings.Deadline
@@ -71,6 +76,7 @@ type Options struct {
 type Store struct {
 	fs    disk.FS
 	space *space
+	trust *identity.Trust
 
 	mu     sync.Mutex
 	inUse  map[group.ShelfID]*shared
@@ -87,6 +93,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 	s := &Store{
 		fs:     fsys,
 		space:  newSpace(fsys, opts),
+		trust:  cmp.Or(opts.Trust, identity.NewTrust(identity.ID{})),
 		inUse:  map[group.ShelfID]*shared{},
 		damage: map[group.ShelfID]map[int64]bool{},
 	}
@@ -99,10 +106,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 			_ = fsys.Remove(name) // If it stays, it only wastes space.
 		}
 	}
-	if over := s.space.used - s.space.limit; over > 0 {
-		s.space.reprieve = over + maxSlack
-	}
-	s.space.lowered = s.space.used+s.space.trash.totals().bytes > s.space.limit
+	s.space.noteExcess(opts.LastLimit)
 	for name := range files {
 		if strings.HasSuffix(name, mendSuffix) {
 			s.resumeMend(name)
@@ -165,8 +169,8 @@ func (s *Store) Examine(id group.ShelfID) (*Shelf, error) {
 }
 
 // Create makes an empty shelf, or relabels the one that is there and keeps all
-// that it holds. A label older than the present one is [ErrStale]. The shelf
-// is on disk when Create returns.
+// that it holds. A label older than the present one is [ErrStale], unless that
+// one is void. The shelf is on disk when Create returns.
 //
 // A shelf that is in the trash comes back, so that no empty namesake can keep
 // [Store.Untrash] from it. A second shelf of a group is an [OtherShelfError].

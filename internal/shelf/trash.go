@@ -24,7 +24,10 @@ const trashDays = 7
 // that a lowered limit has no room for. It saves the ages of the others.
 func (s *Store) EmptyTrash() error {
 	t := s.space.trash
-	for t.removeOldest(trashDays*t.day()) || s.space.overLoweredLimit() && t.removeOldest(0) {
+	for removed := true; removed; {
+		_, removed = t.removeOldest(trashDays * t.day())
+	}
+	for s.space.yieldToLoweredLimit() {
 	}
 	return t.saveAges()
 }
@@ -140,7 +143,7 @@ func (t *trash) takeOut(id group.ShelfID, book func(size int64)) (found bool, _ 
 }
 
 // removeOldest removes the oldest file that has reached an age and can be removed.
-func (t *trash) removeOldest(age time.Duration) bool {
+func (t *trash) removeOldest(age time.Duration) (size int64, removed bool) {
 	t.changing.Lock()
 	defer t.changing.Unlock()
 	for _, f := range t.oldestFirst() {
@@ -148,10 +151,10 @@ func (t *trash) removeOldest(age time.Duration) bool {
 			break
 		} else if err := t.fs.Remove(f.name); err == nil || disk.IsMissing(err) {
 			t.forget(f)
-			return true
+			return f.size, true
 		}
 	}
-	return false
+	return 0, false
 }
 
 // saveAges renames the files that are a deadline older than their names say.

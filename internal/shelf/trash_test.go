@@ -22,7 +22,7 @@ func TestALoweredLimitEmptiesTheTrash(t *testing.T) {
 	fsys := disktest.New()
 	newRig(t, fsys, Options{}, 1200_000).putAll().drop(1)
 	for _, limit := range []int64{1 << 20, 100_000} {
-		must(Open(fsys, Options{Space: limit})).EmptyTrash()
+		must(Open(fsys, Options{Space: limit, LastLimit: 2 << 20})).EmptyTrash()
 		if kept := fsys.Used() > 0; kept != (limit == 1<<20) {
 			t.Errorf("under a limit of %d, %d bytes are used", limit, fsys.Used())
 		}
@@ -107,4 +107,29 @@ func TestNoWriteBeginsDuringAHandover(t *testing.T) {
 		r.want(ErrBusy, r.put(r.Slots[0]))
 		return nil
 	}))
+}
+
+// While a host sheds shelves, it may go over its lowered limit for upkeep. A thief could
+// use that to refill it after each drop, and so have every shelf deleted in turn.
+func TestALoweredLimitTakesNoMoreFromTheTrashThanItWasOver(t *testing.T) {
+	fsys := disktest.New()
+	first := newRig(t, fsys, Options{}, 1200_000).putAll()
+	second, other := first.another(1200_000).putAll(), first.another(0)
+	opts := Options{Space: fsys.Used() - 100_000, LastLimit: 10 << 20}
+	other = other.restart(fsys, opts)
+	first.store, second.store = other.store, other.store
+
+	var junk group.List
+	for p := other.Slots[0].Place; len(junk) < group.MaxFiles; p.Offset = p.End() {
+		junk = append(junk, p)
+	}
+	must(other.shelf.Expect(junk))
+	first.drop(1)
+	if other.store.LastLimit() != opts.LastLimit {
+		t.Error("a restart would forget that the limit was lowered")
+	}
+	second.drop(1)
+	if other.store.EmptyTrash(); other.store.Trashed() != 1 || other.store.LastLimit() != opts.Space {
+		t.Errorf("%d shelves are in the trash, and the last limit is %d", other.store.Trashed(), other.store.LastLimit())
+	}
 }
