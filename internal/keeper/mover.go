@@ -151,6 +151,12 @@ func (m *mover) release(mv *move, spare int) {
 	m.wake()
 }
 
+func (m *mover) blocking() []repair.Leftover {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.planner.Blocking()
+}
+
 func (k *Keeper) ended(mv *move, err error) {
 	k.fitness.noteWork(err)
 	how := endingOf(err)

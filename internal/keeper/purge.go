@@ -16,21 +16,20 @@ import (
 var errUnsureOfFiles = wire.Errorf(wire.Unavailable, "the keepers are not yet sure that they know of every file, so nothing can be purged")
 
 // listPurgeable asks this keeper's hosts afresh about the shelves that had something
-// to purge at their last inventory. It tries each handover once more.
+// to purge at their last inventory, and any host about a shelf that one of this keeper's
+// repairs waits for. It tries each handover once more.
 func (k *Keeper) listPurgeable(ctx context.Context, _ wire.Caller, groups []group.ID) (found wire.Purgeable, _ error) {
 	if !k.knowsAll(ctx) {
 		return found, errUnsureOfFiles
 	}
-	type candidate struct {
-		host  catalog.Host
-		shelf group.ShelfID
-	}
-	var candidates []candidate
+	blocking := k.mover.blocking()
+	candidates := slices.Clone(blocking)
 	k.eachLeftover(func(h catalog.Host, shelf group.ShelfID, note leftoverNote) {
-		if (note.stuck || !note.seatless) && (len(groups) == 0 || slices.Contains(groups, shelf.Group)) {
-			candidates = append(candidates, candidate{h, shelf})
+		if c := (repair.Leftover{Host: h.Num, Shelf: shelf}); (note.stuck || !note.seatless) && !slices.Contains(blocking, c) {
+			candidates = append(candidates, c)
 		}
 	})
+	candidates = slices.DeleteFunc(candidates, func(c repair.Leftover) bool { return len(groups) > 0 && !slices.Contains(groups, c.Shelf.Group) })
 	// At random, so that shelves that cannot be asked do not keep the others out.
 	secret.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	asked, slots := candidates[:min(len(candidates), wire.MaxPurgeShelves)], 0
@@ -38,8 +37,9 @@ func (k *Keeper) listPurgeable(ctx context.Context, _ wire.Caller, groups []grou
 	ctx, cancel := context.WithTimeout(ctx, k.patience())
 	defer cancel()
 	var mu sync.Mutex
-	return found, eachOf(asked, shelvesAtOnce, func(c candidate) error {
-		item, err := k.purgeableOn(ctx, c.host, c.shelf)
+	return found, eachOf(asked, shelvesAtOnce, func(c repair.Leftover) error {
+		h, _ := k.catalog.Host(c.Host)
+		item, err := k.purgeableOn(ctx, h, c.Shelf)
 		mu.Lock()
 		defer mu.Unlock()
 		if err != nil || slots+len(item.Slots) > wire.MaxPurgeSlots {
@@ -62,7 +62,7 @@ func (k *Keeper) purgeableOn(ctx context.Context, h catalog.Host, shelf group.Sh
 		return p, err
 	}
 	if p.Label, p.Leftover = l.label, rec.IndexOf(h.Num) != shelf.Index; p.Leftover {
-		if err = k.checkWhole(rec); err == nil {
+		if err = k.checkWholeOrBlocked(rec, h, shelf); err == nil {
 			p.Slots, err = k.handOverShelf(ctx, l, rec)
 		}
 	} else {
@@ -74,6 +74,16 @@ func (k *Keeper) purgeableOn(ctx context.Context, h catalog.Host, shelf group.Sh
 		return p, err
 	}
 	return p, k.checkUnlisted(ctx, p)
+}
+
+// checkWholeOrBlocked has a leftover shelf wait for a whole group, unless that waits for it.
+// Only the group's keeper knows of such a wait, so the admin asks each keeper in turn.
+func (k *Keeper) checkWholeOrBlocked(rec *group.Record, h catalog.Host, shelf group.ShelfID) error {
+	err := k.checkWhole(rec)
+	if err != nil && slices.Contains(k.mover.blocking(), repair.Leftover{Host: h.Num, Shelf: shelf}) {
+		return nil
+	}
+	return err
 }
 
 // checkUnlisted fails if a purge names a slot of a file that its group lists. A leftover
@@ -128,7 +138,7 @@ func (k *Keeper) purge(ctx context.Context, _ wire.Caller, signed identity.Signe
 }
 
 func (k *Keeper) purgeLeftover(ctx context.Context, h catalog.Host, rec *group.Record, shelf group.ShelfID, purge identity.Signed[wire.Purge]) error {
-	if err := k.checkWhole(rec); err != nil {
+	if err := k.checkWholeOrBlocked(rec, h, shelf); err != nil {
 		return err
 	}
 	l, err := k.leftoverOn(ctx, h, rec, shelf)

@@ -75,6 +75,26 @@ func (p *Planner) NoteHandover(mv *Move) {
 // to hand over another.
 func (p *Planner) AwaitingHandover() int { return len(p.leftovers.waiting) }
 
+// Leftover names a shelf that has no seat, and its host.
+type Leftover struct {
+	Host  group.HostNum
+	Shelf group.ShelfID
+}
+
+// Blocking returns the leftover shelves that a lost shelf waits for, and whose handover
+// has failed. Their groups cannot be whole until they have gone.
+func (p *Planner) Blocking() (blocking []Leftover) {
+	for lost := range p.leftovers.waiting {
+		for host, old := range p.leftovers.of[lost.Group] {
+			l := Leftover{host, group.ShelfID{Group: lost.Group, Index: old.index}}
+			if old.stuck && !slices.Contains(blocking, l) {
+				blocking = append(blocking, l)
+			}
+		}
+	}
+	return blocking
+}
+
 // prune forgets what was seen before a time, and the waits of needs that were met.
 func (l *leftovers) prune(before time.Time, needs []Need) {
 	maps.DeleteFunc(l.of, func(_ group.ID, hosts map[group.HostNum]leftover) bool {
