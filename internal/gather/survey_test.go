@@ -33,7 +33,15 @@ func TestABoastGainsNothing(t *testing.T) {
 		}
 		s.hosts[7].saidUp = 1 << 40
 		s.remake(0)
-		if costs := s.memory.costs(s.sources()[1:], time.Now()); slices.Min(costs) < 0 || slices.Max(costs) > 0.5 {
+		if s.memory.hosts[s.hosts[7].Peer.ID].logUp <= s.memory.hosts[s.hosts[8].Peer.ID].logUp {
+			t.Fatal("the boast was not heard")
+		}
+		// A cost also tells how the host's last answer fared on our link, which is
+		// chance. That part fades, and what the hosts said of their links does not.
+		if costs := s.memory.costs(s.sources()[1:], time.Now().Add(100*costHalfLife)); slices.Min(costs) < 0 || slices.Max(costs) > 1e-9 {
+			t.Errorf("the links alone give costs %v", costs)
+		}
+		if costs := s.memory.costs(s.sources()[1:], time.Now()); slices.Min(costs) < 0 || slices.Max(costs) >= costLacking {
 			t.Errorf("costs %v", costs)
 		}
 	})
