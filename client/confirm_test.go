@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -59,7 +60,7 @@ func (s *swarm) editOffers(keeper *wiretest.Node, edit func(*wire.OfferReply)) {
 
 func TestAKeepersWordAloneAcknowledgesNothing(t *testing.T) {
 	for name, lie := range falseAcknowledgements {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, testN+1)
 			lie(s, s.keepers[0])
 			if _, err := put(t.Context(), s.client(patient), randomFile(small)); CodeOf(err) != Busy && CodeOf(err) != Unavailable {
@@ -71,7 +72,7 @@ func TestAKeepersWordAloneAcknowledgesNothing(t *testing.T) {
 
 func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 	for name, lie := range falseAcknowledgements {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, data := newSwarm(t, 2, 3*testN), randomFile(small)
 			cargo, err := load(t.Context(), s.code, bytes.NewReader(data), small)
 			if err != nil {
@@ -91,31 +92,35 @@ func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 }
 
 func TestAReplacementThatIsAlreadyAHostIsRefused(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	s.alone = true
-	wire.PutSlot.Handle(s.hosts[0].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
-		return wire.None{}, wire.Errorf(wire.Failed, "a bad disk")
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		s.alone = true
+		wire.PutSlot.Handle(s.hosts[0].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
+			return wire.None{}, wire.Errorf(wire.Failed, "a bad disk")
+		})
+		s.editOffers(s.keepers[0], func(*wire.OfferReply) {})
+		wire.Replace.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.ReplaceRequest) (wire.Peer, error) {
+			return s.hosts[1].Peer, nil
+		})
+		_, err := put(t.Context(), s.client(patient), randomFile(small))
+		wantCode(t, err, Unavailable)
 	})
-	s.editOffers(s.keepers[0], func(*wire.OfferReply) {})
-	wire.Replace.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.ReplaceRequest) (wire.Peer, error) {
-		return s.hosts[1].Peer, nil
-	})
-	_, err := put(t.Context(), s.client(patient), randomFile(small))
-	wantCode(t, err, Unavailable)
 }
 
 func TestAStoreWaitsForAHostThatIsTooBusyToConfirm(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	var asked atomic.Int32
-	wire.Confirm.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, q wire.Confirmation) (wire.Answer, error) {
-		if asked.Add(1) < 3 {
-			return wire.Answer{}, wire.ErrHandingOver
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		var asked atomic.Int32
+		wire.Confirm.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, q wire.Confirmation) (wire.Answer, error) {
+			if asked.Add(1) < 3 {
+				return wire.Answer{}, wire.ErrHandingOver
+			}
+			return s.confirm(s.hosts[0])(ctx, from, q)
+		})
+		s.mustPut(s.client(patient), randomFile(small))
+		defer s.lock()()
+		if len(s.offers) != 1 || asked.Load() != 3 {
+			t.Errorf("it took %d offers and %d challenges", len(s.offers), asked.Load())
 		}
-		return s.confirm(s.hosts[0])(ctx, from, q)
 	})
-	s.mustPut(s.client(patient), randomFile(small))
-	defer s.lock()()
-	if len(s.offers) != 1 || asked.Load() != 3 {
-		t.Errorf("it took %d offers and %d challenges", len(s.offers), asked.Load())
-	}
 }

@@ -7,41 +7,47 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAConfigOutlivesTheKeepersThatItNames(t *testing.T) {
-	s := newSwarm(t, 2, 0)
-	first := s.keepers[0]
-	path := filepath.Join(t.TempDir(), "reader.toml")
-	if err := (config.Client{Invitation: s.invitation(first.Peer)}).Save(path); err != nil {
-		t.Fatal(err)
-	}
-	greet := func(when string) {
-		c, err := Open(path)
-		if err != nil {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 2, 0)
+		first := s.keepers[0]
+		path := filepath.Join(t.TempDir(), "reader.toml")
+		if err := (config.Client{Invitation: s.invitation(first.Peer)}).Save(path); err != nil {
 			t.Fatal(err)
 		}
-		defer c.Close()
-		if _, err := c.welcome(t.Context()); err != nil {
-			t.Fatalf("%s: %v", when, err)
+		greet := func(when string) {
+			c, err := Open(path, WithDialer(wiretest.Dial(t)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			if _, err := c.welcome(t.Context()); err != nil {
+				t.Fatalf("%s: %v", when, err)
+			}
 		}
-	}
-	greet("with the first keeper")
-	first.Stop()
-	greet("without it")
+		greet("with the first keeper")
+		first.Stop()
+		greet("without it")
+	})
 }
 
 func TestOneNewKeeperDoesNotDisplaceAllThatAreKnown(t *testing.T) {
-	path, keepers := filepath.Join(t.TempDir(), "reader.toml"), make([]wire.Peer, 4)
-	for i := range keepers {
-		keepers[i] = wire.Peer{ID: identity.ID{byte(1 + i)}, Addr: "keeper.test:1"}
-	}
-	s := newSwarm(t, 0, 0)
-	d, _ := openDirectory(path, s.invitation())
-	d.note(s.set, keepers[1:])
-	d.note(s.set, keepers[:1])
-	if _, saved := openDirectory(path, s.invitation()); !slices.Equal(saved, keepers[:3]) {
-		t.Errorf("the file has %v", saved)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		path, keepers := filepath.Join(t.TempDir(), "reader.toml"), make([]wire.Peer, 4)
+		for i := range keepers {
+			keepers[i] = wire.Peer{ID: identity.ID{byte(1 + i)}, Addr: "keeper.test:1"}
+		}
+		s := newSwarm(t, 0, 0)
+		d, _ := openDirectory(path, s.invitation())
+		d.note(s.set, keepers[1:])
+		d.note(s.set, keepers[:1])
+		if _, saved := openDirectory(path, s.invitation()); !slices.Equal(saved, keepers[:3]) {
+			t.Errorf("the file has %v", saved)
+		}
+	})
 }

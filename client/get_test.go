@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -43,93 +44,103 @@ func (s *swarm) location(cid ContentID) wire.Location {
 func at(locations ...wire.Location) wire.Whereabouts { return wire.Whereabouts{Locations: locations} }
 
 func TestRanges(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	const size = shortFile + 88<<10
-	c, data := s.client(patient), randomFile(size)
-	cid := s.mustPut(c, data)
-	file, err := c.Find(t.Context(), cid)
-	if err != nil || file.Size() != size {
-		t.Fatalf("found %v, %v", file, err)
-	}
-	edges := []int64{0, 1, 256 << 10, shortFile - 1, shortFile, size - 1, size, size + 7}
-	for i, from := range edges {
-		for _, to := range edges[i:] {
-			var direct, found bytes.Buffer
-			err := errors.Join(c.GetRange(t.Context(), cid, &direct, from, to), file.CopyRange(t.Context(), &found, from, to))
-			want := data[min(from, size):min(to, size)]
-			if err != nil || !bytes.Equal(direct.Bytes(), want) || !bytes.Equal(found.Bytes(), want) {
-				t.Errorf("%d to %d: got %d and %d bytes, %v", from, to, direct.Len(), found.Len(), err)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		const size = shortFile + 88<<10
+		c, data := s.client(patient), randomFile(size)
+		cid := s.mustPut(c, data)
+		file, err := c.Find(t.Context(), cid)
+		if err != nil || file.Size() != size {
+			t.Fatalf("found %v, %v", file, err)
+		}
+		edges := []int64{0, 1, 256 << 10, shortFile - 1, shortFile, size - 1, size, size + 7}
+		for i, from := range edges {
+			for _, to := range edges[i:] {
+				var direct, found bytes.Buffer
+				err := errors.Join(c.GetRange(t.Context(), cid, &direct, from, to), file.CopyRange(t.Context(), &found, from, to))
+				want := data[min(from, size):min(to, size)]
+				if err != nil || !bytes.Equal(direct.Bytes(), want) || !bytes.Equal(found.Bytes(), want) {
+					t.Errorf("%d to %d: got %d and %d bytes, %v", from, to, direct.Len(), found.Len(), err)
+				}
 			}
 		}
-	}
-	wantCode(t, c.GetRange(t.Context(), cid, io.Discard, 5, 4), Usage)
+		wantCode(t, c.GetRange(t.Context(), cid, io.Discard, 5, 4), Usage)
+	})
 }
 
 func TestAShortFileIsReadAtOnce(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, data := s.client(patient), randomFile(shortFile)
-	file, err := c.Find(t.Context(), s.mustPut(c, data))
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, host := range s.hosts {
-		wire.ReadShelf.Handle(host.Server, s.readShelf(host, func(int64) bool { return true }))
-	}
-	var got bytes.Buffer
-	if err := file.CopyRange(t.Context(), &got, 0, shortFile); err != nil || !bytes.Equal(got.Bytes(), data) {
-		t.Errorf("after Find, got %d bytes and %v", got.Len(), err)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(shortFile)
+		file, err := c.Find(t.Context(), s.mustPut(c, data))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, host := range s.hosts {
+			wire.ReadShelf.Handle(host.Server, s.readShelf(host, func(int64) bool { return true }))
+		}
+		var got bytes.Buffer
+		if err := file.CopyRange(t.Context(), &got, 0, shortFile); err != nil || !bytes.Equal(got.Bytes(), data) {
+			t.Errorf("after Find, got %d bytes and %v", got.Len(), err)
+		}
+	})
 }
 
 func TestNotFoundTakesAKeeperThatIsSure(t *testing.T) {
-	s := newSwarm(t, 3, 0)
-	c := s.client(patient)
-	wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 3, 0)
+		c := s.client(patient)
+		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
 
-	s.answerWith(func(int, bool) wire.Whereabouts { return wire.Whereabouts{} })
-	wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
+		s.answerWith(func(int, bool) wire.Whereabouts { return wire.Whereabouts{} })
+		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
 
-	s.answerWith(func(keeper int, fresh bool) wire.Whereabouts { return wire.Whereabouts{Never: keeper == 1 && fresh} })
-	wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
+		s.answerWith(func(keeper int, fresh bool) wire.Whereabouts { return wire.Whereabouts{Never: keeper == 1 && fresh} })
+		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
+	})
 }
 
 func TestOneKeeperThatKnowsIsEnough(t *testing.T) {
-	s := newSwarm(t, 3, testN)
-	c, data := s.client(patient), randomFile(small)
-	loc := s.location(s.mustPut(c, data))
-	stale := loc
-	stale.Sources = loc.Sources[:testK-1]
-	for _, others := range []wire.Whereabouts{{}, at(stale)} {
-		s.answerWith(func(keeper int, fresh bool) wire.Whereabouts {
-			if keeper == 2 && fresh {
-				return at(loc)
-			}
-			return others
-		})
-		mustGet(t, c, loc.Place.Entry.CID, data)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 3, testN)
+		c, data := s.client(patient), randomFile(small)
+		loc := s.location(s.mustPut(c, data))
+		stale := loc
+		stale.Sources = loc.Sources[:testK-1]
+		for _, others := range []wire.Whereabouts{{}, at(stale)} {
+			s.answerWith(func(keeper int, fresh bool) wire.Whereabouts {
+				if keeper == 2 && fresh {
+					return at(loc)
+				}
+				return others
+			})
+			mustGet(t, c, loc.Place.Entry.CID, data)
+		}
+	})
 }
 
 func TestFalseLocationsAreOnlyADelay(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, data := s.client(patient), randomFile(small)
-	loc := s.location(s.mustPut(c, data))
-	cid := loc.Place.Entry.CID
-	other := s.location(s.mustPut(c, randomFile(10)))
-	renamed, empty, invalid := other, loc, loc
-	renamed.Place.Entry.CID, empty.Place.Entry.Size, invalid.Place.Entry.Code.K = cid, 0, 0
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(small)
+		loc := s.location(s.mustPut(c, data))
+		cid := loc.Place.Entry.CID
+		other := s.location(s.mustPut(c, randomFile(10)))
+		renamed, empty, invalid := other, loc, loc
+		renamed.Place.Entry.CID, empty.Place.Entry.Size, invalid.Place.Entry.Code.K = cid, 0, 0
 
-	s.answerWith(func(int, bool) wire.Whereabouts { return at(other, renamed, empty, invalid) })
-	var got bytes.Buffer
-	wantCode(t, c.Get(t.Context(), cid, &got), Unavailable)
-	wantCode(t, c.GetRange(t.Context(), cid, &got, 50, 60), Unavailable)
-	_, err := c.Find(t.Context(), cid)
-	if wantCode(t, err, Unavailable); got.Len() > 0 {
-		t.Fatalf("wrote %d bytes of another file", got.Len())
-	}
+		s.answerWith(func(int, bool) wire.Whereabouts { return at(other, renamed, empty, invalid) })
+		var got bytes.Buffer
+		wantCode(t, c.Get(t.Context(), cid, &got), Unavailable)
+		wantCode(t, c.GetRange(t.Context(), cid, &got, 50, 60), Unavailable)
+		_, err := c.Find(t.Context(), cid)
+		if wantCode(t, err, Unavailable); got.Len() > 0 {
+			t.Fatalf("wrote %d bytes of another file", got.Len())
+		}
 
-	s.answerWith(func(int, bool) wire.Whereabouts { return at(other, renamed, empty, invalid, loc) })
-	mustGet(t, c, cid, data)
+		s.answerWith(func(int, bool) wire.Whereabouts { return at(other, renamed, empty, invalid, loc) })
+		mustGet(t, c, cid, data)
+	})
 }
 
 // answerInPages has every keeper give one of these pages for each look-up.
@@ -145,88 +156,93 @@ func (s *swarm) answerInPages(pages ...wire.Whereabouts) {
 }
 
 func TestAFileIsFoundBehindPagesOfFalseLocations(t *testing.T) {
-	s, c := newProvingSwarm(t)
-	data := randomFile(small)
-	loc := s.location(s.mustPut(c, data))
-	cid := loc.Place.Entry.CID
-	other := s.location(s.mustPut(c, randomFile(10)))
-	renamed := other
-	renamed.Place.Entry.CID = cid
+	simtest.Run(t, func(t *testing.T) {
+		s, c := newProvingSwarm(t)
+		data := randomFile(small)
+		loc := s.location(s.mustPut(c, data))
+		cid := loc.Place.Entry.CID
+		other := s.location(s.mustPut(c, randomFile(10)))
+		renamed := other
+		renamed.Place.Entry.CID = cid
 
-	s.answerInPages(at(renamed), at(other), at(other, loc))
-	mustGet(t, c, cid, data)
-	if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil {
-		t.Errorf("%+v", v)
-	}
+		s.answerInPages(at(renamed), at(other), at(other, loc))
+		mustGet(t, c, cid, data)
+		if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil {
+			t.Errorf("%+v", v)
+		}
 
-	// The last of a page is not the last of all, so it gets only a turn.
-	stalling := loc
-	stalling.Group = group.NewID()
-	for _, host := range s.hosts {
-		serve := s.readShelf(host, nil)
-		wire.ReadShelf.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
-			if req.Shelf.Group == stalling.Group {
-				return sleep(ctx, time.Hour)
-			}
-			return serve(ctx, from, req, w)
-		})
-	}
-	s.answerInPages(at(stalling), at(loc))
-	mustGet(t, c, cid, data)
+		// The last of a page is not the last of all, so it gets only a turn.
+		stalling := loc
+		stalling.Group = group.NewID()
+		for _, host := range s.hosts {
+			serve := s.readShelf(host, nil)
+			wire.ReadShelf.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+				if req.Shelf.Group == stalling.Group {
+					return sleep(ctx, time.Hour)
+				}
+				return serve(ctx, from, req, w)
+			})
+		}
+		s.answerInPages(at(stalling), at(loc))
+		mustGet(t, c, cid, data)
+	})
 }
 
 func TestReadResumesAtAnotherLocation(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, data := s.client(patient), randomFile(large)
-	loc := s.location(s.mustPut(c, data))
-	front, back := loc, loc
-	front.Sources, back.Sources = loc.Sources[:testK], loc.Sources[testK:]
-	for i, host := range s.hosts {
-		wire.ReadShelf.Handle(host.Server, s.readShelf(host, func(stripe int64) bool { return (stripe < 8) == (i >= testK) }))
-	}
-	s.answerWith(func(_ int, fresh bool) wire.Whereabouts {
-		if fresh {
-			return at(back)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(large)
+		loc := s.location(s.mustPut(c, data))
+		front, back := loc, loc
+		front.Sources, back.Sources = loc.Sources[:testK], loc.Sources[testK:]
+		for i, host := range s.hosts {
+			wire.ReadShelf.Handle(host.Server, s.readShelf(host, func(stripe int64) bool { return (stripe < 8) == (i >= testK) }))
 		}
-		return at(front)
+		s.answerWith(func(_ int, fresh bool) wire.Whereabouts {
+			if fresh {
+				return at(back)
+			}
+			return at(front)
+		})
+		mustGet(t, c, loc.Place.Entry.CID, data)
 	})
-	mustGet(t, c, loc.Place.Entry.CID, data)
 }
 
 func TestAReaderDoesNotWaitOnAStallerOnceThereAreOtherSources(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, data := s.client(patient), randomFile(small)
-	loc := s.location(s.mustPut(c, data))
-	thin := loc
-	thin.Sources = loc.Sources[:testK]
-	// Only a look-up made while the staller is still being read brings the others.
-	var stalling atomic.Int32
-	for _, host := range s.hosts {
-		if host.Peer == thin.Sources[0].Peer {
-			wire.ReadShelf.Handle(host.Server, func(ctx context.Context, _ wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
-				stalling.Add(1)
-				defer stalling.Add(-1)
-				return sleep(ctx, time.Hour)
-			})
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(small)
+		loc := s.location(s.mustPut(c, data))
+		thin := loc
+		thin.Sources = loc.Sources[:testK]
+		// Only a look-up made while the staller is still being read brings the others.
+		var stalling atomic.Int32
+		for _, host := range s.hosts {
+			if host.Peer == thin.Sources[0].Peer {
+				wire.ReadShelf.Handle(host.Server, func(ctx context.Context, _ wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
+					stalling.Add(1)
+					defer stalling.Add(-1)
+					return sleep(ctx, time.Hour)
+				})
+			}
 		}
-	}
-	var relocated atomic.Bool
-	s.answerWith(func(int, bool) wire.Whereabouts {
-		if stalling.Load() > 0 || relocated.Load() {
-			relocated.Store(true)
-			return at(loc)
-		}
-		return at(thin)
+		var relocated atomic.Bool
+		s.answerWith(func(int, bool) wire.Whereabouts {
+			if stalling.Load() > 0 || relocated.Load() {
+				relocated.Store(true)
+				return at(loc)
+			}
+			return at(thin)
+		})
+		mustGet(t, c, loc.Place.Entry.CID, data)
 	})
-	mustGet(t, c, loc.Place.Entry.CID, data)
 }
 
 // Keepers disagree while hosts come and go. The location that one of them lured
 // a reader from has not failed, and the one that it named need not be asked for again.
 func TestAReaderThatRelocatesLosesNeitherLocation(t *testing.T) {
-	t.Parallel()
 	for _, lure := range []string{"true", "stale"} {
-		t.Run(lure, func(t *testing.T) {
+		simtest.RunNamed(t, lure, func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
 			c, data := s.client(patient), randomFile(small)
 			better := s.location(s.mustPut(c, data))
@@ -255,52 +271,56 @@ func TestAReaderThatRelocatesLosesNeitherLocation(t *testing.T) {
 }
 
 func TestALocationsTurnAllowsForSlowRoundTrips(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, data := s.client(patient), randomFile(small)
-	usual := c.timing()
-	usual.limit = patient
-	c.timingOf = func(settings.Deadline) timing { return usual }
-	loc := s.location(s.mustPut(c, data))
-	for _, host := range s.hosts {
-		serve := s.readShelf(host, nil)
-		wire.ReadShelf.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
-			if req.Shelf.Group != loc.Group {
-				t.Error("the reader left a location that was serving")
-			}
-			return cmp.Or(sleep(ctx, firstTurn+firstTurn/8), serve(ctx, from, req, w))
-		})
-	}
-	var learning sync.WaitGroup
-	for range 16 {
-		learning.Go(func() { mustGet(t, c, loc.Place.Entry.CID, data) })
-	}
-	learning.Wait()
-	second := loc
-	second.Group = group.NewID()
-	s.answerWith(func(int, bool) wire.Whereabouts { return at(loc, second) })
-	mustGet(t, c, loc.Place.Entry.CID, data)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(small)
+		usual := c.timing()
+		usual.limit = patient
+		c.timingOf = func(settings.Deadline) timing { return usual }
+		loc := s.location(s.mustPut(c, data))
+		for _, host := range s.hosts {
+			serve := s.readShelf(host, nil)
+			wire.ReadShelf.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+				if req.Shelf.Group != loc.Group {
+					t.Error("the reader left a location that was serving")
+				}
+				return cmp.Or(sleep(ctx, firstTurn+firstTurn/8), serve(ctx, from, req, w))
+			})
+		}
+		var learning sync.WaitGroup
+		for range 16 {
+			learning.Go(func() { mustGet(t, c, loc.Place.Entry.CID, data) })
+		}
+		learning.Wait()
+		second := loc
+		second.Group = group.NewID()
+		s.answerWith(func(int, bool) wire.Whereabouts { return at(loc, second) })
+		mustGet(t, c, loc.Place.Entry.CID, data)
+	})
 }
 
 func TestAReaderAsksAgainWhenNoKeeperGaveASecondOpinion(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, data := s.client(patient), randomFile(small)
-	usual := c.timing()
-	usual.brief = patient
-	c.timingOf = func(settings.Deadline) timing { return usual }
-	loc := s.location(s.mustPut(c, data))
-	stale := loc
-	stale.Sources = loc.Sources[:testK-1]
-	var lookups atomic.Int32
-	wire.Lookup.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.LookupRequest) ([]wire.Whereabouts, error) {
-		switch lookups.Add(1) {
-		case 1:
-			return []wire.Whereabouts{at(stale)}, nil
-		case 2:
-			return nil, wire.Errorf(wire.Unavailable, "restarting")
-		}
-		return []wire.Whereabouts{at(loc)}, nil
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(small)
+		usual := c.timing()
+		usual.brief = patient
+		c.timingOf = func(settings.Deadline) timing { return usual }
+		loc := s.location(s.mustPut(c, data))
+		stale := loc
+		stale.Sources = loc.Sources[:testK-1]
+		var lookups atomic.Int32
+		wire.Lookup.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.LookupRequest) ([]wire.Whereabouts, error) {
+			switch lookups.Add(1) {
+			case 1:
+				return []wire.Whereabouts{at(stale)}, nil
+			case 2:
+				return nil, wire.Errorf(wire.Unavailable, "restarting")
+			}
+			return []wire.Whereabouts{at(loc)}, nil
+		})
+		mustGet(t, c, loc.Place.Entry.CID, data)
 	})
-	mustGet(t, c, loc.Place.Entry.CID, data)
 }
 
 func TestALookUpThatFailsBehindOurOwnReadsIsTriedAgain(t *testing.T) {
@@ -310,7 +330,7 @@ func TestALookUpThatFailsBehindOurOwnReadsIsTriedAgain(t *testing.T) {
 		lost    int32
 		found   bool
 	}{{false, 0, 2, false}, {true, 0, 3, true}, {true, 0, 100, false}, {true, patient, maxFruitless + 2, true}} {
-		t.Run(fmt.Sprint(c), func(t *testing.T) {
+		simtest.RunNamed(t, fmt.Sprint(c), func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
 			client, data := s.client(patient), randomFile(small)
 			usual := client.timing()
@@ -340,22 +360,24 @@ func TestALookUpThatFailsBehindOurOwnReadsIsTriedAgain(t *testing.T) {
 }
 
 func TestTooFewHostsIsUnavailableWhateverKeepersSayNext(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, data := s.client(patient), randomFile(small)
-	loc := s.location(s.mustPut(c, data))
-	for _, host := range s.hosts[:testN-testK] {
-		host.Stop()
-	}
-	mustGet(t, c, loc.Place.Entry.CID, data)
-
-	s.hosts[testN-testK].Stop()
-	s.answerWith(func(_ int, fresh bool) wire.Whereabouts {
-		if fresh {
-			return wire.Whereabouts{Never: true}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(small)
+		loc := s.location(s.mustPut(c, data))
+		for _, host := range s.hosts[:testN-testK] {
+			host.Stop()
 		}
-		return at(loc)
+		mustGet(t, c, loc.Place.Entry.CID, data)
+
+		s.hosts[testN-testK].Stop()
+		s.answerWith(func(_ int, fresh bool) wire.Whereabouts {
+			if fresh {
+				return wire.Whereabouts{Never: true}
+			}
+			return at(loc)
+		})
+		wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
 	})
-	wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
 }
 
 type writerFunc func([]byte) (int, error)
@@ -363,94 +385,102 @@ type writerFunc func([]byte) (int, error)
 func (f writerFunc) Write(p []byte) (int, error) { return f(p) }
 
 func TestWritersErrorIsNotTheSwarms(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, full := s.client(patient), errors.New("disk full")
-	err := c.Get(t.Context(), s.mustPut(c, randomFile(small)), writerFunc(func([]byte) (int, error) { return 0, full }))
-	if wantCode(t, err, Failed); !errors.Is(err, full) {
-		t.Fatalf("got %v", err)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, full := s.client(patient), errors.New("disk full")
+		err := c.Get(t.Context(), s.mustPut(c, randomFile(small)), writerFunc(func([]byte) (int, error) { return 0, full }))
+		if wantCode(t, err, Failed); !errors.Is(err, full) {
+			t.Fatalf("got %v", err)
+		}
+	})
 }
 
 func TestLookupsShareCallsOnlyWhenTheyWouldWait(t *testing.T) {
-	s := newSwarm(t, 1, 0)
-	c := s.client(patient)
-	const readers = 50
-	var calls, asked atomic.Int32
-	wire.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
-		calls.Add(1)
-		asked.Add(int32(len(req.CIDs)))
-		for waiting := 0; int(asked.Load())+waiting < readers && sleep(ctx, time.Millisecond) == nil; {
-			c.lookups.mu.Lock()
-			waiting = len(c.lookups.queue)
-			c.lookups.mu.Unlock()
-		}
-		found := make([]wire.Whereabouts, len(req.CIDs))
-		for i, cid := range req.CIDs {
-			found[i].Never = cid[0]%2 == 0
-		}
-		return found, nil
-	})
-	var wg sync.WaitGroup
-	for i := range byte(readers) {
-		wg.Go(func() {
-			if a := c.lookUp(t.Context(), ContentID{i}); a.err != nil || a.Never != (i%2 == 0) {
-				t.Errorf("reader %d got %+v", i, a)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, 0)
+		c := s.client(patient)
+		const readers = 50
+		var calls, asked atomic.Int32
+		wire.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
+			calls.Add(1)
+			asked.Add(int32(len(req.CIDs)))
+			for waiting := 0; int(asked.Load())+waiting < readers && sleep(ctx, time.Millisecond) == nil; {
+				c.lookups.mu.Lock()
+				waiting = len(c.lookups.queue)
+				c.lookups.mu.Unlock()
 			}
+			found := make([]wire.Whereabouts, len(req.CIDs))
+			for i, cid := range req.CIDs {
+				found[i].Never = cid[0]%2 == 0
+			}
+			return found, nil
 		})
-	}
-	wg.Wait()
-	if calls.Load() > maxBatches+1 {
-		t.Fatalf("%d calls for %d readers", calls.Load(), readers)
-	}
+		var wg sync.WaitGroup
+		for i := range byte(readers) {
+			wg.Go(func() {
+				if a := c.lookUp(t.Context(), ContentID{i}); a.err != nil || a.Never != (i%2 == 0) {
+					t.Errorf("reader %d got %+v", i, a)
+				}
+			})
+		}
+		wg.Wait()
+		if calls.Load() > maxBatches+1 {
+			t.Fatalf("%d calls for %d readers", calls.Load(), readers)
+		}
+	})
 }
 
 func TestLiarIsReported(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c := s.client(patient)
-	heard := make(chan wire.Complaint, 1)
-	wire.Complain.Handle(s.keepers[0].Server, func(_ context.Context, _ wire.Caller, complaint wire.Complaint) (wire.None, error) {
-		heard <- complaint
-		return wire.None{}, nil
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c := s.client(patient)
+		heard := make(chan wire.Complaint, 1)
+		wire.Complain.Handle(s.keepers[0].Server, func(_ context.Context, _ wire.Caller, complaint wire.Complaint) (wire.None, error) {
+			heard <- complaint
+			return wire.None{}, nil
+		})
+		data := randomFile(small)
+		loc := s.location(s.mustPut(c, data))
+		liar := s.hosts[0]
+		wire.ReadShelf.Handle(liar.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+			return s.readShelf(liar, nil)(ctx, from, req, writerFunc(func(p []byte) (int, error) {
+				p[len(p)/2]++
+				return w.Write(p)
+			}))
+		})
+		loc.Sources = loc.Sources[:testK] // so that the liar must be asked
+		s.answerWith(func(int, bool) wire.Whereabouts { return at(loc) })
+		wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
+		c.errands.flush(patient)
+		if len(heard) == 0 || (<-heard).Host != liar.Peer.ID {
+			t.Fatal("no keeper heard of the liar")
+		}
 	})
-	data := randomFile(small)
-	loc := s.location(s.mustPut(c, data))
-	liar := s.hosts[0]
-	wire.ReadShelf.Handle(liar.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
-		return s.readShelf(liar, nil)(ctx, from, req, writerFunc(func(p []byte) (int, error) {
-			p[len(p)/2]++
-			return w.Write(p)
-		}))
-	})
-	loc.Sources = loc.Sources[:testK] // so that the liar must be asked
-	s.answerWith(func(int, bool) wire.Whereabouts { return at(loc) })
-	wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
-	c.errands.flush(patient)
-	if len(heard) == 0 || (<-heard).Host != liar.Peer.ID {
-		t.Fatal("no keeper heard of the liar")
-	}
 }
 
 func TestTimeoutIsUnavailable(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	cid := s.mustPut(s.client(patient), randomFile(small))
-	timesOut := func(c *Client) {
-		t.Helper()
-		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		defer cancel()
-		err := c.Get(ctx, cid, io.Discard)
-		if wantCode(t, err, Unavailable); !errors.Is(err, context.DeadlineExceeded) {
-			t.Fatalf("got %v", err)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		cid := s.mustPut(s.client(patient), randomFile(small))
+		timesOut := func(c *Client) {
+			t.Helper()
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			defer cancel()
+			err := c.Get(ctx, cid, io.Discard)
+			if wantCode(t, err, Unavailable); !errors.Is(err, context.DeadlineExceeded) {
+				t.Fatalf("got %v", err)
+			}
 		}
-	}
-	timesOut(s.client(patient, WithRate(1<<10)))
-	for _, host := range s.hosts {
-		wire.ReadShelf.Handle(host.Server, func(ctx context.Context, _ wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
-			return sleep(ctx, time.Hour)
-		})
-	}
-	timesOut(s.client(patient))
-	wire.Lookup.Handle(s.keepers[0].Server, hang[wire.LookupRequest, []wire.Whereabouts])
-	timesOut(s.client(patient))
+		timesOut(s.client(patient, WithRate(1<<10)))
+		for _, host := range s.hosts {
+			wire.ReadShelf.Handle(host.Server, func(ctx context.Context, _ wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
+				return sleep(ctx, time.Hour)
+			})
+		}
+		timesOut(s.client(patient))
+		wire.Lookup.Handle(s.keepers[0].Server, hang[wire.LookupRequest, []wire.Whereabouts])
+		timesOut(s.client(patient))
+	})
 }
 
 func TestAReaderWithADeadlineWaitsForKeepersThatAreDownOrUnsure(t *testing.T) {
@@ -458,7 +488,7 @@ func TestAReaderWithADeadlineWaitsForKeepersThatAreDownOrUnsure(t *testing.T) {
 		"down":      func() ([]wire.Whereabouts, error) { return nil, wire.Errorf(wire.Unavailable, "restarting") },
 		"just back": func() ([]wire.Whereabouts, error) { return []wire.Whereabouts{{}}, nil },
 	} {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
 			c := s.client(patient)
 			cid, back := s.mustPut(c, randomFile(small)), time.Now().Add(5*c.timing().brief)
@@ -476,13 +506,15 @@ func TestAReaderWithADeadlineWaitsForKeepersThatAreDownOrUnsure(t *testing.T) {
 }
 
 func TestAReaderWithADeadlineDoesNotWaitOutADenial(t *testing.T) {
-	s := newSwarm(t, 1, 0)
-	wire.Lookup.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.LookupRequest) ([]wire.Whereabouts, error) {
-		return nil, wire.Errorf(wire.Denied, "revoked")
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, 0)
+		wire.Lookup.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.LookupRequest) ([]wire.Whereabouts, error) {
+			return nil, wire.Errorf(wire.Denied, "revoked")
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), patient)
+		defer cancel()
+		if wantCode(t, s.client(patient).Get(ctx, ContentID{1}, io.Discard), Denied); ctx.Err() != nil {
+			t.Error("it waited until its deadline")
+		}
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), patient)
-	defer cancel()
-	if wantCode(t, s.client(patient).Get(ctx, ContentID{1}, io.Discard), Denied); ctx.Err() != nil {
-		t.Error("it waited until its deadline")
-	}
 }

@@ -16,27 +16,30 @@ import (
 	"lukechampine.com/blake3"
 
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func TestRoundTrip(t *testing.T) {
-	s := newSwarm(t, 3, testN)
-	c := s.client(patient)
-	if isSmall(slot.Entry{Size: large, Code: s.code}) || !isSmall(slot.Entry{Size: small, Code: s.code}) {
-		t.Fatal("the tests' sizes no longer cover both ways of sending")
-	}
-	for _, size := range []int{0, 1, small, 256 << 10, spoolInMemory, 1<<20 + 1, large} {
-		data := randomFile(size)
-		cid, n, err := c.PutStream(t.Context(), iotest.HalfReader(bytes.NewReader(data)))
-		if err != nil || n != int64(size) || cid != blake3.Sum256(data) {
-			t.Fatalf("put of %d bytes gave %v, %d, %v", size, cid, n, err)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 3, testN)
+		c := s.client(patient)
+		if isSmall(slot.Entry{Size: large, Code: s.code}) || !isSmall(slot.Entry{Size: small, Code: s.code}) {
+			t.Fatal("the tests' sizes no longer cover both ways of sending")
 		}
-		var got bytes.Buffer
-		if err := c.Get(t.Context(), cid, &got); err != nil || !bytes.Equal(got.Bytes(), data) {
-			t.Fatalf("get of %d bytes gave %d, %v", size, got.Len(), err)
+		for _, size := range []int{0, 1, small, 256 << 10, spoolInMemory, 1<<20 + 1, large} {
+			data := randomFile(size)
+			cid, n, err := c.PutStream(t.Context(), iotest.HalfReader(bytes.NewReader(data)))
+			if err != nil || n != int64(size) || cid != blake3.Sum256(data) {
+				t.Fatalf("put of %d bytes gave %v, %d, %v", size, cid, n, err)
+			}
+			var got bytes.Buffer
+			if err := c.Get(t.Context(), cid, &got); err != nil || !bytes.Equal(got.Bytes(), data) {
+				t.Fatalf("get of %d bytes gave %d, %v", size, got.Len(), err)
+			}
 		}
-	}
+	})
 }
 
 type readerAtFunc func([]byte, int64) (int, error)
@@ -44,49 +47,55 @@ type readerAtFunc func([]byte, int64) (int, error)
 func (f readerAtFunc) ReadAt(p []byte, at int64) (int, error) { return f(p, at) }
 
 func TestRefusedBeforeAnythingIsRead(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	untouchable := readerAtFunc(func([]byte, int64) (int, error) { panic("read") })
-	if _, err := s.client(patient).Put(t.Context(), untouchable, MaxFileSize+1); !errors.Is(err, ErrTooLarge) {
-		t.Fatalf("a file over the limit gave %v", err)
-	}
-	_, err := s.clientAs(s.network.Anyone(), patient).Put(t.Context(), untouchable, 1)
-	wantCode(t, err, Denied)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		untouchable := readerAtFunc(func([]byte, int64) (int, error) { panic("read") })
+		if _, err := s.client(patient).Put(t.Context(), untouchable, MaxFileSize+1); !errors.Is(err, ErrTooLarge) {
+			t.Fatalf("a file over the limit gave %v", err)
+		}
+		_, err := s.clientAs(s.network.Anyone(), patient).Put(t.Context(), untouchable, 1)
+		wantCode(t, err, Denied)
+	})
 }
 
 func TestFileThatChangesBetweenPassesIsNotAcknowledged(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	data, passes := randomFile(large), 0
-	fickle := readerAtFunc(func(p []byte, at int64) (int, error) {
-		if at == 0 {
-			passes++
-			data[large/2] = byte(passes)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		data, passes := randomFile(large), 0
+		fickle := readerAtFunc(func(p []byte, at int64) (int, error) {
+			if at == 0 {
+				passes++
+				data[large/2] = byte(passes)
+			}
+			return bytes.NewReader(data).ReadAt(p, at)
+		})
+		if _, err := s.client(patient).Put(t.Context(), fickle, large); !errors.Is(err, ErrChanged) {
+			t.Fatalf("got %v", err)
 		}
-		return bytes.NewReader(data).ReadAt(p, at)
+		defer s.lock()()
+		if len(s.stored) != 0 || len(s.abandons) != 1 {
+			t.Fatalf("stored %d files, and abandoned %v: want one ticket given back", len(s.stored), s.abandons)
+		}
 	})
-	if _, err := s.client(patient).Put(t.Context(), fickle, large); !errors.Is(err, ErrChanged) {
-		t.Fatalf("got %v", err)
-	}
-	defer s.lock()()
-	if len(s.stored) != 0 || len(s.abandons) != 1 {
-		t.Fatalf("stored %d files, and abandoned %v: want one ticket given back", len(s.stored), s.abandons)
-	}
 }
 
 func TestFileThatGrowsIsNotAcknowledged(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	path := filepath.Join(t.TempDir(), "log")
-	if err := os.WriteFile(path, randomFile(small), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
-		if err := os.Truncate(path, small+1); err != nil {
-			t.Error(err)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		path := filepath.Join(t.TempDir(), "log")
+		if err := os.WriteFile(path, randomFile(small), 0o600); err != nil {
+			t.Fatal(err)
 		}
-		return s.offer(ctx, from, req)
+		wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+			if err := os.Truncate(path, small+1); err != nil {
+				t.Error(err)
+			}
+			return s.offer(ctx, from, req)
+		})
+		if _, _, err := s.client(patient).PutFile(t.Context(), path); !errors.Is(err, ErrChanged) {
+			t.Fatalf("got %v", err)
+		}
 	})
-	if _, _, err := s.client(patient).PutFile(t.Context(), path); !errors.Is(err, ErrChanged) {
-		t.Fatalf("got %v", err)
-	}
 }
 
 // badHosts are the ways in which a host can fail a store.
@@ -120,9 +129,8 @@ func patienceFor(name string) time.Duration {
 }
 
 func TestBadHostIsAvoided(t *testing.T) {
-	t.Parallel()
 	for name, handler := range badHosts {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, testN+1)
 			wire.PutSlot.Handle(s.hosts[3].Server, handler)
 			s.mustPut(s.client(patienceFor(name)), randomFile(small))
@@ -135,9 +143,8 @@ func TestBadHostIsAvoided(t *testing.T) {
 }
 
 func TestBadHostIsSwappedInAGroupOfOne(t *testing.T) {
-	t.Parallel()
 	for name, handler := range badHosts {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, 2*testN)
 			s.alone = true
 			wire.PutSlot.Handle(s.hosts[3].Server, handler)
@@ -153,140 +160,156 @@ func TestBadHostIsSwappedInAGroupOfOne(t *testing.T) {
 }
 
 func TestAHostThatFailsOnlyThisClientHasASecondChanceAndNoThird(t *testing.T) {
-	s := newSwarm(t, 1, testN+1)
-	s.alone = true
-	var uploads atomic.Int32
-	wire.PutSlot.Handle(s.hosts[3].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
-		uploads.Add(1)
-		return wire.None{}, wire.Errorf(wire.Denied, "no")
-	})
-	wire.Replace.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.ReplaceRequest) (wire.Peer, error) {
-		if !req.Insist {
-			return wire.Peer{}, wire.ErrHostSound
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN+1)
+		s.alone = true
+		var uploads atomic.Int32
+		wire.PutSlot.Handle(s.hosts[3].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
+			uploads.Add(1)
+			return wire.None{}, wire.Errorf(wire.Denied, "no")
+		})
+		wire.Replace.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.ReplaceRequest) (wire.Peer, error) {
+			if !req.Insist {
+				return wire.Peer{}, wire.ErrHostSound
+			}
+			return s.replace(ctx, from, req)
+		})
+		s.mustPut(s.client(patient), randomFile(small))
+		defer s.lock()()
+		if uploads.Load() != 2 || len(s.offers) != 1 {
+			t.Fatalf("it was sent %d slots, in %d offers", uploads.Load(), len(s.offers))
 		}
-		return s.replace(ctx, from, req)
 	})
-	s.mustPut(s.client(patient), randomFile(small))
-	defer s.lock()()
-	if uploads.Load() != 2 || len(s.offers) != 1 {
-		t.Fatalf("it was sent %d slots, in %d offers", uploads.Load(), len(s.offers))
-	}
 }
 
 func TestSlowHostIsWaitedForWhenThereIsNoOther(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	slow := s.hosts[0]
-	s.lease = impatient
-	wire.PutSlot.Handle(slow.Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
-		if err := sleep(ctx, impatient*3/2); err != nil {
-			return wire.None{}, err
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		slow := s.hosts[0]
+		s.lease = impatient
+		wire.PutSlot.Handle(slow.Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+			if err := sleep(ctx, impatient*3/2); err != nil {
+				return wire.None{}, err
+			}
+			return s.putSlot(slow)(ctx, from, req, body)
+		})
+		s.mustPut(s.client(impatient), randomFile(small))
+		defer s.lock()()
+		if s.renewals == 0 {
+			t.Fatal("the ticket was never renewed")
 		}
-		return s.putSlot(slow)(ctx, from, req, body)
 	})
-	s.mustPut(s.client(impatient), randomFile(small))
-	defer s.lock()()
-	if s.renewals == 0 {
-		t.Fatal("the ticket was never renewed")
-	}
 }
 
 func TestBusyHostIsWaitedForUnderTheSameTicket(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	var calls atomic.Int32
-	wire.PutSlot.Handle(s.hosts[1].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
-		if calls.Add(1) < 3 {
-			return wire.None{}, wire.Errorf(wire.Busy, "later")
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		var calls atomic.Int32
+		wire.PutSlot.Handle(s.hosts[1].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+			if calls.Add(1) < 3 {
+				return wire.None{}, wire.Errorf(wire.Busy, "later")
+			}
+			return s.putSlot(s.hosts[1])(ctx, from, req, body)
+		})
+		s.mustPut(s.client(patient), randomFile(large))
+		defer s.lock()()
+		if len(s.offers) != 1 || s.uploads[s.hosts[0].Peer.ID] != 1 {
+			t.Fatalf("%d offers, and uploads %v", len(s.offers), s.uploads)
 		}
-		return s.putSlot(s.hosts[1])(ctx, from, req, body)
 	})
-	s.mustPut(s.client(patient), randomFile(large))
-	defer s.lock()()
-	if len(s.offers) != 1 || s.uploads[s.hosts[0].Peer.ID] != 1 {
-		t.Fatalf("%d offers, and uploads %v", len(s.offers), s.uploads)
-	}
 }
 
 func TestTooFewHostsIsBusy(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	s.hosts[2].Stop()
-	c := s.client(patient)
-	_, err := put(t.Context(), c, randomFile(small))
-	wantCode(t, err, Busy)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		s.hosts[2].Stop()
+		c := s.client(patient)
+		_, err := put(t.Context(), c, randomFile(small))
+		wantCode(t, err, Busy)
 
-	ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
-	defer cancel()
-	_, err = put(ctx, c, randomFile(small))
-	wantCode(t, err, Busy)
-	if !errors.Is(err, context.DeadlineExceeded) {
-		t.Fatalf("gave up before the caller's deadline: %v", err)
-	}
+		ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+		defer cancel()
+		_, err = put(ctx, c, randomFile(small))
+		wantCode(t, err, Busy)
+		if !errors.Is(err, context.DeadlineExceeded) {
+			t.Fatalf("gave up before the caller's deadline: %v", err)
+		}
+	})
 }
 
 func TestNoKeeperIsUnavailable(t *testing.T) {
-	s := newSwarm(t, 2, 0)
-	s.keepers[0].Stop()
-	s.keepers[1].Stop()
-	c := s.client(patient)
-	_, err := put(t.Context(), c, nil)
-	wantCode(t, err, Unavailable)
-	wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
-	_, err = c.Status(t.Context())
-	wantCode(t, err, Unavailable)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 2, 0)
+		s.keepers[0].Stop()
+		s.keepers[1].Stop()
+		c := s.client(patient)
+		_, err := put(t.Context(), c, nil)
+		wantCode(t, err, Unavailable)
+		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
+		_, err = c.Status(t.Context())
+		wantCode(t, err, Unavailable)
+	})
 }
 
 func TestOfferGoesDownTheRanking(t *testing.T) {
-	s := newSwarm(t, 3, testN)
-	data := randomFile(small)
-	cid := ContentID(blake3.Sum256(data))
-	keepers, asked := s.ranked(cid), make(chan int, 100)
-	for rank, k := range keepers[:2] {
-		wire.Offer.Handle(k.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
-			asked <- rank
-			return wire.OfferReply{}, wire.Errorf(wire.Unavailable, "no quorum")
-		})
-	}
-	// A keeper that is late with its greeting is moved down, so start from a prompt one.
-	var c *Client
-	for c == nil || !slices.Equal(c.keepers.Ranked(cid[:]), peers(keepers)) {
-		c = s.client(patient)
-		if _, err := c.welcome(t.Context()); err != nil {
-			t.Fatal(err)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 3, testN)
+		data := randomFile(small)
+		cid := ContentID(blake3.Sum256(data))
+		keepers, asked := s.ranked(cid), make(chan int, 100)
+		for rank, k := range keepers[:2] {
+			wire.Offer.Handle(k.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+				asked <- rank
+				return wire.OfferReply{}, wire.Errorf(wire.Unavailable, "no quorum")
+			})
 		}
-	}
-	if s.mustPut(c, data); len(asked) != 2 || <-asked != 0 || <-asked != 1 {
-		t.Fatal("the keepers were not asked once each, by rank")
-	}
+		// A keeper that is late with its greeting is moved down, so start from a prompt one.
+		var c *Client
+		for c == nil || !slices.Equal(c.keepers.Ranked(cid[:]), peers(keepers)) {
+			c = s.client(patient)
+			if _, err := c.welcome(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if s.mustPut(c, data); len(asked) != 2 || <-asked != 0 || <-asked != 1 {
+			t.Fatal("the keepers were not asked once each, by rank")
+		}
+	})
 }
 
 func TestKeeperThatFallsSilentIsLeft(t *testing.T) {
-	s := newSwarm(t, 2, testN)
-	s.silence = impatient
-	var silenced atomic.Bool
-	for _, k := range s.keepers {
-		wire.Offer.Handle(k.Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
-			if !silenced.Swap(true) {
-				wire.Hello.Handle(k.Server, hang[wire.None, wire.Welcome])
-				wire.Offer.Handle(k.Server, hang[wire.OfferRequest, wire.OfferReply])
-				return hang[wire.OfferRequest, wire.OfferReply](ctx, from, req)
-			}
-			return s.offer(ctx, from, req)
-		})
-	}
-	s.mustPut(s.client(patient), randomFile(small))
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 2, testN)
+		s.silence = impatient
+		var silenced atomic.Bool
+		for _, k := range s.keepers {
+			wire.Offer.Handle(k.Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+				if !silenced.Swap(true) {
+					wire.Hello.Handle(k.Server, hang[wire.None, wire.Welcome])
+					wire.Offer.Handle(k.Server, hang[wire.OfferRequest, wire.OfferReply])
+					return hang[wire.OfferRequest, wire.OfferReply](ctx, from, req)
+				}
+				return s.offer(ctx, from, req)
+			})
+		}
+		s.mustPut(s.client(patient), randomFile(small))
+	})
 }
 
 func TestAKeeperThatAnswersOtherStoresIsNotSilent(t *testing.T) {
-	s := newSwarm(t, 1, 0)
-	c, keeper := s.client(patient), s.keepers[0].Peer
-	st := &store{client: c, timing: timing{silence: impatient, call: patient}}
-	wire.Hello.Handle(s.keepers[0].Server, hang[wire.None, wire.Welcome])
-	if st.lives(t.Context(), keeper) {
-		t.Fatal("a keeper that answers nobody lives")
-	}
-	st.timing.silence = patient
-	if _, err := attend(t.Context(), st, keeper, wire.Renew, wire.TicketID{}); err != nil || !st.lives(t.Context(), keeper) {
-		t.Fatalf("a keeper that has just answered (%v) is taken for silent", err)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, 0)
+		c, keeper := s.client(patient), s.keepers[0].Peer
+		st := &store{client: c, timing: timing{silence: impatient, call: patient}}
+		wire.Hello.Handle(s.keepers[0].Server, hang[wire.None, wire.Welcome])
+		if st.lives(t.Context(), keeper) {
+			t.Fatal("a keeper that answers nobody lives")
+		}
+		st.timing.silence = patient
+		if _, err := attend(t.Context(), st, keeper, wire.Renew, wire.TicketID{}); err != nil || !st.lives(t.Context(), keeper) {
+			t.Fatalf("a keeper that has just answered (%v) is taken for silent", err)
+		}
+	})
 }
 
 func hang[Req, Reply any](ctx context.Context, _ wire.Caller, _ Req) (reply Reply, _ error) {
@@ -295,21 +318,22 @@ func hang[Req, Reply any](ctx context.Context, _ wire.Caller, _ Req) (reply Repl
 }
 
 func TestLostAcknowledgementIsFoundByOfferingAgain(t *testing.T) {
-	s := newSwarm(t, 2, testN)
-	data := randomFile(small)
-	first := s.ranked(blake3.Sum256(data))[0]
-	wire.Commit.Handle(first.Server, func(ctx context.Context, from wire.Caller, id wire.TicketID) (wire.CommitReply, error) {
-		_, _ = s.commit(ctx, from, id)
-		go first.Stop()
-		return hang[wire.TicketID, wire.CommitReply](ctx, from, id)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 2, testN)
+		data := randomFile(small)
+		first := s.ranked(blake3.Sum256(data))[0]
+		wire.Commit.Handle(first.Server, func(ctx context.Context, from wire.Caller, id wire.TicketID) (wire.CommitReply, error) {
+			_, _ = s.commit(ctx, from, id)
+			go first.Stop()
+			return hang[wire.TicketID, wire.CommitReply](ctx, from, id)
+		})
+		s.mustPut(s.client(patient), data)
 	})
-	s.mustPut(s.client(patient), data)
 }
 
 func TestNothingButStoredAcknowledges(t *testing.T) {
-	t.Parallel()
 	for name, reply := range map[string]wire.CommitReply{"empty": {}, "out of range": {Failed: []int{-1, testN}}, "all failed": {Failed: []int{0, 1, 2, 3, 4}}} {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
 			wire.Commit.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.TicketID) (wire.CommitReply, error) {
 				return reply, nil
@@ -321,87 +345,97 @@ func TestNothingButStoredAcknowledges(t *testing.T) {
 }
 
 func TestWaiterTakesOver(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	var offers atomic.Int32
-	wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
-		if offers.Add(1) <= 2 {
-			// Each is longer than a keeper may be silent.
-			return wire.OfferReply{Wait: true}, sleep(ctx, 600*time.Millisecond)
-		}
-		return s.offer(ctx, from, req)
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		var offers atomic.Int32
+		wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+			if offers.Add(1) <= 2 {
+				// Each is longer than a keeper may be silent.
+				return wire.OfferReply{Wait: true}, sleep(ctx, 600*time.Millisecond)
+			}
+			return s.offer(ctx, from, req)
+		})
+		s.silence = impatient
+		s.mustPut(s.client(patient), randomFile(small))
 	})
-	s.silence = impatient
-	s.mustPut(s.client(patient), randomFile(small))
 }
 
 func TestLapsedTicketStopsTheSend(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	s.lease = impatient
-	abandoned := func() bool {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		s.lease = impatient
+		abandoned := func() bool {
+			defer s.lock()()
+			return len(s.abandons) > 0
+		}
+		wire.PutSlot.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+			if !abandoned() {
+				return hang[wire.SlotUpload, wire.None](ctx, from, req)
+			}
+			return s.putSlot(s.hosts[0])(ctx, from, req, body)
+		})
+		wire.Renew.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.TicketID) (wire.None, error) {
+			if abandoned() {
+				return wire.None{}, nil
+			}
+			return wire.None{}, wire.Errorf(wire.Conflict, "lapsed")
+		})
+		s.mustPut(s.client(time.Hour), randomFile(small))
 		defer s.lock()()
-		return len(s.abandons) > 0
-	}
-	wire.PutSlot.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
-		if !abandoned() {
-			return hang[wire.SlotUpload, wire.None](ctx, from, req)
+		if last := s.offers[len(s.offers)-1]; !slices.Equal(last.Avoid, []identity.ID(nil)) {
+			t.Fatalf("a host was blamed for the keeper's doing: %v", last.Avoid)
 		}
-		return s.putSlot(s.hosts[0])(ctx, from, req, body)
 	})
-	wire.Renew.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.TicketID) (wire.None, error) {
-		if abandoned() {
-			return wire.None{}, nil
-		}
-		return wire.None{}, wire.Errorf(wire.Conflict, "lapsed")
-	})
-	s.mustPut(s.client(time.Hour), randomFile(small))
-	defer s.lock()()
-	if last := s.offers[len(s.offers)-1]; !slices.Equal(last.Avoid, []identity.ID(nil)) {
-		t.Fatalf("a host was blamed for the keeper's doing: %v", last.Avoid)
-	}
 }
 
 func TestOverQuotaIsNotRetried(t *testing.T) {
-	s := newSwarm(t, 2, testN)
-	var offers atomic.Int32
-	for _, k := range s.keepers {
-		wire.Offer.Handle(k.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
-			offers.Add(1)
-			return wire.OfferReply{}, wire.Errorf(wire.Denied, "over quota")
-		})
-	}
-	_, err := put(t.Context(), s.client(patient), randomFile(small))
-	if wantCode(t, err, Denied); offers.Load() != 1 {
-		t.Fatalf("%d offers", offers.Load())
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 2, testN)
+		var offers atomic.Int32
+		for _, k := range s.keepers {
+			wire.Offer.Handle(k.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+				offers.Add(1)
+				return wire.OfferReply{}, wire.Errorf(wire.Denied, "over quota")
+			})
+		}
+		_, err := put(t.Context(), s.client(patient), randomFile(small))
+		if wantCode(t, err, Denied); offers.Load() != 1 {
+			t.Fatalf("%d offers", offers.Load())
+		}
+	})
 }
 
 func TestRateHoldsStoresBack(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	const rate = 1 << 20
-	began := time.Now()
-	s.mustPut(s.client(patient, WithRate(rate)), randomFile(small))
-	if least := time.Second * (small*testN/testK - rate/20) / rate; time.Since(began) < least {
-		t.Fatalf("took %v, and the limit allows no less than %v", time.Since(began), least)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		const rate = 1 << 20
+		began := time.Now()
+		s.mustPut(s.client(patient, WithRate(rate)), randomFile(small))
+		if least := time.Second * (small*testN/testK - rate/20) / rate; time.Since(began) < least {
+			t.Fatalf("took %v, and the limit allows no less than %v", time.Since(began), least)
+		}
+	})
 }
 
 func TestWaitingForTheRateLimitIsNoStall(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	const rate = 1 << 20
-	c := s.client(impatient, WithRate(rate))
-	for range 5 * impatient * 20 / time.Second { // Other stores have booked the link for that long.
-		c.throttle.up.ReserveN(time.Now(), rate/20)
-	}
-	s.mustPut(c, randomFile(1<<10))
-	defer s.lock()()
-	if len(s.offers) != 1 {
-		t.Fatalf("it took %d offers", len(s.offers))
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		const rate = 1 << 20
+		c := s.client(impatient, WithRate(rate))
+		for range 5 * impatient * 20 / time.Second { // Other stores have booked the link for that long.
+			c.throttle.up.ReserveN(time.Now(), rate/20)
+		}
+		s.mustPut(c, randomFile(1<<10))
+		defer s.lock()()
+		if len(s.offers) != 1 {
+			t.Fatalf("it took %d offers", len(s.offers))
+		}
+	})
 }
 
 func TestAReferralIsFollowedIfItLeadsSomewhere(t *testing.T) {
 	for name, alive := range map[string]bool{"to a live keeper": true, "to a dead one": false} {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 2, testN)
 			data := randomFile(small)
 			ranked := s.ranked(blake3.Sum256(data))

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -67,7 +68,7 @@ type disk []byte
 func (d disk) WriteAt(p []byte, at int64) (int, error) { return copy(d[at:], p), nil }
 
 func newSwarm(t *testing.T, keepers, hosts int) *swarm {
-	t.Parallel()
+	simtest.Parallel(t)
 	return startSwarm(t, keepers, hosts)
 }
 
@@ -121,7 +122,7 @@ func (s *swarm) clientAs(self *identity.Self, patience time.Duration, opts ...Op
 	if _, err := self.Trust().Adopt(s.set); err != nil {
 		s.t.Fatal(err)
 	}
-	c := newClient(self, peers(s.keepers), opts...)
+	c := newClient(self, peers(s.keepers), append(opts, WithDialer(wiretest.Dial(s.t)))...)
 	c.timingOf = func(settings.Deadline) timing {
 		return timing{
 			pause: 2 * time.Millisecond, brief: 100 * time.Millisecond, limit: time.Second,

@@ -9,13 +9,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func TestAFloodOfStoresTakesTurns(t *testing.T) {
-	t.Parallel()
 	for strained, want := range map[bool]int32{true: fewTurns, false: mostTurns} {
-		t.Run(fmt.Sprint("strained=", strained), func(t *testing.T) {
+		simtest.RunNamed(t, fmt.Sprint("strained=", strained), func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
 			c := s.client(patient)
 			c.turns = newTurns(func() bool { return strained })
@@ -44,21 +44,23 @@ func TestAFloodOfStoresTakesTurns(t *testing.T) {
 }
 
 func TestAStoreThatNeverHadItsTurnIsBusy(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c, data := s.client(patient), randomFile(small)
-	s.mustPut(c, data)
-	for range mostTurns {
-		c.turns.taken <- struct{}{}
-	}
-	var stores sync.WaitGroup
-	for range 3 { // so that some lead a convoy, and some ride
-		stores.Go(func() {
-			ctx, cancel := context.WithTimeout(t.Context(), impatient)
-			defer cancel()
-			if _, err := c.Put(ctx, bytes.NewReader(data), small); CodeOf(err) != Busy {
-				t.Errorf("with the keeper in good health, got %v: %v", CodeOf(err), err)
-			}
-		})
-	}
-	stores.Wait()
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(small)
+		s.mustPut(c, data)
+		for range mostTurns {
+			c.turns.taken <- struct{}{}
+		}
+		var stores sync.WaitGroup
+		for range 3 { // so that some lead a convoy, and some ride
+			stores.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), impatient)
+				defer cancel()
+				if _, err := c.Put(ctx, bytes.NewReader(data), small); CodeOf(err) != Busy {
+					t.Errorf("with the keeper in good health, got %v: %v", CodeOf(err), err)
+				}
+			})
+		}
+		stores.Wait()
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/merkle"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -49,102 +50,110 @@ func verifyOne(t *testing.T, c *Client, cid ContentID, depth Depth) Verdict {
 }
 
 func TestVerifyBelievesNeitherHostsNorKeepers(t *testing.T) {
-	s, c := newProvingSwarm(t)
-	cid := s.mustPut(c, randomFile(large))
-	if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil || v.Proved != testN {
-		t.Fatalf("%+v", v)
-	}
-
-	// One host has kept only the answer to an old challenge. The keeper names
-	// another twice, and leaves a third out.
-	s.proveWith(s.hosts[0], func(slot.Seed) slot.Seed { return slot.Seed{} })
-	unlock := s.lock()
-	loc := &s.stored[cid][0]
-	loc.Sources[2].Peer, loc.Sources = loc.Sources[1].Peer, loc.Sources[:testN-1]
-	unlock()
-	var v Verdict
-	for range 3 { // One draw in 1,500 picks the old cell again.
-		if v = verifyOne(t, c, cid, ProofsOnly); v.Proved == testK {
-			break
+	simtest.Run(t, func(t *testing.T) {
+		s, c := newProvingSwarm(t)
+		cid := s.mustPut(c, randomFile(large))
+		if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil || v.Proved != testN {
+			t.Fatalf("%+v", v)
 		}
-	}
-	var reasons []string
-	for _, s := range v.Unproved {
-		reasons = append(reasons, s.Reason)
-	}
-	if wantCode(t, v.Err, Failed); !slices.Equal(reasons, []string{wrongProof, heldTwice, noHolder}) {
-		t.Errorf("%+v", v)
-	}
+
+		// One host has kept only the answer to an old challenge. The keeper names
+		// another twice, and leaves a third out.
+		s.proveWith(s.hosts[0], func(slot.Seed) slot.Seed { return slot.Seed{} })
+		unlock := s.lock()
+		loc := &s.stored[cid][0]
+		loc.Sources[2].Peer, loc.Sources = loc.Sources[1].Peer, loc.Sources[:testN-1]
+		unlock()
+		var v Verdict
+		for range 3 { // One draw in 1,500 picks the old cell again.
+			if v = verifyOne(t, c, cid, ProofsOnly); v.Proved == testK {
+				break
+			}
+		}
+		var reasons []string
+		for _, s := range v.Unproved {
+			reasons = append(reasons, s.Reason)
+		}
+		if wantCode(t, v.Err, Failed); !slices.Equal(reasons, []string{wrongProof, heldTwice, noHolder}) {
+			t.Errorf("%+v", v)
+		}
+	})
 }
 
 func TestVerifyWaitsForASilentHostOnlyUpToItsLimit(t *testing.T) {
-	s := newSwarm(t, 1, testN)
-	c := s.client(patient)
-	stored := newStoredCopy(0, s.location(s.mustPut(c, randomFile(small))))
-	wire.Verify.Handle(s.hosts[0].Server, hang[wire.Challenge, wire.Answer])
-	ctx, cancel := context.WithTimeout(t.Context(), patient/2)
-	defer cancel()
-	if c.challengeAll(ctx, []*storedCopy{stored}); ctx.Err() != nil || stored.slots[0].Reason != noAnswer {
-		t.Errorf("%v, %+v", ctx.Err(), stored.slots[0])
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c := s.client(patient)
+		stored := newStoredCopy(0, s.location(s.mustPut(c, randomFile(small))))
+		wire.Verify.Handle(s.hosts[0].Server, hang[wire.Challenge, wire.Answer])
+		ctx, cancel := context.WithTimeout(t.Context(), patient/2)
+		defer cancel()
+		if c.challengeAll(ctx, []*storedCopy{stored}); ctx.Err() != nil || stored.slots[0].Reason != noAnswer {
+			t.Errorf("%v, %+v", ctx.Err(), stored.slots[0])
+		}
+	})
 }
 
 func TestVerifySeesThroughAFalseEntry(t *testing.T) {
-	s, c := newProvingSwarm(t)
-	cid := s.mustPut(c, randomFile(small))
+	simtest.Run(t, func(t *testing.T) {
+		s, c := newProvingSwarm(t)
+		cid := s.mustPut(c, randomFile(small))
 
-	// Other bytes, under a root that claims this content ID, and with good proofs.
-	unlock := s.lock()
-	forged := s.stored[cid][0]
-	forged.Group = group.NewID()
-	var bodies [testN]bytes.Buffer
-	head, err := slot.Encode(s.code, bytes.NewReader(make([]byte, small)), small, func(blocks [][]byte) error {
-		for i, block := range blocks {
-			bodies[i].Write(block)
+		// Other bytes, under a root that claims this content ID, and with good proofs.
+		unlock := s.lock()
+		forged := s.stored[cid][0]
+		forged.Group = group.NewID()
+		var bodies [testN]bytes.Buffer
+		head, err := slot.Encode(s.code, bytes.NewReader(make([]byte, small)), small, func(blocks [][]byte) error {
+			for i, block := range blocks {
+				bodies[i].Write(block)
+			}
+			return nil
+		})
+		head.CID = cid
+		head.Root = rootOf(head)
+		forged.Place.Entry = head.Entry
+		for _, source := range forged.Sources {
+			d := make(disk, head.Layout().Span())
+			if err == nil {
+				err = slot.Write(d, 0, head, source.Index, &bodies[source.Index])
+			}
+			s.slots[slotKey{source.Peer.ID, group.ShelfID{Group: forged.Group, Index: source.Index}}] = d
 		}
-		return nil
+		genuine := s.stored[cid][0]
+		s.stored[cid] = []wire.Location{forged}
+		unlock()
+		if err != nil {
+			t.Fatal(err)
+		}
+		wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, Unavailable)
+		err = verifyOne(t, c, cid, ProofsAndSample).Err
+		if wantCode(t, err, Unavailable); !errors.Is(err, gather.ErrFalse) {
+			t.Errorf("refused for another reason: %v", err)
+		}
+
+		unlock = s.lock()
+		s.stored[cid] = []wire.Location{forged, genuine}
+		unlock()
+		if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil || v.Root != genuine.Place.Entry.Root {
+			t.Errorf("%+v", v)
+		}
 	})
-	head.CID = cid
-	head.Root = rootOf(head)
-	forged.Place.Entry = head.Entry
-	for _, source := range forged.Sources {
-		d := make(disk, head.Layout().Span())
-		if err == nil {
-			err = slot.Write(d, 0, head, source.Index, &bodies[source.Index])
-		}
-		s.slots[slotKey{source.Peer.ID, group.ShelfID{Group: forged.Group, Index: source.Index}}] = d
-	}
-	genuine := s.stored[cid][0]
-	s.stored[cid] = []wire.Location{forged}
-	unlock()
-	if err != nil {
-		t.Fatal(err)
-	}
-	wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, Unavailable)
-	err = verifyOne(t, c, cid, ProofsAndSample).Err
-	if wantCode(t, err, Unavailable); !errors.Is(err, gather.ErrFalse) {
-		t.Errorf("refused for another reason: %v", err)
-	}
-
-	unlock = s.lock()
-	s.stored[cid] = []wire.Location{forged, genuine}
-	unlock()
-	if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil || v.Root != genuine.Place.Entry.Root {
-		t.Errorf("%+v", v)
-	}
 }
 
 func TestVerifyReadsNothingOfAFileWhoseRootIsKnown(t *testing.T) {
-	s, c := newProvingSwarm(t)
-	data := randomFile(large)
-	var f Stored
-	var err error
-	if f.CID, err = c.Put(t.Context(), bytes.NewReader(data), large, WithRoot(&f.Root)); err != nil || f.Root != s.location(f.CID).Place.Entry.Root {
-		t.Fatalf("%+v, %v", f, err)
-	}
-	if v := slices.Collect(c.Verify(t.Context(), []Stored{f}, ProofsOnly))[0]; v.Err != nil || c.gatherer.Received() != 0 {
-		t.Errorf("%+v, after reading %d bytes", v, c.gatherer.Received())
-	}
+	simtest.Run(t, func(t *testing.T) {
+		s, c := newProvingSwarm(t)
+		data := randomFile(large)
+		var f Stored
+		var err error
+		if f.CID, err = c.Put(t.Context(), bytes.NewReader(data), large, WithRoot(&f.Root)); err != nil || f.Root != s.location(f.CID).Place.Entry.Root {
+			t.Fatalf("%+v, %v", f, err)
+		}
+		if v := slices.Collect(c.Verify(t.Context(), []Stored{f}, ProofsOnly))[0]; v.Err != nil || c.gatherer.Received() != 0 {
+			t.Errorf("%+v, after reading %d bytes", v, c.gatherer.Received())
+		}
+	})
 }
 
 // rootOf follows docs/format.md, as a forger would.

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -136,15 +137,17 @@ func TestAShelfIsBusyWhileItsSuccessorIsChallengedAndOnlyOnceAPeriod(t *testing.
 }
 
 func TestAShelfServesAgainAfterAMoveIfItsSuccessorStalls(t *testing.T) {
-	r := newRig(t, 10*time.Second)
-	r.await("the deadline", func() bool { return time.Duration(r.host.deadline()) == 10*time.Second })
-	s := r.stock(5000)
-	r.wantProofs(s, "++")
-	r.want(wire.Unavailable, errOf(r.drop(s, r.impostor(func(ctx context.Context, _ wire.SuccessorRequest) (wire.Answer, error) {
-		<-ctx.Done()
-		return wire.Answer{}, ctx.Err()
-	}))))
-	r.wantProofs(s, "++")
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 10*time.Second)
+		r.await("the deadline", func() bool { return time.Duration(r.host.deadline()) == 10*time.Second })
+		s := r.stock(5000)
+		r.wantProofs(s, "++")
+		r.want(wire.Unavailable, errOf(r.drop(s, r.impostor(func(ctx context.Context, _ wire.SuccessorRequest) (wire.Answer, error) {
+			<-ctx.Done()
+			return wire.Answer{}, ctx.Err()
+		}))))
+		r.wantProofs(s, "++")
+	})
 }
 
 func TestTwoHostsCannotEachSucceedTheOther(t *testing.T) {

@@ -10,35 +10,38 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/reach"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func TestAHostFollowsItsAddressAndSaysWhenItIsCutOff(t *testing.T) {
-	const deadline = 6 * time.Second
-	r := newRig(t, deadline)
-	var seen, joined atomic.Value
-	seen.Store("203.0.113.1")
-	wire.Hello.Handle(r.keeperNode.Server, func(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
-		return wire.Welcome{Seen: seen.Load().(string)}, nil
-	})
-	wire.Join.Handle(r.keeperNode.Server, func(_ context.Context, _ wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
-		joined.Store(req.Addr)
-		return wire.Welcome{}, nil
-	})
-	r.cfg.Locate = func(_ context.Context, seen netip.Addr) (reach.Address, error) {
-		return reach.Address{Addr: seen.String() + ":7500", Advice: "forward the port"}, nil
-	}
-	r.restart()
-	r.await("a join", func() bool { return joined.Load() == "203.0.113.1:7500" })
-	seen.Store("203.0.113.2")
-	r.await("a join from the new address", func() bool { return joined.Load() == "203.0.113.2:7500" })
+	simtest.Run(t, func(t *testing.T) {
+		const deadline = 6 * time.Second
+		r := newRig(t, deadline)
+		var seen, joined atomic.Value
+		seen.Store("203.0.113.1")
+		wire.Hello.Handle(r.keeperNode.Server, func(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
+			return wire.Welcome{Seen: seen.Load().(string)}, nil
+		})
+		wire.Join.Handle(r.keeperNode.Server, func(_ context.Context, _ wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
+			joined.Store(req.Addr)
+			return wire.Welcome{}, nil
+		})
+		r.cfg.Locate = func(_ context.Context, seen netip.Addr) (reach.Address, error) {
+			return reach.Address{Addr: seen.String() + ":7500", Advice: "forward the port"}, nil
+		}
+		r.restart()
+		r.await("a join", func() bool { return joined.Load() == "203.0.113.1:7500" })
+		seen.Store("203.0.113.2")
+		r.await("a join from the new address", func() bool { return joined.Load() == "203.0.113.2:7500" })
 
-	// The keeper takes its joins, and yet no ping comes.
-	r.await("advice", func() bool {
-		s := r.host.Status()
-		return strings.Contains(s.Trouble, "203.0.113.2:7500") && s.Advice == "forward the port"
+		// The keeper takes its joins, and yet no ping comes.
+		r.await("advice", func() bool {
+			s := r.host.Status()
+			return strings.Contains(s.Trouble, "203.0.113.2:7500") && s.Advice == "forward the port"
+		})
+		r.await("a ping to end the trouble", func() bool { r.vitals(); return r.host.Status().Trouble == "" })
 	})
-	r.await("a ping to end the trouble", func() bool { r.vitals(); return r.host.Status().Trouble == "" })
 }
 
 func TestALeavingHostSaysSoAndTakesNoNewShelf(t *testing.T) {

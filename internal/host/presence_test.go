@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/merkle"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -25,23 +26,25 @@ func TestAHostThatIsNotPingedJoinsAgain(t *testing.T) {
 }
 
 func TestAHostFindsAKeeperThatItOnlyHeardOf(t *testing.T) {
-	r := newRig(t, time.Hour)
-	r.await("the first join", func() bool { return len(r.host.memory.get().Keepers) > 0 })
-	joined, refusals := make(chan string, 1), 2
-	heir := wiretest.Start(t, r.network.Keeper())
-	wire.Join.Handle(heir.Server, func(_ context.Context, _ wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
-		if refusals--; refusals >= 0 {
-			return wire.Welcome{}, wire.Errorf(wire.Unavailable, "still starting")
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, time.Hour)
+		r.await("the first join", func() bool { return len(r.host.memory.get().Keepers) > 0 })
+		joined, refusals := make(chan string, 1), 2
+		heir := wiretest.Start(t, r.network.Keeper())
+		wire.Join.Handle(heir.Server, func(_ context.Context, _ wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
+			if refusals--; refusals >= 0 {
+				return wire.Welcome{}, wire.Errorf(wire.Unavailable, "still starting")
+			}
+			joined <- req.Addr
+			return wire.Welcome{}, nil
+		})
+		must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Keepers: []wire.Peer{heir.Peer}}}))
+		r.keeperNode.Stop()
+		r.restart()
+		if addr := <-joined; addr != r.peer.Addr || r.host.deadline() != settings.Deadline(time.Hour) {
+			t.Errorf("joined as %s, with deadline %v", addr, r.host.deadline())
 		}
-		joined <- req.Addr
-		return wire.Welcome{}, nil
 	})
-	must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Keepers: []wire.Peer{heir.Peer}}}))
-	r.keeperNode.Stop()
-	r.restart()
-	if addr := <-joined; addr != r.peer.Addr || r.host.deadline() != settings.Deadline(time.Hour) {
-		t.Errorf("joined as %s, with deadline %v", addr, r.host.deadline())
-	}
 }
 
 func TestTheHighestMarkIsRemembered(t *testing.T) {
@@ -78,13 +81,15 @@ func TestTheHighestMarkIsRemembered(t *testing.T) {
 }
 
 func TestAProbeTellsWhoAnswers(t *testing.T) {
-	r := newRig(t, time.Hour)
-	silent := wire.Peer{ID: r.operator.ID(), Addr: wiretest.Listen(t).Addr().String()}
-	impostor := wire.Peer{ID: r.operator.ID(), Addr: r.peer.Addr}
-	got, err := order(r, wire.Probe, wire.ProbeRequest{Hosts: []wire.Peer{silent, r.peer, impostor}, Within: time.Second})
-	if !slices.Equal(got, []bool{false, true, false}) {
-		t.Errorf("reached %v: %v", got, err)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, time.Hour)
+		silent := wire.Peer{ID: r.operator.ID(), Addr: wiretest.Listen(t).Addr().String()}
+		impostor := wire.Peer{ID: r.operator.ID(), Addr: r.peer.Addr}
+		got, err := order(r, wire.Probe, wire.ProbeRequest{Hosts: []wire.Peer{silent, r.peer, impostor}, Within: time.Second})
+		if !slices.Equal(got, []bool{false, true, false}) {
+			t.Errorf("reached %v: %v", got, err)
+		}
+	})
 }
 
 func FuzzRecall(f *testing.F) {

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -92,20 +93,21 @@ func TestAnOversizedChallengeIsRefused(t *testing.T) {
 }
 
 func TestTheScrubFindsOneRottenByteOnEveryShelf(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 3*time.Millisecond) // A pass takes a second.
-	var want []group.ShelfID
-	for range 5 {
-		s := r.stock(5000, 300_000)
-		at := r.locate(s, 1)
-		if err := overwrite(at.File, at.Offset+at.Length/2, 1); err != nil {
-			t.Fatal(err)
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 3*time.Millisecond) // A pass takes a second.
+		var want []group.ShelfID
+		for range 5 {
+			s := r.stock(5000, 300_000)
+			at := r.locate(s, 1)
+			if err := overwrite(at.File, at.Offset+at.Length/2, 1); err != nil {
+				t.Fatal(err)
+			}
+			want = append(want, s.ID)
 		}
-		want = append(want, s.ID)
-	}
-	r.stock(300_000)
-	slices.SortFunc(want, group.ShelfID.Compare)
-	r.await("the scrub", func() bool { return slices.Equal(r.vitals().Damaged, want) })
+		r.stock(300_000)
+		slices.SortFunc(want, group.ShelfID.Compare)
+		r.await("the scrub", func() bool { return slices.Equal(r.vitals().Damaged, want) })
+	})
 }
 
 func TestTheScrubAndItsFindingsOutliveARestart(t *testing.T) {

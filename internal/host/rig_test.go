@@ -56,6 +56,7 @@ func newRig(t testing.TB, deadline time.Duration) *rig {
 func (r *rig) start(fsys disk.FS) {
 	listener := wiretest.Listen(r.t)
 	r.cfg.Self, r.cfg.Addr = must(identity.DecodePEM(r.cfg.Self.EncodePEM())), listener.Addr().String()
+	r.cfg.Dial = wiretest.Dial(r.t)
 	must(r.cfg.Self.Trust().Adopt(r.set))
 	h := must(newOn(fsys, r.cfg))
 	ctx, cancel := context.WithCancel(context.Background())

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/disk/disktest"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -68,31 +69,32 @@ func (s stall) Read([]byte) (int, error) {
 }
 
 func TestStalledUploadsAreBoundedAndCutOff(t *testing.T) {
-	t.Parallel()
-	r := newRig(t, 6*time.Second)
-	s := r.open(slices.Repeat([]int64{400_000}, operatorUploads+2)...)
-	empty := r.host.store.Used()
-	ctx, hangUp := context.WithCancel(t.Context())
-	var uploads sync.WaitGroup
-	defer uploads.Wait()
-	defer hangUp()
-	for _, sl := range s.Slots[:operatorUploads] {
-		body := io.MultiReader(io.LimitReader(sl.Reader(), 199_000), stall{ctx})
-		uploads.Go(func() { _ = r.upload(ctx, identity.Sign(r.keeper, r.ticket(s, sl)), sl, body) })
-	}
-	r.await("the uploads to begin", func() bool { return r.host.uploads.count() == operatorUploads })
-	r.want(wire.Busy, r.put(s, s.Slots[operatorUploads]))
-	other := &rig{t: t, peer: r.peer, keeper: r.keeper, operator: r.network.Operator()}
-	other.asOperator = wiretest.Client(t, other.operator)
-	r.want("", other.put(s, s.Slots[operatorUploads+1])) // One operator holds up no other.
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 6*time.Second)
+		s := r.open(slices.Repeat([]int64{400_000}, operatorUploads+2)...)
+		empty := r.host.store.Used()
+		ctx, hangUp := context.WithCancel(t.Context())
+		var uploads sync.WaitGroup
+		defer uploads.Wait()
+		defer hangUp()
+		for _, sl := range s.Slots[:operatorUploads] {
+			body := io.MultiReader(io.LimitReader(sl.Reader(), 199_000), stall{ctx})
+			uploads.Go(func() { _ = r.upload(ctx, identity.Sign(r.keeper, r.ticket(s, sl)), sl, body) })
+		}
+		r.await("the uploads to begin", func() bool { return r.host.uploads.count() == operatorUploads })
+		r.want(wire.Busy, r.put(s, s.Slots[operatorUploads]))
+		other := &rig{t: t, peer: r.peer, keeper: r.keeper, operator: r.network.Operator()}
+		other.asOperator = wiretest.Client(t, other.operator)
+		r.want("", other.put(s, s.Slots[operatorUploads+1])) // One operator holds up no other.
 
-	r.await("the uploads to be cut off", func() bool { return r.host.uploads.count() == 0 })
-	// A file system may keep a block or two of its own for a file that had holes.
-	// The places stay in the log: two pages of it, and two for the list.
-	if used := r.host.store.Used(); used > empty+s.Slots[0].Entry.Layout().Span()+16<<10+4*slot.Align {
-		t.Errorf("%d bytes are still used", used)
-	}
-	r.want("", r.put(s, s.Slots[0]))
+		r.await("the uploads to be cut off", func() bool { return r.host.uploads.count() == 0 })
+		// A file system may keep a block or two of its own for a file that had holes.
+		// The places stay in the log: two pages of it, and two for the list.
+		if used := r.host.store.Used(); used > empty+s.Slots[0].Entry.Layout().Span()+16<<10+4*slot.Align {
+			t.Errorf("%d bytes are still used", used)
+		}
+		r.want("", r.put(s, s.Slots[0]))
+	})
 }
 
 func TestProofsAndPingsDoNotWaitForAStuckSync(t *testing.T) {

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -118,7 +119,7 @@ func TestAStrayIsASourceOnItsWordButTakesASeatOnlyOnAProof(t *testing.T) {
 			})
 		}, true, group.Holed},
 	} {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			c := newClaim(t)
 			seat.prepare(c)
 			for _, spoil := range []func([][]byte) error{
@@ -142,82 +143,96 @@ func TestAStrayIsASourceOnItsWordButTakesASeatOnlyOnAProof(t *testing.T) {
 }
 
 func TestASlowStrayIsASourceWhileItsProofIsAwaited(t *testing.T) {
-	c, answer := newClaim(t), make(chan struct{})
-	c.proves(c.strays, func([][]byte) error { <-answer; return nil })
-	c.find(false)
-	c.want(group.Holed, c.host, c.stray)
-	close(answer)
-	c.chores.wait()
-	c.want(0, c.stray)
+	simtest.Run(t, func(t *testing.T) {
+		c, answer := newClaim(t), make(chan struct{})
+		c.proves(c.strays, func([][]byte) error { <-answer; return nil })
+		c.find(false)
+		c.want(group.Holed, c.host, c.stray)
+		close(answer)
+		c.chores.wait()
+		c.want(0, c.stray)
+	})
 }
 
 // After the survey its claim is no longer the better one.
 func TestAStrayThatFailedItsProofIsKeptUntilTheSeatIsMended(t *testing.T) {
-	c := newClaim(t)
-	c.proves(c.strays, func(proofs [][]byte) error { proofs[1] = nil; return nil })
-	c.find(false)
-	c.chores.wait()
-	c.find(true)
-	c.want(group.Holed, c.host, c.stray)
+	simtest.Run(t, func(t *testing.T) {
+		c := newClaim(t)
+		c.proves(c.strays, func(proofs [][]byte) error { proofs[1] = nil; return nil })
+		c.find(false)
+		c.chores.wait()
+		c.find(true)
+		c.want(group.Holed, c.host, c.stray)
 
-	c.edit(func(rec *group.Record) {
-		repair.Swap(rec, repair.Rebuilt{Index: shelftest.Index, Host: c.host.Num, Order: rec.Version}, repair.Need{Reason: repair.Holed})
+		c.edit(func(rec *group.Record) {
+			repair.Swap(rec, repair.Rebuilt{Index: shelftest.Index, Host: c.host.Num, Order: rec.Version}, repair.Need{Reason: repair.Holed})
+		})
+		c.fillSeats()
+		if c.find(true); !c.dropped.Load() {
+			t.Error("it outlasts the mend")
+		}
 	})
-	c.fillSeats()
-	if c.find(true); !c.dropped.Load() {
-		t.Error("it outlasts the mend")
-	}
 }
 
 // As when a liar was first to show a seal, and had the seat while it was vacant.
 func TestAStrayThatWasFencedOutIsASourceOnceItsSeatIsLost(t *testing.T) {
-	c := newClaim(t)
-	c.edit(func(rec *group.Record) { repair.Fence(rec, shelftest.Index, 9); lose(rec) })
-	c.find(true)
-	c.want(group.Lost, c.host, c.stray)
+	simtest.Run(t, func(t *testing.T) {
+		c := newClaim(t)
+		c.edit(func(rec *group.Record) { repair.Fence(rec, shelftest.Index, 9); lose(rec) })
+		c.find(true)
+		c.want(group.Lost, c.host, c.stray)
+	})
 }
 
 func TestAClaimIsHeardInTheSurveyThoughStallersFillTheRoom(t *testing.T) {
-	c := newClaim(t)
-	for i := range claimChore.limit {
-		c.do(claimChore, i, func(ctx context.Context) error { <-ctx.Done(); return nil })
-	}
-	c.find(false)
-	c.want(0, c.stray)
+	simtest.Run(t, func(t *testing.T) {
+		c := newClaim(t)
+		for i := range claimChore.limit {
+			c.do(claimChore, i, func(ctx context.Context) error { <-ctx.Done(); return nil })
+		}
+		c.find(false)
+		c.want(0, c.stray)
+	})
 }
 
 func TestAForgedClaimEarnsOneStrike(t *testing.T) {
-	c := newClaim(t)
-	c.proves(c.strays, forge)
-	for range 3 {
-		c.find(false)
-		c.chores.wait()
-		c.chores.failed = recent[choreKey]{}
-	}
-	if h, _ := c.catalog.Host(c.stray.Num); h.Strikes != 1 {
-		t.Errorf("it has %d strikes", h.Strikes)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		c := newClaim(t)
+		c.proves(c.strays, forge)
+		for range 3 {
+			c.find(false)
+			c.chores.wait()
+			c.chores.failed = recent[choreKey]{}
+		}
+		if h, _ := c.catalog.Host(c.stray.Num); h.Strikes != 1 {
+			t.Errorf("it has %d strikes", h.Strikes)
+		}
+	})
 }
 
 func TestAStrayThatWasFencedOutIsASourceOnceItsSeatsHolderIsGone(t *testing.T) {
-	c := newClaim(t)
-	c.edit(func(rec *group.Record) { repair.Fence(rec, shelftest.Index, 9) })
-	_, err := c.catalog.UpdateHost(t.Context(), c.host.Num, func(h *catalog.Host) error { h.Standing = wire.Gone; return nil })
-	check(t, err)
-	c.look()
-	c.find(true)
-	if rec, _ := c.catalog.Group(c.rec.ID); !slices.Contains(repair.Holders(rec, shelftest.Index), c.stray.Num) || c.dropped.Load() {
-		t.Errorf("troubles: %+v; it was dropped: %v", rec.Troubles, c.dropped.Load())
-	}
+	simtest.Run(t, func(t *testing.T) {
+		c := newClaim(t)
+		c.edit(func(rec *group.Record) { repair.Fence(rec, shelftest.Index, 9) })
+		_, err := c.catalog.UpdateHost(t.Context(), c.host.Num, func(h *catalog.Host) error { h.Standing = wire.Gone; return nil })
+		check(t, err)
+		c.look()
+		c.find(true)
+		if rec, _ := c.catalog.Group(c.rec.ID); !slices.Contains(repair.Holders(rec, shelftest.Index), c.stray.Num) || c.dropped.Load() {
+			t.Errorf("troubles: %+v; it was dropped: %v", rec.Troubles, c.dropped.Load())
+		}
+	})
 }
 
 func TestASeatThatWasHealedMeanwhileIsNotDisputed(t *testing.T) {
-	c := newClaim(t)
-	successor, _ := c.addHost(t)
-	seen, _ := c.catalog.Group(c.rec.ID)
-	c.edit(func(rec *group.Record) {
-		repair.Swap(rec, repair.Rebuilt{Index: shelftest.Index, Host: successor.Num, Order: rec.Version}, repair.Need{Reason: repair.Lost})
+	simtest.Run(t, func(t *testing.T) {
+		c := newClaim(t)
+		successor, _ := c.addHost(t)
+		seen, _ := c.catalog.Group(c.rec.ID)
+		c.edit(func(rec *group.Record) {
+			repair.Swap(rec, repair.Rebuilt{Index: shelftest.Index, Host: successor.Num, Order: rec.Version}, repair.Need{Reason: repair.Lost})
+		})
+		c.dispute(t.Context(), c.stray, seen, shelftest.Index)
+		c.want(0, successor)
 	})
-	c.dispute(t.Context(), c.stray, seen, shelftest.Index)
-	c.want(0, successor)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -75,16 +76,18 @@ func TestAFloodOfKeysShutsOutOnlyItsOwnMachineAtFirst(t *testing.T) {
 }
 
 func TestOnlyAHostWithASeatAtItsOwnAddressUsesTheHoldersBudget(t *testing.T) {
-	k := newUnindexed(t)
-	seatless, _ := k.addHost(t)
-	for peer, want := range map[wire.Peer]*wire.Budget{
-		k.host.Peer:   k.budget.holders,
-		seatless.Peer: k.budget.strangers,
-		{ID: k.host.Peer.ID, Addr: "192.0.2.1:7500"}: k.budget.strangers,
-		k.peer(): nil,
-	} {
-		if k.payerOf(peer).Budget != want {
-			t.Errorf("a call to %v is charged to the wrong budget", peer)
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		seatless, _ := k.addHost(t)
+		for peer, want := range map[wire.Peer]*wire.Budget{
+			k.host.Peer:   k.budget.holders,
+			seatless.Peer: k.budget.strangers,
+			{ID: k.host.Peer.ID, Addr: "192.0.2.1:7500"}: k.budget.strangers,
+			k.peer(): nil,
+		} {
+			if k.payerOf(peer).Budget != want {
+				t.Errorf("a call to %v is charged to the wrong budget", peer)
+			}
 		}
-	}
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
@@ -33,7 +34,7 @@ type unindexed struct {
 }
 
 func newUnindexed(t *testing.T) unindexed {
-	t.Parallel()
+	simtest.Parallel(t)
 	k, network := bareKeeper(t)
 	node := wiretest.Start(t, network.Anyone())
 	wire.Describe.Handle(node.Server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
@@ -67,64 +68,74 @@ func (k unindexed) recount() {
 }
 
 func TestAChallengeDoesNotWaitForTheIndexToFill(t *testing.T) {
-	k := newUnindexed(t)
-	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
-		return wire.Answer{}, wire.Errorf(wire.NotFound, "deleted")
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
+			return wire.Answer{}, wire.Errorf(wire.NotFound, "deleted")
+		})
+		if got := k.challenge(t.Context(), &hearing{}, k.host, k.roster.hosts[k.host.Num].watch, k.rec.ID); got != judge.Admitted {
+			t.Errorf("the challenge of a deleted shelf was %v", got)
+		}
 	})
-	if got := k.challenge(t.Context(), &hearing{}, k.host, k.roster.hosts[k.host.Num].watch, k.rec.ID); got != judge.Admitted {
-		t.Errorf("the challenge of a deleted shelf was %v", got)
-	}
 }
 
 func TestAMoveDoesNotWaitForTheIndexToFill(t *testing.T) {
-	k := newUnindexed(t)
-	wire.Rebuild.Handle(k.server, func(context.Context, wire.Caller, wire.RebuildOrder) (wire.None, error) { return wire.None{}, nil })
-	need, _ := k.view.Load().NeedOf(k.rec, 1, k.view.Load().Holder)
-	check(t, k.order(t.Context(), &move{Move: &repair.Move{Need: need, To: k.host.Num}, to: k.host}))
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		wire.Rebuild.Handle(k.server, func(context.Context, wire.Caller, wire.RebuildOrder) (wire.None, error) { return wire.None{}, nil })
+		need, _ := k.view.Load().NeedOf(k.rec, 1, k.view.Load().Holder)
+		check(t, k.order(t.Context(), &move{Move: &repair.Move{Need: need, To: k.host.Num}, to: k.host}))
+	})
 }
 
 func TestAChargeIsNotDroppedForWantOfItsList(t *testing.T) {
-	k := newUnindexed(t)
-	charge := catalog.Charge{Group: k.rec.ID}
-	check(t, k.charge(t.Context(), k.host, charge))
-	k.withWatch(k.host.Num, nil, func(h *host, _ judge.Time) { h.watch = nil }) // so no trial can be judged
-	err := k.try(t.Context(), k.host, charge, nil)
-	if h, _ := k.catalog.Host(k.host.Num); !slices.Contains(h.Charges, charge) {
-		t.Errorf("the charge was withdrawn untried (%v)", err)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		charge := catalog.Charge{Group: k.rec.ID}
+		check(t, k.charge(t.Context(), k.host, charge))
+		k.withWatch(k.host.Num, nil, func(h *host, _ judge.Time) { h.watch = nil }) // so no trial can be judged
+		err := k.try(t.Context(), k.host, charge, nil)
+		if h, _ := k.catalog.Host(k.host.Num); !slices.Contains(h.Charges, charge) {
+			t.Errorf("the charge was withdrawn untried (%v)", err)
+		}
+	})
 }
 
 func TestAnAnswerFarLongerThanItsQuestionAllowsIsNotRead(t *testing.T) {
-	k := newUnindexed(t)
-	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
-		return wire.Answer{Proofs: [][]byte{make([]byte, 1<<20)}}, nil
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
+			return wire.Answer{Proofs: [][]byte{make([]byte, 1<<20)}}, nil
+		})
+		if a, err := k.examiner.Ask(t.Context(), k.client, examine.NewQuestion(k.host.Peer, group.ShelfID{Group: k.rec.ID}, oneFile)); err == nil {
+			t.Errorf("a mebibyte was read for one proof, and judged: %v", a.Slots)
+		}
 	})
-	if a, err := k.examiner.Ask(t.Context(), k.client, examine.NewQuestion(k.host.Peer, group.ShelfID{Group: k.rec.ID}, oneFile)); err == nil {
-		t.Errorf("a mebibyte was read for one proof, and judged: %v", a.Slots)
-	}
 }
 
 func TestAChallengeIsPassedBeforeAMissingListIsPutBack(t *testing.T) {
-	k := newUnindexed(t)
-	check(t, k.catalog.AddList(k.rec.ID, oneFile))
-	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) { return wire.Answer{}, nil })
-	sent := make(chan struct{})
-	wire.SealShelf.Handle(k.server, func(ctx context.Context, _ wire.Caller, _ wire.SealOrder) (wire.None, error) {
-		close(sent)
-		<-ctx.Done()
-		return wire.None{}, ctx.Err()
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		check(t, k.catalog.AddList(k.rec.ID, oneFile))
+		wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) { return wire.Answer{}, nil })
+		sent := make(chan struct{})
+		wire.SealShelf.Handle(k.server, func(ctx context.Context, _ wire.Caller, _ wire.SealOrder) (wire.None, error) {
+			close(sent)
+			<-ctx.Done()
+			return wire.None{}, ctx.Err()
+		})
+		held, _ := holdingOf(k.rec, k.host.Num)
+		q := examine.NewQuestion(k.host.Peer, held.shelf, nil)
+		q.List = &k.rec.Contents
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if got := k.attempt(ctx, held, q).Slots; got != judge.Passed || ctx.Err() != nil {
+			t.Fatalf("the challenge was %v (%v)", got, ctx.Err())
+		}
+		select {
+		case <-sent:
+		case <-ctx.Done():
+			t.Fatal("the list was never sent")
+		}
 	})
-	held, _ := holdingOf(k.rec, k.host.Num)
-	q := examine.NewQuestion(k.host.Peer, held.shelf, nil)
-	q.List = &k.rec.Contents
-	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-	defer cancel()
-	if got := k.attempt(ctx, held, q).Slots; got != judge.Passed || ctx.Err() != nil {
-		t.Fatalf("the challenge was %v (%v)", got, ctx.Err())
-	}
-	select {
-	case <-sent:
-	case <-ctx.Done():
-		t.Fatal("the list was never sent")
-	}
 }

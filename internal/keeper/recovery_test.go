@@ -32,7 +32,7 @@ func TestAShelfRebuiltInsideTheGraceTakesNoSeatFromALostCatalog(t *testing.T) {
 		})
 		s.keeper.stop()
 		if time.Since(silent) > deadline.Grace() {
-			t.Skip("this machine took a whole grace to get here, so the seat may have moved by right")
+			t.Fatal("no shelf was rebuilt inside the grace")
 		}
 		for _, h := range s.hosts { // so that none says that it is still building
 			h.stop()

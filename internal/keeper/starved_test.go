@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/strain"
 )
 
@@ -52,102 +53,115 @@ func TestAKeeperShedsWorkOnlyWhenItsOwnLoadEndangersItsSession(t *testing.T) {
 		"starved":        {strained: true, late: true, sheds: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			k, _ := bareKeeper(t)
-			k.docket.room = usualHearings
-			if c.late {
-				defer swapInIdleCatalog(t, k)()
-			}
-			wary := false
-			pace := func() {
-				for range 100 {
-					k.paceHearings()
-					wary = wary || k.wary()
+			simtest.RunAlone(t, func(t *testing.T) {
+				k, _ := bareKeeper(t)
+				k.docket.room = usualHearings
+				if c.late {
+					defer swapInIdleCatalog(t, k)()
 				}
-			}
-			if c.strained {
-				underStrain(pace)
-			} else {
-				pace()
-			}
-			if rests := k.upkeep(0) > 0; rests != c.sheds {
-				t.Errorf("it rests between counts and gossip: %v", rests)
-			}
-			want := usualHearings
-			if c.sheds {
-				want = 0
-			}
-			if hearings, visits := fillDocket(k); hearings != want || visits != max(1, want/2) || wary != c.sheds {
-				t.Errorf("it took on %d challenges and %d visits, want %d and %d; wary of callers: %v", hearings, visits, want, max(1, want/2), wary)
-			}
+				wary := false
+				pace := func() {
+					for range 100 {
+						k.paceHearings()
+						wary = wary || k.wary()
+					}
+				}
+				if c.strained {
+					underStrain(pace)
+				} else {
+					pace()
+				}
+				if rests := k.upkeep(0) > 0; rests != c.sheds {
+					t.Errorf("it rests between counts and gossip: %v", rests)
+				}
+				want := usualHearings
+				if c.sheds {
+					want = 0
+				}
+				if hearings, visits := fillDocket(k); hearings != want || visits != max(1, want/2) || wary != c.sheds {
+					t.Errorf("it took on %d challenges and %d visits, want %d and %d; wary of callers: %v", hearings, visits, want, max(1, want/2), wary)
+				}
+			})
 		})
 	}
 }
 
 func TestStallersCannotKeepADocketSmallWhileStrainLasts(t *testing.T) {
-	k, _ := bareKeeper(t)
-	k.docket.resize(pressure{starved: true})
-	fillDocket(k)
-	k.docket.backedUp -= 2 * k.deadline.Beat()
-	underStrain(func() {
-		for range 100 {
-			k.paceHearings()
+	simtest.RunAlone(t, func(t *testing.T) {
+		k, _ := bareKeeper(t)
+		k.docket.resize(pressure{starved: true})
+		fillDocket(k)
+		k.docket.backedUp -= 2 * k.deadline.Beat()
+		underStrain(func() {
+			for range 100 {
+				k.paceHearings()
+			}
+		})
+		if hearings, _ := fillDocket(k); hearings < usualHearings {
+			t.Errorf("only %d challenges were ever started", hearings)
 		}
 	})
-	if hearings, _ := fillDocket(k); hearings < usualHearings {
-		t.Errorf("only %d challenges were ever started", hearings)
-	}
 }
 
 func TestAKeeperStaysStarvedUntilARenewalComes(t *testing.T) {
-	k, _ := bareKeeper(t)
-	undo := swapInIdleCatalog(t, k)
-	underStrain(func() {
-		for range 100 {
-			k.paceHearings()
+	simtest.RunAlone(t, func(t *testing.T) {
+		k, _ := bareKeeper(t)
+		undo := swapInIdleCatalog(t, k)
+		underStrain(func() {
+			for range 100 {
+				k.paceHearings()
+			}
+		})
+		if !k.starved(strain.High()) {
+			t.Error("a short run queue was enough")
+		}
+		if k.wary() {
+			t.Error("it is idle, yet slows callers, and one may be the member that its quorum lacks")
+		}
+		if undo(); k.starved(strain.High()) {
+			t.Error("a renewal on time was not enough")
 		}
 	})
-	if !k.starved(strain.High()) {
-		t.Error("a short run queue was enough")
-	}
-	if k.wary() {
-		t.Error("it is idle, yet slows callers, and one may be the member that its quorum lacks")
-	}
-	if undo(); k.starved(strain.High()) {
-		t.Error("a renewal on time was not enough")
-	}
 }
 
 func TestAKeeperThatIsStarvedForLongStillHearsAFew(t *testing.T) {
-	k, _ := bareKeeper(t)
-	defer swapInIdleCatalog(t, k)()
-	k.starvedAt.Store(int64(k.steady()))
-	k.paceHearings()
-	fillDocket(k)
-	k.docket.backedUp -= 2 * k.deadline.Beat()
-	k.paceHearings()
-	if hearings, _ := fillDocket(k); hearings != minHearings {
-		t.Errorf("after a beat with none, %d challenges were started", hearings)
-	}
+	simtest.RunAlone(t, func(t *testing.T) {
+		k, _ := bareKeeper(t)
+		defer swapInIdleCatalog(t, k)()
+		k.starvedAt.Store(int64(k.steady()))
+		k.paceHearings()
+		fillDocket(k)
+		k.docket.backedUp -= 2 * k.deadline.Beat()
+		k.paceHearings()
+		if hearings, _ := fillDocket(k); hearings != minHearings {
+			t.Errorf("after a beat with none, %d challenges were started", hearings)
+		}
+	})
 }
 
 func TestAKeeperThatWasLatelyStarvedCountsItsHostsLessOften(t *testing.T) {
-	k, _ := bareKeeper(t)
-	k.deadline = settings.Deadline(time.Hour) // so that two beats are long
-	counted := k.look().Counted
-	k.starvedAt.Store(int64(k.steady()))
-	if k.look().Counted != counted {
-		t.Error("it counted again at once")
-	}
-	if k.starvedAt.Store(0); k.look().Counted == counted {
-		t.Error("it does not count again when it is over that")
-	}
+	simtest.RunAlone(t, func(t *testing.T) {
+		k, _ := bareKeeper(t)
+		k.deadline = settings.Deadline(time.Hour) // so that two beats are long
+		counted := k.look().Counted
+		time.Sleep(time.Millisecond) // so that a second count has another date
+		k.starvedAt.Store(int64(k.steady()))
+		if k.look().Counted != counted {
+			t.Error("it counted again at once")
+		}
+		if k.starvedAt.Store(0); k.look().Counted == counted {
+			t.Error("it does not count again when it is over that")
+		}
+	})
 }
 
 func TestAKeeperStartsSlowly(t *testing.T) {
-	k, _ := bareKeeper(t)
-	if hearings, visits := fillDocket(k); hearings != firstHearings || visits != firstHearings/2 {
-		t.Errorf("it began with %d challenges and %d visits", hearings, visits)
-	}
+	simtest.RunAlone(t, func(t *testing.T) {
+		k, _ := bareKeeper(t)
+		if hearings, visits := fillDocket(k); hearings != firstHearings || visits != firstHearings/2 {
+			t.Errorf("it began with %d challenges and %d visits", hearings, visits)
+		}
+	})
 }
 
 // swapInIdleCatalog gives a keeper a catalog that renews nothing, until undo is called.
@@ -163,20 +177,22 @@ func swapInIdleCatalog(t *testing.T, k *Keeper) (undo func()) {
 }
 
 func TestAKeeperThatWasStarvedStaysWaryUntilItsRoomIsBack(t *testing.T) {
-	k, _ := bareKeeper(t)
-	k.docket.resize(pressure{starved: true})
-	underStrain(func() {
-		if k.paceHearings(); !k.wary() {
-			t.Error("a renewal on time was enough to let all callers in")
+	simtest.RunAlone(t, func(t *testing.T) {
+		k, _ := bareKeeper(t)
+		k.docket.resize(pressure{starved: true})
+		underStrain(func() {
+			if k.paceHearings(); !k.wary() {
+				t.Error("a renewal on time was enough to let all callers in")
+			}
+		})
+		for range 100 {
+			k.paceHearings()
 		}
-	})
-	for range 100 {
-		k.paceHearings()
-	}
-	underStrain(func() {
-		if k.wary() {
-			t.Errorf("after a long calm it has room for %d", k.docket.size())
-		}
+		underStrain(func() {
+			if k.wary() {
+				t.Errorf("after a long calm it has room for %d", k.docket.size())
+			}
+		})
 	})
 }
 

@@ -74,9 +74,7 @@ func newSwarm(t *testing.T) *swarm { return newSwarmWith(t, quorumtest.Deadline)
 func newPatientSwarm(t *testing.T) *swarm { return newSwarmWith(t, settings.Deadline(10*time.Minute)) }
 
 func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
-	if simtest.Network(t) == nil {
-		t.Parallel()
-	}
+	simtest.Parallel(t)
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
 	s := &swarm{T: t, network: wiretest.NewNetwork(), code: code}
 	s.set = s.network.Set(1, code, deadline)
@@ -113,9 +111,7 @@ func (s *swarm) newKeeper(self *identity.Self) (*node, cluster) {
 	k, c := &node{self: self, dir: s.TempDir()}, cluster{}
 	if s.simulated() {
 		k.addr = netip.AddrPortFrom(simtest.Loopback, 0).String()
-		c.standIn = simetcd.New(simtest.Network(s.T), slog.New(slog.DiscardHandler))
-		k.etcd = c.standIn.AddMember(simtest.Loopback)
-		go c.standIn.Run(s.Context())
+		c.standIn, k.etcd = simtest.StartEtcd(s.T)
 	} else {
 		at := quorumtest.New(s.T, 1).Configs[0].Members[0]
 		k.addr = at.Peer.Addr

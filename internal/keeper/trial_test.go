@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/placement"
 	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -62,88 +63,98 @@ func (k unindexed) verdict(t *testing.T, within time.Duration) judge.Outcome {
 }
 
 func TestATrialReadsUnderNewAnonymousKeysUntilItsTimeIsUp(t *testing.T) {
-	k := newUnindexed(t)
-	var keys sync.Map
-	var count atomic.Int32
-	wire.ReadShelf.Handle(k.server, func(_ context.Context, from wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
-		if from.Role != identity.Anyone {
-			t.Errorf("the reader showed that it is a %v", from.Role)
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		var keys sync.Map
+		var count atomic.Int32
+		wire.ReadShelf.Handle(k.server, func(_ context.Context, from wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
+			if from.Role != identity.Anyone {
+				t.Errorf("the reader showed that it is a %v", from.Role)
+			}
+			if _, seen := keys.LoadOrStore(from.ID, true); !seen {
+				count.Add(1)
+			}
+			return wire.Errorf(wire.Busy, "no")
+		})
+		if got := k.verdict(t, 2*time.Second); got != judge.Stalled || count.Load() < 2 {
+			t.Errorf("the trial was %v, after reads under %d keys", got, count.Load())
 		}
-		if _, seen := keys.LoadOrStore(from.ID, true); !seen {
-			count.Add(1)
-		}
-		return wire.Errorf(wire.Busy, "no")
 	})
-	if got := k.verdict(t, 2*time.Second); got != judge.Stalled || count.Load() < 2 {
-		t.Errorf("the trial was %v, after reads under %d keys", got, count.Load())
-	}
 }
 
 func TestComplaintsThatComeToNothingAreRationed(t *testing.T) {
-	k := newUnindexed(t)
-	var tries atomic.Int32
-	wire.ReadShelf.Handle(k.server, func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
-		tries.Add(1)
-		panic(http.ErrAbortHandler) // It answers no echo either, so each trial is void after one read.
-	})
-	for range 3 * trialsPerHost { // These name no file, and use up nothing.
-		check(t, k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID, Offset: 1}, &wire.Complaint{}))
-	}
-	for range 3 * trialsPerHost {
-		if err := k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, &wire.Complaint{}); !errors.Is(err, errMistrial) {
-			check(t, err)
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		var tries atomic.Int32
+		wire.ReadShelf.Handle(k.server, func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
+			tries.Add(1)
+			panic(http.ErrAbortHandler) // It answers no echo either, so each trial is void after one read.
+		})
+		for range 3 * trialsPerHost { // These name no file, and use up nothing.
+			check(t, k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID, Offset: 1}, &wire.Complaint{}))
 		}
-	}
-	if tries.Load() != trialsPerHost {
-		t.Errorf("the host was tried %d times", tries.Load())
-	}
+		for range 3 * trialsPerHost {
+			if err := k.tryComplaint(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, &wire.Complaint{}); !errors.Is(err, errMistrial) {
+				check(t, err)
+			}
+		}
+		if tries.Load() != trialsPerHost {
+			t.Errorf("the host was tried %d times", tries.Load())
+		}
+	})
 }
 
 func TestStatusWarnsOfAHostThatFailsEveryVisitor(t *testing.T) {
-	k := newUnindexed(t)
-	check(t, k.catalog.AddList(k.rec.ID, oneFile))
-	_, visitor := k.addHost(t)
-	for _, step := range []struct {
-		finding          wire.Finding
-		visits, disputed int
-	}{{wire.Withheld, disputedAt - 1, 0}, {wire.Wrong, 1, 1}, {wire.Served, 1, 0}} {
-		wire.Try.Handle(visitor, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) { return step.finding, nil })
-		for range step.visits {
-			k.visit(t.Context(), k.host)
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		check(t, k.catalog.AddList(k.rec.ID, oneFile))
+		_, visitor := k.addHost(t)
+		for _, step := range []struct {
+			finding          wire.Finding
+			visits, disputed int
+		}{{wire.Withheld, disputedAt - 1, 0}, {wire.Wrong, 1, 1}, {wire.Served, 1, 0}} {
+			wire.Try.Handle(visitor, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) { return step.finding, nil })
+			for range step.visits {
+				k.visit(t.Context(), k.host)
+			}
+			k.recount()
+			var r wire.SwarmReport
+			if reportDisputed(k.view.Load(), &r); r.HostsDisputed != step.disputed || len(r.Warnings) != step.disputed {
+				t.Errorf("%+v: %d hosts are disputed, with warnings %q", step, r.HostsDisputed, r.Warnings)
+			}
 		}
-		k.recount()
-		var r wire.SwarmReport
-		if reportDisputed(k.view.Load(), &r); r.HostsDisputed != step.disputed || len(r.Warnings) != step.disputed {
-			t.Errorf("%+v: %d hosts are disputed, with warnings %q", step, r.HostsDisputed, r.Warnings)
-		}
-	}
+	})
 }
 
 func TestAHostThatOwnsUpDuringItsTrialIsNotPutOnProbation(t *testing.T) {
-	k := newUnindexed(t)
-	k.withhold(func() {
-		if err := k.recordDamage(t.Context(), k.host.Num, group.ShelfID{Group: k.rec.ID}, time.Now()); err != nil {
-			t.Error(err)
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		k.withhold(func() {
+			if err := k.recordDamage(t.Context(), k.host.Num, group.ShelfID{Group: k.rec.ID}, time.Now()); err != nil {
+				t.Error(err)
+			}
+		})
+		check(t, k.try(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil))
+		if h, _ := k.catalog.Host(k.host.Num); k.onProbation(h, time.Now()) {
+			t.Errorf("it stalled at %d, and has %d convictions", h.StalledMS, h.Convictions)
 		}
 	})
-	check(t, k.try(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil))
-	if h, _ := k.catalog.Host(k.host.Num); k.onProbation(h, time.Now()) {
-		t.Errorf("it stalled at %d, and has %d convictions", h.StalledMS, h.Convictions)
-	}
 }
 
 func TestAShelfThatIsLostDuringItsTrialGetsNoNewChallenge(t *testing.T) {
-	k := newUnindexed(t)
-	wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
-		t.Error("it was challenged")
-		return wire.Answer{}, wire.Errorf(wire.NotFound, "deleted")
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		wire.Prove.Handle(k.server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) {
+			t.Error("it was challenged")
+			return wire.Answer{}, wire.Errorf(wire.NotFound, "deleted")
+		})
+		held, _ := holdingOf(k.rec, k.host.Num)
+		k.withhold(func() { _ = k.recordLoss(t.Context(), held, judge.Stalled) })
+		check(t, k.try(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil))
+		if rec, _ := k.catalog.Group(k.rec.ID); held.standsIn(rec) {
+			t.Error("the shelf was never lost")
+		}
 	})
-	held, _ := holdingOf(k.rec, k.host.Num)
-	k.withhold(func() { _ = k.recordLoss(t.Context(), held, judge.Stalled) })
-	check(t, k.try(t.Context(), k.host, catalog.Charge{Group: k.rec.ID}, nil))
-	if rec, _ := k.catalog.Group(k.rec.ID); held.standsIn(rec) {
-		t.Error("the shelf was never lost")
-	}
 }
 
 func TestATrialConvictsOnlyAHostThatWasSeenToBeThere(t *testing.T) {
@@ -174,7 +185,7 @@ func TestATrialConvictsOnlyAHostThatWasSeenToBeThere(t *testing.T) {
 			pass(k, 3, 4*beat, true)
 		}, judge.Stalled},
 	} {
-		t.Run(name, func(t *testing.T) {
+		simtest.RunNamed(t, name, func(t *testing.T) {
 			k := newUnindexed(t)
 			k.withhold(func() { c.meanwhile(k) })
 			if got := k.verdict(t, time.Second); got != c.want {
@@ -185,10 +196,12 @@ func TestATrialConvictsOnlyAHostThatWasSeenToBeThere(t *testing.T) {
 }
 
 func TestAPauseVoidsATrialThatEndsBeforeTheNextTick(t *testing.T) {
-	k := newUnindexed(t)
-	k.deadline = settings.Deadline(time.Second)
-	k.withhold(func() { time.Sleep(k.deadline.Grace()) })
-	if got := k.verdict(t, time.Second); got != judge.Void {
-		t.Errorf("the trial was %v", got)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		k.deadline = settings.Deadline(time.Second)
+		k.withhold(func() { time.Sleep(k.deadline.Grace()) })
+		if got := k.verdict(t, time.Second); got != judge.Void {
+			t.Errorf("the trial was %v", got)
+		}
+	})
 }

@@ -8,6 +8,7 @@
 package simtest
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -15,6 +16,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/sim/simetcd"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -35,6 +37,12 @@ var networks sync.Map // of each running test
 func Run(t *testing.T, f func(*testing.T)) {
 	t.Helper()
 	t.Parallel()
+	RunAlone(t, f)
+}
+
+// RunAlone is [Run] for a test that must have the process to itself.
+func RunAlone(t *testing.T, f func(*testing.T)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		network := simnet.New(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 		networks.Store(t, network)
@@ -55,6 +63,20 @@ func Network(t testing.TB) *simnet.Network {
 	found, _ := networks.Load(t)
 	network, _ := found.(*simnet.Network)
 	return network
+}
+
+// Parallel is t.Parallel for a helper that may be called inside [Run], or outside.
+func Parallel(t *testing.T) {
+	if Network(t) == nil {
+		t.Parallel()
+	}
+}
+
+// StartEtcd runs an etcd for as long as the test, with one member that is not running yet.
+func StartEtcd(t testing.TB) (*simetcd.Etcd, *simetcd.Member) {
+	etcd := simetcd.New(Network(t), slog.New(slog.DiscardHandler))
+	go etcd.Run(t.Context())
+	return etcd, etcd.AddMember(Loopback)
 }
 
 // Sockets returns those of a new process at ip, which lasts as long as the test.
