@@ -409,3 +409,17 @@ func TestAHostIsUsedOutOfTurnOnlyOnceItHasBeenLeftIdle(t *testing.T) {
 	}
 	w.wantOneMoveTo(t, 25)
 }
+
+// As when the keeper is cut off from it, and so no witness has confirmed a silence.
+func TestAHolderThatIsOutOfReachKeepsItsHoles(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, false
+	Doubt(w.groups[group.ID{}], 0, []int64{0}, 1)
+	for ; w.now.Before(time.Unix(1e9, 0).Add(time.Hour)); w.wait(time.Minute) {
+		if moves := w.dispatch(); len(moves) != 0 {
+			t.Fatalf("its shelf goes to host %d", moves[0].To)
+		}
+	}
+	w.hosts[1].Reachable = true
+	w.wantOneMoveTo(t, 1)
+}

@@ -1,0 +1,30 @@
+package keeper_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// Hosts keep what they have proved, so each sender that was let in would leave a copy.
+func TestASenderKeepsItsTurnWhileAHostStallsItsFirstProof(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		entry, _ := s.encode(random(5000))
+		first := s.byHand(s.operator)
+		offer := first.offer(wire.OfferRequest{Entry: entry})
+		for _, h := range s.hosts {
+			if h.peer() == offer.Hosts[0] {
+				s.corrupt(h, liar.Conduct{Vice: liar.Stall})
+			}
+		}
+		go wire.Commit.Do(t.Context(), first.c, s.keeper.peer(), offer.ID)
+		time.Sleep(offer.Lease / 2)
+		if reply, err := s.byHand(s.operator).tryOffer(wire.OfferRequest{Entry: entry}); err != nil || !reply.Wait {
+			t.Fatalf("the second sender was not told to wait (%v)", err)
+		}
+	})
+}
