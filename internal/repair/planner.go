@@ -72,6 +72,8 @@ type setback struct {
 	blame int // of the holder, for mending in vain; see maxBlame
 	until time.Time
 	hosts []group.HostNum // the last maxFailed that failed
+
+	missed time.Time // the last round, if the holder was out of reach in it
 }
 
 // past returns the setbacks that bear on a need. A new loss starts with none:

@@ -180,7 +180,8 @@ func (r *round) failing(h placement.Host, need Need) bool {
 
 // holderHasFailed reports whether a holder has had its chance to fill its holes:
 // it has tried in vain, or has been too busy to for two graces of calm. In a storm
-// it is the keepers that keep it busy.
+// it is the keepers that keep it busy. Nor does the time count in which it is out of
+// reach: the fault may be the keeper's, and a silence is judged on its own.
 func (r *round) holderHasFailed(need Need) bool {
 	past := r.past(need)
 	if past.blame >= maxBlame {
@@ -188,9 +189,16 @@ func (r *round) holderHasFailed(need Need) bool {
 	}
 	if past.until.IsZero() {
 		past.until = r.now // its first chance
-		r.setbacks[need.Shelf] = past
 	}
-	return min(r.now.Sub(past.until), r.now.Sub(r.stormAt)) > 2*r.deadline.Grace()
+	if !past.missed.Before(past.until) {
+		past.until = past.until.Add(r.now.Sub(past.missed))
+	}
+	reachable := r.host(need.Holder).Reachable
+	if past.missed = r.now; reachable {
+		past.missed = time.Time{}
+	}
+	r.setbacks[need.Shelf] = past
+	return reachable && min(r.now.Sub(past.until), r.now.Sub(r.stormAt)) > 2*r.deadline.Grace()
 }
 
 // elsewhere looks for a new host. It waits for the best kind that exists, busy
