@@ -19,7 +19,7 @@ We first charged slot by slot. But a file on k shelves joins its list and is rep
 ## Bounded
 | | |
 |---|---|
-| waiting for another sender of the same file | one turn for each operator: up to 5 s, and the slots at 100 Mbit/s. It was keyed by an unchecked root, and lasted by a claimed size at 1 Mbit/s. In the trial 0 of 20 files were stored, and now 20 in 3 s |
+| waiting for another sender of the same file | one turn for each operator: up to 5 s, and the slots at 100 Mbit/s, and up to 30 s more once its commit waits on a host. It was keyed by an unchecked root, and lasted by a claimed size at 1 Mbit/s. In the trial 0 of 20 files were stored, and now 20 in 3 s |
 | places taken and not committed | 256 groups' worth at each keeper, and as much again each day. A commit takes twice its size off the count. The attack on admission now stops at 259 groups |
 | tickets | a quarter of a keeper's, and no more than the operator leaves free |
 | a shared group held open by renewals | two days |
@@ -36,5 +36,4 @@ We did not reuse places that were given back. The old ticket is still good at th
 - The charge for uncommitted slots comes late. Until its groups are sealed, an operator can go past its quota by up to those 256 groups at each keeper.
 - Nobody is charged if the keeper dies first, or for a host that does not answer just then.
 - A store of small files that fails its first proof at one host is on the others for good, and is charged twice.
-  The simulator reports that as a break of `one-copy`: seed 7, with the faults `liar-swallow,client-crowd,flood,host-disk-full,host-mid-store,host-slow,liar-forge,liar-stall,client-vanish,client-kill`.
-  A forger spoiled a crowd's first try, which was listed later beside the second. The check looks for faults only among the hosts of the acknowledged copy.
+  [The simulator found](what-the-simulator-found.md) that a crowd could leave several such copies.

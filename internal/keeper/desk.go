@@ -52,6 +52,7 @@ type ticket struct {
 	claimed  time.Time
 	expires  time.Time
 	yields   bool // the swarm had no copy of its file, so it ends if another store makes one
+	proving  bool // its commit has begun
 	done     chan struct{}
 }
 
@@ -122,7 +123,7 @@ func (k *Keeper) claim(from wire.Caller, entry slot.Entry, yields bool) (*ticket
 	d, now := &k.desk, time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if other := d.senders.ahead(entry, from.ID, k.sendingTime(entry)); other != nil {
+	if other := d.senders.ahead(entry, from.ID, k.sendingTime(entry), k.patience()); other != nil {
 		return nil, other.done, nil
 	}
 	l, cost := d.loads[from.ID], catalog.Cost(entry)
@@ -243,6 +244,12 @@ func (d *desk) renew(operator identity.ID, id wire.TicketID, lease time.Duration
 		t.expires = until
 	}
 	return t, nil
+}
+
+func (d *desk) beginCommit(t *ticket) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	t.proving = true
 }
 
 func (d *desk) release(t *ticket) {

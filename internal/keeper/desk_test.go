@@ -42,7 +42,7 @@ func TestEachOperatorHasOneTurnAtAFile(t *testing.T) {
 		const turn = time.Second
 		s, entry := senders{tickets: map[slot.Entry][]*ticket{}}, slot.Entry{Size: 1}
 		stranger, first, second := identity.ID{1}, identity.ID{2}, identity.ID{3}
-		waits := func(operator identity.ID) bool { return s.ahead(entry, operator, turn) != nil }
+		waits := func(operator identity.ID) bool { return s.ahead(entry, operator, turn, 0) != nil }
 		s.add(entry, &ticket{operator: stranger})
 		if !waits(first) || !waits(second) {
 			t.Fatal("a file that is being sent may be sent again at once")

@@ -34,7 +34,10 @@ func (s *senders) remove(entry slot.Entry, t *ticket) {
 // ahead returns a ticket that an operator must wait for, or nil if it may send the
 // file. More tickets, or newer ones, buy another operator no time. Its own each have
 // a turn, since many clients may share one key.
-func (s *senders) ahead(entry slot.Entry, operator identity.ID, length time.Duration) *ticket {
+//
+// A turn is longer by proofTime once its commit has begun. It is then a host that is
+// slow, and each sender that was let in would leave a copy that the others must keep.
+func (s *senders) ahead(entry slot.Entry, operator identity.ID, length, proofTime time.Duration) *ticket {
 	for _, t := range s.tickets[entry] {
 		began := t.claimed
 		if key := (turn{entry, t.operator}); t.operator != operator {
@@ -43,7 +46,7 @@ func (s *senders) ahead(entry slot.Entry, operator identity.ID, length time.Dura
 			}
 			began = s.turns.get(key)
 		}
-		if time.Since(began) < length {
+		if took := time.Since(began); took < length || t.proving && took < length+proofTime {
 			return t
 		}
 	}

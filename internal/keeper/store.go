@@ -126,6 +126,7 @@ func (k *Keeper) commit(ctx context.Context, from wire.Caller, id wire.TicketID)
 		return wire.CommitReply{}, errSealed
 	}
 	places := t.places()
+	k.desk.beginCommit(t)
 	if failed := k.proveFiles(ctx, proved, places); failed != nil {
 		_, err := k.desk.renew(from.ID, id, k.patience())
 		return wire.CommitReply{Failed: failed}, err
