@@ -68,7 +68,7 @@ func checkOneCopy(h *history, f *Finding) {
 		}
 		copies := 0
 		for _, p := range h.placings[acks[0].Root] {
-			if len(h.remains(p, h.run.To)) >= h.run.K {
+			if len(h.remains(p, h.run.To)) >= h.run.K && !h.spoiledTry(p, crowd) {
 				copies++
 			}
 		}
@@ -79,6 +79,18 @@ func checkOneCopy(h *history, f *Finding) {
 			f.violate(crowd, "%s, stored by %d clients at once, is kept %d times", cid, len(acks), copies)
 		}
 	}
+}
+
+// spoiledTry reports whether a placing was never acknowledged, and one of its own hosts
+// was at fault during the stores. The others may have proved it, and must then keep it.
+// A slot that no disk ever had points to any host that was lying then.
+func (h *history) spoiledTry(p *placing, stores record.Span) bool {
+	return p.acked == 0 && p.began <= stores.To && slices.ContainsFunc(p.holdings, func(holdings []*holding) bool {
+		if len(holdings) == 0 || holdings[0].came.From > stores.To {
+			return slices.ContainsFunc(h.Faults, func(f record.Fault) bool { return f.Has(record.Dishonest) && f.Touches(stores) })
+		}
+		return slices.ContainsFunc(h.faultsOf[holdings[0].host], func(f record.Fault) bool { return f.Covers(p.group) && f.Touches(stores) })
+	})
 }
 
 // whole reports whether every slot of a placing could be proved throughout s.

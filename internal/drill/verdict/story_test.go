@@ -146,6 +146,14 @@ func (s *story) forgeries(host string, t float64) {
 	}
 }
 
+// crowdTwice has a crowd's first try go to some hosts, and its second to a, b and c.
+func (s *story) crowdTwice(first ...string) {
+	s.place("new", "other", 19.8, first...)
+	s.place("new", "g", 20, "a", "b", "c")
+	s.store("new", record.Crowd, 20, ok)
+	s.store("new", record.Crowd, 20, ok)
+}
+
 // plainKeeper adds keeper p, which runs no etcd.
 func (s *story) plainKeeper() {
 	s.Nodes = append(s.Nodes, record.Node{Name: "p", Role: record.Keeper, NoEtcd: true})

@@ -432,6 +432,23 @@ var cases = []struct {
 		s.store("new", record.Crowd, 20, ok)
 		s.store("new", record.Crowd, 20, ok)
 	}},
+	{"as it must be if a host spoiled the first try's proof", "", func(s *story) {
+		s.crowdTwice("c", "d", "e")
+		s.fault("e", 15, 25, record.NoProofs, dishonest)
+	}},
+	{"or threw its slot away", "", func(s *story) {
+		s.crowdTwice("c", "d", "")
+		s.fault("e", 15, 25, dishonest)
+	}},
+	{"but not if the liar had no part in it", "one-copy", func(s *story) {
+		s.crowdTwice("c", "d", "e")
+		s.fault("x", 15, 25, record.NoProofs, dishonest)
+	}},
+	{"or began to lie afterwards", "one-copy", func(s *story) {
+		s.crowdTwice("c", "d", "e")
+		s.fault("e", 21, 25, record.NoProofs, dishonest)
+	}},
+	{"or if a slot was only never sent", "one-copy", func(s *story) { s.crowdTwice("c", "d", "") }},
 	{"a lost file cannot be stored again", "not-blocked", func(s *story) { s.store("new", record.Insisting, 20, failed("failed")) }},
 	{"a vanished client's slots stay", "space-back", func(s *story) {
 		s.place("new", "g", 20, "a", "", "")
