@@ -36,6 +36,11 @@ I first gave each accused host one ration. A liar could then complain four times
 was heard for a grace; a test showed it. Operators and hosts with seats, whose keys cost something, now have a ration apart, with one
 trial each.
 
+## A trickle that ends in time
+A read passed if it ended within its time. At a deadline of 30 s that is under 6 s, but at the default it is five minutes, in which ten bytes a second
+deliver a small file. Seed 10 of the simulator showed it: a trickler lost one shelf after 19 minutes, and still had others after 39. A reply now
+also counts as withheld if, once begun, it comes at under 128 bytes a second beyond a reader's 20 s of patience. That seed then kept every promise.
+
 ## What it costs
 The five readers came from five addresses, and a keeper's is public. A host that serves the keepers' addresses and nobody else now keeps
 its seats, unless it signs a wrong share. `status` counts it as disputed after six bad visits in a row. A read that is tunnelled through

@@ -21,7 +21,8 @@ type delivery struct {
 	source  wire.Source
 	query   query
 	started time.Time
-	before  int64 // the inflow's count at the start
+	begun   time.Time // when the reply did; only for whoever reads it
+	before  int64     // the inflow's count at the start
 
 	answered atomic.Bool
 	got      atomic.Int64
@@ -100,6 +101,7 @@ func (r *run) readLoad(body io.Reader, d *delivery) error {
 	if _, err := io.ReadFull(body, load[:]); err != nil {
 		return err
 	}
+	d.begun = time.Now()
 	d.answered.Store(true)
 	r.inflow.answered(time.Since(d.started), load.Full())
 	r.memory.told(d.source.Peer.ID, load, time.Now())

@@ -17,7 +17,7 @@ import (
 // time to behave. Each of those reads, and that of the head, has trial.Within.
 //
 // Bytes that an honest host would have checked and held back are [wire.Wrong].
-// A piece that it lacks, or a read that brings none, is [wire.Withheld]. A host
+// A piece that it lacks, or a read that brings none or a trickle, is [wire.Withheld]. A host
 // that is merely slow is judged on the pieces that it had time for.
 //
 // So that it need not be caught in the act, a host is also [wire.Wrong] if the
@@ -140,17 +140,23 @@ func (t *hearing) ask(ctx context.Context, q query, stripes []stripe) (rows []*r
 		t.wrong = true
 	case refused:
 		t.withheld = true
-	case err != nil && (ctx.Err() == nil || !steady(d, t.Within)):
+	case err != nil && (ctx.Err() == nil || !steady(d, t.Within)), err == nil && dripped(d):
 		t.silent = true
 	}
 	return rows
 }
 
+// sharers is how many readers a host on trial may be dividing its link among.
+const sharers = 4
+
+// dripped reports whether a reply that has just ended came too slowly, once it had
+// begun, for any reader to wait. A trial's time is enough to trickle a small file.
+func dripped(d *delivery) bool { return trickle(sharers*d.got.Load(), time.Since(d.begun)-patience) }
+
 // steady reports whether a read that ran out of time was slow rather than
 // stalled: it brought more than a trickle, and not all at the start. Others
 // are reading too, and the host may have no more to give between them.
 func steady(d *delivery, within time.Duration) bool {
-	const sharers = 4
 	return !trickle(sharers*d.got.Load(), within) && time.Duration(d.heard.Load()) > within/4
 }
 

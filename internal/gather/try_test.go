@@ -83,3 +83,14 @@ func TestOddTrialsFindAnHonestHostHonest(t *testing.T) {
 		}
 	})
 }
+
+// At the default deadline a trial has minutes, in which a trickle brings all of a small file.
+func TestATrickleIsWithheldEvenIfItEndsInTime(t *testing.T) {
+	simulate(t, []int{10 * kib}, func(t *testing.T, s *swarm) {
+		h := s.hosts[11]
+		h.up.rate = 10
+		if got := s.Try(t.Context(), wire.Trial{Source: h.Source, Place: s.places[0], Within: time.Hour}); got != wire.Withheld {
+			t.Errorf("finding %d", got)
+		}
+	})
+}
