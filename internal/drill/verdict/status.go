@@ -83,7 +83,7 @@ func checkCounted(h *history, f *Finding) {
 func checkWarned(h *history, f *Finding) {
 	gaps, told := h.gaps(), toldGaps{}
 	for _, r := range h.Reports {
-		open := openAt(gaps, r)
+		open := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool { return r.GivenUp > 0 && h.replaced(g.placing, r.Span) })
 		late := slices.IndexFunc(open, func(g gap) bool {
 			return h.known(g.Span) > h.run.Deadline && h.known(record.Span{From: g.From, To: r.From}) > h.run.Deadline*19/20
 		})
@@ -101,6 +101,14 @@ func checkWarned(h *history, f *Finding) {
 			}
 		}
 	}
+}
+
+// replaced reports whether a placing had fewer than k slots at some time, and its file
+// had by then been stored again. Status counts such a copy, and has nothing to warn of.
+func (h *history) replaced(p *placing, when record.Span) bool {
+	return h.readableSlots(p, when) < h.run.K && slices.ContainsFunc(h.acksOf[p.cid], func(a ack) bool {
+		return a.placing != nil && a.placing != p && a.To > p.acked && a.To <= when.From
+	})
 }
 
 // calm reports whether, throughout s, the swarm had nothing to repair and nobody was

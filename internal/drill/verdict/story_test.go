@@ -154,6 +154,15 @@ func (s *story) crowdTwice(first ...string) {
 	s.store("new", record.Crowd, 20, ok)
 }
 
+// storedAgain has the file lose two of its hosts at 20 s, and be stored on others at 30 s.
+func (s *story) storedAgain() *story {
+	s.fault("a", 20, forGood, record.Down)
+	s.fault("b", 20, forGood, record.Down)
+	s.place("file", "again", 30, "x", "y", "z")
+	s.store("file", "", 30, ok)
+	return s
+}
+
 // plainKeeper adds keeper p, which runs no etcd.
 func (s *story) plainKeeper() {
 	s.Nodes = append(s.Nodes, record.Node{Name: "p", Role: record.Keeper, NoEtcd: true})

@@ -316,6 +316,15 @@ var cases = []struct {
 		s.fault("b", 20, forGood, down)
 		s.status(100).Lost = 2
 	}},
+	{"nor need it, once the file is stored again and the dead copy is counted", "", func(s *story) {
+		s.storedAgain().status(100).GivenUp = 3
+	}},
+	{"but it must while the dead copy is not retired", "warned", func(s *story) { s.storedAgain().status(100).Lost = 2 }},
+	{"or if the file was not stored again", "warned", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.fault("b", 20, forGood, down)
+		s.status(100).GivenUp = 3
+	}},
 	{"a warning within a deadline of a repair", "", func(s *story) { s.dies(49).warn(78) }},
 	{"a warning in a calm swarm", "warned", func(s *story) { s.dies(49).warn(80) }},
 
