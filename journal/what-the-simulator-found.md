@@ -8,3 +8,14 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 
 | what happened | the cause | the mend | what was wrong |
 |---|---|---|---|
+| A host that gave readers ten bytes a second kept its shelves for over an hour (`repaired`, `liars-caught`) | A trial gives each read the grace, and at the true deadline that is enough to trickle a small file | A reply that has begun must keep a least rate. We also tried following each slow trial with the host's largest files. That mended three seeds of four, but not one whose host had only small files, so we dropped it | product |
+| A slow host lost its seats after the catalog was lost (`not-robbed`) | It waits ten seconds for a join, and the keeper's call back ended when it hung up | The call back has the whole grace | product |
+| A slow host was declared gone when its keeper restarted (`not-robbed`) | The keeper that times a silence across such a change gave each ping four beats | It also keeps one ping open for the whole grace | product |
+| A fetch failed with k sound slots, one of them on a slow host (`readable`) | A reader gave its last source 20 s, whatever its caller's timeout | With a timeout, a search that gave up on a host is made once more, with a grace of patience. Refusals still fail at once | product |
+| A fetch failed seconds after the only member of etcd lost its disk (`no-quorum`) | The keeper had learned of the group from its first host, and the reader took that list of sources as final | A look-up says that a survey is under way, and a reader with a timeout asks again | product |
+| A file was unreadable for ten minutes, with k slots on running hosts (`readable`) | The k-th was on the shelf of a move that had been called off. Only a sealed shelf could become a source | Any shelf that keeps a slot becomes a source once its seat's holder is gone | product |
+| The repair clock stopped when a keeper without etcd was down | The judge counted a quorum over all keepers | It counts etcd's members | judge |
+| A keeper that was cut off from its hosts gave their seats away (`not-robbed`) | Their shelves had holes, and the two graces that a holder has to fill them ran on while it could not be told to | Time out of reach does not count | product |
+| A file that a crowd stored was kept six times (`one-copy`) | One host stalled its first proof. Every five seconds another sender was let in, and the other hosts keep what they prove | A sender keeps its turn while its commit waits on a host | product |
+| It was still kept twice (`one-copy`) | A try that one host spoils is proved on the others, which may not free it | The judge leaves out such a try. The space is not given back | judge |
+| `status` did not warn of a dead copy (`warned`) | The file had been stored again, and the copy was counted as retired | That needs no warning | judge |
