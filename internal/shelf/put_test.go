@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -130,6 +131,42 @@ func TestAFailedSyncIsNeverRetriedIntoASuccess(t *testing.T) {
 
 	must(r.store.Drop(r.Label(1), succeeded))
 	r.create().putAll().wantDamaged(false)
+}
+
+// Such a shelf is handed over only in a whole group, and may be on the only host that
+// could make its group whole.
+func TestAShelfWhoseSyncFailedIsWrittenAgainForItsNextLabel(t *testing.T) {
+	fsys, rng := disktest.New(), rand.New(rand.NewPCG(11, 12))
+	r := newRig(t, fsys, Options{}, 5000, 300_000, 7000)
+	r.want(nil, r.put(r.Slots[0]))
+	r.want(nil, r.restore(r.Slots[1]))
+	fsys.SetHook(failing(disktest.Sync, syscall.EIO))
+	r.want(disk.ErrUnsynced, r.shelf.Sync())
+	before, used := r.slotBytes(), fsys.Used()
+
+	reads := 0
+	fsys.SetHook(func(op disktest.Op) error {
+		if op == disktest.Read {
+			if reads++; reads == 20 {
+				return syscall.EIO
+			}
+		}
+		return nil
+	})
+	if r.store.Create(r.SignedLabel(2)) == nil || fsys.Used() != used {
+		t.Error("a page that could not be read was left out, or the copy left behind")
+	}
+
+	fsys.SetHook(func(disktest.Op) error { // The power fails at every step.
+		return verifySlot(must(fsys.Crash(rng).Open(fileName(r.ID))), r.ID, r.Slots[0].Place)
+	})
+	r.want(nil, r.store.Create(r.SignedLabel(2)))
+	fsys.SetHook(nil)
+	if r.open().wantDamaged(false); !bytes.Equal(r.slotBytes(), before) || fsys.Used() != used {
+		t.Errorf("the slots have changed, or take %d bytes and not %d", fsys.Used(), used)
+	}
+	r.restart(fsys.Crash(nil), Options{}).wantSlots(0, 1)
+	r.want(nil, r.restore(r.Slots[2]))
 }
 
 func failing(which disktest.Op, err error) disktest.Hook {
