@@ -52,12 +52,20 @@ var ErrUnsynced = errors.New("writes may not have reached the disk")
 // WriteFile replaces a file so that a crash leaves the old or the new, whole.
 // It goes through name+TempSuffix, so calls for one name must not overlap.
 func WriteFile(fsys FS, name string, data []byte) error {
+	return Replace(fsys, name, func(f File) error {
+		_, err := f.WriteAt(data, 0)
+		return err
+	})
+}
+
+// Replace is like [WriteFile], but has write fill the new file.
+func Replace(fsys FS, name string, write func(File) error) error {
 	temp := name + TempSuffix
 	f, err := fsys.Create(temp)
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(data, 0); err == nil {
+	if err = write(f); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err == nil {

@@ -170,7 +170,7 @@ func (s *Store) Examine(id group.ShelfID) (*Shelf, error) {
 
 // Create makes an empty shelf, or relabels the one that is there and keeps all
 // that it holds. A label older than the present one is [ErrStale], unless that
-// one is void. The shelf is on disk when Create returns.
+// one is void. The shelf is on disk when Create returns, even if a sync of it had failed.
 //
 // A shelf that is in the trash comes back, so that no empty namesake can keep
 // [Store.Untrash] from it. A second shelf of a group is an [OtherShelfError].
@@ -200,6 +200,12 @@ func (s *Store) label(signed identity.Signed[group.Label], unseal bool) error {
 	}
 
 	old, err := s.Get(label.Shelf)
+	if err == nil && sh.syncer.failure() != nil {
+		if err := errors.Join(old.rewrite(), old.Close()); err != nil {
+			return explain(label.Shelf, err)
+		}
+		old, err = s.Get(label.Shelf)
+	}
 	if errors.Is(err, ErrMissing) {
 		return explain(label.Shelf, s.create(label.Shelf, signed, sh))
 	} else if err != nil {

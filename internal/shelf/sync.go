@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"errors"
+	"io"
 	"sync"
 	"sync/atomic"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // Sync makes all that was written to the shelf durable. After one failure it
-// fails for good, and the shelf counts as damaged.
+// fails, and the shelf counts as damaged, until [Store.Create] has copied it.
 func (s *Shelf) Sync() error { return explain(s.ID, s.sync()) }
 
 func (s *Shelf) sync() error {
@@ -18,6 +19,59 @@ func (s *Shelf) sync() error {
 		s.note(syncSpot, err)
 	}
 	return err
+}
+
+// rewrite replaces a shelf whose sync has failed with a copy of itself. The kernel may
+// have dropped any of the unsynced pages, so only a new file can be made durable. The
+// caller holds s.order, and must open the shelf again.
+func (s *Shelf) rewrite() error {
+	s.stopWriters(func(*writer) bool { return true })
+	size, err := s.file.Allocated()
+	if err != nil {
+		return err
+	}
+	release, err := s.store.space.reserve(size, forUpkeep)
+	if err != nil {
+		return err
+	}
+	defer release()
+	s.sizing.Lock()
+	defer s.sizing.Unlock()
+	err = disk.Replace(s.store.fs, fileName(s.ID), s.copyTo)
+	if err == nil || errors.Is(err, disk.ErrUnsynced) {
+		s.store.forget(s.ID, s.shared)
+		s.store.space.set(s.ID, size)
+		return s.syncer.fail(err)
+	}
+	return err
+}
+
+// copyTo copies the shelf's file, and keeps its holes. A page that cannot be read is an
+// error, since that may pass.
+func (s *Shelf) copyTo(to disk.File) error {
+	l, err := s.log()
+	if err != nil {
+		return err
+	}
+	if logged := l.places(); len(logged) > 0 { // The last slot may end in a hole.
+		if err := to.Truncate(SlotsAt + logged[len(logged)-1].End()); err != nil {
+			return err
+		}
+	}
+	buf := make([]byte, page)
+	for at := int64(0); ; at += page {
+		if at, err = s.file.NextData(at); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		n, err := s.file.ReadAt(buf, at)
+		if err != nil && err != io.EOF {
+			return err
+		} else if _, err := to.WriteAt(buf[:n], at); err != nil {
+			return err
+		}
+	}
 }
 
 // syncer lets the writers of one file share its syncs.
