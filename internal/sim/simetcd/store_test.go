@@ -15,6 +15,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
 )
@@ -40,9 +42,29 @@ func (c cluster) clientAt(member int) catalog.Store {
 	return c.Client(c.network.Open(c.members[member].ip, 1e9))
 }
 
+// startRealEtcd returns the client of a cluster's only member, once that leads. Any
+// other client hangs up on a member that is slow or has no leader yet, and the call
+// that was under way then fails.
+func startRealEtcd(t *testing.T) catalog.Store {
+	c := quorumtest.Start(t, 1)
+	client, err := quorum.Dial(c.Configs[0], c.Nodes[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { client.Close() })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	for {
+		if _, err := client.Get(ctx, "nothing"); err == nil {
+			return client
+		} else if !pause.For(ctx, 10*time.Millisecond) {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestTheStandInAnswersAsEtcdDoes(t *testing.T) {
-	real := quorumtest.Start(t, 1)
-	want := transcript(t, real.Dial(real.NewKeeper()))
+	want := transcript(t, startRealEtcd(t))
 	synctest.Test(t, func(t *testing.T) {
 		got := transcript(t, startCluster(t, 1).clientAt(0))
 		for i := range min(len(got), len(want)) {
