@@ -138,6 +138,7 @@ func TestALateChallengeOutlivesItsKeeper(t *testing.T) {
 	})
 }
 
+// This is the one whole store, repair and recovery on real etcd, TCP and time.
 func TestAKeeperWithAnOldDiskCatchesUpFromTheShelves(t *testing.T) {
 	s := newSwarm(t)
 	before := s.put(100_000)

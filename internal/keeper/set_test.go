@@ -2,15 +2,15 @@ package keeper_test
 
 import (
 	"bytes"
-	"log/slog"
 	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/codec"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/quorum"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -102,17 +102,15 @@ func TestWhatARemovedKeeperSignedRebuildsALostCatalogAndIsSignedAgain(t *testing
 // A stolen key can give itself a session that never lapses, and with it a share of
 // the hosts, which would then be watched and told of its removal by nobody.
 func TestARemovedKeepersSessionIsEnded(t *testing.T) {
-	s := newSwarm(t)
-	stolen := s.network.Keeper()
-	etcd, err := quorum.Dial(quorum.Config{
-		Self: stolen, Client: wiretest.Client(t, stolen), Members: s.members, Deadline: quorumtest.Deadline, Log: slog.New(slog.DiscardHandler),
-	}, nil)
-	s.must(err)
-	defer etcd.Close()
-	session := catalog.Keeper{Peer: wire.Peer{ID: stolen.ID(), Addr: "127.0.0.1:1"}, Session: 1}
-	_, err = etcd.Put(t.Context(), "k"+string(session.Peer.ID[:]), string(codec.MustMarshal(session)))
-	s.must(err)
-	s.awaitStatus("two keepers", func(status client.SwarmReport) bool { return status.Keepers == 2 })
-	s.remove(stolen)
-	s.awaitStatus("one keeper", func(status client.SwarmReport) bool { return status.Keepers == 1 })
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		stolen := s.network.Keeper()
+		etcd := s.standIn.Client(simtest.Sockets(t, simtest.Loopback))
+		session := catalog.Keeper{Peer: wire.Peer{ID: stolen.ID(), Addr: "127.0.0.1:1"}, Session: 1}
+		_, err := etcd.Txn(t.Context()).Then(clientv3.OpPut("k"+string(session.Peer.ID[:]), string(codec.MustMarshal(session)))).Commit()
+		s.must(err)
+		s.awaitStatus("two keepers", func(status client.SwarmReport) bool { return status.Keepers == 2 })
+		s.remove(stolen)
+		s.awaitStatus("one keeper", func(status client.SwarmReport) bool { return status.Keepers == 1 })
+	})
 }

@@ -67,12 +67,15 @@ func (s *swarm) fillEtcd() {
 	defer etcd.Close()
 	reply, err := etcd.Get(s.Context(), "nothing")
 	s.must(err)
-	_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(s.Context(), &etcdserverpb.AlarmRequest{
-		Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: reply.Header.MemberId,
+	s.await("the alarm to be raised", func() bool { // This client hangs up on a member that is slow.
+		_, err = etcdserverpb.NewMaintenanceClient(etcd.ActiveConnection()).Alarm(s.Context(), &etcdserverpb.AlarmRequest{
+			Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: reply.Header.MemberId,
+		})
+		return err == nil
 	})
-	s.must(err)
 }
 
+// This runs in real time, since the cure is what a real etcd does as it starts.
 func TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed(t *testing.T) {
 	s := newSwarm(t)
 	f := s.put(1000)

@@ -79,6 +79,7 @@ func TestAHostCannotRewriteItsRecordWithoutEnd(t *testing.T) {
 	})
 }
 
+// This runs in real time, for the errors of real TCP and of a real etcd's port.
 func TestAJoinTellsNothingOfWhatIsAtAnAddress(t *testing.T) {
 	s := newSwarm(t)
 	c, closed := wiretest.Client(t, s.network.Anyone()), wiretest.Listen(t)
