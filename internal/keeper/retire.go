@@ -32,6 +32,7 @@ func (k *Keeper) startRetiring(needs []repair.Need) {
 // retireDeadCopies stops the repair of a group's lost files that have been stored
 // again. The other copy must have the same root, and prove all its slots now: anyone
 // can store a false file under the same content ID. Nor may an operator have chosen its hosts.
+// A shelf is lost for the damage to any one file, so the old copy is challenged too.
 func (k *Keeper) retireDeadCopies(ctx context.Context, id group.ID) error {
 	rec, known := k.catalog.Group(id)
 	list, listed := k.catalog.Places(id)
@@ -41,7 +42,7 @@ func (k *Keeper) retireDeadCopies(ctx context.Context, id group.ID) error {
 	var offs []group.WriteOff
 	for _, p := range repair.Unreadable(rec, list, repair.Needs(rec, k.view.Load().Holder)) {
 		proving, cancel := context.WithTimeout(ctx, k.patience())
-		if slices.ContainsFunc(k.copiesOf(p.Entry, identity.ID{}), func(c catalog.Found) bool { return k.allWhole(proving, c.Group, group.List{c.Place}) }) {
+		if slices.ContainsFunc(k.copiesOf(p.Entry, identity.ID{}), func(c catalog.Found) bool { return k.allWhole(proving, c.Group, group.List{c.Place}) }) && !k.provesK(ctx, rec, p) {
 			offs = append(offs, group.WriteOff{Offset: p.Offset, Cause: group.Retired, Slots: group.AllIndexes(rec.Code.N)})
 		}
 		cancel()
@@ -51,4 +52,9 @@ func (k *Keeper) retireDeadCopies(ctx context.Context, id group.ID) error {
 	}
 	k.log.Info("dead copies retired", "group", id, "files", len(offs))
 	return nil
+}
+
+// provesK reports whether enough of a group's shelves prove a file to rebuild the rest.
+func (k *Keeper) provesK(ctx context.Context, rec *group.Record, p group.Place) bool {
+	return len(rec.Seats)-len(k.proveFiles(ctx, rec, group.List{p})) >= rec.Code.K
 }
