@@ -67,7 +67,7 @@ func (h *history) tell(g gap) string {
 func checkCounted(h *history, f *Finding) {
 	gaps, told := h.gaps(), toldGaps{}
 	for _, r := range h.Reports {
-		due := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool { return !h.noticeable(g, r.From) })
+		due := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool { return !h.noticeable(g, r.From) || h.forgotten(g.placing, r.Span) })
 		if len(due) == 0 {
 			continue
 		}
@@ -83,7 +83,9 @@ func checkCounted(h *history, f *Finding) {
 func checkWarned(h *history, f *Finding) {
 	gaps, told := h.gaps(), toldGaps{}
 	for _, r := range h.Reports {
-		open := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool { return r.GivenUp > 0 && h.replaced(g.placing, r.Span) })
+		open := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool {
+			return r.GivenUp > 0 && h.replaced(g.placing, r.Span) || h.forgotten(g.placing, r.Span)
+		})
 		late := slices.IndexFunc(open, func(g gap) bool {
 			return h.known(g.Span) > h.run.Deadline && h.known(record.Span{From: g.From, To: r.From}) > h.run.Deadline*19/20
 		})
@@ -109,6 +111,12 @@ func (h *history) replaced(p *placing, when record.Span) bool {
 	return h.readableSlots(p, when) < h.run.K && slices.ContainsFunc(h.acksOf[p.cid], func(a ack) bool {
 		return a.placing != nil && a.placing != p && a.To > p.acked && a.To <= when.From
 	})
+}
+
+// forgotten reports whether a placing was replaced, and the catalog lost since it was
+// made. Too few of its slots are left to list it again, and its file does not need it.
+func (h *history) forgotten(p *placing, when record.Span) bool {
+	return h.catalogLost(record.Span{From: p.acked, To: when.To}) && h.replaced(p, when)
 }
 
 // calm reports whether, throughout s, the swarm had nothing to repair and nobody was

@@ -320,6 +320,14 @@ var cases = []struct {
 		s.storedAgain().status(100).GivenUp = 3
 	}},
 	{"but it must while the dead copy is not retired", "warned", func(s *story) { s.storedAgain().status(100).Lost = 2 }},
+	{"a catalog that was lost need not even count it", "", func(s *story) {
+		s.storedAgain().fault("k", 40, 41, down, record.Forgets)
+		s.status(100)
+	}},
+	{"unless it was lost before the first store", "counted warned", func(s *story) {
+		s.storedAgain().fault("k", 1, 2, down, record.Forgets)
+		s.status(100)
+	}},
 	{"or if the file was not stored again", "warned", func(s *story) {
 		s.fault("a", 20, forGood, down)
 		s.fault("b", 20, forGood, down)
