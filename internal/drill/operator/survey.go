@@ -3,6 +3,7 @@ package operator
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
@@ -113,7 +114,7 @@ func (o *Operators) Status(ctx context.Context) (_ record.Report, ok bool) {
 		Lost: status.SlotsLost, GivenUp: status.SlotsWrittenOff + (status.CopiesRetired+status.FilesUnprotected)*int64(o.settings.Code.N),
 		Moving: status.Moving, Leftovers: status.Leftovers, Warnings: status.Warnings,
 		Stalled: status.HostsOverdue > 0 || status.VerdictsWithheld > 0 || status.OldestLoss > o.settings.Deadline.LossLimit().Seconds(),
-		Unsure:  !status.Sure, AwaitsHosts: status.SeatsAwaited > 0,
+		Unsure:  !status.Sure, AwaitsHosts: awaitsHosts(status),
 	}
 	for _, host := range status.Hosts {
 		if host.Standing == wire.Banned {
@@ -124,4 +125,10 @@ func (o *Operators) Status(ctx context.Context) (_ record.Report, ok bool) {
 	}
 	o.config.Record.Write(record.Record{Reports: []record.Report{report}})
 	return report, true
+}
+
+// awaitsHosts goes by the warning too, since a catalog that has heard no host has no
+// count of the seats that it waits for.
+func awaitsHosts(status wire.SwarmReport) bool {
+	return status.SeatsAwaited > 0 || slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "holdfast end-wait") })
 }
