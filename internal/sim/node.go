@@ -29,13 +29,17 @@ type Node struct {
 	// program may stand at Addr.
 	Port uint16
 
-	swarm   *Swarm
-	member  *simetcd.Member // nil unless it runs etcd
-	disk    atomic.Pointer[Disk]
-	onWrite func()
-	process *process // nil while it is down
-	hasRun  bool
-	powerOn func() // set while its machine is off
+	swarm        *Swarm
+	member       *simetcd.Member // nil unless it runs etcd
+	disk         atomic.Pointer[Disk]
+	onWrite      func()
+	hook         disktest.Hook
+	etcd         *simetcd.Etcd // a keeper's
+	leaving      atomic.Bool
+	memberFailed bool
+	process      *process // nil while it is down
+	hasRun       bool
+	powerOn      func() // set while its machine is off
 }
 
 // Disk is all that a node has saved.
@@ -55,7 +59,7 @@ type process struct {
 }
 
 func (s *Swarm) newNode(name string, self *identity.Self, addr netip.AddrPort) *Node {
-	n := &Node{Name: name, Self: self, Addr: addr, Port: addr.Port(), swarm: s}
+	n := &Node{Name: name, Self: self, Addr: addr, Port: addr.Port(), swarm: s, onWrite: func() {}}
 	n.disk.Store(NewDisk())
 	return n
 }
@@ -99,26 +103,60 @@ func (d *Disk) SetFull(full bool) {
 // SetDisk gives a node that is down another disk.
 func (n *Node) SetDisk(d *Disk) {
 	n.Disk().Data.SetHook(nil)
+	n.Disk().Index.SetHook(nil)
 	n.disk.Store(d)
 	if n.member != nil {
 		n.member.SetDisk(d.etcd)
 	}
-	if n.onWrite != nil {
-		n.OnWrite(n.onWrite)
-		n.onWrite()
-	}
+	n.hookDisk()
+	n.onWrite()
 }
 
 // OnWrite has f called before each change to the node's Data, and when it gets another disk.
 func (n *Node) OnWrite(f func()) {
 	n.onWrite = f
+	n.hookDisk()
+}
+
+// SetDiskHook has hook run before each call on the node's disk, through restarts too.
+// Nil is none. It leaves out a keeper's saved catalog, where an error ends the process.
+func (n *Node) SetDiskHook(hook disktest.Hook) {
+	n.hook = hook
+	n.hookDisk()
+}
+
+func (n *Node) hookDisk() {
+	hook, onWrite := n.hook, n.onWrite
+	n.Disk().Index.SetHook(hook)
 	n.Disk().Data.SetHook(func(op disktest.Op) error {
 		if op == disktest.Write || op == disktest.Name {
-			f()
+			onWrite()
 		}
-		return nil
+		if hook == nil {
+			return nil
+		}
+		return hook(op)
 	})
 }
+
+// SetMemberFailed takes a keeper's etcd out of the cluster, as a disk that it cannot
+// write to would, or undoes that.
+func (n *Node) SetMemberFailed(failed bool) {
+	n.memberFailed = failed
+	n.runMember()
+}
+
+func (n *Node) runMember() {
+	if n.member != nil {
+		n.member.SetRunning(n.process != nil && !n.process.paused && !n.memberFailed && !n.Exited())
+	}
+}
+
+// Exited reports whether the node's process has ended by itself. Kill it before the next start.
+func (n *Node) Exited() bool { return n.process != nil && n.process.sockets.Closed() }
+
+// Leave has a host ask for its shelves to be moved, as `holdfast host leave` does.
+func (n *Node) Leave() { n.leaving.Store(true) }
 
 // Start starts a node that is down.
 func (n *Node) Start() {
@@ -143,9 +181,7 @@ func (n *Node) Start() {
 			p.sockets.Close()
 		}
 	})
-	if n.member != nil {
-		n.member.SetRunning(true)
-	}
+	n.runMember()
 }
 
 // Sockets returns those of a new process on the node's machine.
@@ -172,7 +208,7 @@ func (n *Node) runKeeper(ctx context.Context, sockets *simnet.Sockets, l net.Lis
 	}
 	k, err := keeper.New(keeper.Config{
 		Self: self, Addr: n.Addr.String(), Settings: n.swarm.Settings, HasRun: hasRun, Log: log,
-		Dial: sockets.Dial, Etcd: n.swarm.Etcd.Client(sockets), FS: d.Data, IndexFS: d.Index, SavedFS: d.saved,
+		Dial: sockets.Dial, Etcd: n.etcd.Client(sockets), FS: d.Data, IndexFS: d.Index, SavedFS: d.saved,
 	})
 	if err != nil {
 		return err
@@ -187,7 +223,7 @@ func (n *Node) runHost(ctx context.Context, sockets *simnet.Sockets, l net.Liste
 	}
 	h, err := host.New(host.Config{
 		Self: self, Addr: n.Addr.String(), Region: n.Region, Keepers: n.swarm.Invitation().Keepers,
-		Up: n.swarm.Link, Down: n.swarm.Link, Log: log, Dial: sockets.Dial, FS: d.Data,
+		Up: n.swarm.Link, Down: n.swarm.Link, Log: log, Dial: sockets.Dial, FS: d.Data, Leaving: n.leaving.Load,
 	})
 	if err != nil {
 		return err
@@ -239,9 +275,8 @@ func (n *Node) setPaused(paused bool, signal func()) {
 		return
 	}
 	n.process.paused = paused
-	if signal(); n.member != nil {
-		n.member.SetRunning(!paused)
-	}
+	signal()
+	n.runMember()
 }
 
 // untilDeath drops what a process logs while it winds down after a kill.

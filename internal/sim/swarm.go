@@ -51,6 +51,7 @@ type Swarm struct {
 	rng     *rand.Rand
 	log     *slog.Logger
 	clients []*simnet.Sockets
+	copies  int // of the keepers, so far
 	stop    context.CancelFunc
 }
 
@@ -66,7 +67,7 @@ func Start(seed uint64, c Config) *Swarm {
 	set := identity.Set{Number: 1, Code: c.Settings.Code, Deadline: c.Settings.Deadline}
 	for i := range c.Keepers {
 		n := s.newNode(fmt.Sprint("keeper-", i+1), s.Admin.Issue(identity.Keeper, identity.Grant{}), address(1, i))
-		set.Keepers = append(set.Keepers, n.Self.ID())
+		set.Keepers, n.etcd = append(set.Keepers, n.Self.ID()), s.Etcd
 		if s.Keepers = append(s.Keepers, n); i < c.Members {
 			n.member = s.Etcd.AddMember(n.Addr.Addr())
 		}
@@ -113,6 +114,31 @@ func (s *Swarm) AddHost() *Node {
 	s.Hosts = append(s.Hosts, n)
 	n.Start()
 	return n
+}
+
+// CopyKeepers starts a second set of keepers with the same keys, at other addresses
+// and with an etcd of its own. disks has a snapshot of each keeper's.
+func (s *Swarm) CopyKeepers(disks []*Disk) (stop func()) {
+	s.copies++
+	etcd := s.Etcd.Sibling(s.log.With("node", fmt.Sprint("etcd-copy-", s.copies)))
+	var copies []*Node
+	for i, original := range s.Keepers {
+		n := s.newNode(fmt.Sprint(original.Name, "-copy-", s.copies), original.Self, address(1, s.copies*len(s.Keepers)+i))
+		if n.etcd, n.hasRun = etcd, true; original.member != nil {
+			n.member = etcd.AddMember(n.Addr.Addr())
+		}
+		n.SetDisk(disks[i])
+		n.Start()
+		copies = append(copies, n)
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	go etcd.Run(ctx)
+	return func() {
+		for _, n := range copies {
+			n.Kill()
+		}
+		cancel()
+	}
 }
 
 // Invitation is what a client's config needs.

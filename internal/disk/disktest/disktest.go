@@ -35,8 +35,12 @@ type Hook func(op Op) error
 
 // FS is a folder in memory.
 type FS struct {
-	mu       sync.Mutex
-	hook     Hook
+	*state
+	hook Hook
+}
+
+type state struct {
+	mu       sync.Mutex // guards the hook too
 	capacity int64
 	names    folder
 	history  []folder // as last synced, then after each change since
@@ -48,7 +52,7 @@ type folder map[string]*inode
 func New() *FS { return from(folder{}) }
 
 func from(names folder) *FS {
-	return &FS{capacity: math.MaxInt64 / 2, names: names, history: []folder{maps.Clone(names)}}
+	return &FS{state: &state{capacity: math.MaxInt64 / 2, names: names, history: []folder{maps.Clone(names)}}}
 }
 
 // SetHook replaces the hook. Nil is none.
@@ -57,6 +61,9 @@ func (d *FS) SetHook(hook Hook) {
 	defer d.mu.Unlock()
 	d.hook = hook
 }
+
+// Unhooked returns the same folder without the hook, for an observer.
+func (d *FS) Unhooked() *FS { return &FS{state: d.state} }
 
 // SetCapacity sets the size of the disk.
 func (d *FS) SetCapacity(bytes int64) {
@@ -98,7 +105,7 @@ func (d *FS) Clone() *FS {
 		}
 		return cloned
 	}
-	c := &FS{capacity: d.capacity, names: clone(d.names)}
+	c := &FS{state: &state{capacity: d.capacity, names: clone(d.names)}}
 	for _, names := range d.history {
 		c.history = append(c.history, clone(names))
 	}

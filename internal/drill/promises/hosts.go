@@ -107,9 +107,8 @@ func allocated(fsys disk.FS, name string) int64 {
 func hostMidRebuild(s *strike) error {
 	var losing sync.WaitGroup
 	var lost error
-	other := *s
-	other.rng = load.NewRand(s.rng.Uint64(), 0)
-	losing.Go(func() { lost = hostOut(pause, long)(&other) })
+	other := s.fork()
+	losing.Go(func() { lost = hostOut(pause, long)(other) })
 	err := s.ambush(4*s.grace(), func(_ *node, name string) bool { return s.holds(name) })
 	losing.Wait()
 	return errors.Join(err, lost)

@@ -1,6 +1,9 @@
 package promises
 
 import (
+	"errors"
+	"time"
+
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
@@ -70,3 +73,17 @@ func (s *strike) blind(bothWays bool) error {
 
 func keeperBlind(s *strike) error  { return s.blind(true) }
 func keeperOneWay(s *strike) error { return s.blind(false) }
+
+// keeperRestartLoop is one fault from the first kill to the last start, as the
+// keeper is never up for long enough to be counted on.
+func keeperRestartLoop(s *strike) error {
+	keeper, up := one(s), pick(s.rng, []length{{0.01, 0.1}, {0.1, 0.9}})
+	return s.during(s.fault(keeper, record.Down), func() error {
+		for until := time.Now().Add(s.deadline()); ; s.sleep(s.draw(up)) {
+			stop, start := kill(s, keeper)
+			if err := errors.Join(stop(), s.wait(length{0, 0.05})(), start()); err != nil || time.Now().After(until) || s.ctx.Err() != nil {
+				return err
+			}
+		}
+	})
+}

@@ -46,6 +46,10 @@ var Kinds = []Kind{
 	{Name: "region", Text: "a whole region is frozen for longer than the deadline", inject: regionOut, lasts: 1.2},
 	{Name: "blackout", Text: "over half of the hosts are frozen for less than the grace", inject: tooFewHosts(short), lasts: 0.2},
 	{Name: "brink", Text: "all but k slots of a file are erased", inject: brink, lasts: 0.5},
+	{Name: "host-disk-failing", Text: "a host's reads, writes or syncs fail, some or all", inject: hostDiskFailing, lasts: 1, needs: simulator},
+	{Name: "host-power-cut", Text: "a host loses power at its Nth write or sync, three times", inject: hostPowerCut, lasts: 1.5, needs: simulator},
+	{Name: "host-leave", Text: "a host leaves gracefully, and is switched off once it has no shelf", inject: hostLeave, lasts: 1.2, needs: simulator},
+	{Name: "churn", Text: "new hosts keep joining, and old ones dying or leaving", inject: churn, lasts: 2, needs: simulator},
 
 	{Name: "liar-delete-all", Text: "a running host loses every shelf", inject: deleteShelves(1)},
 	{Name: "liar-delete-some", Text: "a running host loses a third of its shelves", inject: deleteShelves(3)},
@@ -82,6 +86,14 @@ var Kinds = []Kind{
 	{Name: "keeper-minority", Text: "most keepers are killed, and the last is restarted alone", inject: keeperMinority, wide: true, needs: threeKeepers},
 	{Name: "keeper-all-old", Text: "every keeper comes back with an old disk", inject: keeperOldDisk(all), wide: true},
 	{Name: "shortage", Text: "fewer than n hosts are awake, for longer than the grace", inject: tooFewHosts(long), wide: true},
+	{Name: "keeper-restart-loop", Text: "a keeper keeps restarting", inject: keeperRestartLoop, wide: true, needs: simulator},
+	{Name: "keeper-disk-full", Text: "a keeper's disk has no room left", inject: keeperDiskFull, wide: true, needs: simulator},
+	{Name: "keeper-disk-failing", Text: "a keeper's reads, writes or syncs fail, some or all", inject: keeperDiskFailing, wide: true, needs: simulator},
+	{Name: "keeper-copy", Text: "a second copy of the keepers runs from a snapshot, at other addresses", inject: keeperCopy, wide: true, needs: simulator},
+	{Name: "catalog-full", Text: "the catalog refuses writes", inject: catalogFull, wide: true, needs: simulator},
+	{Name: "exodus", Text: "more than n-k hosts are away, and come back", inject: exodus, wide: true, needs: simulator},
+	{Name: "exodus-rollback", Text: "and meanwhile the keepers come back with old or empty disks", inject: exodusWithRollback, wide: true, needs: simulator},
+	{Name: "rollback", Text: "any set of keepers and hosts comes back with the disks of one earlier moment", inject: rollback, wide: true, needs: simulator},
 }
 
 // Choose returns the kinds with these names, or with these first words.

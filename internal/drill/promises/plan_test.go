@@ -6,11 +6,12 @@ import (
 )
 
 func TestAnyEightSeedsLeaveNoFaultOut(t *testing.T) {
+	ofProcesses := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.needs&simulator != 0 })
 	for first := range uint64(200) {
 		seen := map[string]bool{}
 		for seed := first; seed < first+8; seed++ {
 			lone := keepersFor(seed, nil) == 1
-			kinds := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.needs&threeKeepers != 0 && lone })
+			kinds := slices.DeleteFunc(slices.Clone(ofProcesses), func(k Kind) bool { return k.needs&threeKeepers != 0 && lone })
 			for _, step := range plan(seed, kinds, 5) {
 				seen[step.Name] = true
 				if step.at < firstFault || step.at+step.lasts > 5-lastCalm {
@@ -18,7 +19,7 @@ func TestAnyEightSeedsLeaveNoFaultOut(t *testing.T) {
 				}
 			}
 		}
-		for _, kind := range Kinds {
+		for _, kind := range ofProcesses {
 			if !seen[kind.Name] {
 				t.Errorf("the eight seeds from %d lack %s", first, kind.Name)
 			}

@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/volunteer"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -112,6 +113,8 @@ func (p *processes) startPut(ctx context.Context, file load.File) (kill func(), 
 type process struct{ *swarm.Node }
 
 func (p process) powerCut() error { return p.Kill() }
+
+func (p process) leave() error { return volunteer.Folder(p.Dir).Leave() }
 
 func (p process) start(ctx context.Context) error {
 	if err := p.Restart(); err != nil {

@@ -42,7 +42,7 @@ type run struct {
 	clients  *operator.Operators
 	operator config.Client
 	nodes    []*node
-	hosts    []*node
+	hosts    []*node // grows only in the simulator, which runs one goroutine at a time
 	keepers  []*node
 	free     *pool
 	guests   guests
@@ -78,27 +78,32 @@ func drill(ctx context.Context, swarm testbed, o Options) (err error) {
 	return errors.Join(err, r.background.Wait())
 }
 
-// meet names the nodes in the record, and gives each host a ledger.
+// meet enrols the nodes that the swarm starts with.
 func (r *run) meet() (err error) {
 	if r.operator, err = config.LoadClient(r.swarm.config()); err != nil {
 		return err
 	}
 	r.guests, r.nodes = newGuests(r.swarm.admin()), r.swarm.nodes()
 	for _, n := range r.nodes {
-		if n.name = n.label; n.self != nil {
-			n.name = NameOf(n.self)
-		}
-		switch n.role {
-		case record.Keeper:
-			r.keepers = append(r.keepers, n)
-		case record.Host:
-			n.disk = newDisk(n.name, n.folder, r.Record)
-			r.hosts = append(r.hosts, n)
-		}
-		r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label, NoEtcd: n.noEtcd}}})
+		r.enrol(n, 0)
 	}
 	r.free = newPool(shuffled(load.NewRand(r.Seed, hostStream), r.hosts))
 	return nil
+}
+
+// enrol names a node in the record, and gives a host a ledger.
+func (r *run) enrol(n *node, joined record.Time) {
+	if n.name = n.label; n.self != nil {
+		n.name = NameOf(n.self)
+	}
+	switch n.role {
+	case record.Keeper:
+		r.keepers = append(r.keepers, n)
+	case record.Host:
+		n.disk = newDisk(n.name, n.folder, r.Record)
+		r.hosts = append(r.hosts, n)
+	}
+	r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label, NoEtcd: n.noEtcd, Joined: joined}}})
 }
 
 // play runs the load and the plan together.

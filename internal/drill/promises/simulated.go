@@ -28,16 +28,25 @@ type simulated struct {
 }
 
 func (s *simulated) nodes() (all []*node) {
-	for i, sn := range slices.Concat(s.swarm.Keepers, s.swarm.Hosts) {
-		n := &node{machine: &simulatedNode{node: sn}, role: record.Keeper, label: sn.Name, self: sn.Self, addr: sn.Addr, region: sn.Region}
-		if sn.Self.Role() != identity.Keeper {
-			n.role, n.folder = record.Host, newMemoryFolder(sn)
-		}
-		n.noEtcd = n.role == record.Keeper && i >= s.swarm.Members
-		all = append(all, n)
+	for _, sn := range slices.Concat(s.swarm.Keepers, s.swarm.Hosts) {
+		all = append(all, s.node(sn))
 	}
 	return all
 }
+
+func (s *simulated) node(sn *sim.Node) *node {
+	n := &node{machine: &simulatedNode{node: sn}, role: record.Keeper, label: sn.Name, self: sn.Self, addr: sn.Addr, region: sn.Region}
+	if sn.Self.Role() != identity.Keeper {
+		n.role, n.folder = record.Host, newMemoryFolder(sn)
+	}
+	n.noEtcd = slices.Index(s.swarm.Keepers, sn) >= s.swarm.Members
+	return n
+}
+
+// simulator and [node.simulated] are for the faults that need the simulator.
+func (r *run) simulator() *simulated { return r.swarm.(*simulated) }
+
+func (n *node) simulated() *sim.Node { return n.machine.(*simulatedNode).node }
 
 func (s *simulated) admin() *identity.Self { return s.swarm.Admin }
 func (s *simulated) config() string        { return s.configPath }
@@ -91,6 +100,7 @@ func (n *simulatedNode) copyDisk() error             { n.spare = n.node.CopyDisk
 func (n *simulatedNode) restoreDisk() error          { n.node.SetDisk(n.spare); return nil }
 func (n *simulatedNode) emptyDisk() error            { n.node.SetDisk(sim.NewDisk()); return nil }
 func (n *simulatedNode) misdate(time.Time) error     { return nil } // Its files have no dates.
+func (n *simulatedNode) leave() error                { n.node.Leave(); return nil }
 func (n *simulatedNode) shrinkDisk() error           { return nil }
 
 func (n *simulatedNode) hide(context.Context) (net.Listener, string, wire.Dial, error) {
@@ -131,7 +141,7 @@ func newMemoryFolder(n *sim.Node) *memoryFolder {
 	return f
 }
 
-func (f *memoryFolder) FS() disk.FS { return f.node.Disk().Data }
+func (f *memoryFolder) FS() disk.FS { return f.node.Disk().Data.Unhooked() }
 
 func (f *memoryFolder) Shelves() []string { return ledger.ListShelves(f.FS()) }
 

@@ -40,6 +40,13 @@ func (s *strike) carryOut(inject func(*strike) error) error {
 	return nil
 }
 
+// fork returns a strike of the same kind for another goroutine.
+func (s *strike) fork() *strike {
+	other := *s
+	other.rng = load.NewRand(s.rng.Uint64(), 0)
+	return &other
+}
+
 func (s *strike) deadline() time.Duration { return s.clients.Deadline() }
 func (s *strike) grace() time.Duration    { return s.clients.Settings().Deadline.Grace() }
 func (s *strike) sleep(d time.Duration)   { load.Sleep(s.ctx, d) }
@@ -158,8 +165,15 @@ func pause(_ *strike, nodes []*node) (begin, end func() error) {
 
 // kill is a power cut half of the time, where a disk can lose its unsynced writes.
 func kill(s *strike, nodes []*node) (begin, end func() error) {
-	stop := pick(s.rng, []func(*node) error{(*node).Kill, (*node).powerCut})
-	return each(nodes, stop), each(nodes, func(n *node) error {
+	return each(nodes, pick(s.rng, []func(*node) error{(*node).Kill, (*node).powerCut})), s.startAll(nodes)
+}
+
+func powerCut(s *strike, nodes []*node) (begin, end func() error) {
+	return each(nodes, (*node).powerCut), s.startAll(nodes)
+}
+
+func (s *strike) startAll(nodes []*node) func() error {
+	return each(nodes, func(n *node) error {
 		s.noteStart(n)
 		return n.start(s.ctx)
 	})
@@ -208,13 +222,17 @@ func (s *strike) refit(nodes []*node, change func(*node) error, effects ...recor
 // goBack copies the disks of frozen nodes, lets them work on, and then has them
 // come back with the copies.
 func (s *strike) goBack(nodes []*node) error {
-	freeze, thaw := pause(s, nodes)
-	settle := func() error { return load.Sleep(s.ctx, 20*time.Millisecond) } // A signal takes a moment to land.
-	if err := s.during(s.fault(nodes, record.Down), freeze, settle, each(nodes, (*node).copyDisk), thaw); err != nil {
+	if err := s.snapshot(nodes); err != nil {
 		return err
 	}
 	s.sleep(s.draw(long))
 	return s.refit(nodes, (*node).restoreDisk, record.Forgets)
+}
+
+func (s *strike) snapshot(nodes []*node) error {
+	freeze, thaw := pause(s, nodes)
+	settle := func() error { return load.Sleep(s.ctx, 20*time.Millisecond) } // A signal takes a moment to land.
+	return s.during(s.fault(nodes, record.Down), freeze, settle, each(nodes, (*node).copyDisk), thaw)
 }
 
 // misdate returns a change that dates every file years ahead or behind. It is

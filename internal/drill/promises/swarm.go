@@ -43,6 +43,8 @@ type machine interface {
 	// hide starts a host again at another port, and returns a listener at its
 	// address, the port's address, and a way to call that from the same machine.
 	hide(ctx context.Context) (net.Listener, string, wire.Dial, error)
+	// leave has a host ask for its shelves to be moved.
+	leave() error
 	// Memory returns the bytes that the process has resident, or zero.
 	Memory() int64
 

@@ -27,13 +27,16 @@ const (
 	Forgets   Effect = "forgets"   // its disk is emptied, or goes back in time
 	Isolated  Effect = "isolated"  // a keeper that cannot reach other keepers
 	Blind     Effect = "blind"     // a keeper that cannot reach most hosts
-	Full      Effect = "full"      // a host that cannot write
+	Full      Effect = "full"      // cannot write to its disk
 	Erased    Effect = "erased"    // so much is destroyed that the next challenge must find it
 	Rotted    Effect = "rotted"    // some cells are spoiled, so a slot may still pass a proof
 	NoProofs  Effect = "no-proofs" // challenges get wrong answers, or none
 	NoReads   Effect = "no-reads"  // readers get wrong bytes, or a trickle
 	Dishonest Effect = "dishonest" // the host may be banned, and may lose any shelf
 	Unwatched Effect = "unwatched" // its watch fails with it, and may miss its last writes
+	Leaving   Effect = "leaving"   // a host that has asked for its shelves to be moved
+	NoWrites  Effect = "no-writes" // keepers whose catalog refuses writes
+	Copied    Effect = "copied"    // keepers of which a second copy runs, with another catalog
 	Overload  Effect = "overload"  // the swarm is asked for more than it has
 )
 

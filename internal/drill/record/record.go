@@ -59,6 +59,7 @@ type Node struct {
 	Machine string `json:",omitempty"`
 	Dir     string `json:",omitempty"`
 	NoEtcd  bool   `json:",omitempty"` // a keeper that is only a client of the others' etcd
+	Joined  Time   `json:",omitempty"` // if that was after the start
 }
 
 // Outcome is how a request ended. The zero Outcome is success.

@@ -35,16 +35,17 @@ type Etcd struct {
 	network *simnet.Network
 	log     *slog.Logger
 
-	mu      sync.Mutex
-	members []*Member
-	working []*Member // the leader and those who follow it; none without a quorum
-	led     time.Time // when there was last a leader
-	cluster uint64
-	keys    *keyspace
-	leases  map[int64]*lease
-	lastID  int64
-	full    bool
-	changed chan struct{} // closed at the next write, or change of members
+	mu       sync.Mutex
+	members  []*Member
+	working  []*Member // the leader and those who follow it; none without a quorum
+	led      time.Time // when there was last a leader
+	cluster  uint64
+	keys     *keyspace
+	leases   map[int64]*lease
+	lastID   int64
+	siblings uint64
+	full     bool
+	changed  chan struct{} // closed at the next write, or change of members
 }
 
 type lease struct {
@@ -70,6 +71,16 @@ type MemberDisk struct {
 // New returns a cluster with no members.
 func New(network *simnet.Network, log *slog.Logger) *Etcd {
 	return &Etcd{network: network, log: log, keys: newKeyspace(nil), changed: make(chan struct{})}
+}
+
+// Sibling returns another cluster with no members, whose IDs are never this one's.
+func (e *Etcd) Sibling(log *slog.Logger) *Etcd {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	sibling := New(e.network, log)
+	e.siblings++
+	sibling.cluster, sibling.lastID = e.siblings<<32, int64(e.siblings)<<32
+	return sibling
 }
 
 // AddMember adds a member on the machine at ip. It is not running yet.

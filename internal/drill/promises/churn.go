@@ -1,0 +1,42 @@
+package promises
+
+import (
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+)
+
+// hostLeave leaves a host running if it still has a shelf after a deadline.
+func hostLeave(s *strike) error {
+	hosts, err := s.keepHost()
+	if err != nil {
+		return err
+	}
+	s.forGood(s.fault(hosts, record.Leaving))
+	if err := hosts[0].leave(); err != nil || !s.await(func() bool { return len(hosts[0].folder.Shelves()) == 0 }) {
+		return err
+	}
+	s.forGood(s.fault(hosts, record.Down))
+	return hosts[0].Kill()
+}
+
+// churn replaces a host every grace or two, for a deadline.
+func churn(s *strike) error {
+	var departures errgroup.Group
+	for until := time.Now().Add(s.deadline()); time.Now().Before(until) && s.ctx.Err() == nil; s.sleep(s.draw(length{0.5, 2})) {
+		s.addHost()
+		other, depart := s.fork(), pick(s.rng, []func(*strike) error{hostKill, hostKill, hostLeave})
+		departures.Go(func() error { return other.carryOut(depart) })
+	}
+	return departures.Wait()
+}
+
+func (r *run) addHost() {
+	bed := r.simulator()
+	n := bed.node(bed.swarm.AddHost())
+	r.enrol(n, record.Now())
+	r.background.Go(func() error { return n.disk.Watch(r.lasting) })
+	r.free.giveBack(0, n)
+}
