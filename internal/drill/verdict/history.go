@@ -138,21 +138,34 @@ func (h *history) absent(keeper string) record.Spans {
 // host could take one, and for a grace afterwards.
 func (h *history) setClock() {
 	var absent, useless, unfit []record.Spans
+	var noWrites record.Spans
 	for _, k := range h.members {
 		absent = append(absent, h.absent(k))
 	}
 	for _, k := range h.keepers {
 		useless = append(useless, h.absent(k).Plus(h.under(k, record.Blind)))
+		noWrites = noWrites.Plus(h.under(k, record.NoWrites))
 	}
 	for _, host := range h.hosts {
-		unfit = append(unfit, h.under(host, record.Down, record.Full, record.Dishonest))
+		unfit = append(unfit, h.unfit(host))
 	}
 	majority := len(h.members)/2 + 1
 	h.noQuorum = record.AtLeast(len(h.members)-majority+1, absent...).Prolong(h.grace)
 	allBlind := record.AtLeast(max(len(h.keepers), 1), useless...)
 	tooFewHosts := record.AtLeast(max(len(h.hosts)-h.run.N+1, 1), unfit...)
 	h.unwatched = h.noQuorum.Plus(allBlind.Prolong(h.grace))
-	h.stopped = h.unwatched.Plus(tooFewHosts.Prolong(h.grace))
+	h.stopped = h.unwatched.Plus(tooFewHosts.Plus(noWrites).Prolong(h.grace))
+}
+
+// unfit returns when a host could not have been given a shelf.
+func (h *history) unfit(host string) record.Spans {
+	spans := h.under(host, record.Down, record.Full, record.Dishonest, record.Leaving)
+	for _, node := range h.Nodes {
+		if node.Name == host {
+			spans = spans.Plus(record.Spans{{To: node.Joined}})
+		}
+	}
+	return spans
 }
 
 // clock returns how far the repair clock ran during s.
@@ -161,7 +174,7 @@ func (h *history) clock(s record.Span) time.Duration { return s.Minus(h.stopped)
 // keepersCalm reports whether no keeper was at fault during s, or just before.
 func (h *history) keepersCalm(s record.Span) bool {
 	return !slices.ContainsFunc(h.keepers, func(k string) bool {
-		return h.absent(k).Plus(h.under(k, record.Blind)).Prolong(h.grace).Touches(s)
+		return h.absent(k).Plus(h.under(k, record.Blind, record.NoWrites)).Prolong(h.grace).Touches(s)
 	})
 }
 

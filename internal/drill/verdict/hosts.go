@@ -48,7 +48,7 @@ func checkNotRobbed(h *history, f *Finding) {
 				}
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
-					if c := holdings[holder]; !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) {
+					if c := holdings[holder]; !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(holdings[holder+1:next+1]) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
@@ -71,7 +71,7 @@ func newestOn(holdings []*holding, host string, t record.Time) int {
 // mayLose reports whether a host had, by t, given cause to move its shelf.
 func (h *history) mayLose(c *holding, t record.Time) bool {
 	sinceEver := record.Span{To: t}
-	if h.under(c.host, record.Dishonest).Touches(sinceEver) || h.struck(c.shelf, sinceEver, record.Forgets, record.Erased, record.Rotted, record.Full) {
+	if h.under(c.host, record.Dishonest, record.Leaving).Touches(sinceEver) || h.struck(c.shelf, sinceEver, record.Forgets, record.Erased, record.Rotted, record.Full) {
 		return true
 	}
 	// A keeper dates a silence from the last beat that was answered.
@@ -129,6 +129,12 @@ func (p *placing) unfreed(t record.Time) bool {
 func (h *history) twinned(older, newer *holding, t record.Time) bool {
 	both := record.Span{From: newer.came.From, To: min(older.went.To, t)}
 	return h.catalogLost(both)
+}
+
+// movedByCopy reports whether a second copy of the keepers may have ordered one of
+// some shelves. It fills the seats that its own catalog has as vacant.
+func (h *history) movedByCopy(newer []*holding) bool {
+	return slices.ContainsFunc(newer, func(c *holding) bool { return h.under(h.keepers[0], record.Copied).Prolong(h.grace).Touches(c.came) })
 }
 
 func checkLiarsCaught(h *history, f *Finding) {

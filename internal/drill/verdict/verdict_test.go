@@ -200,6 +200,14 @@ var cases = []struct {
 		s.fault("k", 25, 35, down)
 		s.gain("d", 0, 50.1)
 	}},
+	{"it stops while the catalog refuses writes, and a grace", "", func(s *story) { s.dies(64.9).fault("k", 25, 35, record.NoWrites) }},
+	{"and no longer for that", "repaired", func(s *story) { s.dies(65.1).fault("k", 25, 35, record.NoWrites) }},
+	{"a loss is counted though it cannot be written", "counted", func(s *story) {
+		s.dies(60).fault("k", 19, 35, record.NoWrites)
+		s.status(31)
+	}},
+	{"it stops while the other hosts are leaving, or have yet to join", "", func(s *story) { s.shortOfHosts(35).dies(69.9) }},
+	{"but not once one has joined", "repaired", func(s *story) { s.shortOfHosts(34).dies(69.9) }},
 	{"fewer than k survive", "", func(s *story) {
 		s.fault("a", 20, forGood, down)
 		s.fault("b", 20, forGood, down)
@@ -409,6 +417,22 @@ var cases = []struct {
 		s.fault("k", 21, 21.5, down, record.Forgets)
 		s.moved(21)
 	}},
+	{"moved because its host is leaving", "", func(s *story) {
+		s.fault("a", 15, forGood, record.Leaving)
+		s.moved(21)
+	}},
+	{"moved before it asked to", "not-robbed", func(s *story) {
+		s.fault("a", 27, forGood, record.Leaving)
+		s.moved(21)
+	}},
+	{"moved while a copy of the keepers ran", "", func(s *story) {
+		s.fault("k", 10, 18, record.Copied)
+		s.moved(21)
+	}},
+	{"or over a grace after it had stopped", "not-robbed", func(s *story) {
+		s.fault("k", 10, 17.5, record.Copied)
+		s.moved(21)
+	}},
 	{"a keeper that is behind robs nobody", "", func(s *story) {
 		s.moved(25)
 		s.seats(28, "a", "b", "c")
@@ -525,6 +549,15 @@ var cases = []struct {
 func (s *story) dies(rebuilt float64) *story {
 	s.fault("a", 20, forGood, down)
 	s.gain("d", 0, rebuilt)
+	return s
+}
+
+// shortOfHosts leaves b and c as the only hosts that could take a shelf, until d joins.
+func (s *story) shortOfHosts(joined float64) *story {
+	for _, host := range []string{"e", "x", "y", "z"} {
+		s.fault(host, 0, 100, record.Leaving)
+	}
+	s.Nodes[3].Joined = at(joined)
 	return s
 }
 
