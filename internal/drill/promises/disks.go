@@ -157,3 +157,30 @@ func (s *strike) cutPowerAt(host *node, nth int64) error {
 		return stop()
 	}, s.wait(moment), start)
 }
+
+// week has a host's shelves end in its trash. Some days later the host restarts, and
+// may have a full disk while files are stored.
+func week(s *strike) error {
+	return s.withHost(func(hosts []*node) error {
+		day, began := s.clients.Settings().Deadline.Day(), time.Now()
+		if err := s.silence(hosts, pause, long); err != nil {
+			return err
+		}
+		s.sleep(time.Duration(s.rng.Int64N(int64(3 * day))))
+		if err := s.silence(hosts, kill, moment); err != nil {
+			return err
+		}
+		if disk := hosts[0].simulated().Disk(); s.rng.IntN(2) == 0 {
+			s.during(s.fault(hosts, record.Full), func() error {
+				disk.SetFull(true)
+				defer disk.SetFull(false)
+				for range 10 {
+					s.clients.Store(s.ctx, s.clients.Door(), record.Cold, load.NewFile(s.rng.Uint64(), bulky))
+				}
+				return nil
+			})
+		}
+		s.sleep(8*day + 4*s.deadline() - time.Since(began))
+		return nil
+	})
+}

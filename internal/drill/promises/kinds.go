@@ -15,6 +15,8 @@ type Kind struct {
 	needs  need
 	// wide faults can stop the whole swarm, so a run has only a few, in turn.
 	wide bool
+	// undrawn kinds are not among those that a seed draws at random.
+	undrawn bool
 }
 
 // need is what a kind of fault takes beyond processes and files.
@@ -50,6 +52,7 @@ var Kinds = []Kind{
 	{Name: "host-power-cut", Text: "a host loses power at its Nth write or sync, three times", inject: hostPowerCut, lasts: 1.5, needs: simulator},
 	{Name: "host-leave", Text: "a host leaves gracefully, and is switched off once it has no shelf", inject: hostLeave, lasts: 1.2, needs: simulator},
 	{Name: "churn", Text: "new hosts keep joining, and old ones dying or leaving", inject: churn, lasts: 2, needs: simulator},
+	{Name: "week", Text: "a host hands its shelves over, and the run goes on until its trash has expired", inject: week, lasts: 1, needs: simulator, undrawn: true},
 
 	{Name: "liar-delete-all", Text: "a running host loses every shelf", inject: deleteShelves(1)},
 	{Name: "liar-delete-some", Text: "a running host loses a third of its shelves", inject: deleteShelves(3)},

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -46,14 +47,34 @@ func Draw(seed uint64) Simulation {
 		Seed: seed, Stores: stores / seconds, Fetches: fetches / seconds, Flood: 20,
 		Least: record.Least{Deadlines: deadlines, Stores: stores / 4, Fetches: fetches / 4},
 	}
-	for _, kind := range shuffled(rng, Kinds) {
+	if seed%weekEvery == 0 {
+		return s.forAWeek()
+	}
+	drawn := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.undrawn })
+	for _, kind := range shuffled(rng, drawn) {
 		if kind.wide && rng.IntN(4) == 0 || !kind.wide && rng.IntN(6) == 0 {
 			s.Faults = append(s.Faults, kind)
 		}
 	}
 	if len(s.Faults) == 0 {
-		s.Faults = []Kind{pick(rng, Kinds)}
+		s.Faults = []Kind{pick(rng, drawn)}
 	}
+	return s
+}
+
+// weekEvery is how often a seed runs for over a week.
+const weekEvery = 500
+
+// forAWeek shrinks the swarm, since an idle week costs little but its pings. That is
+// also long enough for a scrub to find rot.
+func (s Simulation) forAWeek() Simulation {
+	code, errCode := erasure.NewCode(erasure.ReedSolomon, 2, 3)
+	faults, errFaults := Choose([]string{"week", "liar-rot", "host-restart", "host-power-cut"})
+	if err := errors.Join(errCode, errFaults); err != nil {
+		panic(err)
+	}
+	s.Shape.Settings.Code, s.Shape.Settings.ShelfSize, s.Faults = code, 1<<20, faults
+	s.Shape.Keepers, s.Shape.Members, s.Shape.Hosts, s.Shape.Regions = 1, 1, 5, 0
 	return s
 }
 
