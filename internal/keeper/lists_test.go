@@ -79,6 +79,28 @@ func TestAChallengeDoesNotWaitForTheIndexToFill(t *testing.T) {
 	})
 }
 
+// A host that was gone is good again only once it has proved its shelves, and that takes their lists.
+func TestAListIsFetchedFromAnyHostInReach(t *testing.T) {
+	for name, standing := range map[string]struct{ inCatalog, byPings wire.Standing }{
+		"back from being gone": {wire.Gone, wire.Good},
+		"slow":                 {wire.Good, wire.Slow},
+		"leaving":              {wire.Leaving, wire.Good},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			k := newUnindexed(t)
+			_, err := k.catalog.UpdateHost(t.Context(), k.host.Num, func(h *catalog.Host) error {
+				h.Standing = standing.inCatalog
+				return nil
+			})
+			check(t, err)
+			k.roster.hosts[k.host.Num].pulse.Standing = standing.byPings
+			k.look()
+			k.recount()
+			check(t, k.fetchLists(t.Context()))
+		})
+	}
+}
+
 func TestAMoveDoesNotWaitForTheIndexToFill(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newUnindexed(t)
