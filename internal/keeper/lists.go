@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/repair"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -49,20 +51,40 @@ func (k *Keeper) fetchList(ctx context.Context, id group.ID) bool {
 	if !ok || !k.catalog.Lacks(id) {
 		return true
 	}
-	for _, i := range secret.Perm(len(rec.Seats)) {
-		if h := v.Host(rec.Seats[i].Host); h.Standing() == wire.Good {
-			d, err := ask(ctx, k, k.patience()/2, wire.Describe, h.Record.Peer, group.ShelfID{Group: id, Index: i})
-			if err != nil {
-				continue
-			}
-			// Any other error is our own disk's, and the next host's list would fare no better.
-			if err := k.catalog.AddList(id, d.Places); !errors.Is(err, catalog.ErrConflict) {
-				return err == nil
-			}
+	for _, h := range listHolders(v, rec) {
+		d, err := ask(ctx, k, k.patience()/2, wire.Describe, h.peer, group.ShelfID{Group: id, Index: h.index})
+		if err != nil {
+			continue
+		}
+		// Any other error is our own disk's, and the next host's list would fare no better.
+		if err := k.catalog.AddList(id, d.Places); !errors.Is(err, catalog.ErrConflict) {
+			return err == nil
 		}
 	}
 	return slices.ContainsFunc(v.Others(), func(keeper wire.Peer) bool {
 		list, err := ask(ctx, k, k.patience()/2, listCall, keeper, id)
 		return err == nil && k.catalog.AddList(id, list) == nil
 	})
+}
+
+// listHolder is a host that has a shelf of a group, and so should have its list.
+type listHolder struct {
+	peer  wire.Peer
+	index int
+}
+
+// listHolders returns all that are in reach, the good ones first. The others matter,
+// since a host that was gone is good again only after proofs that need the list.
+func listHolders(v *census.View, rec *group.Record) []listHolder {
+	var good, others []listHolder
+	for _, i := range secret.Perm(len(rec.Seats)) {
+		for _, num := range repair.Holders(rec, i) {
+			if h := v.Host(num); h.Standing() == wire.Good {
+				good = append(good, listHolder{h.Record.Peer, i})
+			} else if h.Reachable() {
+				others = append(others, listHolder{h.Record.Peer, i})
+			}
+		}
+	}
+	return append(good, others...)
 }
