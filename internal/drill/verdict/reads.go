@@ -24,8 +24,10 @@ func checkRemembered(h *history, f *Finding) {
 		if len(acks) == 0 {
 			continue
 		}
-		// With the catalog and every slot gone, nothing is left to remember by.
-		if h.catalogLost(record.Span{From: acks[0].From, To: r.To}) && h.soundSlots(acks, r.Span) == 0 {
+		// With the catalog and every slot gone, nothing is left to remember by. The
+		// keepers wait for nine tenths of the seats, so a last few slots may be unheard.
+		since, sound := record.Span{From: acks[0].From, To: r.To}, h.soundSlots(acks, r.Span)
+		if h.catalogLost(since) && (sound == 0 || sound < h.run.K && h.known(since) <= h.run.Deadline) {
 			continue
 		}
 		f.Checked++

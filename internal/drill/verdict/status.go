@@ -113,10 +113,10 @@ func (h *history) replaced(p *placing, when record.Span) bool {
 	})
 }
 
-// forgotten reports whether a placing was replaced, and the catalog lost since it was
-// made. Too few of its slots are left to list it again, and its file does not need it.
+// forgotten reports whether the catalog has been lost since a placing was made, and
+// need not learn of it again: no disk in reach has a slot of it, or it was replaced.
 func (h *history) forgotten(p *placing, when record.Span) bool {
-	return h.catalogLost(record.Span{From: p.acked, To: when.To}) && h.replaced(p, when)
+	return h.catalogLost(record.Span{From: p.acked, To: when.To}) && (h.readableSlots(p, when) == 0 || h.replaced(p, when))
 }
 
 // calm reports whether, throughout s, the swarm had nothing to repair and nobody was

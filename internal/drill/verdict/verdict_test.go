@@ -120,6 +120,14 @@ var cases = []struct {
 		s.fault("k", 19, 20, down, record.Forgets)
 		s.fetch(20, failed(record.NotFound))
 	}},
+	{"not found after a lost catalog, with one slot left on a host that may be unheard", "", func(s *story) {
+		s.eraseAll("a", "b").fault("k", 21, 22, down, record.Forgets)
+		s.fetch(61, failed(record.NotFound))
+	}},
+	{"or that has had a deadline to be heard", "remembered", func(s *story) {
+		s.eraseAll("a", "b").fault("k", 21, 22, down, record.Forgets)
+		s.fetch(63, failed(record.NotFound))
+	}},
 	{"not found before the acknowledgement", "", func(s *story) { s.fetch(9.8, failed(record.NotFound)) }},
 	{"a keeper alone refuses a file that it knows", "no-quorum", func(s *story) {
 		s.moreKeepers()
@@ -341,6 +349,15 @@ var cases = []struct {
 		s.fault("b", 20, forGood, down)
 		s.status(100).GivenUp = 3
 	}},
+	{"a file has gone from the catalog and every disk", "", func(s *story) {
+		s.eraseAll("a", "b", "c").fault("k", 21, 22, down, record.Forgets)
+		s.status(100)
+	}},
+	{"or from all but one", "counted warned", func(s *story) {
+		s.eraseAll("a", "b").fault("k", 21, 22, down, record.Forgets)
+		s.status(100)
+	}},
+	{"or from the disks alone", "counted warned", func(s *story) { s.eraseAll("a", "b", "c").status(100) }},
 	{"a warning within a deadline of a repair", "", func(s *story) { s.dies(49).warn(78) }},
 	{"a warning in a calm swarm", "warned", func(s *story) { s.dies(49).warn(80) }},
 
@@ -558,6 +575,13 @@ func (s *story) shortOfHosts(joined float64) *story {
 		s.fault(host, 0, 100, record.Leaving)
 	}
 	s.Nodes[3].Joined = at(joined)
+	return s
+}
+
+func (s *story) eraseAll(hosts ...string) *story {
+	for _, host := range hosts {
+		s.spoil(host, 20, record.Erased)
+	}
 	return s
 }
 
