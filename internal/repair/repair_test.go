@@ -246,3 +246,24 @@ func TestDisputesDoNotCrowdOutTheHolderThatASuccessorHasLessThan(t *testing.T) {
 		t.Errorf("the holders are %v (%v)", holders, err)
 	}
 }
+
+// Or status would stop warning of an old hole whenever something else went wrong.
+func TestANewTroubleDoesNotHideTheAgeOfAHole(t *testing.T) {
+	for name, c := range map[string]struct {
+		then   func(*group.Record)
+		holder Holder
+	}{
+		"another hole":       {then: func(rec *group.Record) { Doubt(rec, 0, []int64{4096}, 9) }},
+		"the shelf is lost":  {then: func(rec *group.Record) { Lose(rec, 0, 9) }},
+		"its host is silent": {holder: Holder{Presence: Silent, SinceMS: 9}},
+		"its host is gone":   {holder: Holder{Presence: Gone, SinceMS: 9}},
+	} {
+		rec := newWorld(25, 1).groups[group.ID{}]
+		if Doubt(rec, 0, []int64{0}, 5); c.then != nil {
+			c.then(rec)
+		}
+		if got := Needs(rec, func(group.HostNum) Holder { return c.holder })[0].SinceMS; got != 5 {
+			t.Errorf("%s: the loss is dated %d", name, got)
+		}
+	}
+}
