@@ -128,9 +128,9 @@ func reasonFor(id group.ID, t group.Trouble, h Holder) (Reason, int64) {
 	case t.Kind == group.Lost:
 		return Lost, t.UnixMS
 	case h.Presence == Gone:
-		return Lost, h.SinceMS
+		return Lost, withHoles(t, h.SinceMS)
 	case h.Presence == Silent:
-		return AtRisk, h.SinceMS
+		return AtRisk, withHoles(t, h.SinceMS)
 	case h.Presence == Leaving:
 		return Departing, h.SinceMS
 	case t.Kind == group.Holed:
