@@ -19,3 +19,7 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | A file that a crowd stored was kept six times (`one-copy`) | One host stalled its first proof. Every five seconds another sender was let in, and the other hosts keep what they prove | A sender keeps its turn while its commit waits on a host | product |
 | It was still kept twice (`one-copy`) | A try that one host spoils is proved on the others, which may not free it | The judge leaves out such a try. The space is not given back | judge |
 | `status` did not warn of a dead copy (`warned`) | The file had been stored again, and the copy was counted as retired | That needs no warning | judge |
+| A sound copy was no longer repaired, and its shelves stayed until a purge (`repaired`) | Damage to its neighbour made their shelves lost. It had a second copy, and so was retired as dead | A copy that k shelves prove is not retired | product |
+| `status` stopped warning of an old hole (`warned`) | The hole took the date of a later trouble of its seat | A seat keeps the date of its holes | product |
+| `status` did not count a dead copy after the catalog was lost (`counted`) | One slot was left of it, and its file had been stored again | Nothing need remember such a copy | judge |
+| `status` counted no loss while every host was frozen and the catalog lost (`counted`) | It warned that it was waiting for hosts, but had no count of seats, and the record went by that count | The record goes by the warning too | drill |
