@@ -240,10 +240,7 @@ func checkAnswer(answer wire.Answer, index int, seed slot.Seed, places group.Lis
 // inParts puts the slots that need a successor to ask, a challenge's worth at a
 // time, and returns a [lackingError] if it lacks any.
 func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.List, _ error)) error {
-	owed := slices.DeleteFunc(slices.Clone(kept), func(p group.Place) bool {
-		waived, ok := ho.waived.At(p.Offset)
-		return ok && waived == p
-	})
+	owed := kept.Without(ho.waived)
 	if ho.Successor == nil && len(owed) > 0 {
 		return lackingError(owed)
 	}

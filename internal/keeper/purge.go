@@ -94,8 +94,7 @@ func (k *Keeper) checkUnlisted(ctx context.Context, p wire.Purge) error {
 	rec, known := k.catalog.Group(id)
 	list, ok := k.catalog.Places(id)
 	isListed := func(place group.Place) bool {
-		listed, ok := list.At(place.Offset)
-		return ok && listed == place && !(p.Leftover && repair.WrittenOff(rec, p.Label.Shelf.Index, place.Offset))
+		return list.Has(place) && !(p.Leftover && repair.WrittenOff(rec, p.Label.Shelf.Index, place.Offset))
 	}
 	switch {
 	case p.Slots.Validate() != nil:

@@ -98,7 +98,7 @@ func inspectShelf(dir string, id group.ShelfID) ([]Report, error) {
 			CID: p.Entry.CID, Index: id.Index, OK: err == nil,
 			File:   filepath.Join(dir, fileName(id)),
 			Offset: SlotsAt + p.Offset + layout.BodyAt(), Length: layout.Body(),
-			Group: id.Group, Order: head.Label.Order, Sealed: head.Sealed(), Unlisted: hasList && !names(listed, p),
+			Group: id.Group, Order: head.Label.Order, Sealed: head.Sealed(), Unlisted: hasList && !listed.Has(p),
 		})
 	}
 	return reports, nil
@@ -114,14 +114,14 @@ func findSlots(f disk.File, id group.ShelfID, listed group.List) (group.List, er
 	if err != nil {
 		return nil, err
 	}
-	for _, p := range without(l.places(), listed) {
+	for _, p := range l.places().Without(listed) {
 		if c, err := contentsAt(f, p); err != nil {
 			return nil, err
 		} else if c == finished {
 			others = append(others, p)
 		}
 	}
-	return byOffset(listed, without(others, listed)), nil
+	return byOffset(listed, others.Without(listed)), nil
 }
 
 // search looks for a header in every page outside the logged places, for when the

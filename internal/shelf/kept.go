@@ -1,7 +1,6 @@
 package shelf
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -85,7 +84,7 @@ func (s *Shelf) Unlisted() (group.List, error) {
 		if err != nil {
 			return nil, err
 		}
-		return s.keptOf(without(l.places(), listed))
+		return s.keptOf(l.places().Without(listed))
 	})
 }
 
@@ -177,8 +176,8 @@ func (s *Shelf) purge(places group.List) error {
 		return err
 	}
 	defer s.measure()
-	for _, p := range without(places, listed) {
-		if !names(l.places(), p) {
+	for _, p := range places.Without(listed) {
+		if !l.places().Has(p) {
 			continue
 		}
 		s.stopWriters(func(w *writer) bool { return w.place == p })
@@ -189,20 +188,10 @@ func (s *Shelf) purge(places group.List) error {
 	return s.sync()
 }
 
-func names(list group.List, p group.Place) bool {
-	listed, ok := list.At(p.Offset)
-	return ok && listed == p
-}
-
 func byOffset(lists ...group.List) group.List {
 	all := slices.Concat(lists...)
-	slices.SortStableFunc(all, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
+	slices.SortStableFunc(all, group.ByOffset)
 	return all
-}
-
-// without returns the places that a sorted list does not name.
-func without(places, list group.List) group.List {
-	return slices.DeleteFunc(slices.Clone(places), func(p group.Place) bool { return names(list, p) })
 }
 
 // unproved holds a shelf's uploads that nobody has challenged. A file is

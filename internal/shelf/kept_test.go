@@ -218,7 +218,7 @@ func TestNoConfirmedPlaceIsTornOutOfTheLog(t *testing.T) {
 		mu.Lock()
 		defer mu.Unlock()
 		l := must(readLog(must(fsys.Crash(rng).Open(fileName(r.ID)))))
-		if lost := without(confirmed, l.places()); len(lost) > 0 {
+		if lost := confirmed.Without(l.places()); len(lost) > 0 {
 			t.Errorf("%d of %d places were lost", len(lost), len(confirmed))
 		}
 		return nil
@@ -248,7 +248,7 @@ func TestKillsInARowTearNoConfirmedPlaceOutOfTheLog(t *testing.T) {
 		r.want(nil, r.restart(fsys, Options{}).restore(s))
 	}
 	for range 100 {
-		if kept := must(r.restart(fsys.Crash(rng), Options{}).shelf.Kept()); !names(kept, r.Slots[0].Place) {
+		if kept := must(r.restart(fsys.Crash(rng), Options{}).shelf.Kept()); !kept.Has(r.Slots[0].Place) {
 			t.Fatal("the place was lost")
 		}
 	}

@@ -89,7 +89,7 @@ func (s *Shelf) expect(places group.List) (usable group.List, _ error) {
 			return nil, err
 		}
 	}
-	return usable, s.logPlaces(l, without(usable, l.places()))
+	return usable, s.logPlaces(l, usable.Without(l.places()))
 }
 
 // Restore writes one slot of a rebuild, whose body comes from write. The slot is
@@ -151,7 +151,7 @@ func (s *Shelf) begin(places group.List, rebuild bool) (writers []*writer, _ err
 			return writers, err
 		}
 	}
-	if err := s.logPlaces(l, without(places, l.places())); err != nil {
+	if err := s.logPlaces(l, places.Without(l.places())); err != nil {
 		return writers, err
 	}
 	for _, w := range writers {

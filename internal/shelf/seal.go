@@ -35,7 +35,7 @@ func (s *Shelf) seal(signed identity.Signed[group.Seal], list []byte) error {
 	}
 
 	defer s.measure()
-	s.stopWriters(func(w *writer) bool { return len(places) == 0 || !w.rebuild && !names(places, w.place) })
+	s.stopWriters(func(w *writer) bool { return len(places) == 0 || !w.rebuild && !places.Has(w.place) })
 	if err := s.freeUnlisted(places); err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (s *Shelf) freeUnlisted(listed group.List) error {
 	if err != nil {
 		return err
 	}
-	for _, p := range without(l.places(), listed) {
+	for _, p := range l.places().Without(listed) {
 		if s.isWritten(p) {
 			continue // by a rebuild, which frees it if it fails
 		}
