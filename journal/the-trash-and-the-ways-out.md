@@ -15,7 +15,8 @@ These were weighed, not measured.
 | running time, in each file's name | chosen. A rename needs no free space. A crash loses at most a deadline and a grace of age, which only lengthens the stay |
 
 A host that is off does not age its trash, so one that was away during an attack still has it. The price is room: a host that returns after its shelves have moved
-offers none of their space for a day. A lowered `--space` overrides the day, but only if the host was over the limit when it started, which no keeper can arrange.
+offers none of their space for a day. A lowered `--space` overrides the day, but only by as much as the host was over it when it started. We first took any excess for a lowered limit, which
+[a keeper can arrange](getting-round-the-hosts-guards.md).
 
 ## Keeping the way back open
 A thief could drop a shelf and then open an empty one of the same name, to keep the old one out. So opening a shelf that is in the trash brings that one back. A shelf of
