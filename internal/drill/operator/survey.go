@@ -111,7 +111,7 @@ func (o *Operators) Status(ctx context.Context) (_ record.Report, ok bool) {
 	}
 	report := record.Report{
 		Span: when, Proofs: status.ProofsChecked, Unlisted: status.SlotsUnlisted,
-		Lost: status.SlotsLost, GivenUp: status.SlotsWrittenOff + (status.CopiesRetired+status.FilesUnprotected)*int64(o.settings.Code.N),
+		Lost: status.SlotsLost, GivenUp: (status.CopiesRetired + status.FilesUnprotected) * int64(o.settings.Code.N),
 		Moving: status.Moving, Leftovers: status.Leftovers, Warnings: status.Warnings,
 		Stalled: status.HostsOverdue > 0 || status.VerdictsWithheld > 0 || status.OldestLoss > o.settings.Deadline.LossLimit().Seconds(),
 		Unsure:  !status.Sure, AwaitsHosts: awaitsHosts(status),

@@ -175,7 +175,7 @@ type Report struct {
 	Unlisted int64 `json:",omitempty"` // slots that hosts keep and no packing list names
 
 	Lost        int64    `json:",omitempty"` // slots that are to be rebuilt
-	GivenUp     int64    `json:",omitempty"` // at most so many more are counted as written off, retired or unprotected
+	GivenUp     int64    `json:",omitempty"` // at most so many more are counted as retired or unprotected
 	Moving      int64    `json:",omitempty"` // shelves
 	Leftovers   int64    `json:",omitempty"` // shelves without a seat
 	Stalled     bool     `json:",omitempty"` // it warns that proofs, verdicts or repairs are overdue

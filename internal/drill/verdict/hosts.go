@@ -151,14 +151,31 @@ func checkLiarsCaught(h *history, f *Finding) {
 			}
 			f.Checked++
 			// A ban lives in the catalog alone, and may be lost with it.
-			// It may wait for the admin only once some other host has been banned.
-			ban, _ := h.firstBan(host)
-			if len(ban.Banned) == 0 && !h.catalogLost(since.Widen(h.run.Deadline, 0)) {
-				f.violate(since, "host %s gave wrong proofs for %d shelves, and was never banned", host, forgeriesToBan)
+			if !h.bannedBy(host, r.To) && !h.catalogLost(since.Widen(h.run.Deadline, 0)) {
+				f.violate(since, "host %s gave wrong proofs for %d shelves, and was not banned within the deadline", host, forgeriesToBan)
 			}
 			break
 		}
 	}
+}
+
+// bannedBy reports whether status had shown by t that a host was banned, or that its
+// ban waited after those of hosts that may have held a twentieth of the bytes. No
+// host holds more than one part in n.
+func (h *history) bannedBy(host string, t record.Time) bool {
+	return slices.ContainsFunc(h.Reports, func(r record.Report) bool {
+		return r.To <= t && (slices.Contains(r.Banned, host) || slices.Contains(r.BanWaits, host) && 20*h.countHolders(r.Banned) >= h.run.N)
+	})
+}
+
+// countHolders returns how many of some hosts ever had a slot.
+func (h *history) countHolders(hosts []string) (count int) {
+	for _, host := range hosts {
+		if slices.ContainsFunc(h.Sweeps, func(s record.Sweep) bool { return s.Host == host && len(s.Gained) > 0 }) {
+			count++
+		}
+	}
+	return count
 }
 
 // forgers returns when each host had given wrong proofs for forgeriesToBan shelves.

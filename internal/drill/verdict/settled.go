@@ -19,6 +19,7 @@ func checkSettled(h *history, f *Finding) {
 	}
 	f.Checked++
 	f.Longest = h.run.Calm.Length()
+	h.wantNoIdleWait(f)
 	r := h.lastReportBy(h.end)
 	switch doubted, leftovers := h.slotsInDoubt(lately), h.leftovers(lately); {
 	case r.To < h.end.Add(-h.grace):
@@ -31,6 +32,26 @@ func checkSettled(h *history, f *Finding) {
 		f.violate(r.Span, "status still counted %d slots as lost, and the disks explain %d at most", r.Lost, doubted)
 	case r.Leftovers < int64(len(leftovers)):
 		f.violate(r.Span, "status counted %d leftover shelves, and hosts had %d, as of %v", r.Leftovers, len(leftovers), leftovers[0])
+	}
+}
+
+// wantNoIdleWait demands that keepers end their wait for hosts by themselves, unless a
+// tenth of the seats may be missing. The drill ends any wait, which would hide that.
+func (h *history) wantNoIdleWait(f *Finding) {
+	i := slices.IndexFunc(h.Reports, func(r record.Report) bool {
+		return r.AwaitsHosts && r.From >= h.run.Calm.From.Add(h.run.Deadline)
+	})
+	if i < 0 {
+		return
+	}
+	r, missing := h.Reports[i], 0
+	for _, host := range h.hosts {
+		if h.under(host, record.Down).Touches(r.Span) || len(h.under(host, record.Forgets, record.Erased, record.Dishonest)) > 0 {
+			missing++
+		}
+	}
+	if 10*missing <= h.run.N { // No host has more than one seat in n.
+		f.violate(r.Span, "the keepers still waited for hosts, though only %d had left or lost anything: %q", missing, r.Warnings)
 	}
 }
 

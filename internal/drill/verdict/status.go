@@ -86,16 +86,14 @@ func checkWarned(h *history, f *Finding) {
 		open := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool {
 			return r.GivenUp > 0 && h.replaced(g.placing, r.Span) || h.forgotten(g.placing, r.Span)
 		})
-		late := slices.IndexFunc(open, func(g gap) bool {
-			return h.known(g.Span) > h.run.Deadline && h.known(record.Span{From: g.From, To: r.From}) > h.run.Deadline*19/20
+		late := slices.DeleteFunc(open, func(g gap) bool {
+			return h.known(g.Span) <= h.run.Deadline || h.known(record.Span{From: g.From, To: r.From}) <= h.run.Deadline*19/20
 		})
 		switch {
-		case late >= 0:
+		case len(late) > 0:
 			f.Checked++
-			if g := open[late]; len(r.Warnings) == 0 || !r.Stalled && !r.AwaitsHosts && r.GivenUp == 0 {
-				if told.first(g) {
-					f.violate(r.Span, "status did not warn of %s", h.tell(g))
-				}
+			if i := slices.IndexFunc(late, func(g gap) bool { return !h.warnsOf(r, g) }); i >= 0 && told.first(late[i]) {
+				f.violate(r.Span, "status did not warn of %s", h.tell(late[i]))
 			}
 		case h.calm(record.Span{From: r.From.Add(-h.run.Deadline), To: r.To}, gaps):
 			if f.Checked++; r.Stalled {
@@ -103,6 +101,12 @@ func checkWarned(h *history, f *Finding) {
 			}
 		}
 	}
+}
+
+// warnsOf reports whether a report has a warning that covers a gap. One of files
+// that were given up covers only a file that has too few slots to repair.
+func (h *history) warnsOf(r record.Report, g gap) bool {
+	return len(r.Warnings) > 0 && (r.Stalled || r.AwaitsHosts || r.GivenUp > 0 && h.readableSlots(g.placing, r.Span) < h.run.K)
 }
 
 // replaced reports whether a placing had fewer than k slots at some time, and its file

@@ -327,6 +327,16 @@ var cases = []struct {
 	{"nor after a period, and a grace and a half", "counted", func(s *story) { s.erased(49).status(47.6) }},
 	{"a loss outlasts the deadline with no warning", "repaired warned", func(s *story) { s.dies(51).status(49).Lost = 1 }},
 	{"or with one", "repaired", func(s *story) { s.dies(51).warn(49).Lost = 1 }},
+	{"or with one of some other file that was given up", "repaired warned", func(s *story) {
+		r := s.dies(51).status(49)
+		r.Lost, r.GivenUp, r.Warnings = 1, 3, []string{"a file is unprotected"}
+	}},
+	{"which will do for a file that has too few slots", "", func(s *story) {
+		s.fault("a", 20, forGood, down)
+		s.fault("b", 20, forGood, down)
+		r := s.status(100)
+		r.GivenUp, r.Warnings = 3, []string{"a file is unprotected"}
+	}},
 	{"a file has too few slots to repair, and status does not warn", "warned", func(s *story) {
 		s.fault("a", 20, forGood, down)
 		s.fault("b", 20, forGood, down)
@@ -369,6 +379,14 @@ var cases = []struct {
 	}},
 	{"no keeper answers at the end", "settled", func(s *story) { s.settle(160).Span = span(150, 151) }},
 	{"the catalog is never sure", "settled", func(s *story) { s.settle(160).Unsure = true }},
+	{"it is sure only on the admin's word, though every host is there", "settled", func(s *story) {
+		s.status(150).AwaitsHosts = true
+		s.settle(160)
+	}},
+	{"or while one is not", "", func(s *story) {
+		s.dies(49).status(150).AwaitsHosts = true
+		s.settle(160)
+	}},
 	{"a move never ends", "settled", func(s *story) { s.settle(160).Moving = 1 }},
 	{"a slot is still counted as lost", "settled", func(s *story) { s.dies(49).settle(160).Lost = 1 }},
 	{"as it should be, with fewer than k", "", func(s *story) {
@@ -470,7 +488,18 @@ var cases = []struct {
 	{"a forger's ban waits after another's", "", func(s *story) {
 		s.forgeries("d", 20)
 		s.forgeries("e", 20)
+		s.place("other", "h", 10, "e")
 		s.Reports = append(s.Reports, record.Report{Span: span(51, 51.01), Banned: []string{"e"}, BanWaits: []string{"d"}})
+	}},
+	{"or after that of a key that held nothing", "liars-caught", func(s *story) {
+		s.forgeries("d", 20)
+		s.forgeries("e", 20)
+		s.Reports = append(s.Reports, record.Report{Span: span(51, 51.01), Banned: []string{"e"}, BanWaits: []string{"d"}})
+	}},
+	{"a forger is banned after the deadline", "liars-caught", func(s *story) {
+		s.forgeries("d", 20)
+		s.report(51, 0)
+		s.report(52, 0, "d")
 	}},
 	{"a forger's ban waits for no reason", "liars-caught", func(s *story) {
 		s.forgeries("d", 20)
