@@ -1,6 +1,7 @@
 package gather
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -84,13 +85,36 @@ func TestOddTrialsFindAnHonestHostHonest(t *testing.T) {
 	})
 }
 
-// At the default deadline a trial has minutes, in which a trickle brings all of a small file.
+// trickleTrial has a host send a file's pieces at some bytes a second, in a trial that has
+// minutes, as at the default deadline. A trickle brings all of a small file in that time.
+func (s *swarm) trickleTrial(file int, rate float64) wire.Finding {
+	h := s.hosts[s.code.K-1]
+	h.up.rate = rate
+	return s.Try(s.t.Context(), wire.Trial{Source: h.Source, Place: s.places[file], Within: time.Hour})
+}
+
+var trickledSizes = []int{1, kib, 10 * kib, 64 * kib, mib}
+
 func TestATrickleIsWithheldEvenIfItEndsInTime(t *testing.T) {
-	simulate(t, []int{10 * kib}, func(t *testing.T, s *swarm) {
-		h := s.hosts[11]
-		h.up.rate = 10
-		if got := s.Try(t.Context(), wire.Trial{Source: h.Source, Place: s.places[0], Within: time.Hour}); got != wire.Withheld {
-			t.Errorf("finding %d", got)
+	simulate(t, trickledSizes, func(t *testing.T, s *swarm) {
+		for file, size := range trickledSizes {
+			if got := s.trickleTrial(file, 10); got != wire.Withheld {
+				t.Errorf("for %d bytes, the finding is %d", size, got)
+			}
+		}
+	})
+}
+
+func TestAQuickerTrickleIsServedOnlyIfAReaderWouldWaitForIt(t *testing.T) {
+	simulate(t, trickledSizes, func(t *testing.T, s *swarm) {
+		for file, size := range trickledSizes {
+			finding, last := s.trickleTrial(file, 100), s.location(file)
+			last.Sources = last.Sources[:s.code.K]
+			s.forget()
+			_, err := s.Fetch(WithPatience(t.Context(), 5*time.Minute), last, io.Discard, 0, int64(size))
+			if finding == wire.Served && err != nil {
+				t.Errorf("for %d bytes the host passes its trial, and a reader that needs it gets: %v", size, err)
+			}
 		}
 	})
 }
