@@ -148,3 +148,19 @@ func TestOnlyASlotThatMayHaveBeenAcknowledgedIsDescribed(t *testing.T) {
 	r.restart() // now it cannot know
 	wantDescribed(0, 1)
 }
+
+func TestManyOperatorsTogetherHaveOnlySoManyUploads(t *testing.T) {
+	turns := newUploadTurns()
+	take := func(operator int) bool { return turns.take(t.Context(), identity.ID{byte(operator)}, 0) }
+	for operator := range maxUploads {
+		if !take(operator) {
+			t.Fatalf("upload %d was refused", operator)
+		}
+	}
+	if take(maxUploads) {
+		t.Fatal("one more upload had a turn")
+	}
+	if turns.end(identity.ID{}); !take(maxUploads) {
+		t.Error("a turn that has ended is not given again")
+	}
+}

@@ -35,6 +35,30 @@ func TestAGroupIsSpreadOutOnceTheSwarmHasMoreMachines(t *testing.T) {
 	})
 }
 
+// Two hosts of sixteen have a right to one seat of four.
+func TestAGroupIsSpreadOutOfASmallRegion(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.Deadline(3*time.Second))
+		f := s.put(3 << 20)
+		for _, h := range s.awaitWhole(f)[:2] {
+			h.stop()
+			h.region = "small"
+			s.start(h)
+		}
+		for len(s.hosts) < 16 {
+			s.addHost()
+		}
+		inRegion := func() int {
+			return len(slices.DeleteFunc(s.awaitWhole(f), func(h *node) bool { return h.region == "" }))
+		}
+		if seats := inRegion(); seats != 2 {
+			t.Fatalf("the region has %d seats to begin with", seats)
+		}
+		s.await("the region to have one seat", func() bool { return inRegion() == 1 })
+		s.awaitFile(f)
+	})
+}
+
 func TestStatusSaysThatOneMachineHasEverySlot(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)

@@ -60,7 +60,8 @@ type node struct {
 	dir    string
 	etcd   *simetcd.Member // of a simulated keeper that is a member
 	source netip.Addr      // of its connections, which tells its machine
-	disk   int64           // the speed that it gives
+	region string
+	disk   int64 // the speed that it gives
 	run    func(context.Context, net.Listener) error
 	stop   func()
 }
@@ -82,20 +83,8 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 	k, cluster := s.newKeeper(s.network.Keeper())
 	s.keeper, s.cluster = s.start(k), cluster
 
-	ip, _, _ := net.SplitHostPort(k.addr)
 	for range 7 {
-		h := &node{self: s.network.Anyone(), addr: net.JoinHostPort(ip, "0"), dir: t.TempDir()}
-		h.run = func(ctx context.Context, l net.Listener) error {
-			node, err := host.New(host.Config{
-				Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source), Disk: h.disk,
-				Keepers: []wire.Peer{k.peer()},
-			})
-			if err != nil {
-				return err
-			}
-			return node.Run(ctx, l)
-		}
-		s.hosts = append(s.hosts, s.start(h))
+		s.addHost()
 	}
 	s.operator = s.network.Operator()
 	s.client = s.clientOf(s.operator)
@@ -104,6 +93,22 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 		return status.Sure && len(status.Hosts) == len(s.hosts) && !slices.ContainsFunc(status.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good })
 	})
 	return s
+}
+
+func (s *swarm) addHost() {
+	ip, _, _ := net.SplitHostPort(s.keeper.addr)
+	h, keepers := &node{self: s.network.Anyone(), addr: net.JoinHostPort(ip, "0"), dir: s.TempDir()}, []wire.Peer{s.keeper.peer()}
+	h.run = func(ctx context.Context, l net.Listener) error {
+		node, err := host.New(host.Config{
+			Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source), Region: h.region, Disk: h.disk,
+			Keepers: keepers,
+		})
+		if err != nil {
+			return err
+		}
+		return node.Run(ctx, l)
+	}
+	s.hosts = append(s.hosts, s.start(h))
 }
 
 // newKeeper returns a keeper that is a quorum by itself, and has yet to be started.

@@ -160,6 +160,25 @@ func TestPowerLossAtEveryWrite(t *testing.T) {
 	t.Logf("%d power losses", losses)
 }
 
+// No step of [life] frees anything, as each follows a restart.
+func TestPowerLossWhileASealFreesUploads(t *testing.T) {
+	fsys, rng := disktest.New(), rand.New(rand.NewPCG(11, 12))
+	r := newRig(t, fsys, Options{}, 9000, 30_000, 20_000, 9000, 9000).putAll().prove(1, 3)
+	before, after := promise{1, 0, []int{0, 1, 3}}, promise{1, 2, []int{0, 1, 3}}
+	fsys.SetHook(func(disktest.Op) error {
+		for range 12 {
+			if err := keeps(fsys.Crash(rng), r.Shelf, before, after); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return nil
+	})
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0, 3)))
+	fsys.SetHook(nil)
+	r.wantSlots(0, 1, 3)
+	r.want(nil, keeps(fsys.Crash(nil), r.Shelf, after, after))
+}
+
 // A killed host's writes stay in the page cache, where the next host finds them.
 // It must not confirm them, or build on them, before they are synced.
 func TestKilledAtEveryWriteAndThenPowerLoss(t *testing.T) {
