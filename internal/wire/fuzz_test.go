@@ -2,7 +2,11 @@ package wire
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"reflect"
+	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,14 +19,32 @@ func (Call[Req, Reply]) types() []reflect.Type {
 func (u Upload[Req, Reply]) types() []reflect.Type { return Call[Req, Reply](u).types() }
 func (d Download[Req]) types() []reflect.Type      { return Call[Req, None](d).types() }
 
+var calls = []interface{ types() []reflect.Type }{
+	Ping, PingForMark, Probe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, SealShelf, Inventory, Describe, ListDamage,
+	DropShelf, CopySlots, AskSuccessor, ProveSuccessor, RestoreTrash, PurgeShelf,
+	Rebuild, AwaitRebuild, ShowOrders, EndRebuild, Try, ReadShelf, AskLoad, Distrust, AdoptSet,
+	Hello, Join, Clock, Offer, Renew, Replace, Commit, Abandon, Lookup, Complain,
+	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, ListHosts, StatHost,
+	AnnounceSet, Revoke, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge,
+}
+
+func TestNoCallIsLeftOut(t *testing.T) {
+	files, _ := filepath.Glob("*.go")
+	declaration, declared := regexp.MustCompile(`= (Call|Upload|Download)\[.*\]\{`), 0
+	for _, name := range files {
+		if source, _ := os.ReadFile(name); !strings.HasSuffix(name, "_test.go") {
+			declared += len(declaration.FindAll(source, -1))
+		}
+	}
+	if declared != len(calls) {
+		t.Errorf("the package declares %d calls, and %d are listed here to be fuzzed", declared, len(calls))
+	}
+}
+
 // messageTypes returns all that a peer can make us decode.
 func messageTypes() []reflect.Type {
-	types := []reflect.Type{reflect.TypeFor[Error](), reflect.TypeFor[Ticket](), reflect.TypeFor[Drop]()}
-	for _, call := range []interface{ types() []reflect.Type }{
-		Ping, Probe, Echo, Prove, OpenShelf, PutSlot, SealShelf, DropShelf, CopySlots, Untrash, RestoreTrash, PurgeShelf, ListPurgeable, OrderPurge, AskSuccessor, ProveSuccessor, Inventory, Describe, Rebuild, AwaitRebuild, EndRebuild, Try, ReadShelf,
-		Hello, Join, Offer, Renew, Replace, Commit, Abandon, Lookup, Complain, Stat, Status, Revoke, Revoked,
-		Verify, Distrust, AskLoad, Clock, AccountOf, Overview, ListHosts, StatHost,
-	} {
+	types := []reflect.Type{reflect.TypeFor[Error](), reflect.TypeFor[Ticket](), reflect.TypeFor[Drop](), reflect.TypeFor[Purge](), reflect.TypeFor[UntrashOrder]()}
+	for _, call := range calls {
 		types = append(types, call.types()...)
 	}
 	return types
