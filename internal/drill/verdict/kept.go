@@ -75,7 +75,8 @@ func (h *history) holdersAround(d drop) (before, after [][]string) {
 			if c.rotted { // It may pass a proof yet.
 				life = life.Widen(0, h.run.Deadline)
 			}
-			if (i != d.index || c.host != d.host) && life.Minus(h.surelyDown(c.host)).Touches(handover) && (c.destroyed || c.went.To >= d.went.From) {
+			lasted := c.went.To >= d.went.From || c.destroyed && i == d.index
+			if (i != d.index || c.host != d.host) && life.Minus(h.surelyDown(c.host)).Touches(handover) && lasted {
 				after[i] = append(after[i], c.host)
 			}
 		}

@@ -291,6 +291,12 @@ var cases = []struct {
 		s.lose("a", 0, 30)
 		s.gain("e", 0, 40)
 	}},
+	{"or whose other slot has just been erased", "", func(s *story) {
+		s.spoil("b", 29, record.Erased)
+		s.gain("b", 0, 29.5)
+		s.lose("a", 0, 30)
+		s.gain("e", 1, 40)
+	}},
 	{"a slot is dropped as soon as it is rebuilt", "kept", func(s *story) { s.loseRebuilt() }},
 	{"or is lost in a crash, perhaps unsynced", "", func(s *story) { s.loseRebuilt().fault("d", 30.5, 31.5, down) }},
 
