@@ -7,7 +7,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -16,10 +18,7 @@ import (
 var falseAcknowledgements = map[string]func(*swarm, *wiretest.Node){
 	"it skips the proofs of a host that kept nothing": func(s *swarm, keeper *wiretest.Node) {
 		hollow := s.hosts[testN]
-		wire.PutSlot.Handle(hollow.Server, func(_ context.Context, _ wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
-			_, err := io.Copy(io.Discard, body)
-			return wire.None{}, err
-		})
+		wire.PutSlot.Handle(hollow.Server, swallow)
 		s.editOffers(keeper, func(reply *wire.OfferReply) { reply.Hosts[0] = hollow.Peer })
 	},
 	"it names one host twice": func(s *swarm, keeper *wiretest.Node) {
@@ -40,9 +39,39 @@ var falseAcknowledgements = map[string]func(*swarm, *wiretest.Node){
 			return wire.OfferReply{Stored: true, Copies: []wire.Copy{c}}, nil
 		})
 	},
+	"it says already stored, and names another file": func(s *swarm, keeper *wiretest.Node) {
+		other := s.mustPut(s.client(patient), randomFile(small+1))
+		wire.Offer.Handle(keeper.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+			defer s.lock()()
+			return wire.OfferReply{Stored: true, Copies: []wire.Copy{copyAt(s.stored[other][0])}}, nil
+		})
+	},
+	"it gives the ticket of another file to hosts that keep only that": func(s *swarm, keeper *wiretest.Node) {
+		other := s.mustPut(s.client(patient), randomFile(small+1))
+		unlock := s.lock()
+		c := copyAt(s.stored[other][0])
+		unlock()
+		for _, host := range s.hosts[:testN] {
+			keep := s.putSlot(host)
+			wire.PutSlot.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+				if ticket, _ := req.Ticket.Peek(); ticket.Group == c.Group {
+					return swallow(ctx, from, req, body)
+				}
+				return keep(ctx, from, req, body)
+			})
+		}
+		s.editOffers(keeper, func(reply *wire.OfferReply) {
+			reply.Hosts, reply.Ticket = c.Hosts, identity.Sign(s.signer, wire.Ticket{Group: c.Group, Place: c.Places[0]})
+		})
+	},
 	"it says already stored, and names no host": func(s *swarm, keeper *wiretest.Node) {
 		s.editOffers(keeper, func(reply *wire.OfferReply) { *reply = wire.OfferReply{Stored: true} })
 	},
+}
+
+func swallow(_ context.Context, _ wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
+	_, err := io.Copy(io.Discard, body)
+	return wire.None{}, err
 }
 
 // editOffers has a keeper change its replies, and commit whatever it is asked to.
@@ -121,6 +150,29 @@ func TestAStoreWaitsForAHostThatIsTooBusyToConfirm(t *testing.T) {
 		defer s.lock()()
 		if len(s.offers) != 1 || asked.Load() != 3 {
 			t.Errorf("it took %d offers and %d challenges", len(s.offers), asked.Load())
+		}
+	})
+}
+
+// A host that could foretell its seed would keep only the cells that it draws.
+func TestEveryChallengeOfAStoreHasANewSeed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		seeds := map[slot.Seed]bool{}
+		for _, host := range s.hosts {
+			wire.Confirm.Handle(host.Server, func(ctx context.Context, from wire.Caller, q wire.Confirmation) (wire.Answer, error) {
+				unlock := s.lock()
+				seeds[q.Seed] = true
+				unlock()
+				return s.confirm(host)(ctx, from, q)
+			})
+		}
+		c, data := s.client(patient), randomFile(small)
+		s.mustPut(c, data)
+		s.mustPut(c, data)
+		defer s.lock()()
+		if len(seeds) != 2*testN {
+			t.Errorf("%d challenges had %d seeds", 2*testN, len(seeds))
 		}
 	})
 }

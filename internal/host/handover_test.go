@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -148,6 +149,21 @@ func TestAShelfServesAgainAfterAMoveIfItsSuccessorStalls(t *testing.T) {
 		}))))
 		r.wantProofs(s, "++")
 	})
+}
+
+// A successor that could foretell the seed would keep only the cells that it draws.
+func TestEveryHandoverHasANewSeed(t *testing.T) {
+	r, seeds := newRig(t, time.Hour), make(chan slot.Seed, 2)
+	successor := r.impostor(func(_ context.Context, req wire.SuccessorRequest) (wire.Answer, error) {
+		seeds <- req.Seed
+		return wire.Answer{}, nil
+	})
+	for range cap(seeds) {
+		r.want(wire.Unavailable, errOf(r.drop(r.stock(5000), successor)))
+	}
+	if <-seeds == <-seeds {
+		t.Error("two handovers had one seed")
+	}
 }
 
 func TestTwoHostsCannotEachSucceedTheOther(t *testing.T) {

@@ -63,6 +63,8 @@ func TestAShelfMovesPastALiarWhoIsReported(t *testing.T) {
 	if v := next.vitals(); len(v.Building) != 1 || v.Spare == 0 {
 		t.Errorf("vitals before the end: %+v", v)
 	}
+	label := must(must(order(next, wire.Describe, s.ID)).Label.Peek())
+	next.want(wire.Conflict, errOf(order(next, wire.DropShelf, identity.Sign(next.keeper, wire.Drop{Label: label, Successor: &old.peer}))))
 	next.want("", errOf(order(next, wire.EndRebuild, wire.RebuildEnd{Shelf: s.ID})))
 	next.want(wire.NotFound, errOf(order(next, wire.AwaitRebuild, wait)))
 }

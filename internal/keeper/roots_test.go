@@ -48,6 +48,9 @@ func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {
 		if got := s.awaitWhole(f); !slices.Equal(got, holders) || verify() != nil {
 			t.Fatalf("beside a false copy, the true one was passed over: %v", verify())
 		}
+		if report, err := s.client.Stat(t.Context(), f.cid); len(report.Roots) != 2 {
+			t.Errorf("stat lists the roots %+v: %v", report.Roots, err)
+		}
 
 		for _, name := range shelves {
 			s.must(os.Remove(name))

@@ -69,3 +69,22 @@ func TestAnOperatorCannotMakeEmptyGroupsWithoutEnd(t *testing.T) {
 		s.put(ownGroup)
 	})
 }
+
+func TestOneOperatorCannotTakeEveryTicket(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		s.put(1)
+		hoarder, tickets := s.byHand(s.network.Operator()), 0
+		for ; tickets < 300; tickets++ {
+			_, err := hoarder.tryOffer(wire.OfferRequest{Entry: slot.Entry{Code: s.code, Root: slot.Hash{byte(tickets), byte(tickets >> 8)}}})
+			if wire.CodeOf(err) == wire.Busy {
+				break
+			}
+			s.must(err)
+		}
+		if tickets != 256 {
+			t.Errorf("it has %d tickets", tickets)
+		}
+		s.put(1000)
+	})
+}

@@ -97,3 +97,18 @@ func TestAJoinTellsNothingOfWhatIsAtAnAddress(t *testing.T) {
 		t.Fatalf("the answers differ: %v", answers)
 	}
 }
+
+func TestOneAddressCannotHaveAKeeperDialWithoutEnd(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		c := wiretest.Client(t, s.network.Anyone())
+		for range 2048 {
+			if _, err := wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: "127.0.0.1:1"}); wire.CodeOf(err) == wire.Busy {
+				return
+			} else if !errors.Is(err, wire.ErrNoCallBack) {
+				t.Fatal(err)
+			}
+		}
+		t.Fatal("it had the keeper dial 2,048 times")
+	})
+}
