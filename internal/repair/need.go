@@ -141,6 +141,14 @@ func reasonFor(id group.ID, t group.Trouble, h Holder) (Reason, int64) {
 	return 0, 0
 }
 
+// withHoles returns the date of a silence, or of the seat's holes if they are older.
+func withHoles(t group.Trouble, unixMS int64) int64 {
+	if len(t.Holes) > 0 {
+		return min(t.UnixMS, unixMS)
+	}
+	return unixMS
+}
+
 // Sort puts needs in the order in which to meet them: groups near k first, then
 // the oldest loss. A large shelf must start sooner to end as soon, so the largest
 // counts as lost a lead earlier, and the others in proportion.

@@ -49,18 +49,10 @@ func Answered(rec *group.Record, index int) {
 func Lose(rec *group.Record, index int, unixMS int64) {
 	t := TroubleOf(rec, index)
 	if t.Kind < group.Lost {
-		t.UnixMS = withHoles(t, unixMS)
+		t.UnixMS = unixMS
 	}
 	t.Kind, t.Seed = group.Lost, slot.Seed{}
 	setTrouble(rec, t)
-}
-
-// withHoles returns the date of a new trouble, or of the seat's holes if they are older.
-func withHoles(t group.Trouble, unixMS int64) int64 {
-	if len(t.Holes) > 0 {
-		return min(t.UnixMS, unixMS)
-	}
-	return unixMS
 }
 
 // Unmended reports whether a seat has the holder and the holes that it had, so
@@ -76,7 +68,7 @@ func Unmended(before, after *group.Record, index int) bool {
 func Doubt(rec *group.Record, index int, holes []int64, unixMS int64) {
 	t := TroubleOf(rec, index)
 	if t.Kind < group.Lost {
-		t.Kind, t.UnixMS = group.Holed, withHoles(t, unixMS)
+		t.Kind, t.UnixMS = group.Holed, unixMS
 	}
 	t.Holes = append(t.Holes, holes...)
 	setTrouble(rec, t)
