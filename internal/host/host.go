@@ -207,7 +207,7 @@ func (h *Host) save() {
 // has no queue to confuse with ours.
 func (h *Host) findLimits(ctx context.Context) {
 	id := h.cfg.Self.ID()
-	sounder := link.NewSounder(h.client, h.cfg.Source, func() (wire.Peer, bool) {
+	sounder := link.NewSounder(h.client, h.cfg.Source, h.cfg.Dial, func() (wire.Peer, bool) {
 		if keepers := h.keepers.Ranked(id[:]); len(keepers) > 0 {
 			return keepers[0], true
 		}

@@ -313,7 +313,7 @@ func tellTime(wait time.Duration) func(context.Context, wire.Caller, wire.None) 
 func TestABusyKeeperIsNotTakenForAFullLink(t *testing.T) {
 	keys := wiretest.NewNetwork()
 	far := wiretest.Start(t, keys.Keeper())
-	sounder := NewSounder(wiretest.Client(t, keys.Anyone()), netip.Addr{}, only(far.Peer))
+	sounder := NewSounder(wiretest.Client(t, keys.Anyone()), netip.Addr{}, nil, only(far.Peer))
 	for _, wait := range []time.Duration{0, time.Second} {
 		wire.Clock.Handle(far.Server, tellTime(wait))
 		if up, down, err := sounder.Queues(t.Context()); err != nil || up+down > time.Second/2 {
@@ -328,7 +328,7 @@ func TestABusyKeeperIsLeftAloneForAWhile(t *testing.T) {
 	wire.Clock.Handle(busy.Server, tellTime(0))
 	wire.Clock.Handle(other.Server, tellTime(0))
 	target := busy.Peer
-	sounder := NewSounder(wiretest.Client(t, keys.Anyone()), netip.Addr{}, func() (wire.Peer, bool) { return target, true })
+	sounder := NewSounder(wiretest.Client(t, keys.Anyone()), netip.Addr{}, nil, func() (wire.Peer, bool) { return target, true })
 	sound := func() error {
 		_, _, err := sounder.Queues(t.Context())
 		return err

@@ -99,7 +99,9 @@ func BenchmarkStorm(b *testing.B) {
 	defer load.Wait()
 	ctx, stop := context.WithCancel(b.Context())
 	defer stop()
-	load.Go(func() { l.FindLimits(ctx, Gauges{NewSounder(asHost, hostIP, only(far.Peer)).Queues, meter.Totals}) })
+	load.Go(func() {
+		l.FindLimits(ctx, Gauges{NewSounder(asHost, hostIP, nil, only(far.Peer)).Queues, meter.Totals})
+	})
 	time.Sleep(time.Second) // It begins on an idle link, as a host does.
 
 	const batch = 256 << 10

@@ -27,7 +27,7 @@ const (
 // agree, only run at about the same rate.
 type Sounder struct {
 	client *wire.Client
-	dialer net.Dialer
+	dial   wire.Dial
 	target func() (wire.Peer, bool)
 
 	far       wire.Peer
@@ -40,13 +40,17 @@ type Sounder struct {
 }
 
 // NewSounder returns a sounder that calls from source, if that is valid, to the
-// node that target names. That node should have an idle link of its own.
-func NewSounder(client *wire.Client, source netip.Addr, target func() (wire.Peer, bool)) *Sounder {
-	s := &Sounder{client: client, target: target}
-	if source.IsValid() {
-		s.dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+// node that target names. That node should have an idle link of its own. If dial is
+// not nil, it stands in for TCP.
+func NewSounder(client *wire.Client, source netip.Addr, dial wire.Dial, target func() (wire.Peer, bool)) *Sounder {
+	if dial == nil {
+		var dialer net.Dialer
+		if source.IsValid() {
+			dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
+		}
+		dial = dialer.DialContext
 	}
-	return s
+	return &Sounder{client: client, dial: dial, target: target}
 }
 
 // Queues takes one sounding. It is not safe for concurrent use.
@@ -106,12 +110,15 @@ func (s *Sounder) aim(ctx context.Context) error {
 // connect returns the queueing in a TCP handshake, which kernels do by themselves.
 func (s *Sounder) connect(ctx context.Context) (time.Duration, error) {
 	began := time.Now()
-	conn, err := s.dialer.DialContext(ctx, "tcp", s.far.Addr)
+	conn, err := s.dial(ctx, "tcp", s.far.Addr)
 	if err != nil {
 		return 0, err
 	}
 	trip := time.Since(began)
-	tcp := conn.(*net.TCPConn)
+	tcp, isTCP := conn.(*net.TCPConn)
+	if !isTCP {
+		return s.handshake.excess(trip), conn.Close()
+	}
 	if raw, ok := rawOf(tcp); ok {
 		_ = raw.Control(func(fd uintptr) { trip = kernelRoundTrip(fd, trip) })
 	}
