@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -21,10 +24,12 @@ func bareKeeper(t *testing.T) (*Keeper, wiretest.Network) {
 	log := slog.New(slog.DiscardHandler)
 	_, err := self.Trust().Adopt(network.Set(1, twoOfFour, settings.DefaultDeadline))
 	check(t, err)
-	k, err := New(Config{Self: self, DataDir: t.TempDir(), Settings: settings.Network{Code: twoOfFour, Deadline: settings.DefaultDeadline}, Log: log, Dial: wiretest.Dial(t)})
+	k, err := New(Config{Self: self, FS: disktest.New(), Settings: settings.Network{Code: twoOfFour, Deadline: settings.DefaultDeadline}, Log: log, Dial: wiretest.Dial(t)})
 	check(t, err)
 	k.client = wiretest.Client(t, k.cfg.Self)
-	k.catalog, err = catalog.Open(t.TempDir(), catalog.Options{Etcd: etcd, Self: k.peer(), Deadline: k.deadline, Log: log, OnHost: k.roster.note})
+	k.catalog, err = catalog.Open("", catalog.Options{
+		Etcd: etcd, Self: k.peer(), Deadline: k.deadline, Log: log, OnHost: k.roster.note, IndexFS: disktest.New(), SavedFS: vfs.NewMem(),
+	})
 	check(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	k.chores.init(ctx)

@@ -2,8 +2,6 @@ package keeper_test
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -66,15 +64,10 @@ func TestAShelfThatHasLostItsHeadIsHandedOver(t *testing.T) {
 		holder := s.awaitWhole(f)[0]
 		holder.stop()
 		s.awaitWhole(f, holder)
-		shelf, err := os.OpenFile(s.shelvesOn(holder)[0], os.O_WRONLY, 0)
-		s.must(err)
-		_, err = shelf.Write(random(8192))
-		s.must(err)
-		s.must(shelf.Close())
+		s.overwrite(holder, s.shelvesOn(holder)[0], 0, random(8192))
 		s.start(holder)
 		s.await("the shelf to go to the trash", func() bool {
-			trash, _ := filepath.Glob(filepath.Join(holder.dir, "*.trash"))
-			return len(trash) == 1 && len(s.shelvesOn(holder)) == 0
+			return len(s.filesOn(holder, ".trash")) == 1 && len(s.shelvesOn(holder)) == 0
 		})
 	})
 }

@@ -2,13 +2,13 @@ package keeper_test
 
 import (
 	"bytes"
-	"errors"
-	"os"
+	"math"
 	"slices"
 	"sync"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/shelf"
@@ -117,12 +117,9 @@ func TestDuplicatesRideOnlyIfTheyAreProved(t *testing.T) {
 func (s *swarm) spoilSlots(e slot.Entry) {
 	for _, h := range s.hosts {
 		for _, name := range s.shelvesOn(h) {
-			data, _ := os.ReadFile(name)
+			data, _ := disk.ReadFile(h.files(), name, math.MaxInt64)
 			if at := bytes.LastIndex(data, e.Root[:]); at >= shelf.SlotsAt {
-				f, err := os.OpenFile(name, os.O_WRONLY, 0)
-				s.must(err)
-				_, err = f.WriteAt(make([]byte, len(e.Root)), int64(at))
-				s.must(errors.Join(err, f.Close()))
+				s.overwrite(h, name, int64(at), make([]byte, len(e.Root)))
 			}
 		}
 	}

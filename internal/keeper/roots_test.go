@@ -2,7 +2,6 @@ package keeper_test
 
 import (
 	"bytes"
-	"os"
 	"slices"
 	"testing"
 
@@ -37,9 +36,9 @@ func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(8 * erasure.StripeSize)
 		holders := s.awaitWhole(f)
-		var shelves []string
+		shelves := map[*node][]string{}
 		for _, h := range holders {
-			shelves = append(shelves, s.shelvesOn(h)...)
+			shelves[h] = s.shelvesOn(h)
 		}
 		s.storeFalseCopy(f)
 		verify := func() error {
@@ -52,8 +51,10 @@ func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {
 			t.Errorf("stat lists the roots %+v: %v", report.Roots, err)
 		}
 
-		for _, name := range shelves {
-			s.must(os.Remove(name))
+		for h, names := range shelves {
+			for _, name := range names {
+				s.must(h.files().Remove(name))
+			}
 		}
 		for range 5 {
 			if verify() == nil {

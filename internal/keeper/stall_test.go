@@ -25,7 +25,7 @@ import (
 // addKeeper starts a keeper that is no member of etcd, and waits until it works.
 func (s *swarm) addKeeper() *node {
 	ip, _, _ := net.SplitHostPort(s.keeper.addr)
-	k := &node{self: s.network.Keeper(), addr: net.JoinHostPort(ip, "0"), dir: s.TempDir()}
+	k := s.newNode(s.network.Keeper(), net.JoinHostPort(ip, "0"))
 	k.run = s.runKeeper(k, s.cluster)
 	s.start(k)
 	s.await("the second keeper to work", func() bool { return s.isWorking(k) })
@@ -50,12 +50,6 @@ func (s *swarm) awaitWarning(words string) (status client.SwarmReport) {
 		return warns(status, words)
 	})
 	return status
-}
-
-func (s *swarm) deleteShelves(h *node) {
-	for _, name := range s.shelvesOn(h) {
-		s.must(os.Remove(name))
-	}
 }
 
 // fillEtcd raises the alarm that etcd raises at its quota.
@@ -105,7 +99,7 @@ func TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed(t *testing.T) {
 
 func TestAKeeperWhoseDiskFailsGivesUpItsWorkAndTakesItBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
+		s := newSwarmInFolders(t)
 		second := s.addKeeper()
 		lists := filepath.Join(second.dir, "index", "lists")
 		s.must(os.Rename(lists, lists+".away"))

@@ -8,12 +8,10 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
@@ -32,8 +30,8 @@ import (
 )
 
 // swarm is one keeper and seven hosts, storing 2 of 4, inside the test's process.
-// Under [simtest.Run] it has fake time, and the simulator's network and etcd.
-// Otherwise it has the real ones, which is only for a test that needs them.
+// Under [simtest.Run] it has fake time, and the simulator's network, etcd and
+// disks. Otherwise it has the real ones, which is only for a test that needs them.
 type swarm struct {
 	*testing.T
 	network  wiretest.Network
@@ -45,6 +43,8 @@ type swarm struct {
 	hosts    []*node
 	operator *identity.Self
 	client   *client.Client
+
+	inFolders bool // its disks are real
 }
 
 // cluster is an etcd with one member.
@@ -57,7 +57,8 @@ type cluster struct {
 type node struct {
 	self   *identity.Self
 	addr   string
-	dir    string
+	dir    string // of its disk, unless that is in memory
+	memory *memoryDisk
 	etcd   *simetcd.Member // of a simulated keeper that is a member
 	source netip.Addr      // of its connections, which tells its machine
 	region string
@@ -74,10 +75,17 @@ func newSwarm(t *testing.T) *swarm { return newSwarmWith(t, quorumtest.Deadline)
 // busy machine they would else outlast the ticket, or the keeper's session.
 func newPatientSwarm(t *testing.T) *swarm { return newSwarmWith(t, settings.Deadline(10*time.Minute)) }
 
+// newSwarmInFolders is for tests that need a real file system.
+func newSwarmInFolders(t *testing.T) *swarm { return startSwarm(t, quorumtest.Deadline, true) }
+
 func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
+	return startSwarm(t, deadline, simtest.Network(t) == nil)
+}
+
+func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm {
 	simtest.Parallel(t)
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
-	s := &swarm{T: t, network: wiretest.NewNetwork(), code: code}
+	s := &swarm{T: t, network: wiretest.NewNetwork(), code: code, inFolders: inFolders}
 	s.set = s.network.Set(1, code, deadline)
 	s.deadline = deadline
 	k, cluster := s.newKeeper(s.network.Keeper())
@@ -97,11 +105,11 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 
 func (s *swarm) addHost() {
 	ip, _, _ := net.SplitHostPort(s.keeper.addr)
-	h, keepers := &node{self: s.network.Anyone(), addr: net.JoinHostPort(ip, "0"), dir: s.TempDir()}, []wire.Peer{s.keeper.peer()}
+	h, keepers := s.newNode(s.network.Anyone(), net.JoinHostPort(ip, "0")), []wire.Peer{s.keeper.peer()}
 	h.run = func(ctx context.Context, l net.Listener) error {
 		node, err := host.New(host.Config{
-			Self: s.afresh(h.self), DataDir: h.dir, Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source), Region: h.region, Disk: h.disk,
-			Keepers: keepers,
+			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
+			Region: h.region, Disk: h.disk, Keepers: keepers,
 		})
 		if err != nil {
 			return err
@@ -113,7 +121,7 @@ func (s *swarm) addHost() {
 
 // newKeeper returns a keeper that is a quorum by itself, and has yet to be started.
 func (s *swarm) newKeeper(self *identity.Self) (*node, cluster) {
-	k, c := &node{self: self, dir: s.TempDir()}, cluster{}
+	k, c := s.newNode(self, ""), cluster{}
 	if s.simulated() {
 		k.addr = netip.AddrPortFrom(simtest.Loopback, 0).String()
 		c.standIn, k.etcd = simtest.StartEtcd(s.T)
@@ -132,6 +140,9 @@ func (s *swarm) runKeeper(k *node, c cluster) func(context.Context, net.Listener
 		cfg := keeper.Config{
 			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, Log: log,
 			Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: wiretest.Dial(s.T),
+		}
+		if d := k.memory; d != nil {
+			cfg.FS, cfg.IndexFS, cfg.SavedFS = d.files, d.index, d.saved
 		}
 		if c.standIn != nil {
 			cfg.Etcd = c.standIn.Client(simtest.Sockets(s.T, cfg.Source))
@@ -293,49 +304,4 @@ func (s *swarm) standing(n *node) wire.Standing {
 		return err == nil
 	})
 	return status.Hosts[slices.IndexFunc(status.Hosts, func(h wire.HostReport) bool { return h.ID == n.self.ID() })].Standing
-}
-
-// backup copies a node's disk, and returns what puts the copy back.
-func (s *swarm) backup(n *node) (restore func()) {
-	restoreTo := s.snapshot(n)
-	return func() { restoreTo(n) }
-}
-
-// snapshot copies a node's disk, and returns what gives the copy to a node that is down.
-func (s *swarm) snapshot(n *node) (restoreTo func(*node)) {
-	var etcd simetcd.MemberDisk
-	if n.etcd != nil {
-		synctest.Wait() // so that both copies are of one moment
-		etcd = n.etcd.Disk()
-	}
-	saved := s.copyDisk(n)
-	return func(to *node) {
-		s.erase(to)
-		s.must(os.CopyFS(to.dir, os.DirFS(saved)))
-		if to.etcd != nil {
-			to.etcd.SetDisk(etcd)
-		}
-	}
-}
-
-// erase gives a node that is down an empty disk.
-func (s *swarm) erase(n *node) {
-	s.must(os.RemoveAll(n.dir))
-	if n.etcd != nil {
-		n.etcd.SetDisk(simetcd.MemberDisk{})
-	}
-}
-
-// copyDisk starts again if a file of a running node goes away under it.
-func (s *swarm) copyDisk(n *node) (dir string) {
-	s.await("a copy of a disk", func() bool {
-		dir = s.TempDir()
-		return os.CopyFS(dir, os.DirFS(n.dir)) == nil
-	})
-	return dir
-}
-
-func (s *swarm) shelvesOn(n *node) []string {
-	names, _ := filepath.Glob(filepath.Join(n.dir, "*.shelf"))
-	return names
 }

@@ -15,7 +15,7 @@ import (
 // An operator sends two slots of a file, challenges one, and never commits.
 func TestEveryKeeperCountsAProvedSlotThatNoListNames(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
+		s := newSwarmInFolders(t)
 		s.put(1000)
 		operator := rogue.NewOver(wiretest.Dial(s.T), s.operator, []wire.Peer{s.keeper.peer()})
 		defer operator.Close()
