@@ -99,6 +99,33 @@ func TestAStrayBecomesASourceForTheHolesInItsSeat(t *testing.T) {
 	})
 }
 
+// A move that began within the grace has no seal. The catalog went back before it ended.
+func TestAnUnsealedStrayFromLostHistoryBecomesASourceForAHolderThatIsGone(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		check(t, k.catalog.NewGeneration(t.Context(), false))
+		stray, server := k.addHost(t)
+		label := group.Label{Mark: k.catalog.Mark(), Shelf: group.ShelfID{Group: k.rec.ID}, Code: twoOfFour, Host: stray.Peer.ID}
+		label.Mark.Generation--
+		wire.Describe.Handle(server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+			return wire.Description{Label: identity.Sign(k.cfg.Self, label), Places: oneFile}, nil
+		})
+		_, err := k.catalog.UpdateHost(t.Context(), k.host.Num, func(h *catalog.Host) error { h.Standing = wire.Gone; return nil })
+		check(t, err)
+		k.roster.hosts[k.host.Num].pulse.Standing = wire.Silent
+		k.look()
+		k.recount()
+		v := *k.view.Load()
+		v.Surveyed = true
+		k.view.Store(&v)
+
+		err = k.settleStray(t.Context(), stray, k.rec, wire.Holding{Shelf: label.Shelf})
+		if rec, _ := k.catalog.Group(k.rec.ID); !repair.IsSource(rec, 0, stray.Num) {
+			t.Errorf("the seat's sources are %v (%v)", repair.Holders(rec, 0), err)
+		}
+	})
+}
+
 // Its successor's holes may keep it for good.
 func TestAStrayThatIsKeptIsSealedOnlyToFreeWhatWasNeverListed(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
