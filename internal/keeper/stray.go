@@ -41,7 +41,8 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 		return k.dropLeftover(ctx, left, rec)
 	}
 	// Even while it is being built: a keeper that died may have been mending it in its seat.
-	if reclaimed, err := k.reclaim(ctx, h, rec, d); reclaimed || err != nil {
+	reclaimed, err := k.reclaim(ctx, h, rec, d)
+	if reclaimed {
 		return err
 	}
 	v := k.view.Load()
@@ -54,6 +55,8 @@ func (k *Keeper) settleStray(ctx context.Context, h catalog.Host, rec *group.Rec
 	case repair.MayFill(rec, d, holderGone && h.Standing != wire.Banned) && !repair.IsSource(rec, index, h.Num):
 		// A catalog that was lost has forgotten who held the seat before.
 		return cmp.Or(k.dispute(ctx, h, rec, index), errTooSoon)
+	case err != nil: // Its claim is undecided, so it stays.
+		return err
 	}
 	if err := k.dropLeftover(ctx, left, rec); err != nil {
 		// One that was ordered for a move has nothing unlisted, and must not seem to have had the seat.
