@@ -70,16 +70,33 @@ func (h *history) gaps() (gaps []gap) {
 }
 
 // stoppedFor returns when the repair clock stood still for one file: with the
-// swarm's, and while fewer than k of its slots could be read.
+// swarm's, while fewer than k of its slots could be read, and once it was retired.
 func (h *history) stoppedFor(p *placing) record.Spans {
+	tooFew := h.tooFewSlots(p)
+	return h.stopped.Plus(tooFew.Prolong(h.grace)).Plus(record.Spans{{From: h.retired(p, tooFew), To: record.Forever}})
+}
+
+// retired returns when status first counted some slots as given up, while a placing
+// had too few and its file had been stored again. It stays retired if hosts come back.
+func (h *history) retired(p *placing, tooFew record.Spans) record.Time {
+	if len(tooFew) > 0 {
+		for _, r := range h.Reports {
+			if r.GivenUp > 0 && tooFew.Prolong(h.grace).Touches(r.Span) && h.storedAgain(p, r.From) {
+				return r.From
+			}
+		}
+	}
+	return record.Forever
+}
+
+func (h *history) tooFewSlots(p *placing) record.Spans {
 	readable := make([]record.Spans, len(p.holdings))
 	for i, holdings := range p.holdings {
 		for _, c := range holdings {
 			readable[i] = readable[i].Plus(record.Span{From: c.came.From, To: c.went.From}.Minus(h.troubleOf(c.shelf).unread))
 		}
 	}
-	tooFew := record.Span{From: p.acked, To: h.end}.Minus(record.AtLeast(h.run.K, readable...))
-	return h.stopped.Plus(tooFew.Prolong(h.grace))
+	return record.Span{From: p.acked, To: h.end}.Minus(record.AtLeast(h.run.K, readable...))
 }
 
 // useful returns when a holding spared the swarm a repair. A rebuilt slot

@@ -112,9 +112,11 @@ func (h *history) warnsOf(r record.Report, g gap) bool {
 // replaced reports whether a placing had fewer than k slots at some time, and its file
 // had by then been stored again. Status counts such a copy, and has nothing to warn of.
 func (h *history) replaced(p *placing, when record.Span) bool {
-	return h.readableSlots(p, when) < h.run.K && slices.ContainsFunc(h.acksOf[p.cid], func(a ack) bool {
-		return a.placing != nil && a.placing != p && a.To > p.acked && a.To <= when.From
-	})
+	return h.storedAgain(p, when.From) && (h.readableSlots(p, when) < h.run.K || h.retired(p, h.tooFewSlots(p)) <= when.From)
+}
+
+func (h *history) storedAgain(p *placing, by record.Time) bool {
+	return slices.ContainsFunc(h.acksOf[p.cid], func(a ack) bool { return a.placing != nil && a.placing != p && a.To > p.acked && a.To <= by })
 }
 
 // forgotten reports whether the catalog has been lost since a placing was made, and

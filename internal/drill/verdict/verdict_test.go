@@ -224,6 +224,12 @@ var cases = []struct {
 		s.fault("a", 20, forGood, down)
 		s.fault("b", 20, 60, down)
 	}},
+	{"unless the file was stored again meanwhile, and the old copy retired", "", func(s *story) {
+		s.storedAgainWhileAway().status(50).GivenUp = 3
+		s.status(140).GivenUp = 3
+	}},
+	{"but not if status never said so", "repaired", func(s *story) { s.storedAgainWhileAway().warn(50).Lost = 2 }},
+	{"or only once the copy had k slots again", "repaired", func(s *story) { s.storedAgainWhileAway().warn(66).GivenUp = 3 }},
 	{"rot that nobody has found", "", func(s *story) { s.spoil("a", 20, record.Rotted) }},
 	{"rot that was found", "repaired", func(s *story) {
 		s.spoil("a", 20, record.Rotted)
@@ -617,6 +623,15 @@ func (s *story) eraseAll(hosts ...string) *story {
 	for _, host := range hosts {
 		s.spoil(host, 20, record.Erased)
 	}
+	return s
+}
+
+// storedAgainWhileAway leaves the file's first copy with one slot from 20 s to 60 s, and then two.
+func (s *story) storedAgainWhileAway() *story {
+	s.fault("a", 20, forGood, down)
+	s.fault("b", 20, 60, down)
+	s.place("file", "other", 40, "x", "y", "z")
+	s.store("file", "", 40, ok)
 	return s
 }
 
