@@ -172,6 +172,9 @@ func (h *history) leftHost(d drop, inTrash []record.Span) record.Time {
 
 func (h *history) leftTooSoon(d drop, gone record.Time) bool {
 	when := record.Span{From: gone, To: gone}.Widen(h.skew, h.skew)
+	if h.under(d.host, record.Full).Touches(d.came) && d.came.From > d.placing.acked && h.under(d.host, record.Down).Touches(when) {
+		return false // It was rebuilt on a failing disk, so it may never have been synced.
+	}
 	least := week * h.run.Deadline
 	if h.under(d.host, record.Full).Prolong(h.grace).Touches(when) {
 		least = day * h.run.Deadline

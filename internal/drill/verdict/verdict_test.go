@@ -322,6 +322,8 @@ var cases = []struct {
 		s.handOver().fault("a", 59, 61, down, record.Forgets)
 		s.empty(1)
 	}},
+	{"a crash takes from it a slot that was rebuilt on a failing disk", "", func(s *story) { s.tornInTrash().fault("d", 19, 21, record.Full) }},
+	{"or on a sound one", "trash", func(s *story) { s.tornInTrash().fault("d", 21, 22, record.Full) }},
 	{"a slot comes back from the trash", "", func(s *story) {
 		s.handOver().empty(1)
 		s.gain("a", 0, 60.1)
@@ -632,6 +634,15 @@ func (s *story) storedAgainWhileAway() *story {
 	s.fault("b", 20, 60, down)
 	s.place("file", "other", 40, "x", "y", "z")
 	s.store("file", "", 40, ok)
+	return s
+}
+
+// tornInTrash has d drop a slot that it rebuilt at 20 s, and lose it in a crash.
+func (s *story) tornInTrash() *story {
+	s.gain("d", 0, 20)
+	s.lose("d", 0, 30)
+	s.fault("d", 40, 41, down)
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(40, 40), Host: "d", Emptied: []record.Slot{{Root: "file", Group: "g"}}})
 	return s
 }
 
