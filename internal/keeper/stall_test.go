@@ -85,6 +85,9 @@ func TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed(t *testing.T) {
 		status, _ := s.client.Status(t.Context())
 		return status.SlotsLost == 2
 	})
+	if status := s.awaitWarning("overdue"); !strings.Contains(status.Warnings[0], "quota") || warns(status, "network") {
+		t.Errorf("status blames something else: %q", status.Warnings)
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
 	if _, err := s.client.Put(ctx, bytes.NewReader(random(10)), 10); err == nil || !strings.Contains(err.Error(), "quota") {

@@ -62,7 +62,8 @@ type node struct {
 	etcd   *simetcd.Member // of a simulated keeper that is a member
 	source netip.Addr      // of its connections, which tells its machine
 	region string
-	disk   int64 // the speed that it gives
+	disk   int64     // the speed that it gives
+	dial   wire.Dial // of a keeper, if not the usual
 	run    func(context.Context, net.Listener) error
 	stop   func()
 }
@@ -143,6 +144,9 @@ func (s *swarm) runKeeper(k *node, c cluster) func(context.Context, net.Listener
 		}
 		if d := k.memory; d != nil {
 			cfg.FS, cfg.IndexFS, cfg.SavedFS = d.files, d.index, d.saved
+		}
+		if k.dial != nil {
+			cfg.Dial = k.dial
 		}
 		if c.standIn != nil {
 			cfg.Etcd = c.standIn.Client(simtest.Sockets(s.T, cfg.Source))
