@@ -24,6 +24,7 @@ func (h *Host) ping(ctx context.Context, _ wire.Caller, req wire.PingRequest) (w
 	}
 	h.notePing(req.News)
 	vitals := h.vitals()
+	vitals.Padding = req.Padding
 	if req.AskMark {
 		select {
 		case <-h.marksRead:

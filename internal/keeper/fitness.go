@@ -178,7 +178,7 @@ func (k *Keeper) tryWaking(ctx context.Context) error {
 	hosts := k.view.Load().Sample(secret, 32, func(h *census.Host) bool { return h.Standing() == wire.Good })
 	var reached atomic.Int32
 	each(len(hosts), func(i int) {
-		if _, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Ping, hosts[i].Record.Peer, wire.PingRequest{}); err == nil {
+		if _, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Ping, hosts[i].Record.Peer, wire.PaddedPing()); err == nil {
 			reached.Add(1)
 		}
 	})

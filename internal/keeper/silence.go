@@ -97,7 +97,7 @@ func (k *Keeper) listenTo(key silentHost, host wire.Peer) bool {
 // pingSilent ends a host's timer if the host answers.
 func (k *Keeper) pingSilent(ctx context.Context, key silentHost, host wire.Peer, within time.Duration) error {
 	began, every := time.Now(), 2*k.deadline.Beat()
-	if _, err := ask(ctx, k, within, wire.Ping, host, wire.PingRequest{}); err == nil {
+	if _, err := ask(ctx, k, within, wire.Ping, host, wire.PaddedPing()); err == nil {
 		k.silences.mu.Lock()
 		delete(k.silences.timers, key)
 		k.silences.mu.Unlock()

@@ -22,6 +22,7 @@ type watch struct {
 	boot      uint64
 	checked   uint64 // the generation in which its mark was checked
 	checkedAt time.Duration
+	paddedAt  time.Duration // when it last answered a padded ping
 
 	unanswered map[holding]slot.Seed // the one question that each shelf owes, if any
 	unrecorded map[holding]int64     // since when, in Unix milliseconds, each has been lost
@@ -122,11 +123,20 @@ func (k *Keeper) watchHosts(v *census.View) {
 	k.startWitnessing(v, silent, reach.Wide(), now)
 }
 
+// padEvery is how long after a padded ping the pings are padded again, until one is
+// answered. So a path that drops large packets shows as a silence, which witnesses
+// judge, well before a challenge's grace is up and the host would be blamed.
+func (k *Keeper) padEvery() time.Duration { return k.deadline.Grace() / 3 }
+
 func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 	w, record := h.watch, h.record
+	var req wire.PingRequest
+	if now.Real-w.paddedAt > k.padEvery() {
+		req = wire.PaddedPing()
+	}
 	// Our news would overwrite the host's mark, so none goes before that is checked.
 	// It is checked again each period, in case the host has heard from another catalog.
-	req := wire.PingRequest{AskMark: w.checked != v.Generation.Number || now.Real-w.checkedAt > k.cfg.Settings.ProofPeriod()}
+	req.AskMark = w.checked != v.Generation.Number || now.Real-w.checkedAt > k.cfg.Settings.ProofPeriod()
 	standing, conduct := v.Host(record.Num).Standing(), k.conductOf(record)
 	set, revoked := k.cfg.Self.Trust().SignedSet(), k.cfg.Self.Trust().Revocations()
 	tell := !req.AskMark && (standing != w.told || conduct != w.warned || !set.Equal(w.set) || !revoked.Equal(w.revoked) || now.Real-w.toldAt > 10*k.deadline.Beat())
@@ -153,7 +163,11 @@ func (k *Keeper) startPing(v *census.View, h *host, now judge.Time) {
 		if err != nil {
 			return
 		}
-		k.withWatch(record.Num, w, func(h *host, heard judge.Time) { k.heard(h, heard, now, sent, vitals) })
+		k.withWatch(record.Num, w, func(h *host, heard judge.Time) {
+			if k.heard(h, heard, now, sent, vitals); req.Padding != nil {
+				w.paddedAt = heard.Real
+			}
+		})
 		if req.AskMark && k.checkMemory(ctx, record, vitals) == nil {
 			k.withWatch(record.Num, w, func(*host, judge.Time) { w.checked, w.checkedAt = v.Generation.Number, now.Real })
 		}

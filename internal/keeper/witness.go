@@ -113,7 +113,7 @@ func (k *Keeper) probe(ctx context.Context, _ wire.Caller, req wire.ProbeRequest
 	}
 	reached := make([]bool, len(req.Hosts))
 	each(len(reached), func(i int) {
-		_, err := ask(ctx, k, min(req.Within, k.deadline.Grace()), wire.Ping, req.Hosts[i], wire.PingRequest{})
+		_, err := ask(ctx, k, min(req.Within, k.deadline.Grace()), wire.Ping, req.Hosts[i], wire.PaddedPing())
 		reached[i] = err == nil
 	})
 	if err := k.fitness.callError(); err != nil {

@@ -96,9 +96,14 @@ type Source struct {
 
 // PingRequest is usually empty.
 type PingRequest struct {
-	AskMark bool  `cbor:",omitempty"` // and for the set and the revocations
-	News    *News `cbor:",omitempty"`
+	AskMark bool   `cbor:",omitempty"` // and for the set and the revocations
+	News    *News  `cbor:",omitempty"`
+	Padding []byte `cbor:",omitempty"` // to be sent back
 }
+
+// PaddedPing fills a packet each way. A path that drops only large packets
+// carries other pings, and no proof.
+func PaddedPing() PingRequest { return PingRequest{Padding: make([]byte, 1500)} }
 
 // News is what a keeper tells its hosts now and then.
 type News struct {
@@ -125,6 +130,8 @@ type Vitals struct {
 
 	Trashed   int    `cbor:",omitempty"` // shelves that it has dropped within a day
 	Untrashed uint64 `cbor:",omitempty"` // the number of the last RestoreTrash that it obeyed
+
+	Padding []byte `cbor:",omitempty"` // the request's
 
 	// On request: the highest mark on any label, seal or news that it has seen.
 	Mark    *SignedMark        `cbor:",omitempty"`
