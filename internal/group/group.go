@@ -25,8 +25,8 @@ const MaxFiles = 4096
 // never gives its name to another. But it ends with when it was made.
 type ID [16]byte
 
-// madeAt is where an ID has its seconds since 1970. They only order look-ups,
-// so a wrong clock costs nothing but time.
+// madeAt is where an ID has its seconds since 1970. They only order look-ups and
+// date a report, so a wrong clock costs nothing but time.
 const madeAt = 12
 
 // NewID returns a name that no group has had.
@@ -35,6 +35,9 @@ func NewID() (id ID) {
 	binary.BigEndian.PutUint32(id[madeAt:], uint32(time.Now().Unix()))
 	return id
 }
+
+// Made returns when the group was opened, by its keeper's clock.
+func (id ID) Made() time.Time { return time.Unix(int64(binary.BigEndian.Uint32(id[madeAt:])), 0) }
 
 // ParseID is the inverse of [ID.String].
 func ParseID(s string) (ID, error) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/catalog"
 	"github.com/ferrowood/holdfast/internal/census"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/repair"
@@ -59,12 +60,24 @@ func (k *Keeper) statRoot(ctx context.Context, _ wire.Caller, req wire.RootReque
 	}
 	proved := k.gatherLastProofs(ctx, v, wire.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
 	for i, peer := range k.peersOf(c.record) {
+		state := v.SlotState(c.record, i, c.place.Offset)
+		if proved[i].IsZero() && state != census.Lost {
+			proved[i] = k.provedSince(v.Host(c.record.Seats[i].Host), c.record.ID)
+		}
 		report.Slots = append(report.Slots, wire.SlotReport{
-			Index: i, Host: peer.ID, State: v.SlotState(c.record, i, c.place.Offset), LastProof: proved[i],
+			Index: i, Host: peer.ID, State: state, LastProof: proved[i],
 			WrittenOff: repair.WrittenOff(c.record, i, c.place.Offset),
 		})
 	}
 	return report, nil
+}
+
+// provedSince returns the earliest that a slot's last proof can have been, for when
+// the keeper that checked it has restarted. Each slot was proved when it was stored,
+// and each shelf in the period before its host's time.
+func (k *Keeper) provedSince(h *census.Host, id group.ID) time.Time {
+	turn := time.Now().Add(h.Pulse.Proved - k.steady() - k.cfg.Settings.ProofPeriod())
+	return time.UnixMilli(max(turn.UnixMilli(), id.Made().UnixMilli())).UTC()
 }
 
 // bestOfEachRoot returns the healthiest copy of each root, in the order in which they were found.
