@@ -147,6 +147,13 @@ groups:
         annotations:
           summary: "Members that are down: {{ $value }}"
           runbook: docs/runbook.md#a-keeper-dies
+      - alert: KeeperAbsent
+        expr: min(holdfast_swarm_keepers_absent - holdfast_swarm_members_down) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A keeper that is no member has no session; holdfast status says why
+          runbook: docs/runbook.md#a-keeper-dies
       - alert: KeeperUnfit
         expr: max(holdfast_swarm_keepers_resting) > 0
         for: 10m

@@ -36,6 +36,11 @@ func (c *Catalog) Keepers() []Keeper {
 	return keepers
 }
 
+// KnownKeepers returns, in no order, every keeper that has ever begun a session.
+func (c *Catalog) KnownKeepers() []identity.ID {
+	return read(c, func(s *state) []identity.ID { return slices.Collect(maps.Keys(s.starts)) })
+}
+
 // Session returns this keeper's session, and whether it is surely alive with
 // the mirror following etcd. That is judged by our own monotonic clock, so it
 // is false from the first instant after a long pause. A session that has once

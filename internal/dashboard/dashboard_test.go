@@ -185,6 +185,7 @@ func TestTheWorstNewsComesFirst(t *testing.T) {
 		{func() { o.Now.Oldest = 31 * time.Minute }, verdict{Tone: danger, Headline: "Repair is late"}},
 		{func() { o.Spare[5] = 1 }, verdict{Tone: danger, Headline: "Some files are close to loss"}},
 		{func() { o.Unreadable = 1 }, verdict{Tone: danger, Headline: "1 file cannot be read now"}},
+		{func() { o.Report.KeepersFailing, o.Report.Warnings = true, []string{"why"} }, verdict{Tone: danger, Headline: "Repair may have stopped"}},
 	} {
 		step.worsen()
 		if got := judge(o); got.Tone != step.want.Tone || got.Headline != step.want.Headline {

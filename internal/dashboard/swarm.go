@@ -21,8 +21,18 @@ func Through(keepers *wire.Keepers) Swarm { return through{keepers} }
 
 type through struct{ keepers *wire.Keepers }
 
+// Overview falls back on what a keeper last knew, if none has a session.
 func (t through) Overview(ctx context.Context) (wire.SwarmOverview, error) {
-	return ask(ctx, t.keepers, wire.Overview, wire.None{})
+	// Half of the page's time, as a keeper that never answers must not use up the rest.
+	first, cancel := context.WithTimeout(ctx, patience/2)
+	defer cancel()
+	o, err := ask(first, t.keepers, wire.Overview, wire.None{})
+	if err != nil {
+		if last, err := wire.Ask(ctx, t.keepers, wire.LastOverview, wire.None{}); err == nil {
+			return last, nil
+		}
+	}
+	return o, err
 }
 
 func (t through) Hosts(ctx context.Context, q wire.HostQuery) (wire.HostList, error) {

@@ -49,6 +49,8 @@ func judge(o wire.SwarmOverview) verdict {
 	backlog := o.Now.Lost + o.Now.AtRisk
 	weakest := fmt.Sprintf("The weakest file could lose %s.", counted(least, "more slot"))
 	switch {
+	case o.Report.KeepersFailing && len(o.Report.Warnings) > 0: // What follows is by their account, and would blame the hosts.
+		return verdict{danger, "Repair may have stopped", sentence(o.Report.Warnings[0])}
 	case !o.Report.Sure && o.Report.Files == 0:
 		return verdict{unknown, "Too soon to say", "The keepers are still asking the hosts what they hold."}
 	case o.Unreadable > 0:

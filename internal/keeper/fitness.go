@@ -217,25 +217,32 @@ func restingReason(keeper catalog.Keeper) string {
 	return keeper.Resting
 }
 
-// reportKeepers warns of every keeper that cannot do its work, and says why.
+// reportKeepers warns of every keeper that cannot do its work, and says why. It goes
+// first in a report, since such a keeper brings on warnings that seem to blame hosts.
 func (k *Keeper) reportKeepers(v *census.View, r *wire.SwarmReport) {
-	switch err := k.catalog.WriteError(); {
-	case v.Session == 0:
-		r.Storing, r.Warnings = false, append(r.Warnings, fmt.Sprintf(
-			"keeper %s has no session, so it proves and repairs nothing, and these figures are the last that it knew: %v", k.cfg.Addr, cmp.Or(err, error(errNoQuorum))))
-	case errors.Is(err, catalog.ErrFull):
-		r.Storing, r.Warnings = false, append(r.Warnings, err.Error())
+	if v.Session == 0 {
+		r.KeepersFailing, r.Warnings = true, append(r.Warnings, fmt.Sprintf(
+			"keeper %s has no session, so it proves and repairs nothing, and these figures are the last that it knew: %s", k.cfg.Addr, k.whyNoSession()))
+		return
+	} else if err := k.catalog.WriteError(); errors.Is(err, catalog.ErrFull) {
+		r.KeepersFailing, r.Warnings = true, append(r.Warnings, err.Error())
 	}
 	for _, keeper := range v.Keepers {
 		if keeper.Peer.ID == v.Self { // The catalog may not have taken our word.
 			keeper.Resting = cmp.Or(k.fitness.reason(), keeper.Resting)
 		}
 		why, outcome := restingReason(keeper), "has given its work to the others"
-		if slices.Contains(v.Working, keeper.Peer.ID) {
-			outcome = "is unfit and still has its share of the work, so repair may stop"
+		if why == "" {
+			continue
+		} else if slices.Contains(v.Working, keeper.Peer.ID) {
+			r.KeepersFailing, outcome = true, "is unfit and still has its share of the work, so repair may stop"
 		}
-		if why != "" {
-			r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s %s: %s", keeper.Peer.Addr, outcome, why))
-		}
+		r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s %s: %s", keeper.Peer.Addr, outcome, why))
 	}
+	k.reportAbsent(r)
+}
+
+// canWrite reports whether the catalog would take a write from this keeper.
+func (k *Keeper) canWrite(v *census.View) bool {
+	return v.Session != 0 && !errors.Is(k.catalog.WriteError(), catalog.ErrFull)
 }

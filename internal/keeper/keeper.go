@@ -83,6 +83,7 @@ type Keeper struct {
 	chores   chores
 	fitness  fitness
 	silences silences
+	absences absences
 
 	leftovers leftovers
 
@@ -219,6 +220,7 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.Status.Handle(s, k.status)
 	wire.LastStatus.Handle(s, k.lastStatus)
 	wire.Overview.Handle(s, k.overview)
+	wire.LastOverview.Handle(s, k.lastOverview)
 	wire.ListHosts.Handle(s, k.listHosts)
 	wire.StatHost.Handle(s, k.statHost)
 	wire.AnnounceSet.Handle(s, k.announceSet)
@@ -232,6 +234,7 @@ func (k *Keeper) handle(s *wire.Server) {
 	wire.ListPurgeable.Handle(s, k.listPurgeable)
 	wire.OrderPurge.Handle(s, k.purge)
 	gossipCall.Handle(s, k.gossip)
+	troubleCall.Handle(s, k.tellTrouble)
 	lastProofsCall.Handle(s, k.lastProofs)
 	listCall.Handle(s, k.serveList)
 }
@@ -254,6 +257,7 @@ func (k *Keeper) keepTime(ctx context.Context) {
 		k.listenToKeepers(v)
 		k.tidyDesk(v)
 		k.reviewFitness(v)
+		k.followAbsences(v)
 		if v.Session != 0 {
 			k.watchHosts(v)
 			k.timeSilences(v)

@@ -57,9 +57,17 @@ func (k *Keeper) keepHistory(ctx context.Context) {
 	}
 }
 
-func (k *Keeper) overview(context.Context, wire.Caller, wire.None) (wire.SwarmOverview, error) {
+// overview refuses without a session, as [Keeper.status] does.
+func (k *Keeper) overview(ctx context.Context, from wire.Caller, _ wire.None) (wire.SwarmOverview, error) {
+	if k.view.Load().Session == 0 {
+		return wire.SwarmOverview{}, errNoQuorum
+	}
+	return k.lastOverview(ctx, from, wire.None{})
+}
+
+func (k *Keeper) lastOverview(context.Context, wire.Caller, wire.None) (wire.SwarmOverview, error) {
 	v, c := k.view.Load(), &k.chronicle
-	if v.Session == 0 {
+	if v.Counted == 0 {
 		return wire.SwarmOverview{}, errNoQuorum
 	}
 	if made := k.renewOverview(v); made != nil {
@@ -100,7 +108,7 @@ func (k *Keeper) renewOverview(v *census.View) (made <-chan struct{}) {
 func (k *Keeper) makeOverview(v *census.View, now time.Time) wire.SwarmOverview {
 	o := wire.SwarmOverview{Report: k.reportOn(v), Settings: k.cfg.Settings, Keepers: k.keeperReports(v)}
 	r, totals := &o.Report, k.catalog.Totals()
-	r.Hosts, r.Sure, r.Files, r.Bytes, r.Groups = nil, v.Sure, totals.Files, totals.Bytes, totals.Groups
+	r.Hosts, r.Sure, r.Files, r.Bytes, r.Groups = nil, v.Sure && v.Session != 0, totals.Files, totals.Bytes, totals.Groups
 
 	backlog := overview.CountFiles(v, now, k.catalog.Groups(), k.contentsOf, &o)
 	o.Now.Lost, o.Now.Oldest = max(o.Now.Lost, r.SlotsLost), max(o.Now.Oldest, time.Duration(r.OldestLoss*float64(time.Second)))
@@ -119,6 +127,9 @@ func (k *Keeper) keeperReports(v *census.View) []wire.KeeperReport {
 		}
 	}
 	reports := map[identity.ID]wire.KeeperReport{}
+	for _, a := range k.absentKeepers() {
+		reports[a.keeper.ID] = wire.KeeperReport{Peer: wire.Peer{ID: a.keeper.ID, Addr: a.name()}, Down: true}
+	}
 	for _, m := range k.cfg.Members {
 		reports[m.Peer.ID] = wire.KeeperReport{Peer: m.Peer, Member: true, Down: true}
 	}

@@ -56,6 +56,7 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 	for h := range v.All() {
 		r.Hosts = append(r.Hosts, k.hostReport(h))
 	}
+	k.reportKeepers(v, &r)
 	r.Storing = k.enoughHosts(v)
 	if !r.Storing {
 		r.Warnings = append(r.Warnings, k.tooFewHosts(v).Error())
@@ -75,7 +76,7 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
 	}
 
-	k.reportKeepers(v, &r)
+	r.Storing = r.Storing && k.canWrite(v)
 	k.reportAges(v, &r)
 	reportWait(v, &r)
 	k.reportUnprotected(&r)

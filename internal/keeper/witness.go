@@ -131,8 +131,8 @@ func (k *Keeper) reportWithheld(v *census.View, r *wire.SwarmReport) {
 			r.VerdictsWithheld, seats = r.VerdictsWithheld+1, seats+h.Shelves
 		}
 	}
-	if r.VerdictsWithheld > 0 {
+	if r.VerdictsWithheld > 0 && k.canWrite(v) { // else the cause is known, and has its own warning
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts with %d seats have been silent for over %v and have not been declared gone, so their shelves are neither proved nor moved; "+
-			"if other hosts reach them, mend the keepers' network", r.VerdictsWithheld, seats, limit))
+			"if other hosts reach them, mend the keepers' network", r.VerdictsWithheld, seats, limit.Round(time.Second)))
 	}
 }

@@ -86,10 +86,11 @@ func (r report) nodes(o *wire.SwarmOverview) {
 	}
 	var down, resting float64
 	for _, k := range o.Keepers {
-		down, resting = down+oneIf(k.Down), resting+oneIf(k.Resting != "")
+		down, resting = down+oneIf(k.Member && k.Down), resting+oneIf(k.Resting != "")
 	}
 	r.gauge("swarm_keepers", "Keepers that are running.", float64(o.Report.Keepers))
 	r.gauge("swarm_keepers_resting", "Keepers that cannot do their work, and have asked the others to.", resting)
+	r.gauge("swarm_keepers_absent", "Keepers, members or not, that have had no session for a grace.", float64(o.Report.KeepersAbsent))
 	r.gauge("swarm_members_down", "Members that are not running.", down)
 }
 

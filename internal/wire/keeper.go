@@ -273,8 +273,8 @@ type RootReport struct {
 type SlotReport struct {
 	Index     int         `json:"index"`
 	Host      identity.ID `json:"host"`
-	State     string      `json:"state"` // held, suspect or lost
-	LastProof time.Time   `json:"last_proof"`
+	State     string      `json:"state"`      // held, suspect or lost
+	LastProof time.Time   `json:"last_proof"` // or the earliest that it can have been, if no running keeper saw it
 	// WrittenOff slots are lost, and will not be rebuilt: they were wrongly encoded,
 	// or belong to a copy that was retired.
 	WrittenOff bool `json:"written_off,omitempty"`
@@ -314,6 +314,9 @@ type SwarmReport struct {
 	AwaitingHandover int64 `json:"shelves_awaiting_handover"` // lost ones, for which no host is free until it has handed another over
 	Trashed          int64 `json:"shelves_trashed"`           // within a day, as the hosts that answer say
 	DropSurge        bool  `json:"drop_surge"`                // that is more than churn explains
+
+	KeepersAbsent  int  `json:"keepers_absent"`  // that have had no session for a grace
+	KeepersFailing bool `json:"keepers_failing"` // some work has no keeper that can do it. The first warnings say why
 
 	OldestUnproved float64 `json:"oldest_unproved_seconds"` // since the oldest proof that is still owed fell due
 	HostsOverdue   int     `json:"hosts_overdue"`           // on which that is past its limit

@@ -12,6 +12,8 @@ import (
 var (
 	// Overview sums up the swarm, now and over the last two deadlines.
 	Overview = Call[None, SwarmOverview]{Path: "/v1/overview", Class: Control, Limit: 1 << 20}
+	// LastOverview is to [Overview] as [LastStatus] is to [Status].
+	LastOverview = Call[None, SwarmOverview]{Path: "/v1/last-overview", Class: Control, Limit: Overview.Limit}
 	// ListHosts returns one page of hosts, the troubled ones first.
 	ListHosts = Call[HostQuery, HostList]{Path: "/v1/hosts", Class: Control, Limit: 1 << 20}
 	// StatHost reports on one host. An unknown one is NotFound.
