@@ -39,7 +39,7 @@ func (k fakeKeeper) Ready(context.Context) error {
 var inAStorm = OfKeeper(fakeKeeper{&wire.SwarmOverview{
 	Settings: settings.Network{Code: erasure.Code{K: 2, N: 5}, Deadline: settings.DefaultDeadline},
 	Now:      wire.Sample{Lost: 12, Oldest: time.Minute}, Spare: []int64{0, 3, 6, 100},
-	Hosts: wire.Headcount{wire.Good: 9, wire.Silent: 2}, Keepers: []wire.KeeperReport{{Down: true}, {}, {}},
+	Hosts: wire.Headcount{wire.Good: 9, wire.Silent: 2}, Keepers: []wire.KeeperReport{{Member: true, Down: true}, {}, {}},
 }})
 
 // want returns a node's answer, which must have a status and some whole lines.
