@@ -83,6 +83,9 @@ func (s *Spot) read(file disk.File, at int64, trusted []Spot) error {
 	return stored.Verify()
 }
 
+// Place returns the slot's place, as a packing list has it.
+func (s Spot) Place() group.Place { return group.Place{Offset: s.Offset - slotsAt, Entry: s.Entry} }
+
 // RemoveShelf deletes the whole shelf that the slot lies on.
 func (s Spot) RemoveShelf() error {
 	return cmp.Or(s.folder.FS().Remove(s.File), s.folder.FS().Sync())

@@ -37,6 +37,7 @@ type Conduct struct {
 	Vice   Vice
 	Groups []group.ID    // the shelves that it lies about; none means all
 	Delay  time.Duration // before every answer, true or not
+	League *League       // whose lies it tells, if it has no vice of its own
 }
 
 // Config says whom a liar stands in for.
@@ -76,10 +77,10 @@ func New(config Config) *Host {
 	}
 	h.Behave(Conduct{})
 
-	pass(h, wire.Ping)
+	passOr(h, wire.Ping, claimWork)
 	pass(h, wire.Distrust)
 	pass(h, wire.AdoptSet)
-	pass(h, wire.Probe)
+	passOr(h, wire.Probe, reachOnlyMembers)
 	pass(h, wire.Echo)
 	pass(h, wire.OpenShelf)
 	pass(h, wire.SealShelf)
@@ -87,22 +88,22 @@ func New(config Config) *Host {
 	pass(h, wire.CopySlots)
 	pass(h, wire.RestoreTrash)
 	pass(h, wire.PurgeShelf)
-	pass(h, wire.AskSuccessor)
-	pass(h, wire.Inventory)
-	pass(h, wire.Describe)
-	pass(h, wire.Rebuild)
-	pass(h, wire.AwaitRebuild)
-	pass(h, wire.ShowOrders)
+	passOr(h, wire.AskSuccessor, lackAll)
+	passOr(h, wire.Inventory, falseInventory)
+	passOr(h, wire.Describe, inventFile)
+	passOr(h, wire.AwaitRebuild, falseProgress)
+	passOr(h, wire.ShowOrders, showOldOrders)
 	pass(h, wire.ListDamage)
 	pass(h, wire.EndRebuild)
-	pass(h, wire.Try)
+	passOr(h, wire.Try, accuseOthers)
 	pass(h, wire.AskLoad)
 	pass(h, wire.Verify)
-	wire.Prove.Handle(h.server, h.prove)
-	wire.Confirm.Handle(h.server, h.confirm)
-	wire.ProveSuccessor.Handle(h.server, h.proveSuccessor)
-	wire.PutSlot.Handle(h.server, h.put)
-	wire.ReadShelf.Handle(h.server, h.read)
+	handle(h, wire.Prove, h.prove, nil)
+	handle(h, wire.Confirm, h.confirm, nil)
+	handle(h, wire.ProveSuccessor, h.proveSuccessor, nil)
+	wire.Rebuild.Handle(h.server, h.rebuild)
+	wire.PutSlot.Handle(h.server, h.upload)
+	wire.ReadShelf.Handle(h.server, h.download)
 	return h
 }
 
@@ -118,10 +119,44 @@ func (h *Host) Serve(ctx context.Context, listener net.Listener) error {
 	return h.server.Serve(ctx, listener)
 }
 
-func pass[Req, Reply any](h *Host, call wire.Call[Req, Reply]) {
-	call.Handle(h.server, func(ctx context.Context, from wire.Caller, req Req) (Reply, error) {
+// handler answers a call.
+type handler[Req, Reply any] = func(context.Context, wire.Caller, Req) (Reply, error)
+
+func pass[Req, Reply any](h *Host, call wire.Call[Req, Reply]) { passOr(h, call, nil) }
+
+// passOr passes a call on, unless the host's league draws a lie for it.
+func passOr[Req, Reply any](h *Host, call wire.Call[Req, Reply], written lie[Req, Reply]) {
+	handle(h, call, relay(h, call), written)
+}
+
+func relay[Req, Reply any](h *Host, call wire.Call[Req, Reply]) handler[Req, Reply] {
+	return func(ctx context.Context, from wire.Caller, req Req) (Reply, error) {
 		return call.Do(h.dawdle(ctx, from), h.as(from), h.real, req)
+	}
+}
+
+func handle[Req, Reply any](h *Host, call wire.Call[Req, Reply], truth handler[Req, Reply], written lie[Req, Reply]) {
+	call.Handle(h.server, func(ctx context.Context, from wire.Caller, req Req) (Reply, error) {
+		return respond(ctx, h.league(), call.Path, req, func() (Reply, error) { return truth(ctx, from, req) }, written)
 	})
+}
+
+func (h *Host) league() *League { return h.conduct.Load().League }
+
+func (h *Host) rebuild(ctx context.Context, from wire.Caller, order wire.RebuildOrder) (wire.None, error) {
+	h.league().noteOrder(order)
+	return respond(ctx, h.league(), wire.Rebuild.Path, order, func() (wire.None, error) { return relay(h, wire.Rebuild)(ctx, from, order) },
+		func(exchange[wire.RebuildOrder, wire.None]) (wire.None, error) { // A shelf with nothing on it.
+			return relay(h, wire.OpenShelf)(ctx, from, order.Label)
+		})
+}
+
+func (h *Host) upload(ctx context.Context, from wire.Caller, up wire.SlotUpload, body io.Reader) (wire.None, error) {
+	_, err := respond(ctx, h.league(), wire.PutSlot.Path, up, func() (wire.None, error) { return h.put(ctx, from, up, body) }, nil)
+	if err == nil {
+		_, err = io.Copy(io.Discard, body) // A host that pretends must seem to have read it.
+	}
+	return wire.None{}, err
 }
 
 // dawdle waits out the delay, and returns the context in which to pass a call on.

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
@@ -16,6 +17,22 @@ const (
 	plainPiece = 512
 	dripEvery  = 100 * time.Millisecond
 )
+
+// download lies about a whole reply to a read, as if it were one message.
+func (h *Host) download(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+	if h.league() == nil {
+		return h.read(ctx, from, req, w)
+	}
+	reply, err := respond(ctx, h.league(), wire.ReadShelf.Path, req, func() ([]byte, error) {
+		var whole bytes.Buffer
+		err := h.read(ctx, from, req, &whole)
+		return whole.Bytes(), err
+	}, nil)
+	if err == nil {
+		_, err = w.Write(reply)
+	}
+	return err
+}
 
 func (h *Host) read(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
 	reply, err := wire.ReadShelf.Do(h.dawdle(ctx, from), h.as(from), h.real, req)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/ferrowood/holdfast/internal/drill/liar"
 )
 
 // Kind is a kind of fault.
@@ -64,6 +66,16 @@ var Kinds = []Kind{
 	{Name: "liar-garble", Text: "a host passes proofs, but gives readers and rebuilders wrong bytes", inject: garble},
 	{Name: "liar-trickle", Text: "a host passes proofs, but gives them ten bytes a second", inject: trickle},
 	{Name: "liar-swallow", Text: "a host confirms slots that it throws away", inject: swallow, lasts: 0.7},
+
+	{Name: "league-any", Text: "up to n-k hosts lie alike, in a third of all calls", inject: inLeague(nil, hostKill), lasts: 0.3, needs: simulator},
+	{Name: "league-witness", Text: "they cover for each other as witnesses and visitors, and accuse the rest", inject: inLeague(liar.AsWitness, tooFewHosts(short)), lasts: 0.4, needs: simulator},
+	{Name: "league-rebuilder", Text: "they take rebuilds, and report false progress, holes or miscoded slots", inject: inLeague(liar.AsRebuilder, hostKill), lasts: 0.3, needs: simulator},
+	{Name: "league-claimant", Text: "they boast in their vitals, and claim to be building", inject: inLeague(liar.AsClaimant, hostKill), lasts: 0.3, needs: simulator},
+	{Name: "league-holder", Text: "they hide and invent shelves and files", inject: inLeague(liar.AsHolder, nil), needs: simulator},
+	{Name: "league-source", Text: "they spoil reads and proofs, some or all of the time", inject: inLeague(liar.AsSource, hostKill), lasts: 0.3, needs: simulator},
+	{Name: "league-successor", Text: "they lie on both sides of a handover", inject: inLeague(liar.AsSuccessor, hostOut(pause, long)), lasts: 1, needs: simulator},
+	{Name: "league-receiver", Text: "they lie to uploads, and to the client's challenge", inject: inLeague(liar.AsReceiver, nil), needs: simulator},
+	{Name: "league-complainer", Text: "they and an operator complain of honest hosts", inject: complain, lasts: 1, needs: simulator},
 
 	{Name: "client-kill", Text: "a holdfast put is killed mid-store", inject: clientKill, lasts: 2},
 	{Name: "client-vanish", Text: "a client sends some slots and is never heard from again", inject: clientVanish, lasts: 2},

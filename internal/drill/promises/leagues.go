@@ -1,0 +1,107 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/mutate"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// inLeague has some hosts lie for good in some calls. Then, if it is not nil, gives
+// them the occasion.
+func inLeague(calls []string, then func(*strike) error) func(*strike) error {
+	return func(s *strike) error {
+		hosts, masks, err := s.recruit()
+		if err != nil {
+			return err
+		}
+		var members []identity.ID
+		for _, host := range hosts {
+			members = append(members, host.self.ID())
+		}
+		league := liar.NewLeague(s.rng.Uint64(), members, calls...)
+		s.forGood(s.fault(hosts, record.NoReads, record.Dishonest))
+		for _, mask := range masks {
+			mask.Behave(liar.Conduct{League: league})
+		}
+		context.AfterFunc(s.ctx, func() { s.Log.Info("a league's lies", "kind", s.kind, "told", league.Lies()) })
+		if then == nil {
+			return nil
+		}
+		s.sleep(s.draw(short))
+		return then(s)
+	}
+}
+
+// recruit possesses a lone host half of the time, and else up to n-k. It leaves
+// enough hosts alone for a group to have none of them, while there are as many.
+func (s *strike) recruit() (hosts []*node, masks []*liar.Host, _ error) {
+	code := s.clients.Settings().Code
+	for want := pick(s.rng, []int{1, 1 + s.rng.IntN(code.N-code.K)}); len(hosts) < want; {
+		if len(hosts) > 0 && len(s.free.idle()) <= code.N {
+			break
+		}
+		host, mask, err := s.possess()
+		if errors.Is(err, errNoTarget) && len(hosts) > 0 {
+			break
+		} else if err != nil {
+			return nil, nil, err
+		}
+		hosts, masks = append(hosts, host...), append(masks, mask)
+	}
+	return hosts, masks, nil
+}
+
+// complain has some hosts accuse the others for a while, of slots that those do hold.
+func complain(s *strike) error {
+	code := s.clients.Settings().Code
+	hosts := s.free.take(1+s.rng.IntN(code.N-code.K), nil)
+	defer s.free.giveBack(0, hosts...)
+	if len(hosts) == 0 {
+		return errNoTarget
+	}
+	var accusers []*rogue.Client
+	for _, self := range append(selves(hosts), s.guests.thief) {
+		accusers = append(accusers, s.rogue(self))
+		defer accusers[len(accusers)-1].Close()
+	}
+	return s.misdeed(func() error {
+		const complaints = 100
+		for range complaints {
+			accused := pick(s.rng, s.hosts)
+			if spots := accused.disk.Spots(); len(spots) > 0 && !slices.Contains(hosts, accused) {
+				spot := pick(s.rng, spots)
+				c := wire.Complaint{Host: accused.self.ID(), Group: spot.GroupID, Offset: spot.Place().Offset, Finding: pick(s.rng, []wire.Finding{wire.Wrong, wire.Withheld})}
+				if s.rng.IntN(3) == 0 {
+					c = mutate.Message(s.rng, c)
+				}
+				s.briefly(func(ctx context.Context) {
+					wire.Complain.Do(ctx, pick(s.rng, accusers).Client, pick(s.rng, s.keepers).peer(), c)
+				})
+			}
+			load.Sleep(s.ctx, s.deadline()/complaints)
+		}
+		return nil
+	})
+}
+
+// briefly gives a hostile call a little time. Its caller does not care how it ends.
+func (s *strike) briefly(call func(context.Context)) {
+	ctx, cancel := context.WithTimeout(s.ctx, s.grace()/10)
+	defer cancel()
+	call(ctx)
+}
+
+func selves(nodes []*node) (keys []*identity.Self) {
+	for _, n := range nodes {
+		keys = append(keys, n.self)
+	}
+	return keys
+}
