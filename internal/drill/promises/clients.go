@@ -186,7 +186,7 @@ func clientForge(first func(erasure.Code) int) func(*strike) error {
 		}
 		for _, file := range []load.File{earlier, later} {
 			forgery := s.pack(file).Falsify(first(s.clients.Settings().Code))
-			if err := s.goRogue(record.Forged, forgery, func(a attempt) error { return a.finish(a.slots()) }, acked); err != nil {
+			if err := s.forgeAndCommit(forgery); err != nil {
 				return err
 			}
 			s.clients.Fetch(s.ctx, s.clients.Door(), file)

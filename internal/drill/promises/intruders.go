@@ -122,9 +122,13 @@ func (s *strike) callEtcd() error {
 
 // as returns a client with another key, or with none.
 func (s *strike) as(self *identity.Self) (operator.Door, error) {
+	return s.open(config.Client{Self: self, Invitation: s.operator.Invitation})
+}
+
+func (s *strike) open(c config.Client) (operator.Door, error) {
 	path := filepath.Join(filepath.Dir(s.swarm.config()), fmt.Sprint("guest-", s.rng.Uint64()))
 	defer os.Remove(path)
-	if err := (config.Client{Self: self, Invitation: s.operator.Invitation}).Save(path); err != nil {
+	if err := c.Save(path); err != nil {
 		return nil, err
 	}
 	return operator.OpenClient(path, client.WithDialer(s.swarm.dial()))

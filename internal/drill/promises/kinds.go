@@ -88,6 +88,17 @@ var Kinds = []Kind{
 	{Name: "intruder", Text: "stores and orders come with no key, a wrong one, a spent one and a revoked one", inject: intrude, lasts: 1},
 	{Name: "flood", Text: "far too many stores arrive, in three waves", inject: flood, lasts: 0.8},
 
+	{Name: "operator-overlap", Text: "tickets are given back, and used all the same", inject: operatorOverlap, lasts: 0.3, needs: simulator},
+	{Name: "operator-uncommitted", Text: "some hosts are made to keep a file that is never committed", inject: operatorUncommitted, lasts: 1, needs: simulator},
+	{Name: "operator-nested", Text: "a slot's header is forged inside an unfinished upload", inject: operatorNested, lasts: 0.5, needs: simulator},
+	{Name: "operator-near-copy", Text: "a copy that differs in one byte is stored under a file's content ID", inject: operatorNearCopy, lasts: 0.5, needs: simulator},
+	{Name: "operator-miscode", Text: "tiny miscoded files are stored among honest ones, and a host of theirs dies", inject: operatorMiscode, lasts: 0.2, needs: simulator},
+	{Name: "operator-squat", Text: "an operator holds a file's ticket for ever, while another stores that file", inject: operatorSquat, lasts: 0.5, needs: simulator},
+	{Name: "operator-redraw", Text: "files are offered again and again, among requests that make no sense", inject: operatorRedraw, lasts: 0.3, needs: simulator},
+
+	{Name: "thief-orders", Text: "a stolen keeper's key gives hosts orders, before and after it is removed", inject: stolenKeyOrders, lasts: 0.6, needs: simulator},
+	{Name: "thief-lies", Text: "a stolen keeper's key lies to clients", inject: stolenKeyLies, lasts: 0.6, needs: simulator},
+
 	{Name: "keeper-kill", Text: "a keeper is killed, and started again later", inject: keeperOut(kill), wide: true},
 	{Name: "keeper-blind", Text: "a keeper is cut off from most hosts", inject: keeperBlind, wide: true, needs: cuts},
 	{Name: "keeper-old-disk", Text: "a keeper comes back with an old disk", inject: keeperOldDisk(one), wide: true},

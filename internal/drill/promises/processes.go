@@ -71,6 +71,8 @@ func (p *processes) config() string        { return p.swarm.Config }
 func (p *processes) gateway() string       { return p.swarm.Gateway }
 func (p *processes) dial() wire.Dial       { return nil }
 
+func (p *processes) listen() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
+
 func (p *processes) lacks(needs need) string {
 	switch {
 	case needs&cuts != 0 && p.network == nil:

@@ -46,6 +46,7 @@ type run struct {
 	keepers  []*node
 	free     *pool
 	guests   guests
+	oneSet   sync.Mutex // held while the newest set has a stolen key
 
 	background *errgroup.Group // watches and liars, which outlast the load
 	lasting    context.Context

@@ -53,6 +53,8 @@ func (s *simulated) config() string        { return s.configPath }
 func (s *simulated) gateway() string       { return "" }
 func (s *simulated) dial() wire.Dial       { return s.clients.Dial }
 
+func (s *simulated) listen() (net.Listener, error) { return s.swarm.NewMachine().Listen(7400), nil }
+
 func (s *simulated) lacks(needs need) string {
 	if needs&kernel != 0 {
 		return "it takes real processes"

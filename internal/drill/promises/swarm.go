@@ -21,6 +21,8 @@ type testbed interface {
 	config() string  // an operator's config file
 	gateway() string // its URL, if there is one
 	dial() wire.Dial // for clients; nil for TCP
+	// listen returns a port on a machine that clients can call.
+	listen() (net.Listener, error)
 	// lacks returns why faults with some needs cannot be injected, or nothing.
 	lacks(need) string
 

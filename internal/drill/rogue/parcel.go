@@ -1,13 +1,16 @@
 package rogue
 
 import (
+	"bytes"
 	"crypto/rand"
 	"io"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/merkle"
+	"github.com/ferrowood/holdfast/internal/shelf"
 	"github.com/ferrowood/holdfast/internal/slot"
 )
 
@@ -55,6 +58,32 @@ func (p Parcel) Impersonate(other slot.Head) Parcel {
 	p.Root = p.root()
 	return p
 }
+
+// Nest returns p with the start of another parcel's slot inside the body of one of
+// its own, just as a host would write it there if p lay at outer. The body no longer
+// matches its root, which a host finds only at its end.
+func (p Parcel) Nest(inner Parcel, outer group.Place, index int) (_ Parcel, nested group.Place, _ error) {
+	bodyAt := outer.Offset + p.Layout().BodyAt()
+	nested = group.Place{Offset: (bodyAt/slot.Align + 1) * slot.Align, Entry: inner.Entry}
+	p.bodies = slices.Clone(p.bodies)
+	p.bodies[index] = slices.Clone(p.bodies[index])
+	body := window{at: shelf.SlotsAt + bodyAt, bytes: p.bodies[index]}
+	return p, nested, slot.Write(body, shelf.SlotsAt+nested.Offset, inner.Head, index, bytes.NewReader(inner.bodies[index]))
+}
+
+// window is a part of a shelf's file. It drops what is written past its end.
+type window struct {
+	at    int64
+	bytes []byte
+}
+
+func (w window) WriteAt(b []byte, at int64) (int, error) {
+	copy(w.bytes[min(at-w.at, int64(len(w.bytes))):], b)
+	return len(b), nil
+}
+
+// upload returns what a client sends for one slot.
+func (p Parcel) upload(index int) []byte { return slices.Concat(p.Head.Encode(), p.bodies[index]) }
 
 // root follows docs/format.md, as the product offers no way to make a false one.
 func (p Parcel) root() slot.Hash {

@@ -5,9 +5,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -33,6 +33,12 @@ type Ticket struct {
 	Keeper wire.Peer
 }
 
+// Places returns where the ticket puts its files.
+func (t Ticket) Places() group.List {
+	ticket, _ := t.Ticket.Peek() // A keeper signed it.
+	return ticket.Places()
+}
+
 // Offer asks each keeper in turn for a ticket. It does not renew it.
 func (c *Client) Offer(ctx context.Context, p Parcel) (Ticket, error) {
 	if _, err := c.keepers.Welcome(ctx); err != nil {
@@ -54,7 +60,22 @@ func (c *Client) Offer(ctx context.Context, p Parcel) (Ticket, error) {
 
 // Put sends one slot to one host, under any ticket.
 func (c *Client) Put(ctx context.Context, ticket identity.Signed[wire.Ticket], to wire.Peer, p Parcel, index int) error {
-	data := slices.Concat(p.Head.Encode(), p.bodies[index])
+	return c.put(ctx, ticket, to, index, p.upload(index))
+}
+
+// PutPart sends a share of one slot, from 0 to 1, as if that were all of it.
+func (c *Client) PutPart(ctx context.Context, t Ticket, p Parcel, index int, share float64) error {
+	data := p.upload(index)
+	return c.put(ctx, t.Ticket, t.Hosts[index], index, data[:int(share*float64(len(data)))])
+}
+
+// Confirm challenges one of a ticket's hosts, which has it keep those slots.
+func (c *Client) Confirm(ctx context.Context, t Ticket, index int, places group.List) error {
+	_, err := wire.Confirm.Do(ctx, c.Client, t.Hosts[index], wire.Confirmation{Shelf: group.ShelfID{Group: t.ID.Group, Index: index}, Places: places})
+	return err
+}
+
+func (c *Client) put(ctx context.Context, ticket identity.Signed[wire.Ticket], to wire.Peer, index int, data []byte) error {
 	_, err := wire.PutSlot.Do(ctx, c.Client, to, wire.SlotUpload{Ticket: ticket, Index: index}, bytes.NewReader(data), int64(len(data)))
 	return err
 }

@@ -1,0 +1,154 @@
+package promises
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// withStolenKey has the admin add a keeper whose key falls into other hands, and
+// remove it once use has returned.
+func (s *strike) withStolenKey(use func(key *identity.Self) error) (key *identity.Self, err error) {
+	s.oneSet.Lock()
+	defer s.oneSet.Unlock()
+	trust := s.swarm.admin().Trust()
+	if _, err := trust.Adopt(s.operator.Set); err != nil {
+		return nil, err
+	}
+	set := trust.Set()
+	honest := set.Keepers
+	key = s.swarm.admin().Issue(identity.Keeper, identity.Grant{FirstSet: set.Number + 1})
+	set.Keepers = append(slices.Clip(honest), key.ID())
+	if err := s.announce(set); err != nil {
+		return nil, err
+	} else if _, err := key.Trust().Adopt(trust.SignedSet()); err != nil {
+		return nil, err
+	}
+	s.sleep(s.grace() / 5) // for hosts to hear of it
+	if err := use(key); err != nil {
+		return nil, err
+	}
+	set.Keepers = honest
+	return key, s.announce(set)
+}
+
+// announce signs the next set, and tells every keeper until one confirms it, as the admin's command does.
+func (s *strike) announce(set identity.Set) error {
+	admin := s.rogue(s.swarm.admin())
+	defer admin.Close()
+	set.Number = admin.Self().Trust().Set().Number + 1
+	signed := identity.SignSet(admin.Self(), set)
+	_, err := admin.Self().Trust().Adopt(signed)
+	for confirmed := false; err == nil && !confirmed && s.ctx.Err() == nil; s.sleep(s.grace() / 20) {
+		for _, keeper := range s.keepers {
+			s.briefly(func(ctx context.Context) {
+				_, refusal := wire.AnnounceSet.Do(ctx, admin.Client, keeper.peer(), signed)
+				confirmed = confirmed || refusal == nil
+			})
+		}
+	}
+	s.Log.Info("the admin has announced a set", "number", set.Number, "keepers", len(set.Keepers))
+	return err
+}
+
+// plots is how many a thief tries before its key is removed, and again after.
+const plots = 30
+
+// stolenKeyOrders gives hosts orders of every kind, and goes on once the key is removed.
+func stolenKeyOrders(s *strike) error {
+	var thief *rogue.Thief
+	var hosts []wire.Peer
+	for _, host := range s.hosts {
+		hosts = append(hosts, host.peer())
+	}
+	return s.misdeed(func() error {
+		_, err := s.withStolenKey(func(key *identity.Self) error {
+			thief = rogue.NewThief(s.rogue(key), s.rng, hosts)
+			s.plot(thief)
+			return nil
+		})
+		if err == nil {
+			defer thief.Close()
+			s.plot(thief)
+		}
+		return err
+	})
+}
+
+func (s *strike) plot(thief *rogue.Thief) {
+	for range plots {
+		s.briefly(thief.Scout)
+		for _, deed := range thief.Plot() {
+			host := s.hosts[slices.IndexFunc(s.hosts, func(n *node) bool { return n.peer() == deed.Host })]
+			if s.knowsRemoved(host, thief.Self()) {
+				s.probe("a removed keeper telling a host to "+deed.Name, deed.Give)
+				continue
+			}
+			s.briefly(func(ctx context.Context) {
+				s.Log.Info("a thief's order", "to", host.label, "group", deed.Group, "order", deed.Name, "error", deed.Give(ctx))
+			})
+		}
+		s.sleep(s.grace() / plots)
+	}
+}
+
+// knowsRemoved reports whether an honest host has heard that a key was removed.
+func (s *strike) knowsRemoved(host *node, key *identity.Self) (knows bool) {
+	if !s.swarm.admin().Trust().Omits(key.ID()) {
+		return false
+	}
+	keeper := s.rogue(s.keepers[0].self)
+	defer keeper.Close()
+	s.briefly(func(ctx context.Context) {
+		vitals, _ := wire.PingForMark.Do(ctx, keeper.Client, host.peer(), wire.PingRequest{AskMark: true}) // With no answer there is no set.
+		set, err := vitals.Set.Open(s.operator.Network)
+		knows = err == nil && set.Number > key.Grant().FirstSet
+	})
+	return knows && slices.Contains(s.free.idle(), host)
+}
+
+// stolenKeyLies has some clients know of no keeper but one that lies to them.
+func stolenKeyLies(s *strike) error {
+	return s.misdeed(func() error {
+		_, err := s.withStolenKey(func(key *identity.Self) error {
+			for range 4 {
+				if err := s.mislead(key); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		return err
+	})
+}
+
+// mislead has a new client store and fetch through a keeper with new lies. Others
+// read the file only at the end, since the true keepers may not know of it for a while.
+func (s *strike) mislead(key *identity.Self) error {
+	listener, err := s.swarm.listen()
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithTimeout(s.ctx, s.grace()/2)
+	defer stop()
+	as, addr := s.rogue(s.operator.Self), listener.Addr().String()
+	defer as.Close()
+	server := liar.NewKeeper(key, addr, liar.NewLeague(s.rng.Uint64(), nil, liar.AsKeeper...), as.Client, pick(s.rng, s.keepers).peer())
+	s.background.Go(func() error { return server.Serve(ctx, listener) })
+
+	door, err := s.open(config.Client{Self: s.operator.Self, Invitation: config.Invitation{
+		Network: s.operator.Network, Set: key.Trust().SignedSet(), Keepers: []wire.Peer{{ID: key.ID(), Addr: addr}},
+	}})
+	if err != nil {
+		return err
+	}
+	defer door.Close()
+	s.clients.Store(ctx, door, record.Cold, s.newFile())
+	return nil
+}
