@@ -3,6 +3,7 @@
 package census
 
 import (
+	"cmp"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -112,7 +113,7 @@ func (v *View) Weigh() {
 	}
 	v.Pool = placement.NewPool(hosts)
 
-	v.Swarm = repair.Swarm{Hosts: make([]repair.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits}
+	v.Swarm = repair.Swarm{Hosts: make([]repair.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, Link: cmp.Or(v.Typical.Up, AssumedLink)}
 	v.sources, v.Rebuilding = make([]wire.Source, len(v.Hosts)), map[group.ID]bool{}
 	for h := range v.All() {
 		for _, order := range h.Pulse.Orders {

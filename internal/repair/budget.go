@@ -23,10 +23,13 @@ func Floor(code erasure.Code, lost, rate int64) time.Duration {
 // and a storm needs the whole deadline.
 func Early(d settings.Deadline, floor time.Duration) bool { return floor > d.Grace()/3 }
 
+// sharing is how many times slower than its link an honest rebuild may be: it shares
+// with its host's other rebuilds, with readers, and with its helpers' other work.
+const sharing = 12
+
 // Patience returns how long a rebuild that keeps reporting progress may run, on
 // a host whose link takes rate bytes a second. Past that it is a trickle.
 func Patience(d settings.Deadline, code erasure.Code, bytes, rate int64) time.Duration {
-	const sharing = 12 // with its other rebuilds, with readers, and with its helpers' other work
 	return max(time.Duration(d)/2, Floor(code, bytes, rate/sharing))
 }
 

@@ -33,7 +33,7 @@ const (
 type Planner struct {
 	deadline  settings.Deadline
 	rng       *rand.Rand
-	moving    map[group.ShelfID]*Move
+	moving    map[group.ShelfID]*Move // the latest of each shelf; see late.go
 	setbacks  map[group.ShelfID]setback
 	leftovers leftovers
 	builders  []builder // by number
@@ -54,6 +54,7 @@ type Move struct {
 	Leftover *group.ShelfID
 
 	released bool
+	began    time.Time
 }
 
 // Meets reports whether the move is still the answer to what its seat needs. A
@@ -164,13 +165,14 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 		if r.spent() && len(r.unfollowed) == 0 {
 			return moves, append(rest, queue[i:]...)
 		}
-		if _, ok := p.moving[need.Shelf]; ok {
-			continue
-		}
+		var mv *Move
 		begun := r.unfollowed[need.Shelf]
 		delete(r.unfollowed, need.Shelf)
-		mv := r.plan(need, begun)
-		if mv == nil {
+		if earlier, ok := p.moving[need.Shelf]; ok {
+			if mv = r.beside(earlier, need); mv == nil {
+				continue
+			}
+		} else if mv = r.plan(need, begun); mv == nil {
 			rest = append(rest, need)
 			continue
 		}
@@ -178,6 +180,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []Need) (moves []*Move,
 			delete(p.leftovers.waiting, need.Shelf)
 		}
 		r.assign(mv.To, mv.To == begun)
+		mv.began = now
 		if p.moving[need.Shelf] = mv; !mv.Extant {
 			p.urgent++
 		}
@@ -214,10 +217,15 @@ const (
 // come back to one that has failed it before.
 func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	p.Release(now, mv, 0) // its next word will tell
-	if delete(p.moving, mv.Shelf); !mv.Extant {
+	if !mv.Extant {
 		p.urgent--
 	}
 	s, b := p.past(mv.Need), &p.builders[mv.To]
+	if p.moving[mv.Shelf] == mv {
+		delete(p.moving, mv.Shelf)
+	} else if how != Healed {
+		return s.count // It was late, and has been counted.
+	}
 	switch how {
 	case Healed:
 		delete(p.setbacks, mv.Shelf)

@@ -44,7 +44,7 @@ func newWorld(hosts, groups int) *world {
 }
 
 func (w *world) swarm() Swarm {
-	s := Swarm{Planner: w.number, Planners: w.among, Hosts: w.hosts, Limits: placement.Ideal(code)}
+	s := Swarm{Planner: w.number, Planners: w.among, Hosts: w.hosts, Limits: placement.Ideal(code), Link: 100e6 / 8}
 	s.Group = func(id group.ID) (*group.Record, bool) {
 		w.looks++
 		return w.groups[id], w.groups[id] != nil

@@ -13,6 +13,7 @@ type Swarm struct {
 	Hosts  []Host          // by number, with gaps
 	Pool   *placement.Pool // the hosts that are answering
 	Limits placement.Limits
+	Link   int64 // of a typical host, in bytes a second; with none, no move is ever late
 	// This planner is one of several, which all give each other the same numbers.
 	Planner, Planners int
 	// Group returns the record of a group that this planner may work on now.
