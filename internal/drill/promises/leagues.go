@@ -32,20 +32,18 @@ func inLeague(calls []string, then func(*strike) error) func(*strike) error {
 			mask.Behave(liar.Conduct{League: league})
 		}
 		context.AfterFunc(s.ctx, func() { s.Log.Info("a league's lies", "kind", s.kind, "told", league.Lies()) })
-		if then == nil {
+		if s.sleep(s.draw(short)); then == nil || !s.hasSpareHost() {
 			return nil
 		}
-		s.sleep(s.draw(short))
 		return then(s)
 	}
 }
 
-// recruit possesses a lone host half of the time, and else up to n-k. It leaves
-// enough hosts alone for a group to have none of them, while there are as many.
+// recruit possesses a lone host half of the time, and else up to n-k.
 func (s *strike) recruit() (hosts []*node, masks []*liar.Host, _ error) {
 	code := s.clients.Settings().Code
 	for want := pick(s.rng, []int{1, 1 + s.rng.IntN(code.N-code.K)}); len(hosts) < want; {
-		if len(hosts) > 0 && len(s.free.idle()) <= code.N {
+		if len(hosts) > 0 && !s.hasSpareHost() {
 			break
 		}
 		host, mask, err := s.possess()
@@ -58,6 +56,10 @@ func (s *strike) recruit() (hosts []*node, masks []*liar.Host, _ error) {
 	}
 	return hosts, masks, nil
 }
+
+// hasSpareHost reports whether one more host can be struck, and leave a whole group's
+// worth and a spare. With fewer the repair clock stands still, and little is judged.
+func (s *strike) hasSpareHost() bool { return len(s.free.idle()) > s.clients.Settings().Code.N+1 }
 
 // complain has some hosts accuse the others for a while, of slots that those do hold.
 func complain(s *strike) error {
