@@ -90,6 +90,8 @@ func (s *strike) plot(thief *rogue.Thief) {
 				s.probe("a removed keeper telling a host to "+deed.Name, deed.Give)
 				continue
 			}
+			f := record.Fault{Span: record.Since(record.Now()), Kind: s.kind, Effects: []record.Effect{record.Misled}, Nodes: []string{host.name}, Groups: []string{record.Name(deed.Group[:])}}
+			s.Record.Write(record.Record{Faults: []record.Fault{f}})
 			s.briefly(func(ctx context.Context) {
 				s.Log.Info("a thief's order", "to", host.label, "group", deed.Group, "order", deed.Name, "error", deed.Give(ctx))
 			})

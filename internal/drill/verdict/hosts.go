@@ -71,7 +71,7 @@ func newestOn(holdings []*holding, host string, t record.Time) int {
 // mayLose reports whether a host had, by t, given cause to move its shelf.
 func (h *history) mayLose(c *holding, t record.Time) bool {
 	sinceEver := record.Span{To: t}
-	if h.under(c.host, record.Dishonest, record.Leaving).Touches(sinceEver) || h.struck(c.shelf, sinceEver, record.Forgets, record.Erased, record.Rotted, record.Full) {
+	if h.under(c.host, record.Dishonest, record.Leaving).Touches(sinceEver) || h.struck(c.shelf, sinceEver, record.Forgets, record.Erased, record.Rotted, record.Full, record.Misled) {
 		return true
 	}
 	// A keeper dates a silence from the last beat that was answered.

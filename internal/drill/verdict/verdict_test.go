@@ -426,6 +426,16 @@ var cases = []struct {
 	}},
 	{"moved after a silence of a grace", "", func(s *story) { s.moved(25) }},
 	{"moved after a shorter one", "not-robbed", func(s *story) { s.moved(24.5) }},
+	{"moved after a stolen key's order about that shelf", "", func(s *story) {
+		s.fault("a", 15, 15, record.Misled)
+		s.Faults[0].Groups = []string{"g"}
+		s.moved(21)
+	}},
+	{"but not after one about another shelf", "not-robbed", func(s *story) {
+		s.fault("a", 15, 15, record.Misled)
+		s.Faults[0].Groups = []string{"other"}
+		s.moved(21)
+	}},
 	{"moved because it has a hole", "", func(s *story) {
 		s.place("forgery", "g", 12, "", "b", "c")
 		s.store("forgery", record.Forged, 12, ok)
