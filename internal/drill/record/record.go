@@ -120,6 +120,9 @@ type Fetch struct {
 	Want           string // the hash of as many of the true bytes
 }
 
+// ViaLiar is the Via of a client that knows of no keeper but one that lies.
+const ViaLiar = "misled client"
+
 // Probe is an attempt at something that must be refused.
 type Probe struct {
 	Span

@@ -68,7 +68,11 @@ func (h *history) wantRead(f *Finding, applies func([]ack, record.Fetch) bool) {
 }
 
 // acksBefore returns the acknowledgements of a file that came before a fetch.
+// None binds a keeper that lies: its client is owed true bytes or an error, and no more.
 func (h *history) acksBefore(r record.Fetch) []ack {
+	if r.Via == record.ViaLiar {
+		return nil
+	}
 	acks := h.acksOf[r.CID]
 	if late := slices.IndexFunc(acks, func(a ack) bool { return a.To > r.From }); late >= 0 {
 		return acks[:late]

@@ -426,6 +426,11 @@ var cases = []struct {
 	}},
 	{"moved after a silence of a grace", "", func(s *story) { s.moved(25) }},
 	{"moved after a shorter one", "not-robbed", func(s *story) { s.moved(24.5) }},
+	{"a lying keeper says not_found", "", func(s *story) { s.fetch(20, failed(record.NotFound)).Via = record.ViaLiar }},
+	{"but may not get wrong bytes past its client", "true-bytes", func(s *story) {
+		f := s.fetch(20, ok)
+		f.Via, f.Got = record.ViaLiar, "other"
+	}},
 	{"moved after a stolen key's order about that shelf", "", func(s *story) {
 		s.fault("a", 15, 15, record.Misled)
 		s.Faults[0].Groups = []string{"g"}
