@@ -3,9 +3,11 @@ package promises
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/identity"
@@ -151,6 +153,16 @@ func (s *strike) mislead(key *identity.Self) error {
 		return err
 	}
 	defer door.Close()
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	if files := s.clients.Acked(); len(files) > 0 {
+		file := pick(s.rng, files)
+		fetching.Go(func() { s.clients.Fetch(ctx, misled{door}, file) })
+	}
 	s.clients.Store(ctx, door, record.Cold, s.newFile())
 	return nil
 }
+
+type misled struct{ operator.Door }
+
+func (misled) String() string { return record.ViaLiar }
