@@ -52,7 +52,7 @@ func Draw(seed uint64) Simulation {
 	}
 	drawn := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.undrawn })
 	for _, kind := range shuffled(rng, drawn) {
-		if kind.wide && rng.IntN(4) == 0 || !kind.wide && rng.IntN(6) == 0 {
+		if kind.wide && rng.IntN(4) == 0 || !kind.wide && rng.IntN(len(drawn)) < 9 { // so a new kind makes no seed longer
 			s.Faults = append(s.Faults, kind)
 		}
 	}
