@@ -52,8 +52,13 @@ func (g Generation) Knows(mark group.Mark) bool {
 	})
 }
 
-// next ends g, and begins a generation that is above it and all that it absorbs.
-// seats is the catalog's own count.
+// maxLeap is how many generations a catalog can have forgotten. Only a stolen key
+// signs a mark that is further ahead. To go above that one could use up the numbers,
+// and hosts would then refuse every later label as older than the one that they have.
+const maxLeap = 1 << 16
+
+// next ends g, and begins a generation that is above it and all that it absorbs,
+// within [maxLeap]. seats is the catalog's own count.
 func (g Generation) next(behind bool, absorb []group.Mark, seats int64) Generation {
 	wait := g.Wait
 	if wait.Over {
@@ -67,7 +72,12 @@ func (g Generation) next(behind bool, absorb []group.Mark, seats int64) Generati
 		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(b.Revision, a.Revision))
 	})
 	past = slices.CompactFunc(past, func(a, b group.Mark) bool { return a.Generation == b.Generation })
-	count := past[len(past)-1].Generation>>32 + 1
+	var count uint64
+	for _, end := range past {
+		if end.Generation>>32 <= g.Number>>32+maxLeap {
+			count = end.Generation>>32 + 1
+		}
+	}
 	return Generation{Number: count<<32 | uint64(rand.Uint32()), Behind: behind, Past: past[max(0, len(past)-maxPast):], Wait: wait}
 }
 
