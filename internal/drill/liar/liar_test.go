@@ -3,6 +3,7 @@ package liar
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"io"
 	"sync"
 	"testing"
@@ -96,5 +97,25 @@ func TestVices(t *testing.T) {
 		if bytes.Equal(got, reply) != c.reads || c.conduct.Vice == Garble && len(got) != len(reply) {
 			t.Errorf("%+v: read %q, %v", c.conduct, got, err)
 		}
+	}
+}
+
+// A league that told no lies would let every seed pass.
+func TestLeaguesLieInTheirCallsAlone(t *testing.T) {
+	truth, falsehoods := wire.Progress{Bytes: 7, Holes: []int64{1, 2}}, map[string]bool{}
+	ended, cancel := context.WithCancel(t.Context())
+	cancel() // so that no lie waits
+	for seed := range uint64(100) {
+		league := NewLeague(seed, nil, wire.AwaitRebuild.Path)
+		ask := func(path string) string {
+			return fmt.Sprint(respond(ended, league, path, wire.RebuildWait{}, func() (wire.Progress, error) { return truth, nil }, falseProgress))
+		}
+		if got := ask(wire.Ping.Path); got != fmt.Sprint(truth, nil) {
+			t.Fatalf("league %d answered %s to a call that is not its own", seed, got)
+		}
+		falsehoods[ask(wire.AwaitRebuild.Path)] = true
+	}
+	if len(falsehoods) < 10 {
+		t.Errorf("a hundred leagues gave only these answers: %v", falsehoods)
 	}
 }
