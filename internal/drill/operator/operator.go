@@ -112,7 +112,7 @@ func (o *Operators) Store(ctx context.Context, door Door, manner record.Manner, 
 	o.config.Record.Write(record.Record{Stores: []record.Store{s}})
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if s.OK() && manner == record.Cold {
+	if s.OK() && (manner == record.Cold || manner == record.Deceived) {
 		o.cold = append(o.cold, file)
 	} else if s.OK() {
 		o.acked = append(o.acked, file)

@@ -159,7 +159,7 @@ func (s *strike) mislead(key *identity.Self) error {
 		file := pick(s.rng, files)
 		fetching.Go(func() { s.clients.Fetch(ctx, misled{door}, file) })
 	}
-	s.clients.Store(ctx, door, record.Cold, s.newFile())
+	s.clients.Store(ctx, door, record.Deceived, s.newFile())
 	return nil
 }
 

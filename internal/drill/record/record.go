@@ -93,6 +93,7 @@ const (
 	Killed    Manner = "killed"    // died in mid-store, perhaps with its commit on the way
 	Replayed  Manner = "replayed"  // used its ticket again afterwards
 	Cold      Manner = "cold"      // stores a file that nobody reads until the end
+	Deceived  Manner = "deceived"  // as cold, through a keeper that lies, and may not have committed it
 	Guest     Manner = "guest"     // has a small quota
 	Insisting Manner = "insisting" // stores a file that was lost, or whose content ID a forgery took first
 )

@@ -31,8 +31,9 @@ type placing struct {
 	began    record.Time  // when its first slot was seen
 	holdings [][]*holding // by index, oldest first
 
-	cid   string
-	acked record.Time // when it first bore out an acknowledgement; zero if never
+	cid      string
+	acked    record.Time // when it first bore out an acknowledgement; zero if never
+	unlisted bool        // by a keeper that lies, so the others may not know of it
 }
 
 func (p *placing) String() string {
@@ -142,7 +143,7 @@ func (h *history) matchAcks() {
 			}
 		}
 		if p := best.placing; p != nil && p.acked == 0 {
-			p.cid, p.acked = s.CID, s.To
+			p.cid, p.acked, p.unlisted = s.CID, s.To, s.Manner == record.Deceived
 		}
 		h.acks = append(h.acks, best)
 		h.acksOf[s.CID] = append(h.acksOf[s.CID], best)

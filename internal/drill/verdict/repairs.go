@@ -62,7 +62,12 @@ func (h *history) gaps() (gaps []gap) {
 				had = had.Plus(h.useful(p, i, c))
 			}
 			for _, s := range (record.Span{From: p.acked, To: h.end}).Minus(had) {
-				gaps = append(gaps, gap{s, p, i, s.Minus(stopped).Length()})
+				if p.unlisted { // The loss has its group sealed, and the next inventories list the file.
+					s.From = s.From.Add(h.run.Deadline * 2 / 3)
+				}
+				if s.From <= s.To {
+					gaps = append(gaps, gap{s, p, i, s.Minus(stopped).Length()})
+				}
 			}
 		}
 	}

@@ -173,6 +173,16 @@ var cases = []struct {
 		s.fault("a", 20, forGood, down)
 		s.gain("d", 0, 50.1)
 	}},
+	{"rebuilt a period late, of a file that a lying keeper took", "", func(s *story) {
+		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
+		s.fault("a", 20, forGood, down)
+		s.gain("d", 0, 69)
+	}},
+	{"but no later than that", "repaired", func(s *story) {
+		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
+		s.fault("a", 20, forGood, down)
+		s.gain("d", 0, 70.1)
+	}},
 	{"never rebuilt", "repaired", func(s *story) { s.spoil("a", 20, record.Erased) }},
 	{"rebuilt on a host that has another slot", "repaired", func(s *story) {
 		s.spoil("a", 20, record.Erased)
