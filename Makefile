@@ -19,9 +19,11 @@ dist:
 demo: build
 	bin/drill demo
 
-# Some tests build and run the programs, which go's test cache cannot see.
+# Some tests build and run the programs, which go's test cache cannot see. Those
+# mostly wait, so one more package runs at a time than there are cores.
+CORES = $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
 test: build
-	go test -count=1 ./...
+	go test -count=1 -p $$(($(CORES) + 1)) ./...
 	bin/drill promises --short --seed 1
 
 # Every fault of hosts, liars and clients, with three keepers and then with one,
