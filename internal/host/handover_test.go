@@ -161,7 +161,7 @@ func TestEveryHandoverHasANewSeed(t *testing.T) {
 	for range cap(seeds) {
 		r.want(wire.Unavailable, errOf(r.drop(r.stock(5000), successor)))
 	}
-	if <-seeds == <-seeds {
+	if first, second := <-seeds, <-seeds; first == second {
 		t.Error("two handovers had one seed")
 	}
 }
