@@ -48,7 +48,8 @@ func checkNotRobbed(h *history, f *Finding) {
 				}
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
-					if c := holdings[holder]; !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(holdings[holder+1:next+1]) {
+					c, newer := holdings[holder], holdings[holder+1:next+1]
+					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(newer) && !h.relisted(p, newer) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
@@ -135,6 +136,16 @@ func (h *history) twinned(older, newer *holding, t record.Time) bool {
 // some shelves. It fills the seats that its own catalog has as vacant.
 func (h *history) movedByCopy(newer []*holding) bool {
 	return slices.ContainsFunc(newer, func(c *holding) bool { return h.under(h.keepers[0], record.Copied).Prolong(h.grace).Touches(c.came) })
+}
+
+// relisted reports whether one of some shelves came just as a file that a lost catalog
+// could not list had k slots again. Its group has no seats until then, and those
+// that are not claimed at once are filled.
+func (h *history) relisted(p *placing, newer []*holding) bool {
+	return slices.ContainsFunc(h.tooFewSlots(p), func(unlisted record.Span) bool {
+		justAfter := record.Span{From: unlisted.To, To: unlisted.To.Add(h.grace)}
+		return h.catalogLost(unlisted) && slices.ContainsFunc(newer, func(c *holding) bool { return c.came.Touches(justAfter) })
+	})
 }
 
 func checkLiarsCaught(h *history, f *Finding) {

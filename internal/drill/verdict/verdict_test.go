@@ -491,6 +491,8 @@ var cases = []struct {
 		s.fault("k", 21, 21.5, down, record.Forgets)
 		s.moved(21)
 	}},
+	{"moved as a lost catalog could first list the file again", "", func(s *story) { s.unlistedUntil(19).moved(21) }},
+	{"or over a grace later", "not-robbed", func(s *story) { s.unlistedUntil(17).moved(21) }},
 	{"moved because its host is leaving", "", func(s *story) {
 		s.fault("a", 15, forGood, record.Leaving)
 		s.moved(21)
@@ -668,6 +670,14 @@ func (s *story) tornInTrash() *story {
 	s.lose("d", 0, 30)
 	s.fault("d", 40, 41, down)
 	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(40, 40), Host: "d", Emptied: []record.Slot{{Root: "file", Group: "g"}}})
+	return s
+}
+
+// unlistedUntil loses the catalog while the file has only a's slot in reach.
+func (s *story) unlistedUntil(back float64) *story {
+	s.fault("b", 12, back, down)
+	s.fault("c", 12, back, down)
+	s.fault("k", 13, 14, down, record.Forgets)
 	return s
 }
 
