@@ -49,6 +49,9 @@ func (k *Keeper) offer(ctx context.Context, from wire.Caller, req wire.OfferRequ
 		if reply, ok := k.answerDuplicate(ctx, from.ID, req, copies); ok {
 			return reply, nil
 		}
+		if err := k.catalog.WriteError(); errors.Is(err, catalog.ErrFull) {
+			return wire.OfferReply{}, err // Hosts would keep the slots of every try.
+		}
 		var other <-chan struct{}
 		var err error
 		if t, other, err = k.claim(from, req.Entry, len(copies) == 0); err != nil {
