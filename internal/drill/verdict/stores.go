@@ -53,6 +53,7 @@ func (h *history) putOff(when record.Span, o record.Outcome) bool {
 }
 
 func checkOneCopy(h *history, f *Finding) {
+	h.wantNoVainTries(f)
 	for cid, acks := range h.acksOf {
 		if len(acks) < 2 || acks[0].Manner != record.Crowd || acks[0].placing == nil {
 			continue
@@ -91,6 +92,24 @@ func (h *history) spoiledTry(p *placing, stores record.Span) bool {
 		}
 		return slices.ContainsFunc(h.faultsOf[holdings[0].host], func(f record.Fault) bool { return f.Covers(p.group) && f.Touches(stores) })
 	})
+}
+
+// wantNoVainTries allows a store two tries in which to find that the catalog refuses
+// writes. Hosts keep every slot of a try that gets as far as its commit.
+func (h *history) wantNoVainTries(f *Finding) {
+	for _, refusing := range h.under(h.keepers[0], record.NoWrites) {
+		for _, s := range h.Stores {
+			if s.Manner != "" || !s.Touches(refusing) {
+				continue
+			}
+			tries := slices.DeleteFunc(slices.Clone(h.placings[s.Root]), func(p *placing) bool {
+				return p.began < refusing.From || !p.wasWhole(refusing.To)
+			})
+			if f.Checked++; len(tries) > 2 {
+				f.violate(s.Span, "%s was sent in full %d times while the catalog refused writes", s.CID, len(tries))
+			}
+		}
+	}
 }
 
 // whole reports whether every slot of a placing could be proved throughout s.

@@ -577,6 +577,8 @@ var cases = []struct {
 		s.fault("e", 21, 25, record.NoProofs, dishonest)
 	}},
 	{"or if a slot was only never sent", "one-copy", func(s *story) { s.crowdTwice("c", "d", "") }},
+	{"a store tries twice while the catalog is full", "", func(s *story) { s.tryInVain("1", "2") }},
+	{"or three times", "one-copy", func(s *story) { s.tryInVain("1", "2", "3") }},
 	{"a lost file cannot be stored again", "not-blocked", func(s *story) { s.store("new", record.Insisting, 20, failed("failed")) }},
 	{"a vanished client's slots stay", "space-back", func(s *story) {
 		s.place("new", "g", 20, "a", "", "")
@@ -679,6 +681,15 @@ func (s *story) unlistedUntil(back float64) *story {
 	s.fault("c", 12, back, down)
 	s.fault("k", 13, 14, down, record.Forgets)
 	return s
+}
+
+// tryInVain sends a file to some groups while the catalog refuses writes.
+func (s *story) tryInVain(groups ...string) {
+	s.fault("k", 15, 25, record.NoWrites)
+	for _, group := range groups {
+		s.place("new", group, 20, "a", "b", "c")
+	}
+	s.store("new", "", 20, failed(record.Unavailable))
 }
 
 // erased has a's slot erased at 20 s, and rebuilt on d.
