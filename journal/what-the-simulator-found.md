@@ -27,3 +27,10 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | Hosts refused every mend of a group, long after a stolen key was removed (`warned`) | That key had signed a mark of the highest generation. The next number wrapped to zero, so every new label was older than the ones on the shelves | A catalog does not go above a mark that is over 65,536 generations ahead | product |
 | Seats moved after a stolen key's orders (`not-robbed`) | Hosts obey every keeper in the set | The judge excuses the seat of a shelf that got such an order, and nothing else | judge |
 | `status` did not count a lost slot of a file that a lying keeper had acknowledged (`counted`) | That keeper had not committed it, and it joined its list at the next inventories | The judge dates such a loss a period late | judge |
+| A group was never served or repaired again, and stores stopped (`readable`, `repaired`) | A power cut took the keeper's index while the group's hosts were away. It asked only good hosts for the packing list, and they needed that list to prove themselves good | Any host in reach is asked | product |
+| A file with five slots in reach could not be read (`readable`) | Four were on shelves rebuilt just before the keepers were rolled back. Each was to be compared with its seat's shelf, whose host was gone, and so never became a source | A shelf whose claim is undecided is a source all the same | product |
+| One file was kept fifteen times (`one-copy`, which now checks this) | With the catalog at its quota, keepers still gave tickets. Hosts proved and kept each try, and its commit failed | No ticket while the catalog is full | product |
+| `not_found` for a file with one slot left, after nearly all machines were rolled back (`remembered`) | Nine tenths of the seats had been heard, and the slot was on a slow host | With fewer than k slots, the keepers have a deadline to hear of them | judge |
+| A copy was not repaired once its hosts came back (`repaired`) | The file had been stored again meanwhile, and the copy retired | The new copy is judged instead | judge |
+| Honest hosts lost seats to a copy of the keepers, and to a lost catalog that had just listed their file again (`not-robbed`) | Each filled seats that it had as vacant. No file came nearer to loss | Both are lawful moves | judge |
+| A power cut took a slot from the trash (`trash`) | It had been rebuilt on a disk whose syncs failed, and was never seated | Such a slot may be lost | judge |
