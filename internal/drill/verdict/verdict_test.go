@@ -128,6 +128,15 @@ var cases = []struct {
 		s.eraseAll("a", "b").fault("k", 21, 22, down, record.Forgets)
 		s.fetch(63, failed(record.NotFound))
 	}},
+	{"not found after a lost catalog, while most of the file's hosts are away", "remembered", func(s *story) { s.deniedWhileAway("a", "b") }},
+	{"or all of them", "remembered", func(s *story) { s.deniedWhileAway("a", "b", "c") }},
+	{"but they may hold too few of the seats to be waited for", "", func(s *story) {
+		for _, group := range []string{"p", "q", "r"} {
+			s.place(group, group, 15, "x", "y", "z")
+			s.store(group, "", 15, ok)
+		}
+		s.deniedWhileAway("a", "b")
+	}},
 	{"not found before the acknowledgement", "", func(s *story) { s.fetch(9.8, failed(record.NotFound)) }},
 	{"a keeper alone refuses a file that it knows", "no-quorum", func(s *story) {
 		s.moreKeepers()
@@ -648,6 +657,15 @@ func (s *story) shortOfHosts(joined float64) *story {
 	}
 	s.Nodes[3].Joined = at(joined)
 	return s
+}
+
+// deniedWhileAway has the catalog lost, and the file not found, while some hosts are down.
+func (s *story) deniedWhileAway(hosts ...string) {
+	for _, host := range hosts {
+		s.fault(host, 20, 45, down)
+	}
+	s.fault("k", 21, 22, down, record.Forgets)
+	s.fetch(40, failed(record.NotFound))
 }
 
 func (s *story) eraseAll(hosts ...string) *story {
