@@ -46,3 +46,17 @@ tests:
             exp_annotations:
               summary: No keeper has a quorum, so nothing is stored or repaired
               runbook: docs/runbook.md#a-keeper-dies
+  - name: a stolen keeper cannot hide a surge of drops
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_swarm_drop_surge{instance="a"}', values: 0+0x4 1+0x5}
+      - {series: 'holdfast_swarm_drop_surge{instance="b"}', values: 0+0x10}
+    alert_rule_test:
+      - {eval_time: 4m, alertname: DropSurge}
+      - eval_time: 7m
+        alertname: DropSurge
+        exp_alerts:
+          - exp_labels: {severity: page}
+            exp_annotations:
+              summary: Hosts are moving many shelves to the trash, where they are safe for only a day
+              runbook: docs/runbook.md#a-key-is-stolen
