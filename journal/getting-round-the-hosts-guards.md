@@ -1,0 +1,47 @@
+# Getting round the hosts' guards
+
+Hosts now keep what they have proved, hand shelves over themselves, and obey only the signed set. Someone who wrote none of that tried to get round it.
+No order freed a slot that a host had proved. But we found eight faults beside that rule, and three of them defeated the remedy for a stolen key: remove it, and `untrash` within the day.
+Each was first shown by a failing test, and is mended. What remains is listed at the end, and in the threat model.
+
+Host keys are free, so a stolen keeper's key can always send shelves to the trash. Most of the effort therefore went into the trash and the way back.
+
+## What worked
+| attack | what happened | the mend |
+|---|---|---|
+| a keeper hides a copy of a slot inside an unfinished upload, for a client that it tells "already stored" | the host passed the client's challenge, on bytes that the next seal frees. Only a keeper's challenge looked at the log | both go through `SlotToProve` |
+| a thief takes a host over its limit, and waits for a restart | any excess at the start counted as the volunteer lowering the limit, and emptied the trash on its first day. Later copies of a log's page are written without a reservation, so rebuild orders are enough | the host remembers its last limit. Only a lower one takes from the trash, and only the excess, so refilling the host gains nothing |
+| a thief keeps drops waiting until after `untrash` | the signer was checked only on arrival, and a stalled successor holds up the queue for a move | it is checked after the wait, and again before the shelf goes |
+| a thief deletes a host from the catalog, and pings it | the host never joined again, so it heard of neither the removal nor `untrash`. The test plays only the pings | about once in a deadline, a host asks a keeper from its own settings for the set |
+| a thief signs a label and a short list with the highest mark | after its removal, no keeper could sign that shelf again, mend it, or put its list back | a void label or seal gives way to any other |
+| a write through a shelf that was opened before a handover | it was accepted, and the successor was not asked for that slot. Nobody could have been shown a proof of it | it is `busy` |
+| the only free host has a leftover shelf that no successor can take | the repair waited for a purge, as the runbook says, and the purge for a whole group. Still so after two minutes, at a deadline of 20 s | the group's keeper offers that shelf for a purge |
+| one `fsync` in 23 fails on 9 hosts, for 15 s | a shelf whose sync had failed took no write until it was dropped, and a drop now waits for a whole group. 16 slots were still lost two deadlines later | the next label copies the shelf to a new file. The same trial is whole within seconds |
+
+For the last we also weighed dropping such a shelf at once, which is what the handover forbids, and writing its pages again in place, which could tear the only copy.
+Asking for the set costs a swarm of 40,000 hosts 22 calls a second in all (arithmetic). Asking a keeper that the host had been told of would be no use, since the thief tells it.
+
+## What did not
+| attack | outcome |
+|---|---|
+| four callers race uploads, cut-off uploads, rebuilds, lists, labels and drops at overlapping offsets, while one disk call in 100 fails, reads apart, with power cuts | 3,000 runs, 26,303 proved slots, none harmed. Taking out either of two guards failed the first run. `shelf/orders_test.go` keeps 25 runs |
+| a removed key signs a list of one empty file for 768 shelves | none obeyed; 240 of 240 files read |
+| a current key does the same | all obeyed, and no byte freed; 240 of 240 read. A deadline later `status` still counted 921 slots as unlisted, and warned of one file |
+| a current key puts the highest marks and empty lists on 12 shelves, and is removed | with the mend above, all were signed again within a deadline, and all files read throughout |
+| a current key gives its own hosts copies, under labels of a later generation | honest hosts still had all 12 shelves, and every file was read with the thief's hosts off |
+| a copy of the keepers runs for 45 s, in three ways | 79, 72 and 26 new files, and all 240 old ones, read; no slot lost, no warning |
+| the keeper and k hosts go back to a snapshot | the file is read, and has all its slots again |
+| ten slots forged inside uploads, and then a lost catalog | 10 of 10 files read, with 24 slots each |
+| slot headers of an unknown version on 7 hosts of 9 | nothing freed; 10 of 10 read once the bytes are put right |
+| five power cuts in mid-store; errors injected into five kinds of call | 290 of 290 and 174 of 174 files read, and all whole |
+
+Existing tests cover relayed challenges, two hosts that succeed each other, a namesake of a trashed shelf, filling a host, a replayed `untrash` and a clock that jumps. We read that code and found no way round.
+
+## What remains
+- **A purge does not expire** (ran). A slot was purged, copied back, and freed for good by the same order. Obeying each order once would not help, since the
+  keeper that carries it can hold it back. It takes an admin who has purged that very file.
+- **A shelf whose reads all fail keeps nothing,** so a drop at that moment needs no successor (ran). It goes to the trash. Refusing would leave every shelf with a dead sector in its log on its host for ever.
+- **A file system without holes** (ran, on a stand-in). Shelves work, at 2 MiB more each. A ticket for an offset of 64 MiB took a host with a limit of 16 MiB to 68.
+- **What a thief writes to the catalog outlives its key** (by reading). Seats that it gives its own hosts are honoured, so the runbook now says to revoke those hosts. Once the catalog
+  has met a mark of the highest generation, the count overflows and later generations do not rise.
+- **`leave` waits without end** for a shelf of a later version, or one whose group is never whole (by reading). It names them, but does not fail.
