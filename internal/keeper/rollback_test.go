@@ -302,10 +302,10 @@ func (s *swarm) awaitSealed(h *node, shelf group.ShelfID) {
 	s.await("a shelf to be sealed", func() bool { return s.describe(h, shelf).Seal != nil })
 }
 
-// awaitMarks waits until every host has been told how many seats there are.
-func (s *swarm) awaitMarks(seats int64) {
+// awaitMarks waits until every host but those given has been told how many seats there are.
+func (s *swarm) awaitMarks(seats int64, but ...*node) {
 	s.Helper()
-	for _, h := range s.hosts {
+	for _, h := range s.hostsBut(but...) {
 		s.await("a host to be told of the seats", func() bool {
 			vitals, _ := askAsKeeper(s, wire.PingForMark, h, wire.PingRequest{AskMark: true})
 			if vitals.Mark == nil || vitals.Mark.Mark == nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
@@ -68,5 +69,24 @@ func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {
 			}
 			return report.State == "lost"
 		})
+	})
+}
+
+// The true copy's hosts are away, so a lost catalog knows of one root alone.
+func TestAFalseCopyIsNotWholeWhileALostCatalogWaitsForHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.newFile(8 * erasure.StripeSize)
+		s.storeFalseCopy(f)
+		away := s.awaitWhole(f)[:s.code.N-s.code.K]
+		s.awaitMarks(int64(s.code.N))
+		stop(away...)
+		s.loseCatalog()
+		s.awaitWarning("2 of 4 seats")
+		s.awaitStatus("the false copy to be repaired", func(r wire.SwarmReport) bool { return r.Files == 1 && r.SlotsLost == 0 })
+		time.Sleep(s.deadline.Grace())
+		if report, err := s.client.Stat(t.Context(), f.cid); client.CodeOf(err) != client.Unavailable {
+			t.Fatalf("stat says %q, %v", report.State, err)
+		}
 	})
 }

@@ -1,0 +1,124 @@
+package keeper_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/wire"
+)
+
+// These tests are of hosts that try to make a lost catalog seem complete.
+
+// wantNeverDenied fails if a file is anything but unavailable in the next two deadlines.
+func (s *swarm) wantNeverDenied(f file) {
+	s.Helper()
+	s.awaitWarning("have been heard")
+	for end := time.Now().Add(2 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
+		s.wantUnavailable(f)
+	}
+}
+
+// showOnly has a host claim to hold just the shelves that are described.
+func (s *swarm) showOnly(h *node, shelves map[group.ShelfID]wire.Description) {
+	f := s.putFrontOn(h)
+	wire.Inventory.Handle(f.Server, func(context.Context, wire.Caller, wire.None) (all []wire.Holding, _ error) {
+		for id := range shelves {
+			all = append(all, wire.Holding{Shelf: id})
+		}
+		return all, nil
+	})
+	wire.Describe.Handle(f.Server, func(_ context.Context, _ wire.Caller, id group.ShelfID) (wire.Description, error) {
+		return shelves[id], nil
+	})
+}
+
+func TestOldLabelsAreNoSeatsHeard(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		holders, op := s.awaitWhole(f), s.byHand(s.operator)
+		liar, labels := s.hostsBut(holders...)[0], map[group.ShelfID]wire.Description{}
+		for len(labels) < s.code.N { // from stores that were given up
+			entry, _ := s.encode(random(ownGroup))
+			offer := op.offerAndAbandon(wire.OfferRequest{Entry: entry})
+			if i := slices.Index(offer.Hosts, liar.peer()); i >= 0 {
+				id := group.ShelfID{Group: offer.ID.Group, Index: i}
+				labels[id] = wire.Description{Label: s.describe(liar, id).Label, Places: group.List{{Entry: entry}}}
+			}
+		}
+		s.awaitMarks(int64(s.code.N))
+		stop(holders...)
+		s.showOnly(liar, labels)
+		s.loseCatalog()
+		s.wantNeverDenied(f)
+	})
+}
+
+func TestSeatsThatAreGivenDuringAWaitAreNoSeatsHeard(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		away := s.awaitWhole(f)[:s.code.N-s.code.K]
+		s.awaitMarks(int64(s.code.N))
+		for _, h := range s.hostsBut(s.holders(f)...) {
+			liar := s.putFrontOn(h)
+			wire.Inventory.Handle(liar.Server, func(ctx context.Context, _ wire.Caller, _ wire.None) ([]wire.Holding, error) {
+				holdings, err := wire.Inventory.Do(ctx, liar.client, liar.real, wire.None{})
+				for i := range holdings {
+					holdings[i].Generation = 0
+				}
+				return holdings, err
+			})
+		}
+		stop(away...)
+		s.loseCatalog()
+		s.awaitWhole(f, away...)
+		s.wantNeverDenied(file{})
+	})
+}
+
+// Each has a shelf that it can prove, as an attacker's keys could by reading from the group.
+func TestASeatIsHeardOnceThoughTwoHostsHaveItsShelf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		former := s.awaitWhole(f)[:s.code.N-s.code.K]
+		stop(former...)
+		holders := s.awaitWhole(f, former...)
+		s.awaitMarks(int64(s.code.N), former...)
+		stop(holders[len(former):]...)
+		s.keeper.stop()
+		for _, h := range former {
+			s.start(h)
+		}
+		s.loseCatalog()
+		s.wantNeverDenied(file{})
+	})
+}
+
+// The first hosts to be heard may have been off for long, or have saved an old mark.
+func TestAWaitBeginsAgainWhenAMarkCountsMoreSeatsThanItWentBy(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.awaitMarks(0)
+		early := s.hosts[:s.code.K]
+		stop(early...)
+		s.await("them to be gone", func() bool { return s.standing(early[1]) == wire.Gone })
+		f := s.put(ownGroup)
+		holders := s.awaitWhole(f)
+		s.awaitMarks(int64(s.code.N), early...)
+		stop(s.hosts...)
+		s.loseCatalog()
+		for _, h := range early {
+			s.start(h)
+		}
+		s.awaitSure() // nothing in reach knows better
+
+		s.start(s.hostsBut(slices.Concat(early, holders)...)[0])
+		s.wantNeverDenied(f)
+	})
+}

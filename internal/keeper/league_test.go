@@ -1,0 +1,128 @@
+package keeper_test
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// These tests are of what k hosts of a group can do by adding a file to its list.
+
+// front stands at a host's address, and passes the calls of keepers and readers on to
+// the real host. A test replaces the handlers of those that it lies in.
+type front struct {
+	*wire.Server
+	real   wire.Peer
+	client *wire.Client // with the keeper's key
+}
+
+func (s *swarm) putFrontOn(h *node) front {
+	h.stop()
+	ip, _, _ := net.SplitHostPort(h.addr)
+	real := s.start(&node{self: h.self, addr: net.JoinHostPort(ip, "0"), run: h.run})
+	server := wiretest.StartOn(s.T, h.self, s.listen(h), wire.ServerOptions{})
+	f := front{server.Server, real.peer(), wiretest.Client(s.T, s.keeper.self)}
+	passOn(f, wire.Ping)
+	passOn(f, wire.Echo)
+	passOn(f, wire.Inventory)
+	passOn(f, wire.Describe)
+	passOn(f, wire.Prove)
+	passOn(f, wire.SealShelf)
+	passOn(f, wire.Rebuild)
+	passOn(f, wire.AwaitRebuild)
+	passOn(f, wire.EndRebuild)
+	passOn(f, wire.ShowOrders)
+	wire.ReadShelf.Handle(f.Server, f.read)
+	return f
+}
+
+func passOn[Req, Reply any](f front, call wire.Call[Req, Reply]) {
+	call.Handle(f.Server, func(ctx context.Context, _ wire.Caller, req Req) (Reply, error) {
+		return call.Do(ctx, f.client, f.real, req)
+	})
+}
+
+func (f front) read(ctx context.Context, _ wire.Caller, req wire.ReadRequest, w io.Writer) error {
+	reply, err := wire.ReadShelf.Do(ctx, f.client, f.real, req)
+	if err != nil {
+		return err
+	}
+	defer reply.Close()
+	_, err = io.Copy(w, reply)
+	return err
+}
+
+// plant has the first k holders of a group keep a file that nobody offered. They need
+// no ticket to write to their own disks, but here one is the shortest way.
+func (s *swarm) plant(f file, id group.ID, offset int64, holders []*node) {
+	entry, _ := s.encode(f.data)
+	place, c := group.Place{Offset: offset, Entry: entry}, wiretest.Client(s.T, s.operator)
+	ticket := identity.Sign(s.keeper.self, wire.Ticket{Group: id, Place: place, Operator: s.operator.ID()})
+	for i, h := range holders[:s.code.K] {
+		s.upload(f, ticket, slices.Repeat([]wire.Peer{h.peer()}, s.code.N), i)
+		_, err := wire.Confirm.Do(s.Context(), c, h.peer(), wire.Confirmation{Shelf: group.ShelfID{Group: id, Index: i}, Places: group.List{place}})
+		s.must(err)
+	}
+}
+
+func (s *swarm) newFile(size int) file {
+	data := random(size)
+	entry, _ := s.encode(data)
+	return file{entry.CID, data}
+}
+
+// Otherwise hosts with most of one group's seats could draw into it any file that
+// they see before its operator has stored it.
+func TestAStoreDoesNotCountOnACopyThatHostsAddedToTheirGroup(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		first, victim := s.put(1000), s.newFile(ownGroup)
+		league := s.awaitWhole(first)
+		s.plant(victim, s.shelfOf(first, 0).Group, 1<<20, league)
+		s.awaitWhole(victim)
+
+		entry, _ := s.encode(victim.data)
+		if reply := s.byHand(s.network.Operator()).offer(wire.OfferRequest{Entry: entry}); reply.Stored {
+			t.Fatal("the file was given no draw of its own")
+		}
+	})
+}
+
+func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const offset = 1 << 20
+		s := newSwarm(t)
+		honest := s.put(1000)
+		holders, junk := s.awaitWhole(honest), s.newFile(1000)
+		s.plant(junk, s.shelfOf(honest, 0).Group, offset, holders)
+		for _, h := range holders[:s.code.K] {
+			f := s.putFrontOn(h)
+			wire.ReadShelf.Handle(f.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+				byHost := slices.ContainsFunc(s.hosts, func(h *node) bool { return h.self.ID() == from.ID })
+				for i, span := range req.Spans {
+					if byHost && span.Offset == offset {
+						req.Spans[i].Root = [8]byte{} // so that the real host finds nothing
+					}
+				}
+				return f.read(ctx, from, req, w)
+			})
+		}
+		s.awaitStatus("the file to be listed", func(r wire.SwarmReport) bool { return r.Files == 2 })
+
+		for end := time.Now().Add(5 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
+			if now := s.awaitWhole(honest); !slices.Equal(now, holders) {
+				t.Fatal("an honest host has lost its seat")
+			}
+		}
+		s.awaitStatus("the holes to be counted", func(r wire.SwarmReport) bool { return r.SlotsLost == 2 })
+	})
+}
