@@ -13,8 +13,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// Stat reports on the slots of a file. If its content ID has several roots, it
-// reads them in full until it finds the file's own, and reports on that.
+// Stat reports on the slots of a file. If its content ID has several roots, or may
+// have, it reads them in full until it finds the file's own, and reports on that.
 func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 	report, err := ask(ctx, c, wire.Stat, cid)
 	if err != nil || len(report.Roots) == 0 {
@@ -36,7 +36,9 @@ func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 	}
 	// The file is one of the roots that could not be read, or none of them.
 	if slices.ContainsFunc(report.Roots, func(r RootReport) bool { return r.Genuine == nil && r.State != wire.FileLost }) {
-		return FileReport{}, interrupted(ctx, wire.Errorf(Unavailable, "%v has several roots, and none that can be read now is the file's; try again later", cid))
+		return FileReport{}, interrupted(ctx, wire.Errorf(Unavailable, "no root of %v that can be read now is the file's; try again later", cid))
+	} else if report.MayLackRoots && !slices.ContainsFunc(report.Roots, func(r RootReport) bool { return r.Genuine == nil }) {
+		return FileReport{}, wire.Errorf(Unavailable, "the known copies of %v are false, and hosts may hold a true one that is not listed; try again later, or store it again", cid)
 	}
 	report.State = wire.FileLost
 	return report, nil

@@ -37,6 +37,13 @@ func (w Wait) Raises(mark group.Mark) bool {
 	return !w.Over && mark.Generation <= w.Through && mark.Seats > w.Seats
 }
 
+// EndedEarly reports whether a wait is over, and a mark shows that it went by far too
+// few seats, as when the only hosts that it heard had old marks. The margin of a tenth
+// keeps a host with many saved marks from beginning one wait after another.
+func (w Wait) EndedEarly(mark group.Mark) bool {
+	return w.Over && mark.Generation <= w.Through && mark.Seats > w.Seats+w.Seats/10
+}
+
 // maxPast keeps the record under 100 KiB. Hosts hear the present mark every few
 // beats, and one that was away for this many generations costs only a search
 // of the shelves.

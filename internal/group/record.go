@@ -48,6 +48,10 @@ type Record struct {
 	// ChosenBy is the operator whose word alone ruled out some of the group's hosts,
 	// if any. No other operator's store may count on a copy here.
 	ChosenBy *identity.ID
+	// Partial has the offsets, rising, of files that joined the list without being on
+	// every seat. Any k hosts of the group can add such a file, so no store may count on
+	// it, and no host is blamed for failing to rebuild it.
+	Partial []int64
 }
 
 // Seat says who holds one of a group's shelves.
@@ -92,11 +96,17 @@ func (r *Record) Clone() *Record {
 		t := &c.Troubles[i]
 		t.Holes, t.Former = slices.Clone(t.Holes), slices.Clone(t.Former)
 	}
-	c.WriteOffs = slices.Clone(r.WriteOffs)
+	c.WriteOffs, c.Partial = slices.Clone(r.WriteOffs), slices.Clone(r.Partial)
 	for i := range c.WriteOffs {
 		c.WriteOffs[i].Slots = slices.Clone(c.WriteOffs[i].Slots)
 	}
 	return &c
+}
+
+// IsPartial reports whether the file at an offset is among r.Partial.
+func (r *Record) IsPartial(offset int64) bool {
+	_, found := slices.BinarySearch(r.Partial, offset)
+	return found
 }
 
 // IndexOf returns the index of the seat that host holds, or -1.

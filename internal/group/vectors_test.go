@@ -60,7 +60,7 @@ var (
 		},
 		WriteOffs: WriteOffs{{Offset: 4096, Cause: Miscoded, Slots: Indexes{0b1000}}, {Offset: 16384, Cause: Retired, Slots: AllIndexes(4)}},
 
-		Uncommitted: 12_288, ChosenBy: &identity.ID{0x55, 31: 0x66},
+		Uncommitted: 12_288, ChosenBy: &identity.ID{0x55, 31: 0x66}, Partial: []int64{8192},
 	}
 )
 

@@ -43,17 +43,18 @@ type comparison struct {
 	extras  []repair.Extras    // of the shelves that keep more than their lists
 	places  int                // in all of those
 	unread  []catalog.Unlisted // what is recorded of the shelves that could not be compared
-	awaited map[group.ID]bool  // the groups of which it has a shelf that [catalog.Wait] counts
+	shelves []wire.Holding     // all that it named
 	growing bool               // some places should join a list, and may not have yet
 }
 
 // followShelves records what a host's shelves keep beyond the lists, and starts to
 // list what can be. A shelf that cannot be compared holds up no other.
 func (k *Keeper) followShelves(ctx context.Context, h catalog.Host, holdings []wire.Holding) (*comparison, error) {
-	c := &comparison{awaited: map[group.ID]bool{}}
+	c := &comparison{}
 	if h.Standing == wire.Banned && k.givenUp(h) {
 		return c, nil
 	}
+	c.shelves = holdings
 	unread := eachOf(holdings, shelvesAtOnce, func(held wire.Holding) error { return k.compare(ctx, c, h, held) })
 	all, err := k.recordExtras(ctx, h, c)
 	if err == nil && !all {
@@ -95,7 +96,6 @@ func (k *Keeper) compare(ctx context.Context, c *comparison, h catalog.Host, hel
 		} else if owned && shelf.Shown.Sealed { // by another catalog, so it takes no more stores
 			err = k.catalog.Seal(ctx, rec.ID)
 		}
-		held.Generation = shelf.Shown.Label.Mark.Generation
 	}
 
 	c.mu.Lock()
@@ -109,9 +109,6 @@ func (k *Keeper) compare(ctx context.Context, c *comparison, h catalog.Host, hel
 	}
 	if c.places += len(shelf.Kept); len(shelf.Kept) > 0 {
 		c.extras = append(c.extras, shelf)
-	}
-	if held.Generation <= k.catalog.Generation().Wait.Through && k.contentsOf(rec).Files+len(shelf.Kept) > 0 {
-		c.awaited[rec.ID] = true
 	}
 	return nil
 }

@@ -31,18 +31,23 @@ func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vi
 	k.sets.hear(vitals.Set)
 	k.cfg.Self.Trust().Revoke(vitals.Revoked...) // false or old lists change nothing
 	mark, ok := k.openMark(vitals.Mark)
-	if g := k.catalog.Generation(); !ok || g.Knows(mark) && !g.Wait.Raises(mark) {
+	if g := k.catalog.Generation(); !ok || accountsFor(g, mark) && !g.Wait.Raises(mark) {
 		return nil
 	}
 	k.absorbing.Lock()
 	defer k.absorbing.Unlock()
 	if err := k.catalog.Sync(ctx); err != nil {
 		return err
-	} else if k.catalog.Generation().Knows(mark) {
+	} else if accountsFor(k.catalog.Generation(), mark) {
 		return k.catalog.RaiseWait(ctx, mark)
 	}
 	k.log.Warn("the catalog has gone back in time; catching up from the shelves", "host", h.Peer.ID.Short(), "generation", mark.Generation, "revision", mark.Revision)
 	return k.catalog.NewGeneration(ctx, true, wholeOf(mark))
+}
+
+// accountsFor reports whether the catalog has what was written by a mark, or is waiting for it.
+func accountsFor(g catalog.Generation, mark group.Mark) bool {
+	return g.Knows(mark) && !(forgotten(g, mark) && g.Wait.EndedEarly(mark))
 }
 
 // overtaken reports whether a host has heard from a catalog other than this one, as from

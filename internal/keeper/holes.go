@@ -17,7 +17,8 @@ import (
 
 // A rebuilder's word that it could not make a slot only makes the keeper read that
 // file itself. If the file is miscoded, its wrong slots are written off on all seats.
-// If it is sound, the rebuilder is at fault. If it cannot be read, nobody is.
+// If it is sound, the rebuilder is at fault. If it cannot be read, nobody is. Nor is
+// anybody for a partial file, whose only sources may be serving the keeper alone.
 
 var holeChore = &chore{"check a rebuilder's holes", 4}
 
@@ -135,7 +136,7 @@ func (k *Keeper) writeOffMiscoded(ctx context.Context, id group.ID, places group
 	for _, p := range places {
 		spot := group.Spot{Group: id, Offset: p.Offset}
 		k.holes.tried.set(spot)
-		if slots, read := wrong[p.Offset]; read && slots.Count() < rec.Code.N {
+		if slots, read := wrong[p.Offset]; read && slots.Count() < rec.Code.N && !rec.IsPartial(p.Offset) {
 			k.holes.makeable.set(spot)
 		}
 	}

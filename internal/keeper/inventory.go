@@ -37,18 +37,26 @@ func (k *Keeper) startInventory(v *census.View, h *host, now judge.Time) {
 	if w.checked != generation || now.Real < w.nextInventory && h.pulse.Surveyed == generation || now.Real < w.held.until && w.held.generation == generation {
 		return
 	}
+	first := h.pulse.Surveyed != generation
 	if k.do(inventoryChore, record.Num, func(ctx context.Context) error {
 		amiss, compared, err := k.takeInventory(ctx, record)
+		// Seats are counted before a shelf can be handed over, which is not until the
+		// survey is over. But the survey does not wait for the count.
+		if err == nil && v.Surveyed {
+			k.countHeard(ctx, v, record, w, compared.shelves)
+		} else if err == nil {
+			defer k.countHeard(ctx, v, record, w, compared.shelves)
+		}
 		settled := compared != nil && k.settleAll(ctx, record, amiss) == nil && err == nil && !compared.growing
 		k.withWatch(record.Num, w, func(h *host, now judge.Time) {
-			if err == nil && h.pulse.Surveyed != generation && v.Generation.Behind {
+			if err == nil && first && v.Generation.Behind {
 				// The catalog may have forgotten that it fails its readers, and gone
 				// back to seats whose shelves it has since dropped.
 				w.nextVisit = now.Real
 				w.dossier.Hurry()
 			}
 			if err == nil {
-				h.pulse.NoteSurvey(generation, len(compared.awaited))
+				h.pulse.NoteSurvey(generation, 0)
 			}
 			if compared != nil && compared.places > catalog.UnlistedAllowance { // or it could have a megabyte written to etcd every beat
 				w.held = inventoryHold{generation, now.Real + k.deadline.Grace()/2}

@@ -193,6 +193,7 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 		case err == nil && p.Done:
 			return p, nil
 		case refused || err != nil && !k.view.Load().Host(mv.to.Num).Reachable():
+			mv.Obstructed = wire.CodeOf(err) == wire.Conflict
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
 		case time.Since(advanced) > k.deadline.Grace() || repair.Overdue(time.Since(began), patience(), made, mv.Bytes, k.storming() || mv.Margin <= 0):
 			return p, fmt.Errorf("%w: %d of %d bytes in %v", errAbandoned, made, mv.Bytes, time.Since(began).Round(time.Second))

@@ -26,11 +26,11 @@ func (k *Keeper) statRoot(ctx context.Context, _ wire.Caller, req wire.RootReque
 	cid := req.CID
 	indexed := k.catalog.StaysIndexed()
 	complete := len(k.catalog.Find(cid)) == 0 && k.knowsAll(ctx)
-	v, unlisted := k.view.Load(), len(k.catalog.FindUnlisted(cid, 1)) > 0
+	v, unlisted := k.view.Load(), k.catalog.FindUnlisted(cid, 1)
 	copies := k.bestOfEachRoot(v, k.catalog.Find(cid))
 	if !v.Surveyed {
 		return wire.FileReport{}, errNoQuorum // the hosts may yet show that our disk is old, and its seats others'
-	} else if len(copies) == 0 && unlisted {
+	} else if len(copies) == 0 && len(unlisted) > 0 {
 		return wire.FileReport{}, wire.Errorf(wire.Unavailable, "some hosts keep slots of %v, but it is in no packing list, so nothing repairs it; store it again", cid)
 	} else if len(copies) == 0 && complete && indexed() {
 		return wire.FileReport{}, wire.Errorf(wire.NotFound, "the swarm has never stored %v", cid)
@@ -51,7 +51,8 @@ func (k *Keeper) statRoot(ctx context.Context, _ wire.Caller, req wire.RootReque
 	}
 	code := c.record.Code
 	report := wire.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, State: c.state(v), Root: c.place.Entry.Root}
-	if len(copies) > 1 {
+	report.MayLackRoots = !v.Sure || slices.ContainsFunc(unlisted, func(f catalog.Found) bool { return f.Place.Entry.Root != report.Root })
+	if len(copies) > 1 || report.MayLackRoots {
 		others := slices.DeleteFunc(copies, func(other copyOf) bool { return other == c })
 		for _, c := range append([]copyOf{c}, others[:min(len(others), wire.MaxRoots-1)]...) {
 			report.Roots = append(report.Roots, wire.RootReport{Root: c.place.Entry.Root, Size: c.place.Entry.Size, State: c.state(v)})

@@ -90,11 +90,12 @@ func (k *Keeper) hold() time.Duration { return min(k.deadline.Beat(), time.Secon
 
 // copiesOf returns the copies of a file that an operator may count on. It matches the
 // whole entry, root and all, so a false file under the same content ID is never taken
-// for this one. And it leaves out those whose hosts another operator had a say in.
+// for this one. And it leaves out those whose hosts another operator had a say in,
+// and those that hosts may have added to a group of their choice.
 func (k *Keeper) copiesOf(entry slot.Entry, operator identity.ID) []catalog.Found {
 	return slices.DeleteFunc(k.catalog.Find(entry.CID), func(f catalog.Found) bool {
 		rec, ok := k.catalog.Group(f.Group)
-		return f.Place.Entry != entry || ok && rec.ChosenBy != nil && *rec.ChosenBy != operator
+		return f.Place.Entry != entry || ok && (rec.ChosenBy != nil && *rec.ChosenBy != operator || rec.IsPartial(f.Place.Offset))
 	})
 }
 

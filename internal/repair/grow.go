@@ -76,7 +76,8 @@ func with[T comparable](set []T, item T) []T {
 
 // Grow returns the files that join a list, given what its shelves have proved. In rec,
 // each seat gets a hole for those of them that its holder lacks or has failed, and any other
-// shelf that has proved one becomes a source for the hole.
+// shelf that has proved one becomes a source for the hole. A file that some seat has not
+// proved, and that no keeper signed for, is recorded as partial.
 func Grow(rec *group.Record, list group.List, proved []Extras, limit, unixMS int64) group.List {
 	longer := slices.Clone(list)
 	for _, p := range Candidates(rec, list, proved, limit) {
@@ -118,5 +119,30 @@ func Grow(rec *group.Record, list group.List, proved []Extras, limit, unixMS int
 			Dispute(rec, index, shelf.Host, unixMS)
 		}
 	}
+	rec.Partial = slices.Sorted(slices.Values(append(rec.Partial, partial(rec, added, proved).Offsets()...)))
 	return added
+}
+
+// partial returns those of some files that rest on the proofs of only some seats.
+func partial(rec *group.Record, files group.List, proved []Extras) group.List {
+	seats, signed := map[group.Place]group.Indexes{}, map[group.Place]bool{}
+	for _, shelf := range proved {
+		for _, p := range shelf.Signed {
+			signed[p] = true
+		}
+		if index := shelf.Shown.Label.Shelf.Index; rec.Seats[index].Host == shelf.Host {
+			for _, p := range shelf.Kept {
+				indexes := seats[p]
+				indexes.Add(index)
+				seats[p] = indexes
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(files), func(p group.Place) bool { return signed[p] || seats[p].Count() == rec.Code.N })
+}
+
+// onlyPartialHoles reports whether a seat has known holes, and all are of partial files.
+func onlyPartialHoles(rec *group.Record, index int) bool {
+	holes := TroubleOf(rec, index).Holes
+	return len(holes) > 0 && !slices.ContainsFunc(holes, func(offset int64) bool { return !rec.IsPartial(offset) })
 }

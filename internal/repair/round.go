@@ -113,7 +113,7 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 	}
 	holder := r.host(need.Holder)
 	// Holes are the holder's to fill, and nobody else's if too few slots are left.
-	if need.Reason != Holed || need.Margin >= 0 && r.holderHasFailed(need) {
+	if need.Reason != Holed || need.Margin >= 0 && r.holderHasFailed(need, rec) {
 		if mv, exists := r.elsewhere(need, rec, begun); exists || need.Reason == Misplaced {
 			return mv
 		}
@@ -182,9 +182,14 @@ func (r *round) failing(h placement.Host, need Need) bool {
 // it has tried in vain, or has been too busy to for two graces of calm. In a storm
 // it is the keepers that keep it busy. Nor does the time count in which it is out of
 // reach: the fault may be the keeper's, and a silence is judged on its own.
-func (r *round) holderHasFailed(need Need) bool {
+//
+// The hosts that added a partial file may serve it to their own rebuilders alone, to
+// get more seats. So a holder keeps its seat, unless its shelf has no place for that file.
+func (r *round) holderHasFailed(need Need, rec *group.Record) bool {
 	past := r.past(need)
-	if past.blame >= maxBlame {
+	if onlyPartialHoles(rec, need.Shelf.Index) {
+		return past.obstructed == need.Holder
+	} else if past.blame >= maxBlame {
 		return true
 	}
 	if past.until.IsZero() {

@@ -247,6 +247,9 @@ type FileReport struct {
 	// is reported on, and then the oldest, up to [MaxRoots] in all.
 	Roots     []RootReport `json:"roots,omitempty"`
 	MoreRoots int          `json:"more_roots,omitempty"`
+	// MayLackRoots means that hosts may hold a root that is in no packing list. Roots
+	// is then given even if there is only one.
+	MayLackRoots bool `json:"may_lack_roots,omitempty"`
 }
 
 // The states of a file.
