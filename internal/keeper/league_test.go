@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
@@ -118,11 +119,85 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 		}
 		s.awaitStatus("the file to be listed", func(r wire.SwarmReport) bool { return r.Files == 2 })
 
-		for end := time.Now().Add(5 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
-			if now := s.awaitWhole(honest); !slices.Equal(now, holders) {
-				t.Fatal("an honest host has lost its seat")
-			}
-		}
+		s.wantSeatsKept(honest, holders)
 		s.awaitStatus("the holes to be counted", func(r wire.SwarmReport) bool { return r.SlotsLost == 2 })
 	})
+}
+
+// An operator's abandoned slot is on an honest host, and the others list a file in its place.
+func TestHostsCannotTakeASeatWithAFileThatHasNoPlaceOnItsShelf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		honest := s.put(1000)
+		holders, last := s.awaitWhole(honest), s.code.N-1
+		abandoned, offer := s.offer(random(1000))
+		s.upload(abandoned, offer.Ticket, offer.Hosts, last)
+		s.failToCommit(offer)
+		s.plant(s.newFile(1000), offer.ID.Group, offer.ID.Offset, holders)
+		s.awaitStatus("the file to be listed", func(r wire.SwarmReport) bool { return r.Files == 2 })
+
+		s.wantSeatsKept(honest, holders)
+		s.awaitStatus("the hole to be counted", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
+	})
+}
+
+// wantSeatsKept fails if a file's holders change in the next five deadlines.
+func (s *swarm) wantSeatsKept(f file, holders []*node) {
+	s.Helper()
+	for end := time.Now().Add(5 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
+		if !slices.Equal(s.awaitWhole(f), holders) {
+			s.Fatal("an honest host has lost its seat")
+		}
+	}
+}
+
+// It takes k hosts to add places to a listed file, and one must not pass for k.
+func TestOneHostCannotAddPlacesToAListedFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		victim := s.put(1000)
+		s.claimEmptyCopy(victim, s.awaitWhole(victim)[0], s.code.K)
+		found, err := wire.Lookup.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), wire.LookupRequest{CIDs: []slot.ContentID{victim.cid}, Fresh: true})
+		if s.must(err); len(found[0].Locations) != 1 {
+			t.Fatalf("the file has %d locations", len(found[0].Locations))
+		}
+	})
+}
+
+func TestAFalseEntryWithAFilesRootDoesNotMakeItLost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		other := s.put(ownGroup)
+		time.Sleep(time.Second) // so that the false entry is the older
+		victim := s.put(ownGroup)
+		for _, h := range s.awaitWhole(other)[:s.code.K] {
+			s.claimEmptyCopy(victim, h, 1)
+		}
+		if report, err := s.client.Stat(t.Context(), victim.cid); err != nil || report.State != wire.FileWhole {
+			t.Fatalf("stat says %q, %v", report.State, err)
+		}
+	})
+}
+
+// claimEmptyCopy has a host say, some times over, that each of its shelves keeps a copy
+// of f with no bytes: once under f's root, and once under another.
+func (s *swarm) claimEmptyCopy(f file, h *node, times int) {
+	entry, _ := s.encode(f.data)
+	entry.Size = 0
+	claims := group.List{{Offset: 1 << 30, Entry: entry}, {Offset: 1 << 30, Entry: entry}}
+	claims[1].Entry.Root[0]++
+	liar := s.putFrontOn(h)
+	wire.Inventory.Handle(liar.Server, func(ctx context.Context, _ wire.Caller, _ wire.None) ([]wire.Holding, error) {
+		holdings, err := wire.Inventory.Do(ctx, liar.client, liar.real, wire.None{})
+		for i := range holdings {
+			holdings[i].Unlisted = len(claims)
+		}
+		return holdings, err
+	})
+	wire.Describe.Handle(liar.Server, func(ctx context.Context, _ wire.Caller, id group.ShelfID) (wire.Description, error) {
+		d, err := wire.Describe.Do(ctx, liar.client, liar.real, id)
+		d.Unlisted = slices.Repeat(claims, times)
+		return d, err
+	})
+	time.Sleep(2 * time.Duration(s.deadline)) // for the shelves to be sealed, and an inventory
 }
