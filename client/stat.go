@@ -27,7 +27,7 @@ func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 		}
 	}
 	for i, r := range report.Roots {
-		if is, read := genuine[r.Root]; read {
+		if is, read := genuine[rootAndSize{r.Root, r.Size}]; read {
 			report.Roots[i].Genuine = &is
 		}
 	}
@@ -44,24 +44,32 @@ func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 	return report, nil
 }
 
+// rootAndSize tells apart the entries in a report. Hosts can name one that borrows a
+// file's root, and its being false says nothing of the file.
+type rootAndSize struct {
+	root Root
+	size int64
+}
+
 // authenticateRoots reads the copies under a content ID until one is genuine. It
 // returns what it learned of each root, and the genuine one, if it was found.
-func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine map[Root]bool, found Root) {
-	genuine = map[Root]bool{}
+func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine map[rootAndSize]bool, found Root) {
+	genuine = map[rootAndSize]bool{}
+	refuted := map[slot.Entry]bool{}
 	for page := c.turnPage(ctx, cid, nil); ; {
 		loc, ok := c.takeLocation(ctx, cid, &page)
 		if !ok {
 			return genuine, Root{}
 		}
-		root := loc.Place.Entry.Root
-		if _, read := genuine[root]; read {
+		entry := loc.Place.Entry
+		if refuted[entry] {
 			continue
 		}
 		if err := c.authenticate(ctx, loc); err == nil {
-			genuine[root] = true
-			return genuine, root
+			genuine[rootAndSize{entry.Root, entry.Size}] = true
+			return genuine, entry.Root
 		} else if errors.Is(err, gather.ErrFalse) {
-			genuine[root] = false
+			genuine[rootAndSize{entry.Root, entry.Size}], refuted[entry] = false, true
 		}
 	}
 }

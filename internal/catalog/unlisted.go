@@ -112,14 +112,14 @@ func (c *Catalog) UnlistedHosts() (nums []group.HostNum) {
 	return nums
 }
 
-// FindUnlisted returns the places where at least so many shelves are recorded to keep
+// FindUnlisted returns the places where at least so many hosts are recorded to keep
 // a file, oldest first. A file leaves these records only after it has been listed, so
 // a caller that must not miss it calls this before [Catalog.Find].
-func (c *Catalog) FindUnlisted(cid slot.ContentID, shelves int) (found []Found) {
+func (c *Catalog) FindUnlisted(cid slot.ContentID, hosts int) (found []Found) {
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	for f, n := range c.state.unlisted.byFile[cid] {
-		if n >= shelves {
+		if n >= hosts {
 			found = append(found, f)
 		}
 	}
@@ -130,7 +130,7 @@ func (c *Catalog) FindUnlisted(cid slot.ContentID, shelves int) (found []Found) 
 type unlistedFiles struct {
 	byHost      map[group.HostNum]versioned[unlistedRecord]
 	byGroup     map[group.ID][]Unlisted
-	byFile      map[slot.ContentID]map[Found]int // how many shelves keep it there
+	byFile      map[slot.ContentID]map[Found]int // how many hosts keep it there
 	places, cut int
 }
 
@@ -163,9 +163,14 @@ func (x *unlistedFiles) count(r unlistedRecord, sign int) {
 	if x.places += sign * r.places(); r.Cut {
 		x.cut += sign
 	}
+	counted := map[Found]bool{} // a host counts once, however often it names a place
 	for _, u := range r.Shelves {
 		for _, p := range u.Places {
 			cid, f := p.Entry.CID, Found{u.Shelf.Group, p}
+			if counted[f] {
+				continue
+			}
+			counted[f] = true
 			if x.byFile[cid] == nil {
 				x.byFile[cid] = map[Found]int{}
 			}

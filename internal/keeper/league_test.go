@@ -133,11 +133,14 @@ func TestHostsCannotTakeASeatWithAFileThatHasNoPlaceOnItsShelf(t *testing.T) {
 		abandoned, offer := s.offer(random(1000))
 		s.upload(abandoned, offer.Ticket, offer.Hosts, last)
 		s.failToCommit(offer)
-		s.plant(s.newFile(1000), offer.ID.Group, offer.ID.Offset, holders)
+		planted := s.newFile(1000)
+		s.plant(planted, offer.ID.Group, offer.ID.Offset, holders)
 		s.awaitStatus("the file to be listed", func(r wire.SwarmReport) bool { return r.Files == 2 })
 
 		s.wantSeatsKept(honest, holders)
 		s.awaitStatus("the hole to be counted", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
+		s.putAgain(planted)
+		s.awaitStatus("the copy to be retired", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
 	})
 }
 

@@ -30,9 +30,10 @@ type move struct {
 }
 
 var (
-	errCalledOff = errors.New("the seat needs no new shelf")
-	errHoles     = errors.New("the shelf still has holes")
-	errAbandoned = errors.New("the new host did not finish")
+	errCalledOff  = errors.New("the seat needs no new shelf")
+	errHoles      = errors.New("the shelf still has holes")
+	errAbandoned  = errors.New("the new host did not finish")
+	errPlaceTaken = errors.New("the holder keeps another slot in the place of a hole")
 )
 
 // move adds before it drops: the new host rebuilds the shelf and proves it, and
@@ -192,8 +193,9 @@ func (k *Keeper) awaitRebuild(ctx context.Context, mv *move) (wire.Progress, err
 		switch {
 		case err == nil && p.Done:
 			return p, nil
+		case wire.CodeOf(err) == wire.Conflict && mv.inPlace():
+			return p, fmt.Errorf("%w: %v", errPlaceTaken, err)
 		case refused || err != nil && !k.view.Load().Host(mv.to.Num).Reachable():
-			mv.Obstructed = wire.CodeOf(err) == wire.Conflict
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
 		case time.Since(advanced) > k.deadline.Grace() || repair.Overdue(time.Since(began), patience(), made, mv.Bytes, k.storming() || mv.Margin <= 0):
 			return p, fmt.Errorf("%w: %d of %d bytes in %v", errAbandoned, made, mv.Bytes, time.Since(began).Round(time.Second))

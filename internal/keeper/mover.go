@@ -181,7 +181,7 @@ func endingOf(err error) repair.Ending {
 		return repair.CalledOff
 	case errors.Is(err, errFalseHoles):
 		return repair.Refuted
-	case errors.Is(err, errHoles):
+	case errors.Is(err, errHoles) || errors.Is(err, errPlaceTaken):
 		return repair.Unhealed
 	case errors.Is(err, errAbandoned):
 		return repair.Abandoned

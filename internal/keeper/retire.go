@@ -13,11 +13,12 @@ import (
 
 var retireChore = &chore{"retire dead copies", 8}
 
-// startRetiring looks, twice in a grace, into each group that may have a lost file.
+// startRetiring looks, twice in a grace, into each group that may have a lost file,
+// or a partial one that its holders have had time to fill in.
 func (k *Keeper) startRetiring(needs []repair.Need) {
 	for _, need := range needs {
 		id := need.Shelf.Group
-		if need.Margin >= 0 || time.Since(k.retiring.get(id)) < k.deadline.Grace()/2 {
+		if need.Margin >= 0 && !k.staysPartial(need) || time.Since(k.retiring.get(id)) < k.deadline.Grace()/2 {
 			continue
 		}
 		if k.begin(retireChore, id, func(ctx context.Context) error {
@@ -27,6 +28,14 @@ func (k *Keeper) startRetiring(needs []repair.Need) {
 			return
 		}
 	}
+}
+
+func (k *Keeper) staysPartial(need repair.Need) bool {
+	if need.Reason != repair.Holed || time.Since(time.UnixMilli(need.SinceMS)) < 2*k.deadline.Grace() {
+		return false
+	}
+	rec, ok := k.catalog.Group(need.Shelf.Group)
+	return ok && repair.OnlyPartialHoles(rec, need.Shelf.Index)
 }
 
 // retireDeadCopies stops the repair of a group's lost files that have been stored
@@ -40,9 +49,10 @@ func (k *Keeper) retireDeadCopies(ctx context.Context, id group.ID) error {
 		return errNoList
 	}
 	var offs []group.WriteOff
-	for _, p := range repair.Unreadable(rec, list, repair.Needs(rec, k.view.Load().Holder)) {
+	for _, p := range repair.Retirable(rec, list, repair.Needs(rec, k.view.Load().Holder)) {
 		proving, cancel := context.WithTimeout(ctx, k.patience())
-		if slices.ContainsFunc(k.copiesOf(p.Entry, identity.ID{}), func(c catalog.Found) bool { return k.allWhole(proving, c.Group, group.List{c.Place}) }) && !k.provesK(ctx, rec, p) {
+		if slices.ContainsFunc(k.copiesOf(p.Entry, identity.ID{}), func(c catalog.Found) bool { return k.allWhole(proving, c.Group, group.List{c.Place}) }) &&
+			(repair.PartialWithHoles(rec, p.Offset) || !k.provesK(ctx, rec, p)) {
 			offs = append(offs, group.WriteOff{Offset: p.Offset, Cause: group.Retired, Slots: group.AllIndexes(rec.Code.N)})
 		}
 		cancel()

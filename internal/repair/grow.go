@@ -141,8 +141,13 @@ func partial(rec *group.Record, files group.List, proved []Extras) group.List {
 	return slices.DeleteFunc(slices.Clone(files), func(p group.Place) bool { return signed[p] || seats[p].Count() == rec.Code.N })
 }
 
-// onlyPartialHoles reports whether a seat has known holes, and all are of partial files.
-func onlyPartialHoles(rec *group.Record, index int) bool {
+// PartialWithHoles reports whether a file is partial, and some seat still lacks it.
+func PartialWithHoles(rec *group.Record, offset int64) bool {
+	return rec.IsPartial(offset) && slices.ContainsFunc(rec.Troubles, func(t group.Trouble) bool { return slices.Contains(t.Holes, offset) })
+}
+
+// OnlyPartialHoles reports whether a seat has known holes, and all are of partial files.
+func OnlyPartialHoles(rec *group.Record, index int) bool {
 	holes := TroubleOf(rec, index).Holes
 	return len(holes) > 0 && !slices.ContainsFunc(holes, func(offset int64) bool { return !rec.IsPartial(offset) })
 }

@@ -52,9 +52,6 @@ type Move struct {
 	Claimed bool
 	// Leftover is another shelf of the group, which the host must hand over first.
 	Leftover *group.ShelfID
-	// Obstructed is set before a move ends if its host's shelf keeps another slot in
-	// the place of one that it was to make.
-	Obstructed bool
 
 	released bool
 	began    time.Time
@@ -77,8 +74,7 @@ type setback struct {
 	until time.Time
 	hosts []group.HostNum // the last maxFailed that failed
 
-	missed     time.Time     // the last round, if the holder was out of reach in it
-	obstructed group.HostNum // the last whose move was [Move.Obstructed]
+	missed time.Time // the last round, if the holder was out of reach in it
 }
 
 // past returns the setbacks that bear on a need. A new loss starts with none:
@@ -238,9 +234,7 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	case CalledOff:
 		return s.count
 	}
-	if s.count++; mv.Obstructed {
-		s.obstructed = mv.To
-	}
+	s.count++
 	wait := backoff(p.deadline, s.count)
 	switch hostsFault := how == Abandoned || how == Refuted; {
 	case hostsFault && !slices.Contains(s.hosts, mv.To):

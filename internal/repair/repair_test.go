@@ -200,7 +200,7 @@ func TestTheMarginIsThatOfTheWeakestFileThatCanBeSaved(t *testing.T) {
 		}
 	}
 	list := group.List{{Offset: 0}, {Offset: 1}, {Offset: 2}}
-	if got := Unreadable(rec, list, Needs(rec, goneUpTo(2, 0))); !slices.Equal(got, list[:1]) {
+	if got := Retirable(rec, list, Needs(rec, goneUpTo(2, 0))); !slices.Equal(got, list[:1]) {
 		t.Errorf("unreadable: %v", got)
 	}
 }

@@ -112,8 +112,9 @@ func (r *round) plan(need Need, begun group.HostNum) *Move {
 		return nil
 	}
 	holder := r.host(need.Holder)
-	// Holes are the holder's to fill, and nobody else's if too few slots are left.
-	if need.Reason != Holed || need.Margin >= 0 && r.holderHasFailed(need, rec) {
+	// Holes are the holder's to fill, and nobody else's if too few slots are left. Nor
+	// if they are of partial files, which other hosts may have added so that it would fail.
+	if need.Reason != Holed || need.Margin >= 0 && !OnlyPartialHoles(rec, need.Shelf.Index) && r.holderHasFailed(need) {
 		if mv, exists := r.elsewhere(need, rec, begun); exists || need.Reason == Misplaced {
 			return mv
 		}
@@ -182,14 +183,9 @@ func (r *round) failing(h placement.Host, need Need) bool {
 // it has tried in vain, or has been too busy to for two graces of calm. In a storm
 // it is the keepers that keep it busy. Nor does the time count in which it is out of
 // reach: the fault may be the keeper's, and a silence is judged on its own.
-//
-// The hosts that added a partial file may serve it to their own rebuilders alone, to
-// get more seats. So a holder keeps its seat, unless its shelf has no place for that file.
-func (r *round) holderHasFailed(need Need, rec *group.Record) bool {
+func (r *round) holderHasFailed(need Need) bool {
 	past := r.past(need)
-	if onlyPartialHoles(rec, need.Shelf.Index) {
-		return past.obstructed == need.Holder
-	} else if past.blame >= maxBlame {
+	if past.blame >= maxBlame {
 		return true
 	}
 	if past.until.IsZero() {

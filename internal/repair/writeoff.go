@@ -45,9 +45,10 @@ func owedAmong(rec *group.Record, index int, offsets []int64) []int64 {
 	return slices.DeleteFunc(slices.Clone(offsets), func(offset int64) bool { return WrittenOff(rec, index, offset) })
 }
 
-// Unreadable returns the files of a group that have lost more than n-k slots, and
-// are still being repaired. The needs are the group's.
-func Unreadable(rec *group.Record, list group.List, needs []Need) group.List {
+// Retirable returns the files of a group that are still being repaired, and may never
+// be whole: they have lost more than n-k slots, or are partial and have holes. The needs
+// are the group's.
+func Retirable(rec *group.Record, list group.List, needs []Need) group.List {
 	shelves, holes := 0, map[int64]int{}
 	for _, need := range needs {
 		if need.Reason == Lost {
@@ -59,6 +60,7 @@ func Unreadable(rec *group.Record, list group.List, needs []Need) group.List {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(list), func(p group.Place) bool {
-		return shelves+holes[p.Offset] <= rec.Code.N-rec.Code.K || rec.WriteOffs.Of(p.Offset).Count() == rec.Code.N
+		dead := shelves+holes[p.Offset] > rec.Code.N-rec.Code.K || PartialWithHoles(rec, p.Offset)
+		return !dead || rec.WriteOffs.Of(p.Offset).Count() == rec.Code.N
 	})
 }
