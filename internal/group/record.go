@@ -49,8 +49,8 @@ type Record struct {
 	// if any. No other operator's store may count on a copy here.
 	ChosenBy *identity.ID
 	// Partial has the offsets, rising, of files that joined the list without being on
-	// every seat. Any k hosts of the group can add such a file, so no store may count on
-	// it, and no host is blamed for failing to rebuild it.
+	// every seat, other than in a recovery. Any k hosts of the group can add such a file, so
+	// no store may count on it, and no host is blamed for failing to rebuild it.
 	Partial []int64
 }
 

@@ -129,6 +129,9 @@ func (k *Keeper) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID)
 	}
 	// A host may have thousands of shelves, so nothing here refers to a whole list.
 	shelf := repair.Extras{Host: h.Num, Shown: d, Kept: d.Kept().Without(list)}
+	if g := k.catalog.Generation(); !g.Wait.Over {
+		shelf.Recovered = forgotten(g, d.Label.Mark)
+	}
 	if d.Sealed && !d.SealerRemoved {
 		shelf.Signed = d.Places.Without(list)
 	}

@@ -144,6 +144,22 @@ func TestHostsCannotTakeASeatWithAFileThatHasNoPlaceOnItsShelf(t *testing.T) {
 	})
 }
 
+// Such a file may have been acknowledged, so its holders get no allowance.
+func TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotMendIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		s.keeper.stop()
+		liar := s.putFrontOn(holders[0])
+		wire.Prove.Handle(liar.Server, func(_ context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
+			return wire.Answer{Proofs: make([][]byte, len(c.Offsets))}, nil
+		})
+		s.loseCatalog()
+		s.awaitWhole(f, holders[0])
+	})
+}
+
 // wantSeatsKept fails if a file's holders change in the next five deadlines.
 func (s *swarm) wantSeatsKept(f file, holders []*node) {
 	s.Helper()

@@ -22,6 +22,9 @@ type Extras struct {
 	// Signed are the files on a packing list of the shelf's own, which a keeper signed
 	// in a history that this catalog does not have.
 	Signed group.List
+	// Recovered means that the catalog is still finding out what it has lost, and the shelf
+	// is from that time. Its files may have been acknowledged, however few shelves show them.
+	Recovered bool
 }
 
 // Candidates returns the files that may join a list, the best supported first: those
@@ -77,7 +80,7 @@ func with[T comparable](set []T, item T) []T {
 // Grow returns the files that join a list, given what its shelves have proved. In rec,
 // each seat gets a hole for those of them that its holder lacks or has failed, and any other
 // shelf that has proved one becomes a source for the hole. A file that some seat has not
-// proved, and that no keeper signed for, is recorded as partial.
+// proved is recorded as partial, unless a keeper signed for it or it is being recovered.
 func Grow(rec *group.Record, list group.List, proved []Extras, limit, unixMS int64) group.List {
 	longer := slices.Clone(list)
 	for _, p := range Candidates(rec, list, proved, limit) {
@@ -125,10 +128,13 @@ func Grow(rec *group.Record, list group.List, proved []Extras, limit, unixMS int
 
 // partial returns those of some files that rest on the proofs of only some seats.
 func partial(rec *group.Record, files group.List, proved []Extras) group.List {
-	seats, signed := map[group.Place]group.Indexes{}, map[group.Place]bool{}
+	seats, vouched := map[group.Place]group.Indexes{}, map[group.Place]bool{}
 	for _, shelf := range proved {
 		for _, p := range shelf.Signed {
-			signed[p] = true
+			vouched[p] = true
+		}
+		for _, p := range shelf.Kept {
+			vouched[p] = vouched[p] || shelf.Recovered
 		}
 		if index := shelf.Shown.Label.Shelf.Index; rec.Seats[index].Host == shelf.Host {
 			for _, p := range shelf.Kept {
@@ -138,7 +144,7 @@ func partial(rec *group.Record, files group.List, proved []Extras) group.List {
 			}
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(files), func(p group.Place) bool { return signed[p] || seats[p].Count() == rec.Code.N })
+	return slices.DeleteFunc(slices.Clone(files), func(p group.Place) bool { return vouched[p] || seats[p].Count() == rec.Code.N })
 }
 
 // PartialWithHoles reports whether a file is partial, and some seat still lacks it.
