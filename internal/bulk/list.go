@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -81,7 +83,7 @@ type Item struct {
 // List is what a list says.
 type List struct {
 	Items    []Item
-	Unstored []string  // paths that it only records as failures, so that there is nothing to fetch
+	Unstored []string  // paths whose last line records a store that failed, in order
 	Bad      []BadLine // lines that cannot be trusted
 }
 
@@ -93,7 +95,7 @@ type BadLine struct {
 
 // ReadList reads a list in either form, or a mix of the two. A bad line spoils no other.
 func ReadList(r io.Reader) (list List, err error) {
-	lines := bufio.NewReaderSize(r, maxLine)
+	lines, unstored := bufio.NewReaderSize(r, maxLine), map[string]bool{}
 	for n := 1; err == nil; n++ {
 		var line []byte
 		if line, err = lines.ReadSlice('\n'); err != nil && err != io.EOF {
@@ -110,12 +112,14 @@ func ReadList(r io.Reader) (list List, err error) {
 		switch {
 		case bad == nil:
 			list.Items = append(list.Items, item)
+			delete(unstored, item.Path)
 		case errors.Is(bad, errUnstored):
-			list.Unstored = append(list.Unstored, item.Path)
+			unstored[item.Path] = true
 		default:
 			list.Bad = append(list.Bad, BadLine{n, wire.Errorf(wire.Usage, "%v", bad)})
 		}
 	}
+	list.Unstored = slices.Sorted(maps.Keys(unstored))
 	return list, nil
 }
 

@@ -40,7 +40,7 @@ type Store struct {
 	Report func(Result) error
 	// Skipped is told of what is not stored: links and devices in folders, and Except.
 	Skipped func(path string)
-	// Except is the files to pass over: those that Report writes to.
+	// Except is the files to pass over: those that Report writes to, and the config.
 	Except   []fs.FileInfo
 	Progress Progress
 

@@ -76,6 +76,9 @@ func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, i
 	if err != nil {
 		return err
 	}
+	for _, path := range list.Unstored {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping a line for %s: it records a store that failed\n", path)
+	}
 	var failed failures
 	bad := tellBadLines(cmd, list, &failed)
 	bar := showProgress(cmd, &job.Progress, quiet)
@@ -114,9 +117,6 @@ func readList(cmd *cobra.Command, path string) (bulk.List, error) {
 		r = f
 	}
 	list, err := bulk.ReadList(r)
-	for _, path := range list.Unstored {
-		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping a line for %s: it records a store that failed\n", path)
-	}
 	switch {
 	case err != nil || len(list.Items) > 0:
 		return list, err

@@ -50,6 +50,11 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			job := &bulk.Store{Sink: c, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge)}
+			// The config has the operator's key, and may be the only way to the swarm.
+			path, _ := flags.config.path() // The client has just been opened from it.
+			if config, err := os.Stat(path); err == nil {
+				job.Except = append(job.Except, config)
+			}
 			return put(ctx, cmd, job, paths, *listPath, flags.quiet)
 		})
 	}
@@ -58,7 +63,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 
 func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []string, listPath string, quiet bool) error {
 	stdout := regularFile(cmd.OutOrStdout())
-	job.Except = []fs.FileInfo{stdout}
+	job.Except = append(job.Except, stdout)
 	var list *bulk.ListFile
 	if listPath != "" {
 		var err error
@@ -74,7 +79,7 @@ func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []strin
 	defer bar.close()
 	var failed failures
 	job.Skipped = func(path string) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: links, devices and the list itself are not stored\n", path)
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: links, devices, the config and the list itself are not stored\n", path)
 	}
 	job.Report = func(r bulk.Result) error {
 		err := printFile(cmd, r)

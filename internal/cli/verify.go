@@ -28,7 +28,8 @@ the roots, and then one random stripe of each file is read, of at most 256 KiB.
 Any other file is read in full.
 
 It exits 0 only if every slot was proved. A file that lacks some but can be read
-is "failed", and one that cannot be read is "unavailable".`,
+is "failed", and one that cannot be read is "unavailable". A path whose last line
+in the list records a failed store is "failed" too.`,
 		Example: `  holdfast verify --list old-blocks.list`,
 	}
 	config := addConfigFlag(cmd)
@@ -81,6 +82,8 @@ func namedFiles(cmd *cobra.Command, list string, ids []string) (files bulk.List,
 	return files, nil
 }
 
+var errStoreFailed = errors.New("the list says that its store failed: store it again, or delete that line")
+
 func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bulk.List, depth client.Depth) error {
 	items := files.Items
 	stored := make([]client.Stored, len(items))
@@ -88,7 +91,13 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 		stored[i] = client.Stored{CID: item.CID, Root: item.Root}
 	}
 	var failed failures
-	total, slots := int64(len(items))+tellBadLines(cmd, files, &failed), 0
+	total, slots := int64(len(items)+len(files.Unstored))+tellBadLines(cmd, files, &failed), 0
+	for _, path := range files.Unstored {
+		failed.tell(cmd.ErrOrStderr(), path, errStoreFailed, total)
+		if wantsJSON(cmd) { // so that the list that is printed still says so
+			_ = printJSON(cmd, bulk.Result{Path: path, Err: errStoreFailed}) // The command fails in any case.
+		}
+	}
 	for verdict := range c.Verify(ctx, stored, depth) {
 		path := items[0].Path
 		if client.CodeOf(verdict.Err) == client.Denied {
