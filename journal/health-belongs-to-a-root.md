@@ -27,4 +27,4 @@ is paid once. `--proofs-only` refuses to run without roots, since it could pass 
 the roots and reports on the one that is worst off, and the dashboard says that it does not know.
 
 ## Not covered
-`stat` of an ID whose only root is false reports that root's health. `verify` does not pass it.
+`stat` of an ID whose only root is false reports that root's health, unless the catalog may lack a root. `verify` does not pass it.

@@ -25,7 +25,8 @@ Only the choice was built. The figure is one run at 8 of 24, and the one from be
 
 ## What it costs
 If all keepers restart while k or more hosts with over a tenth of the seats are gone for good, misses stay `unavailable` until the admin says so. `status`
-gives the figures and the command. A file whose hosts are all among the last tenth is still denied, and a host can count old labels as seats.
+gives the figures and the command. A file whose hosts are all among the last tenth is still denied. At first a host could also
+count old labels as seats: [attacks by strangers](attacks-by-strangers.md) has that, and the mend.
 
 ## A wrong guess
 We first let a keeper that starts later take the recorded end of the wait as its own. It would then have answered `stat` before it had heard any host.
