@@ -3,7 +3,7 @@
 **Problem.** The rules for lists, bans, write-offs, draws and `put --remove` had been tested only by their authors.
 **Options.** Run the old reproductions again; or also read each rule for a place where a stranger's word still decides, and attack it there.
 **Choice.** Both, as hosts with free keys, as an operator and as a careless user. Each attack that worked became a failing test, and then a rule.
-**Figure.** The old reproductions all fail now. Twelve new attacks worked and are mended; one denied an acknowledged file with a single host.
+**Figure.** None of the old attacks works now. Twelve new attacks worked and are mended; one denied an acknowledged file with a single host.
 
 ## Attacks that worked
 The first ten ran on seven hosts at 2 of 4, in fake time. Their tests are in `keeper/heard_test.go`, `league_test.go` and `roots_test.go`.
@@ -31,6 +31,8 @@ draw a group's honest seats again until it had them, or draw any file that it sa
 |---|---|
 | 193 complaints of the holders of 24 miscoded files, of six sizes, before and after a rebuild | no strike, no conviction, no seat moved |
 | 1,248 challenges and reads by an operator at false offsets, some into its own unfinished upload | the same |
+| 20 of 80 hosts choose their region labels, against five layouts of honest ones; 2,000 draws each | 5.98 to 6.02 of 24 seats, where 6 is fair |
+| `unban` and `end-wait` with a host's, an operator's or a new key | denied |
 | 330 lists, plain and JSON, cut at every third byte, with and without a second run appended | no wrong name or bytes; with the second run, none missing at exit 0 |
 | 13 awkward names (line breaks, backslashes, no UTF-8, a name like a list's line), removed and restored in both forms | all came back |
 | `--remove` with no list, a list on a device or a full disk, a list or a hard link to it inside the folder | nothing was removed without its line, and the list stayed |
@@ -45,7 +47,7 @@ The earlier reproductions, on real processes, one run each, before the mends abo
 | 102 keys claim to build one group's shelves, while 17 of its hosts leave | no slot stayed lost; 240 of 240 read. The keys were newcomers, and showed no order |
 | 24 diskless keys report every slot miscoded, while 8 hosts leave | they got 0 of 816 seats; no lost slot |
 | a host pins its seats by joining again and again | its 13 seats had moved after 10 s |
-| BLIND |
+| 36 keys ignore their keeper, while 3 hosts die (after the mends) | the dead hosts had no seats after 15 s |
 | a lost catalog, with 24 of 48 hosts away | 7 `unavailable` and none `not_found`; then 240 of 240 read. The same after the mends |
 | an operator draws again for its own hosts | 5,000 offers did not get them |
 | 4,000 tiny miscoded files share a group, and 17 hosts leave | 10 of 10 honest files read; 96,000 slots written off, with a warning. Its quota had to be raised, as padding now counts |
@@ -64,6 +66,8 @@ For files that hosts add, one flag for the whole group would let any operator en
 - **That a holder could still be replaced if a partial file had no place on its shelf.** An operator can arrange that with one abandoned upload.
 - **That every file which some seat lacks could be partial.** After a lost catalog, that is any file of an open group with one late host. In 1 of 24 simulated runs
   a staller then kept its hole in an acknowledged file for 53 minutes. What is listed during a recovery is now not partial, which leaves the league that window.
+- **That a seat counted once as soon as a second shelf did not count.** If the older shelf was heard first, it had the seat and counted, and so did the one that
+  displaced it. The test failed in 12 of 30 runs, and now passes 120 of 120. A host that loses a seat during the survey is now counted again.
 
 ## Not attacked
-Rule E, the pause in bans, `unban` and region labels were only read, and their own tests run. What is still open is in the [threat model](../docs/threat-model.md#what-is-not).
+The client's challenge and the pause in bans were only read, and their own tests run. What is still open is in the [threat model](../docs/threat-model.md#what-is-not).

@@ -32,7 +32,7 @@ func FuzzGossip(f *testing.F) {
 		for num := range group.HostNum(2) {
 			r.hosts[num+1] = &host{record: catalog.Host{Num: num + 1, Standing: wire.Good}, keeper: identity.ID{byte(num + 1)}}
 		}
-		r.hear(identity.ID{1}, g.Pulses, 0)
+		r.hear(identity.ID{1}, g.Pulses, 0, false)
 		if len(r.hosts) != 2 || !r.hosts[2].pulseAt.IsZero() {
 			t.Fatalf("a keeper was believed about hosts that are not its own: %+v", g.Pulses)
 		}

@@ -70,7 +70,7 @@ func (k *Keeper) listenToKeepers(v *census.View) {
 			if current {
 				k.roster.hearProved(g.Proved, skew)
 			}
-			if !current || !k.roster.hear(keeper.ID, g.Pulses, skew) {
+			if !current || !k.roster.hear(keeper.ID, g.Pulses, skew, k.view.Load().Surveying()) {
 				g.AsOf = last.AsOf
 			}
 			g.Pulses, g.Proved, g.heard = nil, nil, k.steady()
@@ -93,7 +93,8 @@ func (k *Keeper) lastGossip(from identity.ID) (gossip, bool) {
 
 // hear takes in a keeper's word on those hosts that are indeed its own, and
 // reports whether they all were. Our clock is ahead of that keeper's by skew.
-func (r *roster) hear(from identity.ID, pulses []census.Pulse, skew time.Duration) (all bool) {
+// A host's count of seats heard can fall only during a survey.
+func (r *roster) hear(from identity.ID, pulses []census.Pulse, skew time.Duration, surveying bool) (all bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	all = true
@@ -103,7 +104,7 @@ func (r *roster) hear(from identity.ID, pulses []census.Pulse, skew time.Duratio
 			if p.Standing == wire.Silent && h.pulse.Standing == wire.Silent {
 				p.SilentMS = min(p.SilentMS, h.pulse.SilentMS) // Its keeper may have restarted since.
 			}
-			if h.pulse.Surveyed >= p.Surveyed {
+			if h.pulse.Surveyed > p.Surveyed || h.pulse.Surveyed == p.Surveyed && !surveying {
 				p.NoteSurvey(h.pulse.Surveyed, h.pulse.Shown)
 			}
 			h.pulse, h.pulseAt = p, time.Now().Add(-p.AgeOfVitals)

@@ -34,6 +34,7 @@ func (k *Keeper) countHeard(ctx context.Context, v *census.View, h catalog.Host,
 		return
 	}
 	var heard atomic.Int64
+	seats := k.catalog.ShelfCount(h.Num)
 	undecided := eachOf(holdings, shelvesAtOnce, func(held wire.Holding) error {
 		counts, err := k.countsAsHeard(ctx, v, h, held.Shelf)
 		if counts {
@@ -42,10 +43,20 @@ func (k *Keeper) countHeard(ctx context.Context, v *census.View, h catalog.Host,
 		return err
 	})
 	k.withWatch(h.Num, w, func(h *host, now judge.Time) {
+		w.surveySeats = max(w.surveySeats, seats) // it may have been displaced meanwhile
 		if h.pulse.NoteSurvey(g.Number, int(heard.Load())); undecided != nil {
 			w.nextInventory = min(w.nextInventory, now.Real+k.deadline.Grace()/2)
 		}
 	})
+}
+
+// recountIfDisplaced has a host's seats counted again if it has lost one during a survey.
+// No repair has begun, so a later shelf from before the loss has it, and counts for it.
+// The caller holds the roster's lock.
+func (k *Keeper) recountIfDisplaced(v *census.View, h *host) {
+	if w := h.watch; v.Surveying() && k.catalog.ShelfCount(h.record.Num) < w.surveySeats {
+		h.pulse.Shown, w.surveySeats, w.nextInventory = 0, 0, 0
+	}
 }
 
 // countsAsHeard returns an error if it cannot tell yet.

@@ -38,6 +38,7 @@ type watch struct {
 	nextInventory time.Duration
 	held          inventoryHold
 	seats         int // when it last wanted to shed some
+	surveySeats   int // that it had when it was last counted, in a survey
 	nextVisit     time.Duration
 	witness       identity.ID // a keeper that reached it when we could not
 	returning     bool        // it was gone, and is proving what it still has
@@ -92,6 +93,7 @@ func (k *Keeper) watchHosts(v *census.View) {
 			}
 			w.greeted = true
 		}
+		k.recountIfDisplaced(v, h)
 		retired := h.retired()
 		if w.dossier.Ping(now) {
 			k.startPing(v, h, now)
