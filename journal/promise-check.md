@@ -241,7 +241,7 @@ brief's five promises and all that a client can see of the rest. Most of the thr
 - A host that replaces another during a store is new to the group and must prove its slot, and a client gets only n−k draws. Only the client's side was tried, against a fake keeper.
 - `status` says when placement is looser than it should be.
 
-These still have no check:
+These still had no check then. [docs/promises.md](../docs/promises.md#what-else-is-promised) has the present list.
 
 | promise | what there is |
 |---|---|
@@ -278,9 +278,64 @@ The fault was the check's. A made-up record of that story passes, and fails once
 coarseness excused a real drop: a slot that the swarm let go while the drill erased its neighbour counted as the drill's doing. An erasure now
 names its slots, and excuses those alone. Both stories are among the check's own tests. The seed's record was not kept, so it was not judged again.
 
+## A second reading, after the losses and stalls were mended
+Mending those, and building the simulator, changed about a hundred files of tests and checks. A reader who had written none of it read
+every changed assertion, and the new tests. Where there was doubt, a bug was planted in a copy. Most changes were as strict as before, or
+exactly what the new rules need. The judge had five holes, and seven guards in the product could be removed with no test of their package failing.
+
+### The changes that were in most doubt
+| change | verdict | how we know |
+|---|---|---|
+| `space-back` lets a slot stay if its host had to keep it, and `status` counts it | Right. It also excuses a slot that was never proved if its host restarted, as the rule keeps those too | A host that frees nothing broke it in 4 seeds of 4. A `status` that counts no unlisted slot broke it in 1 of 8 |
+| `liars-caught` accepts a ban that waits | **Too loose:** any other ban would do, even of a key that held nothing. And it had never checked that a ban came in time | Mended. Keepers that pause every ban break it in 2 seeds of 4 |
+| an erasure excuses only the slots that it names (seed 1955) | Stricter. Deleting a whole shelf still excuses that shelf | Its stories fail when the old rule is put back |
+| the test of a trickle went from 1 KiB at 100 bytes a second to 10 KiB at 10, after it failed | The first form was wrong, since a reader gets that file in 6 s. But only the rate had to change | It now tries 1 byte to 1 MiB, and a host that sends 10 bytes a second is caught at every size. At 100 it passes only where a reader with a deadline gets the file |
+| the test of spreading moved from regions to machines | The old one demanded what the rule on labels forbids. But **no test of the keeper was left that used a label** | A keeper that ignored labels passed all of that package's tests. A new one has two hosts of sixteen in a region |
+| the drill runs over a testbed, of processes or simulated | It sees and injects what it did. A fault now draws one more number, so a seed's faults last other times than they did | One seed of processes injected all 36 faults of hosts, liars and clients, and every check had cases |
+| `one-copy` leaves out a try that one of its own hosts spoiled | What the rule needs | Keepers that let a whole crowd send broke it in 4 seeds of 4 |
+| the keeper's and client's tests run on fake time | No assertion or scenario is lost. One test that could skip itself now fails instead | The diff, without its indentation, and the list of tests' names |
+| the test of a boast bounds only the links' part of a cost | As strict for what it is there for | Two planted bugs, both caught |
+
+The same seeds pass without the planted bugs.
+
+### Holes in the judge
+The first two are those of `liars-caught`, above.
+
+| check | what could pass | how we know |
+|---|---|---|
+| `warned`, `counted` | A written-off slot anywhere, with any warning, stood for the warning of an overdue loss, and for lost slots that were not counted | In one seed of processes all 127 reports had some warning, and 109 had given up some slot |
+| `settled` | A catalog that never became sure, since the drill runs `end-wait` before it looks | Planted, it now breaks 4 seeds of 4 |
+| `remembered` | `not_found` from a lost catalog while the file's hosts were only away. A slot on a host that is down is not sound, so the allowance for a file's last slots covered it | Keepers that wait for no seats broke 0 of 16 seeds of `exodus-rollback`. The same records now break 1 |
+
+`kept` also raised one false alarm, in the simulator. It took a slot that the drill had just erased for a second slot on a successor.
+The author of that check read the mend.
+
+### Guards that no test covered
+Each has a test now, which fails without it.
+
+| removed | why nothing failed |
+|---|---|
+| the bound on all of a host's uploads; a label's way to placement | their tests had been changed to follow the new rules, and no longer reached them |
+| a new seed for the client's challenge | a seed of zeros passes every honest test |
+| the client's checks that a ticket, and a duplicate, are of its own file | the lying keepers of its test gave another file's place, but never its entry |
+| the sync of the list before `put --remove` deletes | only the parts were tested |
+| the refusal of a drop during a rebuild | no test ordered one |
+
+The seed of a handover, an operator's share of tickets, the limit on calls back, and a keeper's refusal of a purge that names a listed file
+had no test either, and have one each. So has a power cut
+while a seal frees uploads: the old test restarts before each step, and a restart now keeps every slot. And 12 of the 56 calls were missing from the
+list that is fuzzed, which a test now counts.
+
+### Still loose
+- `space-back` and `counted` compare totals. Slots that `status` counts for another reason can stand in for those that it misses.
+- Once `status` has given up some slot, the judge takes any copy that had too few slots, and was stored again, for retired. It cannot see which was.
+- A host that sends 128 to 512 bytes a second passes its trials, and readers give up on it for all but small files. That is not new. The threat model now says so.
+- One seed in sixteen catches keepers that do not wait for their hosts. The tests of the survey and of rollbacks are the better guard.
+- A squashed commit once undid the mend for a trickle together with its test, so that nothing failed. It was put back seven minutes later.
+
 ## What it cannot see
 - A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn
   that kind of bug into one that lasts.
-- A wrong clock, a power cut, or the scrub: see docs/promises.md.
+- A wrong clock. A power cut and the scrub take the simulator: see docs/promises.md.
 - `one-copy` and `space-back` apply about once a seed, since other faults excuse them. Run `--faults client` for more.
 - A host that garbles only what it sends to rebuilders is `drill storm`'s.
