@@ -108,7 +108,9 @@ func (k *Keeper) countLosses(v *census.View, r *wire.SwarmReport) {
 			undated = undated || need.SinceMS == 0
 		}
 	}
-	noteLoss(r, k.undated.since(undated && v.Surveyed, time.Now()))
+	if since := k.undated.since(undated, time.Now()); v.Surveyed { // Until then their holders may be heard.
+		noteLoss(r, since)
+	}
 	for h := range v.All() {
 		k.countUnwritten(h, r)
 	}
