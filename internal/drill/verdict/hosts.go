@@ -49,7 +49,7 @@ func checkNotRobbed(h *history, f *Finding) {
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
 					c, newer := holdings[holder], holdings[holder+1:next+1]
-					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(newer) && !h.relisted(p, newer) {
+					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
@@ -132,10 +132,11 @@ func (h *history) twinned(older, newer *holding, t record.Time) bool {
 	return h.catalogLost(both)
 }
 
-// movedByCopy reports whether a second copy of the keepers may have ordered one of
-// some shelves. It fills the seats that its own catalog has as vacant.
-func (h *history) movedByCopy(newer []*holding) bool {
-	return slices.ContainsFunc(newer, func(c *holding) bool { return h.under(h.keepers[0], record.Copied).Prolong(h.grace).Touches(c.came) })
+// movedByCopy reports whether a second copy of the keepers may have had a shelf handed
+// over, or ordered one of the newer ones. It fills the seats that its own catalog has as vacant.
+func (h *history) movedByCopy(c *holding, newer []*holding) bool {
+	copied := h.under(h.keepers[0], record.Copied).Prolong(h.grace)
+	return copied.Touches(c.went) || slices.ContainsFunc(newer, func(c *holding) bool { return copied.Touches(c.came) })
 }
 
 // relisted reports whether one of some shelves came just as a file that a lost catalog

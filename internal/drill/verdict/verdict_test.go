@@ -502,6 +502,8 @@ var cases = []struct {
 	}},
 	{"moved as a lost catalog could first list the file again", "", func(s *story) { s.unlistedUntil(19).moved(21) }},
 	{"or over a grace later", "not-robbed", func(s *story) { s.unlistedUntil(17).moved(21) }},
+	{"moved after the copy had it handed over", "", func(s *story) { s.handedOverBefore(true) }},
+	{"or with no copy", "not-robbed", func(s *story) { s.handedOverBefore(false) }},
 	{"moved because its host is leaving", "", func(s *story) {
 		s.fault("a", 15, forGood, record.Leaving)
 		s.moved(21)
@@ -708,6 +710,18 @@ func (s *story) tryInVain(groups ...string) {
 		s.place("new", group, 20, "a", "b", "c")
 	}
 	s.store("new", "", 20, failed(record.Unavailable))
+}
+
+// handedOverBefore has a hand its slot to e, which never gets the seat, and d get that later.
+func (s *story) handedOverBefore(copied bool) {
+	if copied {
+		s.fault("k", 15, 20, record.Copied)
+	}
+	s.place("file", "g", 5, "e")
+	s.seats(19, "a", "b", "c")
+	s.lose("a", 0, 20)
+	s.gain("d", 0, 40)
+	s.seats(41, "d", "b", "c")
 }
 
 // erased has a's slot erased at 20 s, and rebuilt on d.
