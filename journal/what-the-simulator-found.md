@@ -34,4 +34,5 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | A copy was not repaired once its hosts came back (`repaired`) | The file had been stored again meanwhile, and the copy retired | The new copy is judged instead | judge |
 | Honest hosts lost seats to a copy of the keepers, and to a lost catalog that had just listed their file again (`not-robbed`) | Each filled seats that it had as vacant. No file came nearer to loss | Both are lawful moves | judge |
 | A power cut took a slot from the trash (`trash`) | It had been rebuilt on a disk whose syncs failed, and was never seated | Such a slot may be lost | judge |
+| `status` warned of a loss 47 minutes after the catalog was lost (`warned`) | A vacant seat was dated from the end of the survey, which a slow host put off for 20 minutes | It is dated from when the keeper first saw it. A keeper's restart still resets that | product |
 | A host that stalled on proofs kept its hole in an acknowledged file for 53 minutes (`repaired`, `liars-caught`) | A new rule, not yet merged, moved no seat for a file that only some seats had proved. After a lost catalog that can be any file of an open group | The rule leaves out what is listed in a recovery | product |
