@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.uber.org/zap"
 
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -21,4 +22,11 @@ func (n *Node) RaiseNoSpace(ctx context.Context) error {
 	n.mu.Unlock()
 	_, err := server.etcd.Alarm(ctx, &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_ACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: uint64(server.etcd.MemberID())})
 	return err
+}
+
+// FailToWrite is what a goroutine of etcd's does when the disk refuses a write.
+func (n *Node) FailToWrite(cause error) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	go n.server.etcd.Logger().Fatal("failed to commit tx", zap.Error(cause))
 }
