@@ -24,7 +24,8 @@ type database struct {
 	mu sync.RWMutex // held for reading while db is in use
 	db *pebble.DB   // nil if closed
 
-	dirty atomic.Bool // there are writes to flush
+	dirty  atomic.Bool // there are writes to flush
+	failed atomic.Bool // Pebble has given up, and may not be used again, even to close it
 }
 
 // write sets a key. With no value it deletes it.
@@ -93,6 +94,9 @@ func (d *database) wipe() error {
 }
 
 func (d *database) close() (err error) {
+	if d.failed.Load() {
+		return d.lock.Close()
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.db != nil {
@@ -101,12 +105,19 @@ func (d *database) close() (err error) {
 	return errors.Join(err, d.lock.Close())
 }
 
-func (d *database) use(f func(*pebble.DB) error) error {
+func (d *database) use(f func(*pebble.DB) error) (err error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	if d.db == nil {
+	if d.db == nil || d.failed.Load() {
 		return errClosed
 	}
+	defer func() { // Pebble panics when it cannot write its log.
+		if r := recover(); r != nil {
+			d.failed.Store(true)
+			d.log.Error("the catalog cannot be saved; see to the keeper's disk and restart it", "err", r)
+			err = errClosed
+		}
+	}()
 	return f(d.db)
 }
 

@@ -88,7 +88,7 @@ func (c *Catalog) reannounce(ctx context.Context) error {
 // self returns what the other keepers should know of this one.
 func (c *Catalog) self(session uint64) Keeper {
 	why, _ := c.resting.Load().(string)
-	return Keeper{Peer: c.opts.Self, Session: session, Resting: why, Unsteady: unsteady(c.opts.Deadline, c.starts(), time.Now())}
+	return Keeper{Peer: c.opts.Self, Session: session, Resting: why, Unsteady: c.Unsteady()}
 }
 
 func announce(self Keeper) clientv3.Op {
@@ -103,6 +103,9 @@ const unsteadyAt = 3
 func (c *Catalog) starts() []int64 {
 	return read(c, func(s *state) []int64 { return s.starts[c.opts.Self.ID] })
 }
+
+// Unsteady is [Keeper.Unsteady] for this keeper, whether or not it has a session.
+func (c *Catalog) Unsteady() bool { return unsteady(c.opts.Deadline, c.starts(), time.Now()) }
 
 // unsteady reports whether a keeper has begun too many sessions, and has yet to
 // hold the last of them for two graces: time enough to find a host gone and repair it.

@@ -123,7 +123,11 @@ func (k *Keeper) tellTrouble(context.Context, wire.Caller, wire.None) (string, e
 // whyNoSession puts the keeper's own trouble first: a disk that hangs looks, to
 // etcd's client, like a lost quorum.
 func (k *Keeper) whyNoSession() string {
-	return cmp.Or(k.fitness.reason(), cmp.Or(k.catalog.WriteError(), error(errNoQuorum)).Error())
+	why := cmp.Or(k.fitness.reason(), cmp.Or(k.catalog.WriteError(), error(errNoQuorum)).Error())
+	if k.catalog.Unsteady() {
+		return keepsRestarting + "; " + why
+	}
+	return why
 }
 
 // absentKeepers leaves out those that may only be restarting.

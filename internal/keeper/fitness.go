@@ -129,6 +129,8 @@ func (k *Keeper) trouble(v *census.View) string {
 		return fmt.Sprintf("it has run out of descriptors or memory (%v)", callErr)
 	case diskErr != nil:
 		return fmt.Sprintf("its disk is full or failing (%v)", diskErr)
+	case k.memberFailure() != nil:
+		return fmt.Sprintf("its etcd has stopped (%v)", k.memberFailure())
 	case v.Session == 0:
 		return ""
 	case blind:
@@ -209,10 +211,12 @@ func working(keepers []catalog.Keeper) []identity.ID {
 	return ids
 }
 
+const keepsRestarting = "it keeps restarting, or losing its session"
+
 // restingReason returns why a keeper's work should go to others, if it should.
 func restingReason(keeper catalog.Keeper) string {
 	if keeper.Resting == "" && keeper.Unsteady {
-		return "it keeps restarting, or losing its session"
+		return keepsRestarting
 	}
 	return keeper.Resting
 }

@@ -68,6 +68,7 @@ type Keeper struct {
 	log      *slog.Logger
 	client   *wire.Client
 	catalog  *catalog.Catalog
+	member   *quorum.Node // nil unless it is one
 	sets     *setStore
 	started  time.Time
 
@@ -156,17 +157,16 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 		Dir: filepath.Join(k.cfg.DataDir, "etcd"), Self: k.cfg.Self, Client: members,
 		Members: k.cfg.Members, Listen: k.cfg.Source, Deadline: k.deadline, Log: k.log,
 	}
-	var member *quorum.Node
 	if slices.ContainsFunc(k.cfg.Members, func(m quorum.Member) bool { return m.Peer.ID == k.id() }) {
 		var err error
-		if member, err = quorum.New(agreement); err != nil {
+		if k.member, err = quorum.New(agreement); err != nil {
 			return err
 		}
-		member.Register(server)
+		k.member.Register(server)
 	}
 	etcd := k.cfg.Etcd
 	if etcd == nil {
-		client, err := quorum.Dial(agreement, member)
+		client, err := quorum.Dial(agreement, k.member)
 		if err != nil {
 			return err
 		}
@@ -187,8 +187,9 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	k.chores.init(ctx)
 	defer k.chores.wait()
 	k.handle(server)
-	if member != nil {
-		g.Go(func() error { return member.Run(ctx) })
+	if k.member != nil {
+		g.Go(func() error { return k.member.Run(ctx) })
+		g.Go(func() error { return k.exitOnceMended(ctx) })
 	}
 	g.Go(func() error { return k.catalog.Run(ctx) })
 	g.Go(func() error { return server.Serve(ctx, door{l, k.wary}) })

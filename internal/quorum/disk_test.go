@@ -61,7 +61,7 @@ func TestACrashInASwapLeavesTheOldDiskOrTheNew(t *testing.T) {
 func TestAFullDiskIsNotTakenForADamagedOne(t *testing.T) {
 	giveUp := func(cause error) (err error) {
 		defer contain(&err)
-		etcdLogger(slog.New(slog.DiscardHandler)).Fatal("failed to read WAL, cannot be repaired", zap.Error(cause))
+		etcdLogger(slog.New(slog.DiscardHandler), newLastWords()).Fatal("failed to read WAL, cannot be repaired", zap.Error(cause))
 		return nil
 	}
 	for cause, damaged := range map[error]bool{&os.PathError{Err: syscall.ENOSPC}: false, os.ErrInvalid: true} {

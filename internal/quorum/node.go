@@ -19,6 +19,7 @@ type Node struct {
 	disk disk
 
 	warnOfRoster sync.Once
+	lastWords    *lastWords
 
 	// Only Run's goroutine uses these.
 	peers, clients *port
@@ -41,10 +42,12 @@ func New(cfg Config) (*Node, error) {
 		log:  cfg.logger(),
 		seat: cfg.seat(),
 		disk: disk{cfg.Dir},
+
+		lastWords: newLastWords(),
 	}, nil
 }
 
-// Run keeps this member in the quorum until ctx ends.
+// Run keeps this member in the quorum until ctx ends, or there is a [Node.Failure].
 func (n *Node) Run(ctx context.Context) (err error) {
 	// The ports come first: they keep a second process away from the disk.
 	me := n.cfg.Members[n.seat]
@@ -64,7 +67,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	n.becomeIdle()
 	for standing := new(standing); ; {
 		n.step(ctx, standing)
-		if !pause.For(ctx, n.cfg.election()/8) {
+		if !pause.For(ctx, n.cfg.election()/8) || n.Failure() != nil {
 			return nil
 		}
 	}
@@ -89,7 +92,7 @@ func (n *Node) step(ctx context.Context, last *standing) {
 	if n.server != nil {
 		n.tend()
 	}
-	if n.report().Phase == led {
+	if n.report().Phase == led || n.Failure() != nil {
 		*last = standing{}
 		return
 	}
@@ -138,7 +141,9 @@ func (n *Node) tend() {
 // becomeIdle draws a new ticket. Invitations to the old one are void, because
 // we may have voted since, or our disk may no longer be the one they judged.
 func (n *Node) becomeIdle() {
-	n.leaveSeat()
+	if n.leaveSeat(); n.Failure() != nil {
+		return // The disk is still etcd's, and would read as damaged.
+	}
 	var err error
 	if n.image, err = n.disk.read(); err != nil {
 		n.log.Error("etcd's data is damaged; going on with what could be read", "err", err)
@@ -150,7 +155,7 @@ func (n *Node) leaveSeat() {
 	server := n.server
 	n.publish(status{}, nil, nil)
 	if server != nil {
-		server.stop()
+		server.stop(n.lastWords.said.Done())
 	}
 }
 
@@ -171,7 +176,7 @@ func (n *Node) start() (*server, error) {
 	if err := n.disk.swap(); err != nil {
 		return nil, err
 	}
-	server, err := startServer(n.cfg, n.disk, n.peers, n.clients)
+	server, err := startServer(n.cfg, n.disk, n.peers, n.clients, n.lastWords)
 	if errors.Is(err, errPanicked) {
 		// This disk would win the next founding too, and fail again.
 		err = errors.Join(err, n.disk.setAside())

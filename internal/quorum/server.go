@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -48,13 +47,15 @@ type server struct {
 	inUse   sync.RWMutex // held for reading while the database is being copied
 }
 
-func startServer(cfg Config, d disk, peers, clients *port) (_ *server, err error) {
+func startServer(cfg Config, d disk, peers, clients *port, last *lastWords) (_ *server, err error) {
 	defer contain(&err)
-	etcd, err := etcdserver.NewServer(etcdConfig(cfg, d))
+	last.started.Store(false)
+	etcd, err := etcdserver.NewServer(etcdConfig(cfg, d, last))
 	if err != nil {
 		return nil, err
 	}
 	etcd.Start()
+	last.started.Store(true)
 	s := &server{
 		cfg:  cfg,
 		etcd: etcd,
@@ -73,9 +74,9 @@ func startServer(cfg Config, d disk, peers, clients *port) (_ *server, err error
 	return s, nil
 }
 
-func etcdConfig(cfg Config, d disk) config.ServerConfig {
+func etcdConfig(cfg Config, d disk, last *lastWords) config.ServerConfig {
 	const electionTicks = 10
-	me, log := cfg.Members[cfg.seat()], etcdLogger(cfg.logger())
+	me, log := cfg.Members[cfg.seat()], etcdLogger(cfg.logger(), last)
 	return config.ServerConfig{
 		Name:       me.Peer.ID.Short(),
 		DataDir:    d.current(),
@@ -196,13 +197,28 @@ func (s *server) snapshot(w io.Writer) (err error) {
 	return errors.Join(err, snapshot.Close())
 }
 
-func (s *server) stop() {
+// stop returns once etcd has stopped, or has failed. One that has failed may never
+// stop, so it is cut off instead: it could otherwise go on leading, and apply nothing.
+func (s *server) stop(failed <-chan struct{}) {
 	s.cancel()
-	s.inUse.Lock()
-	defer s.inUse.Unlock()
-	s.clients.Stop()
-	_ = s.peers.Close()
-	s.etcd.HardStop()
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		s.inUse.Lock()
+		defer s.inUse.Unlock()
+		s.clients.Stop()
+		_ = s.peers.Close()
+		s.etcd.HardStop()
+	}()
+	select {
+	case <-stopped:
+	case <-failed:
+		for _, m := range s.cfg.Members {
+			s.etcd.CutPeer(types.ID(m.raftID()))
+		}
+		_ = s.peers.Close()
+		go s.clients.Stop() // It hangs up at once, and then waits for calls that may never end.
+	}
 }
 
 // quiet is for the parts of etcd that report by panicking.
@@ -210,24 +226,10 @@ var quiet = zap.New(zapcore.NewNopCore(), zap.WithFatalHook(zapcore.WriteThenPan
 
 // etcdLogger passes on only etcd's last words. The rest is about elections and
 // lost connections, which are everyday events here.
-func etcdLogger(log *slog.Logger) *zap.Logger {
+func etcdLogger(log *slog.Logger, last *lastWords) *zap.Logger {
 	encoder := zapcore.NewConsoleEncoder(zapcore.EncoderConfig{MessageKey: "msg"})
 	core := zapcore.NewCore(encoder, zapcore.AddSync(logWriter{log}), zapcore.PanicLevel)
-	return zap.New(core, zap.WithFatalHook(panicWithCause{}), zap.WithPanicHook(panicWithCause{}))
-}
-
-// panicWithCause keeps the error behind etcd's last words, which tells a full
-// disk from a damaged one.
-type panicWithCause struct{}
-
-func (panicWithCause) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
-	err := errors.New(entry.Message)
-	for _, field := range fields {
-		if cause, ok := field.Interface.(error); ok {
-			err = fmt.Errorf("%w: %w", err, cause)
-		}
-	}
-	panic(err)
+	return zap.New(core, zap.WithFatalHook(last), zap.WithPanicHook(last))
 }
 
 type logWriter struct{ log *slog.Logger }
