@@ -94,8 +94,8 @@ func (h *history) spoiledTry(p *placing, stores record.Span) bool {
 	})
 }
 
-// wantNoVainTries allows a store two tries in which to find that the catalog refuses
-// writes. Hosts keep every slot of a try that gets as far as its commit.
+// wantNoVainTries allows a store one try at each keeper, which may learn only by that
+// commit that the catalog refuses writes. Hosts keep every slot of such a try.
 func (h *history) wantNoVainTries(f *Finding) {
 	for _, refusing := range h.under(h.keepers[0], record.NoWrites) {
 		for _, s := range h.Stores {
@@ -105,7 +105,7 @@ func (h *history) wantNoVainTries(f *Finding) {
 			tries := slices.DeleteFunc(slices.Clone(h.placings[s.Root]), func(p *placing) bool {
 				return p.began < refusing.From || !p.wasWhole(refusing.To)
 			})
-			if f.Checked++; len(tries) > 2 {
+			if f.Checked++; len(tries) > len(h.keepers) {
 				f.violate(s.Span, "%s was sent in full %d times while the catalog refused writes", s.CID, len(tries))
 			}
 		}

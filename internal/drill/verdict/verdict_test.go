@@ -588,8 +588,11 @@ var cases = []struct {
 		s.fault("e", 21, 25, record.NoProofs, dishonest)
 	}},
 	{"or if a slot was only never sent", "one-copy", func(s *story) { s.crowdTwice("c", "d", "") }},
-	{"a store tries twice while the catalog is full", "", func(s *story) { s.tryInVain("1", "2") }},
-	{"or three times", "one-copy", func(s *story) { s.tryInVain("1", "2", "3") }},
+	{"a store tries once at each keeper while the catalog is full", "", func(s *story) {
+		s.moreKeepers()
+		s.tryInVain("1", "2", "3")
+	}},
+	{"or twice at one", "one-copy", func(s *story) { s.tryInVain("1", "2") }},
 	{"a lost file cannot be stored again", "not-blocked", func(s *story) { s.store("new", record.Insisting, 20, failed("failed")) }},
 	{"a vanished client's slots stay", "space-back", func(s *story) {
 		s.place("new", "g", 20, "a", "", "")
