@@ -16,28 +16,28 @@ import (
 
 // withStolenKey has the admin add a keeper whose key falls into other hands, and
 // remove it once use has returned.
-func (s *strike) withStolenKey(use func(key *identity.Self) error) (key *identity.Self, err error) {
+func (s *strike) withStolenKey(use func(key *identity.Self) error) error {
 	s.oneSet.Lock()
 	defer s.oneSet.Unlock()
 	trust := s.swarm.admin().Trust()
 	if _, err := trust.Adopt(s.operator.Set); err != nil {
-		return nil, err
+		return err
 	}
 	set := trust.Set()
 	honest := set.Keepers
-	key = s.swarm.admin().Issue(identity.Keeper, identity.Grant{FirstSet: set.Number + 1})
+	key := s.swarm.admin().Issue(identity.Keeper, identity.Grant{FirstSet: set.Number + 1})
 	set.Keepers = append(slices.Clip(honest), key.ID())
 	if err := s.announce(set); err != nil {
-		return nil, err
+		return err
 	} else if _, err := key.Trust().Adopt(trust.SignedSet()); err != nil {
-		return nil, err
+		return err
 	}
 	s.sleep(s.grace() / 5) // for hosts to hear of it
 	if err := use(key); err != nil {
-		return nil, err
+		return err
 	}
 	set.Keepers = honest
-	return key, s.announce(set)
+	return s.announce(set)
 }
 
 // announce signs the next set, and tells every keeper until one confirms it, as the admin's command does.
@@ -70,8 +70,13 @@ func stolenKeyOrders(s *strike) error {
 		hosts = append(hosts, host.peer())
 	}
 	return s.misdeed(func() error {
-		_, err := s.withStolenKey(func(key *identity.Self) error {
-			thief = rogue.NewThief(s.rogue(key), s.rng, hosts)
+		err := s.withStolenKey(func(key *identity.Self) error {
+			listener, err := s.swarm.listen()
+			if err != nil {
+				return err
+			}
+			thief = rogue.NewThief(s.rogue(key), listener.Addr().String(), s.rng, hosts)
+			s.background.Go(func() error { return thief.Server().Serve(s.lasting, listener) })
 			s.plot(thief)
 			return nil
 		})
@@ -120,7 +125,7 @@ func (s *strike) knowsRemoved(host *node, key *identity.Self) (knows bool) {
 // stolenKeyLies has some clients know of no keeper but one that lies to them.
 func stolenKeyLies(s *strike) error {
 	return s.misdeed(func() error {
-		_, err := s.withStolenKey(func(key *identity.Self) error {
+		return s.withStolenKey(func(key *identity.Self) error {
 			for range 4 {
 				if err := s.mislead(key); err != nil {
 					return err
@@ -128,7 +133,6 @@ func stolenKeyLies(s *strike) error {
 			}
 			return nil
 		})
-		return err
 	})
 }
 

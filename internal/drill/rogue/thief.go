@@ -20,6 +20,7 @@ type Thief struct {
 	*Client
 	rng     *rand.Rand
 	hosts   []wire.Peer
+	own     wire.Peer // where [Thief.Server] listens
 	topmost bool // it signs with the highest numbers that there are
 	shelves []target
 	given   [][]Deed
@@ -39,9 +40,19 @@ type target struct {
 	label group.Label
 }
 
-// NewThief returns a thief that calls with c's key.
-func NewThief(c *Client, rng *rand.Rand, hosts []wire.Peer) *Thief {
-	return &Thief{Client: c, rng: rng, hosts: hosts, topmost: rng.IntN(3) == 0}
+// NewThief returns a thief that calls with c's key, and can be called at addr.
+func NewThief(c *Client, addr string, rng *rand.Rand, hosts []wire.Peer) *Thief {
+	return &Thief{Client: c, rng: rng, hosts: hosts, own: wire.Peer{ID: c.Self().ID(), Addr: addr}, topmost: rng.IntN(3) == 0}
+}
+
+// Server answers as a successor that says it lacks nothing, and has nothing.
+func (t *Thief) Server() *wire.Server {
+	server := wire.NewServer(t.Self(), wire.ServerOptions{})
+	wire.AskSuccessor.Handle(server, func(context.Context, wire.Caller, wire.SuccessorRequest) ([]int64, error) { return nil, nil })
+	wire.ProveSuccessor.Handle(server, func(_ context.Context, _ wire.Caller, req wire.SuccessorRequest) (wire.Answer, error) {
+		return wire.Answer{Proofs: slices.Repeat([][]byte{req.Seed[:]}, len(req.Places))}, nil
+	})
+	return server
 }
 
 // Scout asks a host for one of its shelves, for the next orders to be about.
@@ -93,7 +104,7 @@ func (t *Thief) rebuildOver(s target) []Deed {
 
 func (t *Thief) drop(s target) []Deed {
 	other := pick(t.rng, t.hosts...)
-	successor := pick(t.rng, nil, &other, &other, &s.host)
+	successor := pick(t.rng, nil, &other, &s.host, &t.own, &t.own)
 	return []Deed{deed(t, s, s.host, "drop a shelf", wire.DropShelf, sign(t, wire.Drop{Label: s.label, Successor: successor}))}
 }
 
