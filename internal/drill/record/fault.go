@@ -34,6 +34,7 @@ const (
 	NoReads   Effect = "no-reads"  // readers get wrong bytes, or a trickle
 	Dishonest Effect = "dishonest" // the host may be banned, and may lose any shelf
 	Misled    Effect = "misled"    // a stolen key that still counts gives orders about a shelf, which may cost it its seat
+	Junk      Effect = "junk"      // such a key has put one file that nobody has in a group's list
 	Unwatched Effect = "unwatched" // its watch fails with it, and may miss its last writes
 	Leaving   Effect = "leaving"   // a host that has asked for its shelves to be moved
 	NoWrites  Effect = "no-writes" // keepers whose catalog refuses writes

@@ -21,7 +21,7 @@ type Thief struct {
 	rng     *rand.Rand
 	hosts   []wire.Peer
 	own     wire.Peer // where [Thief.Server] listens
-	topmost bool // it signs with the highest numbers that there are
+	topmost bool      // it signs with the highest numbers that there are
 	shelves []target
 	given   [][]Deed
 }

@@ -75,12 +75,20 @@ func (h *history) mayLose(c *holding, t record.Time) bool {
 	if h.under(c.host, record.Dishonest, record.Leaving).Touches(sinceEver) || h.struck(c.shelf, sinceEver, record.Forgets, record.Erased, record.Rotted, record.Full, record.Misled) {
 		return true
 	}
+	if slices.ContainsFunc(h.junk(t), func(f record.Fault) bool { return f.Covers(c.group) }) {
+		return true // Every shelf of the group has a hole.
+	}
 	// A keeper dates a silence from the last beat that was answered.
 	beat := h.run.Deadline / 120
 	return slices.ContainsFunc(h.under(c.host, record.Down), func(s record.Span) bool {
 		silent := min(s.To, t).Sub(s.From) + beat + h.skew
 		return silent >= h.grace && h.clock(record.Span{From: s.To, To: t}) <= h.run.Deadline
 	})
+}
+
+// junk returns a fault for each file that a stolen key had added to a list by t.
+func (h *history) junk(t record.Time) []record.Fault {
+	return slices.DeleteFunc(slices.Clone(h.Faults), func(f record.Fault) bool { return !f.Has(record.Junk) || f.From > t })
 }
 
 // holed reports whether a holding's shelf lacked the slot of some other file of

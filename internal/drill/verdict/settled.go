@@ -65,9 +65,10 @@ func (h *history) lastReportBy(t record.Time) (last record.Report) {
 }
 
 // slotsInDoubt returns the most slots that status could rightly count as lost at
-// the end of s: all of each file that is forged, or has fewer than k slots, or lost
+// the end of s: all of each file that is junk or forged, or has fewer than k slots, or lost
 // one during s.
 func (h *history) slotsInDoubt(s record.Span) (slots int64) {
+	slots = int64(len(h.junk(s.To)) * h.run.N)
 	forged := map[string]bool{}
 	for _, store := range h.Stores {
 		forged[store.Root] = forged[store.Root] || store.Manner == record.Forged

@@ -63,6 +63,11 @@ func (s *story) fetch(t float64, o record.Outcome) *record.Fetch {
 	return &s.Fetches[len(s.Fetches)-1]
 }
 
+// junk has a stolen key add a file to a group's list.
+func (s *story) junk(group string) {
+	s.Faults = append(s.Faults, record.Fault{Span: span(15, forGood), Effects: []record.Effect{record.Junk}, Groups: []string{group}})
+}
+
 func (s *story) fault(node string, from, to float64, effects ...record.Effect) {
 	f := record.Fault{Span: span(from, to), Kind: "test", Effects: effects}
 	if node != "" {

@@ -460,6 +460,22 @@ var cases = []struct {
 		s.Faults[0].Groups = []string{"other"}
 		s.moved(21)
 	}},
+	{"moved once a stolen key has put junk in its list", "", func(s *story) {
+		s.junk("g")
+		s.moved(21)
+	}},
+	{"but not for junk in another list", "not-robbed", func(s *story) {
+		s.junk("other")
+		s.moved(21)
+	}},
+	{"the slots of that junk stay lost", "", func(s *story) {
+		s.junk("g")
+		s.settle(160).Lost = 3
+	}},
+	{"and no others", "settled", func(s *story) {
+		s.junk("g")
+		s.settle(160).Lost = 4
+	}},
 	{"moved because it has a hole", "", func(s *story) {
 		s.place("forgery", "g", 12, "", "b", "c")
 		s.store("forgery", record.Forged, 12, ok)
