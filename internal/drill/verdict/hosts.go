@@ -43,6 +43,9 @@ func checkNotRobbed(h *history, f *Finding) {
 			for _, s := range seats {
 				// A report that names an older holder is from a keeper that is behind.
 				next := newestOn(holdings, s.Hosts[i], s.To)
+				if 0 <= next && next < holder && h.twinned(holdings[next], holdings[holder], s.To) {
+					holder = next // Or the catalog has gone back to that one.
+				}
 				if next <= holder {
 					continue
 				}

@@ -476,6 +476,11 @@ var cases = []struct {
 		s.junk("g")
 		s.settle(160).Lost = 4
 	}},
+	{"given back to a liar by an old catalog, and then moved on", "", func(s *story) {
+		s.fault("k", 27, 27.5, down, record.Forgets)
+		s.takenFromItsSecondHolder()
+	}},
+	{"but not with no such catalog", "not-robbed", (*story).takenFromItsSecondHolder},
 	{"moved because it has a hole", "", func(s *story) {
 		s.place("forgery", "g", 12, "", "b", "c")
 		s.store("forgery", record.Forged, 12, ok)
@@ -794,6 +799,17 @@ func (s *story) moved(back float64) {
 	s.gain("d", 0, 23)
 	s.seats(26, "d", "b", "c")
 	s.lose("a", 0, 30)
+}
+
+// takenFromItsSecondHolder has stat give the slot of a liar to d, to the liar again, and to e.
+func (s *story) takenFromItsSecondHolder() {
+	s.fault("a", 20, forGood, dishonest)
+	s.seats(19, "a", "b", "c")
+	s.gain("d", 0, 23)
+	s.seats(26, "d", "b", "c")
+	s.seats(30, "a", "b", "c")
+	s.gain("e", 0, 33)
+	s.seats(36, "e", "b", "c")
 }
 
 // movedBack has a's erased slot move to d, and then to a again: at 55 s by stat,
