@@ -46,7 +46,8 @@ type run struct {
 	keepers  []*node
 	free     *pool
 	guests   guests
-	oneSet   sync.Mutex // held while the newest set has a stolen key
+	oneSet   sync.Mutex              // held while the newest set has a stolen key
+	atEnd    []func(context.Context) // what thieves leave to be recorded; oneSet guards it
 
 	background *errgroup.Group // watches and liars, which outlast the load
 	lasting    context.Context
@@ -75,6 +76,9 @@ func drill(ctx context.Context, swarm testbed, o Options) (err error) {
 		r.background.Go(r.watchMemory)
 	}
 	err = r.play(r.lasting)
+	for _, note := range r.atEnd {
+		note(r.lasting)
+	}
 	stop()
 	return errors.Join(err, r.background.Wait())
 }

@@ -10,7 +10,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
+	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
@@ -64,6 +66,7 @@ const plots = 30
 
 // stolenKeyOrders gives hosts orders of every kind, and goes on once the key is removed.
 func stolenKeyOrders(s *strike) error {
+	began := record.Now()
 	var thief *rogue.Thief
 	var hosts []wire.Peer
 	for _, host := range s.hosts {
@@ -77,6 +80,7 @@ func stolenKeyOrders(s *strike) error {
 			}
 			thief = rogue.NewThief(s.rogue(key), listener.Addr().String(), s.rng, hosts)
 			s.background.Go(func() error { return thief.Server().Serve(s.lasting, listener) })
+			s.atEnd = append(s.atEnd, func(ctx context.Context) { s.noteJunk(ctx, began, thief.Junk()) })
 			s.plot(thief)
 			return nil
 		})
@@ -88,6 +92,27 @@ func stolenKeyOrders(s *strike) error {
 	})
 }
 
+// noteJunk records the junk that has got into lists, once the swarm has settled. It
+// counts any that a keeper cannot rule out.
+func (s *strike) noteJunk(ctx context.Context, since record.Time, junk []rogue.Junk) {
+	c := s.rogue(s.operator.Self)
+	defer c.Close()
+	keepers := wire.NewKeepers(c.Client, s.operator.Keepers)
+	for _, j := range junk {
+		found, err := wire.Ask(ctx, keepers, wire.Lookup, wire.LookupRequest{CIDs: []slot.ContentID{j.Place.Entry.CID}, Fresh: true})
+		isJunk := func(l wire.Location) bool { return l.Group == j.Group && l.Place == j.Place }
+		if err != nil || found[0].Next != nil || slices.ContainsFunc(found[0].Locations, isJunk) {
+			s.Log.Info("junk is listed", "group", j.Group, "offset", j.Place.Offset, "error", err)
+			s.noteOrder(record.Span{From: since, To: record.Forever}, record.Junk, j.Group)
+		}
+	}
+}
+
+// noteOrder records what a thief has done to a group.
+func (s *strike) noteOrder(when record.Span, effect record.Effect, id group.ID, hosts ...string) {
+	s.Record.Write(record.Record{Faults: []record.Fault{{Span: when, Kind: s.kind, Effects: []record.Effect{effect}, Nodes: hosts, Groups: []string{record.Name(id[:])}}}})
+}
+
 func (s *strike) plot(thief *rogue.Thief) {
 	for range plots {
 		s.briefly(thief.Scout)
@@ -97,8 +122,7 @@ func (s *strike) plot(thief *rogue.Thief) {
 				s.probe("a removed keeper telling a host to "+deed.Name, deed.Give)
 				continue
 			}
-			f := record.Fault{Span: record.Since(record.Now()), Kind: s.kind, Effects: []record.Effect{record.Misled}, Nodes: []string{host.name}, Groups: []string{record.Name(deed.Group[:])}}
-			s.Record.Write(record.Record{Faults: []record.Fault{f}})
+			s.noteOrder(record.Since(record.Now()), record.Misled, deed.Group, host.name)
 			s.briefly(func(ctx context.Context) {
 				s.Log.Info("a thief's order", "to", host.label, "group", deed.Group, "order", deed.Name, "error", deed.Give(ctx))
 			})

@@ -24,6 +24,7 @@ type Thief struct {
 	topmost bool      // it signs with the highest numbers that there are
 	shelves []target
 	given   [][]Deed
+	junk    []Junk
 }
 
 // Deed is an order to a host about a group.
@@ -31,6 +32,12 @@ type Deed struct {
 	Order
 	Host  wire.Peer
 	Group group.ID
+}
+
+// Junk is a file that a thief has signed into a group's list, where no shelf has it.
+type Junk struct {
+	Group group.ID
+	Place group.Place
 }
 
 // target is a shelf, as its host described it.
@@ -81,6 +88,9 @@ func (t *Thief) Plot() []Deed {
 	t.given = append(t.given, deeds)
 	return deeds
 }
+
+// Junk returns what its orders so far could have added to lists.
+func (t *Thief) Junk() []Junk { return t.junk }
 
 func (t *Thief) seal(s target) []Deed {
 	list := t.falseList(s)
@@ -171,6 +181,11 @@ func (t *Thief) sources(s target) (sources []wire.Source) {
 }
 
 func (t *Thief) sealOf(s target, list group.List) identity.Signed[group.Seal] {
+	for _, p := range list.Without(s.Places) {
+		if junk := (Junk{s.label.Shelf.Group, p}); !slices.Contains(t.junk, junk) {
+			t.junk = append(t.junk, junk)
+		}
+	}
 	return sign(t, group.Seal{Mark: t.laterMark(s), Group: s.label.Shelf.Group, Contents: list.Contents()})
 }
 
