@@ -24,14 +24,19 @@ func TestALateAnswerEndsTheTimerOfASilence(t *testing.T) {
 		})
 		v := &census.View{Self: k.id(), Working: []identity.ID{k.id()}, Counted: 1}
 		v.Add(census.Host{Host: placement.Host{Num: k.host.Num}, Record: k.host, Shelves: 1, Pulse: census.Pulse{Standing: wire.Silent}})
+		timers := func() int {
+			k.silences.mu.Lock()
+			defer k.silences.mu.Unlock()
+			return len(k.silences.timers)
+		}
 		k.timeSilences(v)
-		if len(k.silences.timers) != 1 {
+		if timers() != 1 {
 			t.Fatal("the silence is not timed")
 		}
 		for k.chores.count(silenceChore) > 0 {
 			time.Sleep(10 * time.Millisecond)
 		}
-		if len(k.silences.timers) != 0 {
+		if timers() != 0 {
 			t.Error("the timer still runs")
 		}
 	})
