@@ -92,6 +92,8 @@ func TestTheDashboardFollowsALoss(t *testing.T) {
 	d.kill(holders[1:]...)
 	awaitPage(t, d.Dashboard, 200, "1 file cannot be read now")
 	d.kill(d.Keepers()[1:]...)
+	awaitPage(t, d.Dashboard, 200, "Repair may have stopped", "has no session", "the last that it knew")
+	d.kill(d.Keepers()[0])
 	awaitPage(t, d.Dashboard, 503, "No keeper can say")
 }
 
