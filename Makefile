@@ -48,8 +48,9 @@ fuzz:
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes. Left to itself, it maps its records afresh for
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
+# On two cores the keeper's tests take half of go's own timeout, even by themselves.
 race:
-	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill)
+	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -timeout 30m $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill)
 
 lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
