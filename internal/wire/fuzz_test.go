@@ -24,7 +24,7 @@ var calls = []interface{ types() []reflect.Type }{
 	DropShelf, CopySlots, AskSuccessor, ProveSuccessor, RestoreTrash, PurgeShelf,
 	Rebuild, AwaitRebuild, ShowOrders, EndRebuild, Try, ReadShelf, AskLoad, Distrust, AdoptSet,
 	Hello, Join, Clock, Offer, Renew, Replace, Commit, Abandon, Lookup, Complain,
-	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, ListHosts, StatHost,
+	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, Revoke, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge,
 }
 
