@@ -47,7 +47,9 @@ func TestAServerWithoutDescriptorsGivesUpIdleConnections(t *testing.T) {
 		t.Fatal(err)
 	}
 	server := wire.NewServer(self, wire.ServerOptions{})
-	wire.Status.Handle(server, func(context.Context, wire.Caller, wire.None) (wire.SwarmReport, error) { return wire.SwarmReport{}, nil })
+	wire.Status.Handle(server, func(context.Context, wire.Caller, wire.None) (wire.SwarmReport, error) {
+		return wire.SwarmReport{}, nil
+	})
 	go server.Serve(t.Context(), &lastDescriptor{Listener: listener})
 
 	for caller := range 2 {

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"container/list"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
 	"net/netip"
 	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/ferrowood/holdfast/internal/identity"
 )
@@ -21,6 +23,9 @@ import (
 type gate struct {
 	net.Listener
 	room int
+	// closeIdle is called when there is no descriptor for a newcomer, who may be
+	// asking what is wrong.
+	closeIdle func()
 
 	mu      sync.Mutex
 	guests  map[*guest]bool             // nil once closed
@@ -48,6 +53,9 @@ func newGate(listener net.Listener, room int) *gate {
 func (g *gate) Accept() (net.Conn, error) {
 	tcp, err := g.Listener.Accept()
 	if err != nil {
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			g.closeIdle()
+		}
 		return nil, err
 	}
 	if c, ok := tcp.(*net.TCPConn); ok {

@@ -113,6 +113,10 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		},
 		DisableGeneralOptionsHandler: true,
 	}
+	gate.closeIdle = func() {
+		server.SetKeepAlivesEnabled(false) // net/http has no other way to ask for it
+		server.SetKeepAlivesEnabled(true)
+	}
 	err := server.Serve(tls.NewListener(gate, tlsConfig(s.self, nil)))
 	if ctx.Err() != nil {
 		return nil
