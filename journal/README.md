@@ -24,6 +24,43 @@ One file for each decision: the problem and how we knew, what was tried and its 
 | [When a client stops waiting](when-a-client-stops-waiting.md) | telling slow from dead |
 | [Fetches that timed out](fetches-that-timed-out.md) | with most slots sound: what a starved client did with the time |
 
+## Never destroying a file
+| | |
+|---|---|
+| [A host keeps what it has proved](a-host-keeps-what-it-has-proved.md) | no list, upload or rebuild frees a proved slot |
+| [A host hands its shelf over](a-host-hands-its-shelf-over.md) | it challenges its successor itself |
+| [The trash, and the ways out of it](the-trash-and-the-ways-out.md) | a week's life, `untrash` and `purge` |
+| [The network's key signs a set](the-network-signs-a-set.md) | of keepers, codes and the deadline |
+| [Packing lists follow the shelves](lists-follow-the-shelves.md) | a list only grows |
+| [Waiting for hosts, counted by seats](waiting-for-hosts-by-seats.md) | when a keeper may say `not_found` again |
+| [The client checks](the-client-checks.md) | its own acknowledgement, and what that costs |
+| [A keeper reads for itself](a-keeper-reads-for-itself.md) | no ban on other hosts' word |
+| [A pause in bans](a-pause-in-bans.md) | when too many come in a day |
+| [Writing off a slot](writing-off-a-slot.md) | only on bytes that a keeper has checked |
+| [No second draw](no-second-draw.md) | an operator cannot choose its hosts |
+| [A label earns its share](a-label-earns-its-share.md) | and no more |
+| [Removing a stored file](removing-a-stored-file.md) | `put --remove`, and lists that are cut |
+| [Getting round the hosts' guards](getting-round-the-hosts-guards.md), [attacks by strangers](attacks-by-strangers.md) | what reviewers broke in all of that, and the mends |
+
+## Never stalling in silence
+| | |
+|---|---|
+| [Watching the result](watching-the-result.md) | the oldest proof and the oldest loss |
+| [A keeper gives up its work](a-keeper-gives-up-its-work.md) | when it cannot do it |
+| [Errors that were dropped](errors-that-were-dropped.md) | and what each now means |
+| [When all keepers are cut off](when-all-keepers-are-cut-off.md) | hosts as witnesses, drawn by seats |
+| [Whose failure a move is](whose-failure-a-move-is.md) | claims, back-offs and slow hosts |
+| [Health belongs to a root](health-belongs-to-a-root.md) | `stat` and `verify` beside a false copy |
+| [What a stranger can cost a keeper](what-a-stranger-can-cost-a-keeper.md) | pings, joins and calls are bounded |
+| [What an operator can use up](what-an-operator-can-use-up.md) | quotas, admission and waits |
+
+## Simulating
+| | |
+|---|---|
+| [A simulator that replays](a-simulator-that-replays.md) | the real nodes, under a seeded scheduler |
+| [Hostile actors in the simulator](hostile-actors-in-the-simulator.md) | hosts in league, operators and a stolen key |
+| [What the simulator found](what-the-simulator-found.md) | each failure, its cause and its mend |
+
 ## Healing fast
 | | |
 |---|---|
@@ -44,7 +81,7 @@ One file for each decision: the problem and how we knew, what was tried and its 
 | [Finding a file](finding-a-file.md) | an index that is only appended to, and five times the look-ups |
 | [What a proof costs a keeper](what-a-proof-costs-a-keeper.md) | not mostly hashing; eight keepers that are really busy; and why starved ones kept each other down |
 | [A keeper that falls behind](a-keeper-that-falls-behind.md) | proof lag, and refusing stores for it |
-| [A month in the simulator](a-month-in-the-simulator.md) | 40,000 hosts, with the real planner |
+| [A month in the capacity model](a-month-in-the-simulator.md) | 40,000 hosts, with the real planner |
 | [Small files share a ticket](small-files-share-a-ticket.md) | one upload, sync and challenge for many |
 | [Where the processor goes](where-the-processor-goes.md) | copies, system calls and waking 40 processes |
 | [What a round trip showed](far-links.md) | crowds, restores and dying hosts, 60 ms away |

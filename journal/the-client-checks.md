@@ -48,3 +48,13 @@ The file may be committed by then, so offering it again finds a duplicate on the
 the keeper last. If that host fails a second time, the keeper passes over its copy, and the client makes and pays for another. Without that, one host could keep a file from ever being acknowledged.
 
 These challenges have a queue of their own at the host, with 64 places for an operator and 256 in all. The eight places for `verify` would have been too few for one client's 32 tickets.
+
+## On a quiet machine
+`drill files --small 6000`, on 32 cores, four times each in turn. The new build has the other guards against losses too, so this is the cost of them all.
+
+| small stores | before | after |
+|---|---|---|
+| a second | 702, 745, 763, 772 | 734, 694, 705, 693 |
+| processor seconds | 123, 87, 87, 86 | 99, 102, 102, 102 |
+
+By the medians they are 7% slower, and take 17% more processor. Fetches and large stores did not change beyond the noise.
