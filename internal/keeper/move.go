@@ -30,10 +30,11 @@ type move struct {
 }
 
 var (
-	errCalledOff  = errors.New("the seat needs no new shelf")
-	errHoles      = errors.New("the shelf still has holes")
-	errAbandoned  = errors.New("the new host did not finish")
-	errPlaceTaken = errors.New("the holder keeps another slot in the place of a hole")
+	errCalledOff   = errors.New("the seat needs no new shelf")
+	errHoles       = errors.New("the shelf still has holes")
+	errAbandoned   = errors.New("the new host did not finish")
+	errStalledMend = errors.New("the holder did not prove its mend within the grace")
+	errPlaceTaken  = errors.New("the holder keeps another slot in the place of a hole")
 )
 
 // move adds before it drops: the new host rebuilds the shelf and proves it, and
@@ -252,6 +253,9 @@ func (k *Keeper) takeSeat(ctx context.Context, mv *move, holes []int64) error {
 			err = k.strike(ctx, mv.to)
 		} else if proving.Err() != nil && k.answersUs(ctx, mv.to) {
 			k.noteStall(ctx, mv.to) // nor a staller passed over
+			if mv.inPlace() {
+				return errStalledMend
+			}
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
 	}

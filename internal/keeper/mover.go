@@ -179,7 +179,7 @@ func endingOf(err error) repair.Ending {
 		return repair.Healed
 	case errors.Is(err, errCalledOff) || wire.CodeOf(err) == wire.Busy || occupied:
 		return repair.CalledOff
-	case errors.Is(err, errFalseHoles):
+	case errors.Is(err, errFalseHoles) || errors.Is(err, errStalledMend):
 		return repair.Refuted
 	case errors.Is(err, errHoles) || errors.Is(err, errPlaceTaken):
 		return repair.Unhealed

@@ -15,8 +15,8 @@ import (
 const maxMovesPerHost = 8
 
 // maxBlame is when a holder's holes become another host's to try. A mend that
-// leaves holes counts two, or three if the keeper could have filled them. One that
-// is abandoned counts one, as that may have been the keeper's doing.
+// leaves holes counts two, or three if the keeper could have filled them or the holder
+// stalls its proof. One that is abandoned counts one, as that may have been the keeper's doing.
 const maxBlame = 4
 
 const (
@@ -207,7 +207,7 @@ const (
 	Hindered         // by something other than its host
 	Unhealed         // its host finished, with holes
 	Abandoned        // its host did not finish, or failed its first proof
-	Refuted          // its host finished without a slot that the keeper could make
+	Refuted          // its host finished without a slot that the keeper could make, or stalled the proof of a mend
 )
 
 // End records how a move went, and returns how many have now failed in a row.
