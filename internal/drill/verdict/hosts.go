@@ -98,6 +98,7 @@ func (h *history) junk(t record.Time) []record.Fault {
 // its group at t, or had within the deadline. A hole is a lost slot, so another
 // host may be asked to try.
 func (h *history) holed(c *holding, index int, t record.Time) bool {
+	c = h.firstOnShelf(c, index)
 	for _, store := range h.Stores {
 		for _, p := range h.placings[store.Root] {
 			if p.group == c.group && h.lacked(c, p, index, t) && h.mayBeListed(p, store, t) {
@@ -106,6 +107,22 @@ func (h *history) holed(c *holding, index int, t record.Time) bool {
 		}
 	}
 	return false
+}
+
+// firstOnShelf returns the oldest holding that was on a shelf when c came, or else c.
+// The file that is followed may itself have been the hole.
+func (h *history) firstOnShelf(c *holding, index int) *holding {
+	first := c
+	for _, placings := range h.placings {
+		for _, p := range placings {
+			for _, other := range p.holdings[index] {
+				if other.shelf == c.shelf && other.came.To < first.came.To && other.went.From > c.came.To {
+					first = other
+				}
+			}
+		}
+	}
+	return first
 }
 
 func (h *history) lacked(c *holding, p *placing, index int, t record.Time) bool {

@@ -486,6 +486,8 @@ var cases = []struct {
 		s.store("forgery", record.Forged, 12, ok)
 		s.moved(21)
 	}},
+	{"or had one where the file that is followed is", "", func(s *story) { s.filledThenMoved(65) }},
+	{"but not a deadline after that was filled", "not-robbed", func(s *story) { s.filledThenMoved(75) }},
 	{"or lacks what its host had only on an earlier shelf", "", func(s *story) {
 		s.onEarlierShelf("forgery")
 		s.moved(21)
@@ -810,6 +812,19 @@ func (s *story) takenFromItsSecondHolder() {
 	s.seats(30, "a", "b", "c")
 	s.gain("e", 0, 33)
 	s.seats(36, "e", "b", "c")
+}
+
+// filledThenMoved has d take the seat of a, which is dead, with a neighbour's slot
+// at 30 s and the file's own only at 40 s. Later the seat goes to e.
+func (s *story) filledThenMoved(moved float64) {
+	s.place("neighbour", "g", 12, "a", "b", "c")
+	s.store("neighbour", "", 12, ok)
+	s.fault("a", 20, forGood, down)
+	s.place("neighbour", "g", 30, "d")
+	s.gain("d", 0, 40)
+	s.seats(41, "d", "b", "c")
+	s.gain("e", 0, moved-1)
+	s.seats(moved, "e", "b", "c")
 }
 
 // movedBack has a's erased slot move to d, and then to a again: at 55 s by stat,
