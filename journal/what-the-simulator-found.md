@@ -38,3 +38,5 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | A host that stalled on proofs kept its hole in an acknowledged file for 53 minutes (`repaired`, `liars-caught`) | A new rule, not yet merged, moved no seat for a file that only some seats had proved. After a lost catalog that can be any file of an open group | The rule leaves out what is listed in a recovery | product |
 | Slots stayed lost for good after a stolen key's orders, and honest seats moved (`settled`, `not-robbed`) | The key had signed a file that nobody has into a list, which any keeper can | The judge excuses each such file that a look-up shows. Nothing takes it out of the list again | judge |
 | A seat was taken from an honest host after the catalog went back (`not-robbed`) | The old catalog had given it back to a liar, and it was the liar that lost it | The judge follows a seat back to its older holder | judge |
+| A staller kept a lost slot for 36 minutes (`repaired`, `liars-caught`) | Its seat had holes, and it was given four mends before another host was drawn. It stalled the proof of each for a grace | Stalling that proof, while answering pings, counts three of the four | product |
+| A seat was moved just after its hole had been filled (`not-robbed`) | That is allowed, but the hole was the one file of the group that the judge follows, and it looked only at the others | It dates the shelf by its first slot | judge |
