@@ -40,3 +40,4 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | A seat was taken from an honest host after the catalog went back (`not-robbed`) | The old catalog had given it back to a liar, and it was the liar that lost it | The judge follows a seat back to its older holder | judge |
 | A staller kept a lost slot for 36 minutes (`repaired`, `liars-caught`) | Its seat had holes, and it was given four mends before another host was drawn. It stalled the proof of each for a grace | Stalling that proof, while answering pings, counts three of the four | product |
 | A seat was moved just after its hole had been filled (`not-robbed`) | That is allowed, but the hole was the one file of the group that the judge follows, and it looked only at the others | It dates the shelf by its first slot | judge |
+| `status` did not count a rotted slot (`counted`) | Nobody had found the rot. `stat` had doubted the same index of the file's other copy | A doubt counts only if it names the slot's host | judge |

@@ -122,7 +122,9 @@ func (h *history) useful(p *placing, index int, c *holding) record.Spans {
 func (h *history) rotFound(p *placing, index int, c *holding) record.Time {
 	scrubbed := c.went.To.Add(h.run.Scrub)
 	for _, s := range h.Seats {
-		if s.CID == p.cid && s.From > c.went.To && slices.Contains(s.Doubted, index) && !h.troubleOf(c.shelf).lost.Prolong(h.grace).Touches(s.Span) && h.keepersCalm(s.Span) {
+		// A doubt of another host is about another copy of the file.
+		doubted := s.CID == p.cid && slices.Contains(s.Doubted, index) && s.Hosts[index] == c.host
+		if doubted && s.From > c.went.To && !h.troubleOf(c.shelf).lost.Prolong(h.grace).Touches(s.Span) && h.keepersCalm(s.Span) {
 			return min(s.To, scrubbed)
 		}
 	}

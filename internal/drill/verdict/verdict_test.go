@@ -254,6 +254,12 @@ var cases = []struct {
 		s.spoil("a", 20, record.Rotted)
 		s.seats(60, "a", "b", "c").Doubted = []int{0}
 	}},
+	{"but not by a doubt of the file's other copy", "", func(s *story) {
+		s.place("file", "again", 15, "x", "y", "z")
+		s.store("file", "", 15, ok)
+		s.spoil("a", 20, record.Rotted)
+		s.seats(60, "x", "y", "z").Doubted = []int{0}
+	}},
 	{"rot that the scrub must have found", "repaired", func(s *story) {
 		s.Runs[0].Scrub = s.Runs[0].Deadline
 		s.spoil("a", 20, record.Rotted)
