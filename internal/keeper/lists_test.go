@@ -101,6 +101,22 @@ func TestAListIsFetchedFromAnyHostInReach(t *testing.T) {
 	}
 }
 
+// Its seats owe nothing, so no shelf need have its list, and its files are found elsewhere.
+func TestTheIndexIsCompleteWithoutTheListOfAGroupThatIsAllRetired(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		retired := group.WriteOffs{{Cause: group.Retired, Slots: group.AllIndexes(twoOfFour.N)}}
+		miscoded := group.WriteOffs{{Cause: group.Miscoded, Slots: group.AllIndexes(1)}}
+		for _, offs := range []group.WriteOffs{miscoded, retired, nil} {
+			_, err := k.catalog.UpdateGroup(t.Context(), k.rec.ID, func(rec *group.Record) error { rec.WriteOffs = offs; return nil })
+			check(t, err)
+			if got := k.catalog.Indexed(); got != (offs != nil && offs[0].Cause == group.Retired) || !k.catalog.Lacks(k.rec.ID) {
+				t.Errorf("with write-offs %v, complete: %v, and the list is wanted: %v", offs, got, k.catalog.Lacks(k.rec.ID))
+			}
+		}
+	})
+}
+
 func TestAMoveDoesNotWaitForTheIndexToFill(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newUnindexed(t)
