@@ -66,7 +66,8 @@ func (c *Catalog) Unindexed() []group.ID { return c.index.Wanted() }
 // Lacks reports whether a group is among [Catalog.Unindexed].
 func (c *Catalog) Lacks(id group.ID) bool { return c.index.Wants(id) }
 
-// Indexed reports whether [Catalog.Unindexed] is empty, without listing it.
+// Indexed reports whether [Catalog.Unindexed] is empty, but for groups whose files
+// are all retired.
 func (c *Catalog) Indexed() bool { return c.index.Complete() }
 
 // StaysIndexed returns a function that reports whether the index is complete, and
