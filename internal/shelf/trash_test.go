@@ -133,3 +133,16 @@ func TestALoweredLimitTakesNoMoreFromTheTrashThanItWasOver(t *testing.T) {
 		t.Errorf("%d shelves are in the trash, and the last limit is %d", other.store.Trashed(), other.store.LastLimit())
 	}
 }
+
+// A keeper's orders can take a host over its limit, and that excess is not the volunteer's doing.
+func TestALoweredLimitTakesNoMoreFromTheTrashThanItWasLoweredBy(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 1200_000).putAll()
+	for range 4 {
+		r.another(1200_000).putAll().drop(1)
+	}
+	store := must(Open(fsys, Options{Space: 1 << 20, LastLimit: 1<<20 + page}))
+	if store.EmptyTrash(); store.Trashed() != 3 {
+		t.Errorf("%d shelves of 4 are left in the trash, want 3", store.Trashed())
+	}
+}

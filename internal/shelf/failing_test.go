@@ -1,0 +1,150 @@
+package shelf
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/group"
+)
+
+// badSectors is a disk that cannot read a range of any file, and can still say where
+// its holes are, as a real one can.
+type badSectors struct {
+	disk.FS
+	from, to int64
+}
+
+func (d *badSectors) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	return badSectorsFile{f, d}, err
+}
+
+type badSectorsFile struct {
+	disk.File
+	disk *badSectors
+}
+
+func (f badSectorsFile) ReadAt(p []byte, at int64) (int, error) {
+	if at < f.disk.to && at+int64(len(p)) > f.disk.from {
+		return 0, syscall.EIO
+	}
+	return f.File.ReadAt(p, at)
+}
+
+func TestASlotThatCannotBeReadStillNeedsASuccessor(t *testing.T) {
+	sizes := []int64{5000, 300_000}
+	body := newRig(t, disktest.New(), Options{}, sizes...).bodyAt(1) + 2*page
+	for name, c := range map[string]struct {
+		from, to int64
+		logLost  bool
+		goes     bool
+	}{
+		"nothing can be read":                 {0, maxOffset, false, false},
+		"only the head can":                   {logAt, maxOffset, false, false},
+		"the log is lost, and a cell cannot":  {body, body + page, true, false},
+		"the log cannot, and the slots can":   {logAt, listsAt, false, true},
+		"the slots cannot, and the log can":   {SlotsAt, maxOffset, false, true},
+		"the head cannot, and the others can": {0, headSize, false, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fsys := disktest.New()
+			r := newRig(t, fsys, Options{}, sizes...).putAll()
+			if c.logLost {
+				r.want(nil, r.shelf.file.Punch(logAt, listsAt-logAt))
+			}
+			r = r.restart(&badSectors{fsys, c.from, c.to}, Options{})
+			dropped, err := r.store.Drop(r.Label(1), func(kept group.List) error {
+				if !slices.Equal(kept, r.List(0, 1)) {
+					t.Errorf("the successor was asked for %d slots of 2", len(kept))
+				}
+				return nil
+			})
+			if dropped != c.goes || IsLoss(err) { // A keeper takes a loss to mean that the shelf has gone.
+				t.Errorf("dropped: %v, want %v (%v)", dropped, c.goes, err)
+			}
+		})
+	}
+}
+
+func (r *rig) failSync(fsys *disktest.FS) {
+	r.t.Helper()
+	fsys.SetHook(failing(disktest.Sync, syscall.EIO))
+	r.want(disk.ErrUnsynced, r.shelf.Sync())
+	fsys.SetHook(nil)
+}
+
+// A tool that copies a host's folder may turn the zeros at the end of a slot into a hole.
+func TestTheCopyOfAShelfIsAsLongAsTheShelf(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000).putAll()
+	last := SlotsAt + r.Slots[0].End() - page
+	r.want(nil, errors.Join(r.shelf.file.Truncate(last), r.shelf.file.Truncate(last+page), r.shelf.file.Punch(logAt, listsAt-logAt)))
+	r = r.restart(fsys, Options{})
+	r.failSync(fsys)
+	r.want(nil, r.store.Create(r.SignedLabel(2)))
+	if _, err := r.open().shelf.file.ReadAt(make([]byte, page), last); err != nil {
+		t.Errorf("the last page of the last slot: %v", err)
+	}
+}
+
+func TestTheCopyOfAShelfIsKnownToHaveItsDamage(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 6000).putAll()
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0, 1)))
+	r.rot(r.bodyAt(1))
+	r.scrub()
+	r.failSync(fsys)
+	r.want(nil, r.store.Create(r.SignedLabel(3)))
+	if got := r.store.DamageOn(r.ID); !slices.Equal(got, []int64{r.Slots[1].Offset}) {
+		t.Errorf("damage is known at %v", got)
+	}
+}
+
+// A power cut would bring back the old file, so no successor may vouch for the copy.
+func TestACopyWhoseNameIsNotSyncedStaysDamaged(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000).putAll()
+	r.failSync(fsys)
+	fsys.SetHook(failing(disktest.SyncDir, syscall.EIO))
+	r.want(disk.ErrUnsynced, r.store.Create(r.SignedLabel(2)))
+	fsys.SetHook(nil)
+	r.open().wantDamaged(true)
+	r.want(disk.ErrUnsynced, r.shelf.Sync())
+}
+
+// The host would admit to a loss, and a keeper would count that against the shelf.
+func TestAChallengeThatOutlastsTheCopyFindsNoLoss(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000).putAll()
+	r.failSync(fsys)
+	r.want(nil, r.store.Create(r.SignedLabel(2)))
+	if _, err := r.shelf.SlotToProve(0); IsLoss(err) {
+		t.Error(err)
+	}
+}
+
+func TestAShelfIsNotCopiedAtTheCostOfTheTrashOrItself(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 1200_000).putAll()
+	r.another(1200_000).putAll().drop(1)
+	r.failSync(fsys)
+	used := fsys.Used()
+	fsys.SetCapacity(used + 100_000)
+	r.want(ErrFull, r.store.Create(r.SignedLabel(2)))
+
+	fsys.SetCapacity(3 * used)
+	fsys.SetHook(func(op disktest.Op) error { // Something else fills the disk half way.
+		if op == disktest.Write {
+			fsys.SetCapacity(used + 100_000)
+		}
+		return nil
+	})
+	r.want(ErrFull, r.store.Create(r.SignedLabel(2)))
+	if r.open().wantSlots(0); fsys.Used() != used || r.store.Trashed() != 1 {
+		t.Errorf("%d bytes are used, not %d, and %d shelves are in the trash", fsys.Used(), used, r.store.Trashed())
+	}
+}
