@@ -27,3 +27,29 @@ func TestALostCatalogGoesAboveTheGenerationThatHostsRemember(t *testing.T) {
 		t.Errorf("generation %#x is not above %#x", next.Number, remembered.Generation)
 	}
 }
+
+// Honest keepers sign labels in the generation to which a thief has led them, and
+// those stay good after its removal.
+func TestALostCatalogGoesAboveAnyGenerationThatAThiefCouldBringAbout(t *testing.T) {
+	g := Generation{Number: 1 << 32}
+	for range 8 {
+		for step := uint64(1 << 30); step > 0; step /= 2 {
+			g = g.next(true, []group.Mark{{Generation: g.Number + step<<32}}, 0)
+		}
+	}
+	if next := (Generation{Number: 1 << 32}).next(true, []group.Mark{{Generation: g.Number}}, 0); next.Number <= g.Number {
+		t.Errorf("generation %#x is not above %#x", next.Number, g.Number)
+	}
+}
+
+// A catalog that did not know its own past would begin a generation for every old mark.
+func TestForgedMarksDoNotPushTrueOnesOutOfThePast(t *testing.T) {
+	var forged []group.Mark
+	for i := range uint64(maxPast) {
+		forged = append(forged, group.Mark{Generation: math.MaxUint64 - i})
+	}
+	g := Generation{Number: 5 << 32, Revision: 9}
+	if next := g.next(true, forged, 0); !next.Knows(group.Mark{Generation: g.Number, Revision: 9}) || len(next.Past) > maxPast {
+		t.Errorf("it has forgotten the last generation, or remembers %d", len(next.Past))
+	}
+}
