@@ -140,6 +140,14 @@ func (f *file) NextData(off int64) (int64, error) {
 
 func (f *file) Scatter() { scatter(f.File) }
 
+func (f *file) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
 func (f *file) Allocated() (int64, error) {
 	info, err := f.Stat()
 	if err != nil {

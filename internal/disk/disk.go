@@ -38,6 +38,8 @@ type File interface {
 	NextData(off int64) (int64, error)
 	// Scatter advises that reads will jump about, so that to read ahead is waste.
 	Scatter()
+	// Size returns the file's length, holes included.
+	Size() (int64, error)
 	// Allocated returns the bytes of disk that the file takes.
 	Allocated() (int64, error)
 	// Linked returns fs.ErrNotExist once the name that the file was opened by

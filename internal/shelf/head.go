@@ -123,7 +123,7 @@ func readHead(r io.ReaderAt, id group.ShelfID) (Head, error) {
 }
 
 func (s *Shelf) readHead() (Head, error) {
-	if err := s.file.Linked(); err != nil {
+	if err := s.linked(); err != nil {
 		return Head{}, explain(s.ID, err)
 	}
 	return readHead(s.file, s.ID)

@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 	"sync"
@@ -48,6 +49,7 @@ func contentsAt(f disk.File, p group.Place) (contents, error) {
 // Kept waits for no writer, and needs no head unless that is of an unknown version.
 // In case the log is damaged, it adds any whole slots that lie outside the logged
 // places. One of those may be forged, so use the answer only to refuse to let go.
+// It fails if the disk cannot read what lies there.
 func (s *Shelf) Kept() (group.List, error) {
 	kept, err := s.kept()
 	return kept, explain(s.ID, err)
@@ -62,14 +64,26 @@ func (s *Shelf) kept() (group.List, error) {
 		return nil, err
 	}
 	logged := l.places()
-	found, err := search(s.file, s.ID, logged)
+	found, err := search(mustRead{s.file}, s.ID, logged)
 	if err == nil {
-		found, err = s.wholeOf(found)
+		found, err = s.wholeOf(mustRead{s.file}, found)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return s.keptOf(byOffset(logged, found))
+}
+
+// mustRead is a file whose read errors do not count as losses. They may pass, and
+// until then the bytes could be any slot.
+type mustRead struct{ disk.File }
+
+func (f mustRead) ReadAt(p []byte, at int64) (int, error) {
+	n, err := f.File.ReadAt(p, at)
+	if disk.IsBroken(err) {
+		err = fmt.Errorf("cannot tell what the shelf keeps: %v", err)
+	}
+	return n, err
 }
 
 // Unlisted returns the kept slots that a sealed shelf's packing list omits. It
@@ -100,9 +114,9 @@ func (s *Shelf) keptOf(places group.List) (kept group.List, _ error) {
 }
 
 // wholeOf reads the slots at some places, and returns those that pass.
-func (s *Shelf) wholeOf(places group.List) (whole group.List, _ error) {
+func (s *Shelf) wholeOf(f disk.File, places group.List) (whole group.List, _ error) {
 	for _, p := range places {
-		if err := verifySlot(s.file, s.ID, p); err == nil {
+		if err := verifySlot(f, s.ID, p); err == nil {
 			whole = append(whole, p)
 		} else if !IsLoss(err) {
 			return nil, err

@@ -173,12 +173,18 @@ func (s *Shelf) log() (*placeLog, error) {
 		l, err := readLog(s.file)
 		if err != nil {
 			return nil, err
-		} else if err := s.file.Linked(); err != nil {
+		} else if err := s.linked(); err != nil {
 			return nil, err // The others may have another file of this name open.
 		}
 		s.placeLog = l
 	}
 	return s.placeLog, nil
+}
+
+func (sh *shared) forgetLog() {
+	sh.logMu.Lock()
+	defer sh.logMu.Unlock()
+	sh.placeLog = nil
 }
 
 // logPlaces appends to the log, and leaves the sync to the caller, who holds s.order.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
@@ -17,9 +18,10 @@ import (
 type Shelf struct {
 	ID group.ShelfID
 
-	store  *Store
-	file   disk.File
-	opened uint64 // what handovers read when it was opened
+	store        *Store
+	file         disk.File
+	opened       uint64 // what handovers read when it was opened
+	copiesAtOpen uint64
 	*shared
 }
 
@@ -42,6 +44,7 @@ type shared struct {
 	syncer syncer
 
 	handovers handoverCount
+	copies    atomic.Uint64 // rises before and after a copy takes the file's place
 }
 
 func (s *Store) share(id group.ShelfID) *shared {
@@ -68,6 +71,16 @@ func (s *Shelf) Close() error {
 	s.unproved.closed(s)
 	s.store.unshare(s.ID, s.shared)
 	return s.file.Close()
+}
+
+// linked fails once s is no longer the file under the shelf's name. If a copy has
+// taken its place then nothing is lost, and the caller need only try again.
+func (s *Shelf) linked() error {
+	err := s.file.Linked()
+	if disk.IsMissing(err) && s.copies.Load() != s.copiesAtOpen {
+		return ErrBusy
+	}
+	return err
 }
 
 // Scatter advises the disk that this opening is for a few cells here and there.
@@ -161,7 +174,7 @@ func (s *Shelf) Describe() (head Head, places group.List, err error) {
 		places, err = s.keptOf(l.places())
 	}
 	if err == nil {
-		places, err = s.wholeOf(places)
+		places, err = s.wholeOf(s.file, places)
 	}
 	return head, places[:min(len(places), group.MaxFiles)], explain(s.ID, err)
 }

@@ -73,13 +73,13 @@ func (s *Store) LastLimit() int64 {
 
 // noteExcess deals with a store that is over its limit when it is opened. That alone
 // takes nothing from the trash, since a keeper's orders can overshoot a limit. Only
-// the volunteer can lower one.
+// the volunteer can lower one, and the trash then gives no more than the difference.
 func (s *space) noteExcess(lastLimit int64) {
 	if over := s.used - s.limit; over > 0 {
 		s.reprieve = over + maxSlack
 	}
 	if over := s.used + s.trash.totals().bytes - s.limit; over > 0 && s.limit < lastLimit {
-		s.loweredFrom, s.loweredBy = lastLimit, over+s.slack()
+		s.loweredFrom, s.loweredBy = lastLimit, min(over, lastLimit-s.limit)+s.slack()
 	}
 }
 

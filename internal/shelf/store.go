@@ -37,7 +37,7 @@ var (
 	ErrFull = errors.New("no room left")
 	// ErrStale means that an order or a write was overtaken by another.
 	ErrStale = errors.New("overtaken")
-	// ErrBusy means that the shelf is being handed over.
+	// ErrBusy means that the shelf is being handed over, or has just been copied.
 	ErrBusy = errors.New("the shelf is being handed over")
 	// ErrTaken is the [ErrStale] of a slot whose place holds another slot, or bytes
 	// that the host cannot account for.
@@ -159,13 +159,13 @@ func (s *Store) Get(id group.ShelfID) (*Shelf, error) {
 // the shelf's head and lists, and for checks whose bytes never leave the host.
 func (s *Store) Examine(id group.ShelfID) (*Shelf, error) {
 	sh := s.share(id)
-	opened := sh.handovers.now() // before the file is opened, which a handover may then rename
+	opened, copies := sh.handovers.now(), sh.copies.Load() // before the file is opened, which may then lose its name
 	f, err := s.fs.Open(fileName(id))
 	if err != nil {
 		s.unshare(id, sh)
 		return nil, explain(id, err)
 	}
-	return &Shelf{ID: id, store: s, file: f, shared: sh, opened: opened}, nil
+	return &Shelf{ID: id, store: s, file: f, shared: sh, opened: opened, copiesAtOpen: copies}, nil
 }
 
 // Create makes an empty shelf, or relabels the one that is there and keeps all
@@ -280,9 +280,7 @@ func (s *Store) forget(id group.ShelfID, sh *shared) {
 	sh.stopWriters(func(*writer) bool { return true })
 	sh.syncer.reset()
 	sh.unproved.reset()
-	sh.logMu.Lock()
-	sh.placeLog = nil
-	sh.logMu.Unlock()
+	sh.forgetLog()
 	s.space.remove(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()

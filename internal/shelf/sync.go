@@ -37,11 +37,15 @@ func (s *Shelf) rewrite() error {
 	defer release()
 	s.sizing.Lock()
 	defer s.sizing.Unlock()
+	s.copies.Add(1)
+	defer s.copies.Add(1)
 	err = disk.Replace(s.store.fs, fileName(s.ID), s.copyTo)
-	if err == nil || errors.Is(err, disk.ErrUnsynced) {
-		s.store.forget(s.ID, s.shared)
-		s.store.space.set(s.ID, size)
-		return s.syncer.fail(err)
+	if err != nil && !errors.Is(err, disk.ErrUnsynced) {
+		return err
+	}
+	s.forgetLog() // The copy may lack pages of it.
+	if s.note(syncSpot, err); err == nil {
+		s.syncer.reset()
 	}
 	return err
 }
@@ -49,14 +53,11 @@ func (s *Shelf) rewrite() error {
 // copyTo copies the shelf's file, and keeps its holes. A page that cannot be read is an
 // error, since that may pass.
 func (s *Shelf) copyTo(to disk.File) error {
-	l, err := s.log()
+	size, err := s.file.Size()
 	if err != nil {
 		return err
-	}
-	if logged := l.places(); len(logged) > 0 { // The last slot may end in a hole.
-		if err := to.Truncate(SlotsAt + logged[len(logged)-1].End()); err != nil {
-			return err
-		}
+	} else if err := to.Truncate(size); err != nil { // The last slot may end in a hole.
+		return err
 	}
 	buf := make([]byte, page)
 	for at := int64(0); ; at += page {

@@ -180,6 +180,12 @@ func (f *file) NextData(off int64) (next int64, err error) {
 
 func (f *file) Scatter() {}
 
+func (f *file) Size() (int64, error) {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	return f.now.size, nil
+}
+
 func (f *file) Allocated() (int64, error) {
 	f.fs.mu.Lock()
 	defer f.fs.mu.Unlock()
