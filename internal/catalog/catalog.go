@@ -29,6 +29,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/index"
 	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/settings"
@@ -62,6 +63,7 @@ type Options struct {
 	Self     wire.Peer
 	Deadline settings.Deadline
 	Log      *slog.Logger
+	Trust    *identity.Trust // gives the newest set; nil means the first
 
 	// IndexFS and SavedFS stand in for the folders of the index and of the saved
 	// mirror. Both are optional.

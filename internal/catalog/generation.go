@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -59,14 +60,18 @@ func (g Generation) Knows(mark group.Mark) bool {
 	})
 }
 
-// maxLeap is how many generations a catalog can have forgotten. Only a stolen key
-// signs a mark that is further ahead. To go above that one could use up the numbers,
-// and hosts would then refuse every later label as older than the one that they have.
-const maxLeap = 1 << 16
+// generationsPerSet is how many generations a catalog will leap over for each set that
+// the network's key has signed. Only a stolen key signs a mark beyond that, and to follow
+// it could use up the numbers: hosts would then refuse every later label as too old.
+// Removing the key takes a new set, which again leaves room above all that it brought about.
+const generationsPerSet = 1 << 18
 
-// next ends g, and begins a generation that is above it and all that it absorbs,
-// within [maxLeap]. seats is the catalog's own count.
-func (g Generation) next(behind bool, absorb []group.Mark, seats int64) Generation {
+// reach returns the highest generation that a mark can make a catalog go above.
+func reach(set uint64) uint64 { return min(max(set, 1)*generationsPerSet, 1<<31) << 32 }
+
+// next ends g, and begins a generation that is above it, and above all that it absorbs
+// up to reach. seats is the catalog's own count.
+func (g Generation) next(behind bool, absorb []group.Mark, seats int64, reach uint64) Generation {
 	wait := g.Wait
 	if wait.Over {
 		wait = Wait{Seats: seats, Through: g.Number, Began: g.Revision}
@@ -79,13 +84,18 @@ func (g Generation) next(behind bool, absorb []group.Mark, seats int64) Generati
 		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(b.Revision, a.Revision))
 	})
 	past = slices.CompactFunc(past, func(a, b group.Mark) bool { return a.Generation == b.Generation })
-	var count uint64
-	for _, end := range past {
-		if end.Generation>>32 <= g.Number>>32+maxLeap {
-			count = end.Generation>>32 + 1
-		}
-	}
+	beyond := sort.Search(len(past), func(i int) bool { return past[i].Generation > max(g.Number, reach) })
+	count := past[beyond-1].Generation>>32 + 1
+	past = past[:min(len(past), beyond+maxPast/2)] // Forged marks must leave room for true ones.
 	return Generation{Number: count<<32 | uint64(rand.Uint32()), Behind: behind, Past: past[max(0, len(past)-maxPast):], Wait: wait}
+}
+
+func (c *Catalog) next(g Generation, behind bool, absorb []group.Mark) Generation {
+	var set uint64
+	if c.opts.Trust != nil {
+		set = c.opts.Trust.Set().Number
+	}
+	return g.next(behind, absorb, c.Totals().Seats, reach(set))
 }
 
 // generationRecord ties a generation to the cluster in which it began.
@@ -144,7 +154,7 @@ func (c *Catalog) NewGeneration(ctx context.Context, behind bool, absorb ...grou
 	return c.transact(ctx, func(t *txn, _ uint64) error {
 		old := c.generation()
 		t.require(stillAt(kindGeneration, old.revision))
-		t.do(c.putGeneration(old.value.next(behind || old.value.Behind, absorb, c.Totals().Seats), old.value.Number))
+		t.do(c.putGeneration(c.next(old.value.Generation, behind || old.value.Behind, absorb), old.value.Number))
 		return nil
 	})
 }
@@ -200,7 +210,7 @@ func (c *Catalog) turnGeneration(ctx context.Context) error {
 		}
 		var t txn
 		t.require(stillAt(kindGeneration, old.revision))
-		t.do(c.putGeneration(old.value.next(old.value.Behind, nil, c.Totals().Seats), 0))
+		t.do(c.putGeneration(c.next(old.value.Generation, old.value.Behind, nil), 0))
 		t.do(clientv3.OpDelete(kindKeeper, clientv3.WithPrefix()))
 		if _, err := c.exchange(ctx, t); err != nil {
 			return err

@@ -45,7 +45,7 @@ func TestGenerationsRiseAndRememberOnlySoMuch(t *testing.T) {
 	var g Generation
 	for range maxPast + 10 {
 		g.Revision = 5
-		next := g.next(false, nil, 0)
+		next := g.next(false, nil, 0, reach(1))
 		if next.Number <= g.Number || !next.Knows(group.Mark{Generation: g.Number, Revision: 5}) || len(next.Past) > maxPast {
 			t.Fatalf("generation %d was followed by %d, with %d before it", g.Number, next.Number, len(next.Past))
 		}

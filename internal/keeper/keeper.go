@@ -175,7 +175,7 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	}
 	var err error
 	k.catalog, err = catalog.Open(filepath.Join(k.cfg.DataDir, "index"), catalog.Options{
-		Etcd: etcd, Self: k.peer(), Deadline: k.deadline, Log: k.log,
+		Etcd: etcd, Self: k.peer(), Deadline: k.deadline, Log: k.log, Trust: k.cfg.Self.Trust(),
 		IndexFS: k.cfg.IndexFS, SavedFS: k.cfg.SavedFS,
 		OnGroup: k.ledger.note, OnHost: k.roster.note,
 	})
