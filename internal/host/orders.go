@@ -131,7 +131,10 @@ func (h *Host) describe(_ context.Context, _ wire.Caller, id group.ShelfID) (wir
 		return wire.Description{}, refusal(err)
 	}
 	unlisted = unlisted[:min(len(unlisted), group.MaxFiles)]
-	return wire.Description{Label: head.SignedLabel, Seal: head.SignedSeal, Places: places, Unlisted: unlisted, Unproved: sh.Unproved()}, nil
+	return wire.Description{
+		Label: head.SignedLabel, Seal: head.SignedSeal, Places: places,
+		Unlisted: unlisted, PurgeNonce: sh.PurgeNonce(unlisted), Unproved: sh.Unproved(),
+	}, nil
 }
 
 // refusal gives an error from the shelves its code. Only a sure loss is

@@ -13,7 +13,7 @@ import (
 // signPurge has the admin sign for a shelf's unlisted slots, as the host shows them now.
 func (r *rig) signPurge(s *shelftest.Shelf) wire.PurgeOrder {
 	d := must(order(r, wire.Describe, s.ID))
-	return wire.PurgeOrder{Purge: identity.Sign(r.network.Admin, wire.Purge{Label: must(d.Label.Peek()), Slots: d.Unlisted})}
+	return wire.PurgeOrder{Purge: identity.Sign(r.network.Admin, wire.Purge{Label: must(d.Label.Peek()), Slots: d.Unlisted, Nonce: d.PurgeNonce})}
 }
 
 // The keeper that carries a purge can hold it back, or send it again, and it can take

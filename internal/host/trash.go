@@ -77,7 +77,7 @@ func (h *Host) purgeUnlisted(purge wire.Purge) error {
 	} else if head.Label != purge.Label || !head.Sealed() {
 		return errNotThePurgedShelf
 	}
-	if err := sh.Purge(purge.Slots); err != nil {
+	if err := sh.Purge(purge.Slots, purge.Nonce); err != nil {
 		return err
 	}
 	h.log.Info("purged slots, as the admin ordered", "group", id.Group, "index", id.Index, "slots", len(purge.Slots))

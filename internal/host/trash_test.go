@@ -57,11 +57,13 @@ func TestAPurgeNeedsTheNetworksKeyAndFreesOnlyWhatItNames(t *testing.T) {
 	}
 	must(order(r, wire.OpenShelf, s.SignedLabel(3)))
 	for _, leftover := range []bool{false, true} { // replayed against a later shelf
-		r.want(wire.Conflict, purge(r.network.Admin, wire.Purge{Label: s.Label(1), Slots: all, Leftover: leftover}, 3))
+		nonce := must(order(r, wire.Describe, s.ID)).PurgeNonce
+		r.want(wire.Conflict, purge(r.network.Admin, wire.Purge{Label: s.Label(1), Slots: all, Leftover: leftover, Nonce: nonce}, 3))
 	}
 	wantSlots("+++")
 
-	r.want("", purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(0, 1)}, 3))
+	nonce := must(order(r, wire.Describe, s.ID)).PurgeNonce
+	r.want("", purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(0, 1), Nonce: nonce}, 3))
 	wantSlots("+-+") // The first is listed.
 	r.want(wire.Conflict, purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(2), Leftover: true}, 3))
 	wantSlots("+-+")

@@ -68,7 +68,7 @@ func (k *Keeper) purgeableOn(ctx context.Context, h catalog.Host, shelf group.Sh
 	} else {
 		var d wire.Description
 		d, err = wire.Describe.Do(ctx, k.client, h.Peer, shelf)
-		p.Slots = d.Unlisted
+		p.Slots, p.Nonce = d.Unlisted, d.PurgeNonce
 	}
 	if err != nil {
 		return p, err

@@ -127,8 +127,11 @@ func (s *Shelf) wholeOf(f disk.File, places group.List) (whole group.List, _ err
 
 // Keep marks the slots at some offsets as kept, and so too any that is finished
 // there before s is closed. Call it before reading a slot for a proof. It waits for
-// no upload or sync.
-func (s *Shelf) Keep(offsets ...int64) { s.unproved.keep(s, offsets) }
+// no upload or sync. A purge of any of them that has been shown is then void.
+func (s *Shelf) Keep(offsets ...int64) {
+	s.store.nonces.void(s.ID, offsets)
+	s.unproved.keep(s, offsets)
+}
 
 // SlotToProve is like [Shelf.Slot], but finds nothing inside another slot's place.
 // An upload can hold what looks like a slot, which would be freed along with it.
@@ -171,36 +174,6 @@ func (s *Shelf) free(p group.Place) (empty bool, _ error) {
 }
 
 func (s *Shelf) punch(p group.Place) error { return s.file.Punch(SlotsAt+p.Offset, spanOf(p)) }
-
-// Purge frees slots even though they are kept, which only the network's key may
-// ask for. It passes over places that are in the packing list or not in the log.
-func (s *Shelf) Purge(places group.List) error {
-	s.order.Lock()
-	defer s.order.Unlock()
-	return explain(s.ID, s.purge(places))
-}
-
-func (s *Shelf) purge(places group.List) error {
-	_, listed, err := readPlaces(s.file, s.ID)
-	if err != nil {
-		return err
-	}
-	l, err := s.log()
-	if err != nil {
-		return err
-	}
-	defer s.measure()
-	for _, p := range places.Without(listed) {
-		if !l.places().Has(p) {
-			continue
-		}
-		s.stopWriters(func(w *writer) bool { return w.place == p })
-		if err := s.punch(p); err != nil {
-			return err
-		}
-	}
-	return s.sync()
-}
 
 func byOffset(lists ...group.List) group.List {
 	all := slices.Concat(lists...)

@@ -52,7 +52,7 @@ func TestWhatIsKept(t *testing.T) {
 		t.Error("the upload that the restart cut short was not freed")
 	}
 
-	r.want(nil, r.shelf.Purge(r.List(0, 1, 2)))
+	r.want(nil, r.shelf.Purge(r.List(0, 1, 2), r.shelf.PurgeNonce(r.List(0, 2, 3))))
 	r.wantKept(1, 3)
 }
 

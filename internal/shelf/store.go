@@ -78,6 +78,8 @@ type Store struct {
 	space *space
 	trust *identity.Trust
 
+	nonces purgeNonces
+
 	mu     sync.Mutex
 	inUse  map[group.ShelfID]*shared
 	damage map[group.ShelfID]map[int64]bool // by slot offset, or a spot
@@ -94,6 +96,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		fs:     fsys,
 		space:  newSpace(fsys, opts),
 		trust:  cmp.Or(opts.Trust, identity.NewTrust(identity.ID{})),
+		nonces: purgeNonces{byShelf: map[group.ShelfID]purgeNonce{}},
 		inUse:  map[group.ShelfID]*shared{},
 		damage: map[group.ShelfID]map[int64]bool{},
 	}
@@ -282,6 +285,7 @@ func (s *Store) forget(id group.ShelfID, sh *shared) {
 	sh.unproved.reset()
 	sh.forgetLog()
 	s.space.remove(id)
+	s.nonces.forget(id)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.damage, id)

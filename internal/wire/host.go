@@ -245,6 +245,8 @@ type Description struct {
 	// Unlisted has the slots that a sealed shelf keeps and its packing list omits:
 	// the first [group.MaxFiles] of them. They may overlap places of that list.
 	Unlisted group.List `cbor:",omitempty"`
+	// PurgeNonce is what a [Purge] of those slots must quote.
+	PurgeNonce uint64 `cbor:",omitempty"`
 	// Unproved means that an open shelf has more slots, which nobody has challenged.
 	Unproved bool `cbor:",omitempty"`
 }

@@ -52,6 +52,9 @@ type Purge struct {
 	// Leftover means that the shelf has no seat. It goes to the trash whole, once its
 	// other slots are handed over. Otherwise it stays, and these slots are freed at once.
 	Leftover bool
+	// Nonce is the host's, from its [Description]. A shelf that stays honours it once, and
+	// only if none of the slots has been challenged or rebuilt since.
+	Nonce uint64
 }
 
 // Purpose implements [identity.Statement].
