@@ -97,6 +97,17 @@ func (a *attacker) prove(sh *Shelf, rng *rand.Rand) {
 
 // Orders race each other, writes and syncs fail, and the power is cut between rounds.
 func TestNoMixOfOrdersHarmsAProvedSlot(t *testing.T) {
+	raceOrders(t, func(op disktest.Op) bool { return op != disktest.Read && rand.N(100) == 0 })
+}
+
+// Reads fail too, and so many syncs that the shelf is often being copied.
+func TestNoMixOfOrdersHarmsAProvedSlotOnAFailingDisk(t *testing.T) {
+	raceOrders(t, func(op disktest.Op) bool {
+		return rand.N(200) == 0 || (op == disktest.Sync || op == disktest.SyncDir) && rand.N(12) == 0
+	})
+}
+
+func raceOrders(t *testing.T, fails func(disktest.Op) bool) {
 	const seeds = 25
 	proved := 0
 	for seed := range uint64(seeds) {
@@ -105,7 +116,7 @@ func TestNoMixOfOrdersHarmsAProvedSlot(t *testing.T) {
 		for round := range uint64(3) {
 			a.store = must(Open(fsys, Options{}))
 			fsys.SetHook(func(op disktest.Op) error {
-				if op != disktest.Read && rand.N(100) == 0 {
+				if fails(op) {
 					return syscall.EIO
 				}
 				return nil
