@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/disk/disktest"
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/slot"
 )
 
 // badSectors is a disk that cannot read a range of any file, and can still say where
@@ -146,5 +147,40 @@ func TestAShelfIsNotCopiedAtTheCostOfTheTrashOrItself(t *testing.T) {
 	r.want(ErrFull, r.store.Create(r.SignedLabel(2)))
 	if r.open().wantSlots(0); fsys.Used() != used || r.store.Trashed() != 1 {
 		t.Errorf("%d bytes are used, not %d, and %d shelves are in the trash", fsys.Used(), used, r.store.Trashed())
+	}
+}
+
+// An older copy of the log's page still has the place of an upload that was given up.
+// Since then a proved slot has been put inside that place, and a crash has cut another
+// upload short at its start.
+func TestAnOldCopyOfTheLogCostsNoSlot(t *testing.T) {
+	for name, order := range map[string]func(*rig){
+		"a seal":    func(r *rig) { r.want(nil, r.shelf.Seal(r.Seal(2, 1))) },
+		"an upload": func(r *rig) { _ = r.put(r.Slots[2]) },
+		"a rebuild": func(r *rig) { _ = r.restore(r.Slots[2]) },
+		"a purge":   func(r *rig) { _ = r.shelf.Purge(r.List(0), r.shelf.PurgeNonce(r.List(0))) },
+		"a drop": func(r *rig) {
+			_, _ = r.store.Drop(r.Label(1), func(kept group.List) error {
+				if !kept.Has(r.Slots[1].Place) {
+					r.t.Error("the successor was not asked for the slot")
+				}
+				return nil
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fsys := disktest.New()
+			r := newRig(t, fsys, Options{}, 300_000, 5000, 20_000)
+			r.Slots[1].Offset, r.Slots[2].Offset = 16*page, 0
+			r.want(slot.ErrDamaged, r.put(r.Slots[0].Spoiled()))
+			r.want(nil, r.shelf.Sync())
+			defer r.startPut(r.Slots[2])()
+			r.want(nil, r.put(r.Slots[1]))
+
+			newest := logCopyAt(0, 1)
+			r = r.prove(1).restart(&badSectors{fsys.Crash(nil), newest, newest + page}, Options{})
+			order(r)
+			r.want(nil, verifySlot(r.shelf.file, r.ID, r.Slots[1].Place))
+		})
 	}
 }
