@@ -64,7 +64,15 @@ func (s *Shelf) kept() (group.List, error) {
 		return nil, err
 	}
 	logged := l.places()
-	found, err := search(mustRead{s.file}, s.ID, logged)
+	var skipped group.List // The others are not kept themselves, and may cover a slot that is.
+	for _, p := range logged {
+		if c, err := contentsAt(s.file, p); err != nil {
+			return nil, err
+		} else if c != unfinished || l.hasBegun(p) {
+			skipped = append(skipped, p)
+		}
+	}
+	found, err := search(mustRead{s.file}, s.ID, skipped)
 	if err == nil {
 		found, err = s.wholeOf(mustRead{s.file}, found)
 	}
@@ -158,6 +166,10 @@ func (s *Shelf) free(p group.Place) (empty bool, _ error) {
 	c, err := contentsAt(s.file, p)
 	if err != nil {
 		return false, err
+	} else if c == unfinished || c == finished && s.unproved.has(p.Offset) {
+		if covers, err := s.coversAnother(p); covers || err != nil {
+			return false, err
+		}
 	}
 	u := &s.unproved
 	u.mu.Lock() // so that no proof begins between the decision and the deed
@@ -171,6 +183,25 @@ func (s *Shelf) free(p group.Place) (empty bool, _ error) {
 	}
 	delete(u.offsets, p.Offset)
 	return true, nil
+}
+
+// coversAnother reports whether a slot that the log has lost may lie inside a logged
+// place. It cannot if the place was blank when we began it, or has its own header.
+func (s *Shelf) coversAnother(p group.Place) (bool, error) {
+	l, err := s.log()
+	if err != nil || l.hasBegun(p) {
+		return false, err
+	} else if _, err := openPlace(s.file, s.ID, p); !IsLoss(err) {
+		return false, err
+	}
+	for offset := p.Offset; offset < p.End(); offset += page {
+		if _, err := openSlot(s.file, s.ID, offset); err == nil || disk.IsBroken(err) {
+			return true, nil
+		} else if !IsLoss(err) {
+			return false, err
+		}
+	}
+	return false, nil
 }
 
 func (s *Shelf) punch(p group.Place) error { return s.file.Punch(SlotsAt+p.Offset, spanOf(p)) }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/disk"
@@ -32,6 +33,9 @@ var errLogFull = fmt.Errorf("%w in the shelf's log of places", ErrFull)
 // copies, the longest counts.
 type placeLog struct {
 	current atomic.Pointer[group.List] // by rising offset; never changed in place
+	// begun has the places that were found blank and written to since the log was read.
+	// Any other may have been cancelled by a copy of a page that could not be read.
+	begun sync.Map // of group.Place
 
 	// These are guarded by Shelf.order.
 	pages []logPage
@@ -139,6 +143,11 @@ func readLog(f disk.File) (*placeLog, error) {
 
 // places returns the places that have not been cancelled, by rising offset.
 func (l *placeLog) places() group.List { return *l.current.Load() }
+
+func (l *placeLog) hasBegun(p group.Place) bool {
+	_, ok := l.begun.Load(p)
+	return ok
+}
 
 // overlapping returns the places of a sorted list that p overlaps.
 func overlapping(list group.List, p group.Place) group.List {

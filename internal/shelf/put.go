@@ -155,6 +155,9 @@ func (s *Shelf) begin(places group.List, rebuild bool) (writers []*writer, _ err
 		return writers, err
 	}
 	for _, w := range writers {
+		if w.empty {
+			l.begun.Store(w.place, true)
+		}
 		if w.empty && !rebuild {
 			s.unproved.add(w.place.Offset)
 		}
