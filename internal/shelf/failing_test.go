@@ -184,3 +184,18 @@ func TestAnOldCopyOfTheLogCostsNoSlot(t *testing.T) {
 		})
 	}
 }
+
+// With no upload at its start, the place that was given up looks like a damaged slot.
+func TestAMendByAnOldCopyOfTheLogCostsNoSlot(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 300_000, 5000)
+	r.Slots[1].Offset = 16 * page
+	r.want(slot.ErrDamaged, r.put(r.Slots[0].Spoiled()))
+	r.want(nil, r.shelf.Sync())
+	r.want(nil, r.put(r.Slots[1]))
+
+	newest := logCopyAt(0, 1)
+	r = r.prove(1).restart(&badSectors{fsys, newest, newest + page}, Options{})
+	r.want(ErrTaken, r.restore(r.Slots[0]))
+	r.wantSlots(1)
+}
