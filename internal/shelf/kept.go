@@ -167,7 +167,9 @@ func (s *Shelf) free(p group.Place) (empty bool, _ error) {
 	if err != nil {
 		return false, err
 	} else if c == unfinished || c == finished && s.unproved.has(p.Offset) {
-		if covers, err := s.coversAnother(p); covers || err != nil {
+		if err := s.checkNotAnothers(p); errors.Is(err, ErrTaken) {
+			return false, nil
+		} else if err != nil {
 			return false, err
 		}
 	}
@@ -185,23 +187,25 @@ func (s *Shelf) free(p group.Place) (empty bool, _ error) {
 	return true, nil
 }
 
-// coversAnother reports whether a slot that the log has lost may lie inside a logged
-// place. It cannot if the place was blank when we began it, or has its own header.
-func (s *Shelf) coversAnother(p group.Place) (bool, error) {
+// checkNotAnothers is [ErrTaken] if another file's slot may lie in a logged place. An old
+// copy of the log can bring back a place that was cancelled. And a power cut can undo the
+// freeing of a slot, and yet keep its successor's place. Neither can have happened if the
+// place was blank when we began it, or has its own header.
+func (s *Shelf) checkNotAnothers(p group.Place) error {
 	l, err := s.log()
 	if err != nil || l.hasBegun(p) {
-		return false, err
+		return err
 	} else if _, err := openPlace(s.file, s.ID, p); !IsLoss(err) {
-		return false, err
+		return err
 	}
 	for offset := p.Offset; offset < p.End(); offset += page {
-		if _, err := openSlot(s.file, s.ID, offset); err == nil || disk.IsBroken(err) {
-			return true, nil
+		if _, err := openSlot(s.file, s.ID, offset); err == nil || disk.IsBroken(err) && offset > p.Offset {
+			return ErrTaken
 		} else if !IsLoss(err) {
-			return false, err
+			return err
 		}
 	}
-	return false, nil
+	return nil
 }
 
 func (s *Shelf) punch(p group.Place) error { return s.file.Punch(SlotsAt+p.Offset, spanOf(p)) }

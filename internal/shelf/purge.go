@@ -37,10 +37,8 @@ func (s *Shelf) purge(places group.List, nonce uint64) error {
 	defer s.measure()
 	places = slices.DeleteFunc(places.Without(listed), func(p group.Place) bool { return !l.places().Has(p) })
 	for _, p := range places {
-		if covers, err := s.coversAnother(p); err != nil {
+		if err := s.checkNotAnothers(p); err != nil {
 			return err
-		} else if covers {
-			return fmt.Errorf("offset %d may cover another slot: %w", p.Offset, ErrTaken)
 		}
 	}
 	s.stopWriters(func(w *writer) bool { return slices.Contains(places, w.place) })

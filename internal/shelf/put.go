@@ -221,18 +221,6 @@ func (s *Shelf) makeWay(l *placeLog, place group.Place, rebuild bool) (empty boo
 	return false, err
 }
 
-// checkNotAnothers refuses a logged place that has the whole header of another
-// file. A power cut can undo the freeing of a slot, and yet keep its successor's place.
-func (s *Shelf) checkNotAnothers(place group.Place) error {
-	stored, err := openSlot(s.file, s.ID, place.Offset)
-	if err == nil && stored.Entry != place.Entry {
-		return ErrTaken
-	} else if IsLoss(err) {
-		return nil
-	}
-	return err
-}
-
 // fill finds room for the slots whose places are empty, and gives it back if
 // write fails.
 func (s *Shelf) fill(writers []*writer, write func() error) error {
