@@ -2,7 +2,8 @@
 
 Hosts now keep what they have proved, hand shelves over themselves, and obey only the signed set. Someone who wrote none of that tried to get round it.
 No order freed a slot that a host had proved. But we found eight faults beside that rule, and three of them defeated the remedy for a stolen key: remove it, and `untrash` within the day.
-Each was first shown by a failing test, and is mended. What remains is listed at the end, and in the threat model.
+Each was first shown by a failing test, and is mended. A [second reader](#a-second-reading) closed three more, got round two of the mends and the bound on generations, and found a way
+to free a proved slot that takes a bad sector in the log. Those are mended too. What remains is listed at the end, and in the threat model.
 
 Host keys are free, so a stolen keeper's key can always send shelves to the trash. Most of the effort therefore went into the trash and the way back.
 
@@ -37,11 +38,37 @@ Asking for the set costs a swarm of 40,000 hosts 22 calls a second in all (arith
 
 Existing tests cover relayed challenges, two hosts that succeed each other, a namesake of a trashed shelf, filling a host, a replayed `untrash` and a clock that jumps. We read that code and found no way round.
 
+## A second reading
+Someone who had written neither the guards nor those mends went next. Each row was first shown by a failing test.
+
+| attack | what happened | the mend |
+|---|---|---|
+| a keeper repeats a purge, or holds it back until a store has been acknowledged on its slots | they were freed for good, in four stories of four | the purge quotes a nonce of the host's. A challenge or rebuild of one of the slots voids it, and so does its use, or a restart |
+| a drop comes while reads fail | the successor was asked for 0 slots of 2 | a read error outside the logged places refuses the drop |
+| **the newest copy of a log's page cannot be read** | an older copy brought back the place of an upload that had been given up. A seal, upload, rebuild, mend or purge of that place then **destroyed a proved slot inside it**, and a drop did not ask for that slot | before a place is freed or mended, the host looks inside it for another header, unless it has its own or this process found it blank |
+| a thief leads the catalog through several leaps of generations, each within the bound, and the catalog is then lost | honest labels were out of the new catalog's reach, so its own would be refused as older | the bound is 262,144 generations for each signed set, and not a distance from the last generation |
+| a thief signs 4,096 marks beyond the bound | the catalog forgot every true generation | such marks get half of its memory at most |
+| a volunteer lowers the limit by 4 KiB, on a host that was over it | the whole excess came out of the trash: 4 shelves of 4 | no more than the difference: 1 of 4 |
+| the copy after a failed sync, when the log is lost and the last slot ends in a hole | the copy was short, so **the slot lost its end** | it takes the file's length |
+| the same copy, of a damaged shelf, or when the folder's sync fails | the host forgot the damage, or that the copy was not durable yet, and reported none | it keeps both |
+| a challenge outlasts the copy | the host took its old file for a lost shelf | `busy` |
+
+A purge that expires would still be good for its lifetime, and would need a clock. One that is obeyed once can be held back. Only the host knows whether
+anybody has relied on a slot, so the nonce is its own. An inventory, or a challenge of other slots, leaves it good, or no purge of a busy shelf would get through.
+
+Refusing every drop after any read error would keep each shelf with one dead sector on its host. Now a shelf still goes if only its head, only its log
+or only its slots are unreadable. Looking inside every place before freeing it would let an operator pin an abandoned upload by forging a slot in it, hence the exceptions.
+
+What did not work: the racing orders again, with one call in 200 failing, reads too, and one sync in 12, and power cuts: 1,500 runs, no proved slot harmed. That test did not find the
+fault in the log, which came from reading, as did the others. A disk that is full before the copy, or fills during it, costs neither the shelf nor the trash. We read the other six mends and
+found no way round; we ran only their existing tests.
+
 ## What remains
-- **A purge does not expire** (ran). A slot was purged, copied back, and freed for good by the same order. Obeying each order once would not help, since the
-  keeper that carries it can hold it back. It takes an admin who has purged that very file.
-- **A shelf whose reads all fail keeps nothing,** so a drop at that moment needs no successor (ran). It goes to the trash. Refusing would leave every shelf with a dead sector in its log on its host for ever.
 - **A file system without holes** (ran, on a stand-in). Shelves work, at 2 MiB more each. A ticket for an offset of 64 MiB took a host with a limit of 16 MiB to 68.
-- **What a thief writes to the catalog outlives its key** (by reading). Seats that it gives its own hosts are honoured, so the runbook now says to revoke those hosts. Once the catalog
-  has met a mark of the highest generation, the count overflows and later generations do not rise.
+- **What a thief writes to the catalog outlives its key** (by reading). Seats that it gives its own hosts are honoured, so the runbook now says to revoke those hosts.
+  A generation number that it writes there directly is believed too, and a very high one keeps later generations from rising.
+- **A shelf whose sync has failed needs room for its copy** (ran), under the limit too. On a full host it takes no write until there is room or the host restarts.
+- **A restart forgets a failed sync** (by reading). Until the page cache lets go, a successor could prove pages that never reached its disk. The old shelf is then in the trash.
+- **The purge of a leftover shelf has no nonce** (by reading). A keeper can repeat it after `untrash`, and the shelf goes to the trash again.
+- **A shelf that can never be read again stays** until its volunteer deletes it. So do the remains of an upload that has a forged slot inside, if the host crashed during it (by reading).
 - **`leave` waits without end** for a shelf of a later version, or one whose group is never whole (by reading). It names them, but does not fail.

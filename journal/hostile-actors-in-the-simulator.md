@@ -26,6 +26,7 @@ the key, each further order must be refused.
 Those highest numbers found a bug. A catalog that meets an unknown mark begins a generation above it, and above the highest there is
 none: the number wrapped to zero, and did so again at every later generation. Hosts then refused every mend in place as older than
 the label that they had. A catalog now absorbs such a mark, but does not go above one that is over 65,536 generations ahead.
+(That bound was [later tied to the signed set](getting-round-the-hosts-guards.md#a-second-reading).)
 Refusing the mark outright would have let it hide a true one, since a host remembers only its highest.
 
 ## A second host beside a late rebuild
