@@ -125,6 +125,7 @@ func eachFault(t *testing.T, sizes []int, test func(*testing.T, *swarm)) {
 					faults[i%len(faults)](h)
 				}
 				test(t, s)
+				s.settle() // A complaint may come after the read has ended.
 				for _, c := range s.complaints {
 					if s.number(c.Host) >= s.code.N-s.code.K {
 						t.Errorf("complained of an honest host: %+v", c)
