@@ -97,6 +97,7 @@ func TestStatusWarnsOfAKeeperWithoutASessionWhileOthersWork(t *testing.T) {
 		_, lost := s.newKeeper(s.network.Keeper())
 		second.run = s.runKeeper(second, lost)
 		s.start(second)
+		s.awaitWarning("it started")
 		s.awaitWarning("not in touch with a quorum")
 
 		second.stop()
