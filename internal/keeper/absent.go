@@ -126,6 +126,8 @@ func (k *Keeper) whyNoSession() string {
 	why := cmp.Or(k.fitness.reason(), cmp.Or(k.catalog.WriteError(), error(errNoQuorum)).Error())
 	if k.catalog.Unsteady() {
 		return keepsRestarting + "; " + why
+	} else if up := time.Since(k.started); up < k.deadline.Grace() { // It may never last until a session.
+		return fmt.Sprintf("it started only %v ago; %s", up.Round(time.Second), why)
 	}
 	return why
 }
