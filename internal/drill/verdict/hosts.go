@@ -41,8 +41,12 @@ func checkNotRobbed(h *history, f *Finding) {
 		for i, holdings := range p.holdings {
 			holder := -1
 			for _, s := range seats {
-				// A report that names an older holder is from a keeper that is behind.
+				// A report that names an older holder is from a keeper that is behind, unless
+				// a lost catalog had to choose between the two.
 				next := newestOn(holdings, s.Hosts[i], s.To)
+				if 0 <= next && next < holder && h.twinned(holdings[next], holdings[holder], s.To) {
+					holder = next
+				}
 				if 0 <= next && next < holder && h.twinned(holdings[next], holdings[holder], s.To) {
 					holder = next // Or the catalog has gone back to that one.
 				}

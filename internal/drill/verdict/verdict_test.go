@@ -533,6 +533,10 @@ var cases = []struct {
 	{"or over a grace later", "not-robbed", func(s *story) { s.unlistedUntil(17).moved(21) }},
 	{"moved after the copy had it handed over", "", func(s *story) { s.handedOverBefore(true) }},
 	{"or with no copy", "not-robbed", func(s *story) { s.handedOverBefore(false) }},
+	{"a lost catalog gives a seat back to its first holder, which then loses it", "", func(s *story) {
+		s.givenBack().fault("k", 24, 24.5, down, record.Forgets)
+	}},
+	{"or a keeper that is behind only says so", "not-robbed", func(s *story) { s.givenBack() }},
 	{"moved because its host is leaving", "", func(s *story) {
 		s.fault("a", 15, forGood, record.Leaving)
 		s.moved(21)
@@ -754,6 +758,18 @@ func (s *story) handedOverBefore(copied bool) {
 	s.lose("a", 0, 20)
 	s.gain("d", 0, 40)
 	s.seats(41, "d", "b", "c")
+}
+
+// givenBack has stat name a, d, a again and then e. Only a has been silent.
+func (s *story) givenBack() *story {
+	s.fault("a", 20, 26, down)
+	s.seats(19, "a", "b", "c")
+	s.gain("d", 0, 23)
+	s.seats(27, "d", "b", "c")
+	s.seats(40, "a", "b", "c")
+	s.gain("e", 0, 45)
+	s.seats(46, "e", "b", "c")
+	return s
 }
 
 // erased has a's slot erased at 20 s, and rebuilt on d.
