@@ -117,6 +117,21 @@ func TestTheIndexIsCompleteWithoutTheListOfAGroupThatIsAllRetired(t *testing.T) 
 	})
 }
 
+func TestAListIsTakenFromALeftoverShelfThatAnInventoryFinds(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newUnindexed(t)
+		k.roster.hosts[k.host.Num].pulse.Standing = wire.Silent
+		other, server := k.addHost(t)
+		wire.Describe.Handle(server, func(context.Context, wire.Caller, group.ShelfID) (wire.Description, error) {
+			return wire.Description{Label: k.label(k.rec, 1, other), Places: oneFile}, nil
+		})
+		_, err := k.followShelves(t.Context(), other, []wire.Holding{{Shelf: group.ShelfID{Group: k.rec.ID, Index: 1}}})
+		if err != nil || !k.catalog.Indexed() {
+			t.Errorf("the index is complete: %v (%v)", k.catalog.Indexed(), err)
+		}
+	})
+}
+
 func TestAMoveDoesNotWaitForTheIndexToFill(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newUnindexed(t)
