@@ -34,6 +34,8 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | A copy was not repaired once its hosts came back (`repaired`) | The file had been stored again meanwhile, and the copy retired | The new copy is judged instead | judge |
 | Honest hosts lost seats to a copy of the keepers, and to a lost catalog that had just listed their file again (`not-robbed`) | Each filled seats that it had as vacant. No file came nearer to loss | Both are lawful moves | judge |
 | A power cut took a slot from the trash (`trash`) | It had been rebuilt on a disk whose syncs failed, and was never seated | Such a slot may be lost | judge |
+| One host's every inventory failed (`settled`) | Its leftover shelf was the last with a list that the keeper lacked, and only seats were asked for it | An inventory takes the list from the shelf at hand | product |
+| A seat seemed to be taken from an honest host (`not-robbed`) | A rolled-back catalog had given it back to its first holder, which then fell silent | The judge follows such a return | judge |
 | The keepers were never sure of their catalog again, with no warning (`settled`) | A group's only file was retired, so its shelves were dropped. A power cut then took the last copy of its list, from the index | The index is complete without such a list. A list that is lost with all its shelves for another reason still has this effect | product |
 | `status` warned of a loss 47 minutes after the catalog was lost (`warned`) | A vacant seat was dated from the end of the survey, which a slow host put off for 20 minutes | It is dated from when the keeper first saw it. A keeper's restart still resets that | product |
 | A host that stalled on proofs kept its hole in an acknowledged file for 53 minutes (`repaired`, `liars-caught`) | A new rule, not yet merged, moved no seat for a file that only some seats had proved. After a lost catalog that can be any file of an open group | The rule leaves out what is listed in a recovery | product |

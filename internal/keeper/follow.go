@@ -119,7 +119,10 @@ func (k *Keeper) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID)
 	if err != nil {
 		return repair.Extras{}, err
 	}
-	k.fetchList(ctx, id.Group)
+	// This shelf may be the last with the list, and have no seat.
+	if k.catalog.Lacks(id.Group) && k.catalog.AddList(id.Group, d.Places) != nil {
+		k.fetchList(ctx, id.Group)
+	}
 	rec, known := k.catalog.Group(id.Group)
 	list, listed := k.catalog.Places(id.Group)
 	if !known || !listed {
