@@ -1,0 +1,43 @@
+# Faults of machines, and a judge that watches the trash and `status`
+
+The drill judged the five promises, but not the rules that keep a file: that no drop takes it nearer to loss, that `status` never
+flatters, and that the swarm settles. Nor could it fail a disk, fill the catalog or roll back a set of machines. We could have
+written a test for each case, or added the rules to the one judge and the faults to the one list. We did the second.
+Thirteen kinds of fault and four new checks found six bugs in the product in about 800 seeds. They are in
+[what-the-simulator-found.md](what-the-simulator-found.md).
+
+## The judge
+- **`kept`** took as a successor any host that had the slot within the last deadline, even a dead one. Now the successor must have been
+  running within one move of the drop, which is how long a handover may last, and the file must stay on as many distinct hosts.
+- **`trash`** needed the ledger to read the trash too. Files there are renamed as they age, so it compares sets of slots, not names.
+- **`counted` and `warned`** need a time in which to notice. One figure for all losses would have to be over 25 minutes, the period and the
+  grace, and would let a dead host go uncounted for that long. So a silent host has two graces. That time runs even while nobody can
+  repair, since that is when people most need to know.
+- **`settled`** needs a calm. A fixed one would cost every seed its worst case, so the drill waits 1.3 deadlines after its last fault,
+  and then only while `status` shows a move or is unsure. In 30 seeds it never had to wait beyond the end of the load.
+- The drill runs `end-wait` only once every fault is over. An admin who ran it sooner would make `not_found` lawful, and hide the bugs
+  that a rollback is there to find.
+
+With the trash and the counts of `status` taken out of the product, `trash` broke in 6 seeds of 6, and `counted` in 2. `warned`
+and `settled` each caught real bugs. The stricter `kept` has failed only in the judge's own stories.
+
+## The faults
+Each kind alone, four seeds of each, found no bug in the product. Every bug took two or three faults together, such as a power cut of
+the only keeper while a group's hosts were away.
+
+A week is the same swarm with five hosts and one keeper, idle after its first two hours. It took three minutes on a busy machine, so it is
+every 500th seed. In seed 500 the trash was emptied after 168 h 36 min. A shorter deadline would be quicker, but the timers that are
+capped, such as the beat, would then not be the real ones.
+
+On a machine with several times more work than cores, 104 runs of the default draw took 17 s of processor each. The aim is 10 s.
+In one profile, a quarter of the time was the keepers' tick, which runs four times a second whatever the deadline.
+
+## Wrong guesses
+- We took every `not-robbed` failure for a bug. None was: a lost or copied catalog fills seats that it has as vacant, which costs traffic and no slot.
+- The check on stores at a full catalog first allowed two tries. With three keepers there are three, as each learns from its own failed commit.
+
+## Not covered
+- Errors reach a keeper's index and its own files, but not its saved catalog, where Pebble panics. A keeper that keeps restarting stands in for that.
+- A failed sync leaves its pages unsynced. Linux may also drop them at once.
+- If every shelf of a group is destroyed and every keeper loses its index, but etcd survives, nobody has that packing list. The keepers
+  then never say `not_found` or purge, and `status` shows only `sure: false`.
