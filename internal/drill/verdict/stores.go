@@ -195,9 +195,13 @@ func checkSpaceBack(h *history, f *Finding) {
 // group's list; once that has made it whole, its slots are in neither part.
 func (h *history) splitKept(s record.Store, p *placing) (kept, rest *placing) {
 	// A client asks for proofs once it has sent every slot, though some may be lost by then.
-	challenged := s.Manner == record.Killed && !slices.ContainsFunc(p.holdings, func(holdings []*holding) bool {
-		return len(holdings) == 0 || holdings[0].came.To > s.To.Add(h.grace/2)
-	})
+	unseen := 0
+	for _, holdings := range p.holdings {
+		if len(holdings) == 0 || holdings[0].came.To > s.To.Add(h.grace/2) {
+			unseen++
+		}
+	}
+	challenged := s.Manner == record.Killed && unseen <= h.swallowers(s.Span)
 	kept, rest = new(placing), new(placing)
 	for _, holdings := range p.holdings {
 		var ofIndex []*holding
@@ -217,6 +221,17 @@ func (h *history) splitKept(s record.Store, p *placing) (kept, rest *placing) {
 		return new(placing), new(placing)
 	}
 	return kept, rest
+}
+
+// swallowers counts the hosts that threw uploads away at some time. The record shows
+// them as dishonest, with no other effect.
+func (h *history) swallowers(when record.Span) (count int) {
+	for _, f := range h.Faults {
+		if slices.Equal(f.Effects, []record.Effect{record.Dishonest}) && f.Touches(when) {
+			count += len(f.Nodes)
+		}
+	}
+	return count
 }
 
 // foundAtRestart reports whether a slot's host was restarted while it had the slot,

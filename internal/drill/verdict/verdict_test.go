@@ -640,6 +640,17 @@ var cases = []struct {
 		s.store("new", record.Killed, 20, failed("killed"))
 		s.place("new", "g", 23, "", "", "c")
 	}},
+	{"as it must if a host swallowed the last, and the others were proved", "", func(s *story) {
+		s.fault("e", 15, 25, dishonest)
+		s.place("new", "g", 20, "a", "b", "")
+		s.store("new", record.Killed, 20, failed("killed"))
+		s.place("new", "g", 23, "", "", "c")
+	}},
+	{"but one such host explains only one slot", "space-back", func(s *story) {
+		s.fault("e", 15, 25, dishonest)
+		s.place("new", "g", 20, "a", "", "")
+		s.store("new", record.Killed, 20, failed("killed"))
+	}},
 	{"one that sent them all may have committed, though a slot is lost at once", "", func(s *story) {
 		s.place("new", "g", 20, "a", "b", "d")
 		s.store("new", record.Killed, 20, failed("killed"))
