@@ -44,3 +44,5 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | A staller kept a lost slot for 36 minutes (`repaired`, `liars-caught`) | Its seat had holes, and it was given four mends before another host was drawn. It stalled the proof of each for a grace | Stalling that proof, while answering pings, counts three of the four | product |
 | A seat was moved just after its hole had been filled (`not-robbed`) | That is allowed, but the hole was the one file of the group that the judge follows, and it looked only at the others | It dates the shelf by its first slot | judge |
 | `status` did not count a rotted slot (`counted`) | Nobody had found the rot. `stat` had doubted the same index of the file's other copy | A doubt counts only if it names the slot's host | judge |
+| The slots of a killed client stayed (`space-back`) | It had sent them all and had them proved, but one host had swallowed its slot, so the judge took that one for unsent | Each such host explains one unseen slot | judge |
+| `status` did not count the shelves of a trickler, just after a 33-minute outage of 31 hosts in 38 (`counted`, `warned`) | A slow host's trials are void during a storm, and `status` says nothing of charges that wait. Its shelves moved six minutes after the outage | Not mended. A charge needs a date, and `status` a warning on the oldest | product |
