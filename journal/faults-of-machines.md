@@ -3,7 +3,7 @@
 The drill judged the five promises, but not the rules that keep a file: that no drop takes it nearer to loss, that `status` never
 flatters, and that the swarm settles. Nor could it fail a disk, fill the catalog or roll back a set of machines. We could have
 written a test for each case, or added the rules to the one judge and the faults to the one list. We did the second.
-Thirteen kinds of fault and four new checks found six bugs in the product in about 800 seeds. They are in
+Thirteen kinds of fault and four new checks found six bugs in the product in about 1,000 seeds. They are in
 [what-the-simulator-found.md](what-the-simulator-found.md).
 
 ## The judge
@@ -14,7 +14,7 @@ Thirteen kinds of fault and four new checks found six bugs in the product in abo
   grace, and would let a dead host go uncounted for that long. So a silent host has two graces. That time runs even while nobody can
   repair, since that is when people most need to know.
 - **`settled`** needs a calm. A fixed one would cost every seed its worst case, so the drill waits 1.3 deadlines after its last fault,
-  and then only while `status` shows a move or is unsure. In 30 seeds it never had to wait beyond the end of the load.
+  and then only while `status` shows a move or is unsure.
 - The drill runs `end-wait` only once every fault is over. An admin who ran it sooner would make `not_found` lawful, and hide the bugs
   that a rollback is there to find.
 
@@ -22,8 +22,8 @@ With the trash and the counts of `status` taken out of the product, `trash` brok
 and `settled` each caught real bugs. The stricter `kept` has failed only in the judge's own stories.
 
 ## The faults
-Each kind alone, four seeds of each, found no bug in the product. Every bug took two or three faults together, such as a power cut of
-the only keeper while a group's hosts were away.
+Each kind alone, four seeds of each, showed no bug in the product. Five of the six took two or three faults together, such as a power cut of
+the only keeper while a group's hosts were away. The sixth, tickets at a full catalog, broke no check: we saw it in the trace of another failure.
 
 A week is the same swarm with five hosts and one keeper, idle after its first two hours. It took three minutes on a busy machine, so it is
 every 500th seed. In seed 500 the trash was emptied after 168 h 36 min. A shorter deadline would be quicker, but the timers that are
