@@ -47,9 +47,6 @@ func checkNotRobbed(h *history, f *Finding) {
 				if 0 <= next && next < holder && h.twinned(holdings[next], holdings[holder], s.To) {
 					holder = next
 				}
-				if 0 <= next && next < holder && h.twinned(holdings[next], holdings[holder], s.To) {
-					holder = next // Or the catalog has gone back to that one.
-				}
 				if next <= holder {
 					continue
 				}
