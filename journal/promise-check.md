@@ -310,6 +310,19 @@ The first two are those of `liars-caught`, above.
 `kept` also raised one false alarm, in the simulator. It took a slot that the drill had just erased for a second slot on a successor.
 The author of that check read the mend.
 
+### What the simulator's new faults made the judge excuse
+Each of these was read as it came. All but one stand as written: the exception is `remembered`, above.
+
+| check | now excuses | reading |
+|---|---|---|
+| `not-robbed` | a host that is leaving; a shelf that a stolen key or a copy of the keepers gave orders about; a group with junk in its list, or that a lost catalog could not list | Each is bound to a shelf, a group or a time, and `kept` still judges the drop. With all of them, keepers that give a host up after a third of the grace broke it in 20 random seeds of 32 |
+| `repaired` | time in which the catalog refuses writes; a copy that was retired; a period more for a file that a lying keeper took | The last is a real limit on the fourth promise, and the threat model now has it |
+| `counted`, `warned` | a dead copy of a file that was stored again; a file that is in no catalog and on no disk | Nothing is left to repair |
+| `readable`, `remembered` | a client whose only keeper lies | It is still owed true bytes |
+| `trash` | a slot that was rebuilt on a failing disk, and lost in a crash | It was never synced |
+| `space-back` | one unseen index of a killed client for each host that was swallowing uploads | That host need not be of the same group, but `status` must still count the slots |
+| `one-copy` | one vain try at each keeper while the catalog is full | A new check, whose first bound was two. It is looser now with three keepers and stricter with one, and follows from each keeper learning by its own commit |
+
 ### Guards that no test covered
 Each has a test now, which fails without it.
 
