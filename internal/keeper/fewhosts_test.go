@@ -1,0 +1,56 @@
+package keeper_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+)
+
+// It has handed its hosts to a keeper that reaches them, or never had any. Either
+// way no silence shows it that it is cut off, and it still has its share of the groups.
+func TestAKeeperThatIsCutOffAndHasNoHostsGivesUpItsGroups(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		second := s.addKeeper()
+		keepers := []identity.ID{s.keeper.self.ID(), second.self.ID()}
+		// New keys, until every host is the first keeper's.
+		for _, h := range s.hosts {
+			for id := h.self.ID(); identity.First(id[:], keepers) != keepers[0]; id = h.self.ID() {
+				h.stop()
+				h.self = s.network.Anyone()
+				h.addr = net.JoinHostPort(simtest.Loopback.String(), "0")
+				s.erase(h)
+				s.start(h)
+			}
+		}
+		time.Sleep(time.Duration(s.deadline))
+		var files []file
+		for range 16 { // in groups of their own, so that some are the second keeper's
+			files = append(files, s.put(1000))
+			time.Sleep(time.Duration(s.deadline))
+		}
+		second.stop()
+		second.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if slices.ContainsFunc(s.hosts, func(h *node) bool { return h.addr == addr }) {
+				<-ctx.Done()
+				return nil, ctx.Err()
+			}
+			return wiretest.Dial(t)(ctx, network, addr)
+		}
+		s.start(second)
+		s.await("the second keeper to work", func() bool { return s.isWorking(second) })
+
+		s.hosts[0].stop()
+		s.hosts[1].stop()
+		s.awaitWarning("cannot reach many of its hosts")
+		for _, f := range files {
+			s.awaitWhole(f, s.hosts[0], s.hosts[1])
+		}
+	})
+}
