@@ -26,6 +26,7 @@ var restChore = &chore{"rest or wake", 1}
 // Nothing that a host alone can bring about is counted as a failure.
 type fitness struct {
 	window time.Duration // for how long one result is taken to hold
+	cutOff atomic.Bool   // see [Keeper.checkLinks]
 
 	mu       sync.Mutex
 	judge    *judge.Fitness
@@ -133,7 +134,7 @@ func (k *Keeper) trouble(v *census.View) string {
 		return fmt.Sprintf("its etcd has stopped (%v)", k.memberFailure())
 	case v.Session == 0:
 		return ""
-	case blind:
+	case blind || k.fitness.cutOff.Load():
 		return "it cannot reach many of its hosts, and no witness confirms that they are down"
 	case workErr != nil:
 		return fmt.Sprintf("most of its challenges and moves fail (%v)", workErr)
@@ -177,15 +178,9 @@ func (k *Keeper) reviewFitness(v *census.View) {
 // tryWaking first checks the links to hosts, as a keeper that has none to look
 // after would not notice that they are still cut.
 func (k *Keeper) tryWaking(ctx context.Context) error {
-	hosts := k.view.Load().Sample(secret, 32, func(h *census.Host) bool { return h.Standing() == wire.Good })
-	var reached atomic.Int32
-	each(len(hosts), func(i int) {
-		if _, err := ask(ctx, k, 2*k.deadline.Beat(), wire.Ping, hosts[i].Record.Peer, wire.PaddedPing()); err == nil {
-			reached.Add(1)
-		}
-	})
+	hosts := k.view.Load().Sample(secret, linkSample, isGood)
 	// Stricter than the third that made it rest, so that it does not waver.
-	if missed := len(hosts) - int(reached.Load()); 8*missed > len(hosts) {
+	if missed := k.missed(ctx, hosts); 8*missed > len(hosts) {
 		return wire.Errorf(wire.Unavailable, "%d of %d hosts are still out of reach", missed, len(hosts))
 	}
 	k.log.Info("this keeper can work again, and takes back its share")

@@ -273,7 +273,7 @@ func (k *Keeper) answersUs(ctx context.Context, h catalog.Host) bool {
 	if !k.view.Load().Host(h.Num).Reachable() {
 		return false
 	}
-	_, err := ask(ctx, k, k.patience()/2, wire.Ping, h.Peer, wire.PingRequest{})
+	_, err := ask(ctx, k, k.patience()/2, wire.Ping, h.Peer, wire.PaddedPing())
 	return err == nil
 }
 

@@ -158,7 +158,9 @@ func (m *mover) blocking() []repair.Leftover {
 }
 
 func (k *Keeper) ended(mv *move, err error) {
-	k.fitness.noteWork(err)
+	if k.fitness.noteWork(err); err != nil {
+		k.do(linksChore, nil, k.checkLinks)
+	}
 	how := endingOf(err)
 	k.mover.mu.Lock()
 	if index, occupied := wire.OtherShelf(err); occupied {
