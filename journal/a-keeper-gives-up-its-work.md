@@ -56,6 +56,7 @@ Each keeper that survived took its work back, within 8 s of the mending where `s
 no call, and `status` timed out. It now closes its idle connections while it is short.
 
 ## Not done
+[A later review](breaking-what-a-keeper-needs.md) mended the second of these, and part of the first.
 - A member that has no descriptors dies within half a minute, as etcd cannot purge its log. If it is the only keeper, `status` then exits with
   `unavailable`. With as few as 8 it does so from the start, and the cause is in the log alone.
 - A keeper that has lost its session while others have theirs raises no warning, like one that is down. `status` counts one keeper fewer, and its `/readyz` fails.

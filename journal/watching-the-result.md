@@ -55,4 +55,4 @@ so I take it that those could not keep up. Nothing had shown that before. The wa
 ## Not done
 - A host that stays too slow for its proofs keeps its shelves, as long as it answers each challenge within the grace.
 - A lone keeper that restarts beside such a host counts all hosts as overdue until it has been round them once.
-- The dashboard and the swarm's metrics still need a keeper with a session. Without one the page says so, and `NoQuorum` fires.
+- The swarm's metrics still need a keeper with a session. Without one `NoQuorum` fires. The dashboard [no longer does](breaking-what-a-keeper-needs.md).
