@@ -20,6 +20,13 @@ a keeper ticks at least four times a second, so the true 30 minutes would cost 3
 | keeper | 328 s | 38 s with real folders; 30 s with disks in memory (other runs took up to 49 s) |
 | client | 17 s | 2.5 s |
 | host | 9.5 s | 6 s |
+| `make test`, by the clock | 8m45s | 4m26s, with more tests |
+| `make test`, processor time | 369 s | 360 s |
+
+The machine's load was 100 to 200 on 32 cores throughout, so these are rough. The gain is in waiting, not in work. One other run took
+5m20s and 477 s of processor time. I suspect that it had to compile dependencies again, but did not show that. Of the 4m26s, the
+end-to-end tests take 194 s and the short drill 62 s, so any further gain must come from those. Under the race detector the keeper's
+tests take 298 s.
 
 Files took 12 of the 38 s of processor time in the simulated tests, so their disks are in memory too. With `-p 3` on two cores,
 `go test ./...` took 210 s against 238 s, in one run of each: the end-to-end tests take a place for the whole run. The short drill still runs
