@@ -30,6 +30,7 @@ const (
 	Trickle       // passes proofs, and sends them ten bytes a second
 	Swallow       // confirms slots that it has thrown away
 	Sabotage      // sends wrong bytes to rebuilders alone
+	Dawdle        // reports progress on every rebuild, and never that it is done
 )
 
 // Conduct is how a host behaves. The zero Conduct passes everything on.
@@ -91,13 +92,13 @@ func New(config Config) *Host {
 	passOr(h, wire.AskSuccessor, lackAll)
 	passOr(h, wire.Inventory, falseInventory)
 	passOr(h, wire.Describe, inventFile)
-	passOr(h, wire.AwaitRebuild, falseProgress)
 	passOr(h, wire.ShowOrders, showOldOrders)
 	pass(h, wire.ListDamage)
 	pass(h, wire.EndRebuild)
 	passOr(h, wire.Try, accuseOthers)
 	pass(h, wire.AskLoad)
 	pass(h, wire.Verify)
+	handle(h, wire.AwaitRebuild, h.awaitRebuild, falseProgress)
 	handle(h, wire.Prove, h.prove, nil)
 	handle(h, wire.Confirm, h.confirm, nil)
 	handle(h, wire.ProveSuccessor, h.proveSuccessor, nil)
@@ -149,6 +150,13 @@ func (h *Host) rebuild(ctx context.Context, from wire.Caller, order wire.Rebuild
 		func(exchange[wire.RebuildOrder, wire.None]) (wire.None, error) { // A shelf with nothing on it.
 			return relay(h, wire.OpenShelf)(ctx, from, order.Label)
 		})
+}
+
+func (h *Host) awaitRebuild(ctx context.Context, from wire.Caller, req wire.RebuildWait) (wire.Progress, error) {
+	if h.viceFor(req.Shelf.Group) == Dawdle {
+		return endlessProgress(ctx, req, nil)
+	}
+	return relay(h, wire.AwaitRebuild)(ctx, from, req)
 }
 
 func (h *Host) upload(ctx context.Context, from wire.Caller, up wire.SlotUpload, body io.Reader) (wire.None, error) {

@@ -1,6 +1,7 @@
 package liar
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -57,18 +58,20 @@ func showOldOrders(x exchange[wire.None, []identity.Signed[group.Label]]) ([]ide
 // all turned out to be holes or miscoded.
 func falseProgress(x exchange[wire.RebuildWait, wire.Progress]) (wire.Progress, error) {
 	offsets := x.listOf(x.req.Shelf.Group).Offsets()
-	switch x.variant(5) {
+	switch x.variant(4) {
 	case 0:
 		return wire.Progress{Done: true, Spare: 1000}, nil
 	case 1:
 		return wire.Progress{Done: true, Holes: offsets}, nil
 	case 2:
 		return wire.Progress{Done: true, Holes: offsets, Miscoded: offsets}, nil
-	case 3:
-		offsets = nil
 	}
-	err := load.Sleep(x.ctx, x.req.Wait)
-	return wire.Progress{Bytes: time.Now().Unix(), Miscoded: offsets}, err
+	return endlessProgress(x.ctx, x.req, offsets)
+}
+
+func endlessProgress(ctx context.Context, req wire.RebuildWait, miscoded []int64) (wire.Progress, error) {
+	err := load.Sleep(ctx, req.Wait)
+	return wire.Progress{Bytes: time.Now().Unix(), Miscoded: miscoded}, err
 }
 
 // falseInventory hides shelves, or adds those of other seats and of unknown groups,

@@ -14,11 +14,11 @@ import (
 	"github.com/ferrowood/holdfast/internal/wire"
 )
 
-// inLeague has some hosts lie for good in some calls. Then, if it is not nil, gives
-// them the occasion.
+// inLeague has some hosts lie for good in some calls: half of the time one alone. The
+// fault then, if not nil, gives them the occasion.
 func inLeague(calls []string, then func(*strike) error) func(*strike) error {
 	return func(s *strike) error {
-		hosts, masks, err := s.recruit()
+		hosts, masks, err := s.recruit(pick(s.rng, []int{1, 1 + s.rng.IntN(s.mostLiars())}))
 		if err != nil {
 			return err
 		}
@@ -39,10 +39,24 @@ func inLeague(calls []string, then func(*strike) error) func(*strike) error {
 	}
 }
 
-// recruit possesses a lone host half of the time, and else up to n-k.
-func (s *strike) recruit() (hosts []*node, masks []*liar.Host, _ error) {
-	code := s.clients.Settings().Code
-	for want := pick(s.rng, []int{1, 1 + s.rng.IntN(code.N-code.K)}); len(hosts) < want; {
+// dawdle has several hosts sit on every rebuild that they are given, and then an honest one dies.
+func dawdle(s *strike) error {
+	hosts, masks, err := s.recruit(min(s.mostLiars(), 4))
+	if err != nil {
+		return err
+	}
+	s.forGood(s.fault(hosts, record.Dishonest))
+	for _, mask := range masks {
+		mask.Behave(liar.Conduct{Vice: liar.Dawdle})
+	}
+	return hostKill(s)
+}
+
+func (s *strike) mostLiars() int { return s.clients.Settings().Code.N - s.clients.Settings().Code.K }
+
+// recruit possesses at least one host, and as many as it is asked for while there are hosts to spare.
+func (s *strike) recruit(want int) (hosts []*node, masks []*liar.Host, _ error) {
+	for len(hosts) < want {
 		if len(hosts) > 0 && !s.hasSpareHost() {
 			break
 		}
@@ -63,8 +77,7 @@ func (s *strike) hasSpareHost() bool { return len(s.free.idle()) > s.clients.Set
 
 // complain has some hosts accuse the others for a while, of slots that those do hold.
 func complain(s *strike) error {
-	code := s.clients.Settings().Code
-	hosts := s.free.take(1+s.rng.IntN(code.N-code.K), nil)
+	hosts := s.free.take(1+s.rng.IntN(s.mostLiars()), nil)
 	defer s.free.giveBack(0, hosts...)
 	if len(hosts) == 0 {
 		return errNoTarget
