@@ -2,7 +2,7 @@
 
 The drill's liars lied only in proofs and reads, yet the worst faults that readers found came from other messages. We could write
 one lie for each message, or change any message at random. We do both: a seeded tactic for every call, and a dozen written lies
-where chance would not hit. The first 150 seeds found two bugs in the product.
+where chance would not hit. They found two bugs in the product, and random seeds caught nine of ten fixes that we undid.
 
 ## How a league lies
 A league's seed gives each call one tactic and one rate, and its members keep to them. A lie that is drawn afresh each time does
@@ -23,11 +23,14 @@ hosts for their shelves, and signs false lists, labels, rebuilds, drops, tickets
 and a sixth are replays. A third of the thieves sign with the highest numbers that there are. Once a host shows the set that removes
 the key, each further order must be refused.
 
-Those highest numbers found a bug. A catalog that meets an unknown mark begins a generation above it, and above the highest there is
+Those highest numbers found a bug, which we saw in the traces of seeds that had failed `warned`. A catalog that meets an unknown mark begins a generation above it, and above the highest there is
 none: the number wrapped to zero, and did so again at every later generation. Hosts then refused every mend in place as older than
 the label that they had. A catalog now absorbs such a mark, but does not go above one that is over 65,536 generations ahead.
 (That bound was [later tied to the signed set](getting-round-the-hosts-guards.md#a-second-reading).)
-Refusing the mark outright would have let it hide a true one, since a host remembers only its highest.
+
+A thief can also sign a file that nobody has into a list. That is a known limit, but it costs more than space: `status` counts the
+file's n slots as lost from then on, and the group's honest holders may lose their seats for the holes. Removing the key does not undo it,
+and `purge` passes over what is listed. The judge excuses only the files that a look-up shows in a list at the end.
 
 ## A second host beside a late rebuild
 A keeper gives a rebuild that reports progress half the deadline, because slow sources may be the cause. Two liars in turn kept a
@@ -42,3 +45,32 @@ shelf of 4 KiB waiting for 30 minutes.
 A move is late after two moves' time, or the time of its bytes at a twelfth of a typical link if that is longer. No second host
 begins in a storm, or while the group has only k quick sources, since it would slow the first. There a liar still has its half deadline.
 The first two options were rejected by reasoning, and not run.
+
+## Can the seeds fail?
+We undid one fix at a time, and ran in order the random seeds that draw the kind of fault which aims at it. That is about one seed in
+nine. A failure counted only if the same seed passed with the fix in place.
+
+| undone | kind | its seeds run | caught by seed | as |
+|---|---|---|---|---|
+| a seal spares kept slots | `thief-orders` | 2 | 42 | `kept`, `trash` |
+| a host asks for a successor before it drops | `thief-orders` | 2 | 42 | `kept` |
+| it challenges that successor, and does not take its word | `thief-orders` | 3 | 56 | `kept` |
+| a removed key is refused | `thief-orders` | 2 | 42 | `denied` |
+| the client's own challenge | `thief-lies` | 1 | 1 | `placed`, `remembered` |
+| a trial rests on the keeper's own read | `league-complainer` | 1 | 31 | `not-banned`, and three more |
+| a write-off does too | `league-rebuilder` | 1 | 3 | `repaired`, and four more |
+| an operator has one turn at a file | `operator-squat` | 1 | 1 | `not-blocked` |
+| a second host beside a late rebuild | `league-dawdler` | 2 | 9 | `repaired` |
+| generations do not wrap | `thief-orders` | 8 | none | |
+
+Two escaped at first. A successor's word was trusted for four seeds, since every successor that the thief named was honest; it now
+names itself too, and says that it lacks nothing. The late rebuild got past eight seeds of `league-rebuilder`, which seldom draws
+two hosts that both report progress for ever, so `league-dawdler` does just that. The seed numbers are those of the draws at the
+time: adding that kind changed them all.
+
+The wrapped generation still escapes. A shelf that cannot be mended in place moves to another host, which breaks no promise
+that the judge knows. A test in `internal/catalog` holds that fix.
+
+## Not done
+None of these kinds has been run over real processes. Liars never borrow cells from other hosts to pass a proof. Hosts do not lie when they join,
+and the thief does not write to etcd or talk to other keepers. The judge has no check that an operator's offers get it no second draw of hosts.

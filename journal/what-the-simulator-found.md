@@ -24,7 +24,7 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | `status` did not count a dead copy after the catalog was lost (`counted`) | One slot was left of it, and its file had been stored again | Nothing need remember such a copy | judge |
 | `status` counted no loss while every host was frozen and the catalog lost (`counted`) | It warned that it was waiting for hosts, but had no count of seats, and the record went by that count | The record goes by the warning too | drill |
 | A lost seat stayed empty for over 30 minutes (`repaired`) | Two rebuilders in turn reported false progress, and each was given half the deadline | A move that is late gets [a second host beside it](hostile-actors-in-the-simulator.md#a-second-host-beside-a-late-rebuild) | product |
-| Hosts refused every mend of a group, long after a stolen key was removed (`warned`) | That key had signed a mark of the highest generation. The next number wrapped to zero, so every new label was older than the ones on the shelves | A catalog does not go above a mark that is over 65,536 generations ahead | product |
+| Hosts refused every mend of a group, long after a stolen key was removed | That key had signed a mark of the highest generation. The next number wrapped to zero, so every new label was older than the ones on the shelves | A catalog does not go above a mark that is over 65,536 generations ahead | product |
 | Seats moved after a stolen key's orders (`not-robbed`) | Hosts obey every keeper in the set | The judge excuses the seat of a shelf that got such an order, and nothing else | judge |
 | `status` did not count a lost slot of a file that a lying keeper had acknowledged (`counted`) | That keeper had not committed it, and it joined its list at the next inventories | The judge dates such a loss a period late | judge |
 | A group was never served or repaired again, and stores stopped (`readable`, `repaired`) | A power cut took the keeper's index while the group's hosts were away. It asked only good hosts for the packing list, and they needed that list to prove themselves good | Any host in reach is asked | product |
