@@ -20,6 +20,7 @@ type resolve struct {
 	hopeless time.Duration // the part of that in which waiting was said to be pointless
 	picky    time.Duration // the part in which our own avoiding of hosts may be why
 	fumbles  int
+	spoiled  int // those of them for which busy hosts are not to blame
 }
 
 // step is what to do next.
@@ -75,5 +76,10 @@ func (r *resolve) fumbled(err error, took time.Duration) step {
 	if !curable(err) || spent && !r.bounded {
 		return step{giveUp: true}
 	}
-	return step{pause: r.timing.backoff(r.fumbles-1, RetryAfter(err))}
+	// Hosts keep what they have proved, so each spoiled ticket may leave a copy behind.
+	if !errors.Is(err, errCrowded) {
+		r.spoiled++
+	}
+	restraint := time.Duration(max(r.spoiled-maxTickets, 0)) * r.timing.brief / 2
+	return step{pause: r.timing.backoff(r.fumbles-1, RetryAfter(err)) + restraint}
 }
