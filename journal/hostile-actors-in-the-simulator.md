@@ -2,7 +2,7 @@
 
 The drill's liars lied only in proofs and reads, yet the worst faults that readers found came from other messages. We could write
 one lie for each message, or change any message at random. We do both: a seeded tactic for every call, and a dozen written lies
-where chance would not hit. They found two bugs in the product, and random seeds caught nine of ten fixes that we undid.
+where chance would not hit. They found three bugs in the product, and random seeds caught nine of ten fixes that we undid.
 
 ## How a league lies
 A league's seed gives each call one tactic and one rate, and its members keep to them. A lie that is drawn afresh each time does
@@ -16,6 +16,11 @@ calls, and the other kinds in those of one part.
 The first leagues took as many hosts as they liked. With fewer than n honest hosts left the repair clock stands still, so little
 was judged, and stores that could never succeed were tried over and over: one seed got through 37 simulated minutes in 70 s of processor.
 A league now stops growing while n+1 hosts are untouched.
+
+We took that for a fault of the workload, and it was also one of the product. A client with a timeout offered its file again every two
+seconds, and the honest hosts keep what each try has proved: one store left 246 copies in a quarter of an hour. After eight spoiled
+tickets a store now waits 1.5 s longer each time, which gives under 50 tries where there were 485. Giving up would be simpler, but a
+store may need two tries for each liar before it has got round them all. Hosts that are merely busy do not count.
 
 ## The stolen key
 The admin adds a keeper that never runs, and the thief has its key. That takes nothing but the product's own calls. The thief asks
