@@ -45,3 +45,13 @@ func TestALateRebuildIsLeftAloneWhileItsSourcesMayBeTheCause(t *testing.T) {
 		}
 	}
 }
+
+func TestAHostThatKeepsFailingAShelfDoesNotHoldItByBeingBestPlaced(t *testing.T) {
+	w := newWorld(26, 1)
+	w.hosts[26].Machine = w.hosts[2].Machine
+	for range promptTries {
+		w.End(w.now, w.wantOneMoveTo(t, 25), Abandoned)
+		w.wait(w.deadline.Grace())
+	}
+	w.wantOneMoveTo(t, 26)
+}
