@@ -224,6 +224,23 @@ func (r *round) elsewhere(need Need, rec *group.Record, begun group.HostNum) (mv
 	if h := r.host(begun).Host; begun != group.Vacant && well(h) && r.Limits.Admits(seated, h) {
 		return &Move{Need: need, To: begun, Limits: r.Limits, Claimed: true}, true
 	}
+	if len(failed) >= promptTries && need.Reason != Misplaced {
+		// If only liars are well placed, a seat in a worse place is better than none.
+		untried := func(h placement.Host) bool { return !slices.Contains(failed, h.Num) }
+		if mv, exists := r.bestOf(need, rec, seated, well, both(fits, untried), both(hasRoom, untried)); exists {
+			return mv, true
+		}
+	}
+	return r.bestOf(need, rec, seated, well, fits, hasRoom)
+}
+
+func both(a, b func(placement.Host) bool) func(placement.Host) bool {
+	return func(h placement.Host) bool { return a(h) && b(h) }
+}
+
+// bestOf draws a host that is well, or else fits, or else has room after a handover,
+// and loosens the limits until there is one.
+func (r *round) bestOf(need Need, rec *group.Record, seated []placement.Host, well, fits, hasRoom func(placement.Host) bool) (mv *Move, exists bool) {
 	limits := r.Limits
 	for range rec.Code.N {
 		for _, kind := range []func(placement.Host) bool{well, fits} {
