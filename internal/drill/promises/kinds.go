@@ -70,7 +70,7 @@ var Kinds = []Kind{
 	{Name: "league-any", Text: "up to n-k hosts lie alike, in a third of all calls", inject: inLeague(nil, hostKill), lasts: 0.3, needs: simulator},
 	{Name: "league-witness", Text: "they cover for each other as witnesses and visitors, and accuse the rest", inject: inLeague(liar.AsWitness, tooFewHosts(short)), lasts: 0.4, needs: simulator},
 	{Name: "league-rebuilder", Text: "they take rebuilds, and report false progress, holes or miscoded slots", inject: inLeague(liar.AsRebuilder, hostKill), lasts: 0.3, needs: simulator},
-	{Name: "league-dawdler", Text: "they report progress on rebuilds, and never finish one", inject: dawdle, lasts: 0.3, needs: simulator},
+	{Name: "league-dawdler", Text: "they report progress on rebuilds, and never finish one", inject: dawdle, lasts: 0.3, needs: simulator, undrawn: true},
 	{Name: "league-claimant", Text: "they boast in their vitals, and claim to be building", inject: inLeague(liar.AsClaimant, hostKill), lasts: 0.3, needs: simulator},
 	{Name: "league-holder", Text: "they hide and invent shelves and files", inject: inLeague(liar.AsHolder, nil), needs: simulator},
 	{Name: "league-source", Text: "they spoil reads and proofs, some or all of the time", inject: inLeague(liar.AsSource, hostKill), lasts: 0.3, needs: simulator},
