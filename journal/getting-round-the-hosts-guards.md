@@ -59,7 +59,8 @@ anybody has relied on a slot, so the nonce is its own. An inventory, or a challe
 Refusing every drop after any read error would keep each shelf with one dead sector on its host. Now a shelf still goes if only its head, only its log
 or only its slots are unreadable. Looking inside every place before freeing it would let an operator pin an abandoned upload by forging a slot in it, hence the exceptions.
 
-What did not work: the racing orders again, with one call in 200 failing, reads too, and one sync in 12, and power cuts: 1,500 runs, no proved slot harmed. That test did not find the
+What did not work: the racing orders again, with one call in 200 failing, reads too, and one sync in 12, and power cuts: 1,500 runs, no proved slot harmed. With a copy that
+ignores read errors it fails at once. But it did not find the
 fault in the log, which came from reading, as did the others. A disk that is full before the copy, or fills during it, costs neither the shelf nor the trash. We read the other six mends and
 found no way round; we ran only their existing tests.
 
@@ -67,6 +68,7 @@ found no way round; we ran only their existing tests.
 - **A file system without holes** (ran, on a stand-in). Shelves work, at 2 MiB more each. A ticket for an offset of 64 MiB took a host with a limit of 16 MiB to 68.
 - **What a thief writes to the catalog outlives its key** (by reading). Seats that it gives its own hosts are honoured, so the runbook now says to revoke those hosts.
   A generation number that it writes there directly is believed too, and a very high one keeps later generations from rising.
+- **A catalog that is lost before the thief is removed** (by reading) may stay below the generation that the thief led to, until the first one that begins after the removal.
 - **A shelf whose sync has failed needs room for its copy** (ran), under the limit too. On a full host it takes no write until there is room or the host restarts.
 - **A restart forgets a failed sync** (by reading). Until the page cache lets go, a successor could prove pages that never reached its disk. The old shelf is then in the trash.
 - **The purge of a leftover shelf has no nonce** (by reading). A keeper can repeat it after `untrash`, and the shelf goes to the trash again.
