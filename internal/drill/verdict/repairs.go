@@ -121,6 +121,9 @@ func (h *history) useful(p *placing, index int, c *holding) record.Spans {
 // host's scrub must have passed over it.
 func (h *history) rotFound(p *placing, index int, c *holding) record.Time {
 	scrubbed := c.went.To.Add(h.run.Scrub)
+	if slices.ContainsFunc(h.Stores, func(s record.Store) bool { return s.CID == p.cid && s.Manner == record.Forged }) {
+		return scrubbed // stat may be speaking of the forgery, which can be on the same hosts
+	}
 	for _, s := range h.Seats {
 		// A doubt of another host is about another copy of the file.
 		doubted := s.CID == p.cid && slices.Contains(s.Doubted, index) && s.Hosts[index] == c.host

@@ -260,6 +260,11 @@ var cases = []struct {
 		s.spoil("a", 20, record.Rotted)
 		s.seats(60, "x", "y", "z").Doubted = []int{0}
 	}},
+	{"or of a forgery under its content ID", "", func(s *story) {
+		s.store("file", record.Forged, 5, ok)
+		s.spoil("a", 20, record.Rotted)
+		s.seats(60, "a", "b", "c").Doubted = []int{0}
+	}},
 	{"rot that the scrub must have found", "repaired", func(s *story) {
 		s.Runs[0].Scrub = s.Runs[0].Deadline
 		s.spoil("a", 20, record.Rotted)
