@@ -48,3 +48,5 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | `status` did not count the shelves of a trickler, just after a 33-minute outage of 31 hosts in 38 (`counted`, `warned`) | A slow host's trials are void during a storm, and `status` says nothing of charges that wait. Its shelves moved six minutes after the outage | Not mended. A charge needs a date, and `status` a warning on the oldest | product |
 | One store left 246 copies of its file, and the seed took minutes | Too few hosts were honest for a group. The client tried again every two seconds, and hosts keep what they prove | It waits longer after each spoiled ticket. The copies are fewer, and still not given back | product |
 | A seat went between two lying rebuilders for two hours (`settled`) | The planner prefers a host that has failed to one that is worse placed, or has a leftover shelf | After four failures those that have failed come last. That can still outlast the deadline | product |
+| Again `status` did not count a rotted slot (`counted`) | `stat` was speaking of a miscoded forgery under the same content ID, on the same hosts | For such a file, only the scrub dates the rot | judge |
+| After every keeper went back to an old disk, the wait for hosts never ended, with all hosts running (`settled`) | The hosts showed 167 of 192 seats. That is one group and one seat short, but we have not traced which | Not mended. An unknown file stays `unavailable`, and `status` asks for `end-wait` | product, probably |
