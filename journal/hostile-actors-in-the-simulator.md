@@ -54,12 +54,12 @@ The first two options were rejected by reasoning, and not run.
 That is not enough in a small swarm. In one seed of 60 a seat went between two hosts that never finish for over two hours, since the planner
 prefers a host that has failed to one that is worse placed or has a leftover shelf. After four failures it now takes the other. Four failures
 can outlast the deadline, and acting on the first would give up a good placement for one bad moment. We have not found the right
-rule, so `league-dawdler` is left out of the random draw, and runs only by `--faults`.
+rule, so a seed with `league-dawdler` can still fail.
 
 One seed of the next 40 (96, at eff7e2f) broke `repaired` under `league-source`, and is not mended. Exactly n hosts were honest, and one of them
 had lost its disk. Its seats were offered to liars for over half an hour. We think that the planner lets a holder rebuild in place only when no other
-host exists, but have not confirmed that this is the cause. Any league that fails rebuilds could do the same, so `league-source`, `league-rebuilder`,
-`league-claimant` and `league-any` are out of the random draw too, until that is mended.
+host exists, but have not confirmed that this is the cause. Any league that fails rebuilds could do the same. We took those five leagues out of the random
+draw for a few minutes. They are back in it, since the seeds that they fail are right to fail.
 
 ## Can the seeds fail?
 We undid one fix at a time, and ran in order the random seeds that draw the kind of fault which aims at it. That is about one seed in

@@ -323,6 +323,12 @@ Each of these was read as it came. All but one stand as written: the exception i
 | `space-back` | one unseen index of a killed client for each host that was swallowing uploads | That host need not be of the same group, but `status` must still count the slots |
 | `one-copy` | one vain try at each keeper while the catalog is full | A new check, whose first bound was two. It is looser now with three keepers and stricter with one, and follows from each keeper learning by its own commit |
 
+Two more changes stand: `stat`'s doubt dates a speck of rot only if it names that host, and not at all if a forgery shares the content ID.
+
+**One change was undone.** Five kinds of lying league were taken out of the simulator's random draw, because the swarm breaks `repaired` under them when
+liars are the only free hosts. That hid a fault of the product by changing the workload. They are drawn again, and
+[the fault is not mended](hostile-actors-in-the-simulator.md).
+
 ### Guards that no test covered
 Each has a test now, which fails without it.
 
