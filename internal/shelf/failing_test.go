@@ -199,3 +199,42 @@ func TestAMendByAnOldCopyOfTheLogCostsNoSlot(t *testing.T) {
 	r.want(ErrTaken, r.restore(r.Slots[0]))
 	r.wantSlots(1)
 }
+
+// oldLog returns a shelf whose log, by an older copy, has the place of an upload that was
+// given up (slot 0), and lacks that of a proved slot which overlaps it (slot 1).
+func oldLog(t *testing.T, givenUp, proved int64, sizes ...int64) *rig {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, sizes...)
+	r.Slots[0].Offset, r.Slots[1].Offset = givenUp, proved
+	r.want(slot.ErrDamaged, r.put(r.Slots[0].Spoiled()))
+	r.want(nil, r.shelf.Sync())
+	r.want(nil, r.put(r.Slots[1]))
+	newest := logCopyAt(0, 1)
+	return r.prove(1).restart(&badSectors{fsys, newest, newest + page}, Options{})
+}
+
+// The place that was given up has no header in it: the proved slot begins before it.
+func TestAnOldCopyOfTheLogCostsNoSlotThatReachesIntoItsPlace(t *testing.T) {
+	for name, order := range map[string]func(*rig) error{
+		"a mend":  func(r *rig) error { return r.restore(r.Slots[0]) },
+		"a purge": func(r *rig) error { return r.shelf.Purge(r.List(0), r.shelf.PurgeNonce(r.List(0))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := oldLog(t, 8*page, 0, 5000, 1200_000)
+			err := order(r)
+			r.wantSlots(1)
+			r.want(ErrTaken, err)
+		})
+	}
+}
+
+// The place that was given up looks like a damaged slot, which the successor may well have.
+func TestAnOldCopyOfTheLogHidesNoSlotFromADrop(t *testing.T) {
+	r := oldLog(t, 0, 8*page, 1200_000, 5000)
+	must(r.store.Drop(r.Label(1), func(kept group.List) error {
+		if !slices.Contains(kept, r.Slots[1].Place) {
+			t.Error("the successor was not asked for the slot")
+		}
+		return nil
+	}))
+}
