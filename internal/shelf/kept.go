@@ -79,7 +79,31 @@ func (s *Shelf) kept() (group.List, error) {
 	if err != nil {
 		return nil, err
 	}
-	return s.keptOf(byOffset(logged, found))
+	hidden, err := s.hiddenBy(l)
+	if err == nil {
+		hidden, err = s.wholeOf(s.file, hidden.Without(found))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.keptOf(byOffset(logged, found, hidden))
+}
+
+// hiddenBy returns the slots that a log lacks, even inside those of its places that
+// may have been cancelled. It passes over what cannot be read.
+func (s *Shelf) hiddenBy(l *placeLog) (group.List, error) {
+	var sure group.List
+	for _, p := range l.places() {
+		if l.hasBegun(p) {
+			sure = append(sure, p)
+		} else if _, err := openPlace(s.file, s.ID, p); err == nil || disk.IsBroken(err) {
+			sure = append(sure, p)
+		} else if !IsLoss(err) {
+			return nil, err
+		}
+	}
+	found, err := search(s.file, s.ID, sure)
+	return found.Without(l.places()), err
 }
 
 // mustRead is a file whose read errors do not count as losses. They may pass, and
@@ -187,10 +211,10 @@ func (s *Shelf) free(p group.Place) (empty bool, _ error) {
 	return true, nil
 }
 
-// checkNotAnothers is [ErrTaken] if another file's slot may lie in a logged place. An old
-// copy of the log can bring back a place that was cancelled. And a power cut can undo the
-// freeing of a slot, and yet keep its successor's place. Neither can have happened if the
-// place was blank when we began it, or has its own header.
+// checkNotAnothers is [ErrTaken] if another file's slot may lie in a logged place, or reach
+// into it. An old copy of the log can bring back a place that was cancelled. And a power
+// cut can undo the freeing of a slot, and yet keep its successor's place. Neither can have
+// happened if the place was blank when we began it, or has its own header.
 func (s *Shelf) checkNotAnothers(p group.Place) error {
 	l, err := s.log()
 	if err != nil || l.hasBegun(p) {
@@ -200,6 +224,28 @@ func (s *Shelf) checkNotAnothers(p group.Place) error {
 	}
 	for offset := p.Offset; offset < p.End(); offset += page {
 		if _, err := openSlot(s.file, s.ID, offset); err == nil || disk.IsBroken(err) && offset > p.Offset {
+			return ErrTaken
+		} else if !IsLoss(err) {
+			return err
+		}
+	}
+	return s.checkNoneReachesInto(l, p)
+}
+
+// checkNoneReachesInto searches the shelf once for each reading of the log, since a
+// rebuild may ask about every place, and no slot is written without being logged.
+func (s *Shelf) checkNoneReachesInto(l *placeLog, p group.Place) error {
+	if l.hidden.Load() == nil {
+		hidden, err := s.hiddenBy(l)
+		if err != nil {
+			return err
+		}
+		l.hidden.Store(&hidden)
+	}
+	for _, other := range *l.hidden.Load() {
+		if !overlap(other, p) {
+			continue
+		} else if _, err := openPlace(s.file, s.ID, other); err == nil || disk.IsBroken(err) {
 			return ErrTaken
 		} else if !IsLoss(err) {
 			return err

@@ -36,6 +36,8 @@ type placeLog struct {
 	// begun has the places that were found blank and written to since the log was read.
 	// Any other may have been cancelled by a copy of a page that could not be read.
 	begun sync.Map // of group.Place
+	// hidden has the slots that the log lacked when they were first looked for, if they have been.
+	hidden atomic.Pointer[group.List]
 
 	// These are guarded by Shelf.order.
 	pages []logPage
