@@ -2,13 +2,16 @@ package keeper_test
 
 import (
 	"context"
+	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/group"
+	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // These tests are of hosts that try to make a lost catalog seem complete.
@@ -77,6 +80,56 @@ func TestSeatsThatAreGivenDuringAWaitAreNoSeatsHeard(t *testing.T) {
 		stop(away...)
 		s.loseCatalog()
 		s.awaitWhole(f, away...)
+		s.wantNeverDenied(file{})
+	})
+}
+
+// Every host here is honest. One remembers the mark of a stolen key, which has been removed.
+func TestAForgedMarkDoesNotMakeNewSeatsCountAsHeard(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		holders := s.awaitWhole(f)
+		away, told := holders[:s.code.N-s.code.K], s.hostsBut(holders...)[0]
+		s.awaitMarks(int64(s.code.N))
+		stop(away...)
+		s.keeper.stop()
+		thief := s.network.Keeper()
+		news := &wire.News{Mark: identity.Sign(thief, group.Mark{Generation: math.MaxUint64})}
+		if _, err := wire.Ping.Do(t.Context(), wiretest.Client(t, thief), told.peer(), wire.PingRequest{News: news}); err != nil {
+			t.Fatal(err)
+		}
+		without := s.network.Set(2, s.code, s.deadline, thief.ID())
+		for _, h := range s.hostsBut(away...) {
+			if _, err := askAsKeeper(s, wire.AdoptSet, h, without); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.loseCatalog()
+		s.awaitWhole(f, away...)
+		s.wantNeverDenied(file{})
+	})
+}
+
+// No key is stolen. The first hosts to be heard were off while later generations began.
+func TestALateMarkDoesNotMakeNewSeatsCountAsHeard(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		holders := s.awaitWhole(f)
+		away, late := holders[:s.code.N-s.code.K], s.hostsBut(holders...)[0]
+		s.awaitMarks(int64(s.code.N))
+		stop(away...)
+		s.keeper.stop()
+		news := &wire.News{Mark: identity.Sign(s.keeper.self, group.Mark{Generation: 9 << 32, Seats: int64(s.code.N)})}
+		if _, err := askAsKeeper(s, wire.Ping, late, wire.PingRequest{News: news}); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(s.deadline.Beat()) // for it to be saved
+		stop(late)
+		s.loseCatalog()
+		s.awaitWhole(f, append(slices.Clone(away), late)...)
+		s.start(late)
 		s.wantNeverDenied(file{})
 	})
 }
