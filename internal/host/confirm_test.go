@@ -2,10 +2,13 @@ package host
 
 import (
 	"context"
+	"io"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/disk/disktest"
 	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 	"github.com/ferrowood/holdfast/internal/slot"
 	"github.com/ferrowood/holdfast/internal/wire"
 )
@@ -48,6 +51,25 @@ func TestAConfirmedSlotIsKeptThoughAnotherWasSampled(t *testing.T) {
 	if got := r.challenge(s)[:3]; got != "++-" {
 		t.Errorf("after a seal that lists only the first, the slots are %q", got)
 	}
+}
+
+// A keeper can say "already stored" of the first file of an upload that has stalled,
+// which the host has written and not yet synced.
+func TestAConfirmedDuplicateOutlastsAPowerCut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r, fsys := newRig(t, time.Hour), disktest.New()
+		r.restartOn(fsys)
+		s := r.open(5000, 6000)
+		upload, sender := io.Pipe()
+		defer sender.Close()
+		go r.host.receive(s.ID, s.List(0, 1), upload)
+		must(io.Copy(sender, s.Slots[0].Upload(s.Slots[0].Reader())))
+		must(sender.Write([]byte{0})) // Once this is read, the first slot is finished.
+
+		must(r.confirm(wire.Confirmation{Shelf: s.ID, Places: s.List(0)}))
+		r.restartOn(fsys.Crash(nil))
+		r.wantProofs(s, "+--")
+	})
 }
 
 func TestOneOperatorCannotFillTheQueueOfConfirmations(t *testing.T) {
