@@ -82,7 +82,9 @@ func (h *Host) confirm(ctx context.Context, from wire.Caller, c wire.Confirmatio
 }
 
 // keepAndProve keeps the slots before it looks at them, so that none can be freed
-// or overwritten between the look and the acknowledgement.
+// or overwritten between the look and the acknowledgement. It syncs duplicates, which
+// an upload or a rebuild may have only just written. A sample follows the client's own
+// upload, which has synced.
 func (h *Host) keepAndProve(c wire.Confirmation) (answer wire.Answer, _ error) {
 	sh, err := h.store.Get(c.Shelf)
 	if err != nil {
@@ -111,5 +113,8 @@ func (h *Host) keepAndProve(c wire.Confirmation) (answer wire.Answer, _ error) {
 			answer.Proofs, proved = append(answer.Proofs, proof), proved[1:]
 		}
 	}
-	return answer, nil
+	if !c.Sample {
+		err = sh.Sync()
+	}
+	return answer, err
 }
