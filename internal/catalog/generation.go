@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -27,15 +28,24 @@ type Generation struct {
 type Wait struct {
 	Over  bool
 	Seats int64 // the most that the catalog, or any mark up to Through, has counted
-	// Through is the last generation whose shelves count towards Seats. Those that
-	// are ordered during the wait say nothing of the hosts that are missing.
+	// Through is the highest generation from before the wait. See [Generation.Awaits].
 	Through uint64
-	Began   int64 // the catalog's revision at the time
+	After   uint64 // the catalog's own last generation before the wait
+	Began   int64  // the catalog's revision at the time
+}
+
+// Awaits reports whether the shelves and marks of a generation count towards the wait.
+// Those of one that the catalog has begun during it say nothing of the hosts that are
+// missing, even if a late or forged mark has since put Through above it.
+func (g Generation) Awaits(generation uint64) bool {
+	// Of a generation that it has absorbed, a catalog knows every revision.
+	own := g.Knows(group.Mark{Generation: generation}) && !g.Knows(group.Mark{Generation: generation, Revision: math.MaxInt64})
+	return generation <= g.Wait.Through && !(own && generation > g.Wait.After)
 }
 
 // Raises reports whether a mark counts more seats than are being waited for.
-func (w Wait) Raises(mark group.Mark) bool {
-	return !w.Over && mark.Generation <= w.Through && mark.Seats > w.Seats
+func (g Generation) Raises(mark group.Mark) bool {
+	return !g.Wait.Over && g.Awaits(mark.Generation) && mark.Seats > g.Wait.Seats
 }
 
 // EndedEarly reports whether a wait is over, and a mark shows that it went by far too
@@ -74,7 +84,7 @@ func reach(set uint64) uint64 { return min(max(set, 1)*generationsPerSet, 1<<31)
 func (g Generation) next(behind bool, absorb []group.Mark, seats int64, reach uint64) Generation {
 	wait := g.Wait
 	if wait.Over {
-		wait = Wait{Seats: seats, Through: g.Number, Began: g.Revision}
+		wait = Wait{Seats: seats, Through: g.Number, After: g.Number, Began: g.Revision}
 	}
 	for _, mark := range absorb {
 		wait.Seats, wait.Through = max(wait.Seats, mark.Seats), max(wait.Through, mark.Generation)
@@ -171,10 +181,10 @@ func (c *Catalog) EndWait(ctx context.Context, number uint64) error {
 	})
 }
 
-// RaiseWait has the wait go by a mark's count of seats, if the mark [Wait.Raises] it.
+// RaiseWait has the wait go by a mark's count of seats, if the mark [Generation.Raises] it.
 func (c *Catalog) RaiseWait(ctx context.Context, mark group.Mark) error {
 	return c.amendGeneration(ctx, func(g *Generation) error {
-		if g.Wait.Raises(mark) {
+		if g.Raises(mark) {
 			g.Wait.Seats = mark.Seats
 		}
 		return nil

@@ -31,7 +31,7 @@ func (k *Keeper) checkMemory(ctx context.Context, h catalog.Host, vitals wire.Vi
 	k.sets.hear(vitals.Set)
 	k.cfg.Self.Trust().Revoke(vitals.Revoked...) // false or old lists change nothing
 	mark, ok := k.openMark(vitals.Mark)
-	if g := k.catalog.Generation(); !ok || accountsFor(g, mark) && !g.Wait.Raises(mark) {
+	if g := k.catalog.Generation(); !ok || accountsFor(g, mark) && !g.Raises(mark) {
 		return nil
 	}
 	k.absorbing.Lock()

@@ -29,7 +29,7 @@ var (
 func (k *Keeper) countHeard(ctx context.Context, v *census.View, h catalog.Host, w *watch, holdings []wire.Holding) {
 	g, pulse := v.Generation, v.Host(h.Num).Pulse
 	holdings, _ = bestOfEachGroup(holdings)
-	holdings = slices.DeleteFunc(holdings, func(held wire.Holding) bool { return held.Generation > g.Wait.Through })
+	holdings = slices.DeleteFunc(holdings, func(held wire.Holding) bool { return !g.Awaits(held.Generation) })
 	if k.catalog.Generation().Wait.Over || pulse.Surveyed == g.Number && pulse.Shown >= len(holdings) {
 		return
 	}
@@ -69,12 +69,12 @@ func (k *Keeper) countsAsHeard(ctx context.Context, v *census.View, h catalog.Ho
 	} else if k.contentsOf(rec).Files == 0 || shelf.Index < 0 || shelf.Index >= len(rec.Seats) {
 		return false, nil
 	}
-	wait, holder := v.Generation.Wait, rec.Seats[shelf.Index].Host
-	if holder == h.Num && !v.Generation.Behind && !v.Surveyed {
+	g, holder := v.Generation, rec.Seats[shelf.Index].Host
+	if holder == h.Num && !g.Behind && !v.Surveyed {
 		// After a plain restart the catalog vouches for the seat, as no repair has begun.
 		return true, nil
 	}
-	if old, err := k.predates(ctx, h.Peer, shelf, wait); !old {
+	if old, err := k.predates(ctx, h.Peer, shelf, g); !old {
 		return false, err
 	}
 	// A shelf that has been replaced during the wait still counts, or the wait
@@ -82,20 +82,20 @@ func (k *Keeper) countsAsHeard(ctx context.Context, v *census.View, h catalog.Ho
 	if other := k.view.Load().Host(holder); holder != group.Vacant && holder != h.Num {
 		if !other.Reachable() {
 			return false, errHolderAway
-		} else if old, err := k.predates(ctx, other.Record.Peer, shelf, wait); old || err != nil {
+		} else if old, err := k.predates(ctx, other.Record.Peer, shelf, g); old || err != nil {
 			return false, err
 		}
 	}
 	return k.provesOneSlot(ctx, h.Peer, rec, shelf)
 }
 
-// predates reports whether a host has a shelf that was ordered before a wait began.
-func (k *Keeper) predates(ctx context.Context, host wire.Peer, shelf group.ShelfID, wait catalog.Wait) (bool, error) {
+// predates reports whether a host has a shelf that was ordered before g's wait began.
+func (k *Keeper) predates(ctx context.Context, host wire.Peer, shelf group.ShelfID, g catalog.Generation) (bool, error) {
 	d, err := k.describe(ctx, host, shelf)
 	if errors.Is(err, errUnsound) || wire.CodeOf(err) == wire.NotFound {
 		return false, nil
 	}
-	return err == nil && d.Label.Mark.Generation <= wait.Through, err
+	return err == nil && g.Awaits(d.Label.Mark.Generation), err
 }
 
 // provesOneSlot challenges a shelf for one listed file, drawn at random. A failure counts
