@@ -238,3 +238,28 @@ func TestAnOldCopyOfTheLogHidesNoSlotFromADrop(t *testing.T) {
 		return nil
 	}))
 }
+
+// The place is empty when the log is consulted, and the disk is slow to read the header.
+func TestASlotInsideAnUploadThatOvertakesItsChallengeIsNotProved(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 2<<20, 5000)
+	outer, inner := r.Slots[0], r.Slots[1]
+	inner.Offset = 32 * page
+	image := must(disktest.New().Create("image"))
+	r.want(nil, slot.Write(image, SlotsAt+inner.Offset, inner.Head, r.ID.Index, inner.Reader()))
+	must(image.ReadAt(outer.Body[:SlotsAt+inner.End()-r.bodyAt(0)], r.bodyAt(0)))
+	must(r.shelf.log())
+
+	var finish func() error
+	fsys.SetHook(func(disktest.Op) error {
+		fsys.SetHook(nil)
+		finish = r.startPut(outer)
+		return nil
+	})
+	r.shelf.Keep(inner.Offset)
+	_, err := r.shelf.SlotToProve(inner.Offset)
+	r.want(nil, verifySlot(r.shelf.file, r.ID, inner.Place))
+	r.want(slot.ErrDamaged, finish())
+	r.wantKept()
+	r.want(slot.ErrAbsent, err)
+}
