@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -172,12 +171,14 @@ func (s *Shelf) SlotToProve(offset int64) (*slot.Stored, error) {
 	if err != nil {
 		return nil, explain(s.ID, err)
 	}
-	logged := l.places()
-	after := sort.Search(len(logged), func(i int) bool { return logged[i].Offset >= offset })
-	if after > 0 && logged[after-1].End() > offset {
+	if l.hasInside(offset) {
 		return nil, slot.ErrAbsent
 	}
-	return s.Slot(offset)
+	stored, err := s.Slot(offset)
+	if err == nil && l.hasInside(offset) { // An upload began while the header was being read.
+		return nil, slot.ErrAbsent
+	}
+	return stored, err
 }
 
 // Unproved reports whether the shelf has uploads that are not kept.

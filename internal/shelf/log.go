@@ -151,6 +151,13 @@ func (l *placeLog) hasBegun(p group.Place) bool {
 	return ok
 }
 
+// hasInside reports whether an offset lies in a place, and not at its start.
+func (l *placeLog) hasInside(offset int64) bool {
+	logged := l.places()
+	after := sort.Search(len(logged), func(i int) bool { return logged[i].Offset >= offset })
+	return after > 0 && logged[after-1].End() > offset
+}
+
 // overlapping returns the places of a sorted list that p overlaps.
 func overlapping(list group.List, p group.Place) group.List {
 	from, to := overlapRange(list, p)
