@@ -64,6 +64,20 @@ ignores read errors it fails at once. But it did not find the
 fault in the log, which came from reading, as did the others. A disk that is full before the copy, or fills during it, costs neither the shelf nor the trash. We read the other six mends and
 found no way round; we ran only their existing tests.
 
+## A third reading
+Someone else again attacked the latest mends, and the client's challenge. Each row was first shown by a failing test. All need a keeper's key or a fault beside the attack.
+
+| attack | what happened | the mend |
+|---|---|---|
+| an older copy of the log brings back a place, and a proved slot begins before it and reaches into it | a mend or purge of that place **destroyed the slot**. Only headers inside the place were looked for | the host searches all that its log does not surely account for, once for each reading of the log |
+| the same, with the slot inside the place and no upload cut short at its start | the place seemed a damaged slot, and a drop did not ask for the one inside | a drop makes that search too |
+| a keeper says "already stored" of the first file of a stalled upload | the host confirmed a slot that it had not synced, and **a power cut lost it** | it syncs before it confirms a duplicate. We did not measure the cost |
+| an upload begins while a challenge waits for a header, and has a slot forged at that offset | the slot was opened for a proof, and then freed with the upload | the log is consulted again after the read |
+| after a lost catalog, a host shows a mark above the new generation: a removed key's, or a true one that comes late | shelves that were rebuilt during the wait counted as heard, so it ended with half of the seats unheard, and keepers said **`not_found`** | generations that the catalog has begun during the wait never count |
+
+A purge raced a challenge and an inventory 3,000 times: 534 proofs and 2,466 purges, and no proved slot freed. Partial files and the client's side of the challenge were only read.
+One way round the bound on generations is not mended (ran, on the function alone): a mark that a thief signs for the next set's bound. It is in the threat model.
+
 ## What remains
 - **A file system without holes** (ran, on a stand-in). Shelves work, at 2 MiB more each. A ticket for an offset of 64 MiB took a host with a limit of 16 MiB to 68.
 - **What a thief writes to the catalog outlives its key** (by reading). Seats that it gives its own hosts are honoured, so the runbook now says to revoke those hosts.
