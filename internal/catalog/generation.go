@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -21,6 +20,7 @@ type Generation struct {
 	Past     []group.Mark // where each earlier generation ended, oldest first
 	Revision int64        `cbor:"-"` // how far this one has come
 	Wait     Wait
+	InWait   []uint64 // the generations that were begun during Wait, and have lost no write
 }
 
 // Wait is what the hosts have to show before the catalog can be taken to know of
@@ -30,17 +30,14 @@ type Wait struct {
 	Seats int64 // the most that the catalog, or any mark up to Through, has counted
 	// Through is the highest generation from before the wait. See [Generation.Awaits].
 	Through uint64
-	After   uint64 // the catalog's own last generation before the wait
-	Began   int64  // the catalog's revision at the time
+	Began   int64 // the catalog's revision at the time
 }
 
 // Awaits reports whether the shelves and marks of a generation count towards the wait.
 // Those of one that the catalog has begun during it say nothing of the hosts that are
 // missing, even if a late or forged mark has since put Through above it.
 func (g Generation) Awaits(generation uint64) bool {
-	// Of a generation that it has absorbed, a catalog knows every revision.
-	own := g.Knows(group.Mark{Generation: generation}) && !g.Knows(group.Mark{Generation: generation, Revision: math.MaxInt64})
-	return generation <= g.Wait.Through && !(own && generation > g.Wait.After)
+	return generation <= g.Wait.Through && !slices.Contains(g.InWait, generation)
 }
 
 // Raises reports whether a mark counts more seats than are being waited for.
@@ -59,6 +56,9 @@ func (w Wait) EndedEarly(mark group.Mark) bool {
 // beats, and one that was away for this many generations costs only a search
 // of the shelves.
 const maxPast = 4096
+
+// maxInWait is how many of a wait's own generations are remembered. The oldest are forgotten.
+const maxInWait = 256
 
 // Knows reports whether the catalog has all that had been written by mark.
 func (g Generation) Knows(mark group.Mark) bool {
@@ -82,12 +82,13 @@ func reach(set uint64) uint64 { return min(max(set, 1)*generationsPerSet, 1<<31)
 // next ends g, and begins a generation that is above it, and above all that it absorbs
 // up to reach. seats is the catalog's own count.
 func (g Generation) next(behind bool, absorb []group.Mark, seats int64, reach uint64) Generation {
-	wait := g.Wait
+	wait, inWait := g.Wait, slices.Clone(g.InWait[max(0, len(g.InWait)-maxInWait+1):])
 	if wait.Over {
-		wait = Wait{Seats: seats, Through: g.Number, After: g.Number, Began: g.Revision}
+		wait, inWait = Wait{Seats: seats, Through: g.Number, Began: g.Revision}, nil
 	}
 	for _, mark := range absorb {
 		wait.Seats, wait.Through = max(wait.Seats, mark.Seats), max(wait.Through, mark.Generation)
+		inWait = slices.DeleteFunc(inWait, func(number uint64) bool { return number == mark.Generation })
 	}
 	past := slices.Concat(g.Past, absorb, []group.Mark{{Generation: g.Number, Revision: g.Revision}})
 	slices.SortFunc(past, func(a, b group.Mark) int {
@@ -97,7 +98,8 @@ func (g Generation) next(behind bool, absorb []group.Mark, seats int64, reach ui
 	beyond := sort.Search(len(past), func(i int) bool { return past[i].Generation > max(g.Number, reach) })
 	count := past[beyond-1].Generation>>32 + 1
 	past = past[:min(len(past), beyond+maxPast/2)] // Forged marks must leave room for true ones.
-	return Generation{Number: count<<32 | uint64(rand.Uint32()), Behind: behind, Past: past[max(0, len(past)-maxPast):], Wait: wait}
+	number := count<<32 | uint64(rand.Uint32())
+	return Generation{Number: number, Behind: behind, Past: past[max(0, len(past)-maxPast):], Wait: wait, InWait: append(inWait, number)}
 }
 
 func (c *Catalog) next(g Generation, behind bool, absorb []group.Mark) Generation {
