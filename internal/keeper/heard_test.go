@@ -2,8 +2,10 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -173,5 +175,40 @@ func TestAWaitBeginsAgainWhenAMarkCountsMoreSeatsThanItWentBy(t *testing.T) {
 
 		s.start(s.hostsBut(slices.Concat(early, holders)...)[0])
 		s.wantNeverDenied(f)
+	})
+}
+
+// A list is recovered from the first k shelves to answer, and the other seats get holes.
+// Their hosts are honest, and still have the shelves that are waited for.
+func TestASeatIsHeardThoughItsFilesWereListedWithoutIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		s.awaitMarks(int64(s.code.N))
+		s.keeper.stop()
+		first, late := holders[:s.code.K], holders[s.code.K:]
+		stop(first...)
+		var seated atomic.Int64
+		var listed atomic.Bool
+		for _, h := range late { // each answers once, which gives it its seat, and then not until the file is listed
+			front, answered := s.putFrontOn(h), new(atomic.Bool)
+			wire.Describe.Handle(front.Server, func(ctx context.Context, _ wire.Caller, id group.ShelfID) (wire.Description, error) {
+				if !answered.Swap(true) {
+					defer seated.Add(1)
+				} else if !listed.Load() {
+					return wire.Description{}, errors.New("not now")
+				}
+				return wire.Describe.Do(ctx, front.client, front.real, id)
+			})
+		}
+		s.loseCatalog()
+		s.await("the late hosts to show their shelves", func() bool { return seated.Load() == int64(len(late)) })
+		for _, h := range first {
+			s.start(h)
+		}
+		s.awaitFile(f)
+		listed.Store(true)
+		s.awaitSure()
 	})
 }
