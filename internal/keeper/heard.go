@@ -100,12 +100,20 @@ func (k *Keeper) predates(ctx context.Context, host wire.Peer, shelf group.Shelf
 
 // provesOneSlot challenges a shelf for one listed file, drawn at random. A failure counts
 // against no host, since the shelf may have no seat.
+//
+// A seat that was not asked when its files were listed has a hole for each, though its shelf
+// may keep them all. It is asked for one that it says it keeps: once mended it has a new
+// label, and could never count.
 func (k *Keeper) provesOneSlot(ctx context.Context, host wire.Peer, rec *group.Record, shelf group.ShelfID) (bool, error) {
 	list, listed := k.catalog.ListOf(rec)
 	if !listed {
 		return false, errNoList
 	}
-	if list = repair.Owed(rec, shelf.Index, list); len(list) == 0 {
+	if owed := repair.Owed(rec, shelf.Index, list); len(owed) > 0 {
+		list = owed
+	} else if d, err := k.describe(ctx, host, shelf); err != nil {
+		return false, err
+	} else if list = list.Without(d.Lacking(list)); len(list) == 0 {
 		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, k.deadline.Grace())
