@@ -41,6 +41,5 @@ In one profile, a quarter of the time was the keepers' tick, which runs four tim
 - A failed sync leaves its pages unsynced. Linux may also drop them at once.
 - If every shelf of a group is destroyed and every keeper loses its index, but etcd survives, nobody has that packing list. The keepers
   then never say `not_found` or purge, and `status` shows only `sure: false`.
-- Two seeds still break `settled`, and neither loses a file. At 3d0b1a1, seed 6087 waits for the admin after a rollback, with 103 of 120 seats
-  heard though few hosts had lost anything; we do not know why. At 2e2ccd5, seed 3 always has a move under way: the holes of a file
+- One seed still breaks `settled`, and loses no file. At 2e2ccd5, seed 3 always has a move under way: the holes of a file
   with fewer than k slots are tried again for ever, probably each time on a host that sits on its rebuilds.

@@ -49,4 +49,4 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | One store left 246 copies of its file, and the seed took minutes | Too few hosts were honest for a group. The client tried again every two seconds, and hosts keep what they prove | It waits longer after each spoiled ticket. The copies are fewer, and still not given back | product |
 | A seat went between two lying rebuilders for two hours (`settled`) | The planner prefers a host that has failed to one that is worse placed, or has a leftover shelf | After four failures those that have failed come last. That can still outlast the deadline | product |
 | Again `status` did not count a rotted slot (`counted`) | `stat` was speaking of a miscoded forgery under the same content ID, on the same hosts | For such a file, only the scrub dates the rot | judge |
-| After every keeper went back to an old disk, the wait for hosts never ended, with all hosts running (`settled`) | The hosts showed 167 of 192 seats. That is one group and one seat short, but we have not traced which | Not mended. An unknown file stays `unavailable`, and `status` asks for `end-wait` | product, probably |
+| After every keeper went back to an old disk, the wait for hosts never ended, with all hosts running (`settled`) | A list was recovered from the first shelves to answer, and the other seats got a hole for every file, though they kept them. With nothing to prove they were not heard, and their mends gave them new labels. One seed was 25 seats short, and had 25 such mends | Such a shelf is asked for a listed file that it says it keeps. One that is mended before it is asked still never counts | product |
