@@ -95,6 +95,13 @@ groups:
         annotations:
           summary: "{{ $value }} hosts are silent past the grace, and their shelves are not being moved"
           runbook: docs/runbook.md#repair-has-stalled
+      - alert: ChargesOverdue
+        expr: max(holdfast_swarm_charges_overdue) > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} charges that a host fails its readers have no verdict, so losses may go uncounted"
+          runbook: docs/runbook.md#repair-has-stalled
       - alert: BansPaused
         expr: min(holdfast_swarm_bans_waiting) > 0 or min(holdfast_swarm_banned_share) >= 0.05
         labels: {severity: page}

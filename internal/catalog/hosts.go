@@ -43,6 +43,13 @@ type Charge struct {
 	Group  group.ID
 	Offset int64
 	Stripe int64
+	MadeMS int64 // when it was first made, in Unix time
+}
+
+// Undated returns what two charges of the same stripe have in common.
+func (c Charge) Undated() Charge {
+	c.MadeMS = 0
+	return c
 }
 
 // Hosts returns every host that is not forgotten, by rising number.

@@ -179,6 +179,7 @@ func TestTheWorstNewsComesFirst(t *testing.T) {
 		{func() {}, verdict{Tone: safe, Headline: "The history is safe"}},
 		{func() { o.Now.AtRisk = 1e6 }, verdict{Tone: safe, Headline: "The history is safe"}},
 		{func() { o = storm() }, verdict{Tone: healing, Headline: "The history is safe, and healing"}},
+		{func() { o.Report.ChargesOverdue = 1 }, verdict{Tone: unknown, Headline: "Some hosts may be failing their readers"}},
 		{func() { o.Report.FilesUnprotected = 2 }, verdict{Tone: unknown, Headline: "2 files may be unprotected"}},
 		{func() { o.Report.Sure = false }, verdict{Tone: unknown, Headline: "Too soon to say"}},
 		{func() { o.Report.OldestUnproved = 8 * 60 }, verdict{Tone: danger, Headline: "Slots are going unproved"}},

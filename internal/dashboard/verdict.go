@@ -72,6 +72,9 @@ func judge(o wire.SwarmOverview) verdict {
 	case o.Report.FilesUnprotected > 0:
 		return verdict{unknown, counted(o.Report.FilesUnprotected, "file") + " may be unprotected",
 			"Hosts say that they keep them, but they are in no packing list. Store them again: the warnings below name them."}
+	case o.Report.ChargesOverdue > 0:
+		return verdict{unknown, "Some hosts may be failing their readers",
+			fmt.Sprintf("The keepers are late with a verdict on %s, so these figures may miss losses. %s", counted(o.Report.ChargesOverdue, "charge"), weakest)}
 	case least < 0:
 		return verdict{unknown, "Nothing is stored yet", "Store a file with holdfast put, and it will show here."}
 	case float64(backlog) > routine*float64(o.Report.Files)*float64(code.N):

@@ -2,11 +2,13 @@ package keeper
 
 import (
 	"context"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/census"
 	"github.com/ferrowood/holdfast/internal/group"
 	"github.com/ferrowood/holdfast/internal/judge"
 	"github.com/ferrowood/holdfast/internal/wire"
@@ -29,7 +31,7 @@ func (k *Keeper) charge(ctx context.Context, accused catalog.Host, c catalog.Cha
 
 func (k *Keeper) withdrawCharge(ctx context.Context, num group.HostNum, c catalog.Charge) error {
 	return k.editCharges(ctx, num, func(charges []catalog.Charge) []catalog.Charge {
-		return slices.DeleteFunc(charges, func(old catalog.Charge) bool { return old == c })
+		return slices.DeleteFunc(charges, func(old catalog.Charge) bool { return old.Undated() == c.Undated() })
 	})
 }
 
@@ -90,10 +92,35 @@ func (k *Keeper) randomCharges(h catalog.Host) iter.Seq2[catalog.Charge, wire.Tr
 				continue
 			}
 			place := list[secret.IntN(len(list))]
-			c := catalog.Charge{Group: groups[i], Offset: place.Offset, Stripe: secret.Int64N(max(1, place.Entry.Layout().Stripes()))}
+			c := catalog.Charge{Group: groups[i], Offset: place.Offset, Stripe: secret.Int64N(max(1, place.Entry.Layout().Stripes())), MadeMS: time.Now().UnixMilli()}
 			if trial, _, stands := k.trialOf(h, c); stands && !yield(c, trial) {
 				return
 			}
 		}
+	}
+}
+
+// reportCharges counts the charges that have waited too long for a verdict, whatever
+// the reason. It goes by the catalog, so any keeper can tell. A retired host's slots
+// are counted as lost already.
+func (k *Keeper) reportCharges(v *census.View, r *wire.SwarmReport) {
+	var oldest time.Duration
+	var example *census.Host
+	for h := range v.All() {
+		if h.Retired() || h.Shelves == 0 {
+			continue
+		}
+		for _, c := range h.Record.Charges {
+			if age := time.Since(time.UnixMilli(c.MadeMS)); age > k.deadline.ChargeLimit() {
+				r.ChargesOverdue++
+				if age > oldest {
+					oldest, example = age, h
+				}
+			}
+		}
+	}
+	if example != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d charges that a host fails its readers are still without a verdict, so some slots may be lost and not counted; the oldest, against host %v, has waited for %v",
+			r.ChargesOverdue, example.Record.Peer.ID, inSeconds(oldest.Seconds())))
 	}
 }

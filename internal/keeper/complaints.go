@@ -32,7 +32,7 @@ func (k *Keeper) complain(_ context.Context, from wire.Caller, c wire.Complaint)
 		c.By = k.complainant(from, accused)
 	}
 	// Only its own keeper knows whether the host was there throughout a trial.
-	keeper, charge := v.Host(accused.Num).Keeper, catalog.Charge{Group: c.Group, Offset: c.Offset, Stripe: c.Stripe}
+	keeper, charge := v.Host(accused.Num).Keeper, catalog.Charge{Group: c.Group, Offset: c.Offset, Stripe: c.Stripe, MadeMS: time.Now().UnixMilli()}
 	if keeper == k.id() {
 		kind := anonymousChore
 		if c.By != nil {

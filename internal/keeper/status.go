@@ -64,6 +64,7 @@ func (k *Keeper) reportOn(v *census.View) wire.SwarmReport {
 	k.countLosses(v, &r)
 	k.reportLeftovers(v, &r)
 	reportDisputed(v, &r)
+	k.reportCharges(v, &r)
 	k.reportBans(v, &r)
 	k.reportGone(v, &r)
 	k.countWriteOffs(&r)

@@ -37,7 +37,7 @@ func (k *Keeper) startTrial(kind *chore, accused catalog.Host, c catalog.Charge,
 	if k.swamped(accused.Num) {
 		subject = seatOf{host: accused.Num} // one at a time, as trials load it too
 	}
-	if time.Since(k.tried.get(accusation{accused.Num, c})) < k.deadline.Grace()/2 {
+	if time.Since(k.tried.get(accusation{accused.Num, c.Undated()})) < k.deadline.Grace()/2 {
 		return
 	}
 	k.do(kind, subject, func(ctx context.Context) error {
@@ -90,7 +90,7 @@ func (k *Keeper) try(ctx context.Context, accused catalog.Host, c catalog.Charge
 	if outcome == judge.Void {
 		return errors.Join(errMistrial, k.charge(ctx, accused, c))
 	}
-	k.tried.set(accusation{accused.Num, c})
+	k.tried.set(accusation{accused.Num, c.Undated()})
 	if outcome == judge.Stalled && k.ownsUp(ctx, accused, c.Group) {
 		outcome = judge.Admitted
 	}

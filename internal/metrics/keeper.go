@@ -101,4 +101,5 @@ func (r report) verdicts(o *wire.SwarmOverview) {
 	r.gauge("swarm_gone_surge", "Whether that is far more than churn explains.", oneIf(o.Report.GoneSurge))
 	r.gauge("swarm_verdicts_withheld", "Hosts with seats that are silent well past the grace, and not declared gone.", float64(o.Report.VerdictsWithheld))
 	r.gauge("swarm_hosts_disputed", "Hosts that keep failing other hosts' reads, though no trial bears that out.", float64(o.Report.HostsDisputed))
+	r.gauge("swarm_charges_overdue", "Charges that a host fails its readers, with no verdict in half the deadline.", float64(o.Report.ChargesOverdue))
 }

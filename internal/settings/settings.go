@@ -32,6 +32,11 @@ func (d Deadline) Move() time.Duration { return time.Duration(d) / 20 }
 // it comes to [Deadline.LossLimit] after the slot's last proof.
 func (d Deadline) ProofLimit() time.Duration { return time.Duration(d) / 4 }
 
+// ChargeLimit is how long a charge may wait for a verdict before people are warned.
+// A trial takes little over two graces at worst, and this is three. With the wait
+// for the visit that brings a charge, it is short of [Deadline.LossLimit].
+func (d Deadline) ChargeLimit() time.Duration { return time.Duration(d) / 2 }
+
 // LossLimit is how old a loss may be before people are warned. It is short of the
 // deadline, so that they hear before the promise is broken.
 func (d Deadline) LossLimit() time.Duration { return time.Duration(d) / 12 * 11 }

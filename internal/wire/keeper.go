@@ -304,6 +304,7 @@ type SwarmReport struct {
 	GoneSurge        bool         `json:"gone_surge"`        // which is far more than churn explains
 	VerdictsWithheld int          `json:"verdicts_withheld"` // hosts with seats that are silent well past the grace, and not gone
 	HostsDisputed    int          `json:"hosts_disputed"`    // fail other hosts' reads, though not their keeper's
+	ChargesOverdue   int          `json:"charges_overdue"`   // that a host fails its readers, with no verdict in half a deadline
 	Warnings         []string     `json:"warnings,omitempty"`
 	Hosts            []HostReport `json:"hosts"`
 
