@@ -113,7 +113,7 @@ func (o *Operators) Status(ctx context.Context) (_ record.Report, ok bool) {
 		Span: when, Proofs: status.ProofsChecked, Unlisted: status.SlotsUnlisted,
 		Lost: status.SlotsLost, GivenUp: (status.CopiesRetired + status.FilesUnprotected) * int64(o.settings.Code.N),
 		Moving: status.Moving, Leftovers: status.Leftovers, Warnings: status.Warnings,
-		Stalled: status.HostsOverdue > 0 || status.VerdictsWithheld > 0 || status.OldestLoss > o.settings.Deadline.LossLimit().Seconds(),
+		Stalled: status.HostsOverdue > 0 || status.VerdictsWithheld > 0 || status.ChargesOverdue > 0 || status.OldestLoss > o.settings.Deadline.LossLimit().Seconds(),
 		Unsure:  !status.Sure, AwaitsHosts: awaitsHosts(status),
 	}
 	for _, host := range status.Hosts {
