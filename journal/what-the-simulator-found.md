@@ -45,7 +45,7 @@ A seed replays only on the commit where it was drawn, since a new kind of fault 
 | A seat was moved just after its hole had been filled (`not-robbed`) | That is allowed, but the hole was the one file of the group that the judge follows, and it looked only at the others | It dates the shelf by its first slot | judge |
 | `status` did not count a rotted slot (`counted`) | Nobody had found the rot. `stat` had doubted the same index of the file's other copy | A doubt counts only if it names the slot's host | judge |
 | The slots of a killed client stayed (`space-back`) | It had sent them all and had them proved, but one host had swallowed its slot, so the judge took that one for unsent | Each such host explains one unseen slot | judge |
-| `status` did not count the shelves of a trickler, just after a 33-minute outage of 31 hosts in 38 (`counted`, `warned`) | A slow host's trials are void during a storm, and `status` says nothing of charges that wait. Its shelves moved six minutes after the outage | Not mended. A charge needs a date, and `status` a warning on the oldest | product |
+| `status` did not count the shelves of a trickler, just after a 33-minute outage of 31 hosts in 38 (`counted`, `warned`) | A slow host's trials are void during a storm, and `status` says nothing of charges that wait. Its shelves moved six minutes after the outage | A charge has a date in the catalog. Any keeper's `status` counts those with no verdict after half a deadline, and warns, which the judge takes as it does overdue proofs. In the same run it named the trickler from 15 minutes to 38. The shelves move no sooner, and a storm still stops visits, so a host that nobody reads in one is not charged | product |
 | One store left 246 copies of its file, and the seed took minutes | Too few hosts were honest for a group. The client tried again every two seconds, and hosts keep what they prove | It waits longer after each spoiled ticket. The copies are fewer, and still not given back | product |
 | A seat went between two lying rebuilders for two hours (`settled`) | The planner prefers a host that has failed to one that is worse placed, or has a leftover shelf | After four failures those that have failed come last. That can still outlast the deadline | product |
 | Again `status` did not count a rotted slot (`counted`) | `stat` was speaking of a miscoded forgery under the same content ID, on the same hosts | For such a file, only the scrub dates the rot | judge |
