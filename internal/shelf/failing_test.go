@@ -263,3 +263,48 @@ func TestASlotInsideAnUploadThatOvertakesItsChallengeIsNotProved(t *testing.T) {
 	r.wantKept()
 	r.want(slot.ErrAbsent, err)
 }
+
+// An operator's file holds the header of a larger slot, which reaches over the next file.
+// The log then loses both files, and an older copy may even have the forged slot's place.
+func TestAForgedHeaderCostsNoSlotThatTheLogHasLost(t *testing.T) {
+	mend := func(r *rig) error { return r.restore(r.Slots[0]) }
+	for name, c := range map[string]struct {
+		givenUp bool
+		order   func(*rig) error
+	}{
+		"a mend of a place that was never logged": {false, mend},
+		"a mend of a place that was given up":     {true, mend},
+		"a purge of a place that was given up": {true, func(r *rig) error {
+			return r.shelf.Purge(r.List(0), r.shelf.PurgeNonce(r.List(0)))
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			fsys := disktest.New()
+			r := newRig(t, fsys, Options{}, 4<<20, 2<<20, 5000)
+			forged, outer, victim := &r.Slots[0], &r.Slots[1], &r.Slots[2]
+			outer.Offset = 0
+			forged.Offset, victim.Offset = 32*page, outer.End()
+			if c.givenUp {
+				r.want(slot.ErrDamaged, r.put(forged.Spoiled()))
+				r.want(nil, r.shelf.Sync())
+			}
+			image := must(disktest.New().Create("image"))
+			r.want(nil, slot.Write(image, SlotsAt+forged.Offset, forged.Head, r.ID.Index, forged.Reader()))
+			upload := *outer
+			upload.Body = make([]byte, len(outer.Body))
+			must(image.ReadAt(upload.Body, r.bodyAt(1)))
+			defer r.startPut(upload)()
+			r.want(nil, r.put(*victim))
+
+			newest := logCopyAt(0, 0)
+			if c.givenUp {
+				newest = logCopyAt(0, 1)
+			}
+			r = r.prove(2).restart(&badSectors{fsys.Crash(nil), newest, newest + page}, Options{})
+			must(openPlace(r.shelf.file, r.ID, forged.Place))
+			err := c.order(r)
+			r.want(nil, verifySlot(r.shelf.file, r.ID, victim.Place))
+			r.want(ErrTaken, err)
+		})
+	}
+}
