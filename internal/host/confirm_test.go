@@ -72,6 +72,28 @@ func TestAConfirmedDuplicateOutlastsAPowerCut(t *testing.T) {
 	})
 }
 
+// Between a client's upload and its challenge, a keeper removes the shelf and begins it
+// again, and an operator in league with it sends the same slot in an upload that stalls.
+func TestASampledSlotThatWasSentAgainOutlastsAPowerCut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r, fsys := newRig(t, time.Hour), disktest.New()
+		r.restartOn(fsys)
+		s := r.open(5000, 6000)
+		r.want("", r.put(s, s.Slots[0]))
+		r.want("", r.seal(s, 2))
+		r.want("", r.host.store.Create(s.SignedLabel(3)))
+		upload, sender := io.Pipe()
+		defer sender.Close()
+		go r.host.receive(s.ID, s.List(0, 1), upload)
+		must(io.Copy(sender, s.Slots[0].Upload(s.Slots[0].Reader())))
+		must(sender.Write([]byte{0}))
+
+		must(r.confirm(wire.Confirmation{Shelf: s.ID, Places: s.List(0), Sample: true}))
+		r.restartOn(fsys.Crash(nil))
+		r.wantProofs(s, "+--")
+	})
+}
+
 func TestOneOperatorCannotFillTheQueueOfConfirmations(t *testing.T) {
 	q := newConfirmQueue()
 	for operator := range maxConfirms / maxConfirmsEach {
