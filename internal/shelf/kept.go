@@ -215,16 +215,23 @@ func (s *Shelf) free(p group.Place) (empty bool, _ error) {
 // checkNotAnothers is [ErrTaken] if another file's slot may lie in a logged place, or reach
 // into it. An old copy of the log can bring back a place that was cancelled. And a power
 // cut can undo the freeing of a slot, and yet keep its successor's place. Neither can have
-// happened if the place was blank when we began it, or has its own header.
+// happened if the place was blank when we began it, or holds its own slot whole. Its
+// header alone may have been forged inside another upload.
 func (s *Shelf) checkNotAnothers(p group.Place) error {
 	l, err := s.log()
 	if err != nil || l.hasBegun(p) {
 		return err
-	} else if _, err := openPlace(s.file, s.ID, p); !IsLoss(err) {
+	} else if err := verifySlot(s.file, s.ID, p); !IsLoss(err) {
 		return err
 	}
-	for offset := p.Offset; offset < p.End(); offset += page {
-		if _, err := openSlot(s.file, s.ID, offset); err == nil || disk.IsBroken(err) && offset > p.Offset {
+	from := p.Offset
+	_, err = openPlace(s.file, s.ID, p)
+	hasHeader := err == nil // Then a page that cannot be read is taken for its own.
+	if hasHeader {
+		from += page
+	}
+	for offset := from; offset < p.End(); offset += page {
+		if _, err := openSlot(s.file, s.ID, offset); err == nil || disk.IsBroken(err) && offset > p.Offset && !hasHeader {
 			return ErrTaken
 		} else if !IsLoss(err) {
 			return err
@@ -244,7 +251,7 @@ func (s *Shelf) checkNoneReachesInto(l *placeLog, p group.Place) error {
 		l.hidden.Store(&hidden)
 	}
 	for _, other := range *l.hidden.Load() {
-		if !overlap(other, p) {
+		if other == p || !overlap(other, p) {
 			continue
 		} else if _, err := openPlace(s.file, s.ID, other); err == nil || disk.IsBroken(err) {
 			return ErrTaken

@@ -214,11 +214,12 @@ func (s *Shelf) makeWay(l *placeLog, place group.Place, rebuild bool) (empty boo
 	if blank, err := isBlank(s.file, SlotsAt+place.Offset, spanOf(place)); blank || err != nil {
 		return blank, err
 	}
-	_, err := openPlace(s.file, s.ID, place)
-	if IsLoss(err) {
-		err = ErrTaken
+	if _, err := openPlace(s.file, s.ID, place); IsLoss(err) {
+		return false, ErrTaken
+	} else if err != nil {
+		return false, err
 	}
-	return false, err
+	return false, s.checkNotAnothers(place)
 }
 
 // fill finds room for the slots whose places are empty, and gives it back if
