@@ -84,7 +84,7 @@ func (h *Host) confirm(ctx context.Context, from wire.Caller, c wire.Confirmatio
 // keepAndProve keeps the slots before it looks at them, so that none can be freed
 // or overwritten between the look and the acknowledgement. It syncs duplicates, which
 // an upload or a rebuild may have only just written. A sample follows the client's own
-// upload, which has synced.
+// upload, which has synced, unless its slots have been freed and written again since.
 func (h *Host) keepAndProve(c wire.Confirmation) (answer wire.Answer, _ error) {
 	sh, err := h.store.Get(c.Shelf)
 	if err != nil {
@@ -113,7 +113,7 @@ func (h *Host) keepAndProve(c wire.Confirmation) (answer wire.Answer, _ error) {
 			answer.Proofs, proved = append(answer.Proofs, proof), proved[1:]
 		}
 	}
-	if !c.Sample {
+	if !c.Sample || !sh.Synced(c.Places) {
 		err = sh.Sync()
 	}
 	return answer, err

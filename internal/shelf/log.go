@@ -35,7 +35,7 @@ type placeLog struct {
 	current atomic.Pointer[group.List] // by rising offset; never changed in place
 	// begun has the places that were found blank and written to since the log was read.
 	// Any other may have been cancelled by a copy of a page that could not be read.
-	begun sync.Map // of group.Place
+	begun sync.Map // of group.Place, to whether its slot has been synced since
 	// hidden has the slots that the log lacked when they were first looked for, if they have been.
 	hidden atomic.Pointer[group.List]
 

@@ -156,7 +156,8 @@ func (s *Shelf) begin(places group.List, rebuild bool) (writers []*writer, _ err
 	}
 	for _, w := range writers {
 		if w.empty {
-			l.begun.Store(w.place, true)
+			w.log = l
+			l.begun.Store(w.place, false)
 		}
 		if w.empty && !rebuild {
 			s.unproved.add(w.place.Offset)

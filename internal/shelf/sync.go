@@ -3,15 +3,26 @@ package shelf
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/group"
 )
 
 // Sync makes all that was written to the shelf durable. After one failure it
 // fails, and the shelf counts as damaged, until [Store.Create] has copied it.
 func (s *Shelf) Sync() error { return explain(s.ID, s.sync()) }
+
+// Synced reports whether the slots at some places were synced by the uploads that wrote them.
+func (s *Shelf) Synced(places group.List) bool {
+	l, err := s.log()
+	return err == nil && !slices.ContainsFunc(places, func(p group.Place) bool {
+		synced, _ := l.begun.Load(p)
+		return synced != true
+	})
+}
 
 func (s *Shelf) sync() error {
 	err := s.syncer.sync(s.file)

@@ -15,8 +15,9 @@ var errStopped = fmt.Errorf("%w: the shelf was sealed or dropped, or the slot wa
 type writer struct {
 	shelf   *Shelf
 	place   group.Place
-	rebuild bool // it gives way to no upload
-	empty   bool // the place held nothing when it was claimed
+	rebuild bool      // it gives way to no upload
+	empty   bool      // the place held nothing when it was claimed
+	log     *placeLog // in which it has begun that place, if so
 
 	mu      sync.Mutex
 	stopped bool
@@ -88,9 +89,16 @@ func (s *Shelf) confirm(writers []*writer) error {
 		return err
 	}
 	for _, w := range writers {
-		if err := w.do(func() error { return nil }); err != nil {
+		if err := w.do(w.noteSynced); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (w *writer) noteSynced() error {
+	if w.empty {
+		w.log.begun.Store(w.place, true)
 	}
 	return nil
 }
