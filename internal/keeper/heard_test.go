@@ -136,6 +136,35 @@ func TestALateMarkDoesNotMakeNewSeatsCountAsHeard(t *testing.T) {
 	})
 }
 
+// The mark is of the wait's own generation, at a revision that the catalog has not reached.
+// A stolen key can sign one, and so can a catalog that is then put back from a snapshot.
+func TestAMarkOfTheWaitsOwnGenerationDoesNotMakeNewSeatsCountAsHeard(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		holders := s.awaitWhole(f)
+		away, told := holders[:s.code.N-s.code.K], holders[s.code.N-1]
+		s.awaitMarks(int64(s.code.N))
+		stop(away...)
+		s.loseCatalog()
+		s.awaitWhole(f, away...)
+		vitals, err := askAsKeeper(s, wire.PingForMark, told, wire.PingRequest{AskMark: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		mark, _, err := vitals.Mark.OpenPast(s.keeper.self.Trust())
+		if err != nil {
+			t.Fatal(err)
+		}
+		mark.Revision += 1 << 20
+		news := &wire.News{Mark: identity.Sign(s.keeper.self, mark)}
+		if _, err := askAsKeeper(s, wire.Ping, told, wire.PingRequest{News: news}); err != nil {
+			t.Fatal(err)
+		}
+		s.wantNeverDenied(file{})
+	})
+}
+
 // Each has a shelf that it can prove, as an attacker's keys could by reading from the group.
 func TestASeatIsHeardOnceThoughTwoHostsHaveItsShelf(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
