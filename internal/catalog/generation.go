@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -20,7 +21,9 @@ type Generation struct {
 	Past     []group.Mark // where each earlier generation ended, oldest first
 	Revision int64        `cbor:"-"` // how far this one has come
 	Wait     Wait
-	InWait   []uint64 // the generations that were begun during Wait, and have lost no write
+	// InWait has the generations that were begun during Wait. Of one that may have lost
+	// writes, it has the last revision that the catalog knows; of the others, the highest there is.
+	InWait []group.Mark
 }
 
 // Wait is what the hosts have to show before the catalog can be taken to know of
@@ -33,16 +36,23 @@ type Wait struct {
 	Began   int64 // the catalog's revision at the time
 }
 
-// Awaits reports whether the shelves and marks of a generation count towards the wait.
-// Those of one that the catalog has begun during it say nothing of the hosts that are
+// Awaits reports whether a mark, or a shelf that was ordered at it, counts towards the wait.
+// What the catalog remembers doing during the wait says nothing of the hosts that are
 // missing, even if a late or forged mark has since put Through above it.
-func (g Generation) Awaits(generation uint64) bool {
-	return generation <= g.Wait.Through && !slices.Contains(g.InWait, generation)
+func (g Generation) Awaits(mark group.Mark) bool {
+	return mark.Generation <= g.Wait.Through && !covers(g.InWait, mark)
+}
+
+// covers reports whether a mark is no later than the end of its generation, among some ends.
+func covers(ends []group.Mark, mark group.Mark) bool {
+	return slices.ContainsFunc(ends, func(end group.Mark) bool {
+		return end.Generation == mark.Generation && mark.Revision <= end.Revision
+	})
 }
 
 // Raises reports whether a mark counts more seats than are being waited for.
 func (g Generation) Raises(mark group.Mark) bool {
-	return !g.Wait.Over && g.Awaits(mark.Generation) && mark.Seats > g.Wait.Seats
+	return !g.Wait.Over && g.Awaits(mark) && mark.Seats > g.Wait.Seats
 }
 
 // EndedEarly reports whether a wait is over, and a mark shows that it went by far too
@@ -65,9 +75,7 @@ func (g Generation) Knows(mark group.Mark) bool {
 	if mark.Generation == g.Number {
 		return mark.Revision <= g.Revision
 	}
-	return slices.ContainsFunc(g.Past, func(end group.Mark) bool {
-		return end.Generation == mark.Generation && mark.Revision <= end.Revision
-	})
+	return covers(g.Past, mark)
 }
 
 // generationsPerSet is how many generations a catalog will leap over for each set that
@@ -86,11 +94,15 @@ func (g Generation) next(behind bool, absorb []group.Mark, seats int64, reach ui
 	if wait.Over {
 		wait, inWait = Wait{Seats: seats, Through: g.Number, Began: g.Revision}, nil
 	}
+	ends := append(slices.Clone(g.Past), group.Mark{Generation: g.Number, Revision: g.Revision})
 	for _, mark := range absorb {
 		wait.Seats, wait.Through = max(wait.Seats, mark.Seats), max(wait.Through, mark.Generation)
-		inWait = slices.DeleteFunc(inWait, func(number uint64) bool { return number == mark.Generation })
+		same := func(m group.Mark) bool { return m.Generation == mark.Generation }
+		if own, end := slices.IndexFunc(inWait, same), slices.IndexFunc(ends, same); own >= 0 && end >= 0 {
+			inWait[own].Revision = min(inWait[own].Revision, ends[end].Revision)
+		}
 	}
-	past := slices.Concat(g.Past, absorb, []group.Mark{{Generation: g.Number, Revision: g.Revision}})
+	past := slices.Concat(ends, absorb)
 	slices.SortFunc(past, func(a, b group.Mark) int {
 		return cmp.Or(cmp.Compare(a.Generation, b.Generation), cmp.Compare(b.Revision, a.Revision))
 	})
@@ -99,7 +111,8 @@ func (g Generation) next(behind bool, absorb []group.Mark, seats int64, reach ui
 	count := past[beyond-1].Generation>>32 + 1
 	past = past[:min(len(past), beyond+maxPast/2)] // Forged marks must leave room for true ones.
 	number := count<<32 | uint64(rand.Uint32())
-	return Generation{Number: number, Behind: behind, Past: past[max(0, len(past)-maxPast):], Wait: wait, InWait: append(inWait, number)}
+	inWait = append(inWait, group.Mark{Generation: number, Revision: math.MaxInt64})
+	return Generation{Number: number, Behind: behind, Past: past[max(0, len(past)-maxPast):], Wait: wait, InWait: inWait}
 }
 
 func (c *Catalog) next(g Generation, behind bool, absorb []group.Mark) Generation {

@@ -29,7 +29,9 @@ var (
 func (k *Keeper) countHeard(ctx context.Context, v *census.View, h catalog.Host, w *watch, holdings []wire.Holding) {
 	g, pulse := v.Generation, v.Host(h.Num).Pulse
 	holdings, _ = bestOfEachGroup(holdings)
-	holdings = slices.DeleteFunc(holdings, func(held wire.Holding) bool { return !g.Awaits(held.Generation) })
+	holdings = slices.DeleteFunc(holdings, func(held wire.Holding) bool {
+		return !g.Awaits(wholeOf(group.Mark{Generation: held.Generation}))
+	})
 	if k.catalog.Generation().Wait.Over || pulse.Surveyed == g.Number && pulse.Shown >= len(holdings) {
 		return
 	}
@@ -95,7 +97,7 @@ func (k *Keeper) predates(ctx context.Context, host wire.Peer, shelf group.Shelf
 	if errors.Is(err, errUnsound) || wire.CodeOf(err) == wire.NotFound {
 		return false, nil
 	}
-	return err == nil && g.Awaits(d.Label.Mark.Generation), err
+	return err == nil && g.Awaits(d.Label.Mark), err
 }
 
 // provesOneSlot challenges a shelf for one listed file, drawn at random. A failure counts
