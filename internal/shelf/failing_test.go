@@ -277,6 +277,15 @@ func TestAForgedHeaderCostsNoSlotThatTheLogHasLost(t *testing.T) {
 		"a purge of a place that was given up": {true, func(r *rig) error {
 			return r.shelf.Purge(r.List(0), r.shelf.PurgeNonce(r.List(0)))
 		}},
+		"a drop, to a successor that lacks the next file": {true, func(r *rig) error {
+			_, err := r.store.Drop(r.Label(1), func(kept group.List) error {
+				if slices.Contains(kept, r.Slots[2].Place) {
+					return ErrTaken
+				}
+				return nil
+			})
+			return err
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fsys := disktest.New()
