@@ -92,17 +92,30 @@ func (s *Shelf) kept() (group.List, error) {
 // may have been cancelled. It passes over what cannot be read.
 func (s *Shelf) hiddenBy(l *placeLog) (group.List, error) {
 	var sure group.List
+	var end int64 // of the last of those
 	for _, p := range l.places() {
 		if l.hasBegun(p) {
-			sure = append(sure, p)
-		} else if _, err := openPlace(s.file, s.ID, p); err == nil || disk.IsBroken(err) {
-			sure = append(sure, p)
+			sure, end = append(sure, p), p.End()
+		} else if err := s.checkOwnHeader(p, end); err == nil || disk.IsBroken(err) {
+			sure, end = append(sure, p), p.End()
 		} else if !IsLoss(err) {
 			return nil, err
 		}
 	}
 	found, err := search(s.file, s.ID, sure)
 	return found.Without(l.places()), err
+}
+
+// checkOwnHeader fails unless a place has its slot's header. If there are bytes between
+// an offset and the place, they may begin an upload in which that header was forged. Only
+// then is the whole slot read.
+func (s *Shelf) checkOwnHeader(p group.Place, from int64) error {
+	if _, err := openPlace(s.file, s.ID, p); err != nil || from == p.Offset {
+		return err
+	} else if blank, err := isBlank(s.file, SlotsAt+from, p.Offset-from); blank || err != nil && !IsLoss(err) {
+		return err
+	}
+	return verifySlot(s.file, s.ID, p)
 }
 
 // mustRead is a file whose read errors do not count as losses. They may pass, and
