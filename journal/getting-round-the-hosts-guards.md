@@ -78,7 +78,22 @@ Someone else again attacked the latest mends, and the client's challenge. Each r
 A purge raced a challenge and an inventory 3,000 times: 534 proofs and 2,466 purges, and no proved slot freed. Partial files and the client's side of the challenge were only read.
 One way round the bound on generations is not mended (ran, on the function alone): a mark that a thief signs for the next set's bound. It is in the threat model.
 
+## A fourth reading
+Yet another reader attacked those mends, and got round them in four ways. Each row was first shown by a failing test. Nobody else has yet attacked the mends below.
+
+| attack | what happened | the mend |
+|---|---|---|
+| an upload holds the forged header of a larger slot, and a bad sector takes that upload and the next slot out of the log | the header was taken as proof that the place was that slot's. A mend or purge of it **destroyed the next slot**, which had been proved | only a whole slot spares a place the search for other slots. A place that is not in the log is searched too |
+| the same, and an older copy of the log has the forged slot's place | a drop did not ask the successor for the next slot | a header that follows bytes which the log does not account for counts only if its slot is whole |
+| between a client's upload and its challenge, a keeper removes the shelf and begins it again, and an operator sends the same slot in an upload that stalls | only duplicates were synced, so the host confirmed the slot, and **a power cut lost it** | the host syncs unless the upload that wrote the slot has. The usual store still syncs once |
+| during a wait, a host shows a mark of the wait's own generation at a later revision, as a stolen key or a snapshot can bring about | all of that generation counted as lost, so its rebuilt shelves counted as heard, and keepers said **`not_found`** | shelves count only if they were ordered after the last revision that the catalog knows of it |
+
+The first mend has a price (by reading): a damaged slot with a forged one inside it can no longer be mended in place or purged, once the log has been read again.
+
 ## What remains
+- **A wait can still count its own rebuilds** (by reading), if the catalog is lost again or put back to before them, or if 256 more generations begin, as a stolen key's marks can cause.
+- **A whole forged slot can cover a true one** (by reading), if its maker knew the true one's bytes, and an old copy of the log has the forged place and lacks the true one.
+  A purge of that place then frees both, and a drop asks only for the forged one.
 - **A file system without holes** (ran, on a stand-in). Shelves work, at 2 MiB more each. A ticket for an offset of 64 MiB took a host with a limit of 16 MiB to 68.
 - **What a thief writes to the catalog outlives its key** (by reading). Seats that it gives its own hosts are honoured, so the runbook now says to revoke those hosts.
   A generation number that it writes there directly is believed too, and a very high one keeps later generations from rising.
