@@ -157,8 +157,8 @@ func TestADeadCopyIsNoticedOnABusyLink(t *testing.T) {
 		s.down.rate = 2 * mbit
 		var other sync.WaitGroup
 		defer other.Wait()
-		other.Go(func() { s.fetch(1) })
 		s.hosts[20].silent = true
+		other.Go(func() { s.fetch(1) })
 		job := s.job(&memShelf{index: 20}, s.hosts[20].Source)
 		job.Places = job.Places[:1]
 		other.Go(func() {
