@@ -31,7 +31,7 @@ test: build
 promises: build
 	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4
 
-# The real nodes in a simulator, on every core. Each seed replays exactly.
+# The real nodes in a simulator, on every core. See docs/simulator.md.
 SEEDS = 1-100
 sim:
 	@go run ./cmd/drill sim --seeds $(SEEDS) $(SIMFLAGS)

@@ -52,6 +52,7 @@ One file for each decision: the problem and how we knew, what was tried and its 
 | [Whose failure a move is](whose-failure-a-move-is.md) | claims, back-offs and slow hosts |
 | [Health belongs to a root](health-belongs-to-a-root.md) | `stat` and `verify` beside a false copy |
 | [What a stranger can cost a keeper](what-a-stranger-can-cost-a-keeper.md) | pings, joins and calls are bounded |
+| [Breaking each thing that a keeper needs](breaking-what-a-keeper-needs.md) | 26 breaks under load, and the two that get no answer |
 | [What an operator can use up](what-an-operator-can-use-up.md) | quotas, admission and waits |
 
 ## Simulating
@@ -59,6 +60,8 @@ One file for each decision: the problem and how we knew, what was tried and its 
 |---|---|
 | [A simulator that replays](a-simulator-that-replays.md) | the real nodes, under a seeded scheduler |
 | [Hostile actors in the simulator](hostile-actors-in-the-simulator.md) | hosts in league, operators and a stolen key |
+| [Faults of machines](faults-of-machines.md) | and a judge that watches the trash and `status` |
+| [Tests on fake time](tests-on-fake-time.md) | the same rigs, with no real clock |
 | [What the simulator found](what-the-simulator-found.md) | each failure, its cause and its mend |
 
 ## Healing fast

@@ -3,7 +3,7 @@
 **Problem.** A fault seed took three minutes on real processes and never ran the same way twice, so failures went undiagnosed.
 **Options.** Rewrite the nodes as state machines; run them unchanged in fake time on stock Go; or also patch Go's runtime.
 **Choice.** The nodes run unchanged in a `synctest` bubble, under a scheduler that takes its order from the seed, with the drill's own load, faults and judge.
-**Figure.** Two hours of a swarm take about ten seconds of one core, and a seed replays byte for byte with the collector on.
+**Figure.** Two hours of a swarm take 10 to 20 s of one core. A seed replays byte for byte with the collector on, but for one case that is still open.
 
 ## Making a run repeat
 A bubble fakes the clock, and leaves to chance the order of goroutines, of select cases, of timers that tie and of maps. A trial had seeded those and
@@ -23,6 +23,9 @@ so it does not matter in which order they were woken. The order is random and no
 The same hook gives a true pause: a paused process's goroutines are held back while its timers fall due, as after `SIGSTOP`.
 
 Of the first eight seeds run twice, one differed, with identical logs and records. A server closed its connections in the order of a map of pointers. It now closes them by age.
+
+**Still open.** At 0fcace6, one of 20 seeds that were run twice differed: seed 1, on a heavily loaded machine. Both runs passed. Their logs agree for 59 simulated minutes,
+and part by a millisecond at the end of a rebuild that found wrongly encoded slots. We have not found the cause. The keeper's desk and `traffic` still range over maps of pointers.
 
 ## One drill, not two
 The trial had a small workload and judge of its own. We put a testbed under `drill promises` instead, with processes and the simulator behind it. The simulator so began

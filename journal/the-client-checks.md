@@ -58,3 +58,6 @@ These challenges have a queue of their own at the host, with 64 places for an op
 | processor seconds | 123, 87, 87, 86 | 99, 102, 102, 102 |
 
 By the medians they are 7% slower, and take 17% more processor. Fetches and large stores did not change beyond the noise.
+
+`drill storm` with its light default load, seeds 1 to 3, healed in 0.33, 0.33 and 0.35 of the deadline before, and in 0.33, 0.34 and 0.33 at 0fcace6, with 8% more processor.
+The storm at true weight has not been measured again. We tried three at once on one machine, and they filled its disk or timed out.
