@@ -352,6 +352,22 @@ list that is fuzzed, which a test now counts.
 - One seed in sixteen catches keepers that do not wait for their hosts. The tests of the survey and of rollbacks are the better guard.
 - A squashed commit once undid the mend for a trickle together with its test, so that nothing failed. It was put back seven minutes later.
 
+### The rounds after those mends
+| build | seeds | the machine, of 32 cores | kept every promise |
+|---|---|---|---|
+| 0fcace6 | 9001 to 9010 | shared with the race tests and the simulator, at a load of about 285 | **3 of 10** |
+| 01d1a37 | 9101 to 9110 | nearly quiet | 10 of 10 |
+| 63a4844 | 9001 to 9010 again | quiet | 10 of 10 |
+
+The last row says only that load matters. It clears none of the seven failures, and nothing was mended for them. None gave a wrong byte or lost a file.
+- 9001, 9002, 9003 and 9005 broke `progress`, and 9002 `repaired` too. In 9001 and 9003, whose logs we read, all keepers lost their sessions of 2 s every few seconds.
+- In 9005, 9006 and 9008, a host that stalled or trickled kept its seats past the deadline, and in 9008 `status` did not warn. That fits
+  [trials that are void in a storm](what-the-simulator-found.md), but we have not shown it.
+- 9009 broke `readable`, `not-robbed` and `repaired`. Its reads began to fail ten seconds after every keeper's disk was emptied, during a flood. It is not diagnosed.
+
+The simulator at 63a4844 passed 99 of seeds 1001 to 1100, and the first 20 replayed. In 1088 (`settled`), two shelves were each given again and again to a
+rebuilder that claimed progress for 15 minutes a try, far beyond the shelf's size. That is not mended.
+
 ## What it cannot see
 - A slot that arrives less than a sweep, 200 ms, after its acknowledgement. Hosts that swallow slots or answer late turn
   that kind of bug into one that lasts.
