@@ -358,12 +358,18 @@ list that is fuzzed, which a test now counts.
 | 0fcace6 | 9001 to 9010 | shared with the race tests and the simulator, at a load of about 285 | **3 of 10** |
 | 01d1a37 | 9101 to 9110 | nearly quiet | 10 of 10 |
 | 63a4844 | 9001 to 9010 again | quiet | 10 of 10 |
+| 63a4844 | 9201 to 9220 | seven seeds at once, and nothing else | **18 of 20** |
 
-The last row says only that load matters. It clears none of the seven failures, and nothing was mended for them. None gave a wrong byte or lost a file.
+The third row says only that load matters. It clears none of the seven failures, and nothing was mended for them. None gave a wrong byte or lost a file.
 - 9001, 9002, 9003 and 9005 broke `progress`, and 9002 `repaired` too. In 9001 and 9003, whose logs we read, all keepers lost their sessions of 2 s every few seconds.
 - In 9005, 9006 and 9008, a host that stalled or trickled kept its seats past the deadline, and in 9008 `status` did not warn. That fits
   [trials that are void in a storm](what-the-simulator-found.md), but we have not shown it.
 - 9009 broke `readable`, `not-robbed` and `repaired`. Its reads began to fail ten seconds after every keeper's disk was emptied, during a flood. It is not diagnosed.
+
+The two failures of the last row are neither diagnosed nor mended.
+- **9219 broke `kept` and `trash`.** A host freed one slot of an acknowledged file, with no successor and no trash. The slot was rebuilt 16 s later, and every read was right.
+  That host had been stalling since before the slot came, so it may never have proved it. If so, the question is whether a slot that is listed but unproved may be freed.
+- **9208 broke `repaired`, `liars-caught` and `warned`.** Five slots on a host that garbled its replies were lost for the last 42 s of the run, and `status` did not warn.
 
 The simulator at 63a4844 passed 99 of seeds 1001 to 1100, and the first 20 replayed. In 1088 (`settled`), two shelves were each given again and again to a
 rebuilder that claimed progress for 15 minutes a try, far beyond the shelf's size. That is not mended.
