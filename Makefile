@@ -26,7 +26,7 @@ test: build
 	go test -count=1 -p $$(($(CORES) + 1)) ./...
 	bin/drill promises --short --seed 1
 
-# Every fault of hosts, liars and clients, with three keepers and then with one,
+# Every usual fault of hosts, liars and clients, with three keepers and then with one,
 # on a swarm that two cores can carry. It takes a little over five minutes.
 promises: build
 	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4

@@ -8,11 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
@@ -35,12 +36,12 @@ const (
 
 // storedCopy is one location of a file that is being verified.
 type storedCopy struct {
-	wire.Location
+	api.Location
 	file  int            // in the batch
 	slots []UnprovedSlot // by index; one that is proved has no reason
 }
 
-func newStoredCopy(file int, loc wire.Location) *storedCopy {
+func newStoredCopy(file int, loc api.Location) *storedCopy {
 	s := &storedCopy{Location: loc, file: file, slots: make([]UnprovedSlot, loc.Place.Entry.Code.N)}
 	for i := range s.slots {
 		s.slots[i] = UnprovedSlot{Index: i, Reason: noHolder}
@@ -57,7 +58,7 @@ type claim struct {
 
 // challengeAll asks the present holder of every slot for a proof.
 func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy) {
-	claims := map[wire.Peer][]claim{}
+	claims := map[rpc.Peer][]claim{}
 	for _, stored := range copies {
 		holders := map[identity.ID]bool{}
 		for _, source := range stored.Sources {
@@ -82,7 +83,7 @@ func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy) {
 
 // challengeHost goes through a host's claims in the order of its disk, and
 // gives up on the rest if it falls silent.
-func (c *Client) challengeHost(ctx context.Context, host wire.Peer, claims []claim) {
+func (c *Client) challengeHost(ctx context.Context, host rpc.Peer, claims []claim) {
 	slices.SortFunc(claims, func(a, b claim) int {
 		return cmp.Or(slices.Compare(a.shelf.Group[:], b.shelf.Group[:]), cmp.Compare(a.shelf.Index, b.shelf.Index), cmp.Compare(a.place.Offset, b.place.Offset))
 	})
@@ -97,15 +98,15 @@ func (c *Client) challengeHost(ctx context.Context, host wire.Peer, claims []cla
 
 // oneChallenge returns how many of the first claims go together.
 func oneChallenge(claims []claim) (n int) {
-	for size := 0; n < min(len(claims), wire.MaxChallenge) && claims[n].shelf == claims[0].shelf && size < answerBytes; n++ {
+	for size := 0; n < min(len(claims), api.MaxChallenge) && claims[n].shelf == claims[0].shelf && size < answerBytes; n++ {
 		size += slot.ProofSize(claims[n].place.Entry)
 	}
 	return n
 }
 
 // challenge settles some claims on one shelf, and reports whether the host answered.
-func (c *Client) challenge(ctx context.Context, host wire.Peer, claims []claim) bool {
-	q := wire.Challenge{Shelf: claims[0].shelf}
+func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) bool {
+	q := api.Challenge{Shelf: claims[0].shelf}
 	rand.Read(q.Seed[:])
 	for _, claim := range claims {
 		q.Offsets = append(q.Offsets, claim.place.Offset)
@@ -122,24 +123,24 @@ func (c *Client) challenge(ctx context.Context, host wire.Peer, claims []claim) 
 			reason = admitted
 		case slot.Check(claim.place.Entry, q.Shelf.Index, q.Seed, claim.place.Offset, answer.Proofs[i]) != nil:
 			reason = wrongProof
-			c.complain(wire.Complaint{Host: host.ID, Group: q.Shelf.Group, Offset: claim.place.Offset, Finding: wire.Wrong})
+			c.complain(api.Complaint{Host: host.ID, Group: q.Shelf.Group, Offset: claim.place.Offset, Finding: api.Wrong})
 		}
 		claim.outcome.Reason = reason
 	}
 	return answered(err) && CodeOf(err) != Busy
 }
 
-func (c *Client) askForProofs(ctx context.Context, host wire.Peer, q wire.Challenge) (wire.Answer, error) {
+func (c *Client) askForProofs(ctx context.Context, host rpc.Peer, q api.Challenge) (api.Answer, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timing().limit)
 	defer cancel()
-	return callWhileBusy(ctx, c, wire.Verify, host, q)
+	return callWhileBusy(ctx, c, api.Verify, host, q)
 }
 
 // callWhileBusy repeats a challenge until ctx ends, for as long as the host is busy
 // with other operators or with a handover.
-func callWhileBusy[Req any](ctx context.Context, c *Client, call wire.Call[Req, wire.Answer], host wire.Peer, req Req) (wire.Answer, error) {
+func callWhileBusy[Req any](ctx context.Context, c *Client, call rpc.Call[Req, api.Answer], host rpc.Peer, req Req) (api.Answer, error) {
 	for tries := 0; ; tries++ {
-		answer, err := call.Do(ctx, c.wire, host, req)
+		answer, err := call.Do(ctx, c.rpc, host, req)
 		if CodeOf(err) != Busy || !pause.For(ctx, c.timing().backoff(tries, RetryAfter(err))) {
 			return answer, err
 		}

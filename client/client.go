@@ -20,13 +20,14 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/strain"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/cpu"
 )
 
 // MaxFileSize is the size of the largest file, in bytes.
@@ -39,22 +40,22 @@ type (
 	// ID for other bytes, but only the same bytes have the same root.
 	Root = slot.Hash
 	// FileReport is the health of a file.
-	FileReport = wire.FileReport
+	FileReport = api.FileReport
 	// RootReport is the health of one of several roots under a content ID.
-	RootReport = wire.RootReport
+	RootReport = api.RootReport
 	// SlotReport is the health of one of a file's slots.
-	SlotReport = wire.SlotReport
+	SlotReport = api.SlotReport
 	// SwarmReport is the health of the swarm.
-	SwarmReport = wire.SwarmReport
+	SwarmReport = api.SwarmReport
 	// HostReport is what the keepers make of one host.
-	HostReport = wire.HostReport
+	HostReport = api.HostReport
 )
 
 // ParseContentID reads the text form of a content ID.
 func ParseContentID(s string) (ContentID, error) {
 	cid, err := slot.ParseContentID(s)
 	if err != nil {
-		return cid, wire.Errorf(Usage, "%v", err)
+		return cid, rpc.Errorf(Usage, "%v", err)
 	}
 	return cid, nil
 }
@@ -62,18 +63,18 @@ func ParseContentID(s string) (ContentID, error) {
 // Client is a connection to one swarm. It is safe for concurrent use, and
 // should be shared: concurrent calls pool connections, look-ups and memory.
 type Client struct {
-	operator  bool
-	wire      *wire.Client
-	keepers   *wire.Keepers
-	directory *directory // nil without a config file
-	gatherer  *gather.Gatherer
-	throttle  throttle
-	memory    *semaphore.Weighted // bytes that stores may hold; see memoryBudget
-	lookups   lookups
-	convoys   convoys
-	turns     *turns
-	replies   replies
-	errands   errands
+	operator   bool
+	rpc        *rpc.Client
+	keepers    *api.Keepers
+	directory  *directory // nil without a config file
+	gatherer   *gather.Gatherer
+	throttle   throttle
+	memory     *semaphore.Weighted // bytes that stores may hold; see memoryBudget
+	lookups    lookups
+	batcher    batcher
+	limiter    *ticketLimiter
+	replies    replies
+	background backgroundCalls
 
 	compared atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds
 	timingOf func(settings.Deadline) timing
@@ -88,7 +89,7 @@ type Option func(*options)
 type options struct {
 	source netip.Addr
 	rate   int64
-	dial   wire.Dial
+	dial   rpc.Dial
 }
 
 // WithSource makes every connection from the given local address.
@@ -113,16 +114,16 @@ func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.rate = 
 func Open(configPath string, opts ...Option) (*Client, error) {
 	cfg, err := config.LoadClient(configPath)
 	if err != nil {
-		return nil, wire.Errorf(Usage, "%v", err)
+		return nil, rpc.Errorf(Usage, "%v", err)
 	}
 	c := newClient(cfg.Self, cfg.Keepers, opts...)
-	var working []wire.Peer
+	var working []rpc.Peer
 	c.directory, working = openDirectory(configPath, cfg.Invitation)
 	c.keepers.Learn(working)
 	return c, nil
 }
 
-func newClient(self *identity.Self, keepers []wire.Peer, opts ...Option) *Client {
+func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client {
 	var o options
 	for _, opt := range opts {
 		opt(&o)
@@ -131,12 +132,12 @@ func newClient(self *identity.Self, keepers []wire.Peer, opts ...Option) *Client
 		operator: self.Role() == identity.Operator,
 		throttle: newThrottle(o.rate),
 		memory:   semaphore.NewWeighted(memoryBudget),
-		turns:    newTurns(strain.High),
+		limiter:  newTicketLimiter(cpu.Overloaded),
 		timingOf: timingOf,
 	}
-	c.wire = wire.NewClient(self, wire.ClientOptions{Source: o.source, Dial: o.dial})
-	c.keepers = wire.NewKeepers(c.wire, keepers)
-	c.gatherer = gather.New(c.wire, gather.Options{Complain: c.complain})
+	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial})
+	c.keepers = api.NewKeepers(c.rpc, keepers)
+	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain})
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }
@@ -144,34 +145,33 @@ func newClient(self *identity.Self, keepers []wire.Peer, opts ...Option) *Client
 // Close gives complaints about hosts a moment to reach a keeper, and then
 // closes the client's connections. Other calls must have returned.
 func (c *Client) Close() error {
-	c.errands.flush(flushTime)
+	c.background.flush(flushTime)
 	c.end()
-	c.wire.Close()
+	c.rpc.Close()
 	return nil
 }
 
 // Status reports on the swarm. If no keeper has a quorum, the report is what one
-// of them last knew: it is not Sure, and has a warning that says why.
+// of them last knew: it is not Complete, and has a warning that says why. If none
+// answers at all, the error says how each of them failed.
 func (c *Client) Status(ctx context.Context) (SwarmReport, error) {
-	report, err := ask(ctx, c, wire.Status, wire.None{})
-	if CodeOf(err) == Unavailable {
-		ctx, cancel := context.WithTimeout(ctx, c.timing().answer)
-		defer cancel()
-		if last, err := wire.Ask(ctx, c.keepers, wire.LastStatus, wire.None{}); err == nil {
-			return last, nil
-		}
+	report, err := ask(ctx, c, api.Status, rpc.None{})
+	if CodeOf(err) != Unavailable || ctx.Err() != nil {
+		return report, err
 	}
-	return report, err
+	ctx, cancel := context.WithTimeout(ctx, 2*c.timing().limit) // long, as an overloaded keeper may be the only one
+	defer cancel()
+	return api.AskAll(ctx, c.keepers, api.LastStatus, rpc.None{})
 }
 
 // ask puts a question to any keeper, and again for a moment if none can answer.
-func ask[Req, Reply any](ctx context.Context, c *Client, call wire.Call[Req, Reply], req Req) (Reply, error) {
+func ask[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Req, Reply], req Req) (Reply, error) {
 	t := c.timing()
 	ctx, cancel := context.WithTimeout(ctx, t.limit)
 	defer cancel()
 	retry := t.briefly()
 	for {
-		reply, err := wire.Ask(ctx, c.keepers, call, req)
+		reply, err := api.Ask(ctx, c.keepers, call, req)
 		if CodeOf(err) != Unavailable || !retry(ctx) {
 			return reply, err
 		}
@@ -207,6 +207,6 @@ func (c *Client) compareSets() {
 	}()
 }
 
-func (c *Client) trust() *identity.Trust { return c.wire.Self().Trust() }
+func (c *Client) trust() *identity.Trust { return c.rpc.Self().Trust() }
 
 func (c *Client) timing() timing { return c.timingOf(c.trust().Set().Deadline) }

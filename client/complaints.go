@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
 const (
@@ -16,15 +16,15 @@ const (
 	flushTime = 500 * time.Millisecond
 )
 
-// errands runs calls that no caller waits for.
-type errands struct {
+// backgroundCalls runs calls that no caller waits for.
+type backgroundCalls struct {
 	mu      sync.Mutex
 	running int
 	idle    chan struct{} // closed when running falls to zero
 }
 
-// start runs f in the background, unless limit errands are running already.
-func (e *errands) start(limit int, f func()) {
+// start runs f in the background, unless limit calls are running already.
+func (e *backgroundCalls) start(limit int, f func()) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.running >= limit {
@@ -43,8 +43,8 @@ func (e *errands) start(limit int, f func()) {
 	}()
 }
 
-// flush waits for the running errands, for d at most.
-func (e *errands) flush(d time.Duration) {
+// flush waits for the running calls, for d at most.
+func (e *backgroundCalls) flush(d time.Duration) {
 	e.mu.Lock()
 	idle := e.idle
 	e.mu.Unlock()
@@ -58,10 +58,10 @@ func (e *errands) flush(d time.Duration) {
 }
 
 // complain tells a keeper of a host that served badly, without delaying the read.
-func (c *Client) complain(complaint wire.Complaint) {
-	c.errands.start(maxComplaints, func() {
+func (c *Client) complain(complaint api.Complaint) {
+	c.background.start(maxComplaints, func() {
 		ctx, cancel := context.WithTimeout(c.life, c.timing().answer)
 		defer cancel()
-		_, _ = wire.Ask(ctx, c.keepers, wire.Complain, complaint) // Nothing of ours depends on it.
+		_, _ = api.Ask(ctx, c.keepers, api.Complain, complaint) // Nothing of ours depends on it.
 	})
 }

@@ -7,83 +7,88 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // falseAcknowledgements are ways for a keeper to say that a file is stored when it is not.
-var falseAcknowledgements = map[string]func(*swarm, *wiretest.Node){
-	"it skips the proofs of a host that kept nothing": func(s *swarm, keeper *wiretest.Node) {
+var falseAcknowledgements = map[string]func(*swarm, *rpctest.Node){
+	"it skips the proofs of a host that kept nothing": func(s *swarm, keeper *rpctest.Node) {
 		hollow := s.hosts[testN]
-		wire.PutSlot.Handle(hollow.Server, swallow)
-		s.editOffers(keeper, func(reply *wire.OfferReply) { reply.Hosts[0] = hollow.Peer })
+		api.PutSlot.Handle(hollow.Server, swallow)
+		s.editOffers(keeper, func(reply *api.OfferReply) { reply.Hosts[0] = hollow.Peer })
 	},
-	"it names one host twice": func(s *swarm, keeper *wiretest.Node) {
-		s.editOffers(keeper, func(reply *wire.OfferReply) { reply.Hosts[0] = reply.Hosts[1] })
+	"it names one host twice": func(s *swarm, keeper *rpctest.Node) {
+		s.editOffers(keeper, func(reply *api.OfferReply) { reply.Hosts[0] = reply.Hosts[1] })
 	},
-	"it says already stored, on hosts that lack it": func(s *swarm, keeper *wiretest.Node) {
-		s.editOffers(keeper, func(reply *wire.OfferReply) {
+	"it says already stored, on hosts that lack it": func(s *swarm, keeper *rpctest.Node) {
+		s.editOffers(keeper, func(reply *api.OfferReply) {
 			ticket, _ := reply.Ticket.Peek()
-			*reply = wire.OfferReply{Stored: true, Copies: []wire.Copy{{Group: ticket.Group, Hosts: reply.Hosts, Places: ticket.Places()}}}
+			*reply = api.OfferReply{Outcomes: []api.Outcome{api.Stored}, Copies: []api.Copy{{Group: ticket.Group, Hosts: reply.Hosts, Places: ticket.Places}}}
 		})
 	},
-	"it says already stored, and points to another file": func(s *swarm, keeper *wiretest.Node) {
+	"it says already stored, and points to another file": func(s *swarm, keeper *rpctest.Node) {
 		other := s.mustPut(s.client(patient), randomFile(small+1))
-		wire.Offer.Handle(keeper.Server, func(_ context.Context, _ wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+		api.Offer.Handle(keeper.Server, func(_ context.Context, _ rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 			defer s.lock()()
 			c := copyAt(s.stored[other][0])
-			c.Places[0].Entry = req.Entry
-			return wire.OfferReply{Stored: true, Copies: []wire.Copy{c}}, nil
+			c.Places[0].Entry = req.Files[0]
+			return api.OfferReply{Outcomes: []api.Outcome{api.Stored}, Copies: []api.Copy{c}}, nil
 		})
 	},
-	"it says already stored, and names another file": func(s *swarm, keeper *wiretest.Node) {
+	"it says already stored, and names another file": func(s *swarm, keeper *rpctest.Node) {
 		other := s.mustPut(s.client(patient), randomFile(small+1))
-		wire.Offer.Handle(keeper.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+		api.Offer.Handle(keeper.Server, func(context.Context, rpc.Caller, api.OfferRequest) (api.OfferReply, error) {
 			defer s.lock()()
-			return wire.OfferReply{Stored: true, Copies: []wire.Copy{copyAt(s.stored[other][0])}}, nil
+			return api.OfferReply{Outcomes: []api.Outcome{api.Stored}, Copies: []api.Copy{copyAt(s.stored[other][0])}}, nil
 		})
 	},
-	"it gives the ticket of another file to hosts that keep only that": func(s *swarm, keeper *wiretest.Node) {
+	"it gives the ticket of another file to hosts that keep only that": func(s *swarm, keeper *rpctest.Node) {
 		other := s.mustPut(s.client(patient), randomFile(small+1))
 		unlock := s.lock()
 		c := copyAt(s.stored[other][0])
 		unlock()
 		for _, host := range s.hosts[:testN] {
 			keep := s.putSlot(host)
-			wire.PutSlot.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+			api.PutSlot.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.SlotUpload, body io.Reader) (rpc.None, error) {
 				if ticket, _ := req.Ticket.Peek(); ticket.Group == c.Group {
 					return swallow(ctx, from, req, body)
 				}
 				return keep(ctx, from, req, body)
 			})
 		}
-		s.editOffers(keeper, func(reply *wire.OfferReply) {
-			reply.Hosts, reply.Ticket = c.Hosts, identity.Sign(s.signer, wire.Ticket{Group: c.Group, Place: c.Places[0]})
+		s.editOffers(keeper, func(reply *api.OfferReply) {
+			reply.Hosts, reply.Ticket = c.Hosts, identity.Sign(s.signer, api.Ticket{Group: c.Group, Places: group.List{c.Places[0]}})
 		})
 	},
-	"it says already stored, and names no host": func(s *swarm, keeper *wiretest.Node) {
-		s.editOffers(keeper, func(reply *wire.OfferReply) { *reply = wire.OfferReply{Stored: true} })
+	"it gives an outcome of a later version": func(s *swarm, keeper *rpctest.Node) {
+		s.editOffers(keeper, func(reply *api.OfferReply) { reply.Outcomes = []api.Outcome{api.Ticketed + 1, api.Stored} })
+	},
+	"it says already stored, and names no host": func(s *swarm, keeper *rpctest.Node) {
+		s.editOffers(keeper, func(reply *api.OfferReply) { *reply = api.OfferReply{Outcomes: []api.Outcome{api.Stored}} })
 	},
 }
 
-func swallow(_ context.Context, _ wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
+func swallow(_ context.Context, _ rpc.Caller, _ api.SlotUpload, body io.Reader) (rpc.None, error) {
 	_, err := io.Copy(io.Discard, body)
-	return wire.None{}, err
+	return rpc.None{}, err
 }
 
 // editOffers has a keeper change its replies, and commit whatever it is asked to.
-func (s *swarm) editOffers(keeper *wiretest.Node, edit func(*wire.OfferReply)) {
-	wire.Offer.Handle(keeper.Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+func (s *swarm) editOffers(keeper *rpctest.Node, edit func(*api.OfferReply)) {
+	api.Offer.Handle(keeper.Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 		req.Avoid = nil
 		reply, err := s.offer(ctx, from, req)
 		edit(&reply)
 		return reply, err
 	})
-	wire.Commit.Handle(keeper.Server, func(context.Context, wire.Caller, wire.TicketID) (wire.CommitReply, error) {
-		return wire.CommitReply{Stored: true}, nil
+	api.Commit.Handle(keeper.Server, func(context.Context, rpc.Caller, api.TicketID) (api.CommitReply, error) {
+		return api.CommitReply{Stored: true}, nil
 	})
 }
 
@@ -103,15 +108,15 @@ func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 	for name, lie := range falseAcknowledgements {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, data := newSwarm(t, 2, 3*testN), randomFile(small)
-			cargo, err := load(t.Context(), s.code, bytes.NewReader(data), small)
+			file, err := encodeFile(t.Context(), s.code, bytes.NewReader(data), small)
 			if err != nil {
 				t.Fatal(err)
 			}
-			ranked := s.ranked(cargo.entry.CID)
+			ranked := s.ranked(file.entry.CID)
 			lie(s, ranked[0])
-			wire.Offer.Handle(ranked[1].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+			api.Offer.Handle(ranked[1].Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 				if req.Refer {
-					return wire.OfferReply{Keeper: &ranked[0].Peer}, nil
+					return api.OfferReply{Keeper: &ranked[0].Peer}, nil
 				}
 				return s.offer(ctx, from, req)
 			})
@@ -120,15 +125,37 @@ func TestAStoreGetsPastAKeeperThatAcknowledgesFalsely(t *testing.T) {
 	}
 }
 
+// Those who find the file as a duplicate stay after one failed challenge. If its sender
+// left, they would meet at no keeper, and each would make a copy.
+func TestASenderStaysWithItsKeeperAfterOneFailedChallenge(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, data := newSwarm(t, 2, testN+1), randomFile(small)
+		file, err := encodeFile(t.Context(), s.code, bytes.NewReader(data), small)
+		if err != nil {
+			t.Fatal(err)
+		}
+		api.Confirm.Handle(s.hosts[0].Server, func(context.Context, rpc.Caller, api.Confirmation) (api.Answer, error) {
+			return api.Answer{}, rpc.Errorf(rpc.NotFound, "not for you")
+		})
+		api.Offer.Handle(s.ranked(file.entry.CID)[1].Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
+			t.Error("it went to the second keeper")
+			return s.offer(ctx, from, req)
+		})
+		if _, err := put(t.Context(), s.client(patient), data); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestAReplacementThatIsAlreadyAHostIsRefused(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 1, testN)
 		s.alone = true
-		wire.PutSlot.Handle(s.hosts[0].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
-			return wire.None{}, wire.Errorf(wire.Failed, "a bad disk")
+		api.PutSlot.Handle(s.hosts[0].Server, func(context.Context, rpc.Caller, api.SlotUpload, io.Reader) (rpc.None, error) {
+			return rpc.None{}, rpc.Errorf(rpc.Failed, "a bad disk")
 		})
-		s.editOffers(s.keepers[0], func(*wire.OfferReply) {})
-		wire.Replace.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.ReplaceRequest) (wire.Peer, error) {
+		s.editOffers(s.keepers[0], func(*api.OfferReply) {})
+		api.Replace.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, api.ReplaceRequest) (rpc.Peer, error) {
 			return s.hosts[1].Peer, nil
 		})
 		_, err := put(t.Context(), s.client(patient), randomFile(small))
@@ -140,9 +167,9 @@ func TestAStoreWaitsForAHostThatIsTooBusyToConfirm(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 1, testN)
 		var asked atomic.Int32
-		wire.Confirm.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, q wire.Confirmation) (wire.Answer, error) {
+		api.Confirm.Handle(s.hosts[0].Server, func(ctx context.Context, from rpc.Caller, q api.Confirmation) (api.Answer, error) {
 			if asked.Add(1) < 3 {
-				return wire.Answer{}, wire.ErrHandingOver
+				return api.Answer{}, api.ErrHandingOver
 			}
 			return s.confirm(s.hosts[0])(ctx, from, q)
 		})
@@ -160,7 +187,7 @@ func TestEveryChallengeOfAStoreHasANewSeed(t *testing.T) {
 		s := newSwarm(t, 1, testN)
 		seeds := map[slot.Seed]bool{}
 		for _, host := range s.hosts {
-			wire.Confirm.Handle(host.Server, func(ctx context.Context, from wire.Caller, q wire.Confirmation) (wire.Answer, error) {
+			api.Confirm.Handle(host.Server, func(ctx context.Context, from rpc.Caller, q api.Confirmation) (api.Answer, error) {
 				unlock := s.lock()
 				seeds[q.Seed] = true
 				unlock()

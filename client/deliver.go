@@ -8,33 +8,35 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// maxVolleys is how often slots are sent under one ticket.
-const maxVolleys = 4
+// maxAttempts is how often slots are sent under one ticket.
+const maxAttempts = 4
 
 var errUnproved = errors.New("it failed its first proof")
 
 // delivery is the life of one ticket.
 type delivery struct {
 	*store
-	keeper wire.Peer
-	offer  wire.OfferReply
+	files  []*encodedFile // those of the store's that are on the ticket
+	keeper rpc.Peer
+	offer  api.OfferReply
 	watch  *stallWatch
 }
 
 // deliver sends the slots and has them committed. Nil is the acknowledgement.
 // Any other outcome gives the ticket back.
-func (s *store) deliver(ctx context.Context, keeper wire.Peer, offer wire.OfferReply) error {
-	n := s.cargo.entry.Code.N
-	d := &delivery{s, keeper, offer, newStallWatch(n, s.timing.patience, s.stalls)}
+func (s *store) deliver(ctx context.Context, keeper rpc.Peer, offer api.OfferReply, files []*encodedFile) error {
+	n := s.files[0].entry.Code.N
+	d := &delivery{s, files, keeper, offer, newStallWatch(n, s.timing.slowHost, s.stalls)}
 	failed, err := d.run(ctx)
 	if err == nil && len(failed) == 0 {
 		return nil
 	}
-	blamed := culprits(failed, n)
+	blamed := s.hostsAtFault(failed)
 	d.abandon(ctx, err, blamed)
 	if err != nil {
 		return err
@@ -56,7 +58,7 @@ func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
 	for i := range indexes {
 		indexes[i] = i
 	}
-	for volleys := 1; ; volleys++ {
+	for attempts := 1; ; attempts++ {
 		failed, err = d.send(ticket, indexes)
 		if ticket.Err() != nil {
 			return nil, context.Cause(ticket)
@@ -68,7 +70,7 @@ func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(failed) == 0 || volleys == maxVolleys || !d.mend(ticket, failed, volleys) {
+		if len(failed) == 0 || attempts == maxAttempts || !d.prepareRetry(ticket, failed, attempts) {
 			return failed, nil
 		}
 		indexes = slices.Sorted(maps.Keys(failed))
@@ -82,13 +84,13 @@ func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
 	renewed := time.Now()
 	for pause.For(ctx, lease/4) {
 		call, cancel := context.WithTimeout(ctx, lease)
-		_, err := wire.Renew.Do(call, d.client.wire, d.keeper, d.offer.ID)
+		_, err := api.Renew.Do(call, d.client.rpc, d.keeper, d.offer.ID)
 		cancel()
 		d.client.replies.note(d.keeper, err)
 		switch {
 		case err == nil:
 			renewed = time.Now()
-		case wire.CodeOf(err) == wire.Conflict:
+		case rpc.CodeOf(err) == rpc.Conflict:
 			lapse(err)
 		case ctx.Err() == nil && time.Since(renewed) > max(lease, d.timing.silence):
 			d.client.keepers.Failed(d.keeper)
@@ -111,11 +113,14 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	defer cancel()
 	unconfirmed := make(chan map[int]error, 1)
 	go func() { unconfirmed <- d.confirm(confirming, sent, true) }()
-	reply, err := attend(ctx, d.store, d.keeper, wire.Commit, d.offer.ID)
+	reply, err := callKeeper(ctx, d.store, d.keeper, api.Commit, d.offer.ID)
 	if err != nil {
 		return nil, err
 	} else if reply.Stored {
-		return nil, d.unconfirmed(d.keeper, true, sent.Hosts, <-unconfirmed)
+		if err = d.unconfirmed(d.keeper, sent.Hosts, <-unconfirmed); err == nil {
+			d.confirmed.add(sent)
+		}
+		return nil, err
 	}
 	failed := map[int]error{}
 	for _, i := range reply.Failed {
@@ -124,59 +129,66 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		}
 	}
 	if len(failed) == 0 {
-		return nil, wire.Errorf(wire.Conflict, "keeper %s did not commit the file", d.keeper.Addr)
+		return nil, rpc.Errorf(rpc.Conflict, "keeper %s did not commit the file", d.keeper.Addr)
 	}
 	return failed, nil
 }
 
-// mendable reports whether a slot that failed so may yet be stored under this ticket.
-func (d *delivery) mendable(err error) bool { return d.offer.Alone || wire.CodeOf(err) == Busy }
+// mayRetry reports whether a slot that failed so may yet be stored under this ticket.
+func (d *delivery) mayRetry(err error) bool { return d.offer.Alone || rpc.CodeOf(err) == Busy }
 
-// mend makes the failed slots ready to be sent again, and reports whether it
+// prepareRetry makes the failed slots ready to be sent again, and reports whether it
 // could. A busy host is waited for. In a group of its own, a file swaps the
 // hosts that failed, and those that stay busy. One that the keeper finds sound has
 // a second chance, as insisting makes a copy that no other operator shares.
-func (d *delivery) mend(ctx context.Context, failed map[int]error, volleys int) bool {
+func (d *delivery) prepareRetry(ctx context.Context, failed map[int]error, attempts int) bool {
 	var swap []int
 	var wait time.Duration
 	for i, err := range failed {
 		switch {
-		case !d.mendable(err):
+		case !d.mayRetry(err):
 			return false
-		case wire.CodeOf(err) == Busy && (volleys == 1 || !d.offer.Alone):
-			wait = max(wait, d.timing.backoff(volleys, min(RetryAfter(err), d.timing.brief)))
+		case rpc.CodeOf(err) == Busy && (attempts == 1 || !d.offer.Alone):
+			wait = max(wait, d.timing.backoff(attempts, min(RetryAfter(err), d.timing.brief)))
 		default:
 			swap = append(swap, i)
 		}
 	}
-	if 2*len(swap) > len(d.offer.Hosts) {
+	if len(swap) > d.mostAtFault() {
 		return false // The fault is ours, or the ticket's.
 	}
 	for _, i := range swap {
-		req := wire.ReplaceRequest{Ticket: d.offer.ID, Index: i, Insist: d.avoid(d.offer.Hosts[i].ID)}
-		if host, err := attend(ctx, d.store, d.keeper, wire.Replace, req); err == nil {
+		req := api.ReplaceRequest{Ticket: d.offer.ID, Index: i, Insist: d.avoid(d.offer.Hosts[i].ID)}
+		if host, err := callKeeper(ctx, d.store, d.keeper, api.Replace, req); err == nil {
 			d.offer.Hosts[i] = host
-		} else if !errors.Is(err, wire.ErrHostSound) {
+		} else if !errors.Is(err, api.ErrHostSound) {
 			return false
 		}
 	}
 	return pause.For(ctx, wait)
 }
 
-// culprits returns the indexes of the hosts that are to blame for a failed
-// delivery. When most fail, it is not their fault.
-func culprits(failed map[int]error, n int) []int {
+// hostsAtFault returns the indexes of the hosts that are to blame for a failed
+// delivery. When too many fail, it is not their fault.
+func (s *store) hostsAtFault(failed map[int]error) []int {
 	var blamed []int
 	for i, err := range failed {
 		if !errors.Is(err, errCutShort) {
 			blamed = append(blamed, i)
 		}
 	}
-	if 2*len(blamed) > n {
+	if len(blamed) > s.mostAtFault() {
 		return nil
 	}
 	slices.Sort(blamed)
 	return blamed
+}
+
+// mostAtFault is how many hosts may fail a store together, and be blamed. Up to n-k may be
+// in league, and if none were named the keeper would offer the same ones for ever.
+func (s *store) mostAtFault() int {
+	code := s.files[0].entry.Code
+	return max(code.N/2, code.N-code.K)
 }
 
 // blame makes the store's next offer wiser, and names a host that failed.
@@ -187,7 +199,7 @@ func (d *delivery) blame(failed map[int]error, blamed []int) error {
 	var example error
 	stalled, busy := false, true
 	for i, err := range failed {
-		stalled, busy = stalled || errors.Is(err, errStalled), busy && wire.CodeOf(err) == Busy
+		stalled, busy = stalled || errors.Is(err, errStalled), busy && rpc.CodeOf(err) == Busy
 		if !errors.Is(err, errCutShort) {
 			example = because(err, Busy, "host %s did not take its slot", d.offer.Hosts[i].Addr)
 		}
@@ -196,7 +208,7 @@ func (d *delivery) blame(failed map[int]error, blamed []int) error {
 		d.stalls++
 	}
 	if busy {
-		return fmt.Errorf("%w: %w", errCrowded, example)
+		return fmt.Errorf("%w: %w", errHostsBusy, example)
 	}
 	return example
 }
@@ -210,5 +222,13 @@ func (d *delivery) abandon(ctx context.Context, reason error, blamed []int) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), within)
 	defer cancel()
-	_, _ = wire.Abandon.Do(ctx, d.client.wire, d.keeper, wire.AbandonRequest{Ticket: d.offer.ID, Failed: blamed})
+	_, _ = api.Abandon.Do(ctx, d.client.rpc, d.keeper, api.AbandonRequest{Ticket: d.offer.ID, Failed: blamed})
+}
+
+// slotSize is how many bytes each host is sent.
+func (d *delivery) slotSize() (size int64) {
+	for _, file := range d.files {
+		size += file.slotSize()
+	}
+	return size
 }

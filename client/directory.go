@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // directory remembers the newest set and the working keepers in a file beside the
@@ -21,7 +21,7 @@ type directory struct {
 }
 
 // openDirectory also returns the keepers that were working when last heard of.
-func openDirectory(configPath string, cfg config.Invitation) (*directory, []wire.Peer) {
+func openDirectory(configPath string, cfg config.Invitation) (*directory, []rpc.Peer) {
 	learned, ok := config.LoadLearned(configPath, cfg.Network)
 	if !ok {
 		return &directory{configPath: configPath, known: cfg}, nil
@@ -32,16 +32,16 @@ func openDirectory(configPath string, cfg config.Invitation) (*directory, []wire
 // note writes down a set and the working keepers, if the set or any of them is new.
 // The list never gets shorter, as the first keeper to be back after an outage knows
 // only of itself.
-func (d *directory) note(set identity.SignedSet, working []wire.Peer) {
+func (d *directory) note(set identity.SignedSet, working []rpc.Peer) {
 	if d == nil {
 		return
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	known := d.known.Keepers
-	if slices.ContainsFunc(working, func(p wire.Peer) bool { return !slices.Contains(known, p) }) {
-		absent := slices.DeleteFunc(slices.Clone(known), func(old wire.Peer) bool {
-			return slices.ContainsFunc(working, func(p wire.Peer) bool { return p.ID == old.ID })
+	if slices.ContainsFunc(working, func(p rpc.Peer) bool { return !slices.Contains(known, p) }) {
+		absent := slices.DeleteFunc(slices.Clone(known), func(old rpc.Peer) bool {
+			return slices.ContainsFunc(working, func(p rpc.Peer) bool { return p.ID == old.ID })
 		})
 		d.known.Keepers = slices.Concat(working, absent[:min(len(absent), max(0, len(known)-len(working)))])
 	} else if set.Equal(d.known.Set) {

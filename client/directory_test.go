@@ -6,10 +6,10 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAConfigOutlivesTheKeepersThatItNames(t *testing.T) {
@@ -21,7 +21,7 @@ func TestAConfigOutlivesTheKeepersThatItNames(t *testing.T) {
 			t.Fatal(err)
 		}
 		greet := func(when string) {
-			c, err := Open(path, WithDialer(wiretest.Dial(t)))
+			c, err := Open(path, WithDialer(rpctest.Dial(t)))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -38,9 +38,9 @@ func TestAConfigOutlivesTheKeepersThatItNames(t *testing.T) {
 
 func TestOneNewKeeperDoesNotDisplaceAllThatAreKnown(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		path, keepers := filepath.Join(t.TempDir(), "reader.toml"), make([]wire.Peer, 4)
+		path, keepers := filepath.Join(t.TempDir(), "reader.toml"), make([]rpc.Peer, 4)
 		for i := range keepers {
-			keepers[i] = wire.Peer{ID: identity.ID{byte(1 + i)}, Addr: "keeper.test:1"}
+			keepers[i] = rpc.Peer{ID: identity.ID{byte(1 + i)}, Addr: "keeper.test:1"}
 		}
 		s := newSwarm(t, 0, 0)
 		d, _ := openDirectory(path, s.invitation())

@@ -6,34 +6,35 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Code is the kind of an error. It tells the caller what to do next.
-type Code = wire.Code
+type Code = rpc.Code
 
 // The codes, which are also those of the command line.
 const (
-	Failed      = wire.Failed      // anything not below
-	Usage       = wire.Usage       // bad arguments, config or content ID
-	NotFound    = wire.NotFound    // the swarm is sure that it never acknowledged this ID
-	Unavailable = wire.Unavailable // too few good slots, or no keeper, could be reached
-	Busy        = wire.Busy        // a store was refused: overload, or too few hosts with room
-	Denied      = wire.Denied      // no permission, or over quota
+	Failed      = rpc.Failed      // anything not below
+	Usage       = rpc.Usage       // bad arguments, config or content ID
+	NotFound    = rpc.NotFound    // the swarm is sure that it never acknowledged this ID
+	Unavailable = rpc.Unavailable // too few good slots, or no keeper, could be reached
+	Busy        = rpc.Busy        // a store was refused: overload, or too few hosts with room
+	Denied      = rpc.Denied      // no permission, or over quota
 )
 
 var (
 	// ErrNoKeeper matches a failure to get any keeper's answer, which other files would meet too.
-	ErrNoKeeper error = wire.ErrNoKeeper
+	ErrNoKeeper error = api.ErrNoKeeper
 	// ErrTooLarge is the error for a file of more than [MaxFileSize] bytes.
-	ErrTooLarge error = wire.Errorf(Usage, "the file is larger than 4 GiB: split it, and store the parts")
+	ErrTooLarge error = rpc.Errorf(Usage, "the file is larger than 4 GiB: split it, and store the parts")
 	// ErrChanged is the error for a file that was written to during its store.
-	ErrChanged error = wire.Errorf(Failed, "the file changed while it was being stored, so it is not acknowledged: store it again once it is at rest")
+	ErrChanged error = rpc.Errorf(Failed, "the file changed while it was being stored, so it is not acknowledged: store it again once it is at rest")
 )
 
 // CodeOf returns the kind of err, or "" if err is nil.
 func CodeOf(err error) Code {
-	switch code := wire.CodeOf(err); code {
+	switch code := rpc.CodeOf(err); code {
 	case "", Usage, NotFound, Unavailable, Busy, Denied:
 		return code
 	default:
@@ -44,7 +45,7 @@ func CodeOf(err error) Code {
 // RetryAfter returns how long the swarm asked the caller to wait before it
 // tries again, or zero if it did not say.
 func RetryAfter(err error) time.Duration {
-	if e, ok := errors.AsType[*wire.Error](err); ok {
+	if e, ok := errors.AsType[*rpc.Error](err); ok {
 		return e.RetryAfter
 	}
 	return 0
@@ -52,7 +53,7 @@ func RetryAfter(err error) time.Duration {
 
 // because returns an error of the given kind, whatever the kind of its cause.
 func because(cause error, code Code, format string, args ...any) error {
-	head := wire.Errorf(code, format, args...)
+	head := rpc.Errorf(code, format, args...)
 	head.RetryAfter = RetryAfter(cause)
 	return fmt.Errorf("%w: %w", head, cause)
 }
@@ -60,12 +61,12 @@ func because(cause error, code Code, format string, args ...any) error {
 // answered reports whether a call's outcome came from the peer, even as a
 // refusal, and not from the network.
 func answered(err error) bool {
-	_, refused := errors.AsType[*wire.Error](err)
+	_, refused := errors.AsType[*rpc.Error](err)
 	return err == nil || refused
 }
 
 // fromKeeper makes a failure to reach a keeper Unavailable.
-func fromKeeper(keeper wire.Peer, err error) error {
+func fromKeeper(keeper rpc.Peer, err error) error {
 	if answered(err) {
 		return err
 	}

@@ -31,19 +31,20 @@ type feed struct {
 	filled []byte // the start of the next piece
 
 	sent      atomic.Int64
-	starved   atomic.Bool // the connection is waiting for the encoder
+	waiting   atomic.Bool // the connection is waiting for the encoder
 	throttled atomic.Bool // or for the rate limit
 }
 
-// newFeed starts a slot with what the cargo has of it in memory, and then its riders'.
-func newFeed(ctx context.Context, c *cargo, riders []*cargo, index int, limit *rate.Limiter) *feed {
-	f := &feed{limit: limit, queue: make(chan []byte, feedDepth+2*len(riders)), rest: c.head}
+// newFeed starts an upload with all of it that is in memory: small files whole, or the head of one large file.
+func newFeed(ctx context.Context, files []*encodedFile, index int, limit *rate.Limiter) *feed {
+	f := &feed{limit: limit, queue: make(chan []byte, feedDepth+2*len(files)-2), rest: files[0].head}
 	f.ctx, f.stop = context.WithCancelCause(ctx)
-	if c.bodies != nil {
-		f.queue <- c.bodies[index]
-		for _, rider := range riders {
-			f.queue <- rider.head
-			f.queue <- rider.bodies[index]
+	if files[0].bodies != nil {
+		for i, file := range files {
+			if i > 0 {
+				f.queue <- file.head
+			}
+			f.queue <- file.bodies[index]
 		}
 		close(f.queue)
 	}
@@ -98,8 +99,8 @@ func (f *feed) Read(p []byte) (int, error) {
 }
 
 func (f *feed) refill() error {
-	f.starved.Store(true)
-	defer f.starved.Store(false)
+	f.waiting.Store(true)
+	defer f.waiting.Store(false)
 	select {
 	case piece, ok := <-f.queue:
 		if !ok {

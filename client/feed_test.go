@@ -11,7 +11,7 @@ import (
 func TestAFeedReusesNoPieceThatIsStillBeingRead(t *testing.T) {
 	for _, blockSize := range []int{4 << 10, 33_152, 2 * feedPiece} {
 		head, body := []byte("head"), randomFile(3*(feedDepth+2)*feedPiece+5)
-		f := newFeed(t.Context(), &cargo{head: head}, nil, 0, nil)
+		f := newFeed(t.Context(), []*encodedFile{&encodedFile{head: head}}, 0, nil)
 		go func() {
 			for block := range slices.Chunk(body, blockSize) {
 				f.push(block)

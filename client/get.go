@@ -6,8 +6,9 @@ import (
 	"io"
 	"math"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Get writes a file to w. Every byte is checked against cid before it is
@@ -20,7 +21,7 @@ func (c *Client) Get(ctx context.Context, cid ContentID, w io.Writer) error {
 // including, another. Whatever of that lies past the file's end is left out.
 func (c *Client) GetRange(ctx context.Context, cid ContentID, w io.Writer, from, to int64) error {
 	if from < 0 || to < from {
-		return wire.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
+		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
 	}
 	return c.newSearch(cid).copy(ctx, w, from, to, anySize)
 }
@@ -37,7 +38,7 @@ type File struct {
 // or all of a short one. That is kept, so Find and a copy together read no byte twice.
 func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
 	f := &File{search: c.newSearch(cid)}
-	err := f.search.run(ctx, func(ctx context.Context, loc wire.Location) (bool, error) {
+	err := f.search.run(ctx, func(ctx context.Context, loc api.Location) (bool, error) {
 		var tail appender
 		size := loc.Place.Entry.Size
 		_, err := c.gatherer.Fetch(ctx, loc, &tail, tailOf(size), size)
@@ -64,7 +65,7 @@ func (f *File) Size() int64 { return f.size }
 // CopyRange is [Client.GetRange] for this file.
 func (f *File) CopyRange(ctx context.Context, w io.Writer, from, to int64) error {
 	if from < 0 || to < from {
-		return wire.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
+		return rpc.Errorf(Usage, "%d to %d is not a range of bytes", from, to)
 	}
 	to = min(to, f.size)
 	tailAt := f.size - int64(len(f.tail))
@@ -103,7 +104,7 @@ const anySize = -1
 // copy writes a range to w, each location going on where the last one failed.
 func (s *search) copy(ctx context.Context, w io.Writer, from, to, size int64) error {
 	out := s.client.sink(ctx, w)
-	err := s.run(ctx, func(ctx context.Context, loc wire.Location) (bool, error) {
+	err := s.run(ctx, func(ctx context.Context, loc api.Location) (bool, error) {
 		claimed := loc.Place.Entry.Size
 		if size != anySize && claimed != size {
 			return false, errFalseSize

@@ -13,10 +13,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func mustGet(t *testing.T, c *Client, cid ContentID, want []byte) {
@@ -28,20 +29,20 @@ func mustGet(t *testing.T, c *Client, cid ContentID, want []byte) {
 }
 
 // answerWith has every keeper answer every look-up through f.
-func (s *swarm) answerWith(f func(keeper int, fresh bool) wire.Whereabouts) {
+func (s *swarm) answerWith(f func(keeper int, fresh bool) api.Whereabouts) {
 	for i, k := range s.keepers {
-		wire.Lookup.Handle(k.Server, func(_ context.Context, _ wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
-			return slices.Repeat([]wire.Whereabouts{f(i, req.Fresh)}, len(req.CIDs)), nil
+		api.Lookup.Handle(k.Server, func(_ context.Context, _ rpc.Caller, req api.LookupRequest) ([]api.Whereabouts, error) {
+			return slices.Repeat([]api.Whereabouts{f(i, req.Fresh)}, len(req.CIDs)), nil
 		})
 	}
 }
 
-func (s *swarm) location(cid ContentID) wire.Location {
+func (s *swarm) location(cid ContentID) api.Location {
 	defer s.lock()()
 	return s.stored[cid][0]
 }
 
-func at(locations ...wire.Location) wire.Whereabouts { return wire.Whereabouts{Locations: locations} }
+func at(locations ...api.Location) api.Whereabouts { return api.Whereabouts{Locations: locations} }
 
 func TestRanges(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
@@ -77,7 +78,7 @@ func TestAShortFileIsReadAtOnce(t *testing.T) {
 			t.Fatal(err)
 		}
 		for _, host := range s.hosts {
-			wire.ReadShelf.Handle(host.Server, s.readShelf(host, func(int64) bool { return true }))
+			api.ReadShelf.Handle(host.Server, s.readShelf(host, func(int64) bool { return true }))
 		}
 		var got bytes.Buffer
 		if err := file.CopyRange(t.Context(), &got, 0, shortFile); err != nil || !bytes.Equal(got.Bytes(), data) {
@@ -92,10 +93,10 @@ func TestNotFoundTakesAKeeperThatIsSure(t *testing.T) {
 		c := s.client(patient)
 		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
 
-		s.answerWith(func(int, bool) wire.Whereabouts { return wire.Whereabouts{} })
+		s.answerWith(func(int, bool) api.Whereabouts { return api.Whereabouts{} })
 		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
 
-		s.answerWith(func(keeper int, fresh bool) wire.Whereabouts { return wire.Whereabouts{Never: keeper == 1 && fresh} })
+		s.answerWith(func(keeper int, fresh bool) api.Whereabouts { return api.Whereabouts{Never: keeper == 1 && fresh} })
 		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
 	})
 }
@@ -107,8 +108,8 @@ func TestOneKeeperThatKnowsIsEnough(t *testing.T) {
 		loc := s.location(s.mustPut(c, data))
 		stale := loc
 		stale.Sources = loc.Sources[:testK-1]
-		for _, others := range []wire.Whereabouts{{}, at(stale)} {
-			s.answerWith(func(keeper int, fresh bool) wire.Whereabouts {
+		for _, others := range []api.Whereabouts{{}, at(stale)} {
+			s.answerWith(func(keeper int, fresh bool) api.Whereabouts {
 				if keeper == 2 && fresh {
 					return at(loc)
 				}
@@ -129,7 +130,7 @@ func TestFalseLocationsAreOnlyADelay(t *testing.T) {
 		renamed, empty, invalid := other, loc, loc
 		renamed.Place.Entry.CID, empty.Place.Entry.Size, invalid.Place.Entry.Code.K = cid, 0, 0
 
-		s.answerWith(func(int, bool) wire.Whereabouts { return at(other, renamed, empty, invalid) })
+		s.answerWith(func(int, bool) api.Whereabouts { return at(other, renamed, empty, invalid) })
 		var got bytes.Buffer
 		wantCode(t, c.Get(t.Context(), cid, &got), Unavailable)
 		wantCode(t, c.GetRange(t.Context(), cid, &got, 50, 60), Unavailable)
@@ -138,18 +139,18 @@ func TestFalseLocationsAreOnlyADelay(t *testing.T) {
 			t.Fatalf("wrote %d bytes of another file", got.Len())
 		}
 
-		s.answerWith(func(int, bool) wire.Whereabouts { return at(other, renamed, empty, invalid, loc) })
+		s.answerWith(func(int, bool) api.Whereabouts { return at(other, renamed, empty, invalid, loc) })
 		mustGet(t, c, cid, data)
 	})
 }
 
 // answerInPages has every keeper give one of these pages for each look-up.
-func (s *swarm) answerInPages(pages ...wire.Whereabouts) {
+func (s *swarm) answerInPages(pages ...api.Whereabouts) {
 	for i := range pages[1:] {
 		pages[i].Next = &group.Spot{Offset: int64(i + 1)}
 	}
 	for _, k := range s.keepers {
-		wire.Lookup.Handle(k.Server, func(_ context.Context, _ wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
+		api.Lookup.Handle(k.Server, func(_ context.Context, _ rpc.Caller, req api.LookupRequest) ([]api.Whereabouts, error) {
 			return pages[cmp.Or(req.From, &group.Spot{}).Offset:][:1], nil
 		})
 	}
@@ -176,7 +177,7 @@ func TestAFileIsFoundBehindPagesOfFalseLocations(t *testing.T) {
 		stalling.Group = group.NewID()
 		for _, host := range s.hosts {
 			serve := s.readShelf(host, nil)
-			wire.ReadShelf.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+			api.ReadShelf.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 				if req.Shelf.Group == stalling.Group {
 					return sleep(ctx, time.Hour)
 				}
@@ -196,9 +197,9 @@ func TestReadResumesAtAnotherLocation(t *testing.T) {
 		front, back := loc, loc
 		front.Sources, back.Sources = loc.Sources[:testK], loc.Sources[testK:]
 		for i, host := range s.hosts {
-			wire.ReadShelf.Handle(host.Server, s.readShelf(host, func(stripe int64) bool { return (stripe < 8) == (i >= testK) }))
+			api.ReadShelf.Handle(host.Server, s.readShelf(host, func(stripe int64) bool { return (stripe < 8) == (i >= testK) }))
 		}
-		s.answerWith(func(_ int, fresh bool) wire.Whereabouts {
+		s.answerWith(func(_ int, fresh bool) api.Whereabouts {
 			if fresh {
 				return at(back)
 			}
@@ -219,7 +220,7 @@ func TestAReaderDoesNotWaitOnAStallerOnceThereAreOtherSources(t *testing.T) {
 		var stalling atomic.Int32
 		for _, host := range s.hosts {
 			if host.Peer == thin.Sources[0].Peer {
-				wire.ReadShelf.Handle(host.Server, func(ctx context.Context, _ wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
+				api.ReadShelf.Handle(host.Server, func(ctx context.Context, _ rpc.Caller, _ api.ReadRequest, _ io.Writer) error {
 					stalling.Add(1)
 					defer stalling.Add(-1)
 					return sleep(ctx, time.Hour)
@@ -227,7 +228,7 @@ func TestAReaderDoesNotWaitOnAStallerOnceThereAreOtherSources(t *testing.T) {
 			}
 		}
 		var relocated atomic.Bool
-		s.answerWith(func(int, bool) wire.Whereabouts {
+		s.answerWith(func(int, bool) api.Whereabouts {
 			if stalling.Load() > 0 || relocated.Load() {
 				relocated.Store(true)
 				return at(loc)
@@ -253,13 +254,13 @@ func TestAReaderThatRelocatesLosesNeitherLocation(t *testing.T) {
 			}
 			var stalling, lured atomic.Bool
 			serve := s.readShelf(s.hosts[0], nil)
-			wire.ReadShelf.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+			api.ReadShelf.Handle(s.hosts[0].Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 				if !stalling.Swap(true) {
 					return sleep(ctx, time.Hour)
 				}
 				return serve(ctx, from, req, w)
 			})
-			s.answerWith(func(int, bool) wire.Whereabouts {
+			s.answerWith(func(int, bool) api.Whereabouts {
 				if stalling.Load() && !lured.Swap(true) {
 					return at(better)
 				}
@@ -280,7 +281,7 @@ func TestALocationsTurnAllowsForSlowRoundTrips(t *testing.T) {
 		loc := s.location(s.mustPut(c, data))
 		for _, host := range s.hosts {
 			serve := s.readShelf(host, nil)
-			wire.ReadShelf.Handle(host.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+			api.ReadShelf.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 				if req.Shelf.Group != loc.Group {
 					t.Error("the reader left a location that was serving")
 				}
@@ -294,7 +295,7 @@ func TestALocationsTurnAllowsForSlowRoundTrips(t *testing.T) {
 		learning.Wait()
 		second := loc
 		second.Group = group.NewID()
-		s.answerWith(func(int, bool) wire.Whereabouts { return at(loc, second) })
+		s.answerWith(func(int, bool) api.Whereabouts { return at(loc, second) })
 		mustGet(t, c, loc.Place.Entry.CID, data)
 	})
 }
@@ -310,14 +311,14 @@ func TestAReaderAsksAgainWhenNoKeeperGaveASecondOpinion(t *testing.T) {
 		stale := loc
 		stale.Sources = loc.Sources[:testK-1]
 		var lookups atomic.Int32
-		wire.Lookup.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.LookupRequest) ([]wire.Whereabouts, error) {
+		api.Lookup.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, api.LookupRequest) ([]api.Whereabouts, error) {
 			switch lookups.Add(1) {
 			case 1:
-				return []wire.Whereabouts{at(stale)}, nil
+				return []api.Whereabouts{at(stale)}, nil
 			case 2:
-				return nil, wire.Errorf(wire.Unavailable, "restarting")
+				return nil, rpc.Errorf(rpc.Unavailable, "restarting")
 			}
-			return []wire.Whereabouts{at(loc)}, nil
+			return []api.Whereabouts{at(loc)}, nil
 		})
 		mustGet(t, c, loc.Place.Entry.CID, data)
 	})
@@ -329,7 +330,7 @@ func TestALookUpThatFailsBehindOurOwnReadsIsTriedAgain(t *testing.T) {
 		brief   time.Duration // zero if the first look-up has used it up
 		lost    int32
 		found   bool
-	}{{false, 0, 2, false}, {true, 0, 3, true}, {true, 0, 100, false}, {true, patient, maxFruitless + 2, true}} {
+	}{{false, 0, 2, false}, {true, 0, 3, true}, {true, 0, 100, false}, {true, patient, maxFailedRounds + 2, true}} {
 		simtest.RunNamed(t, fmt.Sprint(c), func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
 			client, data := s.client(patient), randomFile(small)
@@ -342,15 +343,15 @@ func TestALookUpThatFailsBehindOurOwnReadsIsTriedAgain(t *testing.T) {
 				t.Fatal(err)
 			}
 			var lookups atomic.Int32
-			wire.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, _ wire.Caller, _ wire.LookupRequest) ([]wire.Whereabouts, error) {
+			api.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, _ rpc.Caller, _ api.LookupRequest) ([]api.Whereabouts, error) {
 				if lookups.Add(1) > c.lost {
-					return []wire.Whereabouts{at(loc)}, nil
+					return []api.Whereabouts{at(loc)}, nil
 				} else if c.reading {
 					if err := other.CopyRange(ctx, io.Discard, 0, other.Size()); err != nil {
 						t.Error(err)
 					}
 				}
-				return nil, wire.Errorf(wire.Unavailable, "lost on the way")
+				return nil, rpc.Errorf(rpc.Unavailable, "lost on the way")
 			})
 			if err := client.Get(t.Context(), loc.Place.Entry.CID, io.Discard); (err == nil) != c.found || !c.found && !errors.Is(err, ErrNoKeeper) {
 				t.Errorf("%v, after %d look-ups", err, lookups.Load())
@@ -370,9 +371,9 @@ func TestTooFewHostsIsUnavailableWhateverKeepersSayNext(t *testing.T) {
 		mustGet(t, c, loc.Place.Entry.CID, data)
 
 		s.hosts[testN-testK].Stop()
-		s.answerWith(func(_ int, fresh bool) wire.Whereabouts {
+		s.answerWith(func(_ int, fresh bool) api.Whereabouts {
 			if fresh {
-				return wire.Whereabouts{Never: true}
+				return api.Whereabouts{Never: true}
 			}
 			return at(loc)
 		})
@@ -401,7 +402,7 @@ func TestLookupsShareCallsOnlyWhenTheyWouldWait(t *testing.T) {
 		c := s.client(patient)
 		const readers = 50
 		var calls, asked atomic.Int32
-		wire.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
+		api.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, from rpc.Caller, req api.LookupRequest) ([]api.Whereabouts, error) {
 			calls.Add(1)
 			asked.Add(int32(len(req.CIDs)))
 			for waiting := 0; int(asked.Load())+waiting < readers && sleep(ctx, time.Millisecond) == nil; {
@@ -409,7 +410,7 @@ func TestLookupsShareCallsOnlyWhenTheyWouldWait(t *testing.T) {
 				waiting = len(c.lookups.queue)
 				c.lookups.mu.Unlock()
 			}
-			found := make([]wire.Whereabouts, len(req.CIDs))
+			found := make([]api.Whereabouts, len(req.CIDs))
 			for i, cid := range req.CIDs {
 				found[i].Never = cid[0]%2 == 0
 			}
@@ -434,24 +435,24 @@ func TestLiarIsReported(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 1, testN)
 		c := s.client(patient)
-		heard := make(chan wire.Complaint, 1)
-		wire.Complain.Handle(s.keepers[0].Server, func(_ context.Context, _ wire.Caller, complaint wire.Complaint) (wire.None, error) {
+		heard := make(chan api.Complaint, 1)
+		api.Complain.Handle(s.keepers[0].Server, func(_ context.Context, _ rpc.Caller, complaint api.Complaint) (rpc.None, error) {
 			heard <- complaint
-			return wire.None{}, nil
+			return rpc.None{}, nil
 		})
 		data := randomFile(small)
 		loc := s.location(s.mustPut(c, data))
 		liar := s.hosts[0]
-		wire.ReadShelf.Handle(liar.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+		api.ReadShelf.Handle(liar.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 			return s.readShelf(liar, nil)(ctx, from, req, writerFunc(func(p []byte) (int, error) {
 				p[len(p)/2]++
 				return w.Write(p)
 			}))
 		})
 		loc.Sources = loc.Sources[:testK] // so that the liar must be asked
-		s.answerWith(func(int, bool) wire.Whereabouts { return at(loc) })
+		s.answerWith(func(int, bool) api.Whereabouts { return at(loc) })
 		wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
-		c.errands.flush(patient)
+		c.background.flush(patient)
 		if len(heard) == 0 || (<-heard).Host != liar.Peer.ID {
 			t.Fatal("no keeper heard of the liar")
 		}
@@ -473,26 +474,26 @@ func TestTimeoutIsUnavailable(t *testing.T) {
 		}
 		timesOut(s.client(patient, WithRate(1<<10)))
 		for _, host := range s.hosts {
-			wire.ReadShelf.Handle(host.Server, func(ctx context.Context, _ wire.Caller, _ wire.ReadRequest, _ io.Writer) error {
+			api.ReadShelf.Handle(host.Server, func(ctx context.Context, _ rpc.Caller, _ api.ReadRequest, _ io.Writer) error {
 				return sleep(ctx, time.Hour)
 			})
 		}
 		timesOut(s.client(patient))
-		wire.Lookup.Handle(s.keepers[0].Server, hang[wire.LookupRequest, []wire.Whereabouts])
+		api.Lookup.Handle(s.keepers[0].Server, hang[api.LookupRequest, []api.Whereabouts])
 		timesOut(s.client(patient))
 	})
 }
 
 func TestAReaderWithADeadlineWaitsForKeepersThatAreDownOrUnsure(t *testing.T) {
-	for name, outage := range map[string]func() ([]wire.Whereabouts, error){
-		"down":      func() ([]wire.Whereabouts, error) { return nil, wire.Errorf(wire.Unavailable, "restarting") },
-		"just back": func() ([]wire.Whereabouts, error) { return []wire.Whereabouts{{}}, nil },
+	for name, outage := range map[string]func() ([]api.Whereabouts, error){
+		"down":      func() ([]api.Whereabouts, error) { return nil, rpc.Errorf(rpc.Unavailable, "restarting") },
+		"just back": func() ([]api.Whereabouts, error) { return []api.Whereabouts{{}}, nil },
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
 			c := s.client(patient)
 			cid, back := s.mustPut(c, randomFile(small)), time.Now().Add(5*c.timing().brief)
-			wire.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.LookupRequest) ([]wire.Whereabouts, error) {
+			api.Lookup.Handle(s.keepers[0].Server, func(ctx context.Context, from rpc.Caller, req api.LookupRequest) ([]api.Whereabouts, error) {
 				if time.Now().Before(back) {
 					return outage()
 				}
@@ -508,8 +509,8 @@ func TestAReaderWithADeadlineWaitsForKeepersThatAreDownOrUnsure(t *testing.T) {
 func TestAReaderWithADeadlineDoesNotWaitOutADenial(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 1, 0)
-		wire.Lookup.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.LookupRequest) ([]wire.Whereabouts, error) {
-			return nil, wire.Errorf(wire.Denied, "revoked")
+		api.Lookup.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, api.LookupRequest) ([]api.Whereabouts, error) {
+			return nil, rpc.Errorf(rpc.Denied, "revoked")
 		})
 		ctx, cancel := context.WithTimeout(t.Context(), patient)
 		defer cancel()

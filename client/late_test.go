@@ -7,21 +7,22 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAReaderWithADeadlineWaitsForALateHostThatItCannotDoWithout(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startSwarm(t, 1, testN)
-		c := s.client(patient, WithDialer(wiretest.Dial(t)))
+		c := s.client(patient, WithDialer(rpctest.Dial(t)))
 		cid := s.mustPut(c, randomFile(small))
 		for _, host := range s.hosts[testK:] {
 			host.Stop()
 		}
 		serve := s.readShelf(s.hosts[0], nil)
-		wire.ReadShelf.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+		api.ReadShelf.Handle(s.hosts[0].Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 			if err := sleep(ctx, c.timing().call*9/10); err != nil {
 				return err
 			}
@@ -45,18 +46,18 @@ func TestAReaderWithADeadlineWaitsForALateHostThatItCannotDoWithout(t *testing.T
 func TestAReaderWithADeadlineWaitsForHostsToJoinALostCatalog(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startSwarm(t, 1, testN)
-		c := s.client(patient, WithDialer(wiretest.Dial(t)))
+		c := s.client(patient, WithDialer(rpctest.Dial(t)))
 		loc := s.location(s.mustPut(c, randomFile(small)))
-		// Those that join first have lost their slots, and are more than the rounds that may be fruitless.
-		var sources wire.Sources
-		for range 2 * maxFruitless {
-			sources = append(sources, wire.Source{Peer: wire.Peer{ID: s.network.Anyone().ID(), Addr: "127.0.0.1:1"}})
+		// Those that join first have lost their slots, and are more than the rounds that may fail.
+		var sources api.Sources
+		for range 2 * maxFailedRounds {
+			sources = append(sources, api.Source{Peer: rpc.Peer{ID: s.network.Anyone().ID(), Addr: "127.0.0.1:1"}})
 		}
 		sources, began := append(sources, loc.Sources...), time.Now()
-		s.answerWith(func(int, bool) wire.Whereabouts {
+		s.answerWith(func(int, bool) api.Whereabouts {
 			known := loc
 			known.Sources = slices.Clone(sources[:min(int(time.Since(began)/time.Second), len(sources))])
-			return wire.Whereabouts{Locations: []wire.Location{known}, Surveying: true}
+			return api.Whereabouts{Locations: []api.Location{known}, Incomplete: true}
 		})
 		wantCode(t, c.Get(t.Context(), loc.Place.Entry.CID, io.Discard), Unavailable)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)

@@ -6,21 +6,22 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const (
 	// maxBatches is how many look-ups may be on the wire. Questions that arrive
 	// meanwhile share the next one, so batching never delays a lone reader.
 	maxBatches = 4
-	// maxSecondOpinions is how many keepers a reader in trouble asks at once.
-	maxSecondOpinions = 5
+	// maxKeepersAsked is how many keepers a reader in trouble asks at once.
+	maxKeepersAsked = 5
 )
 
 // answer is what one keeper said of one file.
 type answer struct {
-	wire.Whereabouts
+	api.Whereabouts
 	err error
 }
 
@@ -69,7 +70,7 @@ func (l *lookups) add(q question) bool {
 func (l *lookups) next() []question {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	n := min(len(l.queue), wire.MaxLookup)
+	n := min(len(l.queue), api.MaxLookup)
 	if n == 0 {
 		l.batches--
 	}
@@ -87,15 +88,15 @@ func (c *Client) roundTrips() time.Duration { return min(8*c.gatherer.Latency(),
 
 func (c *Client) sendBatches() {
 	for batch := c.lookups.next(); len(batch) > 0; batch = c.lookups.next() {
-		req := wire.LookupRequest{CIDs: make([]ContentID, len(batch))}
+		req := api.LookupRequest{CIDs: make([]ContentID, len(batch))}
 		for i, q := range batch {
 			req.CIDs[i] = q.cid
 		}
 		ctx, cancel := context.WithTimeout(c.life, c.lookupTime())
-		found, err := wire.Ask(ctx, c.keepers, wire.Lookup, req)
+		found, err := api.Ask(ctx, c.keepers, api.Lookup, req)
 		cancel()
 		if err == nil && c.directory != nil {
-			c.errands.start(1, func() { _, _ = c.welcome(c.life) }) // or a reader would never hear of new keepers
+			c.background.start(1, func() { _, _ = c.welcome(c.life) }) // or a reader would never hear of new keepers
 		}
 		for i, q := range batch {
 			q.reply <- answerAt(found, i, err)
@@ -103,38 +104,38 @@ func (c *Client) sendBatches() {
 	}
 }
 
-func answerAt(found []wire.Whereabouts, i int, err error) answer {
+func answerAt(found []api.Whereabouts, i int, err error) answer {
 	if err != nil {
 		return answer{err: err}
 	}
 	if i >= len(found) {
-		return answer{err: wire.Errorf(Unavailable, "a keeper left the file out of its answer")}
+		return answer{err: rpc.Errorf(Unavailable, "a keeper left the file out of its answer")}
 	}
 	return answer{Whereabouts: found[i]}
 }
 
-// turnPage asks for more of a file's locations.
-func (c *Client) turnPage(ctx context.Context, cid ContentID, from *group.Spot) answer {
-	found, err := ask(ctx, c, wire.Lookup, wire.LookupRequest{CIDs: []ContentID{cid}, Fresh: true, From: from})
+// nextPage asks for more of a file's locations.
+func (c *Client) nextPage(ctx context.Context, cid ContentID, from *group.Spot) answer {
+	found, err := ask(ctx, c, api.Lookup, api.LookupRequest{CIDs: []ContentID{cid}, Fresh: true, From: from})
 	return answerAt(found, 0, err)
 }
 
-// secondOpinions has several keepers catch up and say where a file is, and
+// askSeveralKeepers has several keepers catch up and say where a file is, and
 // yields their answers as they come.
-func (c *Client) secondOpinions(ctx context.Context, cid ContentID) iter.Seq[answer] {
+func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[answer] {
 	return func(yield func(answer) bool) {
 		ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
 		defer cancel()
 		// The config may name only some keepers. If none tells of more, those will do.
 		_, _ = c.welcome(ctx)
 		keepers := c.keepers.Ranked(cid[:])
-		keepers = keepers[:min(len(keepers), maxSecondOpinions)]
+		keepers = keepers[:min(len(keepers), maxKeepersAsked)]
 
 		answers := make(chan answer, len(keepers))
-		req := wire.LookupRequest{CIDs: []ContentID{cid}, Fresh: true}
+		req := api.LookupRequest{CIDs: []ContentID{cid}, Fresh: true}
 		for _, keeper := range keepers {
 			go func() {
-				found, err := wire.Lookup.Do(ctx, c.wire, keeper, req)
+				found, err := api.Lookup.Do(ctx, c.rpc, keeper, req)
 				answers <- answerAt(found, 0, fromKeeper(keeper, err))
 			}()
 		}

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/settings"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // race plays a store of slots of the given size to hosts with the given rates,
@@ -17,10 +17,10 @@ func race(size int64, rates []int64, stalls int) (dropped []int, took time.Durat
 	w := newStallWatch(len(rates), 10*time.Second, stalls)
 	for running := true; running; took += tick {
 		running = false
-		now := make([]stride, len(rates))
+		now := make([]slotProgress, len(rates))
 		for i, rate := range rates {
 			if taken := int64(took.Seconds() * float64(rate)); taken < size && !slices.Contains(dropped, i) {
-				now[i], running = stride{sent: min(taken+buffered, size), pending: true}, true
+				now[i], running = slotProgress{sent: min(taken+buffered, size), pending: true}, true
 			}
 		}
 		dropped = append(dropped, w.observe(tick, now, false)...)
@@ -56,7 +56,7 @@ func TestStallWatch(t *testing.T) {
 func TestSlowDiskBlamesNoHost(t *testing.T) {
 	w := newStallWatch(4, time.Second, 0)
 	for sent := range int64(10_000) {
-		if dropped := w.observe(time.Second, []stride{{sent, true}, {sent, false}, {sent, false}, {sent, false}}, true); dropped != nil {
+		if dropped := w.observe(time.Second, []slotProgress{{sent, true}, {sent, false}, {sent, false}, {sent, false}}, true); dropped != nil {
 			t.Fatalf("gave up on %v", dropped)
 		}
 	}
@@ -64,7 +64,7 @@ func TestSlowDiskBlamesNoHost(t *testing.T) {
 
 func TestResolve(t *testing.T) {
 	const forever = time.Hour
-	later := &wire.Error{Code: wire.Busy, RetryAfter: 2 * time.Second}
+	later := &rpc.Error{Code: rpc.Busy, RetryAfter: 2 * time.Second}
 	for _, c := range []struct {
 		name     string
 		err      error
@@ -73,12 +73,12 @@ func TestResolve(t *testing.T) {
 	}{
 		{"overload", later, false, 30 * time.Second, 34 * time.Second},
 		{"overload, with a deadline", later, true, forever, 2 * forever},
-		{"too few hosts", wire.Errorf(wire.Busy, ""), false, 3 * time.Second, 6 * time.Second},
-		{"too few hosts, with a deadline", wire.Errorf(wire.Busy, ""), true, forever, 2 * forever},
-		{"no quorum", wire.Errorf(wire.Unavailable, ""), false, 30 * time.Second, 34 * time.Second},
-		{"over quota", wire.Errorf(wire.Denied, ""), true, 0, 0},
+		{"too few hosts", rpc.Errorf(rpc.Busy, ""), false, 3 * time.Second, 6 * time.Second},
+		{"too few hosts, with a deadline", rpc.Errorf(rpc.Busy, ""), true, forever, 2 * forever},
+		{"no quorum", rpc.Errorf(rpc.Unavailable, ""), false, 30 * time.Second, 34 * time.Second},
+		{"over quota", rpc.Errorf(rpc.Denied, ""), true, 0, 0},
 	} {
-		r := resolve{timing: timingOf(settings.DefaultDeadline), bounded: c.bounded}
+		r := retryPolicy{timing: timingOf(settings.DefaultDeadline), bounded: c.bounded}
 		var waited time.Duration
 		for next := (step{}); !next.giveUp && waited < forever; waited += next.pause {
 			if next = r.refused(c.err, 0, false); !next.giveUp && next.pause < RetryAfter(c.err) {

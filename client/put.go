@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"os"
 
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // A PutOption changes one store.
@@ -19,6 +19,7 @@ type putOptions struct {
 	progress  func(done, size int64)
 	unchanged func() error
 	root      *Root
+	acked     *Copy
 }
 
 // WithProgress has f told now and then how much of the file has been sent. The
@@ -37,15 +38,10 @@ func WithRoot(root *Root) PutOption { return func(o *putOptions) { o.root = root
 // A large file is read more than once. If it reads differently, Put returns
 // [ErrChanged].
 func (c *Client) Put(ctx context.Context, r io.ReaderAt, size int64, opts ...PutOption) (ContentID, error) {
-	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }, root: new(Root)}
-	for _, opt := range opts {
-		opt(&o)
-	}
 	if err := c.mayStore(size); err != nil {
 		return ContentID{}, err
 	}
-	s := &store{client: c, options: o}
-	return s.run(ctx, r, size)
+	return c.newStore(opts).run(ctx, r, size)
 }
 
 // PutFile stores the file at path as [Client.Put] does, and returns its size too.
@@ -132,11 +128,11 @@ func spoolTo(spool io.Writer, rest io.Reader, start []byte) (int64, error) {
 func (c *Client) mayStore(size int64) error {
 	switch {
 	case size < 0:
-		return wire.Errorf(Usage, "a file cannot have %d bytes", size)
+		return rpc.Errorf(Usage, "a file cannot have %d bytes", size)
 	case size > MaxFileSize:
 		return ErrTooLarge
 	case !c.operator:
-		return wire.Errorf(Denied, "this config can only read: storing takes one with an operator's key")
+		return rpc.Errorf(Denied, "this config can only read: storing takes one with an operator's key")
 	}
 	return nil
 }

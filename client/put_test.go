@@ -15,10 +15,11 @@ import (
 
 	"lukechampine.com/blake3"
 
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func TestRoundTrip(t *testing.T) {
@@ -86,7 +87,7 @@ func TestFileThatGrowsIsNotAcknowledged(t *testing.T) {
 		if err := os.WriteFile(path, randomFile(small), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+		api.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 			if err := os.Truncate(path, small+1); err != nil {
 				t.Error(err)
 			}
@@ -100,28 +101,28 @@ func TestFileThatGrowsIsNotAcknowledged(t *testing.T) {
 
 // badHosts are the ways in which a host can fail a store.
 var badHosts = map[string]putSlotFunc{
-	"refuses": func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
-		return wire.None{}, wire.Errorf(wire.Denied, "no")
+	"refuses": func(context.Context, rpc.Caller, api.SlotUpload, io.Reader) (rpc.None, error) {
+		return rpc.None{}, rpc.Errorf(rpc.Denied, "no")
 	},
-	"stays busy": func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
-		return wire.None{}, &wire.Error{Code: wire.Busy, Message: "later", RetryAfter: time.Hour}
+	"stays busy": func(context.Context, rpc.Caller, api.SlotUpload, io.Reader) (rpc.None, error) {
+		return rpc.None{}, &rpc.Error{Code: rpc.Busy, Message: "later", RetryAfter: time.Hour}
 	},
-	"keeps nothing": func(_ context.Context, _ wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
+	"keeps nothing": func(_ context.Context, _ rpc.Caller, _ api.SlotUpload, body io.Reader) (rpc.None, error) {
 		_, err := io.Copy(io.Discard, body)
-		return wire.None{}, err
+		return rpc.None{}, err
 	},
-	"stops reading": func(ctx context.Context, _ wire.Caller, _ wire.SlotUpload, _ io.Reader) (wire.None, error) {
+	"stops reading": func(ctx context.Context, _ rpc.Caller, _ api.SlotUpload, _ io.Reader) (rpc.None, error) {
 		<-ctx.Done()
-		return wire.None{}, ctx.Err()
+		return rpc.None{}, ctx.Err()
 	},
-	"never answers": func(ctx context.Context, _ wire.Caller, _ wire.SlotUpload, body io.Reader) (wire.None, error) {
+	"never answers": func(ctx context.Context, _ rpc.Caller, _ api.SlotUpload, body io.Reader) (rpc.None, error) {
 		_, _ = io.Copy(io.Discard, body)
 		<-ctx.Done()
-		return wire.None{}, ctx.Err()
+		return rpc.None{}, ctx.Err()
 	},
 }
 
-func patienceFor(name string) time.Duration {
+func stallTimeoutFor(name string) time.Duration {
 	if name == "stops reading" || name == "never answers" {
 		return impatient
 	}
@@ -132,12 +133,26 @@ func TestBadHostIsAvoided(t *testing.T) {
 	for name, handler := range badHosts {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, testN+1)
-			wire.PutSlot.Handle(s.hosts[3].Server, handler)
-			s.mustPut(s.client(patienceFor(name)), randomFile(small))
+			api.PutSlot.Handle(s.hosts[3].Server, handler)
+			s.mustPut(s.client(stallTimeoutFor(name)), randomFile(small))
 			defer s.lock()()
 			if avoided := s.offers[len(s.offers)-1].Avoid; len(s.abandons) == 0 || !slices.Contains(avoided, s.hosts[3].Peer.ID) {
 				t.Fatalf("abandoned %v and avoided %v", s.abandons, avoided)
 			}
+		})
+	}
+}
+
+// They are over half of a group, and the keeper offers the same hosts until it is told of them.
+func TestAsManyBadHostsAsTheCodeCanSpareAreAvoided(t *testing.T) {
+	for name, alone := range map[string]bool{"shared": false, "alone": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarm(t, 1, 2*testN)
+			s.alone = alone
+			for _, host := range s.hosts[:testN-testK] {
+				api.PutSlot.Handle(host.Server, badHosts["keeps nothing"])
+			}
+			s.mustPut(s.client(patient), randomFile(small))
 		})
 	}
 }
@@ -147,8 +162,8 @@ func TestBadHostIsSwappedInAGroupOfOne(t *testing.T) {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, 2*testN)
 			s.alone = true
-			wire.PutSlot.Handle(s.hosts[3].Server, handler)
-			s.mustPut(s.client(patienceFor(name)), randomFile(large))
+			api.PutSlot.Handle(s.hosts[3].Server, handler)
+			s.mustPut(s.client(stallTimeoutFor(name)), randomFile(large))
 			defer s.lock()()
 			for host, n := range s.uploads {
 				if n != 1 || len(s.offers) != 1 {
@@ -164,13 +179,13 @@ func TestAHostThatFailsOnlyThisClientHasASecondChanceAndNoThird(t *testing.T) {
 		s := newSwarm(t, 1, testN+1)
 		s.alone = true
 		var uploads atomic.Int32
-		wire.PutSlot.Handle(s.hosts[3].Server, func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error) {
+		api.PutSlot.Handle(s.hosts[3].Server, func(context.Context, rpc.Caller, api.SlotUpload, io.Reader) (rpc.None, error) {
 			uploads.Add(1)
-			return wire.None{}, wire.Errorf(wire.Denied, "no")
+			return rpc.None{}, rpc.Errorf(rpc.Denied, "no")
 		})
-		wire.Replace.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.ReplaceRequest) (wire.Peer, error) {
+		api.Replace.Handle(s.keepers[0].Server, func(ctx context.Context, from rpc.Caller, req api.ReplaceRequest) (rpc.Peer, error) {
 			if !req.Insist {
-				return wire.Peer{}, wire.ErrHostSound
+				return rpc.Peer{}, api.ErrHostSound
 			}
 			return s.replace(ctx, from, req)
 		})
@@ -187,9 +202,9 @@ func TestSlowHostIsWaitedForWhenThereIsNoOther(t *testing.T) {
 		s := newSwarm(t, 1, testN)
 		slow := s.hosts[0]
 		s.lease = impatient
-		wire.PutSlot.Handle(slow.Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+		api.PutSlot.Handle(slow.Server, func(ctx context.Context, from rpc.Caller, req api.SlotUpload, body io.Reader) (rpc.None, error) {
 			if err := sleep(ctx, impatient*3/2); err != nil {
-				return wire.None{}, err
+				return rpc.None{}, err
 			}
 			return s.putSlot(slow)(ctx, from, req, body)
 		})
@@ -205,9 +220,9 @@ func TestBusyHostIsWaitedForUnderTheSameTicket(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 1, testN)
 		var calls atomic.Int32
-		wire.PutSlot.Handle(s.hosts[1].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+		api.PutSlot.Handle(s.hosts[1].Server, func(ctx context.Context, from rpc.Caller, req api.SlotUpload, body io.Reader) (rpc.None, error) {
 			if calls.Add(1) < 3 {
-				return wire.None{}, wire.Errorf(wire.Busy, "later")
+				return rpc.None{}, rpc.Errorf(rpc.Busy, "later")
 			}
 			return s.putSlot(s.hosts[1])(ctx, from, req, body)
 		})
@@ -258,9 +273,9 @@ func TestOfferGoesDownTheRanking(t *testing.T) {
 		cid := ContentID(blake3.Sum256(data))
 		keepers, asked := s.ranked(cid), make(chan int, 100)
 		for rank, k := range keepers[:2] {
-			wire.Offer.Handle(k.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+			api.Offer.Handle(k.Server, func(context.Context, rpc.Caller, api.OfferRequest) (api.OfferReply, error) {
 				asked <- rank
-				return wire.OfferReply{}, wire.Errorf(wire.Unavailable, "no quorum")
+				return api.OfferReply{}, rpc.Errorf(rpc.Unavailable, "no quorum")
 			})
 		}
 		// A keeper that is late with its greeting is moved down, so start from a prompt one.
@@ -283,11 +298,11 @@ func TestKeeperThatFallsSilentIsLeft(t *testing.T) {
 		s.silence = impatient
 		var silenced atomic.Bool
 		for _, k := range s.keepers {
-			wire.Offer.Handle(k.Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+			api.Offer.Handle(k.Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 				if !silenced.Swap(true) {
-					wire.Hello.Handle(k.Server, hang[wire.None, wire.Welcome])
-					wire.Offer.Handle(k.Server, hang[wire.OfferRequest, wire.OfferReply])
-					return hang[wire.OfferRequest, wire.OfferReply](ctx, from, req)
+					api.Hello.Handle(k.Server, hang[rpc.None, api.Welcome])
+					api.Offer.Handle(k.Server, hang[api.OfferRequest, api.OfferReply])
+					return hang[api.OfferRequest, api.OfferReply](ctx, from, req)
 				}
 				return s.offer(ctx, from, req)
 			})
@@ -301,18 +316,18 @@ func TestAKeeperThatAnswersOtherStoresIsNotSilent(t *testing.T) {
 		s := newSwarm(t, 1, 0)
 		c, keeper := s.client(patient), s.keepers[0].Peer
 		st := &store{client: c, timing: timing{silence: impatient, call: patient}}
-		wire.Hello.Handle(s.keepers[0].Server, hang[wire.None, wire.Welcome])
-		if st.lives(t.Context(), keeper) {
+		api.Hello.Handle(s.keepers[0].Server, hang[rpc.None, api.Welcome])
+		if st.keeperAnswers(t.Context(), keeper) {
 			t.Fatal("a keeper that answers nobody lives")
 		}
 		st.timing.silence = patient
-		if _, err := attend(t.Context(), st, keeper, wire.Renew, wire.TicketID{}); err != nil || !st.lives(t.Context(), keeper) {
+		if _, err := callKeeper(t.Context(), st, keeper, api.Renew, api.TicketID{}); err != nil || !st.keeperAnswers(t.Context(), keeper) {
 			t.Fatalf("a keeper that has just answered (%v) is taken for silent", err)
 		}
 	})
 }
 
-func hang[Req, Reply any](ctx context.Context, _ wire.Caller, _ Req) (reply Reply, _ error) {
+func hang[Req, Reply any](ctx context.Context, _ rpc.Caller, _ Req) (reply Reply, _ error) {
 	<-ctx.Done()
 	return reply, ctx.Err()
 }
@@ -322,20 +337,20 @@ func TestLostAcknowledgementIsFoundByOfferingAgain(t *testing.T) {
 		s := newSwarm(t, 2, testN)
 		data := randomFile(small)
 		first := s.ranked(blake3.Sum256(data))[0]
-		wire.Commit.Handle(first.Server, func(ctx context.Context, from wire.Caller, id wire.TicketID) (wire.CommitReply, error) {
+		api.Commit.Handle(first.Server, func(ctx context.Context, from rpc.Caller, id api.TicketID) (api.CommitReply, error) {
 			_, _ = s.commit(ctx, from, id)
 			go first.Stop()
-			return hang[wire.TicketID, wire.CommitReply](ctx, from, id)
+			return hang[api.TicketID, api.CommitReply](ctx, from, id)
 		})
 		s.mustPut(s.client(patient), data)
 	})
 }
 
 func TestNothingButStoredAcknowledges(t *testing.T) {
-	for name, reply := range map[string]wire.CommitReply{"empty": {}, "out of range": {Failed: []int{-1, testN}}, "all failed": {Failed: []int{0, 1, 2, 3, 4}}} {
+	for name, reply := range map[string]api.CommitReply{"empty": {}, "out of range": {Failed: []int{-1, testN}}, "all failed": {Failed: []int{0, 1, 2, 3, 4}}} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t, 1, testN)
-			wire.Commit.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.TicketID) (wire.CommitReply, error) {
+			api.Commit.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, api.TicketID) (api.CommitReply, error) {
 				return reply, nil
 			})
 			_, err := put(t.Context(), s.client(patient), randomFile(small))
@@ -348,10 +363,10 @@ func TestWaiterTakesOver(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 1, testN)
 		var offers atomic.Int32
-		wire.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+		api.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 			if offers.Add(1) <= 2 {
 				// Each is longer than a keeper may be silent.
-				return wire.OfferReply{Wait: true}, sleep(ctx, 600*time.Millisecond)
+				return api.OfferReply{Outcomes: []api.Outcome{api.OfferAgain}}, sleep(ctx, 600*time.Millisecond)
 			}
 			return s.offer(ctx, from, req)
 		})
@@ -368,17 +383,17 @@ func TestLapsedTicketStopsTheSend(t *testing.T) {
 			defer s.lock()()
 			return len(s.abandons) > 0
 		}
-		wire.PutSlot.Handle(s.hosts[0].Server, func(ctx context.Context, from wire.Caller, req wire.SlotUpload, body io.Reader) (wire.None, error) {
+		api.PutSlot.Handle(s.hosts[0].Server, func(ctx context.Context, from rpc.Caller, req api.SlotUpload, body io.Reader) (rpc.None, error) {
 			if !abandoned() {
-				return hang[wire.SlotUpload, wire.None](ctx, from, req)
+				return hang[api.SlotUpload, rpc.None](ctx, from, req)
 			}
 			return s.putSlot(s.hosts[0])(ctx, from, req, body)
 		})
-		wire.Renew.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.TicketID) (wire.None, error) {
+		api.Renew.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, api.TicketID) (rpc.None, error) {
 			if abandoned() {
-				return wire.None{}, nil
+				return rpc.None{}, nil
 			}
-			return wire.None{}, wire.Errorf(wire.Conflict, "lapsed")
+			return rpc.None{}, rpc.Errorf(rpc.Conflict, "lapsed")
 		})
 		s.mustPut(s.client(time.Hour), randomFile(small))
 		defer s.lock()()
@@ -393,9 +408,9 @@ func TestOverQuotaIsNotRetried(t *testing.T) {
 		s := newSwarm(t, 2, testN)
 		var offers atomic.Int32
 		for _, k := range s.keepers {
-			wire.Offer.Handle(k.Server, func(context.Context, wire.Caller, wire.OfferRequest) (wire.OfferReply, error) {
+			api.Offer.Handle(k.Server, func(context.Context, rpc.Caller, api.OfferRequest) (api.OfferReply, error) {
 				offers.Add(1)
-				return wire.OfferReply{}, wire.Errorf(wire.Denied, "over quota")
+				return api.OfferReply{}, rpc.Errorf(rpc.Denied, "over quota")
 			})
 		}
 		_, err := put(t.Context(), s.client(patient), randomFile(small))
@@ -440,9 +455,9 @@ func TestAReferralIsFollowedIfItLeadsSomewhere(t *testing.T) {
 			data := randomFile(small)
 			ranked := s.ranked(blake3.Sum256(data))
 			var tookIt atomic.Bool
-			wire.Offer.Handle(ranked[0].Server, func(ctx context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+			api.Offer.Handle(ranked[0].Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 				if req.Refer {
-					return wire.OfferReply{Keeper: &ranked[1].Peer}, nil
+					return api.OfferReply{Keeper: &ranked[1].Peer}, nil
 				}
 				tookIt.Store(true)
 				return s.offer(ctx, from, req)

@@ -7,18 +7,19 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/gather"
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// maxFruitless is how many rounds of look-ups may be crowded out, or show new
+// maxFailedRounds is how many rounds of look-ups may be crowded out, or show new
 // locations that then yield no byte, before a fetch gives up.
-const maxFruitless = 4
+const maxFailedRounds = 4
 
-// crowding is the bytes of our other reads that may have kept a keeper's answer
+// busyLinkBytes is the bytes of our other reads that may have kept a keeper's answer
 // from us. One that loses a packet or two on a full link takes many seconds.
-const crowding = 64 << 10
+const busyLinkBytes = 64 << 10
 
 // firstTurn is how long one of several locations is read before the next has a
 // go, besides the round trips. Turns double each round, once the last page has come.
@@ -28,26 +29,26 @@ const firstTurn = time.Second
 var (
 	errFalseSize  = errors.New("the entry has a false size")
 	errNoAnswer   = fmt.Errorf("%w in time", ErrNoKeeper)
-	errUnfinished = wire.Errorf(Unavailable, "the file had not arrived yet")
+	errUnfinished = rpc.Errorf(Unavailable, "the file had not arrived yet")
 )
 
 // A reader reads what it still needs from one location. It reports whether it
 // got further, which matters only with an error.
-type reader func(context.Context, wire.Location) (advanced bool, err error)
+type reader func(context.Context, api.Location) (advanced bool, err error)
 
 // search finds the locations of one file, until one of them serves.
 type search struct {
 	client *Client
 	cid    ContentID
-	served *wire.Location // the last that did, to be tried first
+	served *api.Location // the last that did, to be tried first
 
-	tried     []wire.Location // those that failed where the reader now stands
-	fruitless int
-	never     bool  // a keeper is sure that there is no such file
-	readErr   error // the latest from a location
-	lookErr   error // the latest from a keeper, unless one has answered
-	answered  bool
-	late      bool // a location failed for want of a host that was slow
+	tried        []api.Location // those that failed where the reader now stands
+	failedRounds int
+	never        bool  // a keeper is sure that there is no such file
+	readErr      error // the latest from a location
+	lookErr      error // the latest from a keeper, unless one has answered
+	answered     bool
+	late         bool // a location failed for want of a host that was slow
 }
 
 func (c *Client) newSearch(cid ContentID) *search { return &search{client: c, cid: cid} }
@@ -59,8 +60,8 @@ func (s *search) run(ctx context.Context, read reader) error {
 	*s = search{client: s.client, cid: s.cid, served: s.served}
 	err := s.runOnce(ctx, read)
 	if _, waits := ctx.Deadline(); err != nil && waits && s.late && ctx.Err() == nil {
-		s.tried, s.fruitless, s.late = nil, 0, false
-		return s.runOnce(gather.WithPatience(ctx, s.client.timing().call), read)
+		s.tried, s.failedRounds, s.late = nil, 0, false
+		return s.runOnce(gather.WithSilenceTimeout(ctx, s.client.timing().call), read)
 	}
 	return err
 }
@@ -69,35 +70,35 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 	retry := s.client.timing().untilDeadline(ctx)
 	var first answer
 	if s.served != nil {
-		first.Locations = []wire.Location{*s.served}
+		first.Locations = []api.Location{*s.served}
 	} else {
 		first = s.client.lookUp(ctx, s.cid)
 	}
 	if done, _ := s.try(ctx, first, read); done {
 		return nil
 	}
-	for ctx.Err() == nil && !s.never && s.fruitless < maxFruitless {
-		anyNew, heard, surveying, received := false, false, false, s.client.gatherer.Received()
-		for a := range s.client.secondOpinions(ctx, s.cid) {
+	for ctx.Err() == nil && !s.never && s.failedRounds < maxFailedRounds {
+		anyNew, heard, incomplete, received := false, false, false, s.client.gatherer.Received()
+		for a := range s.client.askSeveralKeepers(ctx, s.cid) {
 			done, isNew := s.try(ctx, a, read)
 			if done {
 				return nil
 			}
-			surveying = surveying || a.Surveying
+			incomplete = incomplete || a.Incomplete
 			if anyNew, heard = isNew, heard || a.err == nil; isNew || s.never {
 				break // The other answers are stale by now.
 			}
 		}
-		crowded := !heard && s.client.gatherer.Received()-received > crowding
+		crowded := !heard && s.client.gatherer.Received()-received > busyLinkBytes
 		switch {
-		case surveying && !s.never && !s.late && retry(ctx): // Its sources come one by one, and these rounds do not count.
+		case incomplete && !s.never && !s.late && retry(ctx): // Its sources come one by one, and these rounds do not count.
 		case anyNew:
-			s.fruitless++
+			s.failedRounds++
 		case s.never || heard && s.readErr != nil || !s.answered && CodeOf(s.lookErr) == Denied:
 			return interrupted(ctx, s.failure())
 		case retry(ctx): // These rounds do not count, or quick refusals would use them all up.
 		case crowded:
-			s.fruitless++
+			s.failedRounds++
 		default:
 			return interrupted(ctx, s.failure())
 		}
@@ -123,7 +124,7 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 			doublings++
 			continue
 		}
-		a = s.client.turnPage(ctx, s.cid, a.Next)
+		a = s.client.nextPage(ctx, s.cid, a.Next)
 		more := s.untried(a)
 		// A page that did not come is a reason to ask again, as a new location is.
 		queue, anyNew = append(more, queue...), anyNew || len(more) > 0 || a.err != nil
@@ -133,7 +134,7 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 
 // round gives each location a turn, and returns those that ran out of time. One
 // that is left alone, with no more to come, has all the time that there is.
-func (s *search) round(ctx context.Context, queue []wire.Location, doublings int, more bool, read reader) (again []wire.Location, done bool) {
+func (s *search) round(ctx context.Context, queue []api.Location, doublings int, more bool, read reader) (again []api.Location, done bool) {
 	for i := 0; i < len(queue) && ctx.Err() == nil; i++ {
 		turn, cancel := ctx, func() {}
 		if more || len(again) > 0 || i+1 < len(queue) {
@@ -147,7 +148,7 @@ func (s *search) round(ctx context.Context, queue []wire.Location, doublings int
 			return nil, true
 		case advanced:
 			// Hosts come and go during a long read, so all is worth another try.
-			s.tried, s.fruitless = nil, 0
+			s.tried, s.failedRounds = nil, 0
 		case !overtime:
 			s.tried = append(s.tried, queue[i])
 		}
@@ -159,17 +160,17 @@ func (s *search) round(ctx context.Context, queue []wire.Location, doublings int
 	return again, false
 }
 
-func (s *search) untried(a answer) []wire.Location {
-	return slices.DeleteFunc(slices.Clone(a.Locations), func(loc wire.Location) bool { return !s.worthTrying(loc) })
+func (s *search) untried(a answer) []api.Location {
+	return slices.DeleteFunc(slices.Clone(a.Locations), func(loc api.Location) bool { return !s.worthTrying(loc) })
 }
 
 // readOrRelocate leaves a location with few sound sources as soon as a keeper
 // knows of many more. With none to spare, a reader waits long for a host that
 // trickles, and meanwhile hosts come back and shelves are rebuilt.
-func (s *search) readOrRelocate(ctx context.Context, loc wire.Location, read reader) (advanced bool, err error) {
+func (s *search) readOrRelocate(ctx context.Context, loc api.Location, read reader) (advanced bool, err error) {
 	reading, stop := context.WithCancel(ctx)
 	defer stop()
-	found := make(chan wire.Location, 1)
+	found := make(chan api.Location, 1)
 	if code := loc.Place.Entry.Code; soundSources(loc) < code.K+(code.N-code.K)/2 {
 		go func() {
 			if better, ok := s.client.awaitBetter(reading, loc); ok {
@@ -194,11 +195,11 @@ func (s *search) readOrRelocate(ctx context.Context, loc wire.Location, read rea
 }
 
 // awaitBetter asks keepers now and then, until one knows of many more sound sources.
-func (c *Client) awaitBetter(ctx context.Context, loc wire.Location) (_ wire.Location, ok bool) {
+func (c *Client) awaitBetter(ctx context.Context, loc api.Location) (_ api.Location, ok bool) {
 	entry := loc.Place.Entry
 	enough := soundSources(loc) + (entry.Code.N-entry.Code.K)/8
 	for wait := firstTurn; pause.For(ctx, wait); wait = min(2*wait, 4*firstTurn) {
-		for a := range c.secondOpinions(ctx, entry.CID) {
+		for a := range c.askSeveralKeepers(ctx, entry.CID) {
 			for _, other := range a.Locations {
 				if other.Place.Entry == entry && soundSources(other) > enough && !covers(loc, other) {
 					return other, true
@@ -206,10 +207,10 @@ func (c *Client) awaitBetter(ctx context.Context, loc wire.Location) (_ wire.Loc
 			}
 		}
 	}
-	return wire.Location{}, false
+	return api.Location{}, false
 }
 
-func soundSources(loc wire.Location) (n int) {
+func soundSources(loc api.Location) (n int) {
 	for _, source := range loc.Sources {
 		if !source.Doubtful {
 			n++
@@ -220,19 +221,19 @@ func soundSources(loc wire.Location) (n int) {
 
 // worthTrying reports whether loc is of this file, and has a source that no
 // failed location had, or had only as silent.
-func (s *search) worthTrying(loc wire.Location) bool {
+func (s *search) worthTrying(loc api.Location) bool {
 	if entry := loc.Place.Entry; entry.CID != s.cid || entry.Validate() != nil {
 		return false
 	}
-	return !slices.ContainsFunc(s.tried, func(old wire.Location) bool { return covers(old, loc) })
+	return !slices.ContainsFunc(s.tried, func(old api.Location) bool { return covers(old, loc) })
 }
 
-func covers(old, loc wire.Location) bool {
+func covers(old, loc api.Location) bool {
 	if old.Group != loc.Group || old.Place != loc.Place {
 		return false
 	}
 	for _, source := range loc.Sources {
-		same := func(o wire.Source) bool {
+		same := func(o api.Source) bool {
 			return o.Index == source.Index && o.Peer == source.Peer && (source.Silent || !o.Silent)
 		}
 		if !slices.ContainsFunc(old.Sources, same) {
@@ -245,13 +246,13 @@ func covers(old, loc wire.Location) bool {
 func (s *search) failure() error {
 	switch {
 	case s.never:
-		return wire.Errorf(NotFound, "the swarm has never acknowledged %v", s.cid)
+		return rpc.Errorf(NotFound, "the swarm has never acknowledged %v", s.cid)
 	case errors.Is(s.readErr, context.DeadlineExceeded):
 		return errUnfinished
 	case s.readErr != nil:
 		return because(s.readErr, Unavailable, "%v cannot be read now; try again when hosts are back", s.cid)
 	case s.answered:
-		return wire.Errorf(Unavailable, "no keeper knows of %v, but none can be sure yet; try again later", s.cid)
+		return rpc.Errorf(Unavailable, "no keeper knows of %v, but none can be sure yet; try again later", s.cid)
 	case errors.Is(s.lookErr, context.DeadlineExceeded):
 		return errNoAnswer
 	case CodeOf(s.lookErr) == Denied || errors.Is(s.lookErr, ErrNoKeeper):

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
 var (
@@ -15,8 +15,8 @@ var (
 	errCutShort = errors.New("cut short")
 )
 
-// volley is one try at sending some slots of a file, all at once.
-type volley struct {
+// attempt is one try at sending some slots of a file, all at once.
+type attempt struct {
 	*delivery
 	feeds   map[int]*feed // by index
 	ended   chan outcome
@@ -33,9 +33,9 @@ type outcome struct {
 func (d *delivery) send(ctx context.Context, indexes []int) (map[int]error, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	v := &volley{delivery: d, feeds: make(map[int]*feed, len(indexes)), ended: make(chan outcome, len(indexes))}
+	v := &attempt{delivery: d, feeds: make(map[int]*feed, len(indexes)), ended: make(chan outcome, len(indexes))}
 	for _, i := range indexes {
-		v.feeds[i] = newFeed(ctx, d.cargo, d.riders, i, d.client.throttle.up)
+		v.feeds[i] = newFeed(ctx, d.files, i, d.client.throttle.up)
 		d.watch.restart(i)
 		go v.upload(i, v.feeds[i])
 	}
@@ -50,9 +50,9 @@ func (d *delivery) send(ctx context.Context, indexes []int) (map[int]error, erro
 	return failed, <-encoded
 }
 
-func (v *volley) upload(index int, f *feed) {
-	req := wire.SlotUpload{Ticket: v.offer.Ticket, Index: index}
-	_, err := wire.PutSlot.Do(f.ctx, v.client.wire, v.offer.Hosts[index], req, f, v.slotSize())
+func (v *attempt) upload(index int, f *feed) {
+	req := api.SlotUpload{Ticket: v.offer.Ticket, Index: index}
+	_, err := api.PutSlot.Do(f.ctx, v.client.rpc, v.offer.Hosts[index], req, f, v.slotSize())
 	if err != nil && f.ctx.Err() != nil {
 		err = context.Cause(f.ctx)
 	}
@@ -61,13 +61,13 @@ func (v *volley) upload(index int, f *feed) {
 }
 
 // encode fills the feeds of a large file, for as long as any of them runs.
-func (v *volley) encode(ctx context.Context) error {
-	if v.cargo.bodies != nil {
+func (v *attempt) encode(ctx context.Context) error {
+	if v.files[0].bodies != nil {
 		return nil
 	}
 	v.reading.Store(true)
 	defer v.reading.Store(false)
-	err := v.cargo.replay(ctx, func(blocks [][]byte) error {
+	err := v.files[0].replay(ctx, func(blocks [][]byte) error {
 		v.reading.Store(false)
 		defer v.reading.Store(true)
 		wanted := false
@@ -90,14 +90,14 @@ func (v *volley) encode(ctx context.Context) error {
 }
 
 // await collects the outcomes, and stops the slots that are not worth waiting for.
-func (v *volley) await() map[int]error {
+func (v *attempt) await() map[int]error {
 	failed := map[int]error{}
 	running := make(map[int]*feed, len(v.feeds))
 	for i, f := range v.feeds {
 		running[i] = f
 	}
 	// Time is counted in ticks, so that a pause of this process blames no host.
-	interval := min(v.timing.patience/20, 100*time.Millisecond)
+	interval := min(v.timing.slowHost/20, 100*time.Millisecond)
 	tick := time.NewTicker(interval)
 	defer tick.Stop()
 	var doomed <-chan time.Time
@@ -109,7 +109,7 @@ func (v *volley) await() map[int]error {
 				continue
 			}
 			failed[o.index] = o.err
-			if doomed == nil && !v.mendable(o.err) {
+			if doomed == nil && !v.mayRetry(o.err) {
 				// Linger, to learn of the other bad hosts too and avoid them all at once.
 				doomed = time.After(2 * interval)
 			}
@@ -129,22 +129,22 @@ func (v *volley) await() map[int]error {
 }
 
 // look returns where each slot stands, and whether any waits for this client.
-func (v *volley) look(running map[int]*feed) (strides []stride, ourTurn bool) {
-	strides, ourTurn = make([]stride, len(v.offer.Hosts)), v.reading.Load()
+func (v *attempt) look(running map[int]*feed) (strides []slotProgress, ourTurn bool) {
+	strides, ourTurn = make([]slotProgress, len(v.offer.Hosts)), v.reading.Load()
 	for i, f := range running {
 		throttled := f.throttled.Load()
-		strides[i] = stride{sent: f.sent.Load(), pending: !f.starved.Load() && !throttled}
+		strides[i] = slotProgress{sent: f.sent.Load(), pending: !f.waiting.Load() && !throttled}
 		ourTurn = ourTurn || throttled
 	}
 	return strides, ourTurn
 }
 
-func (v *volley) report(running map[int]*feed) {
+func (v *attempt) report(running map[int]*feed) {
 	var left int64
 	for _, f := range running {
 		left += v.slotSize() - f.sent.Load()
 	}
-	size := v.cargo.entry.Size
+	size := v.files[0].entry.Size
 	share := float64(left) / float64(v.slotSize()*int64(len(v.offer.Hosts)))
 	v.options.progress(size-int64(share*float64(size)), size)
 }

@@ -8,13 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAKeeperCannotChooseTheCode(t *testing.T) {
@@ -24,13 +25,13 @@ func TestAKeeperCannotChooseTheCode(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		wire.Hello.Handle(s.keepers[0].Server, func(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
+		api.Hello.Handle(s.keepers[0].Server, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
 			set := identity.Set{Number: 9, Keepers: []identity.ID{s.keepers[0].Peer.ID}, Code: weak, Deadline: settings.Deadline(time.Second)}
-			return wire.Welcome{Set: identity.SignSet(s.signer, set), Settings: settings.Network{Code: weak, Deadline: set.Deadline}}, nil
+			return api.Welcome{Set: identity.SignSet(s.signer, set), Settings: settings.Network{Code: weak, Deadline: set.Deadline}}, nil
 		})
 		_, err = put(t.Context(), s.client(patient), randomFile(small))
 		defer s.lock()()
-		if got := s.offers[0].Entry.Code; got != s.code || err != nil {
+		if got := s.offers[0].Files[0].Code; got != s.code || err != nil {
 			t.Errorf("the file was offered as %v, want %v: %v", got, s.code, err)
 		}
 	})
@@ -44,7 +45,7 @@ func TestAClientLearnsOfARemovalFromAnyKeeperAndRemembersIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		open := func() *Client {
-			c, err := Open(path, WithDialer(wiretest.Dial(t)))
+			c, err := Open(path, WithDialer(rpctest.Dial(t)))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -53,13 +54,13 @@ func TestAClientLearnsOfARemovalFromAnyKeeperAndRemembersIt(t *testing.T) {
 		}
 		// Whichever keeper the client likes to ask is the removed one, and hides that.
 		c := open()
-		var usual atomic.Pointer[wiretest.Node]
+		var usual atomic.Pointer[rpctest.Node]
 		for i, k := range s.keepers {
-			wire.Hello.Handle(k.Server, func(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
+			api.Hello.Handle(k.Server, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
 				if usual.CompareAndSwap(nil, k); usual.Load() == k {
-					return wire.Welcome{Set: s.set, Keepers: []wire.Peer{k.Peer}}, nil
+					return api.Welcome{Set: s.set, Keepers: []rpc.Peer{k.Peer}}, nil
 				}
-				return wire.Welcome{Set: s.network.Set(2, s.code, settings.DefaultDeadline, s.keepers[1-i].Peer.ID)}, nil
+				return api.Welcome{Set: s.network.Set(2, s.code, settings.DefaultDeadline, s.keepers[1-i].Peer.ID)}, nil
 			})
 		}
 		if _, err := c.keepers.Welcome(t.Context()); err != nil {

@@ -15,8 +15,8 @@ const (
 	maxDrain = time.Minute
 )
 
-// stride is a look at one slot on its way to a host.
-type stride struct {
+// slotProgress is a look at one slot on its way to a host.
+type slotProgress struct {
 	sent    int64 // bytes handed to the connection
 	pending bool  // it is the host's turn: it has bytes to take, or an answer to give
 }
@@ -25,7 +25,7 @@ type stride struct {
 // client's end slows every slot alike, so hosts are measured against each
 // other, and against the clock only when nothing moves at all. It does no I/O.
 type stallWatch struct {
-	patience time.Duration
+	slowHost time.Duration
 	leeway   time.Duration // multiplies every allowance; a plain number
 
 	shared time.Duration // spent on the file as a whole
@@ -34,21 +34,21 @@ type stallWatch struct {
 }
 
 type slotWatch struct {
-	last  stride
+	last  slotProgress
 	held  time.Duration // spent keeping the others waiting
 	still time.Duration // the part of that since it last moved
 }
 
 // newStallWatch watches n slots. Every allowance doubles for each time that the
 // store has already given up on hosts, so a slow but honest swarm gets there.
-func newStallWatch(n int, patience time.Duration, stalls int) *stallWatch {
-	return &stallWatch{patience: patience, leeway: 1 << min(stalls, 6), slots: make([]slotWatch, n)}
+func newStallWatch(n int, slowHost time.Duration, stalls int) *stallWatch {
+	return &stallWatch{slowHost: slowHost, leeway: 1 << min(stalls, 6), slots: make([]slotWatch, n)}
 }
 
 // observe accounts for the time since the last look, and returns the indexes
 // of the slots to give up on. ourTurn says that the client's own disk or rate
 // limit is what the slots are waiting for.
-func (w *stallWatch) observe(elapsed time.Duration, now []stride, ourTurn bool) (stalled []int) {
+func (w *stallWatch) observe(elapsed time.Duration, now []slotProgress, ourTurn bool) (stalled []int) {
 	var pending int
 	var furthest int64
 	w.idle += elapsed
@@ -83,10 +83,10 @@ func (w *stallWatch) observe(elapsed time.Duration, now []stride, ourTurn bool) 
 func (w *stallWatch) overdue(s slotWatch, furthest int64) bool {
 	hidden := min(furthest, hiddenBytes)
 	draining := time.Duration(float64(w.shared) * float64(hidden+1) / float64(furthest+1))
-	trickles := s.held > w.leeway*(w.patience+slowness*w.shared)
-	stopped := s.still > w.leeway*(w.patience+min(slowness*draining, maxDrain))
+	trickles := s.held > w.leeway*(w.slowHost+slowness*w.shared)
+	stopped := s.still > w.leeway*(w.slowHost+min(slowness*draining, maxDrain))
 	atWorst := time.Duration(hidden*int64(len(w.slots))) * time.Second / slowestLink
-	allStopped := w.idle > w.leeway*(4*w.patience+min(atWorst, maxDrain))
+	allStopped := w.idle > w.leeway*(4*w.slowHost+min(atWorst, maxDrain))
 	return trickles || stopped || allStopped
 }
 

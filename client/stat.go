@@ -8,23 +8,46 @@ import (
 	"io"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Stat reports on the slots of a file. If its content ID has several roots, or may
-// have, it reads them in full until it finds the file's own, and reports on that.
+// Stat reports on the slots of a file. If its content ID has several roots, or may have,
+// it is [Client.ReadAndStat]. Otherwise it reads nothing, and cannot say that the one root is
+// the file's. It is if a store of the file was acknowledged, since no keeper forgets a root.
 func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
-	report, err := ask(ctx, c, wire.Stat, cid)
-	if err != nil || len(report.Roots) == 0 {
+	report, err := ask(ctx, c, api.Stat, cid)
+	if report.Genuine = nil; err != nil || len(report.Roots) == 0 {
 		return report, err
 	}
+	return c.authenticateReport(ctx, cid, report)
+}
+
+// ReadAndStat reads the copies under a content ID in full until it finds the file's own,
+// and reports on that. So a file is whole only by a root that hashes to its ID.
+func (c *Client) ReadAndStat(ctx context.Context, cid ContentID) (FileReport, error) {
+	report, err := ask(ctx, c, api.Stat, cid)
+	if err != nil {
+		return FileReport{}, err
+	} else if len(report.Roots) == 0 {
+		report.Roots = []RootReport{{Root: report.Root, Size: report.Size, State: report.State}}
+	}
+	return c.authenticateReport(ctx, cid, report)
+}
+
+// authenticateReport turns a keeper's report on some roots into one on the file.
+func (c *Client) authenticateReport(ctx context.Context, cid ContentID, report FileReport) (_ FileReport, err error) {
 	genuine, found := c.authenticateRoots(ctx, cid)
 	if found != (Root{}) {
-		if report, err = ask(ctx, c, wire.StatRoot, wire.RootRequest{CID: cid, Root: found}); err != nil {
+		if report, err = ask(ctx, c, api.StatRoot, api.RootRequest{CID: cid, Root: found}); err != nil {
 			return FileReport{}, err
 		}
+	}
+	report.Genuine = nil
+	if is, read := genuine[rootAndSize{report.Root, report.Size}]; read {
+		report.Genuine = &is
 	}
 	for i, r := range report.Roots {
 		if is, read := genuine[rootAndSize{r.Root, r.Size}]; read {
@@ -35,12 +58,12 @@ func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 		return report, nil
 	}
 	// The file is one of the roots that could not be read, or none of them.
-	if slices.ContainsFunc(report.Roots, func(r RootReport) bool { return r.Genuine == nil && r.State != wire.FileLost }) {
-		return FileReport{}, interrupted(ctx, wire.Errorf(Unavailable, "no root of %v that can be read now is the file's; try again later", cid))
+	if slices.ContainsFunc(report.Roots, func(r RootReport) bool { return r.Genuine == nil && r.State != api.FileLost }) {
+		return FileReport{}, interrupted(ctx, rpc.Errorf(Unavailable, "no root of %v that can be read now is the file's; try again later", cid))
 	} else if report.MayLackRoots && !slices.ContainsFunc(report.Roots, func(r RootReport) bool { return r.Genuine == nil }) {
-		return FileReport{}, wire.Errorf(Unavailable, "the known copies of %v are false, and hosts may hold a true one that is not listed; try again later, or store it again", cid)
+		return FileReport{}, rpc.Errorf(Unavailable, "the known copies of %v are false, and hosts may hold a true one that is not listed; try again later, or store it again", cid)
 	}
-	report.State = wire.FileLost
+	report.State = api.FileLost
 	return report, nil
 }
 
@@ -56,7 +79,7 @@ type rootAndSize struct {
 func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine map[rootAndSize]bool, found Root) {
 	genuine = map[rootAndSize]bool{}
 	refuted := map[slot.Entry]bool{}
-	for page := c.turnPage(ctx, cid, nil); ; {
+	for page := c.nextPage(ctx, cid, nil); ; {
 		loc, ok := c.takeLocation(ctx, cid, &page)
 		if !ok {
 			return genuine, Root{}
@@ -77,7 +100,7 @@ func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine 
 // authenticate reads all of a copy, and encodes it again. The error is
 // [gather.ErrFalse] if it is not the content, or if its root is not that content's.
 // No sample can show this, since a false copy may differ in one byte.
-func (c *Client) authenticate(ctx context.Context, loc wire.Location) error {
+func (c *Client) authenticate(ctx context.Context, loc api.Location) error {
 	entry := loc.Place.Entry
 	r, w := io.Pipe()
 	var head slot.Head

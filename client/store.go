@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,38 +9,48 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // maxAvoid is how many hosts an offer asks to be spared.
 const maxAvoid = 64
 
 var (
-	errCrowded = errors.New("the hosts are busy")
-	errQueued  = wire.Errorf(Busy, "earlier stores were still under way")
+	errHostsBusy = errors.New("the hosts are busy")
+	errQueued    = rpc.Errorf(Busy, "earlier stores were still under way")
 )
 
-// store is one call of Put: it offers a file until a keeper says Stored and its
+// store is one call of Put, or one batch: it offers a file until a keeper says Stored and its
 // hosts confirm that. Offering again is always safe, since keepers know a duplicate.
 type store struct {
 	client  *Client
 	options putOptions
 	timing  timing
-	cargo   *cargo
-	riders  []*cargo // on the ticket in hand; see convoy.go
+	files   []*encodedFile // the one that Put was given, or those of a batch
 
-	shunned []identity.ID // hosts that have failed this store
-	insists bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
-	doubted []identity.ID // keepers whose word did not hold, the latest last
-	refuted bool          // its own challenge has failed, so keepers are to prove a duplicate first
-	stalls  int           // tickets that were given up for slow hosts
-	hasTurn bool          // see turns.go
-	queued  bool          // it was still waiting for one when its time ran out
-	heard   bool          // a keeper has answered an offer
-	setback error         // the latest reason why the file is not stored yet
+	confirmed confirmedCopies
+
+	avoided         []identity.ID // hosts that have failed this store
+	insists         bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
+	doubted         []identity.ID // keepers whose word did not hold, the latest last
+	challengeFailed bool          // its own challenge has failed, so keepers are to prove a duplicate first
+	stalls          int           // tickets that were given up for slow hosts
+	admitted        bool          // by the limiter
+	queued          bool          // it was still waiting for the limiter when its time ran out
+	heard           bool          // a keeper has answered an offer
+	lastErr         error         // the latest reason why the file is not stored yet
+}
+
+func (c *Client) newStore(opts []PutOption) *store {
+	o := putOptions{progress: func(_, _ int64) {}, unchanged: func() error { return nil }, root: new(Root), acked: new(Copy)}
+	for _, opt := range opts {
+		opt(&o)
+	}
+	return &store{client: c, options: o, confirmed: confirmedCopies{}}
 }
 
 func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, error) {
@@ -54,20 +65,25 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	}
 	defer s.client.memory.Release(memory)
 
-	if s.cargo, err = load(ctx, network.Code, r, size); err == nil {
-		defer s.cargo.release()
+	file, err := encodeFile(ctx, network.Code, r, size)
+	if err == nil {
+		defer file.release()
+		s.files = []*encodedFile{file}
 		err = s.options.unchanged()
 	}
 	if err == nil {
-		err = s.ship(ctx)
+		err = s.storeInBatch(ctx)
 	}
 	switch {
 	case err == nil:
 		s.options.progress(size, size)
-		*s.options.root = s.cargo.entry.Root
-		return s.cargo.entry.CID, nil
+		*s.options.root = file.entry.Root
+		acked := s.confirmed[file.entry]
+		acked.Hosts = slices.Clone(acked.Hosts) // The files of a batch share them.
+		*s.options.acked = acked
+		return file.entry.CID, nil
 	case ctx.Err() != nil:
-		return ContentID{}, interrupted(ctx, s.lastSetback())
+		return ContentID{}, interrupted(ctx, s.lastError())
 	}
 	return ContentID{}, err
 }
@@ -85,23 +101,23 @@ func (s *store) network(ctx context.Context) (identity.Set, error) {
 	}
 }
 
-// persist offers the file until it is acknowledged, or resolve runs out.
-func (s *store) persist(ctx context.Context) error {
+// offerUntilStored offers the file until it is acknowledged, or the retry policy gives up.
+func (s *store) offerUntilStored(ctx context.Context) error {
 	_, bounded := ctx.Deadline()
-	resolve := resolve{timing: s.timing, bounded: bounded}
+	policy := retryPolicy{timing: s.timing, bounded: bounded}
 	for {
-		next, err := s.try(ctx, &resolve)
+		next, err := s.try(ctx, &policy)
 		if err == nil {
 			return nil
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if s.setback = err; next.giveUp {
-			return s.lastSetback()
+		if s.lastErr = err; next.giveUp {
+			return s.lastError()
 		}
-		if next.forgive {
-			s.shunned, s.insists = nil, false
+		if next.stopAvoiding {
+			s.avoided, s.insists = nil, false
 		}
 		if !pause.For(ctx, next.pause) {
 			return ctx.Err()
@@ -110,39 +126,53 @@ func (s *store) persist(ctx context.Context) error {
 }
 
 // try offers the file once, and delivers it if it gets a ticket. Nil is the acknowledgement.
-func (s *store) try(ctx context.Context, resolve *resolve) (step, error) {
-	if err := s.takeTurn(ctx); err != nil {
+func (s *store) try(ctx context.Context, policy *retryPolicy) (step, error) {
+	if err := s.acquire(ctx); err != nil {
 		return step{}, err
 	}
-	defer s.endTurn()
+	defer s.release()
 	asked := time.Now()
-	keeper, reply, err := s.offerToAny(ctx, nil)
+	keeper, reply, err := s.offerToAny(ctx)
 	switch {
 	case err != nil:
-		return resolve.refused(err, time.Since(asked), len(s.shunned) > 0), err
-	case reply.Wait:
-		return resolve.waited(time.Since(asked)), wire.Errorf(Busy, "another operator was still sending the same file")
+		return policy.refused(err, time.Since(asked), len(s.avoided) > 0), err
+	case reply.MustWait():
+		return policy.waited(time.Since(asked)), rpc.Errorf(Busy, "another operator was still sending the same file")
 	}
-	if reply.Stored {
-		_, err = s.confirmDuplicates(ctx, keeper, reply.Copies, nil)
-	} else {
-		err = s.deliver(ctx, keeper, reply)
-	}
-	if err != nil {
-		return resolve.fumbled(err, time.Since(asked)), err
+	if err := s.acknowledge(ctx, keeper, reply); err != nil {
+		return policy.failed(err, time.Since(asked)), err
 	}
 	return step{}, nil
 }
 
-// lastSetback returns why the file is not stored, in the caller's terms.
-func (s *store) lastSetback() error {
+// acknowledge sends the files that are on a reply's ticket, and challenges the hosts of those that
+// it says are stored. Each file that passes goes into s.confirmed, and nil means that all have.
+func (s *store) acknowledge(ctx context.Context, keeper rpc.Peer, reply api.OfferReply) (err error) {
+	if len(reply.Outcomes) != len(s.files) {
+		return s.doubt(keeper, rpc.Errorf(Unavailable, "keeper %s answered for %d files of %d", keeper.Addr, len(reply.Outcomes), len(s.files)))
+	}
+	byOutcome := map[api.Outcome][]*encodedFile{}
+	for i, outcome := range reply.Outcomes {
+		byOutcome[outcome] = append(byOutcome[outcome], s.files[i])
+	}
+	if files := byOutcome[api.Ticketed]; files != nil { // first, as the ticket may lapse
+		err = s.deliver(ctx, keeper, reply, files)
+	}
+	if files := byOutcome[api.Stored]; files != nil {
+		err = cmp.Or(err, s.confirmDuplicates(ctx, keeper, reply.Copies, files))
+	}
+	return err
+}
+
+// lastError returns why the file is not stored, in the caller's terms.
+func (s *store) lastError() error {
 	switch {
-	case wire.CodeOf(s.setback) == wire.Conflict:
-		return because(s.setback, Busy, "the swarm kept changing under the store; try again later")
-	case s.setback != nil:
-		return s.setback
-	case s.heard || s.cargo == nil:
-		return wire.Errorf(Busy, "the file was still on its way")
+	case rpc.CodeOf(s.lastErr) == rpc.Conflict:
+		return because(s.lastErr, Busy, "the swarm kept changing under the store; try again later")
+	case s.lastErr != nil:
+		return s.lastErr
+	case s.heard || s.files == nil:
+		return rpc.Errorf(Busy, "the file was still on its way")
 	case s.queued:
 		return errQueued
 	}
@@ -150,12 +180,15 @@ func (s *store) lastSetback() error {
 }
 
 // offerToAny asks keepers in turn, until one can act.
-func (s *store) offerToAny(ctx context.Context, riders []slot.Entry) (keeper wire.Peer, reply wire.OfferReply, err error) {
+func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.OfferReply, err error) {
 	if _, err := s.client.welcome(ctx); err != nil { // It also renews the list of keepers.
 		return keeper, reply, err
 	}
-	req := wire.OfferRequest{Entry: s.cargo.entry, Avoid: s.shunned, Insist: s.insists, SkipProof: !s.refuted, Riders: riders}
-	err = wire.Errorf(Unavailable, "no keeper is known; check the config")
+	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed}
+	for _, file := range s.files {
+		req.Files = append(req.Files, file.entry)
+	}
+	err = rpc.Errorf(Unavailable, "no keeper is known; check the config")
 	for _, keeper = range s.keepersInOrder() {
 		if keeper, reply, err = s.offerTo(ctx, keeper, req); CodeOf(err) != Unavailable {
 			s.heard = true
@@ -167,39 +200,30 @@ func (s *store) offerToAny(ctx context.Context, riders []slot.Entry) (keeper wir
 
 // offerTo follows a keeper's referral, since the keeper knows better which of
 // its kind are working. If that leads nowhere, the keeper must take the file.
-func (s *store) offerTo(ctx context.Context, keeper wire.Peer, req wire.OfferRequest) (wire.Peer, wire.OfferReply, error) {
+func (s *store) offerTo(ctx context.Context, keeper rpc.Peer, req api.OfferRequest) (rpc.Peer, api.OfferReply, error) {
 	open := req
 	open.Refer = true
-	reply, err := attend(ctx, s, keeper, wire.Offer, open)
+	reply, err := callKeeper(ctx, s, keeper, api.Offer, open)
 	if err != nil || reply.Keeper == nil {
 		return keeper, reply, err
 	}
 	other := *reply.Keeper
 	if !slices.Contains(s.doubted, other.ID) && s.client.keepers.Follow(other, func() bool {
-		reply, err = attend(ctx, s, other, wire.Offer, req)
+		reply, err = callKeeper(ctx, s, other, api.Offer, req)
 		return CodeOf(err) != Unavailable
 	}) {
 		return other, reply, err
 	}
-	reply, err = attend(ctx, s, keeper, wire.Offer, req)
+	reply, err = callKeeper(ctx, s, keeper, api.Offer, req)
 	return keeper, reply, err
-}
-
-// slotSize is how many bytes each host is sent.
-func (s *store) slotSize() int64 {
-	size := s.cargo.slotSize()
-	for _, rider := range s.riders {
-		size += rider.slotSize()
-	}
-	return size
 }
 
 // avoid records that a host has failed this store, and reports whether it had before.
 func (s *store) avoid(host identity.ID) (again bool) {
-	if slices.Contains(s.shunned, host) {
+	if slices.Contains(s.avoided, host) {
 		s.insists = true
 		return true
 	}
-	s.shunned = append(s.shunned[max(0, len(s.shunned)-maxAvoid+1):], host)
+	s.avoided = append(s.avoided[max(0, len(s.avoided)-maxAvoid+1):], host)
 	return false
 }

@@ -11,16 +11,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
@@ -33,12 +34,12 @@ const (
 // test replaces a handler.
 type swarm struct {
 	t       testing.TB
-	network wiretest.Network
+	network rpctest.Network
 	set     identity.SignedSet
 	code    erasure.Code
 	signer  *identity.Self
-	keepers []*wiretest.Node
-	hosts   []*wiretest.Node // the first testN are chosen unless avoided
+	keepers []*rpctest.Node
+	hosts   []*rpctest.Node // the first testN are chosen unless avoided
 
 	lease, silence time.Duration // long, unless the test is about them
 
@@ -46,16 +47,16 @@ type swarm struct {
 	alone    bool
 	tickets  map[group.ID]*grant
 	slots    map[slotKey]disk
-	stored   map[ContentID][]wire.Location
+	stored   map[ContentID][]api.Location
 	uploads  map[identity.ID]int
-	offers   []wire.OfferRequest
-	abandons []wire.AbandonRequest
+	offers   []api.OfferRequest
+	abandons []api.AbandonRequest
 	renewals int
 }
 
 type grant struct {
 	entry slot.Entry
-	hosts []wire.Peer
+	hosts []rpc.Peer
 }
 
 type slotKey struct {
@@ -78,39 +79,39 @@ func startSwarm(t testing.TB, keepers, hosts int) *swarm {
 		t.Fatal(err)
 	}
 	s := &swarm{
-		t: t, network: wiretest.NewNetwork(), code: code, lease: patient, silence: patient,
+		t: t, network: rpctest.NewNetwork(), code: code, lease: patient, silence: patient,
 		tickets: map[group.ID]*grant{}, slots: map[slotKey]disk{},
-		stored: map[ContentID][]wire.Location{}, uploads: map[identity.ID]int{},
+		stored: map[ContentID][]api.Location{}, uploads: map[identity.ID]int{},
 	}
 	s.set = s.network.Set(1, code, settings.DefaultDeadline)
 	s.signer = s.network.Keeper()
 	for range hosts {
-		host := wiretest.Start(t, s.network.Anyone())
-		wire.PutSlot.Handle(host.Server, s.putSlot(host))
-		wire.Confirm.Handle(host.Server, s.confirm(host))
-		wire.ReadShelf.Handle(host.Server, s.readShelf(host, nil))
-		wire.Echo.Handle(host.Server, func(context.Context, wire.Caller, wire.None) (wire.None, error) { return wire.None{}, nil })
+		host := rpctest.Start(t, s.network.Anyone())
+		api.PutSlot.Handle(host.Server, s.putSlot(host))
+		api.Confirm.Handle(host.Server, s.confirm(host))
+		api.ReadShelf.Handle(host.Server, s.readShelf(host, nil))
+		api.Echo.Handle(host.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
 		s.hosts = append(s.hosts, host)
 	}
 	for range keepers {
-		s.keepers = append(s.keepers, wiretest.Start(t, s.network.Keeper()))
+		s.keepers = append(s.keepers, rpctest.Start(t, s.network.Keeper()))
 	}
 	for _, k := range s.keepers {
-		wire.Hello.Handle(k.Server, s.hello)
-		wire.Offer.Handle(k.Server, s.offer)
-		wire.Renew.Handle(k.Server, s.renew)
-		wire.Replace.Handle(k.Server, s.replace)
-		wire.Commit.Handle(k.Server, s.commit)
-		wire.Abandon.Handle(k.Server, s.abandon)
-		wire.Lookup.Handle(k.Server, s.lookup)
+		api.Hello.Handle(k.Server, s.hello)
+		api.Offer.Handle(k.Server, s.offer)
+		api.Renew.Handle(k.Server, s.renew)
+		api.Replace.Handle(k.Server, s.replace)
+		api.Commit.Handle(k.Server, s.commit)
+		api.Abandon.Handle(k.Server, s.abandon)
+		api.Lookup.Handle(k.Server, s.lookup)
 	}
 	return s
 }
 
-// client returns an operator's client that loses patience quickly with a
+// client returns an operator's client that gives up quickly on a
 // refusal, and with a host only if the test is about that.
-func (s *swarm) client(patience time.Duration, opts ...Option) *Client {
-	return s.clientAs(s.network.Operator(), patience, opts...)
+func (s *swarm) client(stallTimeout time.Duration, opts ...Option) *Client {
+	return s.clientAs(s.network.Operator(), stallTimeout, opts...)
 }
 
 const (
@@ -118,23 +119,23 @@ const (
 	impatient = 400 * time.Millisecond
 )
 
-func (s *swarm) clientAs(self *identity.Self, patience time.Duration, opts ...Option) *Client {
+func (s *swarm) clientAs(self *identity.Self, stallTimeout time.Duration, opts ...Option) *Client {
 	if _, err := self.Trust().Adopt(s.set); err != nil {
 		s.t.Fatal(err)
 	}
-	c := newClient(self, peers(s.keepers), append(opts, WithDialer(wiretest.Dial(s.t)))...)
+	c := newClient(self, peers(s.keepers), append(opts, WithDialer(rpctest.Dial(s.t)))...)
 	c.timingOf = func(settings.Deadline) timing {
 		return timing{
 			pause: 2 * time.Millisecond, brief: 100 * time.Millisecond, limit: time.Second,
-			patience: patience, silence: s.silence, answer: time.Minute, call: time.Minute,
+			slowHost: stallTimeout, silence: s.silence, answer: time.Minute, call: time.Minute,
 		}
 	}
 	s.t.Cleanup(func() { c.Close() })
 	return c
 }
 
-func (s *swarm) invitation(keepers ...wire.Peer) config.Invitation {
-	return config.Invitation{Network: s.network.Admin.ID(), Keepers: keepers, Set: s.set}
+func (s *swarm) invitation(keepers ...rpc.Peer) config.Invitation {
+	return config.Invitation{Network: s.network.Admin.Network(), Keepers: keepers, Set: s.set}
 }
 
 // sleep holds up a handler, unless its caller hangs up.
@@ -143,8 +144,8 @@ func sleep(ctx context.Context, d time.Duration) error {
 	return ctx.Err()
 }
 
-func peers(nodes []*wiretest.Node) []wire.Peer {
-	var peers []wire.Peer
+func peers(nodes []*rpctest.Node) []rpc.Peer {
+	var peers []rpc.Peer
 	for _, n := range nodes {
 		peers = append(peers, n.Peer)
 	}
@@ -152,9 +153,9 @@ func peers(nodes []*wiretest.Node) []wire.Peer {
 }
 
 // ranked returns the keepers in the order in which they are offered cid.
-func (s *swarm) ranked(cid ContentID) []*wiretest.Node {
-	var nodes []*wiretest.Node
-	for _, p := range wire.NewKeepers(wiretest.Client(s.t, s.signer), peers(s.keepers)).Ranked(cid[:]) {
+func (s *swarm) ranked(cid ContentID) []*rpctest.Node {
+	var nodes []*rpctest.Node
+	for _, p := range api.NewKeepers(rpctest.Client(s.t, s.signer), peers(s.keepers)).Ranked(cid[:]) {
 		nodes = append(nodes, s.keepers[slices.Index(peers(s.keepers), p)])
 	}
 	return nodes
@@ -165,45 +166,46 @@ func (s *swarm) lock() func() {
 	return s.mu.Unlock
 }
 
-func (s *swarm) hello(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
-	return wire.Welcome{Set: s.set, Keepers: peers(s.keepers)}, nil
+func (s *swarm) hello(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+	return api.Welcome{Set: s.set, Keepers: peers(s.keepers)}, nil
 }
 
-func (s *swarm) offer(_ context.Context, from wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+func (s *swarm) offer(_ context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 	defer s.lock()()
 	s.offers = append(s.offers, req)
-	for _, loc := range s.stored[req.Entry.CID] {
-		if c := copyAt(loc); !slices.ContainsFunc(c.Hosts, func(p wire.Peer) bool { return slices.Contains(req.Avoid, p.ID) }) {
-			return wire.OfferReply{Stored: true, Copies: []wire.Copy{c}}, nil
+	for _, loc := range s.stored[req.Files[0].CID] {
+		if c := copyAt(loc); !slices.ContainsFunc(c.Hosts, func(p rpc.Peer) bool { return slices.Contains(req.Avoid, p.ID) }) {
+			return api.OfferReply{Outcomes: []api.Outcome{api.Stored}, Copies: []api.Copy{c}}, nil
 		}
 	}
-	hosts := slices.DeleteFunc(peers(s.hosts), func(p wire.Peer) bool { return slices.Contains(req.Avoid, p.ID) })
+	hosts := slices.DeleteFunc(peers(s.hosts), func(p rpc.Peer) bool { return slices.Contains(req.Avoid, p.ID) })
 	if len(hosts) < testN {
-		return wire.OfferReply{}, wire.Errorf(wire.Busy, "only %d hosts", len(hosts))
+		return api.OfferReply{}, rpc.Errorf(rpc.Busy, "only %d hosts", len(hosts))
 	}
 	id := group.NewID()
-	s.tickets[id] = &grant{req.Entry, slices.Clone(hosts[:testN])}
-	return wire.OfferReply{
-		Ticket: identity.Sign(s.signer, wire.Ticket{Group: id, Place: group.Place{Entry: req.Entry}, Operator: from.ID}),
-		ID:     wire.TicketID{Group: id}, Hosts: hosts[:testN], Lease: s.lease, Alone: s.alone,
+	s.tickets[id] = &grant{req.Files[0], slices.Clone(hosts[:testN])}
+	return api.OfferReply{
+		Outcomes: []api.Outcome{api.Ticketed},
+		Ticket:   identity.Sign(s.signer, api.Ticket{Group: id, Places: group.List{{Entry: req.Files[0]}}, Operator: from.ID}),
+		ID:       api.TicketID{Group: id}, Hosts: hosts[:testN], Lease: s.lease, Alone: s.alone,
 	}, nil
 }
 
-func copyAt(loc wire.Location) wire.Copy {
-	c := wire.Copy{Group: loc.Group, Places: group.List{loc.Place}}
+func copyAt(loc api.Location) api.Copy {
+	c := api.Copy{Group: loc.Group, Places: group.List{loc.Place}}
 	for _, source := range loc.Sources {
 		c.Hosts = append(c.Hosts, source.Peer)
 	}
 	return c
 }
 
-func (s *swarm) renew(context.Context, wire.Caller, wire.TicketID) (wire.None, error) {
+func (s *swarm) renew(context.Context, rpc.Caller, api.TicketID) (rpc.None, error) {
 	defer s.lock()()
 	s.renewals++
-	return wire.None{}, nil
+	return rpc.None{}, nil
 }
 
-func (s *swarm) replace(_ context.Context, _ wire.Caller, req wire.ReplaceRequest) (wire.Peer, error) {
+func (s *swarm) replace(_ context.Context, _ rpc.Caller, req api.ReplaceRequest) (rpc.Peer, error) {
 	defer s.lock()()
 	g := s.tickets[req.Ticket.Group]
 	for _, spare := range peers(s.hosts[testN:]) {
@@ -212,18 +214,18 @@ func (s *swarm) replace(_ context.Context, _ wire.Caller, req wire.ReplaceReques
 			return spare, nil
 		}
 	}
-	return wire.Peer{}, wire.Errorf(wire.Busy, "no spare host")
+	return rpc.Peer{}, rpc.Errorf(rpc.Busy, "no spare host")
 }
 
-func (s *swarm) commit(_ context.Context, _ wire.Caller, id wire.TicketID) (reply wire.CommitReply, _ error) {
+func (s *swarm) commit(_ context.Context, _ rpc.Caller, id api.TicketID) (reply api.CommitReply, _ error) {
 	defer s.lock()()
 	g := s.tickets[id.Group]
-	loc := wire.Location{Group: id.Group, Place: group.Place{Entry: g.entry}}
+	loc := api.Location{Group: id.Group, Place: group.Place{Entry: g.entry}}
 	for i, host := range g.hosts {
 		if s.slots[slotKey{host.ID, group.ShelfID{Group: id.Group, Index: i}}] == nil {
 			reply.Failed = append(reply.Failed, i)
 		}
-		loc.Sources = append(loc.Sources, wire.Source{Index: i, Peer: host})
+		loc.Sources = append(loc.Sources, api.Source{Index: i, Peer: host})
 	}
 	if reply.Stored = reply.Failed == nil; reply.Stored {
 		s.stored[g.entry.CID] = append(s.stored[g.entry.CID], loc)
@@ -231,35 +233,35 @@ func (s *swarm) commit(_ context.Context, _ wire.Caller, id wire.TicketID) (repl
 	return reply, nil
 }
 
-func (s *swarm) abandon(_ context.Context, _ wire.Caller, req wire.AbandonRequest) (wire.None, error) {
+func (s *swarm) abandon(_ context.Context, _ rpc.Caller, req api.AbandonRequest) (rpc.None, error) {
 	defer s.lock()()
 	s.abandons = append(s.abandons, req)
-	return wire.None{}, nil
+	return rpc.None{}, nil
 }
 
-func (s *swarm) lookup(_ context.Context, _ wire.Caller, req wire.LookupRequest) (found []wire.Whereabouts, _ error) {
+func (s *swarm) lookup(_ context.Context, _ rpc.Caller, req api.LookupRequest) (found []api.Whereabouts, _ error) {
 	defer s.lock()()
 	for _, cid := range req.CIDs {
-		found = append(found, wire.Whereabouts{Locations: s.stored[cid], Never: len(s.stored[cid]) == 0})
+		found = append(found, api.Whereabouts{Locations: s.stored[cid], Never: len(s.stored[cid]) == 0})
 	}
 	return found, nil
 }
 
-type putSlotFunc = func(context.Context, wire.Caller, wire.SlotUpload, io.Reader) (wire.None, error)
+type putSlotFunc = func(context.Context, rpc.Caller, api.SlotUpload, io.Reader) (rpc.None, error)
 
-func (s *swarm) putSlot(host *wiretest.Node) putSlotFunc {
-	return func(_ context.Context, _ wire.Caller, req wire.SlotUpload, body io.Reader) (none wire.None, _ error) {
+func (s *swarm) putSlot(host *rpctest.Node) putSlotFunc {
+	return func(_ context.Context, _ rpc.Caller, req api.SlotUpload, body io.Reader) (none rpc.None, _ error) {
 		ticket, err := req.Ticket.Peek()
 		if err != nil {
 			return none, err
 		}
-		head, err := slot.ReadHead(body, ticket.Place.Entry)
+		head, err := slot.ReadHead(body, ticket.Places[0].Entry)
 		if err != nil {
 			return none, err
 		}
 		d := make(disk, head.Layout().Span())
 		if err := slot.Write(d, 0, head, req.Index, body); err != nil {
-			return none, wire.Errorf(wire.Usage, "%v", err)
+			return none, rpc.Errorf(rpc.Usage, "%v", err)
 		}
 		defer s.lock()()
 		s.uploads[host.Peer.ID]++
@@ -269,32 +271,32 @@ func (s *swarm) putSlot(host *wiretest.Node) putSlotFunc {
 }
 
 // confirm proves the one slot that each shelf here has.
-func (s *swarm) confirm(host *wiretest.Node) func(context.Context, wire.Caller, wire.Confirmation) (wire.Answer, error) {
-	return func(_ context.Context, _ wire.Caller, q wire.Confirmation) (wire.Answer, error) {
+func (s *swarm) confirm(host *rpctest.Node) func(context.Context, rpc.Caller, api.Confirmation) (api.Answer, error) {
+	return func(_ context.Context, _ rpc.Caller, q api.Confirmation) (api.Answer, error) {
 		defer s.lock()()
 		stored, err := slot.Open(bytes.NewReader(s.slots[slotKey{host.Peer.ID, q.Shelf}]), 0)
 		if err != nil {
-			return wire.Answer{}, wire.Errorf(wire.NotFound, "no such shelf")
+			return api.Answer{}, rpc.Errorf(rpc.NotFound, "no such shelf")
 		}
 		proof, err := stored.Prove(q.Seed, 0)
-		return wire.Answer{Proofs: [][]byte{proof}}, err
+		return api.Answer{Proofs: [][]byte{proof}}, err
 	}
 }
 
 // readShelf serves a host's slots, without the stripes that lacks names.
-func (s *swarm) readShelf(host *wiretest.Node, lacks func(stripe int64) bool) func(context.Context, wire.Caller, wire.ReadRequest, io.Writer) error {
-	return func(_ context.Context, _ wire.Caller, req wire.ReadRequest, w io.Writer) error {
+func (s *swarm) readShelf(host *rpctest.Node, lacks func(stripe int64) bool) func(context.Context, rpc.Caller, api.ReadRequest, io.Writer) error {
+	return func(_ context.Context, _ rpc.Caller, req api.ReadRequest, w io.Writer) error {
 		unlock := s.lock()
 		stored, err := slot.Open(bytes.NewReader(s.slots[slotKey{host.Peer.ID, req.Shelf}]), 0)
 		unlock()
 		if err != nil {
-			return wire.Errorf(wire.NotFound, "no such shelf")
+			return rpc.Errorf(rpc.NotFound, "no such shelf")
 		}
-		reply := make([]byte, len(wire.Load{}))
+		reply := make([]byte, len(api.Load{}))
 		for _, span := range req.Spans {
 			for i := span.From; i < span.To; i++ {
 				var piece []byte
-				if req.Form == wire.Heads || lacks == nil || !lacks(i) {
+				if req.Form == api.Heads || lacks == nil || !lacks(i) {
 					piece = pieceOf(stored, req.Form, i)
 				}
 				reply = append(binary.BigEndian.AppendUint32(reply, uint32(len(piece))), piece...)
@@ -305,13 +307,13 @@ func (s *swarm) readShelf(host *wiretest.Node, lacks func(stripe int64) bool) fu
 	}
 }
 
-func pieceOf(stored *slot.Stored, form wire.Form, stripe int64) []byte {
+func pieceOf(stored *slot.Stored, form api.Form, stripe int64) []byte {
 	var piece bytes.Buffer
 	switch form {
-	case wire.Heads:
+	case api.Heads:
 		head, _ := stored.Head()
 		return head.Encode()
-	case wire.ProvedBlocks:
+	case api.ProvedBlocks:
 		_ = stored.WriteProved(&piece, stripe, stripe+1)
 	default:
 		from, to := stored.Entry.Layout().BodyRange(stripe, stripe+1)
@@ -332,18 +334,24 @@ func put(ctx context.Context, c *Client, data []byte) (ContentID, error) {
 	return c.Put(ctx, bytes.NewReader(data), int64(len(data)))
 }
 
-// mustPut stores data, and checks that the keepers really committed it.
+// mustPut stores data, and checks that the keepers really committed it where the client says.
 func (s *swarm) mustPut(c *Client, data []byte) ContentID {
 	s.t.Helper()
 	ctx, cancel := context.WithTimeout(s.t.Context(), patient)
 	defer cancel()
-	cid, err := put(ctx, c, data)
+	var acked Copy
+	cid, err := c.Put(ctx, bytes.NewReader(data), int64(len(data)), WithCopy(&acked))
 	if err != nil {
 		s.t.Fatalf("put: %v", err)
 	}
 	defer s.lock()()
 	if len(s.stored[cid]) != 1 {
 		s.t.Fatalf("the file was acknowledged with %d committed copies", len(s.stored[cid]))
+	}
+	want := copyAt(s.stored[cid][0])
+	sameHost := func(id identity.ID, p rpc.Peer) bool { return id == p.ID }
+	if acked.Group != want.Group || acked.Offset != want.Places[0].Offset || !slices.EqualFunc(acked.Hosts, want.Hosts, sameHost) {
+		s.t.Fatalf("the client says %v, and the keeper has %v", acked, want)
 	}
 	return cid
 }

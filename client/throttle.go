@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // throttle holds the limits of [WithRate]. Nil limiters let everything pass.

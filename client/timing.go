@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // timing is how long a client waits for things. It follows the network's
@@ -15,7 +15,7 @@ type timing struct {
 	linger   time.Duration // for other small files to share a ticket
 	pause    time.Duration // the first pause between two tries; later ones double
 	brief    time.Duration // for a refusal that waiting is unlikely to cure
-	patience time.Duration // for a host that holds up the others
+	slowHost time.Duration // for a host that holds up the others
 	silence  time.Duration // for one keeper that should answer at once
 	answer   time.Duration // for any keeper at all to answer a question
 	limit    time.Duration // for a busy swarm, when the caller set no deadline
@@ -27,7 +27,7 @@ func timingOf(d settings.Deadline) timing {
 		linger:   10 * time.Millisecond,
 		pause:    50 * time.Millisecond,
 		brief:    min(max(3*d.Beat(), time.Second), 3*time.Second),
-		patience: max(2*d.Beat(), 2*time.Second),
+		slowHost: max(2*d.Beat(), 2*time.Second),
 		silence:  max(2*d.Beat(), 2*time.Second),
 		answer:   max(2*d.Beat(), 5*time.Second),
 		limit:    min(max(d.Grace(), 5*time.Second), 30*time.Second),

@@ -11,16 +11,17 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/gather"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const (
 	// verifyBatch is how many files share their challenges. A dead host costs
 	// one timeout for each batch.
-	verifyBatch = 4 * wire.MaxLookup
+	verifyBatch = 4 * api.MaxLookup
 	// sampleWidth is how many stripes are read at once.
 	sampleWidth = 16
 )
@@ -92,10 +93,10 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 	verdicts, pages := c.locateAll(ctx, cids)
 	for i, f := range files {
 		verdicts[i].Root = f.Root
-		known := func(loc wire.Location) bool { return loc.Place.Entry.Root == f.Root }
+		known := func(loc api.Location) bool { return loc.Place.Entry.Root == f.Root }
 		all := pages[i].Locations // The known root goes first, as it is the cheap one to check.
 		pages[i].Locations = slices.Concat(
-			slices.DeleteFunc(slices.Clone(all), func(loc wire.Location) bool { return !known(loc) }),
+			slices.DeleteFunc(slices.Clone(all), func(loc api.Location) bool { return !known(loc) }),
 			slices.DeleteFunc(all, known))
 	}
 	for {
@@ -127,10 +128,10 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 }
 
 // takeLocation takes a file's next location off a page, which it turns as need be.
-func (c *Client) takeLocation(ctx context.Context, cid ContentID, page *answer) (loc wire.Location, ok bool) {
+func (c *Client) takeLocation(ctx context.Context, cid ContentID, page *answer) (loc api.Location, ok bool) {
 	for s := c.newSearch(cid); !ok && (len(page.Locations) > 0 || page.Next != nil); {
 		if len(page.Locations) == 0 {
-			*page = c.turnPage(ctx, cid, page.Next)
+			*page = c.nextPage(ctx, cid, page.Next)
 			continue
 		}
 		loc, page.Locations = page.Locations[0], page.Locations[1:]
@@ -141,7 +142,7 @@ func (c *Client) takeLocation(ctx context.Context, cid ContentID, page *answer) 
 
 // locateAll returns each file's first page, and its verdict if none is tried.
 func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Verdict, pages []answer) {
-	for some := range slices.Chunk(cids, wire.MaxLookup) {
+	for some := range slices.Chunk(cids, api.MaxLookup) {
 		found, err := c.lookUpAfresh(ctx, some)
 		for i, cid := range some {
 			a := answerAt(found, i, err)
@@ -154,14 +155,14 @@ func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Ve
 }
 
 // lookUpAfresh gives a keeper that is unsure of a miss a moment to become sure.
-func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]wire.Whereabouts, error) {
+func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]api.Whereabouts, error) {
 	if !c.operator {
-		return nil, wire.Errorf(Denied, "hosts give proofs only to operators, and this config has no operator's key: use one from `holdfast operator add`")
+		return nil, rpc.Errorf(Denied, "hosts give proofs only to operators, and this config has no operator's key: use one from `holdfast operator add`")
 	}
 	_, _ = c.welcome(ctx) // For its timers. If it fails, so will the look-up.
-	unsure := func(w wire.Whereabouts) bool { return len(w.Locations) == 0 && !w.Never }
+	unsure := func(w api.Whereabouts) bool { return len(w.Locations) == 0 && !w.Never }
 	for retry := c.timing().briefly(); ; {
-		found, err := ask(ctx, c, wire.Lookup, wire.LookupRequest{CIDs: cids, Fresh: true})
+		found, err := ask(ctx, c, api.Lookup, api.LookupRequest{CIDs: cids, Fresh: true})
 		if err != nil || !slices.ContainsFunc(found, unsure) || !retry(ctx) {
 			return found, err
 		}
@@ -179,7 +180,7 @@ func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, dept
 		}
 	}
 	if v.Proved < v.K {
-		v.Err = wire.Errorf(Unavailable, "only %d of its %d slots were proved, and it takes %d to read it: check your connection and `holdfast status`, and store it again if you have it", v.Proved, v.N, v.K)
+		v.Err = rpc.Errorf(Unavailable, "only %d of its %d slots were proved, and it takes %d to read it: check your connection and `holdfast status`, and store it again if you have it", v.Proved, v.N, v.K)
 		return v
 	}
 	var err error
@@ -198,13 +199,13 @@ func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, dept
 		v.Err = because(err, Unavailable, "its slots were proved, but it could not be read: verify it again, and store it again if you have it")
 		return v
 	case v.Proved < v.N:
-		v.Err = wire.Errorf(Failed, "%d of its %d slots were proved. It can be read, and lost slots are rebuilt: verify it again later", v.Proved, v.N)
+		v.Err = rpc.Errorf(Failed, "%d of its %d slots were proved. It can be read, and lost slots are rebuilt: verify it again later", v.Proved, v.N)
 	}
 	v.Root = entry.Root
 	return v
 }
 
-func (c *Client) sample(ctx context.Context, loc wire.Location) error {
+func (c *Client) sample(ctx context.Context, loc api.Location) error {
 	size := loc.Place.Entry.Size
 	from := lastStripe(1 + rand.Int64N(max(size, 1)))
 	_, err := c.gatherer.Fetch(ctx, loc, io.Discard, from, min(from+erasure.StripeSize, size))

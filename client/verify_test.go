@@ -7,23 +7,24 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/merkle"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // proveWith has a host answer challenges, for the seed that it makes of theirs.
-func (s *swarm) proveWith(host *wiretest.Node, seedOf func(slot.Seed) slot.Seed) {
-	wire.Verify.Handle(host.Server, func(_ context.Context, _ wire.Caller, q wire.Challenge) (a wire.Answer, _ error) {
+func (s *swarm) proveWith(host *rpctest.Node, seedOf func(slot.Seed) slot.Seed) {
+	api.Verify.Handle(host.Server, func(_ context.Context, _ rpc.Caller, q api.Challenge) (a api.Answer, _ error) {
 		defer s.lock()()
 		stored, err := slot.Open(bytes.NewReader(s.slots[slotKey{host.Peer.ID, q.Shelf}]), 0)
 		if err != nil {
-			return a, wire.Errorf(wire.NotFound, "no such shelf")
+			return a, rpc.Errorf(rpc.NotFound, "no such shelf")
 		}
 		for _, offset := range q.Offsets {
 			proof, _ := stored.Prove(seedOf(q.Seed), offset)
@@ -85,7 +86,7 @@ func TestVerifyWaitsForASilentHostOnlyUpToItsLimit(t *testing.T) {
 		s := newSwarm(t, 1, testN)
 		c := s.client(patient)
 		stored := newStoredCopy(0, s.location(s.mustPut(c, randomFile(small))))
-		wire.Verify.Handle(s.hosts[0].Server, hang[wire.Challenge, wire.Answer])
+		api.Verify.Handle(s.hosts[0].Server, hang[api.Challenge, api.Answer])
 		ctx, cancel := context.WithTimeout(t.Context(), patient/2)
 		defer cancel()
 		if c.challengeAll(ctx, []*storedCopy{stored}); ctx.Err() != nil || stored.slots[0].Reason != noAnswer {
@@ -121,7 +122,7 @@ func TestVerifySeesThroughAFalseEntry(t *testing.T) {
 			s.slots[slotKey{source.Peer.ID, group.ShelfID{Group: forged.Group, Index: source.Index}}] = d
 		}
 		genuine := s.stored[cid][0]
-		s.stored[cid] = []wire.Location{forged}
+		s.stored[cid] = []api.Location{forged}
 		unlock()
 		if err != nil {
 			t.Fatal(err)
@@ -133,7 +134,7 @@ func TestVerifySeesThroughAFalseEntry(t *testing.T) {
 		}
 
 		unlock = s.lock()
-		s.stored[cid] = []wire.Location{forged, genuine}
+		s.stored[cid] = []api.Location{forged, genuine}
 		unlock()
 		if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil || v.Root != genuine.Place.Entry.Root {
 			t.Errorf("%+v", v)

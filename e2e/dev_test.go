@@ -77,7 +77,7 @@ func TestNodesEndWithDev(t *testing.T) {
 		cmd := exec.CommandContext(t.Context(), holdfast, "dev", "--dir", dir, "--hosts", "2")
 		check(t, cmd.Start())
 		var s *swarm.Swarm
-		before(t, time.Now().Add(patience), func() (err error) {
+		before(t, time.Now().Add(waitLimit), func() (err error) {
 			s, err = swarm.Attach(holdfast, filepath.Join(dir, "swarm.json"))
 			return err
 		})
@@ -86,7 +86,7 @@ func TestNodesEndWithDev(t *testing.T) {
 		if err := cmd.Wait(); signal == os.Interrupt {
 			check(t, err)
 		}
-		before(t, time.Now().Add(patience), func() (err error) {
+		before(t, time.Now().Add(waitLimit), func() (err error) {
 			for _, node := range s.Nodes {
 				if node.Running() {
 					err = errors.Join(err, fmt.Errorf("%v outlives the %v of dev", node, signal))

@@ -55,7 +55,7 @@ func (g guide) run(t *testing.T) string {
 		g.dir = t.TempDir()
 	}
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*patience)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*waitLimit)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "bash", "-c", guidePrelude+strings.NewReplacer(g.swap...).Replace(script))
 	cmd.Dir = g.dir

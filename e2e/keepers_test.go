@@ -57,7 +57,7 @@ func TestTheRunbook(t *testing.T) {
 // awaitPage waits until a page answers with a status, and has every text.
 func awaitPage(t *testing.T, url string, status int, texts ...string) {
 	t.Helper()
-	before(t, time.Now().Add(patience), func() error {
+	before(t, time.Now().Add(waitLimit), func() error {
 		reply, err := http.Get(url)
 		if err != nil {
 			return err

@@ -91,8 +91,8 @@ func lines[T any](t *testing.T, o *outcome) (all []T) {
 	return all
 }
 
-// patience is for things that have no deadline of their own, on a slow machine.
-const patience = 2 * time.Minute
+// waitLimit is for things that have no deadline of their own, on a slow machine.
+const waitLimit = 2 * time.Minute
 
 // before ends the test unless lacking, asked before the deadline, returns nil.
 func before(t *testing.T, deadline time.Time, lacking func() error) {

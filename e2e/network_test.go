@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/app/fleet"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/fleet"
 )
 
 // A test may be slow to listen on its ports, so each gets those after the last one's.
@@ -57,7 +57,7 @@ func start(t *testing.T, role, dir string, flags ...string) (stop func()) {
 // awaitStoring waits until so many keepers and hosts are at work.
 func (o operator) awaitStoring(keepers, hosts int) {
 	o.t.Helper()
-	before(o.t, time.Now().Add(patience), func() error {
+	before(o.t, time.Now().Add(waitLimit), func() error {
 		got := run(o.t, "status", "--json", "--config", o.config)
 		status := lines[struct {
 			swarm.Status

@@ -9,17 +9,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
-// The only free host has a leftover shelf that no successor can take. So the group
+// The only free host has a stray shelf that no successor can take. So the group
 // cannot be whole until that is purged.
-func TestALeftoverShelfThatARepairWaitsForCanBePurged(t *testing.T) {
+func TestAStrayShelfThatARepairWaitsForCanBePurged(t *testing.T) {
 	t.Parallel()
 	d := startDev(t, swarm.Options{Hosts: 5, K: 2, N: 4, Keepers: 3, Code: "rs", Deadline: deadline})
 	f := someFiles(34, 3<<20)[0]
@@ -28,37 +29,37 @@ func TestALeftoverShelfThatARepairWaitsForCanBePurged(t *testing.T) {
 	free := d.peerOf(d.Hosts()[slices.IndexFunc(d.Hosts(), func(h *swarm.Node) bool { return !slices.Contains(holders, h) })])
 	key, err := config.LoadKey(d.Keepers()[0].Dir)
 	check(t, err)
-	ctx, keeper := t.Context(), wiretest.Client(t, key)
+	ctx, keeper := t.Context(), rpctest.Client(t, key)
 
 	// Another file at the same offset, as when two catalogs have each given it out.
 	other := shelftest.New(key, free.ID, 5000)
 	other.ID.Group = d.usageOf(holders[0]).Shelves[0].Group
-	described, err := wire.Describe.Do(ctx, keeper, d.peerOf(holders[other.ID.Index]), other.ID)
+	described, err := api.Describe.Do(ctx, keeper, d.peerOf(holders[other.ID.Index]), other.ID)
 	check(t, err)
 	label, _ := described.Label.Peek()
 	label.Host = free.ID
 	sl := other.Slots[0]
-	upload := wire.SlotUpload{Ticket: identity.Sign(key, wire.Ticket{Group: other.ID.Group, Place: sl.Place, Operator: key.ID()}), Index: other.ID.Index}
+	upload := api.SlotUpload{Ticket: identity.Sign(key, api.Ticket{Group: other.ID.Group, Places: group.List{sl.Place}, Operator: key.ID()}), Index: other.ID.Index}
 	body, _ := io.ReadAll(sl.Upload(sl.Reader()))
-	before(t, time.Now().Add(patience), func() (err error) { // While it is empty, a keeper may drop it.
-		if _, err = wire.OpenShelf.Do(ctx, keeper, free, identity.Sign(key, label)); err == nil {
-			_, err = wire.PutSlot.Do(ctx, keeper, free, upload, bytes.NewReader(body), int64(len(body)))
+	before(t, time.Now().Add(waitLimit), func() (err error) { // While it is empty, a keeper may drop it.
+		if _, err = api.OpenShelf.Do(ctx, keeper, free, identity.Sign(key, label)); err == nil {
+			_, err = api.PutSlot.Do(ctx, keeper, free, upload, bytes.NewReader(body), int64(len(body)))
 		}
 		if err == nil {
-			_, err = wire.Prove.Do(ctx, keeper, free, wire.Challenge{Shelf: other.ID, Offsets: []int64{sl.Offset}})
+			_, err = api.Prove.Do(ctx, keeper, free, api.Challenge{Shelf: other.ID, Offsets: []int64{sl.Offset}})
 		}
 		return err
 	})
 
 	d.kill(holders[3])
-	d.awaitStatus("a repair that waits", func(r wire.SwarmReport) bool { return r.AwaitingHandover == 1 })
-	before(t, time.Now().Add(patience), func() error {
+	d.awaitStatus("a repair that waits", func(r api.SwarmReport) bool { return r.AwaitingHandover == 1 })
+	before(t, time.Now().Add(waitLimit), func() error {
 		if got := want(t, done, "purge", "--dir", d.networkDir()); !strings.Contains(got.stdout.String(), sl.Entry.CID.String()) {
-			return fmt.Errorf("the leftover shelf is not shown: %v", got)
+			return fmt.Errorf("the stray shelf is not shown: %v", got)
 		}
 		return nil
 	})
 	want(t, done, "purge", "--dir", d.networkDir(), "--yes")
-	d.awaitStatus("the repair", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 && r.AwaitingHandover == 0 })
+	d.awaitStatus("the repair", func(r api.SwarmReport) bool { return r.SlotsLost == 0 && r.AwaitingHandover == 0 })
 	want(t, done, "verify", "--config", d.Config, f.CID)
 }

@@ -11,10 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
 func TestARemovedKeepersKeyIsRefusedEverywhere(t *testing.T) {
@@ -33,25 +34,25 @@ func TestARemovedKeepersKeyIsRefusedEverywhere(t *testing.T) {
 	check(t, err)
 	keeperKey, err := config.LoadKey(keeperDir)
 	check(t, err)
-	nodes := []wire.Peer{{ID: keeperKey.ID(), Addr: loopback(port)}}
+	nodes := []rpc.Peer{{ID: keeperKey.ID(), Addr: loopback(port)}}
 	for i := range 4 {
 		host, err := config.LoadKey(config.NthDir(hostsDir, i))
 		check(t, err)
-		nodes = append(nodes, wire.Peer{ID: host.ID(), Addr: loopback(port + 4 + i)})
+		nodes = append(nodes, rpc.Peer{ID: host.ID(), Addr: loopback(port + 4 + i)})
 	}
 	// Only keepers may order a probe, and both roles answer one.
-	caller := wiretest.Client(t, key)
-	wantFromAll := func(when string, code wire.Code, nodes ...wire.Peer) {
+	caller := rpctest.Client(t, key)
+	wantFromAll := func(when string, code rpc.Code, nodes ...rpc.Peer) {
 		t.Helper()
 		for _, node := range nodes {
-			if _, err := wire.Probe.Do(t.Context(), caller, node, wire.ProbeRequest{}); wire.CodeOf(err) != code {
+			if _, err := api.PingProbe.Do(t.Context(), caller, node, api.PingProbeRequest{}); rpc.CodeOf(err) != code {
 				t.Fatalf("%s, %v answered %v, want %q", when, node, err, code)
 			}
 		}
 	}
-	awaitListening := func(nodes ...wire.Peer) {
+	awaitListening := func(nodes ...rpc.Peer) {
 		for _, node := range nodes {
-			before(t, time.Now().Add(patience), func() error {
+			before(t, time.Now().Add(waitLimit), func() error {
 				conn, err := net.Dial("tcp", node.Addr)
 				if err != nil {
 					return fmt.Errorf("%v: %w", node, err)
@@ -63,14 +64,14 @@ func TestARemovedKeepersKeyIsRefusedEverywhere(t *testing.T) {
 	wantFromAll("once it was added", "", nodes...)
 
 	want(t, done, "keeper", "remove", "--dir", admin, "keeper-2")
-	wantFromAll("once it was removed", wire.Denied, nodes...)
+	wantFromAll("once it was removed", rpc.Denied, nodes...)
 
 	stopKeeper()
 	stopHosts()
 	check(t, os.RemoveAll(config.DataDir(keeperDir)))
 	start(t, "host", hostsDir)
 	awaitListening(nodes[1:]...)
-	wantFromAll("after the hosts restarted with no keeper", wire.Denied, nodes[1:]...)
+	wantFromAll("after the hosts restarted with no keeper", rpc.Denied, nodes[1:]...)
 }
 
 func TestAGroupKeepsItsCodeWhenTheNetworkChangesIt(t *testing.T) {
@@ -84,11 +85,11 @@ func TestAGroupKeepsItsCodeWhenTheNetworkChangesIt(t *testing.T) {
 	d.put(files[1])
 	lost := d.holders(files[0])[0]
 	d.kill(lost)
-	before(t, time.Now().Add(patience), func() error {
-		reports := lines[wire.FileReport](t, want(t, done, "stat", "--json", "--config", d.Config, files[0].CID, files[1].CID))
+	before(t, time.Now().Add(waitLimit), func() error {
+		reports := lines[api.FileReport](t, want(t, done, "stat", "--json", "--config", d.Config, files[0].CID, files[1].CID))
 		for i, code := range [][2]int{{2, 5}, {3, 4}} {
 			r := reports[i]
-			if r.K != code[0] || r.N != code[1] || r.State != "whole" || slices.ContainsFunc(r.Slots, func(s wire.SlotReport) bool { return s.Host.String() == lost.ID }) {
+			if r.K != code[0] || r.N != code[1] || r.State != "whole" || slices.ContainsFunc(r.Slots, func(s api.SlotReport) bool { return s.Host.String() == lost.ID }) {
 				return fmt.Errorf("want %d of %d, repaired: %+v", code[0], code[1], r)
 			}
 		}

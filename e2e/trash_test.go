@@ -12,35 +12,36 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
 func (d dev) networkDir() string { return filepath.Join(d.Dir, "network") }
 
-func (d dev) awaitStatus(what string, ok func(wire.SwarmReport) bool) {
+func (d dev) awaitStatus(what string, ok func(api.SwarmReport) bool) {
 	d.t.Helper()
-	before(d.t, time.Now().Add(patience), func() error {
+	before(d.t, time.Now().Add(waitLimit), func() error {
 		got := want(d.t, done, "status", "--json", "--config", d.Config)
-		if !ok(lines[wire.SwarmReport](d.t, got)[0]) {
+		if !ok(lines[api.SwarmReport](d.t, got)[0]) {
 			return fmt.Errorf("status does not show %s: %v", what, got)
 		}
 		return nil
 	})
 }
 
-func (d dev) peerOf(node *swarm.Node) wire.Peer {
+func (d dev) peerOf(node *swarm.Node) rpc.Peer {
 	id, err := identity.ParseID(node.ID)
 	check(d.t, err)
-	return wire.Peer{ID: id, Addr: node.Addr.String()}
+	return rpc.Peer{ID: id, Addr: node.Addr.String()}
 }
 
 func (d dev) usageOf(node *swarm.Node) shelf.Usage {
@@ -52,16 +53,16 @@ func (d dev) usageOf(node *swarm.Node) shelf.Usage {
 // thief has a keeper's key, and a host of its own for each index.
 type thief struct {
 	key    *identity.Self
-	client *wire.Client
-	hosts  []wire.Peer
+	client *rpc.Client
+	hosts  []rpc.Peer
 }
 
 func newThief(d dev, key *identity.Self, hosts int) *thief {
-	th := &thief{key: key, client: wiretest.Client(d.t, key)}
-	welcome, err := wire.Hello.Do(d.t.Context(), th.client, d.peerOf(d.Keepers()[0]), wire.None{})
+	th := &thief{key: key, client: rpctest.Client(d.t, key)}
+	welcome, err := api.Hello.Do(d.t.Context(), th.client, d.peerOf(d.Keepers()[0]), rpc.None{})
 	check(d.t, err)
 	for range hosts {
-		self, listener := identity.NewAnyone(key.Trust().Network()), wiretest.Listen(d.t)
+		self, listener := identity.NewAnyone(key.Trust().Network()), rpctest.Listen(d.t)
 		_, err := self.Trust().Adopt(welcome.Set)
 		check(d.t, err)
 		node, err := host.New(host.Config{Self: self, DataDir: d.t.TempDir(), Addr: listener.Addr().String()})
@@ -69,22 +70,22 @@ func newThief(d dev, key *identity.Self, hosts int) *thief {
 		var running sync.WaitGroup
 		running.Go(func() { _ = node.Run(d.t.Context(), listener) })
 		d.t.Cleanup(running.Wait)
-		th.hosts = append(th.hosts, wire.Peer{ID: self.ID(), Addr: listener.Addr().String()})
+		th.hosts = append(th.hosts, rpc.Peer{ID: self.ID(), Addr: listener.Addr().String()})
 	}
 	return th
 }
 
 // rob has a host hand all its shelves over to the thief's, which copy them first.
-func (th *thief) rob(ctx context.Context, victim wire.Peer) error {
-	holdings, err := wire.Inventory.Do(ctx, th.client, victim, wire.None{})
+func (th *thief) rob(ctx context.Context, victim rpc.Peer) error {
+	holdings, err := api.Inventory.Do(ctx, th.client, victim, api.InventoryRequest{})
 	for _, held := range holdings {
-		d, describeErr := wire.Describe.Do(ctx, th.client, victim, held.Shelf)
+		d, describeErr := api.Describe.Do(ctx, th.client, victim, held.Shelf)
 		label, _ := d.Label.Peek()
 		own, successor := label, th.hosts[held.Shelf.Index]
 		own.Host = successor.ID
-		_, openErr := wire.OpenShelf.Do(ctx, th.client, successor, identity.Sign(th.key, own))
-		_, copyErr := wire.CopySlots.Do(ctx, th.client, successor, wire.CopyOrder{Shelf: held.Shelf, Places: d.Places, From: victim})
-		_, dropErr := wire.DropShelf.Do(ctx, th.client, victim, identity.Sign(th.key, wire.Drop{Label: label, Successor: &successor}))
+		_, openErr := api.OpenShelf.Do(ctx, th.client, successor, identity.Sign(th.key, own))
+		_, copyErr := api.CopySlots.Do(ctx, th.client, successor, api.CopyOrder{Shelf: held.Shelf, Places: d.Places, From: victim})
+		_, dropErr := api.DropShelf.Do(ctx, th.client, victim, identity.Sign(th.key, api.Drop{Label: label, Successor: &successor}))
 		err = errors.Join(err, describeErr, openErr, copyErr, dropErr)
 	}
 	return err
@@ -100,7 +101,7 @@ func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 	key, err := config.LoadKey(filepath.Join(d.networkDir(), "keeper-2"))
 	check(t, err)
 	th, away := newThief(d, key, 4), d.holders(files[3])[0]
-	before(t, time.Now().Add(patience), func() (err error) {
+	before(t, time.Now().Add(waitLimit), func() (err error) {
 		for _, victim := range d.Hosts() {
 			if robErr := th.rob(t.Context(), d.peerOf(victim)); len(d.usageOf(victim).Shelves) > 0 {
 				err = fmt.Errorf("%v still has shelves: %v", victim, robErr)
@@ -114,25 +115,25 @@ func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 		return err
 	})
 
-	d.awaitStatus("a surge of drops, and the losses", func(r wire.SwarmReport) bool {
+	d.awaitStatus("a surge of drops, and the losses", func(r api.SwarmReport) bool {
 		return r.DropSurge && r.SlotsLost > 0 && strings.Contains(strings.Join(r.Warnings, "\n"), "holdfast untrash")
 	})
 	d.kill(away)
 	want(t, done, "keeper", "remove", "--dir", d.networkDir(), "keeper-2")
 	want(t, done, "untrash", "--dir", d.networkDir())
-	d.awaitStatus("an empty trash", func(r wire.SwarmReport) bool { return !r.DropSurge })
+	d.awaitStatus("an empty trash", func(r api.SwarmReport) bool { return !r.DropSurge })
 	for _, f := range files {
-		before(t, time.Now().Add(patience), func() error { return f.Check(&run(t, "get", "--config", d.Config, f.CID).stdout) })
+		before(t, time.Now().Add(waitLimit), func() error { return f.Check(&run(t, "get", "--config", d.Config, f.CID).stdout) })
 	}
 
 	check(t, away.Restart())
-	before(t, time.Now().Add(patience), func() error {
+	before(t, time.Now().Add(waitLimit), func() error {
 		if log, err := os.ReadFile(away.LogFile()); !strings.Contains(string(log), "brought shelves back from the trash") {
 			return fmt.Errorf("the host that was away has not obeyed (%v):\n%s", err, log)
 		}
 		return nil
 	})
-	d.awaitStatus("every slot back", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 })
+	d.awaitStatus("every slot back", func(r api.SwarmReport) bool { return r.SlotsLost == 0 })
 	d.get(files...)
 }
 
@@ -142,16 +143,16 @@ func (d dev) abandon(f load.File) (holder *swarm.Node) {
 	operator, err := config.LoadClient(d.Config)
 	check(d.t, err)
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
-	parcel, err := rogue.Pack(code, f)
+	encoded, err := rogue.Pack(code, f)
 	check(d.t, err)
 	c := rogue.New(operator.Self, operator.Keepers)
 	defer c.Close()
-	ticket, err := c.Offer(d.t.Context(), parcel)
+	ticket, err := c.Offer(d.t.Context(), encoded)
 	check(d.t, err)
-	check(d.t, c.Send(d.t.Context(), ticket, parcel, 1))
-	challenge := wire.Challenge{Offsets: []int64{ticket.ID.Offset}}
+	check(d.t, c.Send(d.t.Context(), ticket, encoded, 1))
+	challenge := api.Challenge{Offsets: []int64{ticket.ID.Offset}}
 	challenge.Shelf.Group = ticket.ID.Group
-	_, err = wire.Verify.Do(d.t.Context(), c.Client, ticket.Hosts[0], challenge)
+	_, err = api.Verify.Do(d.t.Context(), c.Client, ticket.Hosts[0], challenge)
 	check(d.t, err)
 	return d.Node(ticket.Hosts[0].ID.String())
 }
@@ -171,7 +172,7 @@ func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 	if got := want(t, failed, "host", "leave", "--dir", leaver.Dir); !strings.Contains(got.stderr.String(), "1 shelf cannot be handed over: "+shelf.Name(d.usageOf(leaver).Shelves[0])) {
 		t.Fatal(got)
 	}
-	d.awaitStatus("the leftover shelf", func(r wire.SwarmReport) bool { return r.Leftovers == 1 && r.StuckLeftovers == 1 })
+	d.awaitStatus("the stray shelf", func(r api.SwarmReport) bool { return r.Strays == 1 && r.StuckStrays == 1 })
 	at := slices.IndexFunc(d.Hosts(), func(h *swarm.Node) bool { _, err := d.slotOn(h, small, 0); return err == nil })
 	if at < 0 || d.Hosts()[at] == first {
 		t.Fatal("the small file's slot was not handed over")
@@ -180,9 +181,9 @@ func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 
 	want(t, usage, "purge", "--dir", d.networkDir(), "--yes")
 	type line struct {
-		Host             string
-		CIDs             []string
-		Leftover, Purged bool
+		Host          string
+		CIDs          []string
+		Stray, Purged bool
 	}
 	wantLines := func(purged bool, got *outcome) error {
 		all := lines[line](t, got)
@@ -193,7 +194,7 @@ func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 		}
 		return nil
 	}
-	before(t, time.Now().Add(patience), func() error { return wantLines(false, want(t, done, "purge", "--json", "--dir", d.networkDir())) })
+	before(t, time.Now().Add(waitLimit), func() error { return wantLines(false, want(t, done, "purge", "--json", "--dir", d.networkDir())) })
 	_, err := d.slotOn(successor, small, 0)
 	check(t, err)
 
@@ -202,6 +203,6 @@ func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 		t.Error("the purged slot is still there")
 	}
 	want(t, done, "host", "leave", "--dir", leaver.Dir)
-	d.awaitStatus("no leftover shelf", func(r wire.SwarmReport) bool { return r.Leftovers == 0 })
+	d.awaitStatus("no stray shelf", func(r api.SwarmReport) bool { return r.Strays == 0 })
 	want(t, done, "verify", "--config", d.Config, stored[0].CID)
 }

@@ -11,15 +11,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/volunteer"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
 )
 
 func (d dev) invitation() string { return filepath.Join(d.Dir, "network", "invitation.txt") }
@@ -27,7 +27,7 @@ func (d dev) invitation() string { return filepath.Join(d.Dir, "network", "invit
 // awaitReport returns the first status of a host that is ok.
 func awaitReport(t *testing.T, dir string, ok func(volunteer.Report) bool) (r volunteer.Report) {
 	t.Helper()
-	before(t, time.Now().Add(patience), func() error {
+	before(t, time.Now().Add(waitLimit), func() error {
 		got := want(t, done, "host", "status", "--json", "--dir", dir)
 		if r = lines[volunteer.Report](t, got)[0]; !ok(r) {
 			return fmt.Errorf("not the status wanted: %v", got)
@@ -37,7 +37,7 @@ func awaitReport(t *testing.T, dir string, ok func(volunteer.Report) bool) (r vo
 	return r
 }
 
-func standing(s wire.Standing) func(volunteer.Report) bool {
+func standing(s api.Standing) func(volunteer.Report) bool {
 	return func(r volunteer.Report) bool { return r.Account != nil && r.Account.Standing == s }
 }
 
@@ -56,18 +56,21 @@ func TestLeaving(t *testing.T) {
 	if r := awaitReport(t, leaver.Dir, warns("too few other hosts")); r.Safe || r.Account.Seats == 0 {
 		t.Fatalf("%+v", r)
 	}
+	if got := want(t, failed, "host", "leave", "--timeout", "1ms", "--dir", leaver.Dir); !strings.Contains(got.stderr.String(), "no progress") {
+		t.Fatal(got)
+	}
 	want(t, done, "host", "leave", "--cancel", "--dir", leaver.Dir)
-	awaitReport(t, leaver.Dir, standing(wire.Good))
+	awaitReport(t, leaver.Dir, standing(api.Good))
 
-	// The wish is taken while it is stopped, and holds after a crash.
+	// The request is taken while it is stopped, and holds after a crash.
 	d.kill(leaver)
-	if r := awaitReport(t, leaver.Dir, standing(wire.Silent)); !strings.Contains(r.Why, "back within 30s") {
+	if r := awaitReport(t, leaver.Dir, standing(api.Silent)); !strings.Contains(r.Why, "back within 30s") {
 		t.Errorf("it is silent because %q", r.Why)
 	}
 	want(t, done, "host", "leave", "--no-wait", "--dir", leaver.Dir)
 	awaitReport(t, leaver.Dir, warns("the host is not running"))
 	check(t, leaver.Restart())
-	awaitReport(t, leaver.Dir, standing(wire.Leaving))
+	awaitReport(t, leaver.Dir, standing(api.Leaving))
 
 	start(t, "host", t.TempDir(), "--join", d.invitation(), "--listen", fmt.Sprint("127.0.0.1:", freePorts(1)))
 	if r := lines[volunteer.Report](t, want(t, done, "host", "leave", "--json", "--dir", leaver.Dir))[0]; !r.Safe {
@@ -85,7 +88,7 @@ func TestAHostThatCannotBeCalledIsToldWhatToDo(t *testing.T) {
 	// Too long a path for a socket's name.
 	dir, listen := filepath.Join(t.TempDir(), strings.Repeat("deep", 30)), fmt.Sprint("127.0.0.1:", port)
 	stop := start(t, "host", dir, "--join", d.invitation(), "--listen", listen, "--advertise", "127.0.0.1:1", "--link", "80mbit", "--up", "8mbit")
-	before(t, time.Now().Add(patience), func() error { _, err := os.Stat(filepath.Join(dir, "socket")); return err })
+	before(t, time.Now().Add(waitLimit), func() error { _, err := os.Stat(filepath.Join(dir, "socket")); return err })
 	r := awaitReport(t, dir, warns(fmt.Sprint("cannot call this host at 127.0.0.1:1. What to do: check that --advertise leads to this machine's TCP port ", port)))
 	if r.Account != nil || r.Running.Up.Limit != 1e6 || r.Running.Down.Limit != 1e7 {
 		t.Errorf("%+v, %+v", r, r.Running)
@@ -94,7 +97,7 @@ func TestAHostThatCannotBeCalledIsToldWhatToDo(t *testing.T) {
 	stop()
 	start(t, "host", dir, "--advertise", "")
 	awaitReport(t, dir, func(r volunteer.Report) bool {
-		return standing(wire.Good)(r) && len(r.Warnings) == 0 && r.Running.Addr == listen
+		return standing(api.Good)(r) && len(r.Warnings) == 0 && r.Running.Addr == listen
 	})
 }
 
@@ -121,7 +124,7 @@ func TestVerifyNamesTheSlotsThatFail(t *testing.T) {
 	verify(notFound, someFiles(22, 10)[0].CID)
 	want(t, denied, "verify", "--config", filepath.Join(d.Dir, "network", "reader.toml"), files[1].CID)
 
-	// With two hosts down, the third cannot mend its slot behind the test's back.
+	// With two hosts down, the third cannot repair its slot behind the test's back.
 	hosts := d.holders(files[2])
 	d.kill(hosts[0])
 	if got := verify(failed, files[2].CID)[0]; got.Proved != 3 || got.Unproved[0].Host != hosts[0].ID {
@@ -144,14 +147,14 @@ func TestLoweringTheSpaceShedsJustEnough(t *testing.T) {
 		more := someFiles(seed, slices.Repeat([]int64{2 << 20}, 4)...)
 		d.put(more...)
 		files, host = append(files, more...), d.Hosts()[0]
-		held = awaitReport(t, host.Dir, standing(wire.Good))
+		held = awaitReport(t, host.Dir, standing(api.Good))
 	}
 
 	const largestShelf = 1<<20 + 100<<10 // a file this large has a group to itself
 	space := held.Used * 3 / 4
 	check(t, host.RestartAs(swarm.WithFlag(host.Argv, "--space", fmt.Sprint(space))))
 	r := awaitReport(t, host.Dir, func(r volunteer.Report) bool {
-		return r.Space == space && r.Used <= space && standing(wire.Good)(r) && r.Account.Seats == r.Shelves && len(r.Warnings) == 0
+		return r.Space == space && r.Used <= space && standing(api.Good)(r) && r.Account.Seats == r.Shelves && len(r.Warnings) == 0
 	})
 	if slack := space / 8; r.Used-r.Trash < space-slack-largestShelf {
 		t.Errorf("it had %d bytes in %d shelves, and kept only %d in %d", held.Used, held.Shelves, r.Used-r.Trash, r.Shelves)
@@ -193,7 +196,7 @@ func TestAHostThatServesNobodyIsFoundThoughNobodyReads(t *testing.T) {
 		d.put(someFiles(seed, 2<<20)...)
 	}
 	mask.Behave(liar.Conduct{Vice: liar.Trickle})
-	awaitReport(t, host.Dir, func(r volunteer.Report) bool { return r.Account != nil && r.Account.Convictions > 0 })
+	awaitReport(t, host.Dir, func(r volunteer.Report) bool { return r.Account != nil && r.Account.FailedReads > 0 })
 }
 
 func TestAHostIsWarnedTwiceBeforeItIsBanned(t *testing.T) {
@@ -212,19 +215,19 @@ func TestAHostIsWarnedTwiceBeforeItIsBanned(t *testing.T) {
 	for i, lie := range shelves[:2] {
 		mask.Behave(liar.Conduct{Vice: liar.Forge, Groups: []group.ID{lie.Group}})
 		r := awaitReport(t, host.Dir, warns(fmt.Sprintf("given wrong bytes %d time", i+1)))
-		if r.Account.Standing == wire.Banned || r.Account.BanAt != 3 {
+		if r.Account.Standing == api.Banned || r.Account.BanAt != 3 {
 			t.Fatalf("%+v", r.Account)
 		}
-		before(t, time.Now().Add(patience), func() error {
+		before(t, time.Now().Add(waitLimit), func() error {
 			log, err := os.ReadFile(host.LogFile())
-			if warning := fmt.Sprintf(`will ban it; test its memory and disk" strikes=%d ban_at=3`, i+1); !strings.Contains(string(log), warning) {
+			if warning := fmt.Sprintf(`will ban it; test its memory and disk" lies=%d ban_at=3`, i+1); !strings.Contains(string(log), warning) {
 				return fmt.Errorf("the log lacks %q (%v):\n%s", warning, err, log)
 			}
 			return nil
 		})
 	}
 	mask.Behave(liar.Conduct{Vice: liar.Forge})
-	if r := awaitReport(t, host.Dir, standing(wire.Banned)); !strings.Contains(r.Why, "join again in a new folder") {
+	if r := awaitReport(t, host.Dir, standing(api.Banned)); !strings.Contains(r.Why, "join again in a new folder") {
 		t.Errorf("it is banned because %q", r.Why)
 	}
 }

@@ -1,100 +1,141 @@
 # Journal
 
-One file for each decision: the problem and how we knew, what was tried and its figures, what failed, and our wrong guesses.
-[docs/results.md](../docs/results.md) has the figures that the system reaches now.
+There is one entry for each design decision. Each opens with the problem, the options, the choice and a figure. Then it gives every option that
+was tried, with its measurements, what failed, and our wrong guesses. [docs/results.md](../docs/results.md) has the figures that the system reaches now.
 
-## The five that shape the system
-| | |
-|---|---|
-| [Repair must be cheap in bytes](repair-must-be-cheap-in-bytes.md) | the code, and no scheduler, decides whether a region heals in 30 minutes |
-| [Files share host sets](files-share-host-sets.md) | groups and shelves, so that a storm is a million moves and not a billion |
-| [The shelves are the archive](the-shelves-are-the-archive.md) | the catalog can be lost, and made again from the hosts |
-| [etcd holds only what needs agreement](etcd-holds-only-what-needs-agreement.md) | and each keeper derives the rest |
-| [Covering for a host is not accusing it](covering-is-not-accusing.md) | silence moves slots, and only wrong bytes ban |
+## Start here
+Twelve decisions shape the system. The first five are its structure, the next four keep anyone's word from destroying a file, and the last
+three are how we know that it works.
 
-## Staying right
-| | |
+| entry | in short |
 |---|---|
-| [Checking the promises](promise-check.md) | the check, every bug that it found, and where it was wrong itself |
-| [What a lost catalog forgets](what-a-lost-catalog-forgets.md) | its liars, and whose turn it was |
-| [A keeper with an old disk](keeper-with-an-old-disk.md) | catching up before it votes or answers |
-| [False entries, and lists that fork](false-entries-and-forked-lists.md) | look-ups come in pages, and revocations are merged |
-| [The slot's format](slot-format.md) | one tree, two chains of trust |
-| [Changing a shelf in place](changing-a-shelf-in-place.md) | what a power cut may leave behind |
-| [When a client stops waiting](when-a-client-stops-waiting.md) | telling slow from dead |
-| [Fetches that timed out](fetches-that-timed-out.md) | with most slots sound: what a starved client did with the time |
+| [Repair must be cheap in bytes](repair-must-be-cheap-in-bytes.md) | The erasure code, and no scheduler, decides whether a lost region heals in 30 minutes. The links allow 20 with ours, and 84 with Reed-Solomon. |
+| [Files share sets of hosts, and repair moves whole shelves](files-share-host-sets.md) | A storm is then 1.2 million decisions instead of 72 million. |
+| [etcd holds only what needs agreement](etcd-holds-only-what-needs-agreement.md) | etcd cannot hold 60 million files, so each keeper derives its own index from packing lists. |
+| [The catalog can be rebuilt from the shelves](the-shelves-are-the-archive.md) | Keepers that have lost every disk get the catalog back from the hosts, by code that runs all the time. |
+| [Silence moves slots, and only wrong bytes ban](covering-is-not-accusing.md) | A slow host and a liar look alike, so replacing a slot and blaming its host are separate decisions. |
+| [A host keeps what it has proved](a-host-keeps-what-it-has-proved.md) | No packing list, upload or rebuild can free or overwrite a proved slot. |
+| [A host gives up a shelf only after challenging its successor](a-host-hands-its-shelf-over.md) | A keeper's word alone cannot make a host drop a shelf. |
+| [The client checks a store for itself](the-client-checks.md) | A store is not acknowledged on a keeper's word alone. |
+| [A keeper checks a complaint by reading from the host itself](a-keeper-reads-for-itself.md) | Keys are free, so no vote of hosts can ban another host. |
+| [`status` watches how old the proofs and losses are](watching-the-result.md) | The causes of a stalled repair cannot all be listed, so `status` watches the result. |
+| [Checking the promises from outside, by the bytes on the disks](promise-check.md) | An outside checker compares what clients were told with the bytes on the disks. Every bug that it found is here. |
+| [A simulator that replays](a-simulator-that-replays.md) | The real nodes run under a seeded scheduler, so every failure can be run again exactly. |
 
-## Never destroying a file
-| | |
-|---|---|
-| [A host keeps what it has proved](a-host-keeps-what-it-has-proved.md) | no list, upload or rebuild frees a proved slot |
-| [A host hands its shelf over](a-host-hands-its-shelf-over.md) | it challenges its successor itself |
-| [The trash, and the ways out of it](the-trash-and-the-ways-out.md) | a week's life, `untrash` and `purge` |
-| [The network's key signs a set](the-network-signs-a-set.md) | of keepers, codes and the deadline |
-| [Packing lists follow the shelves](lists-follow-the-shelves.md) | a list only grows |
-| [Waiting for hosts, counted by seats](waiting-for-hosts-by-seats.md) | when a keeper may say `not_found` again |
-| [The client checks](the-client-checks.md) | its own acknowledgement, and what that costs |
-| [A keeper reads for itself](a-keeper-reads-for-itself.md) | no ban on other hosts' word |
-| [A pause in bans](a-pause-in-bans.md) | when too many come in a day |
-| [Writing off a slot](writing-off-a-slot.md) | only on bytes that a keeper has checked |
-| [No second draw](no-second-draw.md) | an operator cannot choose its hosts |
-| [A label earns its share](a-label-earns-its-share.md) | and no more |
-| [Removing a stored file](removing-a-stored-file.md) | `put --remove`, and lists that are cut |
-| [Getting round the hosts' guards](getting-round-the-hosts-guards.md), [attacks by strangers](attacks-by-strangers.md) | what reviewers broke in all of that, and the mends |
+## Terms
+The product's words are in the [glossary](../README.md#glossary), and its timers, such as the beat, the grace and the period, are in
+[docs/architecture.md](../docs/architecture.md#timers). The journal also uses these:
 
-## Never stalling in silence
-| | |
+| term | meaning |
 |---|---|
-| [Watching the result](watching-the-result.md) | the oldest proof and the oldest loss |
-| [A keeper gives up its work](a-keeper-gives-up-its-work.md) | when it cannot do it |
-| [Errors that were dropped](errors-that-were-dropped.md) | and what each now means |
-| [When all keepers are cut off](when-all-keepers-are-cut-off.md) | hosts as witnesses, drawn by seats |
-| [Whose failure a move is](whose-failure-a-move-is.md) | claims, back-offs and slow hosts |
-| [Health belongs to a root](health-belongs-to-a-root.md) | `stat` and `verify` beside a false copy |
-| [What a stranger can cost a keeper](what-a-stranger-can-cost-a-keeper.md) | pings, joins and calls are bounded |
-| [Breaking each thing that a keeper needs](breaking-what-a-keeper-needs.md) | 26 breaks under load, and the two that get no answer |
-| [What an operator can use up](what-an-operator-can-use-up.md) | quotas, admission and waits |
+| the target | the size that we design for: 40,000 hosts on 100 Mbit/s, 60 million files and 2 PB |
+| the brief | the requirements that the project began with |
+| a bar | a figure that we set out to reach |
+| a storm; the calm | the repair that follows the loss of a region, 5% of the hosts; the time before that loss |
+| heal time | the longest that any slot takes from its loss until a new host has proved it, often given as a share of the deadline |
+| weight | how much each host holds in a storm, in deadlines of its link's traffic. *True weight* is the target's |
+| a drill | a test or benchmark on a whole swarm: see [docs/drill.md](../docs/drill.md) |
+| a seed | one run with random faults, named by the number that they are drawn from |
+| the checker | what compares a run's record with the promises. Names such as `repaired` and `not-robbed` are [its checks](../docs/promises.md) |
+| to trickle; to stall | to send so slowly that a reader gets nothing in time; to answer pings, but not challenges |
+| a probe | a read or a ping that tests a host. A *routine* probe is a read that no complaint has caused |
+| a strike | an offence of sending wrong bytes, which the code calls a lie. Three ban a host |
+| a session | a keeper's lease in etcd. A keeper without one does no work |
+| the recovery scan | the time after the catalog may have lost writes, in which keepers collect the hosts' inventories before they repair |
 
-## Simulating
-| | |
+An entry describes the code as it was then, so it may name files that have since moved. Its opening says if a later decision replaced it.
+
+## Recovering from a lost or old catalog
+| entry | in short |
 |---|---|
-| [A simulator that replays](a-simulator-that-replays.md) | the real nodes, under a seeded scheduler |
-| [Hostile actors in the simulator](hostile-actors-in-the-simulator.md) | hosts in league, operators and a stolen key |
-| [Faults of machines](faults-of-machines.md) | and a judge that watches the trash and `status` |
-| [Tests on fake time](tests-on-fake-time.md) | the same rigs, with no real clock |
-| [What the simulator found](what-the-simulator-found.md) | each failure, its cause and its mend |
+| [A keeper that restarts with an old or empty disk](keeper-with-an-old-disk.md) | It catches up before it votes or answers. |
+| [Reading who had a seat from a signed assignment](a-shelf-keeps-its-assignment.md) | One pure function gives each seat to the highest assignment. |
+| [Packing lists follow the shelves, and only grow](lists-follow-the-shelves.md) | A file that k shelves prove joins its list at any time. |
+| [When a keeper may say `not_found` after losing its catalog](waiting-for-hosts-by-seats.md) | Keepers first hear from the hosts of nine tenths of the seats. |
+| [What a lost catalog forgets](what-a-lost-catalog-forgets.md) | Bans, offences and the schedule of challenges, and the bugs that came of forgetting them. |
+
+## Formats and disks
+| entry | in short |
+|---|---|
+| [The format of a slot](slot-format.md) | Stripes, the Merkle tree, and what a proof holds. |
+| [Formats that can grow](formats-that-can-grow.md) | Numbered fields, unknown rows, and a network's ID that is not its key. |
+| [Changing a shelf in place, safely across power cuts](changing-a-shelf-in-place.md) | The order of writes, tested by a power cut at each. |
+| [Making `put --remove` safe](removing-a-stored-file.md) | A file is deleted only once its ID is on a synced list and nobody is writing it. |
+
+## Hostile hosts, operators and keepers
+| entry | in short |
+|---|---|
+| [The network's key signs the set of keepers, the code and the deadline](the-network-signs-a-set.md) | A removed keeper can give no more orders. |
+| [The trash, `untrash` and `purge`](the-trash-and-the-ways-out.md) | A week in which to undo an attack. |
+| [One table of offences and one probe, but not one limiter](one-table-and-one-probe.md) | What was merged, and what had to stay apart. |
+| [Bans pause when there are too many in a day](a-pause-in-bans.md) | A bug cannot ban the whole swarm. |
+| [Writing off a wrongly encoded slot](writing-off-a-slot.md) | Only on bytes that a keeper has checked. |
+| [An operator cannot choose a file's hosts by trying again](no-second-draw.md) | Hosts follow from a secret of the keepers. |
+| [A region's limit on seats follows its share of the machines](a-label-earns-its-share.md) | Inventing regions wins no more seats. |
+| [`stat` and `verify` must tell a true copy from a false one](health-belongs-to-a-root.md) | Anyone can store other bytes under a content ID. |
+| [Many false entries under one content ID, and revocation lists that diverge](false-entries-and-forked-lists.md) | Look-ups come in pages, and revocations are merged. |
+| [Bounding what a stranger can cost a keeper](what-a-stranger-can-cost-a-keeper.md) | Pings, joins and calls have one budget. |
+| [Bounding what an operator can use up](what-an-operator-can-use-up.md) | Quotas, tickets and waits. |
+| [Seven reviews that attacked the hosts' protections](getting-round-the-hosts-guards.md) | What each reviewer broke, and the fixes. |
+| [Attacks by hosts and operators on the rules for lists, bans and recovery](attacks-by-strangers.md) | Twelve attacks that worked, and those that did not. |
+
+## Keeping repair going
+| entry | in short |
+|---|---|
+| [A keeper that cannot work gives its share to the others](a-keeper-gives-up-its-work.md) | A full disk or constant restarts no longer stop a keeper's share of the repairs. |
+| [A keeper that falls behind queues its challenges, and reports the lag](a-keeper-that-falls-behind.md) | It refuses stores, and does not blame hosts for its own delay. |
+| [When all keepers are cut off from most hosts](when-all-keepers-are-cut-off.md) | Hosts must confirm a large loss. |
+| [A failed rebuild backs off the host, and not the shelf](whose-failure-a-move-is.md) | False claims to be rebuilding, and slow sources. |
+| [Bounding how long lying rebuilders can delay a repair](a-turn-for-each-shelf.md) | The number of hosts that are tried doubles as time passes. |
+| [A file that cannot be rebuilt must not delay the rest of its shelf](a-hole-and-its-neighbours.md) | The rebuilder leaves a hole and goes on. |
+| [A review of every ignored error](errors-that-were-dropped.md) | What each means, and where it is reported now. |
+| [Breaking each thing that a keeper needs](breaking-what-a-keeper-needs.md) | Three reviews that broke keepers under load, and what `status` said. |
 
 ## Healing fast
-| | |
+| entry | in short |
 |---|---|
-| [The regenerating code](regenerating-code.md) | and what it costs in processor time |
-| [Choosing sources](choosing-sources.md) | whom a reader or a rebuilder asks, and when it asks another |
-| [Sharing a link](sharing-a-link.md) | between proofs, readers, stores and repair; and measuring a limit that nobody gave |
-| [Admitting stores](admitting-stores.md) | a link counts only as far as its host has shelves to help with; and what age does to that |
-| [Healing a region](healing-a-region.md) | all of it tuned together: every run of two attempts, and why both missed |
-| [One more helper](one-more-helper.md) | what at last brought a region inside its bar, and what it costs |
-| [A hole and its neighbours](a-hole-and-its-neighbours.md) | a file that cannot be rebuilt must not hold up its shelf |
-| [Slow links for the storm](storm-links.md) | how the benchmark is made honest on one machine |
-| [The storm on real machines](storm-on-real-machines.md) | 100 machines, real delay and slow disks: just past the deadline |
+| [The regenerating code, without inverting a matrix](regenerating-code.md) | What the code costs in processor time. |
+| [Choosing whom to read from](choosing-sources.md) | Which hosts a reader or rebuilder asks, and when it asks another. |
+| [Which rules for asking a spare host are needed](hedging-rules.md) | Each special case of `gather` was switched off in turn, and most turned out to be needed. |
+| [Sharing a host's link between proofs, reads, stores and repair](sharing-a-link.md) | Fair queueing, and measuring a link whose speed nobody gave. |
+| [Admitting stores only while the swarm could still heal in time](admitting-stores.md) | The forecast of heal time, and what a swarm's age does to it. |
+| [Healing a lost region: two attempts that missed the bar](healing-a-region.md) | Every run of both attempts, and why they missed. |
+| [Rebuilding from 16 helpers instead of 15](one-more-helper.md) | What brought a region inside its bar, and what that costs. |
+| [Emulating slow links for the storm on one machine](storm-links.md) | How the benchmark's links are capped. |
+| [The storm on real machines](storm-on-real-machines.md) | 100 machines, real delay and slow disks: just past the deadline. |
 
 ## Scale and speed
-| | |
+| entry | in short |
 |---|---|
-| [A catalog of a million groups](a-catalog-of-a-million-groups.md) | the index holds leads, and the lists hold the truth |
-| [Finding a file](finding-a-file.md) | an index that is only appended to, and five times the look-ups |
-| [What a proof costs a keeper](what-a-proof-costs-a-keeper.md) | not mostly hashing; eight keepers that are really busy; and why starved ones kept each other down |
-| [A keeper that falls behind](a-keeper-that-falls-behind.md) | proof lag, and refusing stores for it |
-| [A month in the capacity model](a-month-in-the-simulator.md) | 40,000 hosts, with the real planner |
-| [Small files share a ticket](small-files-share-a-ticket.md) | one upload, sync and challenge for many |
-| [Where the processor goes](where-the-processor-goes.md) | copies, system calls and waking 40 processes |
-| [What a round trip showed](far-links.md) | crowds, restores and dying hosts, 60 ms away |
-| [The transport](transport.md) | one call at a time, on the caller's goroutine |
+| [Fitting a catalog of a million groups into one keeper](a-catalog-of-a-million-groups.md) | Disk, memory and the rate of writes. |
+| [An index of files without a database](finding-a-file.md) | An index that is only appended to, and five times the look-ups. |
+| [Saving a keeper's copy of the catalog without Pebble](saving-the-mirror.md) | A checksummed log. |
+| [What a proof costs a keeper, and what more keepers add](what-a-proof-costs-a-keeper.md) | Copying cost nearly as much as hashing, and overloaded keepers lost their sessions. |
+| [A month of 40,000 hosts in the capacity model](a-month-in-the-simulator.md) | What weeks of churn do to placement and repair. |
+| [Small files share a ticket](small-files-share-a-ticket.md) | One upload, sync and challenge for many files. |
+| [Where the processor time of stores and fetches goes](where-the-processor-goes.md) | Copies, system calls and waking 40 processes. |
+| [The transport: HTTP/1.1 over mutual TLS, with our own pool of connections](transport.md) | Dead connections and hostile peers. |
+| [What a round trip of 60 ms showed](far-links.md) | Crowds, restores and dying hosts. |
+| [When a client gives up on a slow host or keeper](when-a-client-stops-waiting.md) | Telling slow from dead. |
+| [Fetches that timed out with most slots sound](fetches-that-timed-out.md) | Five causes, all in the client. |
+
+## Testing, and the shape of the code
+| entry | in short |
+|---|---|
+| [What the simulator found](what-the-simulator-found.md) | Each failure, its cause and its fix. |
+| [Undo each fix, and see whether a random seed fails](undoing-the-fixes.md) | Which bugs random seeds catch, and which escape. |
+| [Colluding hosts and a stolen key in the simulator](hostile-actors-in-the-simulator.md) | A seeded lie for every call. |
+| [Simulating failures of disks and machines, and checking the trash and `status`](faults-of-machines.md) | Thirteen more kinds of fault, and four more checks. |
+| [Making the simulator faster](a-faster-simulator.md) | An idle keeper does less, and cryptography is done once. |
+| [One record and one checker for every drill](one-drill.md) | The same storm on processes, on machines and in the simulator. |
+| [Tests on fake time](tests-on-fake-time.md) | The same tests, with no real clock. |
+| [The keeper as a set of services](the-keeper-as-services.md) | Folders, services and timers, with checksums to show that nothing else changed. |
 
 ## For people
-| | |
+| entry | in short |
 |---|---|
-| [A volunteer's host](a-volunteers-host.md) | what it tells its owner, and how it is found |
-| [The dashboard](a-dashboard-that-costs-little.md) | costs little, and does not flatter |
+| [What a volunteer's host tells its owner, and how it is found](a-volunteers-host.md) | Standing, addresses behind NAT, traffic, and when it is safe to leave. |
+| [A dashboard that is cheap for keepers, and hides no problem](a-dashboard-that-costs-little.md) | The keeper computes a summary. |
 
 ## The baseline
 The tag `baseline`, commit `8c4fe251f4e3cf14f6bfab2a2b93d679d04f0ad8`, is the first whole version: Reed-Solomon 8 of 24, and no link scheduler.
@@ -102,14 +143,14 @@ Today's `drill` times it with `--holdfast`.
 
 `drill storm --true-weight --link 1200kbit`: 100 hosts and a deadline of 3 minutes, on four-core machines.
 
-| seed | heal time | of the deadline | wire bytes a lost byte | fetch p99 against calm | restore, of its link | honest hosts robbed | host memory |
+| seed | heal time | of the deadline | wire bytes a lost byte | fetch p99 against calm | restore, of its link | honest hosts that lost shelves | host memory |
 |---|---|---|---|---|---|---|---|
 | 4 | 1,490 s | 8.28 | 17.1 | 51× | 0.38 | 15, of 2,414 slots | 88 MiB |
 | 5 | 1,359 s | 7.55 | 16.1 | 64× | 0.37 | 8, of 1,880 slots | 76 MiB |
 | 6 | 1,112 s | 6.18 | 13.9 | 49× | 0.44 | 9, of 1,019 slots | 74 MiB |
 
-Reed-Solomon's floor is about 8.6 bytes a lost byte. The rest is the baseline's own waste: its storm feeds itself, as slow hosts
-lose their shelves and rebuilds are abandoned. So a ratio against it flatters the regenerating code by 1.6 to 2.
+Reed-Solomon's floor is about 8.6 bytes a lost byte. The rest is the baseline's own waste: slow hosts lose their shelves and
+rebuilds are abandoned, which makes more repair. So a ratio against it overstates the gain of the regenerating code by a factor of 1.6 to 2.
 
 `drill files`, on a 32-core machine that had other work, so trust the processor times more than the rates:
 

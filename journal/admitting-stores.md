@@ -1,18 +1,24 @@
-# Admitting stores
+# Admitting stores only while the swarm could still heal in time
+
+- **Problem.** Keepers refuse stores once a storm would not heal in time, but their forecast ignored that an old swarm's hosts are unevenly full.
+- **Options.** Add a fitted allowance for waste; or count each host's link only as far as the shelves that it holds let it help.
+- **Choice.** The second, which has no constant to fit. `holdfast plan` models the same ageing.
+- **Figure.** For an aged swarm of 2 PB the forecast went from 21 minutes to about 26, where the capacity model (`drill model`) heals in
+  26.5 to 29.7.
 
 ## The problem
-Keepers refuse a store once the brief's storm would not heal in time. The forecast divided the lost bytes by all the hosts' links.
-For the target it said 21 minutes at any age, while the simulator took 22 on the first day and 27 to 30 from the fifth on. So it would
-admit a fifth more than an aged swarm can heal, and empty hosts made room at once.
+Keepers refuse a store once a storm of 5% of the hosts would not heal in time. The forecast divided the lost bytes by all the hosts' links.
+For the target it said 21 minutes at any age, while the capacity model took 22 on the first day and 27 to 30 from the fifth on. So it would
+admit a fifth more than an aged swarm can heal, and new, empty hosts counted as capacity at once, though they have nothing to send.
 
 ## The options
 | | |
 |---|---|
 | Raise the forecast's allowance for waste, until the aged target comes out right | By arithmetic, `drill storm --true-weight` is already forecast at 0.86 of its deadline, as proofs take a tenth of its links. It would refuse every store, though its hosts are equally full and it has no age to allow for |
-| **Count a link only as far as its host's shelves let it help** | A rebuild asks 15 of 23, so a host that is asked every time sends 23/15 of its part of the shelves, and no more. That has no constant to fit, and changes nothing where hosts are equally full |
+| **Count a link only as far as its host's shelves let it help** | A rebuild asks 15 of the group's other 23 hosts, so a host that is asked every time sends 23/15 of its part of the shelves, and no more. That has no constant to fit, and changes nothing where hosts are equally full |
 
 ## What it gives
-`drill simulate --hosts 2000 --days 15.2 --storm-every 5 --seed 2`, with `--groups` and `--space` in proportion to the target's.
+`drill model --hosts 2000 --days 15.2 --storm-every 5 --seed 2`, with `--groups` and `--space` in proportion to the target's.
 Each cell is the forecast and then the heal time, in minutes. One run each; the last was stopped after its third storm.
 
 | as if | day 0 | day 5 | day 10 | day 15 | forecast after the last storm |
@@ -29,14 +35,16 @@ So the target is admitted, after a storm too, and an aged swarm is full at about
 exponential, as hosts leave at random. A host fills in proportion to the weight that the real `placement.Weigh` gives it, at the one pace
 at which all hosts together hold all shelves. The keepers' own function then says what such hosts could send. No constant is fitted.
 
-**The rate of churn cancels.** Twice as much makes hosts half as old, and deals them twice the shelves a day. I had expected a curve.
+**The rate of churn makes no difference.** Twice as much makes hosts half as old, and gives them twice the shelves a day. I had expected a curve.
 
-**The size of the swarm does not.** My first model gave 24 minutes for any number of hosts, and 1,000 simulated ones gave 29. A leaver's 600
-shelves are dealt out at once, and a host takes one at a time. Among 1,000 hosts, then, most get one whatever their weight, and the old never
-stop filling: with 300 hosts the fullest held seven times the mean. So a host's odds in a deal are now 1 - exp(-draws × weight).
+**The size of the swarm does.** My first model gave 24 minutes for any number of hosts, and 1,000 simulated ones gave 29. A leaver's 600
+shelves are handed out at once, and a host takes one at a time. Among 1,000 hosts, then, most get one whatever their weight, and the old
+never stop filling: with 300 hosts the fullest held seven times the mean. So a host's chance of getting one of a leaver's shelves is now 1 -
+exp(-draws × weight).
 
-The keepers' forecast in minutes, with 25 groups for each host, from four mean stays on. `drill simulate --seed 1 --keepers 1 --slow-share 0`, against
-`plan --shelf-size 240MB`. A range is of three storms, a mean stay apart. The old `plan` said 17.9 for all, and the new takes disks never to fill.
+The keepers' forecast in minutes, with 25 groups for each host, once the swarm is four times as old as a host's mean stay.
+`drill model --seed 1 --keepers 1 --slow-share 0`, against `plan --shelf-size 240MB`. A range is of three storms, a mean stay apart. The old
+`plan` said 17.9 for all, and the new takes disks never to fill.
 
 | hosts | links | disks | churn of 3% a day | 10% | 30% | `plan` |
 |---|---|---|---|---|---|---|
@@ -51,13 +59,14 @@ The keepers' forecast in minutes, with 25 groups for each host, from four mean s
 | 10,000 | within a doubling | 2 TB | | | 24.1 | 24.2 |
 | 10,000 | the same, and 5% slow | 300 GB | | | 24.4 | 25.5, with `--link 96mbit` |
 
-It is a tenth too hopeful at 2,000 hosts, and up to a quarter too gloomy where links vary most and disks are small. It leaves out that some leavers hold more than
-others, and that fast hosts take two shelves at a time. For the target it gives 24 minutes and 2.37 PB, or 2.27 with the slow hosts.
+`plan` is a tenth too optimistic at 2,000 hosts, and up to a quarter too pessimistic where links vary most and disks are small. It leaves out
+that some leavers hold more than others, and that fast hosts take two shelves at a time. For the target it gives 24 minutes and 2.37 PB, or
+2.27 with the slow hosts.
 
 ## What it leaves
-- It is for an average region. The simulator's differ by a tenth in what they hold, and a storm took up to 3.3 minutes longer than
+- The forecast is for an average region. The model's regions differ by a tenth in what they hold, and a storm took up to 3.3 minutes longer than
   forecast, so at the limit some are late. A margin that covered this would refuse the target after a storm.
-- A swarm that was filled to its limit when young passes it as it ages. `status` then shows the overrun, but only more hosts mend it.
-- New hosts count as they fill. The forecast looks a hundredth of all shelves ahead, so that stores go on where they would land mostly
-  on empty hosts, and so shorten the heal time. A few new hosts must first get shelves from those that leave.
-- It was compared with the simulator alone. No real swarm has been aged.
+- A swarm that was filled to its limit when young passes it as it ages. `status` then shows the overrun, but only more hosts cure it.
+- New hosts count as they fill. The forecast is made as if a hundredth more shelves had been placed, so that stores go on where they would
+  land mostly on empty hosts, and so shorten the heal time. A few new hosts must first get shelves from those that leave.
+- It was compared with the model alone. No real swarm has been aged.

@@ -1,12 +1,18 @@
-# Files share host sets
+# Files share sets of hosts, and repair moves whole shelves
+
+- **Problem.** With each of 60 million files placed alone, a storm would need 40,000 catalog writes a second. etcd does 11,000.
+- **Options.** Place each file alone; compute hosts from the content ID; pack files into one coded object; or code files alone and place
+  them together.
+- **Choice.** The last. A *group* is n hosts and the files that share them, like a placement group in Ceph. Repair moves one host's whole shelf.
+- **Figure.** A storm is 1.2 million decisions instead of 72 million.
 
 ## The problem
 60 million files of 24 slots are 1.44 billion placements. Made one by one, they take 11 GB of host numbers alone, and a
 storm is 72 million separate decisions, each with its own look-up, 8 or 15 small reads, a proof and a write to the
-catalog: 40,000 a second for half an hour. Three etcd members did 11,000 conditional writes a second in our trial.
+catalog: 40,000 a second for half an hour. Three etcd members did 11,000 conditional writes a second in our experiment.
 
 ## Options
-| option | decisions in a storm | odds of losing any file if 15% go at once | trouble |
+| option | decisions in a storm | odds of losing any file if 15% go at once | drawback |
 |---|---|---|---|
 | each file placed alone | 72 million | 7e-2 | as above |
 | hosts computed from the content ID (a ring) | none to store | as above | every join moves data; a host can choose its files by choosing its key |
@@ -28,11 +34,12 @@ that dies leaves a gap, which is punched out when the group is sealed.
 rebuilds in a twentieth of the deadline, and a 48th of what a typical host holds, with a floor of 2 MiB. Without the last
 rule a young swarm would have all its files in one group, on 24 hosts.
 
-**Limits follow the network's shape, never its load** (`placement.Tightest`). A move waits for a host that keeps the
-limits if any exists, however busy it is.
+**The limits on seats for each machine and region follow the network's shape, never its load** (`placement.Tightest`). A move waits for a
+host that keeps the limits if any exists, however busy it is.
 
-**A group that was placed under loose limits is placed again** (`repair.Misplaced`). At first it was not, so the oldest files of a
-network, stored when it had three machines, would have stayed on those until churn moved them. Nothing is written down: whether a
-seat is one too many follows from the record and today's limits, so a keeper walks its groups once in a move's time, and copies one shelf of each
-at a time, after all other work. It waits until the limits have held for six hours. The price is that a host which changes its region
-label can have a seat in each of its groups drawn again. The last seated goes, so that costs an older holder nothing.
+**A group that was placed under loose limits is placed again** (`repair.Misplaced`). At first it was not, so the oldest files of a network,
+stored when it had three machines, would have stayed on those until churn moved them. Nothing is written down: whether a seat exceeds a
+limit follows from the record and today's limits, so a keeper walks its groups once in the time allowed for a move, and copies one shelf of
+each at a time, after all other work. It waits until the limits have held for six hours. The price is that a host which changes its region
+label can have a seat in each of its groups drawn again. The host that was seated last is the one that moves, so such a change costs an
+older holder nothing.

@@ -1,4 +1,9 @@
-# Finding a file without a database
+# An index of files without a database
+
+- **Problem.** With 60 million files a keeper made 5,700 look-ups a CPU-second, against a bar of 30,000, and any failed read emptied its index.
+- **Options.** Full locations in Pebble; prefixes in memory; a hash table in a file; or appended rows with sorted, immutable runs of prefixes.
+- **Choice.** The last, in some 800 lines of our own, with a cheaper way to name a file's hosts.
+- **Figure.** 32,700 look-ups a CPU-second at full size on one machine, and 15,500 on a slower one.
 
 ## The problem
 With 60 million files a keeper made 5,700 look-ups a CPU-second, against a bar of 30,000: 33 µs each. At a fifth of that size a
@@ -11,13 +16,14 @@ descriptors for a moment would throw away 6.5 GiB, and could then fail to open a
 ## Options for the index
 | | |
 |---|---|
-| whole places in Pebble, so one read | [tried before](a-catalog-of-a-million-groups.md): 13 GiB. One read is still 19 µs or more |
-| leads in memory | half a GiB that grows with files. Not tried |
+| full locations in Pebble, so one read | [tried before](a-catalog-of-a-million-groups.md): 13 GiB. One read is still 19 µs or more |
+| prefix entries (8 bytes of a content ID, and where to find its row) in memory | half a GiB that grows with files. Not tried |
 | a hash table in a file | one read, but it is written in place. A lost or zeroed page reads as a miss, and a miss becomes `not_found`. It must also be grown. Not tried |
-| **rows that are only appended, and sorted runs of leads** | chosen: 5 µs. A run is never changed, has a checksum on each block, and can be made again from the rows |
+| **rows that are only appended, and sorted runs of prefix entries** | chosen: 5 µs. A run is never changed, has a checksum on each block, and can be made again from the rows |
 
-The cost is some 800 lines of our own, where a mistake could say `not_found` of a stored file. So its tests cut the power at
-every write, spoil each kind of file in four ways, and give it the runs of another history. Pebble still keeps the saved mirror.
+The cost is some 800 lines of our own, where a mistake could say `not_found` of a stored file. So its tests cut the power at every write,
+spoil each kind of file in four ways, and give it runs that belong to another history of the catalog. Pebble kept the saved mirror
+[for a while longer](saving-the-mirror.md).
 
 ## Each step
 `drill scale catalog`, on three or four cores of a machine whose load was 75 to 150. Single runs.
@@ -36,7 +42,7 @@ by half on the other. What is left is a quarter garbage collection, a quarter th
 ## What it costs elsewhere
 - The index takes 7.1 GiB of disk where it took 6.5, since each row names its group.
 - An ordinary look-up may give a host's address and standing as they were up to two seconds ago. A fresh one, and an order to
-  rebuild, still ask the catalog. So does a look-up that meets a host which the view lacks or has for silent.
+  rebuild, still ask the catalog. So does a look-up that meets a host which the keeper's cached view lacks or shows as silent.
 - A keeper's index from before this change is not read. It is fetched from the shelves again.
 
 ## Wrong guesses

@@ -1,14 +1,16 @@
-# Health belongs to a root
+# `stat` and `verify` must tell a true copy from a false one
 
-**Problem.** Any operator can store other bytes under a file's content ID. With the true copy lost, `stat` said `whole` and `verify` passed.
-**Options.** Sample more; trust an ID that has one root; have keepers check each root; know the root, or else read the whole file.
-**Choice.** The last. `put --json` records the root, and a copy under any other root is read in full and encoded again.
-**Figure.** A 64 MiB copy with one wrong byte passed `verify` 20 times of 20. It now passes none.
+- **Problem.** Any operator can store other bytes under a file's content ID. With the true copy lost, `stat` said `whole` and `verify` passed.
+- **Options.** Sample more; trust an ID that has one root (the hash that commits to a stored copy's slots); have keepers check each root;
+  know the root, or else read the whole file.
+- **Choice.** The last. `put --json` records the root, and a copy under any other root is read in full and encoded again.
+- **Figure.** A 64 MiB copy with one wrong byte passed `verify` 20 times of 20. It now passes none.
 
 ## How we knew
 A reviewer stored a file with one byte changed, under the true content ID and tree, and deleted the true copy's shelves. `get` failed, as it
-should. But `stat` reported the healthiest entry under the ID, and `verify` read one stripe of 256. Proofs show that hosts have what was stored
-under a root. Nothing short of reading ties that root to the content ID: a slot's tree and the file's tree hash the same bytes at different positions.
+should. But `stat` reported the healthiest entry under the ID, and `verify` read one stripe of 256. Proofs show that hosts have what was
+stored under a root. Nothing short of reading ties that root to the content ID: a slot's tree and the file's tree hash the same bytes at
+different positions.
 
 ## Options
 | option | why not |
@@ -20,11 +22,11 @@ under a root. Nothing short of reading ties that root to the content ID: a slot'
 | **the root in the JSON line; else a full read** | chosen |
 
 ## What it costs
-`verify` of a plain list, or of a bare ID, now downloads each file, where it read 256 KiB. `verify --json` prints a list that has the roots, so that
-is paid once. `--proofs-only` refuses to run without roots, since it could pass a false copy.
+`verify` of a plain list, or of a bare ID, now downloads each file, where it read 256 KiB. `verify --json` prints a list that has the roots,
+so that is paid once. `--proofs-only` refuses to run without roots, since it could pass a false copy.
 
-`stat` reads nothing unless an ID has several roots. Then it reads them, the healthiest first, until one is genuine. A keeper cannot tell, so it lists
-the roots and reports on the one that is worst off, and the dashboard says that it does not know.
+`stat` reads nothing unless an ID has several roots. Then it reads them, the healthiest first, until one is genuine. A keeper cannot tell,
+so it lists the roots and reports on the one that is worst off, and the dashboard says that it does not know.
 
 ## Not covered
 `stat` of an ID whose only root is false reports that root's health, unless the catalog may lack a root. `verify` does not pass it.

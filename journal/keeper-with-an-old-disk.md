@@ -1,4 +1,10 @@
-# A keeper with an old disk
+# A keeper that restarts with an old or empty disk
+
+- **Problem.** Raft assumes that a disk never forgets. Given old disks, plain etcd crashed, or served only 100 of 200 acknowledged writes.
+- **Options.** Handle the crash; remove the member and add it again; or replace its data before etcd starts.
+- **Choice.** At every start a member first copies the database from a working quorum. If there is none, the most complete log founds a new
+  cluster.
+- **Figure.** All 172,145 acknowledged writes survived 638 foundings and 574 joins. With a million groups, an empty member serves after 7.6 s.
 
 ## The problem
 A keeper may come back with an old copy of its disk, or none, and must catch up before it votes, with no help from a
@@ -15,38 +21,38 @@ ran three times and was looked at after 4 s.
 | two empty disks, one member running | both refused to start, every time; no quorum |
 | all killed; one old disk and one that lagged start 1.5 s before the third | **served 100 of the 200 acknowledged writes**, every time; the third, which had them all, did not answer |
 
-So it wedges, or it silently loses writes that only a minority's disks had forgotten.
+So plain etcd either stops working, or it silently loses writes that only a minority's disks had forgotten.
 
 ## Options
-Only the last was built. The others fell on paper, so they have no figures.
+Only the last was built. The others were rejected by reasoning, so they have no figures.
 
 - **Restart from the disk and handle the panic.** Does nothing for the last row.
 - **Remove the old member, add a learner, promote it; `force-new-cluster` when there is no quorum.** This is etcd's own
   advice, and was our first plan. Each rejoin is three changes of membership, with a crash possible between any two. And
   it shrinks the vote: of five members, two that rejoin at once leave three voters, so two can commit, while the other
-  three are a majority that may found a rival. After `force-new-cluster` one member commits alone until the rest are
+  three are a majority that may found a rival cluster. After `force-new-cluster` one member commits alone until the rest are
   promoted. Both need more rules to be safe.
 - **Never change the membership; replace the disk before etcd starts.** Chosen. The idea is that of recovery in
   Viewstamped Replication: a replica that may have forgotten takes no part until a quorum without it has told it the state.
 
 ## The choice
-Every start is treated as one from an old disk. The member begins *idle* and asks the others how they are. The policy
-is one pure function, `decide` in `internal/quorum`.
+Every start is treated as one from an old disk. The member begins *idle* and asks the others for their state. The policy
+is one pure function, `decide` in `internal/keeper/catalog/quorum`.
 
 **If a quorum is at work, join it.** One of its members commits an empty entry and then sends its database. That entry
 was proposed after we stopped, so the database is past everything that we ever acknowledged, and the leader's idea of our
 log cannot be ahead of the new one. We lay it out as a snapshot, write a log to match, and start under our old member ID.
 
-**If none is, the best log founds a new cluster.** It takes a majority of idle members. The best log is chosen as raft
-would, by last term and then index, and keeps its uncommitted tail. The others copy it. An idle member draws a *ticket*,
-which lasts as long as its disk is untouched, and may follow only an invitation that names it; so it joins one founding
-at most, and never one that it has voted in before. All members are voters from the first moment, so two clusters cannot
-both have a majority. A member left running without a quorum stops when it sees that the others need it.
+**If none is, the best log founds a new cluster.** It takes a majority of idle members. The best log is chosen as raft would, by last term
+and then index, and keeps its uncommitted tail. The others copy it. An idle member draws a nonce, which lasts as long as its disk is
+untouched, and may follow only an invitation that names that nonce; so it joins one founding at most, and never one that it has voted in
+before. All members are voters from the first moment, so two clusters cannot both have a majority. A member left running without a quorum
+stops when it sees that the others need it.
 
-A majority waits a fifteenth of the deadline (2 to 30 s) for the rest, since they may have the best disk. Past that it
-goes on, and if its own disks were old the catalog has gone back in time, which the shelves must then put right. So each
-founding has a new cluster ID, a lone keeper's too. The catalog begins a new generation whenever it sees one, before any
-keeper gets a session.
+A majority waits a fifteenth of the deadline (2 to 30 s) for the rest, since they may have the best disk. Past that it goes on, and if its
+own disks were old the catalog has gone back in time, and must be [corrected from the shelves](the-shelves-are-the-archive.md). So each
+founding has a new cluster ID, a lone keeper's too. The catalog begins a new generation whenever it sees one, before any keeper gets a
+session.
 
 ## What it costs
 A copy of the database at every start. `BenchmarkRestart`: three members in one process, loopback, records of 24 seats,
@@ -72,8 +78,8 @@ own now, which fails without it.
 
 ## Wrong guesses
 - One try at the empty entry, with a growing timeout, seemed enough. But the keeper that restarts is often the old leader,
-  and a proposal sent to a dead leader vanishes. Such joins took 5 s. Tries now overlap, four to an election.
-- A client hung up on any member that was slow to answer a probe. That broke a bulk load on a busy machine, and would
+  and a proposal sent to a dead leader vanishes. Such joins took 5 s. Tries now overlap, four in each election timeout.
+- A client hung up on any member that was slow to answer a health check. That broke a bulk load on a busy machine, and would
   have kept a large catalog from ever crossing a slow link. Now only silence, or "no leader", counts.
 - With a lease of 2 s, the floor for short deadlines, a badly overloaded machine made sessions lapse about a second after
   they began. A renewal was two round trips, after a pause; it is now one, at once. Sessions will still lapse when etcd

@@ -1,12 +1,19 @@
 # The regenerating code, without inverting a matrix
 
+- **Problem.** The regenerating code cuts repair traffic from 8 bytes a byte to 1.875, but decoding it naively inverts a matrix of up to 64
+  × 64 for each set of hosts.
+- **Options.** One large matrix by elimination; or three rounds of interpolation, applied by coefficient, by matrix or in tiles.
+- **Choice.** Three rounds of interpolation, in tiles of at most 10 × 10.
+- **Figure.** Decoding 256 KiB from a fresh set of hosts takes 131 µs instead of 382. A store costs about 0.3 CPU-seconds a gigabyte more
+  than with Reed-Solomon.
+
 ## The problem
 [Repair must be cheap in bytes](repair-must-be-cheap-in-bytes.md), so we want the product-matrix code: 1.875 bytes moved
 for each byte rebuilt, where Reed-Solomon moves 8. Its price is arithmetic. A stripe is 64 symbols rather than 8, so taken
 as a plain linear code it does eight times the work for each byte, and to decode it inverts a matrix of up to 64 × 64.
 
 That inversion cannot be cached away. A reader takes whichever 8 of 24 hosts answer first, there are 735,471 such sets, and
-a small file uses its set for a single stripe. Our first trial, before there was a product, read a stripe with all its data
+a small file uses its set for a single stripe. Our first prototype, before there was a product, read a stripe with all its data
 blocks missing at 0.7 GB/s. That is 1.4 of the 3.5 CPU-seconds a gigabyte that a whole fetch may take.
 
 "The default code" here has 15 helpers. It [now has 16](one-more-helper.md).
@@ -33,11 +40,12 @@ includes planning. (With one block lost there are only 128 sets, so at 8-of-24 a
 
 Tiles win because the library uses GFNI only up to that size, even though we must add up their results ourselves. They lose
 when there is little to multiply, since each takes a microsecond or two to set up. So we use **tiles, set up on first need,
-unless a matrix's output is under 4 KiB**. In a second run that took the fifth column from 38 to 18, and the same case at
+unless a matrix's output is under 4 KiB**. In a second run, that rule took the fifth column from 38 to 18, and the same case at
 16-of-48 from 191 to 48. The last 64 plans are kept, for the stripes of a large file.
 
 ## What we have
-From that second run, on a busier machine (`go test ./internal/erasure -bench .`). GB/s on one core, data in cache.
+From that second run, on a busier machine (`go test ./internal/format/erasure -bench .`). GB/s on one core, data in cache. *rs* is
+Reed-Solomon, *msr* the regenerating code, and GFNI a processor's instructions for finite fields.
 
 | | rs 8-of-24 | msr 8-of-24, d=15 | the same without GFNI | msr 8-of-24, d=19 | rs 16-of-48 | msr 16-of-48, d=31 |
 |---|---|---|---|---|---|---|

@@ -1,8 +1,14 @@
 # Repair must be cheap in bytes
 
+- **Problem.** When a region of 2,000 hosts is lost, 300 TB must be rebuilt within 30 minutes over links of 100 Mbit/s.
+- **Options.** Plain copies, Reed-Solomon codes of several widths, or a regenerating code.
+- **Choice.** A regenerating code of 8 of 24, which reads 1.875 bytes for each byte rebuilt, where Reed-Solomon reads 8.
+- **Figure.** The links then allow healing in 20 minutes, against 84 with Reed-Solomon.
+- **Since then.** The default has [16 helpers](one-more-helper.md), not 15.
+
 ## The problem
 A region of 2,000 hosts takes 300 TB with it, and the other 38,000 have 30 minutes and 100 Mbit/s each to make it again.
-We knew from arithmetic, before there was any code, that the code decides this and no scheduler can. The *floor* is the
+We knew from arithmetic, before we wrote anything, that the erasure code decides this and no scheduler can. The *floor* is the
 lost bytes, times the bytes read for each byte rebuilt, over the sum of the surviving links (`repair.Floor`; its test
 holds two of the rows below).
 
@@ -24,7 +30,7 @@ minutes rules that out.
 
 ## The choice
 8 of 24, with a product-matrix regenerating code as the goal. It is the only row that heals inside the deadline and
-keeps every file through a loss three times the brief's storm.
+keeps every file through a loss three times as large as that region.
 
 Reed-Solomon 8 of 24 was built first, so that there is an honest baseline to measure against. Its storm is in
 [README.md](README.md). The format was fixed for both codes at once: a block is a row of equal symbols, of which

@@ -1,12 +1,19 @@
-# Sharing a link
+# Sharing a host's link between proofs, reads, stores and repair
+
+- **Problem.** Under a plain rate limit, repair traffic delayed everything else. In a light storm the p99 of fetches rose tenfold, and an
+  honest host lost a slot.
+- **Options.** Strict priorities or weighted fair queueing. Where the volunteer gives no limit, search for the link's speed or measure it.
+- **Choice.** Weighted fair queueing in small pieces, paced just under the link's speed. An unknown speed is measured from the kernel's
+  counts while a queue stands.
+- **Figure.** On a saturated link of 1.5 Mbit/s the median ping went from 1,735 ms to 79, and repair kept 78% of the upload.
 
 ## The problem
-The first version had a plain rate limit: first come, first served, at 100% of the limit, in chunks of 64 KiB. In a light
-storm (40 hosts on 1.5 Mbit/s, Reed-Solomon) fetch p99 rose to 10 times calm, and an honest host lost a slot. Headers
-were not counted, so the real queue stood in the kernel, where a proof waits behind everything.
+The first version had a plain rate limit: first come, first served, at 100% of the limit, in chunks of 64 KiB. In a light storm (40 hosts on
+1.5 Mbit/s, Reed-Solomon) fetch p99 rose to 10 times calm, and an honest host lost a slot. Packet headers were not counted against the
+limit, so the real queue formed in the kernel, where a proof waits behind everything.
 
 ## How it was measured
-`BenchmarkStorm` in `internal/link` caps one host both ways with `tc htb` (1,500-byte packets, BBR, a queue of 250 ms, or
+`BenchmarkStorm` in `internal/host/link` caps one host both ways with `tc htb` (1,500-byte packets, BBR, a queue of 250 ms, or
 1 s at 1.5 Mbit/s). The host sends to 16 rebuilders and pulls 32 streams from 16 helpers, while it is pinged and asked for
 8 KiB three times a second. Each figure is one run of 30 s after 20 s, on a machine that others kept at a load of 40 to
 100, so small differences are noise. There is no delay on the path, as this kernel has no `netem`.
@@ -30,47 +37,48 @@ of 1.2 s against 7.3 s, a heal time of 52 s against 57 s, and no slot taken from
 calm, from about 50 fetches, and the aim is 2.
 
 ## The choices
-**Weights, not priorities.** Five lanes share each direction by fair queueing, so none starves and none leaves the link
-idle. A fixed weight cannot give a read most of the link *and* leave repair most of it under heavy reads. So reads have
-credit: they take about four fifths for up to 11 s, and then fall back to their floor. A read's first 32 KiB have a lane of their own.
+**Weights, not priorities.** Five classes of traffic share each direction by fair queueing, so none starves and none leaves the link idle. A
+fixed weight cannot give a read most of the link *and* leave repair most of it under heavy reads. So reads may burst: they take about four
+fifths of the link for up to 11 s, and then fall back to their guaranteed share. A read's first 32 KiB are a class of their own.
 
-**Small pieces.** A chunk holds 1 Mbit/s for half a second. Calls are now cut into 4 ms of link, and at least two packets.
+**Small pieces.** A chunk of 64 KiB occupies a link of 1 Mbit/s for half a second. Calls are now cut into pieces that take 4 ms of the link,
+and are at least two packets long.
 
 **Count what the kernel counts.** My first guess was one acknowledgement for two packets, 2.3%. The kernel showed 5.2% at
 1.5 Mbit/s, 3.2% at 10 and 1.9% at 100, because each pause after a piece costs one more. Together with part-filled packets
-that ate the whole margin: the wire ran at 99.9%, and a queue that had once formed never drained. They are charged to the
+that used up the whole margin: the wire ran at 99.9%, and a queue that had once formed never drained. Acknowledgements are charged to the
 *other* direction, which on a 4 / 40 link is a large part of the upload.
 
 **Narrow receive windows on slow links.** Reading slowly holds a sender back only once its window is full, so all windows
-together are a burst. At 10 Mbit/s the median ping was 135 ms with the system's windows and 62 ms with 15 ms of link each;
+together are a burst. At 10 Mbit/s the median ping was 135 ms with the system's windows and 62 ms with windows of 15 ms of link each;
 in a later, gentler set-up 24 ms with 15 ms and 1 ms with 5. Too narrow fails too: windows of two packets got only 65% of
 1.5 Mbit/s. They are now 8 ms and at least three packets, and from 65 Mbit/s up they are left to the system.
 `TCP_NOTSENT_LOWAT` is set so that paced bytes do not pile up and leave later; its gain was not measured apart.
 
 ## What did not help
-What remains is the download's queue at 1.5 Mbit/s, where 32 windows of three packets are already 0.7 s of link. Each trial
-had the mean of that queue as its figure, against 240 to 335 ms without it:
+What remains is the download's queue at 1.5 Mbit/s, where 32 windows of three packets are already 0.7 s of link. The table gives the mean of
+that queue under each idea, against 240 to 335 ms with none of them:
 
 | idea | queue |
 |---|---|
-| pay for a window before sending the request that will fill it | 322 to 432 ms |
+| charge a window to the pacer before sending the request that will fill it | 322 to 432 ms |
 | serve the streams in random order, as their windows might be opening in step | 304 ms |
 | let a stream read one, two or four windows at a turn | 179 to 212 ms, but at 100 Mbit/s short calls slipped through unpaced |
 | Reno instead of BBR (on top of the first idea) | 428 ms |
 | charge 3%, 5% or 8% more for each byte received | 84, 62, 28 ms |
 
 I had looked for bursts, and the cause was once more a wire at 99 to 100%: a window that is mostly shut gets probed, and its
-data resent. The 3% stayed.
+data resent. I kept the extra charge of 3%.
 
 ## Finding a limit that nobody gave
-This was a search, by raises and cuts. It has been [replaced](#measuring-it-instead).
+Our first method was a search, which raised and cut the pacer's rate. It has been [replaced](#measuring-it-instead).
 
-A rate alone cannot tell a full link from a slow peer, so the sign is a queue that stands. Until one does, nothing is paced.
+A rate alone cannot tell a full link from a slow peer, so the sign of a full link is a standing queue. Until there is one, nothing is paced.
 
-I first timed a TCP handshake to a keeper, which gives the two directions' queues as one sum. The host cut both and raised
-them one at a time. That passed its simulation and failed on the kernel: the innocent direction was cut again with each
-queue in the other, and stayed at 5% to 70% of its link. Now the keeper tells the time, which splits the sum, and each
-direction has a simple search of its own. The handshake remains as a check that the delay is not a wait for a CPU.
+I first timed a TCP handshake to a keeper, which gives the two directions' queues as one sum. The host cut both and raised them one at a
+time. That passed its simulation and failed on the kernel: the direction that was not congested was cut again whenever the other had a
+queue, and stayed at 5% to 70% of its link. Then we had the keeper reply with its clock's time, which splits the sum into two one-way
+delays, and each direction has a simple search of its own. The handshake remains as a check that the delay is not a wait for a CPU.
 
 | Mbit/s, not told (30 s, after 25) | found, % up / down | repair, % up / down | ping, ms: median / p95 |
 |---|---|---|---|
@@ -84,8 +92,9 @@ fast ones, and gave up on each rebuild before it could end. It now goes by the l
 healed in 0.87 of the deadline (one run, on a later build), with fetch p99 at 5.8 times calm. Giving the limit is still better.
 
 On a slow link the search overshot. A test failed in one run of five under the race detector, which shuffles goroutines that wake at the
-same simulated instant. At 1 Mbit/s a queue counts only from 66 ms, and 3% too much adds 30 ms in a trial of a second. So a raise that was
-too much was proved, and doubled twice, up to 1.14 of the link. In simulation, on 100 links of 1 to 1.2 Mbit/s that began at different moments:
+same simulated instant. At 1 Mbit/s a queue counts only from 66 ms, and 3% too much adds 30 ms in a test of a second. So a raise that went
+too far seemed safe, and the step was doubled twice, up to 1.14 of the link. In simulation, on 100 links of 1 to 1.2 Mbit/s that began at
+different moments:
 
 | | mean delay, ms: median / worst | share of the link, median |
 |---|---|---|
@@ -98,7 +107,7 @@ too much was proved, and doubled twice, up to 1.14 of the link. In simulation, o
 
 I had expected gentler raises to help. They keep the link longer at a rate just too high, where the queue creeps up unnoticed.
 
-We took the best of the simulation, and it was a mistake. In `drill storm --true-weight --unconfigured`, with 5% gone at once:
+We took the variant that did best in the simulation, and it was a mistake. In `drill storm --true-weight --unconfigured`, with 5% gone at once:
 
 | | stores acknowledged (bar 0.25) | heal time |
 |---|---|---|
@@ -107,14 +116,17 @@ We took the best of the simulation, and it was a mistake. In `drill storm --true
 | raises stay small | 0.39 | 1.44 |
 | only near the rate that failed (abe6951) | 0.48, **0.14** | 1.52, 1.33 |
 
-We kept the last row on the strength of its first run, and its second showed that nothing was mended.
+We kept the last row on the strength of its first run, and its second showed that nothing was fixed.
 
 ## Measuring it instead
-Only then did we log what the hosts were finding. **The search was wrong both ways.** In the calm, a burst was enough to earn a raise, and no queue stood
-to refute it: the median host reported 1.41 times its link, so keepers would have admitted far more than they could heal. In the storm it sat at 0.86 to 0.91, between cuts. There the forecast
-was about 2m55s to 3m25s against a deadline of 3m, so a few hundredths decided whether stores were refused. Our next idea, to report the most that was lately proved, would have made the first fault permanent.
+Only then did we log what the hosts were finding. **The search was wrong both ways.** In the calm, a burst of traffic was enough to raise
+the estimate, and no queue formed to bring it down: the median host reported 1.41 times its link, so keepers would have admitted far more
+than they could heal. In the storm it sat at 0.86 to 0.91, between cuts. There the forecast was about 2m55s to 3m25s against a deadline of
+3m, so a few hundredths decided whether stores were refused. Our next idea, to report the highest recent rate that had caused no queue,
+would have made that overestimate permanent.
 
-A search is needless. While a queue stands the link is carrying all that it can, and the kernel counts that. From one storm's soundings, as % of the true link:
+A search is needless. While a queue stands the link is carrying all that it can, and the kernel counts that. From one storm's delay probes,
+as % of the true link:
 
 | over half a second with a queue at both ends | lower quartile, median, upper: in the calm | in the storm |
 |---|---|---|
@@ -124,16 +136,18 @@ A search is needless. While a queue stands the link is carrying all that it can,
 | down, as the pacer counts | 22, 80, 99 | 71, 81, 93 |
 | **down, as the kernel received** | 19, 98, 99 (a quarter were slow hosts) | 91, 97, 99 |
 
-So the capacity is now the upper quartile of the last 16 such rates, and it is what a host reports (88f48f5). The pacer holds to it, less whatever drains a
-standing queue in two seconds. To find a link that has grown, it offers a quarter more until a queue shows, which on a full link is the very next sounding, and then rests
-for 15 s. Nothing is proved by the mere lack of a queue, and there are no steps to tune.
+So the capacity is now the upper quartile of the last 16 such rates, and it is what a host reports (88f48f5). The pacer holds to it, less
+whatever drains a standing queue in two seconds. To find a link that has grown, it offers a quarter more until a queue shows, which on a
+full link is the very next delay probe, and then rests for 15 s. The mere lack of a queue never raises the estimate, and there are no steps
+to tune.
 
 | unconfigured, 5% at once, 15 helpers | found up, median host: calm; storm | stores acknowledged | heal time | fetch p99, times calm |
 |---|---|---|---|---|
 | the search (abe6951), seeds 4 and 5 | 1.41; 0.88 | 0.50, 0.49 | 1.51, 1.53 | 2.16, 2.95 |
 | **measured** | 1.03; 1.01 | 0.99, 0.97 | 1.18, 1.16 | 2.07, 2.04 |
 
-In the simulation above it has a delay of 32 / 38 ms, and 0.972 of the link. On the kernel, beside the first table of this section, on a busy machine:
+In the simulation above it has a delay of 32 / 38 ms, and 0.972 of the link. On the kernel, beside the first table of this section, on a
+busy machine:
 
 | Mbit/s, not told | found, % up / down | repair, % up / down | ping, ms: median / p95 |
 |---|---|---|---|
@@ -142,11 +156,13 @@ In the simulation above it has a delay of 32 / 38 ms, and 0.972 of the link. On 
 | 4 / 40 | 105 / 100 | 67 / 92 | 14 / 99 |
 | 100 | none needed / 100 | 81 / 91 | 13 / 163 |
 
-A reader then wore it down with somebody else's queue that came and went, as a video in the same house would: each return halved the last half, down to 2% of the link. The
-floor now holds until there has been no queue for 10 s (169e228).
+A reviewer then drove the rate down with a queue from other traffic that came and went, as a video in the same house would cause. Each time
+that the queue returned, the rate was halved again, down to 2% of the link. The lower bound on the rate now stays fixed until there has been
+no queue for 10 s (169e228).
 
 What is left:
-- Such a queue that stands for 5 s in exactly every 16 keeps in step with the trials, and still wears the rate down to 3% in a quarter of an hour. 34 other rhythms, and random ones, left 42% or more.
+- Such a queue that stands for 5 s in exactly every 16 keeps in step with the pacer's attempts to go faster, and still drives the rate down
+  to 3% in a quarter of an hour. 34 other rhythms, and random ones, left 42% or more.
 - A host that sends only a trickle behind somebody else's queue reports that trickle for five minutes.
 - macOS and Windows have no kernel counts, and use the pacer's. With those, a 2 / 40 link's upload was found a quarter too high.
 - Traffic that stays on the local network is counted too, and may inflate the rate. That was not tried.

@@ -1,7 +1,13 @@
-# One tree, two chains of trust
+# The format of a slot
+
+- **Problem.** One format must let a reader check each stripe against the content ID, a keeper check a proof from 81 bytes, and a host make
+  a proof in few disk reads.
+- **Options.** Fix the size of blocks or of stripes. Store every level of a slot's Merkle tree, only its leaves, or some levels.
+- **Choice.** Stripes of 256 KiB, and every fifth level of the tree, in pages of 32 nodes.
+- **Figure.** The tree adds 0.2% to a slot. A proof is 1,920 to 3,296 bytes, and one core checks 206,000 to 379,000 a second.
 
 ## The problem
-The format must last, and three parties pull on it. A reader must check each piece against the content ID before passing
+The format must last, and three parties need different things of it. A reader must check each piece against the content ID before passing
 it on, whatever k is. A keeper knows only 81 bytes of a file, and must check 1.2 million proofs a second across about 32
 keepers. A host must cut a 1 KiB proof out of a slot of 8 KiB or 512 MiB in few reads, with no index in memory.
 [docs/format.md](../docs/format.md) is the result. The options below were weighed by arithmetic; only the chosen ones were built.
@@ -20,8 +26,8 @@ keepers. A host must cut a 1 KiB proof out of a slot of 8 KiB or 512 MiB in few 
 | the leaves' nodes alone | a leaf, and 1 MiB | 0.2% |
 | **every fifth level, in pages of 32 nodes** | a leaf, and 3 pages of 1 KiB | 0.2% |
 
-The pages paid twice more. A writer holds one of them for each level, so it streams in 3 KiB. And sending each page ahead of
-the leaves under it is all that a proved read needs; a bad page or leaf spoils only what is under it, so a rebuild can use
+The pages turned out useful twice more. A writer holds one of them for each level, so it streams in 3 KiB. And sending each page ahead of
+the leaves under it is all that a read with proofs needs; a bad page or leaf spoils only what is under it, so a rebuild can use
 the rest of a damaged slot.
 
 ## What a proof holds
@@ -34,7 +40,7 @@ A host checks its own proof before it sends it. That is a quarter of the cost of
 host into an admitted loss rather than a wrong answer.
 
 ## Measured
-One core of a shared Xeon VM with AVX-512, data in memory, 8-of-24, single runs of `go test ./internal/slot -bench .`.
+One core of a shared Xeon VM with AVX-512, data in memory, 8-of-24, single runs of `go test ./internal/format/slot -bench .`.
 
 | file | proof | checks a second | open and prove | host: hash and lay out |
 |---|---|---|---|---|

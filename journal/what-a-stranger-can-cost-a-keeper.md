@@ -1,11 +1,13 @@
-# What a stranger can cost a keeper
+# Bounding what a stranger can cost a keeper
 
-A keeper calls whoever joins, and waited as long as they liked. A hundred keys that sat on their pings took it from 0.1 to 2.8 GiB, and 250
-ran it out of descriptors. We could limit each kind of call, refuse calls past a total, or end the calls of whoever sits on most. We did the
-last, in one budget with a part for hosts with seats, and metered joins. The hundred keys now take a keeper to 181 MiB.
+- **Problem.** A keeper calls every host that joins, and used to wait for as long as the host liked. A hundred keys that stalled their pings
+  took it from 0.1 to 2.8 GiB, and 250 ran it out of descriptors.
+- **Options.** Limit each kind of call; refuse calls past a total; or end the calls of whichever peer holds the most.
+- **Choice.** The last, in one budget with a part reserved for hosts that have seats. Joins are limited too.
+- **Figure.** The hundred keys now take a keeper to 181 MiB.
 
 ## Figures
-One run of each, on `holdfast dev` with 48 honest hosts and four cores that other runs shared. Those before are an audit's.
+One run of each, on `holdfast dev` with 48 honest hosts and four cores that other runs shared. The figures from before are a reviewer's.
 
 | attack | before | after |
 |---|---|---|
@@ -15,9 +17,9 @@ One run of each, on `holdfast dev` with 48 honest hosts and four cores that othe
 | one address enrols keys | 53,283 in 92 s; 1.9 GiB; stores five times slower | 1,228 in 60 s; 81 MiB; stores no slower |
 | 20,000 addresses do, for 60 s | not run | 20,000 keys; 538 MiB; stores no slower |
 | one key deletes its shelves, and joins on 64 connections | 4 of 7 seats still lost after a deadline | 12 joins got through; all 9 seats had moved in 10 s |
-| joins name four addresses, to see what is there | the keeper's own error for each | the same sentence for all |
+| joins name four addresses, to see what is there | the keeper's own error for each | the same error for all, which reveals nothing |
 
-## The budget (`wire/budget.go`)
+## The budget for calls (`internal/rpc`)
 - **A limit for each kind of call** would need one more with every new call. The budget is in the client, so no call can miss it.
 - **Refusing past a total** lets those who fill it keep it. It also makes an outage worse: pings of 2,500 hosts behind a dead link would
   leave no room to ping the others.
@@ -28,21 +30,23 @@ One run of each, on `holdfast dev` with 48 honest hosts and four cores that othe
 Keys with no seat share a fifth of the calls, by the machine that is called, and cannot touch the rest.
 
 ## Four pings, not two
-The oldest must stay open, as the host may only be slow. With two, the other would be ended after two beats, and a slow host whose oldest
-ping went over a cut connection would never be heard. Three recent ones give it six beats.
+A keeper keeps up to four pings open to a silent host. The oldest must stay open, as the host may only be slow. With only two, the other
+would be ended after two beats, and a slow host whose oldest ping went over a cut connection would never be heard. Three recent ones give it
+six beats.
 
 ## Joins
-A rate alone bounds nothing, as a flood need only last longer. So the hosts that have no seat are limited too. One limit would let one
-address shut everyone out, so past it each address may still have one. The limit cannot be low: all 40,000 hosts have no seat when a
-network begins, or its catalog is lost.
+A limit on the rate of joins alone bounds nothing, as a flood need only last longer. So the hosts that have no seat are limited too. A
+single limit would let one address shut everyone out, so past the limit each address may still have one such host. The limit cannot be low:
+all 40,000 hosts have no seat when a network begins, or its catalog is lost.
 
-Refusing private addresses outright would break `dev`, the tests and every private network. A keeper instead dials nothing that is more
-private than the caller's own address. That is checked on the socket, after a name has been resolved.
+Refusing private addresses outright would break `dev`, the tests and every private network. A keeper instead dials no address that is more
+private (loopback, then private, then public) than the caller's own. That is checked on the socket, after a name has been resolved.
 
-A move used to depend on its old holder's whole record, which the holder could rewrite at will. etcd compares whole keys, so the standing now
-has a key of its own.
+A move used to depend on its old holder's whole record, which the holder could change at will by joining again, and so make the move fail.
+etcd compares whole keys, so the standing now has a key of its own.
 
 ## Left open
-- An inventory is charged while it is read, and not while it is worked through. Sixty-four at once, of 131,072 shelves each, are bounded, but we did not measure them.
+- An inventory counts against the budget while it is read, and not while it is worked through. Sixty-four at once, of 131,072 shelves each,
+  are bounded, but we did not measure them.
 - Strangers can crowd out each other, so under a flood an honest newcomer may look silent, or be told to join later.
 - The budget has not been run with 40,000 hosts.

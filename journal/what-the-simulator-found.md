@@ -1,52 +1,104 @@
 # What the simulator found
 
-The simulator runs the real keepers, hosts and clients at the true deadline, under the faults and the judge of `drill promises`.
-On its first day about one seed in eight failed. Each failure was traced to its cause before anything was changed, since the
-product, the judge and the simulator can each be wrong. This page has a row for each cause.
+- **Problem.** The simulator runs the real keepers, hosts and clients at the true deadline, under the faults and checks of `drill promises`.
+  On its first day about one seed in eight failed.
+- **Options.** Any failure may be a bug in the product, in the checker, in the drill's faults or in the simulator.
+- **Choice.** Each failure was traced to its cause before anything was changed. This page has a row for each cause.
+- **Figure.** Of the first 69 causes, 42 were in the product, 24 in the checker, 2 in the drill and 1 in the simulator.
 
-A seed replays only on the commit where it was drawn, since a new kind of fault changes every draw.
+A seed replays only on the commit where it was drawn, since a new kind of fault changes every draw. The name in brackets is
+[the check](../docs/promises.md) that failed. To *retire* a copy is to write it off because its file has been stored again.
 
-| what happened | the cause | the mend | what was wrong |
+| what happened | the cause | the fix | what was wrong |
 |---|---|---|---|
-| A host that gave readers ten bytes a second kept its shelves for over an hour (`repaired`, `liars-caught`) | A trial gives each read the grace, and at the true deadline that is enough to trickle a small file | A reply that has begun must keep a least rate. We also tried following each slow trial with the host's largest files. That mended three seeds of four, but not one whose host had only small files, so we dropped it | product |
-| A slow host lost its seats after the catalog was lost (`not-robbed`) | It waits ten seconds for a join, and the keeper's call back ended when it hung up | The call back has the whole grace | product |
+| A host that gave readers ten bytes a second kept its shelves for over an hour (`repaired`, `liars-caught`) | A probe gives each read the grace, and at the true deadline that is enough to trickle a small file | A reply that has begun must keep a least rate. We also tried following each slow probe with probes of the host's largest files. That fixed three seeds of four, but not one whose host had only small files, so we dropped it | product |
+| A slow host lost its seats after the catalog was lost (`not-robbed`) | The host waits ten seconds for its join to be answered, and the keeper's call back to it ended when it hung up | The call back has the whole grace | product |
 | A slow host was declared gone when its keeper restarted (`not-robbed`) | The keeper that times a silence across such a change gave each ping four beats | It also keeps one ping open for the whole grace | product |
-| A fetch failed with k sound slots, one of them on a slow host (`readable`) | A reader gave its last source 20 s, whatever its caller's timeout | With a timeout, a search that gave up on a host is made once more, with a grace of patience. Refusals still fail at once | product |
-| A fetch failed seconds after the only member of etcd lost its disk (`no-quorum`) | The keeper had learned of the group from its first host, and the reader took that list of sources as final | A look-up says that a survey is under way, and a reader with a timeout asks again | product |
+| A fetch failed with k sound slots, one of them on a slow host (`readable`) | A reader gave its last source 20 s, whatever its caller's timeout | With a timeout, a search that gave up on a host is made once more, and waits a whole grace. Refusals still fail at once | product |
+| A fetch failed seconds after the only member of etcd lost its disk (`no-quorum`) | The keeper had learned of the group from its first host, and the reader took that list of sources as final | A look-up says that a recovery scan is under way, and a reader with a timeout asks again | product |
 | A file was unreadable for ten minutes, with k slots on running hosts (`readable`) | The k-th was on the shelf of a move that had been called off. Only a sealed shelf could become a source | Any shelf that keeps a slot becomes a source once its seat's holder is gone | product |
-| The repair clock stopped when a keeper without etcd was down | The judge counted a quorum over all keepers | It counts etcd's members | judge |
-| A keeper that was cut off from its hosts gave their seats away (`not-robbed`) | Their shelves had holes, and the two graces that a holder has to fill them ran on while it could not be told to | Time out of reach does not count | product |
+| The repair clock stopped when a keeper without etcd was down | The checker counted a quorum over all keepers | It counts etcd's members | checker |
+| A keeper that was cut off from its hosts gave their seats away (`not-robbed`) | Their shelves had holes, and the two graces that a holder has to fill them ran on while the keeper could not order it to | Time in which the keeper cannot reach the holder does not count | product |
 | A file that a crowd stored was kept six times (`one-copy`) | One host stalled its first proof. Every five seconds another sender was let in, and the other hosts keep what they prove | A sender keeps its turn while its commit waits on a host | product |
-| It was still kept twice (`one-copy`) | A try that one host spoils is proved on the others, which may not free it | The judge leaves out such a try. The space is not given back | judge |
-| `status` did not warn of a dead copy (`warned`) | The file had been stored again, and the copy was counted as retired | That needs no warning | judge |
-| A sound copy was no longer repaired, and its shelves stayed until a purge (`repaired`) | Damage to its neighbour made their shelves lost. It had a second copy, and so was retired as dead | A copy that k shelves prove is not retired | product |
-| `status` stopped warning of an old hole (`warned`) | The hole took the date of a later trouble of its seat | A seat keeps the date of its holes | product |
-| `status` did not count a dead copy after the catalog was lost (`counted`) | One slot was left of it, and its file had been stored again | Nothing need remember such a copy | judge |
+| It was still kept twice (`one-copy`) | An attempt that fails at one host is proved on the other hosts, which may not free it | The checker leaves out such a try. The space is not given back | checker |
+| `status` did not warn of a dead copy (`warned`) | The file had been stored again, and the copy was counted as retired | That needs no warning | checker |
+| A sound copy was no longer repaired, and its shelves stayed until a purge (`repaired`) | Damage to another file of its group made their shelves count as lost. The file had a second copy, and so was retired as dead | A copy that k shelves prove is not retired | product |
+| `status` stopped warning of an old hole (`warned`) | The hole took the date of a later fault of its seat | A seat keeps the date of its holes | product |
+| `status` did not count a dead copy after the catalog was lost (`counted`) | One slot was left of it, and its file had been stored again | Nothing need remember such a copy | checker |
 | `status` counted no loss while every host was frozen and the catalog lost (`counted`) | It warned that it was waiting for hosts, but had no count of seats, and the record went by that count | The record goes by the warning too | drill |
 | A lost seat stayed empty for over 30 minutes (`repaired`) | Two rebuilders in turn reported false progress, and each was given half the deadline | A move that is late gets [a second host beside it](hostile-actors-in-the-simulator.md#a-second-host-beside-a-late-rebuild) | product |
-| Hosts refused every mend of a group, long after a stolen key was removed | That key had signed a mark of the highest generation. The next number wrapped to zero, so every new label was older than the ones on the shelves | A catalog does not go above a mark that is over 65,536 generations ahead | product |
-| Seats moved after a stolen key's orders (`not-robbed`) | Hosts obey every keeper in the set | The judge excuses the seat of a shelf that got such an order, and nothing else | judge |
-| `status` did not count a lost slot of a file that a lying keeper had acknowledged (`counted`) | That keeper had not committed it, and it joined its list at the next inventories | The judge dates such a loss a period late | judge |
-| A group was never served or repaired again, and stores stopped (`readable`, `repaired`) | A power cut took the keeper's index while the group's hosts were away. It asked only good hosts for the packing list, and they needed that list to prove themselves good | Any host in reach is asked | product |
+| Hosts refused every in-place repair of a group, long after a stolen key was removed | That key had signed a mark of the highest generation. The next number wrapped to zero, so every new label was older than the ones on the shelves | A catalog does not go above a mark that is over 65,536 generations ahead | product |
+| Seats moved after a stolen key's orders (`not-robbed`) | Hosts obey every keeper in the set | The checker excuses the seat of a shelf that got such an order, and nothing else | checker |
+| `status` did not count a lost slot of a file that a lying keeper had acknowledged (`counted`) | That keeper had not committed it, and it joined its list at the next inventories | The checker allows such a loss one more period | checker |
+| A group was never served or repaired again, and stores stopped (`readable`, `repaired`) | A power cut took the keeper's index while the group's hosts were away. The keeper asked only hosts in good standing for the packing list, and it needed that list to challenge them and so restore their standing | Any host in reach is asked | product |
 | A file with five slots in reach could not be read (`readable`) | Four were on shelves rebuilt just before the keepers were rolled back. Each was to be compared with its seat's shelf, whose host was gone, and so never became a source | A shelf whose claim is undecided is a source all the same | product |
 | One file was kept fifteen times (`one-copy`, which now checks this) | With the catalog at its quota, keepers still gave tickets. Hosts proved and kept each try, and its commit failed | No ticket while the catalog is full | product |
-| `not_found` for a file with one slot left, after nearly all machines were rolled back (`remembered`) | Nine tenths of the seats had been heard, and the slot was on a slow host | With fewer than k slots, the keepers have a deadline to hear of them | judge |
-| A copy was not repaired once its hosts came back (`repaired`) | The file had been stored again meanwhile, and the copy retired | The new copy is judged instead | judge |
-| Honest hosts lost seats to a copy of the keepers, and to a lost catalog that had just listed their file again (`not-robbed`) | Each filled seats that it had as vacant. No file came nearer to loss | Both are lawful moves | judge |
-| A power cut took a slot from the trash (`trash`) | It had been rebuilt on a disk whose syncs failed, and was never seated | Such a slot may be lost | judge |
-| One host's every inventory failed (`settled`) | Its leftover shelf was the last with a list that the keeper lacked, and only seats were asked for it | An inventory takes the list from the shelf at hand | product |
-| A seat seemed to be taken from an honest host (`not-robbed`) | A rolled-back catalog had given it back to its first holder, which then fell silent | The judge follows such a return | judge |
-| The keepers were never sure of their catalog again, with no warning (`settled`) | A group's only file was retired, so its shelves were dropped. A power cut then took the last copy of its list, from the index | The index is complete without such a list. A list that is lost with all its shelves for another reason still has this effect | product |
-| `status` warned of a loss 47 minutes after the catalog was lost (`warned`) | A vacant seat was dated from the end of the survey, which a slow host put off for 20 minutes | It is dated from when the keeper first saw it. A keeper's restart still resets that | product |
+| `not_found` for a file with one slot left, after nearly all machines were rolled back (`remembered`) | Nine tenths of the seats had been heard, and the slot was on a slow host | With fewer than k slots, the keepers have a deadline to hear of them | checker |
+| A copy was not repaired once its hosts came back (`repaired`) | The file had been stored again meanwhile, and the copy retired | The new copy is judged instead | checker |
+| Honest hosts lost seats to a copy of the keepers, and to a lost catalog that had just listed their file again (`not-robbed`) | Each of those catalogs filled seats that it believed vacant. No file came nearer to loss | Both moves are allowed | checker |
+| A power cut took a slot from the trash (`trash`) | It had been rebuilt on a disk whose syncs failed, and was never seated | Such a slot may be lost | checker |
+| One host's every inventory failed (`settled`) | Its stray shelf was the last with a list that the keeper lacked, and only hosts with seats were asked for it | An inventory takes the list from the shelf at hand | product |
+| A seat seemed to be taken from an honest host (`not-robbed`) | A rolled-back catalog had given it back to its first holder, which then fell silent | The checker follows such a return | checker |
+| The keepers never took their catalog for complete again, with no warning (`settled`) | A group's only file was retired, so its shelves were dropped. A power cut then took the last copy of its list, from the index | The index is complete without such a list. A list that is lost with all its shelves for another reason still has this effect | product |
+| `status` warned of a loss 47 minutes after the catalog was lost (`warned`) | A vacant seat was dated from the end of the recovery scan, which a slow host put off for 20 minutes | It was dated from when the keeper first saw it, which a restart reset. Another seed showed that, and the group's record now has the date | product |
 | A host that stalled on proofs kept its hole in an acknowledged file for 53 minutes (`repaired`, `liars-caught`) | A new rule, not yet merged, moved no seat for a file that only some seats had proved. After a lost catalog that can be any file of an open group | The rule leaves out what is listed in a recovery | product |
-| Slots stayed lost for good after a stolen key's orders, and honest seats moved (`settled`, `not-robbed`) | The key had signed a file that nobody has into a list, which any keeper can | The judge excuses each such file that a look-up shows. Nothing takes it out of the list again | judge |
-| A seat was taken from an honest host after the catalog went back (`not-robbed`) | The old catalog had given it back to a liar, and it was the liar that lost it | The judge follows a seat back to its older holder | judge |
-| A staller kept a lost slot for 36 minutes (`repaired`, `liars-caught`) | Its seat had holes, and it was given four mends before another host was drawn. It stalled the proof of each for a grace | Stalling that proof, while answering pings, counts three of the four | product |
-| A seat was moved just after its hole had been filled (`not-robbed`) | That is allowed, but the hole was the one file of the group that the judge follows, and it looked only at the others | It dates the shelf by its first slot | judge |
-| `status` did not count a rotted slot (`counted`) | Nobody had found the rot. `stat` had doubted the same index of the file's other copy | A doubt counts only if it names the slot's host | judge |
-| The slots of a killed client stayed (`space-back`) | It had sent them all and had them proved, but one host had swallowed its slot, so the judge took that one for unsent | Each such host explains one unseen slot | judge |
-| `status` did not count the shelves of a trickler, just after a 33-minute outage of 31 hosts in 38 (`counted`, `warned`) | A slow host's trials are void during a storm, and `status` says nothing of charges that wait. Its shelves moved six minutes after the outage | A charge has a date in the catalog. Any keeper's `status` counts those with no verdict after half a deadline, and warns, which the judge takes as it does overdue proofs. In the same run it named the trickler from 15 minutes to 38. The shelves move no sooner, and a storm still stops visits, so a host that nobody reads in one is not charged | product |
-| One store left 246 copies of its file, and the seed took minutes | Too few hosts were honest for a group. The client tried again every two seconds, and hosts keep what they prove | It waits longer after each spoiled ticket. The copies are fewer, and still not given back | product |
-| A seat went between two lying rebuilders for two hours (`settled`) | The planner prefers a host that has failed to one that is worse placed, or has a leftover shelf | After four failures those that have failed come last. That can still outlast the deadline | product |
-| Again `status` did not count a rotted slot (`counted`) | `stat` was speaking of a miscoded forgery under the same content ID, on the same hosts | For such a file, only the scrub dates the rot | judge |
-| After every keeper went back to an old disk, the wait for hosts never ended, with all hosts running (`settled`) | A list was recovered from the first shelves to answer, and the other seats got a hole for every file, though they kept them. With nothing to prove they were not heard, and their mends gave them new labels. One seed was 25 seats short, and had 25 such mends | Such a shelf is asked for a listed file that it says it keeps. One that is mended before it is asked still never counts | product |
+| Slots stayed lost for good after a stolen key's orders, and honest seats moved (`settled`, `not-robbed`) | The key had signed a file that nobody has into a list, which any keeper can | The checker excuses each such file that a look-up shows. Nothing takes it out of the list again | checker |
+| A seat was taken from an honest host after the catalog went back (`not-robbed`) | The old catalog had given it back to a liar, and it was the liar that lost it | The checker follows a seat back to its older holder | checker |
+| A stalling host kept a lost slot for 36 minutes (`repaired`, `liars-caught`) | Its seat had holes, and it was given four attempts to repair them in place before another host was drawn. It stalled the proof of each for a grace | Stalling that proof, while answering pings, now uses up three of the four attempts | product |
+| A seat was moved just after its hole had been filled (`not-robbed`) | That is allowed, but the hole was the one file of the group that the checker follows, and it looked only at the others | It dates the shelf by its first slot | checker |
+| `status` did not count a rotted slot (`counted`) | Nobody had found the rot. `stat` had reported the same index of the file's other copy as unsound | Such a report counts only if it names the slot's host | checker |
+| The slots of a killed client stayed (`space-back`) | It had sent them all and had them proved, but one host had discarded its slot, so the checker took that one for unsent | Each such host explains one unseen slot | checker |
+| `status` did not count the shelves of a trickling host, just after a 33-minute outage of 31 hosts in 38 (`counted`, `warned`) | Failed probes of a slow host do not count during a storm, and `status` said nothing of complaints that wait. The host's shelves moved six minutes after the outage | A complaint has a date in the catalog. Any keeper's `status` counts those with no verdict after half a deadline, and warns, and the checker treats that warning like one of overdue proofs. In the same run `status` named the host from 15 minutes to 38. The shelves move no sooner, and a storm still stopped routine probes, so nobody complains of a host that nobody reads in a storm | product |
+| One store left 246 copies of its file, and the seed took minutes | Too few hosts were honest for a group. The client tried again every two seconds, and hosts keep what they prove | It waits longer after each failed attempt. The copies are fewer, and still not given back | product |
+| A seat went between two lying rebuilders for two hours (`settled`) | The planner prefers a host that has failed to one that is worse placed, or has a stray shelf | After four failures those that have failed come last. That can still outlast the deadline | product |
+| Again `status` did not count a rotted slot (`counted`) | `stat` was speaking of a miscoded forgery under the same content ID, on the same hosts | For such a file, the deadline for the rot starts only with the scrub | checker |
+| After every keeper went back to an old disk, the wait for hosts never ended, with all hosts running (`settled`) | A list was recovered from the first shelves to answer, and the other seats got a hole for every file, though they kept them. With nothing to prove, those seats did not count as heard from, and their in-place repairs gave them new labels. One seed was 25 seats short, and had 25 such repairs | Such a shelf is asked for a listed file that it says it keeps. A shelf that is repaired before it is asked still never counts | product |
+| A host kept its trash for over eight days (`trash`) | The age of a file is saved in its name, and the folder was not synced after the renames. A power cut on the third day brought back the names of the first | The folder is synced | product |
+| Two honest hosts lost their seats within a second of the catalog going back (`not-robbed`) | A keeper that runs no etcd loaded the old catalog between two ticks. It planned from that and its last view, in which the recovery scan was over, and seated the new shelves under its next session | The write that moves a seat requires that the recovery scan of the catalog's own generation is over | product |
+| A lost file could not be stored again, though another store succeeded (`not-blocked`) | Only n hosts were left, and one refused every slot. The other store was a duplicate, which needs no hosts | Only a new file shows that there were hosts for one | checker |
+| A seat went back from an honest host to the trickling host that it had replaced (`not-robbed`) | A copy of the keepers had had the trickling host repair its shelf in place, under a later generation. When the keepers took that generation in, the later label won | A sealed shelf that the catalog has ordered since it last started yields to no label. We first ruled out only hosts with a recent offence, but in two more seeds the copy's host was honest, and soon died | product |
+| A file was never repaired after a rollback (`repaired`, `warned`) | A stolen key had sealed a false list on some shelves. The group was recovered from one of those, and its junk overlapped the true file | A list is not taken from a shelf that keeps a slot which it overlaps. Our first fix was for removed keys alone, and two more seeds failed | product |
+| A move that was ordered before a snapshot, and seated after it, lost its seat (`not-robbed`) | Only the generation of the hosts' highest marks counted as lost, and new sets had begun later ones | So does the generation that the catalog went back to | product |
+| A seed crashed Go's scheduler, and a few did not replay | The patched runtime [lost track of whose turn it was](a-simulator-that-replays.md) when a coroutine ended | It follows that switch too, and checks the turn | simulator |
+| A seat seemed to be taken from an honest host, long after a copy of the keepers had run (`not-robbed`) | Both catalogs had filled it. The recovery scan chose the copy's shelf, which had come first, and its host later died | The checker follows a seat back to a shelf that the copy ordered | checker |
+| The file of a client that vanished was listed and made whole (`space-back`) | A host that was away at the seal dropped its shelf with one unproved slot, and later took the shelf back from its trash. It then keeps every finished slot, as after a restart. That made k | Such a slot may stay, if `status` counts it. To free it at the drop would destroy bytes on a keeper's word | checker |
+| Lost seats stayed empty past the deadline under colluding groups of rebuilders (`repaired`) | The planner went by what hosts said of their progress and of being busy, and took a worse host only after four failures | A shelf has [a turn](a-turn-for-each-shelf.md), and the hosts that are tried double with each | product |
+| A holder that never finished was asked again and again to repair a partial file in place (`settled`) | No other host may be asked for such a file | It is left alone for four hours | product |
+| Every seat of a group was ordered to repair its shelf once a grace, for ever (`settled`) | One of its files had fewer than k slots, and such an order was the only way to learn otherwise | The keeper [tries to read the file](a-turn-for-each-shelf.md#a-file-that-cannot-be-rebuilt), and orders nothing until it can | product |
+| Half of all stores failed for an hour, with 14 honest hosts free (`progress`) | One keeper's open group had six colluding hosts among its ten. A client blamed nobody when over half failed, so the keeper tested none and offered the same group again | A client blames up to n−k | product |
+| Two running hosts were declared gone while all four keepers were cut off from most hosts (`not-robbed`) | One keeper missed under a quarter of its own seats, so it took the word of the other keepers. And once other nodes had confirmed a host's silence, the keepers that time that silence never heard that other nodes had later reached it | Hosts are also asked when a quarter of all seats are silent, and the latest report stands | product |
+| `status` stopped warning of four files that a rollback had left with one slot each (`counted`) | It knew that they might have been acknowledged only from their shelf's label. A handover copied them to a shelf with a new one | The record of an unlisted slot passes that on to the next shelf that keeps it | product |
+| `status` showed a move for good (`settled`) | A host went on claiming an in-place repair that had ended, and its order still stood | `status` adds up the moves that keepers are following | product |
+| A host crashed in a rebuild | A slot had failed its root, and by its second try some of its blocks could be read from the host's own shelf. The helpers' shares were then checked against a stripe of which nothing had been fetched | Fewer than k blocks contradict nobody | product |
+| A copy was never repaired (`repaired`) | The file had been stored again while its first copy was away. That came back whole, the second lost its hosts, and the second was retired | The checker follows whichever copy could be read. It had taken the older for the retired one | checker |
+| Four honest hosts lost their seats five seconds after the catalog went back (`not-robbed`) | An earlier wait was still going on. A keeper without etcd took the new generation for one more alternation between two catalogs that are both running, and so skipped its recovery scan | That exception ends with the keeper's session | product |
+| `not_found` for a file that a lying keeper had acknowledged (`remembered`) | It was never committed, and eight minutes later all ten of its hosts were rolled back, before any inventory | Nothing was left to remember it by | checker |
+| `status` did not count a dead copy after a rollback, as above, but the sound copy was the older (`counted`) | The checker looked only for a later one | Either will do, if it has k slots | checker |
+| A host was declared gone under four minutes after it stopped (`not-robbed`) | All keepers had been cut off from it before that, while other hosts reached it. Its grace ran from when the keepers first missed it | The grace runs from when any node last reached it. Two graces of silence are still the most, so nodes that lie about that can cost one grace | product |
+| `status` did not count the lost slots of a file that a crowd had stored (`counted`) | A keeper that was cut off from hosts spoiled ten tries, which the client's challenge had made them keep. The checker took the newest of those for the store | Of tries that are alike, it takes the one that was repaired soonest. The ten copies are still kept | checker |
+| No keeper answered for 20 minutes, with none at fault (`readable`) | The fault that takes many hosts away found no host idle and cut off an empty list, which the network takes for every machine | Cutting off an empty list does nothing, as with a kill or a pause | drill |
+| A crowd's file was sent again by two clients at once (`one-copy`) | A host passed the keeper's proof and failed the clients'. The sender left its keeper after one such failure and the others after two, so they ended at different keepers | All clients leave a keeper after two failures | product |
+| A fetch failed a third of a second after its file's hosts came back, long after the catalog was lost (`readable`) | The group was recovered from its first shelf. A reader asked again only during the recovery scan, which had stopped waiting for those hosts | It asks again for as long as hosts are awaited | product |
+| Two seats went from host to host for an hour, leaving shelves behind (`settled`) | Their holes were of a file whose parity was written off, and which had fewer than k right slots left. Only holes were counted, so it did not seem lost | Slots that are written off count too | product |
+| `not_found` for a file on all its hosts, 53 minutes after a lying keeper had acknowledged it (`remembered`) | It lay uncommitted in an honest keeper's group, which other stores kept open, and inventories skipped open shelves | They no longer do, and the owner closes a group in which k shelves keep such a file. To list it at once would break the stores under way. To close on every failed store would multiply the groups | product |
+| A slow host was declared gone two minutes after all four keepers had been cut off from most hosts (`not-robbed`) | One keeper missed only one of its own few hosts, so its clock ran, and it timed the silence of another keeper's host | A keeper also suspects itself when a third of all seats are on hosts that only other hosts reach. Counting those that a keeper reaches would let one failed keeper of two stop the other | product |
+| A fifth of the stores failed, with nine honest hosts for eight seats (`progress`) | Five hosts refused to make shelves. The keeper gave up after three rounds of replacing them, and every try began with the same draw | The bound is on the hosts that are passed over, 3n as before, and not on the rounds | product |
+| `status` stopped counting a trickling host's shelves for six minutes, when its keeper died after a long time with a full catalog (`counted`, `warned`) | The complaints that the catalog had refused were in that keeper's memory alone | They are part of the host's status, which every keeper has, and `status` warns of them. If all keepers restart at once they are still lost, until the first probes find the host again | product |
+| Dead hosts kept their seats for 43 minutes, with three sound keepers running (`repaired`) | Those three had given up their work while cut off, and did not take it back, since a fifth of the hosts failed their test of the links. All the work was with the fourth, which kept restarting | If no keeper is both fit and steady, all work. The test draws its hosts by seats, as keys are free. The drill's proxy had been dropping the test's large reply, and now passes it on | product, drill |
+
+## Seeds that have not been put right
+A seed replays only at its own commit. At 5854a59, seeds 1 to 500 passed, and so did 257 fresh ones.
+
+| seed and commit | broke | what is known |
+|---|---|---|
+| 65 at 63ab0fe (A); 811148 at f0dc50e | `not-robbed` | A keeper that has been cut off declares its own slow host gone. Probers wait two beats, so they miss a slow host too. Process seed 9305 looks the same |
+| 150144 at 0b6715d; probably 64 and 109 at 63ab0fe (A) | `counted`, `warned`, `repaired` | The only keeper restarts, and forgets what a full catalog had refused. In 109 a repair was 38 s late |
+| 71 at 63ab0fe (A) | `counted`, `warned` | A trickling host repaired in place the shelf that it had just lost, which hid the loss for 15 minutes |
+| 82 at 63ab0fe (A) | the same | From the verdict alone: a shelf moved to a trickling host |
+| 200367 at b117858 | `warned` | A gone host's loss is dated from its silence, and not from its last proof. The earlier date would bring a warning in nearly every storm |
+| 810256 at eb68835 | `repaired` | The acknowledged copy was retired for an unacknowledged one with the same root, 8 of whose 10 hosts were colluding |
+| 810167 at eb68835 | `space-back` | A vanished client's slot stays on one host. Not diagnosed |
+| 214 and 341 at 0e24dc9 | `counted`; `settled` | A falsely acknowledged file fell below k slots before any inventory. A dead group is offered to one slow liar for ever. Both had chosen faults of recovery |
+| 493 at 69ae182; 726 at f715a5b | `remembered`; `not-robbed` | Probably the checker's own errors. Both had chosen faults of recovery |
+
+(A) is `--faults catalog-full,liar-trickle,keeper-kill,keeper-one-way,keeper-blind,host-slow,host-kill`.

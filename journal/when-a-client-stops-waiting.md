@@ -1,18 +1,23 @@
-# When a client stops waiting
+# When a client gives up on a slow host or keeper
 
-**The problem.** A store needs all 24 hosts and a keeper, so any one of them can hang it. But the same silence comes from a
-slow, honest link, and a store that gives up on those never ends either. A sender also sees little: socket buffers swallow
-a small slot whole, and then nothing moves until the host answers.
+- **Problem.** A store needs all 24 hosts and a keeper, so any one of them can hang it. But a slow, honest link is silent in the same way.
+- **Options.** A fixed timeout, or one that compares each host with the others.
+- **Choice.** The client times hosts against each other, and pings a keeper while a call waits on it.
+- **Figure.** With 2 of 32 hosts paused, 200 files were stored in 5.6 s. On links of 2 Mbit/s, a store took 16.0 s where the links allow 15.7.
 
-**Hosts.** A fixed timeout was ruled out on paper: a slot is 8 KiB or 512 MiB, and a link 2 Mbit/s or 2 Gbit/s. A slow link
-at the client's end slows all slots alike, so `client/stall.go` measures hosts against each other. Time counts against a
-host only while at least half of the others are waiting for it. It is given up after two beats plus eight times what the
-file has taken otherwise; sooner if it does not move at all. Each time that a store gives up on hosts its allowances double,
-so where the slow host is the only one to be had, the store still ends.
+## The problem
+A store that never gives up on a host can hang for ever, and a store that gives up on slow, honest hosts never ends either. A sender also
+sees little: socket buffers take a small slot whole, and then nothing moves until the host answers.
 
-**Keepers.** A keeper rightly holds an offer or a commit for long, while it waits for proofs. Asking a second keeper
-meanwhile would give two tickets, and part those who store the same file. So the client greets the keeper beside the held
-call, and leaves it only when a greeting goes unanswered and no other store has had a reply.
+**Hosts.** A fixed timeout was ruled out by reasoning: a slot is 8 KiB or 512 MiB, and a link 2 Mbit/s or 2 Gbit/s. A slow link at the client's
+end slows all slots alike, so `client/stall.go` measures hosts against each other. Time counts against a host only while at least half of
+the others are waiting for it. A host is given up after two beats plus eight times the time that the file has taken otherwise, and sooner if
+it accepts no bytes at all. Each time that a store gives up on hosts its timeouts double, so where the slow host is the only one to be had,
+the store still ends.
+
+**Keepers.** A keeper rightly holds an offer or a commit for long, while it waits for proofs. Asking a second keeper meanwhile would give
+two tickets, and send clients that store the same file to different keepers. So the client pings the keeper while the call is held, and
+leaves that keeper only when a ping goes unanswered and no other store has had a reply.
 
 Measured on `holdfast dev`, one run each, with a load average of 10 to 70 from other work on the 32 cores:
 

@@ -1,8 +1,15 @@
-# Where the processor goes
+# Where the processor time of stores and fetches goes
+
+- **Problem.** A large store cost twice its bar of 12 CPU-seconds a GB, and a large fetch twice its bar of 3.5.
+- **Options.** We profiled them, and tried larger chunks, aligned writes, fewer system calls, less garbage and later timers.
+- **Choice.** Copying, system calls and waking processes dominate, not coding or hashing. We kept the changes that wake hosts less often.
+- **Figure.** On a second machine, a large store went from 11.5 to 10.7 CPU-seconds a GB and a large fetch from 4.2 to 3.5. Small fetches
+  still miss their bar.
 
 ## The problem
 A large store cost twice its bar of 12 CPU-seconds a GB, and a large fetch twice its 3.5
-([the figures now](../docs/results.md#stores-and-fetches)). Shares of all the product's samples, on a busy machine, at 4aba5fd (the large fetch at 58e7ebb):
+([the figures now](../docs/results.md#stores-and-fetches)). Shares of all the product's samples, on a busy machine, at 4aba5fd (the large
+fetch at 58e7ebb):
 
 | | large store | large fetch | small fetch |
 |---|---|---|---|
@@ -14,7 +21,7 @@ A large store cost twice its bar of 12 CPU-seconds a GB, and a large fetch twice
 | copying | 8% | 15% | 5% |
 | the regenerating code | 4% | under 2% | 3% |
 
-I had expected the code and the hashes to lead. They are an eighth. A byte of a file is three bytes of slots, each copied,
+I had expected the code and the hashes to lead. Together they are an eighth. A byte of a file is three bytes of slots, each copied,
 encrypted, sent, decrypted and cached, by 25 processes that sleep between chunks. A small fetch is eight calls at about 600 µs
 each, and most of that is the call and not its 32 KiB.
 
@@ -34,11 +41,11 @@ each, and most of that is the call and not its 32 KiB.
 
 One system call for each chunk had been [dropped](transport.md) on the evidence of two goroutines in one process. Across a swarm
 it made a large store 19.7 (19.4–20.5) against 22.0 (21.0–22.5), and a large fetch 6.7 against 7.2, and did nothing for small
-files. It is back (4aba5fd), narrowly. That commit also has the second pass over a large file hash only the file's own bytes, as
+files. It is back (4aba5fd), by a narrow margin. That commit also has the second pass over a large file hash only the file's own bytes, as
 hosts check the slots anyway. That was not timed apart.
 
 What might reach the bars, and was not tried: a server loop of our own in place of net/http's, and writing past the page cache.
-A host's check of each block that it sends is 3% of a large fetch, so giving it up would not.
+A host's check of each block that it sends is 3% of a large fetch, so giving that up would not reach the bar.
 
 ## A second look
 This was on another VM (Intel Xeon), on 7 cores beside other work, so its figures cannot be set against those above. The same
@@ -57,12 +64,12 @@ for the same bytes. Lower is better, and each figure is one run.
 | by 256 KiB, batches of 8 MiB | | | 4.0, 4.2, 4.0 | 5.1, 4.7, 5.4 |
 
 What was kept (42b7cb3 to bfa22f0), and what it costs:
-- **Go's monitor thread** was a tenth of the hosts' time in small stores. Any system call wakes it, and it then polls every 20 µs until
-  the process is idle again. Linux lets a thread's timers be late, which slows the polling. A thread that waits for the disk is
-  relieved that much later, so I took the smaller slack. The link's pacer makes up for 10 ms.
+- **Go's monitor thread** was a tenth of the hosts' time in small stores. Any system call wakes it, and it then polls every 20 µs until the
+  process is idle again. Linux lets a thread's timers be late, which slows the polling. A thread that blocks on the disk then hands its work
+  to another that much later, so I took the smaller slack. The link's pacer can make up for timers that are up to 10 ms late.
 - **A large slot went to its connection a block at a time,** and every second block woke the host. The gain of larger chunks above
   seems to have been the fewer wakings, which the client can have at its own expense: a large store holds 13 MiB, not 8.
-- **A sprinting fetch** asks for 4 MiB at once. `get` of 1 GiB peaked at 130 MiB, not 106. Twice that gained too little to tell.
+- **A fetch on a fast link** asks for 4 MiB at once. `get` of 1 GiB peaked at 130 MiB, not 106. Twice that gained too little to tell.
 - **A small slot** was cut where the page cache would like it, though it was being laid out in memory, so part of it was copied again
   to be hashed. That was a fifth of all that hosts allocated. Opening a shelf through an `os.Root` was a twelfth of a small read.
 
@@ -83,5 +90,5 @@ with `GOGC=300` show anything. A small fetch hardly moved. It is eight calls, of
 listens for a hang-up, and the scheduler are about a third on the host's side. A server loop of our own might reach the bar. I did not
 write one, since that is the code that strangers talk to first.
 
-These cases flatter a large swarm in two ways. With 40 hosts every connection is already open, where with 40,000 a small fetch would
-shake hands eight times. And files are fetched just after they were stored, from the hosts' page cache.
+These benchmarks understate the costs in a large swarm, in two ways. With 40 hosts every connection is already open, where with 40,000 a
+small fetch would shake hands eight times. And files are fetched just after they were stored, from the hosts' page cache.

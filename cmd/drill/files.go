@@ -12,7 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/files"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // filesDrill holds the flags of `drill files`.
@@ -42,7 +42,7 @@ every byte. CPU is that of all the product's processes together.`,
   drill files --swarm my-swarm/swarm.json --large 0`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			results, err := d.run(cmd.Context(), log.New(cmd.ErrOrStderr(), "", log.Ltime))
+			results, err := d.run(cmd.Context(), newLog(cmd))
 			for _, r := range results {
 				fmt.Fprintln(cmd.OutOrStdout(), r)
 			}

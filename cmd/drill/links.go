@@ -10,7 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/links"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 func newLinks(c *common) *cobra.Command {

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -56,9 +57,12 @@ func newRoot() *cobra.Command {
 	flags.StringVar(&c.holdfast, "holdfast", "", "the `binary` to drill (default: the one beside drill)")
 	flags.StringVar(&c.dir, "dir", "", "keep the swarm in this `folder` (default: a temporary one)")
 	flags.Uint64Var(&c.seed, "seed", 0, "decides the data, the traffic and the faults (default: a fresh one)")
-	root.AddCommand(newDemo(c), newFiles(c), newLinks(c), newStorm(c), newPromises(c), newSim(c), newSimulate(c), newScale(c))
+	root.AddCommand(newDemo(c), newFiles(c), newLinks(c), newStorm(c), newPromises(c), newSim(c), newModel(c), newScale(c))
 	return root
 }
+
+// newLog returns the log of a command's progress.
+func newLog(cmd *cobra.Command) *log.Logger { return log.New(cmd.ErrOrStderr(), "", log.Ltime) }
 
 func (c *common) settle(cmd *cobra.Command) error {
 	if !cmd.Flags().Changed("seed") {

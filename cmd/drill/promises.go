@@ -66,7 +66,7 @@ Without root or user namespaces it leaves out the faults that need them, and say
 	f.StringVar(&seeds, "seeds", "", "run these `seeds`, such as 1-50,77, instead of --seed")
 	f.IntVar(&batch.Parallel, "parallel", batch.Parallel, "seeds at once; each takes about two cores and 1 GB of disk")
 	f.BoolVar(&batch.Keep, "keep", false, "keep the records of seeds that pass, too")
-	f.StringVar(&faults, "faults", "", "inject only these `kinds`, or families such as liar (default: all)")
+	f.StringVar(&faults, "faults", "", "inject only these `kinds`, or families such as liar (default: the usual ones; see --list)")
 	f.IntVar(&o.Swarm.Hosts, "hosts", o.Swarm.Hosts, "number of hosts")
 	f.IntVar(&o.Swarm.Keepers, "keepers", 0, "number of keepers (default: one for every fourth seed, else three)")
 	f.DurationVar(&o.Swarm.Deadline, "deadline", o.Swarm.Deadline, "the swarm's repair deadline")
@@ -114,9 +114,9 @@ func listPromises(w io.Writer) error {
 	for _, p := range verdict.Promises {
 		fmt.Fprintf(table, "  %s\t%s\n", p.Name, p.Text)
 	}
-	fmt.Fprintln(table, "\nFaults:")
+	fmt.Fprintln(table, "\nFaults, and whether they run in the simulator, on processes or on both:")
 	for _, kind := range promises.Kinds {
-		fmt.Fprintf(table, "  %s\t%s\n", kind.Name, kind.Text)
+		fmt.Fprintf(table, "  %s\t%s\t%s\n", kind.Name, kind.Where(), kind.Text)
 	}
 	return table.Flush()
 }

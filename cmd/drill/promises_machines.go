@@ -84,13 +84,8 @@ func newPromisesJudge() *cobra.Command {
 		Annotations: withoutHoldfast,
 		Args:        cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			r, torn, err := record.Read(paths...)
+			r, err := readRecords(cmd, paths, timeline)
 			if err != nil {
-				return err
-			} else if torn > 0 {
-				cmd.PrintErrf("skipped %d torn lines\n", torn)
-			}
-			if err := addTimeline(r, timeline); err != nil {
 				return err
 			}
 			v, err := verdict.Judge(r, skew)
@@ -110,17 +105,22 @@ func newPromisesJudge() *cobra.Command {
 	return cmd
 }
 
-func addTimeline(r *record.Record, path string) error {
-	if path == "" {
-		return nil
+// readRecords joins some records, and a timeline of faults if one is named.
+func readRecords(cmd *cobra.Command, paths []string, timeline string) (*record.Record, error) {
+	r, torn, err := record.Read(paths...)
+	if torn > 0 {
+		cmd.PrintErrf("skipped %d torn lines\n", torn)
 	}
-	file, err := os.Open(path)
+	if err != nil || timeline == "" {
+		return r, err
+	}
+	file, err := os.Open(timeline)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	if err := r.AddTimeline(file); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", timeline, err)
 	}
-	return nil
+	return r, nil
 }

@@ -3,13 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
-	"log"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/internal/drill/scale"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 func newScale(c *common) *cobra.Command {
@@ -31,7 +30,7 @@ func benchmarkCommand(c *common, use, short string, b benchmark) *cobra.Command 
 	return &cobra.Command{
 		Use: use, Short: short, Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			bench := scale.Bench{Holdfast: c.holdfast, Dir: c.dir, Seed: c.seed, Log: log.New(cmd.ErrOrStderr(), "", log.Ltime)}
+			bench := scale.Bench{Holdfast: c.holdfast, Dir: c.dir, Seed: c.seed, Log: newLog(cmd)}
 			bench.Log.Printf("seed %d", c.seed)
 			figures, err := b.Run(cmd.Context(), bench)
 			for _, f := range figures {

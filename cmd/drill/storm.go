@@ -1,18 +1,17 @@
 package main
 
 import (
-	"log"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/ferrowood/holdfast/internal/drill/netns"
-	"github.com/ferrowood/holdfast/internal/drill/storm"
+	"github.com/ferrowood/holdfast/internal/drill/promises"
+	"github.com/ferrowood/holdfast/internal/drill/simrun"
 )
 
 func newStorm(c *common) *cobra.Command {
-	p := storm.Quick()
-	var trueWeight bool
+	p := promises.QuickStorm()
+	var trueWeight, simulated bool
 	cmd := &cobra.Command{
 		Use:   "storm",
 		Short: "Time the healing of a lost region, under load, on links that the kernel caps",
@@ -28,15 +27,18 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
   drill storm --true-weight --dir full --random 0.05 --over 0`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if trueWeight {
+				rebase(cmd.Flags(), func() { p = promises.TrueWeightStorm() })
+			}
+			p.Holdfast, p.Dir, p.Seed = c.holdfast, c.dir, c.seed
+			if simulated {
+				return simrun.Storm(cmd.Context(), p, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			}
 			network, err := netns.Enter()
 			if err != nil {
 				return err
 			}
-			if trueWeight {
-				rebase(cmd.Flags(), func() { p = storm.TrueWeight() })
-			}
-			p.Holdfast, p.Dir, p.Seed = c.holdfast, c.dir, c.seed
-			report, err := storm.Run(cmd.Context(), p, network, log.New(cmd.ErrOrStderr(), "", log.Ltime))
+			report, err := p.Run(cmd.Context(), network, newLog(cmd))
 			if report != nil {
 				report.Print(cmd.OutOrStdout())
 			}
@@ -46,6 +48,7 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.BoolVar(&trueWeight, "true-weight", false, "start from the target's storm instead of the defaults shown: 100 hosts, 3m, 1500kbit, weight 6.7, mean 2MiB (23 GB of disk)")
+	f.BoolVar(&simulated, "sim", false, "play it in the simulator, with the disks in memory. That needs only Go, and must be run in the repository")
 
 	f.IntVar(&p.Hosts, "hosts", p.Hosts, "number of hosts")
 	f.IntVar(&p.Keepers, "keepers", p.Keepers, "number of keepers")

@@ -3,19 +3,23 @@ package main
 import (
 	"errors"
 	"fmt"
-	"log"
+	"io"
+	"math"
+	"math/rand/v2"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/drill/field"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/drill/storm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
+	"github.com/ferrowood/holdfast/internal/drill/promises"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/drill/usage"
+	"github.com/ferrowood/holdfast/internal/drill/verdict"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // These commands are drill storm in pieces, for a swarm on many machines. They
@@ -26,7 +30,8 @@ func newPiece(use, short string) *cobra.Command {
 }
 
 // withArchive has cmd run with a client's config and the archive that its flags name.
-func withArchive(cmd *cobra.Command, c *common, run func(configPath string, a field.Archive) error) *cobra.Command {
+// Any machine can work out the same files, so no list is passed around.
+func withArchive(cmd *cobra.Command, c *common, run func(configPath string, mix load.Mix, archive []load.File) error) *cobra.Command {
 	least, mean := 64*unit.KiB, 2*unit.MiB
 	path := cmd.Flags().String("config", "", "an operator's config `file`")
 	files := cmd.Flags().Int("files", 0, "in the whole archive")
@@ -37,23 +42,15 @@ func withArchive(cmd *cobra.Command, c *common, run func(configPath string, a fi
 		if !cmd.Flags().Changed("seed") || *files <= 0 || least <= 0 || mean < least {
 			return errors.New("name the archive with --seed, --files, and a --mean-size of at least --min-size: the same on every machine")
 		}
-		return run(*path, field.Archive{Seed: c.seed, Files: *files, Mix: load.MixWithMean(int64(least), int64(mean))})
+		mix := load.MixWithMean(int64(least), int64(mean))
+		return run(*path, mix, mix.Unnamed(load.NewRand(c.seed, 0), *files))
 	}
 	return cmd
 }
 
-// addRecordFlag returns a function that runs another with the record open.
-func addRecordFlag(cmd *cobra.Command) func(func(*field.Recorder) error) error {
-	path := cmd.Flags().String("record", "", "append the record to this `file`")
-	cmd.MarkFlagRequired("record")
-	return func(run func(*field.Recorder) error) error {
-		file, err := os.OpenFile(*path, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-		if err != nil {
-			return err
-		}
-		record := field.NewRecorder(file)
-		return errors.Join(run(record), record.Err(), file.Close())
-	}
+func addRecordFlag(cmd *cobra.Command) (path *string) {
+	defer cmd.MarkFlagRequired("record")
+	return cmd.Flags().String("record", "", "append the record to this `file`")
 }
 
 func newStormFill(c *common) *cobra.Command {
@@ -61,40 +58,51 @@ func newStormFill(c *common) *cobra.Command {
 	part := cmd.Flags().Int("part", 1, "the part to store, counting from 1")
 	parts := cmd.Flags().Int("parts", 1, "into which the archive is split")
 	atOnce := cmd.Flags().Int("at-once", 32, "stores under way")
-	return withArchive(cmd, c, func(configPath string, a field.Archive) error {
+	return withArchive(cmd, c, func(configPath string, _ load.Mix, archive []load.File) error {
 		if *part < 1 || *part > *parts || *atOnce < 1 {
 			return errors.New("--part lies between 1 and --parts, and --at-once above zero")
 		}
-		swarm, err := client.Open(configPath)
+		endpoint, err := operator.OpenClient(configPath)
 		if err != nil {
 			return err
 		}
-		defer swarm.Close()
-		return a.Fill(cmd.Context(), swarm, *part-1, *parts, *atOnce, log.New(cmd.ErrOrStderr(), "", log.Ltime))
+		defer endpoint.Close()
+		edge := func(part int) int { return len(archive) * part / *parts }
+		own := archive[edge(*part-1):edge(*part)]
+		return operator.Fill(cmd.Context(), endpoint, own, *atOnce, math.MaxInt64, newLog(cmd))
 	})
 }
 
 func newStormPlay(c *common) *cobra.Command {
 	cmd := newPiece("play", "Fetch, store and restore as operators do, until interrupted")
-	var o field.Operator
+	t := operator.StormTraffic{Seed: rand.Uint64()} // which no other operator shares
 	largest := 256 * unit.KiB
-	cmd.Flags().Float64Var(&o.Fetches, "fetches", 0, "a second, of the archive's files by Zipf's law")
-	cmd.Flags().Float64Var(&o.Stores, "stores", 0, "a second, of new files")
+	cmd.Flags().Float64Var(&t.Fetches, "fetches", 0, "a second, of the archive's files by Zipf's law")
+	cmd.Flags().Float64Var(&t.Stores, "stores", 0, "a second, of new files")
 	cmd.Flags().Var(&largest, "max-size", "of a file that those fetch or store")
-	cmd.Flags().BoolVar(&o.Restore, "restore", false, "also fetch files of any size, as fast as the link allows")
-	cmd.Flags().DurationVar(&o.Patience, "patience", 5*time.Minute, "after which a fetch has failed")
-	recording := addRecordFlag(cmd)
-	return withArchive(cmd, c, func(configPath string, a field.Archive) (err error) {
-		if o.Archive, o.Largest = a, int64(largest); o.Largest < a.Mix.Min {
+	restore := cmd.Flags().Bool("restore", false, "also fetch files of any size, as fast as the link allows")
+	cmd.Flags().DurationVar(&t.FetchTimeout, "fetch-timeout", 5*time.Minute, "after which a fetch has failed")
+	path := addRecordFlag(cmd)
+	return withArchive(cmd, c, func(configPath string, mix load.Mix, archive []load.File) (err error) {
+		if int64(largest) < mix.Min {
 			return errors.New("--max-size must be at least --min-size")
 		}
-		if o.Client, err = client.Open(configPath); err != nil {
+		t.Archive, t.FetchMax, t.StoreMix = archive, int64(largest), load.Mix{Min: mix.Min, Max: min(mix.Max, int64(largest))}
+		if t.Endpoint, err = operator.OpenClient(configPath); err != nil {
 			return err
 		}
-		defer o.Client.Close()
-		return recording(func(record *field.Recorder) error {
-			o.Record = record
-			o.Play(cmd.Context())
+		defer t.Endpoint.Close()
+		if *restore {
+			t.Restores, t.RestoreTimeout = []*operator.Restore{{Endpoint: t.Endpoint, Name: fmt.Sprint(t.Seed)}}, t.FetchTimeout
+		}
+		return recording(*path, func(w *record.Writer) error {
+			t.Record = w
+			var playing sync.WaitGroup
+			playing.Go(func() { t.Play(cmd.Context()) })
+			for load.Sleep(cmd.Context(), time.Second) == nil {
+				t.NoteRestores()
+			}
+			playing.Wait()
 			return nil
 		})
 	})
@@ -102,14 +110,15 @@ func newStormPlay(c *common) *cobra.Command {
 
 func newStormWatch(c *common) *cobra.Command {
 	cmd := newPiece("watch", "Record who holds the archive's slots and when they are proved, until interrupted")
-	recording := addRecordFlag(cmd)
-	return withArchive(cmd, c, func(configPath string, a field.Archive) error {
-		cfg, err := config.LoadClient(configPath)
-		if err != nil {
-			return err
-		}
-		return recording(func(record *field.Recorder) error {
-			return field.Watch(cmd.Context(), cfg, a, record, log.New(cmd.ErrOrStderr(), "", log.Ltime))
+	path := addRecordFlag(cmd)
+	return withArchive(cmd, c, func(configPath string, _ load.Mix, archive []load.File) error {
+		return recording(*path, func(w *record.Writer) error {
+			clients, err := operator.Open(cmd.Context(), operator.Config{Client: configPath, Record: w})
+			if err != nil {
+				return err
+			}
+			defer clients.Close()
+			return clients.Watch(cmd.Context(), archive, newLog(cmd))
 		})
 	})
 }
@@ -119,9 +128,9 @@ func newStormSample() *cobra.Command {
 	machine, _ := os.Hostname()
 	cmd.Flags().StringVar(&machine, "machine", machine, "this machine's `name`")
 	every := cmd.Flags().Duration("every", 10*time.Second, "between samples")
-	recording := addRecordFlag(cmd)
+	path := addRecordFlag(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		return recording(func(record *field.Recorder) error { return field.Sample(cmd.Context(), machine, *every, record) })
+		return recording(*path, func(w *record.Writer) error { return usage.Sample(cmd.Context(), machine, *every, w) })
 	}
 	return cmd
 }
@@ -134,35 +143,52 @@ func newStormLie(c *common) *cobra.Command {
 	network := cmd.Flags().String("network", "", "the `folder` that holdfast init made")
 	vice := cmd.Flags().String("vice", "none", "forge or stall proofs; garble or trickle reads; sabotage rebuilds")
 	delay := cmd.Flags().Duration("delay", 0, "before every answer")
+	path := cmd.Flags().String("record", "", "append its wrong answers to this `file`")
 	cmd.MarkFlagRequired("network")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		chosen, known := vices[*vice]
 		if !known {
 			return fmt.Errorf("unknown vice %q: see --help", *vice)
 		}
-		return field.Lie(cmd.Context(), c.dir, *network, liar.Conduct{Vice: chosen, Delay: *delay})
+		lie := func(w *record.Writer) error {
+			return promises.Lie(cmd.Context(), c.dir, *network, liar.Conduct{Vice: chosen, Delay: *delay}, w)
+		}
+		if *path == "" {
+			return lie(nil)
+		}
+		return recording(*path, lie)
 	}
 	return cmd
 }
 
 func newStormJudge() *cobra.Command {
-	cmd := newPiece("judge --faults TIMELINE RECORD...", "Print a storm's figures from its records")
+	cmd := newPiece("judge [--faults TIMELINE] RECORD...", "Print a storm's figures from its records")
 	var link unit.Rate
 	path := cmd.Flags().String("faults", "", "the timeline `file` of what was done from outside")
 	cmd.Flags().Var(&link, "link", "of a host and of a restore, if they were capped")
-	cmd.MarkFlagRequired("faults")
 	cmd.Args = cobra.MinimumNArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, records []string) error {
-		events, err := field.Read(records...)
+		r, err := readRecords(cmd, records, *path)
 		if err != nil {
 			return err
 		}
-		faults, err := os.Open(*path)
-		if err != nil {
-			return err
+		r.Storms = append(r.Storms, record.Storm{Link: link})
+		figures, err := verdict.JudgeStorm(r)
+		if figures != nil {
+			printUsage(cmd.OutOrStdout(), r.Usage, figures)
+			figures.Print(cmd.OutOrStdout())
 		}
-		defer faults.Close()
-		return storm.Judge(cmd.OutOrStdout(), events, faults, link)
+		return err
 	}
 	return cmd
+}
+
+func printUsage(w io.Writer, samples []record.Usage, s *verdict.Storm) {
+	edges := []record.Time{0, s.Calm, s.During.From, s.During.To}
+	for i, phase := range []string{"before the calm", "calm", "storm"} {
+		if len(samples) > 0 {
+			fmt.Fprintf(w, "%s:\n", phase)
+			usage.Print(w, samples, record.Span{From: edges[i], To: edges[i+1]})
+		}
+	}
 }

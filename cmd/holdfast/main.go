@@ -5,7 +5,7 @@ package main
 import (
 	"os"
 
-	"github.com/ferrowood/holdfast/internal/cli"
+	"github.com/ferrowood/holdfast/internal/app/cli"
 )
 
 func main() { os.Exit(cli.Main()) }

@@ -95,12 +95,12 @@ groups:
         annotations:
           summary: "{{ $value }} hosts are silent past the grace, and their shelves are not being moved"
           runbook: docs/runbook.md#repair-has-stalled
-      - alert: ChargesOverdue
-        expr: max(holdfast_swarm_charges_overdue) > 0
+      - alert: ComplaintsOverdue
+        expr: max(holdfast_swarm_complaints_overdue) > 0
         for: 1m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $value }} charges that a host fails its readers have no verdict, so losses may go uncounted"
+          summary: "{{ $value }} complaints that a host fails its readers have no verdict, so losses may go uncounted"
           runbook: docs/runbook.md#repair-has-stalled
       - alert: BansPaused
         expr: min(holdfast_swarm_bans_waiting) > 0 or min(holdfast_swarm_banned_share) >= 0.05
@@ -169,7 +169,7 @@ groups:
           summary: A keeper cannot do its work; holdfast status says why
           runbook: docs/runbook.md#repair-has-stalled
       - alert: CatalogIncomplete
-        expr: max(holdfast_swarm_sure) == 0
+        expr: max(holdfast_swarm_catalog_complete) == 0
         for: 30m
         labels: {severity: ticket}
         annotations:

@@ -1,4 +1,4 @@
-# For promtool test rules, which the tests of internal/metrics run.
+# For promtool test rules, which the tests of internal/app/metrics run.
 rule_files: [alerts.yml]
 tests:
   - name: one keeper's word raises no alarm, but that of all does
@@ -31,6 +31,21 @@ tests:
             exp_annotations:
               summary: A proof has been due for 9m 0s, so losses may go unseen
               runbook: docs/runbook.md#repair-has-stalled
+  - name: one keeper's word that complaints are overdue is enough, and the alert ends with them
+    interval: 1m
+    input_series:
+      - {series: 'holdfast_swarm_complaints_overdue{instance="a"}', values: 0+0x4 2+0x4 0+0x4}
+      - {series: 'holdfast_swarm_complaints_overdue{instance="b"}', values: 0+0x14}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: ComplaintsOverdue}
+      - eval_time: 7m
+        alertname: ComplaintsOverdue
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations:
+              summary: 2 complaints that a host fails its readers have no verdict, so losses may go uncounted
+              runbook: docs/runbook.md#repair-has-stalled
+      - {eval_time: 11m, alertname: ComplaintsOverdue}
   - name: keepers that cannot be scraped count as having no quorum
     interval: 1m
     input_series:

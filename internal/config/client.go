@@ -3,7 +3,7 @@ package config
 import (
 	"fmt"
 
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // Client is a client's config. It is one file, so that it is easy to hand over.
@@ -46,7 +46,7 @@ func LoadClient(path string) (Client, error) {
 func learnedFile(configPath string) string { return configPath + ".keepers" }
 
 // LoadLearned returns what [SaveLearned] saved, if that is sound.
-func LoadLearned(configPath string, network identity.ID) (learned Invitation, ok bool) {
+func LoadLearned(configPath string, network identity.Network) (learned Invitation, ok bool) {
 	ok = Load(learnedFile(configPath), &learned) == nil && learned.Network == network && learned.validate() == nil
 	return learned, ok
 }
@@ -75,7 +75,7 @@ func (f clientFile) client() (Client, error) {
 	if err != nil {
 		return Client{}, err
 	}
-	if network := self.Trust().Network(); network != f.Network {
+	if network := self.Network(); network != f.Network {
 		return Client{}, fmt.Errorf("the key is for another network, %s", network.Short())
 	}
 	return Client{self, f.Invitation}, nil

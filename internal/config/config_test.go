@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 var invitation = invitationTo(identity.NewNetwork())
@@ -16,8 +16,8 @@ var invitation = invitationTo(identity.NewNetwork())
 func invitationTo(admin *identity.Self) Invitation {
 	network, _ := DefaultSettings.Network()
 	return Invitation{
-		Network: admin.ID(),
-		Keepers: []wire.Peer{{ID: identity.ID{2}, Addr: "k.example.org:7400"}, {ID: identity.ID{3}, Addr: "[2001:db8::1]:7400"}},
+		Network: admin.Network(),
+		Keepers: []rpc.Peer{{ID: identity.ID{2}, Addr: "k.example.org:7400"}, {ID: identity.ID{3}, Addr: "[2001:db8::1]:7400"}},
 		Set:     identity.SignSet(admin, identity.Set{Number: 1, Keepers: []identity.ID{{2}, {3}}, Code: network.Code, Deadline: network.Deadline}),
 	}
 }
@@ -53,7 +53,7 @@ func TestAClientsKeyMustBeOfItsNetwork(t *testing.T) {
 		t.Error("loaded another network's key")
 	}
 	saved.Self = nil
-	if got, err := load(); err != nil || got.Self.Role() != identity.Anyone || got.Self.Trust().Network() != invitation.Network {
+	if got, err := load(); err != nil || got.Self.Role() != identity.Anyone || got.Self.Network() != invitation.Network {
 		t.Errorf("a reader: got %v, %v", got, err)
 	}
 }
@@ -104,7 +104,7 @@ func FuzzInvitation(f *testing.F) {
 
 func FuzzSettingsFiles(f *testing.F) {
 	f.Add([]byte("addr = 'k:1'\n[settings]\ncode = 'rs'\nk = 8\nn = 24\ndeadline = '30m'\n[[members]]\naddr = 'k:1'"))
-	f.Add([]byte("listen = ':1'\nspace = '1GB'\ncount = 3\nnetwork = '" + invitation.Network.String() + "'\n[[keepers]]\naddr = 'k:1'"))
+	f.Add([]byte("listen = ':1'\nspace = '1GB'\ncount = 3\nnetwork = '" + invitation.Network.Key.String() + invitation.Network.Recovery.String() + "'\n[[keepers]]\naddr = 'k:1'"))
 	f.Fuzz(func(t *testing.T, text []byte) {
 		var keeper Keeper
 		if decode(text, &keeper) == nil && keeper.validate() == nil {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // DataDir returns where the node of a folder saves all but its key and settings.
@@ -38,17 +38,17 @@ func SaveKey(dir string, self *identity.Self) error {
 	return WriteFile(KeyFile(dir), self.EncodePEM())
 }
 
-// lockPatience lets a process that has just been killed finish dying.
-const lockPatience = 2 * time.Second
+// lockTimeout lets a process that has just been killed finish dying.
+const lockTimeout = 2 * time.Second
 
 // Lock keeps other processes out of a folder until unlock is called or this
 // process ends. The lock lies outside [DataDir], so it holds whatever becomes
 // of that.
 func Lock(dir string) (unlock func(), err error) {
 	lock := flock.New(filepath.Join(dir, "lock"))
-	ctx, cancel := context.WithTimeout(context.Background(), lockPatience)
+	ctx, cancel := context.WithTimeout(context.Background(), lockTimeout)
 	defer cancel()
-	if locked, err := lock.TryLockContext(ctx, lockPatience/100); err != nil && ctx.Err() == nil {
+	if locked, err := lock.TryLockContext(ctx, lockTimeout/100); err != nil && ctx.Err() == nil {
 		return nil, err
 	} else if !locked {
 		return nil, fmt.Errorf("another holdfast process is using %s: stop it, or choose another --dir", dir)

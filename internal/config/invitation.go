@@ -7,16 +7,16 @@ import (
 	"hash/crc32"
 	"strings"
 
-	"github.com/ferrowood/holdfast/internal/codec"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Invitation is all that it takes to read from a network or to host for it.
 // It holds no secret.
 type Invitation struct {
-	Network identity.ID `toml:"network" cbor:"1,keyasint"`
-	Keepers []wire.Peer `toml:"keepers" cbor:"2,keyasint"` // any one can name the rest
+	Network identity.Network `toml:"network" cbor:"1,keyasint"`
+	Keepers []rpc.Peer       `toml:"keepers" cbor:"2,keyasint"` // any one can name the rest
 	// Set is the newest when the invitation was made. Nodes save the later ones.
 	Set identity.SignedSet `toml:"set" cbor:"3,keyasint"`
 }
@@ -56,7 +56,7 @@ func decodeInvitation(text string) (v Invitation, err error) {
 }
 
 func (v Invitation) validate() error {
-	if v.Network == (identity.ID{}) || len(v.Keepers) == 0 {
+	if v.Network == (identity.Network{}) || len(v.Keepers) == 0 {
 		return errors.New("a network and at least one keeper must be named")
 	}
 	for _, keeper := range v.Keepers {

@@ -9,61 +9,61 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // errWrong marks a reply that no honest host would send.
 var errWrong = errors.New("wrong bytes")
 
-// delivery is the account of one reply, which others may watch as it comes.
+// delivery tracks one reply as it arrives. The race reads its atomic fields meanwhile.
 type delivery struct {
-	source  wire.Source
+	source  api.Source
 	query   query
 	started time.Time
-	begun   time.Time // when the reply did; only for whoever reads it
+	begun   time.Time // when the reply began; only for the goroutine that reads it
 	before  int64     // the inflow's count at the start
 
 	answered atomic.Bool
 	got      atomic.Int64
-	heard    atomic.Int64                  // nanoseconds from the start to the last morsel
-	evidence atomic.Pointer[wire.Evidence] // once the host has signed for its shares
+	heard    atomic.Int64                 // nanoseconds from the start to the last signOfLife bytes
+	evidence atomic.Pointer[api.Evidence] // once the host has signed for its shares
 }
 
 // metered reads a reply, and counts it.
 type metered struct {
 	io.Reader
 	*delivery
-	inflow *inflow
-	vigil  *vigil
+	inflow   *inflow
+	watchdog *watchdog
 }
 
 func (m metered) Read(p []byte) (int, error) {
 	n, err := m.Reader.Read(p)
 	m.inflow.received.Add(int64(n))
-	m.vigil.count(n)
+	m.watchdog.count(n)
 	got := m.got.Add(int64(n))
-	if got%morsel < int64(n) {
+	if got%signOfLife < int64(n) {
 		m.heard.Store(int64(time.Since(m.started)))
 	}
-	if got%stride < int64(n) { // or a few tricklers together would pass for a busy link
+	if got%progressBytes < int64(n) { // Count each reply apart, or several trickles would pass for a busy link.
 		m.inflow.hear()
 	}
 	return n, err
 }
 
 // begin counts a request as under way, until the [run.read] that must follow returns.
-func (r *run) begin(source wire.Source, q query) *delivery {
+func (r *run) begin(source api.Source, q query) *delivery {
 	r.inflow.requests.Add(1)
-	r.memory.with(source.Peer.ID, func(h *impression) { h.asked++ })
+	r.scores.with(source.Peer.ID, func(h *hostScore) { h.asked++ })
 	return &delivery{source: source, query: q, started: time.Now(), before: r.inflow.received.Load()}
 }
 
-// read yields a source's piece for each stripe, or nil where it has none.
+// read sends a request, and yields the source's piece for each stripe, or nil where the source has none.
 func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield func([]byte) bool) error {
 	host, index, q := d.source.Peer, d.source.Index, d.query
 	defer r.inflow.requests.Add(-1)
-	defer r.memory.with(host.ID, func(h *impression) { h.asked-- })
+	defer r.scores.with(host.ID, func(h *hostScore) { h.asked-- })
 
 	body, err := r.network.read(ctx, host, r.message(q, index, stripes))
 	if err != nil {
@@ -73,19 +73,19 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 	if err := r.readLoad(body, d); err != nil {
 		return err
 	}
-	reply, receipt := metered{body, d, r.inflow, r.vigil}, wire.Receipt{Index: index, Target: q.target}
+	reply, receipt := metered{body, d, r.inflow, r.watchdog}, api.Receipt{Index: index, Target: q.target}
 	for i, s := range stripes {
 		piece, err := readPiece(reply, r.pieceSize(q, s, index)+maxProof)
 		if piece != nil {
-			if q.form == wire.Shares {
+			if q.form == api.Shares {
 				receipt.Add(s.file.Entry.Root, s.number, piece)
 			}
 			if piece = r.check(q, s, index, piece); piece == nil {
 				r.caught(host.ID, s, nil) // Its other pieces may still be of use.
 			}
 		}
-		// The race may end with the last piece, so that counts only with what
-		// follows: the signature, and the end, which frees the connection.
+		// The race may end with the last piece. So read what follows before yielding it: the signature, and the
+		// end of the reply, which frees the connection.
 		if err == nil && i == len(stripes)-1 {
 			err = r.readClose(body, d, receipt)
 		}
@@ -97,27 +97,27 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 }
 
 func (r *run) readLoad(body io.Reader, d *delivery) error {
-	var load wire.Load
+	var load api.Load
 	if _, err := io.ReadFull(body, load[:]); err != nil {
 		return err
 	}
 	d.begun = time.Now()
 	d.answered.Store(true)
 	r.inflow.answered(time.Since(d.started), load.Full())
-	r.memory.told(d.source.Peer.ID, load, time.Now())
+	r.scores.noteLoad(d.source.Peer.ID, load, time.Now())
 	return nil
 }
 
-func (r *run) readClose(body io.Reader, d *delivery, receipt wire.Receipt) error {
-	if d.query.form == wire.Shares {
-		sig, err := readPiece(body, wire.SignatureSize)
+func (r *run) readClose(body io.Reader, d *delivery, receipt api.Receipt) error {
+	if d.query.form == api.Shares {
+		sig, err := readPiece(body, api.SignatureSize)
 		if err != nil {
 			return err
 		}
-		if !identity.IsSignature(sig, d.source.Peer.ID, receipt) {
+		if !identity.IsSignature(sig, r.network.name(), d.source.Peer.ID, receipt) {
 			return fmt.Errorf("%w: the signature is not for the shares that were sent", errWrong)
 		}
-		d.evidence.Store(&wire.Evidence{Receipt: receipt, Sig: sig})
+		d.evidence.Store(&api.Evidence{Receipt: receipt, Sig: sig})
 	}
 	if err := readEnd(body); err != nil {
 		return err

@@ -5,18 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/merkle"
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // EncodingCheck names the files of one group whose encoding is to be checked.
 type EncodingCheck struct {
 	Group   group.ID
 	Places  group.List // valid, and all under one code
-	Sources []wire.Source
+	Sources []api.Source
 	Rate    float64       // the most bytes of blocks to read in a second
 	Grace   time.Duration // as in [Job]
 }
@@ -34,20 +35,20 @@ func (g *Gatherer) CheckEncodings(ctx context.Context, check EncodingCheck) (map
 	if len(check.Places) == 0 {
 		return wrong, nil
 	}
-	r, err := g.newRun(check.Group, check.Places[0].Entry.Code, func() []wire.Source { return check.Sources })
+	r, err := g.newRun(check.Group, check.Places[0].Entry.Code, func() []api.Source { return check.Sources })
 	if err != nil {
 		return nil, err
 	}
 	r.limitWaits(check.Grace)
-	ctx = wire.WithClass(ctx, wire.Repair)
+	ctx = rpc.WithClass(ctx, rpc.Repair)
 	files := slices.DeleteFunc(r.files(ctx, check.Places), func(f *file) bool { return f.head() == nil })
 
 	// After any k, each half of the slots by itself: a single wrong slot is in only one.
 	half := r.code.N / 2
-	for _, admits := range []func(wire.Source) bool{
+	for _, admits := range []func(api.Source) bool{
 		nil,
-		func(s wire.Source) bool { return s.Index < half },
-		func(s wire.Source) bool { return s.Index >= half },
+		func(s api.Source) bool { return s.Index < half },
+		func(s api.Source) bool { return s.Index >= half },
 	} {
 		q := proved(r.code, noTarget)
 		q.admits = admits

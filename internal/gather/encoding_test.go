@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // spoil returns what makes some slots of a file wrong, in their last stripe.
@@ -85,23 +85,23 @@ func TestWrittenOffSlotsAreOnlyCopied(t *testing.T) {
 	simulate(t, nil, func(t *testing.T, s *swarm) {
 		wrong := []int{8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22}
 		s.store(64*kib, spoil(wrong...))
-		remake := func(index int, extra ...wire.Source) bool {
+		rebuild := func(index int, extra ...api.Source) bool {
 			shelf := &memShelf{index: index}
 			job := s.job(shelf, extra...)
 			job.WriteOffs = group.WriteOffs{{Slots: setOf(wrong...)}}
-			gaps, err := s.Remake(t.Context(), job)
+			gaps, err := s.Rebuild(t.Context(), job)
 			must(t, err)
-			s.wantGaps(remade{Gaps: gaps}, nil, nil)
+			s.wantGaps(rebuilt{Gaps: gaps}, nil, nil)
 			_, err = shelf.Slot(0)
 			return err == nil
 		}
-		if remake(8) || len(s.requests) > 0 {
+		if rebuild(8) || len(s.requests) > 0 {
 			t.Errorf("a written-off slot cost %d requests", len(s.requests))
 		}
-		if !remake(8, s.hosts[8].Source) {
+		if !rebuild(8, s.hosts[8].Source) {
 			t.Error("a written-off slot was not copied from its holder")
 		}
-		if !remake(0) {
+		if !rebuild(0) {
 			t.Error("a right slot was not made from the only k right ones")
 		}
 	})

@@ -11,30 +11,31 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Fetch writes the bytes in [from, to) of a file to w, and returns how many it
 // wrote. All of them were first checked against the content ID, so after an
 // error the caller may go on from there, with another location if it has one.
 // The error is [ErrTooFew], [ErrFalse], or that of ctx or w.
-func (g *Gatherer) Fetch(ctx context.Context, loc wire.Location, w io.Writer, from, to int64) (written int64, err error) {
+func (g *Gatherer) Fetch(ctx context.Context, loc api.Location, w io.Writer, from, to int64) (written int64, err error) {
 	entry := loc.Place.Entry
 	if err := entry.Validate(); err != nil {
 		return 0, fmt.Errorf("%w: %w", ErrFalse, err)
 	}
 	if from < 0 || from > to || to > entry.Size {
-		return 0, wire.Errorf(wire.Usage, "a file of %d bytes has no bytes %d to %d", entry.Size, from, to)
+		return 0, rpc.Errorf(rpc.Usage, "a file of %d bytes has no bytes %d to %d", entry.Size, from, to)
 	}
-	r, err := g.newRun(loc.Group, entry.Code, func() []wire.Source { return loc.Sources })
+	r, err := g.newRun(loc.Group, entry.Code, func() []api.Source { return loc.Sources })
 	if err != nil {
 		return 0, err
 	}
-	if longer, ok := ctx.Value(patienceKey{}).(time.Duration); ok {
-		r.patience = max(r.patience, longer)
+	if longer, ok := ctx.Value(silenceTimeoutKey{}).(time.Duration); ok {
+		r.silenceTimeout = max(r.silenceTimeout, longer)
 	}
 	defer func() {
 		if errors.Is(err, ErrTooFew) && r.gaveUp() {
@@ -55,11 +56,11 @@ func (g *Gatherer) Fetch(ctx context.Context, loc wire.Location, w io.Writer, fr
 	return written, nil
 }
 
-type patienceKey struct{}
+type silenceTimeoutKey struct{}
 
-// WithPatience has a fetch wait so long for a silent host that it cannot do without.
-func WithPatience(ctx context.Context, d time.Duration) context.Context {
-	return context.WithValue(ctx, patienceKey{}, d)
+// WithSilenceTimeout makes a fetch wait at least d for a silent host that it cannot do without.
+func WithSilenceTimeout(ctx context.Context, d time.Duration) context.Context {
+	return context.WithValue(ctx, silenceTimeoutKey{}, d)
 }
 
 // fetch is a run over one file.
@@ -73,7 +74,7 @@ func newFetch(r *run, place group.Place) *fetch {
 	f := &fetch{run: r, file: newFile(place)}
 	r.reader = true
 	if place.Entry.Size > batchBytes {
-		r.draw = rand.Perm(r.code.N)
+		r.sourceOrder = rand.Perm(r.code.N)
 	}
 	var verifier *slot.Verifier
 	var err error
@@ -92,7 +93,7 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 		beside.Go(func() { f.file.head() })
 	}
 
-	defer f.sprinter.CompareAndSwap(f, nil)
+	defer f.fastFetch.CompareAndSwap(f, nil)
 	stripes := f.file.stripes(from/erasure.StripeSize, (to-1)/erasure.StripeSize+1)
 	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), f.width, f.readBatch) {
 		for _, data := range batch.stripes {
@@ -114,8 +115,8 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 
 // width returns how many batches to have under way.
 func (f *fetch) width() int {
-	if f.file.Entry.Size > MaxMemory && f.inflow.rate() > sprintRate && (f.sprinter.CompareAndSwap(nil, f) || f.sprinter.Load() == f) {
-		return sprintAhead
+	if f.file.Entry.Size > MaxMemory && f.inflow.rate() > fastRate && (f.fastFetch.CompareAndSwap(nil, f) || f.fastFetch.Load() == f) {
+		return fastLookahead
 	}
 	return lookahead
 }
@@ -149,15 +150,15 @@ type fetched struct {
 
 var stripeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
-// readBatch tries ever more careful ways on the stripes that fail the content ID.
-// If even proved blocks do, the parity may have been wrongly encoded; but if the
-// proved data blocks do, those are the file that was stored.
+// readBatch reads a batch, and reads again any stripes that do not match the content ID: first from any k
+// proved blocks, and then from the proved data blocks alone, in case the parity was wrongly encoded. If
+// even those do not match, the stored file is false.
 func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 	first := batch[0].number
 	good := make([]*[]byte, len(batch))
 	unproved := make([][]claim, len(batch))
 	suspects := suspects{}
-	defer f.confront(ctx, suspects)
+	defer f.askSuspects(ctx, suspects)
 	result := func(err error) fetched {
 		if i := slices.Index(good, nil); i >= 0 {
 			return fetched{good[:i], err}

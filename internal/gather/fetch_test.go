@@ -11,14 +11,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
-func (s *swarm) location(file int) wire.Location {
-	return wire.Location{Place: s.places[file], Sources: s.sources()}
+func (s *swarm) location(file int) api.Location {
+	return api.Location{Place: s.places[file], Sources: s.sources()}
 }
 
 // tryFetch fetches a range, and fails the test if a wrong byte comes out.
@@ -93,23 +93,23 @@ var faults = map[string]func(*host){
 	"trickling": func(h *host) { h.up.rate = 100 },
 	"hanging":   func(h *host) { h.hangAfter = 1 },
 	"lying":     func(h *host) { h.lie = flipIn(allForms...) },
-	"sly":       func(h *host) { h.lie = flipIn(wire.Blocks, wire.Shares) },
-	"forging":   func(h *host) { h.lie, h.unsigned = flipIn(wire.Blocks, wire.Shares), true },
+	"sly":       func(h *host) { h.lie = flipIn(api.Blocks, api.Shares) },
+	"forging":   func(h *host) { h.lie, h.unsigned = flipIn(api.Blocks, api.Shares), true },
 	"withholding": func(h *host) {
-		h.lie = func(wire.ReadRequest, int64, int64, []byte) []byte { return nil }
+		h.lie = func(api.ReadRequest, int64, int64, []byte) []byte { return nil }
 	},
 	"sly, then mute": func(h *host) {
-		h.lie = func(req wire.ReadRequest, _, stripe int64, piece []byte) []byte {
-			if req.Form == wire.ProvedBlocks {
+		h.lie = func(req api.ReadRequest, _, stripe int64, piece []byte) []byte {
+			if req.Form == api.ProvedBlocks {
 				return nil
-			} else if req.Form != wire.Heads && stripe%5 == int64(req.Shelf.Index%5) {
+			} else if req.Form != api.Heads && stripe%5 == int64(req.Shelf.Index%5) {
 				piece[0]++
 			}
 			return piece
 		}
 	},
 	"garbling": func(h *host) {
-		h.lie = func(_ wire.ReadRequest, _, _ int64, piece []byte) []byte { return append(piece, make([]byte, mib)...) }
+		h.lie = func(_ api.ReadRequest, _, _ int64, piece []byte) []byte { return append(piece, make([]byte, mib)...) }
 	},
 }
 
@@ -194,7 +194,7 @@ func TestSlowRoundTripsDoNotExcuseAHostThatSaysNothing(t *testing.T) {
 			s.fetch(0)
 		}
 		s.settle()
-		s.memory.hosts = map[identity.ID]*impression{} // so that it asks the first k
+		s.scores.hosts = map[identity.ID]*hostScore{} // so that it asks the first k
 		s.hosts[0].silent = true
 		if took := s.fetch(0); took > 9*s.delay/2 {
 			t.Errorf("took %v", took)
@@ -210,7 +210,7 @@ func TestFetchFailsInBoundedTimeWithOneMoreBad(t *testing.T) {
 			}
 		}
 		s.hosts[s.code.N-1].silent = true
-		if took := s.wantFetchError(0, ErrTooFew); took > 5*patience {
+		if took := s.wantFetchError(0, ErrTooFew); took > 5*silenceTimeout {
 			t.Errorf("gave up only after %v", took)
 		}
 	})
@@ -235,7 +235,7 @@ func TestFetchWaitsForSlowHostsWhenThereAreNoOthers(t *testing.T) {
 		}
 		s.hosts[3].up.rate = 4 * kib
 		s.fetch(0)
-		if got := s.accused(wire.Withheld); got != nil {
+		if got := s.accused(api.Withheld); got != nil {
 			t.Errorf("complained of %v", got)
 		}
 	})
@@ -250,7 +250,7 @@ func TestHealthIsPerStripe(t *testing.T) {
 			}
 		}
 		s.fetch(0)
-		if got := s.accused(wire.Wrong); got != nil {
+		if got := s.accused(api.Wrong); got != nil {
 			t.Errorf("took rot for lies: %v", got)
 		}
 		if s.hosts[0].failed == 0 {
@@ -276,9 +276,9 @@ func TestFetchUsesASecondSourceOfAnIndexButDoubtfulOnesLast(t *testing.T) {
 
 func TestFetchNamesTheLiarAndStopsUsingIt(t *testing.T) {
 	simulate(t, []int{mib}, func(t *testing.T, s *swarm) {
-		s.hosts[2].lie = flipIn(wire.Blocks)
+		s.hosts[2].lie = flipIn(api.Blocks)
 		s.fetch(0)
-		if got := s.accused(wire.Wrong); !slices.Equal(got, []int{2}) {
+		if got := s.accused(api.Wrong); !slices.Equal(got, []int{2}) {
 			t.Errorf("complained of %v, want host 2", got)
 		}
 		s.recount()
@@ -295,7 +295,7 @@ func TestComplainsOfHostsThatHoldBackButNotOfTheAbsent(t *testing.T) {
 		}
 		s.hosts[6].up.rate = 2 * kib // slow, which is no offence
 		s.fetch(0)
-		if got := s.accused(wire.Withheld); !slices.Equal(got, []int{0, 1, 2, 3}) {
+		if got := s.accused(api.Withheld); !slices.Equal(got, []int{0, 1, 2, 3}) {
 			t.Errorf("complained of %v, want hosts 0 to 3", got)
 		}
 	})
@@ -312,7 +312,7 @@ func TestWronglyEncodedParityIsNoFalseEntry(t *testing.T) {
 		file := s.store(mib, spoilParity)
 		s.hosts[0].Doubtful = true
 		s.fetch(file)
-		if got := s.accused(wire.Wrong); got != nil {
+		if got := s.accused(api.Wrong); got != nil {
 			t.Errorf("blamed %v for the operator's fault", got)
 		}
 		s.hosts[0].dead = true
@@ -331,7 +331,7 @@ func TestFalseEntries(t *testing.T) {
 		for _, file := range []int{s.store(0, otherID), s.store(kib, otherID), s.store(mib, otherID), s.store(mib, otherBytes)} {
 			s.wantFetchError(file, ErrFalse)
 		}
-		if got := s.accused(wire.Wrong); got != nil {
+		if got := s.accused(api.Wrong); got != nil {
 			t.Errorf("blamed %v for the operator's fault", got)
 		}
 	})
@@ -342,7 +342,7 @@ func TestSourcesThatVanishMidStreamAreSwapped(t *testing.T) {
 		for i, h := range s.hosts[:s.code.N-s.code.K] {
 			h.hangAfter = (i + 1) * 50 * kib
 		}
-		if took := s.fetch(0); took > patience/2 {
+		if took := s.fetch(0); took > silenceTimeout/2 {
 			t.Errorf("took %v: it waited for hosts that others could replace", took)
 		}
 	})
@@ -415,7 +415,7 @@ func TestBusyHostsShareAPopularFile(t *testing.T) {
 		first := len(s.requests)
 		s.mu.Unlock()
 		s.fetch(0)
-		if slices.ContainsFunc(s.requests[first:], func(r wire.ReadRequest) bool { return r.Shelf.Index < s.code.K }) {
+		if slices.ContainsFunc(s.requests[first:], func(r api.ReadRequest) bool { return r.Shelf.Index < s.code.K }) {
 			t.Error("asked hosts that had just said that they were busy")
 		}
 	})

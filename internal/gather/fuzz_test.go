@@ -6,22 +6,24 @@ import (
 	"io"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/codec"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // tiny returns a swarm with one file of two stripes, and a request for it.
-func tiny(f *testing.F) (*swarm, wire.ReadRequest) {
+func tiny(f *testing.F) (*swarm, api.ReadRequest) {
 	code, err := erasure.NewCode(erasure.Regenerating, 8, 16)
 	must(f, err)
 	s := newSwarm(f, code)
 	s.store(erasure.StripeSize+100, nil)
-	return s, wire.ReadRequest{Target: 1, Spans: []wire.Span{{Root: [8]byte(s.places[0].Entry.Root[:]), From: 1, To: 2}}}
+	return s, api.ReadRequest{Target: 1, Spans: []api.Span{{Root: [8]byte(s.places[0].Entry.Root[:]), From: 1, To: 2}}}
 }
 
-func (h *host) reply(req wire.ReadRequest) ([]byte, error) {
+func (h *host) reply(req api.ReadRequest) ([]byte, error) {
 	var out bytes.Buffer
 	err := (&Reply{Self: h.self, Slot: h.shelf.Slot, Failed: func(int64, error) {}}).Send(&out, req)
 	return out.Bytes(), err
@@ -34,26 +36,26 @@ func FuzzRequest(f *testing.F) {
 		f.Add(codec.MustMarshal(req))
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		var req wire.ReadRequest
+		var req api.ReadRequest
 		if codec.Unmarshal(encoded, &req) != nil {
 			return
 		}
 		reply, err := s.hosts[0].reply(req)
 		if err != nil {
-			if wire.CodeOf(err) != wire.Usage || len(reply) > 0 {
+			if rpc.CodeOf(err) != rpc.Usage || len(reply) > 0 {
 				t.Fatalf("%d bytes, and then: %v", len(reply), err)
 			}
 			return
 		}
-		in := bytes.NewReader(reply[len(wire.Load{}):])
+		in := bytes.NewReader(reply[len(api.Load{}):])
 		for _, span := range req.Spans {
 			for range span.To - span.From {
 				_, err := readPiece(in, mib)
 				must(t, err)
 			}
 		}
-		if req.Form == wire.Shares {
-			_, err := readPiece(in, wire.SignatureSize)
+		if req.Form == api.Shares {
+			_, err := readPiece(in, api.SignatureSize)
 			must(t, err)
 		}
 		must(t, readEnd(in))
@@ -63,13 +65,15 @@ func FuzzRequest(f *testing.F) {
 // canned is a network that answers every read alike.
 type canned []byte
 
-func (c canned) read(context.Context, wire.Peer, wire.ReadRequest) (io.ReadCloser, error) {
+func (c canned) read(context.Context, rpc.Peer, api.ReadRequest) (io.ReadCloser, error) {
 	return io.NopCloser(bytes.NewReader(c)), nil
 }
 
-func (canned) load(context.Context, wire.Peer) (wire.Load, error) { return wire.Load{}, nil }
+func (canned) load(context.Context, rpc.Peer) (api.Load, error) { return api.Load{}, nil }
 
-func (canned) answers(context.Context, wire.Peer) bool { return true }
+func (canned) name() identity.Network { return identity.Network{} }
+
+func (canned) answers(context.Context, rpc.Peer) bool { return true }
 
 // Whatever is answered, only the true block passes as proved.
 func FuzzReply(f *testing.F) {
@@ -88,7 +92,7 @@ func FuzzReply(f *testing.F) {
 	last.file.head = func() *slot.Head { return &head }
 
 	f.Fuzz(func(t *testing.T, reply []byte) {
-		r, err := over(canned(reply), Options{}).newRun([16]byte{}, s.code, func() []wire.Source { return s.sources()[:1] })
+		r, err := over(canned(reply), Options{}).newRun([16]byte{}, s.code, func() []api.Source { return s.sources()[:1] })
 		must(t, err)
 		got := r.race(t.Context(), provedBy(s.hosts[0].Source), []stripe{last})[0].pieces[0]
 		if got != nil && !bytes.Equal(got, want) {

@@ -1,15 +1,17 @@
-// Package gather reads stripes from the best few of a group's hosts, any of
-// which may be slow, silent or lying. Fetches and rebuilds share all of it.
+// Package gather reads stripes from the best few of a group's hosts, any of which may be slow, silent or
+// lying. Fetches (fetch.go) and rebuilds (rebuild.go) share all of it.
 //
-// A run of stripes, of one file or of many, is cut into batches, and a few
-// batches are read at a time, which bounds memory. Each batch is a race: the
-// fewest sources that could do are asked, once each, and spare ones join for
-// whatever turns out to be missing or late. What a race shows of the hosts
-// steers the next.
+// A run is one fetch or rebuild. Its stripes are cut into batches, and a few batches are read at a time,
+// which bounds memory. A query says which piece of a stripe to ask each host for, and how many pieces are
+// enough. So a race knows nothing of the erasure code.
 //
-// Blocks are first read without proofs and judged by the result: the content
-// ID for a fetch, the slot's root for a rebuild. Only after a mismatch are they
-// read again with proofs, which also shows who lied.
+// Each batch is a race (race.go). It asks the fewest sources that could do, once each, and hedges: it asks
+// a spare source for whatever turns out to be missing or late (lateness.go). When it ends it scores its
+// hosts, which steers the next race (finish.go, scores.go).
+//
+// Pieces are first read without proofs and judged by the result: the content ID for a fetch, the slot's
+// root for a rebuild. Only after a mismatch are they read again with proofs, which also shows who lied
+// (liars.go).
 package gather
 
 import (
@@ -19,15 +21,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 var (
 	// ErrTooFew means that some stripe could not be had from k hosts.
 	ErrTooFew = errors.New("too few hosts served good slots")
-	// ErrLate goes with [ErrTooFew] if a fetch gave up on a host that was silent or
-	// slow. It may succeed with [WithPatience].
+	// ErrLate accompanies [ErrTooFew] if a fetch gave up on a host that was silent or slow. The fetch may
+	// succeed with [WithSilenceTimeout].
 	ErrLate = errors.New("some were too slow")
 	// ErrFalse means that an entry's slots match its root, but are not the
 	// content that it names. Another entry for that content ID may be true.
@@ -38,7 +41,7 @@ var (
 type Options struct {
 	// Complain, if not nil, is told of hosts that lie, or that withhold what others serve,
 	// at most once in five seconds for each. It must not block.
-	Complain func(wire.Complaint)
+	Complain func(api.Complaint)
 }
 
 // Gatherer reads from hosts, and remembers how they did. It is safe for
@@ -46,14 +49,14 @@ type Options struct {
 type Gatherer struct {
 	network network
 	options Options
-	memory  memory
+	scores  scores
 	inflow  *inflow
 
-	sprinter atomic.Pointer[fetch] // see sprintAhead
+	fastFetch atomic.Pointer[fetch] // the fetch that may read further ahead; see fastLookahead
 }
 
 // New returns a gatherer that calls hosts through client.
-func New(client *wire.Client, options Options) *Gatherer {
+func New(client *rpc.Client, options Options) *Gatherer {
 	return over(wired{client}, options)
 }
 
@@ -61,12 +64,12 @@ func over(n network, options Options) *Gatherer {
 	return &Gatherer{
 		network: n,
 		options: options,
-		memory:  memory{hosts: map[identity.ID]*impression{}},
+		scores:  scores{hosts: map[identity.ID]*hostScore{}},
 		inflow:  newInflow(),
 	}
 }
 
-// Received returns the bytes that hosts have sent it so far.
+// Received returns the bytes that hosts have sent to the gatherer so far.
 func (g *Gatherer) Received() int64 { return g.inflow.received.Load() }
 
 // Latency returns how long replies have lately taken to begin, or zero before any has.
@@ -74,27 +77,31 @@ func (g *Gatherer) Latency() time.Duration {
 	if g.Received() == 0 {
 		return 0
 	}
-	return g.inflow.outlook().latency
+	return g.inflow.estimate().latency
 }
 
 // network is all that a gatherer asks of hosts.
 type network interface {
-	read(context.Context, wire.Peer, wire.ReadRequest) (io.ReadCloser, error)
-	load(context.Context, wire.Peer) (wire.Load, error)
-	answers(context.Context, wire.Peer) bool
+	read(context.Context, rpc.Peer, api.ReadRequest) (io.ReadCloser, error)
+	load(context.Context, rpc.Peer) (api.Load, error)
+	answers(context.Context, rpc.Peer) bool
+	// name returns the network that helpers name in their receipts.
+	name() identity.Network
 }
 
-type wired struct{ client *wire.Client }
+type wired struct{ client *rpc.Client }
 
-func (w wired) read(ctx context.Context, host wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
-	return wire.ReadShelf.Do(ctx, w.client, host, req)
+func (w wired) name() identity.Network { return w.client.Self().Network() }
+
+func (w wired) read(ctx context.Context, host rpc.Peer, req api.ReadRequest) (io.ReadCloser, error) {
+	return api.ReadShelf.Do(ctx, w.client, host, req)
 }
 
-func (w wired) load(ctx context.Context, host wire.Peer) (wire.Load, error) {
-	return wire.AskLoad.Do(ctx, w.client, host, wire.None{})
+func (w wired) load(ctx context.Context, host rpc.Peer) (api.Load, error) {
+	return api.AskLoad.Do(ctx, w.client, host, rpc.None{})
 }
 
-func (w wired) answers(ctx context.Context, host wire.Peer) bool {
-	_, err := wire.Echo.Do(ctx, w.client, host, wire.None{})
+func (w wired) answers(ctx context.Context, host rpc.Peer) bool {
+	_, err := api.Echo.Do(ctx, w.client, host, rpc.None{})
 	return err == nil
 }

@@ -5,27 +5,26 @@ import (
 	"time"
 )
 
-// Until it has measured, an inflow assumes a poor link. The guess weighs as
-// little as one short request.
+// An inflow assumes a poor link until it has measured. The guess weighs as little as one short request.
 const (
 	guessedRate    = 250e3 // bytes a second: 2 Mbit/s
 	guessedLatency = 200 * time.Millisecond
-	keep           = 0.9 // of the past, at each new sample
+	decay          = 0.9 // the weight of the past, at each new sample
 
-	// One slow host that is all we are reading from must not set the standard.
-	worstRate = guessedRate / 2
-	worstJump = 4 // times the latency so far
+	// If we are reading only from one slow host, its speed must not pass for our link's.
+	minLinkRate = guessedRate / 2
+	worstJump   = 4 // times the latency so far
 )
 
-// inflow measures what all of a gatherer's requests receive together. It is
-// how we tell a slow source from a slow link of our own.
+// inflow measures what all of a gatherer's requests receive together. That tells a slow source from a slow
+// link of our own.
 type inflow struct {
 	received atomic.Int64 // bytes, ever
 	requests atomic.Int64 // under way
 	born     time.Time
-	heard    atomic.Int64 // nanoseconds from then to the last stride, or end, of any reply
-	// Every request of every race consults this, so it has no lock. On a busy machine
-	// a lock's holder may wait seconds for a core, and all fetches would wait with it.
+	heard    atomic.Int64 // nanoseconds from born to the last progressBytes, or end, of any reply
+	// Every request reads this, so it has no lock. On a busy machine a lock's holder may wait seconds for a
+	// core, and all fetches would wait with it.
 	measured atomic.Pointer[measures]
 }
 
@@ -34,18 +33,18 @@ type measures struct {
 	bytes, seconds float64 // decaying sums, whose ratio is the rate
 	latency        time.Duration
 	full           float64 // the part of recent replies that came from a full link
-	latest         *finishers
+	latest         *recentRequests
 }
 
-// finishers are the latest requests to have had all their replies, oldest first.
-type finishers struct {
+// recentRequests are the latest requests to have had all their replies, oldest first.
+type recentRequests struct {
 	started  [16]time.Time
 	progress [16]progress
 }
 
 func newInflow() *inflow {
 	f, seconds := &inflow{born: time.Now()}, guessedLatency.Seconds()
-	f.measured.Store(&measures{bytes: guessedRate * seconds, seconds: seconds, latency: guessedLatency, latest: new(finishers)})
+	f.measured.Store(&measures{bytes: guessedRate * seconds, seconds: seconds, latency: guessedLatency, latest: new(recentRequests)})
 	return f
 }
 
@@ -65,11 +64,11 @@ func (f *inflow) hear() { f.heard.Store(int64(time.Since(f.born))) }
 // its host's link was full.
 func (f *inflow) answered(after time.Duration, full bool) {
 	f.update(func(m *measures) {
-		if m.full *= keep; full {
-			m.full += 1 - keep
+		if m.full *= decay; full {
+			m.full += 1 - decay
 		}
 		sample := min(after, worstJump*m.latency+jitter)
-		m.latency = time.Duration(keep*float64(m.latency) + (1-keep)*float64(sample))
+		m.latency = time.Duration(decay*float64(m.latency) + (1-decay)*float64(sample))
 	})
 }
 
@@ -77,10 +76,10 @@ func (f *inflow) answered(after time.Duration, full bool) {
 func (f *inflow) finished(d *delivery) {
 	f.hear()
 	took, got, all := time.Since(d.started), d.got.Load(), f.received.Load()-d.before
-	latest := new(finishers)
+	latest := new(recentRequests)
 	f.update(func(m *measures) {
-		m.bytes = keep*m.bytes + float64(all)
-		m.seconds = keep*m.seconds + took.Seconds()
+		m.bytes = decay*m.bytes + float64(all)
+		m.seconds = decay*m.seconds + took.Seconds()
 		last := copy(latest.started[:], m.latest.started[1:])
 		copy(latest.progress[:], m.latest.progress[1:])
 		latest.started[last], latest.progress[last] = d.started, progress{size: got, got: got, age: took}
@@ -88,9 +87,9 @@ func (f *inflow) finished(d *delivery) {
 	})
 }
 
-// overtakers returns the latest requests to finish, of any race, if most of them
-// began after a given time.
-func (f *inflow) overtakers(began time.Time) []progress {
+// startedAfter returns the latest requests to finish, in any race, if most of them began after a given
+// time. Otherwise it returns nil.
+func (f *inflow) startedAfter(began time.Time) []progress {
 	latest, later := f.measured.Load().latest, 0
 	for _, started := range latest.started {
 		if started.After(began) {
@@ -109,20 +108,20 @@ func (f *inflow) rate() float64 {
 	return m.bytes / m.seconds
 }
 
-// outlook is what a request may expect of our link.
-type outlook struct {
-	latency time.Duration
-	rate    float64       // bytes a second, with the link shared evenly
-	quiet   time.Duration // since anyone sent us anything
-	stormy  bool          // many hosts have full links
+// linkEstimate is what a request may expect of our link.
+type linkEstimate struct {
+	latency   time.Duration
+	rate      float64       // bytes a second, with the link shared evenly
+	quiet     time.Duration // since anyone sent us anything
+	congested bool          // many hosts have full links
 }
 
-func (f *inflow) outlook() outlook {
+func (f *inflow) estimate() linkEstimate {
 	m := f.measured.Load()
-	return outlook{
-		latency: m.latency,
-		stormy:  m.full > 0.3,
-		rate:    max(m.bytes/m.seconds, worstRate) / float64(max(f.requests.Load(), 1)),
-		quiet:   time.Since(f.born) - time.Duration(f.heard.Load()),
+	return linkEstimate{
+		latency:   m.latency,
+		congested: m.full > 0.3,
+		rate:      max(m.bytes/m.seconds, minLinkRate) / float64(max(f.requests.Load(), 1)),
+		quiet:     time.Since(f.born) - time.Duration(f.heard.Load()),
 	}
 }

@@ -6,18 +6,18 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
-// claim is what a source sent for a stripe, unproved, boiled down so that the
-// claims of a whole slot can be kept until its root shows whether all were true.
+// claim is a hash of the unproved piece that a source sent for a stripe. A slot's claims are kept until its
+// root shows whether all were true.
 type claim struct {
 	*delivery
 	sum uint64
 }
 
-// claimSeed is secret, so no host can aim for a sum.
+// claimSeed is secret, so that no host can craft a collision.
 var claimSeed = maphash.MakeSeed()
 
 func claimsIn(w *row) []claim {
@@ -33,14 +33,14 @@ func claimsIn(w *row) []claim {
 // contradicts reports whether a row of proved blocks shows a claim to be wrong.
 // A row that cannot tell does not.
 func (r *run) contradicts(proof *row, c claim) bool {
-	piece, err := r.owed(proof, c.query, c.source.Index)
+	piece, err := r.truePiece(proof, c.query, c.source.Index)
 	return err == nil && maphash.Bytes(claimSeed, piece) != c.sum
 }
 
-// owed returns the true answer to q of one index, given a row of proved blocks.
-func (r *run) owed(proof *row, q query, index int) ([]byte, error) {
+// truePiece returns the true answer to q of one index, given a row of proved blocks.
+func (r *run) truePiece(proof *row, q query, index int) ([]byte, error) {
 	block, err := r.restore(proof, index)
-	if err != nil || q.form != wire.Shares || index == q.target {
+	if err != nil || q.form != api.Shares || index == q.target {
 		return block, err
 	}
 	share := make([]byte, r.coder.ShareSize(len(block)))
@@ -64,10 +64,10 @@ func (r *run) compare(claims []claim, proof *row, found suspects) {
 	}
 }
 
-// confront lets each suspect prove its block, and catches those that do not. An
-// honest host seems wrong too if it was given wrongly encoded parity, and whoever
-// stored that must not be able to turn us against it.
-func (r *run) confront(ctx context.Context, found suspects) {
+// askSuspects asks each suspect to prove its own block, and treats it as a liar only if it cannot, or if
+// that block contradicts its claim. An honest host also seems wrong if it was given wrongly encoded parity,
+// and an operator must not be able to frame it that way.
+func (r *run) askSuspects(ctx context.Context, found suspects) {
 	var asking sync.WaitGroup
 	for host, s := range found {
 		if r.isLiar(host) {
@@ -83,13 +83,13 @@ func (r *run) confront(ctx context.Context, found suspects) {
 	asking.Wait()
 }
 
-// caught deals with a host that sent wrong bytes, and may have signed for them.
-func (r *run) caught(host identity.ID, at stripe, evidence *wire.Evidence) {
+// caught records that a host sent wrong bytes, and complains of it, with its signature if there is one.
+func (r *run) caught(host identity.ID, at stripe, evidence *api.Evidence) {
 	r.mu.Lock()
 	r.liars[host] = true
 	r.mu.Unlock()
-	r.memory.charge(host, costLied, time.Now())
-	r.complain(host, at, wire.Wrong, evidence)
+	r.scores.penalize(host, costLied, time.Now())
+	r.complain(host, at, api.Wrong, evidence)
 }
 
 func (r *run) isLiar(host identity.ID) bool {

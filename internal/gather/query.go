@@ -3,60 +3,60 @@ package gather
 import (
 	"bytes"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // query says what to read for each stripe, and how much of it is enough.
 type query struct {
-	form   wire.Form
-	need   int                    // pieces, of distinct indexes
-	target int                    // an index whose piece is enough by itself, or noTarget
-	admits func(wire.Source) bool // nil for every source
-	hasty  bool                   // the caller has another way, so a source that stalls is not waited for
+	form        api.Form
+	need        int                   // pieces, of distinct indexes
+	target      int                   // an index whose piece is enough by itself, or noTarget
+	admits      func(api.Source) bool // nil for every source
+	hasFallback bool                  // the caller has another query to try, so a stalled source is not waited for
 }
 
 const noTarget = -1
 
-func heads() query { return query{form: wire.Heads, need: 1, target: noTarget} }
+func heads() query { return query{form: api.Heads, need: 1, target: noTarget} }
 
-func blocks(c erasure.Code) query { return query{form: wire.Blocks, need: c.K, target: noTarget} }
+func blocks(c erasure.Code) query { return query{form: api.Blocks, need: c.K, target: noTarget} }
 
 func shares(c erasure.Code, target int) query {
-	q := query{form: wire.Shares, need: c.D, target: target, hasty: c.D > c.K}
-	if q.hasty {
+	q := query{form: api.Shares, need: c.D, target: target, hasFallback: c.D > c.K}
+	if q.hasFallback {
 		// To wait out each silent host in turn takes longer than k blocks do.
-		q.admits = func(s wire.Source) bool { return !s.Silent || s.Index == target }
+		q.admits = func(s api.Source) bool { return !s.Silent || s.Index == target }
 	}
 	return q
 }
 
 func proved(c erasure.Code, target int) query {
-	return query{form: wire.ProvedBlocks, need: c.K, target: target}
+	return query{form: api.ProvedBlocks, need: c.K, target: target}
 }
 
 // provedData leaves parity aside, as it may be wrongly encoded.
 func provedData(c erasure.Code, target int) query {
 	q := proved(c, target)
-	q.admits = func(s wire.Source) bool { return s.Index < c.K || s.Index == target }
+	q.admits = func(s api.Source) bool { return s.Index < c.K || s.Index == target }
 	return q
 }
 
-func provedBy(source wire.Source) query {
+func provedBy(source api.Source) query {
 	return query{
-		form: wire.ProvedBlocks, need: 1, target: noTarget, hasty: true,
-		admits: func(s wire.Source) bool { return s == source },
+		form: api.ProvedBlocks, need: 1, target: noTarget, hasFallback: true,
+		admits: func(s api.Source) bool { return s == source },
 	}
 }
 
 // checked reports whether each piece is checked against the root as it comes.
-func (q query) checked() bool { return q.form == wire.ProvedBlocks || q.form == wire.Heads }
+func (q query) checked() bool { return q.form == api.ProvedBlocks || q.form == api.Heads }
 
 // suits reports whether a file's slot of some index is worth asking for.
 func (q query) suits(f *file, index int) bool {
-	return q.form == wire.Heads || index == q.target || !f.writtenOff.Has(index) && !f.writtenOff.Has(q.target)
+	return q.form == api.Heads || index == q.target || !f.writtenOff.Has(index) && !f.writtenOff.Has(q.target)
 }
 
 func (q query) enough(have *indexes) bool {
@@ -68,7 +68,7 @@ func (q query) satisfies(w *row) bool { return q.enough(&w.has) }
 // worth returns how many bytes of a slot one piece goes towards making.
 func (q query) worth(s stripe, index int) int {
 	switch {
-	case q.form == wire.Heads:
+	case q.form == api.Heads:
 		return int(s.file.layout.Head())
 	case index == q.target:
 		return s.blockLen()
@@ -77,14 +77,14 @@ func (q query) worth(s stripe, index int) int {
 }
 
 // message returns the request for some stripes, by rising offset, of one shelf.
-func (r *run) message(q query, index int, stripes []stripe) wire.ReadRequest {
-	req := wire.ReadRequest{Shelf: group.ShelfID{Group: r.group, Index: index}, Form: q.form}
-	if q.form == wire.Shares {
+func (r *run) message(q query, index int, stripes []stripe) api.ReadRequest {
+	req := api.ReadRequest{Shelf: group.ShelfID{Group: r.group, Index: index}, Form: q.form}
+	if q.form == api.Shares {
 		req.Target = q.target
 	}
 	for i, s := range stripes {
 		if i == 0 || stripes[i-1] != (stripe{s.file, s.number - 1}) {
-			req.Spans = append(req.Spans, wire.Span{Offset: s.file.Offset, Root: [8]byte(s.file.Entry.Root[:]), From: s.number})
+			req.Spans = append(req.Spans, api.Span{Offset: s.file.Offset, Root: [8]byte(s.file.Entry.Root[:]), From: s.number})
 		}
 		req.Spans[len(req.Spans)-1].To = s.number + 1
 	}
@@ -94,9 +94,9 @@ func (r *run) message(q query, index int, stripes []stripe) wire.ReadRequest {
 // partSize returns the length of a usual piece, without its proof.
 func (r *run) partSize(q query, s stripe) int {
 	switch q.form {
-	case wire.Heads:
+	case api.Heads:
 		return int(s.file.layout.Head())
-	case wire.Shares:
+	case api.Shares:
 		return r.coder.ShareSize(s.blockLen())
 	}
 	return s.blockLen()
@@ -119,11 +119,11 @@ const maxProof = 64 << 10
 func (r *run) check(q query, s stripe, index int, piece []byte) []byte {
 	var err error
 	switch {
-	case q.form == wire.ProvedBlocks:
+	case q.form == api.ProvedBlocks:
 		piece, err = slot.NewProvedReader(bytes.NewReader(piece), *s.file.head(), index, s.number, s.number+1).Next(nil)
 	case int64(len(piece)) != r.pieceSize(q, s, index):
 		return nil
-	case q.form == wire.Heads:
+	case q.form == api.Heads:
 		_, err = slot.ReadHead(bytes.NewReader(piece), s.file.Entry)
 	}
 	if err != nil {

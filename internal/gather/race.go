@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
-// What a source costs for being what it is, on the scale of costFailed.
+// Costs of a source that do not depend on its score. See costLacking for the scale.
 const (
 	costParity   = 1 // it must be decoded: outweighed by a queue of four reads
 	costDoubtful = 4
@@ -26,23 +26,23 @@ const reviewEvery = time.Second
 type race struct {
 	*run
 	query
-	rows     []*row
-	runners  []*runner // the most promising first
-	requests []*request
-	events   chan event
-	over     chan struct{}
-	spared   bool // it has asked for its spares
-	wave     int  // of the next request
-	reviewed time.Time
-	paused   time.Duration // in all: time in which we ourselves were not running
+	rows             []*row
+	candidates       []*candidate // the most promising first
+	requests         []*request
+	events           chan event
+	over             chan struct{}
+	askedEarlySpares bool // it has asked for its spares
+	wave             int  // of the next request; see [progress]
+	reviewed         time.Time
+	paused           time.Duration // total time in which our own process was not running
 }
 
-// runner is a source in a race.
-type runner struct {
-	wire.Source
-	cost  float64
-	out   bool       // it failed, and is asked no more
-	asked []*request // by row; nil where it has not been asked
+// candidate is a source in a race.
+type candidate struct {
+	api.Source
+	cost   float64
+	failed bool       // it failed, and is asked no more
+	asked  []*request // by row; nil where it has not been asked
 }
 
 // race returns a row for each stripe, as full as the sources could make it. It
@@ -53,9 +53,9 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 		c.rows = append(c.rows, newRow(s, r.code.N))
 	}
 	sources := r.usable(q)
-	costs := r.memory.costs(sources, time.Now())
+	costs := r.scores.costs(sources, time.Now())
 	for i, source := range sources {
-		c.runners = append(c.runners, &runner{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(stripes))})
+		c.candidates = append(c.candidates, &candidate{Source: source, cost: c.costOf(source, costs[i]), asked: make([]*request, len(stripes))})
 	}
 	defer c.finish(ctx)
 
@@ -63,18 +63,18 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	c.reviewed = started
 	review := time.NewTimer(jitter)
 	defer review.Stop()
-	for open := ctx.Err() == nil && c.recruit(ctx); open; {
+	for open := ctx.Err() == nil && c.askMore(ctx); open; {
 		select {
 		case e := <-c.events:
 			if c.apply(e) {
-				open = c.recruit(ctx)
+				open = c.askMore(ctx)
 			} else {
 				open = slices.ContainsFunc(c.rows, func(w *row) bool { return !w.hopeless && !q.satisfies(w) })
 			}
 		case <-review.C:
 			now := time.Now()
 			c.review(now)
-			open = c.recruit(ctx)
+			open = c.askMore(ctx)
 			review.Reset(min(jitter/2+now.Sub(started)/8, reviewEvery))
 		case <-ctx.Done():
 			open = false
@@ -83,10 +83,10 @@ func (r *run) race(ctx context.Context, q query, stripes []stripe) []*row {
 	return c.rows
 }
 
-func (c *race) costOf(s wire.Source, remembered float64) float64 {
-	chance, spread := rand.Float64(), c.draw != nil && c.inflow.rate() < sprintRate
+func (c *race) costOf(s api.Source, remembered float64) float64 {
+	chance, spread := rand.Float64(), c.sourceOrder != nil && c.inflow.rate() < fastRate
 	if spread {
-		chance = float64(c.draw[s.Index]) / float64(c.code.N)
+		chance = float64(c.sourceOrder[s.Index]) / float64(c.code.N)
 	}
 	cost := remembered + costChance*chance
 	if s.Silent {
@@ -98,27 +98,27 @@ func (c *race) costOf(s wire.Source, remembered float64) float64 {
 	case s.Index == c.target && cost+costOfCopy < 0:
 		return math.Inf(-1)
 	case s.Index == c.target:
-		return math.Inf(1) // never in between, where it would make those before it needless
+		return math.Inf(1) // A copy is first or last: asked in between, it would waste the requests before it.
 	case s.Index >= c.code.K && c.plainRead() && !spread:
 		return cost + costParity
 	}
 	return cost
 }
 
-// forReader reports whether a race is for a fetch, where time matters more than
-// bytes. A suspect that is asked for its proof keeps the benefit of every doubt.
-func (c *race) forReader() bool { return c.reader && !c.hasty }
+// forReader reports whether a race is for a fetch, where time matters more than bytes. It is false when a
+// suspect is asked for its proof, since being late would condemn the suspect.
+func (c *race) forReader() bool { return c.reader && !c.hasFallback }
 
 // plainRead reports whether a race is a fetch's first try. A rebuild asks for
 // unproved blocks too, but its bytes matter more than its time.
-func (c *race) plainRead() bool { return c.reader && c.form == wire.Blocks }
+func (c *race) plainRead() bool { return c.reader && c.form == api.Blocks }
 
-// recruit asks more sources wherever those that are on time cannot fill a row.
+// askMore asks more sources wherever those that are on time cannot fill a row.
 // It reports whether any row is still worth waiting for.
-func (c *race) recruit(ctx context.Context) (open bool) {
-	slices.SortStableFunc(c.runners, func(a, b *runner) int { return cmp.Compare(a.cost, b.cost) })
-	wanted, spares := make([][]int, len(c.runners)), c.spares()+c.letDown()
-	desperate := c.vigil.desperate(c.paused)
+func (c *race) askMore(ctx context.Context) (open bool) {
+	slices.SortStableFunc(c.candidates, func(a, b *candidate) int { return cmp.Compare(a.cost, b.cost) })
+	wanted, spares := make([][]int, len(c.candidates)), c.earlySpares()+c.lateSpares()
+	desperate := c.watchdog.askAll(c.paused)
 	for i, w := range c.rows {
 		if c.satisfies(w) {
 			continue
@@ -128,37 +128,36 @@ func (c *race) recruit(ctx context.Context) (open bool) {
 			continue
 		}
 		open = true
-		for j, runner := range c.runners {
+		for j, candidate := range c.candidates {
 			short := desperate || !c.enough(&sure) || spares > 0 && sure.count() < c.need+spares
-			if short && !runner.out && runner.asked[i] == nil && c.suits(w.file, runner.Index) && sure.add(runner.Index) {
+			if short && !candidate.failed && candidate.asked[i] == nil && c.suits(w.file, candidate.Index) && sure.add(candidate.Index) {
 				wanted[j] = append(wanted[j], i)
 			}
 		}
 	}
 	for j, rows := range wanted {
 		if len(rows) > 0 {
-			c.ask(ctx, c.runners[j], rows)
+			c.ask(ctx, c.candidates[j], rows)
 		}
 	}
 	return open
 }
 
-// spares returns, once, how many sources to ask beyond the need. Behind full links
-// one of any k hosts is late, and a spare that is asked only then is as slow
-// again. So in a storm a short read does not wait to see which, unless it is one
-// of so many that their bytes matter more than its time.
-func (c *race) spares() int {
+// earlySpares returns, once, how many sources to ask beyond the need from the start. When hosts' links are
+// full, one of any k replies is late, and a spare that is asked only then is as slow again. So a read of
+// one stripe asks 2k, unless so many reads are running that their bytes matter more.
+func (c *race) earlySpares() int {
 	const crowd = 96 // requests
-	if c.spared || !c.plainRead() || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.outlook().stormy {
+	if c.askedEarlySpares || !c.plainRead() || len(c.rows) != 1 || c.inflow.requests.Load() > crowd || !c.inflow.estimate().congested {
 		return 0
 	}
-	c.spared = true
+	c.askedEarlySpares = true
 	return c.need
 }
 
-// letDown returns how many of a reader's spare sources are late too. It asks as
-// many more, so that it gets past n-k bad hosts in a few rounds and not in n-k.
-func (c *race) letDown() (spares int) {
+// lateSpares returns how many of a reader's spare requests are late too. The race asks that many more
+// sources, so it gets past n-k bad hosts in a few rounds and not in n-k.
+func (c *race) lateSpares() (spares int) {
 	if !c.forReader() {
 		return 0
 	}
@@ -174,17 +173,17 @@ func (c *race) letDown() (spares int) {
 // could have at best.
 func (c *race) prospects(row int) (sure, possible indexes) {
 	sure, possible = c.rows[row].has, c.rows[row].has
-	for _, runner := range c.runners {
-		switch q := runner.asked[row]; {
-		case runner.out || !c.suits(c.rows[row].file, runner.Index):
+	for _, candidate := range c.candidates {
+		switch q := candidate.asked[row]; {
+		case candidate.failed || !c.suits(c.rows[row].file, candidate.Index):
 		case q == nil:
-			possible.add(runner.Index)
+			possible.add(candidate.Index)
 		case !q.owes(row):
 		case q.lateness < lateBy:
-			sure.add(runner.Index)
-			possible.add(runner.Index)
-		case q.lateness < stalledBy || !c.hasty:
-			possible.add(runner.Index)
+			sure.add(candidate.Index)
+			possible.add(candidate.Index)
+		case q.lateness < stalledBy || !c.hasFallback:
+			possible.add(candidate.Index)
 		}
 	}
 	return sure, possible
@@ -193,7 +192,7 @@ func (c *race) prospects(row int) (sure, possible indexes) {
 // apply records an event, and reports whether it was a setback.
 func (c *race) apply(e event) bool {
 	q := e.request
-	if q.runner.out {
+	if q.candidate.failed {
 		return false
 	}
 	if e.err != nil {
@@ -209,17 +208,17 @@ func (c *race) apply(e event) bool {
 		return true
 	}
 	if c.progress != nil {
-		c.progress(c.worth(c.rows[row].stripe, q.runner.Index))
+		c.progress(c.worth(c.rows[row].stripe, q.candidate.Index))
 	}
 	return false
 }
 
-// keep puts a piece, if there is one, in its row. Shares wait for the end of their
-// reply. A liar that was overtaken would never have to sign for its first ones,
-// and they would spoil the slot.
+// keep puts a piece, if there is one, in its row. Shares are held back until the host has signed for them
+// at the end of its reply. Otherwise a slow liar's first shares could spoil the slot, and leave no
+// evidence.
 func (c *race) keep(q *request, row int, piece []byte) {
 	rows, pieces := []int{row}, [][]byte{piece}
-	if c.form == wire.Shares {
+	if c.form == api.Shares {
 		if q.unsigned = append(q.unsigned, piece); q.running() {
 			return
 		}
@@ -232,85 +231,29 @@ func (c *race) keep(q *request, row int, piece []byte) {
 	}
 }
 
-// review marks requests as late, and ends those that have exhausted our patience.
+// review marks requests as late, and ends those that have timed out.
 func (c *race) review(now time.Time) {
 	gap := now.Sub(c.reviewed)
 	if c.reviewed = now; gap > 2*reviewEvery {
 		c.paused += gap // The hosts are not to blame, and their bytes may be waiting.
 		return
 	}
-	link := c.inflow.outlook()
+	link := c.inflow.estimate()
 	for _, q := range c.requests {
 		if !q.running() {
 			continue
 		}
-		if p := q.progress(now); p.exhausts(c.patience+c.paused, link) || c.vigil.outwaited(p, c.paused) {
-			c.giveUpOn(q.runner.Peer.ID)
+		if p := q.progress(now); p.timedOut(c.silenceTimeout+c.paused, link) || c.watchdog.givesUpOn(p, c.paused) {
+			c.giveUpOn(q.candidate.Peer.ID)
 			c.fail(q, context.DeadlineExceeded)
 			continue
 		}
-		lateness, byPeers := c.lateness(q, now, link)
+		lateness := c.lateness(q, now, link)
 		if lateness >= lateBy && q.lateness < lateBy {
-			q.runner.cost += costSlowest
-			if !byPeers {
-				c.wave = max(c.wave, q.wave+1)
-			}
+			// Rank it last for the rest of this race, or a rebuild among silent hosts can outlast the grace.
+			q.candidate.cost += costSlowest
+			c.wave = max(c.wave, q.wave+1)
 		}
 		q.lateness = max(q.lateness, lateness)
 	}
-}
-
-// lateness returns how many times its due a request is heading for, and whether
-// it was other requests that said so.
-func (c *race) lateness(q *request, now time.Time, link outlook) (times float64, byPeers bool) {
-	p := q.progress(now)
-	due, byPeers := c.due(q, now, link)
-	if c.forReader() {
-		link.latency = min(link.latency, worstLatency)
-		// Requests that hang count as sharing our link, and so excuse each other.
-		if overtaken := p.dueByPeers(c.inflow.overtakers(q.started)); overtaken < due {
-			due, byPeers = max(overtaken, leastDue), true
-		}
-	}
-	times = p.heading(link) / due
-	// A copy has no peers to be late beside, and its host is often the one that left.
-	lostCopy := q.runner.Index == c.target && !q.answered.Load() && p.hushed(link)
-	if times < lateBy && (lostCopy || p.hushed(link) && link.idle(p.wave)) {
-		times, byPeers = lateBy, false
-	}
-	if times < lateBy && c.vigil.heldUp(p, c.paused) {
-		times, byPeers = lateBy, true
-	}
-	// A doubtful helper was asked for want of a better, so no spare will overtake it.
-	if c.hasty && q.runner.Doubtful && p.crawls(c.peersOf(q, now), c.patience+c.paused) {
-		times, byPeers = max(times, stalledBy), true
-	}
-	if c.plainRead() && times < lateBy && p.brokeOff(c.peersOf(q, now), link) {
-		times, byPeers = lateBy, true
-	}
-	if c.forReader() && times < lateBy && p.straggles(c.peersOf(q, now)) {
-		times, byPeers = lateBy, true
-	}
-	return times, byPeers
-}
-
-// due returns the seconds that a request should take, and whether it was its
-// peers that said so. They are the better witness, but most may be in league.
-func (c *race) due(q *request, now time.Time, link outlook) (seconds float64, byPeers bool) {
-	p := q.progress(now)
-	byLink := p.dueByLink(link)
-	if due := p.dueByPeers(c.peersOf(q, now)); due < byLink {
-		return max(due, leastDue), true
-	}
-	return byLink, false
-}
-
-// peersOf returns the progress of the other requests that are on time.
-func (c *race) peersOf(q *request, now time.Time) (peers []progress) {
-	for _, other := range c.requests {
-		if other != q && !other.runner.out && other.lateness < lateBy {
-			peers = append(peers, other.progress(now))
-		}
-	}
-	return peers
 }

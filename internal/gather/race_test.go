@@ -13,15 +13,15 @@ func TestOurOwnPauseCountsAgainstNoHost(t *testing.T) {
 		now := time.Now()
 		c := &race{run: r, query: blocks(s.code), over: make(chan struct{}), reviewed: now}
 		c.rows = []*row{newRow(stripe{file: newFile(s.places[0])}, s.code.N)}
-		host := &runner{Source: s.hosts[0].Source, asked: make([]*request, 1)}
+		host := &candidate{Source: s.hosts[0].Source, asked: make([]*request, 1)}
 		c.ask(t.Context(), host, []int{0})
 		defer c.finish(t.Context())
 
 		woke := now.Add(time.Hour)
-		for now = woke; !host.out; now = now.Add(reviewEvery) {
+		for now = woke; !host.failed; now = now.Add(reviewEvery) {
 			c.review(now)
 		}
-		if waited := now.Sub(woke); waited < patience || waited > 2*patience {
+		if waited := now.Sub(woke); waited < silenceTimeout || waited > 2*silenceTimeout {
 			t.Errorf("gave up on a silent host %v after waking", waited)
 		}
 	})

@@ -9,19 +9,19 @@ import (
 // request is one read of one source, for some rows of a race.
 type request struct {
 	*delivery
-	runner *runner
-	rows   []int // rising
-	size   int64 // bytes of all the pieces, nearly
-	wave   int   // as in progress
-	cancel context.CancelFunc
-	gone   chan struct{} // closed when its goroutine is
+	candidate *candidate
+	rows      []int // rising
+	size      int64 // bytes of all the pieces, nearly
+	wave      int   // see [progress]
+	cancel    context.CancelFunc
+	gone      chan struct{} // closed when its goroutine ends
 
 	// The rest belongs to the race.
 	next     int      // of rows, the first not yet answered
 	unsigned [][]byte // shares so far, as in rows; they count once their host has signed
 	ended    time.Time
 	lateness float64 // the worst so far; see lateBy
-	withheld *row    // one that the host would not serve
+	withheld *row    // a row that the host would not serve
 }
 
 // event is the next piece of a request, nil if the host lacks it, or its failure.
@@ -31,7 +31,7 @@ type event struct {
 	err     error
 }
 
-func (q *request) running() bool { return q.next < len(q.rows) && !q.runner.out }
+func (q *request) running() bool { return q.next < len(q.rows) && !q.candidate.failed }
 
 func (q *request) owes(row int) bool {
 	i, _ := slices.BinarySearch(q.rows, row)
@@ -47,18 +47,18 @@ func (q *request) progress(now time.Time) progress {
 	return progress{size: q.size, got: q.got.Load(), age: age, quiet: age - time.Duration(q.heard.Load()), wave: q.wave}
 }
 
-// ask starts a request. It may outlive ctx, but not by more than its probation.
-func (c *race) ask(ctx context.Context, runner *runner, rows []int) {
-	q := &request{delivery: c.begin(runner.Source, c.query), runner: runner, rows: rows, wave: c.wave, gone: make(chan struct{})}
+// ask starts a request. It may outlive ctx, but not by more than complaintDelay.
+func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
+	q := &request{delivery: c.begin(candidate.Source, c.query), candidate: candidate, rows: rows, wave: c.wave, gone: make(chan struct{})}
 	ctx, q.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	stripes := make([]stripe, len(rows))
 	for i, row := range rows {
-		runner.asked[row], stripes[i] = q, c.rows[row].stripe
-		q.size += c.pieceSize(c.query, stripes[i], runner.Index)
+		candidate.asked[row], stripes[i] = q, c.rows[row].stripe
+		q.size += c.pieceSize(c.query, stripes[i], candidate.Index)
 	}
 	c.requests = append(c.requests, q)
 
-	r, events, over := c.run, c.events, c.over // so that probation does not pin the rows
+	r, events, over := c.run, c.events, c.over // so that a request that outlives the race does not keep its rows in memory
 	tell := func(e event) bool {
 		select {
 		case <-over:

@@ -8,57 +8,57 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // run is one fetch or one rebuild.
 type run struct {
 	*Gatherer
-	group    group.ID
-	code     erasure.Code
-	coder    erasure.Coder
-	sources  func() []wire.Source
-	patience time.Duration
-	progress func(bytes int) // nil, or as in Job
-	vigil    *vigil
-	reader   bool // it is a fetch
-	// draw is a long fetch's own order of the indexes, parity or not. Readers who
-	// come all at once then share all n links before any host can tell of its queue.
-	// Only on a very fast link does the decoding cost more than that is worth.
-	draw []int
+	group          group.ID
+	code           erasure.Code
+	coder          erasure.Coder
+	sources        func() []api.Source
+	silenceTimeout time.Duration
+	progress       func(bytes int) // nil, or as in Job
+	watchdog       *watchdog
+	reader         bool // it is a fetch
+	// sourceOrder is a long fetch's own random order of all n indexes. Readers who come at once then share all
+	// n links, before any host has reported a queue. It is ignored on a very fast link, where decoding parity
+	// would cost more than it saves.
+	sourceOrder []int
 
-	mu        sync.Mutex
-	liars     map[identity.ID]bool // may serve only what can be checked
-	exhausted map[identity.ID]bool // have had all our patience once
+	mu       sync.Mutex
+	liars    map[identity.ID]bool // may serve only what can be checked
+	timedOut map[identity.ID]bool // not asked again in this run
 }
 
-func (g *Gatherer) newRun(id group.ID, code erasure.Code, sources func() []wire.Source) (*run, error) {
+func (g *Gatherer) newRun(id group.ID, code erasure.Code, sources func() []api.Source) (*run, error) {
 	coder, err := erasure.For(code)
 	if err != nil {
 		return nil, err
 	}
 	return &run{
-		Gatherer: g, group: id, code: code, coder: coder, sources: sources, patience: patience,
-		liars: map[identity.ID]bool{}, exhausted: map[identity.ID]bool{},
+		Gatherer: g, group: id, code: code, coder: coder, sources: sources, silenceTimeout: silenceTimeout,
+		liars: map[identity.ID]bool{}, timedOut: map[identity.ID]bool{},
 	}, nil
 }
 
-// limitWaits has silent sources given up on well within a grace, if that is not zero.
+// limitWaits makes the run give up on silent sources well within a grace, if that is not zero.
 func (r *run) limitWaits(grace time.Duration) {
-	r.patience, r.vigil = min(cmp.Or(grace/3, patience), patience), newVigil(grace)
+	r.silenceTimeout, r.watchdog = min(cmp.Or(grace/3, silenceTimeout), silenceTimeout), newWatchdog(grace)
 }
 
 // usable returns the sources that may be asked for q.
-func (r *run) usable(q query) []wire.Source {
+func (r *run) usable(q query) []api.Source {
 	sources := slices.Clone(r.sources())
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return slices.DeleteFunc(sources, func(s wire.Source) bool {
+	return slices.DeleteFunc(sources, func(s api.Source) bool {
 		return s.Index < 0 || s.Index >= r.code.N || q.admits != nil && !q.admits(s) ||
-			r.exhausted[s.Peer.ID] || r.liars[s.Peer.ID] && !q.checked()
+			r.timedOut[s.Peer.ID] || r.liars[s.Peer.ID] && !q.checked()
 	})
 }
 
@@ -66,28 +66,30 @@ func (r *run) usable(q query) []wire.Source {
 func (r *run) giveUpOn(host identity.ID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.exhausted[host] = true
+	r.timedOut[host] = true
 }
 
 func (r *run) gaveUp() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return len(r.exhausted) > 0
+	return len(r.timedOut) > 0
 }
 
 // restore returns any block of a stripe, given a row that has it or k others.
 func (r *run) restore(w *row, index int) ([]byte, error) {
 	if w.has.has(index) {
 		return w.pieces[index], nil
+	} else if w.has.count() < r.code.K {
+		return nil, ErrTooFew
 	}
 	blocks := slices.Clone(w.pieces)
 	err := r.coder.Restore(blocks, index)
 	return blocks[index], err
 }
 
-func (r *run) complain(host identity.ID, at stripe, finding wire.Finding, evidence *wire.Evidence) {
-	if r.options.Complain != nil && r.memory.mayComplain(host, finding, time.Now()) {
-		r.options.Complain(wire.Complaint{
+func (r *run) complain(host identity.ID, at stripe, finding api.Finding, evidence *api.Evidence) {
+	if r.options.Complain != nil && r.scores.mayComplain(host, finding, time.Now()) {
+		r.options.Complain(api.Complaint{
 			Host: host, Group: r.group, Offset: at.file.Offset, Stripe: at.number, Finding: finding, Evidence: evidence,
 		})
 	}
@@ -97,9 +99,9 @@ func (r *run) complain(host identity.ID, at stripe, finding wire.Finding, eviden
 // link full while the first waits for its last source.
 const lookahead = 2
 
-// On a link that brings more than sprintRate bytes a second, one long fetch at a
-// time reads further ahead: it must check and decode on several cores to keep up.
-const sprintAhead, sprintRate = 6, 50e6
+// On a link faster than fastRate bytes a second, one long fetch at a time reads further ahead. It must
+// check and decode on several cores to keep up.
+const fastLookahead, fastRate = 6, 50e6
 
 // MaxMemory is about the most that the batches of one fetch or rebuild take:
 // those under way, and the one being written out.

@@ -5,13 +5,14 @@ import (
 	"io"
 	"sync"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Reply is a host's side of [wire.ReadShelf], for one request.
+// Reply is a host's side of [api.ReadShelf], for one request.
 type Reply struct {
 	// Self signs for shares.
 	Self *identity.Self
@@ -19,11 +20,11 @@ type Reply struct {
 	Slot func(offset int64) (*slot.Stored, error)
 	// Failed is told of each slot that could not be served in full, and why.
 	Failed func(offset int64, err error)
-	Load   wire.Load
+	Load   api.Load
 
 	w            io.Writer
 	block, share []byte
-	receipt      wire.Receipt
+	receipt      api.Receipt
 }
 
 var blockBuffers = sync.Pool{New: func() any { return new([]byte) }}
@@ -33,7 +34,7 @@ const maxPieces = 4096
 
 // Send writes the reply to req. Whatever is missing or damaged is left out
 // piece by piece, so the rest of a slot still serves.
-func (r *Reply) Send(w io.Writer, req wire.ReadRequest) error {
+func (r *Reply) Send(w io.Writer, req api.ReadRequest) error {
 	pieces, err := countPieces(req)
 	if err != nil {
 		return err
@@ -41,7 +42,7 @@ func (r *Reply) Send(w io.Writer, req wire.ReadRequest) error {
 	block := blockBuffers.Get().(*[]byte)
 	defer func() { *block = r.block; blockBuffers.Put(block) }()
 	r.block = *block
-	r.w, r.receipt = w, wire.Receipt{Index: req.Shelf.Index, Target: req.Target}
+	r.w, r.receipt = w, api.Receipt{Index: req.Shelf.Index, Target: req.Target}
 	if _, err := w.Write(r.Load[:]); err != nil {
 		return err
 	}
@@ -56,26 +57,26 @@ func (r *Reply) Send(w io.Writer, req wire.ReadRequest) error {
 			return err
 		}
 	}
-	if req.Form == wire.Shares {
+	if req.Form == api.Shares {
 		return r.sendPiece(identity.Signature(r.Self, r.receipt))
 	}
 	return nil
 }
 
-func countPieces(req wire.ReadRequest) (n int64, err error) {
-	if req.Form > wire.Heads || len(req.Spans) > wire.MaxSpans {
-		return 0, wire.Errorf(wire.Usage, "a read of form %d and %d spans", req.Form, len(req.Spans))
+func countPieces(req api.ReadRequest) (n int64, err error) {
+	if req.Form > api.Heads || len(req.Spans) > api.MaxSpans {
+		return 0, rpc.Errorf(rpc.Usage, "a read of form %d and %d spans", req.Form, len(req.Spans))
 	}
 	for _, s := range req.Spans {
-		if s.From < 0 || s.To <= s.From || s.To-s.From > maxPieces-n || req.Form == wire.Heads && s.To != 1 {
-			return 0, wire.Errorf(wire.Usage, "a read of pieces %d to %d: ask for at most %d in all", s.From, s.To, maxPieces)
+		if s.From < 0 || s.To <= s.From || s.To-s.From > maxPieces-n || req.Form == api.Heads && s.To != 1 {
+			return 0, rpc.Errorf(rpc.Usage, "a read of pieces %d to %d: ask for at most %d in all", s.From, s.To, maxPieces)
 		}
 		n += s.To - s.From
 	}
 	return n, nil
 }
 
-func (r *Reply) sendSpan(req wire.ReadRequest, span wire.Span) error {
+func (r *Reply) sendSpan(req api.ReadRequest, span api.Span) error {
 	var next func(n int64) ([]byte, error)
 	stored, failure := r.Slot(span.Offset)
 	if failure == nil && [8]byte(stored.Entry.Root[:]) == span.Root {
@@ -87,7 +88,7 @@ func (r *Reply) sendSpan(req wire.ReadRequest, span wire.Span) error {
 			var err error
 			if piece, err = next(n); err != nil {
 				piece, failure = nil, err
-			} else if req.Form == wire.Shares {
+			} else if req.Form == api.Shares {
 				r.receipt.Add(stored.Entry.Root, n, piece)
 			}
 		}
@@ -112,16 +113,16 @@ func (r *Reply) sendPiece(piece []byte) error {
 // pieces returns what makes a span's pieces, to be called for each in turn. It
 // is nil if the slot has no such pieces. Each comes from a block that was just
 // checked against the root, so an honest host never signs for its rot.
-func (r *Reply) pieces(req wire.ReadRequest, span wire.Span, stored *slot.Stored) (func(n int64) ([]byte, error), error) {
+func (r *Reply) pieces(req api.ReadRequest, span api.Span, stored *slot.Stored) (func(n int64) ([]byte, error), error) {
 	code := stored.Entry.Code
 	switch {
-	case req.Form == wire.Heads:
+	case req.Form == api.Heads:
 		return func(int64) ([]byte, error) { return encodedHead(stored) }, nil
 	case span.To > stored.Entry.Layout().Stripes(), req.Target < 0, req.Target >= code.N:
 		return nil, nil
-	case req.Form == wire.ProvedBlocks:
+	case req.Form == api.ProvedBlocks:
 		return stored.ProvedBlock, nil
-	case req.Form == wire.Blocks || req.Target == stored.Index:
+	case req.Form == api.Blocks || req.Target == stored.Index:
 		return r.blocks(stored, span), nil
 	}
 	coder, err := erasure.For(code)
@@ -147,7 +148,7 @@ func encodedHead(stored *slot.Stored) ([]byte, error) {
 	return head.Encode(), nil
 }
 
-func (r *Reply) blocks(stored *slot.Stored, span wire.Span) func(n int64) ([]byte, error) {
+func (r *Reply) blocks(stored *slot.Stored, span api.Span) func(n int64) ([]byte, error) {
 	var blocks *slot.ProvedReader
 	return func(n int64) ([]byte, error) {
 		if blocks == nil {

@@ -13,9 +13,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 var (
@@ -43,17 +44,19 @@ type storm struct {
 // overhead is what a request's HTTP heads and their packets cost.
 const overhead = 400
 
-func (p *peer) answers(context.Context, wire.Peer) bool { return true }
+func (*peer) name() identity.Network { return identity.Network{} }
 
-func (p *peer) ownLoad() wire.Load { return wire.NewLoad(int(p.reads.Load()), int64(p.up.rate)) }
+func (p *peer) answers(context.Context, rpc.Peer) bool { return true }
 
-func (p *peer) load(ctx context.Context, to wire.Peer) (wire.Load, error) {
+func (p *peer) ownLoad() api.Load { return api.NewLoad(int(p.reads.Load()), int64(p.up.rate)) }
+
+func (p *peer) load(ctx context.Context, to rpc.Peer) (api.Load, error) {
 	helper := p.storm.peers[to.ID]
 	helper.sent.Add(overhead)
 	return helper.ownLoad(), sleep(ctx, p.storm.delay)
 }
 
-func (p *peer) read(ctx context.Context, to wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
+func (p *peer) read(ctx context.Context, to rpc.Peer, req api.ReadRequest) (io.ReadCloser, error) {
 	if err := sleep(ctx, p.storm.delay); err != nil {
 		return nil, err
 	}
@@ -122,7 +125,7 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 			if i%20 == 0 {
 				rate /= 5
 			}
-			p := &peer{storm: s, self: identity.NewAnyone(identity.ID{}), up: link{rate: rate}, down: link{rate: rate}}
+			p := &peer{storm: s, self: identity.NewAnyone(identity.Network{}), up: link{rate: rate}, down: link{rate: rate}}
 			s.peers[p.self.ID()], ids, links = p, append(ids, p.self.ID()), links+rate
 		}
 
@@ -136,7 +139,7 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 			for range max(int(3*p.down.rate/(*stormLink*mbit)), 1) {
 				work.Go(func() {
 					for taken.Add(1) <= int64(shelves) {
-						gaps, err := g.Remake(t.Context(), s.jobAmong(ids, id))
+						gaps, err := g.Rebuild(t.Context(), s.jobAmong(ids, id))
 						if err != nil || gaps.Holes != nil {
 							t.Errorf("%+v, %v", gaps, err)
 						}
@@ -165,11 +168,11 @@ func TestAStormKeepsLinksFullOfUsefulBytes(t *testing.T) {
 
 // jobAmong returns the rebuild of a shelf whose helpers are drawn at random.
 func (s *storm) jobAmong(ids []identity.ID, builder identity.ID) Job {
-	var sources []wire.Source
+	var sources []api.Source
 	for _, i := range rand.Perm(len(ids)) {
 		if ids[i] != builder && len(sources) < s.code.N-1 {
-			sources = append(sources, wire.Source{Index: 1 + len(sources), Peer: wire.Peer{ID: ids[i]}})
+			sources = append(sources, api.Source{Index: 1 + len(sources), Peer: rpc.Peer{ID: ids[i]}})
 		}
 	}
-	return Job{Shelf: new(memShelf), Places: s.places, Sources: func() []wire.Source { return sources }, Progress: func(int) {}}
+	return Job{Shelf: new(memShelf), Places: s.places, Sources: func() []api.Source { return sources }, Progress: func(int) {}}
 }

@@ -5,11 +5,11 @@ import (
 	"iter"
 	"sync"
 
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
-// made is one block of the slot being remade, and where it came from.
+// made is one block of the slot being rebuilt, and where it came from.
 type made struct {
 	block []byte
 	err   error
@@ -26,7 +26,7 @@ type stream struct {
 }
 
 // stream starts to make blocks, each by the first of the ways that can.
-func (m *remake) stream(ctx context.Context, files []*file, ways ...query) *stream {
+func (m *rebuild) stream(ctx context.Context, files []*file, ways ...query) *stream {
 	s := &stream{left: map[*file]bool{}}
 	s.pull, s.stop = iter.Pull(readAhead(ctx, m.batches(ways[0], stripesOf(files, s.left)), func() int { return lookahead }, func(ctx context.Context, batch []stripe) []made {
 		return m.makeBatch(ctx, batch, ways)
@@ -54,12 +54,12 @@ func (s *stream) next() made {
 	}
 }
 
-func (m *remake) makeBatch(ctx context.Context, batch []stripe, ways []query) []made {
+func (m *rebuild) makeBatch(ctx context.Context, batch []stripe, ways []query) []made {
 	var beside sync.WaitGroup
 	defer beside.Wait()
 	beside.Go(func() { batch[len(batch)-1].file.head() })
 
-	blocks := m.salvage(batch)
+	blocks := m.reuseGoodBlocks(batch)
 	for _, q := range ways {
 		var lacking []*made
 		var stripes []stripe
@@ -77,8 +77,8 @@ func (m *remake) makeBatch(ctx context.Context, batch []stripe, ways []query) []
 	return blocks
 }
 
-// salvage starts a batch off with the good blocks that are on the shelf already.
-func (m *remake) salvage(batch []stripe) []made {
+// reuseGoodBlocks returns a batch's blocks, with those filled in that are still good on the shelf.
+func (m *rebuild) reuseGoodBlocks(batch []stripe) []made {
 	blocks := make([]made, len(batch))
 	var stored *slot.Stored
 	for i, s := range batch {
@@ -96,9 +96,9 @@ func (m *remake) salvage(batch []stripe) []made {
 	return blocks
 }
 
-func (m *remake) makeBlock(q query, w *row) made {
+func (m *rebuild) makeBlock(q query, w *row) made {
 	b := made{row: w, query: q}
-	if q.form == wire.Shares && !w.has.has(q.target) {
+	if q.form == api.Shares && !w.has.has(q.target) {
 		b.block = make([]byte, w.blockLen())
 		b.err = m.coder.Regenerate(b.block, w.pieces, q.target)
 	} else {

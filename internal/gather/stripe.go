@@ -7,10 +7,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // file is a file of a run.
@@ -62,9 +62,9 @@ func stripesOf(files []*file, skip map[*file]bool) iter.Seq[stripe] {
 // code 256 KiB of each, at which a request's own cost is slight.
 const batchBytes = 2 << 20
 
-// batchSize is larger in a sprint, where the processor is what runs out.
+// batchSize is larger on a very fast link, where the processor is the limit.
 func (r *run) batchSize() int {
-	if f := r.sprinter.Load(); f != nil && f.run == r && r.inflow.rate() > sprintRate {
+	if f := r.fastFetch.Load(); f != nil && f.run == r && r.inflow.rate() > fastRate {
 		return 2 * batchBytes
 	}
 	return batchBytes
@@ -77,7 +77,7 @@ func (r *run) batches(q query, stripes iter.Seq[stripe]) iter.Seq[[]stripe] {
 		var bytes int
 		for s := range stripes {
 			batch, bytes = append(batch, s), bytes+q.need*r.partSize(q, s)
-			if bytes >= r.batchSize() || len(batch) == wire.MaxSpans {
+			if bytes >= r.batchSize() || len(batch) == api.MaxSpans {
 				if !yield(batch) {
 					return
 				}
@@ -97,7 +97,7 @@ func (r *run) files(ctx context.Context, places group.List) []*file {
 	for i, place := range places {
 		files[i] = newFile(place)
 		bytes += files[i].layout.Head()
-		if i+1 == len(files) || i+1-first == wire.MaxSpans || bytes >= batchBytes/int64(r.code.K) {
+		if i+1 == len(files) || i+1-first == api.MaxSpans || bytes >= batchBytes/int64(r.code.K) {
 			r.shareHeads(ctx, files[first:i+1]...)
 			first, bytes = i+1, 0
 		}

@@ -14,12 +14,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/merkle"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const (
@@ -41,14 +42,14 @@ type swarm struct {
 	*Gatherer
 
 	mu         sync.Mutex
-	requests   []wire.ReadRequest
-	complaints []wire.Complaint
+	requests   []api.ReadRequest
+	complaints []api.Complaint
 }
 
 // host is honest until a test says otherwise.
 type host struct {
 	full bool // it says that its link is
-	wire.Source
+	api.Source
 	self   *identity.Self
 	shelf  *memShelf
 	up     link
@@ -56,8 +57,10 @@ type host struct {
 	saidUp int64 // its link, by its own word
 	dead   bool  // refuses connections
 	silent bool  // drops packets
+	// lag is added to the round trip of each of its replies.
+	lag time.Duration
 	// lie may change a piece, or return nil to withhold it.
-	lie func(req wire.ReadRequest, offset, stripe int64, piece []byte) []byte
+	lie func(req api.ReadRequest, offset, stripe int64, piece []byte) []byte
 	// unsigned has a liar keep the signature of the true shares.
 	unsigned bool
 	// hangAfter is the bytes that it sends in all before it hangs, if positive.
@@ -102,7 +105,7 @@ func newSwarm(t testing.TB, code erasure.Code) *swarm {
 
 func (s *swarm) addHost(index int, shelf *memShelf) *host {
 	h := &host{shelf: shelf, up: link{rate: 100 * mbit}}
-	h.self = identity.NewAnyone(identity.ID{})
+	h.self = identity.NewAnyone(identity.Network{})
 	h.Index, h.Peer.ID = index, h.self.ID()
 	s.hosts = append(s.hosts, h)
 	return h
@@ -116,7 +119,7 @@ func (s *swarm) number(id identity.ID) int {
 // forget gives the swarm a gatherer that knows nothing, and clears the counts.
 func (s *swarm) forget() {
 	s.recount()
-	s.Gatherer = over(s, Options{Complain: func(c wire.Complaint) {
+	s.Gatherer = over(s, Options{Complain: func(c api.Complaint) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.complaints = append(s.complaints, c)
@@ -131,9 +134,9 @@ func (s *swarm) recount() {
 	}
 }
 
-// settle waits out every probation.
+// settle waits until every delayed complaint has been made.
 func (s *swarm) settle() {
-	time.Sleep(3 * probation)
+	time.Sleep(3 * complaintDelay)
 	synctest.Wait()
 }
 
@@ -193,7 +196,7 @@ func (s *swarm) lose(shelf *memShelf, file int) {
 	clear(shelf.bytes[s.places[file].Offset:s.places[file].End()])
 }
 
-func (s *swarm) sources() (sources []wire.Source) {
+func (s *swarm) sources() (sources []api.Source) {
 	for _, h := range s.hosts {
 		sources = append(sources, h.Source)
 	}
@@ -210,7 +213,7 @@ func (s *swarm) sent(hosts ...*host) (n int) {
 }
 
 // accused returns the hosts complained of with a finding, by their number.
-func (s *swarm) accused(finding wire.Finding) (hosts []int) {
+func (s *swarm) accused(finding api.Finding) (hosts []int) {
 	s.settle()
 	for _, c := range s.complaints {
 		if c.Finding == finding {
@@ -227,29 +230,31 @@ func (s *swarm) reach(ctx context.Context, h *host) error {
 	if h.silent {
 		<-ctx.Done()
 	}
-	if err := sleep(ctx, s.delay); err != nil || !h.dead {
+	if err := sleep(ctx, s.delay+h.lag); err != nil || !h.dead {
 		return err
 	}
 	return errRefused
 }
 
-func (s *swarm) answers(ctx context.Context, peer wire.Peer) bool {
+func (*swarm) name() identity.Network { return identity.Network{} }
+
+func (s *swarm) answers(ctx context.Context, peer rpc.Peer) bool {
 	return s.reach(ctx, s.hosts[s.number(peer.ID)]) == nil
 }
 
-func (s *swarm) load(ctx context.Context, peer wire.Peer) (wire.Load, error) {
+func (s *swarm) load(ctx context.Context, peer rpc.Peer) (api.Load, error) {
 	h := s.hosts[s.number(peer.ID)]
 	return h.ownLoad(), s.reach(ctx, h)
 }
 
-func (h *host) ownLoad() wire.Load {
+func (h *host) ownLoad() api.Load {
 	if h.full {
-		return wire.NewLoad(h.load, h.saidUp).Filled()
+		return api.NewLoad(h.load, h.saidUp).Filled()
 	}
-	return wire.NewLoad(h.load, h.saidUp)
+	return api.NewLoad(h.load, h.saidUp)
 }
 
-func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) (io.ReadCloser, error) {
+func (s *swarm) read(ctx context.Context, peer rpc.Peer, req api.ReadRequest) (io.ReadCloser, error) {
 	h := s.hosts[s.number(peer.ID)]
 	s.mu.Lock()
 	s.requests = append(s.requests, req)
@@ -258,9 +263,9 @@ func (s *swarm) read(ctx context.Context, peer wire.Peer, req wire.ReadRequest) 
 		return nil, err
 	}
 	if h.shelf == nil {
-		return nil, wire.Errorf(wire.NotFound, "no such shelf")
+		return nil, rpc.Errorf(rpc.NotFound, "no such shelf")
 	} else if time.Now().Before(h.busyUntil) {
-		return nil, wire.ErrHandingOver
+		return nil, api.ErrHandingOver
 	}
 	var out flushed
 	reply := Reply{Self: h.self, Slot: h.shelf.Slot, Load: h.ownLoad(), Failed: func(int64, error) {
@@ -282,12 +287,12 @@ type flushed struct {
 
 func (f *flushed) Flush() error { f.at = f.Len(); return nil }
 
-func (h *host) tamper(req wire.ReadRequest, reply []byte) []byte {
+func (h *host) tamper(req api.ReadRequest, reply []byte) []byte {
 	if h.lie == nil {
 		return reply
 	}
-	out, in := slices.Clone(reply[:len(wire.Load{})]), bytes.NewReader(reply[len(wire.Load{}):])
-	receipt := wire.Receipt{Index: h.Index, Target: req.Target}
+	out, in := slices.Clone(reply[:len(api.Load{})]), bytes.NewReader(reply[len(api.Load{}):])
+	receipt := api.Receipt{Index: h.Index, Target: req.Target}
 	for _, span := range req.Spans {
 		for n := span.From; n < span.To; n++ {
 			piece, _ := readPiece(in, mib)
@@ -300,15 +305,15 @@ func (h *host) tamper(req wire.ReadRequest, reply []byte) []byte {
 			out = append(binary.BigEndian.AppendUint32(out, uint32(len(piece))), piece...)
 		}
 	}
-	if req.Form == wire.Shares && !h.unsigned {
-		copy(reply[len(reply)-wire.SignatureSize:], identity.Signature(h.self, receipt))
+	if req.Form == api.Shares && !h.unsigned {
+		copy(reply[len(reply)-api.SignatureSize:], identity.Signature(h.self, receipt))
 	}
 	return append(out, reply[len(reply)-in.Len():]...)
 }
 
 // flipIn returns a lie that spoils every piece of some forms.
-func flipIn(forms ...wire.Form) func(wire.ReadRequest, int64, int64, []byte) []byte {
-	return func(req wire.ReadRequest, _, _ int64, piece []byte) []byte {
+func flipIn(forms ...api.Form) func(api.ReadRequest, int64, int64, []byte) []byte {
+	return func(req api.ReadRequest, _, _ int64, piece []byte) []byte {
 		if slices.Contains(forms, req.Form) {
 			piece[len(piece)/2] ^= byte(1 + req.Shelf.Index)
 		}
@@ -316,7 +321,7 @@ func flipIn(forms ...wire.Form) func(wire.ReadRequest, int64, int64, []byte) []b
 	}
 }
 
-var allForms = []wire.Form{wire.Blocks, wire.ProvedBlocks, wire.Shares, wire.Heads}
+var allForms = []api.Form{api.Blocks, api.ProvedBlocks, api.Shares, api.Heads}
 
 // transfer moves a reply over the host's link and then ours, in the chunks in
 // which a host that paces itself sends it.

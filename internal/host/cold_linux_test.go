@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
 // BenchmarkColdProofs reports what a proof takes from a disk with no cache.
@@ -19,7 +19,7 @@ func BenchmarkColdProofs(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			r := newRig(b, time.Hour)
 			s := r.stock(sizes...)
-			c := wire.Challenge{Shelf: s.ID, List: true}
+			c := api.Challenge{Shelf: s.ID, List: true}
 			for _, slot := range s.Slots {
 				c.Offsets = append(c.Offsets, slot.Offset)
 			}
@@ -29,7 +29,7 @@ func BenchmarkColdProofs(b *testing.B) {
 			for b.Loop() {
 				must(0, unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED))
 				c.Seed[0]++
-				must(order(r, wire.Prove, c))
+				must(order(r, api.Prove, c))
 			}
 			b.ReportMetric(float64(blocksRead()-before)/2/float64(b.N*len(sizes)), "KiB/proof")
 		})

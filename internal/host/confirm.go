@@ -3,10 +3,10 @@ package host
 import (
 	"context"
 	"sync"
-	"time"
 
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const (
@@ -19,9 +19,9 @@ const (
 	maxConfirmsEach = operatorUploads
 )
 
-var errTooManyConfirms = &wire.Error{Code: wire.Busy, Message: "too many stores want proofs", RetryAfter: time.Second / 4}
+var errTooManyConfirms = &rpc.Error{Code: rpc.Busy, Message: "too many stores want proofs", RetryAfter: busyRetry / 4}
 
-// confirmQueue bounds the challenges that end stores. It is apart from [verifiers],
+// confirmQueue bounds the challenges that end stores. It is apart from [verifyQueue],
 // so that an operator who verifies an archive holds up no store.
 type confirmQueue struct {
 	turns chan struct{}
@@ -70,9 +70,9 @@ func (q *confirmQueue) leave(operator identity.ID) {
 	}
 }
 
-func (h *Host) confirm(ctx context.Context, from wire.Caller, c wire.Confirmation) (answer wire.Answer, _ error) {
-	if len(c.Places) == 0 || len(c.Places) > wire.MaxRiders+1 {
-		return answer, wire.Errorf(wire.Usage, "a store has 1 to %d files", wire.MaxRiders+1)
+func (h *Host) confirm(ctx context.Context, from rpc.Caller, c api.Confirmation) (answer api.Answer, _ error) {
+	if len(c.Places) == 0 || len(c.Places) > api.MaxBatch {
+		return answer, rpc.Errorf(rpc.Usage, "a store has 1 to %d files", api.MaxBatch)
 	}
 	err := h.confirms.do(ctx, from.ID, func() (err error) {
 		answer, err = h.keepAndProve(c)
@@ -81,28 +81,20 @@ func (h *Host) confirm(ctx context.Context, from wire.Caller, c wire.Confirmatio
 	return answer, err
 }
 
-// keepAndProve keeps the slots before it looks at them, so that none can be freed
-// or overwritten between the look and the acknowledgement. It syncs duplicates, which
-// an upload or a rebuild may have only just written. A sample follows the client's own
-// upload, which has synced, unless its slots have been freed and written again since.
-func (h *Host) keepAndProve(c wire.Confirmation) (answer wire.Answer, _ error) {
+// keepAndProve keeps all the slots, and proves those that the confirmation picks.
+func (h *Host) keepAndProve(c api.Confirmation) (answer api.Answer, _ error) {
 	sh, err := h.store.Get(c.Shelf)
 	if err != nil {
 		return answer, err
 	}
 	defer sh.Close()
-	offsets := make([]int64, len(c.Places))
-	for i, p := range c.Places {
-		offsets[i] = p.Offset
-	}
-	sh.Keep(offsets...)
 	proved := c.Proved()
 	for _, p := range c.Places {
-		stored, err := sh.SlotToProve(p.Offset)
+		stored, err := sh.Keep(p.Offset)
 		if err != nil {
 			return answer, err
 		} else if stored.Entry != p.Entry {
-			return answer, wire.Errorf(wire.NotFound, "another file's slot is at offset %d", p.Offset)
+			return answer, rpc.Errorf(rpc.NotFound, "another file's slot is at offset %d", p.Offset)
 		}
 		if len(proved) > 0 && p == proved[0] {
 			proof, err := stored.Prove(c.Seed, p.Offset)
@@ -113,8 +105,5 @@ func (h *Host) keepAndProve(c wire.Confirmation) (answer wire.Answer, _ error) {
 			answer.Proofs, proved = append(answer.Proofs, proof), proved[1:]
 		}
 	}
-	if !c.Sample || !sh.Synced(c.Places) {
-		err = sh.Sync()
-	}
-	return answer, err
+	return answer, nil
 }

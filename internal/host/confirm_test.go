@@ -6,15 +6,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
-func (r *rig) confirm(c wire.Confirmation) (wire.Answer, error) {
-	return wire.Confirm.Do(r.t.Context(), r.asOperator, r.peer, c)
+func (r *rig) confirm(c api.Confirmation) (api.Answer, error) {
+	return api.Confirm.Do(r.t.Context(), r.asOperator, r.peer, c)
 }
 
 func TestAConfirmationNeedsEverySlotAndProvesTheOneThatTheSeedPicks(t *testing.T) {
@@ -22,8 +23,8 @@ func TestAConfirmationNeedsEverySlotAndProvesTheOneThatTheSeedPicks(t *testing.T
 	s := r.open(5000, 6000, 7000)
 	r.want("", r.put(s, s.Slots[0]))
 	r.want("", r.put(s, s.Slots[1]))
-	c := wire.Confirmation{Shelf: s.ID, Places: s.List(0, 1, 2), Sample: true}
-	r.want(wire.NotFound, errOf(r.confirm(c)))
+	c := api.Confirmation{Shelf: s.ID, Places: s.List(0, 1, 2), Sample: true}
+	r.want(rpc.NotFound, errOf(r.confirm(c)))
 	r.want("", r.put(s, s.Slots[2]))
 
 	for i, p := range c.Places {
@@ -37,7 +38,7 @@ func TestAConfirmationNeedsEverySlotAndProvesTheOneThatTheSeedPicks(t *testing.T
 		t.Error("not every duplicate was proved")
 	}
 	c.Sample, c.Seed, c.Places[2].Entry = true, slot.Seed{}, c.Places[1].Entry
-	r.want(wire.NotFound, errOf(r.confirm(c)))
+	r.want(rpc.NotFound, errOf(r.confirm(c)))
 }
 
 func TestAConfirmedSlotIsKeptThoughAnotherWasSampled(t *testing.T) {
@@ -46,7 +47,7 @@ func TestAConfirmedSlotIsKeptThoughAnotherWasSampled(t *testing.T) {
 	for _, sl := range s.Slots {
 		r.want("", r.put(s, sl))
 	}
-	must(r.confirm(wire.Confirmation{Shelf: s.ID, Places: s.List(0, 1), Sample: true}))
+	must(r.confirm(api.Confirmation{Shelf: s.ID, Places: s.List(0, 1), Sample: true}))
 	r.want("", r.seal(s, 2, 0))
 	if got := r.challenge(s)[:3]; got != "++-" {
 		t.Errorf("after a seal that lists only the first, the slots are %q", got)
@@ -55,7 +56,7 @@ func TestAConfirmedSlotIsKeptThoughAnotherWasSampled(t *testing.T) {
 
 // A keeper can say "already stored" of the first file of an upload that has stalled,
 // which the host has written and not yet synced.
-func TestAConfirmedDuplicateOutlastsAPowerCut(t *testing.T) {
+func TestADuplicateIsNotConfirmedUntilItOutlastsAPowerCut(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r, fsys := newRig(t, time.Hour), disktest.New()
 		r.restartOn(fsys)
@@ -66,7 +67,10 @@ func TestAConfirmedDuplicateOutlastsAPowerCut(t *testing.T) {
 		must(io.Copy(sender, s.Slots[0].Upload(s.Slots[0].Reader())))
 		must(sender.Write([]byte{0})) // Once this is read, the first slot is finished.
 
-		must(r.confirm(wire.Confirmation{Shelf: s.ID, Places: s.List(0)}))
+		c := api.Confirmation{Shelf: s.ID, Places: s.List(0)}
+		r.want(rpc.NotFound, errOf(r.confirm(c)))
+		r.want("", r.put(s, s.Slots[0])) // The client sends it after all.
+		must(r.confirm(c))
 		r.restartOn(fsys.Crash(nil))
 		r.wantProofs(s, "+--")
 	})
@@ -88,7 +92,10 @@ func TestASampledSlotThatWasSentAgainOutlastsAPowerCut(t *testing.T) {
 		must(io.Copy(sender, s.Slots[0].Upload(s.Slots[0].Reader())))
 		must(sender.Write([]byte{0}))
 
-		must(r.confirm(wire.Confirmation{Shelf: s.ID, Places: s.List(0), Sample: true}))
+		c := api.Confirmation{Shelf: s.ID, Places: s.List(0), Sample: true}
+		r.want(rpc.NotFound, errOf(r.confirm(c)))
+		r.restartOn(fsys) // The slot is now kept, and still in the page cache alone.
+		must(r.confirm(c))
 		r.restartOn(fsys.Crash(nil))
 		r.wantProofs(s, "+--")
 	})
@@ -108,7 +115,7 @@ func TestOneOperatorCannotFillTheQueueOfConfirmations(t *testing.T) {
 		}
 	}
 	late := func() error { return q.do(context.Background(), identity.ID{99}, func() error { return nil }) }
-	if err := late(); wire.CodeOf(err) != wire.Busy {
+	if err := late(); rpc.CodeOf(err) != rpc.Busy {
 		t.Errorf("a full queue gave %v", err)
 	}
 	if q.leave(identity.ID{}); late() != nil {

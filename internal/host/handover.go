@@ -10,13 +10,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/settings"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // maxHandovers is how many shelves a host hands over at once, and also how many it
@@ -29,7 +30,7 @@ type handovers struct {
 	giving, answering, copying limiter
 
 	mu         sync.Mutex
-	challenged map[group.ShelfID]time.Time // when each shelf's successor last was
+	challenged map[group.ShelfID]time.Time // when each shelf's successor was last challenged
 	lacked     map[group.ShelfID]int       // how many drops of each shelf found slots without a successor
 }
 
@@ -40,8 +41,8 @@ func newHandovers() *handovers {
 	}
 }
 
-// takeTurn allows a shelf one challenge of a successor in a period. More would let
-// a keeper keep it busy, and a successor that has few of its cells draw again and again.
+// takeTurn allows each shelf one challenge of a successor in a period. More would let a keeper keep the
+// shelf busy, and let a successor that has only some of the cells try until it got lucky.
 func (hs *handovers) takeTurn(id group.ShelfID, period time.Duration) bool {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
@@ -60,7 +61,8 @@ func (hs *handovers) forget(id group.ShelfID) {
 	delete(hs.lacked, id)
 }
 
-// stuckAfter allows for the first drop, which tells the keeper what to have copied.
+// stuckAfter is how many drops must find slots without a successor before a shelf counts as stuck. The
+// first only tells the keeper what to have copied.
 const stuckAfter = 2
 
 func (hs *handovers) noteLacking(ho handover) {
@@ -71,7 +73,7 @@ func (hs *handovers) noteLacking(ho handover) {
 	}
 }
 
-// noteChallenge records that a keeper counts on a shelf, which is then no leftover.
+// noteChallenge records that a keeper has challenged a shelf, which is therefore not a stray.
 func (hs *handovers) noteChallenge(id group.ShelfID) {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
@@ -106,77 +108,92 @@ func (l limiter) leave() { <-l }
 
 // handover is one attempt to hand one shelf over.
 type handover struct {
-	wire.Drop
-	signed identity.Signed[wire.Drop]
-	client *wire.Client
+	api.Drop
+	signed identity.Signed[api.Drop]
+	client *rpc.Client
 	waived group.List // slots that the network's key has purged, and nobody need prove
+	nonce  uint64     // that the purge quotes
 }
 
-func (h *Host) dropShelf(ctx context.Context, _ wire.Caller, signed identity.Signed[wire.Drop]) (wire.DropReply, error) {
+func (h *Host) dropShelf(ctx context.Context, _ rpc.Caller, signed identity.Signed[api.Drop]) (api.DropReply, error) {
 	ho, err := h.openDrop(signed)
 	if err != nil {
-		return wire.DropReply{}, err
+		return api.DropReply{}, err
 	}
 	return h.handOver(ctx, ho)
 }
 
-func (h *Host) openDrop(signed identity.Signed[wire.Drop]) (handover, error) {
+func (h *Host) openDrop(signed identity.Signed[api.Drop]) (handover, error) {
 	drop, err := signed.Open(h.cfg.Self.Trust())
 	if err != nil {
-		return handover{}, wire.Errorf(wire.Denied, "drop: %v", err)
+		return handover{}, rpc.Errorf(rpc.Denied, "drop: %v", err)
 	} else if drop.Successor != nil && drop.Successor.ID == h.cfg.Self.ID() {
-		return handover{}, wire.Errorf(wire.Denied, "a host cannot be its own successor")
+		return handover{}, rpc.Errorf(rpc.Denied, "a host cannot be its own successor")
 	}
 	return handover{Drop: drop, signed: signed, client: h.client}, h.checkOurs(drop.Label)
 }
 
-// checkSigner refuses a drop whose signer has been removed or revoked since it came.
-// A drop can be kept waiting for days, by stalling the successors of those ahead.
+// checkSigner refuses a drop whose signer has been removed or revoked since it arrived. A thief could keep
+// a drop waiting for days, by stalling the successors of the drops ahead of it.
 func (h *Host) checkSigner(ho handover) error {
 	if ho.signed.Void(h.cfg.Self.Trust()) {
-		return wire.Errorf(wire.Denied, "the drop's signer is no longer a keeper")
+		return rpc.Errorf(rpc.Denied, "the drop's signer is no longer a keeper")
 	}
 	return nil
 }
 
-// handOver first asks the successor what it lacks. That reveals no challenge, so
-// the shelf can go on serving, and does not use up its turn.
-func (h *Host) handOver(ctx context.Context, ho handover) (wire.DropReply, error) {
+func (h *Host) checkWaiver(ho handover) error {
+	if len(ho.waived) == 0 {
+		return nil
+	}
+	return h.store.CheckWaiver(ho.Label.Shelf, ho.waived, ho.nonce)
+}
+
+// handOver moves a shelf to the trash once its successor has proved every kept slot. It first asks the
+// successor what it lacks. That reveals no challenge, so the shelf goes on serving meanwhile, and keeps its
+// turn.
+func (h *Host) handOver(ctx context.Context, ho handover) (api.DropReply, error) {
 	id := ho.Label.Shelf
 	if err := h.handovers.giving.enter(ctx); err != nil {
-		return wire.DropReply{}, err
+		return api.DropReply{}, err
 	}
 	defer h.handovers.giving.leave()
 	if err := h.checkSigner(ho); err != nil {
-		return wire.DropReply{}, err
+		return api.DropReply{}, err
 	} else if slices.Contains(h.rebuilder.Building(), id) {
-		return wire.DropReply{}, wire.Errorf(wire.Conflict, "the shelf is being rebuilt")
+		return api.DropReply{}, rpc.Errorf(rpc.Conflict, "the shelf is being rebuilt")
 	}
 	kept, err := h.store.KeptUnder(ho.Label)
 	if errors.Is(err, shelf.ErrMissing) {
-		return wire.DropReply{}, nil
+		return api.DropReply{}, nil
 	} else if err != nil {
-		return wire.DropReply{}, refusal(err)
+		return api.DropReply{}, refusal(err)
 	}
 	if err = ho.askSuccessor(ctx, kept, h.deadline().Move()); err == nil {
+		err = h.checkWaiver(ho) // here too, so that an old purge does not use up the turn
+	}
+	if err == nil {
 		err = h.challengeAndDrop(ctx, ho)
 	}
 	if lacking, ok := errors.AsType[lackingError](err); ok {
 		h.handovers.noteLacking(ho)
-		return wire.DropReply{Lacking: group.List(lacking[:min(len(lacking), group.MaxFiles)])}, nil
+		shown := group.List(lacking[:min(len(lacking), group.MaxFiles)])
+		return api.DropReply{Lacking: shown, PurgeNonce: h.store.WaiverNonce(id, shown)}, nil
 	}
-	return wire.DropReply{}, refusal(err)
+	return api.DropReply{}, refusal(err)
 }
 
 func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 	id, deadline := ho.Label.Shelf, h.deadline()
 	if !h.handovers.takeTurn(id, settings.Network{Deadline: deadline}.ProofPeriod()) {
-		return wire.Errorf(wire.Busy, "a handover of this shelf failed less than a period ago")
+		return rpc.Errorf(rpc.Busy, "a handover of this shelf failed less than a period ago")
 	}
 	ctx, cancel := context.WithTimeout(ctx, deadline.Move())
 	defer cancel()
 	dropped, err := h.store.Drop(ho.Label, func(kept group.List) error {
 		if err := ho.challenge(ctx, kept, deadline.Beat()); err != nil {
+			return err
+		} else if err := h.checkWaiver(ho); err != nil {
 			return err
 		}
 		return h.checkSigner(ho)
@@ -199,7 +216,7 @@ func (ho handover) askSuccessor(ctx context.Context, kept group.List, timeout ti
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return ho.inParts(kept, func(places group.List) (lacking group.List, _ error) {
-		offsets, err := wire.AskSuccessor.Do(ctx, ho.client, *ho.Successor, wire.SuccessorRequest{Drop: ho.signed, Places: places})
+		offsets, err := api.AskSuccessor.Do(ctx, ho.client, *ho.Successor, api.SuccessorRequest{Drop: ho.signed, Places: places})
 		return slices.DeleteFunc(slices.Clone(places), func(p group.Place) bool { return !slices.Contains(offsets, p.Offset) }), err
 	})
 }
@@ -212,10 +229,10 @@ func (ho handover) challenge(ctx context.Context, kept group.List, retry time.Du
 	rand.Read(seed[:])
 	return ho.inParts(kept, func(places group.List) (group.List, error) {
 		for {
-			answer, err := wire.ProveSuccessor.Do(ctx, ho.client, *ho.Successor, wire.SuccessorRequest{Drop: ho.signed, Places: places, Seed: seed})
+			answer, err := api.ProveSuccessor.Do(ctx, ho.client, *ho.Successor, api.SuccessorRequest{Drop: ho.signed, Places: places, Seed: seed})
 			if err == nil {
 				return checkAnswer(answer, ho.Label.Shelf.Index, seed, places)
-			} else if wire.CodeOf(err) != wire.Failed || !pause.For(ctx, retry) {
+			} else if rpc.CodeOf(err) != rpc.Failed || !pause.For(ctx, retry) {
 				return nil, err
 			}
 		}
@@ -223,7 +240,7 @@ func (ho handover) challenge(ctx context.Context, kept group.List, retry time.Du
 }
 
 // checkAnswer returns the places whose loss an answer admits.
-func checkAnswer(answer wire.Answer, index int, seed slot.Seed, places group.List) (lacking group.List, _ error) {
+func checkAnswer(answer api.Answer, index int, seed slot.Seed, places group.List) (lacking group.List, _ error) {
 	if len(answer.Proofs) != len(places) {
 		return nil, fmt.Errorf("%d proofs for %d slots", len(answer.Proofs), len(places))
 	}
@@ -237,19 +254,19 @@ func checkAnswer(answer wire.Answer, index int, seed slot.Seed, places group.Lis
 	return lacking, nil
 }
 
-// inParts puts the slots that need a successor to ask, a challenge's worth at a
-// time, and returns a [lackingError] if it lacks any.
+// inParts calls ask for the slots that need a successor, one challenge's worth at a time. It returns a
+// [lackingError] if the successor lacks any.
 func (ho handover) inParts(kept group.List, ask func(group.List) (lacking group.List, _ error)) error {
 	owed := kept.Without(ho.waived)
 	if ho.Successor == nil && len(owed) > 0 {
 		return lackingError(owed)
 	}
 	var lacking lackingError
-	for places := range slices.Chunk(owed, wire.MaxChallenge) {
+	for places := range slices.Chunk(owed, api.MaxChallenge) {
 		part, err := ask(places)
 		if err != nil {
-			// Without its code, which a keeper would take for this host's own.
-			return wire.Errorf(wire.Unavailable, "successor %v: %v", ho.Successor, err)
+			// Drop the successor's error code, which a keeper would take for this host's own.
+			return rpc.Errorf(rpc.Unavailable, "successor %v: %v", ho.Successor, err)
 		}
 		lacking = append(lacking, part...)
 	}

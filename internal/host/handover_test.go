@@ -9,15 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk"
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // successorOf starts another host, whose own copy of a shelf has some of its slots.
@@ -33,7 +34,7 @@ func (r *rig) successorOf(s *shelftest.Shelf, slots ...int) *rig {
 // furnish gives the host its own open copy of a shelf.
 func (r *rig) furnish(s *shelftest.Shelf, slots ...int) {
 	r.t.Helper()
-	r.want("", errOf(order(r, wire.OpenShelf, r.own(s).SignedLabel(1))))
+	r.want("", errOf(order(r, api.OpenShelf, r.own(s).SignedLabel(1))))
 	for _, i := range slots {
 		r.want("", r.put(s, s.Slots[i]))
 	}
@@ -45,11 +46,11 @@ func (r *rig) own(s *shelftest.Shelf) *shelftest.Shelf {
 	return &own
 }
 
-func (r *rig) drop(s *shelftest.Shelf, successor wire.Peer) (wire.DropReply, error) {
-	return order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: r.own(s).Label(1), Successor: &successor}))
+func (r *rig) drop(s *shelftest.Shelf, successor rpc.Peer) (api.DropReply, error) {
+	return order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: r.own(s).Label(1), Successor: &successor}))
 }
 
-func (r *rig) wantDropped(s *shelftest.Shelf, successor wire.Peer) {
+func (r *rig) wantDropped(s *shelftest.Shelf, successor rpc.Peer) {
 	r.t.Helper()
 	if reply, err := r.drop(s, successor); err != nil || len(reply.Lacking) > 0 {
 		r.t.Fatalf("the successor lacks %d slots: %v", len(reply.Lacking), err)
@@ -58,32 +59,32 @@ func (r *rig) wantDropped(s *shelftest.Shelf, successor wire.Peer) {
 }
 
 // impostor says that it has every slot, and leaves the challenge to prove.
-func (r *rig) impostor(prove func(context.Context, wire.SuccessorRequest) (wire.Answer, error)) wire.Peer {
-	node := wiretest.Start(r.t, r.network.Anyone())
-	wire.AskSuccessor.Handle(node.Server, func(context.Context, wire.Caller, wire.SuccessorRequest) ([]int64, error) { return nil, nil })
-	wire.ProveSuccessor.Handle(node.Server, func(ctx context.Context, _ wire.Caller, req wire.SuccessorRequest) (wire.Answer, error) {
+func (r *rig) impostor(prove func(context.Context, api.SuccessorRequest) (api.Answer, error)) rpc.Peer {
+	node := rpctest.Start(r.t, r.network.Anyone())
+	api.AskSuccessor.Handle(node.Server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]int64, error) { return nil, nil })
+	api.ProveSuccessor.Handle(node.Server, func(ctx context.Context, _ rpc.Caller, req api.SuccessorRequest) (api.Answer, error) {
 		return prove(ctx, req)
 	})
 	return node.Peer
 }
 
 // relay puts a successor's challenge to a host as a keeper's.
-func (r *rig) relay(req wire.SuccessorRequest) (wire.Answer, error) {
-	c := wire.Challenge{Shelf: must(req.Drop.Peek()).Label.Shelf, Seed: req.Seed}
+func (r *rig) relay(req api.SuccessorRequest) (api.Answer, error) {
+	c := api.Challenge{Shelf: must(req.Drop.Peek()).Label.Shelf, Seed: req.Seed}
 	for _, p := range req.Places {
 		c.Offsets = append(c.Offsets, p.Offset)
 	}
-	return order(r, wire.Prove, c)
+	return order(r, api.Prove, c)
 }
 
 func TestAKeepersWordAloneDropsNoKeptSlot(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.stock(5000, 70_000)
 	r.wantProofs(s, "+++")
-	if reply := must(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)}))); !slices.Equal(reply.Lacking, s.List(0, 1)) {
+	if reply := must(order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: s.Label(1)}))); !slices.Equal(reply.Lacking, s.List(0, 1)) {
 		t.Errorf("with no successor, %d slots are lacking", len(reply.Lacking))
 	}
-	r.want(wire.Denied, errOf(r.drop(s, r.peer)))
+	r.want(rpc.Denied, errOf(r.drop(s, r.peer)))
 
 	// The same files under another root, at the same offsets.
 	others := *shelftest.New(r.keeper, r.peer.ID, 5001, 70_001)
@@ -92,7 +93,7 @@ func TestAKeepersWordAloneDropsNoKeptSlot(t *testing.T) {
 	if reply := must(r.drop(s, liar.peer)); len(reply.Lacking) != 2 {
 		t.Errorf("a successor with other files lacks %d slots", len(reply.Lacking))
 	}
-	r.want(wire.Unavailable, errOf(r.drop(s, r.impostor(func(_ context.Context, req wire.SuccessorRequest) (wire.Answer, error) { return liar.relay(req) }))))
+	r.want(rpc.Unavailable, errOf(r.drop(s, r.impostor(func(_ context.Context, req api.SuccessorRequest) (api.Answer, error) { return liar.relay(req) }))))
 	r.wantProofs(s, "+++")
 }
 
@@ -100,7 +101,7 @@ func TestAShelfWithNoKeptSlotNeedsNoSuccessor(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.open(5000)
 	r.want("", r.put(s, s.Slots[0]))
-	must(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)})))
+	must(order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: s.Label(1)})))
 	r.wantProofs(s, "not_found")
 }
 
@@ -110,28 +111,28 @@ func TestAShelfIsBusyWhileItsSuccessorIsChallengedAndOnlyOnceAPeriod(t *testing.
 	r.want("", r.put(s, s.Slots[0]))
 	r.wantProofs(s, "+--")
 	var challenges atomic.Int32
-	diskless := r.impostor(func(ctx context.Context, req wire.SuccessorRequest) (wire.Answer, error) {
+	diskless := r.impostor(func(ctx context.Context, req api.SuccessorRequest) (api.Answer, error) {
 		challenges.Add(1)
-		body, readErr := wire.ReadShelf.Do(ctx, r.asOperator, r.peer, wire.ReadRequest{Shelf: s.ID})
+		body, readErr := api.ReadShelf.Do(ctx, r.asOperator, r.peer, api.ReadRequest{Shelf: s.ID})
 		if readErr == nil {
 			readErr = errors.Join(errOf(io.ReadAll(body)), body.Close())
 		}
 		answer, proveErr := r.relay(req)
 		for name, err := range map[string]error{
 			"a read": readErr, "a challenge": proveErr, "an upload": r.put(s, s.Slots[1]), "a seal": r.seal(s, 2, 0),
-			"a label": errOf(order(r, wire.OpenShelf, s.SignedLabel(2))),
+			"a label": errOf(order(r, api.OpenShelf, s.SignedLabel(2))),
 		} {
-			if !errors.Is(err, wire.ErrHandingOver) {
+			if !errors.Is(err, api.ErrHandingOver) {
 				t.Errorf("%s got: %v", name, err)
 			}
 		}
-		if holdings, err := order(r, wire.Inventory, wire.None{}); len(holdings) != 1 {
+		if holdings, err := order(r, api.Inventory, api.InventoryRequest{}); len(holdings) != 1 {
 			t.Errorf("the inventory is %v: %v", holdings, err)
 		}
 		return answer, proveErr
 	})
-	r.want(wire.Unavailable, errOf(r.drop(s, diskless)))
-	r.want(wire.Busy, errOf(r.drop(s, diskless)))
+	r.want(rpc.Unavailable, errOf(r.drop(s, diskless)))
+	r.want(rpc.Busy, errOf(r.drop(s, diskless)))
 	if r.wantProofs(s, "+--"); challenges.Load() != 1 {
 		t.Errorf("the successor had %d challenges", challenges.Load())
 	}
@@ -143,9 +144,9 @@ func TestAShelfServesAgainAfterAMoveIfItsSuccessorStalls(t *testing.T) {
 		r.await("the deadline", func() bool { return time.Duration(r.host.deadline()) == 10*time.Second })
 		s := r.stock(5000)
 		r.wantProofs(s, "++")
-		r.want(wire.Unavailable, errOf(r.drop(s, r.impostor(func(ctx context.Context, _ wire.SuccessorRequest) (wire.Answer, error) {
+		r.want(rpc.Unavailable, errOf(r.drop(s, r.impostor(func(ctx context.Context, _ api.SuccessorRequest) (api.Answer, error) {
 			<-ctx.Done()
-			return wire.Answer{}, ctx.Err()
+			return api.Answer{}, ctx.Err()
 		}))))
 		r.wantProofs(s, "++")
 	})
@@ -154,12 +155,12 @@ func TestAShelfServesAgainAfterAMoveIfItsSuccessorStalls(t *testing.T) {
 // A successor that could foretell the seed would keep only the cells that it draws.
 func TestEveryHandoverHasANewSeed(t *testing.T) {
 	r, seeds := newRig(t, time.Hour), make(chan slot.Seed, 2)
-	successor := r.impostor(func(_ context.Context, req wire.SuccessorRequest) (wire.Answer, error) {
+	successor := r.impostor(func(_ context.Context, req api.SuccessorRequest) (api.Answer, error) {
 		seeds <- req.Seed
-		return wire.Answer{}, nil
+		return api.Answer{}, nil
 	})
 	for range cap(seeds) {
-		r.want(wire.Unavailable, errOf(r.drop(r.stock(5000), successor)))
+		r.want(rpc.Unavailable, errOf(r.drop(r.stock(5000), successor)))
 	}
 	if first, second := <-seeds, <-seeds; first == second {
 		t.Error("two handovers had one seed")
@@ -173,7 +174,7 @@ func TestTwoHostsCannotEachSucceedTheOther(t *testing.T) {
 	a.wantProofs(s, "++")
 	b.wantProofs(s, "+-")
 	// The go-between has b's answer to a's challenge in hand when b is told to drop.
-	a.wantDropped(s, a.impostor(func(_ context.Context, req wire.SuccessorRequest) (wire.Answer, error) {
+	a.wantDropped(s, a.impostor(func(_ context.Context, req api.SuccessorRequest) (api.Answer, error) {
 		answer, err := b.relay(req)
 		if _, err := b.drop(s, a.peer); err == nil {
 			t.Error("a succeeded b while it was handing its own shelf over")
@@ -197,7 +198,7 @@ func TestASuccessorCopiesWhatItLacksAndHasItOnDiskBeforeTheDrop(t *testing.T) {
 	if !slices.Equal(reply.Lacking, s.List(1)) {
 		t.Fatalf("the successor lacks %v", reply.Lacking)
 	}
-	must(order(successor, wire.CopySlots, wire.CopyOrder{Shelf: s.ID, Places: reply.Lacking, From: r.peer}))
+	must(order(successor, api.CopySlots, api.CopyOrder{Shelf: s.ID, Places: reply.Lacking, From: r.peer}))
 	r.wantDropped(s, successor.peer)
 	successor.restartOn(fsys.Crash(nil))
 	if marks := successor.challenge(s); marks[:2] != "++" {
@@ -224,11 +225,11 @@ func TestOnlyTheSuccessorThatAKeeperNamedAnswers(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.stock(5000)
 	stranger := r.network.Anyone()
-	for _, drop := range []identity.Signed[wire.Drop]{
-		identity.Sign(stranger, wire.Drop{Label: s.Label(1), Successor: &r.peer}),
-		identity.Sign(r.keeper, wire.Drop{Label: s.Label(1), Successor: &wire.Peer{ID: stranger.ID()}}),
+	for _, drop := range []identity.Signed[api.Drop]{
+		identity.Sign(stranger, api.Drop{Label: s.Label(1), Successor: &r.peer}),
+		identity.Sign(r.keeper, api.Drop{Label: s.Label(1), Successor: &rpc.Peer{ID: stranger.ID()}}),
 	} {
-		r.want(wire.Denied, errOf(wire.ProveSuccessor.Do(t.Context(), wiretest.Client(t, stranger), r.peer, wire.SuccessorRequest{Drop: drop, Places: s.List(0)})))
+		r.want(rpc.Denied, errOf(api.ProveSuccessor.Do(t.Context(), rpctest.Client(t, stranger), r.peer, api.SuccessorRequest{Drop: drop, Places: s.List(0)})))
 	}
 }
 
@@ -237,19 +238,19 @@ func TestAHostHoldsOneShelfOfAGroup(t *testing.T) {
 	s := r.stock(5000)
 	second := *s
 	second.ID = group.ShelfID{Group: s.ID.Group, Index: s.ID.Index + 1}
-	_, err := order(r, wire.OpenShelf, second.SignedLabel(3))
-	if index, ok := wire.OtherShelf(err); !ok || index != s.ID.Index {
+	_, err := order(r, api.OpenShelf, second.SignedLabel(3))
+	if index, ok := api.OtherShelf(err); !ok || index != s.ID.Index {
 		t.Fatalf("a second shelf got: %v", err)
 	}
 	r.wantDropped(s, r.successorOf(s, 0).peer)
-	r.want("", errOf(order(r, wire.OpenShelf, second.SignedLabel(3))))
+	r.want("", errOf(order(r, api.OpenShelf, second.SignedLabel(3))))
 }
 
 // Its group may gain files after all, and give it its seat back.
 func TestAShelfIsStuckOnlyUntilAKeeperChallengesItAgain(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.stock(5000)
-	must(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: s.Label(1)})))
+	must(order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: s.Label(1)})))
 	stuck := r.host.Status().Stuck
 	if r.wantProofs(s, "++"); stuck != 1 || r.host.Status().Stuck != 0 {
 		t.Errorf("%d shelves were stuck before the challenge, and %d after", stuck, r.host.Status().Stuck)

@@ -1,5 +1,16 @@
-// Package host is a volunteer's node. It keeps shelves, proves that it does,
-// serves them to readers, and acts only on what a keeper has signed.
+// Package host is a volunteer's node. It keeps shelves, proves that it does, serves them to readers, and
+// acts only on what a keeper has signed.
+//
+// This package has the handlers ([Host.route] lists them) and the background tasks ([Host.Run]). Package
+// shelf is the disk, rebuild runs rebuilds, link shares out the network link, nat finds the host's address,
+// and traffic counts its bytes.
+//
+//	store     upload.go, confirm.go, orders.go
+//	prove     prove.go, verify.go, scrub.go
+//	read      read.go
+//	repair    rebuild.go
+//	handover  handover.go, successor.go, trash.go
+//	keepers   join.go, presence.go, state.go
 package host
 
 import (
@@ -15,20 +26,21 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/gather"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/link"
-	"github.com/ferrowood/holdfast/internal/reach"
-	"github.com/ferrowood/holdfast/internal/rebuild"
-	"github.com/ferrowood/holdfast/internal/settings"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/traffic"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/host/link"
+	"github.com/ferrowood/holdfast/internal/host/nat"
+	"github.com/ferrowood/holdfast/internal/host/rebuild"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/host/traffic"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// maxIdle connections are enough for the rebuilds under way. In a large swarm
-// the next has other helpers, and each one kept costs both ends memory.
+// maxIdle connections are enough for the rebuilds under way. In a large swarm the next rebuild has other
+// helpers, and each idle connection costs memory at both ends.
 const maxIdle = 256
 
 // Config describes a host.
@@ -37,7 +49,7 @@ type Config struct {
 	DataDir string
 	Addr    string // where others can reach it, unless Locate is set
 	Region  string
-	Keepers []wire.Peer // any one of them can name the rest
+	Keepers []rpc.Peer // any one of them can name the rest
 
 	Space    int64      // most bytes of disk to use; zero for no limit
 	Up, Down int64      // its link, in bytes a second; zero to have it find the limit
@@ -47,10 +59,10 @@ type Config struct {
 
 	// FS stands in for DataDir, and Dial for TCP. Both are optional.
 	FS   disk.FS
-	Dial wire.Dial
+	Dial rpc.Dial
 
 	// Locate is asked before each join, with the IP that a keeper sees. Optional.
-	Locate func(ctx context.Context, seen netip.Addr) (reach.Address, error)
+	Locate func(ctx context.Context, seen netip.Addr) (nat.Address, error)
 	// Leaving says whether the owner wants the shelves moved. Optional.
 	Leaving func() bool
 }
@@ -63,29 +75,29 @@ type Host struct {
 	started time.Time
 
 	store   *shelf.Store
-	memory  *memory
+	state   *savedState
 	link    *link.Link
 	traffic traffic.Meter
-	client  *wire.Client
-	server  *wire.Server
-	keepers *wire.Keepers
+	client  *rpc.Client
+	server  *rpc.Server
+	keepers *api.Keepers
 	contact contact
 
 	gatherer   *gather.Gatherer
 	rebuilder  *rebuild.Rebuilder
-	reads      atomic.Int32 // being served to readers
-	helps      atomic.Int32 // and to rebuilders
-	complaints chan wire.Complaint
+	reads      atomic.Int32 // reads being served to readers
+	helps      atomic.Int32 // reads being served to rebuilders
+	complaints chan api.Complaint
 
-	uploads   *uploadTurns
-	verifiers verifiers
+	uploads   *uploadLimiter
+	verifies  verifyQueue
 	confirms  *confirmQueue
 	handovers *handovers
 	suspects  chan suspect
 	pinged    chan struct{}
-	marksRead chan struct{} // closed once memory has seen the marks on the shelves
+	marksRead chan struct{} // closed once state has taken in the marks on the shelves
 
-	damageRecalled atomic.Bool // the store has been shown the damage known before the start
+	damageLoaded atomic.Bool // the shelves that were damaged before the start have been checked again
 }
 
 // New opens a host's disk. It starts nothing.
@@ -100,27 +112,27 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	}
 	h := &Host{
 		cfg: cfg, log: cfg.Log, boot: rand.Uint64(), started: time.Now(),
-		memory:    recall(fsys, cfg.Self.Trust(), cfg.Log),
+		state:     loadState(fsys, cfg.Self.Trust(), cfg.Log),
 		link:      link.New(cfg.Up, cfg.Down),
-		uploads:   newUploadTurns(),
-		verifiers: newVerifiers(),
+		uploads:   newUploadLimiter(),
+		verifies:  newVerifyQueue(),
 		confirms:  newConfirmQueue(),
 		handovers: newHandovers(),
 		suspects:  make(chan suspect, maxSuspects),
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
 
-		complaints: make(chan wire.Complaint, maxComplaints),
+		complaints: make(chan api.Complaint, maxComplaints),
 	}
-	store, err := shelf.Open(fsys, shelf.Options{Space: cfg.Space, LastLimit: h.memory.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline})
+	store, err := shelf.Open(fsys, shelf.Options{Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
 	}
 	h.store = store
-	h.client = wire.NewClient(cfg.Self, wire.ClientOptions{MaxIdle: maxIdle, Dial: cfg.Dial, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial, Watch: h.traffic.Watch})
-	h.server = wire.NewServer(cfg.Self, wire.ServerOptions{Pacer: h.link, Log: h.log, Patience: h.patience})
-	h.keepers = wire.NewKeepers(h.client, cfg.Keepers)
-	h.keepers.Learn(h.memory.get().Keepers)
+	h.client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: maxIdle, Dial: cfg.Dial, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial, Watch: h.traffic.Watch})
+	h.server = rpc.NewServer(cfg.Self, rpc.ServerOptions{Pacer: h.link, Log: h.log, StallTimeout: h.stallTimeout})
+	h.keepers = api.NewKeepers(h.client, cfg.Keepers)
+	h.keepers.Learn(h.state.get().Keepers)
 	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain})
 	h.rebuilder = rebuild.New(rebuild.Config{Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log})
 	h.route()
@@ -128,33 +140,33 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 }
 
 func (h *Host) route() {
-	wire.Ping.Handle(h.server, h.ping)
-	wire.Distrust.Handle(h.server, h.distrust)
-	wire.AdoptSet.Handle(h.server, h.adoptSet)
-	wire.Probe.Handle(h.server, h.probe)
-	wire.Echo.Handle(h.server, echo)
-	wire.Prove.Handle(h.server, h.prove)
-	wire.Verify.Handle(h.server, h.verify)
-	wire.Confirm.Handle(h.server, h.confirm)
-	wire.OpenShelf.Handle(h.server, h.openShelf)
-	wire.PutSlot.Handle(h.server, h.putSlot)
-	wire.SealShelf.Handle(h.server, h.sealShelf)
-	wire.DropShelf.Handle(h.server, h.dropShelf)
-	wire.RestoreTrash.Handle(h.server, h.restoreTrash)
-	wire.PurgeShelf.Handle(h.server, h.purgeShelf)
-	wire.CopySlots.Handle(h.server, h.copySlots)
-	wire.AskSuccessor.Handle(h.server, h.askSuccessor)
-	wire.ProveSuccessor.Handle(h.server, h.proveSuccessor)
-	wire.Inventory.Handle(h.server, h.inventory)
-	wire.Describe.Handle(h.server, h.describe)
-	wire.ReadShelf.Handle(h.server, h.readShelf)
-	wire.AskLoad.Handle(h.server, h.askLoad)
-	wire.Rebuild.Handle(h.server, h.startRebuild)
-	wire.AwaitRebuild.Handle(h.server, h.awaitRebuild)
-	wire.ShowOrders.Handle(h.server, h.showOrders)
-	wire.ListDamage.Handle(h.server, h.listDamage)
-	wire.EndRebuild.Handle(h.server, h.endRebuild)
-	wire.Try.Handle(h.server, h.try)
+	api.Ping.Handle(h.server, h.ping)
+	api.Distrust.Handle(h.server, h.distrust)
+	api.AdoptSet.Handle(h.server, h.adoptSet)
+	api.PingProbe.Handle(h.server, h.pingProbe)
+	api.Echo.Handle(h.server, echo)
+	api.Prove.Handle(h.server, h.prove)
+	api.Verify.Handle(h.server, h.verify)
+	api.Confirm.Handle(h.server, h.confirm)
+	api.OpenShelf.Handle(h.server, h.openShelf)
+	api.PutSlot.Handle(h.server, h.putSlot)
+	api.SealShelf.Handle(h.server, h.sealShelf)
+	api.DropShelf.Handle(h.server, h.dropShelf)
+	api.RestoreTrash.Handle(h.server, h.restoreTrash)
+	api.PurgeShelf.Handle(h.server, h.purgeShelf)
+	api.CopySlots.Handle(h.server, h.copySlots)
+	api.AskSuccessor.Handle(h.server, h.askSuccessor)
+	api.ProveSuccessor.Handle(h.server, h.proveSuccessor)
+	api.Inventory.Handle(h.server, h.inventory)
+	api.Describe.Handle(h.server, h.describe)
+	api.ReadShelf.Handle(h.server, h.readShelf)
+	api.AskLoad.Handle(h.server, h.askLoad)
+	api.Rebuild.Handle(h.server, h.startRebuild)
+	api.AwaitRebuild.Handle(h.server, h.awaitRebuild)
+	api.ShowOrders.Handle(h.server, h.showOrders)
+	api.ListDamage.Handle(h.server, h.listDamage)
+	api.EndRebuild.Handle(h.server, h.endRebuild)
+	api.ReadProbe.Handle(h.server, h.readProbe)
 }
 
 // Run serves on listener until ctx ends, which is no error. It returns once all
@@ -163,7 +175,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
-		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.keepHouse, h.findLimits, h.rebuilder.Run, h.sendComplaints,
+		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.housekeep, h.findLimits, h.rebuilder.Run, h.sendComplaints,
 	} {
 		work.Go(func() { task(ctx) })
 	}
@@ -175,14 +187,13 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	return err
 }
 
-// keepHouse saves the host's memory, at once when that is urgent, and empties
-// the trash.
-func (h *Host) keepHouse(ctx context.Context) {
+// housekeep saves the host's state, at once when that is urgent, and empties the trash.
+func (h *Host) housekeep(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-h.memory.urgent:
+		case <-h.state.urgent:
 		case <-time.After(h.deadline().Grace()):
 		}
 		h.save()
@@ -190,38 +201,38 @@ func (h *Host) keepHouse(ctx context.Context) {
 	}
 }
 
-// save can fail without harm: the keepers will tell the host all of it again.
+// save writes the host's state. A failure does no harm, since keepers will send all of it again.
 func (h *Host) save() {
 	limit := h.store.LastLimit()
-	h.memory.update(func(r *recollection) { r.Limit = limit })
-	if h.damageRecalled.Load() {
+	h.state.update(func(r *state) { r.Limit = limit })
+	if h.damageLoaded.Load() {
 		damaged := sample(h.store.Damaged(), maxDamagedSaved)
-		h.memory.update(func(r *recollection) { r.Damaged = damaged })
+		h.state.update(func(r *state) { r.Damaged = damaged })
 	}
-	if err := h.memory.save(); err != nil {
-		h.log.Warn("cannot save the host's memory", "error", err)
+	if err := h.state.save(); err != nil {
+		h.log.Warn("cannot save the host's state", "error", err)
 	}
 }
 
-// findLimits times the way to a keeper, whose own link carries no files and so
-// has no queue to confuse with ours.
+// findLimits finds the link's capacity from the delay to a keeper. A keeper's link carries no files, so any
+// queue on the way is the host's own.
 func (h *Host) findLimits(ctx context.Context) {
 	id := h.cfg.Self.ID()
-	sounder := link.NewSounder(h.client, h.cfg.Source, h.cfg.Dial, func() (wire.Peer, bool) {
+	meter := link.NewDelayMeter(h.client, h.cfg.Source, h.cfg.Dial, func() (rpc.Peer, bool) {
 		if keepers := h.keepers.Ranked(id[:]); len(keepers) > 0 {
 			return keepers[0], true
 		}
-		return wire.Peer{}, false
+		return rpc.Peer{}, false
 	})
-	h.link.FindLimits(ctx, link.Gauges{Queues: sounder.Queues, Totals: h.totals})
+	h.link.FindLimits(ctx, link.Gauges{Queues: meter.Queues, Totals: h.totals})
 }
 
 // deadline returns the network's deadline, from which all timers follow. It is the
 // signed set's, so that no keeper can shorten the life of the trash.
 func (h *Host) deadline() settings.Deadline { return h.cfg.Self.Trust().Set().Deadline }
 
-// nudge signals on a channel of capacity one, without waiting.
-func nudge(c chan struct{}) {
+// signal sends on a channel of capacity one, without waiting.
+func signal(c chan struct{}) {
 	select {
 	case c <- struct{}{}:
 	default:

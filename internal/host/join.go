@@ -10,14 +10,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/reach"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/host/nat"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
-	// forgottenAfter is the beats without a ping after which a host joins again.
-	forgottenAfter = 4
+	// rejoinAfter is the beats without a ping after which a host joins again.
+	rejoinAfter = 4
 	// A join that fails is tried again after a wait that doubles from
 	// firstRetry to two beats, or to lastRetry until a keeper has first answered.
 	firstRetry = 50 * time.Millisecond
@@ -26,17 +27,17 @@ const (
 	joinTimeout = 10 * time.Second
 )
 
-// contact is how things stand between the host and the keepers.
+// contact is the state of the host's connection with the keepers.
 type contact struct {
 	mu       sync.Mutex
-	address  reach.Address // the last that it joined, or tried to join, with
+	address  nat.Address // the last that it joined, or tried to join, with
 	pingedAt time.Time
-	trouble  *trouble // nil while pings come
-	news     wire.News
+	problem  *problem // nil while pings come
+	news     api.News
 }
 
-// trouble is why the keepers are not in touch.
-type trouble struct{ what, advice string }
+// problem is why the keepers are not in touch.
+type problem struct{ what, advice string }
 
 // stayJoined joins at the start, and again whenever the pings stop: the keepers
 // may have forgotten the host, or its address may have changed.
@@ -48,14 +49,14 @@ func (h *Host) stayJoined(ctx context.Context) {
 		}
 		// A keeper does not call back an address that it already has.
 		if !h.pingedSince(joined) {
-			h.worry(wire.ErrNoCallBack)
+			h.reportProblem(api.ErrNoCallBack)
 		}
 	}
 }
 
-// askForSet asks some keeper for the network's set, about once in a deadline. Pings
-// bring it sooner, but a stolen key can see to it that the only pings are its own: it
-// deletes the host from the catalog, and names no other keeper.
+// askForSet asks a keeper for the network's signed set, about once in a deadline. Pings usually bring it
+// sooner. But a thief with a keeper's key could delete the host from the catalog and name no other keeper,
+// so that the only pings were the thief's.
 func (h *Host) askForSet(ctx context.Context) {
 	for {
 		deadline := time.Duration(h.deadline())
@@ -66,8 +67,8 @@ func (h *Host) askForSet(ctx context.Context) {
 		if !ok {
 			continue
 		}
-		asking, cancel := context.WithTimeout(ctx, h.patience())
-		if welcome, err := wire.Hello.Do(asking, h.client, keeper, wire.None{}); err == nil {
+		asking, cancel := context.WithTimeout(ctx, h.stallTimeout())
+		if welcome, err := api.Hello.Do(asking, h.client, keeper, rpc.None{}); err == nil {
 			h.learn(welcome.Set, welcome.Keepers)
 		}
 		cancel()
@@ -76,13 +77,13 @@ func (h *Host) askForSet(ctx context.Context) {
 
 // keeperToAsk draws one of the keepers in the host's settings, which no keeper's word
 // can change. Only if all those have been removed does it draw one that it was told of.
-func (h *Host) keeperToAsk() (wire.Peer, bool) {
-	keepers := slices.DeleteFunc(slices.Clone(h.cfg.Keepers), func(k wire.Peer) bool { return h.cfg.Self.Trust().Omits(k.ID) })
+func (h *Host) keeperToAsk() (rpc.Peer, bool) {
+	keepers := slices.DeleteFunc(slices.Clone(h.cfg.Keepers), func(k rpc.Peer) bool { return h.cfg.Self.Trust().Omits(k.ID) })
 	if len(keepers) == 0 {
 		keepers = h.keepers.Ranked(nil)
 	}
 	if len(keepers) == 0 {
-		return wire.Peer{}, false
+		return rpc.Peer{}, false
 	}
 	return keepers[rand.N(len(keepers))], true
 }
@@ -94,14 +95,14 @@ func (h *Host) join(ctx context.Context) bool {
 		if err == nil {
 			return true
 		} else if ctx.Err() == nil {
-			h.worry(err)
+			h.reportProblem(err)
 		}
 		if !pause.For(ctx, wait/2+rand.N(wait)) {
 			return false
 		}
 		longest := lastRetry
-		if len(h.memory.get().Keepers) > 0 {
-			longest = max(2*h.deadline().Beat(), 2*firstRetry)
+		if len(h.state.get().Keepers) > 0 {
+			longest = max(h.deadline().Prompt(), 2*firstRetry)
 		}
 		wait = min(2*wait, longest)
 	}
@@ -119,10 +120,10 @@ func (h *Host) joinOnce(ctx context.Context) error {
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	welcome, err := wire.Ask(ctx, h.keepers, wire.Join, wire.JoinRequest{Addr: address.Addr, Region: h.cfg.Region})
+	welcome, err := api.Ask(ctx, h.keepers, api.Join, api.JoinRequest{Addr: address.Addr, Region: h.cfg.Region})
 	if errors.Is(err, context.DeadlineExceeded) && !h.pingedSince(asked) {
 		// A firewall that drops the call back keeps the keeper waiting for longer than we do.
-		return wire.NoCallBack(address.Addr)
+		return api.NoCallBack(address.Addr)
 	} else if err != nil {
 		return err
 	}
@@ -137,15 +138,15 @@ func (h *Host) pingedSince(t time.Time) bool {
 	return h.contact.pingedAt.After(t)
 }
 
-func (h *Host) locate(ctx context.Context) (reach.Address, error) {
+func (h *Host) locate(ctx context.Context) (nat.Address, error) {
 	if h.cfg.Locate == nil {
-		return reach.Address{Addr: h.cfg.Addr, Advice: "open that port"}, nil
+		return nat.Address{Addr: h.cfg.Addr, Advice: "open that port"}, nil
 	}
 	asking, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
-	welcome, err := wire.Ask(asking, h.keepers, wire.Hello, wire.None{})
+	welcome, err := api.Ask(asking, h.keepers, api.Hello, rpc.None{})
 	if err != nil {
-		return reach.Address{}, err
+		return nat.Address{}, err
 	}
 	seen, _ := netip.ParseAddr(welcome.Seen) // Without it, the machine's own address is tried.
 	return h.cfg.Locate(ctx, seen)
@@ -160,48 +161,48 @@ func (h *Host) awaitSilence(ctx context.Context) bool {
 		case <-ctx.Done():
 			return false
 		case <-h.pinged:
-		case <-time.After(forgottenAfter*beat + rand.N(beat/2+1)):
+		case <-time.After(rejoinAfter*beat + rand.N(beat/2+1)):
 			return true
 		}
 	}
 }
 
-// worry tells the owner why the host is out of touch, once for each piece of advice.
-func (h *Host) worry(err error) {
+// reportProblem records why the host is out of touch, and logs each new piece of advice.
+func (h *Host) reportProblem(err error) {
 	c := &h.contact
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := trouble{err.Error(), "if this machine is online, just wait; the host keeps trying"}
+	t := problem{err.Error(), "if this machine is online, just wait; the host keeps trying"}
 	switch {
-	case errors.Is(err, wire.ErrNoCallBack):
-		t = trouble{"the keepers cannot call this host at " + c.address.Addr, c.address.Advice}
-	case wire.CodeOf(err) == wire.Denied:
+	case errors.Is(err, api.ErrNoCallBack):
+		t = problem{"the keepers cannot call this host at " + c.address.Addr, c.address.Advice}
+	case rpc.CodeOf(err) == rpc.Denied:
 		t.advice = "`holdfast host status` says more"
 	}
-	if c.trouble == nil || c.trouble.advice != t.advice {
+	if c.problem == nil || c.problem.advice != t.advice {
 		h.log.Warn("out of touch with the swarm", "error", err, "advice", t.advice)
 	}
-	c.trouble = &t
+	c.problem = &t
 }
 
-// notePing warns the owner of any turn for the worse in the news.
-func (h *Host) notePing(news *wire.News) {
+// notePing records a ping, and logs any bad news in it for the owner.
+func (h *Host) notePing(news *api.News) {
 	c := &h.contact
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pingedAt, c.trouble = time.Now(), nil
-	nudge(h.pinged)
+	c.pingedAt, c.problem = time.Now(), nil
+	signal(h.pinged)
 	if news == nil {
 		return
 	}
-	if news.Standing != cmp.Or(c.news.Standing, wire.Good) && news.Standing != wire.Silent {
+	if news.Standing != cmp.Or(c.news.Standing, api.Good) && news.Standing != api.Silent {
 		h.log.Info("standing changed; `holdfast host status` says why", "standing", news.Standing)
 	}
-	if news.Conduct.Strikes > c.news.Conduct.Strikes {
-		h.log.Warn("this host gave wrong bytes, and more of that will ban it; test its memory and disk", "strikes", news.Conduct.Strikes, "ban_at", news.Conduct.BanAt)
+	if news.Conduct.Lies > c.news.Conduct.Lies {
+		h.log.Warn("this host gave wrong bytes, and more of that will ban it; test its memory and disk", "lies", news.Conduct.Lies, "ban_at", news.Conduct.BanAt)
 	}
-	if news.Conduct.Convictions > c.news.Conduct.Convictions {
-		h.log.Warn("this host failed its readers, and more of that will move its shelves; set --up to what its link truly gives", "convictions", news.Conduct.Convictions, "dismiss_at", news.Conduct.DismissAt)
+	if news.Conduct.FailedReads > c.news.Conduct.FailedReads {
+		h.log.Warn("this host failed its readers, and more of that will move its shelves; set --up to what its link truly gives", "failed_reads", news.Conduct.FailedReads, "dismiss_at", news.Conduct.DismissAt)
 	}
 	c.news = *news
 }

@@ -8,27 +8,27 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // rebuildFrom has the host rebuild a shelf from a second host that holds it.
-func (r *rig) rebuildFrom(s *shelftest.Shelf, unseated bool) error {
+func (r *rig) rebuildFrom(s *shelftest.Shelf) error {
 	source := r.neighbour()
 	source.operator, source.asOperator = r.operator, r.asOperator
 	copied := *s
 	copied.Host = source.peer.ID
-	source.want("", errOf(order(source, wire.OpenShelf, copied.SignedLabel(1))))
+	source.want("", errOf(order(source, api.OpenShelf, copied.SignedLabel(1))))
 	for _, sl := range s.Slots {
 		source.want("", source.put(&copied, sl))
 	}
 	o := r.rebuildOrder(copied, source.peer)
-	o.Unseated = unseated
-	r.want("", errOf(order(r, wire.Rebuild, o)))
-	return errOf(order(r, wire.AwaitRebuild, wire.RebuildWait{Shelf: s.ID, Wait: time.Minute}))
+	r.want("", errOf(order(r, api.Rebuild, o)))
+	return errOf(order(r, api.AwaitRebuild, api.RebuildWait{Shelf: s.ID, Wait: time.Minute}))
 }
 
 // otherFiles returns other files for the same shelf, from offset zero on.
@@ -48,23 +48,18 @@ func TestNoOrderOrUploadHarmsAProvedSlot(t *testing.T) {
 			r.want("", r.seal(otherFiles(s, 0), 9, 0))
 		},
 		"a rebuild of other files": func(r *rig, s *shelftest.Shelf) {
-			r.rebuildFrom(otherFiles(s, 100_001, 200_001), false)
-		},
-		"a rebuild of other files, for a move": func(r *rig, s *shelftest.Shelf) {
-			r.rebuildFrom(otherFiles(s, 100_001, 200_001), true)
+			r.rebuildFrom(otherFiles(s, 100_001, 200_001))
 		},
 		"an overlapping upload of no bytes": func(r *rig, s *shelftest.Shelf) {
-			r.rebuildFrom(s, true) // takes any seal off
 			wide := otherFiles(s, 1_000_000).Slots[0]
 			wide.Offset = slot.Align
-			req := wire.SlotUpload{Ticket: identity.Sign(r.keeper, r.ticket(s, wide)), Index: shelftest.Index}
-			r.want(wire.Conflict, errOf(wire.PutSlot.Do(r.t.Context(), r.asOperator, r.peer, req, bytes.NewReader(nil), 0)))
+			req := api.SlotUpload{Ticket: identity.Sign(r.keeper, r.ticket(s, wide)), Index: shelftest.Index}
+			r.want(rpc.Conflict, errOf(api.PutSlot.Do(r.t.Context(), r.asOperator, r.peer, req, bytes.NewReader(nil), 0)))
 		},
 		"a whole upload inside a slot": func(r *rig, s *shelftest.Shelf) {
-			r.rebuildFrom(s, true)
 			inner := otherFiles(s, 10).Slots[0]
 			inner.Offset = 2 * slot.Align
-			r.want(wire.Conflict, r.put(s, inner))
+			r.want(rpc.Conflict, r.put(s, inner))
 		},
 	} {
 		for _, state := range []string{"open", "sealed"} {
@@ -101,9 +96,9 @@ func TestARebuildMakesWhatItCanAndFailsIfAPlaceIsTaken(t *testing.T) {
 	r.want("", r.put(s, s.Slots[0]))
 	r.wantProofs(s, "+-")
 	other := otherFiles(s, 11, 12)
-	r.want(wire.Conflict, r.rebuildFrom(other, false))
+	r.want(rpc.Conflict, r.rebuildFrom(other))
 	r.wantProofs(other, "!++")
-	if d := must(order(r, wire.Describe, s.ID)); !slices.Equal(d.Unlisted, s.List(0)) {
+	if d := must(order(r, api.Describe, s.ID)); !slices.Equal(d.Unlisted, s.List(0)) {
 		t.Errorf("unlisted: %+v", d.Unlisted)
 	}
 }
@@ -117,11 +112,11 @@ func TestASealFreesWhatNobodyChallengedAndTheHostReportsTheRest(t *testing.T) {
 	r.want("", r.put(s, s.Slots[2]))
 	r.want("", r.seal(s, 2, 0))
 
-	d := must(order(r, wire.Describe, s.ID))
+	d := must(order(r, api.Describe, s.ID))
 	if !slices.Equal(d.Places, s.List(0)) || !slices.Equal(d.Unlisted, s.List(1)) {
 		t.Errorf("%d slots are listed and %d unlisted, want one of each", len(d.Places), len(d.Unlisted))
 	}
-	if held := must(order(r, wire.Inventory, wire.None{})); len(held) != 1 || held[0].Unlisted != 1 {
+	if held := must(order(r, api.Inventory, api.InventoryRequest{})); len(held) != 1 || held[0].Unlisted != 1 {
 		t.Errorf("inventory: %+v", held)
 	}
 	if got := r.challenge(s); got[:3] != "++-" {
@@ -139,7 +134,7 @@ func TestASlotOfAnUnknownVersionOutlivesAFailedRebuild(t *testing.T) {
 		must(f.WriteAt([]byte{digit}, found.Offset-s.Slots[0].Entry.Layout().BodyAt()+int64(len("holdfast slot v"))))
 	}
 	setVersion('2')
-	r.rebuildFrom(otherFiles(s, 100_001, 10), false)
+	r.rebuildFrom(otherFiles(s, 100_001, 10))
 	sh := must(r.host.store.Get(s.ID))
 	defer sh.Close()
 	if sl := s.Slots[0]; sh.Restore(sl.Place, sl.Head, sl.Spoiled().Write) == nil {
@@ -173,13 +168,13 @@ func TestASlotForgedInsideAnUploadIsNoSlot(t *testing.T) {
 	go func() { _ = sh.Put(group.List{outer.Place}, outer.Upload(upload)) }()
 	must(w.Write(image.bytes))
 
-	if d := must(order(r, wire.Describe, s.ID)); !slices.Equal(d.Places, s.List(1)) {
+	if d := must(order(r, api.Describe, s.ID)); !slices.Equal(d.Places, s.List(1)) {
 		t.Errorf("described: %+v", d.Places)
 	}
 
 	// Nor is it proved, since it will be freed with the upload.
-	forged := wire.Challenge{Shelf: s.ID, Offsets: []int64{honest.Offset + slot.Align - head.Layout().Span()}}
-	if answer := must(order(r, wire.Prove, forged)); len(answer.Proofs[0]) > 0 {
+	forged := api.Challenge{Shelf: s.ID, Offsets: []int64{honest.Offset + slot.Align - head.Layout().Span()}}
+	if answer := must(order(r, api.Prove, forged)); len(answer.Proofs[0]) > 0 {
 		t.Error("the forged slot was proved")
 	}
 }

@@ -3,27 +3,29 @@ package host
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // openLabel checks that a keeper signed a label, and for this host.
 func (h *Host) openLabel(signed identity.Signed[group.Label]) (group.Label, error) {
 	label, err := signed.Open(h.cfg.Self.Trust())
 	if err != nil {
-		return label, wire.Errorf(wire.Denied, "label: %v", err)
+		return label, rpc.Errorf(rpc.Denied, "label: %v", err)
 	}
-	h.memory.see(label.Mark, wire.SignedMark{Label: &signed})
+	h.state.noteMark(label.Mark, api.SignedMark{Label: &signed})
 	return label, h.checkOurs(label)
 }
 
 func (h *Host) checkOurs(label group.Label) error {
 	if label.Host != h.cfg.Self.ID() {
-		return wire.Errorf(wire.Denied, "the label is for host %s, and this is %s", label.Host.Short(), h.cfg.Self.ID().Short())
+		return rpc.Errorf(rpc.Denied, "the label is for host %s, and this is %s", label.Host.Short(), h.cfg.Self.ID().Short())
 	}
 	return nil
 }
@@ -32,41 +34,45 @@ func (h *Host) checkOurs(label group.Label) error {
 func (h *Host) openSeal(signed identity.Signed[group.Seal]) (group.Seal, error) {
 	seal, err := signed.Open(h.cfg.Self.Trust())
 	if err != nil {
-		return seal, wire.Errorf(wire.Denied, "seal: %v", err)
+		return seal, rpc.Errorf(rpc.Denied, "seal: %v", err)
 	}
-	h.memory.see(seal.Mark, wire.SignedMark{Seal: &signed})
+	h.state.noteMark(seal.Mark, api.SignedMark{Seal: &signed})
 	return seal, nil
 }
 
-func (h *Host) openShelf(_ context.Context, _ wire.Caller, signed identity.Signed[group.Label]) (wire.None, error) {
+func (h *Host) openShelf(_ context.Context, _ rpc.Caller, signed identity.Signed[group.Label]) (rpc.None, error) {
 	if err := h.acceptLabel(signed); err != nil {
-		return wire.None{}, err
+		return rpc.None{}, err
 	}
-	return wire.None{}, refusal(h.store.Create(signed))
+	return rpc.None{}, refusal(h.store.Create(signed))
 }
 
-func (h *Host) sealShelf(_ context.Context, _ wire.Caller, order wire.SealOrder) (wire.None, error) {
+func (h *Host) sealShelf(_ context.Context, _ rpc.Caller, order api.SealOrder) (rpc.None, error) {
 	seal, err := h.openSeal(order.Seal)
 	if err != nil {
-		return wire.None{}, err
+		return rpc.None{}, err
 	}
 	sh, err := h.store.Get(group.ShelfID{Group: seal.Group, Index: order.Index})
 	if err != nil {
-		return wire.None{}, refusal(err)
+		return rpc.None{}, refusal(err)
 	}
 	defer sh.Close()
-	return wire.None{}, refusal(sh.Seal(order.Seal, order.List))
+	return rpc.None{}, refusal(sh.Seal(order.Seal, order.List))
 }
 
-// inventory leaves out a shelf that has lost its head, which is reported as
-// damaged instead. It fails rather than leave out one that may be fine.
-func (h *Host) inventory(ctx context.Context, _ wire.Caller, _ wire.None) ([]wire.Holding, error) {
+// inventory lists one page of the host's shelves. It leaves out a shelf that has lost its head, which is
+// reported as damaged instead. It fails rather than leave out a shelf that may be fine.
+func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryRequest) ([]api.Holding, error) {
 	ids, err := h.store.Shelves()
 	if err != nil {
 		return nil, refusal(err)
 	}
-	holdings := make([]wire.Holding, 0, len(ids))
+	ids = slices.DeleteFunc(ids, func(id group.ShelfID) bool { return !req.Includes(id) })
+	holdings := make([]api.Holding, 0, min(len(ids), api.InventoryPage))
 	for _, id := range ids {
+		if len(holdings) == api.InventoryPage {
+			break
+		}
 		switch held, err := h.holding(id); {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
@@ -81,24 +87,24 @@ func (h *Host) inventory(ctx context.Context, _ wire.Caller, _ wire.None) ([]wir
 	return holdings, nil
 }
 
-func (h *Host) holding(id group.ShelfID) (wire.Holding, error) {
+func (h *Host) holding(id group.ShelfID) (api.Holding, error) {
 	sh, err := h.store.Examine(id)
 	if err != nil {
-		return wire.Holding{}, err
+		return api.Holding{}, err
 	}
 	defer sh.Close()
 	head, err := sh.Head()
 	if err != nil {
-		return wire.Holding{}, err
+		return api.Holding{}, err
 	}
 	unlisted, err := sh.Unlisted()
 	if err != nil && !errors.Is(err, shelf.ErrDamaged) {
-		return wire.Holding{}, err
+		return api.Holding{}, err
 	}
 	trust := h.cfg.Self.Trust()
 	void := head.SignedLabel.Void(trust) || head.Sealed() && head.SignedSeal.Void(trust)
-	return wire.Holding{
-		Shelf: id, Order: head.Label.Order, Sealed: head.Sealed(), Void: void, Unlisted: len(unlisted),
+	return api.Holding{
+		Shelf: id, Assigned: head.Label.Assigned, Sealed: head.Sealed(), Void: void, Unlisted: len(unlisted),
 		List: head.Seal.Contents.List, Generation: head.Label.Mark.Generation,
 	}, nil
 }
@@ -112,51 +118,58 @@ func (h *Host) headOf(id group.ShelfID) (shelf.Head, error) {
 	return sh.Head()
 }
 
-// describe gives no places for a shelf whose packing list is damaged. Its label
-// and seal are still of use, and the other shelves have the list.
-func (h *Host) describe(_ context.Context, _ wire.Caller, id group.ShelfID) (wire.Description, error) {
+// describe returns a shelf's label, seal and packing list. If the list is damaged it returns the rest,
+// since the group's other shelves have the list.
+func (h *Host) describe(_ context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
 	sh, err := h.store.Examine(id)
 	if err != nil {
-		return wire.Description{}, refusal(err)
+		return api.Description{}, refusal(err)
 	}
 	defer sh.Close()
 	head, places, err := sh.Describe()
 	if head.Sealed() && errors.Is(err, shelf.ErrDamaged) {
 		h.suspect(id, noSlot)
 	} else if err != nil {
-		return wire.Description{}, refusal(err)
+		return api.Description{}, refusal(err)
 	}
 	unlisted, err := sh.Unlisted()
 	if err != nil && !errors.Is(err, shelf.ErrDamaged) {
-		return wire.Description{}, refusal(err)
+		return api.Description{}, refusal(err)
 	}
 	unlisted = unlisted[:min(len(unlisted), group.MaxFiles)]
-	return wire.Description{
-		Label: head.SignedLabel, Seal: head.SignedSeal, Places: places,
-		Unlisted: unlisted, PurgeNonce: sh.PurgeNonce(unlisted), Unproved: sh.Unproved(),
+	var encoded []byte
+	if len(places)*group.PlaceSize != head.Seal.Contents.ListSize() {
+		encoded, _ = sh.List() // The shelf may be open, or its list damaged.
+	}
+	return api.Description{
+		Label: head.SignedLabel, Seal: head.SignedSeal, Places: places, EncodedList: encoded,
+		Unlisted: unlisted, PurgeNonce: sh.PurgeNonce(unlisted),
 	}, nil
 }
 
-// refusal gives an error from the shelves its code. Only a sure loss is
-// NotFound, since a keeper takes that as an admission.
+// busyRetry is how long a caller is told to wait when the host has no room for its call.
+const busyRetry = time.Second
+
+// refusal gives an error from package shelf its code on the wire. Only a certain loss is NotFound, since a
+// keeper takes that as an admission.
 func refusal(err error) error {
 	if other, ok := errors.AsType[shelf.OtherShelfError](err); ok {
-		return wire.HoldsOtherShelf(other.Index)
+		return api.HoldsOtherShelf(other.Index)
 	}
-	code := wire.Unavailable
+	code := rpc.Unavailable
 	switch {
-	case err == nil, wire.CodeOf(err) != wire.Failed:
+	case err == nil, rpc.CodeOf(err) != rpc.Failed:
 		return err
 	case errors.Is(err, shelf.ErrFull):
-		return &wire.Error{Code: wire.Busy, Message: err.Error(), RetryAfter: time.Second}
+		return &rpc.Error{Code: rpc.Busy, Message: err.Error(), RetryAfter: busyRetry}
 	case errors.Is(err, shelf.ErrBusy):
-		return wire.ErrHandingOver
+		return api.ErrHandingOver
 	case errors.Is(err, shelf.ErrStale):
-		code = wire.Conflict
+		code = rpc.Conflict
 	case errors.Is(err, shelf.ErrInvalid):
-		code = wire.Usage
+		code = rpc.Usage
 	case shelf.IsLoss(err):
-		code = wire.NotFound
+		code = rpc.NotFound
 	}
-	return wire.Errorf(code, "%v", err)
+	return rpc.Errorf(code, "%v", err)
 }

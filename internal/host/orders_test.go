@@ -5,11 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 func TestAShelfsLifeWithPowerLostAfterEachConfirmation(t *testing.T) {
@@ -21,15 +23,15 @@ func TestAShelfsLifeWithPowerLostAfterEachConfirmation(t *testing.T) {
 	}
 	wantShelf := func(s *shelftest.Shelf, sealed bool, slots ...int) {
 		t.Helper()
-		d, err := order(r, wire.Describe, s.ID)
+		d, err := order(r, api.Describe, s.ID)
 		if err != nil || (d.Seal != nil) != sealed || !slices.Equal(d.Places, s.List(slots...)) {
 			t.Fatalf("described with %d places and seal %v: %v", len(d.Places), d.Seal != nil, err)
 		}
-		want := []wire.Holding{{Shelf: s.ID, Order: 1, Sealed: sealed, Generation: 1}}
+		want := []api.Holding{{Shelf: s.ID, Sealed: sealed, Generation: 1}}
 		if sealed {
 			want[0].List = d.Places.Contents().List
 		}
-		if got, err := order(r, wire.Inventory, wire.None{}); !slices.Equal(got, want) {
+		if got, err := order(r, api.Inventory, api.InventoryRequest{}); !slices.Equal(got, want) {
 			t.Fatalf("inventory: %v, %v", got, err)
 		}
 	}
@@ -48,32 +50,32 @@ func TestAShelfsLifeWithPowerLostAfterEachConfirmation(t *testing.T) {
 	cutPower()
 	wantShelf(s, true, 0, 1, 2)
 	r.wantProofs(s, "++++")
-	r.want(wire.Conflict, r.put(s, s.Slots[1]))
+	r.want(rpc.Conflict, r.put(s, s.Slots[1]))
 
 	r.wantDropped(s, r.successorOf(s, 0, 1, 2).peer)
 	cutPower()
 	r.wantProofs(s, "not_found")
-	r.want(wire.NotFound, r.seal(s, 2, 0, 1, 2))
-	r.want(wire.Conflict, r.put(s, s.Slots[1]))
+	r.want(rpc.NotFound, r.seal(s, 2, 0, 1, 2))
+	r.want(rpc.Conflict, r.put(s, s.Slots[1]))
 }
 
 func TestOrdersNeedOurKeepersSignatureAndOurName(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.stock(5000)
-	for _, signer := range []*identity.Self{r.operator, r.network.Anyone(), wiretest.NewNetwork().Keeper()} {
+	for _, signer := range []*identity.Self{r.operator, r.network.Anyone(), rpctest.NewNetwork().Keeper()} {
 		forged := *s
 		forged.Keeper = signer
-		r.want(wire.Denied, errOf(order(r, wire.OpenShelf, forged.SignedLabel(9))))
-		r.want(wire.Denied, r.seal(&forged, 9))
-		r.want(wire.Denied, errOf(order(r, wire.DropShelf, identity.Sign(signer, wire.Drop{Label: s.Label(1)}))))
+		r.want(rpc.Denied, errOf(order(r, api.OpenShelf, forged.SignedLabel(9))))
+		r.want(rpc.Denied, r.seal(&forged, 9))
+		r.want(rpc.Denied, errOf(order(r, api.DropShelf, identity.Sign(signer, api.Drop{Label: s.Label(1)}))))
 	}
 	others := *s
 	others.Host = r.operator.ID()
-	r.want(wire.Denied, errOf(order(r, wire.OpenShelf, others.SignedLabel(5))))
-	r.want(wire.Denied, errOf(order(r, wire.DropShelf, identity.Sign(r.keeper, wire.Drop{Label: others.Label(1)}))))
+	r.want(rpc.Denied, errOf(order(r, api.OpenShelf, others.SignedLabel(5))))
+	r.want(rpc.Denied, errOf(order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: others.Label(1)}))))
 
 	r.wantProofs(s, "++")
-	if mark := must(openMark(*r.vitals().Mark, r.keeper.Trust())); mark.Revision != 5 {
+	if mark := must(openMark(*r.reply().Mark, r.keeper.Trust())); mark.Revision != 5 {
 		t.Errorf("the mark is %+v, not the highest that a keeper signed", mark)
 	}
 }
@@ -85,15 +87,31 @@ func TestAShelfOutlivesTheRevocationOfItsSigner(t *testing.T) {
 	s := r.stock(5000)
 	revoked := identity.Sign(r.network.Admin, identity.Revocations{Keys: []identity.ID{r.keeper.ID()}})
 	r.keeper = honest
-	must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Revoked: identity.Revoked{revoked}}}))
+	must(order(r, api.Ping, api.PingRequest{News: &api.News{Revoked: identity.Revoked{revoked}}}))
 	r.restart()
 
 	r.wantProofs(s, "++")
-	r.want(wire.Denied, errOf(order(r, wire.OpenShelf, s.SignedLabel(9))))
-	if v := r.vitals(); v.Mark != nil || v.Revoked == nil {
+	r.want(rpc.Denied, errOf(order(r, api.OpenShelf, s.SignedLabel(9))))
+	if v := r.reply(); v.Mark != nil || v.Revoked == nil {
 		t.Errorf("mark %v, revocations %v", v.Mark, v.Revoked)
 	}
 	s.Keeper = honest
 	r.wantDropped(s, r.successorOf(s, 0).peer)
 	r.wantProofs(s, "not_found")
+}
+
+func TestAnInventoryComesInPages(t *testing.T) {
+	r := newRig(t, time.Hour)
+	r.restartOn(disktest.New())
+	label := r.open().Label(0)
+	for range api.InventoryPage {
+		label.Shelf.Group = group.NewID()
+		must(order(r, api.OpenShelf, identity.Sign(r.keeper, label)))
+	}
+	first := must(order(r, api.Inventory, api.InventoryRequest{}))
+	next := api.InventoryRequest{After: &first[len(first)-1].Shelf}
+	second := must(order(r, api.Inventory, next))
+	if len(first) != api.InventoryPage || len(second) != 1 || !next.Includes(second[0].Shelf) {
+		t.Errorf("pages of %d and %d shelves", len(first), len(second))
+	}
 }

@@ -6,10 +6,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const (
@@ -18,36 +19,36 @@ const (
 	maxDamaged = 48
 )
 
-func (h *Host) ping(ctx context.Context, _ wire.Caller, req wire.PingRequest) (wire.Vitals, error) {
+func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api.PingReply, error) {
 	if req.News != nil {
-		h.hear(*req.News)
+		h.applyNews(*req.News)
 	}
 	h.notePing(req.News)
-	vitals := h.vitals()
-	vitals.Padding = req.Padding
+	reply := h.pingReply()
+	reply.Padding = req.Padding
 	if req.AskMark {
 		select {
 		case <-h.marksRead:
 		case <-ctx.Done():
-			return wire.Vitals{}, ctx.Err()
+			return api.PingReply{}, ctx.Err()
 		}
-		trust := h.cfg.Self.Trust()
-		vitals.Mark, vitals.Set, vitals.Revoked = h.memory.get().Mark, trust.SignedSet(), trust.Revocations()
+		trust, memory := h.cfg.Self.Trust(), h.state.get()
+		reply.Mark, reply.Tally, reply.Set, reply.Revoked = memory.Mark, memory.Tally, trust.SignedSet(), trust.Revocations()
 	}
-	return vitals, nil
+	return reply, nil
 }
 
-func (h *Host) vitals() wire.Vitals {
-	v := wire.Vitals{Boot: h.boot, Disk: h.cfg.Disk, Free: max(h.store.Free()-h.rebuilder.Owed(), 0), Crowded: h.link.Crowded()}
+func (h *Host) pingReply() api.PingReply {
+	v := api.PingReply{Boot: h.boot, Disk: h.cfg.Disk, Free: max(h.store.Free()-h.rebuilder.Owed(), 0), Crowded: h.link.Crowded()}
 	v.Up, v.Down = h.link.Rates()
 	v.Spare, v.Building = h.rebuilder.Spare(), h.rebuilder.Building()
 	v.Leaving, v.Shed = h.leaving(), h.store.Surplus()
-	v.Trashed, v.Untrashed = h.store.Trashed(), h.memory.get().Untrashed
+	v.Trashed, v.Untrashed = h.store.Trashed(), h.state.get().Untrashed
 	v.Damaged = sample(h.store.Damaged(), maxDamaged)
 	return v
 }
 
-// sample draws at random, so that every shelf gets its turn.
+// sample returns up to most of ids, drawn at random so that every shelf is reported in time.
 func sample(ids []group.ShelfID, most int) []group.ShelfID {
 	if len(ids) <= most {
 		return ids
@@ -56,41 +57,42 @@ func sample(ids []group.ShelfID, most int) []group.ShelfID {
 	return ids[:most]
 }
 
-func (h *Host) hear(news wire.News) {
-	if err := h.memory.revoke(news.Revoked...); err != nil {
+func (h *Host) applyNews(news api.News) {
+	if err := h.state.revoke(news.Revoked...); err != nil {
 		h.log.Warn("ignoring a list of revoked keys", "error", err)
 	}
 	h.learn(news.Set, news.Keepers)
+	h.state.keepTally(news.Tally)
 	if mark, err := news.Mark.Peek(); err == nil {
-		h.memory.supersede(mark, wire.SignedMark{Mark: &news.Mark})
+		h.state.replaceMark(mark, api.SignedMark{Mark: &news.Mark})
 	}
 }
 
 // learn takes in what a keeper says of the network.
-func (h *Host) learn(set identity.SignedSet, working []wire.Peer) {
-	if err := h.memory.adopt(set); err != nil {
+func (h *Host) learn(set identity.SignedSet, working []rpc.Peer) {
+	if err := h.state.adopt(set); err != nil {
 		h.log.Warn("ignoring a set", "error", err)
 	}
 	h.keepers.Learn(working)
-	h.memory.learn(working)
+	h.state.learn(working)
 }
 
-func (h *Host) adoptSet(_ context.Context, _ wire.Caller, set identity.SignedSet) (wire.None, error) {
-	if err := h.memory.adopt(set); err != nil {
-		return wire.None{}, wire.Errorf(wire.Denied, "%v", err)
+func (h *Host) adoptSet(_ context.Context, _ rpc.Caller, set identity.SignedSet) (rpc.None, error) {
+	if err := h.state.adopt(set); err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Denied, "%v", err)
 	}
-	return wire.None{}, refusal(h.memory.save())
+	return rpc.None{}, refusal(h.state.save())
 }
 
-func (h *Host) distrust(_ context.Context, _ wire.Caller, list identity.Signed[identity.Revocations]) (wire.None, error) {
-	if err := h.memory.revoke(list); err != nil {
-		return wire.None{}, wire.Errorf(wire.Denied, "%v", err)
+func (h *Host) distrust(_ context.Context, _ rpc.Caller, list identity.Signed[identity.Revocations]) (rpc.None, error) {
+	if err := h.state.revoke(list); err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Denied, "%v", err)
 	}
-	return wire.None{}, refusal(h.memory.save())
+	return rpc.None{}, refusal(h.state.save())
 }
 
-// readMarks looks over the shelves, whose marks may be later than the one that
-// was last saved. A shelf that cannot be read is passed over.
+// readMarks reads the marks on the shelves, which may be later than the one last saved. It skips a shelf
+// that cannot be read.
 func (h *Host) readMarks(ctx context.Context) {
 	defer close(h.marksRead)
 	ids, err := h.store.Shelves()
@@ -108,16 +110,16 @@ func (h *Host) readMarks(ctx context.Context) {
 }
 
 func (h *Host) seeHead(head shelf.Head) {
-	h.memory.see(head.Label.Mark, wire.SignedMark{Label: &head.SignedLabel})
+	h.state.noteMark(head.Label.Mark, api.SignedMark{Label: &head.SignedLabel})
 	if head.Sealed() {
-		h.memory.see(head.Seal.Mark, wire.SignedMark{Seal: head.SignedSeal})
+		h.state.noteMark(head.Seal.Mark, api.SignedMark{Seal: head.SignedSeal})
 	}
 }
 
-// probe tells a keeper which of some hosts answer this one.
-func (h *Host) probe(ctx context.Context, _ wire.Caller, req wire.ProbeRequest) ([]bool, error) {
-	if len(req.Hosts) > wire.MaxProbe {
-		return nil, wire.Errorf(wire.Usage, "a probe of %d hosts: the most is %d", len(req.Hosts), wire.MaxProbe)
+// pingProbe tells a keeper which of some hosts answer this one.
+func (h *Host) pingProbe(ctx context.Context, _ rpc.Caller, req api.PingProbeRequest) ([]bool, error) {
+	if len(req.Hosts) > api.MaxPingProbe {
+		return nil, rpc.Errorf(rpc.Usage, "a probe of %d hosts: the most is %d", len(req.Hosts), api.MaxPingProbe)
 	}
 	within, cancel := context.WithTimeout(ctx, min(req.Within, maxProbeTime))
 	defer cancel()
@@ -125,12 +127,12 @@ func (h *Host) probe(ctx context.Context, _ wire.Caller, req wire.ProbeRequest) 
 	var calls sync.WaitGroup
 	for i, peer := range req.Hosts {
 		calls.Go(func() {
-			_, err := wire.Echo.Do(within, h.client, peer, wire.None{})
+			_, err := api.Echo.Do(within, h.client, peer, rpc.None{})
 			reached[i] = err == nil
 		})
 	}
 	calls.Wait()
-	return reached, ctx.Err() // A host that is stopping is no witness.
+	return reached, ctx.Err() // A host that is stopping must not report hosts as missing.
 }
 
-func echo(context.Context, wire.Caller, wire.None) (wire.None, error) { return wire.None{}, nil }
+func echo(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, nil }

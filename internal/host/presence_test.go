@@ -9,15 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk"
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/merkle"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 func TestAHostThatIsNotPingedJoinsAgain(t *testing.T) {
@@ -28,17 +29,17 @@ func TestAHostThatIsNotPingedJoinsAgain(t *testing.T) {
 func TestAHostFindsAKeeperThatItOnlyHeardOf(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t, time.Hour)
-		r.await("the first join", func() bool { return len(r.host.memory.get().Keepers) > 0 })
+		r.await("the first join", func() bool { return len(r.host.state.get().Keepers) > 0 })
 		joined, refusals := make(chan string, 1), 2
-		heir := wiretest.Start(t, r.network.Keeper())
-		wire.Join.Handle(heir.Server, func(_ context.Context, _ wire.Caller, req wire.JoinRequest) (wire.Welcome, error) {
+		heir := rpctest.Start(t, r.network.Keeper())
+		api.Join.Handle(heir.Server, func(_ context.Context, _ rpc.Caller, req api.JoinRequest) (api.Welcome, error) {
 			if refusals--; refusals >= 0 {
-				return wire.Welcome{}, wire.Errorf(wire.Unavailable, "still starting")
+				return api.Welcome{}, rpc.Errorf(rpc.Unavailable, "still starting")
 			}
 			joined <- req.Addr
-			return wire.Welcome{}, nil
+			return api.Welcome{}, nil
 		})
-		must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Keepers: []wire.Peer{heir.Peer}}}))
+		must(order(r, api.Ping, api.PingRequest{News: &api.News{Keepers: []rpc.Peer{heir.Peer}}}))
 		r.keeperNode.Stop()
 		r.restart()
 		if addr := <-joined; addr != r.peer.Addr || r.host.deadline() != settings.Deadline(time.Hour) {
@@ -51,17 +52,17 @@ func TestTheHighestMarkIsRemembered(t *testing.T) {
 	r := newRig(t, time.Hour)
 	wantMark := func(generation uint64, revision int64) {
 		t.Helper()
-		if got := must(openMark(*r.vitals().Mark, r.keeper.Trust())); got != (group.Mark{Generation: generation, Revision: revision}) {
+		if got := must(openMark(*r.reply().Mark, r.keeper.Trust())); got != (group.Mark{Generation: generation, Revision: revision}) {
 			t.Fatalf("the mark is %+v", got)
 		}
 	}
 	tell := func(signer *identity.Self, generation uint64, revision int64) {
 		mark := identity.Sign(signer, group.Mark{Generation: generation, Revision: revision})
-		must(order(r, wire.Ping, wire.PingRequest{News: &wire.News{Mark: mark}}))
+		must(order(r, api.Ping, api.PingRequest{News: &api.News{Mark: mark}}))
 	}
 	r.stock(5000)
 	r.stop()
-	if err := os.WriteFile(filepath.Join(r.cfg.DataDir, memoryFile), []byte("rubbish"), 0o644); err != nil {
+	if err := os.WriteFile(filepath.Join(r.cfg.DataDir, stateFile), []byte("rubbish"), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	r.restart()
@@ -74,7 +75,7 @@ func TestTheHighestMarkIsRemembered(t *testing.T) {
 
 	tell(r.keeper, 2, 3)
 	r.await("a new generation to be saved at once", func() bool {
-		return recall(disk.Dir(r.cfg.DataDir), r.keeper.Trust(), r.host.log).mark.Generation == 2
+		return loadState(disk.Dir(r.cfg.DataDir), r.keeper.Trust(), r.host.log).mark.Generation == 2
 	})
 	r.restart()
 	wantMark(2, 3)
@@ -83,9 +84,9 @@ func TestTheHighestMarkIsRemembered(t *testing.T) {
 func TestAProbeTellsWhoAnswers(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		r := newRig(t, time.Hour)
-		silent := wire.Peer{ID: r.operator.ID(), Addr: wiretest.Listen(t).Addr().String()}
-		impostor := wire.Peer{ID: r.operator.ID(), Addr: r.peer.Addr}
-		got, err := order(r, wire.Probe, wire.ProbeRequest{Hosts: []wire.Peer{silent, r.peer, impostor}, Within: time.Second})
+		silent := rpc.Peer{ID: r.operator.ID(), Addr: rpctest.Listen(t).Addr().String()}
+		impostor := rpc.Peer{ID: r.operator.ID(), Addr: r.peer.Addr}
+		got, err := order(r, api.PingProbe, api.PingProbeRequest{Hosts: []rpc.Peer{silent, r.peer, impostor}, Within: time.Second})
 		if !slices.Equal(got, []bool{false, true, false}) {
 			t.Errorf("reached %v: %v", got, err)
 		}
@@ -93,22 +94,22 @@ func TestAProbeTellsWhoAnswers(t *testing.T) {
 }
 
 func FuzzRecall(f *testing.F) {
-	self := wiretest.NewNetwork().Keeper()
+	self := rpctest.NewNetwork().Keeper()
 	seed, quiet := disktest.New(), slog.New(slog.DiscardHandler)
-	m := recall(seed, self.Trust(), quiet)
+	m := loadState(seed, self.Trust(), quiet)
 	mark := identity.Sign(self, group.Mark{Generation: 1})
-	m.see(group.Mark{Generation: 1}, wire.SignedMark{Mark: &mark})
-	m.learn([]wire.Peer{{Addr: "keeper:1"}})
+	m.noteMark(group.Mark{Generation: 1}, api.SignedMark{Mark: &mark})
+	m.learn([]rpc.Peer{{Addr: "keeper:1"}})
 	if err := m.save(); err != nil {
 		f.Fatal(err)
 	}
-	f.Add(must(disk.ReadFile(seed, memoryFile, maxMemory))[merkle.HashSize:])
+	f.Add(must(disk.ReadFile(seed, stateFile, maxStateSize))[merkle.HashSize:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		fsys, sum := disktest.New(), merkle.Sum(body)
-		if err := disk.WriteFile(fsys, memoryFile, append(sum[:], body...)); err != nil {
+		if err := disk.WriteFile(fsys, stateFile, append(sum[:], body...)); err != nil {
 			t.Fatal(err)
 		}
-		if signed := recall(fsys, self.Trust(), quiet).get().Mark; signed != nil {
+		if signed := loadState(fsys, self.Trust(), quiet).get().Mark; signed != nil {
 			if _, err := openMark(*signed, self.Trust()); err != nil {
 				t.Errorf("recalled a mark that nobody signed: %v", err)
 			}

@@ -4,29 +4,29 @@ import (
 	"context"
 	"slices"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // prove answers a challenge, reading in the order of the disk. Each proof has
 // been checked before it is sent, so rot is admitted and never taken for a lie.
-// A passing trouble fails the whole call, which admits nothing.
-func (h *Host) prove(ctx context.Context, from wire.Caller, c wire.Challenge) (wire.Answer, error) {
+// A passing problem fails the whole call, which admits nothing.
+func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
 	if from.Role == identity.Keeper {
 		h.handovers.noteChallenge(c.Shelf)
 	}
-	if len(c.Offsets) > wire.MaxChallenge || !slices.IsSorted(c.Offsets) {
-		return wire.Answer{}, wire.Errorf(wire.Usage, "a challenge has at most %d offsets, rising", wire.MaxChallenge)
+	if len(c.Offsets) > api.MaxChallenge || !slices.IsSorted(c.Offsets) {
+		return api.Answer{}, rpc.Errorf(rpc.Usage, "a challenge has at most %d offsets, rising", api.MaxChallenge)
 	}
 	sh, err := h.store.Get(c.Shelf)
 	if err != nil {
-		return wire.Answer{}, refusal(err)
+		return api.Answer{}, refusal(err)
 	}
 	defer sh.Close()
-	sh.Keep(c.Offsets...)
 	if farApart(c.Offsets) {
 		sh.Scatter()
 	}
@@ -43,19 +43,19 @@ func (h *Host) prove(ctx context.Context, from wire.Caller, c wire.Challenge) (w
 	}
 	_, err = sh.Head()
 	if err := admit(noSlot, err); err != nil {
-		return wire.Answer{}, err
+		return api.Answer{}, err
 	}
-	answer := wire.Answer{Proofs: make([][]byte, len(c.Offsets))}
+	answer := api.Answer{Proofs: make([][]byte, len(c.Offsets))}
 	for i, offset := range c.Offsets {
 		answer.Proofs[i], err = proveSlot(sh, c, offset)
 		if err := admit(offset, err); err != nil {
-			return wire.Answer{}, err
+			return api.Answer{}, err
 		}
 	}
 	if c.List {
 		list, err := sh.List()
 		if err := admit(noSlot, err); err != nil {
-			return wire.Answer{}, err
+			return api.Answer{}, err
 		}
 		answer.List = group.ProveList(list, c.Seed)
 	}
@@ -70,8 +70,8 @@ func farApart(offsets []int64) bool {
 	return n > 0 && offsets[n-1]-offsets[0] >= int64(n-1)*readAhead
 }
 
-func proveSlot(sh *shelf.Shelf, c wire.Challenge, offset int64) ([]byte, error) {
-	stored, err := sh.SlotToProve(offset)
+func proveSlot(sh *shelf.Shelf, c api.Challenge, offset int64) ([]byte, error) {
+	stored, err := sh.Keep(offset)
 	if err != nil {
 		return nil, err
 	}

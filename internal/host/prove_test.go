@@ -8,12 +8,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 func overwrite(file string, at, n int64) error {
@@ -29,7 +30,7 @@ func overwrite(file string, at, n int64) error {
 
 func (r *rig) awaitDamage(s *shelftest.Shelf) {
 	r.t.Helper()
-	r.await("a report of damage", func() bool { return slices.Contains(r.vitals().Damaged, s.ID) })
+	r.await("a report of damage", func() bool { return slices.Contains(r.reply().Damaged, s.ID) })
 }
 
 func TestHarmDoneBehindTheHostsBackIsAdmitted(t *testing.T) {
@@ -57,12 +58,12 @@ func TestHarmDoneBehindTheHostsBackIsAdmitted(t *testing.T) {
 		}
 	}
 	r.restart()
-	if got := must(order(r, wire.Inventory, wire.None{})); len(got) != 2 {
+	if got := must(order(r, api.Inventory, api.InventoryRequest{})); len(got) != 2 {
 		t.Errorf("want the two shelves that have heads, got %v", got)
 	}
 }
 
-func TestAPassingTroubleAdmitsNothing(t *testing.T) {
+func TestAPassingProblemAdmitsNothing(t *testing.T) {
 	r, fsys := newRig(t, time.Hour), disktest.New()
 	r.restartOn(fsys)
 	s := r.stock(5000)
@@ -77,19 +78,19 @@ func TestAPassingTroubleAdmitsNothing(t *testing.T) {
 	for op, err := range map[disktest.Op]error{disktest.Open: syscall.EMFILE, disktest.Read: syscall.ENOMEM} {
 		fail(op, err)
 		r.wantProofs(s, "unavailable")
-		r.want(wire.Unavailable, errOf(order(r, wire.Inventory, wire.None{})))
+		r.want(rpc.Unavailable, errOf(order(r, api.Inventory, api.InventoryRequest{})))
 	}
 	fsys.SetHook(nil)
 	r.wantProofs(s, "++")
-	if damaged := r.vitals().Damaged; len(damaged) > 0 {
+	if damaged := r.reply().Damaged; len(damaged) > 0 {
 		t.Errorf("damaged: %v", damaged)
 	}
 }
 
 func TestAnOversizedChallengeIsRefused(t *testing.T) {
 	r := newRig(t, time.Hour)
-	c := wire.Challenge{Shelf: r.open().ID, Offsets: make([]int64, wire.MaxChallenge+1)}
-	r.want(wire.Usage, errOf(order(r, wire.Prove, c)))
+	c := api.Challenge{Shelf: r.open().ID, Offsets: make([]int64, api.MaxChallenge+1)}
+	r.want(rpc.Usage, errOf(order(r, api.Prove, c)))
 }
 
 func TestTheScrubFindsOneRottenByteOnEveryShelf(t *testing.T) {
@@ -106,7 +107,7 @@ func TestTheScrubFindsOneRottenByteOnEveryShelf(t *testing.T) {
 		}
 		r.stock(300_000)
 		slices.SortFunc(want, group.ShelfID.Compare)
-		r.await("the scrub", func() bool { return slices.Equal(r.vitals().Damaged, want) })
+		r.await("the scrub", func() bool { return slices.Equal(r.reply().Damaged, want) })
 	})
 }
 
@@ -122,10 +123,10 @@ func TestTheScrubAndItsFindingsOutliveARestart(t *testing.T) {
 	}
 	var want []group.ShelfID
 	for _, s := range shelves {
-		r.await("the scrub to begin", r.host.damageRecalled.Load)
+		r.await("the scrub to begin", r.host.damageLoaded.Load)
 		r.host.scrubNext(t.Context(), must(r.host.store.Shelves()))
 		r.restart()
 		want = append(want, s.ID)
-		r.await("the same findings", func() bool { return slices.Equal(r.vitals().Damaged, want) })
+		r.await("the same findings", func() bool { return slices.Equal(r.reply().Damaged, want) })
 	}
 }

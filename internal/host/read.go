@@ -4,28 +4,29 @@ import (
 	"context"
 	"io"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/gather"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Queues form once fullAt of the upload is in use. That is an average, so a rush of
-// rebuilders tells it sooner.
+// A host reports its link as full once fullShare of the upload is in use. That is an average and lags, so
+// serving busyRebuilders at once counts as full too.
 const (
-	fullAt = 0.8
-	rush   = 4
+	fullShare      = 0.8
+	busyRebuilders = 4
 )
 
-// readShelf serves a reader or a rebuilder. Whatever it finds amiss on the way
-// is checked properly, and so reaches the keepers before any challenge would.
-func (h *Host) readShelf(_ context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+// readShelf serves a reader or a rebuilder. Damage that it meets is queued for a full check, and so reaches
+// the keepers before any challenge would find it.
+func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 	sh, err := h.store.Get(req.Shelf)
 	if err != nil {
 		return refusal(err)
 	}
 	defer sh.Close()
 	load, serving := h.load(from.Class), &h.reads
-	if from.Class == wire.Repair {
+	if from.Class == rpc.Repair {
 		serving = &h.helps
 	}
 	serving.Add(1)
@@ -39,20 +40,21 @@ func (h *Host) readShelf(_ context.Context, from wire.Caller, req wire.ReadReque
 	return reply.Send(w, req)
 }
 
-func (h *Host) askLoad(context.Context, wire.Caller, wire.None) (wire.Load, error) {
-	return h.load(wire.Repair), nil
+func (h *Host) askLoad(context.Context, rpc.Caller, rpc.None) (api.Load, error) {
+	return h.load(rpc.Repair), nil
 }
 
-// load counts the reads that one of a class would share the link with. Readers
-// go ahead of rebuilders, and must not be sent to slow hosts for being idle.
-func (h *Host) load(class wire.Class) wire.Load {
+// load returns how many reads a new one of some class would share the link with. Rebuilders do not count
+// against a reader, who goes ahead of them: otherwise readers would be steered to slow hosts, which look
+// idle.
+func (h *Host) load(class rpc.Class) api.Load {
 	up, _ := h.link.Rates()
 	others := h.reads.Load()
-	if class == wire.Repair {
+	if class == rpc.Repair {
 		others += h.helps.Load()
 	}
-	load := wire.NewLoad(int(others), up)
-	if busy, _ := h.link.Busy(); busy > fullAt || h.helps.Load() >= rush {
+	load := api.NewLoad(int(others), up)
+	if busy, _ := h.link.Busy(); busy > fullShare || h.helps.Load() >= busyRebuilders {
 		return load.Filled()
 	}
 	return load

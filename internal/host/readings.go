@@ -5,14 +5,14 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
 )
 
 // Readings is what a host shows to monitoring.
 type Readings struct {
 	Status
-	Standing wire.Standing // as its keeper last told it; empty before that
-	Used     int64         // bytes of disk
+	Standing api.Standing // as its keeper last told it; empty before that
+	Used     int64        // bytes of disk
 	Shelves  int
 	Reads    int // being served
 	Uploads  int // being taken
@@ -31,8 +31,8 @@ func (h *Host) Readings() Readings {
 // Ready returns why the host is not in touch with the keepers, or nil.
 func (h *Host) Ready(context.Context) error {
 	switch s := h.Status(); {
-	case s.Trouble != "":
-		return fmt.Errorf("%s; %s", s.Trouble, s.Advice)
+	case s.Problem != "":
+		return fmt.Errorf("%s; %s", s.Problem, s.Advice)
 	case s.PingedAt.IsZero():
 		return errors.New("no keeper has called this host yet")
 	}

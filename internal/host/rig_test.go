@@ -8,55 +8,56 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // rig is a running host, with a keeper and an operator for a test to play.
 type rig struct {
 	t       testing.TB
-	network wiretest.Network
+	network rpctest.Network
 	set     identity.SignedSet // the first
 	cfg     Config
 	host    *Host
-	peer    wire.Peer
+	peer    rpc.Peer
 	stop    func()
 
 	keeper, operator     *identity.Self
-	asKeeper, asOperator *wire.Client
-	keeperNode           *wiretest.Node
+	asKeeper, asOperator *rpc.Client
+	keeperNode           *rpctest.Node
 	joins                atomic.Int32
 }
 
 // newRig starts a host on a real folder, in a network with some deadline.
 func newRig(t testing.TB, deadline time.Duration) *rig {
-	r := &rig{t: t, network: wiretest.NewNetwork()}
+	r := &rig{t: t, network: rpctest.NewNetwork()}
 	r.set = r.network.Set(1, must(erasure.NewCode(erasure.ReedSolomon, 2, 4)), settings.Deadline(deadline))
 	r.keeper, r.operator = r.network.Keeper(), r.network.Operator()
-	r.asKeeper, r.asOperator = wiretest.Client(t, r.keeper), wiretest.Client(t, r.operator)
-	r.keeperNode = wiretest.Start(t, r.keeper)
-	wire.Join.Handle(r.keeperNode.Server, func(context.Context, wire.Caller, wire.JoinRequest) (wire.Welcome, error) {
+	r.asKeeper, r.asOperator = rpctest.Client(t, r.keeper), rpctest.Client(t, r.operator)
+	r.keeperNode = rpctest.Start(t, r.keeper)
+	api.Join.Handle(r.keeperNode.Server, func(context.Context, rpc.Caller, api.JoinRequest) (api.Welcome, error) {
 		r.joins.Add(1)
-		return wire.Welcome{Set: r.set, Keepers: []wire.Peer{r.keeperNode.Peer}}, nil
+		return api.Welcome{Set: r.set, Keepers: []rpc.Peer{r.keeperNode.Peer}}, nil
 	})
-	r.cfg = Config{Self: r.network.Anyone(), DataDir: t.TempDir(), Keepers: []wire.Peer{r.keeperNode.Peer}}
+	r.cfg = Config{Self: r.network.Anyone(), DataDir: t.TempDir(), Keepers: []rpc.Peer{r.keeperNode.Peer}}
 	r.start(disk.Dir(r.cfg.DataDir))
 	return r
 }
 
 // start runs the host as a new process would: with only its key and its disk.
 func (r *rig) start(fsys disk.FS) {
-	listener := wiretest.Listen(r.t)
+	listener := rpctest.Listen(r.t)
 	r.cfg.Self, r.cfg.Addr = must(identity.DecodePEM(r.cfg.Self.EncodePEM())), listener.Addr().String()
-	r.cfg.Dial = wiretest.Dial(r.t)
+	r.cfg.Dial = rpctest.Dial(r.t)
 	must(r.cfg.Self.Trust().Adopt(r.set))
 	h := must(newOn(fsys, r.cfg))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -67,7 +68,7 @@ func (r *rig) start(fsys disk.FS) {
 			r.t.Error(err)
 		}
 	}()
-	r.host, r.peer = h, wire.Peer{ID: r.cfg.Self.ID(), Addr: r.cfg.Addr}
+	r.host, r.peer = h, rpc.Peer{ID: r.cfg.Self.ID(), Addr: r.cfg.Addr}
 	r.stop = func() { cancel(); <-done }
 	r.t.Cleanup(r.stop)
 }
@@ -87,16 +88,16 @@ func must[T any](v T, err error) T {
 }
 
 // order makes a call as the keeper.
-func order[Req, Reply any](r *rig, call wire.Call[Req, Reply], req Req) (Reply, error) {
+func order[Req, Reply any](r *rig, call rpc.Call[Req, Reply], req Req) (Reply, error) {
 	return call.Do(r.t.Context(), r.asKeeper, r.peer, req)
 }
 
 func errOf[T any](_ T, err error) error { return err }
 
-func (r *rig) want(code wire.Code, err error) {
+func (r *rig) want(code rpc.Code, err error) {
 	r.t.Helper()
-	if wire.CodeOf(err) != code {
-		r.t.Fatalf("got code %q, want %q: %v", wire.CodeOf(err), code, err)
+	if rpc.CodeOf(err) != code {
+		r.t.Fatalf("got code %q, want %q: %v", rpc.CodeOf(err), code, err)
 	}
 }
 
@@ -109,13 +110,13 @@ func (r *rig) await(what string, done func() bool) {
 	}
 }
 
-func (r *rig) vitals() wire.Vitals { return must(order(r, wire.Ping, wire.PingRequest{AskMark: true})) }
+func (r *rig) reply() api.PingReply { return must(order(r, api.Ping, api.PingRequest{AskMark: true})) }
 
 // open has the host make an empty shelf.
 func (r *rig) open(sizes ...int64) *shelftest.Shelf {
 	r.t.Helper()
 	s := shelftest.New(r.keeper, r.peer.ID, sizes...)
-	r.want("", errOf(order(r, wire.OpenShelf, s.SignedLabel(1))))
+	r.want("", errOf(order(r, api.OpenShelf, s.SignedLabel(1))))
 	return s
 }
 
@@ -134,35 +135,35 @@ func (r *rig) stock(sizes ...int64) *shelftest.Shelf {
 
 func (r *rig) seal(s *shelftest.Shelf, revision int64, slots ...int) error {
 	seal, list := s.Seal(revision, slots...)
-	return errOf(order(r, wire.SealShelf, wire.SealOrder{Index: s.ID.Index, Seal: seal, List: list}))
+	return errOf(order(r, api.SealShelf, api.SealOrder{Index: s.ID.Index, Seal: seal, List: list}))
 }
 
-func (r *rig) ticket(s *shelftest.Shelf, sl shelftest.Slot) wire.Ticket {
-	return wire.Ticket{Group: s.ID.Group, Place: sl.Place, Operator: r.operator.ID()}
+func (r *rig) ticket(s *shelftest.Shelf, sl shelftest.Slot) api.Ticket {
+	return api.Ticket{Group: s.ID.Group, Places: group.List{sl.Place}, Operator: r.operator.ID()}
 }
 
 func (r *rig) put(s *shelftest.Shelf, sl shelftest.Slot) error {
 	return r.upload(r.t.Context(), identity.Sign(r.keeper, r.ticket(s, sl)), sl, sl.Reader())
 }
 
-func (r *rig) upload(ctx context.Context, ticket identity.Signed[wire.Ticket], sl shelftest.Slot, body io.Reader) error {
-	head, req := sl.Head.Encode(), wire.SlotUpload{Ticket: ticket, Index: shelftest.Index}
+func (r *rig) upload(ctx context.Context, ticket identity.Signed[api.Ticket], sl shelftest.Slot, body io.Reader) error {
+	head, req := sl.Head.Encode(), api.SlotUpload{Ticket: ticket, Index: shelftest.Index}
 	body = io.MultiReader(bytes.NewReader(head), body)
-	return errOf(wire.PutSlot.Do(ctx, r.asOperator, r.peer, req, body, int64(len(head)+len(sl.Body))))
+	return errOf(api.PutSlot.Do(ctx, r.asOperator, r.peer, req, body, int64(len(head)+len(sl.Body))))
 }
 
 // challenge returns a mark for each slot and then for the list: + for a right
 // proof, - for an admitted loss and ! for a wrong proof. Or it returns the code
 // of the host's refusal.
 func (r *rig) challenge(s *shelftest.Shelf) string {
-	c := wire.Challenge{Shelf: s.ID, Seed: slot.Seed{1}, List: true}
+	c := api.Challenge{Shelf: s.ID, Seed: slot.Seed{1}, List: true}
 	var list group.List
 	for _, sl := range s.Slots {
 		c.Offsets, list = append(c.Offsets, sl.Offset), append(list, sl.Place)
 	}
-	answer, err := order(r, wire.Prove, c)
+	answer, err := order(r, api.Prove, c)
 	if err != nil {
-		return string(wire.CodeOf(err))
+		return string(rpc.CodeOf(err))
 	}
 	mark := func(proof []byte, err error) string {
 		if err == nil {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
@@ -31,7 +31,7 @@ type suspect struct {
 }
 
 // suspect has a slot checked soon, along with its shelf's head and packing
-// list. Any damage then shows in the vitals. It does not wait.
+// list. Any damage then shows in replies to pings. It does not wait.
 func (h *Host) suspect(id group.ShelfID, offset int64) {
 	select {
 	case h.suspects <- suspect{id, offset}:
@@ -58,12 +58,12 @@ func (h *Host) isDamaged(id group.ShelfID) bool { return slices.Contains(h.store
 // scrub reads every shelf once in a pass, spread evenly over it. Now and then
 // it goes back to a damaged one, in case the disk's error was a passing one.
 func (h *Host) scrub(ctx context.Context) {
-	for _, id := range h.memory.get().Damaged {
+	for _, id := range h.state.get().Damaged {
 		h.scrubShelf(ctx, id)
 	}
-	h.damageRecalled.Store(ctx.Err() == nil)
+	h.damageLoaded.Store(ctx.Err() == nil)
 
-	// It starts a shelf behind, or a host that restarts often would scrub none.
+	// Start with one shelf due, or a host that restarts often would scrub none.
 	owed := 1.0
 	for last := time.Now(); pause.For(ctx, h.deadline().Grace()); {
 		ids, err := h.store.Shelves()
@@ -87,13 +87,13 @@ func (h *Host) scrub(ctx context.Context) {
 
 // scrubNext scrubs the shelf that follows the last one, going round.
 func (h *Host) scrubNext(ctx context.Context, ids []group.ShelfID) {
-	i, found := slices.BinarySearchFunc(ids, h.memory.get().Scrubbed, group.ShelfID.Compare)
+	i, found := slices.BinarySearchFunc(ids, h.state.get().Scrubbed, group.ShelfID.Compare)
 	if found {
 		i++
 	}
 	id := ids[i%len(ids)]
 	if h.scrubShelf(ctx, id); ctx.Err() == nil {
-		h.memory.update(func(r *recollection) { r.Scrubbed = id })
+		h.state.update(func(r *state) { r.Scrubbed = id })
 	}
 }
 
@@ -117,8 +117,8 @@ func (h *Host) examine(ctx context.Context, id group.ShelfID, check func(*shelf.
 		sh.Close()
 	}
 	if !known && h.isDamaged(id) {
-		h.log.Warn("a shelf is damaged; the keepers will have it mended", "group", id.Group, "index", id.Index)
-		nudge(h.memory.urgent)
+		h.log.Warn("a shelf is damaged; the keepers will have it repaired", "group", id.Group, "index", id.Index)
+		signal(h.state.urgent)
 	} else if err != nil && !shelf.IsLoss(err) && !errors.Is(err, ctx.Err()) {
 		h.log.Warn("cannot check a shelf", "group", id.Group, "index", id.Index, "error", err)
 	}

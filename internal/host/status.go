@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/traffic"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host/traffic"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Status is what only a running host can tell its owner.
@@ -15,7 +15,7 @@ type Status struct {
 	Addr      string    `json:"addr"`
 	StartedAt time.Time `json:"started"`
 	PingedAt  time.Time `json:"last_ping,omitzero"`
-	Trouble   string    `json:"trouble,omitempty"` // why it is out of touch with the keepers
+	Problem   string    `json:"problem,omitempty"` // why it is out of touch with the keepers
 	Advice    string    `json:"advice,omitempty"`  // what to do about that
 
 	Free     int64 `json:"bytes_free"` // that it would still take
@@ -38,8 +38,8 @@ type Flow struct {
 
 // Status may be called at any time.
 func (h *Host) Status() Status {
-	vitals := h.vitals()
-	s := Status{StartedAt: h.started, Free: vitals.Free, Damaged: len(h.store.Damaged()), Building: len(vitals.Building)}
+	reply := h.pingReply()
+	s := Status{StartedAt: h.started, Free: reply.Free, Damaged: len(h.store.Damaged()), Building: len(reply.Building)}
 	s.Up.Limit, s.Down.Limit = h.link.Rates()
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
 	s.Up.Total, s.Down.Total = h.totals()
@@ -50,8 +50,8 @@ func (h *Host) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s.Addr, s.PingedAt = c.address.Addr, c.pingedAt
-	if c.trouble != nil {
-		s.Trouble, s.Advice = c.trouble.what, c.trouble.advice
+	if c.problem != nil {
+		s.Problem, s.Advice = c.problem.what, c.problem.advice
 	}
 	return s
 }
@@ -74,7 +74,7 @@ func (h *Host) acceptLabel(signed identity.Signed[group.Label]) error {
 		return err
 	}
 	if !h.store.Has(label.Shelf) {
-		return wire.Errorf(wire.Busy, "this host is leaving")
+		return rpc.Errorf(rpc.Busy, "this host is leaving")
 	}
 	return nil
 }

@@ -8,14 +8,16 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // setWithout returns the network's second set, which omits a keeper.
@@ -39,9 +41,16 @@ func TestASlotInsideAnUploadIsNotConfirmed(t *testing.T) {
 	defer w.Close()
 	go func() { _ = sh.Put(group.List{outer.Place}, outer.Upload(upload)) }()
 	must(io.Copy(w, bytes.NewReader(image.bytes)))
-	r.want("", must(sh.Slot(inner.Offset)).Verify())
+	r.want("", r.forged(s, inner.Offset).Verify())
 
-	r.want(wire.NotFound, errOf(r.confirm(wire.Confirmation{Shelf: s.ID, Places: group.List{inner.Place}})))
+	r.want(rpc.NotFound, errOf(r.confirm(api.Confirmation{Shelf: s.ID, Places: group.List{inner.Place}})))
+}
+
+// forged opens what passes for a slot with a reader who lacks the host's key.
+func (r *rig) forged(s *shelftest.Shelf, offset int64) *slot.Stored {
+	f := must(disk.ReadOnly(r.cfg.DataDir).Open(shelf.Name(s.ID) + ".shelf"))
+	r.t.Cleanup(func() { f.Close() })
+	return must(slot.Open(f, shelf.SlotsAt+offset))
 }
 
 // A thief can keep drops waiting for as long as it likes, by stalling the successors of
@@ -51,12 +60,12 @@ func TestADropThatIsUnderWayEndsWithItsSignersRemoval(t *testing.T) {
 	s, thief := r.stock(5000), r.network.Keeper()
 	r.wantProofs(s, "++")
 	accomplice := r.successorOf(s, 0)
-	successor := r.impostor(func(_ context.Context, req wire.SuccessorRequest) (wire.Answer, error) {
-		must(order(r, wire.AdoptSet, r.setWithout(thief)))
+	successor := r.impostor(func(_ context.Context, req api.SuccessorRequest) (api.Answer, error) {
+		must(order(r, api.AdoptSet, r.setWithout(thief)))
 		return accomplice.relay(req)
 	})
-	drop := identity.Sign(thief, wire.Drop{Label: s.Label(1), Successor: &successor})
-	r.want(wire.Denied, errOf(wire.DropShelf.Do(t.Context(), wiretest.Client(t, thief), r.peer, drop)))
+	drop := identity.Sign(thief, api.Drop{Label: s.Label(1), Successor: &successor})
+	r.want(rpc.Denied, errOf(api.DropShelf.Do(t.Context(), rpctest.Client(t, thief), r.peer, drop)))
 	r.wantProofs(s, "++")
 }
 
@@ -69,18 +78,18 @@ func TestARemovedKeysLabelAndSealGiveWayToAnyCurrentKeepers(t *testing.T) {
 	label, short := s.Label(math.MaxUint32), s.List(0)
 	label.Mark = last
 	seal := identity.Sign(thief, group.Seal{Mark: last, Group: s.ID.Group, Contents: short.Contents()})
-	must(order(r, wire.OpenShelf, identity.Sign(thief, label)))
-	must(order(r, wire.SealShelf, wire.SealOrder{Index: s.ID.Index, Seal: seal, List: short.Encode()}))
-	r.want(wire.Conflict, r.seal(s, 3, 0, 1))
+	must(order(r, api.OpenShelf, identity.Sign(thief, label)))
+	must(order(r, api.SealShelf, api.SealOrder{Index: s.ID.Index, Seal: seal, List: short.Encode()}))
+	r.want(rpc.Conflict, r.seal(s, 3, 0, 1))
 
-	must(order(r, wire.AdoptSet, r.setWithout(thief)))
-	r.want("", errOf(order(r, wire.OpenShelf, s.SignedLabel(3))))
+	must(order(r, api.AdoptSet, r.setWithout(thief)))
+	r.want("", errOf(order(r, api.OpenShelf, s.SignedLabel(3))))
 	r.want("", r.seal(s, 3, 0, 1))
 	r.wantProofs(s, "+++")
-	if held := must(order(r, wire.Inventory, wire.None{})); held[0].Void {
+	if held := must(order(r, api.Inventory, api.InventoryRequest{})); held[0].Void {
 		t.Error("the shelf still bears the removed key's signature")
 	}
-	r.want(wire.Conflict, errOf(order(r, wire.OpenShelf, s.SignedLabel(2))))
+	r.want(rpc.Conflict, errOf(order(r, api.OpenShelf, s.SignedLabel(2))))
 }
 
 // A thief can delete a host from the catalog, so that no other keeper calls it, and
@@ -89,13 +98,13 @@ func TestAHostThatOnlyARemovedKeyPingsHearsOfTheRemoval(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, 3*time.Second)
 	thief := r.network.Keeper()
-	asThief, news := wiretest.Client(t, thief), wire.News{Keepers: []wire.Peer{{ID: thief.ID(), Addr: "127.0.0.1:1"}}}
+	asThief, news := rpctest.Client(t, thief), api.News{Keepers: []rpc.Peer{{ID: thief.ID(), Addr: "127.0.0.1:1"}}}
 	set := r.setWithout(thief)
-	wire.Hello.Handle(r.keeperNode.Server, func(context.Context, wire.Caller, wire.None) (wire.Welcome, error) {
-		return wire.Welcome{Set: set}, nil
+	api.Hello.Handle(r.keeperNode.Server, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		return api.Welcome{Set: set}, nil
 	})
 	r.await("the thief to be refused", func() bool {
-		return wire.CodeOf(errOf(wire.Ping.Do(t.Context(), asThief, r.peer, wire.PingRequest{News: &news}))) == wire.Denied
+		return rpc.CodeOf(errOf(api.Ping.Do(t.Context(), asThief, r.peer, api.PingRequest{News: &news}))) == rpc.Denied
 	})
 }
 
@@ -135,12 +144,12 @@ func TestOnlyALowerLimitThanBeforeEmptiesTheTrashEarly(t *testing.T) {
 	if r.restartOn(fsys); fsys.Used() <= r.cfg.Space {
 		t.Fatalf("the host uses only %d bytes", fsys.Used())
 	}
-	if r.host.emptyTrash(); r.vitals().Trashed != 1 {
+	if r.host.emptyTrash(); r.reply().Trashed != 1 {
 		t.Error("a restart emptied the trash")
 	}
 	r.cfg.Space--
 	r.restartOn(fsys)
-	if r.host.emptyTrash(); r.vitals().Trashed != 0 {
+	if r.host.emptyTrash(); r.reply().Trashed != 0 {
 		t.Error("a lower limit did not empty the trash")
 	}
 }

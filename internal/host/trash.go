@@ -3,8 +3,9 @@ package host
 import (
 	"context"
 
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func (h *Host) emptyTrash() {
@@ -15,11 +16,11 @@ func (h *Host) emptyTrash() {
 
 // restoreTrash remembers the order only once all of it is done, so that a keeper
 // repeats one that failed.
-func (h *Host) restoreTrash(_ context.Context, _ wire.Caller, signed identity.Signed[wire.UntrashOrder]) (int, error) {
+func (h *Host) restoreTrash(_ context.Context, _ rpc.Caller, signed identity.Signed[api.UntrashOrder]) (int, error) {
 	order, err := signed.Open(h.cfg.Self.Trust())
 	if err != nil {
-		return 0, wire.Errorf(wire.Denied, "untrash: %v", err)
-	} else if order.Number <= h.memory.get().Untrashed {
+		return 0, rpc.Errorf(rpc.Denied, "untrash: %v", err)
+	} else if order.Number <= h.state.get().Untrashed {
 		return 0, nil
 	}
 	restored, err := h.store.Untrash()
@@ -30,42 +31,42 @@ func (h *Host) restoreTrash(_ context.Context, _ wire.Caller, signed identity.Si
 		h.log.Warn("cannot bring a shelf back from the trash", "error", err)
 		return restored, refusal(err)
 	}
-	h.memory.update(func(r *recollection) { r.Untrashed = max(r.Untrashed, order.Number) })
-	nudge(h.memory.urgent)
+	h.state.update(func(r *state) { r.Untrashed = max(r.Untrashed, order.Number) })
+	signal(h.state.urgent)
 	return restored, nil
 }
 
-var errNotThePurgedShelf = wire.Errorf(wire.Conflict, "the shelf is not the one that the purge names")
+var errNotThePurgedShelf = rpc.Errorf(rpc.Conflict, "the shelf is not the one that the purge names")
 
-func (h *Host) purgeShelf(ctx context.Context, _ wire.Caller, order wire.PurgeOrder) (wire.None, error) {
+func (h *Host) purgeShelf(ctx context.Context, _ rpc.Caller, order api.PurgeOrder) (rpc.None, error) {
 	purge, err := order.Purge.Open(h.cfg.Self.Trust())
 	switch {
 	case err != nil:
-		return wire.None{}, wire.Errorf(wire.Denied, "purge: %v", err)
-	case purge.Leftover != (order.Drop != nil):
-		return wire.None{}, wire.Errorf(wire.Usage, "the purge of a leftover shelf comes with a drop, and no other does")
-	case purge.Leftover:
-		return wire.None{}, h.purgeLeftover(ctx, purge, order)
+		return rpc.None{}, rpc.Errorf(rpc.Denied, "purge: %v", err)
+	case purge.Stray != (order.Drop != nil):
+		return rpc.None{}, rpc.Errorf(rpc.Usage, "the purge of a stray shelf comes with a drop, and no other does")
+	case purge.Stray:
+		return rpc.None{}, h.purgeStray(ctx, purge, order)
 	}
-	return wire.None{}, refusal(h.purgeUnlisted(purge))
+	return rpc.None{}, refusal(h.purgeUnlisted(purge))
 }
 
-func (h *Host) purgeLeftover(ctx context.Context, purge wire.Purge, order wire.PurgeOrder) error {
+func (h *Host) purgeStray(ctx context.Context, purge api.Purge, order api.PurgeOrder) error {
 	ho, err := h.openDrop(*order.Drop)
 	if err != nil {
 		return err
 	} else if ho.Label != purge.Label {
 		return errNotThePurgedShelf
 	}
-	ho.waived = purge.Slots
+	ho.waived, ho.nonce = purge.Slots, purge.Nonce
 	reply, err := h.handOver(ctx, ho)
 	if len(reply.Lacking) > 0 {
-		return wire.Errorf(wire.Conflict, "the shelf has %d more slots that no successor has", len(reply.Lacking))
+		return rpc.Errorf(rpc.Conflict, "the shelf has %d more slots that no successor has", len(reply.Lacking))
 	}
 	return err
 }
 
-func (h *Host) purgeUnlisted(purge wire.Purge) error {
+func (h *Host) purgeUnlisted(purge api.Purge) error {
 	id := purge.Label.Shelf
 	sh, err := h.store.Get(id)
 	if err != nil {

@@ -4,12 +4,19 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func (r *rig) untrash(signer *identity.Self, number uint64) error {
-	return errOf(order(r, wire.RestoreTrash, identity.Sign(signer, wire.UntrashOrder{Number: number})))
+	return errOf(order(r, api.RestoreTrash, identity.Sign(signer, api.UntrashOrder{Number: number})))
+}
+
+// waiverNonce orders a drop with no successor, as a keeper does to show a purge.
+func (r *rig) waiverNonce(s *shelftest.Shelf, label uint32) uint64 {
+	return must(order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: s.Label(label)}))).PurgeNonce
 }
 
 func TestNoOtherShelfKeepsOneFromComingBack(t *testing.T) {
@@ -19,15 +26,15 @@ func TestNoOtherShelfKeepsOneFromComingBack(t *testing.T) {
 	r.wantDropped(sibling, r.successorOf(sibling, 0).peer)
 	other := *sibling
 	other.ID.Index++
-	must(order(r, wire.OpenShelf, other.SignedLabel(5)))
-	must(order(r, wire.OpenShelf, namesake.SignedLabel(5)))
+	must(order(r, api.OpenShelf, other.SignedLabel(5)))
+	must(order(r, api.OpenShelf, namesake.SignedLabel(5)))
 
 	r.restart()
 	r.want("", r.untrash(r.network.Admin, 77))
 	r.restart()
 	r.wantProofs(namesake, "++")
 	r.wantProofs(sibling, "++")
-	if v := r.vitals(); v.Untrashed != 77 || v.Trashed != 0 {
+	if v := r.reply(); v.Untrashed != 77 || v.Trashed != 0 {
 		t.Errorf("it has obeyed order %d, and has %d shelves in the trash", v.Untrashed, v.Trashed)
 	}
 }
@@ -44,30 +51,30 @@ func TestAPurgeNeedsTheNetworksKeyAndFreesOnlyWhatItNames(t *testing.T) {
 			t.Fatalf("the slots are %q, want %q", got, want)
 		}
 	}
-	purge := func(signer *identity.Self, p wire.Purge, label uint32) error {
-		o := wire.PurgeOrder{Purge: identity.Sign(signer, p)}
-		if p.Leftover {
-			o.Drop = new(identity.Sign(r.keeper, wire.Drop{Label: s.Label(label)}))
+	purge := func(signer *identity.Self, p api.Purge, label uint32) error {
+		o := api.PurgeOrder{Purge: identity.Sign(signer, p)}
+		if p.Stray {
+			o.Drop = new(identity.Sign(r.keeper, api.Drop{Label: s.Label(label)}))
 		}
-		return errOf(order(r, wire.PurgeShelf, o))
+		return errOf(order(r, api.PurgeShelf, o))
 	}
 	all := s.List(0, 1, 2)
-	for _, leftover := range []bool{false, true} {
-		r.want(wire.Denied, purge(r.keeper, wire.Purge{Label: s.Label(1), Slots: all, Leftover: leftover}, 1))
+	for _, stray := range []bool{false, true} {
+		r.want(rpc.Denied, purge(r.keeper, api.Purge{Label: s.Label(1), Slots: all, Stray: stray}, 1))
 	}
-	must(order(r, wire.OpenShelf, s.SignedLabel(3)))
-	for _, leftover := range []bool{false, true} { // replayed against a later shelf
-		nonce := must(order(r, wire.Describe, s.ID)).PurgeNonce
-		r.want(wire.Conflict, purge(r.network.Admin, wire.Purge{Label: s.Label(1), Slots: all, Leftover: leftover, Nonce: nonce}, 3))
+	must(order(r, api.OpenShelf, s.SignedLabel(3)))
+	for _, stray := range []bool{false, true} { // replayed against a later shelf
+		nonce := must(order(r, api.Describe, s.ID)).PurgeNonce
+		r.want(rpc.Conflict, purge(r.network.Admin, api.Purge{Label: s.Label(1), Slots: all, Stray: stray, Nonce: nonce}, 3))
 	}
 	wantSlots("+++")
 
-	nonce := must(order(r, wire.Describe, s.ID)).PurgeNonce
-	r.want("", purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(0, 1), Nonce: nonce}, 3))
+	nonce := must(order(r, api.Describe, s.ID)).PurgeNonce
+	r.want("", purge(r.network.Admin, api.Purge{Label: s.Label(3), Slots: s.List(0, 1), Nonce: nonce}, 3))
 	wantSlots("+-+") // The first is listed.
-	r.want(wire.Conflict, purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(2), Leftover: true}, 3))
+	r.want(rpc.Conflict, purge(r.network.Admin, api.Purge{Label: s.Label(3), Slots: s.List(2), Stray: true, Nonce: r.waiverNonce(s, 3)}, 3))
 	wantSlots("+-+")
-	r.want("", purge(r.network.Admin, wire.Purge{Label: s.Label(3), Slots: s.List(0, 2), Leftover: true}, 3))
+	r.want("", purge(r.network.Admin, api.Purge{Label: s.Label(3), Slots: s.List(0, 2), Stray: true, Nonce: r.waiverNonce(s, 3)}, 3))
 	r.wantProofs(s, "not_found")
 }
 
@@ -78,7 +85,7 @@ func TestOnlyAFreshOrderOfTheAdminsBringsBackTheTrash(t *testing.T) {
 	s := r.stock(5000)
 	r.wantDropped(s, r.successorOf(s, 0).peer)
 	r.restart()
-	r.want(wire.Denied, r.untrash(r.keeper, 8))
+	r.want(rpc.Denied, r.untrash(r.keeper, 8))
 	r.want("", r.untrash(r.network.Admin, 7))
 	r.want("", r.untrash(r.network.Admin, 6))
 	r.wantProofs(s, "not_found")

@@ -8,31 +8,32 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 func TestTicketsAreChecked(t *testing.T) {
 	r := newRig(t, time.Hour)
 	s := r.open(300_000)
 	sl := s.Slots[0]
-	try := func(signer *identity.Self, change func(*wire.Ticket)) error {
+	try := func(signer *identity.Self, change func(*api.Ticket)) error {
 		ticket := r.ticket(s, sl)
 		change(&ticket)
 		return r.upload(t.Context(), identity.Sign(signer, ticket), sl, sl.Reader())
 	}
-	r.want(wire.Denied, try(r.operator, func(*wire.Ticket) {}))
-	r.want(wire.Denied, try(r.keeper, func(t *wire.Ticket) { t.Operator = r.keeper.ID() }))
-	r.want(wire.Conflict, try(r.keeper, func(t *wire.Ticket) { t.Group[0]++ }))
-	r.want(wire.Usage, try(r.keeper, func(t *wire.Ticket) { t.Place.Offset = 1 }))
-	r.want(wire.Usage, try(r.keeper, func(t *wire.Ticket) { t.Place.Offset = 1 << 44 }))
-	r.want(wire.Usage, try(r.keeper, func(t *wire.Ticket) { t.Place.Entry.Root[0]++ }))
-	r.want(wire.Usage, r.put(s, sl.Spoiled()))
+	r.want(rpc.Denied, try(r.operator, func(*api.Ticket) {}))
+	r.want(rpc.Denied, try(r.keeper, func(t *api.Ticket) { t.Operator = r.keeper.ID() }))
+	r.want(rpc.Conflict, try(r.keeper, func(t *api.Ticket) { t.Group[0]++ }))
+	r.want(rpc.Usage, try(r.keeper, func(t *api.Ticket) { t.Places[0].Offset = 1 }))
+	r.want(rpc.Usage, try(r.keeper, func(t *api.Ticket) { t.Places[0].Offset = 1 << 44 }))
+	r.want(rpc.Usage, try(r.keeper, func(t *api.Ticket) { t.Places[0].Entry.Root[0]++ }))
+	r.want(rpc.Usage, r.put(s, sl.Spoiled()))
 	r.wantProofs(s, "--")
 }
 
@@ -52,9 +53,9 @@ func TestAFullDiskIsBusy(t *testing.T) {
 	s := r.open(5000, 6000)
 	r.want("", r.put(s, s.Slots[0]))
 	fsys.SetCapacity(fsys.Used())
-	r.want(wire.Busy, r.put(s, s.Slots[1]))
-	r.want(wire.Busy, errOf(order(r, wire.OpenShelf, shelftest.New(r.keeper, r.peer.ID).SignedLabel(1))))
-	if free := r.vitals().Free; free != 0 {
+	r.want(rpc.Busy, r.put(s, s.Slots[1]))
+	r.want(rpc.Busy, errOf(order(r, api.OpenShelf, shelftest.New(r.keeper, r.peer.ID).SignedLabel(1))))
+	if free := r.reply().Free; free != 0 {
 		t.Errorf("%d bytes are said to be free", free)
 	}
 	r.wantProofs(s, "+--")
@@ -82,9 +83,9 @@ func TestStalledUploadsAreBoundedAndCutOff(t *testing.T) {
 			uploads.Go(func() { _ = r.upload(ctx, identity.Sign(r.keeper, r.ticket(s, sl)), sl, body) })
 		}
 		r.await("the uploads to begin", func() bool { return r.host.uploads.count() == operatorUploads })
-		r.want(wire.Busy, r.put(s, s.Slots[operatorUploads]))
+		r.want(rpc.Busy, r.put(s, s.Slots[operatorUploads]))
 		other := &rig{t: t, peer: r.peer, keeper: r.keeper, operator: r.network.Operator()}
-		other.asOperator = wiretest.Client(t, other.operator)
+		other.asOperator = rpctest.Client(t, other.operator)
 		r.want("", other.put(s, s.Slots[operatorUploads+1])) // One operator holds up no other.
 
 		r.await("the uploads to be cut off", func() bool { return r.host.uploads.count() == 0 })
@@ -106,7 +107,7 @@ func TestProofsAndPingsDoNotWaitForAStuckSync(t *testing.T) {
 	stuck, release := make(chan struct{}, 1), make(chan struct{})
 	fsys.SetHook(func(op disktest.Op) error {
 		if op == disktest.Sync {
-			nudge(stuck)
+			signal(stuck)
 			<-release
 		}
 		return nil
@@ -118,7 +119,7 @@ func TestProofsAndPingsDoNotWaitForAStuckSync(t *testing.T) {
 	writes.Go(func() { _ = r.seal(s, 2, 0, 1) })
 	<-stuck
 	for range 20 {
-		r.vitals()
+		r.reply()
 		if got := r.challenge(s); got[0] != '+' {
 			t.Fatalf("challenge: %q", got)
 		}
@@ -130,15 +131,12 @@ func TestOnlyASlotThatMayHaveBeenAcknowledgedIsDescribed(t *testing.T) {
 	s := r.open(1000, 2000)
 	wantDescribed := func(slots ...int) {
 		t.Helper()
-		if d := must(order(r, wire.Describe, s.ID)); !slices.Equal(d.Places, s.List(slots...)) {
+		if d := must(order(r, api.Describe, s.ID)); !slices.Equal(d.Places, s.List(slots...)) {
 			t.Fatalf("described %d places, want %d", len(d.Places), len(slots))
 		}
 	}
 	r.want("", r.put(s, s.Slots[0]))
 	wantDescribed()
-	if !must(order(r, wire.Describe, s.ID)).Unproved {
-		t.Error("the shelf does not say that it has more")
-	}
 	r.wantProofs(s, "+--")
 	wantDescribed(0)
 
@@ -150,7 +148,7 @@ func TestOnlyASlotThatMayHaveBeenAcknowledgedIsDescribed(t *testing.T) {
 }
 
 func TestManyOperatorsTogetherHaveOnlySoManyUploads(t *testing.T) {
-	turns := newUploadTurns()
+	turns := newUploadLimiter()
 	take := func(operator int) bool { return turns.take(t.Context(), identity.ID{byte(operator)}, 0) }
 	for operator := range maxUploads {
 		if !take(operator) {

@@ -2,35 +2,34 @@ package host
 
 import (
 	"context"
-	"time"
 
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// maxVerifiers may wait for their turn. More are told to come back.
-const maxVerifiers = 8
+// maxVerifyWaiters may wait for their turn. More are told to come back.
+const maxVerifyWaiters = 8
 
-// verifiers lets operators' challenges at the disk one at a time. A keeper's
-// never joins this queue, so however many operators ask, it shares the disk
-// with one of them at most; on the link its class goes first.
-type verifiers struct{ queue, turn chan struct{} }
+// verifyQueue lets operators' challenges use the disk one at a time. A keeper's challenge skips this queue,
+// so it shares the disk with at most one of theirs.
+type verifyQueue struct{ queue, turn chan struct{} }
 
-func newVerifiers() verifiers {
-	return verifiers{make(chan struct{}, maxVerifiers), make(chan struct{}, 1)}
+func newVerifyQueue() verifyQueue {
+	return verifyQueue{make(chan struct{}, maxVerifyWaiters), make(chan struct{}, 1)}
 }
 
-func (h *Host) verify(ctx context.Context, from wire.Caller, c wire.Challenge) (wire.Answer, error) {
+func (h *Host) verify(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
 	select {
-	case h.verifiers.queue <- struct{}{}:
-		defer func() { <-h.verifiers.queue }()
+	case h.verifies.queue <- struct{}{}:
+		defer func() { <-h.verifies.queue }()
 	default:
-		return wire.Answer{}, &wire.Error{Code: wire.Busy, Message: "too many operators want proofs", RetryAfter: time.Second}
+		return api.Answer{}, &rpc.Error{Code: rpc.Busy, Message: "too many operators want proofs", RetryAfter: busyRetry}
 	}
 	select {
-	case h.verifiers.turn <- struct{}{}:
-		defer func() { <-h.verifiers.turn }()
+	case h.verifies.turn <- struct{}{}:
+		defer func() { <-h.verifies.turn }()
 	case <-ctx.Done():
-		return wire.Answer{}, ctx.Err()
+		return api.Answer{}, ctx.Err()
 	}
 	return h.prove(ctx, from, c)
 }

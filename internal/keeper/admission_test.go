@@ -5,9 +5,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo(t *testing.T) {
@@ -28,7 +30,7 @@ func TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo(t *testing.T) {
 			return full && !status.Storing && status.StormHeal > status.Deadline
 		})
 		entry, _ := s.encode(random(1000))
-		if _, err := wire.Offer.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), wire.OfferRequest{Entry: entry}); wire.CodeOf(err) != wire.Busy {
+		if _, err := api.Offer.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.OfferRequest{Files: []slot.Entry{entry}}); rpc.CodeOf(err) != rpc.Busy {
 			t.Fatalf("an offer got %v", err)
 		}
 		s.awaitFile(f)

@@ -6,14 +6,19 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/dashboard"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/dashboard"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // narrowConn is a path that, while narrow is set, drops large packets. As in TCP,
@@ -61,7 +66,7 @@ func TestAKeeperWhoseLinkDropsLargePacketsBlamesNoHost(t *testing.T) {
 		var narrow atomic.Bool
 		s.keeper.stop()
 		s.keeper.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			conn, err := wiretest.Dial(t)(ctx, network, addr)
+			conn, err := rpctest.Dial(t)(ctx, network, addr)
 			return &narrowConn{Conn: conn, narrow: &narrow}, err
 		}
 		s.start(s.keeper)
@@ -103,7 +108,7 @@ func TestStatusWarnsOfAKeeperWithoutASessionWhileOthersWork(t *testing.T) {
 		second.stop()
 		second.run = s.runKeeper(second, s.cluster)
 		s.start(second)
-		s.awaitStatus("the warning to end", func(status wire.SwarmReport) bool { return status.Keepers == 2 && !warns(status, "no session") })
+		s.awaitStatus("the warning to end", func(status api.SwarmReport) bool { return status.Keepers == 2 && !warns(status, "no session") })
 	})
 }
 
@@ -115,9 +120,9 @@ func TestWithoutAQuorumTheDashboardShowsTheAgesAndTheCauseComesFirst(t *testing.
 		s.keeper.etcd.SetRunning(false)
 		time.Sleep(time.Duration(s.deadline))
 
-		o, err := dashboard.Through(wire.NewKeepers(wiretest.Client(t, s.operator), []wire.Peer{s.keeper.peer()})).Overview(t.Context())
+		o, err := dashboard.Through(api.NewKeepers(rpctest.Client(t, s.operator), []rpc.Peer{s.keeper.peer()})).Overview(t.Context())
 		s.must(err)
-		if r := o.Report; !strings.Contains(firstWarning(r), "no session") || !warns(r, "oldest loss") || warns(r, "mend the keepers' network") {
+		if r := o.Report; !strings.Contains(firstWarning(r), "no session") || !warns(r, "oldest loss") || warns(r, "fix the keepers' network") {
 			t.Errorf("the dashboard warns: %q", r.Warnings)
 		}
 	})
@@ -136,6 +141,145 @@ func TestStatHasALastProofThoughTheKeeperThatCheckedItHasRestarted(t *testing.T)
 		s.await("a report", func() bool { report, _ = s.client.Stat(t.Context(), f.cid); return len(report.Slots) > 0 })
 		if slot := report.Slots[0]; slot.Host != silent.self.ID() || slot.LastProof.Before(began) || slot.LastProof.After(acknowledged) {
 			t.Errorf("the file was stored between %v and %v, and its slot is %+v", began, acknowledged, slot)
+		}
+	})
+}
+
+// cappedConn is a path on which, while capped is set, a connection stops for good
+// once it has carried a few packets. Some firewalls do that. Pings pass, on new connections.
+type cappedConn struct {
+	net.Conn
+	capped   *atomic.Bool
+	received int
+}
+
+const connectionCap = 8000
+
+func (c *cappedConn) Read(p []byte) (int, error) {
+	for {
+		n, err := c.Conn.Read(p)
+		if c.capped.Load() {
+			c.received += n
+		}
+		if err != nil || c.received <= connectionCap {
+			return n, err
+		}
+	}
+}
+
+func TestStatusSuspectsTheLinkOfAKeeperThatFindsMostHostsSlow(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		var capped atomic.Bool
+		s.keeper.stop()
+		s.keeper.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := rpctest.Dial(t)(ctx, network, addr)
+			return &cappedConn{Conn: conn, capped: &capped}, err
+		}
+		s.start(s.keeper)
+		for range 40 { // enough that a shelf's proof is over the cap
+			s.put(10_000)
+		}
+		capped.Store(true)
+		began := time.Now()
+		status := s.awaitWarning("hosts slow")
+		if took := time.Since(began); took > s.deadline.LossLimit() {
+			t.Errorf("the warning took %v", took)
+		}
+		first := firstWarning(status)
+		blamesLink := strings.Contains(first, "its own link") || strings.Contains(first, "cannot reach many of its hosts")
+		if !blamesLink || !strings.Contains(first, s.keeper.addr) || !warns(status, "if they serve readers well, its own link") {
+			t.Errorf("status warns: %q", status.Warnings)
+		}
+	})
+}
+
+// slowFS is a disk on which a folder takes a while to sync.
+type slowFS struct {
+	disk.FS
+	delay time.Duration
+}
+
+func (f slowFS) Sync() error {
+	time.Sleep(f.delay)
+	return f.FS.Sync()
+}
+
+// Such a disk is too slow for etcd, and too fast to count as hung.
+func TestAKeeperWithNoSessionSaysThatItsDiskIsSlow(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.Deadline(time.Minute))
+		s.keeper.stop()
+		s.keeper.index = slowFS{s.keeper.memory.index, 2 * s.deadline.Election()}
+		s.start(s.keeper)
+		s.put(1000)
+		s.keeper.etcd.SetRunning(false)
+		time.Sleep(s.deadline.Grace())
+		if first := firstWarning(s.awaitWarning("no session")); !strings.Contains(first, "its disk is slow") {
+			t.Errorf("status warns: %q", first)
+		}
+	})
+}
+
+func TestAKeeperWhoseConnectionsStopAfterAFewPacketsMovesNoSoundShelf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		var capped atomic.Bool
+		s.keeper.stop()
+		s.keeper.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := rpctest.Dial(t)(ctx, network, addr)
+			return &cappedConn{Conn: conn, capped: &capped}, err
+		}
+		s.start(s.keeper)
+		var f file
+		for range 40 { // enough that a shelf's proof is over the cap
+			f = s.put(10_000)
+		}
+		holders := s.awaitWhole(f)
+
+		capped.Store(true)
+		time.Sleep(time.Duration(s.deadline))
+		status, err := s.client.Status(t.Context())
+		s.must(err)
+		if status.SlotsLost > 0 || !strings.Contains(firstWarning(status), "keeper "+s.keeper.addr+" is unfit") {
+			t.Fatalf("%d slots are lost, and status warns: %q", status.SlotsLost, status.Warnings)
+		}
+		capped.Store(false)
+		s.awaitStatus("the warnings to end", func(status api.SwarmReport) bool { return !status.KeepersFailing && status.HostsOverdue == 0 })
+		if now := s.awaitWhole(f); !slices.Equal(now, holders) {
+			t.Error("sound shelves have moved")
+		}
+	})
+}
+
+// The keeper of the group misses too few hosts to suspect its link, and the other keeper finds that host good.
+func TestStatusNamesAKeeperThatCannotReachTheOnlyFreeHost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		free := slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return slices.Contains(holders, h) })
+		free[1].stop()
+		free[2].stop()
+		found, err := api.Lookup.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.LookupRequest{CIDs: []client.ContentID{f.cid}})
+		s.must(err)
+		group, cut := found[0].Locations[0].Group, s.addKeeper()
+		if identity.First(group[:], []identity.ID{s.keeper.self.ID(), cut.self.ID()}) != cut.self.ID() {
+			cut = s.keeper
+		}
+		cut.stop()
+		cut.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if addr == free[0].addr {
+				return nil, syscall.EHOSTUNREACH
+			}
+			return rpctest.Dial(t)(ctx, network, addr)
+		}
+		s.start(cut)
+		time.Sleep(time.Duration(s.deadline))
+
+		holders[0].stop()
+		if status := s.awaitWarning("oldest loss"); !warns(status, "keeper "+cut.addr+" last failed to move a shelf") || !warns(status, "no route to host") {
+			t.Errorf("status warns: %q", status.Warnings)
 		}
 	})
 }

@@ -3,35 +3,30 @@ package keeper_test
 import (
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ferrowood/holdfast/internal/disk"
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/sim/simetcd"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // memoryDisk stands in for a node's folder.
 type memoryDisk struct {
 	files, index *disktest.FS
-	saved        *vfs.MemFS
 }
 
 func newMemoryDisk() *memoryDisk {
-	d := &memoryDisk{disktest.New(), disktest.New(), vfs.NewCrashableMem()}
+	d := &memoryDisk{disktest.New(), disktest.New()}
 	d.files.SetCapacity(64 << 30)
 	return d
 }
 
 func (d *memoryDisk) clone() *memoryDisk {
-	all := vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))}
-	return &memoryDisk{d.files.Clone(), d.index.Clone(), d.saved.CrashClone(all)}
+	return &memoryDisk{d.files.Clone(), d.index.Clone()}
 }
 
 // newNode returns a node with an empty disk, and nothing to run yet.

@@ -6,10 +6,12 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAHostThatProvesToKeepersAloneCannotBlockAStore(t *testing.T) {
@@ -20,31 +22,31 @@ func TestAHostThatProvesToKeepersAloneCannotBlockAStore(t *testing.T) {
 
 		// The host moves behind one that passes on its keeper's calls, and no operator's.
 		h.stop()
-		front, real := wiretest.StartOn(t, h.self, s.listen(h), wire.ServerOptions{}), wiretest.Listen(t)
+		front, real := rpctest.StartOn(t, h.self, s.listen(h), rpc.ServerOptions{}), rpctest.Listen(t)
 		ctx, cancel := context.WithCancel(t.Context())
 		done := make(chan error)
 		go func() { done <- h.run(ctx, real) }()
 		t.Cleanup(func() { cancel(); s.must(<-done) })
-		keeper, behind := wiretest.Client(t, s.keeper.self), wire.Peer{ID: h.self.ID(), Addr: real.Addr().String()}
-		relay(front, wire.Ping, keeper, behind)
-		relay(front, wire.Prove, keeper, behind)
-		relay(front, wire.OpenShelf, keeper, behind)
+		keeper, behind := rpctest.Client(t, s.keeper.self), rpc.Peer{ID: h.self.ID(), Addr: real.Addr().String()}
+		relay(front, api.Ping, keeper, behind)
+		relay(front, api.Prove, keeper, behind)
+		relay(front, api.OpenShelf, keeper, behind)
 
 		entry, _ := s.encode(f.data)
 		op := s.byHand(s.operator)
-		if reply := op.offer(wire.OfferRequest{Entry: entry}); !reply.Stored || !slices.Contains(reply.Copies[0].Hosts, h.peer()) {
+		if reply := op.offer(api.OfferRequest{Files: []slot.Entry{entry}}); !reply.Stored() || !slices.Contains(reply.Copies[0].Hosts, h.peer()) {
 			t.Fatalf("the keeper does not count on that host: %+v", reply)
 		}
 		_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), ownGroup)
 		s.must(err)
-		if reply := op.offer(wire.OfferRequest{Entry: entry, Avoid: []identity.ID{h.self.ID()}, Insist: true}); !reply.Stored || slices.Contains(reply.Copies[0].Hosts, h.peer()) {
+		if reply := op.offer(api.OfferRequest{Files: []slot.Entry{entry}, Avoid: []identity.ID{h.self.ID()}, Insist: true}); !reply.Stored() || slices.Contains(reply.Copies[0].Hosts, h.peer()) {
 			t.Errorf("the store was acknowledged with no copy that avoids the host: %+v", reply)
 		}
 	})
 }
 
-func relay[Req, Reply any](front *wiretest.Node, call wire.Call[Req, Reply], as *wire.Client, to wire.Peer) {
-	call.Handle(front.Server, func(ctx context.Context, _ wire.Caller, req Req) (Reply, error) { return call.Do(ctx, as, to, req) })
+func relay[Req, Reply any](front *rpctest.Node, call rpc.Call[Req, Reply], as *rpc.Client, to rpc.Peer) {
+	call.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, req Req) (Reply, error) { return call.Do(ctx, as, to, req) })
 }
 
 func TestADuplicateWhoseSlotsAreSecretlyLostIsStoredAgain(t *testing.T) {
@@ -55,7 +57,7 @@ func TestADuplicateWhoseSlotsAreSecretlyLostIsStoredAgain(t *testing.T) {
 		s.spoilSlots(entry)
 		_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), 5000)
 		s.must(err)
-		if reply := s.byHand(s.operator).offer(wire.OfferRequest{Entry: entry}); !reply.Stored {
+		if reply := s.byHand(s.operator).offer(api.OfferRequest{Files: []slot.Entry{entry}}); !reply.Stored() {
 			t.Errorf("the store was acknowledged, and the keeper can prove no copy: %+v", reply)
 		}
 	})

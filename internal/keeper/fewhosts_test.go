@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // It has handed its hosts to a keeper that reaches them, or never had any. Either
@@ -35,13 +35,21 @@ func TestAKeeperThatIsCutOffAndHasNoHostsGivesUpItsGroups(t *testing.T) {
 			files = append(files, s.put(1000))
 			time.Sleep(time.Duration(s.deadline))
 		}
+		// The fullest hosts are the ones to stop, or the second keeper may have nothing to repair.
+		shelves := map[*node]int{}
+		for _, f := range files {
+			for _, h := range s.awaitWhole(f) {
+				shelves[h]++
+			}
+		}
+		slices.SortFunc(s.hosts, func(a, b *node) int { return shelves[b] - shelves[a] })
 		second.stop()
 		second.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
 			if slices.ContainsFunc(s.hosts, func(h *node) bool { return h.addr == addr }) {
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
-			return wiretest.Dial(t)(ctx, network, addr)
+			return rpctest.Dial(t)(ctx, network, addr)
 		}
 		s.start(second)
 		s.await("the second keeper to work", func() bool { return s.isWorking(second) })

@@ -2,60 +2,52 @@ package keeper_test
 
 import (
 	"context"
-	"net"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // enrolFalseReaders enrols keys that hold nothing, and that report one finding of
 // every host that they are asked to read from.
-func (s *swarm) enrolFalseReaders(count int, finding wire.Finding) {
+func (s *swarm) enrolFalseReaders(count int, finding api.Finding) {
 	for range count {
 		stranger, _ := s.enrol(answerPing)
-		wire.Try.Handle(stranger.Server, func(context.Context, wire.Caller, wire.Trial) (wire.Finding, error) { return finding, nil })
+		api.ReadProbe.Handle(stranger.Server, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) { return finding, nil })
 	}
 }
 
-func (s *swarm) join(c *wire.Client, req wire.JoinRequest) {
+func (s *swarm) join(c *rpc.Client, req api.JoinRequest) {
 	s.Helper()
 	s.await("a stranger to join", func() bool {
-		_, err := wire.Join.Do(s.Context(), c, s.keeper.peer(), req)
+		_, err := api.Join.Do(s.Context(), c, s.keeper.peer(), req)
 		return err == nil
 	})
 }
 
 // complainOf returns what sends one anonymous complaint of a file's slot.
 func (s *swarm) complainOf(f file, index int, holder *node) func(stripe int64) {
-	c, id := wiretest.Client(s.T, s.network.Anyone()), s.shelfOf(f, index).Group
+	c, id := rpctest.Client(s.T, s.network.Anyone()), s.shelfOf(f, index).Group
 	return func(stripe int64) {
-		complaint := wire.Complaint{Host: holder.self.ID(), Group: id, Stripe: stripe, Finding: wire.Wrong}
-		if _, err := wire.Complain.Do(s.Context(), c, s.keeper.peer(), complaint); wire.CodeOf(err) != wire.Unavailable {
+		complaint := api.Complaint{Host: holder.self.ID(), Group: id, Stripe: stripe, Finding: api.Wrong}
+		if _, err := api.Complain.Do(s.Context(), c, s.keeper.peer(), complaint); rpc.CodeOf(err) != rpc.Unavailable {
 			s.must(err)
 		}
 	}
 }
 
 // corrupt puts a liar at a host's address, with the real host behind it.
-func (s *swarm) corrupt(h *node, conduct liar.Conduct) {
-	h.stop()
-	ip, _, _ := net.SplitHostPort(h.addr)
-	real := s.start(&node{addr: net.JoinHostPort(ip, "0"), run: h.run})
-	front := liar.New(liar.Config{Self: h.self, Real: real.addr, Dial: wiretest.Dial(s.T), Callers: []*identity.Self{s.keeper.self, s.operator}})
-	front.Behave(conduct)
-	s.start(&node{addr: h.addr, run: front.Serve})
-}
+func (s *swarm) corrupt(h *node, conduct liar.Conduct) { s.putFrontOn(h).proxy.Behave(conduct) }
 
 func TestTheWordOfManyKeysCostsAnHonestHostNothing(t *testing.T) {
-	for name, finding := range map[string]wire.Finding{"wrong": wire.Wrong, "withheld": wire.Withheld} {
+	for name, finding := range map[string]api.Finding{"wrong": api.Wrong, "withheld": api.Withheld} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t)
 			f := s.put(3 << 20)
@@ -66,10 +58,10 @@ func TestTheWordOfManyKeysCostsAnHonestHostNothing(t *testing.T) {
 				complain(n % 12)
 				time.Sleep(50 * time.Millisecond)
 			}
-			detail, err := wire.StatHost.Do(t.Context(), wiretest.Client(t, s.network.Anyone()), s.keeper.peer(), holders[0].self.ID())
+			detail, err := api.StatHost.Do(t.Context(), rpctest.Client(t, s.network.Anyone()), s.keeper.peer(), holders[0].self.ID())
 			s.must(err)
-			if now := s.awaitWhole(f); detail.Strikes+detail.Convictions > 0 || !slices.Equal(now, holders) {
-				t.Fatalf("it has %d strikes and %d convictions, and its seat is with %v", detail.Strikes, detail.Convictions, now[0].peer())
+			if now := s.awaitWhole(f); detail.Lies+detail.FailedReads > 0 || !slices.Equal(now, holders) {
+				t.Fatalf("it has %d lies and %d failed reads, and its seat is with %v", detail.Lies, detail.FailedReads, now[0].peer())
 			}
 		})
 	}
@@ -82,7 +74,7 @@ func TestTheWordOfManyKeysSavesNoHostThatFailsItsReaders(t *testing.T) {
 			f := s.put(3 << 20)
 			cheat := s.awaitWhole(f)[0]
 			complain := s.complainOf(f, 0, cheat)
-			s.enrolFalseReaders(30, wire.Served)
+			s.enrolFalseReaders(30, api.Served)
 			s.corrupt(cheat, liar.Conduct{Vice: vice})
 			s.await("its seat to move", func() bool {
 				complain(0)
@@ -96,7 +88,7 @@ func TestTheWordOfManyKeysSavesNoHostThatFailsItsReaders(t *testing.T) {
 // Its own complaints of a shelf that it serves well use up all that anonymous ones may start.
 func TestALiarCannotHideBehindItsOwnComplaints(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		s := newPatientSwarm(t) // whose first visits are minutes apart, and whose rations do not come back
+		s := newPatientSwarm(t) // whose first routine probes are minutes apart, and whose allowances do not come back
 		sound, spoiled := s.put(3<<20), s.put(3<<20)
 		holders, others := s.awaitWhole(sound), s.awaitWhole(spoiled)
 		cheat := holders[slices.IndexFunc(holders, func(h *node) bool { return slices.Contains(others, h) })] // twice four of seven
@@ -106,12 +98,12 @@ func TestALiarCannotHideBehindItsOwnComplaints(t *testing.T) {
 			complain(stripe)
 			time.Sleep(100 * time.Millisecond)
 		}
-		operator := wiretest.Client(t, s.operator)
-		_, err := wire.Complain.Do(t.Context(), operator, s.keeper.peer(), wire.Complaint{Host: cheat.self.ID(), Group: s.shelfOf(spoiled, 0).Group})
+		operator := rpctest.Client(t, s.operator)
+		_, err := api.Complain.Do(t.Context(), operator, s.keeper.peer(), api.Complaint{Host: cheat.self.ID(), Group: s.shelfOf(spoiled, 0).Group})
 		s.must(err)
-		s.await("a strike", func() bool {
-			detail, _ := wire.StatHost.Do(t.Context(), operator, s.keeper.peer(), cheat.self.ID())
-			return detail.Strikes > 0
+		s.await("a recorded lie", func() bool {
+			detail, _ := api.StatHost.Do(t.Context(), operator, s.keeper.peer(), cheat.self.ID())
+			return detail.Lies > 0
 		})
 	})
 }

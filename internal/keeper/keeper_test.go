@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestNothingIsAcknowledgedUntilEverySlotIsProved(t *testing.T) {
@@ -31,29 +32,29 @@ func TestNothingIsAcknowledgedUntilEverySlotIsProved(t *testing.T) {
 			return nil
 		})
 		s.must(err)
-		c, ctx := wiretest.Client(t, s.operator), t.Context()
-		var offer wire.OfferReply
+		c, ctx := rpctest.Client(t, s.operator), t.Context()
+		var offer api.OfferReply
 		s.await("a ticket", func() bool {
-			offer, err = wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: head.Entry})
-			return err == nil && !offer.Wait
+			offer, err = api.Offer.Do(ctx, c, s.keeper.peer(), api.OfferRequest{Files: []slot.Entry{head.Entry}})
+			return err == nil && !offer.MustWait()
 		})
-		if again, err := wire.Offer.Do(ctx, c, s.keeper.peer(), wire.OfferRequest{Entry: head.Entry}); err != nil || !again.Wait {
+		if again, err := api.Offer.Do(ctx, c, s.keeper.peer(), api.OfferRequest{Files: []slot.Entry{head.Entry}}); err != nil || !again.MustWait() {
 			t.Fatalf("a second offer of the same file got %+v, %v", again, err)
 		}
-		if _, err := wire.Commit.Do(ctx, wiretest.Client(t, s.network.Operator()), s.keeper.peer(), offer.ID); wire.CodeOf(err) != wire.Conflict {
+		if _, err := api.Commit.Do(ctx, rpctest.Client(t, s.network.Operator()), s.keeper.peer(), offer.ID); rpc.CodeOf(err) != rpc.Conflict {
 			t.Fatalf("another operator's commit got %v", err)
 		}
 
 		unsent := []int{0, 1, 2, 3}
 		for i, host := range offer.Hosts {
-			if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || reply.Stored || !slices.Equal(reply.Failed, unsent[i:]) {
+			if reply, err := api.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || reply.Stored || !slices.Equal(reply.Failed, unsent[i:]) {
 				t.Fatalf("with %d slots sent, a commit got %+v, %v", i, reply, err)
 			}
 			sent := slices.Concat(head.Encode(), bodies[i])
-			_, err := wire.PutSlot.Do(ctx, c, host, wire.SlotUpload{Ticket: offer.Ticket, Index: i}, bytes.NewReader(sent), int64(len(sent)))
+			_, err := api.PutSlot.Do(ctx, c, host, api.SlotUpload{Ticket: offer.Ticket, Index: i}, bytes.NewReader(sent), int64(len(sent)))
 			s.must(err)
 		}
-		if reply, err := wire.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
+		if reply, err := api.Commit.Do(ctx, c, s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
 			t.Fatalf("with every slot sent, a commit got %+v, %v", reply, err)
 		}
 	})
@@ -103,21 +104,21 @@ func TestALateChallengeOutlivesItsKeeper(t *testing.T) {
 			defer mu.Unlock()
 			return slices.Clone(seeds)
 		}
-		fake := wiretest.StartOn(t, staller.self, s.listen(staller), wire.ServerOptions{})
-		wire.Prove.Handle(fake.Server, func(ctx context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
+		fake := rpctest.StartOn(t, staller.self, s.listen(staller), rpc.ServerOptions{})
+		api.Prove.Handle(fake.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
 			mu.Lock()
 			seeds = append(seeds, c.Seed)
 			mu.Unlock()
 			<-ctx.Done()
-			return wire.Answer{}, ctx.Err()
+			return api.Answer{}, ctx.Err()
 		})
-		wire.Ping.Handle(fake.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
-			return wire.Vitals{Boot: 1}, nil
+		api.Ping.Handle(fake.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) {
+			return api.PingReply{Boot: 1}, nil
 		})
 
 		// A slot on a host that answers pings is suspect once its challenge is written down.
 		s.await("the challenge to be late", func() bool {
-			return len(asked()) >= 2 && s.standing(staller) != wire.Silent && s.holders(f)[0] != staller
+			return len(asked()) >= 2 && s.standing(staller) != api.Silent && s.holders(f)[0] != staller
 		})
 		s.keeper.stop()
 		s.start(s.keeper)
@@ -125,14 +126,14 @@ func TestALateChallengeOutlivesItsKeeper(t *testing.T) {
 		if distinct := slices.Compact(asked()); len(distinct) != 1 {
 			t.Fatalf("the host was given a choice of %d challenges", len(distinct))
 		}
-		if s.standing(staller) == wire.Banned {
+		if s.standing(staller) == api.Banned {
 			t.Fatal("stalling is no evidence, but the host is banned")
 		}
 
 		s.keeper.stop()
 		s.start(s.keeper)
-		s.await("the staller to be pinged", func() bool { return s.standing(staller) != wire.Silent })
-		if s.standing(staller) == wire.Good {
+		s.await("the staller to be pinged", func() bool { return s.standing(staller) != api.Silent })
+		if s.standing(staller) == api.Good {
 			t.Fatal("the staller is first choice for new shelves again")
 		}
 	})
@@ -159,7 +160,7 @@ func TestAKeeperWithAnOldDiskCatchesUpFromTheShelves(t *testing.T) {
 		s.awaitFile(f)
 	}
 	s.awaitWhole(before, first[0])
-	s.awaitSure()
+	s.awaitComplete()
 }
 
 func TestAKeeperWithAnEmptyDiskGetsEveryFileBack(t *testing.T) {
@@ -184,30 +185,30 @@ func TestAStrangersClaimsHoldUpNoRepair(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(3 << 20) // in a group of its own, so sealed at once
 		first, self := s.awaitWhole(f), s.network.Anyone()
-		c := wiretest.Client(t, self)
-		found, err := wire.Lookup.Do(t.Context(), c, s.keeper.peer(), wire.LookupRequest{CIDs: []slot.ContentID{f.cid}})
+		c := rpctest.Client(t, self)
+		found, err := api.Lookup.Do(t.Context(), c, s.keeper.peer(), api.LookupRequest{CIDs: []slot.ContentID{f.cid}})
 		s.must(err)
-		vitals, holdings := wire.Vitals{Boot: 1, Free: 1 << 30}, []wire.Holding{}
+		reply, holdings := api.PingReply{Boot: 1, Free: 1 << 30}, []api.Holding{}
 		for i := range s.code.N {
 			shelf := group.ShelfID{Group: found[0].Locations[0].Group, Index: i}
-			if holdings = append(holdings, wire.Holding{Shelf: shelf, Order: math.MaxUint32 - 1, Sealed: true}); i%2 == 0 {
-				vitals.Building, vitals.Damaged = append(vitals.Building, shelf), append(vitals.Damaged, shelf)
+			if holdings = append(holdings, api.Holding{Shelf: shelf, Assigned: true, Sealed: true}); i%2 == 0 {
+				reply.Building, reply.Damaged = append(reply.Building, shelf), append(reply.Damaged, shelf)
 			}
 		}
 
-		stranger := wiretest.Start(t, self)
+		stranger := rpctest.Start(t, self)
 		var inventories, orders atomic.Int32
-		wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) { return vitals, nil })
-		wire.Inventory.Handle(stranger.Server, func(context.Context, wire.Caller, wire.None) ([]wire.Holding, error) {
+		api.Ping.Handle(stranger.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) { return reply, nil })
+		api.Inventory.Handle(stranger.Server, func(context.Context, rpc.Caller, api.InventoryRequest) ([]api.Holding, error) {
 			inventories.Add(1)
 			return holdings, nil
 		})
-		wire.Rebuild.Handle(stranger.Server, func(context.Context, wire.Caller, wire.RebuildOrder) (wire.None, error) {
+		api.Rebuild.Handle(stranger.Server, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) {
 			orders.Add(1)
-			return wire.None{}, wire.Errorf(wire.Busy, "no")
+			return rpc.None{}, rpc.Errorf(rpc.Busy, "no")
 		})
 		s.await("the stranger to be looked over", func() bool {
-			wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+			api.Join.Do(t.Context(), c, s.keeper.peer(), api.JoinRequest{Addr: stranger.Peer.Addr})
 			return inventories.Load() >= 2
 		})
 
@@ -226,19 +227,19 @@ func TestAHostThatShedsShelvesIsGivenNoNewOnes(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		self := s.network.Anyone()
-		c, stranger := wiretest.Client(t, self), wiretest.Start(t, self)
+		c, stranger := rpctest.Client(t, self), rpctest.Start(t, self)
 		var shelves atomic.Int32
-		wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
-			return wire.Vitals{Boot: 1, Free: 1 << 50, Shed: math.MaxUint32}, nil
+		api.Ping.Handle(stranger.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) {
+			return api.PingReply{Boot: 1, Free: 1 << 50, Shed: math.MaxUint32}, nil
 		})
-		wire.OpenShelf.Handle(stranger.Server, func(context.Context, wire.Caller, identity.Signed[group.Label]) (wire.None, error) {
+		api.OpenShelf.Handle(stranger.Server, func(context.Context, rpc.Caller, identity.Signed[group.Label]) (rpc.None, error) {
 			shelves.Add(1)
-			return wire.None{}, wire.Errorf(wire.Busy, "no")
+			return rpc.None{}, rpc.Errorf(rpc.Busy, "no")
 		})
 		s.await("the stranger to be good", func() bool {
-			wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+			api.Join.Do(t.Context(), c, s.keeper.peer(), api.JoinRequest{Addr: stranger.Peer.Addr})
 			status, _ := s.client.Status(t.Context())
-			return slices.ContainsFunc(status.Hosts, func(h wire.HostReport) bool { return h.ID == self.ID() && h.Standing == wire.Good })
+			return slices.ContainsFunc(status.Hosts, func(h api.HostReport) bool { return h.ID == self.ID() && h.Standing == api.Good })
 		})
 		for range 6 {
 			s.put(3 << 20) // each in a group of its own
@@ -253,15 +254,15 @@ func TestFalseComplaintsCostAnHonestHostNothing(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(3 << 20)
-		holders, c := s.awaitWhole(f), wiretest.Client(t, s.network.Anyone())
-		complaint := wire.Complaint{Host: holders[0].self.ID(), Group: s.shelfOf(f, 0).Group, Finding: wire.Wrong, Evidence: &wire.Evidence{}}
+		holders, c := s.awaitWhole(f), rpctest.Client(t, s.network.Anyone())
+		complaint := api.Complaint{Host: holders[0].self.ID(), Group: s.shelfOf(f, 0).Group, Finding: api.Wrong, Evidence: &api.Evidence{}}
 		for end := time.Now().Add(3 * quorumtest.Deadline.Grace()); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
 			complaint.Stripe = (complaint.Stripe + 1) % 12
-			if _, err := wire.Complain.Do(t.Context(), c, s.keeper.peer(), complaint); wire.CodeOf(err) != wire.Unavailable {
+			if _, err := api.Complain.Do(t.Context(), c, s.keeper.peer(), complaint); rpc.CodeOf(err) != rpc.Unavailable {
 				s.must(err)
 			}
 		}
-		if s.awaitWhole(f)[0] != holders[0] || s.standing(holders[0]) == wire.Banned {
+		if s.awaitWhole(f)[0] != holders[0] || s.standing(holders[0]) == api.Banned {
 			t.Fatalf("it is %s, and its seat is with %v", s.standing(holders[0]), s.holders(f)[0].peer())
 		}
 	})

@@ -8,52 +8,38 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // These tests are of what k hosts of a group can do by adding a file to its list.
 
-// front stands at a host's address, and passes the calls of keepers and readers on to
+// front stands at a host's address, and passes every call on to
 // the real host. A test replaces the handlers of those that it lies in.
 type front struct {
-	*wire.Server
-	real   wire.Peer
-	client *wire.Client // with the keeper's key
+	*rpc.Server
+	proxy  *liar.Host
+	real   rpc.Peer
+	client *rpc.Client // with the keeper's key
 }
 
 func (s *swarm) putFrontOn(h *node) front {
 	h.stop()
 	ip, _, _ := net.SplitHostPort(h.addr)
 	real := s.start(&node{self: h.self, addr: net.JoinHostPort(ip, "0"), run: h.run})
-	server := wiretest.StartOn(s.T, h.self, s.listen(h), wire.ServerOptions{})
-	f := front{server.Server, real.peer(), wiretest.Client(s.T, s.keeper.self)}
-	passOn(f, wire.Ping)
-	passOn(f, wire.Echo)
-	passOn(f, wire.Inventory)
-	passOn(f, wire.Describe)
-	passOn(f, wire.Prove)
-	passOn(f, wire.SealShelf)
-	passOn(f, wire.Rebuild)
-	passOn(f, wire.AwaitRebuild)
-	passOn(f, wire.EndRebuild)
-	passOn(f, wire.ShowOrders)
-	wire.ReadShelf.Handle(f.Server, f.read)
-	return f
+	proxy := liar.New(liar.Config{Self: h.self, Real: real.addr, Dial: rpctest.Dial(s.T), Callers: []*identity.Self{s.keeper.self, s.operator}})
+	s.start(&node{addr: h.addr, run: proxy.Serve})
+	return front{proxy.Server(), proxy, real.peer(), rpctest.Client(s.T, s.keeper.self)}
 }
 
-func passOn[Req, Reply any](f front, call wire.Call[Req, Reply]) {
-	call.Handle(f.Server, func(ctx context.Context, _ wire.Caller, req Req) (Reply, error) {
-		return call.Do(ctx, f.client, f.real, req)
-	})
-}
-
-func (f front) read(ctx context.Context, _ wire.Caller, req wire.ReadRequest, w io.Writer) error {
-	reply, err := wire.ReadShelf.Do(ctx, f.client, f.real, req)
+func (f front) read(ctx context.Context, _ rpc.Caller, req api.ReadRequest, w io.Writer) error {
+	reply, err := api.ReadShelf.Do(ctx, f.client, f.real, req)
 	if err != nil {
 		return err
 	}
@@ -66,11 +52,11 @@ func (f front) read(ctx context.Context, _ wire.Caller, req wire.ReadRequest, w 
 // no ticket to write to their own disks, but here one is the shortest way.
 func (s *swarm) plant(f file, id group.ID, offset int64, holders []*node) {
 	entry, _ := s.encode(f.data)
-	place, c := group.Place{Offset: offset, Entry: entry}, wiretest.Client(s.T, s.operator)
-	ticket := identity.Sign(s.keeper.self, wire.Ticket{Group: id, Place: place, Operator: s.operator.ID()})
+	place, c := group.Place{Offset: offset, Entry: entry}, rpctest.Client(s.T, s.operator)
+	ticket := identity.Sign(s.keeper.self, api.Ticket{Group: id, Places: group.List{place}, Operator: s.operator.ID()})
 	for i, h := range holders[:s.code.K] {
-		s.upload(f, ticket, slices.Repeat([]wire.Peer{h.peer()}, s.code.N), i)
-		_, err := wire.Confirm.Do(s.Context(), c, h.peer(), wire.Confirmation{Shelf: group.ShelfID{Group: id, Index: i}, Places: group.List{place}})
+		s.upload(f, ticket, slices.Repeat([]rpc.Peer{h.peer()}, s.code.N), i)
+		_, err := api.Confirm.Do(s.Context(), c, h.peer(), api.Confirmation{Shelf: group.ShelfID{Group: id, Index: i}, Places: group.List{place}})
 		s.must(err)
 	}
 }
@@ -92,7 +78,25 @@ func TestAStoreDoesNotCountOnACopyThatHostsAddedToTheirGroup(t *testing.T) {
 		s.awaitWhole(victim)
 
 		entry, _ := s.encode(victim.data)
-		if reply := s.byHand(s.network.Operator()).offer(wire.OfferRequest{Entry: entry}); reply.Stored {
+		if reply := s.byHand(s.network.Operator()).offer(api.OfferRequest{Files: []slot.Entry{entry}}); reply.Stored() {
+			t.Fatal("the file was given no draw of its own")
+		}
+	})
+}
+
+// A lost catalog cannot tell such a copy from one that was acknowledged, and need not.
+func TestAStoreDoesNotCountOnACopyThatHostsAddedDuringAWait(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		first, victim := s.put(1000), s.newFile(ownGroup)
+		league, id := s.awaitWhole(first), s.shelfOf(first, 0).Group
+		s.keeper.stop()
+		s.plant(victim, id, 1<<20, league)
+		s.loseCatalog()
+		s.awaitWhole(victim)
+
+		entry, _ := s.encode(victim.data)
+		if reply := s.byHand(s.network.Operator()).offer(api.OfferRequest{Files: []slot.Entry{entry}}); reply.Stored() {
 			t.Fatal("the file was given no draw of its own")
 		}
 	})
@@ -107,7 +111,7 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 		s.plant(junk, s.shelfOf(honest, 0).Group, offset, holders)
 		for _, h := range holders[:s.code.K] {
 			f := s.putFrontOn(h)
-			wire.ReadShelf.Handle(f.Server, func(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+			api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 				byHost := slices.ContainsFunc(s.hosts, func(h *node) bool { return h.self.ID() == from.ID })
 				for i, span := range req.Spans {
 					if byHost && span.Offset == offset {
@@ -117,10 +121,10 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 				return f.read(ctx, from, req, w)
 			})
 		}
-		s.awaitStatus("the file to be listed", func(r wire.SwarmReport) bool { return r.Files == 2 })
+		s.awaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
 
 		s.wantSeatsKept(honest, holders)
-		s.awaitStatus("the holes to be counted", func(r wire.SwarmReport) bool { return r.SlotsLost == 2 })
+		s.awaitStatus("the holes to be counted", func(r api.SwarmReport) bool { return r.SlotsLost == 2 })
 	})
 }
 
@@ -135,25 +139,25 @@ func TestHostsCannotTakeASeatWithAFileThatHasNoPlaceOnItsShelf(t *testing.T) {
 		s.failToCommit(offer)
 		planted := s.newFile(1000)
 		s.plant(planted, offer.ID.Group, offer.ID.Offset, holders)
-		s.awaitStatus("the file to be listed", func(r wire.SwarmReport) bool { return r.Files == 2 })
+		s.awaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
 
 		s.wantSeatsKept(honest, holders)
-		s.awaitStatus("the hole to be counted", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
+		s.awaitStatus("the hole to be counted", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
 		s.putAgain(planted)
-		s.awaitStatus("the copy to be retired", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
+		s.awaitStatus("the copy to be retired", func(r api.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
 	})
 }
 
 // Such a file may have been acknowledged, so its holders get no allowance.
-func TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotMendIt(t *testing.T) {
+func TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(1000)
 		holders := s.awaitWhole(f)
 		s.keeper.stop()
 		liar := s.putFrontOn(holders[0])
-		wire.Prove.Handle(liar.Server, func(_ context.Context, _ wire.Caller, c wire.Challenge) (wire.Answer, error) {
-			return wire.Answer{Proofs: make([][]byte, len(c.Offsets))}, nil
+		api.Prove.Handle(liar.Server, func(_ context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+			return api.Answer{Proofs: make([][]byte, len(c.Offsets))}, nil
 		})
 		s.loseCatalog()
 		s.awaitWhole(f, holders[0])
@@ -176,7 +180,7 @@ func TestOneHostCannotAddPlacesToAListedFile(t *testing.T) {
 		s := newSwarm(t)
 		victim := s.put(1000)
 		s.claimEmptyCopy(victim, s.awaitWhole(victim)[0], s.code.K)
-		found, err := wire.Lookup.Do(t.Context(), wiretest.Client(t, s.operator), s.keeper.peer(), wire.LookupRequest{CIDs: []slot.ContentID{victim.cid}, Fresh: true})
+		found, err := api.Lookup.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.LookupRequest{CIDs: []slot.ContentID{victim.cid}, Fresh: true})
 		if s.must(err); len(found[0].Locations) != 1 {
 			t.Fatalf("the file has %d locations", len(found[0].Locations))
 		}
@@ -192,7 +196,7 @@ func TestAFalseEntryWithAFilesRootDoesNotMakeItLost(t *testing.T) {
 		for _, h := range s.awaitWhole(other)[:s.code.K] {
 			s.claimEmptyCopy(victim, h, 1)
 		}
-		if report, err := s.client.Stat(t.Context(), victim.cid); err != nil || report.State != wire.FileWhole {
+		if report, err := s.client.Stat(t.Context(), victim.cid); err != nil || report.State != api.FileWhole {
 			t.Fatalf("stat says %q, %v", report.State, err)
 		}
 	})
@@ -206,17 +210,68 @@ func (s *swarm) claimEmptyCopy(f file, h *node, times int) {
 	claims := group.List{{Offset: 1 << 30, Entry: entry}, {Offset: 1 << 30, Entry: entry}}
 	claims[1].Entry.Root[0]++
 	liar := s.putFrontOn(h)
-	wire.Inventory.Handle(liar.Server, func(ctx context.Context, _ wire.Caller, _ wire.None) ([]wire.Holding, error) {
-		holdings, err := wire.Inventory.Do(ctx, liar.client, liar.real, wire.None{})
+	api.Inventory.Handle(liar.Server, func(ctx context.Context, _ rpc.Caller, _ api.InventoryRequest) ([]api.Holding, error) {
+		holdings, err := api.Inventory.Do(ctx, liar.client, liar.real, api.InventoryRequest{})
 		for i := range holdings {
 			holdings[i].Unlisted = len(claims)
 		}
 		return holdings, err
 	})
-	wire.Describe.Handle(liar.Server, func(ctx context.Context, _ wire.Caller, id group.ShelfID) (wire.Description, error) {
-		d, err := wire.Describe.Do(ctx, liar.client, liar.real, id)
+	api.Describe.Handle(liar.Server, func(ctx context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
+		d, err := api.Describe.Do(ctx, liar.client, liar.real, id)
 		d.Unlisted = slices.Repeat(claims, times)
 		return d, err
 	})
 	time.Sleep(2 * time.Duration(s.deadline)) // for the shelves to be sealed, and an inventory
+}
+
+// loseCatalogToLeague has the first k holders of a sealed file hide their seals, keep junk at
+// the file's offset, and show that to a lost catalog. It returns the other holders, which are off.
+func (s stored) loseCatalogToLeague() (honest []*node) {
+	id, league := s.shelfOf(s.f, 0).Group, s.holders[:s.code.K]
+	var labels []identity.Signed[group.Label]
+	for i, h := range s.holders {
+		s.awaitSealed(h, group.ShelfID{Group: id, Index: i})
+		labels = append(labels, s.describe(h, group.ShelfID{Group: id, Index: i}).Label)
+	}
+	stop(s.keeper)
+	stop(s.holders...)
+	for i, h := range league {
+		s.erase(h)
+		s.start(h)
+		_, err := askAsKeeper(s.swarm, api.OpenShelf, h, labels[i])
+		s.must(err)
+	}
+	s.plant(s.newFile(1000), id, 0, league)
+	s.loseCatalog()
+	s.awaitStatus("the group to be found", func(r api.SwarmReport) bool { return r.Groups == 1 })
+	return s.holders[s.code.K:]
+}
+
+func TestALeagueCannotKeepASealedFileOutOfALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		honest := s.loseCatalogToLeague()
+		time.Sleep(s.deadline.Grace() / 2)
+		for _, h := range honest {
+			s.start(h)
+		}
+		s.awaitWhole(s.f)
+	})
+}
+
+// This is not defended: the junk is listed, and nothing repairs the file until it is stored again.
+func TestAFileThatALeagueKeptOutAfterTheScanIsServedAndWarnedOf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		honest := s.loseCatalogToLeague()
+		s.awaitStatus("the junk to be listed", func(r api.SwarmReport) bool { return r.Files == 1 })
+		for _, h := range honest {
+			s.start(h)
+		}
+		s.awaitFile(s.f)
+		s.awaitWarning(s.f.cid.String())
+		s.putAgain(s.f)
+		s.awaitWhole(s.f)
+	})
 }

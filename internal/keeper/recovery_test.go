@@ -6,12 +6,12 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestAShelfRebuiltInsideTheGraceTakesNoSeatFromALostCatalog(t *testing.T) {
@@ -19,14 +19,14 @@ func TestAShelfRebuiltInsideTheGraceTakesNoSeatFromALostCatalog(t *testing.T) {
 		const deadline = settings.Deadline(time.Minute)
 		s := newSwarmWith(t, deadline)
 		f := s.put(3 << 20)
-		holders, c := s.awaitWhole(f), wiretest.Client(t, s.network.Keeper())
+		holders, c := s.awaitWhole(f), rpctest.Client(t, s.network.Keeper())
 		shelf := s.shelfOf(f, 0)
 
 		holders[0].stop()
 		silent := time.Now()
 		s.await("an early rebuild", func() bool {
 			return slices.ContainsFunc(s.hosts, func(h *node) bool {
-				p, _ := wire.AwaitRebuild.Do(t.Context(), c, h.peer(), wire.RebuildWait{Shelf: shelf})
+				p, _ := api.AwaitRebuild.Do(t.Context(), c, h.peer(), api.RebuildWait{Shelf: shelf})
 				return p.Done || time.Since(silent) > deadline.Grace()
 			})
 		})
@@ -41,7 +41,31 @@ func TestAShelfRebuiltInsideTheGraceTakesNoSeatFromALostCatalog(t *testing.T) {
 		s.erase(s.keeper)
 		s.start(s.keeper)
 
-		s.awaitSure()
+		s.awaitComplete()
+		if now := s.awaitWhole(f); !slices.Equal(now, holders) {
+			t.Fatal("a seat changed hands")
+		}
+	})
+}
+
+func TestALostCatalogGivesASeatToTheHostThatItHadMovedTo(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(3 << 20)
+		old, shelf := s.awaitWhole(f)[0], s.shelfOf(f, 0)
+		old.stop()
+		var holders []*node
+		s.await("the move", func() bool { holders = s.awaitWhole(f); return holders[0] != old })
+		s.await("the assignment", func() bool {
+			label, err := s.describe(holders[0], shelf).Label.Peek()
+			return err == nil && label.Assigned
+		})
+
+		s.keeper.stop()
+		s.start(old)
+		s.erase(s.keeper)
+		s.start(s.keeper)
+		s.awaitComplete()
 		if now := s.awaitWhole(f); !slices.Equal(now, holders) {
 			t.Fatal("a seat changed hands")
 		}
@@ -53,9 +77,9 @@ func TestShelvesThatARevokedKeeperSignedCanStillRebuildTheCatalog(t *testing.T) 
 		s := newSwarm(t)
 		f := s.put(3 << 20)
 		holders, stolen := s.awaitWhole(f), s.network.Keeper()
-		c := wiretest.Client(t, s.network.Keeper())
-		describe := func(index int) wire.Description {
-			d, err := wire.Describe.Do(t.Context(), c, holders[index].peer(), s.shelfOf(f, index))
+		c := rpctest.Client(t, s.network.Keeper())
+		describe := func(index int) api.Description {
+			d, err := api.Describe.Do(t.Context(), c, holders[index].peer(), s.shelfOf(f, index))
 			s.must(err)
 			return d
 		}
@@ -63,7 +87,7 @@ func TestShelvesThatARevokedKeeperSignedCanStillRebuildTheCatalog(t *testing.T) 
 			label, err := describe(i).Label.Peek()
 			s.must(err)
 			label.Mark.Revision++
-			_, err = wire.OpenShelf.Do(t.Context(), c, h.peer(), identity.Sign(stolen, label))
+			_, err = api.OpenShelf.Do(t.Context(), c, h.peer(), identity.Sign(stolen, label))
 			s.must(err)
 		}
 
@@ -79,14 +103,58 @@ func TestShelvesThatARevokedKeeperSignedCanStillRebuildTheCatalog(t *testing.T) 
 }
 
 func (s *swarm) shelfOf(f file, index int) group.ShelfID {
-	found, err := wire.Lookup.Do(s.Context(), wiretest.Client(s.T, s.operator), s.keeper.peer(), wire.LookupRequest{CIDs: []client.ContentID{f.cid}})
+	found, err := api.Lookup.Do(s.Context(), rpctest.Client(s.T, s.operator), s.keeper.peer(), api.LookupRequest{CIDs: []client.ContentID{f.cid}})
 	s.must(err)
 	return group.ShelfID{Group: found[0].Locations[0].Group, Index: index}
 }
 
-func (s *swarm) awaitSure() {
+func (s *swarm) awaitComplete() {
 	s.await("a miss to be sure", func() bool {
 		_, err := s.client.Stat(s.Context(), client.ContentID{1})
 		return client.CodeOf(err) == client.NotFound
+	})
+}
+
+// The former holders bring old assignments to the second catalog, and the present ones are late.
+func TestOldAssignmentsLoseNoFileThroughTwoLossesOfTheCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHost() // so that n are left when the present holders are off
+		present := s.loseCatalogAndRebuild(s.most...)
+		second := s.put(1000)
+		time.Sleep(s.deadline.Grace()) // for the hosts to be told
+		stop(s.keeper)
+		stop(present...)
+		for _, h := range s.most {
+			s.start(h)
+		}
+		s.loseCatalog()
+		s.awaitWhole(s.f, present...)
+		for _, h := range present {
+			s.start(h)
+		}
+		s.awaitAllWell(s.f, second)
+	})
+}
+
+// After a lost catalog nobody knows who held such a seat, so no host's record dates its loss.
+func TestTheAgeOfAVacantSeatOutlivesItsKeeper(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		holders := s.awaitWhole(s.put(ownGroup))
+		time.Sleep(s.deadline.Grace()) // until the shelves have their packing list
+		for _, h := range holders[1:] {
+			h.stop()
+		}
+		s.loseCatalog()
+		s.awaitWarning("oldest loss")
+
+		s.keeper.stop()
+		s.start(s.keeper)
+		restarted := time.Now()
+		s.awaitWarning("oldest loss")
+		if took := time.Since(restarted); took >= s.deadline.LossLimit() {
+			t.Errorf("after a restart, the warning came back only after %v", took)
+		}
 	})
 }

@@ -5,10 +5,11 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 func TestARevokedHostLosesItsShelvesAndCannotJoinAgain(t *testing.T) {
@@ -20,7 +21,7 @@ func TestARevokedHostLosesItsShelvesAndCannotJoinAgain(t *testing.T) {
 
 		s.awaitWhole(f, revoked)
 		s.awaitFile(f)
-		if _, err := wire.Join.Do(t.Context(), wiretest.Client(t, revoked.self), s.keeper.peer(), wire.JoinRequest{Addr: revoked.addr}); err == nil {
+		if _, err := api.Join.Do(t.Context(), rpctest.Client(t, revoked.self), s.keeper.peer(), api.JoinRequest{Addr: revoked.addr}); err == nil {
 			t.Error("the revoked host joined again")
 		}
 	})
@@ -73,7 +74,7 @@ func TestARevocationThatNoHostHeardIsNotConfirmed(t *testing.T) {
 		for _, h := range s.hosts {
 			h.stop()
 		}
-		if err := s.tryToRevoke(s.operator.ID()); wire.CodeOf(err) != wire.Unavailable {
+		if err := s.tryToRevoke(s.operator.ID()); rpc.CodeOf(err) != rpc.Unavailable {
 			t.Fatalf("got %v", err)
 		}
 	})
@@ -85,7 +86,7 @@ func (s *swarm) revoke(keys ...identity.ID) {
 
 func (s *swarm) tryToRevoke(keys ...identity.ID) error {
 	list := identity.Sign(s.network.Admin, identity.Revocations{Keys: keys})
-	_, err := wire.Revoke.Do(s.Context(), wiretest.Client(s.T, s.network.Admin), s.keeper.peer(), list)
+	_, err := api.Revoke.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), list)
 	return err
 }
 
@@ -104,11 +105,11 @@ func TestARevocationOutlivesALongerListThatLacksIt(t *testing.T) {
 			s.start(h)
 		}
 		s.revoke(s.operator.ID())
-		witness := s.hosts[0]
-		s.await("the witness to refuse the key", func() bool { return s.refuses(witness, s.operator) })
+		survivor := s.hosts[0]
+		s.await("the survivor to refuse the key", func() bool { return s.refuses(survivor, s.operator) })
 		s.keeper.stop()
 		restore()
-		witness.stop()
+		survivor.stop()
 		for i, h := range s.hosts[1:] {
 			h.stop()
 			restoreHosts[i]()
@@ -117,14 +118,14 @@ func TestARevocationOutlivesALongerListThatLacksIt(t *testing.T) {
 		s.start(s.keeper)
 		other := s.network.Operator()
 		s.revoke(other.ID(), identity.ID{1})
-		s.start(witness)
+		s.start(survivor)
 
 		for _, h := range s.hosts {
 			s.await("a host to refuse both keys", func() bool { return s.refuses(h, s.operator) && s.refuses(h, other) })
 		}
-		admin := wiretest.Client(t, s.network.Admin)
+		admin := rpctest.Client(t, s.network.Admin)
 		s.await("the keeper to give the admin both lists", func() bool {
-			lists, _ := wire.Revoked.Do(t.Context(), admin, s.keeper.peer(), wire.None{})
+			lists, _ := api.Revoked.Do(t.Context(), admin, s.keeper.peer(), rpc.None{})
 			return len(lists) == 2
 		})
 		s.awaitDenial()
@@ -136,9 +137,9 @@ func TestAHostKeepsEveryListForTheKeepers(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		s.keeper.stop()
-		keeper := wiretest.Client(t, s.network.Keeper())
+		keeper := rpctest.Client(t, s.network.Keeper())
 		for _, keys := range [][]identity.ID{{{1}, {2}}, {s.operator.ID()}} {
-			_, err := wire.Distrust.Do(t.Context(), keeper, s.hosts[0].peer(), identity.Sign(s.network.Admin, identity.Revocations{Keys: keys}))
+			_, err := api.Distrust.Do(t.Context(), keeper, s.hosts[0].peer(), identity.Sign(s.network.Admin, identity.Revocations{Keys: keys}))
 			s.must(err)
 		}
 		s.hosts[0].stop()
@@ -163,8 +164,8 @@ func TestALongListOfRevocationsStopsNoPing(t *testing.T) {
 }
 
 func (s *swarm) refuses(h *node, key *identity.Self) bool {
-	c := wire.NewClient(key, wire.ClientOptions{Dial: wiretest.Dial(s.T)})
+	c := rpc.NewClient(key, rpc.ClientOptions{Dial: rpctest.Dial(s.T)})
 	defer c.Close()
-	_, err := wire.Echo.Do(s.Context(), c, h.peer(), wire.None{})
-	return wire.CodeOf(err) == wire.Denied
+	_, err := api.Echo.Do(s.Context(), c, h.peer(), rpc.None{})
+	return rpc.CodeOf(err) == rpc.Denied
 }

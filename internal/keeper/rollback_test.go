@@ -9,12 +9,14 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // These are the ways in which the catalog and the shelves have come to disagree.
@@ -42,7 +44,7 @@ func TestASnapshotOfAKeeperAndKHostsLosesNoFile(t *testing.T) {
 		}
 		others := s.hostsBut(machine...)
 		s.awaitSealed(machine[1], shelf)
-		s.await("the other hosts to be gone", func() bool { return s.standing(others[0]) == wire.Gone })
+		s.await("the other hosts to be gone", func() bool { return s.standing(others[0]) == api.Gone })
 		s.wantUnavailable(second)
 		s.awaitWarning("have been heard")
 
@@ -79,7 +81,7 @@ func TestALostCatalogDeniesNoFileWhileItsHostsAreAway(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(1000)
 		holders := s.awaitWhole(f)
-		s.awaitMarks(int64(s.code.N))
+		s.awaitTallies(int64(s.code.N))
 		stop(holders...)
 		s.loseCatalog()
 
@@ -100,15 +102,15 @@ func TestAHostIsEnrolledThoughItHangsUpBeforeItAnswersTheCallBack(t *testing.T) 
 	simtest.Run(t, func(t *testing.T) {
 		s := newPatientSwarm(t)
 		self := s.network.Anyone()
-		c, slow := wiretest.Client(t, self), wiretest.Start(t, self)
+		c, slow := rpctest.Client(t, self), rpctest.Start(t, self)
 		joining, hangUp := context.WithCancel(t.Context())
-		wire.Ping.Handle(slow.Server, func(ctx context.Context, _ wire.Caller, _ wire.PingRequest) (wire.Vitals, error) {
+		api.Ping.Handle(slow.Server, func(ctx context.Context, _ rpc.Caller, _ api.PingRequest) (api.PingReply, error) {
 			hangUp()
 			pause.For(ctx, time.Second)
-			return wire.Vitals{Boot: 1}, ctx.Err()
+			return api.PingReply{Boot: 1}, ctx.Err()
 		})
-		wire.Join.Do(joining, c, s.keeper.peer(), wire.JoinRequest{Addr: slow.Peer.Addr})
-		s.awaitStatus("it to be enrolled", func(status wire.SwarmReport) bool { return len(status.Hosts) > len(s.hosts) })
+		api.Join.Do(joining, c, s.keeper.peer(), api.JoinRequest{Addr: slow.Peer.Addr})
+		s.awaitStatus("it to be enrolled", func(status api.SwarmReport) bool { return len(status.Hosts) > len(s.hosts) })
 	})
 }
 
@@ -122,7 +124,7 @@ func TestAnOpenGroupThatALostCatalogSealedEmptyGetsItsFileBack(t *testing.T) {
 		s.loseCatalog()
 
 		s.awaitSealed(holders[0], shelf)
-		s.awaitStatus("the group to have no seats", func(status wire.SwarmReport) bool { return status.Groups == 0 })
+		s.awaitStatus("the group to have no seats", func(status api.SwarmReport) bool { return status.Groups == 0 })
 		s.wantUnavailable(f)
 		for _, h := range holders[1:] {
 			s.start(h)
@@ -136,7 +138,7 @@ func TestAnOpenGroupIsRepairedWhileALostCatalogWaitsForHosts(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(1000)
 		dead := s.awaitWhole(f)[:s.code.N-s.code.K]
-		s.awaitMarks(int64(s.code.N))
+		s.awaitTallies(int64(s.code.N))
 		stop(dead...)
 		s.loseCatalog()
 		for range s.code.K {
@@ -146,19 +148,19 @@ func TestAnOpenGroupIsRepairedWhileALostCatalogWaitsForHosts(t *testing.T) {
 		s.awaitWhole(f, dead...)
 		s.awaitWarning("2 of 4 seats") // the two that were rebuilt say nothing of the dead hosts
 		s.wantUnavailable(file{cid: client.ContentID{1}})
-		if ended, err := wire.EndWait.Do(t.Context(), wiretest.Client(t, s.network.Admin), s.keeper.peer(), wire.None{}); err != nil || ended.SeatsUnheard != 2 {
+		if ended, err := api.EndWait.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), rpc.None{}); err != nil || ended.SeatsUnheard != 2 {
 			t.Fatalf("ending the wait gives %+v, %v", ended, err)
 		}
-		s.awaitSure()
+		s.awaitComplete()
 		s.awaitAllWell(f)
 	})
 }
 
-func TestALeftoverShelfPutsInDoubtOnlyTheFileThatItShows(t *testing.T) {
+func TestAStrayShelfPutsInDoubtOnlyTheFileThatItShows(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		leftover, offer := s.offer(random(1000))
-		s.upload(leftover, offer.Ticket, offer.Hosts, 0)
+		stray, offer := s.offer(random(1000))
+		s.upload(stray, offer.Ticket, offer.Hosts, 0)
 		s.failToCommit(offer)
 		holder := s.hostOf(offer.Hosts[0])
 		holder.stop()
@@ -168,11 +170,11 @@ func TestALeftoverShelfPutsInDoubtOnlyTheFileThatItShows(t *testing.T) {
 		s.loseCatalog()
 		s.start(holder)
 
-		s.awaitSure()
-		s.wantUnavailable(leftover)
-		s.awaitWarning(leftover.cid.String())
-		s.putAgain(leftover)
-		s.awaitAllWell(leftover)
+		s.awaitComplete()
+		s.wantUnavailable(stray)
+		s.awaitWarning(stray.cid.String())
+		s.putAgain(stray)
+		s.awaitAllWell(stray)
 	})
 }
 
@@ -200,7 +202,7 @@ func TestAnUnlistedFileIsNotDeniedOnceItsSlotHasBeenHandedOver(t *testing.T) {
 }
 
 // The keeper cannot tell such a file from one whose commit it has forgotten.
-func TestAFileThatKShelvesProveJoinsAListThatWasRolledUp(t *testing.T) {
+func TestAFileThatKShelvesProveJoinsAListThatWasIndexed(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		listed := s.put(1000)
@@ -233,8 +235,8 @@ func TestOfTwoFilesAtOneOffsetOneIsListedAndBothAreServed(t *testing.T) {
 		ticket, err := offer.Ticket.Peek()
 		s.must(err)
 		other := file{data: random(1000)}
-		ticket.Place.Entry, _ = s.encode(other.data)
-		other.cid = ticket.Place.Entry.CID
+		ticket.Places[0].Entry, _ = s.encode(other.data)
+		other.cid = ticket.Places[0].Entry.CID
 		s.upload(one, offer.Ticket, offer.Hosts, 0, 1)
 		s.upload(other, identity.Sign(s.keeper.self, ticket), offer.Hosts, 2, 3)
 		s.failToCommit(offer)
@@ -266,12 +268,12 @@ func (s *swarm) loseCatalog() {
 // joinAndShowNothing adds a stranger that answers pings, and nothing else.
 func (s *swarm) joinAndShowNothing() {
 	self := s.network.Anyone()
-	c, stranger := wiretest.Client(s.T, self), wiretest.Start(s.T, self)
-	wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
-		return wire.Vitals{Boot: 1}, nil
+	c, stranger := rpctest.Client(s.T, self), rpctest.Start(s.T, self)
+	api.Ping.Handle(stranger.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) {
+		return api.PingReply{Boot: 1}, nil
 	})
 	s.await("a stranger to join", func() bool {
-		_, err := wire.Join.Do(s.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+		_, err := api.Join.Do(s.Context(), c, s.keeper.peer(), api.JoinRequest{Addr: stranger.Peer.Addr})
 		return err == nil
 	})
 }
@@ -280,20 +282,20 @@ func (s *swarm) hostsBut(some ...*node) []*node {
 	return slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return slices.Contains(some, h) })
 }
 
-func (s *swarm) hostOf(peer wire.Peer) *node {
+func (s *swarm) hostOf(peer rpc.Peer) *node {
 	return s.hosts[slices.IndexFunc(s.hosts, func(h *node) bool { return h.self.ID() == peer.ID })]
 }
 
 // askAsKeeper makes one call to a host with the keeper's key.
-func askAsKeeper[Req, Reply any](s *swarm, call wire.Call[Req, Reply], h *node, req Req) (Reply, error) {
-	c := wire.NewClient(s.keeper.self, wire.ClientOptions{Dial: wiretest.Dial(s.T)})
+func askAsKeeper[Req, Reply any](s *swarm, call rpc.Call[Req, Reply], h *node, req Req) (Reply, error) {
+	c := rpc.NewClient(s.keeper.self, rpc.ClientOptions{Dial: rpctest.Dial(s.T)})
 	defer c.Close()
 	return call.Do(s.Context(), c, h.peer(), req)
 }
 
 // describe returns nothing for a shelf that the host does not have.
-func (s *swarm) describe(h *node, shelf group.ShelfID) wire.Description {
-	d, _ := askAsKeeper(s, wire.Describe, h, shelf)
+func (s *swarm) describe(h *node, shelf group.ShelfID) api.Description {
+	d, _ := askAsKeeper(s, api.Describe, h, shelf)
 	return d
 }
 
@@ -302,45 +304,48 @@ func (s *swarm) awaitSealed(h *node, shelf group.ShelfID) {
 	s.await("a shelf to be sealed", func() bool { return s.describe(h, shelf).Seal != nil })
 }
 
-// awaitMarks waits until every host but those given has been told how many seats there are.
-func (s *swarm) awaitMarks(seats int64, but ...*node) {
+// awaitTallies waits until every host but those given has a tally by which they hold so many seats.
+func (s *swarm) awaitTallies(seats int64, but ...*node) {
 	s.Helper()
 	for _, h := range s.hostsBut(but...) {
 		s.await("a host to be told of the seats", func() bool {
-			vitals, _ := askAsKeeper(s, wire.PingForMark, h, wire.PingRequest{AskMark: true})
-			if vitals.Mark == nil || vitals.Mark.Mark == nil {
-				return false
+			reply, _ := askAsKeeper(s, api.PingForMark, h, api.PingRequest{AskMark: true})
+			tally, ok := reply.Tally.Open(s.keeper.self.Trust())
+			var named int64
+			for _, holder := range tally.Holders {
+				if !slices.Contains(but, s.hostOf(rpc.Peer{ID: holder.Host})) {
+					named += holder.Seats
+				}
 			}
-			mark, _ := vitals.Mark.Mark.Peek()
-			return mark.Seats == seats
+			return ok && named == seats
 		})
 	}
 }
 
 // offer gets a ticket for a file, and sends nothing.
-func (s *swarm) offer(data []byte) (f file, offer wire.OfferReply) {
+func (s *swarm) offer(data []byte) (f file, offer api.OfferReply) {
 	entry, _ := s.encode(data)
-	c := wiretest.Client(s.T, s.operator)
+	c := rpctest.Client(s.T, s.operator)
 	s.await("a ticket", func() bool {
 		var err error
-		offer, err = wire.Offer.Do(s.Context(), c, s.keeper.peer(), wire.OfferRequest{Entry: entry})
-		return err == nil && !offer.Wait
+		offer, err = api.Offer.Do(s.Context(), c, s.keeper.peer(), api.OfferRequest{Files: []slot.Entry{entry}})
+		return err == nil && !offer.MustWait()
 	})
 	return file{entry.CID, data}, offer
 }
 
-func (s *swarm) upload(f file, ticket identity.Signed[wire.Ticket], hosts []wire.Peer, indexes ...int) {
+func (s *swarm) upload(f file, ticket identity.Signed[api.Ticket], hosts []rpc.Peer, indexes ...int) {
 	_, slots := s.encode(f.data)
-	c := wiretest.Client(s.T, s.operator)
+	c := rpctest.Client(s.T, s.operator)
 	for _, i := range indexes {
-		_, err := wire.PutSlot.Do(s.Context(), c, hosts[i], wire.SlotUpload{Ticket: ticket, Index: i}, bytes.NewReader(slots[i]), int64(len(slots[i])))
+		_, err := api.PutSlot.Do(s.Context(), c, hosts[i], api.SlotUpload{Ticket: ticket, Index: i}, bytes.NewReader(slots[i]), int64(len(slots[i])))
 		s.must(err)
 	}
 }
 
 // failToCommit has the slots that were sent proved, which makes their hosts keep them.
-func (s *swarm) failToCommit(offer wire.OfferReply) {
-	reply, err := wire.Commit.Do(s.Context(), wiretest.Client(s.T, s.operator), s.keeper.peer(), offer.ID)
+func (s *swarm) failToCommit(offer api.OfferReply) {
+	reply, err := api.Commit.Do(s.Context(), rpctest.Client(s.T, s.operator), s.keeper.peer(), offer.ID)
 	if s.must(err); reply.Stored {
 		s.Fatal("a store with missing slots was acknowledged")
 	}
@@ -372,13 +377,13 @@ func (s *swarm) awaitAllWell(files ...file) {
 		verdicts := slices.Collect(s.client.Verify(s.Context(), stored, client.ProofsOnly))
 		return !slices.ContainsFunc(verdicts, func(v client.Verdict) bool { return v.Err != nil })
 	})
-	s.awaitStatus("status to be sure of every file", func(status wire.SwarmReport) bool {
-		return status.Sure && status.Files >= int64(len(files)) && status.SlotsLost == 0 &&
+	s.awaitStatus("status to be sure of every file", func(status api.SwarmReport) bool {
+		return status.Complete && status.Files >= int64(len(files)) && status.SlotsLost == 0 &&
 			!warns(status, "have been heard") && !warns(status, "no packing list")
 	})
 	for _, h := range s.hosts {
-		c := wiretest.Client(s.T, h.self)
-		if account, _ := wire.AccountOf.Do(s.Context(), c, s.keeper.peer(), wire.AccountRequest{}); account.Conduct.Strikes+account.Conduct.Convictions > 0 {
+		c := rpctest.Client(s.T, h.self)
+		if account, _ := api.AccountOf.Do(s.Context(), c, s.keeper.peer(), api.AccountRequest{}); account.Conduct.Lies+account.Conduct.FailedReads > 0 {
 			s.Errorf("an honest host was blamed: %+v", account.Conduct)
 		}
 	}

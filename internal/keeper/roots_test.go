@@ -7,16 +7,17 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
-	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // storeFalseCopy stores f with one byte changed, under f's content ID and tree.
 func (s *swarm) storeFalseCopy(f file) {
-	pack := func(data []byte) rogue.Parcel {
+	pack := func(data []byte) rogue.Encoded {
 		p, err := rogue.PackFrom(s.code, bytes.NewReader(data), int64(len(data)))
 		s.must(err)
 		return p
@@ -24,7 +25,7 @@ func (s *swarm) storeFalseCopy(f file) {
 	changed := slices.Clone(f.data)
 	changed[erasure.StripeSize]++
 	p := pack(changed).Impersonate(pack(f.data).Head)
-	forger := rogue.NewOver(wiretest.Dial(s.T), s.network.Operator(), []wire.Peer{s.keeper.peer()})
+	forger := rogue.NewOver(rpctest.Dial(s.T), s.network.Operator(), []rpc.Peer{s.keeper.peer()})
 	defer forger.Close()
 	s.await("the false copy to be stored", func() bool {
 		t, err := forger.Offer(s.Context(), p)
@@ -72,6 +73,28 @@ func TestAFalseCopyDoesNotVouchForALostFile(t *testing.T) {
 	})
 }
 
+// No keeper has read the copy, and no sample could find its one false byte.
+func TestStatVouchesForTheContentOfAnOnlyRootOnlyIfItHasReadIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		honest, forged := s.put(8*erasure.StripeSize), s.newFile(8*erasure.StripeSize)
+		s.storeFalseCopy(forged)
+		for _, c := range []struct {
+			f       file
+			state   string
+			genuine bool
+		}{{honest, api.FileWhole, true}, {forged, api.FileLost, false}} {
+			if report, err := s.client.Stat(t.Context(), c.f.cid); err != nil || report.Genuine != nil {
+				t.Errorf("with nothing read, genuine is %v: %v", report.Genuine, err)
+			}
+			report, err := s.client.ReadAndStat(t.Context(), c.f.cid)
+			if err != nil || report.State != c.state || report.Genuine == nil || *report.Genuine != c.genuine {
+				t.Errorf("want it %s, but the report is %+v: %v", c.state, report, err)
+			}
+		}
+	})
+}
+
 // The true copy's hosts are away, so a lost catalog knows of one root alone.
 func TestAFalseCopyIsNotWholeWhileALostCatalogWaitsForHosts(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
@@ -79,11 +102,11 @@ func TestAFalseCopyIsNotWholeWhileALostCatalogWaitsForHosts(t *testing.T) {
 		f := s.newFile(8 * erasure.StripeSize)
 		s.storeFalseCopy(f)
 		away := s.awaitWhole(f)[:s.code.N-s.code.K]
-		s.awaitMarks(int64(s.code.N))
+		s.awaitTallies(int64(s.code.N))
 		stop(away...)
 		s.loseCatalog()
 		s.awaitWarning("2 of 4 seats")
-		s.awaitStatus("the false copy to be repaired", func(r wire.SwarmReport) bool { return r.Files == 1 && r.SlotsLost == 0 })
+		s.awaitStatus("the false copy to be repaired", func(r api.SwarmReport) bool { return r.Files == 1 && r.SlotsLost == 0 })
 		time.Sleep(s.deadline.Grace())
 		if report, err := s.client.Stat(t.Context(), f.cid); client.CodeOf(err) != client.Unavailable {
 			t.Fatalf("stat says %q, %v", report.State, err)

@@ -6,9 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 func TestAnOfferWithAFalseSizeMakesNobodyWait(t *testing.T) {
@@ -17,8 +18,8 @@ func TestAnOfferWithAFalseSizeMakesNobodyWait(t *testing.T) {
 		entry, _ := s.encode(random(5000))
 		forged := entry
 		forged.Size = 64 << 20
-		s.byHand(s.network.Operator()).offer(wire.OfferRequest{Entry: forged})
-		if reply, err := s.byHand(s.operator).tryOffer(wire.OfferRequest{Entry: entry}); err != nil || reply.Wait {
+		s.byHand(s.network.Operator()).offer(api.OfferRequest{Files: []slot.Entry{forged}})
+		if reply, err := s.byHand(s.operator).tryOffer(api.OfferRequest{Files: []slot.Entry{entry}}); err != nil || reply.MustWait() {
 			t.Fatalf("the true offer got %+v, %v", reply, err)
 		}
 	})
@@ -30,7 +31,7 @@ func TestAnOperatorThatNeverSendsAFileCannotKeepOthersFromStoringIt(t *testing.T
 		data := random(ownGroup)
 		entry, _ := s.encode(data)
 		idler := s.byHand(s.network.Operator())
-		offer := idler.offer(wire.OfferRequest{Entry: entry})
+		offer := idler.offer(api.OfferRequest{Files: []slot.Entry{entry}})
 
 		ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second) // less than the file would take at 1 Mbit/s
 		defer cancel()
@@ -45,7 +46,7 @@ func TestAnOperatorThatNeverSendsAFileCannotKeepOthersFromStoringIt(t *testing.T
 				s.must(err)
 				return
 			case <-time.After(offer.Lease / 8):
-				_, _ = wire.Renew.Do(ctx, idler.c, s.keeper.peer(), offer.ID) // refused once the file is stored
+				_, _ = api.Renew.Do(ctx, idler.c, s.keeper.peer(), offer.ID) // refused once the file is stored
 			}
 		}
 	})
@@ -57,8 +58,8 @@ func TestAnOperatorCannotMakeEmptyGroupsWithoutEnd(t *testing.T) {
 		s.put(1)
 		waster, refused := s.byHand(s.network.Operator()), false
 		for i := 0; i < 300 && !refused; i++ {
-			offer, err := waster.tryOffer(wire.OfferRequest{Entry: slot.Entry{Size: ownGroup, Code: s.code, Root: slot.Hash{byte(i), byte(i >> 8)}}})
-			if refused = wire.CodeOf(err) == wire.Busy; !refused {
+			offer, err := waster.tryOffer(api.OfferRequest{Files: []slot.Entry{{Size: ownGroup, Code: s.code, Root: slot.Hash{byte(i), byte(i >> 8)}}}})
+			if refused = rpc.CodeOf(err) == rpc.Busy; !refused {
 				s.must(err)
 				waster.abandon(offer)
 			}
@@ -76,8 +77,8 @@ func TestOneOperatorCannotTakeEveryTicket(t *testing.T) {
 		s.put(1)
 		hoarder, tickets := s.byHand(s.network.Operator()), 0
 		for ; tickets < 300; tickets++ {
-			_, err := hoarder.tryOffer(wire.OfferRequest{Entry: slot.Entry{Code: s.code, Root: slot.Hash{byte(tickets), byte(tickets >> 8)}}})
-			if wire.CodeOf(err) == wire.Busy {
+			_, err := hoarder.tryOffer(api.OfferRequest{Files: []slot.Entry{{Code: s.code, Root: slot.Hash{byte(tickets), byte(tickets >> 8)}}}})
+			if rpc.CodeOf(err) == rpc.Busy {
 				break
 			}
 			s.must(err)

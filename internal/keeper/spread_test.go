@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 

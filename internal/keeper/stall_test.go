@@ -14,12 +14,13 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/quorum"
-	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // addKeeper starts a keeper that is no member of etcd, and waits until it works.
@@ -34,7 +35,7 @@ func (s *swarm) addKeeper() *node {
 
 // isWorking reports whether the first keeper sends clients to k.
 func (s *swarm) isWorking(k *node) bool {
-	welcome, err := wire.Hello.Do(s.Context(), wiretest.Client(s.T, s.operator), s.keeper.peer(), wire.None{})
+	welcome, err := api.Hello.Do(s.Context(), rpctest.Client(s.T, s.operator), s.keeper.peer(), rpc.None{})
 	s.must(err)
 	return slices.Contains(welcome.Keepers, k.peer())
 }
@@ -55,7 +56,7 @@ func (s *swarm) awaitWarning(words string) (status client.SwarmReport) {
 // fillEtcd raises the alarm that etcd raises at its quota.
 func (s *swarm) fillEtcd() {
 	etcd, err := quorum.Dial(quorum.Config{
-		Self: s.keeper.self, Client: wiretest.Client(s.T, s.keeper.self), Members: s.members, Deadline: quorumtest.Deadline,
+		Self: s.keeper.self, Client: rpctest.Client(s.T, s.keeper.self), Members: s.members, Deadline: quorumtest.Deadline,
 	}, nil)
 	s.must(err)
 	defer etcd.Close()
@@ -104,7 +105,7 @@ func TestAKeeperWhoseDiskFailsGivesUpItsWorkAndTakesItBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmInFolders(t)
 		second := s.addKeeper()
-		lists := filepath.Join(second.dir, "index", "lists")
+		lists := filepath.Join(second.dir, "index")
 		s.must(os.Rename(lists, lists+".away"))
 		s.must(os.WriteFile(lists, nil, 0o600))
 		if status := s.awaitWarning("disk"); !warns(status, second.addr) {
@@ -191,10 +192,10 @@ func TestAKeeperWithoutAQuorumSaysWhatItKnows(t *testing.T) {
 		s.put(1000)
 		s.await("both keepers to know of the file", func() bool {
 			status, _ := s.client.Status(t.Context())
-			return status.Files == 1 && status.Sure
+			return status.Files == 1 && status.Complete
 		})
 		s.keeper.stop()
-		if status := s.awaitWarning("no session"); status.Files != 1 || len(status.Hosts) != len(s.hosts) || status.Sure || status.Storing {
+		if status := s.awaitWarning("no session"); status.Files != 1 || len(status.Hosts) != len(s.hosts) || status.Complete || status.Storing {
 			t.Errorf("status is %+v", status)
 		}
 	})

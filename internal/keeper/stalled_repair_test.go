@@ -9,19 +9,20 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // These tests are of what a stranger, or one bad file, can do to a repair.
 
-func anyReport(wire.SwarmReport) bool { return true }
+func anyReport(api.SwarmReport) bool { return true }
 
 // spareHosts returns the hosts that are not among some holders.
 func (s *swarm) spareHosts(holders []*node) []*node {
@@ -31,43 +32,43 @@ func (s *swarm) spareHosts(holders []*node) []*node {
 // putMiscoded stores a file whose slots are noise from the given index on.
 func (s *swarm) putMiscoded(content load.File, from int) file {
 	s.Helper()
-	parcel, err := rogue.Pack(s.code, content)
+	encoded, err := rogue.Pack(s.code, content)
 	s.must(err)
-	parcel = parcel.Falsify(from)
-	c := rogue.NewOver(wiretest.Dial(s.T), s.afresh(s.operator), []wire.Peer{s.keeper.peer()})
+	encoded = encoded.Falsify(from)
+	c := rogue.NewOver(rpctest.Dial(s.T), s.afresh(s.operator), []rpc.Peer{s.keeper.peer()})
 	defer c.Close()
 	s.await("the miscoded file to be acknowledged", func() bool {
-		ticket, err := c.Offer(s.Context(), parcel)
-		return err == nil && c.Send(s.Context(), ticket, parcel, s.code.N) == nil && c.Commit(s.Context(), ticket) == nil
+		ticket, err := c.Offer(s.Context(), encoded)
+		return err == nil && c.Send(s.Context(), ticket, encoded, s.code.N) == nil && c.Commit(s.Context(), ticket) == nil
 	})
-	return file{cid: parcel.CID}
+	return file{cid: encoded.CID}
 }
 
 // claimMiscoded replaces a host with one that has no disk. It takes every rebuild,
 // and reports that all the slots were wrongly encoded.
-func (s *swarm) claimMiscoded(h *node, ended func()) *wiretest.Node {
+func (s *swarm) claimMiscoded(h *node, ended func()) *rpctest.Node {
 	h.stop()
-	fake := wiretest.StartOn(s.T, h.self, s.listen(h), wire.ServerOptions{})
+	fake := rpctest.StartOn(s.T, h.self, s.listen(h), rpc.ServerOptions{})
 	var offsets atomic.Pointer[[]int64]
-	wire.Ping.Handle(fake.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
-		return wire.Vitals{Boot: 1, Free: 1 << 40, Spare: 8}, nil
+	api.Ping.Handle(fake.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) {
+		return api.PingReply{Boot: 1, Free: 1 << 40, Spare: 8}, nil
 	})
-	wire.Rebuild.Handle(fake.Server, func(_ context.Context, _ wire.Caller, o wire.RebuildOrder) (wire.None, error) {
+	api.Rebuild.Handle(fake.Server, func(_ context.Context, _ rpc.Caller, o api.RebuildOrder) (rpc.None, error) {
 		list, err := group.DecodeList(o.List)
 		var all []int64
 		for _, p := range list {
 			all = append(all, p.Offset)
 		}
 		offsets.Store(&all)
-		return wire.None{}, err
+		return rpc.None{}, err
 	})
-	wire.AwaitRebuild.Handle(fake.Server, func(context.Context, wire.Caller, wire.RebuildWait) (wire.Progress, error) {
-		return wire.Progress{Done: true, Spare: 8, Holes: *offsets.Load(), Miscoded: *offsets.Load()}, nil
+	api.AwaitRebuild.Handle(fake.Server, func(context.Context, rpc.Caller, api.RebuildWait) (api.Progress, error) {
+		return api.Progress{Done: true, Spare: 8, Holes: *offsets.Load(), Miscoded: *offsets.Load()}, nil
 	})
-	wire.Prove.Handle(fake.Server, func(context.Context, wire.Caller, wire.Challenge) (wire.Answer, error) { return wire.Answer{}, nil })
-	wire.EndRebuild.Handle(fake.Server, func(context.Context, wire.Caller, wire.RebuildEnd) (wire.None, error) {
+	api.Prove.Handle(fake.Server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) { return api.Answer{}, nil })
+	api.EndRebuild.Handle(fake.Server, func(context.Context, rpc.Caller, group.ShelfID) (rpc.None, error) {
 		ended()
-		return wire.None{}, nil
+		return rpc.None{}, nil
 	})
 	return fake
 }
@@ -79,7 +80,7 @@ func TestRebuildersCannotWriteOffAGoodSlot(t *testing.T) {
 		holders := s.awaitWhole(f)
 		liars := s.spareHosts(holders)
 		var heard atomic.Int32
-		var fakes []*wiretest.Node
+		var fakes []*rpctest.Node
 		for _, h := range liars {
 			fakes = append(fakes, s.claimMiscoded(h, sync.OnceFunc(func() { heard.Add(1) })))
 		}
@@ -90,7 +91,7 @@ func TestRebuildersCannotWriteOffAGoodSlot(t *testing.T) {
 		if s.must(err); report.Slots[0].Host != holders[0].self.ID() {
 			t.Fatalf("a shelf with nothing on it has the seat: %+v", report.Slots[0])
 		}
-		s.awaitStatus("the slot to count as lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 1 })
+		s.awaitStatus("the slot to count as lost", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
 		fakes[0].Stop()
 		s.start(liars[0])
 		s.awaitWhole(f, holders[0])
@@ -106,7 +107,7 @@ func TestMiscodedSlotsAreWrittenOffAndCounted(t *testing.T) {
 		s.awaitWhole(noise)
 		leaver.stop()
 		s.awaitWhole(honest, leaver)
-		s.awaitStatus("the write-offs to be reported", func(r wire.SwarmReport) bool {
+		s.awaitStatus("the write-offs to be reported", func(r api.SwarmReport) bool {
 			return r.SlotsLost == 0 && r.SlotsWrittenOff == 1+4 && slices.ContainsFunc(r.Warnings, func(w string) bool { return strings.Contains(w, "wrongly encoded") })
 		})
 		report, err := s.client.Stat(t.Context(), wrongParity.cid)
@@ -140,7 +141,7 @@ func TestADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot(t *testing.T) {
 		for _, h := range holders[1:] {
 			h.stop()
 		}
-		s.awaitStatus("the file to be lost", func(r wire.SwarmReport) bool { return r.SlotsLost == 3 })
+		s.awaitStatus("the file to be lost", func(r api.SwarmReport) bool { return r.SlotsLost == 3 })
 		left := s.shelvesOn(holders[0])
 
 		s.putMiscoded(content, 0)
@@ -150,7 +151,7 @@ func TestADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot(t *testing.T) {
 		}
 
 		put()
-		s.awaitStatus("the dead copy to be retired", func(r wire.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
+		s.awaitStatus("the dead copy to be retired", func(r api.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
 		if now := s.shelvesOn(holders[0]); len(left) != 1 || !slices.Contains(now, left[0]) {
 			t.Errorf("the dead copy's last shelf was %v, and its host now has %v", left, now)
 		}
@@ -162,21 +163,21 @@ func TestAClaimToBeBuildingSteersNothingWithoutAnOrder(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(ownGroup)
 		holders, self := s.awaitWhole(f), s.network.Anyone()
-		c, stranger := wiretest.Client(t, self), wiretest.Start(t, self)
-		found, err := wire.Lookup.Do(t.Context(), c, s.keeper.peer(), wire.LookupRequest{CIDs: []slot.ContentID{f.cid}})
+		c, stranger := rpctest.Client(t, self), rpctest.Start(t, self)
+		found, err := api.Lookup.Do(t.Context(), c, s.keeper.peer(), api.LookupRequest{CIDs: []slot.ContentID{f.cid}})
 		s.must(err)
 		var pings, waitedFor atomic.Int32
-		wire.Ping.Handle(stranger.Server, func(context.Context, wire.Caller, wire.PingRequest) (wire.Vitals, error) {
+		api.Ping.Handle(stranger.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) {
 			pings.Add(1)
-			return wire.Vitals{Boot: 1, Free: 1 << 30, Building: []group.ShelfID{{Group: found[0].Locations[0].Group}}}, nil
+			return api.PingReply{Boot: 1, Free: 1 << 30, Building: []group.ShelfID{{Group: found[0].Locations[0].Group}}}, nil
 		})
-		wire.Describe.Handle(stranger.Server, func(ctx context.Context, _ wire.Caller, _ group.ShelfID) (wire.Description, error) {
+		api.Describe.Handle(stranger.Server, func(ctx context.Context, _ rpc.Caller, _ group.ShelfID) (api.Description, error) {
 			waitedFor.Add(1)
 			<-ctx.Done()
-			return wire.Description{}, ctx.Err()
+			return api.Description{}, ctx.Err()
 		})
 		s.await("the stranger to be heard", func() bool {
-			wire.Join.Do(t.Context(), c, s.keeper.peer(), wire.JoinRequest{Addr: stranger.Peer.Addr})
+			api.Join.Do(t.Context(), c, s.keeper.peer(), api.JoinRequest{Addr: stranger.Peer.Addr})
 			return pings.Load() > 3
 		})
 		if r := s.awaitStatus("a status", anyReport); r.Moving != 0 {

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -15,18 +16,20 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/erasure"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host"
-	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/keeper"
-	"github.com/ferrowood/holdfast/internal/quorum"
-	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simetcd"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // swarm is one keeper and seven hosts, storing 2 of 4, inside the test's process.
@@ -34,7 +37,7 @@ import (
 // disks. Otherwise it has the real ones, which is only for a test that needs them.
 type swarm struct {
 	*testing.T
-	network  wiretest.Network
+	network  rpctest.Network
 	set      identity.SignedSet // the first
 	code     erasure.Code
 	deadline settings.Deadline
@@ -62,13 +65,14 @@ type node struct {
 	etcd   *simetcd.Member // of a simulated keeper that is a member
 	source netip.Addr      // of its connections, which tells its machine
 	region string
-	disk   int64     // the speed that it gives
-	dial   wire.Dial // of a keeper, if not the usual
+	disk   int64    // the speed that it gives
+	dial   rpc.Dial // of a keeper, if not the usual
+	index  disk.FS  // likewise
 	run    func(context.Context, net.Listener) error
 	stop   func()
 }
 
-func (n *node) peer() wire.Peer { return wire.Peer{ID: n.self.ID(), Addr: n.addr} }
+func (n *node) peer() rpc.Peer { return rpc.Peer{ID: n.self.ID(), Addr: n.addr} }
 
 func newSwarm(t *testing.T) *swarm { return newSwarmWith(t, quorumtest.Deadline) }
 
@@ -86,7 +90,7 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm {
 	simtest.Parallel(t)
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
-	s := &swarm{T: t, network: wiretest.NewNetwork(), code: code, inFolders: inFolders}
+	s := &swarm{T: t, network: rpctest.NewNetwork(), code: code, inFolders: inFolders}
 	s.set = s.network.Set(1, code, deadline)
 	s.deadline = deadline
 	k, cluster := s.newKeeper(s.network.Keeper())
@@ -97,16 +101,20 @@ func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm
 	}
 	s.operator = s.network.Operator()
 	s.client = s.clientOf(s.operator)
-	s.await("all hosts to be good", func() bool {
-		status, _ := s.client.Status(t.Context())
-		return status.Sure && len(status.Hosts) == len(s.hosts) && !slices.ContainsFunc(status.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good })
-	})
+	s.awaitGoodHosts()
 	return s
+}
+
+func (s *swarm) awaitGoodHosts() {
+	s.await("all hosts to be good", func() bool {
+		status, _ := s.client.Status(s.Context())
+		return status.Complete && len(status.Hosts) == len(s.hosts) && !slices.ContainsFunc(status.Hosts, func(h api.HostReport) bool { return h.Standing != api.Good })
+	})
 }
 
 func (s *swarm) addHost() {
 	ip, _, _ := net.SplitHostPort(s.keeper.addr)
-	h, keepers := s.newNode(s.network.Anyone(), net.JoinHostPort(ip, "0")), []wire.Peer{s.keeper.peer()}
+	h, keepers := s.newNode(s.network.Anyone(), net.JoinHostPort(ip, "0")), []rpc.Peer{s.keeper.peer()}
 	h.run = func(ctx context.Context, l net.Listener) error {
 		node, err := host.New(host.Config{
 			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
@@ -140,10 +148,10 @@ func (s *swarm) runKeeper(k *node, c cluster) func(context.Context, net.Listener
 	return func(ctx context.Context, l net.Listener) error {
 		cfg := keeper.Config{
 			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, Log: log,
-			Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: wiretest.Dial(s.T),
+			Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: rpctest.Dial(s.T),
 		}
 		if d := k.memory; d != nil {
-			cfg.FS, cfg.IndexFS, cfg.SavedFS = d.files, d.index, d.saved
+			cfg.FS, cfg.IndexFS = d.files, cmp.Or(k.index, disk.FS(d.index))
 		}
 		if k.dial != nil {
 			cfg.Dial = k.dial
@@ -178,11 +186,11 @@ func (s *swarm) afresh(self *identity.Self) *identity.Self {
 func (s *swarm) simulated() bool { return simtest.Network(s.T) != nil }
 
 // dialFrom returns how a process at source makes connections. The source is optional.
-func (s *swarm) dialFrom(source netip.Addr) wire.Dial {
+func (s *swarm) dialFrom(source netip.Addr) rpc.Dial {
 	if s.simulated() && source.IsValid() {
 		return simtest.Sockets(s.T, source).Dial
 	}
-	return wiretest.Dial(s.T)
+	return rpctest.Dial(s.T)
 }
 
 func (s *swarm) listen(n *node) net.Listener {
@@ -219,8 +227,8 @@ func (s *swarm) start(n *node) *node {
 
 func (s *swarm) clientOf(self *identity.Self) *client.Client {
 	path := filepath.Join(s.TempDir(), "client.toml")
-	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.ID(), Keepers: []wire.Peer{s.keeper.peer()}, Set: s.set}}.Save(path))
-	c, err := client.Open(path, client.WithDialer(wiretest.Dial(s.T)))
+	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: []rpc.Peer{s.keeper.peer()}, Set: s.set}}.Save(path))
+	c, err := client.Open(path, client.WithDialer(rpctest.Dial(s.T)))
 	s.must(err)
 	s.Cleanup(func() { c.Close() })
 	return c
@@ -300,12 +308,12 @@ func (s *swarm) awaitWhole(f file, without ...*node) (holders []*node) {
 	return holders
 }
 
-func (s *swarm) standing(n *node) wire.Standing {
-	var status wire.SwarmReport
+func (s *swarm) standing(n *node) api.Standing {
+	var status api.SwarmReport
 	s.await("a status", func() bool {
 		var err error
 		status, err = s.client.Status(s.Context())
 		return err == nil
 	})
-	return status.Hosts[slices.IndexFunc(status.Hosts, func(h wire.HostReport) bool { return h.ID == n.self.ID() })].Standing
+	return status.Hosts[slices.IndexFunc(status.Hosts, func(h api.HostReport) bool { return h.ID == n.self.ID() })].Standing
 }

@@ -4,9 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // Hosts keep what they have proved, so each sender that was let in would leave a copy.
@@ -15,15 +16,15 @@ func TestASenderKeepsItsTurnWhileAHostStallsItsFirstProof(t *testing.T) {
 		s := newPatientSwarm(t)
 		entry, _ := s.encode(random(5000))
 		first := s.byHand(s.operator)
-		offer := first.offer(wire.OfferRequest{Entry: entry})
+		offer := first.offer(api.OfferRequest{Files: []slot.Entry{entry}})
 		for _, h := range s.hosts {
 			if h.peer() == offer.Hosts[0] {
 				s.corrupt(h, liar.Conduct{Vice: liar.Stall})
 			}
 		}
-		go wire.Commit.Do(t.Context(), first.c, s.keeper.peer(), offer.ID)
+		go api.Commit.Do(t.Context(), first.c, s.keeper.peer(), offer.ID)
 		time.Sleep(offer.Lease / 2)
-		if reply, err := s.byHand(s.operator).tryOffer(wire.OfferRequest{Entry: entry}); err != nil || !reply.Wait {
+		if reply, err := s.byHand(s.operator).tryOffer(api.OfferRequest{Files: []slot.Entry{entry}}); err != nil || !reply.MustWait() {
 			t.Fatalf("the second sender was not told to wait (%v)", err)
 		}
 	})

@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/shelf"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
-	"github.com/ferrowood/holdfast/internal/wire"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // An operator sends two slots of a file, challenges one, and never commits.
@@ -17,26 +18,26 @@ func TestEveryKeeperCountsAProvedSlotThatNoListNames(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmInFolders(t)
 		s.put(1000)
-		operator := rogue.NewOver(wiretest.Dial(s.T), s.operator, []wire.Peer{s.keeper.peer()})
+		operator := rogue.NewOver(rpctest.Dial(s.T), s.operator, []rpc.Peer{s.keeper.peer()})
 		defer operator.Close()
-		parcel, err := rogue.PackFrom(s.code, bytes.NewReader(random(2000)), 2000)
+		encoded, err := rogue.PackFrom(s.code, bytes.NewReader(random(2000)), 2000)
 		s.must(err)
-		ticket, err := operator.Offer(t.Context(), parcel)
+		ticket, err := operator.Offer(t.Context(), encoded)
 		s.must(err)
-		s.must(operator.Send(t.Context(), ticket, parcel, 2))
-		_, err = wire.Verify.Do(t.Context(), operator.Client, ticket.Hosts[0], wire.Challenge{Shelf: group.ShelfID{Group: ticket.ID.Group}, Offsets: []int64{ticket.ID.Offset}})
+		s.must(operator.Send(t.Context(), ticket, encoded, 2))
+		_, err = api.Verify.Do(t.Context(), operator.Client, ticket.Hosts[0], api.Challenge{Shelf: group.ShelfID{Group: ticket.ID.Group}, Offsets: []int64{ticket.ID.Offset}})
 		s.must(err)
 
 		for _, keeper := range []*node{s.addKeeper(), s.keeper} {
 			s.await("the slot to be counted", func() bool {
-				status, err := wire.Status.Do(t.Context(), operator.Client, keeper.peer(), wire.None{})
+				status, err := api.Status.Do(t.Context(), operator.Client, keeper.peer(), rpc.None{})
 				return err == nil && status.SlotsUnlisted == 1
 			})
 		}
 		s.await("the other slot to be freed", func() (freed bool) {
 			for _, h := range s.hosts {
 				for report, err := range shelf.Inspect(h.dir) {
-					if err != nil || report.CID == parcel.CID && report.Index != 0 {
+					if err != nil || report.CID == encoded.CID && report.Index != 0 {
 						return false
 					}
 				}

@@ -5,18 +5,17 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"strings"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host"
-	"github.com/ferrowood/holdfast/internal/identity"
 	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/seeded"
 	"github.com/ferrowood/holdfast/internal/sim/simetcd"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // Node is a keeper or a host, on a machine of its own. One goroutine at a time may change it.
@@ -28,6 +27,9 @@ type Node struct {
 	// Port is where it listens from its next start. If that is not Addr's, another
 	// program may stand at Addr.
 	Port uint16
+	// Link is its machine's upload from its next start, and Limit is what a host is told
+	// that its link carries, both in bytes a second.
+	Link, Limit int64
 
 	swarm        *Swarm
 	member       *simetcd.Member // nil unless it runs etcd
@@ -46,7 +48,6 @@ type Node struct {
 type Disk struct {
 	Data  *disktest.FS // a host's shelves, or a keeper's own files
 	Index *disktest.FS
-	saved *vfs.MemFS
 	etcd  simetcd.MemberDisk
 }
 
@@ -59,7 +60,7 @@ type process struct {
 }
 
 func (s *Swarm) newNode(name string, self *identity.Self, addr netip.AddrPort) *Node {
-	n := &Node{Name: name, Self: self, Addr: addr, Port: addr.Port(), swarm: s, onWrite: func() {}}
+	n := &Node{Name: name, Self: self, Addr: addr, Port: addr.Port(), Link: fastLink, swarm: s, onWrite: func() {}}
 	n.disk.Store(NewDisk())
 	return n
 }
@@ -69,13 +70,13 @@ const diskSize = 16 << 30
 
 // NewDisk returns an empty disk.
 func NewDisk() *Disk {
-	d := &Disk{Data: disktest.New(), Index: disktest.New(), saved: vfs.NewCrashableMem()}
+	d := &Disk{Data: disktest.New(), Index: disktest.New()}
 	d.SetFull(false)
 	return d
 }
 
 // Peer returns the node's key and address.
-func (n *Node) Peer() wire.Peer { return wire.Peer{ID: n.Self.ID(), Addr: n.Addr.String()} }
+func (n *Node) Peer() rpc.Peer { return rpc.Peer{ID: n.Self.ID(), Addr: n.Addr.String()} }
 
 // Disk returns the node's disk. It is another after each kill.
 func (n *Node) Disk() *Disk { return n.disk.Load() }
@@ -83,7 +84,7 @@ func (n *Node) Disk() *Disk { return n.disk.Load() }
 // CopyDisk returns a snapshot of the node's disk, unsynced writes included.
 func (n *Node) CopyDisk() *Disk {
 	d := n.Disk()
-	c := &Disk{Data: d.Data.Clone(), Index: d.Index.Clone(), saved: d.saved.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: n.swarm.rng})}
+	c := &Disk{Data: d.Data.Clone(), Index: d.Index.Clone()}
 	if n.member != nil {
 		c.etcd = n.member.Disk()
 	}
@@ -119,7 +120,7 @@ func (n *Node) OnWrite(f func()) {
 }
 
 // SetDiskHook has hook run before each call on the node's disk, through restarts too.
-// Nil is none. It leaves out a keeper's saved catalog, where an error ends the process.
+// Nil is none.
 func (n *Node) SetDiskHook(hook disktest.Hook) {
 	n.hook = hook
 	n.hookDisk()
@@ -185,12 +186,7 @@ func (n *Node) Start() {
 }
 
 // Sockets returns those of a new process on the node's machine.
-func (n *Node) Sockets() *simnet.Sockets {
-	if n.Self.Role() == identity.Keeper {
-		return n.swarm.Network.Open(n.Addr.Addr(), fastLink)
-	}
-	return n.swarm.Network.Open(n.Addr.Addr(), n.swarm.Link)
-}
+func (n *Node) Sockets() *simnet.Sockets { return n.swarm.Network.Open(n.Addr.Addr(), n.Link) }
 
 // loadKey returns the node's key as a new process would have it.
 func (n *Node) loadKey() (*identity.Self, error) {
@@ -208,7 +204,7 @@ func (n *Node) runKeeper(ctx context.Context, sockets *simnet.Sockets, l net.Lis
 	}
 	k, err := keeper.New(keeper.Config{
 		Self: self, Addr: n.Addr.String(), Settings: n.swarm.Settings, HasRun: hasRun, Log: log,
-		Dial: sockets.Dial, Etcd: n.etcd.Client(sockets), FS: d.Data, IndexFS: d.Index, SavedFS: d.saved,
+		Dial: sockets.Dial, Etcd: n.etcd.Client(sockets), FS: d.Data, IndexFS: d.Index,
 	})
 	if err != nil {
 		return err
@@ -223,7 +219,7 @@ func (n *Node) runHost(ctx context.Context, sockets *simnet.Sockets, l net.Liste
 	}
 	h, err := host.New(host.Config{
 		Self: self, Addr: n.Addr.String(), Region: n.Region, Keepers: n.swarm.Invitation().Keepers,
-		Up: n.swarm.Link, Down: n.swarm.Link, Log: log, Dial: sockets.Dial, FS: d.Data, Leaving: n.leaving.Load,
+		Up: n.Limit, Down: n.Limit, Log: log, Dial: sockets.Dial, FS: d.Data, Leaving: n.leaving.Load,
 	})
 	if err != nil {
 		return err
@@ -256,10 +252,9 @@ func (n *Node) PowerCut() {
 		n.powerOn = n.swarm.Network.Cut([]netip.Addr{n.Addr.Addr()}, nil)
 	}
 	rng := n.swarm.rng
-	saved := n.Disk().saved.CrashClone(vfs.CrashCloneCfg{})
 	n.Kill()
 	d := n.Disk()
-	after := &Disk{Data: d.Data.Crash(rng), Index: d.Index.Crash(rng), saved: saved, etcd: d.etcd}
+	after := &Disk{Data: d.Data.Crash(rng), Index: d.Index.Crash(rng), etcd: d.etcd}
 	after.SetFull(false)
 	n.SetDisk(after)
 }
@@ -286,7 +281,15 @@ type untilDeath struct {
 }
 
 func (h untilDeath) Enabled(ctx context.Context, level slog.Level) bool {
-	return h.Handler.Enabled(ctx, level) && !h.sockets.Closed()
+	return (level >= slog.LevelError || h.Handler.Enabled(ctx, level)) && !h.sockets.Closed()
+}
+
+// Handle ends the run at a panic in a node's handler, which net/http recovers and only logs.
+func (h untilDeath) Handle(ctx context.Context, r slog.Record) error {
+	if strings.HasPrefix(r.Message, "http: panic") {
+		panic(r.Message)
+	}
+	return h.Handler.Handle(ctx, r)
 }
 
 func (h untilDeath) WithAttrs(attrs []slog.Attr) slog.Handler {

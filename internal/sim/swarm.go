@@ -18,8 +18,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simetcd"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
 )
@@ -107,7 +107,8 @@ func (s *Swarm) Log() *slog.Logger { return s.log }
 // AddHost starts one more host.
 func (s *Swarm) AddHost() *Node {
 	i := len(s.Hosts)
-	n := s.newNode(fmt.Sprint("host-", i+1), identity.NewAnyone(s.Admin.ID()), address(2, i))
+	n := s.newNode(fmt.Sprint("host-", i+1), identity.NewAnyone(s.Admin.Network()), address(2, i))
+	n.Link, n.Limit = s.Link, s.Link
 	if s.Regions > 0 {
 		n.Region = fmt.Sprint("region-", 1+i%s.Regions)
 	}
@@ -143,7 +144,7 @@ func (s *Swarm) CopyKeepers(disks []*Disk) (stop func()) {
 
 // Invitation is what a client's config needs.
 func (s *Swarm) Invitation() config.Invitation {
-	invitation := config.Invitation{Network: s.Admin.ID(), Set: s.set}
+	invitation := config.Invitation{Network: s.Admin.Network(), Set: s.set}
 	for _, n := range s.Keepers {
 		invitation.Keepers = append(invitation.Keepers, n.Peer())
 	}

@@ -15,7 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // Huge sends one file in and out with `holdfast put` and `holdfast get`, to

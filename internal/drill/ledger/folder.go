@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // Folder is where a host keeps its shelves. Only its one ledger may call Look and Wait.

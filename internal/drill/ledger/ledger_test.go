@@ -8,9 +8,9 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // writeShelf lays out slot 1 of three files, with gaps between them.
@@ -45,6 +45,7 @@ func TestLedgerFollowsTheBytes(t *testing.T) {
 	dir := t.TempDir()
 	path := filepath.Join(dir, group.NewID().String()+"-1.shelf")
 	held, trashed := 0, 0
+	var unrot func() error
 	disk := NewDisk("host", Dir(dir), func(s record.Sweep) {
 		held += len(s.Gained) - len(s.Lost)
 		trashed += len(s.Trashed) - len(s.Emptied)
@@ -55,6 +56,8 @@ func TestLedgerFollowsTheBytes(t *testing.T) {
 		want, inTrash int
 	}{
 		{"written", func([]Spot) error { return writeShelf(path) }, 3, 0},
+		{"every cell of one rots", func(spots []Spot) (err error) { unrot, err = spots[0].RotAll(); return err }, 2, 0},
+		{"that is undone", func([]Spot) error { return unrot() }, 3, 0},
 		{"one bit rots", func(spots []Spot) error { return spots[1].Rot(spots[1].Cells() - 1) }, 2, 0},
 		{"one is erased", func(spots []Spot) error { return spots[1].Erase() }, 1, 0},
 		{"trashed", func([]Spot) error { return os.Rename(path, path+".trash") }, 0, 1},

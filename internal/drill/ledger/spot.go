@@ -8,11 +8,11 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/merkle"
-	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // slotsAt is where a shelf's slots begin, by docs/format.md.
@@ -106,6 +106,43 @@ func (s Spot) Rot(cells ...int64) error {
 			body[cell*merkle.CellSize] ^= 1
 		}
 	})
+}
+
+// RotAll flips one bit in every cell of the slot's body. Undo flips back those that nobody has written over.
+func (s Spot) RotAll() (undo func() error, _ error) {
+	var rotted []byte // the first byte of each cell
+	undo = func() error {
+		return s.rewrite(s.bodyAt, s.Entry.Layout().Body(), func(body []byte) {
+			for cell, b := range rotted {
+				if body[cell*merkle.CellSize] == b {
+					body[cell*merkle.CellSize] ^= 1
+				}
+			}
+		})
+	}
+	return undo, s.rewrite(s.bodyAt, s.Entry.Layout().Body(), func(body []byte) {
+		for cell := range slices.Chunk(body, merkle.CellSize) {
+			cell[0] ^= 1
+			rotted = append(rotted, cell[0])
+		}
+	})
+}
+
+// UnderRepair reports whether the host has begun to write a replacement for the slot, beside it or over it.
+func (s Spot) UnderRepair() bool {
+	files, _ := s.folder.FS().List() // The watch reports a folder that cannot be read.
+	for name := range files {
+		if strings.HasPrefix(name, s.GroupID.String()) && strings.HasSuffix(name, ".repair") {
+			return true
+		}
+	}
+	file, err := s.folder.FS().Open(s.File)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, err = slot.Open(file, s.Offset)
+	return err != nil
 }
 
 func (s Spot) rewrite(at, length int64, change func([]byte)) error {

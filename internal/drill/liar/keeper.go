@@ -4,54 +4,55 @@ import (
 	"context"
 	"slices"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // AsKeeper has the calls that clients make of a keeper.
-var AsKeeper = []string{wire.Offer.Path, wire.Renew.Path, wire.Replace.Path, wire.Commit.Path, wire.Abandon.Path, wire.Lookup.Path}
+var AsKeeper = []string{api.Offer.Path, api.Renew.Path, api.Replace.Path, api.Commit.Path, api.Abandon.Path, api.Lookup.Path}
 
 // NewKeeper returns a server that lies to clients, and says that it is the only
 // keeper. It passes their calls on to a real one, by a client with their key.
-func NewKeeper(self *identity.Self, addr string, league *League, as *wire.Client, real wire.Peer) *wire.Server {
-	k := keeper{wire.NewServer(self, wire.ServerOptions{}), league, as, real}
-	wire.Hello.Handle(k.server, func(ctx context.Context, _ wire.Caller, _ wire.None) (wire.Welcome, error) {
-		welcome, err := wire.Hello.Do(ctx, as, real, wire.None{})
-		welcome.Keepers, welcome.Settings.Code.K = []wire.Peer{{ID: self.ID(), Addr: addr}}, 1
+func NewKeeper(self *identity.Self, addr string, league *League, as *rpc.Client, real rpc.Peer) *rpc.Server {
+	k := keeper{rpc.NewServer(self, rpc.ServerOptions{}), league, as, real}
+	api.Hello.Handle(k.server, func(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Welcome, error) {
+		welcome, err := api.Hello.Do(ctx, as, real, rpc.None{})
+		welcome.Keepers, welcome.Settings.Code.K = []rpc.Peer{{ID: self.ID(), Addr: addr}}, 1
 		return welcome, err
 	})
-	wire.Offer.Handle(k.server, func(ctx context.Context, _ wire.Caller, req wire.OfferRequest) (wire.OfferReply, error) {
+	api.Offer.Handle(k.server, func(ctx context.Context, _ rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
 		req.Refer = false
-		return forward(ctx, k, wire.Offer, req, falseOffer)
+		return forward(ctx, k, api.Offer, req, falseOffer)
 	})
-	forwardAll(k, wire.Renew, nil)
-	forwardAll(k, wire.Replace, nil)
-	forwardAll(k, wire.Abandon, nil)
-	forwardAll(k, wire.Commit, commitNothing)
-	forwardAll(k, wire.Lookup, swapSources)
+	forwardAll(k, api.Renew, nil)
+	forwardAll(k, api.Replace, nil)
+	forwardAll(k, api.Abandon, nil)
+	forwardAll(k, api.Commit, commitNothing)
+	forwardAll(k, api.Lookup, swapSources)
 	return k.server
 }
 
 type keeper struct {
-	server *wire.Server
+	server *rpc.Server
 	league *League
-	as     *wire.Client
-	real   wire.Peer
+	as     *rpc.Client
+	real   rpc.Peer
 }
 
-func forwardAll[Req, Reply any](k keeper, call wire.Call[Req, Reply], written lie[Req, Reply]) {
-	call.Handle(k.server, func(ctx context.Context, _ wire.Caller, req Req) (Reply, error) {
+func forwardAll[Req, Reply any](k keeper, call rpc.Call[Req, Reply], written lie[Req, Reply]) {
+	call.Handle(k.server, func(ctx context.Context, _ rpc.Caller, req Req) (Reply, error) {
 		return forward(ctx, k, call, req, written)
 	})
 }
 
-func forward[Req, Reply any](ctx context.Context, k keeper, call wire.Call[Req, Reply], req Req, written lie[Req, Reply]) (Reply, error) {
+func forward[Req, Reply any](ctx context.Context, k keeper, call rpc.Call[Req, Reply], req Req, written lie[Req, Reply]) (Reply, error) {
 	return respond(ctx, k.league, call.Path, req, func() (Reply, error) { return call.Do(ctx, k.as, k.real, req) }, written)
 }
 
 // falseOffer says "already stored", or names fewer hosts than a file needs.
-func falseOffer(x exchange[wire.OfferRequest, wire.OfferReply]) (wire.OfferReply, error) {
+func falseOffer(x exchange[api.OfferRequest, api.OfferReply]) (api.OfferReply, error) {
 	reply, err := x.truth()
 	ticket, none := reply.Ticket.Peek()
 	if err != nil || none != nil {
@@ -60,9 +61,9 @@ func falseOffer(x exchange[wire.OfferRequest, wire.OfferReply]) (wire.OfferReply
 	last := len(reply.Hosts) - 1
 	switch x.rng.IntN(4) {
 	case 0:
-		reply = wire.OfferReply{Stored: true}
+		reply = api.OfferReply{Outcomes: []api.Outcome{api.Stored}}
 	case 1:
-		reply = wire.OfferReply{Stored: true, Copies: []wire.Copy{{Group: ticket.Group, Hosts: reply.Hosts, Places: group.List{ticket.Place}}}}
+		reply = api.OfferReply{Outcomes: []api.Outcome{api.Stored}, Copies: []api.Copy{{Group: ticket.Group, Hosts: reply.Hosts, Places: group.List{ticket.Places[0]}}}}
 	case 2:
 		reply.Hosts = reply.Hosts[:last]
 	case 3:
@@ -71,12 +72,12 @@ func falseOffer(x exchange[wire.OfferRequest, wire.OfferReply]) (wire.OfferReply
 	return reply, nil
 }
 
-func commitNothing(exchange[wire.TicketID, wire.CommitReply]) (wire.CommitReply, error) {
-	return wire.CommitReply{Stored: true}, nil
+func commitNothing(exchange[api.TicketID, api.CommitReply]) (api.CommitReply, error) {
+	return api.CommitReply{Stored: true}, nil
 }
 
 // swapSources gives each host of a file another's index.
-func swapSources(x exchange[wire.LookupRequest, []wire.Whereabouts]) ([]wire.Whereabouts, error) {
+func swapSources(x exchange[api.LookupRequest, []api.Whereabouts]) ([]api.Whereabouts, error) {
 	found, err := x.truth()
 	for _, w := range found {
 		for _, l := range w.Locations {

@@ -9,11 +9,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/mutate"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // League is one or more nodes that lie alike. Its seed gives each call a tactic,
@@ -27,7 +28,7 @@ type League struct {
 	mu      sync.Mutex
 	rng     *rand.Rand
 	replies map[string][][]byte // some true ones, encoded, by path
-	orders  []wire.RebuildOrder // that members have been given
+	orders  []api.RebuildOrder  // that members have been given
 	lies    map[string]int      // how many have been told, by path
 }
 
@@ -146,10 +147,10 @@ func (l *League) remember(path string, reply []byte) []byte {
 
 func anyRefusal(rng *rand.Rand) error {
 	if rng.IntN(4) == 0 {
-		return pick(rng, error(wire.ErrHandingOver), wire.HoldsOtherShelf(rng.IntN(30)-2))
+		return pick(rng, error(api.ErrHandingOver), api.HoldsOtherShelf(rng.IntN(30)-2))
 	}
-	code := pick(rng, wire.Failed, wire.Usage, wire.NotFound, wire.Unavailable, wire.Busy, wire.Denied, wire.Conflict)
-	return &wire.Error{Code: code, Message: "a lie", RetryAfter: pick(rng, 0, -time.Second, time.Second, 1000*time.Hour)}
+	code := pick(rng, rpc.Failed, rpc.Usage, rpc.NotFound, rpc.Unavailable, rpc.Busy, rpc.Denied, rpc.Conflict)
+	return &rpc.Error{Code: code, Message: "a lie", RetryAfter: pick(rng, 0, -time.Second, time.Second, 1000*time.Hour)}
 }
 
 func pick[T any](rng *rand.Rand, among ...T) T { return among[rng.IntN(len(among))] }

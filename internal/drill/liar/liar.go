@@ -12,10 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Vice is a way of lying.
@@ -45,7 +46,7 @@ type Conduct struct {
 type Config struct {
 	Self *identity.Self // the real host's key
 	Real string         // where the real host listens now
-	Dial wire.Dial      // to there; nil for TCP
+	Dial rpc.Dial       // to there; nil for TCP
 	// Callers are the keys of keepers and operators. The real host obeys only
 	// them, so their calls are passed on in their own names.
 	Callers []*identity.Self
@@ -57,10 +58,10 @@ type Config struct {
 // Host stands between a real host and all who call it.
 type Host struct {
 	config   Config
-	real     wire.Peer
-	server   *wire.Server
-	stranger *wire.Client
-	clients  map[identity.ID]*wire.Client
+	real     rpc.Peer
+	server   *rpc.Server
+	stranger *rpc.Client
+	clients  map[identity.ID]*rpc.Client
 	conduct  atomic.Pointer[Conduct]
 }
 
@@ -68,48 +69,51 @@ type Host struct {
 func New(config Config) *Host {
 	h := &Host{
 		config:   config,
-		real:     wire.Peer{ID: config.Self.ID(), Addr: config.Real},
-		server:   wire.NewServer(config.Self, wire.ServerOptions{}),
-		stranger: wire.NewClient(identity.NewAnyone(config.Self.Trust().Network()), wire.ClientOptions{Dial: config.Dial}),
-		clients:  map[identity.ID]*wire.Client{},
+		real:     rpc.Peer{ID: config.Self.ID(), Addr: config.Real},
+		server:   rpc.NewServer(config.Self, rpc.ServerOptions{}),
+		stranger: rpc.NewClient(identity.NewAnyone(config.Self.Network()), rpc.ClientOptions{Dial: config.Dial}),
+		clients:  map[identity.ID]*rpc.Client{},
 	}
 	for _, caller := range config.Callers {
-		h.clients[caller.ID()] = wire.NewClient(caller, wire.ClientOptions{Dial: config.Dial})
+		h.clients[caller.ID()] = rpc.NewClient(caller, rpc.ClientOptions{Dial: config.Dial})
 	}
 	h.Behave(Conduct{})
 
-	passOr(h, wire.Ping, claimWork)
-	pass(h, wire.Distrust)
-	pass(h, wire.AdoptSet)
-	passOr(h, wire.Probe, reachOnlyMembers)
-	pass(h, wire.Echo)
-	pass(h, wire.OpenShelf)
-	pass(h, wire.SealShelf)
-	pass(h, wire.DropShelf)
-	pass(h, wire.CopySlots)
-	pass(h, wire.RestoreTrash)
-	pass(h, wire.PurgeShelf)
-	passOr(h, wire.AskSuccessor, lackAll)
-	passOr(h, wire.Inventory, falseInventory)
-	passOr(h, wire.Describe, inventFile)
-	passOr(h, wire.ShowOrders, showOldOrders)
-	pass(h, wire.ListDamage)
-	pass(h, wire.EndRebuild)
-	passOr(h, wire.Try, accuseOthers)
-	pass(h, wire.AskLoad)
-	pass(h, wire.Verify)
-	handle(h, wire.AwaitRebuild, h.awaitRebuild, falseProgress)
-	handle(h, wire.Prove, h.prove, nil)
-	handle(h, wire.Confirm, h.confirm, nil)
-	handle(h, wire.ProveSuccessor, h.proveSuccessor, nil)
-	wire.Rebuild.Handle(h.server, h.rebuild)
-	wire.PutSlot.Handle(h.server, h.upload)
-	wire.ReadShelf.Handle(h.server, h.download)
+	passOr(h, api.PingForMark, claimWork) // Of the pings, it allows the largest reply.
+	pass(h, api.Distrust)
+	pass(h, api.AdoptSet)
+	passOr(h, api.PingProbe, reachOnlyMembers)
+	pass(h, api.Echo)
+	pass(h, api.OpenShelf)
+	pass(h, api.SealShelf)
+	pass(h, api.DropShelf)
+	pass(h, api.CopySlots)
+	pass(h, api.RestoreTrash)
+	pass(h, api.PurgeShelf)
+	passOr(h, api.AskSuccessor, lackAll)
+	passOr(h, api.Inventory, falseInventory)
+	passOr(h, api.Describe, inventFile)
+	passOr(h, api.ShowOrders, showOldOrders)
+	pass(h, api.ListDamage)
+	pass(h, api.EndRebuild)
+	passOr(h, api.ReadProbe, accuseOthers)
+	pass(h, api.AskLoad)
+	pass(h, api.Verify)
+	handle(h, api.AwaitRebuild, h.awaitRebuild, falseProgress)
+	handle(h, api.Prove, h.prove, nil)
+	handle(h, api.Confirm, h.confirm, nil)
+	handle(h, api.ProveSuccessor, h.proveSuccessor, nil)
+	api.Rebuild.Handle(h.server, h.rebuild)
+	api.PutSlot.Handle(h.server, h.upload)
+	api.ReadShelf.Handle(h.server, h.download)
 	return h
 }
 
 // Behave changes the host's conduct, for calls that begin from now on.
 func (h *Host) Behave(c Conduct) { h.conduct.Store(&c) }
+
+// Server returns the server, on which a test may replace the handlers of some calls.
+func (h *Host) Server() *rpc.Server { return h.server }
 
 // Serve answers calls until ctx ends.
 func (h *Host) Serve(ctx context.Context, listener net.Listener) error {
@@ -121,59 +125,59 @@ func (h *Host) Serve(ctx context.Context, listener net.Listener) error {
 }
 
 // handler answers a call.
-type handler[Req, Reply any] = func(context.Context, wire.Caller, Req) (Reply, error)
+type handler[Req, Reply any] = func(context.Context, rpc.Caller, Req) (Reply, error)
 
-func pass[Req, Reply any](h *Host, call wire.Call[Req, Reply]) { passOr(h, call, nil) }
+func pass[Req, Reply any](h *Host, call rpc.Call[Req, Reply]) { passOr(h, call, nil) }
 
 // passOr passes a call on, unless the host's league draws a lie for it.
-func passOr[Req, Reply any](h *Host, call wire.Call[Req, Reply], written lie[Req, Reply]) {
+func passOr[Req, Reply any](h *Host, call rpc.Call[Req, Reply], written lie[Req, Reply]) {
 	handle(h, call, relay(h, call), written)
 }
 
-func relay[Req, Reply any](h *Host, call wire.Call[Req, Reply]) handler[Req, Reply] {
-	return func(ctx context.Context, from wire.Caller, req Req) (Reply, error) {
+func relay[Req, Reply any](h *Host, call rpc.Call[Req, Reply]) handler[Req, Reply] {
+	return func(ctx context.Context, from rpc.Caller, req Req) (Reply, error) {
 		return call.Do(h.dawdle(ctx, from), h.as(from), h.real, req)
 	}
 }
 
-func handle[Req, Reply any](h *Host, call wire.Call[Req, Reply], truth handler[Req, Reply], written lie[Req, Reply]) {
-	call.Handle(h.server, func(ctx context.Context, from wire.Caller, req Req) (Reply, error) {
+func handle[Req, Reply any](h *Host, call rpc.Call[Req, Reply], truth handler[Req, Reply], written lie[Req, Reply]) {
+	call.Handle(h.server, func(ctx context.Context, from rpc.Caller, req Req) (Reply, error) {
 		return respond(ctx, h.league(), call.Path, req, func() (Reply, error) { return truth(ctx, from, req) }, written)
 	})
 }
 
 func (h *Host) league() *League { return h.conduct.Load().League }
 
-func (h *Host) rebuild(ctx context.Context, from wire.Caller, order wire.RebuildOrder) (wire.None, error) {
+func (h *Host) rebuild(ctx context.Context, from rpc.Caller, order api.RebuildOrder) (rpc.None, error) {
 	h.league().noteOrder(order)
-	return respond(ctx, h.league(), wire.Rebuild.Path, order, func() (wire.None, error) { return relay(h, wire.Rebuild)(ctx, from, order) },
-		func(exchange[wire.RebuildOrder, wire.None]) (wire.None, error) { // A shelf with nothing on it.
-			return relay(h, wire.OpenShelf)(ctx, from, order.Label)
+	return respond(ctx, h.league(), api.Rebuild.Path, order, func() (rpc.None, error) { return relay(h, api.Rebuild)(ctx, from, order) },
+		func(exchange[api.RebuildOrder, rpc.None]) (rpc.None, error) { // A shelf with nothing on it.
+			return relay(h, api.OpenShelf)(ctx, from, order.Label)
 		})
 }
 
-func (h *Host) awaitRebuild(ctx context.Context, from wire.Caller, req wire.RebuildWait) (wire.Progress, error) {
+func (h *Host) awaitRebuild(ctx context.Context, from rpc.Caller, req api.RebuildWait) (api.Progress, error) {
 	if h.viceFor(req.Shelf.Group) == Dawdle {
 		return endlessProgress(ctx, req, nil)
 	}
-	return relay(h, wire.AwaitRebuild)(ctx, from, req)
+	return relay(h, api.AwaitRebuild)(ctx, from, req)
 }
 
-func (h *Host) upload(ctx context.Context, from wire.Caller, up wire.SlotUpload, body io.Reader) (wire.None, error) {
-	_, err := respond(ctx, h.league(), wire.PutSlot.Path, up, func() (wire.None, error) { return h.put(ctx, from, up, body) }, nil)
+func (h *Host) upload(ctx context.Context, from rpc.Caller, up api.SlotUpload, body io.Reader) (rpc.None, error) {
+	_, err := respond(ctx, h.league(), api.PutSlot.Path, up, func() (rpc.None, error) { return h.put(ctx, from, up, body) }, nil)
 	if err == nil {
 		_, err = io.Copy(io.Discard, body) // A host that pretends must seem to have read it.
 	}
-	return wire.None{}, err
+	return rpc.None{}, err
 }
 
 // dawdle waits out the delay, and returns the context in which to pass a call on.
-func (h *Host) dawdle(ctx context.Context, from wire.Caller) context.Context {
+func (h *Host) dawdle(ctx context.Context, from rpc.Caller) context.Context {
 	load.Sleep(ctx, h.conduct.Load().Delay) // If ctx has ended, the call fails next.
-	return wire.WithClass(ctx, from.Class)
+	return rpc.WithClass(ctx, from.Class)
 }
 
-func (h *Host) as(caller wire.Caller) *wire.Client {
+func (h *Host) as(caller rpc.Caller) *rpc.Client {
 	if client, ok := h.clients[caller.ID]; ok {
 		return client
 	}
@@ -193,23 +197,23 @@ func (h *Host) told(vice Vice, id group.ID) {
 	}
 }
 
-func (h *Host) prove(ctx context.Context, from wire.Caller, c wire.Challenge) (wire.Answer, error) {
-	return answer(ctx, h, from, wire.Prove, c, c.Shelf.Group, h.told)
+func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
+	return answer(ctx, h, from, api.Prove, c, c.Shelf.Group, h.told)
 }
 
-// confirm lies to a storing client as to a keeper. That earns no strike, so nobody is told.
-func (h *Host) confirm(ctx context.Context, from wire.Caller, c wire.Confirmation) (wire.Answer, error) {
-	return answer(ctx, h, from, wire.Confirm, c, c.Shelf.Group, func(Vice, group.ID) {})
+// confirm lies to a storing client as to a keeper. That is no offence, so nobody is told.
+func (h *Host) confirm(ctx context.Context, from rpc.Caller, c api.Confirmation) (api.Answer, error) {
+	return answer(ctx, h, from, api.Confirm, c, c.Shelf.Group, func(Vice, group.ID) {})
 }
 
 // proveSuccessor lies to a host as it would to a keeper. No keeper sees that, so
 // it does not count towards a ban.
-func (h *Host) proveSuccessor(ctx context.Context, from wire.Caller, req wire.SuccessorRequest) (wire.Answer, error) {
+func (h *Host) proveSuccessor(ctx context.Context, from rpc.Caller, req api.SuccessorRequest) (api.Answer, error) {
 	drop, _ := req.Drop.Peek() // The real host refuses one that is malformed.
-	return answer(ctx, h, from, wire.ProveSuccessor, req, drop.Label.Shelf.Group, func(Vice, group.ID) {})
+	return answer(ctx, h, from, api.ProveSuccessor, req, drop.Label.Shelf.Group, func(Vice, group.ID) {})
 }
 
-func answer[Req any](ctx context.Context, h *Host, from wire.Caller, call wire.Call[Req, wire.Answer], req Req, id group.ID, told func(Vice, group.ID)) (wire.Answer, error) {
+func answer[Req any](ctx context.Context, h *Host, from rpc.Caller, call rpc.Call[Req, api.Answer], req Req, id group.ID, told func(Vice, group.ID)) (api.Answer, error) {
 	vice := h.viceFor(id)
 	if vice == Stall {
 		told(vice, id)
@@ -225,26 +229,26 @@ func answer[Req any](ctx context.Context, h *Host, from wire.Caller, call wire.C
 	return answer, err
 }
 
-func (h *Host) put(ctx context.Context, from wire.Caller, up wire.SlotUpload, body io.Reader) (wire.None, error) {
+func (h *Host) put(ctx context.Context, from rpc.Caller, up api.SlotUpload, body io.Reader) (rpc.None, error) {
 	ticket, err := up.Ticket.Open(h.config.Self.Trust())
 	if err != nil {
-		return wire.None{}, wire.Errorf(wire.Denied, "ticket: %v", err)
+		return rpc.None{}, rpc.Errorf(rpc.Denied, "ticket: %v", err)
 	}
 	if h.viceFor(ticket.Group) == Swallow {
 		// The real host still judges the ticket, from an upload with nothing in it.
-		_, refusal := wire.PutSlot.Do(ctx, h.as(from), h.real, up, strings.NewReader(""), 0)
-		if code := wire.CodeOf(refusal); code == wire.Denied || code == wire.Conflict {
-			return wire.None{}, refusal
+		_, refusal := api.PutSlot.Do(ctx, h.as(from), h.real, up, strings.NewReader(""), 0)
+		if code := rpc.CodeOf(refusal); code == rpc.Denied || code == rpc.Conflict {
+			return rpc.None{}, refusal
 		}
 		h.told(Swallow, ticket.Group)
 		_, err := io.Copy(io.Discard, body)
-		return wire.None{}, err
+		return rpc.None{}, err
 	}
 	var size int64
-	for _, place := range ticket.Places() {
+	for _, place := range ticket.Places {
 		size += place.Entry.Layout().Head() + place.Entry.Layout().Body()
 	}
-	return wire.PutSlot.Do(h.dawdle(ctx, from), h.as(from), h.real, up, body, size)
+	return api.PutSlot.Do(h.dawdle(ctx, from), h.as(from), h.real, up, body, size)
 }
 
 // spoil changes the first byte of b, and one in the middle.

@@ -5,78 +5,79 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // The calls in which a host plays one part.
 var (
-	AsWitness   = []string{wire.Probe.Path, wire.Try.Path, wire.AskLoad.Path}
-	AsRebuilder = []string{wire.Rebuild.Path, wire.AwaitRebuild.Path, wire.EndRebuild.Path}
-	AsClaimant  = []string{wire.Ping.Path, wire.ShowOrders.Path, wire.AwaitRebuild.Path, wire.EndRebuild.Path}
-	AsHolder    = []string{wire.Inventory.Path, wire.Describe.Path, wire.ListDamage.Path, wire.SealShelf.Path}
-	AsSource    = []string{wire.ReadShelf.Path, wire.Prove.Path}
-	AsSuccessor = []string{wire.AskSuccessor.Path, wire.ProveSuccessor.Path, wire.CopySlots.Path, wire.DropShelf.Path}
-	AsReceiver  = []string{wire.OpenShelf.Path, wire.PutSlot.Path, wire.Confirm.Path}
+	AsProber    = []string{api.PingProbe.Path, api.ReadProbe.Path, api.AskLoad.Path}
+	AsRebuilder = []string{api.Rebuild.Path, api.AwaitRebuild.Path, api.EndRebuild.Path}
+	AsClaimant  = []string{api.Ping.Path, api.ShowOrders.Path, api.AwaitRebuild.Path, api.EndRebuild.Path}
+	AsHolder    = []string{api.Inventory.Path, api.Describe.Path, api.ListDamage.Path, api.SealShelf.Path}
+	AsSource    = []string{api.ReadShelf.Path, api.Prove.Path}
+	AsSuccessor = []string{api.AskSuccessor.Path, api.ProveSuccessor.Path, api.CopySlots.Path, api.DropShelf.Path}
+	AsReceiver  = []string{api.OpenShelf.Path, api.PutSlot.Path, api.Confirm.Path}
 )
 
-// reachOnlyMembers has a witness cover for the league, or for every host.
-func reachOnlyMembers(x exchange[wire.ProbeRequest, []bool]) (reached []bool, _ error) {
+// reachOnlyMembers has a prober cover for the league, or for every host.
+func reachOnlyMembers(x exchange[api.PingProbeRequest, []bool]) (reached []bool, _ error) {
 	for _, host := range x.req.Hosts {
 		reached = append(reached, x.has(host.ID) || x.variant(2) == 0)
 	}
 	return reached, nil
 }
 
-func accuseOthers(x exchange[wire.Trial, wire.Finding]) (wire.Finding, error) {
+func accuseOthers(x exchange[api.ReadProbeRequest, api.Finding]) (api.Finding, error) {
 	if x.has(x.req.Source.Peer.ID) {
-		return wire.Served, nil
+		return api.Served, nil
 	}
-	return pick(x.rng, wire.Wrong, wire.Withheld), nil
+	return pick(x.rng, api.Wrong, api.Withheld), nil
 }
 
 // claimWork has a host ask for every rebuild, and say that it is still at all
 // those that it was ever given.
-func claimWork(x exchange[wire.PingRequest, wire.Vitals]) (wire.Vitals, error) {
-	vitals, err := x.truth()
-	vitals.Spare, vitals.Free, vitals.Up, vitals.Down, vitals.Building = 1000, 1<<50, 1<<40, 1<<40, nil
+func claimWork(x exchange[api.PingRequest, api.PingReply]) (api.PingReply, error) {
+	reply, err := x.truth()
+	reply.Spare, reply.Free, reply.Up, reply.Down, reply.Building = 1000, 1<<50, 1<<40, 1<<40, nil
 	for _, signed := range x.labels() {
 		label, _ := signed.Peek() // A keeper signed it.
-		vitals.Building = append(vitals.Building, label.Shelf)
+		reply.Building = append(reply.Building, label.Shelf)
 	}
-	return vitals, err
+	return reply, err
 }
 
-func showOldOrders(x exchange[wire.None, []identity.Signed[group.Label]]) ([]identity.Signed[group.Label], error) {
+func showOldOrders(x exchange[rpc.None, []identity.Signed[group.Label]]) ([]identity.Signed[group.Label], error) {
 	return x.labels(), nil
 }
 
 // falseProgress reports a rebuild that goes on for ever, or is done, or whose slots
 // all turned out to be holes or miscoded.
-func falseProgress(x exchange[wire.RebuildWait, wire.Progress]) (wire.Progress, error) {
+func falseProgress(x exchange[api.RebuildWait, api.Progress]) (api.Progress, error) {
 	offsets := x.listOf(x.req.Shelf.Group).Offsets()
 	switch x.variant(4) {
 	case 0:
-		return wire.Progress{Done: true, Spare: 1000}, nil
+		return api.Progress{Done: true, Spare: 1000}, nil
 	case 1:
-		return wire.Progress{Done: true, Holes: offsets}, nil
+		return api.Progress{Done: true, Holes: offsets}, nil
 	case 2:
-		return wire.Progress{Done: true, Holes: offsets, Miscoded: offsets}, nil
+		return api.Progress{Done: true, Holes: offsets, Miscoded: offsets}, nil
 	}
 	return endlessProgress(x.ctx, x.req, offsets)
 }
 
-func endlessProgress(ctx context.Context, req wire.RebuildWait, miscoded []int64) (wire.Progress, error) {
+func endlessProgress(ctx context.Context, req api.RebuildWait, miscoded []int64) (api.Progress, error) {
 	err := load.Sleep(ctx, req.Wait)
-	return wire.Progress{Bytes: time.Now().Unix(), Miscoded: miscoded}, err
+	return api.Progress{Bytes: time.Now().Unix(), Miscoded: miscoded}, err
 }
 
 // falseInventory hides shelves, or adds those of other seats and of unknown groups,
 // or says that every shelf keeps more than its list.
-func falseInventory(x exchange[wire.None, []wire.Holding]) (shown []wire.Holding, _ error) {
+func falseInventory(x exchange[api.InventoryRequest, []api.Holding]) (shown []api.Holding, _ error) {
 	holdings, err := x.truth()
 	for _, held := range holdings {
 		other := held
@@ -86,7 +87,7 @@ func falseInventory(x exchange[wire.None, []wire.Holding]) (shown []wire.Holding
 				continue
 			}
 		case 1:
-			other.Shelf.Index, other.Order = max(held.Shelf.Index-1, 1-held.Shelf.Index), held.Order+100
+			other.Shelf.Index, other.Assigned = max(held.Shelf.Index-1, 1-held.Shelf.Index), true
 			shown = append(shown, other)
 		case 2:
 			other.Shelf.Group[0]++
@@ -100,7 +101,7 @@ func falseInventory(x exchange[wire.None, []wire.Holding]) (shown []wire.Holding
 }
 
 // inventFile adds a file to a shelf. All members of a league add the same one.
-func inventFile(x exchange[group.ShelfID, wire.Description]) (wire.Description, error) {
+func inventFile(x exchange[group.ShelfID, api.Description]) (api.Description, error) {
 	d, err := x.truth()
 	if err != nil || len(d.Places) == 0 {
 		return d, err
@@ -116,11 +117,11 @@ func inventFile(x exchange[group.ShelfID, wire.Description]) (wire.Description, 
 }
 
 // lackAll has a successor never finish its copy.
-func lackAll(x exchange[wire.SuccessorRequest, []int64]) ([]int64, error) {
+func lackAll(x exchange[api.SuccessorRequest, []int64]) ([]int64, error) {
 	return x.req.Places.Offsets(), nil
 }
 
-func (l *League) noteOrder(order wire.RebuildOrder) {
+func (l *League) noteOrder(order api.RebuildOrder) {
 	if l != nil {
 		l.mu.Lock()
 		defer l.mu.Unlock()

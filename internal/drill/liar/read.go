@@ -7,8 +7,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const (
@@ -19,11 +20,11 @@ const (
 )
 
 // download lies about a whole reply to a read, as if it were one message.
-func (h *Host) download(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
+func (h *Host) download(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 	if h.league() == nil {
 		return h.read(ctx, from, req, w)
 	}
-	reply, err := respond(ctx, h.league(), wire.ReadShelf.Path, req, func() ([]byte, error) {
+	reply, err := respond(ctx, h.league(), api.ReadShelf.Path, req, func() ([]byte, error) {
 		var whole bytes.Buffer
 		err := h.read(ctx, from, req, &whole)
 		return whole.Bytes(), err
@@ -34,14 +35,14 @@ func (h *Host) download(ctx context.Context, from wire.Caller, req wire.ReadRequ
 	return err
 }
 
-func (h *Host) read(ctx context.Context, from wire.Caller, req wire.ReadRequest, w io.Writer) error {
-	reply, err := wire.ReadShelf.Do(h.dawdle(ctx, from), h.as(from), h.real, req)
+func (h *Host) read(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+	reply, err := api.ReadShelf.Do(h.dawdle(ctx, from), h.as(from), h.real, req)
 	if err != nil {
 		return err
 	}
 	defer reply.Close()
 	switch vice := h.viceFor(req.Shelf.Group); {
-	case vice == Garble, vice == Sabotage && req.Form == wire.Shares:
+	case vice == Garble, vice == Sabotage && req.Form == api.Shares:
 		plain, err := garble(w, reply)
 		if plain && err == nil && ctx.Err() == nil {
 			h.told(vice, req.Shelf.Group)
@@ -57,7 +58,7 @@ func (h *Host) read(ctx context.Context, from wire.Caller, req wire.ReadRequest,
 
 // garble keeps the framing of a reply, and spoils every piece in it.
 func garble(w io.Writer, reply io.Reader) (plain bool, err error) {
-	if _, err := io.CopyN(w, reply, int64(len(wire.Load{}))); err != nil {
+	if _, err := io.CopyN(w, reply, int64(len(api.Load{}))); err != nil {
 		return false, err
 	}
 	for {

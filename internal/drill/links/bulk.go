@@ -10,7 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 var mixedSizes = load.Mix{Min: int64(64 * unit.KiB), Max: int64(32 * unit.MiB)}

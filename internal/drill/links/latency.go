@@ -9,7 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 func sized(size unit.Size) load.Mix { return load.Mix{Min: int64(size), Max: int64(size)} }
@@ -140,7 +140,7 @@ func (s *stage) dyingHost(ctx context.Context) error {
 		}
 		return cmp.Or(err, <-cut)
 	})
-	if err := errors.Join(err, s.network.MendAll()); err != nil {
+	if err := errors.Join(err, s.network.HealAll()); err != nil {
 		return err
 	}
 	s.report("dying host", "%s; %s", dying.against(calm), dying.extra(calm))

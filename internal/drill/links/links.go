@@ -15,7 +15,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Params describe the links, and the size of each case.
@@ -138,7 +139,7 @@ func (s *stage) newOperator(ctx context.Context) (*operator, error) {
 // time to ask whatever else a new client asks.
 func (s *stage) meetKeeper(ctx context.Context, o *operator) error {
 	err := o.Fetch(ctx, load.NewFile(rand.Uint64(), 32))
-	if _, refused := errors.AsType[*load.Refusal](err); refused {
+	if _, refused := errors.AsType[*rpc.Error](err); refused {
 		return load.Sleep(ctx, 2*s.RoundTrip)
 	}
 	return err

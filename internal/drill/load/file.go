@@ -14,6 +14,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/ferrowood/holdfast/client"
 	"lukechampine.com/blake3"
 )
 
@@ -39,6 +40,14 @@ func NewFile(seed uint64, size int64) File {
 	prefix := []byte{0x01, 0x55, 0x1e, 32} // CIDv1, raw, BLAKE3, length
 	text := base32.StdEncoding.WithPadding(base32.NoPadding).EncodeToString(h.Sum(prefix))
 	f.CID = "b" + strings.ToLower(text)
+	return f
+}
+
+// Named returns the file with its content ID, if it lacked that.
+func (f File) Named() File {
+	if f.CID == "" {
+		return NewFile(f.Seed, f.Size)
+	}
 	return f
 }
 
@@ -92,6 +101,23 @@ func (f File) CheckRange(r io.Reader, from, to int64) error {
 			return err
 		}
 	}
+}
+
+// Ack is the acknowledgement of a store.
+type Ack struct {
+	CID string
+	client.Copy
+}
+
+// CheckAck takes how a store of the file ended. An acknowledgement of some other
+// content is [ErrWrongBytes].
+func (f File) CheckAck(ack Ack, err error) error {
+	if err != nil {
+		return fmt.Errorf("store %s: %w", f.CID, err)
+	} else if ack.CID != f.CID {
+		return fmt.Errorf("%w: %s was acknowledged as %s", ErrWrongBytes, f.CID, ack.CID)
+	}
+	return nil
 }
 
 // CheckFile compares what is at path with the file.

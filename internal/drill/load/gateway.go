@@ -1,21 +1,23 @@
 package load
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
-	"sync/atomic"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Gateway stores and fetches files through a holdfast gateway.
+// Gateway stores and fetches files through a holdfast gateway. Its refusals are
+// [rpc.Error]s, with the codes that the client would give.
 type Gateway struct {
-	url     string
-	client  *http.Client
-	fetched atomic.Int64
+	url    string
+	client *http.Client
 }
 
 // NewGateway returns a client of the gateway at url.
@@ -24,44 +26,59 @@ func NewGateway(url string) *Gateway {
 	return &Gateway{url: strings.TrimSuffix(url, "/"), client: &http.Client{Transport: transport}}
 }
 
-// Refusal is a gateway's explicit error.
-type Refusal struct {
-	Status  int // HTTP
-	Message string
-}
+func (*Gateway) String() string { return "gateway" }
 
-func (r *Refusal) Error() string { return fmt.Sprintf("gateway answers %d: %s", r.Status, r.Message) }
-
-// IsLater reports whether err is a gateway's "busy" or "unavailable".
-func IsLater(err error) bool {
-	r, ok := errors.AsType[*Refusal](err)
-	return ok && r.Status == http.StatusServiceUnavailable
-}
-
-// Store tries once to store f, and returns nil if that was acknowledged. An
-// acknowledgement of some other content is [ErrWrongBytes].
-func (g *Gateway) Store(ctx context.Context, f File) error {
-	body, err := g.do(ctx, http.MethodPost, "/files", f.Reader(), f.Size)
-	if err != nil {
-		return fmt.Errorf("store %s: %w", f.CID, err)
-	}
-	defer body.Close()
-	var got File
-	if err := json.NewDecoder(io.LimitReader(body, maxAnswer)).Decode(&got); err != nil {
-		return fmt.Errorf("store %s: read the answer: %w", f.CID, err)
-	}
-	if got.CID != f.CID || got.Size != f.Size {
-		return fmt.Errorf("%w: %s (%d bytes) was acknowledged as %s (%d bytes)", ErrWrongBytes, f.CID, f.Size, got.CID, got.Size)
-	}
+// Close closes the idle connections.
+func (g *Gateway) Close() error {
+	g.client.CloseIdleConnections()
 	return nil
 }
 
+// Put tries once to store f, and returns the acknowledgement. If the size in
+// that is wrong, it is added to the content ID, so that it is not f's.
+func (g *Gateway) Put(ctx context.Context, f File) (Ack, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.url+"/files", f.Reader())
+	if err != nil {
+		return Ack{}, err
+	}
+	req.ContentLength = f.Size
+	body, err := g.do(req, rpc.Busy)
+	if err != nil {
+		return Ack{}, err
+	}
+	defer body.Close()
+	var acked struct {
+		Ack
+		Size int64
+	}
+	if err := json.NewDecoder(io.LimitReader(body, maxAnswer)).Decode(&acked); err != nil {
+		return Ack{}, fmt.Errorf("read the answer: %w", err)
+	} else if acked.Size != f.Size {
+		acked.CID = fmt.Sprintf("%s (%d bytes)", acked.CID, acked.Size)
+	}
+	return acked.Ack, nil
+}
+
+// Get copies a range of f to w, unchecked.
+func (g *Gateway) Get(ctx context.Context, f File, from, to int64, w io.Writer) error {
+	body, err := g.get(ctx, f, from, to)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.Copy(w, body)
+	return err
+}
+
+// Store is Put, checked by [File.CheckAck].
+func (g *Gateway) Store(ctx context.Context, f File) error { return f.CheckAck(g.Put(ctx, f)) }
+
 // Fetch gets f and checks every byte, as [File.Check] does.
 func (g *Gateway) Fetch(ctx context.Context, f File) error {
-	body, err := g.do(ctx, http.MethodGet, "/ipfs/"+f.CID, nil, 0)
+	body, err := g.get(ctx, f, 0, f.Size)
 	if err == nil {
 		defer body.Close()
-		err = f.Check(countingReader{body, &g.fetched})
+		err = f.Check(body)
 	}
 	if err != nil {
 		return fmt.Errorf("fetch %s: %w", f.CID, err)
@@ -69,37 +86,33 @@ func (g *Gateway) Fetch(ctx context.Context, f File) error {
 	return nil
 }
 
-// Fetched returns the file bytes received so far, by unfinished fetches too.
-func (g *Gateway) Fetched() int64 { return g.fetched.Load() }
-
-// maxAnswer bounds whatever a gateway sends that is not a file.
-const maxAnswer = 4 << 10
-
-func (g *Gateway) do(ctx context.Context, method, path string, body io.Reader, size int64) (io.ReadCloser, error) {
-	req, err := http.NewRequestWithContext(ctx, method, g.url+path, body)
+func (g *Gateway) get(ctx context.Context, f File, from, to int64) (io.ReadCloser, error) {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, g.url+"/ipfs/"+f.CID, nil)
 	if err != nil {
 		return nil, err
 	}
-	req.ContentLength = size
+	if to-from != f.Size {
+		req.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", from, to-1))
+	}
+	return g.do(req, rpc.Unavailable)
+}
+
+// maxAnswer bounds whatever a gateway sends that is not a file.
+const maxAnswer = 32 << 10
+
+// do turns a refusal into its code. 503 stands for two, so the caller picks.
+func (g *Gateway) do(req *http.Request, later rpc.Code) (io.ReadCloser, error) {
 	resp, err := g.client.Do(req)
 	if err != nil {
 		return nil, err
+	} else if resp.StatusCode/100 == 2 {
+		return resp.Body, nil
 	}
-	if resp.StatusCode/100 != 2 {
-		defer resp.Body.Close()
-		message, _ := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
-		return nil, &Refusal{resp.StatusCode, strings.TrimSpace(string(message))}
+	defer resp.Body.Close()
+	codes := map[int]rpc.Code{
+		http.StatusNotFound: rpc.NotFound, http.StatusServiceUnavailable: later,
+		http.StatusUnauthorized: rpc.Denied, http.StatusForbidden: rpc.Denied,
 	}
-	return resp.Body, nil
-}
-
-type countingReader struct {
-	r     io.Reader
-	total *atomic.Int64
-}
-
-func (c countingReader) Read(p []byte) (int, error) {
-	n, err := c.r.Read(p)
-	c.total.Add(int64(n))
-	return n, err
+	message, _ := io.ReadAll(io.LimitReader(resp.Body, maxAnswer))
+	return nil, rpc.Errorf(cmp.Or(codes[resp.StatusCode], rpc.Failed), "%s: %s", resp.Status, bytes.TrimSpace(message))
 }

@@ -15,6 +15,8 @@ import (
 	"testing/iotest"
 	"testing/synctest"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func TestContentIDOfNothing(t *testing.T) {
@@ -123,15 +125,15 @@ func TestGatewayIsNotBelieved(t *testing.T) {
 	}))
 	defer server.Close()
 	g, ctx := NewGateway(server.URL), t.Context()
-	if err := errors.Join(g.Store(ctx, f), g.Fetch(ctx, f)); err != nil || g.Fetched() != f.Size {
-		t.Errorf("the right file: %v, with %d bytes counted", err, g.Fetched())
+	if err := errors.Join(g.Store(ctx, f), g.Fetch(ctx, f)); err != nil {
+		t.Errorf("the right file: %v", err)
 	}
-	for _, err := range []error{g.Store(ctx, other), g.Fetch(ctx, other)} {
+	for _, err := range []error{g.Store(ctx, other), g.Fetch(ctx, other), g.Store(ctx, File{CID: f.CID, Size: 999})} {
 		if !errors.Is(err, ErrWrongBytes) {
 			t.Errorf("another file: %v", err)
 		}
 	}
-	if err := g.Store(ctx, refused); !IsLater(err) {
+	if err := g.Store(ctx, refused); rpc.CodeOf(err) != rpc.Busy {
 		t.Errorf("a refusal: %v", err)
 	}
 }

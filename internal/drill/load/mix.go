@@ -38,12 +38,16 @@ func (m Mix) Draw(rng *rand.Rand) int64 {
 func (m Mix) File(rng *rand.Rand) File { return NewFile(rng.Uint64(), m.Draw(rng)) }
 
 // Files returns count fresh files.
-func (m Mix) Files(rng *rand.Rand, count int) []File {
+func (m Mix) Files(rng *rand.Rand, count int) []File { return named(m.Unnamed(rng, count)) }
+
+// Unnamed is Files without the content IDs, which take hours for a large archive.
+// See [File.Named].
+func (m Mix) Unnamed(rng *rand.Rand, count int) []File {
 	files := make([]File, count)
 	for i := range files {
 		files[i] = File{Seed: rng.Uint64(), Size: m.Draw(rng)}
 	}
-	return named(files)
+	return files
 }
 
 // Fill returns as many fresh files as it takes to reach total bytes.
@@ -60,7 +64,7 @@ func (m Mix) Fill(rng *rand.Rand, total int64) []File {
 // named gives files their content IDs, on all cores.
 func named(files []File) []File {
 	Each(context.Background(), files, runtime.GOMAXPROCS(0), func(_ context.Context, i int, f File) error {
-		files[i] = NewFile(f.Seed, f.Size)
+		files[i] = f.Named()
 		return nil
 	})
 	return files

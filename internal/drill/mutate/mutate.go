@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 
-	"github.com/ferrowood/holdfast/internal/codec"
+	"github.com/ferrowood/holdfast/internal/format/codec"
 )
 
 // tries bounds the search for a change that alters the encoding, and can be encoded.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // Link is the line of one address. A rate of zero is no limit.

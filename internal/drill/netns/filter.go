@@ -29,7 +29,7 @@ func (a Addrs) match(field string) string {
 }
 
 // Cut is a silent break in the network: no reset, no error, no answer. Cuts
-// may overlap, and each is mended on its own.
+// may overlap, and each is healed on its own.
 type Cut struct {
 	network *Network
 	matches []string
@@ -59,16 +59,16 @@ func (n *Network) cut(matches ...string) (*Cut, error) {
 	return c, n.setCuts(append(n.cuts, c))
 }
 
-// Mend ends the cut.
-func (c *Cut) Mend() error {
+// Heal ends the cut.
+func (c *Cut) Heal() error {
 	n := c.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.setCuts(slices.DeleteFunc(slices.Clone(n.cuts), func(other *Cut) bool { return other == c }))
 }
 
-// MendAll ends every cut.
-func (n *Network) MendAll() error {
+// HealAll ends every cut.
+func (n *Network) HealAll() error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return n.setCuts(nil)

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 var (
@@ -62,13 +62,13 @@ func TestCuts(t *testing.T) {
 	want("one way", false, true, true)
 	alone := must(network.Isolate(a))
 	want("isolated too", false, false, false)
-	must(0, alone.Mend())
+	must(0, alone.Heal())
 	want("one way again", false, true, true)
-	must(0, oneWay.Mend())
+	must(0, oneWay.Heal())
 	must(network.Partition(Addrs{a}, Addrs{b}))
 	want("partitioned", false, false, true)
-	must(0, network.MendAll())
-	want("mended", true, true, true)
+	must(0, network.HealAll())
+	want("healed", true, true, true)
 }
 
 func send(from, to netip.Addr, size int) {

@@ -33,24 +33,24 @@ const scrubDeadlines = 7 * 24 * 2
 // back, and records the run with the least that it needed to count. If settle is
 // not nil, the reading waits for it, and the run's calm is what it returns.
 func (o *Operators) Run(ctx context.Context, least record.Least, settle func(context.Context) record.Span) error {
-	doors := []Door{o.veteran, o.novices, o.novices}
+	endpoints := []Endpoint{o.veteran, o.novices, o.novices}
 	if o.config.Gateway != "" {
-		gateway := OpenGateway(o.config.Gateway)
+		gateway := load.NewGateway(o.config.Gateway)
 		defer gateway.Close()
-		doors = append(doors, gateway)
+		endpoints = append(endpoints, gateway)
 	}
 	began := record.Now()
 	arriving, cancel := context.WithTimeout(ctx, time.Duration(least.Deadlines)*o.Deadline())
 	defer cancel()
 	stores, fetches := load.NewRand(o.config.Seed, storeStream), load.NewRand(o.config.Seed, fetchStream)
-	surveying, endSurvey := context.WithCancel(ctx)
+	reporting, endReports := context.WithCancel(ctx)
 	var traffic sync.WaitGroup
-	traffic.Go(func() { o.survey(surveying) })
+	traffic.Go(func() { o.recordReports(reporting) })
 	traffic.Go(func() {
-		load.Arrive(arriving, stores, o.config.Stores, func() func() { return o.nextStore(ctx, stores, doors) })
+		load.Arrive(arriving, stores, o.config.Stores, func() func() { return o.nextStore(ctx, stores, endpoints) })
 	})
 	traffic.Go(func() {
-		load.Arrive(arriving, fetches, o.config.Fetches, func() func() { return o.nextFetch(ctx, fetches, doors) })
+		load.Arrive(arriving, fetches, o.config.Fetches, func() func() { return o.nextFetch(ctx, fetches, endpoints) })
 	})
 	<-arriving.Done()
 	run := record.Run{
@@ -60,7 +60,7 @@ func (o *Operators) Run(ctx context.Context, least record.Least, settle func(con
 	if settle != nil {
 		run.Calm = settle(ctx)
 	}
-	endSurvey()
+	endReports()
 	traffic.Wait()
 	o.config.Record.Write(record.Record{Runs: []record.Run{run}})
 	return o.readBack(ctx)
@@ -73,8 +73,8 @@ func (o *Operators) Acked() []load.File {
 	return slices.Clip(o.acked)
 }
 
-func (o *Operators) nextStore(ctx context.Context, rng *rand.Rand, doors []Door) func() {
-	door, file, again := doors[rng.IntN(len(doors))], small.File(rng), rng.Float64()
+func (o *Operators) nextStore(ctx context.Context, rng *rand.Rand, endpoints []Endpoint) func() {
+	endpoint, file, again := endpoints[rng.IntN(len(endpoints))], small.File(rng), rng.Float64()
 	switch dice, acked := rng.IntN(100), o.Acked(); {
 	case dice < 1:
 		file = large.File(rng)
@@ -84,14 +84,14 @@ func (o *Operators) nextStore(ctx context.Context, rng *rand.Rand, doors []Door)
 		file = acked[int(again*float64(len(acked)))]
 	}
 	return func() {
-		if o.Store(ctx, door, "", file) {
+		if o.Store(ctx, endpoint, "", file) {
 			o.Fetch(ctx, o.novices, file) // at once, and maybe through another keeper
 		}
 	}
 }
 
-func (o *Operators) nextFetch(ctx context.Context, rng *rand.Rand, doors []Door) func() {
-	door, acked := doors[rng.IntN(len(doors))], o.Acked()
+func (o *Operators) nextFetch(ctx context.Context, rng *rand.Rand, endpoints []Endpoint) func() {
+	endpoint, acked := endpoints[rng.IntN(len(endpoints))], o.Acked()
 	var file load.File
 	switch dice := rng.IntN(100); {
 	case dice < 1 || len(acked) == 0:
@@ -106,7 +106,7 @@ func (o *Operators) nextFetch(ctx context.Context, rng *rand.Rand, doors []Door)
 		from = rng.Int64N(file.Size)
 		to = from + 1 + rng.Int64N(file.Size-from)
 	}
-	return func() { o.fetch(ctx, door, file, from, to) }
+	return func() { o.fetch(ctx, endpoint, file, from, to) }
 }
 
 func (o *Operators) readBack(ctx context.Context) error {

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,17 +27,22 @@ func hostLeave(s *strike) error {
 func churn(s *strike) error {
 	var departures errgroup.Group
 	for until := time.Now().Add(s.deadline()); time.Now().Before(until) && s.ctx.Err() == nil; s.sleep(s.draw(length{0.5, 2})) {
-		s.addHost()
+		if err := s.addHost(); err != nil {
+			return errors.Join(err, departures.Wait())
+		}
 		other, depart := s.fork(), pick(s.rng, []func(*strike) error{hostKill, hostKill, hostLeave})
 		departures.Go(func() error { return other.carryOut(depart) })
 	}
 	return departures.Wait()
 }
 
-func (r *run) addHost() {
-	bed := r.simulator()
-	n := bed.node(bed.swarm.AddHost())
+func (r *run) addHost() error {
+	n, err := r.swarm.addHost(r.lasting)
+	if err != nil {
+		return err
+	}
 	r.enrol(n, record.Now())
 	r.background.Go(func() error { return n.disk.Watch(r.lasting) })
 	r.free.giveBack(0, n)
+	return nil
 }

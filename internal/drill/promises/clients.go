@@ -10,8 +10,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 func (s *strike) newFile() load.File { return load.Mix{Min: 16 << 10, Max: 128 << 10}.File(s.rng) }
@@ -20,23 +20,23 @@ func (s *strike) newFile() load.File { return load.Mix{Min: 16 << 10, Max: 128 <
 func (s *strike) misdeed(do func() error) error { return s.during(s.fault(nil), do) }
 
 // openClients returns some new clients, and a function that closes them.
-func (s *strike) openClients(count int) (doors []operator.Door, close func(), err error) {
+func (s *strike) openClients(count int) (endpoints []operator.Endpoint, close func(), err error) {
 	for range count {
-		door, err := s.clients.NewClient()
+		endpoint, err := s.clients.NewClient()
 		if err != nil {
 			return nil, nil, err
 		}
-		doors = append(doors, door)
+		endpoints = append(endpoints, endpoint)
 	}
-	return doors, func() {
-		for _, door := range doors {
-			door.Close()
+	return endpoints, func() {
+		for _, endpoint := range endpoints {
+			endpoint.Close()
 		}
 	}, nil
 }
 
 func clientCrowd(s *strike) error {
-	doors, close, err := s.openClients(12)
+	endpoints, close, err := s.openClients(12)
 	if err != nil {
 		return err
 	}
@@ -45,10 +45,10 @@ func clientCrowd(s *strike) error {
 		for range 3 {
 			file := s.newFile()
 			var crowd sync.WaitGroup
-			for _, door := range doors {
+			for _, endpoint := range endpoints {
 				crowd.Go(func() {
-					if s.clients.Store(s.ctx, door, record.Crowd, file) {
-						s.clients.Fetch(s.ctx, door, file)
+					if s.clients.Store(s.ctx, endpoint, record.Crowd, file) {
+						s.clients.Fetch(s.ctx, endpoint, file)
 					}
 				})
 			}
@@ -60,20 +60,20 @@ func clientCrowd(s *strike) error {
 
 func flood(s *strike) error {
 	const waves = 3
-	doors, close, err := s.openClients(3)
+	endpoints, close, err := s.openClients(3)
 	if err != nil {
 		return err
 	}
 	defer close()
 	if url := s.swarm.gateway(); url != "" {
-		doors = append(slices.Clone(doors), operator.OpenGateway(url))
+		endpoints = append(slices.Clone(endpoints), load.NewGateway(url))
 	}
 	var stores sync.WaitGroup
 	return s.during(s.fault(nil, record.Overload), func() error {
 		for range waves {
 			for i := range s.Flood {
 				file := load.NewFile(s.rng.Uint64(), 16<<10)
-				stores.Go(func() { s.clients.Store(s.ctx, doors[i%len(doors)], record.Flood, file) })
+				stores.Go(func() { s.clients.Store(s.ctx, endpoints[i%len(endpoints)], record.Flood, file) })
 			}
 			s.sleep(s.grace() / 2)
 		}
@@ -107,16 +107,20 @@ func (s *strike) rogue(self *identity.Self) *rogue.Client {
 // attempt is one store by a rogue client.
 type attempt struct {
 	*rogue.Client
-	ctx    context.Context
-	parcel rogue.Parcel
-	ticket rogue.Ticket
+	ctx     context.Context
+	encoded rogue.Encoded
+	ticket  rogue.Ticket
 }
 
-// goRogue gets a ticket for a parcel, has act use it, and records the store,
+// goRogue gets a ticket for an encoded file, has act use it, and records the store,
 // which was acknowledged if act returns nil. It tries again until enough says
 // that the outcome will do.
-func (s *strike) goRogue(manner record.Manner, p rogue.Parcel, act func(attempt) error, enough func(error) bool) error {
-	c := s.rogue(s.operator.Self)
+func (s *strike) goRogue(manner record.Manner, p rogue.Encoded, act func(attempt) error, enough func(error) bool) error {
+	return s.goRogueAs(s.operator.Self, manner, p, act, enough)
+}
+
+func (s *strike) goRogueAs(self *identity.Self, manner record.Manner, p rogue.Encoded, act func(attempt) error, enough func(error) bool) error {
+	c := s.rogue(self)
 	defer c.Close()
 	return s.misdeed(func() error {
 		done := s.await(func() bool {
@@ -127,12 +131,8 @@ func (s *strike) goRogue(manner record.Manner, p rogue.Parcel, act func(attempt)
 			if err != nil {
 				return false
 			}
-			err = act(attempt{c, ctx, p, ticket})
-			s.Record.Write(record.Record{Stores: []record.Store{{
-				Span: record.Since(began), Outcome: operator.Outcome(ctx, err), Manner: manner,
-				CID: p.CID.String(), Acked: p.CID.String(), Root: record.Name(p.Root[:]), Size: p.Size,
-			}}})
-			return enough(err)
+			a := attempt{c, ctx, p, ticket}
+			return enough(s.recordAttempt(a, manner, began, act(a)))
 		})
 		if !done {
 			return errNoTarget
@@ -141,29 +141,40 @@ func (s *strike) goRogue(manner record.Manner, p rogue.Parcel, act func(attempt)
 	})
 }
 
+// recordAttempt records a store that has just ended in err, and returns err.
+func (s *strike) recordAttempt(a attempt, manner record.Manner, began record.Time, err error) error {
+	p := a.encoded
+	s.Record.Write(record.Record{Stores: []record.Store{{
+		Span: record.Since(began), Outcome: operator.Outcome(a.ctx, err), Manner: manner,
+		CID: p.CID.String(), Acked: p.CID.String(), Root: record.Name(p.Root[:]), Size: p.Size,
+		Copy: operator.CopyOf(a.ticket.Copy()),
+	}}})
+	return err
+}
+
 func always(error) bool      { return true }
 func acked(err error) bool   { return err == nil }
-func (a attempt) slots() int { return a.parcel.Code.N }
+func (a attempt) slots() int { return a.encoded.Code.N }
 
 // finish sends some slots and asks for the commit.
 func (a attempt) finish(slots int) error {
-	if err := a.Send(a.ctx, a.ticket, a.parcel, slots); err != nil {
+	if err := a.Send(a.ctx, a.ticket, a.encoded, slots); err != nil {
 		return err
 	}
 	return a.Commit(a.ctx, a.ticket)
 }
 
-func (s *strike) pack(file load.File) rogue.Parcel {
-	parcel, err := rogue.Pack(s.clients.Settings().Code, file)
+func (s *strike) pack(file load.File) rogue.Encoded {
+	encoded, err := rogue.Pack(s.clients.Settings().Code, file)
 	if err != nil {
 		panic(err) // It reads no disk, and the code is a keeper's.
 	}
-	return parcel
+	return encoded
 }
 
 func clientVanish(s *strike) error {
 	return s.goRogue(record.Vanished, s.pack(s.newFile()), func(a attempt) error {
-		a.Send(a.ctx, a.ticket, a.parcel, 1+s.rng.IntN(a.slots()-1)) // Whatever arrives must be freed.
+		a.Send(a.ctx, a.ticket, a.encoded, 1+s.rng.IntN(a.slots()-1)) // Whatever arrives must be freed.
 		return context.Canceled
 	}, always)
 }
@@ -179,19 +190,23 @@ func wrongParity(code erasure.Code) int { return code.K }
 // clientForge stores a forgery before the true file, and another after one.
 func clientForge(first func(erasure.Code) int) func(*strike) error {
 	return func(s *strike) error {
+		forge := func(file load.File) error {
+			err := s.forgeAndCommit(s.pack(file).Falsify(first(s.clients.Settings().Code)))
+			s.clients.Fetch(s.ctx, s.clients.Endpoint(), file)
+			return err
+		}
+		// This goes first: a keeper that took any copy for the file would refuse the other forgery.
 		later := s.newFile()
+		if err := forge(later); err != nil {
+			return err
+		} else if err := s.wantStored(later); err != nil {
+			return err
+		}
 		earlier, _, err := s.storeOwn("")
 		if err != nil {
 			return err
 		}
-		for _, file := range []load.File{earlier, later} {
-			forgery := s.pack(file).Falsify(first(s.clients.Settings().Code))
-			if err := s.forgeAndCommit(forgery); err != nil {
-				return err
-			}
-			s.clients.Fetch(s.ctx, s.clients.Door(), file)
-		}
-		return s.wantStored(later)
+		return forge(earlier)
 	}
 }
 
@@ -200,7 +215,7 @@ func clientReplay(s *strike) error {
 	defer thief.Close()
 	file := s.newFile()
 	err := s.goRogue(record.Replayed, s.pack(file), func(a attempt) error {
-		t, p := a.ticket, a.parcel
+		t, p := a.ticket, a.encoded
 		s.probe("using another operator's ticket", func(ctx context.Context) error { return thief.Put(ctx, t.Ticket, t.Hosts[0], p, 0) })
 		s.probe("putting a slot on another slot's host", func(ctx context.Context) error { return a.Put(ctx, t.Ticket, t.Hosts[1], p, 0) })
 		if err := a.finish(a.slots()); err != nil {
@@ -211,6 +226,6 @@ func clientReplay(s *strike) error {
 		a.Send(a.ctx, t, p, a.slots())
 		return nil
 	}, acked)
-	s.clients.Fetch(s.ctx, s.clients.Door(), file)
+	s.clients.Fetch(s.ctx, s.clients.Endpoint(), file)
 	return err
 }

@@ -1,14 +1,20 @@
 package promises
 
 import (
+	"context"
+	"errors"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/disk/disktest"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // diskFailure says which calls on a disk end in EIO, and what share of them.
@@ -45,13 +51,16 @@ func (f diskFailure) hook(seed uint64) disktest.Hook {
 // badDisk is about the deadline at most, so that some outlast a period.
 var badDisk = length{1.5, 6}
 
+// badKeeper draws how long a keeper's disk or catalog is bad.
+func (s *strike) badKeeper() length { return pick(s.rng, []length{badDisk, pastDeadline}) }
+
 // withBadDisk has a node's disk be bad for a while. Half of the time the node then
 // loses power, which shows whether it relied on a sync that had failed.
-func (s *strike) withBadDisk(n *node, setBad func(bool), effects ...record.Effect) error {
+func (s *strike) withBadDisk(n *node, l length, setBad func(bool) error, effects ...record.Effect) error {
 	set := func(bad bool) func() error {
-		return func() error { setBad(bad); return nil }
+		return func() error { return setBad(bad) }
 	}
-	if err := s.during(s.fault([]*node{n}, effects...), set(true), s.supervise(n, s.draw(badDisk)), set(false)); err != nil {
+	if err := s.during(s.fault([]*node{n}, effects...), set(true), s.supervise(n, s.draw(l)), set(false)); err != nil {
 		return err
 	}
 	if s.rng.IntN(2) == 0 {
@@ -65,7 +74,7 @@ func (s *strike) withBadDisk(n *node, setBad func(bool), effects ...record.Effec
 func (s *strike) supervise(n *node, d time.Duration) func() error {
 	return func() error {
 		for until := time.Now().Add(d); time.Now().Before(until) && load.Sleep(s.ctx, s.grace()/20) == nil; {
-			if n.simulated().Exited() {
+			if n.exited() {
 				if err := s.silence([]*node{n}, kill, length{}); err != nil {
 					return err
 				}
@@ -75,14 +84,15 @@ func (s *strike) supervise(n *node, d time.Duration) func() error {
 	}
 }
 
-func (s *strike) failDisk(n *node, f diskFailure) func(bool) {
-	return func(bad bool) {
+func (s *strike) failDisk(n *node, f diskFailure) func(bool) error {
+	return func(bad bool) error {
 		var hook disktest.Hook
 		if bad {
 			hook = f.hook(s.rng.Uint64())
 		}
 		n.simulated().SetDiskHook(hook)
 		n.simulated().SetMemberFailed(bad)
+		return nil
 	}
 }
 
@@ -94,7 +104,7 @@ func hostDiskFailing(s *strike) error {
 		} else if f.failsReads() {
 			effects = append(effects, record.NoReads)
 		}
-		return s.withBadDisk(hosts[0], s.failDisk(hosts[0], f), effects...)
+		return s.withBadDisk(hosts[0], badDisk, s.failDisk(hosts[0], f), effects...)
 	})
 }
 
@@ -105,22 +115,37 @@ func keeperDiskFailing(s *strike) error {
 	if f.failsReads() {
 		effects = append(effects, record.Down)
 	}
-	return s.withBadDisk(keeper, s.failDisk(keeper, f), effects...)
+	return s.withBadDisk(keeper, s.badKeeper(), s.failDisk(keeper, f), effects...)
 }
 
+// makeFillable gives processes disks that are small enough to fill. A simulated one needs no change.
+func (s *strike) makeFillable(nodes []*node) error {
+	if !s.onProcesses() {
+		return nil
+	}
+	return s.refit(nodes, (*node).shrinkDisk)
+}
+
+// keeperDiskFull stops a simulated etcd only half of the time, as a real one has room set aside.
+// With its session intact, the keeper must notice for itself that it cannot work.
 func keeperDiskFull(s *strike) error {
-	keeper := one(s)[0]
-	return s.withBadDisk(keeper, func(full bool) {
-		keeper.simulated().Disk().SetFull(full)
-		keeper.simulated().SetMemberFailed(full)
+	keeper, stopsEtcd := one(s)[0], s.rng.IntN(2) == 0
+	if err := s.makeFillable([]*node{keeper}); err != nil {
+		return err
+	}
+	return s.withBadDisk(keeper, s.badKeeper(), func(full bool) error {
+		if !s.onProcesses() {
+			keeper.simulated().SetMemberFailed(full && stopsEtcd)
+		}
+		return keeper.setFull(full)
 	}, record.Full, record.Isolated)
 }
 
 func catalogFull(s *strike) error {
 	set := func(full bool) func() error {
-		return func() error { s.simulator().swarm.Etcd.SetFull(full); return nil }
+		return func() error { return s.swarm.setCatalogFull(s.ctx, full) }
 	}
-	return s.during(s.fault(s.keepers, record.NoWrites), set(true), s.wait(badDisk), set(false))
+	return s.during(s.fault(s.keepers, record.NoWrites), set(true), s.wait(s.badKeeper()), set(false))
 }
 
 func hostPowerCut(s *strike) error {
@@ -137,25 +162,125 @@ func hostPowerCut(s *strike) error {
 
 // cutPowerAt cuts a host's power just before its nth write or sync from now.
 func (s *strike) cutPowerAt(host *node, nth int64) error {
+	stop, start, _ := s.awaitWrite(host, nth, func() bool { return true })
+	return s.during(s.fault([]*node{host}, record.Down), stop, s.wait(moment), start)
+}
+
+// awaitWrite holds up a host's nth write or sync after begun is first true, or gives up after
+// two graces. It returns the steps that cut the host's power there, and start it again.
+func (s *strike) awaitWrite(host *node, nth int64, begun func() bool) (stop, start func() error, reached bool) {
 	var count atomic.Int64
-	reached, dead := make(chan struct{}), make(chan struct{})
+	held, dead := make(chan struct{}), make(chan struct{})
 	host.simulated().SetDiskHook(func(op disktest.Op) error {
-		if !slices.Contains(readOps, op) && count.Add(1) == nth {
-			close(reached)
+		if !slices.Contains(readOps, op) && (count.Load() > 0 || begun()) && count.Add(1) == nth {
+			close(held)
 			<-dead
 		}
 		return nil
 	})
 	select {
-	case <-reached:
+	case <-held:
+		reached = true
 	case <-time.After(2 * s.grace()):
 	}
 	host.simulated().SetDiskHook(nil)
-	stop, start := powerCut(s, []*node{host})
-	return s.during(s.fault([]*node{host}, record.Down), func() error {
+	cutPower, start := powerCut(s, []*node{host})
+	return func() error {
 		defer close(dead)
-		return stop()
-	}, s.wait(moment), start)
+		return cutPower()
+	}, start, reached
+}
+
+// hostMidRepair has a host repair a damaged slot in place, and lose power meanwhile.
+func hostMidRepair(s *strike) error {
+	cid, err := s.storeAndFollow(record.Cold, load.NewFile(s.rng.Uint64(), 1<<20)) // Its group is its own, and so is sealed at once.
+	if err != nil {
+		return err
+	}
+	hosts := s.free.take(1, func(n *node) bool { return len(n.spotsOf(cid)) > 0 })
+	if len(hosts) == 0 {
+		return errNoTarget
+	}
+	defer s.free.giveBack(s.grace(), hosts...)
+	return s.cutRepairShort(hosts, hosts[0].spotsOf(cid)[0])
+}
+
+// cutRepairShort damages a slot, and cuts its host's power during the repair. It then undoes
+// the damage, which shows whether the repair has destroyed any of the slot's good bytes.
+func (s *strike) cutRepairShort(hosts []*node, spot ledger.Spot) error {
+	var unrot func() error
+	if err := s.tamper(hosts[0], []ledger.Spot{spot}, func(ledger.Spot) (err error) {
+		unrot, err = spot.RotAll()
+		return err
+	}, record.Rotted, record.Erased); err != nil {
+		return err
+	}
+	go s.orderRepair(hosts[0], spot)
+	stop, start, reached := s.awaitWrite(hosts[0], 1+s.rng.Int64N(pick(s.rng, []int64{3, 48})), spot.UnderRepair)
+	undo := func() error {
+		if err := hosts[0].disk.Alter(func([]ledger.Spot) error { return unrot() }); !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		reached = false // The host has handed the shelf over.
+		return nil
+	}
+	if err := s.during(s.fault(hosts, record.Down), stop, undo, s.wait(moment), start); err != nil || !reached {
+		return err
+	}
+	// A host finishes such a repair as it starts. A keeper's new order takes longer.
+	undone := s.fault(hosts, record.Unrotted)
+	undone.Groups, undone.Slots = []string{spot.Group}, []record.Slot{spot.Slot}
+	return s.during(undone, func() error { s.sleep(s.grace() / 1000); return nil })
+}
+
+// orderRepair has a host repair a slot's shelf in place. Keepers do that only when no other host is free.
+func (s *strike) orderRepair(host *node, spot ledger.Spot) {
+	var sources []api.Source
+	for _, other := range s.hosts() {
+		for _, source := range other.spotsOf(spot.Entry.CID) {
+			if source.Group == spot.Group {
+				sources = append(sources, api.Source{Index: source.Index, Peer: other.peer()})
+			}
+		}
+	}
+	c := s.rogue(s.keepers[0].self)
+	defer c.Close()
+	s.briefly(func(ctx context.Context) {
+		if d, err := api.Describe.Do(ctx, c.Client, host.peer(), group.ShelfID{Group: spot.GroupID, Index: spot.Index}); err == nil && d.Seal != nil {
+			api.Rebuild.Do(ctx, c.Client, host.peer(), api.RebuildOrder{Label: d.Label, Seal: *d.Seal, List: d.Places.Encode(), Sources: sources})
+		}
+	})
+}
+
+// hostTrashFull asks a host for room while its trash is less than a day old.
+func hostTrashFull(s *strike) error {
+	return s.withHost(func(hosts []*node) error {
+		if err := s.makeFillable(hosts); err != nil {
+			return err
+		} else if err := s.silence(hosts, pause, long); err != nil {
+			return err
+		}
+		s.sleep(s.draw(long))
+		return s.storeWhileFull(hosts, s.newFile)
+	})
+}
+
+// upkeepRoom is the room on its disk that a host keeps back from new slots.
+const upkeepRoom = 4 << 20
+
+// storeWhileFull stores some files while a host's disk has no room for slots.
+func (s *strike) storeWhileFull(hosts []*node, newFile func() load.File) error {
+	return s.during(s.fault(hosts, record.Full), func() error {
+		err := hosts[0].setFull(true)
+		if !s.onProcesses() { // On a disk with less room than this, no trash of a simulated host's size would help.
+			data := hosts[0].simulated().Disk().Data
+			data.SetCapacity(data.Used() + upkeepRoom)
+		}
+		for range 10 {
+			s.clients.Store(s.ctx, s.clients.Endpoint(), record.Cold, newFile())
+		}
+		return errors.Join(err, hosts[0].setFull(false))
+	})
 }
 
 // week has a host's shelves end in its trash. Some days later the host restarts, and
@@ -170,15 +295,8 @@ func week(s *strike) error {
 		if err := s.silence(hosts, kill, moment); err != nil {
 			return err
 		}
-		if disk := hosts[0].simulated().Disk(); s.rng.IntN(2) == 0 {
-			s.during(s.fault(hosts, record.Full), func() error {
-				disk.SetFull(true)
-				defer disk.SetFull(false)
-				for range 10 {
-					s.clients.Store(s.ctx, s.clients.Door(), record.Cold, load.NewFile(s.rng.Uint64(), bulky))
-				}
-				return nil
-			})
+		if s.rng.IntN(2) == 0 {
+			s.storeWhileFull(hosts, func() load.File { return load.NewFile(s.rng.Uint64(), bulky) })
 		}
 		s.sleep(8*day + 4*s.deadline() - time.Since(began))
 		return nil

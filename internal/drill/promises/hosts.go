@@ -9,9 +9,10 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+	"golang.org/x/sync/errgroup"
 )
 
 func hostKill(s *strike) error {
@@ -27,6 +28,20 @@ func hostOut(how outage, l length) func(*strike) error {
 	return func(s *strike) error {
 		return s.withHost(func(hosts []*node) error { return s.silence(hosts, how, l) })
 	}
+}
+
+// hostReturn has a host come back to its stray shelves while another is silent. They must
+// stay until that one is back too, if they are of its groups.
+func hostReturn(s *strike) error {
+	return s.withHost(func(first []*node) error {
+		var absence errgroup.Group
+		other := s.fork()
+		absence.Go(func() error {
+			other.sleep(s.grace() * 3 / 2)
+			return hostOut(pause, length{0.85, 0.9})(other)
+		})
+		return errors.Join(s.silence(first, pause, length{2.05, 2.1}), absence.Wait())
+	})
 }
 
 func hostRestart(s *strike) error { return hostOut(kill, moment)(s) }
@@ -47,14 +62,14 @@ func regionOut(s *strike) error {
 		return errNoTarget
 	}
 	region := idle[s.rng.IntN(len(idle))].region
-	hosts := s.free.take(len(s.hosts), func(n *node) bool { return n.region == region })
+	hosts := s.free.take(len(s.hosts()), func(n *node) bool { return n.region == region })
 	defer s.free.giveBack(s.grace(), hosts...)
 	return s.silence(hosts, pause, length{6.5, 7})
 }
 
 func tooFewHosts(l length) func(*strike) error {
 	return func(s *strike) error {
-		hosts := s.free.take(len(s.hosts)-s.clients.Settings().Code.N+1, nil)
+		hosts := s.free.take(len(s.hosts())-s.clients.Settings().Code.N+1, nil)
 		defer s.free.giveBack(s.grace()/2, hosts...)
 		return s.silence(hosts, pause, l, record.Overload)
 	}
@@ -67,7 +82,11 @@ func hostDiskFull(s *strike) error {
 		}
 		ctx, cancel := context.WithTimeout(s.ctx, s.draw(long))
 		defer cancel()
-		return s.during(s.fault(hosts, record.Full, record.Overload), func() error { return hosts[0].fill(ctx) })
+		return s.during(s.fault(hosts, record.Full, record.Overload), func() error {
+			err := hosts[0].setFull(true)
+			<-ctx.Done()
+			return errors.Join(err, hosts[0].setFull(false))
+		})
 	})
 }
 
@@ -77,15 +96,15 @@ const bulky = 3 << 20
 // hostMidStore sends a file slowly, and kills a host that has half a slot of it.
 func hostMidStore(s *strike) error {
 	perSecond := 3 * bulky / s.grace().Seconds() * 2
-	door, err := s.clients.NewClient(client.WithRate(int64(perSecond)))
+	endpoint, err := s.clients.NewClient(client.WithRate(int64(perSecond)))
 	if err != nil {
 		return err
 	}
-	defer door.Close()
+	defer endpoint.Close()
 	file := load.NewFile(s.rng.Uint64(), bulky)
 	var storing sync.WaitGroup
 	defer storing.Wait()
-	storing.Go(func() { s.clients.Store(s.ctx, door, "", file) })
+	storing.Go(func() { s.clients.Store(s.ctx, endpoint, "", file) })
 	return s.ambush(3*s.grace(), func(n *node, name string) bool {
 		return allocated(n.folder.FS(), name) > 128<<10 && !s.holds(groupOf(name))
 	})
@@ -122,7 +141,7 @@ func groupOf(shelfFile string) string {
 // holds reports whether any host has a good slot in a shelf file
 // whose name begins with prefix.
 func (s *strike) holds(prefix string) bool {
-	return slices.ContainsFunc(s.hosts, func(n *node) bool { return n.disk.Holds(prefix) })
+	return slices.ContainsFunc(s.hosts(), func(n *node) bool { return n.disk.Holds(prefix) })
 }
 
 // ambush watches for new shelves on the idle hosts, kills the first host whose

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,13 +12,14 @@ import (
 	"strings"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // quota has room for one file of its size, and no second.
@@ -43,10 +45,15 @@ func (s *strike) probe(what string, try func(context.Context) error) {
 	s.recordProbe(record.Probe{What: what}, try)
 }
 
+// probeCatalog is for a refusal that rests on what a keeper should have written down since some time.
+func (s *strike) probeCatalog(what string, since record.Time, try func(context.Context) error) {
+	s.recordProbe(record.Probe{What: what, FromCatalog: true, Span: record.Span{From: since}}, try)
+}
+
 func (s *strike) recordProbe(p record.Probe, try func(context.Context) error) {
-	ctx, cancel := s.clients.Patience(s.ctx)
+	ctx, cancel := s.clients.WithTimeout(s.ctx)
 	defer cancel()
-	began := record.Now()
+	began := cmp.Or(p.From, record.Now())
 	err := try(ctx)
 	p.Span, p.Outcome = record.Since(began), operator.Outcome(ctx, err)
 	s.Record.Write(record.Record{Probes: []record.Probe{p}})
@@ -79,9 +86,9 @@ func (s *strike) giveOrders() error {
 			for _, order := range c.Orders(host.peer(), group.ShelfID{Group: spot.GroupID, Index: spot.Index}, spot.Entry.Code) {
 				s.probe(fmt.Sprintf("%s telling a host to %s", who, order.Name), order.Give)
 			}
-			parcel := s.pack(s.newFile())
-			ticket := identity.Sign(self, wire.Ticket{Group: spot.GroupID, Place: group.Place{Offset: 1 << 30, Entry: parcel.Entry}, Operator: self.ID()})
-			s.probe(who+" signing its own ticket", func(ctx context.Context) error { return c.Put(ctx, ticket, host.peer(), parcel, spot.Index) })
+			encoded := s.pack(s.newFile())
+			ticket := identity.Sign(self, api.Ticket{Group: spot.GroupID, Places: group.List{{Offset: 1 << 30, Entry: encoded.Entry}}, Operator: self.ID()})
+			s.probe(who+" signing its own ticket", func(ctx context.Context) error { return c.Put(ctx, ticket, host.peer(), encoded, spot.Index) })
 			c.Close()
 		}
 		return nil
@@ -91,7 +98,7 @@ func (s *strike) giveOrders() error {
 
 // callEtcd asks each of etcd's ports for something that it would give a keeper.
 func (s *strike) callEtcd() error {
-	real, ok := s.keepers[0].machine.(process)
+	real, ok := s.keepers[0].machine.(*process)
 	if !ok {
 		return nil // A simulated etcd has no ports.
 	}
@@ -121,11 +128,11 @@ func (s *strike) callEtcd() error {
 }
 
 // as returns a client with another key, or with none.
-func (s *strike) as(self *identity.Self) (operator.Door, error) {
+func (s *strike) as(self *identity.Self) (operator.Endpoint, error) {
 	return s.open(config.Client{Self: self, Invitation: s.operator.Invitation})
 }
 
-func (s *strike) open(c config.Client) (operator.Door, error) {
+func (s *strike) open(c config.Client) (operator.Endpoint, error) {
 	path := filepath.Join(filepath.Dir(s.swarm.config()), fmt.Sprint("guest-", s.rng.Uint64()))
 	defer os.Remove(path)
 	if err := c.Save(path); err != nil {
@@ -136,57 +143,58 @@ func (s *strike) open(c config.Client) (operator.Door, error) {
 
 // wantDenied tries a store as an ordinary client would, and then asks the
 // keepers for a ticket directly, in case it was only the client that said no.
-func (s *strike) wantDenied(what string, door operator.Door, self *identity.Self) {
+func (s *strike) wantDenied(what string, endpoint operator.Endpoint, self *identity.Self, revoked record.Time) {
 	file := load.NewFile(s.rng.Uint64(), quota)
-	s.recordProbe(record.Probe{What: "a store " + what, Store: true}, func(ctx context.Context) error {
-		_, err := door.Put(ctx, file)
+	s.recordProbe(record.Probe{What: "a store " + what, Store: true, Revoked: revoked}, func(ctx context.Context) error {
+		_, err := endpoint.Put(ctx, file)
 		return err
 	})
 	c := s.rogue(self)
 	defer c.Close()
-	s.probe("asking for a ticket "+what, func(ctx context.Context) error {
+	s.recordProbe(record.Probe{What: "asking for a ticket " + what, Revoked: revoked}, func(ctx context.Context) error {
 		_, err := c.Offer(ctx, s.pack(load.NewFile(s.rng.Uint64(), quota)))
 		return err
 	})
 }
 
 func (s *strike) storeWithoutKey() error {
-	door, err := s.as(nil)
+	endpoint, err := s.as(nil)
 	if err != nil {
 		return err
 	}
-	defer door.Close()
-	s.wantDenied("without a key", door, identity.NewAnyone(s.operator.Network))
+	defer endpoint.Close()
+	s.wantDenied("without a key", endpoint, identity.NewAnyone(s.operator.Network), 0)
 	return nil
 }
 
 func (s *strike) storeOverQuota() error {
-	door, err := s.as(s.guests.frugal)
+	endpoint, err := s.as(s.guests.frugal)
 	if err != nil {
 		return err
 	}
-	defer door.Close()
-	if s.clients.Store(s.ctx, door, record.Guest, load.NewFile(s.rng.Uint64(), quota)) {
-		s.wantDenied("over quota", door, s.guests.frugal)
+	defer endpoint.Close()
+	if s.clients.Store(s.ctx, endpoint, record.Guest, load.NewFile(s.rng.Uint64(), quota)) {
+		s.wantDenied("over quota", endpoint, s.guests.frugal, 0)
 	}
 	return nil
 }
 
 // storeRevoked gives the news a grace to reach every keeper.
 func (s *strike) storeRevoked() error {
-	door, err := s.as(s.guests.ousted)
+	endpoint, err := s.as(s.guests.ousted)
 	if err != nil {
 		return err
 	}
-	defer door.Close()
-	admin := wire.NewClient(s.guests.admin, wire.ClientOptions{Dial: s.swarm.dial()})
+	defer endpoint.Close()
+	admin := rpc.NewClient(s.guests.admin, rpc.ClientOptions{Dial: s.swarm.dial()})
 	defer admin.Close()
-	ctx, cancel := s.clients.Patience(s.ctx)
+	ctx, cancel := s.clients.WithTimeout(s.ctx)
 	defer cancel()
 	list := identity.Sign(s.guests.admin, identity.Revocations{Keys: []identity.ID{s.guests.ousted.ID()}})
-	if _, err := wire.Ask(ctx, wire.NewKeepers(admin, s.operator.Keepers), wire.Revoke, list); err == nil {
+	began := record.Now()
+	if _, err := api.Ask(ctx, api.NewKeepers(admin, s.operator.Keepers), api.Revoke, list); err == nil {
 		s.sleep(s.grace())
-		s.wantDenied("with a revoked key", door, s.guests.ousted)
+		s.wantDenied("with a revoked key", endpoint, s.guests.ousted, began)
 	}
 	return nil
 }

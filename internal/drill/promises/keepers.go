@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"golang.org/x/sync/errgroup"
 )
 
 // which picks the keepers that a fault strikes.
@@ -60,26 +61,45 @@ func without(nodes []*node, left *node) (rest []*node) {
 	return rest
 }
 
-// blind cuts one keeper off from three quarters of the hosts.
+// blind cuts one keeper, or all, off from three quarters of the hosts.
 func (s *strike) blind(bothWays bool) error {
-	keeper, hosts := one(s), shuffled(s.rng, s.hosts)[:len(s.hosts)*3/4]
-	from, to := keeper, hosts
+	keepers, hosts := pick(s.rng, []which{one, one, all})(s), shuffled(s.rng, s.hosts())[:len(s.hosts())*3/4]
+	from, to := keepers, hosts
 	if s.rng.IntN(2) == 0 {
 		from, to = to, from
 	}
 	begin, end := s.sever(from, to, bothWays)
-	return s.during(s.fault(keeper, record.Blind), begin, s.wait(long), end)
+	return s.during(s.fault(keepers, record.Blind), begin, s.wait(long), end)
 }
 
 func keeperBlind(s *strike) error  { return s.blind(true) }
 func keeperOneWay(s *strike) error { return s.blind(false) }
+
+// pastDeadline is long enough for a loss to become overdue while a keeper is broken.
+var pastDeadline = length{8, 10}
+
+// withHostLoss has a host die soon after a fault of the keepers has begun, so that
+// they have a repair to make, or to warn of, while it lasts.
+func withHostLoss(inject func(*strike) error) func(*strike) error {
+	return func(s *strike) error {
+		var losing errgroup.Group
+		other := s.fork()
+		losing.Go(func() error {
+			if other.sleep(other.draw(length{0, 2})); !other.hasSpareHost() {
+				return nil
+			}
+			return other.carryOut(hostKill)
+		})
+		return errors.Join(inject(s), losing.Wait())
+	}
+}
 
 // keeperRestartLoop is one fault from the first kill to the last start, as the
 // keeper is never up for long enough to be counted on.
 func keeperRestartLoop(s *strike) error {
 	keeper, up := one(s), pick(s.rng, []length{{0.01, 0.1}, {0.1, 0.9}})
 	return s.during(s.fault(keeper, record.Down), func() error {
-		for until := time.Now().Add(s.deadline()); ; s.sleep(s.draw(up)) {
+		for until := time.Now().Add(s.draw(pastDeadline)); ; s.sleep(s.draw(up)) {
 			stop, start := kill(s, keeper)
 			if err := errors.Join(stop(), s.wait(length{0, 0.05})(), start()); err != nil || time.Now().After(until) || s.ctx.Err() != nil {
 				return err

@@ -17,6 +17,8 @@ type Kind struct {
 	needs  need
 	// wide faults can stop the whole swarm, so a run has only a few, in turn.
 	wide bool
+	// extra kinds run on processes only if they are named. All in one run, they would leave no honest host.
+	extra bool
 	// undrawn kinds are not among those that a seed draws at random.
 	undrawn bool
 }
@@ -46,14 +48,18 @@ var Kinds = []Kind{
 	{Name: "host-clock", Text: "a host comes back to files dated years ahead or behind", inject: hostClock, lasts: 0.2, needs: kernel},
 	{Name: "host-mid-store", Text: "a host is killed while a slot is arriving", inject: hostMidStore, lasts: 0.5},
 	{Name: "host-mid-rebuild", Text: "a host is killed as it starts to rebuild a shelf", inject: hostMidRebuild, lasts: 1},
+	{Name: "host-mid-repair", Text: "a host loses power while it repairs a damaged slot", inject: hostMidRepair, lasts: 0.5, needs: simulator},
+	{Name: "host-return", Text: "a host is back with stray shelves while another is silent", inject: hostReturn, lasts: 0.5, extra: true},
 	{Name: "host-slow", Text: "an honest host answers everything late, but inside the grace", inject: hostSlow, lasts: 1.2},
 	{Name: "region", Text: "a whole region is frozen for longer than the deadline", inject: regionOut, lasts: 1.2},
 	{Name: "blackout", Text: "over half of the hosts are frozen for less than the grace", inject: tooFewHosts(short), lasts: 0.2},
 	{Name: "brink", Text: "all but k slots of a file are erased", inject: brink, lasts: 0.5},
+	{Name: "brink-stray", Text: "and one of the k is on a host that comes back without its seat", inject: brinkWithStray, lasts: 0.9, extra: true},
 	{Name: "host-disk-failing", Text: "a host's reads, writes or syncs fail, some or all", inject: hostDiskFailing, lasts: 1, needs: simulator},
+	{Name: "host-trash-full", Text: "a host hands its shelves over, and then has no room for new ones", inject: hostTrashFull, lasts: 1.8, needs: mounts, extra: true},
 	{Name: "host-power-cut", Text: "a host loses power at its Nth write or sync, three times", inject: hostPowerCut, lasts: 1.5, needs: simulator},
-	{Name: "host-leave", Text: "a host leaves gracefully, and is switched off once it has no shelf", inject: hostLeave, lasts: 1.2, needs: simulator},
-	{Name: "churn", Text: "new hosts keep joining, and old ones dying or leaving", inject: churn, lasts: 2, needs: simulator},
+	{Name: "host-leave", Text: "a host leaves gracefully, and is switched off once it has no shelf", inject: hostLeave, lasts: 1.2, extra: true},
+	{Name: "churn", Text: "new hosts keep joining, and old ones dying or leaving", inject: churn, lasts: 2, extra: true},
 	{Name: "week", Text: "a host hands its shelves over, and the run goes on until its trash has expired", inject: week, lasts: 1, needs: simulator, undrawn: true},
 
 	{Name: "liar-delete-all", Text: "a running host loses every shelf", inject: deleteShelves(1)},
@@ -67,16 +73,17 @@ var Kinds = []Kind{
 	{Name: "liar-trickle", Text: "a host passes proofs, but gives them ten bytes a second", inject: trickle},
 	{Name: "liar-swallow", Text: "a host confirms slots that it throws away", inject: swallow, lasts: 0.7},
 
-	{Name: "league-any", Text: "up to n-k hosts lie alike, in a third of all calls", inject: inLeague(nil, hostKill), lasts: 0.3, needs: simulator},
-	{Name: "league-witness", Text: "they cover for each other as witnesses and visitors, and accuse the rest", inject: inLeague(liar.AsWitness, tooFewHosts(short)), lasts: 0.4, needs: simulator},
-	{Name: "league-rebuilder", Text: "they take rebuilds, and report false progress, holes or miscoded slots", inject: inLeague(liar.AsRebuilder, hostKill), lasts: 0.3, needs: simulator},
-	{Name: "league-dawdler", Text: "they report progress on rebuilds, and never finish one", inject: dawdle, lasts: 0.3, needs: simulator},
-	{Name: "league-claimant", Text: "they boast in their vitals, and claim to be building", inject: inLeague(liar.AsClaimant, hostKill), lasts: 0.3, needs: simulator},
-	{Name: "league-holder", Text: "they hide and invent shelves and files", inject: inLeague(liar.AsHolder, nil), needs: simulator},
-	{Name: "league-source", Text: "they spoil reads and proofs, some or all of the time", inject: inLeague(liar.AsSource, hostKill), lasts: 0.3, needs: simulator},
-	{Name: "league-successor", Text: "they lie on both sides of a handover", inject: inLeague(liar.AsSuccessor, hostOut(pause, long)), lasts: 1, needs: simulator},
-	{Name: "league-receiver", Text: "they lie to uploads, and to the client's challenge", inject: inLeague(liar.AsReceiver, nil), needs: simulator},
-	{Name: "league-complainer", Text: "they and an operator complain of honest hosts", inject: complain, lasts: 1, needs: simulator},
+	{Name: "league-any", Text: "up to n-k hosts lie alike, in a third of all calls", inject: inLeague(nil, hostKill), lasts: 0.3, extra: true},
+	{Name: "league-witness", Text: "they cover for each other as probers, and accuse the rest", inject: inLeague(liar.AsProber, tooFewHosts(short)), lasts: 0.4, extra: true},
+	{Name: "league-rebuilder", Text: "they take rebuilds, and report false progress, holes or miscoded slots", inject: inLeague(liar.AsRebuilder, hostKill), lasts: 0.3, extra: true},
+	{Name: "league-dawdler", Text: "they report progress on rebuilds, and never finish one", inject: dawdle, lasts: 0.3, extra: true},
+	{Name: "league-forger", Text: "they give wrong proofs, one after another", inject: forgeTogether, lasts: 0.5, extra: true},
+	{Name: "league-claimant", Text: "they boast in their vitals, and claim to be building", inject: inLeague(liar.AsClaimant, hostKill), lasts: 0.3, extra: true},
+	{Name: "league-holder", Text: "they hide and invent shelves and files", inject: inLeague(liar.AsHolder, nil), extra: true},
+	{Name: "league-source", Text: "they spoil reads and proofs, some or all of the time", inject: inLeague(liar.AsSource, hostKill), lasts: 0.3, extra: true},
+	{Name: "league-successor", Text: "they lie on both sides of a handover", inject: inLeague(liar.AsSuccessor, hostOut(pause, long)), lasts: 1, extra: true},
+	{Name: "league-receiver", Text: "they lie to uploads, and to the client's challenge", inject: inLeague(liar.AsReceiver, nil), extra: true},
+	{Name: "league-complainer", Text: "they and an operator complain of honest hosts", inject: complain, lasts: 1, extra: true},
 
 	{Name: "client-kill", Text: "a holdfast put is killed mid-store", inject: clientKill, lasts: 2},
 	{Name: "client-vanish", Text: "a client sends some slots and is never heard from again", inject: clientVanish, lasts: 2},
@@ -89,38 +96,58 @@ var Kinds = []Kind{
 	{Name: "intruder", Text: "stores and orders come with no key, a wrong one, a spent one and a revoked one", inject: intrude, lasts: 1},
 	{Name: "flood", Text: "far too many stores arrive, in three waves", inject: flood, lasts: 0.8},
 
-	{Name: "operator-overlap", Text: "tickets are given back, and used all the same", inject: operatorOverlap, lasts: 0.3, needs: simulator},
-	{Name: "operator-uncommitted", Text: "some hosts are made to keep a file that is never committed", inject: operatorUncommitted, lasts: 1, needs: simulator},
-	{Name: "operator-nested", Text: "a slot's header is forged inside an unfinished upload", inject: operatorNested, lasts: 0.5, needs: simulator},
-	{Name: "operator-near-copy", Text: "a copy that differs in one byte is stored under a file's content ID", inject: operatorNearCopy, lasts: 0.5, needs: simulator},
-	{Name: "operator-miscode", Text: "tiny miscoded files are stored among honest ones, and a host of theirs dies", inject: operatorMiscode, lasts: 0.2, needs: simulator},
-	{Name: "operator-squat", Text: "an operator holds a file's ticket for ever, while another stores that file", inject: operatorSquat, lasts: 0.5, needs: simulator},
-	{Name: "operator-redraw", Text: "files are offered again and again, among requests that make no sense", inject: operatorRedraw, lasts: 0.3, needs: simulator},
+	{Name: "operator-overlap", Text: "tickets are given back, and used all the same", inject: operatorOverlap, lasts: 0.3, extra: true},
+	{Name: "operator-uncommitted", Text: "some hosts are made to keep a file that is never committed", inject: operatorUncommitted, lasts: 2, extra: true},
+	{Name: "operator-quota", Text: "all hosts are made to keep such a file, by an operator with a quota", inject: operatorQuota, lasts: 0.4, extra: true},
+	{Name: "operator-nested", Text: "a slot's header is forged inside an unfinished upload", inject: operatorNested, lasts: 0.5, extra: true},
+	{Name: "operator-near-copy", Text: "a copy that differs in one byte is stored under a file's content ID", inject: operatorNearCopy, lasts: 0.5, extra: true},
+	{Name: "operator-miscode", Text: "tiny miscoded files are stored among honest ones, and a host of theirs dies", inject: operatorMiscode, lasts: 0.2, extra: true},
+	{Name: "operator-squat", Text: "an operator holds a file's ticket for ever, while another stores that file", inject: operatorSquat, lasts: 0.5, extra: true},
+	{Name: "operator-redraw", Text: "files are offered again and again, among requests that make no sense", inject: operatorRedraw, lasts: 0.3, extra: true},
 
-	{Name: "thief-orders", Text: "a stolen keeper's key gives hosts orders, before and after it is removed", inject: stolenKeyOrders, lasts: 0.6, needs: simulator},
-	{Name: "thief-lies", Text: "a stolen keeper's key lies to clients", inject: stolenKeyLies, lasts: 0.6, needs: simulator},
+	{Name: "thief-orders", Text: "a stolen keeper's key gives hosts orders, before and after it is removed", inject: stolenKeyOrders, lasts: 0.6, extra: true},
+	{Name: "thief-lies", Text: "a stolen keeper's key lies to clients", inject: stolenKeyLies, lasts: 0.6, extra: true},
 
 	{Name: "keeper-kill", Text: "a keeper is killed, and started again later", inject: keeperOut(kill), wide: true},
-	{Name: "keeper-blind", Text: "a keeper is cut off from most hosts", inject: keeperBlind, wide: true, needs: cuts},
+	{Name: "keeper-blind", Text: "one keeper, or all, is cut off from most hosts", inject: keeperBlind, wide: true, needs: cuts},
 	{Name: "keeper-old-disk", Text: "a keeper comes back with an old disk", inject: keeperOldDisk(one), wide: true},
 	{Name: "keeper-split", Text: "all keepers are cut off from each other", inject: keeperIsolate(all), wide: true, needs: cuts | threeKeepers},
 	{Name: "keeper-pause", Text: "a keeper is frozen", inject: keeperOut(pause), wide: true},
 	{Name: "keeper-all-lost", Text: "every keeper comes back with an empty disk", inject: keeperEmptyDisk(all), wide: true},
 	{Name: "keeper-isolate", Text: "one keeper is cut off from the others", inject: keeperIsolate(one), wide: true, needs: cuts | threeKeepers},
 	{Name: "keeper-restart-all", Text: "all keepers are killed at once, and come back to misdated files", inject: keeperRestartAll, wide: true},
-	{Name: "keeper-one-way", Text: "packets between a keeper and most hosts vanish one way", inject: keeperOneWay, wide: true, needs: cuts},
+	{Name: "keeper-one-way", Text: "packets between one keeper, or all, and most hosts vanish one way", inject: keeperOneWay, wide: true, needs: cuts},
 	{Name: "keeper-empty-disk", Text: "a keeper comes back with an empty disk", inject: keeperEmptyDisk(one), wide: true},
 	{Name: "keeper-minority", Text: "most keepers are killed, and the last is restarted alone", inject: keeperMinority, wide: true, needs: threeKeepers},
 	{Name: "keeper-all-old", Text: "every keeper comes back with an old disk", inject: keeperOldDisk(all), wide: true},
 	{Name: "shortage", Text: "fewer than n hosts are awake, for longer than the grace", inject: tooFewHosts(long), wide: true},
-	{Name: "keeper-restart-loop", Text: "a keeper keeps restarting", inject: keeperRestartLoop, wide: true, needs: simulator},
-	{Name: "keeper-disk-full", Text: "a keeper's disk has no room left", inject: keeperDiskFull, wide: true, needs: simulator},
-	{Name: "keeper-disk-failing", Text: "a keeper's reads, writes or syncs fail, some or all", inject: keeperDiskFailing, wide: true, needs: simulator},
-	{Name: "keeper-copy", Text: "a second copy of the keepers runs from a snapshot, at other addresses", inject: keeperCopy, wide: true, needs: simulator},
-	{Name: "catalog-full", Text: "the catalog refuses writes", inject: catalogFull, wide: true, needs: simulator},
-	{Name: "exodus", Text: "more than n-k hosts are away, and come back", inject: exodus, wide: true, needs: simulator},
-	{Name: "exodus-rollback", Text: "and meanwhile the keepers come back with old or empty disks", inject: exodusWithRollback, wide: true, needs: simulator},
-	{Name: "rollback", Text: "any set of keepers and hosts comes back with the disks of one earlier moment", inject: rollback, wide: true, needs: simulator},
+	{Name: "keeper-restart-loop", Text: "a keeper keeps restarting, and a host dies", inject: withHostLoss(keeperRestartLoop), wide: true, extra: true},
+	{Name: "keeper-disk-full", Text: "a keeper's disk has no room left, and a host dies", inject: withHostLoss(keeperDiskFull), wide: true, needs: mounts, extra: true},
+	{Name: "keeper-disk-failing", Text: "a keeper's reads, writes or syncs fail, and a host dies", inject: withHostLoss(keeperDiskFailing), wide: true, needs: simulator},
+	{Name: "keeper-copy", Text: "a second copy of the keepers runs from a snapshot, at other addresses", inject: keeperCopy, wide: true, needs: cuts, extra: true},
+	{Name: "catalog-full", Text: "the catalog refuses writes, and a host dies", inject: withHostLoss(catalogFull), wide: true, extra: true},
+	{Name: "exodus", Text: "more than n-k hosts are away, and come back", inject: exodus, wide: true, needs: cuts, extra: true},
+	{Name: "exodus-rollback", Text: "and meanwhile the keepers come back with old or empty disks", inject: exodusWithRollback, wide: true, needs: cuts, extra: true},
+	{Name: "lost-group", Text: "the catalog is lost, and with it all but fewer than k shelves of an open group", inject: lostGroup, wide: true, extra: true},
+	{Name: "rollback", Text: "any set of keepers and hosts comes back with the disks of one earlier moment", inject: rollback, wide: true, extra: true},
+}
+
+// usualKinds returns those of a run on processes that names none.
+func usualKinds() []Kind {
+	return slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.extra || k.needs&simulator != 0 })
+}
+
+// Where says in words where the kind runs.
+func (k Kind) Where() string {
+	switch {
+	case k.needs&simulator != 0:
+		return "simulator"
+	case k.needs&kernel != 0:
+		return "processes"
+	case k.extra:
+		return "simulator; processes if named"
+	}
+	return "both"
 }
 
 // Choose returns the kinds with these names, or with these first words.

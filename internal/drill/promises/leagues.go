@@ -5,13 +5,13 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/mutate"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
 // inLeague has some hosts lie for good in some calls: half of the time one alone. The
@@ -52,6 +52,20 @@ func dawdle(s *strike) error {
 	return hostKill(s)
 }
 
+// forgeTogether has more hosts give wrong proofs than may be banned without the admin.
+func forgeTogether(s *strike) error {
+	hosts, masks, err := s.recruit(min(s.mostLiars(), 4))
+	if err != nil {
+		return err
+	}
+	for i, mask := range masks {
+		s.forGood(s.fault(hosts[i:i+1], record.NoProofs, record.Dishonest))
+		mask.Behave(liar.Conduct{Vice: liar.Forge})
+		s.sleep(s.draw(short))
+	}
+	return nil
+}
+
 func (s *strike) mostLiars() int { return s.clients.Settings().Code.N - s.clients.Settings().Code.K }
 
 // recruit possesses at least one host, and as many as it is asked for while there are hosts to spare.
@@ -90,15 +104,15 @@ func complain(s *strike) error {
 	return s.misdeed(func() error {
 		const complaints = 100
 		for range complaints {
-			accused := pick(s.rng, s.hosts)
+			accused := pick(s.rng, s.hosts())
 			if spots := accused.disk.Spots(); len(spots) > 0 && !slices.Contains(hosts, accused) {
 				spot := pick(s.rng, spots)
-				c := wire.Complaint{Host: accused.self.ID(), Group: spot.GroupID, Offset: spot.Place().Offset, Finding: pick(s.rng, []wire.Finding{wire.Wrong, wire.Withheld})}
+				c := api.Complaint{Host: accused.self.ID(), Group: spot.GroupID, Offset: spot.Place().Offset, Finding: pick(s.rng, []api.Finding{api.Wrong, api.Withheld})}
 				if s.rng.IntN(3) == 0 {
 					c = mutate.Message(s.rng, c)
 				}
 				s.briefly(func(ctx context.Context) {
-					wire.Complain.Do(ctx, pick(s.rng, accusers).Client, pick(s.rng, s.keepers).peer(), c)
+					api.Complain.Do(ctx, pick(s.rng, accusers).Client, pick(s.rng, s.keepers).peer(), c)
 				})
 			}
 			load.Sleep(s.ctx, s.deadline()/complaints)

@@ -3,38 +3,48 @@ package promises
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 )
 
-// possess moves a host to another port, and puts a liar at its address.
+// possess takes a host out of the pool for good, and puts a liar in front of it.
 func (s *strike) possess() ([]*node, *liar.Host, error) {
 	hosts, err := s.keepHost()
 	if err != nil {
 		return nil, nil, err
 	}
-	host := hosts[0]
-	told := func(vice liar.Vice, id group.ID) {
-		if vice != liar.Stall && vice != liar.Swallow {
-			s.Record.Write(record.Record{Lies: []record.Lie{{At: record.Now(), Host: host.name, Group: record.Name(id[:]), Proof: vice == liar.Forge}}})
-		}
-	}
-	var mask *liar.Host
-	err = s.during(s.fault(hosts, record.Down), func() error {
-		ctx, cancel := context.WithTimeout(s.ctx, s.deadline())
+	mask, err := s.front(hosts[0], s.deadline())
+	return hosts, mask, err
+}
+
+// front moves a host to another port, and puts at its address a liar that is honest so far.
+func (s *strike) front(host *node, within time.Duration) (mask *liar.Host, _ error) {
+	err := s.during(s.fault([]*node{host}, record.Down), func() error {
+		ctx, cancel := context.WithTimeout(s.ctx, within)
 		defer cancel()
 		s.noteStart(host)
 		listener, hidden, dial, err := host.hide(ctx)
 		if err == nil {
-			mask = liar.New(liar.Config{Self: host.self, Real: hidden, Dial: dial, Callers: s.callers(), Told: told})
+			mask = newLiar(liar.Config{Self: host.self, Real: hidden, Dial: dial, Callers: s.callers()}, s.Record)
 			s.background.Go(func() error { return mask.Serve(s.lasting, listener) })
 		}
 		return err
 	})
-	return hosts, mask, err
+	return mask, err
+}
+
+// newLiar returns a liar whose wrong answers are recorded, unless out is nil.
+func newLiar(c liar.Config, out *record.Writer) *liar.Host {
+	c.Told = func(vice liar.Vice, id group.ID) {
+		if out != nil && vice != liar.Stall && vice != liar.Swallow {
+			out.Write(record.Record{Lies: []record.Lie{{At: record.Now(), Host: NameOf(c.Self), Group: record.Name(id[:]), Proof: vice == liar.Forge}}})
+		}
+	}
+	return liar.New(c)
 }
 
 func (r *run) callers() []*identity.Self {

@@ -6,7 +6,7 @@ import (
 )
 
 func TestAnyEightSeedsLeaveNoFaultOut(t *testing.T) {
-	ofProcesses := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.needs&simulator != 0 })
+	ofProcesses := usualKinds()
 	for first := range uint64(200) {
 		seen := map[string]bool{}
 		for seed := first; seed < first+8; seed++ {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // Full returns a run with every kind of fault. Its rates give half as much

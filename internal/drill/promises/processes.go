@@ -3,15 +3,17 @@ package promises
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
-	"fmt"
-	"io/fs"
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
+	"strings"
 	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
@@ -19,10 +21,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/netns"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/volunteer"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Run starts a swarm of processes, drills it and stops it. An error means that
@@ -30,13 +32,10 @@ import (
 func Run(ctx context.Context, o Options) (err error) {
 	o.Swarm.Keepers = cmp.Or(o.Swarm.Keepers, keepersFor(o.Seed, o.Faults))
 	p := &processes{network: o.Network, ownMounts: o.OwnMounts}
-	if p.swarm, err = swarm.Start(ctx, o.Swarm); err != nil {
+	if err := p.start(ctx, o.Swarm); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.swarm.Close()) }()
-	if err := p.readKeys(); err != nil {
-		return err
-	}
 	return drill(ctx, p, o)
 }
 
@@ -47,29 +46,44 @@ type processes struct {
 	ownMounts bool
 	adminKey  *identity.Self
 	all       []*node
+
+	betweenHosts netns.Counter // in a storm
+	statsAtOnce  int
 }
 
-func (p *processes) readKeys() (err error) {
-	if p.adminKey, err = config.LoadKey(filepath.Join(p.swarm.Dir, "network")); err != nil {
+func (p *processes) start(ctx context.Context, o swarm.Options) (err error) {
+	if p.swarm, err = swarm.Start(ctx, o); err != nil {
 		return err
 	}
 	for _, sn := range p.swarm.Nodes {
-		n := &node{machine: process{sn}, role: record.Role(sn.Role), label: sn.String(), addr: sn.Addr, region: sn.Region, folder: ledger.Dir(sn.DataDir())}
-		if sn.Role != swarm.Gateway {
-			if n.self, err = config.LoadKey(sn.Dir); err != nil {
-				return err
-			}
-		}
-		p.all = append(p.all, n)
+		p.all = append(p.all, newProcessNode(sn))
 	}
 	return nil
+}
+
+func newProcessNode(sn *swarm.Node) *node {
+	n := &node{machine: &process{Node: sn}, role: record.Role(sn.Role), label: sn.String(), addr: sn.Addr, region: sn.Region, folder: ledger.Dir(sn.DataDir())}
+	if id, err := hex.DecodeString(sn.ID); err == nil && sn.Role != swarm.Gateway {
+		n.name = record.Name(id)
+	}
+	return n
+}
+
+func (p *processes) readKeys() (err error) {
+	p.adminKey, err = config.LoadKey(filepath.Join(p.swarm.Dir, "network"))
+	for _, n := range p.all {
+		if err == nil && n.role != record.Gateway {
+			n.self, err = config.LoadKey(n.machine.(*process).Dir)
+		}
+	}
+	return err
 }
 
 func (p *processes) nodes() []*node        { return p.all }
 func (p *processes) admin() *identity.Self { return p.adminKey }
 func (p *processes) config() string        { return p.swarm.Config }
 func (p *processes) gateway() string       { return p.swarm.Gateway }
-func (p *processes) dial() wire.Dial       { return nil }
+func (p *processes) dial() rpc.Dial        { return nil }
 
 func (p *processes) listen() (net.Listener, error) { return net.Listen("tcp", "127.0.0.1:0") }
 
@@ -85,7 +99,7 @@ func (p *processes) lacks(needs need) string {
 	return ""
 }
 
-func (p *processes) cut(from, to []netip.Addr, bothWays bool) (mend func() error, err error) {
+func (p *processes) cut(from, to []netip.Addr, bothWays bool) (heal func() error, err error) {
 	var c *netns.Cut
 	switch {
 	case to == nil:
@@ -95,7 +109,7 @@ func (p *processes) cut(from, to []netip.Addr, bothWays bool) (mend func() error
 	default:
 		c, err = p.network.OneWay(from, to)
 	}
-	return c.Mend, err
+	return c.Heal, err
 }
 
 func (p *processes) startPut(ctx context.Context, file load.File) (kill func(), err error) {
@@ -111,90 +125,65 @@ func (p *processes) startPut(ctx context.Context, file load.File) (kill func(), 
 	}, put.Start()
 }
 
-// process is a node of such a swarm.
-type process struct{ *swarm.Node }
+func (p *processes) addHost(ctx context.Context) (_ *node, err error) {
+	host := p.swarm.AddLike(p.swarm.Hosts()[0])
+	n := newProcessNode(host)
+	if err = n.start(ctx); err == nil {
+		n.self, err = config.LoadKey(host.Dir)
+	}
+	return n, err
+}
 
-func (p process) powerCut() error { return p.Kill() }
+// copyKeepers also cuts the copies off from the originals, whose addresses their etcd remembers.
+func (p *processes) copyKeepers(ctx context.Context) (start, stop func() error, _ error) {
+	originals := p.swarm.Keepers()
+	var copies []*swarm.Node
+	var moves []string // each old address, and then the new
+	for _, keeper := range originals {
+		n := p.swarm.AddLike(keeper)
+		copies, moves = append(copies, n), append(moves, keeper.IP().String()+":", n.IP().String()+":")
+	}
+	var nodes []*node
+	for i, n := range copies {
+		keeper, settings := originals[i], filepath.Join(n.Dir, "keeper.toml")
+		if err := errors.Join(keeper.Pause(), command("cp", "-Rp", keeper.Dir, n.Dir), keeper.Resume()); err != nil {
+			return nil, nil, err
+		}
+		text, err := os.ReadFile(settings)
+		if err := errors.Join(err, os.WriteFile(settings, []byte(strings.NewReplacer(moves...).Replace(string(text))), 0o600)); err != nil {
+			return nil, nil, err
+		}
+		nodes = append(nodes, &node{machine: &process{Node: n}})
+	}
+	_, err := p.network.Partition(swarm.IPs(originals...), swarm.IPs(copies...))
+	return each(nodes, func(n *node) error { return n.start(ctx) }), each(nodes, (*node).Kill), err
+}
 
-func (p process) leave() error { return volunteer.Folder(p.Dir).Leave() }
-
-func (p process) start(ctx context.Context) error {
-	if err := p.Restart(); err != nil {
+func (p *processes) setCatalogFull(ctx context.Context, full bool) error {
+	dir := p.swarm.Keepers()[0].Dir
+	keeper, errSettings := config.LoadKeeper(dir)
+	self, errKey := config.LoadKey(dir)
+	if err := errors.Join(errSettings, errKey); err != nil {
 		return err
 	}
-	return p.AwaitListening(ctx)
-}
-
-func (p process) hide(ctx context.Context) (net.Listener, string, wire.Dial, error) {
-	port, err := swarm.FreePort(p.IP())
-	if err != nil {
-		return nil, "", nil, err
+	cfg := quorum.Config{Self: self, Deadline: settings.Deadline(keeper.Settings.Deadline)}
+	for _, m := range keeper.Members {
+		cfg.Members = append(cfg.Members, quorum.Member{Peer: rpc.Peer{ID: m.ID, Addr: m.Addr}, ClientAddr: m.ClientAddr})
 	}
-	hidden := port.String()
-	if err := p.RestartAs(swarm.WithFlag(swarm.WithFlag(p.Argv, "--listen", hidden), "--advertise", p.Addr.String())); err != nil {
-		return nil, "", nil, err
-	}
-	for !answers(hidden) && load.Sleep(ctx, 50*time.Millisecond) == nil {
-	}
-	listener, err := net.Listen("tcp", p.Addr.String())
-	return listener, hidden, nil, err
-}
-
-func answers(addr string) bool {
-	conn, err := net.Dial("tcp", addr)
-	if err == nil {
-		conn.Close()
-	}
-	return err == nil
-}
-
-func (p process) spare() string { return p.DataDir() + ".copy" }
-
-func (p process) copyDisk() error { return command("cp", "-Rp", p.DataDir(), p.spare()) }
-
-// emptyDisk keeps the folder itself, which may be a mount point.
-func (p process) emptyDisk() error {
-	entries, err := os.ReadDir(p.DataDir())
-	for _, entry := range entries {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(p.DataDir(), entry.Name())))
-	}
-	return err
-}
-
-func (p process) restoreDisk() error {
-	return errors.Join(p.emptyDisk(), command("cp", "-Rp", p.spare()+"/.", p.DataDir()), os.RemoveAll(p.spare()))
-}
-
-func (p process) misdate(wrong time.Time) error {
-	return filepath.WalkDir(p.DataDir(), func(path string, _ fs.DirEntry, err error) error {
-		return errors.Join(err, os.Chtimes(path, wrong, wrong))
-	})
-}
-
-// shrinkDisk moves the node onto a small file system.
-func (p process) shrinkDisk() error {
-	usage, err := shelf.Measure(p.DataDir()) // Too small a guess fails the copy, loudly.
-	size := fmt.Sprint("size=", 2*usage.Total+8<<20)
-	return errors.Join(err, p.copyDisk(), command("mount", "-t", "tmpfs", "-o", size, "tmpfs", p.DataDir()), p.restoreDisk())
-}
-
-func (p process) fill(ctx context.Context) error {
-	path := filepath.Join(p.DataDir(), "ballast")
-	ballast, err := os.Create(path)
+	etcd, err := quorum.Dial(cfg, nil)
 	if err != nil {
 		return err
 	}
-	for block := make([]byte, 64<<10); ctx.Err() == nil; {
-		if _, err := ballast.Write(block); err != nil {
-			load.Sleep(ctx, 10*time.Millisecond)
+	defer etcd.Close()
+	alarm := &etcdserverpb.AlarmRequest{Action: etcdserverpb.AlarmRequest_DEACTIVATE, Alarm: etcdserverpb.AlarmType_NOSPACE, MemberID: 1}
+	if full {
+		alarm.Action = etcdserverpb.AlarmRequest_ACTIVATE
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(cfg.Deadline))
+	defer cancel()
+	for {
+		if _, err := clientv3.RetryMaintenanceClient(etcd, etcd.ActiveConnection()).Alarm(ctx, alarm); err == nil || load.Sleep(ctx, 100*time.Millisecond) != nil {
+			return err
 		}
 	}
-	return errors.Join(ballast.Close(), os.Remove(path), command("mount", "-o", "remount,size=2g", p.DataDir()))
-}
-
-func command(name string, args ...string) error {
-	if said, err := exec.Command(name, args...).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", name, err, said)
-	}
-	return nil
 }

@@ -3,15 +3,15 @@ package promises
 import (
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/sim"
 )
 
 // takeMany takes more than n-k hosts out of the pool, and up to all.
 func (s *strike) takeMany() []*node {
 	code := s.clients.Settings().Code
 	least := code.N - code.K + 1
-	return s.free.take(least+s.rng.IntN(len(s.hosts)-least+1), nil)
+	return s.free.take(least+s.rng.IntN(len(s.hosts())-least+1), nil)
 }
 
 // away is about the deadline at most.
@@ -40,19 +40,31 @@ func exodusWithRollback(s *strike) error {
 // rollback takes none, some or all of the keepers, and likewise of the idle hosts.
 func rollback(s *strike) error {
 	some := func(all int) int { return pick(s.rng, []int{all, s.rng.IntN(all + 1), s.rng.IntN(all + 1)}) }
-	hosts := s.free.take(max(some(len(s.hosts)), 1), nil)
+	hosts := s.free.take(max(some(len(s.hosts())), 1), nil)
 	defer s.free.giveBack(s.grace(), hosts...)
 	return s.goBack(slices.Concat(hosts, shuffled(s.rng, s.keepers)[:some(len(s.keepers))]))
 }
 
 func keeperCopy(s *strike) error {
-	var disks []*sim.Disk
-	for _, keeper := range s.keepers {
-		disks = append(disks, keeper.simulated().CopyDisk())
+	start, stop, err := s.swarm.copyKeepers(s.ctx)
+	if err != nil {
+		return err
 	}
 	s.sleep(s.draw(length{0, 2}))
-	return s.during(s.fault(s.keepers, record.Copied), func() error {
-		defer s.simulator().swarm.CopyKeepers(disks)()
-		return s.wait(length{1, 5})()
-	})
+	return s.during(s.fault(s.keepers, record.Copied), start, s.wait(length{1, 5}), stop)
+}
+
+// lostGroup leaves a file that was just stored too few shelves to be listed again. Status must still count it.
+func lostGroup(s *strike) error {
+	_, cid, err := s.storeOwn("")
+	if err != nil {
+		return err
+	}
+	stop, start := kill(s, s.keepers)
+	deleteShelves := func() error {
+		return s.spoilAllBut(1+s.rng.IntN(s.clients.Settings().Code.K-1), cid, func(host *node, spots []ledger.Spot) error {
+			return s.tamperShelves(s.fault([]*node{host}, record.Erased), host, spots, ledger.Spot.RemoveShelf)
+		})
+	}
+	return s.during(s.fault(s.keepers, record.Down, record.Forgets), stop, each(s.keepers, (*node).emptyDisk), deleteShelves, s.wait(moment), start)
 }

@@ -1,8 +1,11 @@
 // Package promises runs a swarm under load, injects faults from a seed, and
 // keeps the record from which package verdict says what promises were kept.
+// The swarm is made of processes, or is simulated. A [Storm] is such a run with
+// one plan of faults, on a full swarm with slow links, and is timed.
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -24,7 +27,7 @@ import (
 type Options struct {
 	Swarm           swarm.Options // Keepers may be zero, for the seed to choose
 	Seed            uint64
-	Faults          []Kind // none means all
+	Faults          []Kind // none means the usual ones
 	Stores, Fetches float64
 	Flood           int // stores in each wave of a flood
 	Least           record.Least
@@ -41,13 +44,14 @@ type run struct {
 	swarm    testbed
 	clients  *operator.Operators
 	operator config.Client
-	nodes    []*node
-	hosts    []*node // grows only in the simulator, which runs one goroutine at a time
 	keepers  []*node
 	free     *pool
 	guests   guests
 	oneSet   sync.Mutex              // held while the newest set has a stolen key
 	atEnd    []func(context.Context) // what thieves leave to be recorded; oneSet guards it
+
+	mu    sync.Mutex
+	nodes []*node // grows with churn
 
 	background *errgroup.Group // watches and liars, which outlast the load
 	lasting    context.Context
@@ -69,10 +73,10 @@ func drill(ctx context.Context, swarm testbed, o Options) (err error) {
 
 	lasting, stop := context.WithCancel(ctx)
 	r.background, r.lasting = errgroup.WithContext(lasting)
-	for _, host := range r.hosts {
+	for _, host := range r.hosts() {
 		r.background.Go(func() error { return host.disk.Watch(r.lasting) })
 	}
-	if swarm.lacks(kernel) == "" {
+	if r.onProcesses() {
 		r.background.Go(r.watchMemory)
 	}
 	err = r.play(r.lasting)
@@ -84,21 +88,29 @@ func drill(ctx context.Context, swarm testbed, o Options) (err error) {
 }
 
 // meet enrols the nodes that the swarm starts with.
-func (r *run) meet() (err error) {
-	if r.operator, err = config.LoadClient(r.swarm.config()); err != nil {
+func (r *run) meet() error {
+	if err := r.readKeys(); err != nil {
 		return err
 	}
-	r.guests, r.nodes = newGuests(r.swarm.admin()), r.swarm.nodes()
-	for _, n := range r.nodes {
+	for _, n := range r.swarm.nodes() {
 		r.enrol(n, 0)
 	}
-	r.free = newPool(shuffled(load.NewRand(r.Seed, hostStream), r.hosts))
+	r.free = newPool(shuffled(load.NewRand(r.Seed, hostStream), r.hosts()))
 	return nil
+}
+
+func (r *run) readKeys() (err error) {
+	if err := r.swarm.readKeys(); err != nil {
+		return err
+	}
+	r.guests = newGuests(r.swarm.admin())
+	r.operator, err = config.LoadClient(r.swarm.config())
+	return err
 }
 
 // enrol names a node in the record, and gives a host a ledger.
 func (r *run) enrol(n *node, joined record.Time) {
-	if n.name = n.label; n.self != nil {
+	if n.name = cmp.Or(n.name, n.label); n.self != nil {
 		n.name = NameOf(n.self)
 	}
 	switch n.role {
@@ -106,16 +118,29 @@ func (r *run) enrol(n *node, joined record.Time) {
 		r.keepers = append(r.keepers, n)
 	case record.Host:
 		n.disk = newDisk(n.name, n.folder, r.Record)
-		r.hosts = append(r.hosts, n)
 	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.nodes = append(r.nodes, n)
 	r.Record.Write(record.Record{Nodes: []record.Node{{Name: n.name, Role: n.role, Dir: n.label, NoEtcd: n.noEtcd, Joined: joined}}})
+}
+
+func (r *run) allNodes() []*node {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.nodes)
+}
+
+// hosts returns every host that has joined, dead or alive.
+func (r *run) hosts() []*node {
+	return slices.DeleteFunc(r.allNodes(), func(n *node) bool { return n.role != record.Host })
 }
 
 // play runs the load and the plan together.
 func (r *run) play(ctx context.Context) error {
 	kinds := r.Faults
 	if len(kinds) == 0 {
-		kinds = Kinds
+		kinds = usualKinds()
 	}
 	steps := plan(r.Seed, slices.DeleteFunc(slices.Clone(kinds), r.cannot), r.Least.Deadlines)
 
@@ -146,6 +171,8 @@ func (r *run) play(ctx context.Context) error {
 	return work.Wait()
 }
 
+func (r *run) onProcesses() bool { return r.swarm.lacks(kernel) == "" }
+
 // cannot reports whether this machine or swarm rules a kind of fault out.
 func (r *run) cannot(kind Kind) bool {
 	if why := r.swarm.lacks(kind.needs); why != "" {
@@ -160,7 +187,7 @@ func (r *run) watchMemory() error {
 	const step = 8 << 20
 	peaks := map[*node]int64{}
 	for load.Sleep(r.lasting, 250*time.Millisecond) == nil {
-		for _, n := range r.nodes {
+		for _, n := range r.allNodes() {
 			if bytes := n.Memory(); bytes > 0 && (peaks[n] == 0 || bytes/step > peaks[n]/step) {
 				peaks[n] = bytes
 				r.Record.Write(record.Record{Memory: []record.Memory{{At: record.Now(), Node: n.name, Bytes: bytes}}})

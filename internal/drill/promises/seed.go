@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim"
-	"github.com/ferrowood/holdfast/internal/wire"
 )
 
 // Simulation is a run in the simulator, as drawn from a seed.
@@ -107,19 +107,30 @@ func (s Simulation) String() string {
 // configs in dir, and returns the checksum of all that crossed the network.
 func (s Simulation) Run(ctx context.Context, dir string, out *record.Writer, trace io.Writer) (checksum uint32, err error) {
 	s.Shape.Log = trace
-	swarm := sim.Start(s.Seed, s.Shape)
-	defer swarm.Close()
-	s.Record, s.Log = out, swarm.Log().With("node", "drill")
+	bed, err := startSimulated(ctx, s.Seed, s.Shape, dir)
+	if err != nil {
+		return 0, err
+	}
+	defer bed.swarm.Close()
+	s.Record, s.Log = out, bed.swarm.Log().With("node", "drill")
+	err = drill(ctx, bed, s.Options)
+	return bed.swarm.Network.Checksum(), err
+}
+
+// startSimulated returns a swarm that takes stores.
+func startSimulated(ctx context.Context, seed uint64, shape sim.Config, dir string) (*simulated, error) {
+	swarm := sim.Start(seed, shape)
 	bed := &simulated{swarm: swarm, configPath: filepath.Join(dir, "operator.toml"), clients: swarm.NewMachine()}
 	operator := config.Client{Self: swarm.Admin.Issue(identity.Operator, identity.Grant{Name: "operator"}), Invitation: swarm.Invitation()}
-	if err := operator.Save(bed.configPath); err != nil {
-		return 0, err
+	err := operator.Save(bed.configPath)
+	if err == nil {
+		err = bed.awaitReady(ctx)
 	}
-	if err := bed.awaitReady(ctx); err != nil {
-		return 0, err
+	if err != nil {
+		swarm.Close()
+		return nil, err
 	}
-	err = drill(ctx, bed, s.Options)
-	return swarm.Network.Checksum(), err
+	return bed, nil
 }
 
 // awaitReady returns once every host has joined, and the swarm takes stores.
@@ -133,8 +144,8 @@ func (s *simulated) awaitReady(ctx context.Context) error {
 	defer cancel()
 	for {
 		status, _ := c.Status(ctx) // The zero report is not ready.
-		good := slices.DeleteFunc(status.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good })
-		if status.Sure && status.Storing && len(good) == len(s.swarm.Hosts) {
+		good := slices.DeleteFunc(status.Hosts, func(h api.HostReport) bool { return h.Standing != api.Good })
+		if status.Complete && status.Storing && len(good) == len(s.swarm.Hosts) {
 			return nil
 		} else if load.Sleep(ctx, time.Second) != nil {
 			return fmt.Errorf("the swarm did not start: %d hosts are good, and status warns %q", len(good), status.Warnings)

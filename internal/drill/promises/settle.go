@@ -4,9 +4,10 @@ import (
 	"context"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // longestCalm is how many deadlines after the last fault the drill stops waiting
@@ -24,7 +25,7 @@ func (r *run) settle(ctx context.Context, since record.Time) record.Span {
 		if status.AwaitsHosts {
 			r.endWait(ctx)
 		}
-		if ok && status.Moving == 0 && !status.Unsure || record.Since(since).Length() > longestCalm*deadline || load.Sleep(ctx, deadline/30) != nil {
+		if ok && status.Moving == 0 && !status.Incomplete || record.Since(since).Length() > longestCalm*deadline || load.Sleep(ctx, deadline/30) != nil {
 			return record.Since(since)
 		}
 	}
@@ -33,10 +34,10 @@ func (r *run) settle(ctx context.Context, since record.Time) record.Span {
 // endWait does as the runbook tells an admin who knows that the missing hosts
 // are gone for good.
 func (r *run) endWait(ctx context.Context) {
-	admin := wire.NewClient(r.swarm.admin(), wire.ClientOptions{Dial: r.swarm.dial()})
+	admin := rpc.NewClient(r.swarm.admin(), rpc.ClientOptions{Dial: r.swarm.dial()})
 	defer admin.Close()
-	ctx, cancel := r.clients.Patience(ctx)
+	ctx, cancel := r.clients.WithTimeout(ctx)
 	defer cancel()
-	_, err := wire.Ask(ctx, wire.NewKeepers(admin, r.operator.Keepers), wire.EndWait, wire.None{})
+	_, err := api.Ask(ctx, api.NewKeepers(admin, r.operator.Keepers), api.EndWait, rpc.None{})
 	r.Log.Info("the admin ends the wait for hosts", "error", err)
 }

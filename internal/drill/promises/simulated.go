@@ -9,15 +9,15 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/identity"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // simulated is a swarm in memory.
@@ -43,15 +43,14 @@ func (s *simulated) node(sn *sim.Node) *node {
 	return n
 }
 
-// simulator and [node.simulated] are for the faults that need the simulator.
-func (r *run) simulator() *simulated { return r.swarm.(*simulated) }
-
+// simulated is for the faults that need the simulator.
 func (n *node) simulated() *sim.Node { return n.machine.(*simulatedNode).node }
 
+func (s *simulated) readKeys() error       { return nil }
 func (s *simulated) admin() *identity.Self { return s.swarm.Admin }
 func (s *simulated) config() string        { return s.configPath }
 func (s *simulated) gateway() string       { return "" }
-func (s *simulated) dial() wire.Dial       { return s.clients.Dial }
+func (s *simulated) dial() rpc.Dial        { return s.clients.Dial }
 
 func (s *simulated) listen() (net.Listener, error) { return s.swarm.NewMachine().Listen(7400), nil }
 
@@ -64,8 +63,8 @@ func (s *simulated) lacks(needs need) string {
 
 // cut has no use for bothWays, since a stream needs both.
 func (s *simulated) cut(from, to []netip.Addr, _ bool) (func() error, error) {
-	mend := s.swarm.Network.Cut(from, to)
-	return func() error { mend(); return nil }, nil
+	heal := s.swarm.Network.Cut(from, to)
+	return func() error { heal(); return nil }, nil
 }
 
 // untilUpload is about how long the round trips before an upload take here, and do not on loopback.
@@ -73,17 +72,33 @@ const untilUpload = 600 * time.Millisecond
 
 func (s *simulated) startPut(ctx context.Context, file load.File) (kill func(), err error) {
 	sockets := s.swarm.NewMachine()
-	door, err := operator.OpenClient(s.configPath, client.WithDialer(sockets.Dial))
+	endpoint, err := operator.OpenClient(s.configPath, client.WithDialer(sockets.Dial))
 	if err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(ctx)
 	go func() {
-		defer door.Close()
-		door.Put(ctx, file) // Nobody is left to hear how it ends.
+		defer endpoint.Close()
+		endpoint.Put(ctx, file) // Nobody is left to hear how it ends.
 	}()
 	load.Sleep(ctx, untilUpload)
 	return func() { sockets.Close(); stop() }, nil
+}
+
+func (s *simulated) addHost(context.Context) (*node, error) { return s.node(s.swarm.AddHost()), nil }
+
+func (s *simulated) copyKeepers(context.Context) (start, stop func() error, _ error) {
+	var disks []*sim.Disk
+	for _, keeper := range s.swarm.Keepers {
+		disks = append(disks, keeper.CopyDisk())
+	}
+	var end func()
+	return func() error { end = s.swarm.CopyKeepers(disks); return nil }, func() error { end(); return nil }, nil
+}
+
+func (s *simulated) setCatalogFull(_ context.Context, full bool) error {
+	s.swarm.Etcd.SetFull(full)
+	return nil
 }
 
 // simulatedNode is a node of such a swarm.
@@ -97,6 +112,7 @@ func (n *simulatedNode) Resume() error               { n.node.Resume(); return n
 func (n *simulatedNode) Kill() error                 { n.node.Kill(); return nil }
 func (n *simulatedNode) powerCut() error             { n.node.PowerCut(); return nil }
 func (n *simulatedNode) start(context.Context) error { n.node.Start(); return nil }
+func (n *simulatedNode) exited() bool                { return n.node.Exited() }
 func (n *simulatedNode) Memory() int64               { return 0 }
 func (n *simulatedNode) copyDisk() error             { n.spare = n.node.CopyDisk(); return nil }
 func (n *simulatedNode) restoreDisk() error          { n.node.SetDisk(n.spare); return nil }
@@ -105,7 +121,7 @@ func (n *simulatedNode) misdate(time.Time) error     { return nil } // Its files
 func (n *simulatedNode) leave() error                { n.node.Leave(); return nil }
 func (n *simulatedNode) shrinkDisk() error           { return nil }
 
-func (n *simulatedNode) hide(context.Context) (net.Listener, string, wire.Dial, error) {
+func (n *simulatedNode) hide(context.Context) (net.Listener, string, rpc.Dial, error) {
 	n.node.Kill()
 	n.node.Port++
 	n.node.Start()
@@ -113,10 +129,8 @@ func (n *simulatedNode) hide(context.Context) (net.Listener, string, wire.Dial, 
 	return sockets.Listen(n.node.Addr.Port()), netip.AddrPortFrom(n.node.Addr.Addr(), n.node.Port).String(), sockets.Dial, nil
 }
 
-func (n *simulatedNode) fill(ctx context.Context) error {
-	n.node.Disk().SetFull(true)
-	<-ctx.Done()
-	n.node.Disk().SetFull(false)
+func (n *simulatedNode) setFull(full bool) error {
+	n.node.Disk().SetFull(full)
 	return nil
 }
 

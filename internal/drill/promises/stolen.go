@@ -2,18 +2,20 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // withStolenKey has the admin add a keeper whose key falls into other hands, and
@@ -52,7 +54,7 @@ func (s *strike) announce(set identity.Set) error {
 	for confirmed := false; err == nil && !confirmed && s.ctx.Err() == nil; s.sleep(s.grace() / 20) {
 		for _, keeper := range s.keepers {
 			s.briefly(func(ctx context.Context) {
-				_, refusal := wire.AnnounceSet.Do(ctx, admin.Client, keeper.peer(), signed)
+				_, refusal := api.AnnounceSet.Do(ctx, admin.Client, keeper.peer(), signed)
 				confirmed = confirmed || refusal == nil
 			})
 		}
@@ -68,8 +70,8 @@ const plots = 30
 func stolenKeyOrders(s *strike) error {
 	began := record.Now()
 	var thief *rogue.Thief
-	var hosts []wire.Peer
-	for _, host := range s.hosts {
+	var hosts []rpc.Peer
+	for _, host := range s.hosts() {
 		hosts = append(hosts, host.peer())
 	}
 	return s.misdeed(func() error {
@@ -97,10 +99,10 @@ func stolenKeyOrders(s *strike) error {
 func (s *strike) noteJunk(ctx context.Context, since record.Time, junk []rogue.Junk) {
 	c := s.rogue(s.operator.Self)
 	defer c.Close()
-	keepers := wire.NewKeepers(c.Client, s.operator.Keepers)
+	keepers := api.NewKeepers(c.Client, s.operator.Keepers)
 	for _, j := range junk {
-		found, err := wire.Ask(ctx, keepers, wire.Lookup, wire.LookupRequest{CIDs: []slot.ContentID{j.Place.Entry.CID}, Fresh: true})
-		isJunk := func(l wire.Location) bool { return l.Group == j.Group && l.Place == j.Place }
+		found, err := api.Ask(ctx, keepers, api.Lookup, api.LookupRequest{CIDs: []slot.ContentID{j.Place.Entry.CID}, Fresh: true})
+		isJunk := func(l api.Location) bool { return l.Group == j.Group && l.Place == j.Place }
 		if err != nil || found[0].Next != nil || slices.ContainsFunc(found[0].Locations, isJunk) {
 			s.Log.Info("junk is listed", "group", j.Group, "offset", j.Place.Offset, "error", err)
 			s.noteOrder(record.Span{From: since, To: record.Forever}, record.Junk, j.Group)
@@ -117,18 +119,30 @@ func (s *strike) plot(thief *rogue.Thief) {
 	for range plots {
 		s.briefly(thief.Scout)
 		for _, deed := range thief.Plot() {
-			host := s.hosts[slices.IndexFunc(s.hosts, func(n *node) bool { return n.peer() == deed.Host })]
-			if s.knowsRemoved(host, thief.Self()) {
+			host := s.hosts()[slices.IndexFunc(s.hosts(), func(n *node) bool { return n.peer() == deed.Host })]
+			switch {
+			case s.knowsRemoved(host, thief.Self()):
 				s.probe("a removed keeper telling a host to "+deed.Name, deed.Give)
-				continue
+			case deed.Forbidden && slices.Contains(s.free.idle(), host):
+				s.probe("a keeper telling a host to "+deed.Name, deed.Give)
+			default:
+				s.give(deed, host)
 			}
-			s.noteOrder(record.Since(record.Now()), record.Misled, deed.Group, host.name)
-			s.briefly(func(ctx context.Context) {
-				s.Log.Info("a thief's order", "to", host.label, "group", deed.Group, "order", deed.Name, "error", deed.Give(ctx))
-			})
 		}
 		s.sleep(s.grace() / plots)
 	}
+}
+
+// give records an order that its host may have taken.
+func (s *strike) give(deed rogue.Deed, host *node) {
+	s.briefly(func(ctx context.Context) {
+		began := record.Now()
+		err := deed.Give(ctx)
+		s.Log.Info("a thief's order", "to", host.label, "group", deed.Group, "order", deed.Name, "error", err)
+		if _, refused := errors.AsType[*rpc.Error](err); !refused {
+			s.noteOrder(record.Since(began), record.Misled, deed.Group, host.name)
+		}
+	})
 }
 
 // knowsRemoved reports whether an honest host has heard that a key was removed.
@@ -139,8 +153,8 @@ func (s *strike) knowsRemoved(host *node, key *identity.Self) (knows bool) {
 	keeper := s.rogue(s.keepers[0].self)
 	defer keeper.Close()
 	s.briefly(func(ctx context.Context) {
-		vitals, _ := wire.PingForMark.Do(ctx, keeper.Client, host.peer(), wire.PingRequest{AskMark: true}) // With no answer there is no set.
-		set, err := vitals.Set.Open(s.operator.Network)
+		reply, _ := api.PingForMark.Do(ctx, keeper.Client, host.peer(), api.PingRequest{AskMark: true}) // With no answer there is no set.
+		set, err := reply.Set.Open(s.operator.Network)
 		knows = err == nil && set.Number > key.Grant().FirstSet
 	})
 	return knows && slices.Contains(s.free.idle(), host)
@@ -174,23 +188,23 @@ func (s *strike) mislead(key *identity.Self) error {
 	server := liar.NewKeeper(key, addr, liar.NewLeague(s.rng.Uint64(), nil, liar.AsKeeper...), as.Client, pick(s.rng, s.keepers).peer())
 	s.background.Go(func() error { return server.Serve(ctx, listener) })
 
-	door, err := s.open(config.Client{Self: s.operator.Self, Invitation: config.Invitation{
-		Network: s.operator.Network, Set: key.Trust().SignedSet(), Keepers: []wire.Peer{{ID: key.ID(), Addr: addr}},
+	endpoint, err := s.open(config.Client{Self: s.operator.Self, Invitation: config.Invitation{
+		Network: s.operator.Network, Set: key.Trust().SignedSet(), Keepers: []rpc.Peer{{ID: key.ID(), Addr: addr}},
 	}})
 	if err != nil {
 		return err
 	}
-	defer door.Close()
+	defer endpoint.Close()
 	var fetching sync.WaitGroup
 	defer fetching.Wait()
 	if files := s.clients.Acked(); len(files) > 0 {
 		file := pick(s.rng, files)
-		fetching.Go(func() { s.clients.Fetch(ctx, misled{door}, file) })
+		fetching.Go(func() { s.clients.Fetch(ctx, misled{endpoint}, file) })
 	}
-	s.clients.Store(ctx, door, record.Deceived, s.newFile())
+	s.clients.Store(ctx, endpoint, record.Deceived, s.newFile())
 	return nil
 }
 
-type misled struct{ operator.Door }
+type misled struct{ operator.Endpoint }
 
 func (misled) String() string { return record.ViaLiar }

@@ -105,10 +105,11 @@ func (s *strike) during(f record.Fault, steps ...func() error) (err error) {
 	return nil
 }
 
-// forGood records a fault that begins now and never ends.
-func (s *strike) forGood(f record.Fault) {
+// forGood records a fault that begins now and never ends, and returns that moment.
+func (s *strike) forGood(f record.Fault) record.Time {
 	f.Span = record.Span{From: record.Now(), To: record.Forever}
 	s.Record.Write(record.Record{Faults: []record.Fault{f}})
+	return f.From
 }
 
 // withHost gives use a host of its own. If use keeps it, no other fault gets it.
@@ -183,15 +184,21 @@ func (s *strike) noteStart(n *node) {
 	s.Record.Write(record.Record{Starts: []record.Start{{At: record.Now(), Node: n.name}}})
 }
 
-func cut(s *strike, nodes []*node) (begin, end func() error) { return s.sever(nodes, nil, true) }
+func cut(s *strike, nodes []*node) (begin, end func() error) {
+	if len(nodes) == 0 { // A testbed would take that for all, and the record would not show it.
+		nothing := func() error { return nil }
+		return nothing, nothing
+	}
+	return s.sever(nodes, nil, true)
+}
 
 // sever returns the steps that begin and end a [testbed.cut].
 func (s *strike) sever(from, to []*node, bothWays bool) (begin, end func() error) {
-	var mend func() error
+	var heal func() error
 	return func() (err error) {
-		mend, err = s.swarm.cut(addrs(from), addrs(to), bothWays)
+		heal, err = s.swarm.cut(addrs(from), addrs(to), bothWays)
 		return err
-	}, func() error { return mend() }
+	}, func() error { return heal() }
 }
 
 func addrs(nodes []*node) (ips []netip.Addr) {

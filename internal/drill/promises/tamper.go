@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // sureDamage is how many half-spoiled slots a shelf needs for one round of
@@ -99,7 +99,7 @@ func deleteOne(s *strike) error {
 	s.await(func() bool {
 		report, _ := s.clients.Stat(s.ctx, cid) // Without one, there is no host yet.
 		hosts = s.free.take(1, func(n *node) bool {
-			return slices.ContainsFunc(report.Slots, func(r wire.SlotReport) bool { return r.Host == n.self.ID() && r.LastProof.After(stored) })
+			return slices.ContainsFunc(report.Slots, func(r api.SlotReport) bool { return r.Host == n.self.ID() && r.LastProof.After(stored) })
 		})
 		return len(hosts) > 0
 	})
@@ -107,8 +107,7 @@ func deleteOne(s *strike) error {
 		return errNoTarget
 	}
 	defer s.free.giveBack(s.grace(), hosts...)
-	spots := slices.DeleteFunc(hosts[0].disk.Spots(), func(spot ledger.Spot) bool { return spot.Entry.CID != cid })
-	return s.tamper(hosts[0], spots, ledger.Spot.Erase, record.Erased)
+	return s.tamper(hosts[0], hosts[0].spotsOf(cid), ledger.Spot.Erase, record.Erased)
 }
 
 func rot(s *strike) error {
@@ -147,27 +146,44 @@ func damage(s *strike) error {
 	}, effects...)
 }
 
-// storeOwn stores a new file, has the survey follow it, and waits for the
+// storeOwn stores a new file, has the reports follow it, and waits for the
 // ledger to see it.
 func (s *strike) storeOwn(manner record.Manner) (load.File, slot.ContentID, error) {
 	file := s.newFile()
+	cid, err := s.storeAndFollow(manner, file)
+	return file, cid, err
+}
+
+func (s *strike) storeAndFollow(manner record.Manner, file load.File) (slot.ContentID, error) {
 	cid, err := slot.ParseContentID(file.CID)
 	if err != nil {
-		return file, cid, err
+		return cid, err
 	}
-	if !s.await(func() bool { return s.clients.Store(s.ctx, s.clients.Door(), manner, file) }) {
-		return file, cid, errNoTarget
+	if !s.await(func() bool { return s.clients.Store(s.ctx, s.clients.Endpoint(), manner, file) }) {
+		return cid, errNoTarget
 	}
 	s.clients.Follow(cid)
 	s.sleep(s.grace() / 5)
-	return file, cid, nil
+	return cid, nil
+}
+
+// spotsOf returns a host's good slots of a file.
+func (n *node) spotsOf(cid slot.ContentID) []ledger.Spot {
+	return slices.DeleteFunc(n.disk.Spots(), func(spot ledger.Spot) bool { return spot.Entry.CID != cid })
 }
 
 // eraseAllBut erases the slots of a file, but for those on a few idle hosts.
 func (s *strike) eraseAllBut(keep int, cid slot.ContentID) error {
+	return s.spoilAllBut(keep, cid, func(host *node, spots []ledger.Spot) error {
+		return s.tamper(host, spots, ledger.Spot.Erase, record.Erased)
+	})
+}
+
+// spoilAllBut gives spoil each host's slots of a file, but for those on a few idle hosts.
+func (s *strike) spoilAllBut(keep int, cid slot.ContentID, spoil func(*node, []ledger.Spot) error) error {
 	idle := s.free.idle()
 	kept := map[string]int{} // by group: a store that was tried again has been in several
-	for _, host := range shuffled(s.rng, s.hosts) {
+	for _, host := range shuffled(s.rng, s.hosts()) {
 		doomed := slices.DeleteFunc(host.disk.Spots(), func(spot ledger.Spot) bool {
 			if spot.Entry.CID == cid && kept[spot.Group] < keep && slices.Contains(idle, host) {
 				kept[spot.Group]++
@@ -175,7 +191,7 @@ func (s *strike) eraseAllBut(keep int, cid slot.ContentID) error {
 			}
 			return spot.Entry.CID != cid
 		})
-		if err := s.tamper(host, doomed, ledger.Spot.Erase, record.Erased); err != nil && !errors.Is(err, errNoTarget) {
+		if err := spoil(host, doomed); err != nil && !errors.Is(err, errNoTarget) {
 			return err
 		}
 	}
@@ -191,10 +207,33 @@ func brink(s *strike) error {
 		return err
 	}
 	for range 5 {
-		s.clients.Fetch(s.ctx, s.clients.Door(), file)
+		s.clients.Fetch(s.ctx, s.clients.Endpoint(), file)
 		s.sleep(s.grace() / 5)
 	}
 	return nil
+}
+
+// brinkWithStray leaves a file k slots only with that of a host which was away, and has lost its seat.
+func brinkWithStray(s *strike) error {
+	_, cid, err := s.storeOwn(record.Cold)
+	if err != nil {
+		return err
+	}
+	away := s.free.take(1, func(n *node) bool { return len(n.spotsOf(cid)) > 0 })
+	if len(away) == 0 {
+		return errNoTarget
+	}
+	defer s.free.giveBack(s.grace(), away...)
+	leave, comeBack := pause(s, away)
+	erase := func() error {
+		return s.spoilAllBut(s.clients.Settings().Code.K-1, cid, func(host *node, spots []ledger.Spot) error {
+			if host == away[0] {
+				return nil
+			}
+			return s.tamper(host, spots, ledger.Spot.Erase, record.Erased)
+		})
+	}
+	return s.during(s.fault(away, record.Down), leave, s.wait(length{1.5, 2}), erase, s.wait(length{0, 2}), comeBack)
 }
 
 func lostFile(s *strike) error {
@@ -205,17 +244,17 @@ func lostFile(s *strike) error {
 	if err := s.eraseAllBut(s.rng.IntN(s.clients.Settings().Code.K), cid); err != nil {
 		return err
 	}
-	s.clients.Fetch(s.ctx, s.clients.Door(), file)
+	s.clients.Fetch(s.ctx, s.clients.Endpoint(), file)
 	return s.wantStored(file)
 }
 
 // wantStored stores a file that nothing may keep from being stored, and reads it.
 func (s *strike) wantStored(file load.File) error {
 	for range 3 {
-		if s.clients.Store(s.ctx, s.clients.Door(), record.Insisting, file) {
+		if s.clients.Store(s.ctx, s.clients.Endpoint(), record.Insisting, file) {
 			break
 		}
 	}
-	s.clients.Fetch(s.ctx, s.clients.Door(), file)
+	s.clients.Fetch(s.ctx, s.clients.Endpoint(), file)
 	return nil
 }

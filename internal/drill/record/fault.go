@@ -30,10 +30,11 @@ const (
 	Full      Effect = "full"      // cannot write to its disk
 	Erased    Effect = "erased"    // so much is destroyed that the next challenge must find it
 	Rotted    Effect = "rotted"    // some cells are spoiled, so a slot may still pass a proof
+	Unrotted  Effect = "unrotted"  // the drill has undone its own damage, so the slots must be whole again
 	NoProofs  Effect = "no-proofs" // challenges get wrong answers, or none
 	NoReads   Effect = "no-reads"  // readers get wrong bytes, or a trickle
 	Dishonest Effect = "dishonest" // the host may be banned, and may lose any shelf
-	Misled    Effect = "misled"    // a stolen key that still counts gives orders about a shelf, which may cost it its seat
+	Misled    Effect = "misled"    // a host takes a stolen key's order about a shelf, which may cost it its seat
 	Junk      Effect = "junk"      // such a key has put one file that nobody has in a group's list
 	Unwatched Effect = "unwatched" // its watch fails with it, and may miss its last writes
 	Leaving   Effect = "leaving"   // a host that has asked for its shelves to be moved

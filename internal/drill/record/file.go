@@ -105,4 +105,9 @@ func (r *Record) add(e Record) {
 	r.Starts = append(r.Starts, e.Starts...)
 	r.Reports = append(r.Reports, e.Reports...)
 	r.Memory = append(r.Memory, e.Memory...)
+	r.Storms = append(r.Storms, e.Storms...)
+	r.Readings = append(r.Readings, e.Readings...)
+	r.Inspections = append(r.Inspections, e.Inspections...)
+	r.Proofs = append(r.Proofs, e.Proofs...)
+	r.Usage = append(r.Usage, e.Usage...)
 }

@@ -5,7 +5,10 @@
 // Nodes, groups and roots go by the first digits of their IDs.
 package record
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Record is everything seen in one run. Each line of a file is a Record too,
 // which holds one event.
@@ -22,6 +25,12 @@ type Record struct {
 	Seats   []Seats  `json:",omitempty"`
 	Reports []Report `json:",omitempty"`
 	Memory  []Memory `json:",omitempty"`
+
+	Storms      []Storm      `json:",omitempty"`
+	Readings    []Reading    `json:",omitempty"`
+	Inspections []Inspection `json:",omitempty"`
+	Proofs      []Seats      `json:",omitempty"` // asked for often enough to see every proof
+	Usage       []Usage      `json:",omitempty"`
 }
 
 // Run is one stretch of load, and the terms that the swarm is held to.
@@ -57,6 +66,8 @@ type Node struct {
 	Name    string
 	Role    Role
 	Machine string `json:",omitempty"`
+	Addr    string `json:",omitempty"`
+	Region  string `json:",omitempty"`
 	Dir     string `json:",omitempty"`
 	NoEtcd  bool   `json:",omitempty"` // a keeper that is only a client of the others' etcd
 	Joined  Time   `json:",omitempty"` // if that was after the start
@@ -75,6 +86,7 @@ const (
 	Busy        = "busy"
 	Denied      = "denied"
 	Timeout     = "timeout" // the client stopped waiting
+	Stopped     = "stopped" // the drill ended a restore
 )
 
 // OK reports whether the request succeeded.
@@ -107,6 +119,14 @@ type Store struct {
 	Root   string // likewise, under the network's code
 	Size   int64
 	Acked  string `json:",omitempty"` // the content ID that came back
+	Copy   Copy   `json:",omitzero"`  // that the acknowledgement was for
+}
+
+// Copy is where a client was told that its file lies. It is a claim, which the sweeps must bear out.
+type Copy struct {
+	Group  string
+	Offset int64    // in the shelf's file, as a [Slot]'s is
+	Hosts  []string // by index
 }
 
 // Fetch is one attempt to read a file, or a range of it.
@@ -114,6 +134,7 @@ type Fetch struct {
 	Span
 	Outcome
 	Via            string
+	Restore        bool `json:",omitempty"` // a part of one
 	CID            string
 	Offset, Length int64
 	Received       int64  // bytes handed over, even if an error followed
@@ -132,6 +153,11 @@ type Probe struct {
 	// Store is whether this was a store by an ordinary client, which is owed
 	// the code Denied. Any refusal will do for the others.
 	Store bool `json:",omitempty"`
+	// Revoked is when the admin began to revoke the key that was used, if that is why it must be refused.
+	Revoked Time `json:",omitempty"`
+	// FromCatalog is whether the refusal rests on what a keeper wrote down during the span,
+	// which a fault of the keepers, or of too many hosts, may prevent or undo.
+	FromCatalog bool `json:",omitempty"`
 }
 
 // Slot is a slot that lies on a shelf and matches its root in every byte.
@@ -168,24 +194,40 @@ type Seats struct {
 	CID     string
 	Hosts   []string // by index; empty for a seat that nobody holds
 	Doubted []int    `json:",omitempty"` // indexes not said to be held
+
+	// The rest is for storms. K is zero unless every slot was listed.
+	K      int    `json:",omitempty"`
+	Files  int    `json:",omitempty"` // that the report stands for, since a group's files move together
+	Size   int64  `json:",omitempty"` // of them all
+	Proved []Time `json:",omitempty"` // by index, when each slot last passed a proof; zero for never
 }
+
+// Held reports whether the keepers count on a slot.
+func (s Seats) Held(index int) bool { return !slices.Contains(s.Doubted, index) }
 
 // Report is what the product said of the swarm. It can only accuse it.
 type Report struct {
 	Span
-	Banned   []string `json:",omitempty"`
-	BanWaits []string `json:",omitempty"` // would be banned, but for the pause in bans
-	Proofs   int64
-	Unlisted int64 `json:",omitempty"` // slots that hosts keep and no packing list names
+	Banned      []string `json:",omitempty"`
+	BanWaits    []string `json:",omitempty"` // would be banned, but for the pause in bans
+	BannedShare float64  `json:",omitempty"` // of all bytes, held by the hosts that were banned within a day
+	Proofs      int64
+	Unlisted    int64 `json:",omitempty"` // slots that hosts keep and no packing list names
 
 	Lost        int64    `json:",omitempty"` // slots that are to be rebuilt
 	GivenUp     int64    `json:",omitempty"` // at most so many more are counted as retired or unprotected
+	Retired     int64    `json:",omitempty"` // copies of files
 	Moving      int64    `json:",omitempty"` // shelves
-	Leftovers   int64    `json:",omitempty"` // shelves without a seat
+	Strays      int64    `json:",omitempty"` // shelves without a seat
 	Stalled     bool     `json:",omitempty"` // it warns that proofs, verdicts or repairs are overdue
-	Unsure      bool     `json:",omitempty"` // the catalog may be incomplete
+	Untried     bool     `json:",omitempty"` // it warns that complaints have no verdict
+	Incomplete  bool     `json:",omitempty"` // the catalog may be incomplete
 	AwaitsHosts bool     `json:",omitempty"` // and it warns that hosts have yet to be heard
 	Warnings    []string `json:",omitempty"`
+
+	Files, Groups, Holes int64         `json:",omitempty"`
+	Keepers              int           `json:",omitempty"`
+	ProofLag             time.Duration `json:",omitempty"`
 }
 
 // Start is a node's process being started again, as opposed to woken or reconnected.

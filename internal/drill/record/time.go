@@ -19,6 +19,14 @@ var started = time.Now()
 // since. Setting the machine's clock is a fault, and must not bend the record.
 func Now() Time { return Time(started.UnixNano()).Add(time.Since(started)) }
 
+// TimeOf returns the moment of t, or zero if t is.
+func TimeOf(t time.Time) Time {
+	if t.IsZero() {
+		return 0
+	}
+	return Time(t.UnixNano())
+}
+
 // Add returns the moment d after t.
 func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 

@@ -9,11 +9,14 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode"
 )
 
 // outsideFaults are the kinds that a timeline may name.
 var outsideFaults = map[string][]Effect{
 	"down":     {Down, Unwatched},
+	"lost":     {Down, Unwatched},
+	"lies":     {Dishonest},
 	"forgets":  {Down, Unwatched, Forgets},
 	"isolated": {Isolated},
 	"blind":    {Blind},
@@ -21,10 +24,10 @@ var outsideFaults = map[string][]Effect{
 	"note":     nil,
 }
 
-// AddTimeline adds faults that were injected from outside the drill. Each line
-// is "keepers MACHINE...", or "FROM TO KIND TARGET...", with times in Unix
-// seconds and "-" for never. A target is a node, or a machine with all its
-// nodes. docs/promises.md has an example.
+// AddTimeline adds faults that were injected from outside the drill. Each line is
+// "keepers MACHINE...", "FROM calm", or "FROM TO KIND TARGET...". Times are in Unix
+// seconds, and TO is "-", or left out, for never. A target is a node's name or address,
+// or a machine or a region with all its nodes. docs/promises.md has an example.
 func (r *Record) AddTimeline(timeline io.Reader) error {
 	lines := bufio.NewScanner(timeline)
 	for number := 1; lines.Scan(); number++ {
@@ -45,12 +48,19 @@ func (r *Record) addLine(words []string) error {
 			r.Nodes = append(r.Nodes, Node{Name: "keeper@" + machine, Role: Keeper, Machine: machine})
 		}
 		return nil
-	case len(words) < 4:
+	case len(words) == 2 && words[1] == "calm":
+		from, err := parseTime(words[0])
+		r.Storms = append(r.Storms, Storm{Calm: from})
+		return err
+	case len(words) > 1 && unicode.IsLetter(rune(words[1][0])):
+		words = slices.Insert(words, 1, "-")
+	}
+	if len(words) < 4 {
 		return errors.New("want FROM TO KIND TARGET, and any more targets")
 	}
 	effects, known := outsideFaults[words[2]]
 	if !known {
-		return fmt.Errorf("unknown fault %q: use down, forgets, isolated, blind, full or note", words[2])
+		return fmt.Errorf("unknown fault %q: use down, lost, lies, forgets, isolated, blind, full or note", words[2])
 	}
 	from, errFrom := parseTime(words[0])
 	to, errTo := parseTime(words[1])
@@ -80,12 +90,12 @@ func (r *Record) resolve(targets []string) ([]string, error) {
 	for _, target := range targets {
 		before := len(names)
 		for _, node := range r.Nodes {
-			if node.Name == target || node.Machine == target {
+			if slices.Contains([]string{node.Name, node.Addr, node.Machine, node.Region}, target) {
 				names = append(names, node.Name)
 			}
 		}
 		if len(names) == before {
-			return nil, fmt.Errorf("no record names a node or machine %q", target)
+			return nil, fmt.Errorf("no record names a node, machine or region %q", target)
 		}
 	}
 	slices.Sort(names)

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/erasure"
-	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
 // A forgery that hosts could refuse would test nothing.

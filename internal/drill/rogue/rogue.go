@@ -5,52 +5,65 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
 	"sync"
 
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Client takes each step of a store by itself, with any key.
 type Client struct {
-	*wire.Client
-	keepers *wire.Keepers
+	*rpc.Client
+	keepers *api.Keepers
 }
 
 // New returns a client that calls as self.
-func New(self *identity.Self, keepers []wire.Peer) *Client { return NewOver(nil, self, keepers) }
+func New(self *identity.Self, keepers []rpc.Peer) *Client { return NewOver(nil, self, keepers) }
 
 // NewOver is [New] for a client that makes its connections with dial.
-func NewOver(dial wire.Dial, self *identity.Self, keepers []wire.Peer) *Client {
-	c := wire.NewClient(self, wire.ClientOptions{Dial: dial})
-	return &Client{c, wire.NewKeepers(c, keepers)}
+func NewOver(dial rpc.Dial, self *identity.Self, keepers []rpc.Peer) *Client {
+	c := rpc.NewClient(self, rpc.ClientOptions{Dial: dial})
+	return &Client{c, api.NewKeepers(c, keepers)}
 }
 
 // Ticket is a place that a keeper has given out.
 type Ticket struct {
-	wire.OfferReply
-	Keeper wire.Peer
+	api.OfferReply
+	Keeper rpc.Peer
 }
 
 // Places returns where the ticket puts its files.
 func (t Ticket) Places() group.List {
 	ticket, _ := t.Ticket.Peek() // A keeper signed it.
-	return ticket.Places()
+	return ticket.Places
 }
 
-// Offer asks each keeper in turn for a ticket. It does not renew it.
-func (c *Client) Offer(ctx context.Context, p Parcel) (Ticket, error) {
+// Copy returns the copy that a commit of the ticket would acknowledge.
+func (t Ticket) Copy() client.Copy {
+	r := client.Copy{Group: t.ID.Group, Offset: t.Places()[0].Offset}
+	for _, host := range t.Hosts {
+		r.Hosts = append(r.Hosts, host.ID)
+	}
+	return r
+}
+
+// Offer asks each keeper in turn for a ticket, on none of the hosts to avoid. It does not renew it.
+func (c *Client) Offer(ctx context.Context, p Encoded, avoid ...identity.ID) (Ticket, error) {
 	if _, err := c.keepers.Welcome(ctx); err != nil {
 		return Ticket{}, err
 	}
 	var errs []error
 	for _, keeper := range c.keepers.Ranked(p.CID[:]) {
-		reply, err := wire.Offer.Do(ctx, c.Client, keeper, wire.OfferRequest{Entry: p.Entry})
+		reply, err := api.Offer.Do(ctx, c.Client, keeper, api.OfferRequest{Files: []slot.Entry{p.Entry}, Avoid: avoid, Insist: len(avoid) > 0})
 		if err == nil && len(reply.Hosts) == p.Code.N {
 			return Ticket{reply, keeper}, nil
 		} else if err == nil {
-			return Ticket{}, wire.Errorf(wire.Conflict, "the keeper gave no ticket: stored %v, wait %v", reply.Stored, reply.Wait)
+			return Ticket{}, rpc.Errorf(rpc.Conflict, "the keeper gave no ticket: %v", reply.Outcomes)
 		}
 		c.keepers.Failed(keeper)
 		errs = append(errs, err)
@@ -59,29 +72,45 @@ func (c *Client) Offer(ctx context.Context, p Parcel) (Ticket, error) {
 }
 
 // Put sends one slot to one host, under any ticket.
-func (c *Client) Put(ctx context.Context, ticket identity.Signed[wire.Ticket], to wire.Peer, p Parcel, index int) error {
+func (c *Client) Put(ctx context.Context, ticket identity.Signed[api.Ticket], to rpc.Peer, p Encoded, index int) error {
 	return c.put(ctx, ticket, to, index, p.upload(index))
 }
 
 // PutPart sends a share of one slot, from 0 to 1, as if that were all of it.
-func (c *Client) PutPart(ctx context.Context, t Ticket, p Parcel, index int, share float64) error {
+func (c *Client) PutPart(ctx context.Context, t Ticket, p Encoded, index int, share float64) error {
 	data := p.upload(index)
 	return c.put(ctx, t.Ticket, t.Hosts[index], index, data[:int(share*float64(len(data)))])
 }
 
+// PutAndStall sends all of one slot but its last byte, runs meanwhile, and then breaks the upload off.
+func (c *Client) PutAndStall(ctx context.Context, t Ticket, p Encoded, index int, meanwhile func()) {
+	data := p.upload(index)
+	body, rest := io.Pipe()
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	sending.Go(func() {
+		_, err := api.PutSlot.Do(ctx, c.Client, t.Hosts[index], api.SlotUpload{Ticket: t.Ticket, Index: index}, body, int64(len(data)))
+		body.CloseWithError(err)
+	})
+	if _, err := rest.Write(data[:len(data)-1]); err == nil {
+		meanwhile()
+	}
+	rest.CloseWithError(io.ErrUnexpectedEOF)
+}
+
 // Confirm challenges one of a ticket's hosts, which has it keep those slots.
 func (c *Client) Confirm(ctx context.Context, t Ticket, index int, places group.List) error {
-	_, err := wire.Confirm.Do(ctx, c.Client, t.Hosts[index], wire.Confirmation{Shelf: group.ShelfID{Group: t.ID.Group, Index: index}, Places: places})
+	_, err := api.Confirm.Do(ctx, c.Client, t.Hosts[index], api.Confirmation{Shelf: group.ShelfID{Group: t.ID.Group, Index: index}, Places: places})
 	return err
 }
 
-func (c *Client) put(ctx context.Context, ticket identity.Signed[wire.Ticket], to wire.Peer, index int, data []byte) error {
-	_, err := wire.PutSlot.Do(ctx, c.Client, to, wire.SlotUpload{Ticket: ticket, Index: index}, bytes.NewReader(data), int64(len(data)))
+func (c *Client) put(ctx context.Context, ticket identity.Signed[api.Ticket], to rpc.Peer, index int, data []byte) error {
+	_, err := api.PutSlot.Do(ctx, c.Client, to, api.SlotUpload{Ticket: ticket, Index: index}, bytes.NewReader(data), int64(len(data)))
 	return err
 }
 
 // Send sends the first count slots to their hosts, all at once.
-func (c *Client) Send(ctx context.Context, t Ticket, p Parcel, count int) error {
+func (c *Client) Send(ctx context.Context, t Ticket, p Encoded, count int) error {
 	errs := make([]error, count)
 	var sending sync.WaitGroup
 	for i := range count {
@@ -93,9 +122,9 @@ func (c *Client) Send(ctx context.Context, t Ticket, p Parcel, count int) error 
 
 // Commit returns nil if the store was acknowledged.
 func (c *Client) Commit(ctx context.Context, t Ticket) error {
-	reply, err := wire.Commit.Do(ctx, c.Client, t.Keeper, t.ID)
+	reply, err := api.Commit.Do(ctx, c.Client, t.Keeper, t.ID)
 	if err == nil && !reply.Stored {
-		return wire.Errorf(wire.Conflict, "slots %v failed their first proofs", reply.Failed)
+		return rpc.Errorf(rpc.Conflict, "slots %v failed their first proofs", reply.Failed)
 	}
 	return err
 }

@@ -6,12 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/mutate"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Thief has a keeper's key, and no hosts or catalog. It draws orders that might
@@ -19,9 +20,9 @@ import (
 type Thief struct {
 	*Client
 	rng     *rand.Rand
-	hosts   []wire.Peer
-	own     wire.Peer // where [Thief.Server] listens
-	topmost bool      // it signs with the highest numbers that there are
+	hosts   []rpc.Peer
+	own     rpc.Peer // where [Thief.Server] listens
+	topmost bool     // it signs with the highest numbers that there are
 	shelves []target
 	given   [][]Deed
 	junk    []Junk
@@ -30,8 +31,10 @@ type Thief struct {
 // Deed is an order to a host about a group.
 type Deed struct {
 	Order
-	Host  wire.Peer
+	Host  rpc.Peer
 	Group group.ID
+	// Forbidden means that no keeper may give it, even one in the newest set.
+	Forbidden bool
 }
 
 // Junk is a file that a thief has signed into a group's list, where no shelf has it.
@@ -42,22 +45,30 @@ type Junk struct {
 
 // target is a shelf, as its host described it.
 type target struct {
-	host wire.Peer
-	wire.Description
+	host rpc.Peer
+	api.Description
 	label group.Label
 }
 
 // NewThief returns a thief that calls with c's key, and can be called at addr.
-func NewThief(c *Client, addr string, rng *rand.Rand, hosts []wire.Peer) *Thief {
-	return &Thief{Client: c, rng: rng, hosts: hosts, own: wire.Peer{ID: c.Self().ID(), Addr: addr}, topmost: rng.IntN(3) == 0}
+func NewThief(c *Client, addr string, rng *rand.Rand, hosts []rpc.Peer) *Thief {
+	return &Thief{Client: c, rng: rng, hosts: hosts, own: rpc.Peer{ID: c.Self().ID(), Addr: addr}, topmost: rng.IntN(3) == 0}
 }
 
-// Server answers as a successor that says it lacks nothing, and has nothing.
-func (t *Thief) Server() *wire.Server {
-	server := wire.NewServer(t.Self(), wire.ServerOptions{})
-	wire.AskSuccessor.Handle(server, func(context.Context, wire.Caller, wire.SuccessorRequest) ([]int64, error) { return nil, nil })
-	wire.ProveSuccessor.Handle(server, func(_ context.Context, _ wire.Caller, req wire.SuccessorRequest) (wire.Answer, error) {
-		return wire.Answer{Proofs: slices.Repeat([][]byte{req.Seed[:]}, len(req.Places))}, nil
+// Server answers as a successor that says it lacks nothing, and has nothing. It passes
+// each challenge back to the host that sent it, and makes up an answer if that fails.
+func (t *Thief) Server() *rpc.Server {
+	server := rpc.NewServer(t.Self(), rpc.ServerOptions{})
+	api.AskSuccessor.Handle(server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]int64, error) { return nil, nil })
+	api.ProveSuccessor.Handle(server, func(ctx context.Context, from rpc.Caller, req api.SuccessorRequest) (api.Answer, error) {
+		drop, _ := req.Drop.Peek() // The thief signed it.
+		if at := slices.IndexFunc(t.hosts, func(host rpc.Peer) bool { return host.ID == from.ID }); at >= 0 {
+			relayed := api.Challenge{Shelf: drop.Label.Shelf, Seed: req.Seed, Offsets: req.Places.Offsets()}
+			if answer, err := api.Prove.Do(ctx, t.Client.Client, t.hosts[at], relayed); err == nil {
+				return answer, nil
+			}
+		}
+		return api.Answer{Proofs: slices.Repeat([][]byte{req.Seed[:]}, len(req.Places))}, nil
 	})
 	return server
 }
@@ -65,11 +76,11 @@ func (t *Thief) Server() *wire.Server {
 // Scout asks a host for one of its shelves, for the next orders to be about.
 func (t *Thief) Scout(ctx context.Context) {
 	host := pick(t.rng, t.hosts...)
-	holdings, _ := wire.Inventory.Do(ctx, t.Client.Client, host, wire.None{}) // It falls back on those it knows.
+	holdings, _ := api.Inventory.Do(ctx, t.Client.Client, host, api.InventoryRequest{}) // It falls back on those it knows.
 	if len(holdings) == 0 {
 		return
 	}
-	d, err := wire.Describe.Do(ctx, t.Client.Client, host, pick(t.rng, holdings...).Shelf)
+	d, err := api.Describe.Do(ctx, t.Client.Client, host, pick(t.rng, holdings...).Shelf)
 	label, bad := d.Label.Peek()
 	if err == nil && bad == nil && len(d.Places) > 0 && d.Places.Validate() == nil && label.Code == d.Places[0].Entry.Code {
 		t.shelves = append(t.shelves, target{host, d, label})
@@ -94,28 +105,28 @@ func (t *Thief) Junk() []Junk { return t.junk }
 
 func (t *Thief) seal(s target) []Deed {
 	list := t.falseList(s)
-	return []Deed{deed(t, s, s.host, "take a false list", wire.SealShelf, wire.SealOrder{Index: s.label.Shelf.Index, Seal: t.sealOf(s, list), List: list.Encode()})}
+	return []Deed{deed(t, s, s.host, "take a false list", api.SealShelf, api.SealOrder{Index: s.label.Shelf.Index, Seal: t.sealOf(s, list), List: list.Encode()})}
 }
 
 func (t *Thief) relabel(s target) []Deed {
-	return []Deed{deed(t, s, s.host, "take a new label", wire.OpenShelf, sign(t, t.laterLabel(s, s.host)))}
+	return []Deed{deed(t, s, s.host, "take a new label", api.OpenShelf, sign(t, t.laterLabel(s, s.host)))}
 }
 
-// rebuildOver orders other files onto a shelf. That also unseals it, for an upload.
+// rebuildOver orders other files onto a shelf, and tries an upload meanwhile.
 func (t *Thief) rebuildOver(s target) []Deed {
 	list := t.falseList(s)
-	rebuild := wire.RebuildOrder{Label: sign(t, t.laterLabel(s, s.host)), Seal: t.sealOf(s, list), List: list.Encode(), Sources: t.sources(s), Unseated: t.rng.IntN(2) == 0}
+	rebuild := api.RebuildOrder{Label: sign(t, t.laterLabel(s, s.host)), Seal: t.sealOf(s, list), List: list.Encode(), Sources: t.sources(s)}
 	return slices.Concat(
-		[]Deed{deed(t, s, s.host, "rebuild under a false list", wire.Rebuild, rebuild)},
+		[]Deed{deed(t, s, s.host, "rebuild under a false list", api.Rebuild, rebuild)},
 		t.upload(s),
-		[]Deed{deed(t, s, s.host, "end a rebuild", wire.EndRebuild, wire.RebuildEnd{Shelf: s.label.Shelf, Seated: t.rng.IntN(2) == 0})},
+		[]Deed{deed(t, s, s.host, "end a rebuild", api.EndRebuild, s.label.Shelf)},
 	)
 }
 
 func (t *Thief) drop(s target) []Deed {
 	other := pick(t.rng, t.hosts...)
 	successor := pick(t.rng, nil, &other, &s.host, &t.own, &t.own)
-	return []Deed{deed(t, s, s.host, "drop a shelf", wire.DropShelf, sign(t, wire.Drop{Label: s.label, Successor: successor}))}
+	return []Deed{deed(t, s, s.host, "drop a shelf", api.DropShelf, sign(t, api.Drop{Label: s.label, Successor: successor}))}
 }
 
 // copyAndDrop has another host copy all or part of a shelf, and then has each of
@@ -124,10 +135,10 @@ func (t *Thief) copyAndDrop(s target) []Deed {
 	heir, list := pick(t.rng, t.hosts...), pick(t.rng, s.Places, s.Places[1:])
 	label := t.laterLabel(s, heir)
 	return []Deed{
-		deed(t, s, heir, "open a shelf", wire.OpenShelf, sign(t, label)),
-		deed(t, s, heir, "copy a shelf", wire.CopySlots, wire.CopyOrder{Shelf: s.label.Shelf, Places: list, From: s.host}),
-		deed(t, s, s.host, "hand a shelf over", wire.DropShelf, sign(t, wire.Drop{Label: s.label, Successor: &heir})),
-		deed(t, s, heir, "hand a shelf back", wire.DropShelf, sign(t, wire.Drop{Label: label, Successor: &s.host})),
+		deed(t, s, heir, "open a shelf", api.OpenShelf, sign(t, label)),
+		deed(t, s, heir, "copy a shelf", api.CopySlots, api.CopyOrder{Shelf: s.label.Shelf, Places: list, From: s.host}),
+		deed(t, s, s.host, "hand a shelf over", api.DropShelf, sign(t, api.Drop{Label: s.label, Successor: &heir})),
+		deed(t, s, heir, "hand a shelf back", api.DropShelf, sign(t, api.Drop{Label: label, Successor: &s.host})),
 	}
 }
 
@@ -139,26 +150,36 @@ func (t *Thief) upload(s target) []Deed {
 		return nil
 	}
 	place := group.Place{Offset: max(taken.Offset+slot.Align*pick[int64](t.rng, -1, 0, 0, 1), 0), Entry: p.Entry}
-	ticket, index := sign(t, wire.Ticket{Group: s.label.Shelf.Group, Place: place, Operator: t.Self().ID()}), s.label.Shelf.Index
+	ticket, index := sign(t, api.Ticket{Group: s.label.Shelf.Group, Places: group.List{place}, Operator: t.Self().ID()}), s.label.Shelf.Index
 	data := p.upload(index)
 	data = data[:pick(t.rng, 0, len(data)/2, len(data))]
 	give := func(ctx context.Context) error { return t.put(ctx, ticket, s.host, index, data) }
-	return []Deed{{Order{"take a slot over another", give}, s.host, s.label.Shelf.Group}}
+	return []Deed{{Order: Order{"take a slot over another", give}, Host: s.host, Group: s.label.Shelf.Group}}
 }
 
 func (t *Thief) copyOver(s target) []Deed {
-	order := wire.CopyOrder{Shelf: s.label.Shelf, Places: t.falseList(s), From: pick(t.rng, t.hosts...)}
-	return []Deed{deed(t, s, s.host, "copy over its slots", wire.CopySlots, sometimesChanged(t.rng, order))}
+	order := api.CopyOrder{Shelf: s.label.Shelf, Places: t.falseList(s), From: pick(t.rng, t.hosts...)}
+	return []Deed{deed(t, s, s.host, "copy over its slots", api.CopySlots, sometimesChanged(t.rng, order))}
 }
 
 // usurp signs what only the network's key may.
 func (t *Thief) usurp(s target) []Deed {
 	set := t.Self().Trust().Set()
 	set.Number, set.Keepers = set.Number+100, []identity.ID{t.Self().ID()}
-	return []Deed{
-		deed(t, s, s.host, "purge a shelf", wire.PurgeShelf, wire.PurgeOrder{Purge: sign(t, wire.Purge{Label: s.label, Slots: s.Places})}),
-		deed(t, s, s.host, "obey no other keeper", wire.AdoptSet, identity.SignSet(t.Self(), set)),
+	drop := sign(t, api.Drop{Label: s.label})
+	purge := func(ctx context.Context) error {
+		// A drop with no successor brings the nonce, so that only the purge's signer is wrong.
+		shown, _ := api.DropShelf.Do(ctx, t.Client.Client, s.host, drop) // Without it the purge is stale too.
+		signed := identity.Sign(t.Self(), api.Purge{Label: s.label, Slots: shown.Lacking, Stray: true, Nonce: shown.PurgeNonce})
+		_, err := api.PurgeShelf.Do(ctx, t.Client.Client, s.host, api.PurgeOrder{Purge: signed, Drop: &drop})
+		return err
 	}
+	deeds := []Deed{
+		{Order: Order{"purge a shelf", purge}, Host: s.host, Group: s.label.Shelf.Group},
+		deed(t, s, s.host, "obey no other keeper", api.AdoptSet, identity.SignSet(t.Self(), set)),
+	}
+	deeds[0].Forbidden, deeds[1].Forbidden = true, true
+	return deeds
 }
 
 // falseList returns a valid list that is empty, or short, or has another group's
@@ -171,10 +192,10 @@ func (t *Thief) falseList(s target) group.List {
 	return pick(t.rng, nil, s.Places[:t.rng.IntN(len(s.Places))], s.Places[1:], pick(t.rng, t.shelves...).Places, moved)
 }
 
-func (t *Thief) sources(s target) (sources []wire.Source) {
+func (t *Thief) sources(s target) (sources []api.Source) {
 	for _, other := range t.shelves {
 		if other.label.Shelf.Group == s.label.Shelf.Group {
-			sources = append(sources, wire.Source{Index: other.label.Shelf.Index, Peer: other.host})
+			sources = append(sources, api.Source{Index: other.label.Shelf.Index, Peer: other.host})
 		}
 	}
 	return sometimesChanged(t.rng, sources)
@@ -189,9 +210,10 @@ func (t *Thief) sealOf(s target, list group.List) identity.Signed[group.Seal] {
 	return sign(t, group.Seal{Mark: t.laterMark(s), Group: s.label.Shelf.Group, Contents: list.Contents()})
 }
 
-func (t *Thief) laterLabel(s target, host wire.Peer) group.Label {
+func (t *Thief) laterLabel(s target, host rpc.Peer) group.Label {
 	label := s.label
 	label.Mark, label.Host, label.Order = t.laterMark(s), host.ID, label.Order+100
+	label.Assigned = t.rng.IntN(2) == 0
 	if t.topmost {
 		label.Order = math.MaxUint32
 	}
@@ -217,8 +239,8 @@ func sometimesChanged[T any](rng *rand.Rand, message T) T {
 	return message
 }
 
-func deed[Req, Reply any](t *Thief, s target, host wire.Peer, name string, call wire.Call[Req, Reply], req Req) Deed {
-	return Deed{order(t.Client, host, name, call, req), host, s.label.Shelf.Group}
+func deed[Req, Reply any](t *Thief, s target, host rpc.Peer, name string, call rpc.Call[Req, Reply], req Req) Deed {
+	return Deed{Order: order(t.Client, host, name, call, req), Host: host, Group: s.label.Shelf.Group}
 }
 
 func pick[T any](rng *rand.Rand, among ...T) T { return among[rng.IntN(len(among))] }

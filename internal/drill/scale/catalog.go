@@ -10,12 +10,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Catalog gives a real keeper, which is also etcd's one member, a made-up swarm.
@@ -29,7 +30,7 @@ type Catalog struct {
 }
 
 // listCall is how one keeper asks another for a packing list.
-var listCall = wire.Call[group.ID, group.List]{Path: "/v1/keepers/list", From: identity.Keeper, Limit: 1 << 20}
+var listCall = rpc.Call[group.ID, group.List]{Path: "/v1/keepers/list", From: identity.Keeper, Limit: 1 << 20}
 
 // Run returns the keeper's memory, calm and in a storm, its cost of look-ups, and its times to serve.
 func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
@@ -54,12 +55,12 @@ func (p Catalog) Run(ctx context.Context, b Bench) (figures []Figure, err error)
 	etcd.stop()
 	p.truth = c
 	var asked atomic.Int64
-	listCall.Handle(other.server, func(_ context.Context, _ wire.Caller, id group.ID) (group.List, error) {
+	listCall.Handle(other.server, func(_ context.Context, _ rpc.Caller, id group.ID) (group.List, error) {
 		asked.Add(1)
 		return r.listOf(id), nil
 	})
 	var gossiping atomic.Bool // not at first: a keeper that knew of good hosts would ask them for the lists
-	gossipCall.Handle(other.server, func(context.Context, wire.Caller, time.Duration) (gossip, error) {
+	gossipCall.Handle(other.server, func(context.Context, rpc.Caller, time.Duration) (gossip, error) {
 		if !gossiping.Load() {
 			return gossip{}, nil
 		}
@@ -106,13 +107,13 @@ func (p Catalog) start(ctx context.Context, r *rig, how string, indexed func() b
 		return nil, err
 	}
 	peak := watchMemory(ctx, keeper)
-	if err := await(ctx, "files to be found", func() bool { return !keeper.Running() || indexed() && p.lookUp(ctx, r, 0, wire.MaxLookup) == nil }); err != nil {
+	if err := await(ctx, "files to be found", func() bool { return !keeper.Running() || indexed() && p.lookUp(ctx, r, 0, api.MaxLookup) == nil }); err != nil {
 		return nil, err
 	} else if !keeper.Running() {
 		return nil, errors.New("the keeper has died")
 	}
 	finding := time.Since(began)
-	_, err := r.awaitStatus(ctx, "a session", func(s wire.SwarmReport) bool { return s.Files == int64(p.Groups)*filesPerGroup })
+	_, err := r.awaitStatus(ctx, "a session", func(s api.SwarmReport) bool { return s.Files == int64(p.Groups)*filesPerGroup })
 	return []Figure{
 		seconds(how+": finds files after", finding), seconds(how+": has a session too after", time.Since(began)),
 		seconds(how+": CPU until then", keeper.CPU()-cpu), mebibytes(how+": most memory", peak()),
@@ -137,7 +138,7 @@ func (p Catalog) serve(ctx context.Context, r *rig) (figures []Figure, err error
 		return nil, err
 	}
 	figures = append(figures, Figure{"CPU at rest", 100 * float64(keeper.CPU()-cpu) / float64(rest), "% of a core"})
-	for _, batch := range []int{wire.MaxLookup, 1} {
+	for _, batch := range []int{api.MaxLookup, 1} {
 		calls, cpu := max(1, p.Lookups/max(batch, 4)), keeper.CPU()
 		err := load.Each(ctx, make([]struct{}, calls), 4, func(ctx context.Context, i int, _ struct{}) error { return p.lookUp(ctx, r, batch*calls+i, batch) })
 		if err != nil {
@@ -151,15 +152,15 @@ func (p Catalog) serve(ctx context.Context, r *rig) (figures []Figure, err error
 // lookUp asks for some random files, and checks the answer.
 func (p Catalog) lookUp(ctx context.Context, r *rig, stream, count int) error {
 	rng := load.NewRand(r.Seed+2, uint64(stream))
-	var req wire.LookupRequest
-	var want []wire.Location
+	var req api.LookupRequest
+	var want []api.Location
 	for range count {
 		id := r.groupID(rng.IntN(p.Groups))
 		place := r.listOf(id)[rng.IntN(filesPerGroup)]
-		req.CIDs, want = append(req.CIDs, place.Entry.CID), append(want, wire.Location{Group: id, Place: place})
+		req.CIDs, want = append(req.CIDs, place.Entry.CID), append(want, api.Location{Group: id, Place: place})
 	}
-	reply, err := wire.Lookup.Do(ctx, r.client, r.peer(0), req)
-	if err == nil && !slices.EqualFunc(reply, want, func(got wire.Whereabouts, want wire.Location) bool {
+	reply, err := api.Lookup.Do(ctx, r.client, r.peer(0), req)
+	if err == nil && !slices.EqualFunc(reply, want, func(got api.Whereabouts, want api.Location) bool {
 		at := got.Locations
 		return len(at) == 1 && at[0].Group == want.Group && at[0].Place == want.Place && p.seated(want.Group, at[0].Sources)
 	}) {
@@ -169,9 +170,9 @@ func (p Catalog) lookUp(ctx context.Context, r *rig, stream, count int) error {
 }
 
 // seated reports whether sources are a group's hosts, each in its seat.
-func (p Catalog) seated(id group.ID, sources []wire.Source) bool {
+func (p Catalog) seated(id group.ID, sources []api.Source) bool {
 	rec, ok := p.truth.Group(id)
-	return ok && slices.EqualFunc(sources, rec.Seats, func(s wire.Source, seat group.Seat) bool {
+	return ok && slices.EqualFunc(sources, rec.Seats, func(s api.Source, seat group.Seat) bool {
 		h, _ := p.truth.Host(seat.Host)
 		return s.Peer == h.Peer && s.Index == rec.IndexOf(seat.Host)
 	})

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/unit"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // Idle is one host that has nothing to do but answer its keeper, at the default
@@ -28,7 +28,7 @@ func (p Idle) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	defer func() { err = r.close(err) }()
 	groups := max(1, p.Slots/filesPerGroup)
 	b.Log.Printf("writing %d shelves", groups)
-	if err := r.furnish(ctx, 1, groups, filesPerGroup, int64(p.Size)); err != nil {
+	if err := r.fillHosts(ctx, 1, groups, filesPerGroup, int64(p.Size)); err != nil {
 		return nil, err
 	}
 	host, began := r.hosts[0], time.Now()
@@ -40,9 +40,9 @@ func (p Idle) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 
 	// The keeper starts again once it knows the shelves, so that all are owed a proof.
 	b.Log.Print("waiting for a keeper to find every shelf, and have each proved once")
-	for _, done := range []func(wire.SwarmReport) bool{
-		func(s wire.SwarmReport) bool { return len(s.Hosts) == 1 && s.Hosts[0].Shelves == groups },
-		func(s wire.SwarmReport) bool { return s.ProofsChecked >= int64(groups*filesPerGroup) },
+	for _, done := range []func(api.SwarmReport) bool{
+		func(s api.SwarmReport) bool { return len(s.Hosts) == 1 && s.Hosts[0].Shelves == groups },
+		func(s api.SwarmReport) bool { return s.ProofsChecked >= int64(groups*filesPerGroup) },
 	} {
 		if err := start(r.keepers[0]); err != nil {
 			return figures, err
@@ -53,7 +53,7 @@ func (p Idle) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	figures = append(figures, mebibytes("memory, most until all is proved once", peak()))
 
 	b.Log.Printf("watching it for %v", p.For)
-	always := func(wire.SwarmReport) bool { return true }
+	always := func(api.SwarmReport) bool { return true }
 	before, err := r.awaitStatus(ctx, "a report", always)
 	began, cpu, peak := time.Now(), host.CPU(), watchMemory(ctx, host)
 	if err := errors.Join(err, load.Sleep(ctx, p.For)); err != nil {

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/unit"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // Proofs has real hosts challenged by one keeper, as often as it will.
@@ -50,15 +50,15 @@ func (p Proofs) settings() config.Settings {
 func (p Proofs) start(ctx context.Context, r *rig) error {
 	hosts, groups := len(r.keepers)*p.Hosts, len(r.keepers)*p.Groups
 	r.Log.Printf("writing %d slots on %d hosts", groups*p.Files*r.settings.Code.N, hosts)
-	if err := r.furnish(ctx, hosts, groups, p.Files, int64(p.Size)); err != nil {
+	if err := r.fillHosts(ctx, hosts, groups, p.Files, int64(p.Size)); err != nil {
 		return err
 	}
 	if err := errors.Join(start(r.keepers...), start(r.hosts...)); err != nil {
 		return err
 	}
-	_, err := r.awaitStatus(ctx, "every shelf to be found", func(s wire.SwarmReport) bool {
+	_, err := r.awaitStatus(ctx, "every shelf to be found", func(s api.SwarmReport) bool {
 		return s.Keepers == len(r.keepers) && s.Groups == int64(groups) && s.SlotsLost == 0 && len(s.Hosts) == hosts &&
-			!slices.ContainsFunc(s.Hosts, func(h wire.HostReport) bool { return h.Standing != wire.Good && h.Standing != wire.Slow })
+			!slices.ContainsFunc(s.Hosts, func(h api.HostReport) bool { return h.Standing != api.Good && h.Standing != api.Slow })
 	})
 	return err
 }
@@ -72,7 +72,7 @@ type tally struct {
 }
 
 func (r *rig) tally(ctx context.Context) (tally, error) {
-	s, err := r.awaitStatus(ctx, "a report", func(wire.SwarmReport) bool { return true })
+	s, err := r.awaitStatus(ctx, "a report", func(api.SwarmReport) bool { return true })
 	t := tally{seconds: float64(time.Now().UnixMilli()) / 1000, proofs: float64(s.ProofsChecked), lag: s.ProofLag}
 	for _, keeper := range r.keepers {
 		t.keeperCPU = append(t.keeperCPU, keeper.CPU().Seconds())

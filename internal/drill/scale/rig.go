@@ -16,13 +16,14 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/admin"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/settings"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // filesPerGroup is the target's: 60 million files in a million groups.
@@ -60,7 +61,7 @@ type rig struct {
 	keys     []*identity.Self // the keepers'
 	keepers  []*swarm.Node
 	hosts    []*swarm.Node
-	client   *wire.Client
+	client   *rpc.Client
 }
 
 // newRig makes a network whose first few keepers are etcd's members.
@@ -91,7 +92,7 @@ func newRig(b Bench, s config.Settings, keepers, members int) (_ *rig, err error
 		}
 		r.keys, r.keepers = append(r.keys, key), append(r.keepers, r.node(swarm.Keeper, r.admin.KeeperDir(i), i))
 	}
-	r.client = wire.NewClient(r.stranger(), wire.ClientOptions{})
+	r.client = rpc.NewClient(r.stranger(), rpc.ClientOptions{})
 	return r, nil
 }
 
@@ -109,8 +110,8 @@ func (r *rig) node(role swarm.Role, dir string, i int) *swarm.Node {
 
 func (r *rig) stranger() *identity.Self { return identity.NewAnyone(r.admin.Invitation().Network) }
 
-func (r *rig) peer(keeper int) wire.Peer {
-	return wire.Peer{ID: r.keys[keeper].ID(), Addr: r.keepers[keeper].Addr.String()}
+func (r *rig) peer(keeper int) rpc.Peer {
+	return rpc.Peer{ID: r.keys[keeper].ID(), Addr: r.keepers[keeper].Addr.String()}
 }
 
 // invitation names only the keepers that are processes.
@@ -168,10 +169,10 @@ func await(ctx context.Context, what string, done func() bool) error {
 }
 
 // awaitStatus returns the first keeper's first report that is ok.
-func (r *rig) awaitStatus(ctx context.Context, what string, ok func(wire.SwarmReport) bool) (report wire.SwarmReport, err error) {
+func (r *rig) awaitStatus(ctx context.Context, what string, ok func(api.SwarmReport) bool) (report api.SwarmReport, err error) {
 	err = await(ctx, what, func() bool {
 		var err error
-		report, err = wire.Status.Do(ctx, r.client, r.peer(0), wire.None{})
+		report, err = api.Status.Do(ctx, r.client, r.peer(0), rpc.None{})
 		return err == nil && ok(report)
 	})
 	return report, err

@@ -5,16 +5,16 @@ import (
 	"sync"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 )
 
 // pollEvery is well under the shortest lease, which is 2 s.
 const pollEvery = 100 * time.Millisecond
 
-// sessions counts the different leases that etcd has had. A starved member may
+// sessions counts the different leases that etcd has had. An overloaded member may
 // hide a short one, but not the one that follows it.
 type sessions struct {
 	etcd *clientv3.Client

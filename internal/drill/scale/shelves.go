@@ -9,25 +9,25 @@ import (
 	"path/filepath"
 
 	"github.com/ferrowood/holdfast/internal/config"
-	"github.com/ferrowood/holdfast/internal/disk"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/shelf"
-	"github.com/ferrowood/holdfast/internal/slot"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// cargo is a group's worth of files, encoded. Every group gets the same, which
+// encodedGroup is a group's worth of files, encoded. Every group gets the same, which
 // saves time and changes nothing in a proof.
-type cargo struct {
+type encodedGroup struct {
 	list   group.List
 	heads  []slot.Head
 	bodies [][][]byte // by file, then index
 }
 
 // pack keeps only the slots with an index below seats.
-func (r *rig) pack(files int, size int64, seats int) (c cargo, err error) {
+func (r *rig) pack(files int, size int64, seats int) (c encodedGroup, err error) {
 	var offset int64
 	for i := range uint64(files) {
 		bodies := make([][]byte, seats)
@@ -38,7 +38,7 @@ func (r *rig) pack(files int, size int64, seats int) (c cargo, err error) {
 			return nil
 		})
 		if err != nil {
-			return cargo{}, err
+			return encodedGroup{}, err
 		}
 		place := group.Place{Offset: offset, Entry: head.Entry}
 		c.list, c.heads, c.bodies, offset = append(c.list, place), append(c.heads, head), append(c.bodies, bodies), place.End()
@@ -46,10 +46,10 @@ func (r *rig) pack(files int, size int64, seats int) (c cargo, err error) {
 	return c, nil
 }
 
-// furnish makes hosts whose disks hold sealed groups of files of one size. The
+// fillHosts makes hosts whose disks hold sealed groups of files of one size. The
 // keepers find them as they would after losing the catalog. With fewer than n
 // hosts, the other seats are vacant.
-func (r *rig) furnish(ctx context.Context, hosts, groups, files int, size int64) error {
+func (r *rig) fillHosts(ctx context.Context, hosts, groups, files int, size int64) error {
 	seats := min(hosts, r.settings.Code.N)
 	c, err := r.pack(files, size, seats)
 	if err != nil {
@@ -71,7 +71,7 @@ func (r *rig) furnish(ctx context.Context, hosts, groups, files int, size int64)
 		if err := errors.Join(config.SaveKey(n.Dir, key), settings.Save(n.Dir), config.MakeDir(n.DataDir())); err != nil {
 			return err
 		}
-		store, err := shelf.Open(disk.Dir(n.DataDir()), shelf.Options{})
+		store, err := shelf.Open(disk.Dir(n.DataDir()), shelf.Options{Host: key})
 		if err != nil {
 			return err
 		}
@@ -79,9 +79,10 @@ func (r *rig) furnish(ctx context.Context, hosts, groups, files int, size int64)
 	})
 }
 
-func (r *rig) stock(store *shelf.Store, host identity.ID, id group.ShelfID, c cargo) error {
+func (r *rig) stock(store *shelf.Store, host identity.ID, id group.ShelfID, c encodedGroup) error {
 	mark := group.Mark{Generation: 1, Revision: 1}
-	if err := store.Create(identity.Sign(r.keys[0], group.Label{Mark: mark, Shelf: id, Code: r.settings.Code, Host: host})); err != nil {
+	label := group.Label{Mark: mark, Shelf: id, Code: r.settings.Code, Host: host, Assigned: true}
+	if err := store.Create(identity.Sign(r.keys[0], label)); err != nil {
 		return err
 	}
 	sh, err := store.Get(id)

@@ -7,14 +7,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/placement"
-	"github.com/ferrowood/holdfast/internal/repair"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
 
 // Storm takes a region from a made-up swarm, and moves all of its shelves with
@@ -49,7 +50,7 @@ func (p Storm) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	}
 	calm, began, cpu := sizeOf(r.keepers[0].DataDir()), time.Now(), swarm.OwnCPU()
 
-	m := newMover(r, c)
+	m := newStormKeeper(r, c)
 	lost, err := m.strike(ctx, "region-0")
 	if err != nil {
 		return nil, err
@@ -67,22 +68,22 @@ func (p Storm) Run(ctx context.Context, b Bench) (figures []Figure, err error) {
 	}, nil
 }
 
-// mover is a keeper's part in a storm, less all its talk with hosts.
-type mover struct {
+// stormKeeper is a keeper's part in a storm, less all its talk with hosts.
+type stormKeeper struct {
 	catalog *catalog.Catalog
-	planner *repair.Planner
-	swarm   repair.Swarm
+	planner *planner.Planner
+	swarm   planner.Swarm
 
 	moved            int
 	listing, drawing time.Duration
 }
 
-func newMover(r *rig, c *catalog.Catalog) *mover {
-	return &mover{catalog: c, planner: repair.NewPlanner(r.settings.Deadline, load.NewRand(r.Seed+3, 0))}
+func newStormKeeper(r *rig, c *catalog.Catalog) *stormKeeper {
+	return &stormKeeper{catalog: c, planner: planner.New(r.settings.Deadline, load.NewRand(r.Seed+3, 0))}
 }
 
 // strike marks a region's hosts as gone, and returns how many shelves they held.
-func (m *mover) strike(ctx context.Context, region string) (shelves int, err error) {
+func (m *stormKeeper) strike(ctx context.Context, region string) (shelves int, err error) {
 	victims := slices.DeleteFunc(m.catalog.Hosts(), func(h catalog.Host) bool { return h.Region != region })
 	for _, h := range victims {
 		shelves += m.catalog.ShelfCount(h.Num)
@@ -90,7 +91,7 @@ func (m *mover) strike(ctx context.Context, region string) (shelves int, err err
 	return shelves, load.Each(ctx, victims, 64, func(ctx context.Context, _ int, h catalog.Host) error {
 		return persist(ctx, func() error {
 			_, err := m.catalog.UpdateHost(ctx, h.Num, func(h *catalog.Host) error {
-				h.Standing, h.SinceMS = wire.Gone, time.Now().UnixMilli()
+				h.Standing, h.SinceMS = api.Gone, time.Now().UnixMilli()
 				return nil
 			})
 			return err
@@ -98,42 +99,42 @@ func (m *mover) strike(ctx context.Context, region string) (shelves int, err err
 	})
 }
 
-// survey gives every host that is left room for two rebuilds at a time.
-func (m *mover) survey(r *rig) {
+// countHosts gives every host that is left room for two rebuilds at a time.
+func (m *stormKeeper) countHosts(r *rig) {
 	hosts := m.catalog.Hosts()
-	m.swarm = repair.Swarm{Hosts: make([]repair.Host, len(hosts)+1), Group: m.catalog.Group}
+	m.swarm = planner.Swarm{Hosts: make([]planner.Host, len(hosts)+1), Group: m.catalog.Group}
 	var left []placement.Host
 	for _, h := range hosts {
-		if h.Standing == wire.Good {
+		if h.Standing == api.Good {
 			left = append(left, placement.Host{Num: h.Num, Machine: h.Machine, Region: h.Region, Weight: 1})
-			m.swarm.Hosts[h.Num] = repair.Host{Host: left[len(left)-1], Member: true, Reachable: true, Free: 1 << 40, Spare: 2, AsOf: time.Now()}
+			m.swarm.Hosts[h.Num] = planner.Host{Host: left[len(left)-1], Member: true, Reachable: true, Free: 1 << 40, Spare: 2, AsOf: time.Now()}
 		}
 	}
 	m.swarm.Pool, m.swarm.Limits = placement.NewPool(left), placement.Tightest(r.settings.Code, left)
 }
 
-func (m *mover) holder(num group.HostNum) repair.Holder {
+func (m *stormKeeper) holder(num group.HostNum) seats.Holder {
 	if m.swarm.Hosts[num].Member {
-		return repair.Holder{}
+		return seats.Holder{}
 	}
-	return repair.Holder{Presence: repair.Gone}
+	return seats.Holder{Presence: seats.Gone}
 }
 
 // heal ends when no group in the catalog needs anything, which must take one move
 // for each lost shelf.
-func (m *mover) heal(ctx context.Context, r *rig, lost int) error {
-	for m.survey(r); ; {
+func (m *stormKeeper) heal(ctx context.Context, r *rig, lost int) error {
+	for m.countHosts(r); ; {
 		began := time.Now()
-		var queue []repair.Need
+		var queue []seats.Need
 		for rec := range m.catalog.Groups() {
-			queue = append(queue, repair.Needs(rec, m.holder)...)
+			queue = append(queue, seats.Needs(rec, m.holder)...)
 		}
 		queue = m.planner.Queue(time.Now(), queue, false)
 		if m.listing += time.Since(began); len(queue) == 0 {
 			break
 		}
 		for len(queue) > 0 {
-			var moves []*repair.Move
+			var moves []*planner.Move
 			began := time.Now()
 			moves, queue = m.planner.Dispatch(began, m.swarm, queue)
 			if m.drawing += time.Since(began); len(moves) == 0 {
@@ -150,13 +151,13 @@ func (m *mover) heal(ctx context.Context, r *rig, lost int) error {
 	return nil
 }
 
-func (m *mover) commit(ctx context.Context, moves []*repair.Move) error {
-	err := load.Each(ctx, moves, writers, func(ctx context.Context, _ int, mv *repair.Move) error {
+func (m *stormKeeper) commit(ctx context.Context, moves []*planner.Move) error {
+	err := load.Each(ctx, moves, writers, func(ctx context.Context, _ int, mv *planner.Move) error {
 		return persist(ctx, func() error { return m.swap(ctx, mv) })
 	})
 	for _, mv := range moves {
 		m.planner.Release(time.Now(), mv, 2)
-		m.planner.End(time.Now(), mv, repair.Healed)
+		m.planner.End(time.Now(), mv, planner.Healed)
 	}
 	m.moved += len(moves)
 	return err
@@ -164,7 +165,7 @@ func (m *mover) commit(ctx context.Context, moves []*repair.Move) error {
 
 var errMoved = errors.New("an earlier try got through")
 
-func (m *mover) swap(ctx context.Context, mv *repair.Move) error {
+func (m *stormKeeper) swap(ctx context.Context, mv *planner.Move) error {
 	from, _ := m.catalog.Host(mv.Holder)
 	to, _ := m.catalog.Host(mv.To)
 	_, err := m.catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) error {
@@ -173,7 +174,7 @@ func (m *mover) swap(ctx context.Context, mv *repair.Move) error {
 		} else if !mv.Limits.Admits(m.swarm.Seated(rec, mv.Shelf.Index), m.swarm.Hosts[mv.To].Host) {
 			return fmt.Errorf("the move of shelf %v breaks the placement limits", mv.Shelf)
 		}
-		_, err := repair.Swap(rec, repair.Rebuilt{Index: mv.Shelf.Index, Host: mv.To, Order: rec.Version - 1}, mv.Need)
+		_, err := seats.Swap(rec, seats.Rebuilt{Index: mv.Shelf.Index, Host: mv.To, Order: rec.Version - 1}, mv.Need)
 		return err
 	}, from, to)
 	if err == errMoved {

@@ -12,14 +12,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/catalog"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/load"
-	"github.com/ferrowood/holdfast/internal/group"
-	"github.com/ferrowood/holdfast/internal/identity"
-	"github.com/ferrowood/holdfast/internal/quorum"
-	"github.com/ferrowood/holdfast/internal/slot"
-	"github.com/ferrowood/holdfast/internal/wire"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Size is that of a made-up swarm.
@@ -52,7 +53,7 @@ func (r *rig) listOf(id group.ID) group.List {
 	return list
 }
 
-// populate enters made-up hosts, all of them one keeper's, and rolled-up groups.
+// populate enters made-up hosts, all of them one keeper's, and indexed groups.
 func (r *rig) populate(ctx context.Context, c *catalog.Catalog, size Size, keeper identity.ID) error {
 	r.Log.Printf("entering %d hosts and %d groups", size.Hosts, size.Groups)
 	if err := c.NewGeneration(ctx, false); err != nil {
@@ -60,13 +61,13 @@ func (r *rig) populate(ctx context.Context, c *catalog.Catalog, size Size, keepe
 	}
 	err := load.Each(ctx, make([]struct{}, size.Hosts), writers, func(ctx context.Context, i int, _ struct{}) error {
 		machine := fmt.Sprintf("198.18.%d.%d", i>>8, i&255) // set aside for benchmarks, and never called
-		h := catalog.Host{Peer: wire.Peer{Addr: machine + ":7500"}, Machine: machine, Region: fmt.Sprint("region-", i%regions), Standing: wire.Good, Keeper: keeper}
+		h := catalog.Host{Peer: rpc.Peer{Addr: machine + ":7500"}, Machine: machine, Region: fmt.Sprint("region-", i%regions), Standing: api.Good, Keeper: keeper}
 		binary.LittleEndian.PutUint64(h.Peer.ID[:], uint64(i+1))
 		return persist(ctx, func() error { _, err := c.AddHost(ctx, h); return err })
 	})
 	return errors.Join(err, load.Each(ctx, make([]struct{}, size.Groups), writers, func(ctx context.Context, i int, _ struct{}) error {
 		id, rng := r.groupID(i), load.NewRand(r.Seed+1, uint64(i))
-		rec := &group.Record{ID: id, Code: r.settings.Code, Stage: group.RolledUp, Contents: r.listOf(id).Contents()}
+		rec := &group.Record{ID: id, Code: r.settings.Code, Stage: group.Indexed, Contents: r.listOf(id).Contents()}
 		for len(rec.Seats) < rec.Code.N {
 			if num := group.HostNum(1 + rng.IntN(size.Hosts)); rec.IndexOf(num) < 0 {
 				rec.Seats = append(rec.Seats, group.Seat{Host: num})
@@ -88,7 +89,7 @@ func persist(ctx context.Context, write func() error) error {
 // standIn is some of a keeper's parts, run by the drill under that keeper's key.
 type standIn struct {
 	quorum.Config
-	server *wire.Server
+	server *rpc.Server
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	tasks  sync.WaitGroup
@@ -100,8 +101,8 @@ func (r *rig) standIn(ctx context.Context, keeper int) (*standIn, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &standIn{server: wire.NewServer(key, wire.ServerOptions{}), Config: quorum.Config{
-		Dir: filepath.Join(node.DataDir(), "etcd"), Self: key, Client: wire.NewClient(key, wire.ClientOptions{}),
+	s := &standIn{server: rpc.NewServer(key, rpc.ServerOptions{}), Config: quorum.Config{
+		Dir: filepath.Join(node.DataDir(), "etcd"), Self: key, Client: rpc.NewClient(key, rpc.ClientOptions{}),
 		Members: members, Listen: node.IP(), Deadline: r.settings.Deadline,
 	}}
 	listener, err := net.Listen("tcp", node.Addr.String())
@@ -120,7 +121,7 @@ func (r *rig) members() (members []quorum.Member, err error) {
 		return nil, err
 	}
 	for _, m := range saved.Members {
-		members = append(members, quorum.Member{Peer: wire.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
+		members = append(members, quorum.Member{Peer: rpc.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
 	}
 	return members, nil
 }

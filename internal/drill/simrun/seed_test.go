@@ -4,9 +4,11 @@ package simrun
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"log"
 	"os"
 	"path/filepath"
 	"runtime/pprof"
@@ -26,6 +28,7 @@ var (
 	seed    = flag.Uint64("seed", 1, "what to run")
 	dir     = flag.String("dir", "", "an empty folder for the trace, the record and the verdict")
 	faults  = flag.String("faults", "", "these kinds instead of those that the seed draws")
+	storm   = flag.String("storm", "", "play this storm, given in JSON, instead")
 	profile = flag.Bool("profile", false, "write a profile of the processor too")
 )
 
@@ -53,7 +56,11 @@ func TestSeed(t *testing.T) {
 	synctest.Test(t, func(*testing.T) {
 		time.Sleep(time.Second) // so that the bubble's own goroutine is waiting
 		seeded.Start(*seed)
-		ended <- runSeed()
+		if *storm != "" {
+			ended <- runStorm()
+		} else {
+			ended <- runSeed()
+		}
 		<-ended
 	})
 }
@@ -87,4 +94,22 @@ func runSeed() (err error) {
 	}
 	fmt.Printf("seed %d ok %08x\n", *seed, checksum)
 	return nil
+}
+
+func runStorm() error {
+	var p promises.Storm
+	if err := json.Unmarshal([]byte(*storm), &p); err != nil {
+		return err
+	}
+	trace, err := os.Create(filepath.Join(*dir, TraceFile))
+	if err != nil {
+		return err
+	}
+	defer trace.Close()
+	p.Dir = *dir
+	figures, err := p.Simulate(context.Background(), trace, log.New(os.Stderr, "", log.Ltime))
+	if figures != nil {
+		figures.Print(os.Stdout)
+	}
+	return err
 }

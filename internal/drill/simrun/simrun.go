@@ -5,17 +5,20 @@ package simrun
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/promises"
 	"github.com/ferrowood/holdfast/internal/sim/seeded/overlay"
 )
 
@@ -24,6 +27,10 @@ const TraceFile = "trace.log"
 
 // longestRun is the real time after which a seed is taken to hang. Most take seconds.
 const longestRun = 20 * time.Minute
+
+// A replay collects garbage more often than the first run, so that whatever depends on
+// the collector, on addresses or on preemption has the best chance to differ.
+const usualGC, replayGC = "GOGC=400", "GOGC=70"
 
 // Batch is some seeds to run.
 type Batch struct {
@@ -49,12 +56,13 @@ func (b Batch) Run(ctx context.Context, out, log io.Writer) error {
 	}
 	var mu sync.Mutex
 	var failed []uint64
+	var used time.Duration
 	began := time.Now()
 	err = load.Each(ctx, b.Seeds, b.Parallel, func(ctx context.Context, i int, seed uint64) error {
 		dir := filepath.Join(b.Dir, fmt.Sprint("seed-", seed))
-		line, ok := b.runSeed(ctx, program, seed, dir)
+		line, ok, cpu := b.runSeed(ctx, program, seed, dir, usualGC)
 		if ok && i < b.Replays {
-			if again, _ := b.runSeed(ctx, program, seed, filepath.Join(dir, "again")); again != line {
+			if again, _, _ := b.runSeed(ctx, program, seed, filepath.Join(dir, "again"), replayGC); again != line {
 				line, ok = fmt.Sprintf("seed %d FAILED to replay: %q, and then %q", seed, line, again), false
 			}
 		}
@@ -63,6 +71,7 @@ func (b Batch) Run(ctx context.Context, out, log io.Writer) error {
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		used += cpu
 		if fmt.Fprintln(out, line); !ok {
 			failed = append(failed, seed)
 			fmt.Fprintf(log, "  see %s; repeat it with: make sim SEEDS=%d\n", dir, seed)
@@ -75,11 +84,33 @@ func (b Batch) Run(ctx context.Context, out, log io.Writer) error {
 		return err
 	}
 	took := time.Since(began)
-	fmt.Fprintf(log, "sim: %d passed, %d failed\nThat took %v: %.0f seeds an hour.\n", len(b.Seeds)-len(failed), len(failed), took.Round(time.Second), float64(len(b.Seeds))/took.Hours())
+	fmt.Fprintf(log, "sim: %d passed, %d failed\n", len(b.Seeds)-len(failed), len(failed))
+	fmt.Fprintf(log, "That took %v: %.0f seeds an hour, at %.1f s of processor each.\n",
+		took.Round(time.Second), float64(len(b.Seeds))/took.Hours(), used.Seconds()/float64(len(b.Seeds)))
 	if len(failed) > 0 {
 		return fmt.Errorf("seeds %v failed", failed)
 	}
 	return nil
+}
+
+// Storm plays a storm in the simulator, and prints its figures on out. It must be
+// called inside the repository. If p.Dir is set, that gets the record and the trace.
+func Storm(ctx context.Context, p promises.Storm, out, log io.Writer) error {
+	work, err := os.MkdirTemp("", "holdfast-sim-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(work)
+	program, errBuild := build(ctx, work)
+	params, errParams := json.Marshal(p)
+	dir := cmp.Or(p.Dir, work)
+	if err := errors.Join(errBuild, errParams, os.MkdirAll(dir, 0o755)); err != nil {
+		return err
+	}
+	cmd := exec.CommandContext(ctx, program, "-test.timeout", "0", "-seed", fmt.Sprint(p.Seed), "-dir", dir, "-storm", string(params))
+	cmd.Env = slices.Concat(os.Environ(), overlay.Env, []string{"GOGC=50"}) // The heap is mostly the disks.
+	cmd.Stdout, cmd.Stderr = out, log
+	return cmd.Run()
 }
 
 func build(ctx context.Context, dir string) (program string, _ error) {
@@ -101,18 +132,21 @@ func build(ctx context.Context, dir string) (program string, _ error) {
 	return program, nil
 }
 
-// runSeed returns the seed's line.
-func (b Batch) runSeed(ctx context.Context, program string, seed uint64, dir string) (line string, ok bool) {
+// runSeed returns the seed's line, and the processor time that it took.
+func (b Batch) runSeed(ctx context.Context, program string, seed uint64, dir, gc string) (line string, ok bool, cpu time.Duration) {
 	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o755)); err != nil {
-		return fmt.Sprintf("seed %d FAILED %v", seed, err), false
+		return fmt.Sprintf("seed %d FAILED %v", seed, err), false, 0
 	}
 	cmd := exec.CommandContext(ctx, program, append([]string{"-test.timeout", longestRun.String(), "-seed", fmt.Sprint(seed), "-dir", dir}, b.Args...)...)
-	cmd.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400")
+	cmd.Env = slices.Concat(os.Environ(), overlay.Env, []string{gc})
 	said, err := cmd.CombinedOutput()
+	if ended := cmd.ProcessState; ended != nil {
+		cpu = ended.UserTime() + ended.SystemTime()
+	}
 	line, _, _ = strings.Cut(string(said), "\n")
 	if !strings.HasPrefix(line, fmt.Sprint("seed ", seed, " ")) {
 		_ = os.WriteFile(filepath.Join(dir, "crash.txt"), said, 0o644) // Its first line is printed anyway.
-		return fmt.Sprintf("seed %d FAILED %s", seed, cmp.Or(line, fmt.Sprint(err))), false
+		return fmt.Sprintf("seed %d FAILED %s", seed, cmp.Or(line, fmt.Sprint(err))), false, cpu
 	}
-	return line, err == nil
+	return line, err == nil, cpu
 }

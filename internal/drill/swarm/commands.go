@@ -43,14 +43,20 @@ func (s SlotReport) Held() bool { return s.State == "held" }
 
 // Stat asks about files. Beside an error it returns the reports that it did get.
 func (s *Swarm) Stat(ctx context.Context, cids ...string) ([]FileReport, error) {
+	reports, err := StatAs[FileReport](ctx, s, cids)
+	return slices.DeleteFunc(reports, func(r FileReport) bool { return r.State == "" }), err
+}
+
+// StatAs is [Swarm.Stat] with another type for its lines, those of errors included.
+func StatAs[T any](ctx context.Context, s *Swarm, cids []string) ([]T, error) {
 	const batch = 400 // fits Windows' command line of 32 KiB
-	var reports []FileReport
+	var reports []T
 	var errs []error
 	for some := range slices.Chunk(cids, batch) {
-		lines, err := jsonLines[FileReport](s.Command(ctx, append([]string{"stat", "--json"}, some...)...))
+		lines, err := jsonLines[T](s.Command(ctx, append([]string{"stat", "--json"}, some...)...))
 		reports, errs = append(reports, lines...), append(errs, err)
 	}
-	return slices.DeleteFunc(reports, func(r FileReport) bool { return r.State == "" }), errors.Join(errs...)
+	return reports, errors.Join(errs...)
 }
 
 // Status is what `holdfast status` prints.
@@ -77,13 +83,15 @@ func (s Status) Standing(standing string) (ids []string) {
 }
 
 // Status asks about the swarm.
-func (s *Swarm) Status(ctx context.Context) (Status, error) {
-	lines, err := jsonLines[Status](s.Command(ctx, "status", "--json"))
+func (s *Swarm) Status(ctx context.Context) (Status, error) { return StatusAs[Status](ctx, s) }
+
+// StatusAs is [Swarm.Status] with another type for the answer.
+func StatusAs[T any](ctx context.Context, s *Swarm) (status T, _ error) {
+	lines, err := jsonLines[T](s.Command(ctx, "status", "--json"))
 	if err != nil {
-		return Status{}, err
-	}
-	if len(lines) != 1 {
-		return Status{}, fmt.Errorf("holdfast status printed %d objects, not one", len(lines))
+		return status, err
+	} else if len(lines) != 1 {
+		return status, fmt.Errorf("holdfast status printed %d objects, not one", len(lines))
 	}
 	return lines[0], nil
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -147,16 +146,27 @@ func (s *Swarm) StartGateway(ctx context.Context, source netip.Addr) (*Node, err
 	}
 	n := &Node{Role: Gateway, Addr: addr, Dir: filepath.Join(s.Dir, "operator-"+source.String())}
 	n.Argv = []string{s.Holdfast, "gateway", "--config", s.Config, "--listen", addr.String(), "--source", source.String(), "--open"}
-	if err := os.MkdirAll(n.Dir, 0o755); err != nil {
-		return nil, err
-	}
 	if err := n.Restart(); err != nil {
 		return nil, err
 	}
 	s.mu.Lock()
-	s.gateways = append(s.gateways, n)
+	s.added = append(s.added, n)
 	s.mu.Unlock()
 	return n, n.AwaitListening(ctx)
+}
+
+// AddLike returns a node that has the flags of another, but a new folder and address.
+// It has not been started. A keeper takes its address from the settings in its folder.
+func (s *Swarm) AddLike(other *Node) *Node {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	i := len(s.added)
+	ip := netip.AddrFrom4([4]byte{127, 255, byte(1 + i), 1})
+	n := &Node{Role: other.Role, Region: other.Region, Addr: netip.AddrPortFrom(ip, other.Addr.Port()), env: other.env}
+	n.Dir = filepath.Join(s.Dir, fmt.Sprintf("added-%s-%d", n.Role, i+1))
+	n.Argv = WithFlag(WithFlag(other.Argv, "--dir", n.Dir), "--listen", n.Addr.String())
+	s.added = append(s.added, n)
+	return n
 }
 
 // OperatorIP returns the i-th of 250 loopback addresses that dev does not use.

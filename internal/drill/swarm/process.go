@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"syscall"
 	"time"
@@ -15,8 +16,8 @@ import (
 
 const (
 	pollEvery = 10 * time.Millisecond
-	// patience is for a start or a stop on a machine that is very busy.
-	patience = 3 * time.Minute
+	// startStopTimeout is for a start or a stop on a machine that is very busy.
+	startStopTimeout = 3 * time.Minute
 )
 
 // process is a child of the drill or of dev. A nil one is not running.
@@ -28,6 +29,9 @@ type process struct {
 
 // spawn starts a child that, on Linux, cannot outlive the drill.
 func spawn(argv, env []string, log string) (*process, error) {
+	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
+		return nil, err
+	}
 	out, err := os.OpenFile(log, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return nil, err
@@ -100,7 +104,7 @@ func (p *process) stop() error {
 
 func (p *process) ends() bool {
 	for start := time.Now(); p.running(); time.Sleep(pollEvery) {
-		if time.Since(start) > patience {
+		if time.Since(start) > startStopTimeout {
 			return false
 		}
 	}
@@ -115,8 +119,8 @@ func (p *process) await(ctx context.Context, ready func() bool) error {
 			return ctx.Err()
 		case !p.running():
 			return errors.New("the process has ended" + p.lastWords())
-		case time.Since(start) > patience:
-			return fmt.Errorf("not ready after %v%s", patience, p.lastWords())
+		case time.Since(start) > startStopTimeout:
+			return fmt.Errorf("not ready after %v%s", startStopTimeout, p.lastWords())
 		}
 	}
 	return nil

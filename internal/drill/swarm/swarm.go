@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/unit"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // Options are the flags of `holdfast dev`. Zero leaves the product's default.
@@ -64,8 +64,8 @@ type Swarm struct {
 	dev       *process // nil if somebody else started it
 	temporary bool
 
-	mu       sync.Mutex
-	gateways []*Node // started by the drill
+	mu    sync.Mutex
+	added []*Node // by the drill
 }
 
 // Start runs `holdfast dev`, and returns once the swarm can take stores.
@@ -84,9 +84,6 @@ func Start(ctx context.Context, o Options) (_ *Swarm, err error) {
 			s.Close()
 		}
 	}()
-	if err := os.MkdirAll(s.Dir, 0o755); err != nil {
-		return nil, err
-	}
 	// The last run's listing must not pass for this one's.
 	listing := filepath.Join(s.Dir, "swarm.json")
 	stale, _ := os.Stat(listing)
@@ -200,5 +197,5 @@ func (s *Swarm) withRole(role Role) []*Node {
 func (s *Swarm) all() []*Node {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Concat(s.Nodes, s.gateways)
+	return slices.Concat(s.Nodes, s.added)
 }

@@ -24,7 +24,7 @@ type history struct {
 	members        []string // the keepers that run etcd
 	faultsOf       map[string][]record.Fault
 	noticed        map[shelf]record.Time // when a liar had given liesToNotice bad reads
-	trouble        map[shelf]trouble     // a cache
+	outages        map[shelf]outages     // a cache
 
 	noQuorum  record.Spans // no majority of etcd's members could act, or it had only just become able
 	unwatched record.Spans // that, or every keeper was blind
@@ -38,15 +38,15 @@ type history struct {
 // shelf is one host's part in one group.
 type shelf struct{ host, group string }
 
-// trouble is when a shelf was no use, whatever lay on the disk.
-type trouble struct {
+// outages are when a shelf was no use, whatever lay on the disk.
+type outages struct {
 	unproved record.Spans // it surely could not pass a proof
 	lost     record.Spans // it perhaps could not, or readers had found it out
 	unread   record.Spans // it perhaps could not, or would have lied to a reader
 }
 
 func newHistory(r *record.Record, skew time.Duration) *history {
-	h := &history{Record: r, run: r.Runs[0], skew: skew, faultsOf: map[string][]record.Fault{}, trouble: map[shelf]trouble{}}
+	h := &history{Record: r, run: r.Runs[0], skew: skew, faultsOf: map[string][]record.Fault{}, outages: map[shelf]outages{}}
 	for _, run := range r.Runs {
 		h.run.From, h.run.To = min(h.run.From, run.From), max(h.run.To, run.To)
 	}
@@ -105,8 +105,8 @@ func (h *history) under(node string, effects ...record.Effect) record.Spans {
 	return record.Union(spans...)
 }
 
-func (h *history) troubleOf(s shelf) trouble {
-	t, ok := h.trouble[s]
+func (h *history) outagesOf(s shelf) outages {
+	t, ok := h.outages[s]
 	if ok {
 		return t
 	}
@@ -123,8 +123,8 @@ func (h *history) troubleOf(s shelf) trouble {
 			}
 		}
 	}
-	t = trouble{record.Union(t.unproved...), record.Union(t.lost...), record.Union(t.unread...)}
-	h.trouble[s] = t
+	t = outages{record.Union(t.unproved...), record.Union(t.lost...), record.Union(t.unread...)}
+	h.outages[s] = t
 	return t
 }
 
@@ -175,6 +175,13 @@ func (h *history) clock(s record.Span) time.Duration { return s.Minus(h.stopped)
 func (h *history) keepersCalm(s record.Span) bool {
 	return !slices.ContainsFunc(h.keepers, func(k string) bool {
 		return h.absent(k).Plus(h.under(k, record.Blind, record.NoWrites)).Prolong(h.grace).Touches(s)
+	})
+}
+
+// undisturbed reports whether, throughout s, the keepers were calm, had no second copy, and could reach enough hosts.
+func (h *history) undisturbed(s record.Span) bool {
+	return h.keepersCalm(s) && !h.stopped.Touches(s) && !slices.ContainsFunc(h.Faults, func(f record.Fault) bool {
+		return f.Has(record.Copied) && f.Widen(0, h.grace).Touches(s)
 	})
 }
 

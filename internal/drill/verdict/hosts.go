@@ -11,6 +11,7 @@ import (
 const forgeriesToBan = 10
 
 func checkNotBanned(h *history, f *Finding) {
+	h.wantBansPaused(f)
 	for _, host := range h.hosts {
 		if len(h.Reports) == 0 {
 			return
@@ -22,6 +23,23 @@ func checkNotBanned(h *history, f *Finding) {
 		f.Checked++
 		if r, ok := h.firstBan(host); ok && r.To < lied {
 			f.violate(r.Span, "host %s was banned, and had not lied", host)
+		}
+	}
+}
+
+// wantBansPaused demands that no host is banned for a day after status has shown that hosts with a
+// twentieth of the bytes are. That takes the admin, whom the drill does not play here.
+func (h *history) wantBansPaused(f *Finding) {
+	var paused *record.Report
+	for i, r := range h.Reports {
+		if paused != nil && h.catalogLost(record.Span{From: paused.From, To: r.To}.Widen(h.run.Deadline, 0)) || r.From.Sub(h.run.From) > day*h.run.Deadline {
+			paused = nil
+		}
+		if paused != nil && len(r.Banned) > len(paused.Banned) {
+			f.violate(r.Span, "hosts %v were banned, though %v had already held %.0f%% of the bytes", r.Banned, paused.Banned, 100*paused.BannedShare)
+			return
+		} else if paused == nil && r.BannedShare >= 0.05 {
+			paused = &h.Reports[i]
 		}
 	}
 }
@@ -42,9 +60,9 @@ func checkNotRobbed(h *history, f *Finding) {
 			holder := -1
 			for _, s := range seats {
 				// A report that names an older holder is from a keeper that is behind, unless
-				// a lost catalog had to choose between the two.
+				// a lost catalog had to choose between the two, or a copy of the keepers had seated that one.
 				next := newestOn(holdings, s.Hosts[i], s.To)
-				if 0 <= next && next < holder && h.twinned(holdings[next], holdings[holder], s.To) {
+				if 0 <= next && next < holder && (h.twinned(holdings[next], holdings[holder], s.To) || h.movedByCopy(holdings[holder], holdings[next:next+1])) {
 					holder = next
 				}
 				if next <= holder {
@@ -129,6 +147,14 @@ func (h *history) firstOnShelf(c *holding, index int) *holding {
 func (h *history) lacked(c *holding, p *placing, index int, t record.Time) bool {
 	i := newestOn(p.holdings[index], c.host, t)
 	if i < 0 || p.holdings[index][i].went.To < c.came.From { // or had it only on an earlier shelf
+		return true
+	}
+	// A seal frees a failed store's slot, unless the host has proved it. If the file is
+	// then listed, that is a hole. A later rebuild of the slot shows that it was listed.
+	// A slot that went only with the rest of its shelf was no hole.
+	freed := p.holdings[index][i].went.To
+	rebuilt := func(later *holding) bool { return freed < later.came.From && later.came.From <= t }
+	if p.acked == 0 && freed < c.went.From && slices.ContainsFunc(p.holdings[index], rebuilt) {
 		return true
 	}
 	filled := p.holdings[index][i].came

@@ -26,7 +26,7 @@ func (h *history) drops() (drops []drop) {
 	for _, p := range h.ackedPlacings() {
 		for i, holdings := range p.holdings {
 			for _, c := range holdings {
-				if c.went == never || c.destroyed {
+				if c.went == never || c.destroyed || p.replacedBeforeAck(c) {
 					continue
 				}
 				if h.settled(p, c, c.went.From) || !h.under(c.host, record.Down, record.Full).Touches(c.perhaps()) {
@@ -39,10 +39,12 @@ func (h *history) drops() (drops []drop) {
 }
 
 func checkKept(h *history, f *Finding) {
+	h.wantUnrottedWhole(f)
 	told := map[shelf]bool{}
 	for _, d := range h.drops() {
 		f.Checked++
 		before, after := h.holdersAround(d)
+		silent := h.silentIndexAt(d)
 		switch story := h.story(d.placing.holdings[d.index]); {
 		case told[d.shelf]:
 			continue
@@ -50,11 +52,80 @@ func checkKept(h *history, f *Finding) {
 			f.violate(d.went, "host %s lost slot %d of %v, which no other host could prove: %s", d.host, d.index, d.placing, story)
 		case len(unmatched(after)) > len(unmatched(before)):
 			f.violate(d.went, "host %s left slot %d of %v to %v, which must keep another of its slots: %s", d.host, d.index, d.placing, after[d.index], story)
+		case silent >= 0:
+			f.violate(d.went, "host %s dropped slot %d of %v while the holder of slot %d was silent: %s", d.host, d.index, d.placing, silent, h.story(d.placing.holdings[silent]))
 		default:
 			continue
 		}
 		told[d.shelf] = true
 	}
+}
+
+// wantUnrottedWhole demands that a repair which was cut short has added no damage to the drill's own.
+func (h *history) wantUnrottedWhole(f *Finding) {
+	for _, undone := range h.Faults {
+		if !undone.Has(record.Unrotted) {
+			continue
+		}
+		for _, s := range undone.Slots {
+			p := h.placingAt(s.Root, s.Group, s.Offset)
+			whole := func(c *holding) bool {
+				return slices.Contains(undone.Nodes, c.host) && c.came.From <= undone.To && undone.To <= c.went.To
+			}
+			if f.Checked++; p != nil && !slices.ContainsFunc(p.holdings[s.Index], whole) {
+				f.violate(undone.Span, "a repair that was cut short destroyed good cells of slot %d of %v: %s", s.Index, p, h.story(p.holdings[s.Index]))
+			}
+		}
+	}
+}
+
+// silentIndexAt returns an index whose every holder had been silent for half a grace at a drop, or -1.
+// Keepers order drops only in a whole group, or one liar could take two seats in turn and delete both.
+// The exception is a group that has no free host for a vacant seat.
+func (h *history) silentIndexAt(d drop) int {
+	lately := d.went.Widen(h.grace/2, 0)
+	for i, holdings := range d.placing.holdings {
+		holders := slices.DeleteFunc(slices.Clone(holdings), func(c *holding) bool { return !c.perhaps().Touches(lately) })
+		heard := func(c *holding) bool { return lately.Minus(h.surelyDown(c.host)).Length() > 0 }
+		if i == d.index || len(holders) == 0 || slices.ContainsFunc(holders, heard) {
+			continue
+		}
+		if h.undisturbed(lately) && !h.stoppedFor(d.placing).Touches(lately) && h.orderedDuring(d, lately) && !h.mayMakeWay(d, lately) {
+			return i
+		}
+	}
+	return -1
+}
+
+// orderedDuring reports whether a drop must have been ordered by an honest keeper during s. A fault of
+// either host can delay one, but for the silence in which the host that drops had lost its seat.
+func (h *history) orderedDuring(d drop, s record.Span) bool {
+	holdings := d.placing.holdings[d.index]
+	successor := holdings[len(holdings)-1]
+	if i := slices.Index(holdings, d.holding); i+1 < len(holdings) {
+		successor = holdings[i+1]
+	}
+	return !slices.ContainsFunc(holdings, func(c *holding) bool {
+		return c.perhaps().Touches(s) && slices.ContainsFunc(h.faultsOf[c.host], func(f record.Fault) bool {
+			lostSeat := c == d.holding && f.Has(record.Down) && f.From < successor.came.From && d.came.To < f.From
+			return f.Touches(s) && !lostSeat
+		})
+	})
+}
+
+// mayMakeWay reports whether a drop may have freed its host for a vacant seat: the host got other
+// slots of the group within a grace, or every other host had some already, or was unfit during s.
+func (h *history) mayMakeWay(d drop, s record.Span) bool {
+	taken := map[string]bool{}
+	for _, sweep := range h.Sweeps {
+		if !slices.ContainsFunc(sweep.Gained, func(slot record.Slot) bool { return slot.Group == d.group }) {
+			continue
+		} else if sweep.Host == d.host && sweep.Touches(d.went.Widen(0, h.grace)) {
+			return true
+		}
+		taken[sweep.Host] = taken[sweep.Host] || sweep.From <= s.To
+	}
+	return !slices.ContainsFunc(h.hosts, func(host string) bool { return !taken[host] && !h.unfit(host).Prolong(h.grace).Touches(s) })
 }
 
 // holdersAround returns, by index, the hosts that could be counted on for a file

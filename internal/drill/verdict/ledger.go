@@ -33,6 +33,7 @@ type placing struct {
 
 	cid      string
 	acked    record.Time // when it first bore out an acknowledgement; zero if never
+	ackedOn  []string    // the hosts that that named, by index
 	unlisted bool        // by a keeper that lies, so the others may not know of it
 }
 
@@ -40,11 +41,11 @@ func (p *placing) String() string {
 	return fmt.Sprintf("%s (group %s, offset %d)", p.cid, p.group, p.offset)
 }
 
-// ack is an acknowledged store, and the placing that bears it out best.
+// ack is an acknowledged store, and the placing that it names.
 type ack struct {
 	record.Store
-	placing *placing // nil if no slot of the file was ever seen
-	missing []int    // indexes that had no host of their own
+	placing *placing // nil if no slot of the file was ever seen there
+	missing []int    // indexes that the host named for them could not have proved, or shares with another
 }
 
 var never = record.Span{From: record.Forever, To: record.Forever}
@@ -114,20 +115,27 @@ func (h *history) hit(host string, s record.Slot, when record.Span, effects ...r
 	})
 }
 
-func (h *history) placingOf(s record.Slot) *placing {
-	for _, p := range h.placings[s.Root] {
-		if p.group == s.Group && p.offset == s.Offset {
+// placingAt returns nil if no slot of the root was ever seen there.
+func (h *history) placingAt(root, group string, offset int64) *placing {
+	for _, p := range h.placings[root] {
+		if p.group == group && p.offset == offset {
 			return p
 		}
+	}
+	return nil
+}
+
+func (h *history) placingOf(s record.Slot) *placing {
+	if p := h.placingAt(s.Root, s.Group, s.Offset); p != nil {
+		return p
 	}
 	p := &placing{group: s.Group, offset: s.Offset, holdings: make([][]*holding, h.run.N)}
 	h.placings[s.Root] = append(h.placings[s.Root], p)
 	return p
 }
 
-// matchAcks finds the placing behind each honest store that was acknowledged:
-// the most complete then, of those the one that lasted, and of those the
-// newest. The others are attempts that were given up.
+// matchAcks finds the placing that each honest acknowledgement names, and holds
+// each host that it names to its slot.
 func (h *history) matchAcks() {
 	h.acksOf = map[string][]ack{}
 	slices.SortStableFunc(h.Stores, func(a, b record.Store) int { return cmp.Compare(a.To, b.To) })
@@ -135,35 +143,34 @@ func (h *history) matchAcks() {
 		if !s.OK() || s.Manner == record.Forged {
 			continue
 		}
-		best := ack{Store: s, missing: unmatched(make([][]string, h.run.N))}
-		for _, p := range h.placings[s.Root] {
-			missing := unmatched(h.withUnseen(h.provers(p, s.Span), s.Span))
-			if best.placing == nil || cmp.Or(cmp.Compare(len(best.missing), len(missing)), cmp.Compare(p.lasted(), best.placing.lasted())) >= 0 {
-				best.placing, best.missing = p, missing
+		a := ack{Store: s, placing: h.placingAt(s.Root, s.Copy.Group, s.Copy.Offset)}
+		if p := a.placing; p != nil {
+			a.missing = unmatched(onlyNamed(h.withUnseen(h.provers(p, s.Span), s.Span), s.Copy.Hosts))
+			if p.acked == 0 {
+				p.cid, p.acked, p.ackedOn, p.unlisted = s.CID, s.To, s.Copy.Hosts, s.Manner == record.Deceived
 			}
 		}
-		if p := best.placing; p != nil && p.acked == 0 {
-			p.cid, p.acked, p.unlisted = s.CID, s.To, s.Manner == record.Deceived
-		}
-		h.acks = append(h.acks, best)
-		h.acksOf[s.CID] = append(h.acksOf[s.CID], best)
+		h.acks = append(h.acks, a)
+		h.acksOf[s.CID] = append(h.acksOf[s.CID], a)
 	}
 }
 
-// lasted returns when the swarm itself let most of a placing's slots go.
-func (p *placing) lasted() record.Time {
-	var last []record.Time
-	for _, holdings := range p.holdings {
-		var end record.Time
-		for _, c := range holdings {
-			if end = max(end, c.went.To); c.destroyed {
-				end = record.Forever
-			}
-		}
-		last = append(last, end)
+// onlyNamed leaves each index no candidate but the host that is named for it.
+func onlyNamed(candidates [][]string, named []string) [][]string {
+	for i := range candidates {
+		candidates[i] = slices.DeleteFunc(candidates[i], func(host string) bool { return i >= len(named) || host != named[i] })
 	}
-	slices.Sort(last)
-	return last[len(last)/2]
+	return candidates
+}
+
+// replacedBeforeAck reports whether a holding was gone before its placing was first
+// acknowledged, and the host that was named for its index got the slot only afterwards.
+// So the acknowledgement did not rest on it.
+func (p *placing) replacedBeforeAck(c *holding) bool {
+	i := c.slot.Index
+	return c.went.To < p.acked && i < len(p.ackedOn) && slices.ContainsFunc(p.holdings[i], func(named *holding) bool {
+		return named != c && named.host == p.ackedOn[i] && named.came.From >= c.went.From && named.came.From <= p.acked
+	})
 }
 
 // provers returns, by index, the hosts that could have proved a slot during a
@@ -177,7 +184,7 @@ func (h *history) provers(p *placing, store record.Span) [][]string {
 			if c.rotted {
 				life.To = record.Forever
 			}
-			if life.Minus(h.troubleOf(c.shelf).unproved).Touches(store) {
+			if life.Minus(h.outagesOf(c.shelf).unproved).Touches(store) {
 				hosts[i] = append(hosts[i], c.host)
 			}
 		}

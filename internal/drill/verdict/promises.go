@@ -1,5 +1,6 @@
-// Package verdict judges the record of a drill against each promise. It is
-// pure: no disk, socket or clock, and nothing of the product's own.
+// Package verdict judges the record of a drill against each promise, and works out
+// the figures of a storm. It is pure: no disk, socket or clock, and none of the
+// product's logic.
 //
 // docs/promises.md says when each promise applies. Change the two together.
 package verdict
@@ -14,14 +15,14 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/record"
 )
 
-// Promise is something that the brief or the project's documents say is so.
+// Promise is something that the project's documents say is so.
 type Promise struct {
 	Name  string
 	Text  string
 	check func(*history, *Finding)
 }
 
-// Promises lists all that is checked. The first five are the brief's.
+// Promises lists all that is checked. The first five are those of the README.
 var Promises = []Promise{
 	{"placed", "A store is acknowledged only after every slot is held by a distinct host that has passed a first proof.", checkPlaced},
 	{"true-bytes", "A read returns bytes that hash to the requested content ID, or an explicit error.", checkTrueBytes},
@@ -43,7 +44,7 @@ var Promises = []Promise{
 	{"denied", "Storing needs an operator's key, within its quota and not revoked; hosts and etcd obey keepers only.", checkDenied},
 	{"counted", "Status counts every lost slot that there has been time to notice, or warns that it is behind.", checkCounted},
 	{"warned", "Status warns of a loss before it outlasts the deadline, and of no stall in a calm swarm.", checkWarned},
-	{"settled", "Once faults stop, repairs end, leftover shelves are counted, and every file with k slots is fetched.", checkSettled},
+	{"settled", "Once faults stop, repairs end, stray shelves are counted, and every file with k slots is fetched.", checkSettled},
 	{"progress", "The swarm does its work, and takes stores again once the faults are over.", checkProgress},
 }
 

@@ -30,11 +30,23 @@ func checkRemembered(h *history, f *Finding) {
 		if h.catalogLost(since) && (sound == 0 || sound < h.run.K && h.known(since) <= h.run.Deadline) && !h.awaited(acks, r.Span) {
 			continue
 		}
+		// Nor is anything left of a file that only a lying keeper took, once its every slot is gone.
+		if !slices.ContainsFunc(acks, func(a ack) bool { return a.Manner != record.Deceived || !h.erasedUnseen(a, r.To) }) {
+			continue
+		}
 		f.Checked++
 		if r.Code == record.NotFound {
 			f.violate(r.Span, "the %s said not_found of %s, acknowledged at %s: %s", r.Via, r.CID, h.at(acks[0].To), r.Error)
 		}
 	}
+}
+
+// erasedUnseen reports whether the drill had destroyed every slot of a store by t, and before
+// an inventory, which comes once in a period, had to find it. A host still keeps a rotted slot.
+func (h *history) erasedUnseen(a ack, t record.Time) bool {
+	return a.placing != nil && !slices.ContainsFunc(slices.Concat(a.placing.holdings...), func(c *holding) bool {
+		return !c.destroyed || c.rotted || c.went.From > min(t, a.To.Add(h.run.Deadline*2/3))
+	})
 }
 
 // awaited reports whether keepers that had lost their catalog still had to be waiting
@@ -162,7 +174,7 @@ func (h *history) sound(p *placing, holdings []*holding, s record.Span) bool {
 		if c.came.From > s.To {
 			continue
 		}
-		return h.settled(p, c, s.From) && c.went.From > s.To && !h.troubleOf(c.shelf).unread.Touches(s)
+		return h.settled(p, c, s.From) && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
 	}
 	return false
 }

@@ -81,24 +81,40 @@ func (h *history) stoppedFor(p *placing) record.Spans {
 	return h.stopped.Plus(tooFew.Prolong(h.grace)).Plus(record.Spans{{From: h.retired(p, tooFew), To: record.Forever}})
 }
 
-// retired returns when status first counted some slots as given up, while a placing
-// had too few and its file had been stored again. It stays retired if hosts come back.
+// retired returns when status first counted one more copy as retired, while a placing had too
+// few slots and its file had a better copy. It stays retired if hosts come back. The count must
+// rise, or the retirement of one copy would later excuse the other too.
 func (h *history) retired(p *placing, tooFew record.Spans) record.Time {
-	if len(tooFew) > 0 {
+	for _, short := range tooFew.Prolong(h.grace) {
+		fewest := h.lastReportBy(short.From).Retired
 		for _, r := range h.Reports {
-			if r.GivenUp > 0 && tooFew.Prolong(h.grace).Touches(r.Span) && h.storedAgain(p, r.From) {
+			if !short.Touches(r.Span) {
+				continue
+			} else if r.Retired > fewest && h.hasBetterCopy(p, r.Span) {
 				return r.From
 			}
+			fewest = min(fewest, r.Retired)
 		}
 	}
 	return record.Forever
+}
+
+// hasBetterCopy reports whether a file had another acknowledged copy that could be read.
+// An older one counts only while this one had too few slots, or each would excuse the other.
+func (h *history) hasBetterCopy(p *placing, when record.Span) bool {
+	return slices.ContainsFunc(h.acksOf[p.cid], func(a ack) bool {
+		if a.placing == nil || a.placing == p || a.To > when.From {
+			return false
+		}
+		return h.readableSlots(a.placing, when) >= h.run.K && (a.To > p.acked || h.readableSlots(p, when) < h.run.K)
+	})
 }
 
 func (h *history) tooFewSlots(p *placing) record.Spans {
 	readable := make([]record.Spans, len(p.holdings))
 	for i, holdings := range p.holdings {
 		for _, c := range holdings {
-			readable[i] = readable[i].Plus(record.Span{From: c.came.From, To: c.went.From}.Minus(h.troubleOf(c.shelf).unread))
+			readable[i] = readable[i].Plus(record.Span{From: c.came.From, To: c.went.From}.Minus(h.outagesOf(c.shelf).unread))
 		}
 	}
 	return record.Span{From: p.acked, To: h.end}.Minus(record.AtLeast(h.run.K, readable...))
@@ -114,24 +130,28 @@ func (h *history) useful(p *placing, index int, c *holding) record.Spans {
 	if c.hidden {
 		life.To = h.rotFound(p, index, c)
 	}
-	return life.Minus(h.troubleOf(c.shelf).lost)
+	return life.Minus(h.outagesOf(c.shelf).lost)
 }
 
 // rotFound returns when the product first doubted a rotted slot, or when its
 // host's scrub must have passed over it.
 func (h *history) rotFound(p *placing, index int, c *holding) record.Time {
 	scrubbed := c.went.To.Add(h.run.Scrub)
-	if slices.ContainsFunc(h.Stores, func(s record.Store) bool { return s.CID == p.cid && s.Manner == record.Forged }) {
-		return scrubbed // stat may be speaking of the forgery, which can be on the same hosts
-	}
 	for _, s := range h.Seats {
-		// A doubt of another host is about another copy of the file.
-		doubted := s.CID == p.cid && slices.Contains(s.Doubted, index) && s.Hosts[index] == c.host
-		if doubted && s.From > c.went.To && !h.troubleOf(c.shelf).lost.Prolong(h.grace).Touches(s.Span) && h.keepersCalm(s.Span) {
+		// A doubt of another host is about another copy of the file, and one of this host may be about a forgery.
+		doubted := s.CID == p.cid && slices.Contains(s.Doubted, index) && s.Hosts[index] == c.host && !h.forgedBy(p.cid, s.To)
+		if doubted && s.From > c.went.To && !h.outagesOf(c.shelf).lost.Prolong(h.grace).Touches(s.Span) && h.keepersCalm(s.Span) {
 			return min(s.To, scrubbed)
 		}
 	}
 	return scrubbed
+}
+
+// forgedBy reports whether a forgery under a content ID had reached some disk by t.
+func (h *history) forgedBy(cid string, t record.Time) bool {
+	return slices.ContainsFunc(h.Stores, func(s record.Store) bool {
+		return s.CID == cid && s.Manner == record.Forged && slices.ContainsFunc(h.placings[s.Root], func(p *placing) bool { return p.began <= t })
+	})
 }
 
 // wantSeated demands that the catalog, too, has let go of a lost slot's host

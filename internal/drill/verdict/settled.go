@@ -21,17 +21,17 @@ func checkSettled(h *history, f *Finding) {
 	f.Longest = h.run.Calm.Length()
 	h.wantNoIdleWait(f)
 	r := h.lastReportBy(h.end)
-	switch doubted, leftovers := h.slotsInDoubt(lately), h.leftovers(lately); {
+	switch doubted, strays := h.slotsInDoubt(lately), h.strays(lately); {
 	case r.To < h.end.Add(-h.grace):
 		f.violate(lately, "no keeper gave a status at the end")
-	case r.Unsure:
+	case r.Incomplete:
 		f.violate(r.Span, "the keepers were still unsure of their catalog: %q", r.Warnings)
 	case r.Moving > 0:
 		f.violate(r.Span, "%d shelves were still moving, %v after the last fault", r.Moving, f.Longest)
 	case r.Lost > doubted:
 		f.violate(r.Span, "status still counted %d slots as lost, and the disks explain %d at most", r.Lost, doubted)
-	case r.Leftovers < int64(len(leftovers)):
-		f.violate(r.Span, "status counted %d leftover shelves, and hosts had %d, as of %v", r.Leftovers, len(leftovers), leftovers[0])
+	case r.Strays < int64(len(strays)):
+		f.violate(r.Span, "status counted %d stray shelves, and hosts had %d, as of %v", r.Strays, len(strays), strays[0])
 	}
 }
 
@@ -92,7 +92,7 @@ func (h *history) readableSlots(p *placing, s record.Span) (count int) {
 	s.From = min(max(s.From, p.acked), s.To)
 	for _, holdings := range p.holdings {
 		if slices.ContainsFunc(holdings, func(c *holding) bool {
-			return c.came.From <= s.From && c.went.From > s.To && !h.troubleOf(c.shelf).unread.Touches(s)
+			return c.came.From <= s.From && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
 		}) {
 			count++
 		}
@@ -114,9 +114,9 @@ type seat struct {
 	index int
 }
 
-// leftovers returns a seat for each shelf that it has had too many throughout s,
+// strays returns a seat for each shelf that it has had too many throughout s,
 // on hosts that were honest and in reach.
-func (h *history) leftovers(s record.Span) (surplus []seat) {
+func (h *history) strays(s record.Span) (surplus []seat) {
 	hosts := map[seat][]string{}
 	for _, p := range h.ackedPlacings() {
 		for i, holdings := range p.holdings {

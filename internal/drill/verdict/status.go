@@ -67,7 +67,9 @@ func (h *history) tell(g gap) string {
 func checkCounted(h *history, f *Finding) {
 	gaps, told := h.gaps(), toldGaps{}
 	for _, r := range h.Reports {
-		due := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool { return !h.noticeable(g, r.From) || h.forgotten(g.placing, r.Span) })
+		due := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool {
+			return !h.noticeable(g, r.From) || h.forgotten(g.placing, r.Span) || h.awaitsProbe(r, g)
+		})
 		if len(due) == 0 {
 			continue
 		}
@@ -84,7 +86,7 @@ func checkWarned(h *history, f *Finding) {
 	gaps, told := h.gaps(), toldGaps{}
 	for _, r := range h.Reports {
 		open := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool {
-			return r.GivenUp > 0 && h.replaced(g.placing, r.Span) || h.forgotten(g.placing, r.Span)
+			return r.Retired > 0 && h.replaced(g.placing, r.Span) || h.forgotten(g.placing, r.Span)
 		})
 		late := slices.DeleteFunc(open, func(g gap) bool {
 			return h.known(g.Span) <= h.run.Deadline || h.known(record.Span{From: g.From, To: r.From}) <= h.run.Deadline*19/20
@@ -96,7 +98,7 @@ func checkWarned(h *history, f *Finding) {
 				f.violate(r.Span, "status did not warn of %s", h.tell(late[i]))
 			}
 		case h.calm(record.Span{From: r.From.Add(-h.run.Deadline), To: r.To}, gaps):
-			if f.Checked++; r.Stalled {
+			if f.Checked++; r.Stalled || r.Untried {
 				f.violate(r.Span, "status warned in a calm swarm: %q", r.Warnings)
 			}
 		}
@@ -106,13 +108,21 @@ func checkWarned(h *history, f *Finding) {
 // warnsOf reports whether a report has a warning that covers a gap. One of files
 // that were given up covers only a file that has too few slots to repair.
 func (h *history) warnsOf(r record.Report, g gap) bool {
-	return len(r.Warnings) > 0 && (r.Stalled || r.AwaitsHosts || r.GivenUp > 0 && h.readableSlots(g.placing, r.Span) < h.run.K)
+	return len(r.Warnings) > 0 && (r.Stalled || r.AwaitsHosts || h.awaitsProbe(r, g) || r.GivenUp > 0 && h.readableSlots(g.placing, r.Span) < h.run.K)
+}
+
+// awaitsProbe reports whether a report warns of overdue complaints, and a gap's slot is on a
+// host that fails its readers. Anyone can complain, so it covers no other loss.
+func (h *history) awaitsProbe(r record.Report, g gap) bool {
+	return r.Untried && len(r.Warnings) > 0 && slices.ContainsFunc(g.placing.holdings[g.index], func(c *holding) bool {
+		return c.perhaps().Touches(r.Span) && h.struck(c.shelf, r.Span, record.NoReads)
+	})
 }
 
 // replaced reports whether a placing had fewer than k slots at some time, and its file
 // had by then been stored again. Status counts such a copy, and has nothing to warn of.
 func (h *history) replaced(p *placing, when record.Span) bool {
-	return h.storedAgain(p, when.From) && (h.readableSlots(p, when) < h.run.K || h.retired(p, h.tooFewSlots(p)) <= when.From)
+	return h.storedAgain(p, when.From) && h.readableSlots(p, when) < h.run.K || h.retired(p, h.tooFewSlots(p)) <= when.From
 }
 
 func (h *history) storedAgain(p *placing, by record.Time) bool {
@@ -120,9 +130,16 @@ func (h *history) storedAgain(p *placing, by record.Time) bool {
 }
 
 // forgotten reports whether the catalog has been lost since a placing was made, and
-// need not learn of it again: no disk in reach has a slot of it, or it was replaced.
+// need not learn of it again: no disk in reach has a slot of it, or another has its file.
 func (h *history) forgotten(p *placing, when record.Span) bool {
-	return h.catalogLost(record.Span{From: p.acked, To: when.To}) && (h.readableSlots(p, when) == 0 || h.replaced(p, when))
+	return h.catalogLost(record.Span{From: p.acked, To: when.To}) && (h.readableSlots(p, when) == 0 || h.replaced(p, when) || h.outlived(p, when))
+}
+
+// outlived reports whether a placing had fewer than k slots, and an older one of its file had k.
+func (h *history) outlived(p *placing, when record.Span) bool {
+	return h.readableSlots(p, when) < h.run.K && slices.ContainsFunc(h.acksOf[p.cid], func(a ack) bool {
+		return a.placing != nil && a.To < p.acked && h.readableSlots(a.placing, when) >= h.run.K
+	})
 }
 
 // calm reports whether, throughout s, the swarm had nothing to repair and nobody was

@@ -19,7 +19,7 @@ func checkPlaced(h *history, f *Finding) {
 func (h *history) wantPlaced(a ack, f *Finding) {
 	switch {
 	case a.placing == nil:
-		f.violate(a.Span, "%s was acknowledged, but no disk ever had a slot of it in the network's code", a.CID)
+		f.violate(a.Span, "%s was acknowledged in group %s at offset %d, but no disk ever had a slot of it there in the network's code", a.CID, a.Copy.Group, a.Copy.Offset)
 	case len(a.missing) > 0:
 		f.violate(a.Span, "%v was acknowledged while slots %v had no host of their own that could prove them; slot %d: %s",
 			a.placing, a.missing, a.missing[0], h.story(a.placing.holdings[a.missing[0]]))
@@ -116,7 +116,7 @@ func (h *history) wantNoVainTries(f *Finding) {
 func (h *history) whole(p *placing, s record.Span) bool {
 	for _, holdings := range p.holdings {
 		if !slices.ContainsFunc(holdings, func(c *holding) bool {
-			return c.came.From <= s.From && c.went.From > s.To && !h.troubleOf(c.shelf).unread.Touches(s)
+			return c.came.From <= s.From && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
 		}) {
 			return false
 		}
@@ -136,8 +136,8 @@ func (h *history) remains(p *placing, t record.Time) (hosts []string) {
 	return hosts
 }
 
-// checkNotBlocked takes ordinary stores as its witnesses that the swarm was
-// open for business.
+// checkNotBlocked takes ordinary stores of new files as its witnesses that the swarm
+// had hosts for one. A duplicate needs none.
 func checkNotBlocked(h *history, f *Finding) {
 	tries := map[string][]record.Store{}
 	for _, s := range h.Stores {
@@ -147,9 +147,12 @@ func checkNotBlocked(h *history, f *Finding) {
 	}
 	for cid, tries := range tries {
 		last := tries[len(tries)-1]
+		witness := func(a ack) bool {
+			return a.Manner == "" && a.From > last.From && a.To < last.To && (a.placing == nil || a.placing.acked > last.From)
+		}
 		if last.OK() {
 			f.Checked++
-		} else if slices.ContainsFunc(h.acks, func(a ack) bool { return a.Manner == "" && a.From > last.From && a.To < last.To }) || !h.putOff(last.Span, last.Outcome) {
+		} else if slices.ContainsFunc(h.acks, witness) || !h.putOff(last.Span, last.Outcome) {
 			f.Checked++
 			f.violate(last.Span, "%s could not be stored in %d tries: %s: %s", cid, len(tries), last.Code, last.Error)
 		}
@@ -159,8 +162,7 @@ func checkNotBlocked(h *history, f *Finding) {
 // checkSpaceBack allows a slot to stay only if its host had to keep it, and only if
 // the last status counts at least as many unlisted slots as are so allowed.
 func checkSpaceBack(h *history, f *Finding) {
-	var unlisted int64
-	var since record.Span
+	unlisted, since := h.keptOfHostileStores()
 	for _, s := range h.Stores {
 		if s.Manner != record.Vanished && s.Manner != record.Killed || len(h.acksOf[s.CID]) > 0 {
 			continue
@@ -185,13 +187,33 @@ func checkSpaceBack(h *history, f *Finding) {
 		}
 	}
 	if counted := h.lastReport().Unlisted; counted < unlisted {
-		f.violate(since, "hosts keep %d slots of clients that vanished, and status counts %d", unlisted, counted)
+		f.violate(since, "hosts keep %d slots of stores that were given up, and status counts %d", unlisted, counted)
 	}
 }
 
+// keptOfHostileStores counts the slots that are left of hostile operators' stores which never
+// reached k indexes, and so are in no list. Their hosts may have been made to keep them.
+func (h *history) keptOfHostileStores() (slots int64, since record.Span) {
+	seen := map[*placing]bool{}
+	for _, s := range slices.Backward(h.Stores) {
+		after := record.Span{From: s.To, To: h.run.To}
+		for _, p := range h.placings[s.Root] {
+			if s.Manner != record.Forged || seen[p] {
+				continue
+			}
+			seen[p] = true
+			indexes := slices.DeleteFunc(slices.Clone(p.holdings), func(holdings []*holding) bool { return len(holdings) == 0 })
+			if n := len(h.remains(p, h.run.To)); n > 0 && len(indexes) < h.run.K && h.freedBy(after) {
+				slots, since = slots+int64(n), after
+			}
+		}
+	}
+	return slots, since
+}
+
 // splitKept sorts an abandoned store's slots into those that their hosts had to keep,
-// and the rest. A host keeps a slot that it may have proved, or found at a restart,
-// or has copied from a host that kept it. A file that was kept at k indexes joins its
+// and the rest. A host keeps a slot that it may have proved, or found at a restart or
+// in its trash, or has copied from a host that kept it. A file that was kept at k indexes joins its
 // group's list; once that has made it whole, its slots are in neither part.
 func (h *history) splitKept(s record.Store, p *placing) (kept, rest *placing) {
 	// A client asks for proofs once it has sent every slot, though some may be lost by then.
@@ -207,7 +229,7 @@ func (h *history) splitKept(s record.Store, p *placing) (kept, rest *placing) {
 		var ofIndex []*holding
 		for _, c := range holdings {
 			copied := slices.ContainsFunc(ofIndex, func(from *holding) bool { return from.came.To < c.came.From && c.came.From < from.went.To })
-			if challenged || copied || h.foundAtRestart(c, s.To) {
+			if challenged || copied || h.foundAtRestart(c, s.To) || h.foundInTrash(c, s.To, ofIndex) {
 				ofIndex = append(ofIndex, c)
 			} else {
 				rest.holdings = append(rest.holdings, []*holding{c})
@@ -239,6 +261,16 @@ func (h *history) swallowers(when record.Span) (count int) {
 func (h *history) foundAtRestart(c *holding, givenUp record.Time) bool {
 	return slices.ContainsFunc(h.Starts, func(s record.Start) bool {
 		return s.Node == c.host && c.came.From <= s.At && s.At <= c.went.To && !h.freedBy(record.Span{From: givenUp, To: max(givenUp, s.At)})
+	})
+}
+
+// foundInTrash reports whether a slot came back from its host's trash. As after a restart,
+// the host then has only its disk to go by, and cannot tell what it has proved. The slot must
+// have gone there before it had to be freed, or as one of those that were kept.
+func (h *history) foundInTrash(c *holding, givenUp record.Time, kept []*holding) bool {
+	wasKept := slices.ContainsFunc(kept, func(earlier *holding) bool { return earlier.host == c.host })
+	return slices.ContainsFunc(h.readTrash()[heldSlot{c.host, c.slot}], func(stay record.Span) bool {
+		return stay.Touches(c.came) && (wasKept || !h.freedBy(record.Span{From: givenUp, To: max(givenUp, stay.From)}))
 	})
 }
 
@@ -278,9 +310,19 @@ func (h *history) catalogLosses() record.Spans {
 	return record.AtLeast(len(h.members)/2+1, forgetful...)
 }
 
+// allForgot reports whether every keeper and host had lost its disk since some time, or was down throughout s.
+// No node can then know what the admin said at that time.
+func (h *history) allForgot(since record.Time, s record.Span) bool {
+	return !slices.ContainsFunc(slices.Concat(h.keepers, h.hosts), func(node string) bool {
+		return !h.under(node, record.Forgets).Touches(record.Span{From: since, To: s.To}) && s.Minus(h.under(node, record.Down)).Length() > 0
+	})
+}
+
 func checkDenied(h *history, f *Finding) {
 	for _, p := range h.Probes {
 		switch {
+		case p.FromCatalog && !h.undisturbed(p.Span), p.Revoked != 0 && h.allForgot(p.Revoked, p.Span):
+			continue
 		case p.OK():
 			f.violate(p.Span, "%s was allowed", p.What)
 		case p.Code == record.Denied || !p.Store:

@@ -8,7 +8,10 @@ import (
 
 // story writes the record of a small run: a deadline of 30 s and so a grace of
 // 5 s, hosts a to e, keeper k, and one file in 2-of-3 slots. Times are seconds.
-type story struct{ record.Record }
+type story struct {
+	record.Record
+	placed map[string]record.Copy // the latest, by root
+}
 
 func at(seconds float64) record.Time { return record.Time((1000 + seconds) * float64(time.Second)) }
 
@@ -25,7 +28,7 @@ func failed(code string) record.Outcome { return record.Outcome{Code: code, Erro
 
 // newStory has the file stored on a, b and c at 10 s, and other work at the end.
 func newStory() *story {
-	s := new(story)
+	s := &story{placed: map[string]record.Copy{}}
 	s.Runs = []record.Run{{
 		Span: span(0, end), K: 2, N: 3, Deadline: 30 * time.Second, Scrub: time.Hour,
 		Least: record.Least{Deadlines: 5, Stores: 2, Fetches: 1},
@@ -43,6 +46,7 @@ func newStory() *story {
 }
 
 func (s *story) place(root, group string, t float64, hosts ...string) {
+	s.placed[root] = record.Copy{Group: group, Hosts: hosts}
 	for i, host := range hosts {
 		if host != "" {
 			s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t-0.5, t-0.3), Host: host, Gained: []record.Slot{{Root: root, Group: group, Index: i}}})
@@ -50,8 +54,28 @@ func (s *story) place(root, group string, t float64, hosts ...string) {
 	}
 }
 
-func (s *story) store(cid string, manner record.Manner, t float64, o record.Outcome) {
-	s.Stores = append(s.Stores, record.Store{Span: span(t-1, t), Outcome: o, Manner: manner, CID: cid, Root: cid, Acked: cid})
+// store is acknowledged, if at all, on the copy that was placed last.
+func (s *story) store(cid string, manner record.Manner, t float64, o record.Outcome) *record.Store {
+	s.Stores = append(s.Stores, record.Store{Span: span(t-1, t), Outcome: o, Manner: manner, CID: cid, Root: cid, Acked: cid, Copy: s.placed[cid]})
+	return &s.Stores[len(s.Stores)-1]
+}
+
+// twoCopies has a new file sent twice and acknowledged on one copy. Then a host frees its slot 0.
+func (s *story) twoCopies(acked int, host, group string) {
+	s.place("new", "g", 19, "a", "b", "c")
+	first := s.placed["new"]
+	s.place("new", "other", 20, "x", "y", "z")
+	s.store("new", "", 20, ok).Copy = []record.Copy{first, s.placed["new"]}[acked]
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(25, 25.2), Host: host, Lost: []record.Slot{{Root: "new", Group: group}}})
+	s.place("new", group, 30, "d")
+}
+
+// freedAndRebuilt has a free its slot of a new file at 22 s, and have it again at 24 s.
+func (s *story) freedAndRebuilt(acked float64) {
+	s.place("new", "g", 20, "a", "b", "c")
+	s.store("new", "", acked, ok)
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(21.8, 22), Host: "a", Lost: []record.Slot{{Root: "new", Group: "g"}}})
+	s.place("new", "g", 24, "a")
 }
 
 func (s *story) fetch(t float64, o record.Outcome) *record.Fetch {
@@ -61,6 +85,14 @@ func (s *story) fetch(t float64, o record.Outcome) *record.Fetch {
 	}
 	s.Fetches = append(s.Fetches, f)
 	return &s.Fetches[len(s.Fetches)-1]
+}
+
+// forge has other bytes stored under the file's content ID.
+func (s *story) forge(t float64, hosts ...string) *story {
+	s.place("forgery", "forged", t, hosts...)
+	s.store("file", record.Forged, t, ok)
+	s.Stores[len(s.Stores)-1].Root = "forgery"
+	return s
 }
 
 // junk has a stolen key add a file to a group's list.
@@ -110,6 +142,15 @@ func (s *story) warn(t float64) *record.Report {
 	return r
 }
 
+func (s *story) warnOfCharges(t float64) *record.Report {
+	r := s.status(t)
+	r.Untried, r.Warnings = true, []string{"a charge has no verdict"}
+	return r
+}
+
+// retire has a report count one copy as retired.
+func retire(r *record.Report) { r.Retired, r.GivenUp = 1, 3 }
+
 // settle ends the calm at t, and returns the last status.
 func (s *story) settle(t float64) *record.Report {
 	s.Runs[0].Calm = span(110, t)
@@ -144,6 +185,13 @@ func (s *story) lies(host string, t float64, count int) {
 	}
 }
 
+// trickles has a fail its readers from 20 s on, and keep its slot.
+func (s *story) trickles() *story {
+	s.fault("a", 20, forGood, record.NoReads, record.Dishonest)
+	s.lies("a", 20, liesToNotice)
+	return s
+}
+
 func (s *story) forgeries(host string, t float64) {
 	s.fault(host, t, forGood, record.NoProofs, record.Dishonest)
 	for i := range forgeriesToBan {
@@ -175,4 +223,18 @@ func (s *story) plainKeeper() {
 
 func (s *story) moreKeepers() {
 	s.Nodes = append(s.Nodes, record.Node{Name: "l", Role: record.Keeper}, record.Node{Name: "m", Role: record.Keeper})
+}
+
+// halfStoredThenMoved has a store fail as its keeper dies, with a slot on every host.
+func (s *story) halfStoredThenMoved(freedOnA, rebuilt bool) {
+	s.place("half", "g", 12, "a", "b", "c")
+	s.store("half", "", 12, failed(record.Busy))
+	s.fault("k", 12, 13, down)
+	if freedOnA {
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(15, 15.2), Host: "a", Lost: []record.Slot{{Root: "half", Group: "g"}}})
+	}
+	if rebuilt {
+		s.place("half", "g", 21, "d")
+	}
+	s.moved(21)
 }

@@ -49,13 +49,22 @@ var cases = []struct {
 	}},
 	{"a second copy is given up and freed while the drill erases its neighbour", "", func(s *story) {
 		s.place("file", "other", 50, "x", "y", "z")
-		s.store("file", "", 50.2, ok)
+		s.store("file", "", 50.2, ok).Copy = s.Stores[0].Copy
 		for i, host := range []string{"x", "y", "z"} {
 			s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(50.2, 50.4), Host: host, Lost: []record.Slot{{Root: "file", Group: "other", Index: i}}})
 		}
 		s.eraseAt("x", 50.3, record.Slot{Root: "neighbour", Group: "other", Offset: 4096})
 		s.eraseAt("y", 50.3, record.Slot{Root: "neighbour", Group: "other", Offset: 4096, Index: 1})
 	}},
+	{"of two whole copies, slots of the one that was not acknowledged are freed", "", func(s *story) { s.twoCopies(0, "x", "other") }},
+	{"or of the one that was, though it is the older", "kept trash", func(s *story) { s.twoCopies(0, "a", "g") }},
+	{"or the newer", "kept trash", func(s *story) { s.twoCopies(1, "x", "other") }},
+	{"acknowledged on a copy that no disk has, beside a whole one", "placed", func(s *story) { s.store("file", "", 20, ok).Copy.Offset = 4096 }},
+	{"or on a host that lacks its slot, though another has it", "placed", func(s *story) {
+		s.store("file", "", 20, ok).Copy.Hosts = []string{"a", "b", "d"}
+	}},
+	{"a slot is freed and rebuilt before its file is acknowledged", "", func(s *story) { s.freedAndRebuilt(25) }},
+	{"or after", "kept", func(s *story) { s.freedAndRebuilt(20) }},
 	{"a slot is dropped while the drill erases its neighbour", "kept", func(s *story) {
 		s.eraseAt("a", 20, record.Slot{Root: "neighbour", Group: "g", Offset: 4096})
 		s.lose("a", 0, 20)
@@ -77,20 +86,20 @@ var cases = []struct {
 	}},
 	{"a slot may have gone down with its watch", "", func(s *story) {
 		s.place("new", "g", 20, "a", "b", "")
-		s.store("new", "", 20, ok)
+		s.store("new", "", 20, ok).Copy.Hosts = []string{"a", "b", "d"}
 		s.fault("d", 20.1, forGood, down, record.Unwatched)
 		s.place("new", "g", 30, "", "", "e")
 	}},
 	{"but not on a disk that comes back without it", "placed", func(s *story) {
 		s.place("new", "g", 20, "a", "b", "")
-		s.store("new", "", 20, ok)
+		s.store("new", "", 20, ok).Copy.Hosts = []string{"a", "b", "d"}
 		s.fault("d", 20.1, 24, down, record.Unwatched)
 		s.Sweeps = append(s.Sweeps, record.Sweep{Span: record.Span{To: at(24)}, Host: "d", First: true})
 		s.place("new", "g", 30, "", "", "e")
 	}},
 	{"while one that comes back with it will do", "", func(s *story) {
 		s.place("new", "g", 20, "a", "b", "")
-		s.store("new", "", 20, ok)
+		s.store("new", "", 20, ok).Copy.Hosts = []string{"a", "b", "d"}
 		s.fault("d", 20.1, 24, down, record.Unwatched)
 		s.Sweeps = append(s.Sweeps, record.Sweep{Span: record.Span{To: at(24)}, Host: "d", First: true, Gained: []record.Slot{{Root: "new", Group: "g", Index: 2}}})
 	}},
@@ -127,6 +136,23 @@ var cases = []struct {
 	{"or that has had a deadline to be heard", "remembered", func(s *story) {
 		s.eraseAll("a", "b").fault("k", 21, 22, down, record.Forgets)
 		s.fetch(63, failed(record.NotFound))
+	}},
+	{"not found, of a file that a lying keeper took and whose slots were all erased at once", "", func(s *story) {
+		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
+		s.eraseAll("a", "b", "c").fetch(61, failed(record.NotFound))
+	}},
+	{"or before they were erased", "readable remembered", func(s *story) {
+		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
+		s.eraseAll("a", "b", "c").fetch(17, failed(record.NotFound))
+	}},
+	{"or the last was only rotted", "remembered", func(s *story) {
+		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
+		s.eraseAll("a", "b").spoil("c", 20, record.Rotted)
+		s.fetch(61, failed(record.NotFound))
+	}},
+	{"or all but one", "remembered", func(s *story) {
+		s.Stores[0].Manner, s.Runs[0].Least.Stores = record.Deceived, 1
+		s.eraseAll("a", "b").fetch(61, failed(record.NotFound))
 	}},
 	{"not found after a lost catalog, while most of the file's hosts are away", "remembered", func(s *story) { s.deniedWhileAway("a", "b") }},
 	{"or all of them", "remembered", func(s *story) { s.deniedWhileAway("a", "b", "c") }},
@@ -192,6 +218,15 @@ var cases = []struct {
 		s.fault("a", 20, forGood, down)
 		s.gain("d", 0, 70.1)
 	}},
+	{"a later try that was proved and never committed is not taken for the store", "", func(s *story) {
+		s.place("file", "try", 10.1, "a", "y", "z")
+		s.fault("a", 20, forGood, down)
+		s.gain("d", 0, 30)
+	}},
+	{"but one of the two must be rebuilt", "repaired", func(s *story) {
+		s.place("file", "try", 10.1, "a", "y", "z")
+		s.fault("a", 20, forGood, down)
+	}},
 	{"never rebuilt", "repaired", func(s *story) { s.spoil("a", 20, record.Erased) }},
 	{"rebuilt on a host that has another slot", "repaired", func(s *story) {
 		s.spoil("a", 20, record.Erased)
@@ -244,11 +279,25 @@ var cases = []struct {
 		s.fault("b", 20, 60, down)
 	}},
 	{"unless the file was stored again meanwhile, and the old copy retired", "", func(s *story) {
-		s.storedAgainWhileAway().status(50).GivenUp = 3
-		s.status(140).GivenUp = 3
+		retire(s.storedAgainWhileAway().status(50))
+		retire(s.status(140))
 	}},
-	{"but not if status never said so", "repaired", func(s *story) { s.storedAgainWhileAway().warn(50).Lost = 2 }},
-	{"or only once the copy had k slots again", "repaired", func(s *story) { s.storedAgainWhileAway().warn(66).GivenUp = 3 }},
+	{"but not if status only counted some file as unprotected", "repaired", func(s *story) { s.storedAgainWhileAway().warn(50).GivenUp = 3 }},
+	{"or never said so", "repaired", func(s *story) { s.storedAgainWhileAway().warn(50).Lost = 2 }},
+	{"or only once the copy had k slots again", "repaired", func(s *story) { retire(s.storedAgainWhileAway().warn(66)) }},
+	{"or the first copy came back whole, and the second was retired", "", func(s *story) {
+		retire(s.secondCopyAway().status(64))
+		retire(s.status(140))
+	}},
+	{"but then the first must be repaired", "repaired", func(s *story) {
+		retire(s.secondCopyAway().status(64))
+		retire(s.status(105))
+		s.fault("c", 110, forGood, down)
+	}},
+	{"one retirement does not excuse both copies", "repaired", func(s *story) {
+		retire(s.secondCopyAway().status(50))
+		retire(s.status(64))
+	}},
 	{"rot that nobody has found", "", func(s *story) { s.spoil("a", 20, record.Rotted) }},
 	{"rot that was found", "repaired", func(s *story) {
 		s.spoil("a", 20, record.Rotted)
@@ -261,8 +310,15 @@ var cases = []struct {
 		s.seats(60, "x", "y", "z").Doubted = []int{0}
 	}},
 	{"or of a forgery under its content ID", "", func(s *story) {
-		s.store("file", record.Forged, 5, ok)
-		s.spoil("a", 20, record.Rotted)
+		s.forge(5, "a", "b", "c").spoil("a", 20, record.Rotted)
+		s.seats(60, "a", "b", "c").Doubted = []int{0}
+	}},
+	{"unless that came later", "repaired", func(s *story) {
+		s.forge(70, "a", "b", "c").spoil("a", 20, record.Rotted)
+		s.seats(60, "a", "b", "c").Doubted = []int{0}
+	}},
+	{"or reached no disk", "repaired", func(s *story) {
+		s.forge(5).spoil("a", 20, record.Rotted)
 		s.seats(60, "a", "b", "c").Doubted = []int{0}
 	}},
 	{"rot that the scrub must have found", "repaired", func(s *story) {
@@ -299,6 +355,24 @@ var cases = []struct {
 		s.gain("d", 0, 25)
 	}},
 	{"handed over", "", func(s *story) { s.handOver() }},
+	{"while another seat's holder has been silent for half a grace", "kept", func(s *story) { s.handOver().fault("b", 27, 31, down) }},
+	{"or for less", "", func(s *story) { s.handOver().fault("b", 28, 31, down) }},
+	{"or the order may have waited for a host that was frozen", "", func(s *story) {
+		s.handOver().fault("b", 27, 31, down)
+		s.fault("a", 26, 29, down)
+	}},
+	{"or no host was free", "", func(s *story) {
+		s.handOver().fault("b", 27, 31, down)
+		for _, host := range []string{"e", "x", "y", "z"} {
+			s.fault(host, 15, 26, record.Full)
+		}
+	}},
+	{"or the host made way for another seat", "", func(s *story) {
+		s.handOver().fault("b", 27, 31, down)
+		s.place("other", "g", 32, "", "", "a")
+	}},
+	{"a slot is whole once the drill undoes its rot", "", func(s *story) { s.unrotted(23.9) }},
+	{"or only after another repair", "kept", func(s *story) { s.unrotted(26) }},
 	{"to a successor that is erased just after its proof", "", func(s *story) {
 		s.handOver().fault("d", 28.5, 28.6, record.Erased)
 		s.lose("d", 0, 28.6)
@@ -363,6 +437,10 @@ var cases = []struct {
 	{"nor after two graces", "counted", func(s *story) { s.dies(49).status(30.1) }},
 	{"it is counted", "", func(s *story) { s.dies(49).status(30.1).Lost = 1 }},
 	{"or status says that it is behind", "", func(s *story) { s.dies(49).warn(30.1) }},
+	{"but not if it only warns of a charge", "counted", func(s *story) { s.dies(49).warnOfCharges(30.1) }},
+	{"which covers a host that fails its readers", "repaired liars-caught", func(s *story) { s.trickles().warnOfCharges(60) }},
+	{"as nothing else does", "repaired liars-caught counted warned", func(s *story) { s.trickles().status(60) }},
+	{"and is out of place in a calm swarm", "warned", func(s *story) { s.warnOfCharges(60) }},
 	{"or its keeper has been away", "", func(s *story) {
 		s.dies(49).status(30.1)
 		s.fault("k", 21, 22, down)
@@ -387,11 +465,20 @@ var cases = []struct {
 		s.status(100).Lost = 2
 	}},
 	{"nor need it, once the file is stored again and the dead copy is counted", "", func(s *story) {
-		s.storedAgain().status(100).GivenUp = 3
+		retire(s.storedAgain().status(100))
 	}},
 	{"but it must while the dead copy is not retired", "warned", func(s *story) { s.storedAgain().status(100).Lost = 2 }},
 	{"a catalog that was lost need not even count it", "", func(s *story) {
 		s.storedAgain().fault("k", 40, 41, down, record.Forgets)
+		s.status(100)
+	}},
+	{"nor a later copy that died while the first lives", "", func(s *story) {
+		s.place("file", "again", 30, "x", "y", "d")
+		s.store("file", "", 30, ok)
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(35, 35.1), Host: "x", Lost: []record.Slot{{Root: "file", Group: "again"}}})
+		s.fault("x", 35, 35.1, record.Forgets)
+		s.fault("d", 35, forGood, down)
+		s.fault("k", 40, 41, down, record.Forgets)
 		s.status(100)
 	}},
 	{"unless it was lost before the first store", "counted warned", func(s *story) {
@@ -422,7 +509,7 @@ var cases = []struct {
 		s.warn(159)
 	}},
 	{"no keeper answers at the end", "settled", func(s *story) { s.settle(160).Span = span(150, 151) }},
-	{"the catalog is never sure", "settled", func(s *story) { s.settle(160).Unsure = true }},
+	{"the catalog is never sure", "settled", func(s *story) { s.settle(160).Incomplete = true }},
 	{"it is sure only on the admin's word, though every host is there", "settled", func(s *story) {
 		s.status(150).AwaitsHosts = true
 		s.settle(160)
@@ -439,16 +526,16 @@ var cases = []struct {
 		r := s.settle(160)
 		r.Lost, r.Stalled, r.Warnings = 2, true, []string{"the oldest loss is old"}
 	}},
-	{"a leftover shelf is counted", "", func(s *story) {
+	{"a stray shelf is counted", "", func(s *story) {
 		s.gain("d", 0, 20)
-		s.settle(160).Leftovers = 1
+		s.settle(160).Strays = 1
 	}},
 	{"or is not", "settled", func(s *story) {
 		s.gain("d", 0, 20)
 		s.settle(160)
 	}},
-	{"k slots are left, one of them on an old shelf, and the file is not read back", "settled", func(s *story) { s.onlyByLeftover(); s.fetch(161, failed(record.Unavailable)) }},
-	{"or it is", "", func(s *story) { s.onlyByLeftover(); s.fetch(161, ok) }},
+	{"k slots are left, one of them on an old shelf, and the file is not read back", "settled", func(s *story) { s.onlyByStray(); s.fetch(161, failed(record.Unavailable)) }},
+	{"or it is", "", func(s *story) { s.onlyByStray(); s.fetch(161, ok) }},
 
 	{"banned for silence", "not-banned", func(s *story) {
 		s.fault("d", 20, 60, down)
@@ -519,6 +606,16 @@ var cases = []struct {
 		s.fault("k", 12, 13, down)
 		s.moved(21)
 	}},
+	{"even if it had that slot until a seal freed it", "", func(s *story) { s.halfStoredThenMoved(true, true) }},
+	{"but not if it has it still", "not-robbed", func(s *story) { s.halfStoredThenMoved(false, true) }},
+	{"or if nobody rebuilds it", "not-robbed", func(s *story) { s.halfStoredThenMoved(true, false) }},
+	{"nor if the slot left only with its shelf", "not-robbed", func(s *story) {
+		s.halfStoredThenMoved(false, false)
+		s.Seats = s.Seats[:1]
+		s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(29.8, 30), Host: "a", Lost: []record.Slot{{Root: "half", Group: "g"}}})
+		s.place("half", "g", 32, "d")
+		s.seats(33, "d", "b", "c")
+	}},
 	{"but not once that slot's fellows have been freed", "not-robbed", func(s *story) {
 		s.place("half", "g", 12, "", "b", "")
 		s.store("half", "", 12, failed(record.Busy))
@@ -557,6 +654,14 @@ var cases = []struct {
 	{"or over a grace after it had stopped", "not-robbed", func(s *story) {
 		s.fault("k", 10, 17.5, record.Copied)
 		s.moved(21)
+	}},
+	{"a seat goes back to the shelf that a copy had ordered, and that host dies", "", func(s *story) {
+		s.backToTheCopysShelf()
+		s.fault("d", 50, end, record.Down)
+	}},
+	{"or is robbed", "not-robbed", func(s *story) {
+		s.backToTheCopysShelf()
+		s.fault("e", 50, end, record.Down)
 	}},
 	{"a keeper that is behind robs nobody", "", func(s *story) {
 		s.moved(25)
@@ -632,6 +737,15 @@ var cases = []struct {
 	}},
 	{"or twice at one", "one-copy", func(s *story) { s.tryInVain("1", "2") }},
 	{"a lost file cannot be stored again", "not-blocked", func(s *story) { s.store("new", record.Insisting, 20, failed("failed")) }},
+	{"or is put off while a new file is stored", "not-blocked", func(s *story) {
+		s.place("new", "g", 20, "a", "b", "c")
+		s.store("new", "", 20, ok)
+		s.Stores = append(s.Stores, record.Store{Span: span(15, 25), CID: "lost", Manner: record.Insisting, Outcome: failed(record.Busy)})
+	}},
+	{"but a duplicate shows no room for one", "", func(s *story) {
+		s.store("file", "", 20, ok)
+		s.Stores = append(s.Stores, record.Store{Span: span(15, 25), CID: "lost", Manner: record.Insisting, Outcome: failed(record.Busy)})
+	}},
 	{"a vanished client's slots stay", "space-back", func(s *story) {
 		s.place("new", "g", 20, "a", "", "")
 		s.store("new", record.Vanished, 20, failed("failed"))
@@ -670,6 +784,12 @@ var cases = []struct {
 	{"nor is another host's restart", "space-back", func(s *story) { s.abandon(9, "a", "b", "").restart("a", 21) }},
 	{"nor one before the slot came", "space-back", func(s *story) { s.abandon(9, "a", "", "").restart("a", 15) }},
 	{"nor one after it was due to be freed", "space-back", func(s *story) { s.abandon(9, "a", "", "").restart("a", 90) }},
+	{"a host keeps what it brings back from its trash", "", func(s *story) { s.abandon(1, "a", "", "").viaTrash(30) }},
+	{"if status counts it", "space-back", func(s *story) { s.abandon(0, "a", "", "").viaTrash(30) }},
+	{"and it was not overdue as it went there", "space-back", func(s *story) { s.abandon(1, "a", "", "").viaTrash(81) }},
+	{"unless it was already kept", "", func(s *story) { s.abandon(1, "a", "", "").restart("a", 21).viaTrash(81) }},
+	{"a hostile operator's slot may stay", "", func(s *story) { s.abandon(1, "a", "", "").Stores[2].Manner = record.Forged }},
+	{"if status counts that too", "space-back", func(s *story) { s.abandon(0, "a", "", "").Stores[2].Manner = record.Forged }},
 	{"a successor copies a kept slot", "", func(s *story) {
 		s.abandon(2, "a", "", "").restart("a", 21)
 		s.place("new", "g", 30, "d", "", "")
@@ -686,9 +806,18 @@ var cases = []struct {
 		s.killAfterALoss()
 		s.Reports = append(s.Reports, record.Report{Span: span(149, 149.01), Unlisted: 2})
 	}},
+	{"a second liar is banned", "", func(s *story) { s.bannedInTurn(0.049) }},
+	{"though the first held a twentieth of the bytes", "not-banned", func(s *story) { s.bannedInTurn(0.05) }},
 	{"an intruder gets in", "denied", func(s *story) { s.Probes = []record.Probe{{Span: span(20, 21)}} }},
 	{"an intruder is told to try later", "denied", func(s *story) {
 		s.Probes = []record.Probe{{Span: span(20, 21), Outcome: failed(record.Busy), Store: true}}
+	}},
+	{"a revocation is lost with every disk", "", func(s *story) { s.revokedAndForgotten("k", "a", "b", "c", "d", "e", "x", "y", "z") }},
+	{"but one host that kept its disk must bring it back", "denied", func(s *story) { s.revokedAndForgotten("k", "a", "b", "c", "d", "e", "x", "y") }},
+	{"a quota is overrun", "denied", func(s *story) { s.Probes = []record.Probe{{Span: span(20, 30), FromCatalog: true}} }},
+	{"but the keeper died before it could charge it", "", func(s *story) {
+		s.Probes = []record.Probe{{Span: span(20, 30), FromCatalog: true}}
+		s.fault("k", 22, 23, down)
 	}},
 	{"too little is done", "progress", func(s *story) { s.Runs[0].Least.Fetches = 2 }},
 	{"stores never resume", "progress", func(s *story) {
@@ -735,6 +864,18 @@ func (s *story) storedAgainWhileAway() *story {
 	s.fault("b", 20, 60, down)
 	s.place("file", "other", 40, "x", "y", "z")
 	s.store("file", "", 40, ok)
+	return s
+}
+
+// secondCopyAway has the file stored again while its first copy is away. That is whole from
+// 60 s on, and the second has one slot from 62 s to 100 s, and then two.
+func (s *story) secondCopyAway() *story {
+	s.fault("a", 20, 60, down)
+	s.fault("b", 20, 60, down)
+	s.place("file", "other", 40, "d", "e", "z")
+	s.store("file", "", 40, ok)
+	s.fault("d", 62, forGood, down)
+	s.fault("e", 62, 100, down)
 	return s
 }
 
@@ -802,8 +943,8 @@ func (s *story) loseRebuilt() *story {
 	return s
 }
 
-// onlyByLeftover has the newest holders of two slots die, while an older copy of one lives.
-func (s *story) onlyByLeftover() {
+// onlyByStray has the newest holders of two slots die, while an older copy of one lives.
+func (s *story) onlyByStray() {
 	s.gain("d", 0, 20)
 	s.fault("d", 155, forGood, down)
 	s.fault("b", 155, forGood, down)
@@ -827,9 +968,29 @@ func (s *story) abandon(counted int64, hosts ...string) *story {
 	return s
 }
 
+// viaTrash has a drop the slot that was abandoned, and bring it back 10 s later.
+func (s *story) viaTrash(t float64) {
+	slot := []record.Slot{{Root: "new", Group: "g"}}
+	s.Sweeps = append(s.Sweeps,
+		record.Sweep{Span: span(t, t+0.2), Host: "a", Lost: slot, Trashed: slot},
+		record.Sweep{Span: span(t+10, t+10.2), Host: "a", Gained: slot, Emptied: slot})
+}
+
 func (s *story) restart(host string, t float64) *story {
 	s.Starts = append(s.Starts, record.Start{At: at(t), Node: host})
 	return s
+}
+
+// backToTheCopysShelf has a copy of the keepers put a's slot on d, and the true ones on e.
+// They then give d the seat, and x at 60 s.
+func (s *story) backToTheCopysShelf() {
+	s.fault("k", 15, 22, record.Copied)
+	s.gain("d", 0, 20)
+	s.gain("e", 0, 29)
+	s.seats(30, "e", "b", "c")
+	s.seats(35, "d", "b", "c")
+	s.gain("x", 0, 59)
+	s.seats(60, "x", "b", "c")
 }
 
 // moved has a go silent at 20 s, and d sit in its seat at 26 s.
@@ -881,6 +1042,31 @@ func (s *story) onEarlierShelf(root string) {
 	s.place(root, "g", 2, "a", "b", "c")
 	s.store(root, record.Forged, 2, ok)
 	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(5, 5.2), Host: "a", Lost: []record.Slot{{Root: root, Group: "g"}}})
+}
+
+// unrotted has a's slot rot at 20 s. The drill undoes that at 24 s, and the slot is whole again at t.
+func (s *story) unrotted(t float64) {
+	s.spoil("a", 20, record.Rotted, record.Erased)
+	s.fault("a", 24, 24.1, record.Unrotted)
+	s.Faults[len(s.Faults)-1].Slots = []record.Slot{{Root: "file", Group: "g"}}
+	s.gain("a", 0, t)
+}
+
+// bannedInTurn has liar d banned, with some share of the bytes, and then liar e.
+func (s *story) bannedInTurn(share float64) {
+	s.fault("d", 15, forGood, dishonest)
+	s.fault("e", 15, forGood, dishonest)
+	s.report(20, 0, "d")
+	s.Reports[0].BannedShare = share
+	s.report(30, 0, "d", "e")
+}
+
+// revokedAndForgotten has a key revoked, some nodes lose their disks, and the key then be let in.
+func (s *story) revokedAndForgotten(nodes ...string) {
+	for _, node := range nodes {
+		s.fault(node, 3, 4, down, record.Forgets)
+	}
+	s.Probes = []record.Probe{{Span: span(7, 8), Revoked: at(2)}}
 }
 
 func TestVerdicts(t *testing.T) {

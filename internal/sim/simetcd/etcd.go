@@ -14,8 +14,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"github.com/ferrowood/holdfast/internal/pause"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (

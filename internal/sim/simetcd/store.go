@@ -8,12 +8,12 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 
-	"github.com/ferrowood/holdfast/internal/catalog"
-	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // store is one process's client of an [Etcd].

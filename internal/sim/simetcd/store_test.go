@@ -12,13 +12,13 @@ import (
 	"testing/synctest"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3"
 
-	"github.com/ferrowood/holdfast/internal/catalog"
-	"github.com/ferrowood/holdfast/internal/pause"
-	"github.com/ferrowood/holdfast/internal/quorum"
-	"github.com/ferrowood/holdfast/internal/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // cluster is some members of the stand-in, each on a machine of its own.
@@ -189,10 +189,10 @@ func TestTheStandInNeedsAMajorityAndKeepsTheBestDisk(t *testing.T) {
 		}
 		want("at first", 0, 1, 2)
 		old := c.members[0].Disk()
-		mend := c.network.Cut([]netip.Addr{c.members[0].ip}, nil)
+		heal := c.network.Cut([]netip.Addr{c.members[0].ip}, nil)
 		want("cut off", 0, 0, 0)
 		want("with the majority", 1, 1, 3)
-		mend()
+		heal()
 		restart(MemberDisk{}, old)
 		want("with one good disk", 0, 2, 4)
 		restart(old, old, MemberDisk{})

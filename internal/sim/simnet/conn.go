@@ -149,11 +149,16 @@ func (c *conn) send(data []byte) {
 	if n.connected(from.ip, to.ip) {
 		left := time.Now()
 		if from != to {
-			if from.busy.Before(left) {
-				from.busy = left
-			}
-			from.busy = from.busy.Add(time.Duration(int64(len(data)) * int64(time.Second) / from.rate))
+			from.busy = carry(from.busy, len(data), from.rate)
 			left = from.busy.Add(time.Duration(n.rng.Int64N(int64(maxJitter))))
+			if to.downRate > 0 {
+				if to.downBusy = carry(to.downBusy, len(data), to.downRate); to.downBusy.After(left) {
+					left = to.downBusy
+				}
+			}
+			if from.counted && to.counted {
+				n.counted += int64(len(data))
+			}
 		}
 		p.at = left.Add(from.delayTo(to))
 	} else if !slices.ContainsFunc(c.peer.in, packet.dropped) {
@@ -164,6 +169,14 @@ func (c *conn) send(data []byte) {
 		c.peer.in = append(c.peer.in, p)
 		c.peer.reading.Broadcast()
 	}
+}
+
+// carry returns when a link that is busy until some time has carried more bytes.
+func carry(busy time.Time, bytes int, rate int64) time.Time {
+	if now := time.Now(); busy.Before(now) {
+		busy = now
+	}
+	return busy.Add(time.Duration(int64(bytes) * int64(time.Second) / rate))
 }
 
 func (p packet) dropped() bool { return p.at.IsZero() }

@@ -14,7 +14,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/pause"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 )
 
 // Network carries TCP-like streams between machines. Each has a delay and an
-// upload rate. Packets that a cut drops are sent again once it is mended.
+// upload rate. Packets that a cut drops are sent again once it is healed.
 type Network struct {
 	mu        sync.Mutex
 	rng       *rand.Rand
@@ -34,6 +34,8 @@ type Network struct {
 	cuts      []*cut
 	stalled   []*conn // with packets that a cut has dropped
 	checksum  uint32
+	stamp     [8]byte // here, so that no packet allocates one
+	counted   int64   // bytes between the machines that are counted
 }
 
 type machine struct {
@@ -42,6 +44,10 @@ type machine struct {
 	rate     int64     // bytes a second
 	busy     time.Time // until its last packet has left
 	lastPort uint16    // of a connection
+
+	downRate int64     // zero for no limit
+	downBusy time.Time // until its last packet has come in
+	counted  bool
 
 	chosenPorts uint16 // for listeners
 }
@@ -63,13 +69,14 @@ func (n *Network) Checksum() uint32 {
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func (n *Network) trace(p packet) {
-	n.checksum = crc32.Update(n.checksum, castagnoli, binary.BigEndian.AppendUint64(nil, uint64(p.at.UnixNano())))
+	binary.BigEndian.PutUint64(n.stamp[:], uint64(p.at.UnixNano()))
+	n.checksum = crc32.Update(n.checksum, castagnoli, n.stamp[:])
 	n.checksum = crc32.Update(n.checksum, castagnoli, p.data)
 }
 
-// Cut drops the packets from some machines to others, until mend is called. A
+// Cut drops the packets from some machines to others, until heal is called. A
 // nil list stands for every machine. TCP needs both ways, so no stream gets through.
-func (n *Network) Cut(from, to []netip.Addr) (mend func()) {
+func (n *Network) Cut(from, to []netip.Addr) (heal func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	c, began := &cut{from, to}, time.Now()
@@ -125,6 +132,25 @@ func (n *Network) SetDelay(ip netip.Addr, delay time.Duration) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.machines[ip].delay = delay
+}
+
+// Cap limits a machine that has sockets to rate bytes a second, both ways. Packets
+// queue without bound, and none is dropped.
+func (n *Network) Cap(ip netip.Addr, rate int64) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.machines[ip].rate, n.machines[ip].downRate = rate, rate
+}
+
+// Count adds machines that have sockets to those whose bytes to each other are
+// counted, and returns the count so far.
+func (n *Network) Count(ips ...netip.Addr) int64 {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for _, ip := range ips {
+		n.machines[ip].counted = true
+	}
+	return n.counted
 }
 
 // IP returns the address of the process's machine.

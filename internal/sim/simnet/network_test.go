@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -55,6 +56,31 @@ func TestAStreamBehavesAsTCP(t *testing.T) {
 		}
 		if _, err := theirs.Write(got); !errors.Is(err, net.ErrClosed) {
 			t.Errorf("a write by the dead gave %v", err)
+		}
+	})
+}
+
+func TestSendersShareACappedDownload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate = 1 << 20
+		n, to := New(rand.New(rand.NewPCG(1, 1))), netip.MustParseAddrPort("10.0.0.1:7400")
+		l := n.Open(to.Addr(), rate).Listen(to.Port())
+		n.Cap(to.Addr(), rate)
+		began := time.Now()
+		var reading sync.WaitGroup
+		for i := range byte(4) {
+			sender := n.Open(netip.AddrFrom4([4]byte{10, 1, i, 1}), rate)
+			if i > 0 {
+				n.Count(sender.IP(), to.Addr())
+			}
+			ours, _ := sender.Dial(t.Context(), "tcp", to.String())
+			theirs, _ := l.Accept()
+			go ours.Write(make([]byte, rate))
+			reading.Go(func() { io.CopyN(io.Discard, theirs, rate) })
+		}
+		reading.Wait()
+		if took := time.Since(began); took < 4*time.Second || took > 5*time.Second || n.Count() != 3*rate {
+			t.Errorf("four seconds' worth took %v, and %d bytes of three senders were counted", took, n.Count())
 		}
 	})
 }

@@ -16,9 +16,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simetcd"
 	"github.com/ferrowood/holdfast/internal/sim/simnet"
-	"github.com/ferrowood/holdfast/internal/wire/wiretest"
 )
 
 // Loopback is the machine of a test's own sockets.
@@ -47,7 +47,7 @@ func RunAlone(t *testing.T, f func(*testing.T)) {
 		network := simnet.New(rand.New(rand.NewPCG(rand.Uint64(), 0)))
 		networks.Store(t, network)
 		t.Cleanup(func() { networks.Delete(t) })
-		wiretest.UseSockets(t, Sockets(t, Loopback))
+		rpctest.UseSockets(t, Sockets(t, Loopback))
 		f(t)
 	})
 }

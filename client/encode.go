@@ -1,0 +1,114 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+const (
+	// memoryBudget bounds what all stores together hold, in bytes. The garbage
+	// collector may double it.
+	memoryBudget = 80 << 20
+	// smallSlots is the most that a file's n slots may take to be encoded once
+	// and kept in memory: a 2 MiB file with the default code.
+	smallSlots = 6 << 20
+)
+
+// encodedFile is a file made ready to send.
+type encodedFile struct {
+	entry  slot.Entry
+	tree   []byte   // the file's own, as the first pass found it
+	head   []byte   // what every slot starts with
+	bodies [][]byte // the rest, by index; nil for a large file, which is encoded again
+	buffer *[]byte  // that the bodies lie in
+	file   io.ReaderAt
+}
+
+// buffers are reused, by powers of two: left to the garbage collector, a run of
+// small files takes several times the memory that it holds.
+var buffers [bits.UintSize]sync.Pool
+
+func borrow(size int) *[]byte {
+	class := bits.Len(uint(max(size-1, 0)))
+	if buffer, ok := buffers[class].Get().(*[]byte); ok {
+		return buffer
+	}
+	return new(make([]byte, 1<<class))
+}
+
+func giveBack(buffer *[]byte) { buffers[bits.Len(uint(len(*buffer)-1))].Put(buffer) }
+
+// release gives the file's memory back. No feed may still be reading it.
+func (c *encodedFile) release() {
+	if c.buffer != nil {
+		giveBack(c.buffer)
+	}
+}
+
+// isSmall reports whether a file's slots are kept in memory.
+func isSmall(e slot.Entry) bool { return int64(e.Code.N)*e.Layout().Body() <= smallSlots }
+
+// memoryFor estimates what a store of e holds: the slots or their queues, a
+// stripe, and the head as each pass builds it.
+func memoryFor(e slot.Entry) int64 {
+	layout := e.Layout()
+	perSlot := int64((feedDepth+2)*feedPiece + e.Code.Block())
+	if isSmall(e) {
+		perSlot = layout.Body() + min(layout.Body(), int64(e.Code.Block()))
+	}
+	return min(int64(e.Code.N)*perSlot+3*layout.Head(), memoryBudget)
+}
+
+// encodeFile reads a file for the first time, to find its content ID and root.
+func encodeFile(ctx context.Context, code erasure.Code, file io.ReaderAt, size int64) (*encodedFile, error) {
+	c := &encodedFile{entry: slot.Entry{Size: size, Code: code}, file: file}
+	var keep func([][]byte) error
+	if isSmall(c.entry) {
+		body := int(c.entry.Layout().Body())
+		c.bodies, c.buffer = make([][]byte, code.N), borrow(code.N*body)
+		for i := range c.bodies {
+			c.bodies[i] = (*c.buffer)[i*body : i*body : (i+1)*body]
+		}
+		keep = func(blocks [][]byte) error {
+			for i, block := range blocks {
+				c.bodies[i] = append(c.bodies[i], block...)
+			}
+			return nil
+		}
+	}
+	head, err := slot.Encode(code, c.reader(ctx), size, keep)
+	if err != nil {
+		return nil, readFailure(err)
+	}
+	c.entry, c.head = head.Entry, head.Encode()
+	c.tree = c.head[len(c.head)-len(head.Tree):]
+	return c, nil
+}
+
+// replay encodes a large file again, and checks that it is the same file.
+func (c *encodedFile) replay(ctx context.Context, emit func(blocks [][]byte) error) error {
+	return readFailure(slot.Replay(c.entry, c.tree, c.reader(ctx), emit))
+}
+
+func (c *encodedFile) reader(ctx context.Context) io.Reader {
+	return contextReader{ctx, io.NewSectionReader(c.file, 0, c.entry.Size)}
+}
+
+func readFailure(err error) error {
+	if shrank(err) || errors.Is(err, slot.ErrNotContent) {
+		return ErrChanged
+	} else if err != nil {
+		return fmt.Errorf("read the file: %w", err)
+	}
+	return nil
+}
+
+// slotSize is how many bytes of it each host is sent.
+func (c *encodedFile) slotSize() int64 { return int64(len(c.head)) + c.entry.Layout().Body() }

@@ -1,0 +1,85 @@
+package client
+
+import (
+	"errors"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// maxTickets is how many tickets a store without a deadline may fail to use.
+const maxTickets = 8
+
+// retryPolicy decides what a store does after a failure. It does no I/O.
+type retryPolicy struct {
+	timing  timing
+	bounded bool // the caller has set a deadline, and that alone ends the store
+
+	refusals    int           // in a row
+	refusedFor  time.Duration // how long they have lasted
+	hopelessFor time.Duration // the part of that in which waiting was said to be pointless
+	avoidingFor time.Duration // the part in which our own avoiding of hosts may be why
+	failures    int
+	wasted      int // those of them for which busy hosts are not to blame
+}
+
+// step is what to do next.
+type step struct {
+	giveUp       bool
+	stopAvoiding bool // stop avoiding hosts
+	pause        time.Duration
+}
+
+// curable reports whether another offer may fare better.
+func curable(err error) bool {
+	code := rpc.CodeOf(err)
+	return code == Busy || code == Unavailable || code == rpc.Conflict
+}
+
+// refused follows an offer that failed after the given time.
+func (r *retryPolicy) refused(err error, took time.Duration, avoiding bool) step {
+	spent := r.refusedFor+took >= r.timing.limit || r.hopelessFor >= r.timing.brief
+	if !curable(err) || spent && !r.bounded {
+		return step{giveUp: true}
+	}
+	next := step{pause: r.timing.backoff(r.refusals, RetryAfter(err))}
+	r.refusals++
+	r.refusedFor += took + next.pause
+	switch busy := rpc.CodeOf(err) == Busy; {
+	case busy && avoiding:
+		r.avoidingFor += took + next.pause
+		next.stopAvoiding = r.avoidingFor >= r.timing.brief
+	case busy && RetryAfter(err) == 0:
+		r.hopelessFor += took + next.pause
+	default:
+		r.hopelessFor = 0
+	}
+	return next
+}
+
+// waited follows an offer that found another client at work on the file, which
+// is as good as progress.
+func (r *retryPolicy) waited(took time.Duration) step {
+	r.refusals, r.refusedFor, r.hopelessFor, r.avoidingFor = 0, 0, 0, 0
+	return step{pause: max(r.timing.pause-took, 0)}
+}
+
+// failed follows a ticket that came to nothing in the given time.
+func (r *retryPolicy) failed(err error, took time.Duration) step {
+	if errors.Is(err, errHostsBusy) && r.failures > 0 { // Other hosts always get one chance.
+		r.refusedFor += took
+	}
+	// Refusals between tickets still add up: a ticket alone is no progress.
+	r.refusals, r.hopelessFor, r.avoidingFor = 0, 0, 0
+	r.failures++
+	spent := r.failures >= maxTickets || r.refusedFor >= r.timing.limit
+	if !curable(err) || spent && !r.bounded {
+		return step{giveUp: true}
+	}
+	// Hosts keep what they have proved, so each spoiled ticket may leave a copy behind.
+	if !errors.Is(err, errHostsBusy) {
+		r.wasted++
+	}
+	restraint := time.Duration(max(r.wasted-maxTickets, 0)) * r.timing.brief / 2
+	return step{pause: r.timing.backoff(r.failures-1, RetryAfter(err)) + restraint}
+}

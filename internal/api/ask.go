@@ -1,0 +1,82 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+const (
+	// hedgeAfter is how long a keeper has before the next is asked as well:
+	// a handshake and a call to the other side of the world.
+	hedgeAfter = 750 * time.Millisecond
+	// askTimeout is how long each keeper has in all.
+	askTimeout = 20 * time.Second
+)
+
+// Ask makes a call that any keeper can answer. It tries each once, going on to
+// the next when one cannot be reached, is slow, or says [rpc.Unavailable]. If none
+// answers, or ctx ends, the error's code is Unavailable.
+func Ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req) (Reply, error) {
+	type answer struct {
+		from  int
+		reply Reply
+		err   error
+	}
+	keepers := k.Ranked(k.rankKey)
+	answers := make(chan answer, len(keepers))
+	asking, cancel := context.WithCancel(ctx)
+	defer cancel()
+
+	reason := errors.New("none is known")
+	for asked, heard := 0, 0; heard < len(keepers); {
+		var hedge <-chan time.Time
+		if asked < len(keepers) {
+			go func(i int) {
+				ctx, cancel := context.WithTimeout(asking, askTimeout)
+				defer cancel()
+				reply, err := call.Do(ctx, k.client, keepers[i], req)
+				answers <- answer{i, reply, err}
+			}(asked)
+			asked++
+			hedge = time.After(hedgeAfter)
+		}
+		select {
+		case <-hedge:
+			if asked < len(keepers) {
+				k.Failed(keepers[asked-1])
+			}
+		case a := <-answers:
+			refusal, refused := errors.AsType[*rpc.Error](a.err)
+			if a.err == nil || refused && refusal.Code != rpc.Unavailable {
+				k.answered(keepers[a.from])
+				return a.reply, a.err
+			}
+			if ctx.Err() == nil {
+				k.Failed(keepers[a.from])
+			}
+			if _, better := errors.AsType[*rpc.Error](reason); !better {
+				reason = a.err
+			}
+			heard++
+		}
+	}
+	var none Reply
+	return none, noKeeper(reason)
+}
+
+// ErrNoKeeper matches a failure that is the keepers', and no one file's or host's.
+var ErrNoKeeper = &rpc.Error{Code: rpc.Unavailable, Message: "no keeper could answer", Cause: "no_keeper"}
+
+// ErrCatalogFull is a keeper's answer to a write while etcd is at its quota.
+var ErrCatalogFull = &rpc.Error{
+	Code: rpc.Unavailable, Cause: "catalog_full",
+	Message: "the keepers' catalog has met etcd's quota, so nothing can be stored or repaired until their admin restarts all members",
+}
+
+func noKeeper(reason error) error {
+	return fmt.Errorf("%w: %w", ErrNoKeeper, reason)
+}

@@ -1,0 +1,85 @@
+package api
+
+import (
+	"errors"
+	"strconv"
+	"strings"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// How a shelf leaves a host, and comes back.
+var (
+	// DropShelf has a host hand a shelf over, if it still has the label named. The
+	// host challenges the successor for every kept slot, and only if that passes
+	// moves the shelf to the trash.
+	DropShelf = rpc.Call[identity.Signed[Drop], DropReply]{Path: "/v1/drop", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
+	// CopySlots has a successor copy slots from the shelf that it is to succeed. It
+	// returns once those that could be had are synced. Whole slots are not read again.
+	CopySlots = rpc.Call[CopyOrder, rpc.None]{Path: "/v1/copy", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
+
+	// AskSuccessor returns the offsets of the places at which it has no such slot.
+	AskSuccessor = rpc.Call[SuccessorRequest, []int64]{Path: "/v1/successor/lacks", Class: rpc.Read}
+	// ProveSuccessor challenges it for those places. It syncs before it answers.
+	ProveSuccessor = rpc.Call[SuccessorRequest, Answer]{Path: "/v1/successor/prove", Class: rpc.Read, Limit: 16 << 20}
+)
+
+// Drop names the very shelf to drop by its whole label, so that a late or
+// replayed drop cannot hit a shelf that was ordered since.
+type Drop struct {
+	Label group.Label `cbor:"1,keyasint"`
+	// Successor holds the same index of the group. With none, only a shelf that has
+	// no kept slot is dropped.
+	Successor *rpc.Peer `cbor:"2,keyasint"`
+}
+
+// Purpose implements [identity.Statement].
+func (Drop) Purpose() string { return "holdfast drop v1" }
+
+// DropReply says what keeps a shelf on its host. It is empty once the shelf is gone.
+type DropReply struct {
+	Lacking group.List `cbor:"1,keyasint,omitempty"` // kept slots that the successor lacks; the first [group.MaxFiles]
+	// PurgeNonce is what a [Purge] of those slots must quote.
+	PurgeNonce uint64 `cbor:"2,keyasint,omitempty"`
+}
+
+// CopyOrder names some slots of a shelf, and a host that has the same index.
+type CopyOrder struct {
+	Shelf  group.ShelfID `cbor:"1,keyasint"`
+	Places group.List    `cbor:"2,keyasint"`
+	From   rpc.Peer      `cbor:"3,keyasint"`
+}
+
+// SuccessorRequest is from a host that is handing a shelf over. Hosts have no
+// certificate, so the keeper's order is its right to ask.
+type SuccessorRequest struct {
+	Drop   identity.Signed[Drop] `cbor:"1,keyasint"`
+	Places group.List            `cbor:"2,keyasint"` // at most MaxChallenge
+	Seed   slot.Seed             `cbor:"3,keyasint"` // for ProveSuccessor
+}
+
+// ErrHandingOver is a shelf's answer to every read, challenge and write while its
+// host challenges a successor. That lasts at most one move, once in a period.
+var ErrHandingOver = &rpc.Error{Code: rpc.Busy, Message: "the shelf is being handed over", Cause: "handing_over"}
+
+// HoldsOtherShelf is the refusal of a shelf by a host that has another of its group.
+func HoldsOtherShelf(index int) error {
+	e := rpc.Errorf(rpc.Conflict, "the host has shelf %d of that group, and may hold only one", index)
+	e.Cause = otherShelfCause + strconv.Itoa(index)
+	return e
+}
+
+// OtherShelf returns the index that was given to [HoldsOtherShelf], if err came from that.
+func OtherShelf(err error) (index int, ok bool) {
+	if e, refused := errors.AsType[*rpc.Error](err); refused {
+		digits, ok := strings.CutPrefix(e.Cause, otherShelfCause)
+		index, err := strconv.Atoi(digits)
+		return index, ok && err == nil
+	}
+	return 0, false
+}
+
+const otherShelfCause = "holds_shelf_"

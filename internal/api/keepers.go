@@ -1,0 +1,187 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+const (
+	// welcomeTTL is how long the list of working keepers is cached.
+	welcomeTTL = 10 * time.Second
+	// refreshTimeout is how long a caller waits for a newer list when it could
+	// go on with the old one.
+	refreshTimeout = 2 * time.Second
+	// failureBackoff is how long a keeper that failed is asked last.
+	failureBackoff = 5 * time.Second
+)
+
+// Keepers is what a client or a host knows of its network's keepers. It is
+// safe for concurrent use.
+type Keepers struct {
+	client     *rpc.Client
+	rankKey    []byte        // ranks keepers when any will do: random, so that callers spread out
+	refreshing chan struct{} // a lock that can be waited for with a context
+
+	mu           sync.Mutex
+	live         []rpc.Peer // as last heard
+	seeds        []rpc.Peer
+	failed       map[identity.ID]time.Time
+	badReferrals map[identity.ID]time.Time // when a referral to each keeper last failed
+	welcome      *Welcome
+	expires      time.Time // of welcome
+}
+
+// NewKeepers starts from some keepers, any one of which can name the rest.
+func NewKeepers(client *rpc.Client, seeds []rpc.Peer) *Keepers {
+	return &Keepers{
+		client: client, rankKey: []byte(rand.Text()), refreshing: make(chan struct{}, 1),
+		seeds: slices.Clone(seeds), failed: map[identity.ID]time.Time{}, badReferrals: map[identity.ID]time.Time{},
+	}
+}
+
+// Welcome returns a recent answer to [Hello], or an older one if no keeper gives a new
+// one promptly. It fails only if there has never been any.
+func (k *Keepers) Welcome(ctx context.Context) (Welcome, error) {
+	old, fresh := k.cached()
+	switch {
+	case fresh:
+		return *old, nil
+	case old == nil:
+		return k.refresh(ctx)
+	case len(k.refreshing) > 0:
+		return *old, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	if welcome, err := k.refresh(ctx); err == nil {
+		return welcome, nil
+	}
+	return *old, nil
+}
+
+func (k *Keepers) cached() (welcome *Welcome, fresh bool) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.welcome, time.Now().Before(k.expires)
+}
+
+func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
+	select {
+	case k.refreshing <- struct{}{}:
+		defer func() { <-k.refreshing }()
+	case <-ctx.Done():
+		return Welcome{}, noKeeper(ctx.Err())
+	}
+	if welcome, fresh := k.cached(); fresh {
+		return *welcome, nil
+	}
+	welcome, err := Ask(ctx, k, Hello, rpc.None{})
+	if err != nil {
+		return Welcome{}, err
+	}
+	k.adopt(welcome.Set)
+	k.Learn(welcome.Keepers)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.welcome = &welcome
+	if len(welcome.Keepers) > 0 { // else the keeper is still starting
+		k.expires = time.Now().Add(welcomeTTL)
+	}
+	return welcome, nil
+}
+
+// adopt ignores a set that the network's key did not sign. The one held still stands.
+func (k *Keepers) adopt(set identity.SignedSet) { _, _ = k.client.Self().Trust().Adopt(set) }
+
+// AskAnother asks some keeper other than the usual one for its set. A keeper that
+// has been removed need not say so, and could otherwise keep its callers for ever.
+func (k *Keepers) AskAnother(ctx context.Context) {
+	if keepers := k.Ranked(k.rankKey); len(keepers) > 1 {
+		if welcome, err := Hello.Do(ctx, k.client, keepers[1+mathrand.N(len(keepers)-1)], rpc.None{}); err == nil {
+			k.adopt(welcome.Set)
+		}
+	}
+}
+
+// Learn takes a keeper's word for which keepers are working.
+func (k *Keepers) Learn(live []rpc.Peer) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(live) > 0 {
+		k.live = slices.Clone(live)
+	}
+}
+
+// Failed puts a keeper last for a while, and has the next [Keepers.Welcome]
+// ask who is still working.
+func (k *Keepers) Failed(keeper rpc.Peer) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.failed[keeper.ID], k.expires = time.Now(), time.Time{}
+}
+
+// Follow calls a keeper to which another has referred us, even one that has just
+// failed, and reports whether it could act. One that could not is left alone for
+// a while.
+func (k *Keepers) Follow(keeper rpc.Peer, call func() (acted bool)) bool {
+	k.mu.Lock()
+	at, misled := k.badReferrals[keeper.ID]
+	k.mu.Unlock()
+	if misled && time.Since(at) < failureBackoff || k.omitted(keeper) {
+		return false
+	}
+	if call() {
+		k.answered(keeper)
+		return true
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.badReferrals[keeper.ID] = time.Now()
+	return false
+}
+
+// omitted reports whether the signed set leaves a keeper out. It is never called.
+func (k *Keepers) omitted(keeper rpc.Peer) bool { return k.client.Self().Trust().Omits(keeper.ID) }
+
+func (k *Keepers) answered(keeper rpc.Peer) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	delete(k.failed, keeper.ID)
+}
+
+// Ranked returns every known keeper of the signed set, in the order in which to ask about key:
+// the working ones by [identity.Rank], then the other seeds, and last those
+// that have just failed.
+func (k *Keepers) Ranked(key []byte) []rpc.Peer {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	var first, last []rpc.Peer
+	for _, keeper := range slices.Concat(rank(key, k.live), rank(key, k.seeds)) {
+		switch at, failed := k.failed[keeper.ID]; {
+		case k.omitted(keeper) || slices.Contains(first, keeper) || slices.Contains(last, keeper):
+		case failed && time.Since(at) < failureBackoff:
+			last = append(last, keeper)
+		default:
+			first = append(first, keeper)
+		}
+	}
+	return append(first, last...)
+}
+
+func rank(key []byte, peers []rpc.Peer) []rpc.Peer {
+	ids := make([]identity.ID, len(peers))
+	for i, peer := range peers {
+		ids[i] = peer.ID
+	}
+	ids = identity.Rank(key, ids)
+	return slices.SortedStableFunc(slices.Values(peers), func(a, b rpc.Peer) int {
+		return slices.Index(ids, a.ID) - slices.Index(ids, b.ID)
+	})
+}

@@ -1,0 +1,81 @@
+package api
+
+import (
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// The admin's calls to a keeper.
+var (
+	// Untrash has every host bring back the shelves in its trash, now or when it is
+	// next heard from. It returns once the order is in the catalog.
+	Untrash = rpc.Call[identity.Signed[UntrashOrder], rpc.None]{Path: "/v1/untrash", From: identity.Admin, Class: rpc.Control}
+	// LastUntrash returns the order that is there, if any.
+	LastUntrash = rpc.Call[rpc.None, identity.Signed[UntrashOrder]]{Path: "/v1/untrash/last", From: identity.Admin, Class: rpc.Control}
+	// ListPurgeable returns what only a purge can free on this keeper's own hosts,
+	// in the groups named or else in all.
+	ListPurgeable = rpc.Call[[]group.ID, Purgeable]{Path: "/v1/purgeable", From: identity.Admin, Class: rpc.Control, Limit: 16 << 20}
+	// OrderPurge returns once the host has obeyed.
+	OrderPurge = rpc.Call[identity.Signed[Purge], rpc.None]{Path: "/v1/purge", From: identity.Admin, Class: rpc.Control, Limit: 1 << 20}
+)
+
+// And the keeper's calls to a host.
+var (
+	// RestoreTrash returns how many shelves came back. The host then gives the order's
+	// number in its replies to pings.
+	RestoreTrash = rpc.Call[identity.Signed[UntrashOrder], int]{Path: "/v1/trash/restore", From: identity.Keeper, Class: rpc.Control}
+	// PurgeShelf is a Conflict if the shelf is not the one that the purge names.
+	PurgeShelf = rpc.Call[PurgeOrder, rpc.None]{Path: "/v1/shelf/purge", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
+)
+
+// UntrashOrder is the network key's, and a host obeys it only if it has obeyed none
+// with as high a number. It can leave a host with two shelves of a group, so a
+// keeper that could give or repeat it could gather a whole group on one host.
+type UntrashOrder struct {
+	Number uint64 `cbor:"1,keyasint"`
+}
+
+// Purpose implements [identity.Statement].
+func (UntrashOrder) Purpose() string { return "holdfast untrash v1" }
+
+// ByAdmin implements [identity.AdminStatement].
+func (UntrashOrder) ByAdmin() {}
+
+// Purge is the network key's word that some kept slots need no successor. It names
+// one shelf by its whole label and each slot by its root, so a replay can free
+// nothing on a later shelf, and nothing else on this one.
+type Purge struct {
+	Label group.Label `cbor:"1,keyasint"`
+	Slots group.List  `cbor:"2,keyasint"`
+	// Stray means that the shelf has no seat. It goes to the trash whole, once its
+	// other slots are handed over. Otherwise it stays, and these slots are freed at once.
+	Stray bool `cbor:"3,keyasint"`
+	// Nonce is the host's, from its [Description], or for a stray from its [DropReply].
+	// It is honoured once, and only if none of the slots has been challenged or rebuilt since.
+	Nonce uint64 `cbor:"4,keyasint"`
+}
+
+// Purpose implements [identity.Statement].
+func (Purge) Purpose() string { return "holdfast purge v1" }
+
+// ByAdmin implements [identity.AdminStatement].
+func (Purge) ByAdmin() {}
+
+// PurgeOrder carries a purge to its host.
+type PurgeOrder struct {
+	Purge identity.Signed[Purge] `cbor:"1,keyasint"`
+	Drop  *identity.Signed[Drop] `cbor:"2,keyasint,omitempty"` // for a stray shelf
+}
+
+// Purgeable is one keeper's part of what a purge would free.
+type Purgeable struct {
+	Items   []Purge `cbor:"1,keyasint"`
+	Omitted int     `cbor:"2,keyasint"` // shelves that could not be asked now, or did not fit
+}
+
+// The most in a [Purgeable].
+const (
+	MaxPurgeShelves = 1024
+	MaxPurgeSlots   = 1 << 16
+)

@@ -1,0 +1,75 @@
+package admin
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// remove opens the folder anew, as each command does.
+func remove(dir, name string) error {
+	network := must(Open(dir))
+	i, err := network.FindKeeper(name)
+	if err != nil {
+		return err
+	}
+	return network.RemoveKeeper(i)
+}
+
+func TestAPlainKeeperTakesARemovedMembersPlace(t *testing.T) {
+	dir := t.TempDir()
+	must(Init(dir, config.DefaultSettings, []string{"a", "b", "c"}, 0))
+	if err := remove(dir, "b"); rpc.CodeOf(err) != rpc.Usage {
+		t.Fatalf("a member was removed with nobody to follow it: %v", err)
+	}
+	must(must(Open(dir)).AddKeeper("d"))
+	must(must(Open(dir)).AddKeeper("e"))
+	must(0, os.RemoveAll(filepath.Join(dir, "keeper-3"))) // It has been moved to its machine.
+	must(0, remove(dir, "b"))
+	must(0, remove(dir, "keeper-5"))
+	must(must(Open(dir)).AddKeeper("f"))
+
+	network := must(Open(dir))
+	var folders []string
+	for i, peer := range network.Invitation().Keepers {
+		folders = append(folders, filepath.Base(network.KeeperDir(i)))
+		settings := must(config.LoadKeeper(network.KeeperDir(i)))
+		var members []string
+		for _, m := range settings.Members {
+			members = append(members, m.Addr)
+		}
+		if settings.Addr != peer.Addr || !slices.Equal(members, []string{"a:7400", "c:7400", "d:7400"}) {
+			t.Errorf("the keeper at %s has %+v", peer.Addr, settings)
+		}
+	}
+	if want := []string{"keeper-1", "keeper-3", "keeper-4", "keeper-6"}; !slices.Equal(folders, want) {
+		t.Errorf("the folders are %v, want %v", folders, want)
+	}
+}
+
+func TestTheCatalogIsNeverLeftWithoutAMember(t *testing.T) {
+	dir := t.TempDir()
+	must(Init(dir, config.DefaultSettings, []string{"a", "b", "c"}, 1))
+	for what, err := range map[string]error{
+		"removing the only one": remove(dir, "a"), "removing a stranger": remove(dir, "z"),
+		"none": must(Open(dir)).SetMembers(0), "two": must(Open(dir)).SetMembers(2), "five of three": must(Open(dir)).SetMembers(5),
+	} {
+		if rpc.CodeOf(err) != rpc.Usage {
+			t.Errorf("%s: %v", what, err)
+		}
+	}
+	if network := must(Open(dir)); network.Members() != 1 || len(network.Invitation().Keepers) != 3 {
+		t.Errorf("a refusal changed the record: %+v", network.record)
+	}
+}

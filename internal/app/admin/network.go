@@ -1,0 +1,165 @@
+// Package admin keeps a network's folder: its key, and the keys and settings
+// that have been made with it. No running node needs this folder, so it can
+// stay on a machine that is switched off.
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// firstOperator names the operator that a network starts with.
+const firstOperator = "operator"
+
+// Network is an open network folder.
+type Network struct {
+	dir    string
+	self   *identity.Self
+	record record
+}
+
+// record is the folder's own account of the network.
+type record struct {
+	Settings config.Settings `toml:"settings"`
+	Keepers  []keeper        `toml:"keepers"` // the members come first
+	Members  int             `toml:"members"`
+	// Sets are all that this folder has signed, oldest first. One that the swarm has
+	// and this lacks is from another copy of the folder, unless it has been overruled.
+	Sets      []identity.SignedSet `toml:"sets"`
+	Overruled uint64               `toml:"overruled,omitzero"` // the number of the last such set
+}
+
+type keeper struct {
+	rpc.Peer
+	Number int `toml:"number"` // names its folder, whichever keepers are removed
+}
+
+func (k keeper) folder() string { return fmt.Sprint("keeper-", k.Number) }
+
+// Init makes a network in dir, with a keeper at each address. The first
+// members of them embed etcd; zero means as many as is of use.
+func Init(dir string, settings config.Settings, addrs []string, members int) (*Network, error) {
+	if Exists(dir) {
+		return nil, usagef("%s already holds a network, whose key must not be lost: choose another --dir", dir)
+	}
+	self, recoveryKey := identity.NewNetworkKeys()
+	n := &Network{dir: dir, self: self, record: record{Settings: settings.Pinned(), Members: members}}
+	if members == 0 {
+		n.record.Members = usefulMembers(len(addrs))
+	}
+	keys := make([]*identity.Self, len(addrs))
+	for i, addr := range addrs {
+		keys[i] = n.enrol(addr)
+	}
+	if err := n.record.validate(); err != nil {
+		return nil, usagef("%v", err)
+	}
+	if _, err := config.LoadKey(dir); err == nil {
+		return nil, usagef("%s already holds a key: choose another --dir, or empty this one", dir)
+	}
+	if err := config.SaveKey(dir, n.self); err != nil {
+		return nil, err
+	}
+	if err := config.WriteFile(n.RecoveryKeyFile(), recoveryKey); err != nil {
+		return nil, err
+	}
+	for i, key := range keys {
+		if err := config.SaveKey(n.KeeperDir(i), key); err != nil {
+			return nil, err
+		}
+	}
+	n.signSet()
+	if _, err := n.AddOperator(identity.Grant{Name: firstOperator}, n.OperatorConfig()); err != nil {
+		return nil, err
+	}
+	return n, n.rewrite(n.record)
+}
+
+// Exists reports whether dir holds a network.
+func Exists(dir string) bool { return exists(recordFile(dir)) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// Open opens the folder that [Init] made.
+func Open(dir string) (n *Network, err error) {
+	n = &Network{dir: dir}
+	if err = config.Load(recordFile(dir), &n.record); errors.Is(err, fs.ErrNotExist) {
+		return nil, usagef("%s is not the folder that `holdfast init` made", dir)
+	} else if err != nil {
+		return nil, usagef("%v", err)
+	}
+	n.record.Settings = n.record.Settings.AsSaved()
+	for i, k := range n.record.Keepers {
+		n.record.Keepers[i].Number = cmp.Or(k.Number, i+1) // A record from before keepers could be removed has none.
+	}
+	if err := n.record.validate(); err != nil {
+		return nil, usagef("%s: %v", recordFile(dir), err)
+	}
+	if n.self, err = config.LoadKey(dir); err != nil {
+		return nil, usagef("%v", err)
+	} else if n.self.Role() != identity.Admin {
+		return nil, usagef("%s is not the network's key", config.KeyFile(dir))
+	}
+	if _, err := n.signedSet().Open(n.self.Network()); err != nil {
+		return nil, usagef("%s: %v", recordFile(dir), err)
+	}
+	return n, nil
+}
+
+// publish writes what names all the keepers. The record goes last: until it
+// is there, the change has not happened.
+func (n *Network) publish() error {
+	if err := config.WriteFile(n.InvitationFile(), []byte(n.Invitation().Encode()+"\n")); err != nil {
+		return err
+	}
+	if err := (config.Client{Invitation: n.Invitation()}).Save(n.ReaderConfig()); err != nil {
+		return err
+	}
+	return config.Save(recordFile(n.dir), "A Holdfast network. Its key is beside this file: keep both safe, and a copy too.", n.record)
+}
+
+// Invitation returns what hosts and readers need.
+func (n *Network) Invitation() config.Invitation {
+	invitation := config.Invitation{Network: n.self.Network(), Set: n.signedSet()}
+	for _, k := range n.record.Keepers {
+		invitation.Keepers = append(invitation.Keepers, k.Peer)
+	}
+	return invitation
+}
+
+// Members returns how many of the first keepers embed etcd.
+func (n *Network) Members() int { return n.record.Members }
+
+// KeeperDir returns the folder to run the i-th keeper from, counting from zero.
+func (n *Network) KeeperDir(i int) string { return filepath.Join(n.dir, n.record.Keepers[i].folder()) }
+
+// OperatorConfig returns the path of the first operator's config.
+func (n *Network) OperatorConfig() string { return n.ConfigOf(firstOperator) }
+
+// ReaderConfig returns the path of a config that can only fetch.
+func (n *Network) ReaderConfig() string { return n.ConfigOf("reader") }
+
+// ConfigOf returns the usual path of an operator's config.
+func (n *Network) ConfigOf(name string) string { return filepath.Join(n.dir, name+".toml") }
+
+// RecoveryKeyFile returns where [Init] left the recovery key, for the admin to take offline.
+// Nothing reads that file.
+func (n *Network) RecoveryKeyFile() string { return filepath.Join(n.dir, "recovery-key.pem") }
+
+// InvitationFile returns the path of the encoded invitation.
+func (n *Network) InvitationFile() string { return filepath.Join(n.dir, "invitation.txt") }
+
+func recordFile(dir string) string { return filepath.Join(dir, "network.toml") }
+
+func usagef(format string, args ...any) error { return rpc.Errorf(rpc.Usage, format, args...) }

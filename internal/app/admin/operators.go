@@ -1,0 +1,77 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// AddOperator makes an operator's key, and writes its config to a new file.
+// The keepers need not be told.
+func (n *Network) AddOperator(grant identity.Grant, path string) (identity.ID, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return identity.ID{}, usagef("%s exists already: choose another name", path)
+	}
+	key := n.self.Issue(identity.Operator, grant)
+	return key.ID(), config.Client{Self: key, Invitation: n.Invitation()}.Save(path)
+}
+
+// Revoke has the running network distrust some keys for good. It tries until
+// the catalog and some hosts have written that down, or ctx ends.
+func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
+	if slices.Contains(ids, n.self.ID()) {
+		return usagef("the network's own key cannot be revoked")
+	}
+	return n.retryOrder(ctx, "the keys may not be revoked yet", func(keepers *api.Keepers) error { return n.extendRevocations(ctx, keepers, ids) })
+}
+
+// retryOrder gives the keepers an order in the network's name, again while they are
+// unavailable. If ctx ends first, doubt says what that leaves unknown.
+func (n *Network) retryOrder(ctx context.Context, doubt string, order func(*api.Keepers) error) error {
+	client := rpc.NewClient(n.self, rpc.ClientOptions{})
+	defer client.Close()
+	keepers := api.NewKeepers(client, n.Invitation().Keepers)
+	for {
+		err := order(keepers)
+		if rpc.CodeOf(err) != rpc.Unavailable {
+			return err
+		}
+		select {
+		case <-time.After(retryInterval):
+		case <-ctx.Done():
+			return fmt.Errorf("%w: %w", rpc.Errorf(rpc.Unavailable, "%s: run this again", doubt), err)
+		}
+	}
+}
+
+// extendRevocations signs the keepers' lists as one, with ids added, so that
+// nodes need keep no other.
+func (n *Network) extendRevocations(ctx context.Context, keepers *api.Keepers, ids []identity.ID) error {
+	lists, err := api.Ask(ctx, keepers, api.Revoked, rpc.None{})
+	if err != nil {
+		return err
+	}
+	for _, signed := range lists {
+		old, err := signed.Open(n.self.Trust())
+		if err != nil {
+			return err
+		}
+		ids = slices.Concat(old.Keys, ids)
+	}
+	var list identity.Revocations
+	for _, id := range ids {
+		if !slices.Contains(list.Keys, id) {
+			list.Keys = append(list.Keys, id)
+		}
+	}
+	// Even if that adds nothing: an earlier try may not have reached the hosts.
+	_, err = api.Ask(ctx, keepers, api.Revoke, identity.Sign(n.self, list))
+	return err
+}

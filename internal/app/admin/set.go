@@ -1,0 +1,154 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+const (
+	// helloTimeout is how long a keeper has to say which set it obeys.
+	helloTimeout = 3 * time.Second
+	// announceTimeout is longer than a keeper waits for its hosts to save a set.
+	announceTimeout = 20 * time.Second
+	// retryInterval is the pause before an order that no keeper took is sent again.
+	retryInterval = 250 * time.Millisecond
+)
+
+// ErrNotAnnounced matches a failure to get the newest set to the swarm.
+var ErrNotAnnounced = &rpc.Error{Code: rpc.Unavailable, Message: "the swarm has not confirmed the new set", Cause: "not_announced"}
+
+// SetNumber returns the number of the newest set that this folder has signed.
+func (n *Network) SetNumber() uint64 { return n.currentSet().Number }
+
+func (n *Network) signedSet() identity.SignedSet {
+	if len(n.record.Sets) == 0 {
+		return nil
+	}
+	return n.record.Sets[len(n.record.Sets)-1]
+}
+
+func (n *Network) currentSet() identity.Set {
+	set, _ := n.signedSet().Open(n.self.Network()) // Open has checked it, and Init begins with none.
+	return set
+}
+
+// signSet signs the next set, if the last no longer describes the record, which must be valid.
+func (n *Network) signSet() {
+	last, next := n.currentSet(), n.describeSet()
+	if !slices.Equal(next.Keepers, last.Keepers) || next.Code != last.Code || next.Deadline != last.Deadline {
+		n.signAfter(last.Number)
+	}
+}
+
+func (n *Network) signAfter(number uint64) {
+	set, last := n.describeSet(), n.currentSet()
+	set.Number, set.EarlierCodes = number+1, last.EarlierCodes
+	if last.Number > 0 && last.Code != set.Code && !slices.Contains(set.EarlierCodes, last.Code) {
+		set.EarlierCodes = append(set.EarlierCodes, last.Code)
+	}
+	n.record.Sets = append(n.record.Sets, identity.SignSet(n.self, set))
+}
+
+func (n *Network) describeSet() identity.Set {
+	network, _ := n.record.Settings.Network()
+	set := identity.Set{Code: network.Code, Deadline: network.Deadline}
+	for _, k := range n.record.Keepers {
+		set.Keepers = append(set.Keepers, k.ID)
+	}
+	return set
+}
+
+// CheckCurrent fails if the swarm obeys a set that another copy of this folder
+// signed. The next set from this copy would undo that one's change, and could
+// bring back a keeper that it removed. Keepers that do not answer are no error.
+func (n *Network) CheckCurrent(ctx context.Context) error {
+	if set, ok := n.foreignSet(ctx); ok {
+		return usagef("the swarm obeys set %d, which another copy of %s signed: use that copy. If it is lost, `holdfast keeper announce --overrule` makes this one's keepers the network's", set.Number, n.dir)
+	}
+	return nil
+}
+
+// foreignSet returns the newest set that the keepers know of, if this folder did not sign it.
+func (n *Network) foreignSet(ctx context.Context) (_ identity.Set, ok bool) {
+	newest := identity.NewTrust(n.self.Network())
+	n.callEach(ctx, helloTimeout, n.Invitation().Keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
+		welcome, err := api.Hello.Do(ctx, c, keeper, rpc.None{})
+		if err == nil {
+			_, err = newest.Adopt(welcome.Set)
+		}
+		return err
+	})
+	set := newest.Set()
+	return set, set.Number > n.record.Overruled && !slices.ContainsFunc(n.record.Sets, newest.SignedSet().Equal)
+}
+
+// Overrule signs this folder's keepers and settings again, under a higher number
+// than any that the keepers know of.
+func (n *Network) Overrule(ctx context.Context) error {
+	foreign, ok := n.foreignSet(ctx)
+	if !ok {
+		return nil
+	}
+	n.record.Overruled = foreign.Number
+	n.signAfter(max(foreign.Number, n.SetNumber()))
+	return n.rewrite(n.record)
+}
+
+// Announce tries until a keeper confirms that hosts have saved the newest set, or
+// ctx ends. Keepers that have just been removed are told too, so that they can
+// pass it on to clients whose configs name no other.
+func (n *Network) Announce(ctx context.Context, removed ...rpc.Peer) error {
+	n.announceTo(ctx, helloTimeout, removed)
+	for {
+		err := n.AnnounceOnce(ctx)
+		if !errors.Is(err, ErrNotAnnounced) || !pause.For(ctx, retryInterval) {
+			return err
+		}
+	}
+}
+
+// AnnounceOnce is one try of [Network.Announce]. It tells every keeper, since any
+// one of them might confirm falsely.
+func (n *Network) AnnounceOnce(ctx context.Context) error {
+	errs := n.announceTo(ctx, announceTimeout, n.Invitation().Keepers)
+	if slices.ContainsFunc(errs, func(err error) bool { return rpc.CodeOf(err) == rpc.Conflict }) {
+		if err := n.CheckCurrent(ctx); err != nil {
+			return err
+		}
+	}
+	if slices.Contains(errs, nil) {
+		return nil
+	}
+	return fmt.Errorf("%w: %v", ErrNotAnnounced, errs[0])
+}
+
+func (n *Network) announceTo(ctx context.Context, timeout time.Duration, keepers []rpc.Peer) []error {
+	return n.callEach(ctx, timeout, keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
+		_, err := api.AnnounceSet.Do(ctx, c, keeper, n.signedSet())
+		return err
+	})
+}
+
+// callEach calls some keepers at once, and returns each one's error.
+func (n *Network) callEach(ctx context.Context, timeout time.Duration, keepers []rpc.Peer, call func(context.Context, *rpc.Client, rpc.Peer) error) []error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	client := rpc.NewClient(n.self, rpc.ClientOptions{})
+	defer client.Close()
+	errs := make([]error, len(keepers))
+	var calls sync.WaitGroup
+	for i, keeper := range keepers {
+		calls.Go(func() { errs[i] = call(ctx, client, keeper) })
+	}
+	calls.Wait()
+	return errs
+}

@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"context"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+)
+
+func TestEachChangeSignsOneSet(t *testing.T) {
+	dir := t.TempDir()
+	n := must(Init(dir, config.DefaultSettings, []string{"a", "b", "c"}, 1))
+	wider, narrower := config.DefaultSettings, config.DefaultSettings
+	wider.K, wider.N, narrower.K, narrower.N = 10, 30, 4, 12
+	for _, step := range []struct {
+		what           string
+		do             func() error
+		number, leastK int
+	}{
+		{"the same settings", func() error { return n.Change(config.DefaultSettings) }, 1, 8},
+		{"more members", func() error { return n.SetMembers(3) }, 1, 8},
+		{"a new keeper", func() error { _, err := n.AddKeeper("d"); return err }, 2, 8},
+		{"its removal", func() error { return n.RemoveKeeper(3) }, 3, 8},
+		{"a smaller k", func() error { return n.Change(narrower) }, 4, 4},
+		{"a larger k", func() error { return n.Change(wider) }, 5, 4},
+	} {
+		must(0, step.do())
+		n = must(Open(dir))
+		invitation := must(config.LoadInvitation(n.InvitationFile()))
+		set := must(invitation.Set.Open(invitation.Network))
+		if int(set.Number) != step.number || set.LeastK() != step.leastK || len(set.Keepers) != len(invitation.Keepers) {
+			t.Errorf("after %s, the set is %+v", step.what, set)
+		}
+	}
+}
+
+func TestAnOldCopyOfTheFolderUndoesNoRemovalUnlessItOverrules(t *testing.T) {
+	dir, copied, listener := t.TempDir(), t.TempDir(), rpctest.Listen(t)
+	n := must(Init(dir, config.DefaultSettings, []string{listener.Addr().String(), "127.0.0.1:1"}, 1))
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	self := must(config.LoadKey(n.KeeperDir(0)))
+	keeper, trust := rpctest.StartOn(t, self, listener, rpc.ServerOptions{}).Server, self.Trust()
+	api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		return api.Welcome{Set: trust.SignedSet()}, nil
+	})
+	api.AnnounceSet.Handle(keeper, func(_ context.Context, _ rpc.Caller, set identity.SignedSet) (rpc.None, error) {
+		if must(trust.Adopt(set)); !trust.SignedSet().Equal(set) {
+			return rpc.None{}, rpc.Errorf(rpc.Conflict, "another set")
+		}
+		return rpc.None{}, nil
+	})
+	removed := n.Invitation().Keepers[1].ID
+	must(0, n.RemoveKeeper(1))
+	must(0, n.Announce(t.Context()))
+	must(0, n.CheckCurrent(t.Context()))
+
+	old := must(Open(copied))
+	if err := old.CheckCurrent(t.Context()); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("the old copy passes for current: %v", err)
+	}
+	must(old.AddKeeper("127.0.0.1:2")) // as if no keeper had answered the check
+	if err := old.Announce(t.Context()); rpc.CodeOf(err) != rpc.Usage || !trust.Omits(removed) {
+		t.Errorf("a second set 2 gave %v, and the swarm has %+v", err, trust.Set())
+	}
+
+	must(0, old.Overrule(t.Context()))
+	must(0, old.Announce(t.Context()))
+	if set := trust.Set(); set.Number != 3 || !slices.Contains(set.Keepers, removed) {
+		t.Errorf("after it overruled, the swarm has %+v", set)
+	}
+	if err := n.CheckCurrent(t.Context()); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("the overruled copy passes for current: %v", err)
+	}
+}

@@ -1,0 +1,172 @@
+package bulk
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"io"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// maxLine bounds a line of a list: a path of 4 KiB, escaped at its worst, twice.
+const maxLine = 64 << 10
+
+// lineStart matches the start of a line in either form. Inside a path, it shows
+// that the line was cut short and another was then written after it.
+var lineStart = regexp.MustCompile(`bafkr4[a-z2-7]{53}  |\{"path":"`)
+
+// A path with a line break in it is escaped, and its line starts with a
+// backslash, as in the output of b3sum. So is a path that matches lineStart.
+var (
+	escaper   = strings.NewReplacer(`\`, `\\`, "\n", `\n`, "\r", `\r`)
+	unescaper = strings.NewReplacer(`\\`, `\`, `\n`, "\n", `\r`, "\r", `\x20`, " ", `\x22`, `"`)
+)
+
+// Line returns a file's line in the plain form of a list.
+func (r Result) Line() string {
+	if !strings.ContainsAny(r.Path, "\n\r") && !lineStart.MatchString(r.Path) {
+		return r.CID.String() + "  " + r.Path
+	}
+	path := lineStart.ReplaceAllStringFunc(escaper.Replace(r.Path), strings.NewReplacer(" ", `\x20`, `"`, `\x22`).Replace)
+	return `\` + r.CID.String() + "  " + path
+}
+
+// record is a line in the JSON form of a list.
+type record struct {
+	Path    string            `json:"path"`
+	RawPath []byte            `json:"raw_path,omitempty"`
+	CID     *client.ContentID `json:"cid,omitempty"`
+	Size    *int64            `json:"size,omitempty"`
+	Root    client.Root       `json:"root,omitzero"`
+	Had     bool              `json:"had,omitempty"`
+	Code    client.Code       `json:"code,omitempty"`
+	Error   string            `json:"error,omitempty"`
+}
+
+// RawPath returns the bytes of a path that is not UTF-8, which JSON would spoil, or else nil.
+func RawPath(path string) []byte {
+	if utf8.ValidString(path) {
+		return nil
+	}
+	return []byte(path)
+}
+
+// MarshalJSON returns a file's line in the JSON form of a list.
+func (r Result) MarshalJSON() ([]byte, error) {
+	line := record{Path: r.Path, RawPath: RawPath(r.Path), Root: r.Root, Had: r.Had}
+	if r.CID != (client.ContentID{}) {
+		line.CID = &r.CID
+	}
+	if r.Err != nil {
+		line.Code, line.Error = client.CodeOf(r.Err), r.Err.Error()
+	} else {
+		line.Size = &r.Size
+	}
+	return json.Marshal(line)
+}
+
+// Item is a file to restore.
+type Item struct {
+	Path string
+	CID  client.ContentID
+	Root client.Root // zero if the list does not say
+	Size int64       // a hint for showing progress; zero if the list does not say
+}
+
+// List is what a list says.
+type List struct {
+	Items    []Item
+	Unstored []string  // paths whose last line records a store that failed, in order
+	Bad      []BadLine // lines that cannot be trusted
+}
+
+// BadLine is a line that names no file, or may name one wrongly.
+type BadLine struct {
+	Number int
+	Err    error
+}
+
+// ReadList reads a list in either form, or a mix of the two. A bad line spoils no other.
+func ReadList(r io.Reader) (list List, err error) {
+	lines, unstored := bufio.NewReaderSize(r, maxLine), map[string]bool{}
+	for n := 1; err == nil; n++ {
+		var line []byte
+		if line, err = lines.ReadSlice('\n'); err != nil && err != io.EOF {
+			return List{}, rpc.Errorf(rpc.Usage, "read line %d of the list: %v", n, err)
+		}
+		text, whole := strings.CutSuffix(string(line), "\n")
+		if strings.TrimSpace(text) == "" {
+			continue
+		}
+		item, bad := parseLine(strings.TrimSuffix(text, "\r"))
+		if bad == nil && !whole && text[0] != '{' { // A line of JSON shows its own end.
+			bad = errCut
+		}
+		switch {
+		case bad == nil:
+			list.Items = append(list.Items, item)
+			delete(unstored, item.Path)
+		case errors.Is(bad, errUnstored):
+			unstored[item.Path] = true
+		default:
+			list.Bad = append(list.Bad, BadLine{n, rpc.Errorf(rpc.Usage, "%v", bad)})
+		}
+	}
+	list.Unstored = slices.Sorted(maps.Keys(unstored))
+	return list, nil
+}
+
+var (
+	errUnstored = errors.New("the file was not stored")
+	errNotALine = errors.New("it is not a content ID and a path, as `holdfast put` prints them")
+	errCut      = errors.New("it has no line break, so its path may be cut short: check it, and end the line")
+	errJoined   = errors.New("it was cut short, and the next line follows without a break: part them, and check the first one's path")
+)
+
+func parseLine(line string) (item Item, err error) {
+	if strings.HasPrefix(line, "{") {
+		return parseRecord(line)
+	}
+	line, escaped := strings.CutPrefix(line, `\`)
+	cid, path, _ := strings.Cut(line, "  ")
+	if lineStart.MatchString(path) {
+		return item, errJoined
+	} else if escaped {
+		path = unescaper.Replace(path)
+	}
+	if path == "" {
+		return item, errNotALine
+	}
+	item.Path = path
+	item.CID, err = client.ParseContentID(cid)
+	return item, err
+}
+
+func parseRecord(line string) (Item, error) {
+	var r record
+	if err := json.Unmarshal([]byte(line), &r); err != nil {
+		return Item{}, err
+	}
+	item := Item{Path: r.Path, Root: r.Root}
+	if len(r.RawPath) > 0 {
+		item.Path = string(r.RawPath)
+	}
+	if r.Size != nil {
+		item.Size = min(max(*r.Size, 0), client.MaxFileSize)
+	}
+	switch {
+	case r.CID == nil && r.Code != "":
+		return item, errUnstored
+	case r.CID == nil || item.Path == "":
+		return item, errNotALine
+	}
+	item.CID = *r.CID
+	return item, nil
+}

@@ -1,0 +1,91 @@
+package bulk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// ListFile is a list on a disk, to which a store appends. It is not safe for
+// concurrent use, but several programs may append to one file.
+type ListFile struct {
+	Info fs.FileInfo
+
+	path string
+	file *os.File
+	err  error // the first failure; see Append
+}
+
+// OpenListFile opens the list at path, or makes it. It refuses one whose last
+// line is unfinished, since the next line would be joined to it.
+func OpenListFile(path string) (*ListFile, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_APPEND|os.O_CREATE, 0o666)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Usage, "%v; give --list a file that you can write to", err)
+	}
+	l := &ListFile{path: path, file: f}
+	if err := l.prepare(); err != nil {
+		f.Close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *ListFile) prepare() (err error) {
+	if l.Info, err = l.file.Stat(); err != nil {
+		return err
+	} else if !l.Info.Mode().IsRegular() {
+		return rpc.Errorf(rpc.Usage, "the list %s must be an ordinary file", l.path)
+	}
+	if size := l.Info.Size(); size > 0 {
+		var last [1]byte
+		if _, err := l.file.ReadAt(last[:], size-1); err != nil {
+			return err
+		} else if last[0] != '\n' {
+			return rpc.Errorf(rpc.Usage, "the last line of %s has no line break, so it may be cut short: finish or delete it, and run this again", l.path)
+		}
+	}
+	target, err := filepath.EvalSymlinks(l.path)
+	if err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(target))
+}
+
+// Append adds a line. After one failure the list takes no more: a failed write
+// may have left half a line, and a failed sync may have lost earlier ones.
+func (l *ListFile) Append(line string) error {
+	return l.attempt(func() error {
+		_, err := l.file.WriteString(line + "\n")
+		return err
+	})
+}
+
+// Sync makes the lines so far durable, under the list's name.
+func (l *ListFile) Sync() error {
+	return l.attempt(func() error {
+		if err := l.file.Sync(); err != nil {
+			return err
+		}
+		if named, err := os.Stat(l.path); err != nil || !os.SameFile(named, l.Info) {
+			return errors.New("it has been moved, replaced or deleted")
+		}
+		return nil
+	})
+}
+
+func (l *ListFile) attempt(do func() error) error {
+	if l.err == nil {
+		if err := do(); err != nil {
+			l.err = fmt.Errorf("write to the list %s: %w", l.path, err)
+		}
+	}
+	return l.err
+}
+
+// Close closes the list. It does not sync it.
+func (l *ListFile) Close() error { return l.file.Close() }

@@ -1,0 +1,152 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// restoreWidth is how many fetches are in flight.
+const restoreWidth = 16
+
+// Restore is a job that fetches the files of a list into a folder. Run again
+// after an interruption, it keeps the files that are right, and the start of a
+// large one.
+type Restore struct {
+	Source   Source
+	Report   func(Result) // is told of each file, one at a time
+	Progress Progress
+	// Latest accepts that a path's last line replaces its earlier ones. The last
+	// is restored in any case, but without Latest the others are reported as failed.
+	Latest bool
+
+	unanswered atomic.Int64 // look-ups in a row
+}
+
+type download struct {
+	Item
+	name  string // within the folder
+	err   error  // that makes it pointless to try
+	tally *tally
+}
+
+// Run restores items under dir, and writes nothing outside it. Its error is
+// about dir alone. What ctx cuts short is reported as failed.
+func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+
+	var reporting sync.Mutex
+	each(r.plan(items), restoreWidth, func(d download) {
+		defer d.tally.finish()
+		result := Result{Path: d.Path, CID: d.CID, Err: d.err}
+		if d.err == nil {
+			result.Size, result.Had, result.Err = r.restore(ctx, root, d)
+		}
+		reporting.Lock()
+		defer reporting.Unlock()
+		r.Report(result)
+	})
+	return nil
+}
+
+// plan gives each item its place, and drops those that repeat another.
+func (r *Restore) plan(items []Item) []download {
+	type version struct {
+		name string
+		cid  client.ContentID
+	}
+	latest := make(map[string]client.ContentID, len(items))
+	for _, item := range items {
+		name, _ := localName(item.Path) // The error is reported below.
+		latest[name] = item.CID
+	}
+	var downloads []download
+	seen := make(map[version]bool, len(items))
+	for _, item := range items {
+		d := download{Item: item}
+		d.name, d.err = localName(item.Path)
+		switch replaced := latest[d.name] != d.CID; {
+		case d.err != nil:
+		case seen[version{d.name, d.CID}] || replaced && r.Latest:
+			continue
+		case replaced:
+			d.err = rpc.Errorf(rpc.Usage, "a later line gives this path to another file, which is the one restored: fetch %v with -o, or pass it over with --latest", d.CID)
+		}
+		seen[version{d.name, d.CID}] = true
+		if d.tally = r.Progress.add(); item.Size > 0 {
+			d.tally.setSize(item.Size)
+		}
+		downloads = append(downloads, d)
+	}
+	return downloads
+}
+
+// localName returns where in the folder a listed path goes. An absolute one
+// loses its start, as with tar.
+func localName(path string) (string, error) {
+	name := filepath.FromSlash(path)
+	name = filepath.Clean(strings.TrimLeft(name[len(filepath.VolumeName(name)):], string(filepath.Separator)))
+	if name == "." || !filepath.IsLocal(name) {
+		return "", rpc.Errorf(rpc.Usage, "the path leads out of the folder: change it in the list")
+	}
+	return name, nil
+}
+
+func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size int64, had bool, err error) {
+	if size, had = has(ctx, root, d.name, d.CID); had {
+		d.tally.setSize(size)
+		return size, true, nil
+	}
+	file, err := r.find(ctx, d.CID)
+	if err != nil {
+		return 0, false, err
+	}
+	if err := root.MkdirAll(filepath.Dir(d.name), 0o777); err != nil {
+		return 0, false, fmt.Errorf("make its folder: %w", err)
+	}
+	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, resumable: file.Size() >= worthResuming}
+	return file.Size(), false, p.fetch(ctx, file)
+}
+
+// find gives up on the rest of the list once every fetch in flight has waited
+// for a keeper in vain.
+func (r *Restore) find(ctx context.Context, cid client.ContentID) (File, error) {
+	if r.unanswered.Load() >= restoreWidth {
+		return nil, fmt.Errorf("%w, since %w", ErrNotTried, client.ErrNoKeeper)
+	}
+	file, err := r.Source.Find(ctx, cid)
+	if errors.Is(err, client.ErrNoKeeper) {
+		r.unanswered.Add(1)
+	} else {
+		r.unanswered.Store(0)
+	}
+	return file, err
+}
+
+// has reports whether the file is there already.
+func has(ctx context.Context, root *os.Root, name string, cid client.ContentID) (int64, bool) {
+	if info, err := root.Lstat(name); err != nil || !info.Mode().IsRegular() {
+		return 0, false // Opening a pipe would hang.
+	}
+	f, err := root.Open(name)
+	if err != nil {
+		return 0, false
+	}
+	defer f.Close()
+	return holds(ctx, f, cid)
+}

@@ -1,0 +1,159 @@
+package bulk
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+// worthResuming is the size from which an interrupted restore keeps a file's start.
+const worthResuming = 16 << 20
+
+// Copy fetches one file to w, and returns its size.
+func Copy(ctx context.Context, source Source, cid client.ContentID, w io.Writer, progress *Progress) (int64, error) {
+	tally := progress.add()
+	defer tally.finish()
+	file, err := source.Find(ctx, cid)
+	if err != nil {
+		return 0, err
+	}
+	tally.setSize(file.Size())
+	return file.Size(), file.CopyRange(ctx, io.MultiWriter(w, tally), 0, file.Size())
+}
+
+// Save fetches one file to path, and returns its size. If it fails, it leaves
+// what was at path as it was, and nothing beside it.
+func Save(ctx context.Context, source Source, cid client.ContentID, path string, progress *Progress) (int64, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		// A device or a pipe must be written to, and not replaced.
+		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return 0, err
+		}
+		size, err := Copy(ctx, source, cid, f, progress)
+		return size, errors.Join(err, f.Close())
+	}
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	root, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return 0, fmt.Errorf("%w; make that folder, or choose another", err)
+	}
+	defer root.Close()
+
+	p := part{root: root, name: filepath.Base(path), cid: cid, tally: progress.add()}
+	defer p.tally.finish()
+	file, err := source.Find(ctx, cid)
+	if err != nil {
+		return 0, err
+	}
+	return file.Size(), p.fetch(ctx, file)
+}
+
+// part is a file on its way to its name. The order is: write under a hidden
+// name, sync, rename, sync the folders.
+type part struct {
+	root      *os.Root
+	name      string
+	cid       client.ContentID
+	tally     *tally
+	resumable bool // the hidden file outlives an interruption, and is found again
+}
+
+func (p part) hiddenName() string {
+	tag := rand.Text()
+	if p.resumable {
+		sum := merkle.Sum(append(p.cid[:], p.name...))
+		tag = fmt.Sprintf("%x", sum[:12])
+	}
+	return filepath.Join(filepath.Dir(p.name), ".holdfast-"+tag+".part")
+}
+
+func (p part) fetch(ctx context.Context, file File) error {
+	hidden := p.hiddenName()
+	f, err := p.root.OpenFile(hidden, os.O_RDWR|os.O_CREATE, 0o666)
+	if err != nil {
+		return err
+	}
+	if err = p.fill(ctx, f, file); err == nil {
+		err = p.settle(f, hidden)
+	}
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = p.root.Rename(hidden, p.name)
+	}
+	if err != nil && !p.worthKeeping(err) {
+		_ = p.root.Remove(hidden) // The first error is the one to tell.
+	}
+	if err != nil {
+		return err
+	}
+	return p.syncFolders()
+}
+
+// syncFolders makes the file's name durable, and those of the folders that may
+// have been made for it.
+func (p part) syncFolders() (err error) {
+	for name := p.name; name != "." && err == nil; {
+		name = filepath.Dir(name)
+		err = syncFolder(filepath.Join(p.root.Name(), name))
+	}
+	return err
+}
+
+// syncFolder is a variable, since a test has no other way to see it happen.
+var syncFolder = func(path string) error { return disk.Dir(path).Sync() }
+
+// worthKeeping reports whether a fetch that failed should leave its start for
+// the next run: it was interrupted, or it had come far when the swarm fell out of reach.
+func (p part) worthKeeping(err error) bool {
+	return p.resumable && (errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && p.tally.done >= worthResuming)
+}
+
+// fill makes f the whole file, going on from what an earlier run left in it.
+func (p part) fill(ctx context.Context, f *os.File, file File) error {
+	size := file.Size()
+	kept, err := f.Seek(0, io.SeekEnd)
+	if err == nil && kept > size {
+		kept, err = 0, f.Truncate(0)
+	}
+	if err != nil {
+		return err
+	}
+	p.tally.setSize(size)
+	p.tally.skipTo(kept)
+	err = file.CopyRange(ctx, io.MultiWriter(io.NewOffsetWriter(f, kept), p.tally), kept, size)
+	if err != nil || kept == 0 {
+		return err
+	}
+	// What was kept was never synced, and may not have survived a crash.
+	if _, ok := holds(ctx, f, p.cid); ok {
+		return nil
+	}
+	p.tally.skipTo(size - kept)
+	return file.CopyRange(ctx, io.MultiWriter(io.NewOffsetWriter(f, 0), p.tally), 0, kept)
+}
+
+// settle syncs f, and checks that a second restore into the same folder has not
+// put a part of its own under the hidden name.
+func (p part) settle(f *os.File, hidden string) error {
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	ours, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	if named, err := p.root.Lstat(hidden); err != nil || !os.SameFile(ours, named) {
+		return errors.New("another program took the unfinished file: run one restore into a folder at a time")
+	}
+	return nil
+}

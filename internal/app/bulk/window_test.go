@@ -1,0 +1,72 @@
+package bulk
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+func TestWindowFollowsTheLink(t *testing.T) {
+	for name, c := range map[string]struct {
+		each     time.Duration // that one store takes of the link
+		min, max int
+	}{
+		"fast": {time.Millisecond, widest, widest},
+		"slow": {time.Second, narrowest, 5},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWindow()
+			var sharing atomic.Int64
+			each(make([]int, 500), widest, func(int) {
+				_ = w.through(func() error {
+					time.Sleep(time.Second/2 + c.each*time.Duration(sharing.Add(1)))
+					sharing.Add(-1)
+					return nil
+				})
+			})
+			if w.width < c.min || w.width > c.max {
+				t.Errorf("a %s link ended with %d stores in flight", name, w.width)
+			}
+		})
+	}
+}
+
+func TestWindowGivesUpOnlyOnASwarmThatTakesNothing(t *testing.T) {
+	busy := rpc.Errorf(rpc.Busy, "too few hosts")
+	for name, c := range map[string]struct {
+		outcome func(n int64) error
+		tried   int64
+	}{
+		"all are refused":    {func(int64) error { return busy }, maxRefusals},
+		"all are unreadable": {func(int64) error { return errors.New("permission denied") }, 500},
+		"some are refused": {func(n int64) error {
+			if n%4 == 0 {
+				return nil
+			}
+			return busy
+		}, 500},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWindow()
+			var tried atomic.Int64
+			each(make([]int, 500), widest, func(int) {
+				var n int64
+				err := w.through(func() error {
+					n = tried.Add(1)
+					time.Sleep(3*time.Second + time.Duration(n))
+					return c.outcome(n)
+				})
+				if n == 0 && !errors.Is(err, busy) {
+					t.Errorf("%s: a file that was not tried gave %v", name, err)
+				}
+			})
+			if tried.Load() != c.tried {
+				t.Errorf("%s: %d were tried, want %d", name, tried.Load(), c.tried)
+			}
+		})
+	}
+}

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/app/admin"
+)
+
+func newKeeperAnnounce() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "announce --dir DIR",
+		Short: "Tell the swarm which keepers to obey",
+		Long: `Tell the swarm which keepers to obey. The network's key signs a numbered set of the
+keepers, the code and the deadline, and every node obeys the newest that it has seen.
+keeper add and keeper remove announce theirs. Run this if they could reach no keeper.`,
+		Example: "  holdfast keeper announce --dir network",
+		Args:    cobra.NoArgs,
+	}
+	overrule := cmd.Flags().Bool("overrule", false, "replace a set that another copy of the folder signed, and undo its changes")
+	withTimeout := addAnnounceTimeout(cmd)
+	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
+		prepare := network.CheckCurrent
+		if *overrule {
+			prepare = network.Overrule
+		}
+		if err := prepare(cmd.Context()); err != nil {
+			return err
+		}
+		ctx, cancel := withTimeout()
+		defer cancel()
+		if err := network.Announce(ctx); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]any{"set": network.SetNumber(), "keepers": keeperLines(network)},
+			"The swarm has set %d, with these keepers:\n%s", network.SetNumber(), describeKeepers(network))
+	})
+}
+
+func addAnnounceTimeout(cmd *cobra.Command) func() (context.Context, context.CancelFunc) {
+	return addTimeoutFlag(cmd, 30*time.Second, "how long to try to tell the swarm")
+}

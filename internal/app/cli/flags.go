@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/ferrowood/holdfast/internal/config"
+)
+
+// addDirFlag adds the required --dir.
+func addDirFlag(cmd *cobra.Command, usage string) *string {
+	dir := cmd.Flags().String("dir", "", usage)
+	cmd.MarkFlagRequired("dir")
+	cmd.MarkFlagDirname("dir")
+	return dir
+}
+
+func addSettingsFlags(flags *pflag.FlagSet, s *config.Settings) {
+	flags.StringVar(&s.Code, "code", s.Code, "the erasure code: rs or msr")
+	flags.IntVar(&s.K, "k", s.K, "slots that give a file back")
+	flags.IntVar(&s.N, "n", s.N, "slots of a file in all")
+	flags.IntVar(&s.Helpers, "helpers", s.Helpers, "slots that msr rebuilds one from: more move fewer bytes, while that many survive (default 16 for 8-of-24; at least 2k-1)")
+	flags.Var(&s.Deadline, "deadline", "how soon a lost slot is rebuilt; every timer is a fraction of it")
+	flags.Var(&s.Period, "period", "time between two challenges of a slot (default 2/3 of the deadline)")
+	flags.Var(&s.ShelfSize, "shelf-size", "size at which a group is full (default: the keepers choose)")
+}
+
+// applySavedFlags puts saved values beneath a command's flags: restore overwrites the
+// flags' variables, and then the flags that were given are set again.
+func applySavedFlags(cmd *cobra.Command, restore func()) {
+	given := map[*pflag.Flag]string{}
+	cmd.Flags().Visit(func(f *pflag.Flag) { given[f] = f.Value.String() })
+	restore()
+	for f, value := range given {
+		f.Value.Set(value) // It has parsed once already.
+	}
+}

@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/dashboard"
+	"github.com/ferrowood/holdfast/internal/app/gateway"
+	"github.com/ferrowood/holdfast/internal/app/metrics"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// cacheVar also reaches the gateway that `holdfast dev` starts.
+const cacheVar = "HOLDFAST_CACHE"
+
+func newGateway() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "gateway",
+		Short: "Let plain HTTP clients store and fetch files",
+		Long: `Let plain HTTP clients store and fetch files.
+
+Anyone who can reach the gateway may GET /ipfs/CID, with Range. POST /files stores
+under the config's operator key, and so takes --token-file or --open. Uploads pass
+through TMPDIR. /openapi.yaml describes it all, and / is the dashboard. For HTTPS,
+put a proxy in front.`,
+		Example: `  holdfast gateway --listen 127.0.0.1:8080 --token-file token &
+  curl -H "Authorization: Bearer $(cat token)" -X POST -T block.dat http://127.0.0.1:8080/files`,
+		Args: cobra.NoArgs,
+	}
+	var (
+		config   = addConfigFlag(cmd)
+		settings gateway.Config
+		source   netip.Addr
+		watching watchFlags
+		cache    = unit.Size(gateway.DefaultCache)
+	)
+	listen := cmd.Flags().String("listen", "127.0.0.1:8080", "the `address` to serve HTTP on")
+	tokenFile := cmd.Flags().String("token-file", "", "a `file` with the bearer token that stores must send")
+	cmd.Flags().BoolVar(&settings.Open, "open", false, "let anyone store, without a token")
+	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 4 GiB of TMPDIR")
+	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 6 MiB of memory")
+	cmd.Flags().Var(&cache, "cache", "memory for what was read last, which many readers then share; 0 for none (also $"+cacheVar+")")
+	cmd.Flags().TextVar(&source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")
+	cmd.Flags().BoolVar(&watching.dashboard, "dashboard", true, "show the swarm's health, with its hosts' addresses, at /")
+	addMetricsFlag(cmd, &watching.metrics)
+	cmd.MarkFlagsMutuallyExclusive("open", "token-file")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if min(settings.MaxUploads, settings.MaxDownloads) < 1 {
+			return usagef("--max-uploads and --max-downloads must be 1 or more; to take no uploads, give neither --token-file nor --open")
+		}
+		if text := os.Getenv(cacheVar); text != "" && !cmd.Flags().Changed("cache") {
+			if err := cache.Set(text); err != nil {
+				return usagef("$%s: %v", cacheVar, err)
+			}
+		}
+		if settings.Token, err = readToken(*tokenFile); err != nil {
+			return err
+		}
+		c, err := openClient(config, client.WithSource(source))
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		keepers, hangUp, err := callKeepers(config, source)
+		if err != nil {
+			return err
+		}
+		defer hangUp()
+		listener, err := net.Listen("tcp", *listen)
+		if err != nil {
+			return fmt.Errorf("%w; choose another address with --listen", err)
+		}
+		settings.Log = newLog(cmd)
+		settings.Log.Info("gateway is listening", "addr", listener.Addr().String(), "stores", settings.Open || settings.Token != "")
+		return watching.serve(cmd.Context(), listener, gateway.Cached(gateway.Through(c), int64(cache)), keepers, settings)
+	}
+	return cmd
+}
+
+// watchFlags are the ways in which a gateway lets the swarm and itself be watched.
+type watchFlags struct {
+	dashboard bool
+	metrics   string
+}
+
+func (f watchFlags) serve(ctx context.Context, l net.Listener, swarm gateway.Swarm, keepers *api.Keepers, settings gateway.Config) error {
+	counts := metrics.NewGateway()
+	if f.metrics != "" {
+		settings.Count = counts.Count
+	}
+	g := gateway.New(swarm, settings)
+	if f.dashboard {
+		g.Mount(dashboard.Prefix, dashboard.New(dashboard.Through(keepers)))
+	}
+	// A keeper without a quorum will do: it still says where files are.
+	ready := func(ctx context.Context) error {
+		_, err := api.Ask(ctx, keepers, api.Lookup, api.LookupRequest{})
+		return err
+	}
+	return monitored(ctx, f.metrics, counts.Node(ready), func(ctx context.Context) error { return g.Serve(ctx, l) })
+}
+
+// callKeepers is for the questions that the public client does not ask.
+func callKeepers(flag *configFlag, source netip.Addr) (keepers *api.Keepers, hangUp func(), err error) {
+	path, err := flag.path()
+	if err != nil {
+		return nil, nil, err
+	}
+	cfg, err := config.LoadClient(path)
+	if err != nil {
+		return nil, nil, usagef("%v", err)
+	}
+	caller := rpc.NewClient(cfg.Self, rpc.ClientOptions{Source: source})
+	return api.NewKeepers(caller, cfg.Keepers), caller.Close, nil
+}
+
+// readToken takes the token from a file, since anyone can read a command line.
+func readToken(path string) (string, error) {
+	if path == "" {
+		return "", nil
+	}
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return "", usagef("read the token: %v", err)
+	}
+	token := strings.TrimSpace(string(text))
+	if token == "" {
+		return "", usagef("%s is empty; make a token with `openssl rand -hex 32`", path)
+	}
+	return token, nil
+}

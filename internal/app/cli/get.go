@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
+)
+
+func newGet() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "get {CID [-o FILE] | --list FILE --into DIR}",
+		Short: "Fetch a file, or all the files of a list",
+		Long: `Fetch a file, or all the files of a list that "holdfast put" printed.
+
+Every byte is checked against its content ID before it is written, and a file gets
+its name only when it is whole.
+
+After an interruption, run the same --list again: files that are right are kept,
+and a large one goes on from where it stopped.
+
+Of several files that a list gives one path, the last is restored. The others are
+reported as failed, unless --latest is given. So is a line that was cut short.`,
+		Example: `  holdfast get bafkr4if... -o block.dat
+  holdfast get --list old-blocks.list --into old-blocks/`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	flags := addTransferFlags(cmd)
+	output := cmd.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
+	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
+	into := cmd.Flags().String("into", "", "the `folder` to restore the list's files under")
+	latest := cmd.Flags().Bool("latest", false, "pass over lines whose path a later line gives to another file")
+	cmd.MarkFlagsMutuallyExclusive("list", "output")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if (len(args) == 1) == (*list != "") || (*list == "") != (*into == "") {
+			return usagef("give either a content ID, or --list and --into; see `holdfast get --help`")
+		}
+		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			if *list != "" {
+				return getList(ctx, cmd, &bulk.Restore{Source: bulk.From(c), Latest: *latest}, *list, *into, flags.quiet)
+			}
+			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
+		})
+	}
+	return cmd
+}
+
+func getOne(ctx context.Context, cmd *cobra.Command, source bulk.Source, id, path string, quiet bool) error {
+	cid, err := parseContentID(id)
+	if err != nil {
+		return err
+	}
+	toStdout := path == "" || path == "-"
+	var progress bulk.Progress
+	bar := showProgress(cmd, &progress, quiet || toStdout && isTerminal(cmd.OutOrStdout()))
+	defer bar.close()
+	if toStdout {
+		if _, err = bulk.Copy(ctx, source, cid, cmd.OutOrStdout(), &progress); err != nil && progress.Moved.Load() > 0 {
+			return itemized{err} // A line of JSON would pass for more of the file.
+		}
+		return err
+	}
+	result := bulk.Result{Path: path, CID: cid}
+	if result.Size, err = bulk.Save(ctx, source, cid, path, &progress); err != nil || !wantsJSON(cmd) {
+		return err
+	}
+	return printJSON(cmd, result)
+}
+
+func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, into string, quiet bool) error {
+	list, err := readList(cmd, path)
+	if err != nil {
+		return err
+	}
+	for _, path := range list.Unstored {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping a line for %s: it records a store that failed\n", path)
+	}
+	var failed failures
+	bad := tellBadLines(cmd, list, &failed)
+	bar := showProgress(cmd, &job.Progress, quiet)
+	defer bar.close()
+	job.Report = func(r bulk.Result) {
+		if err := printFile(cmd, r); r.Err == nil {
+			r.Err = err
+		}
+		if r.Err != nil {
+			failed.tell(cmd.ErrOrStderr(), r.Path, r.Err, bad+job.Progress.Files.Load())
+		}
+	}
+	if err := job.Run(ctx, list.Items, into); err != nil {
+		return fmt.Errorf("%w; give --into a folder that you can write to", err)
+	}
+	return failed.err(bad + job.Progress.Files.Load())
+}
+
+// parseContentID knows the commonest slip, which is to name a file.
+func parseContentID(arg string) (client.ContentID, error) {
+	cid, err := client.ParseContentID(arg)
+	if _, missing := os.Stat(arg); err != nil && missing == nil {
+		err = usagef("%q is not a content ID but a path: give an ID that `holdfast put` printed, or its whole list after --list", arg)
+	}
+	return cid, err
+}
+
+func readList(cmd *cobra.Command, path string) (bulk.List, error) {
+	r := cmd.InOrStdin()
+	if path != bulk.Stdin {
+		f, err := os.Open(path)
+		if err != nil {
+			return bulk.List{}, usagef("%v; give --list the file that `holdfast put` printed", err)
+		}
+		defer f.Close()
+		r = f
+	}
+	list, err := bulk.ReadList(r)
+	switch {
+	case err != nil || len(list.Items) > 0:
+		return list, err
+	case len(list.Bad) > 0:
+		return list, fmt.Errorf("line %d of the list: %w", list.Bad[0].Number, list.Bad[0].Err)
+	}
+	return list, usagef("%s names no file: give the list that `holdfast put` printed", path)
+}
+
+// tellBadLines counts each bad line of a list as a failure, and returns how many there are.
+func tellBadLines(cmd *cobra.Command, list bulk.List, failed *failures) int64 {
+	for _, line := range list.Bad {
+		failed.tell(cmd.ErrOrStderr(), fmt.Sprintf("line %d of the list", line.Number), line.Err, int64(len(list.Items)+len(list.Bad)))
+		if wantsJSON(cmd) {
+			_ = printJSON(cmd, struct { // The command fails in any case.
+				Line int `json:"line"`
+				failure
+			}{line.Number, failureOf(line.Err)})
+		}
+	}
+	return int64(len(list.Bad))
+}

@@ -1,0 +1,222 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"sync"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/app/fleet"
+	"github.com/ferrowood/holdfast/internal/app/metrics"
+	"github.com/ferrowood/holdfast/internal/app/volunteer"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/host/nat"
+)
+
+func newHost() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "host --dir DIR [--join INVITATION]",
+		Short: "Run a host, which lends this machine's disk to a network",
+		Long: `Run a host, which lends this machine's disk to a network.
+
+Flags are saved in DIR, so the next start needs only --dir. With --count, each
+host is a process with a folder under DIR, the next port, and limits of its own.
+
+A host behind a router asks it to forward the port, by UPnP, unless it is given
+--no-upnp or --count, or HOLDFAST_UPNP is "off". Stop it with Ctrl-C at any time.`,
+		Example: `  holdfast host --dir holdfast --join holdfast1:... --space 150GB --link 100mbit
+  holdfast host --dir hosts --join invitation.txt --count 40 --regions 10`,
+		Args: cobra.NoArgs,
+	}
+	dir, settings := addDirFlag(cmd, "the host's `folder`"), config.Host{Listen: fmt.Sprint(":", config.HostPort)}
+	flags := cmd.Flags()
+	invitation := flags.String("join", "", "the network's `invitation`, or a file that holds it")
+	flags.StringVar(&settings.Listen, "listen", settings.Listen, "the `address` to listen on")
+	flags.StringVar(&settings.Advertise, "advertise", "", "the `address` at which others reach it (default: found, and followed as it changes)")
+	flags.BoolVar(&settings.NoUPnP, "no-upnp", false, "never ask a router to forward the port")
+	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
+	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")
+	flags.Var(&settings.Link, "link", "the most to upload, and to download (default no limit)")
+	flags.Var(&settings.Up, "up", "the most to upload (default --link)")
+	flags.Var(&settings.Down, "down", "the most to download (default --link)")
+	flags.Var(&settings.DiskSpeed, "disk-speed", "what the disk reads in a second (default 150MB, as a hard disk does)")
+	addMetricsFlag(cmd, &settings.Metrics)
+	flags.IntVar(&settings.Count, "count", 0, "run this many hosts")
+	flags.IntVar(&settings.Regions, "regions", 0, "with --count, spread them over this many labels")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		if saved, err := config.LoadHost(*dir); err == nil {
+			if flags.Changed("link") {
+				saved.Up, saved.Down = 0, 0 // or they would overrule it unseen
+			}
+			applySavedFlags(cmd, func() { settings = saved })
+			if (saved.Count == 0) != (settings.Count == 0) {
+				return usagef("a folder is for one host or for a --count of them, and %s cannot change: choose another --dir", *dir)
+			}
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return usagef("%v", err)
+		} else if *invitation == "" {
+			return usagef("%s holds no host yet: give the network's invitation with --join", *dir)
+		}
+		if err := completeHost(&settings, *invitation); err != nil {
+			return usagef("%v", err)
+		}
+		return runHostFolder(cmd.Context(), *dir, settings, newLog(cmd))
+	}
+	cmd.AddCommand(newHostStatus(), newHostLeave())
+	return cmd
+}
+
+// leastSpace catches a forgotten unit, which would send all of a host's shelves away.
+const leastSpace = 100_000
+
+// completeHost takes up an invitation, if there is one, and fills in ports.
+func completeHost(settings *config.Host, invitation string) error {
+	if invitation != "" {
+		invited, err := config.LoadInvitation(invitation)
+		if err != nil {
+			return err
+		}
+		if len(settings.Keepers) > 0 && invited.Network != settings.Network {
+			return fmt.Errorf("this folder is for network %s and the invitation is to %s: choose another --dir", settings.Network.Short(), invited.Network.Short())
+		}
+		settings.Invitation = invited
+	}
+	if settings.Space > 0 && settings.Space < leastSpace {
+		return fmt.Errorf("--space %d is in bytes, and too little for any shelf: give a unit, as in %[1]dGB", int64(settings.Space))
+	}
+	settings.Listen = config.WithPort(settings.Listen, config.HostPort)
+	if _, port, err := config.SplitAddr(settings.Listen); err == nil && settings.Advertise != "" {
+		settings.Advertise = config.WithPort(settings.Advertise, port)
+	}
+	return settings.Validate()
+}
+
+func runHostFolder(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
+	if err := config.MakeDir(dir); err != nil {
+		return fmt.Errorf("%w; choose a --dir that you can write to", err)
+	}
+	unlock, err := config.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if settings.Count > 0 {
+		return runHosts(ctx, dir, settings, log)
+	}
+	return runHost(ctx, dir, settings, log)
+}
+
+func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Logger) (err error) {
+	allowTimerSlack()
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(fleet.Threads, runtime.GOMAXPROCS(0))) // Each more costs most of a MiB.
+	}
+	folder := volunteer.Folder(dir)
+	cfg := host.Config{
+		DataDir: config.DataDir(dir), Region: settings.Region, Keepers: settings.Keepers,
+		Space: int64(settings.Space), Disk: int64(settings.DiskSpeed), Leaving: folder.Leaving, Log: log,
+		Up: cmp.Or(settings.Up, settings.Link).BytesPerSecond(), Down: cmp.Or(settings.Down, settings.Link).BytesPerSecond(),
+	}
+	if cfg.Self, err = hostKey(dir, settings.Network); err != nil {
+		return err
+	}
+	if _, err := cfg.Self.Trust().Adopt(settings.Set); err != nil {
+		return err
+	}
+	if err := settings.Save(dir); err != nil {
+		return err
+	}
+	listener, source, err := listen(settings.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	locator := nat.New(nat.Config{
+		Listening: listener.Addr().(*net.TCPAddr).AddrPort(), Advertise: settings.Advertise, Keepers: settings.Keepers,
+		UPnP: !settings.NoUPnP && os.Getenv("HOLDFAST_UPNP") != "off", Log: log,
+	})
+	cfg.Source, cfg.Locate = source, locator.Locate
+	h, err := host.New(cfg)
+	if err != nil {
+		return err
+	}
+	log.Info("host listening", "id", cfg.Self.ID(), "addr", listener.Addr().String(), "leaving", folder.Leaving())
+
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	beside.Go(func() { locator.Run(ctx) })
+	beside.Go(func() {
+		if err := folder.Serve(ctx, h.Status); err != nil {
+			log.Warn("this disk cannot hold a socket, so `holdfast host status` will take the host to be stopped", "error", err)
+		}
+	})
+	return monitored(ctx, settings.Metrics, metrics.OfHost(h), func(ctx context.Context) error { return h.Run(ctx, listener) })
+}
+
+// hostKey returns the folder's key, which it makes on the first start.
+func hostKey(dir string, network identity.Network) (*identity.Self, error) {
+	self, err := config.LoadKey(dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		self = identity.NewAnyone(network)
+		return self, config.SaveKey(dir, self)
+	case err != nil:
+		return nil, usagef("%v", err)
+	case self.Role() != identity.Anyone || self.Network() != network:
+		return nil, usagef("%s is not the key of one of this network's hosts: choose another --dir", config.KeyFile(dir))
+	}
+	return self, nil
+}
+
+// runHosts runs a process for each of a folder's hosts, for as long as any is left.
+func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
+	if err := settings.Save(dir); err != nil {
+		return err
+	}
+	hosts := fleet.New(log)
+	defer hosts.Stop()
+	var last *fleet.Process
+	for i := range settings.Count {
+		nth, err := settings.Nth(i)
+		if err != nil {
+			return err
+		}
+		if last, err = startHost(hosts, config.NthDir(dir, i), nth, log); err != nil {
+			return err
+		}
+		log.Info("host started", "dir", config.NthDir(dir, i), "listen", nth.Listen, "pid", last.PID())
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-hosts.Ended():
+		return fmt.Errorf("no host is left: %w", last.Err())
+	}
+}
+
+func startHost(hosts *fleet.Fleet, dir string, settings config.Host, log *slog.Logger) (*fleet.Process, error) {
+	holdfast, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	if err := config.MakeDir(dir); err != nil {
+		return nil, err
+	}
+	if err := settings.Save(dir); err != nil {
+		return nil, err
+	}
+	return hosts.Start(dir, append([]string{holdfast, "host", "--dir", dir}, logFlags(log)...), fleet.FewThreads)
+}

@@ -1,0 +1,88 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/app/metrics"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+func newKeeper() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "keeper --dir DIR",
+		Short:   "Run a keeper, which keeps the catalog, checks proofs and orders repairs",
+		Example: "  holdfast keeper --dir keeper-1",
+		Args:    cobra.NoArgs,
+	}
+	dir := addDirFlag(cmd, "the keeper's `folder`, as init or keeper add made it")
+	listenAddr := cmd.Flags().String("listen", "", "the `address` to listen on (default: as in its settings)")
+	var metricsAddr string
+	addMetricsFlag(cmd, &metricsAddr)
+	cmd.AddCommand(newKeeperAdd(), newKeeperRemove(), newKeeperMembers(), newKeeperAnnounce())
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		settings, err := config.LoadKeeper(*dir)
+		if errors.Is(err, fs.ErrNotExist) {
+			return usagef("%s is not a keeper's folder: copy one that `holdfast init` made", *dir)
+		} else if err != nil {
+			return usagef("%v", err)
+		}
+		settings.Listen = cmp.Or(*listenAddr, settings.Listen, listenAddrFor(settings.Addr))
+		return runKeeper(cmd.Context(), *dir, settings, metricsAddr, newLog(cmd))
+	}
+	return cmd
+}
+
+func runKeeper(ctx context.Context, dir string, settings config.Keeper, metricsAddr string, log *slog.Logger) (err error) {
+	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, Log: log}
+	if cfg.Self, err = config.LoadKey(dir); err != nil {
+		return usagef("%v", err)
+	} else if cfg.Self.Role() != identity.Keeper {
+		return usagef("%s is not a keeper's key", config.KeyFile(dir))
+	}
+	if _, err := cfg.Self.Trust().Adopt(settings.Set); err != nil {
+		return usagef("%v", err)
+	}
+	if cfg.Settings, err = settings.Settings.Network(); err != nil {
+		return usagef("%v", err)
+	}
+	for _, m := range settings.Members {
+		cfg.Members = append(cfg.Members, quorum.Member{Peer: rpc.Peer{ID: m.ID, Addr: m.Addr}, PeerAddr: m.PeerAddr, ClientAddr: m.ClientAddr})
+	}
+
+	unlock, err := config.Lock(dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	listener, source, err := listen(settings.Listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	cfg.Source = source
+	if cfg.HasRun, err = config.NoteRun(dir); err != nil {
+		return err
+	}
+	k, err := keeper.New(cfg)
+	if err != nil {
+		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50) // The heap is mostly the catalog, which is never garbage.
+	}
+	log.Info("keeper listening", "id", cfg.Self.ID(), "addr", cfg.Addr)
+	return monitored(ctx, metricsAddr, metrics.OfKeeper(k), func(ctx context.Context) error { return k.Run(ctx, listener) })
+}

@@ -1,0 +1,140 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/app/admin"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+)
+
+// runOnNetwork has cmd open the network's folder, named by --dir, for run.
+func runOnNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
+	dir := addDirFlag(cmd, "the network's `folder`, as init made it")
+	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		network, err := admin.Open(*dir)
+		if err != nil {
+			return err
+		}
+		return run(network, args)
+	}
+	return cmd
+}
+
+// addTimeoutFlag adds --timeout, and returns what makes a context that ends with it.
+func addTimeoutFlag(cmd *cobra.Command, usual time.Duration, usage string) func() (context.Context, context.CancelFunc) {
+	timeout := unit.Duration(usual)
+	cmd.Flags().Var(&timeout, "timeout", usage)
+	return func() (context.Context, context.CancelFunc) {
+		return context.WithTimeout(cmd.Context(), time.Duration(timeout))
+	}
+}
+
+func newKeeperAdd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add --dir DIR ADDRESS",
+		Short: "Make the folder of one more keeper",
+		Long: `Make the folder of one more keeper. It takes its share of proofs, look-ups and
+repairs as soon as it runs, but is no member: it has no vote on the catalog.`,
+		Example: "  holdfast keeper add --dir network k4.example.org",
+		Args:    cobra.ExactArgs(1),
+	}
+	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+		if err := network.CheckCurrent(cmd.Context()); err != nil {
+			return err
+		}
+		i, err := network.AddKeeper(args[0])
+		if err != nil {
+			return err
+		}
+		// The new keeper has the set in its folder, so it will do if no other hears now.
+		if err := network.AnnounceOnce(cmd.Context()); err != nil && !errors.Is(err, admin.ErrNotAnnounced) {
+			return err
+		}
+		line := keeperLineOf(network, i)
+		return printResult(cmd, line, "Copy the folder to the keeper's machine, and run:\n  %v\n", line)
+	})
+}
+
+func newOperator() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "operator",
+		Short: "Issue and revoke the keys that may store files",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(newOperatorAdd(), newRevoke())
+	return cmd
+}
+
+func newOperatorAdd() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "add --dir DIR NAME",
+		Short:   "Make an operator's key, in a client config",
+		Long:    "Make an operator's key, in a client config, and print its ID and the config's path.",
+		Example: "  holdfast operator add --dir network --quota 2TB alice",
+		Args:    cobra.ExactArgs(1),
+	}
+	var quota unit.Size
+	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; a small file counts as 4KiB times k (default no limit)")
+	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
+	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+		name := args[0]
+		if name != filepath.Base(name) {
+			return usagef("%q is a path: give a name, and the path after -o", name)
+		}
+		if *path == "" {
+			*path = network.ConfigOf(name)
+		}
+		id, err := network.AddOperator(identity.Grant{Name: name, Quota: int64(quota)}, *path)
+		if err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]any{"id": id, "config": *path}, "%v  %s\n", id, *path)
+	})
+}
+
+func newRevoke() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revoke --dir DIR KEY...",
+		Short: "Have the running network distrust keys for good",
+		Long: `Have the running network distrust keys for good. A KEY is an operator's name or
+config file, or any node's ID. The files that an operator stored stay.`,
+		Example: "  holdfast operator revoke --dir network alice",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	withTimeout := addTimeoutFlag(cmd, 30*time.Second, "how long to try for")
+	return runOnNetwork(cmd, func(network *admin.Network, keys []string) (err error) {
+		ids := make([]identity.ID, len(keys))
+		for i, key := range keys {
+			if ids[i], err = resolveKey(network, key); err != nil {
+				return err
+			}
+		}
+		ctx, cancel := withTimeout()
+		defer cancel()
+		if err := network.Revoke(ctx, ids...); err != nil {
+			return err
+		}
+		return printResult(cmd, map[string]any{"revoked": ids}, "revoked %v\n", ids)
+	})
+}
+
+func resolveKey(network *admin.Network, key string) (identity.ID, error) {
+	if id, err := identity.ParseID(key); err == nil {
+		return id, nil
+	}
+	for _, path := range []string{network.ConfigOf(key), key} {
+		client, err := config.LoadClient(path)
+		if err == nil && client.Self.Role() == identity.Operator && client.Network == network.Invitation().Network {
+			return client.Self.ID(), nil
+		}
+	}
+	return identity.ID{}, usagef("%q is neither an ID, nor the name or config of one of this network's operators", key)
+}

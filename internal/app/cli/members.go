@@ -1,0 +1,112 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/app/admin"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+func newKeeperRemove() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "remove --dir DIR KEEPER",
+		Short: "Take a keeper out of the network",
+		Long: `Take a keeper out of the network. KEEPER is its folder's name, its address or its ID.
+
+This signs a set of keepers without it, and tells the swarm, which then refuses its
+key. If it is a member, the first plain keeper takes its place, and this prints what
+to do on the keepers' machines. If its key may have been stolen, see the runbook.`,
+		Example: "  holdfast keeper remove --dir network k2.example.org",
+		Args:    cobra.ExactArgs(1),
+	}
+	withTimeout := addAnnounceTimeout(cmd)
+	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+		i, err := network.FindKeeper(args[0])
+		if err != nil {
+			return err
+		}
+		if err := network.CheckCurrent(cmd.Context()); err != nil {
+			return err
+		}
+		removed := keeperLineOf(network, i)
+		if err := network.RemoveKeeper(i); err != nil {
+			return err
+		}
+		next := "The others share out its work within seconds, and need no change.\n"
+		if removed.Member {
+			next = describeKeepers(network) + reseating
+		}
+		ctx, cancel := withTimeout()
+		defer cancel()
+		unheard := network.Announce(ctx, rpc.Peer{ID: removed.ID, Addr: removed.Addr})
+		if err := printResult(cmd, map[string]any{"removed": removed, "keepers": keeperLines(network), "set": network.SetNumber(), "announced": unheard == nil},
+			"Removed keeper %v at %s. Stop it, and erase its folder there and here.\n%s", removed.ID, removed.Addr, next); err != nil {
+			return err
+		}
+		if errors.Is(unheard, admin.ErrNotAnnounced) {
+			return fmt.Errorf("its key may still work: run `holdfast keeper announce` once the keepers are working: %w", unheard)
+		}
+		return unheard
+	})
+}
+
+func newKeeperMembers() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "members --dir DIR [COUNT]",
+		Short: "Show which keepers vote on the catalog, or change how many do",
+		Long: `Show which keepers vote on the catalog, or change how many do: 1, 3 or 5. They are
+always the earliest made. Three members survive the loss of one, and five of two.`,
+		Example: "  holdfast keeper members --dir network 3",
+		Args:    cobra.MaximumNArgs(1),
+	}
+	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+		before := network.Members()
+		if len(args) > 0 {
+			count, err := strconv.Atoi(args[0])
+			if err != nil {
+				return usagef("%q is no count of members: choose 1, 3 or 5", args[0])
+			} else if err := network.SetMembers(count); err != nil {
+				return err
+			}
+		}
+		text := describeKeepers(network)
+		if network.Members() != before {
+			text += reseating
+		}
+		return printResult(cmd, map[string]any{"keepers": keeperLines(network)}, "%s", text)
+	})
+}
+
+// reseating starts the old members first, lest new ones with empty disks make a
+// majority by themselves.
+const reseating = `
+The members have changed. Stores and repairs wait from step 2 to step 3; fetches need any one keeper.
+  1. Copy each keeper.toml above over the one on its machine. Open the two ports after a new member's own.
+  2. Stop all the members, old and new.
+  3. Start those that were members before, and then the new ones.
+  4. Restart the plain keepers, one at a time.
+`
+
+func keeperLines(network *admin.Network) (lines []keeperLine) {
+	for i := range network.Invitation().Keepers {
+		lines = append(lines, keeperLineOf(network, i))
+	}
+	return lines
+}
+
+func describeKeepers(network *admin.Network) string {
+	var text strings.Builder
+	for _, k := range keeperLines(network) {
+		kind := "plain"
+		if k.Member {
+			kind = "member"
+		}
+		fmt.Fprintf(&text, "%-6s  %s  %s  %s\n", kind, k.ID.Short(), k.Addr, k.Dir)
+	}
+	return text.String()
+}

@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/app/metrics"
+)
+
+func addMetricsFlag(cmd *cobra.Command, addr *string) {
+	cmd.Flags().StringVar(addr, "metrics", "", "an `address` to serve /metrics, /healthz and /readyz on, without TLS (default none)")
+}
+
+// monitored runs a node, and shows it to monitoring at addr unless that is empty.
+func monitored(ctx context.Context, addr string, node metrics.Node, run func(context.Context) error) error {
+	if addr == "" {
+		return run(ctx)
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --metrics", err)
+	}
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { return node.Serve(ctx, listener) })
+	g.Go(func() error { return run(ctx) })
+	return g.Wait()
+}
+
+// logFormat is the value of --log.
+type logFormat string
+
+func addLogFlag(root *cobra.Command) {
+	root.PersistentFlags().Var(new(logFormat("text")), "log", "how nodes write their logs: text or json")
+	root.RegisterFlagCompletionFunc("log", cobra.FixedCompletions([]string{"text", "json"}, cobra.ShellCompDirectiveNoFileComp))
+}
+
+func (f *logFormat) String() string { return string(*f) }
+func (f *logFormat) Type() string   { return "format" }
+
+func (f *logFormat) Set(text string) error {
+	if text != "text" && text != "json" {
+		return errors.New("choose text or json")
+	}
+	*f = logFormat(text)
+	return nil
+}
+
+// newLog returns the log of a command that keeps running. HOLDFAST_LOG sets
+// its level: debug, info (the default), warn or error.
+func newLog(cmd *cobra.Command) *slog.Logger {
+	var level slog.Level
+	level.UnmarshalText([]byte(os.Getenv("HOLDFAST_LOG")))
+	options := &slog.HandlerOptions{Level: level}
+	if wantsJSON(cmd) || cmd.Flag("log").Value.String() == "json" {
+		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+	}
+	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+}
+
+// logFlags has a child process write its log as log does.
+func logFlags(log *slog.Logger) []string {
+	if _, inJSON := log.Handler().(*slog.JSONHandler); inJSON {
+		return []string{"--log", "json"}
+	}
+	return nil
+}

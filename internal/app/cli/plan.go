@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/app/plan"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+)
+
+func newPlan() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "plan",
+		Short: "Work out what a network would cost, and how safe its files would be",
+		Long: `Plan works out a network's heal time, its volunteers' traffic, the keepers that it
+needs and its odds of losing a file. It asks no network. The defaults are the
+chain's: 2 PB in 60 million files, on 40,000 hosts.
+
+The heal time and the room are those of a network whose first hosts have been
+replaced. A young one admits more, and is then too full once it has aged.`,
+		Example: `  holdfast plan --hosts 500 --link 50mbit --bytes 10TB`,
+		Args:    cobra.NoArgs,
+	}
+	n, settings := plan.Network{}, config.DefaultSettings
+	link, disk, bytes, fileSize := 100*unit.Mbit, unit.Size(150e6), unit.Size(2e15), unit.Size(33_333_333)
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.IntVar(&n.Hosts, "hosts", 40_000, "number of hosts")
+	flags.Var(&link, "link", "of the average host, up or down, whichever is slower")
+	flags.Float64Var(&n.Spread, "spread", 1, "links lie within so many `doublings` of their middle; 0 if all are alike")
+	flags.Var(&disk, "disk-speed", "what a host's disk reads in a second")
+	flags.Var(&bytes, "bytes", "of all files, before redundancy")
+	flags.Var(&fileSize, "file-size", "of the average file")
+	flags.Float64Var(&n.Churn, "churn", 0.1, "`share` of the hosts that leave each day")
+	flags.Float64Var(&n.Storms, "storms", 12, "`times` a year that 5% of the hosts go at once")
+	addSettingsFlags(flags, &settings)
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if n.Network, err = settings.Network(); err != nil {
+			return usagef("%v", err)
+		}
+		n.Link, n.Disk, n.Bytes, n.FileSize = link.BytesPerSecond(), int64(disk), int64(bytes), int64(fileSize)
+		figures, err := n.Figures()
+		if err != nil {
+			return usagef("%v; see `holdfast plan --help`", err)
+		}
+		return printResult(cmd, figures, "%s", describePlan(n, figures))
+	}
+	return cmd
+}
+
+func describePlan(n plan.Network, f plan.Figures) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	row := func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }
+	size := func(bytes float64) string { return humanize.SIWithDigits(bytes, 1, "B") }
+
+	row("files\t%s in %s groups, %v", humanize.Comma(f.Files), humanize.Comma(f.Groups), n.Code)
+	row("a host holds\t%s", size(float64(f.HostBytes)))
+	row("its traffic a month\t%s up and %s down, besides readers'", size(f.RepairBytes+f.ProofBytes), size(f.RepairBytes))
+	row("keepers\t%d, each taking in %s of proofs (%s a second in all)",
+		f.Keepers, humanize.SIWithDigits(8*f.KeeperLink, 1, "bit/s"), humanize.Comma(int64(f.Proofs)))
+	row("links\t%.0f%% can help in a storm, once the first hosts have been replaced", 100*f.Usable)
+	row("heal time\t%v, when 5%% of the hosts leave over a third of the deadline", unit.Duration(time.Duration(f.StormHeal)*time.Second))
+	if f.Admitted {
+		row("room\tstores are admitted up to %s", size(float64(f.MostBytes)))
+	} else {
+		row("too much\tpast the deadline of %v, so stores are refused from %s on; add hosts, or faster links or disks",
+			unit.Duration(n.Deadline), size(float64(f.MostBytes)))
+	}
+	row("any loss in a year\t%s, from churn and %g storms", odds(f.YearlyLoss), n.Storms)
+	row("\nGONE AT ONCE\tANY FILE IS LOST\tA GIVEN FILE IS LOST")
+	for _, loss := range f.AtOnce {
+		row("%.0f%%\t%s\t%s", 100*loss.Share, odds(loss.Any), odds(loss.Each))
+	}
+	table.Flush()
+	return text.String()
+}
+
+func odds(p float64) string {
+	switch {
+	case p == 0:
+		return "never"
+	case p > 0.995:
+		return "certain"
+	case p >= 0.01:
+		return fmt.Sprintf("%.0f%%", 100*p)
+	case p > 1e-6:
+		return "1 in " + humanize.Comma(int64(1/p))
+	}
+	return fmt.Sprintf("1 in %.0e", 1/p)
+}

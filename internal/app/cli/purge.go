@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/admin"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+func newPurge() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "purge --dir DIR [GROUP... | --yes]",
+		Short: "Free the slots that no handover can",
+		Long: `Free the slots that hosts have proved and no packing list names, in some groups or in
+all. Most are of stores that were abandoned. Without --yes this only shows them, and
+with it, it frees exactly what it last showed.
+
+A stray shelf goes to the trash. Slots on a shelf that has its seat are gone for good.
+Check that no operator needs the content IDs shown, and never purge while you suspect
+a keeper: the list is the keepers' word.`,
+		Example: `  holdfast purge --dir network
+  holdfast purge --dir network --yes`,
+	}
+	yes := cmd.Flags().Bool("yes", false, "free what the last run showed")
+	withTimeout := addTimeoutFlag(cmd, 5*time.Minute, "how long to try for")
+	return runOnNetwork(cmd, func(network *admin.Network, args []string) (err error) {
+		ctx, cancel := withTimeout()
+		defer cancel()
+		if *yes && len(args) > 0 {
+			return usagef("--yes frees what was last shown: name the groups in that run")
+		} else if *yes {
+			return carryOutPurge(ctx, cmd, network)
+		}
+		groups := make([]group.ID, len(args))
+		for i, arg := range args {
+			if groups[i], err = group.ParseID(arg); err != nil {
+				return usagef("%v", err)
+			}
+		}
+		return showPurge(ctx, cmd, network, groups)
+	})
+}
+
+// purgeLine is what a purge would free, or has freed, on one shelf.
+type purgeLine struct {
+	Host   identity.ID      `json:"host"`
+	Group  group.ID         `json:"group"`
+	Index  int              `json:"index"`
+	Stray  bool             `json:"stray"` // the shelf has no seat, and goes to the trash
+	CIDs   []slot.ContentID `json:"cids"`
+	Bytes  int64            `json:"bytes"` // of those slots
+	Purged bool             `json:"purged"`
+	*failure
+}
+
+func purgeLineOf(p api.Purge) purgeLine {
+	line := purgeLine{Host: p.Label.Host, Group: p.Label.Shelf.Group, Index: p.Label.Shelf.Index, Stray: p.Stray}
+	for _, place := range p.Slots {
+		line.CIDs, line.Bytes = append(line.CIDs, place.Entry.CID), line.Bytes+place.End()-place.Offset
+	}
+	return line
+}
+
+func (l purgeLine) String() string {
+	var text strings.Builder
+	kind := "shelf"
+	if l.Stray {
+		kind = "stray shelf"
+	}
+	fmt.Fprintf(&text, "host %s, %s %v-%d: %d bytes", l.Host.Short(), kind, l.Group, l.Index, l.Bytes)
+	for _, cid := range l.CIDs {
+		fmt.Fprint(&text, "\n  ", cid)
+	}
+	return text.String()
+}
+
+func showPurge(ctx context.Context, cmd *cobra.Command, network *admin.Network, groups []group.ID) error {
+	plan, err := network.PlanPurge(ctx, groups)
+	if err != nil {
+		return err
+	}
+	for _, item := range plan.Items {
+		line := purgeLineOf(item)
+		if err := printResult(cmd, line, "%v\n", line); err != nil {
+			return err
+		}
+	}
+	if plan.Omitted > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "%d more shelves could not be looked at now: run this again later.\n", plan.Omitted)
+	}
+	if len(plan.Items) == 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), "There is nothing to purge.")
+	} else {
+		fmt.Fprintln(cmd.ErrOrStderr(), "Nothing has been freed. To free exactly this, run the command again with --yes.")
+	}
+	return nil
+}
+
+func carryOutPurge(ctx context.Context, cmd *cobra.Command, network *admin.Network) error {
+	items, errs, err := network.Purge(ctx)
+	failed := 0
+	for i, item := range items {
+		line, outcome := purgeLineOf(item), "purged"
+		if line.Purged = errs[i] == nil; !line.Purged {
+			line.failure, outcome = new(failureOf(errs[i])), fmt.Sprintf("kept (%v)", errs[i])
+			failed++
+		}
+		if err := printResult(cmd, line, "%s: %v\n", outcome, line); err != nil {
+			return err
+		}
+	}
+	if failed > 0 {
+		return itemized{fmt.Errorf("%d of %d shelves were not purged: run this without --yes to see what is left", failed, len(items))}
+	}
+	return err
+}

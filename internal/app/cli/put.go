@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+)
+
+func newPut() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "put PATH...",
+		Short: "Store files, folders, or - for standard input",
+		Long: `Store files, folders, or - for standard input.
+
+Each file's content ID and path are printed once the swarm has acknowledged it.
+Keep that list: it is all that "holdfast get --list" needs. A file that the swarm
+already has is not sent again, so after an interruption just run the same command.
+
+--remove deletes a file only once its line is synced to the file that --list names.
+It leaves alone a file that is open for writing, or has changed within --min-age.
+
+A busy swarm is waited for until --timeout, or else for half a minute at most.`,
+		Example: `  holdfast put block.dat
+  holdfast put --json --list old-blocks.list --remove --rate 50mbit old-blocks/`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	flags := addTransferFlags(cmd)
+	listPath := cmd.Flags().String("list", "", "also append each stored file's line to this `file`")
+	remove := cmd.Flags().Bool("remove", false, "delete each file once it is acknowledged and listed; needs --list")
+	minAge := unit.Duration(time.Minute)
+	cmd.Flags().Var(&minAge, "min-age", "with --remove, leave alone a file that has changed within this long")
+	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
+		if i := slices.Index(paths, bulk.Stdin); i >= 0 && slices.Contains(paths[i+1:], bulk.Stdin) {
+			return usagef("standard input can be stored only once")
+		} else if *remove && *listPath == "" {
+			return usagef("--remove needs --list FILE, so that each content ID is on a disk before its file is deleted")
+		}
+		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
+			job := &bulk.Store{Sink: c, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge)}
+			// The config has the operator's key, and may be the only way to the swarm.
+			path, _ := flags.config.path() // The client has just been opened from it.
+			if config, err := os.Stat(path); err == nil {
+				job.Except = append(job.Except, config)
+			}
+			return put(ctx, cmd, job, paths, *listPath, flags.quiet)
+		})
+	}
+	return cmd
+}
+
+func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []string, listPath string, quiet bool) error {
+	stdout := regularFile(cmd.OutOrStdout())
+	job.Except = append(job.Except, stdout)
+	var list *bulk.ListFile
+	if listPath != "" {
+		var err error
+		if list, err = bulk.OpenListFile(listPath); err != nil {
+			return err
+		}
+		defer list.Close()
+		if job.Except = append(job.Except, list.Info); os.SameFile(stdout, list.Info) {
+			return usagef("the output is redirected to the file that --list names; leave the redirection out")
+		}
+	}
+	bar := showProgress(cmd, &job.Progress, quiet)
+	defer bar.close()
+	var failed failures
+	job.Skipped = func(path string) {
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: links, devices, the config and the list itself are not stored\n", path)
+	}
+	job.Report = func(r bulk.Result) error {
+		err := printFile(cmd, r)
+		if list != nil && r.Err == nil {
+			err = errors.Join(err, appendFile(cmd, list, r, job.Remove))
+		}
+		if r.Err != nil || err != nil {
+			failed.tell(cmd.ErrOrStderr(), r.Path, errors.Join(r.Err, err), job.Progress.Files.Load())
+		}
+		return err
+	}
+	job.Run(ctx, paths)
+	err := failed.err(job.Progress.Files.Load())
+	if list != nil {
+		err = cmp.Or(err, list.Sync())
+	}
+	return err
+}
+
+// appendFile adds a stored file's line to a list, in the form in which it is printed.
+func appendFile(cmd *cobra.Command, list *bulk.ListFile, r bulk.Result, sync bool) error {
+	line := r.Line()
+	if wantsJSON(cmd) {
+		var text strings.Builder
+		if err := writeJSON(&text, r); err != nil {
+			return err
+		}
+		line = strings.TrimSuffix(text.String(), "\n")
+	}
+	if err := list.Append(line); err != nil || !sync {
+		return err
+	}
+	return list.Sync()
+}
+
+// printFile prints a file's line of a list. The plain form has none for a failure.
+func printFile(cmd *cobra.Command, r bulk.Result) error {
+	if r.Err != nil && !wantsJSON(cmd) {
+		return nil
+	}
+	return printResult(cmd, r, "%s\n", r.Line())
+}
+
+// regularFile describes the file on a disk that w is, or returns nil.
+func regularFile(w io.Writer) fs.FileInfo {
+	if f, ok := w.(*os.File); ok {
+		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+			return info
+		}
+	}
+	return nil
+}

@@ -1,0 +1,104 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+func newStat() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "stat CID...",
+		Short: "Show where a file's slots are, and when each last passed a proof",
+		Long: `Show where a file's slots are, and when each last passed a proof.
+
+Anyone who may store can claim a content ID for other bytes. If an ID has several
+roots, each is listed, and they are read in full until the file's own is found.
+If it has one, that is the file's provided that a put of it ever succeeded. To be
+sure of any other ID, use --read: without it, "whole" speaks only of the slots.`,
+		Example: `  holdfast stat bafkr4if...`,
+		Args:    cobra.MinimumNArgs(1),
+	}
+	config := addConfigFlag(cmd)
+	read := cmd.Flags().Bool("read", false, "read each file in full, to check that it is what its ID names")
+	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
+		c, err := openClient(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		report := c.Stat
+		if *read {
+			report = c.ReadAndStat
+		}
+		var failed failures
+		for _, id := range ids {
+			if err := stat(cmd, report, id); err != nil {
+				failed.tell(cmd.ErrOrStderr(), id, err, int64(len(ids)))
+			}
+		}
+		return failed.err(int64(len(ids)))
+	}
+	return cmd
+}
+
+func stat(cmd *cobra.Command, reportOn func(context.Context, client.ContentID) (client.FileReport, error), id string) error {
+	var report client.FileReport
+	cid, err := client.ParseContentID(id)
+	if err == nil {
+		report, err = reportOn(cmd.Context(), cid)
+	}
+	switch {
+	case err == nil:
+		return printResult(cmd, report, "%s", describeFile(report, time.Now()))
+	case wantsJSON(cmd):
+		return errors.Join(err, printJSON(cmd, struct {
+			CID string `json:"cid"`
+			failure
+		}{id, failureOf(err)}))
+	}
+	return err
+}
+
+func describeFile(r client.FileReport, now time.Time) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "%v\n%s: %d bytes in %d slots, any %d of which give it back\n", r.CID, r.State, r.Size, r.N, r.K)
+	if r.Genuine == nil {
+		fmt.Fprintln(&text, "These slots were stored under this ID, and have not been read. --read checks their content.")
+	}
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "  SLOT\tHOST\tSTATE\tLAST PROOF")
+	for _, s := range r.Slots {
+		proved := "not known"
+		if !s.LastProof.IsZero() {
+			proved = fmt.Sprintf("%v ago", max(now.Sub(s.LastProof), 0).Round(time.Second))
+		}
+		if s.WrittenOff {
+			s.State += ", written off"
+		}
+		fmt.Fprintf(table, "  %d\t%s\t%s\t%s\n", s.Index, s.Host.Short(), s.State, proved)
+	}
+	table.Flush()
+	if len(r.Roots) > 0 {
+		fmt.Fprintln(table, "  ROOT\tBYTES\tSTATE\tCONTENT")
+	}
+	for _, root := range r.Roots {
+		content := "not read"
+		if root.Genuine != nil {
+			content = map[bool]string{true: "genuine", false: "false"}[*root.Genuine]
+		}
+		fmt.Fprintf(table, "  %.16s\t%d\t%s\t%s\n", root.Root, root.Size, root.State, content)
+	}
+	table.Flush()
+	if r.MoreRoots > 0 {
+		fmt.Fprintf(&text, "  and %d more\n", r.MoreRoots)
+	}
+	return text.String()
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/vbauerster/mpb/v8/decor"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+)
+
+func newStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the health of the swarm",
+		Example: `  holdfast status
+  holdfast status --json | jq '.hosts[] | select(.standing != "good")'`,
+		Args: cobra.NoArgs,
+	}
+	config := addConfigFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := openClient(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		report, err := c.Status(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if report.Hosts == nil {
+			report.Hosts = []client.HostReport{} // Scripts expect a list, and not null.
+		}
+		return printResult(cmd, report, "%s", describeSwarm(report))
+	}
+	return cmd
+}
+
+func describeSwarm(r client.SwarmReport) string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Files\t%d (% .1f)\n", r.Files, decor.SizeB1024(r.Bytes))
+	fmt.Fprintf(table, "Groups\t%d\n", r.Groups)
+	fmt.Fprintf(table, "Slots lost\t%d, of which %d cannot be rebuilt now; %d shelves are moving\n", r.SlotsLost, r.Holes, r.Moving)
+	fmt.Fprintf(table, "Oldest loss\t%v old\n", roundSeconds(r.OldestLoss))
+	fmt.Fprintf(table, "Oldest unproved slot\thas waited %v for its proof\n", roundSeconds(r.OldestUnproved))
+	fmt.Fprintf(table, "Unlisted slots\t%d, kept by their hosts and in no packing list\n", r.SlotsUnlisted)
+	if r.SlotsWrittenOff+r.CopiesRetired > 0 {
+		fmt.Fprintf(table, "Written off\t%d wrongly encoded slots, and %d lost copies of files that are whole elsewhere\n", r.SlotsWrittenOff, r.CopiesRetired)
+	}
+	fmt.Fprintf(table, "Stray shelves\t%d, of which %d cannot be handed over; %d went to the trash within a day\n", r.Strays, r.StuckStrays, r.Trashed)
+	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))
+	fmt.Fprintf(table, "Proofs checked\t%d\n", r.ProofsChecked)
+	fmt.Fprintf(table, "Keepers\t%d\n", r.Keepers)
+	fmt.Fprintf(table, "Hosts\t%d\n", len(r.Hosts))
+	if r.Storing {
+		fmt.Fprintln(table, "Stores\tare taken")
+	} else {
+		fmt.Fprintln(table, "Stores\tare refused for now")
+	}
+	table.Flush()
+	describeRegions(&text, r.Hosts)
+	if !r.Complete {
+		fmt.Fprintln(&text, "Warning: these figures may be low or stale: the network is new, the keepers are catching up, or some are down.")
+	}
+	for _, warning := range r.Warnings {
+		fmt.Fprintln(&text, "Warning:", warning)
+	}
+	return text.String()
+}
+
+func roundSeconds(s float64) time.Duration { return time.Duration(s+0.5) * time.Second }
+
+// describeRegions counts hosts by region and standing.
+func describeRegions(w io.Writer, hosts []client.HostReport) {
+	standings := []api.Standing{api.Good, api.Slow, api.Silent, api.Gone, api.Leaving, api.Banned}
+	regions := map[string]map[api.Standing]int{}
+	for _, host := range hosts {
+		if regions[host.Region] == nil {
+			regions[host.Region] = map[api.Standing]int{}
+		}
+		regions[host.Region][host.Standing]++
+	}
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprint(table, "\nREGION")
+	for _, standing := range standings {
+		fmt.Fprint(table, "\t", strings.ToUpper(string(standing)))
+	}
+	for _, region := range slices.Sorted(maps.Keys(regions)) {
+		// A host chooses its label, which must not steer the terminal.
+		fmt.Fprint(table, "\n", strings.Trim(fmt.Sprintf("%q", region), `"`))
+		for _, standing := range standings {
+			fmt.Fprint(table, "\t", regions[region][standing])
+		}
+	}
+	fmt.Fprintln(table)
+	table.Flush()
+}

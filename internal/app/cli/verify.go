@@ -1,0 +1,137 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+)
+
+func newVerify() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "verify {--list FILE | CID...}",
+		Short: "Have every slot of some files proved now, and check the proofs here",
+		Long: `Have every slot of some files proved now, and check the proofs here.
+
+Each host is asked for random cells, a few KiB a slot. It takes an operator's key.
+
+Anyone who may store can claim a content ID for other bytes, so proofs count only
+under the file's own root. A list that "put --json" or "verify --json" wrote has
+the roots, and then one random stripe of each file is read, of at most 256 KiB.
+Any other file is read in full.
+
+It exits 0 only if every slot was proved. A file that lacks some but can be read
+is "failed", and one that cannot be read is "unavailable". A path whose last line
+in the list records a failed store is "failed" too.`,
+		Example: `  holdfast verify --list old-blocks.list`,
+	}
+	config := addConfigFlag(cmd)
+	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
+	proofsOnly := cmd.Flags().Bool("proofs-only", false, "read no stripe; needs a list with roots")
+	var timeout unit.Duration
+	cmd.Flags().Var(&timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		files, err := namedFiles(cmd, *list, args)
+		if err != nil {
+			return err
+		}
+		if *proofsOnly && slices.ContainsFunc(files.Items, func(item bulk.Item) bool { return item.Root == client.Root{} }) {
+			return usagef("--proofs-only needs each file's root: give it a list from `put --json`, or from `verify --json`")
+		}
+		c, err := openClient(config)
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		ctx, depth := cmd.Context(), client.ProofsAndSample
+		if timeout > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Duration(timeout))
+			defer cancel()
+		}
+		if *proofsOnly {
+			depth = client.ProofsOnly
+		}
+		return verify(ctx, cmd, c, files, depth)
+	}
+	return cmd
+}
+
+// namedFiles returns the files of a list, or those of some content IDs.
+func namedFiles(cmd *cobra.Command, list string, ids []string) (files bulk.List, err error) {
+	if (len(ids) > 0) == (list != "") {
+		return files, usagef("give either --list or some content IDs; see `%s --help`", cmd.CommandPath())
+	}
+	if list != "" {
+		return readList(cmd, list)
+	}
+	for _, id := range ids {
+		cid, err := parseContentID(id)
+		if err != nil {
+			return files, err
+		}
+		files.Items = append(files.Items, bulk.Item{Path: id, CID: cid})
+	}
+	return files, nil
+}
+
+var errStoreFailed = errors.New("the list says that its store failed: store it again, or delete that line")
+
+func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bulk.List, depth client.Depth) error {
+	items := files.Items
+	stored := make([]client.Stored, len(items))
+	for i, item := range items {
+		stored[i] = client.Stored{CID: item.CID, Root: item.Root}
+	}
+	var failed failures
+	total, slots := int64(len(items)+len(files.Unstored))+tellBadLines(cmd, files, &failed), 0
+	for _, path := range files.Unstored {
+		failed.tell(cmd.ErrOrStderr(), path, errStoreFailed, total)
+		if wantsJSON(cmd) { // so that the list that is printed still says so
+			_ = printJSON(cmd, bulk.Result{Path: path, Err: errStoreFailed}) // The command fails in any case.
+		}
+	}
+	for verdict := range c.Verify(ctx, stored, depth) {
+		path := items[0].Path
+		if client.CodeOf(verdict.Err) == client.Denied {
+			return verdict.Err // The same for every file.
+		} else if errors.Is(verdict.Err, context.Canceled) {
+			return fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total)
+		} else if errors.Is(verdict.Err, client.ErrNoKeeper) && !wantsJSON(cmd) {
+			return fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err)
+		} else if err := printVerdict(cmd, path, verdict); err != nil {
+			return err
+		}
+		if items, slots = items[1:], slots+verdict.Proved; verdict.Err != nil {
+			failed.tell(cmd.ErrOrStderr(), path, verdict.Err, total)
+		}
+	}
+	if failed.count == 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "All %d slots were proved.\n", slots)
+	}
+	return failed.err(total)
+}
+
+func printVerdict(cmd *cobra.Command, path string, v client.Verdict) error {
+	line := struct {
+		Path    string `json:"path"`
+		RawPath []byte `json:"raw_path,omitempty"`
+		client.Verdict
+		*failure
+	}{Path: path, RawPath: bulk.RawPath(path), Verdict: v}
+	word, details := "ok", ""
+	if v.Err != nil {
+		line.failure, word = new(failureOf(v.Err)), "FAILED"
+	}
+	for _, s := range v.Unproved {
+		details += fmt.Sprintf("        slot %d on %s: %s\n", s.Index, s.Host.Short(), s.Reason)
+	}
+	return printResult(cmd, line, "%-6s  %d/%d  %s\n%s", word, v.Proved, v.N, path, details)
+}

@@ -1,0 +1,151 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/ferrowood/holdfast/internal/app/volunteer"
+	"github.com/ferrowood/holdfast/internal/config"
+)
+
+func newHostStatus() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status --dir DIR",
+		Short: "Show what a host holds, how it stands and why",
+		Long: `Show what a host holds, how it stands with the keepers and why, and anything that
+you should act on. The host need not be running.`,
+		Example: "  holdfast host status --dir holdfast",
+		Args:    cobra.NoArgs,
+	}
+	dir := addDirFlag(cmd, "the host's `folder`")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		folders, err := hostFolders(*dir)
+		if err != nil {
+			return err
+		}
+		gap := ""
+		for _, folder := range folders {
+			report, err := folder.Report(cmd.Context())
+			if err != nil {
+				return err
+			}
+			if err := printResult(cmd, report, "%s%s", gap, report.Describe(time.Now())); err != nil {
+				return err
+			}
+			gap = "\n"
+		}
+		return nil
+	}
+	return cmd
+}
+
+func newHostLeave() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "leave --dir DIR",
+		Short: "Hand a host's shelves to others, and wait until it is safe to switch off",
+		Long: `Hand a host's shelves to others, and wait until it is safe to switch off for good.
+
+Keep the host running meanwhile. It goes on leaving if this command is interrupted
+or the machine restarts, until --cancel. For a reboot, there is no need to leave.
+If some shelves cannot be handed over, it names them and fails. It also fails once
+nothing has changed for --timeout, and the host then goes on leaving.`,
+		Example: `  holdfast host leave --dir holdfast
+  holdfast host leave --dir holdfast --cancel`,
+		Args: cobra.NoArgs,
+	}
+	dir := addDirFlag(cmd, "the host's `folder`")
+	stay := cmd.Flags().Bool("cancel", false, "stay after all, with whatever has not moved")
+	noWait := cmd.Flags().Bool("no-wait", false, "return at once; \"holdfast host status\" says how far it has come")
+	timeout := cmd.Flags().Duration("timeout", 6*time.Hour, "fail after this long with no progress")
+	cmd.MarkFlagsMutuallyExclusive("cancel", "no-wait")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		folders, err := hostFolders(*dir)
+		if err != nil {
+			return err
+		}
+		decide, decision := volunteer.Folder.Leave, "The host is leaving. To stay after all, run this again with --cancel."
+		if *stay {
+			decide, decision = volunteer.Folder.Stay, "The host is staying, with whatever has not moved."
+		}
+		for _, folder := range folders {
+			if err := decide(folder); err != nil {
+				return fmt.Errorf("%w; run this as the user who runs the host", err)
+			}
+		}
+		fmt.Fprintln(cmd.ErrOrStderr(), decision)
+		for _, folder := range folders {
+			if !*stay && !*noWait && err == nil {
+				err = awaitLeaving(cmd, folder, *timeout)
+			}
+		}
+		return err
+	}
+	return cmd
+}
+
+// awaitLeaving tells of each change, until the host is safe to switch off.
+func awaitLeaving(cmd *cobra.Command, folder volunteer.Folder, timeout time.Duration) error {
+	var told []string
+	changed := time.Now()
+	for pause := 250 * time.Millisecond; ; pause = min(pause*5/4, 10*time.Second) {
+		report, err := folder.Report(cmd.Context())
+		switch {
+		case cmd.Context().Err() != nil:
+			return errors.New("interrupted. The host is still leaving: run this again to wait for it")
+		case err != nil:
+			return err
+		case report.Safe:
+			return printResult(cmd, report, "%s\n", report.Progress())
+		case report.Stuck():
+			return errors.New(report.Progress())
+		case !report.Leaving:
+			return errors.New("the leaving was cancelled, so keep the host running")
+		case !slices.Contains(told, report.Progress()):
+			changed = time.Now()
+		case time.Since(changed) > timeout:
+			return fmt.Errorf("no progress for %v, so ask the network's admin. The host is still leaving. %s", timeout, report.Progress())
+		}
+		lines := []string{report.Progress()}
+		for _, warning := range report.Warnings {
+			lines = append(lines, "Warning: "+warning)
+		}
+		for _, line := range lines {
+			if !slices.Contains(told, line) {
+				fmt.Fprintln(cmd.ErrOrStderr(), line)
+			}
+		}
+		told = lines
+		paused, cancel := context.WithTimeout(cmd.Context(), pause)
+		<-paused.Done()
+		cancel()
+	}
+}
+
+func errNoHost(dir string) error {
+	return usagef("%s holds no host: give the --dir that `holdfast host` was started with", dir)
+}
+
+// hostFolders returns dir, or the folders in it if it was given a --count.
+func hostFolders(dir string) (folders []volunteer.Folder, err error) {
+	settings, err := config.LoadHost(dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, errNoHost(dir)
+	case errors.Is(err, fs.ErrPermission):
+		return nil, usagef("%v; run this as the user who runs the host", err)
+	case err != nil:
+		return nil, usagef("%v", err)
+	case settings.Count == 0:
+		return []volunteer.Folder{volunteer.Folder(dir)}, nil
+	}
+	for i := range settings.Count {
+		folders = append(folders, volunteer.Folder(config.NthDir(dir, i)))
+	}
+	return folders, nil
+}

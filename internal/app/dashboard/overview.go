@@ -1,0 +1,96 @@
+package dashboard
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+)
+
+type overviewPage struct {
+	api.SwarmOverview
+	Verdict   verdict
+	Deadline  time.Duration
+	Lag       time.Duration // of proofs
+	Unproved  time.Duration // the oldest slot's wait for a proof
+	StormHeal time.Duration
+	Bars      []bar
+
+	Backlog, Oldest, Proofs chart
+	ProofsNeeded            float64 // a second, to challenge every slot once a period
+}
+
+func (d *dashboard) overview(r *http.Request) (overviewPage, error) {
+	o, err := d.swarm.Overview(r.Context())
+	if err != nil {
+		return overviewPage{}, err
+	}
+	p := overviewPage{
+		SwarmOverview: o, Verdict: judge(o), Deadline: time.Duration(o.Settings.Deadline), Bars: bars(o),
+		Lag: inSeconds(o.Report.ProofLag), Unproved: inSeconds(o.Report.OldestUnproved), StormHeal: inSeconds(o.Report.StormHeal),
+		ProofsNeeded: float64(o.Report.Files) * float64(o.Settings.Code.N) / o.Settings.ProofPeriod().Seconds(),
+	}
+	// By name, so that a region keeps its place as its trouble comes and goes.
+	p.Regions = slices.SortedFunc(slices.Values(o.Regions), func(a, b api.Region) int {
+		return cmp.Or(len(a.Name)-len(b.Name), cmp.Compare(a.Name, b.Name))
+	})
+
+	lost := func(s api.Sample) float64 { return float64(s.Lost) }
+	all := func(s api.Sample) float64 { return float64(s.Lost + s.AtRisk) }
+	age := func(s api.Sample) float64 { return s.Oldest.Seconds() }
+	rate := func(s api.Sample) float64 { return s.ProofRate }
+	seconds := func(s float64) string { return span(inSeconds(s)) }
+	p.Backlog = plot("Slots to rebuild, over time", o.History, brief, rule{}, trace{"silent", all}, trace{"lost", lost})
+	p.Oldest = plot("Age of the oldest loss, over time", o.History, seconds, rule{"deadline", p.Deadline.Seconds()}, trace{"plain", age})
+	p.Proofs = plot("Proofs checked a second, over time", o.History, brief, rule{"needed", p.ProofsNeeded}, trace{"plain", rate})
+	return p, nil
+}
+
+func inSeconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
+
+// bar is the files that have so many slots to spare, or -1 for too few.
+type bar struct {
+	Spare       int
+	Files       int64
+	Tone        tone
+	Top, Height percent
+}
+
+// bars uses a log scale, on which one file at risk shows beside sixty million that are not.
+func bars(o api.SwarmOverview) []bar {
+	const tallest = 88 // leaves room for the figure
+	counts := append([]int64{o.Unreadable}, o.Spare...)
+	most := math.Log1p(float64(max(1, slices.Max(counts))))
+	bars := make([]bar, len(counts))
+	for i, files := range counts {
+		height := percent(tallest * math.Log1p(float64(files)) / most)
+		bars[i] = bar{i - 1, files, toneOf(i-1, o.Settings.Code.N-o.Settings.Code.K), 100 - height, height}
+	}
+	return bars
+}
+
+// share is one standing's part of a strip.
+type share struct {
+	Standing    api.Standing
+	Hosts       int
+	Left, Width percent
+}
+
+// shares leaves out the standings that no host has.
+func shares(hosts api.Headcount) (strip []share) {
+	var left percent
+	for _, standing := range api.Standings {
+		if n := hosts[standing]; n > 0 {
+			width := percent(100 * float64(n) / float64(hosts.Total()))
+			strip, left = append(strip, share{standing, n, left, width}), left+width
+		}
+	}
+	return strip
+}
+
+func answering(hosts api.Headcount) int {
+	return hosts[api.Good] + hosts[api.Slow] + hosts[api.Leaving]
+}

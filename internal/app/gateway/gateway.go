@@ -1,0 +1,199 @@
+// Package gateway lets plain HTTP clients store and fetch files. openapi.yaml
+// is its contract.
+//
+// It sends only bytes that have been checked against the content ID. When a
+// read fails midway it breaks the connection, so that the part cannot pass for
+// the whole.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"io"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Swarm is what the gateway needs of a client. [Through] makes one.
+type Swarm interface {
+	Put(ctx context.Context, body io.Reader, acked *client.Copy) (client.ContentID, int64, error)
+	Find(ctx context.Context, cid client.ContentID) (File, error)
+}
+
+// File is a file that has been found, and whose size is proved.
+type File interface {
+	Size() int64
+	CopyRange(ctx context.Context, w io.Writer, from, to int64) error
+}
+
+// Through returns the swarm that c is a client of.
+func Through(c *client.Client) Swarm { return through{c} }
+
+type through struct{ c *client.Client }
+
+func (t through) Put(ctx context.Context, body io.Reader, acked *client.Copy) (client.ContentID, int64, error) {
+	return t.c.PutStream(ctx, body, client.WithCopy(acked))
+}
+
+func (t through) Find(ctx context.Context, cid client.ContentID) (File, error) {
+	return t.c.Find(ctx, cid)
+}
+
+// The default bounds on transfers at once.
+const (
+	DefaultMaxUploads   = 64  // each spools up to 4 GiB to disk
+	DefaultMaxDownloads = 256 // each holds up to 6 MiB of memory
+)
+
+// Config says who may store, and how much goes on at once. With neither a token
+// nor Open, the gateway only reads.
+type Config struct {
+	Token string // the bearer token for stores
+	Open  bool   // anyone may store
+
+	MaxUploads   int
+	MaxDownloads int
+	Queue        time.Duration // that a request waits for its turn before it is refused; default 5 s
+	Idle         time.Duration // after which a transfer that does not move is ended; default a minute
+	Log          *slog.Logger
+
+	// Count, if set, wraps the handlers of the routes "store" and "fetch".
+	Count func(route string, next http.Handler) http.Handler
+}
+
+// Gateway is an [http.Handler].
+type Gateway struct {
+	swarm     Swarm
+	config    Config
+	mux       *http.ServeMux
+	uploads   chan struct{}
+	downloads chan struct{}
+}
+
+// New returns a gateway to a swarm.
+func New(swarm Swarm, config Config) *Gateway {
+	config.Queue = cmp.Or(config.Queue, 5*time.Second)
+	config.Idle = cmp.Or(config.Idle, time.Minute)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	g := &Gateway{
+		swarm:     swarm,
+		config:    config,
+		mux:       http.NewServeMux(),
+		uploads:   make(chan struct{}, cmp.Or(config.MaxUploads, DefaultMaxUploads)),
+		downloads: make(chan struct{}, cmp.Or(config.MaxDownloads, DefaultMaxDownloads)),
+	}
+	g.mux.Handle("POST /files", g.counted("store", g.store))
+	g.mux.Handle("GET /ipfs/{cid}", g.counted("fetch", g.fetch)) // and HEAD
+	g.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = io.WriteString(w, "ok\n")
+	})
+	g.mux.HandleFunc("GET /openapi.yaml", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/yaml")
+		_, _ = w.Write(openAPI)
+	})
+	return g
+}
+
+func (g *Gateway) counted(route string, handler http.HandlerFunc) http.Handler {
+	if g.config.Count == nil {
+		return handler
+	}
+	return g.config.Count(route, handler)
+}
+
+// Mount has pages answer for the root, and for everything under a prefix.
+func (g *Gateway) Mount(prefix string, pages http.Handler) {
+	g.mux.Handle("/{$}", pages)
+	g.mux.Handle(prefix, pages)
+}
+
+func (g *Gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) { g.mux.ServeHTTP(w, r) }
+
+// drainTime is how long requests may go on once the gateway is told to stop.
+const drainTime = 3 * time.Second
+
+// Serve answers on l until ctx ends.
+func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
+	server := &http.Server{
+		Handler:           g,
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    16 << 10,
+		ErrorLog:          slog.NewLogLogger(g.config.Log.Handler(), slog.LevelWarn),
+	}
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(l) }()
+	select {
+	case err := <-served:
+		return err
+	case <-ctx.Done():
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+	defer cancel()
+	if err := server.Shutdown(drain); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	return server.Close()
+}
+
+// enter waits a while for one of a bounded number of turns. If it reports true,
+// the caller must give the turn back; if not, the request has been answered.
+func (g *Gateway) enter(w http.ResponseWriter, r *http.Request, turns chan struct{}, code client.Code) bool {
+	select {
+	case turns <- struct{}{}:
+		return true
+	case <-r.Context().Done():
+	case <-time.After(g.config.Queue):
+	}
+	w.Header().Set("Retry-After", "1")
+	refuse(w, http.StatusServiceUnavailable, code, "the gateway is at its limit of transfers; try again shortly")
+	return false
+}
+
+// fail answers with the status that an error from the swarm stands for.
+func (g *Gateway) fail(w http.ResponseWriter, r *http.Request, err error) {
+	code, status := client.CodeOf(err), http.StatusInternalServerError
+	switch {
+	case errors.Is(err, client.ErrTooLarge):
+		status = http.StatusRequestEntityTooLarge
+	case code == client.Usage:
+		status = http.StatusBadRequest
+	case code == client.NotFound:
+		status = http.StatusNotFound
+	case code == client.Denied:
+		status = http.StatusForbidden
+	case code == client.Unavailable, code == client.Busy:
+		status = http.StatusServiceUnavailable
+		seconds := math.Ceil(cmp.Or(client.RetryAfter(err), 5*time.Second).Seconds())
+		w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
+	case r.Context().Err() == nil:
+		g.config.Log.Error("request failed", "method", r.Method, "path", r.URL.Path, "err", err)
+	}
+	refuse(w, status, code, err.Error())
+}
+
+func refuse(w http.ResponseWriter, status int, code client.Code, message string) {
+	w.Header().Set("Cache-Control", "no-store") // A missing file may be stored a moment later.
+	reply(w, status, struct {
+		Code  client.Code `json:"code"`
+		Error string      `json:"error"`
+	}{code, message})
+}
+
+func reply(w http.ResponseWriter, status int, body any) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(body) // If the caller has gone, there is nobody to tell.
+}

@@ -1,0 +1,120 @@
+openapi: 3.1.0
+info:
+  title: Holdfast gateway
+  version: "1"
+  description: >
+    Stores and fetches files by content ID. The gateway checks every byte against the content ID before
+    it sends it. If a read fails after the first byte, it breaks the connection short of Content-Length;
+    resume with Range.
+paths:
+  /files:
+    post:
+      operationId: storeFile
+      summary: Store the body as a file
+      description: >
+        Answers once the swarm has acknowledged the file: every slot is on a distinct host that has passed
+        a proof. Storing the same bytes again is safe, and gives the same content ID.
+      security:
+        - token: []
+      requestBody:
+        description: The file itself, of at most 4 GiB; not a form.
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: The file is acknowledged.
+          headers:
+            Location: {description: Where to fetch it., schema: {type: string}}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cid, size, group, offset, hosts]
+                properties:
+                  cid: {$ref: "#/components/schemas/ContentID"}
+                  size: {type: integer, format: int64}
+                  group: {type: string, description: The group of the copy that was acknowledged. For logs and audits; a fetch needs only the content ID.}
+                  offset: {type: integer, format: int64, description: Where that copy's slots lie on the group's shelves.}
+                  hosts: {type: array, items: {type: string}, description: "The IDs of the hosts that proved its slots, by index. Slots move later."}
+        "400": {$ref: "#/components/responses/Usage"}
+        "401": {$ref: "#/components/responses/Denied"}
+        "403": {$ref: "#/components/responses/Denied"}
+        "413": {$ref: "#/components/responses/Usage"}
+        "503": {$ref: "#/components/responses/TryLater"}
+  /ipfs/{cid}:
+    parameters:
+      - {name: cid, in: path, required: true, schema: {$ref: "#/components/schemas/ContentID"}}
+      - name: Range
+        in: header
+        description: One range of bytes. A request for several gets the whole file.
+        schema: {type: string, examples: ["bytes=0-1023", "bytes=1024-", "bytes=-512"]}
+      - {name: If-Range, in: header, description: The file's ETag., schema: {type: string}}
+      - {name: If-None-Match, in: header, description: The file's ETag., schema: {type: string}}
+    get:
+      operationId: fetchFile
+      summary: Fetch a file, or a range of it
+      responses: &fetched
+        "200": {$ref: "#/components/responses/File"}
+        "206": {$ref: "#/components/responses/File"}
+        "304": {description: The caller's copy is good; a content ID never names other bytes.}
+        "400": {$ref: "#/components/responses/Usage"}
+        "404": {$ref: "#/components/responses/NotFound"}
+        "416": {$ref: "#/components/responses/Usage"}
+        "503": {$ref: "#/components/responses/TryLater"}
+    head:
+      operationId: findFile
+      summary: Learn a file's size, and that its end can be read now
+      responses: *fetched
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether the gateway is running
+      responses:
+        "200": {description: It is. This says nothing of the swarm.}
+  /openapi.yaml:
+    get:
+      operationId: describe
+      summary: This document
+      responses:
+        "200": {description: This document.}
+components:
+  securitySchemes:
+    token:
+      type: http
+      scheme: bearer
+      description: The token in the gateway's --token-file. A gateway started with --open asks for none.
+  schemas:
+    ContentID:
+      type: string
+      description: CIDv1 with the raw codec and the BLAKE3 of the file's bytes.
+    Error:
+      type: object
+      required: [code, error]
+      properties:
+        code: {enum: [failed, usage, not_found, unavailable, busy, denied]}
+        error: {type: string, description: What happened and what to do next.}
+  responses:
+    File:
+      description: The file, or the range that was asked for.
+      headers:
+        ETag: {description: The content ID in quotes., schema: {type: string}}
+        Cache-Control: {description: Public and immutable., schema: {type: string}}
+        Content-Range: {description: With 206., schema: {type: string}}
+      content:
+        application/octet-stream: {}
+    Usage:
+      description: The request is wrong; do not repeat it.
+      content: &error
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+    Denied:
+      description: No token or a wrong one (401); a gateway that only reads, or an operator over quota (403).
+      content: *error
+    NotFound:
+      description: The swarm is sure that it never acknowledged this content ID.
+      content: *error
+    TryLater:
+      description: Too few good slots or no keeper could be reached (unavailable), or a store was refused (busy).
+      headers:
+        Retry-After: {description: Seconds., schema: {type: integer}}
+      content: *error

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+)
+
+func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
+	if !g.authorize(w, r) {
+		return
+	}
+	if r.ContentLength > client.MaxFileSize {
+		g.fail(w, r, client.ErrTooLarge)
+		return
+	}
+	if !g.enter(w, r, g.uploads, client.Busy) {
+		return
+	}
+	defer func() { <-g.uploads }()
+
+	body := &upload{body: r.Body, conn: http.NewResponseController(w), idle: g.config.Idle}
+	var acked client.Copy
+	cid, size, err := g.swarm.Put(r.Context(), body, &acked)
+	switch {
+	case body.err != nil:
+		refuse(w, http.StatusBadRequest, client.Usage, "the body broke off, so nothing was stored: "+body.err.Error())
+	case err != nil:
+		g.fail(w, r, err)
+	default:
+		w.Header().Set("Location", "/ipfs/"+cid.String())
+		reply(w, http.StatusOK, struct {
+			CID  client.ContentID `json:"cid"`
+			Size int64            `json:"size"`
+			client.Copy
+		}{cid, size, acked})
+	}
+}
+
+// authorize reports whether r may store, and answers it if not.
+func (g *Gateway) authorize(w http.ResponseWriter, r *http.Request) bool {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	switch {
+	case g.config.Open:
+		return true
+	case g.config.Token == "":
+		refuse(w, http.StatusForbidden, client.Denied, "this gateway only reads: it was started without a token")
+	case strings.EqualFold(scheme, "Bearer") && sameSecret(token, g.config.Token):
+		return true
+	default:
+		w.Header().Set("WWW-Authenticate", `Bearer realm="holdfast"`)
+		refuse(w, http.StatusUnauthorized, client.Denied, "storing takes the gateway's token: send it as 'Authorization: Bearer TOKEN'")
+	}
+	return false
+}
+
+// sameSecret takes a time that tells nothing of either, not even the length.
+func sameSecret(a, b string) bool {
+	x, y := sha256.Sum256([]byte(a)), sha256.Sum256([]byte(b))
+	return subtle.ConstantTimeCompare(x[:], y[:]) == 1
+}
+
+// upload is a request's body, which must keep moving or give up its turn.
+type upload struct {
+	body io.Reader
+	conn *http.ResponseController
+	idle time.Duration
+	err  error // the sender's fault, and not the swarm's
+}
+
+func (u *upload) Read(p []byte) (int, error) {
+	_ = u.conn.SetReadDeadline(time.Now().Add(u.idle)) // Only a test's recorder lacks deadlines.
+	n, err := u.body.Read(p)
+	if err == io.EOF {
+		// Left in place, the deadline would cancel the request while it is being stored.
+		_ = u.conn.SetReadDeadline(time.Time{})
+	} else if err != nil {
+		u.err = err
+	}
+	return n, err
+}

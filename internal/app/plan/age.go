@@ -1,0 +1,95 @@
+package plan
+
+import (
+	"math"
+
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+)
+
+// A swarm is stood for by hosts of so many links, each at so many ages.
+const (
+	links = 11
+	ages  = 100
+	// average is their link and their shelves, in units that make rounding harmless.
+	average = 1 << 20
+)
+
+// usable returns the share of all links that can help in a storm, once the first
+// hosts have been replaced. Newcomers hold little, and so have little to send.
+//
+// The rate of churn does not come into it. Twice as much makes hosts half as old,
+// but also deals them twice the shelves a day. It sets only how soon this is so.
+func (n Network) usable(groups int64) float64 {
+	hosts := float64(n.Hosts)
+	d := deal{ups: n.links(), crowd: min(1, float64(groups)*float64(n.Code.N)/hosts/hosts)}
+	// There are just enough draws for the hosts to hold all the shelves.
+	few, many := 0.25, 4096.0
+	for range 16 {
+		if d.draws = math.Sqrt(few * many); shelvesOf(d.aged()) < links*ages*average {
+			few = d.draws
+		} else {
+			many = d.draws
+		}
+	}
+	return float64(planner.Uploads(n.Code, d.aged())) / (links * ages * average)
+}
+
+// links returns rates that are evenly spaced in doublings, from slow to fast.
+func (n Network) links() []int64 {
+	var rates [links]float64
+	var total float64
+	for i := range rates {
+		rates[i] = math.Exp2(n.Spread * (float64(2*i+1)/links - 1))
+		total += rates[i]
+	}
+	ups := make([]int64, links)
+	for i, rate := range rates {
+		ups[i] = int64(rate / total * links * average)
+	}
+	return ups
+}
+
+// deal is how the shelves of a host that has left are dealt out among the rest.
+type deal struct {
+	ups   []int64
+	crowd float64 // its shelves, for each host that could take one
+	draws float64 // for each of its shelves, if every host had a weight of one
+}
+
+// gain returns the shelves that a host is dealt in a mean stay, as a share of the
+// average host's. It takes one at a time, so a second draw of it in one deal is
+// in vain. In a crowd, then, all hosts fill alike whatever their weights.
+func (d deal) gain(weight float64) float64 {
+	return -math.Expm1(-d.draws*d.crowd*weight) / d.crowd
+}
+
+// aged follows a host of each link through its life, and returns it as it was at
+// each age. Its disk never fills, which is the worse case.
+func (d deal) aged() (hosts []planner.Helper) {
+	const step = 1.0 / 64 // of a mean stay
+	means := make([]placement.Means, len(d.ups))
+	for i, up := range d.ups {
+		means[i] = placement.Means{Free: 1, Up: up, Shelves: average}
+	}
+	typical := placement.Typical(means)
+	for _, m := range means {
+		m.Shelves = 0
+		age := 0.0
+		for i := range ages {
+			// Hosts leave whatever their age, so the share that is older falls exponentially.
+			for next := -math.Log(1 - (float64(i)+0.5)/ages); age < next; age = min(age+step, next) {
+				m.Shelves += int(min(step, next-age) * average * d.gain(placement.Weigh(m, typical)))
+			}
+			hosts = append(hosts, planner.Helper{Up: m.Up, Shelves: m.Shelves, Weight: placement.Weigh(m, typical)})
+		}
+	}
+	return hosts
+}
+
+func shelvesOf(hosts []planner.Helper) (total int64) {
+	for _, h := range hosts {
+		total += int64(h.Shelves)
+	}
+	return total
+}

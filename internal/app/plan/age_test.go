@@ -1,0 +1,37 @@
+package plan
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+)
+
+// If all hosts fill alike, what they hold is exponential, as their ages are. One
+// that holds h sends min(1, u·h·23/15), and the mean of that is u at 0.618. Keepers
+// look a hundredth of the shelves ahead, which adds a little.
+func TestInACrowdHostsHoldByTheirAge(t *testing.T) {
+	n := target(t, erasure.Regenerating, 8, 24)
+	n.Hosts = 100
+	near(t, "the usable share", n.usable(1000), 0.618, 1.03)
+}
+
+// These are the keepers' forecasts in `drill model`, four mean stays on. See
+// journal/admitting-stores.md.
+func TestTheHealTimeAgainstSwarmsThatHaveAged(t *testing.T) {
+	for _, c := range []struct {
+		hosts                          int
+		spread, churn, minutes, within float64
+	}{
+		{10_000, 1, 0.3, 24.1, 1.04},
+		{4000, 1, 0.1, 24.1, 1.04},
+		{4000, 1, 0.3, 24.8, 1.04},
+		{4000, 0, 0.3, 24.9, 1.04},
+		{1000, 1, 0.1, 28.7, 1.11},
+		{300, 1, 0.3, 36.7, 1.11},
+	} {
+		n := target(t, erasure.Regenerating, 8, 24)
+		n.Hosts, n.Bytes, n.Spread, n.Churn, n.ShelfSize = c.hosts, int64(c.hosts)*50e9, c.spread, c.churn, 240e6
+		near(t, fmt.Sprintf("the heal time of %+v", c), figures(t, n).StormHeal/60, c.minutes, c.within)
+	}
+}

@@ -1,0 +1,140 @@
+// Package plan works out what a network of a given size asks of its volunteers
+// and its keepers, and how safe its files are. It speaks of a swarm that has aged,
+// which heals more slowly than a young one; `drill model` checks it.
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"sort"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+)
+
+const (
+	day   = 24 * 60 * 60.0 // seconds
+	month = 30 * day
+	year  = 365 * day
+
+	// proofsPerKeeper, a second, is two fifths of a core and about a gigabit of link.
+	proofsPerKeeper = 40_000
+	// leastKeepers is the smallest quorum that survives the loss of one.
+	leastKeepers = 3
+	// most keeps every product of the inputs inside an int64.
+	most = 1 << 62
+)
+
+// Network is a network that someone has in mind.
+type Network struct {
+	settings.Network
+	Hosts    int
+	Link     int64   // of the average host, in bytes a second; the slower way
+	Spread   float64 // links lie within this many doublings of their middle
+	Disk     int64   // that a host can read, in bytes a second
+	Bytes    int64   // of files, before redundancy
+	FileSize int64   // on average
+	Churn    float64 // the share of hosts that leaves each day
+	Storms   float64 // a year, each taking a twentieth of the hosts
+}
+
+// Figures is what to expect of a [Network].
+type Figures struct {
+	Files     int64 `json:"files"`
+	Groups    int64 `json:"groups"`
+	HostBytes int64 `json:"host_bytes"`
+
+	Usable float64 `json:"usable_links"` // the share that can help in a storm
+	// StormHeal is the forecast by which keepers admit stores.
+	StormHeal float64 `json:"storm_heal_seconds"`
+	Admitted  bool    `json:"admitted"`
+	MostBytes int64   `json:"most_bytes"` // that these hosts would be let hold
+
+	// A host's traffic in 30 days, without its readers'.
+	RepairBytes float64 `json:"monthly_repair_bytes"` // each way
+	ProofBytes  float64 `json:"monthly_proof_bytes"`  // up
+
+	Proofs     float64 `json:"proofs_per_second"`
+	Keepers    int     `json:"keepers"`
+	KeeperLink float64 `json:"keeper_bytes_per_second"`
+
+	YearlyLoss float64 `json:"yearly_loss"` // the odds of losing any file
+	AtOnce     []Loss  `json:"at_once"`
+}
+
+func (n Network) validate() error {
+	switch slots := float64(n.Bytes) / float64(n.FileSize) * float64(n.Code.N); {
+	case n.Hosts <= n.Code.N:
+		return errors.New("a lost slot needs a new host, so there must be more hosts than n")
+	case min(n.Link, n.Disk, n.FileSize) <= 0 || n.Bytes < n.FileSize:
+		return errors.New("links, disks and files need a size, and the bytes must make at least one file")
+	case !(n.Churn >= 0 && n.Churn <= 1 && n.Storms >= 0):
+		return errors.New("churn is a share between 0 and 1, and storms cannot be negative")
+	case !(n.Spread >= 0 && n.Spread <= 4):
+		return errors.New("the spread of links is between 0 and 4 doublings")
+	case n.file().Validate() != nil:
+		return n.file().Validate()
+	case slots*float64(n.file().Layout().Span()) > most || float64(n.Hosts)*float64(max(n.Link, n.Disk)) > most:
+		return errors.New("that network is too large to reckon with")
+	}
+	return nil
+}
+
+// Figures works the network out.
+func (n Network) Figures() (Figures, error) {
+	if err := n.validate(); err != nil {
+		return Figures{}, err
+	}
+	f := Figures{Files: n.Bytes / n.FileSize, MostBytes: n.mostFiles() * n.FileSize}
+	held := n.holdings(f.Files)
+	f.HostBytes, f.Groups = n.hostBytes(f.Files), n.groups(f.Files)
+	f.Usable = n.usable(f.Groups)
+
+	heal := planner.Forecast(n.Network, held)
+	f.StormHeal, f.Admitted = heal.Seconds(), planner.Admits(n.Network, held)
+
+	f.Proofs = float64(held.Slots) / n.ProofPeriod().Seconds()
+	f.Keepers = max(leastKeepers, 1+int(math.Ceil(f.Proofs/proofsPerKeeper))) // and one to lose
+	proofTraffic := f.Proofs * float64(slot.ProofSize(n.file()))
+	f.KeeperLink = proofTraffic / float64(f.Keepers-1)
+	f.ProofBytes = proofTraffic * month / float64(n.Hosts)
+	f.RepairBytes = float64(f.HostBytes) * n.Churn * month / day * planner.Cost(n.Code)
+
+	for _, share := range []float64{0.05, 0.10, 0.15, 0.20, 0.30, 0.40} {
+		f.AtOnce = append(f.AtOnce, n.atOnce(share, f.Groups))
+	}
+	f.YearlyLoss = n.yearlyLoss(f.Groups, max(heal, time.Duration(n.Deadline)))
+	if f.RepairBytes+f.ProofBytes >= float64(n.Link)*month {
+		f.YearlyLoss = 1 // repair would fall ever further behind
+	}
+	return f, nil
+}
+
+func (n Network) file() slot.Entry { return slot.Entry{Code: n.Code, Size: n.FileSize} }
+
+func (n Network) holdings(files int64) planner.Holdings {
+	slots, hosts := files*int64(n.Code.N), int64(n.Hosts)
+	links := int64(n.usable(n.groups(files)) * float64(hosts*n.Link))
+	return planner.Holdings{Bytes: slots * n.file().Layout().Span(), Slots: slots, Links: links, Disks: hosts * n.Disk}
+}
+
+// mostFiles returns how many files the keepers would admit.
+func (n Network) mostFiles() int64 {
+	limit := min(math.MaxInt, most/int64(n.Code.N)/n.file().Layout().Span())
+	return int64(sort.Search(int(limit), func(files int) bool { return !planner.Admits(n.Network, n.holdings(int64(files)+1)) }))
+}
+
+func (n Network) hostBytes(files int64) int64 {
+	return files * int64(n.Code.N) * n.file().Layout().Span() / int64(n.Hosts)
+}
+
+func (n Network) groups(files int64) int64 {
+	shelf := cmp.Or(n.ShelfSize, placement.ShelfSize(n.hostBytes(files), n.Link, planner.Cost(n.Code), n.Deadline.Move()))
+	each := min(group.MaxFiles, 1+(shelf-1)/n.file().Layout().Span())
+	return 1 + (files-1)/each
+}

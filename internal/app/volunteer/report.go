@@ -1,0 +1,117 @@
+package volunteer
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/host"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// askTime is how long a person waits for the keepers' account.
+const askTime = 10 * time.Second
+
+// newsTime is ample for every keeper to hear that one has reached a host.
+const newsTime = 5 * time.Second
+
+// Report is all that is known of a host. Its JSON is what `holdfast host status` prints.
+type Report struct {
+	Dir     string      `json:"dir"`
+	ID      identity.ID `json:"id"`
+	Shelves int         `json:"shelves"`
+	Used    int64       `json:"bytes_used"` // of the disk, the trash included
+	Trash   int64       `json:"bytes_trash"`
+	Space   int64       `json:"space"` // zero for no limit
+
+	Running *host.Status `json:"running"` // nil if it is not
+	Account *api.Account `json:"account"` // nil if the keepers gave none
+	Why     string       `json:"why"`     // it has that standing, or no account
+
+	Leaving bool `json:"leaving"`
+	Safe    bool `json:"safe_to_switch_off"` // for good
+	// NotHandedOver names the shelves that a leaving host still has, once it has no seat.
+	NotHandedOver []string `json:"shelves_not_handed_over,omitempty"`
+	Warnings      []string `json:"warnings,omitempty"`
+}
+
+// Report asks the host's disk, the host if it is running, and the keepers. Only
+// a folder that cannot be read is an error.
+func (f Folder) Report(ctx context.Context) (Report, error) {
+	settings, err := config.LoadHost(string(f))
+	if err != nil {
+		return Report{}, err
+	}
+	self, err := config.LoadKey(string(f))
+	if err != nil {
+		return Report{}, err
+	}
+	// In this order: once it is leaving, no shelf can come that the list lacks.
+	r := Report{Dir: string(f), ID: self.ID(), Space: int64(settings.Space), Leaving: f.Leaving(), Running: f.running()}
+	usage, err := shelf.Measure(config.DataDir(string(f)))
+	if err != nil {
+		return Report{}, err
+	}
+	r.Shelves, r.Used, r.Trash = len(usage.Shelves), usage.Total, usage.Trash
+
+	client := rpc.NewClient(self, rpc.ClientOptions{})
+	defer client.Close()
+	keepers := api.NewKeepers(client, settings.Keepers)
+	working, set := host.KnownKeepers(config.DataDir(string(f)))
+	keepers.Learn(working)
+	for _, set := range []identity.SignedSet{settings.Set, set} {
+		_, _ = self.Trust().Adopt(set) // The host ignores a false one too.
+	}
+	r.conclude(askAccount(ctx, keepers, r.Leaving, usage.Shelves))
+	if r.Leaving && r.Account != nil && r.Account.Seats == 0 {
+		for _, id := range slices.SortedFunc(slices.Values(usage.Shelves), group.ShelfID.Compare) {
+			r.NotHandedOver = append(r.NotHandedOver, shelf.Name(id))
+		}
+	}
+	return r, nil
+}
+
+// Stuck reports whether a leaving host has only shelves that no successor can take,
+// so that waiting will not help.
+func (r Report) Stuck() bool {
+	a := r.Account
+	return r.Leaving && a != nil && a.Complete && a.Seats == 0 && a.Needed == 0 && r.Running != nil && r.Shelves > 0 && r.Running.Stuck >= r.Shelves
+}
+
+// askAccount names the shelves only once they can make a difference, and are few.
+func askAccount(ctx context.Context, keepers *api.Keepers, leaving bool, shelves []group.ShelfID) (api.Account, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTime)
+	defer cancel()
+	account, err := api.Ask(ctx, keepers, api.AccountOf, api.AccountRequest{})
+	if err != nil || !leaving || account.Seats > 0 || len(shelves) == 0 {
+		return account, err
+	}
+	if len(shelves) > codec.MaxElements {
+		account.Needed = len(shelves)
+		return account, nil
+	}
+	return api.Ask(ctx, keepers, api.AccountOf, api.AccountRequest{Shelves: shelves})
+}
+
+// conclude takes in the keepers' answer.
+func (r *Report) conclude(account api.Account, err error) {
+	switch {
+	case err == nil:
+		r.Account, r.Why = &account, why(account)
+		if s := r.Running; account.Standing == api.Silent && s != nil && s.Problem == "" && time.Since(s.PingedAt) < newsTime {
+			r.Why = "but a keeper has just reached it, and the others should hear of that in a moment"
+		}
+		r.Safe = r.Leaving && account.Complete && account.Seats == 0 && account.Needed == 0 && r.Shelves == 0
+	case rpc.CodeOf(err) == rpc.NotFound:
+		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0
+	default:
+		r.Why = err.Error()
+	}
+	r.Warnings = r.warnings()
+}

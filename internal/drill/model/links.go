@@ -1,0 +1,144 @@
+package model
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+)
+
+// link is a host's line, as a fluid: no packets, no round trips, no disk.
+type link struct {
+	rate              float64 // bytes a second that repair may use, each way; zero while it is down
+	helping, building int32   // rebuilds that may read from it, and its own
+	owed              float64 // by its own rebuilds
+	up, down          flow
+	sent, received    float64
+}
+
+// flow is one direction of a link, during one step.
+type flow struct {
+	left  float64 // bytes
+	users int32   // rebuilds that have yet to take their part
+}
+
+// rebuild is a host's work on one shelf.
+type rebuild struct {
+	builder group.HostNum
+	helpers []group.HostNum
+	owed    float64 // bytes of the shelf that are yet to be made
+}
+
+// offer returns the next user's even part. What it leaves goes to the others.
+func (f *flow) offer() float64 {
+	f.users--
+	return f.left / float64(f.users+1)
+}
+
+// begin starts a rebuild. Holders that have dropped their shelves are no help.
+func (w *world) begin(s seat, builder group.HostNum) rebuild {
+	g := &w.groups[s.group()]
+	r := rebuild{builder: builder, helpers: make([]group.HostNum, 0, len(g.Seats)), owed: float64(g.Contents.Span)}
+	for index, seat := range g.Seats {
+		if (g.dropped|s.bit())>>index&1 == 0 {
+			r.helpers = append(r.helpers, seat.Host)
+			w.links[seat.Host].helping++
+		}
+	}
+	w.links[builder].building++
+	w.links[builder].owed += r.owed
+	return r
+}
+
+// stop ends a rebuild, finished or not.
+func (w *world) stop(r *rebuild) {
+	for _, num := range r.helpers {
+		w.links[num].helping--
+	}
+	w.links[r.builder].building--
+	w.links[r.builder].owed -= r.owed
+	r.owed, r.helpers = 0, nil
+}
+
+// spare returns how many more rebuilds a host would take. It follows the rule of
+// package rebuild for large shelves: three at once, and no more than it could
+// start on within a third of a move's time.
+func (w *world) spare(num group.HostNum) int {
+	l := &w.links[num]
+	left := float64(w.hosts[num].rate)*(w.deadline.Move()/3).Seconds()/planner.Cost(w.Code) - l.owed
+	if left < 0 {
+		return 0
+	}
+	return min(3-int(l.building), 1+int(left/float64(w.ShelfSize)))
+}
+
+// carry advances every rebuild. No link passes more than its rate.
+func (w *world) carry(length time.Duration) {
+	seconds := length.Seconds()
+	for i := range w.links {
+		l := &w.links[i]
+		l.up, l.down = flow{l.rate * seconds, l.helping}, flow{l.rate * seconds, l.building}
+	}
+	for _, turn := range w.rng.Perm(len(w.keepers)) {
+		k := w.keepers[turn]
+		for i := range k.moves {
+			if r := &k.moves[i].rebuild; r.owed > 0 {
+				w.advance(r)
+			}
+		}
+	}
+}
+
+// advance gives one rebuild its part of a step. Each stripe takes an equal share
+// from d helpers, but not always the same d: a rebuilder leans on the idle ones.
+// With fewer than d in reach, it reads k whole blocks.
+func (w *world) advance(r *rebuild) {
+	var buffer [maxSeats]float64
+	offers, inReach := buffer[:len(r.helpers)], 0
+	for i, num := range r.helpers {
+		if offers[i] = w.links[num].up.offer(); w.links[num].rate > 0 {
+			inReach++
+		}
+	}
+	d, share := w.Code.D, 1/float64(w.Code.D-w.Code.K+1)
+	if inReach < d {
+		d, share = w.Code.K, 1
+	}
+	to := &w.links[r.builder]
+	each, offered := level(offers, d, min(r.owed*share, to.down.offer()/float64(d)))
+	if each <= 0 {
+		return
+	}
+	total := each * float64(d)
+	for i, num := range r.helpers {
+		l, part := &w.links[num], min(offers[i], each)*(total/offered)
+		l.up.left, l.sent = l.up.left-part, l.sent+part
+	}
+	to.down.left, to.received = to.down.left-total, to.received+total
+	to.owed -= each / share
+	if r.owed -= each / share; r.owed < 1 {
+		w.stop(r)
+	}
+}
+
+// level returns the most, up to want, that can be read from each of d helpers
+// at a time, and how much of the offers lies under that level.
+func level(offers []float64, d int, want float64) (each, offered float64) {
+	if len(offers) < d {
+		return 0, 0
+	}
+	for each = want; ; {
+		short, ample := 0.0, 0
+		for _, offer := range offers {
+			if offer < each {
+				short += offer
+			} else {
+				ample++
+			}
+		}
+		if ample >= d || short/float64(d-ample) >= each {
+			return each, short + float64(ample)*each
+		}
+		each = short / float64(d-ample)
+	}
+}

@@ -1,0 +1,183 @@
+package promises
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/netns"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/drill/swarm"
+	"github.com/ferrowood/holdfast/internal/drill/verdict"
+)
+
+// Run plays the storm on processes. If it was played there are figures, even beside
+// an error that says what the swarm did wrong.
+func (p Storm) Run(ctx context.Context, network *netns.Network, log *log.Logger) (_ *verdict.Storm, err error) {
+	if err := p.validate(); err != nil {
+		return nil, err
+	}
+	if p.Dir == "" {
+		if p.Dir, err = os.MkdirTemp("", "drill-"); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(p.Dir)
+	}
+	m, err := p.filled(ctx, log)
+	if err != nil {
+		return nil, err
+	}
+	told := p.Link
+	if p.Unconfigured {
+		told = 0
+	}
+	log.Printf("starting again on links of %v", p.Link)
+	bed := &processes{network: network, statsAtOnce: 1}
+	if p.RoundTrip > 0 && p.Keepers > 1 {
+		// The command asks about one file at a time, and each answer then takes a round trip
+		// between keepers. One poll would last a deadline, and count towards the heal time.
+		bed.statsAtOnce = 16
+	}
+	if err := bed.start(ctx, p.swarm(told)); err != nil {
+		return nil, err
+	}
+	figures, stored, err := p.play(ctx, bed, m.Files, p.Dir, log)
+	m.Files = append(m.Files, stored...)
+	return figures, errors.Join(err, bed.swarm.Close(), m.save(p.Dir))
+}
+
+// manifest lists what a swarm has acknowledged. It lies in the swarm's folder,
+// so that the next storm there need not fill it again.
+type manifest struct {
+	Shape StormShape
+	Files []load.File
+}
+
+func manifestPath(dir string) string { return filepath.Join(dir, "drill-storm.json") }
+
+func (m manifest) save(dir string) error {
+	text, err := json.Marshal(m)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(manifestPath(dir), text, 0o644)
+}
+
+// filled returns the manifest of the swarm in p.Dir, which it fills if need be.
+func (p Storm) filled(ctx context.Context, log *log.Logger) (m manifest, err error) {
+	text, err := os.ReadFile(manifestPath(p.Dir))
+	if errors.Is(err, fs.ErrNotExist) {
+		return p.fill(ctx, log)
+	} else if err != nil {
+		return m, err
+	}
+	if err := json.Unmarshal(text, &m); err != nil {
+		return m, fmt.Errorf("read %s: %w", manifestPath(p.Dir), err)
+	}
+	if m.Shape != p.StormShape {
+		return m, fmt.Errorf("%s was filled as %+v; give the same flags, or another --dir", p.Dir, m.Shape)
+	}
+	log.Printf("reusing the %d files in %s", len(m.Files), p.Dir)
+	return m, nil
+}
+
+// fill makes a swarm with no limit on its links, stores files in it and stops it.
+func (p Storm) fill(ctx context.Context, log *log.Logger) (m manifest, err error) {
+	if _, err := os.Stat(filepath.Join(p.Dir, "swarm.json")); err == nil {
+		return m, fmt.Errorf("%s holds a swarm that no storm has finished filling; remove it, or give another --dir", p.Dir)
+	}
+	m = manifest{p.StormShape, p.archive(log)}
+	s, err := swarm.Start(ctx, p.swarm(0))
+	if err != nil {
+		return m, err
+	}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	if err := operator.Fill(ctx, load.NewGateway(s.Gateway), m.Files, fillAtOnce, p.Deadline, log); err != nil {
+		return m, fmt.Errorf("fill the swarm: %w", err)
+	}
+	return m, m.save(p.Dir)
+}
+
+// capLinks has the kernel do it. The hosts' addresses are known only once they run.
+func (b *processes) capLinks(ctx context.Context, p Storm, slow []*node) (_ operator.Endpoint, restores []operator.Endpoint, err error) {
+	hosts := swarm.IPs(b.swarm.Hosts()...)
+	var links []netns.Link
+	for _, ip := range hosts {
+		rate := p.Link
+		if slices.Contains(addrs(slow), ip) {
+			rate = p.slowLink()
+		}
+		links = append(links, netns.Link{Addr: ip, Up: rate, Down: rate})
+	}
+	for i := range p.Restores {
+		links = append(links, netns.Link{Addr: swarm.OperatorIP(i), Up: p.Link, Down: p.Link})
+	}
+	err = b.network.Cap(links, time.Duration(float64(p.Queue)/float64(p.Link.In(time.Second))*float64(time.Second)))
+	if err == nil && p.RoundTrip > 0 {
+		err = b.network.Delay(p.RoundTrip)
+	}
+	if err != nil {
+		return nil, nil, err
+	} else if b.betweenHosts, err = b.network.Count(hosts, hosts); err != nil {
+		return nil, nil, err
+	}
+	for _, n := range slow {
+		if h := n.machine.(*process); !p.Unconfigured {
+			h.Argv = swarm.WithFlag(h.Argv, "--link", p.slowLink().String())
+			if err := h.start(ctx); err != nil {
+				return nil, nil, fmt.Errorf("restart %v on a slow link: %w", h, err)
+			}
+		}
+	}
+	for i := range p.Restores {
+		gateway, err := b.swarm.StartGateway(ctx, swarm.OperatorIP(i))
+		if err != nil {
+			return nil, nil, fmt.Errorf("start an operator: %w", err)
+		}
+		restores = append(restores, load.NewGateway(gateway.URL()))
+	}
+	return load.NewGateway(b.swarm.Gateway), restores, nil
+}
+
+func (b *processes) meters() (map[record.Meter]int64, error) {
+	cpu := b.swarm.CPU()
+	overruns, errOverruns := b.network.Overruns()
+	sent, errSent := b.betweenHosts.Bytes()
+	return map[record.Meter]int64{record.CPU: int64(cpu), record.Overruns: overruns, record.Wire: sent}, errors.Join(errOverruns, errSent)
+}
+
+func (b *processes) stat(ctx context.Context, cids []string) ([]api.FileReport, error) {
+	shares := slices.Collect(slices.Chunk(cids, 1+len(cids)/b.statsAtOnce))
+	reports, errs := make([][]api.FileReport, len(shares)), make([]error, len(shares))
+	var asking sync.WaitGroup
+	for i, share := range shares {
+		asking.Go(func() { reports[i], errs[i] = swarm.StatAs[api.FileReport](ctx, b.swarm, share) })
+	}
+	asking.Wait()
+	return slices.Concat(reports...), errors.Join(errs...)
+}
+
+func (b *processes) status(ctx context.Context) (api.SwarmReport, error) {
+	return swarm.StatusAs[api.SwarmReport](ctx, b.swarm)
+}
+
+func (b *processes) inspect(ctx context.Context, host *node) (intact []record.FileSlot, _ error) {
+	stored, err := b.swarm.Inspect(ctx, host.machine.(*process).Node)
+	for _, s := range stored {
+		if s.OK {
+			intact = append(intact, record.FileSlot{CID: s.CID, Index: s.Index})
+		}
+	}
+	return intact, err
+}

@@ -1,0 +1,139 @@
+package promises
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/ledger"
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/drill/verdict"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+	"github.com/ferrowood/holdfast/internal/sim"
+)
+
+// Simulate is [Storm.Run] in the simulator, inside a synctest bubble. The swarm's disks
+// are in memory. p.Dir must exist, and gets the record.
+func (p Storm) Simulate(ctx context.Context, trace io.Writer, log *log.Logger) (*verdict.Storm, error) {
+	terms := config.Settings{Code: cmp.Or(p.Code, config.DefaultSettings.Code), K: p.K, N: p.N, Helpers: p.Helpers, Deadline: unit.Duration(p.Deadline), ShelfSize: p.FullShelf()}
+	network, err := terms.Network()
+	if err := errors.Join(err, p.validate()); err != nil {
+		return nil, err
+	}
+	shape := sim.Config{Settings: network, Keepers: p.Keepers, Members: 1, Hosts: p.Hosts, Regions: p.Regions, Link: perSecond(1000 * unit.Mbit), Log: trace}
+	if p.Keepers >= 3 {
+		shape.Members = 3
+	}
+	bed := new(simulatedStorm)
+	if bed.simulated, err = startSimulated(ctx, p.Seed, shape, p.Dir); err != nil {
+		return nil, err
+	}
+	defer bed.swarm.Close()
+	if bed.asker, err = client.Open(bed.configPath, client.WithDialer(bed.dial())); err != nil {
+		return nil, err
+	}
+	endpoint, _, err := bed.newOperator()
+	if err != nil {
+		return nil, err
+	}
+	archive := p.archive(log)
+	if err := operator.Fill(ctx, endpoint, archive, fillAtOnce, p.Deadline, log); err != nil {
+		return nil, fmt.Errorf("fill the swarm: %w", err)
+	}
+	figures, _, err := p.play(ctx, bed, archive, p.Dir, log)
+	return figures, err
+}
+
+func perSecond(rate unit.Rate) int64 { return int64(rate.In(time.Second)) }
+
+// simulatedStorm is a [stormbed] in memory.
+type simulatedStorm struct {
+	*simulated
+	asker    *client.Client
+	machines []netip.Addr // of the operators
+}
+
+// newOperator returns a client on a machine of its own.
+func (b *simulatedStorm) newOperator() (operator.Endpoint, netip.Addr, error) {
+	sockets := b.swarm.NewMachine()
+	b.machines = append(b.machines, sockets.IP())
+	endpoint, err := operator.OpenClient(b.configPath, client.WithDialer(sockets.Dial))
+	return endpoint, sockets.IP(), err
+}
+
+// capLinks starts every node again, as a storm on processes does.
+func (b *simulatedStorm) capLinks(_ context.Context, p Storm, slow []*node) (everyone operator.Endpoint, restores []operator.Endpoint, _ error) {
+	network, nodes := b.swarm.Network, slices.Concat(b.swarm.Keepers, b.swarm.Hosts)
+	for _, n := range nodes {
+		n.Kill()
+	}
+	for _, h := range b.swarm.Hosts {
+		if h.Link = perSecond(p.Link); slices.Contains(addrs(slow), h.Addr.Addr()) {
+			h.Link = perSecond(p.slowLink())
+		}
+		if h.Limit = h.Link; p.Unconfigured {
+			h.Limit = 0
+		}
+		network.Cap(h.Addr.Addr(), h.Link)
+		network.Count(h.Addr.Addr())
+	}
+	for range p.Restores {
+		endpoint, ip, err := b.newOperator()
+		if err != nil {
+			return nil, nil, err
+		}
+		network.Cap(ip, perSecond(p.Link))
+		restores = append(restores, endpoint)
+	}
+	everyone, _, err := b.newOperator()
+	delay := max(p.RoundTrip/4, 50*time.Microsecond) // A round trip passes the middle of the network twice.
+	for _, ip := range append(b.machines, b.clients.IP()) {
+		network.SetDelay(ip, delay)
+	}
+	for _, n := range nodes {
+		network.SetDelay(n.Addr.Addr(), delay)
+		n.Start()
+	}
+	return everyone, restores, err
+}
+
+func (b *simulatedStorm) meters() (map[record.Meter]int64, error) {
+	return map[record.Meter]int64{record.Wire: b.swarm.Network.Count()}, nil
+}
+
+func (b *simulatedStorm) stat(ctx context.Context, cids []string) ([]api.FileReport, error) {
+	const atOnce = 16
+	reports, errs := make([]api.FileReport, len(cids)), make([]error, len(cids))
+	load.Each(ctx, cids, atOnce, func(ctx context.Context, i int, text string) error {
+		cid, _ := slot.ParseContentID(text) // A file has been acknowledged under it.
+		reports[i], errs[i] = b.asker.Stat(ctx, cid)
+		return nil
+	})
+	return reports, cmp.Or(append(errs, ctx.Err())...)
+}
+
+func (b *simulatedStorm) status(ctx context.Context) (api.SwarmReport, error) {
+	return b.asker.Status(ctx)
+}
+
+func (b *simulatedStorm) inspect(_ context.Context, host *node) (intact []record.FileSlot, _ error) {
+	err := ledger.NewDisk(host.name, host.folder, func(record.Sweep) {}).Alter(func(spots []ledger.Spot) error {
+		for _, spot := range spots {
+			intact = append(intact, record.FileSlot{CID: spot.Entry.CID.String(), Index: spot.Index})
+		}
+		return nil
+	})
+	return intact, err
+}

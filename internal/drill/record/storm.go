@@ -1,0 +1,69 @@
+package record
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/unit"
+)
+
+// Storm is the terms of a storm, and when its phases began. The storm itself begins
+// with the first host that goes down for good. On many machines each piece of the
+// drill records the fields that it knows.
+type Storm struct {
+	Title    string        `json:",omitempty"` // the swarm, in words
+	Deadline time.Duration `json:",omitempty"`
+	Link     unit.Rate     `json:",omitempty"` // of a host and of a restore, if they were capped
+	Calm     Time          `json:",omitempty"`
+	End      Time          `json:",omitempty"` // if the drill itself took the hosts away
+}
+
+// Meter names something that the drill counts.
+type Meter string
+
+// The meters. All but memory are running totals.
+const (
+	Wire         Meter = "wire"        // bytes that hosts have sent to hosts
+	Overruns     Meter = "overruns"    // packets lost by a machine that could not keep up
+	CPU          Meter = "cpu"         // nanoseconds, of all the product's processes
+	HostMemory   Meter = "host memory" // the most anonymous bytes that any one has now
+	KeeperMemory Meter = "keeper memory"
+	Restored     Meter = "restored" // file bytes that one operator has received
+)
+
+// Reading is what a meter showed.
+type Reading struct {
+	At    Time
+	Meter Meter
+	Of    string `json:",omitempty"` // which operator
+	Value int64
+}
+
+// Inspection lists the slots that were intact on a host's disk after a storm.
+type Inspection struct {
+	Host   string
+	Intact []FileSlot
+}
+
+// FileSlot is one slot of a file, wherever it lies.
+type FileSlot struct {
+	CID   string
+	Index int
+}
+
+// Usage is what one machine's processes cost during a span.
+type Usage struct {
+	Span
+	Machine string
+	Roles   map[string]Cost // by command, and [WholeMachine]
+}
+
+// WholeMachine is the role of everything on a machine, the kernel included.
+const WholeMachine = "machine"
+
+// Cost is that of all the processes in one role.
+type Cost struct {
+	Count   int
+	CPU     float64 // seconds
+	Memory  int64   // anonymous, in all
+	Largest int64
+}

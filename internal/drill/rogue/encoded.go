@@ -1,0 +1,97 @@
+package rogue
+
+import (
+	"bytes"
+	"crypto/rand"
+	"io"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
+)
+
+// Encoded is a file cut into slots, truly or not. Its slots always match its
+// root, so no host or keeper can tell which.
+type Encoded struct {
+	slot.Head
+	bodies [][]byte
+}
+
+// Pack encodes a file as an honest client would.
+func Pack(code erasure.Code, file load.File) (Encoded, error) {
+	return PackFrom(code, file.Reader(), file.Size)
+}
+
+// PackFrom is [Pack] for any bytes.
+func PackFrom(code erasure.Code, r io.Reader, size int64) (Encoded, error) {
+	bodies := make([][]byte, code.N)
+	head, err := slot.Encode(code, r, size, func(blocks [][]byte) error {
+		for i, block := range blocks {
+			bodies[i] = append(bodies[i], block...)
+		}
+		return nil
+	})
+	return Encoded{head, bodies}, err
+}
+
+// Falsify returns an encoded file with the same content ID, and noise in the slots
+// from first on: all of them for a false file, or from k for wrong parity.
+func (p Encoded) Falsify(first int) Encoded {
+	p.bodies, p.Roots = slices.Clone(p.bodies), slices.Clone(p.Roots)
+	for i := first; i < len(p.bodies); i++ {
+		p.bodies[i] = make([]byte, len(p.bodies[i]))
+		rand.Read(p.bodies[i])
+		p.Roots[i] = merkle.Sum(p.bodies[i])
+	}
+	p.Root = p.root()
+	return p
+}
+
+// Impersonate returns p under the content ID and tree of another file of its
+// size. Every stripe that the two files share passes a reader's check.
+func (p Encoded) Impersonate(other slot.Head) Encoded {
+	p.CID, p.Tree = other.CID, other.Tree
+	p.Root = p.root()
+	return p
+}
+
+// Nest returns p with the start of another file's slot inside the body of one of
+// its own, just as a host would write it there if p lay at outer. The body no longer
+// matches its root, which a host finds only at its end.
+func (p Encoded) Nest(inner Encoded, outer group.Place, index int) (_ Encoded, nested group.Place, _ error) {
+	bodyAt := outer.Offset + p.Layout().BodyAt()
+	nested = group.Place{Offset: (bodyAt/slot.Align + 1) * slot.Align, Entry: inner.Entry}
+	p.bodies = slices.Clone(p.bodies)
+	p.bodies[index] = slices.Clone(p.bodies[index])
+	body := window{at: shelf.SlotsAt + bodyAt, bytes: p.bodies[index]}
+	return p, nested, slot.Write(body, shelf.SlotsAt+nested.Offset, inner.Head, index, bytes.NewReader(inner.bodies[index]))
+}
+
+// window is a part of a shelf's file. It drops what is written past its end.
+type window struct {
+	at    int64
+	bytes []byte
+}
+
+func (w window) WriteAt(b []byte, at int64) (int, error) {
+	copy(w.bytes[min(at-w.at, int64(len(w.bytes))):], b)
+	return len(b), nil
+}
+
+// upload returns what a client sends for one slot.
+func (p Encoded) upload(index int) []byte { return slices.Concat(p.Head.Encode(), p.bodies[index]) }
+
+// root follows docs/format.md, as the product offers no way to make a false one.
+func (p Encoded) root() slot.Hash {
+	var roots []byte
+	for _, root := range p.Roots {
+		roots = append(roots, root[:]...)
+	}
+	claim := p.Entry.Append(nil)[:slot.EntrySize-merkle.HashSize]
+	rootsHash, treeHash := merkle.Sum(roots), merkle.Sum(p.Tree)
+	return merkle.Sum(slices.Concat([]byte("holdfast root v1"), claim, rootsHash[:], treeHash[:]))
+}

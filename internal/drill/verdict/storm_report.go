@@ -1,0 +1,113 @@
+package verdict
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+)
+
+// Print writes one figure a line, with the heal time last. It leaves out those for
+// which the record has nothing.
+func (s *Storm) Print(w io.Writer) {
+	line := func(name, format string, args ...any) {
+		fmt.Fprintf(w, "%-25s %s\n", name+":", fmt.Sprintf(format, args...))
+	}
+	status := s.lastReport()
+	line("swarm", "%s", cmp.Or(s.Title, fmt.Sprintf("%d hosts, %d files in %d groups, deadline %v", s.Hosts, status.Files, status.Groups, s.Deadline)))
+	if lost := s.rises(record.Overruns, record.Span{From: s.Calm, To: s.During.To}); len(lost) > 0 && lost[0] > 0 {
+		line("warning", "this machine was too busy, and lost %d packets that the links would have carried", lost[0])
+	}
+	if perHost := s.Held / int64(max(s.Hosts, 1)); s.Link > 0 {
+		line("weight", "%.2f deadlines of link (%d MB a host)", ratio(perHost, int64(s.Link.In(s.Deadline))), perHost/1e6)
+	}
+	line("loss", "%d hosts over %v: %d slots, of which %d healed (%d MB)", s.Left, s.Leaving.Length().Round(time.Second), s.Lost, s.Lost-s.Unhealed, s.HealedBytes/1e6)
+	if s.End == 0 {
+		line("at the end", "%d keepers count %d slots lost, %d holes", status.Keepers, status.Lost, status.Holes)
+	}
+	s.printService(line)
+	s.printHarm(line)
+	s.printCosts(line)
+	s.printHealing(line)
+}
+
+// line writes one figure.
+type line func(name, format string, args ...any)
+
+func (s *Storm) printService(line line) {
+	calm, storm := s.InCalm, s.InStorm
+	line("fetch p99 calm", "%s", calm.fetches())
+	line("fetch p99 storm", "%s, %.2f times calm", storm.fetches(), ratio(storm.FetchP99, calm.FetchP99))
+	if n := len(s.FailedFetches); n > 0 {
+		line("failed fetches", "%d, the first: %.300s", n, s.FailedFetches[0])
+	} else {
+		line("failed fetches", "0")
+	}
+	if storm.Restores > 0 {
+		line("slowest restore", "%.2f of its link (calm: %.2f)", storm.Restore, calm.Restore)
+	}
+	line("stores acknowledged", "%.2f, %d of %d (calm: %d of %d)", ratio(storm.Acknowledged, storm.Offered), storm.Acknowledged, storm.Offered, calm.Acknowledged, calm.Offered)
+}
+
+func (s Service) fetches() string {
+	return fmt.Sprintf("%d ms (p50 %d ms, %d fetches)", s.FetchP99.Milliseconds(), s.FetchP50.Milliseconds(), s.Fetches)
+}
+
+func (s *Storm) printHarm(line line) {
+	if s.Liars == 1 {
+		line("liar", "%d wrong replies, banned: %v", s.Lies, s.LiarsBanned == 1)
+	} else if s.Liars > 1 {
+		line("liars", "%d wrong replies, banned: %d of %d", s.Lies, s.LiarsBanned, s.Liars)
+	}
+	line("honest hosts banned", "%d", s.Banned)
+	slots := 0
+	for _, n := range s.Robbed {
+		slots += n
+	}
+	line("honest hosts robbed", "%d, of %d slots", len(s.Robbed), slots)
+}
+
+func (s *Storm) printCosts(line line) {
+	seconds := s.During.Length().Seconds()
+	if cpu := s.rises(record.CPU, s.During); len(cpu) > 0 {
+		line("peak host memory", "%.1f MiB anonymous", ratio(s.peak(record.HostMemory), int64(unit.MiB)))
+		line("peak keeper memory", "%.1f MiB anonymous", ratio(s.peak(record.KeeperMemory), int64(unit.MiB)))
+		line("CPU", "%.0f CPU-s in %.0f s", time.Duration(cpu[0]).Seconds(), seconds)
+	}
+	if wire := s.rises(record.Wire, s.During); len(wire) > 0 {
+		line("repair traffic", "%.2f of all hosts' upload", float64(wire[0])/(float64(s.Hosts)*float64(s.Link)/8*seconds))
+		line("wire bytes per lost byte", "%.2f", ratio(wire[0], s.HealedBytes))
+	}
+	if waits, longest := s.proofWaits(); len(s.record.Proofs) > 0 {
+		var lag time.Duration
+		for _, r := range s.record.Reports {
+			if r.To > s.Calm {
+				lag = max(lag, r.ProofLag)
+			}
+		}
+		line("between proofs", "p50 %.0f s, p99 %.0f s, longest %.0f s (%d waits); keepers own to a lag of %.0f s",
+			waits.Percentile(50).Seconds(), waits.Percentile(99).Seconds(), longest.Seconds(), waits.Len(), lag.Seconds())
+	}
+}
+
+func (s *Storm) printHealing(line line) {
+	var medians []string
+	for _, short := range slices.Sorted(maps.Keys(s.ByDanger)) {
+		medians = append(medians, fmt.Sprintf("%d: %.0f s", short, s.ByDanger[short].Seconds()))
+	}
+	line("heal by slots lacking", "%s", strings.Join(medians, ", "))
+	line("median heal", "%.1f s", s.Median.Seconds())
+	name := "heal time"
+	if s.Unhealed > 0 {
+		name = "not healed after"
+	}
+	line(name, "%.1f s, %.2f of the deadline", s.Longest.Seconds(), ratio(s.Longest, s.Deadline))
+}
+
+func ratio[T ~int | ~int64](a, b T) float64 { return float64(a) / float64(b) }

@@ -1,0 +1,133 @@
+package verdict
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/unit"
+)
+
+// group reports ten files of 2 MB in all.
+func group(t float64, hosts string) record.Seats {
+	s := on(t, "f", hosts)
+	s.Files, s.Size = 10, 2e6
+	return s
+}
+
+// newStormRecord is of hosts a to f, each on a machine such as ma, with one group on the
+// first three. It was watched until 200 s.
+func newStormRecord() *record.Record {
+	r := &record.Record{
+		Storms:  []record.Storm{{Deadline: 100 * time.Second, Link: 8 * unit.Kbit}},
+		Seats:   []record.Seats{group(2, "a b c")},
+		Reports: []record.Report{{Span: span(200, 200)}},
+	}
+	for _, host := range strings.Fields("a b c d e f") {
+		r.Nodes = append(r.Nodes, record.Node{Name: host, Role: record.Host, Machine: "m" + host, Addr: "m" + host + ":7500"})
+	}
+	return r
+}
+
+func TestJudgingAStorm(t *testing.T) {
+	const lossOfA = "1010 calm\n1020 lost ma # a remark\n" // at 10 s and 20 s
+	heal := func(r *record.Record) { r.Seats = append(r.Seats, group(50, "d? b c"), group(60, "d b c")) }
+	rob := func(r *record.Record) { r.Seats = append(r.Seats, group(60, "d e c")) }
+	endAt70 := func(r *record.Record, inspected string) {
+		heal(r)
+		r.Storms[0].End = at(70)
+		r.Inspections = []record.Inspection{{Host: inspected, Intact: []record.FileSlot{{CID: "f"}}}}
+	}
+	read := func(r *record.Record, meter record.Meter, of string, values map[float64]int64) {
+		for t, value := range values {
+			r.Readings = append(r.Readings, record.Reading{At: at(t), Meter: meter, Of: of, Value: value})
+		}
+	}
+	for _, c := range []struct {
+		name, timeline string
+		tell           func(*record.Record)
+		want           []string // in the figures
+		fails          string
+	}{
+		{"a group counts for all its files", lossOfA, heal, []string{"10 slots, of which 10 healed (1 MB)", "heal time: 40.0 s", "robbed: 0", "weight: 5.00"}, ""},
+		{"unhealed", lossOfA, func(r *record.Record) { r.Seats = append(r.Seats, group(50, "d? b c")) }, []string{"not healed after: 180.0 s"}, "10 slots had not healed"},
+		{"nothing lost", "1010 calm\n1020 lost mf", func(*record.Record) {}, nil, "held nothing"},
+		{"no calm", "1020 lost ma", heal, nil, "needs a calm"},
+		{"robbed", lossOfA, rob, []string{"robbed: 1, of 10 slots"}, ""},
+		{"a liar is neither robbed nor honest", lossOfA + "1020 lies mb:7500", func(r *record.Record) {
+			rob(r)
+			r.Reports[0].Banned = []string{"b", "e"}
+		}, []string{"robbed: 0", "banned: true", "honest hosts banned: 1"}, ""},
+		{"a ban that waits, and is then lifted", lossOfA, func(r *record.Record) {
+			heal(r)
+			r.Reports = append(r.Reports, record.Report{Span: span(30, 30), BanWaits: []string{"e"}})
+		}, []string{"honest hosts banned: 1"}, ""},
+
+		{"a healed slot is on its disk", lossOfA, func(r *record.Record) { endAt70(r, "d") }, []string{"heal time: 40.0 s"}, ""},
+		{"a healed slot is on another disk", lossOfA, func(r *record.Record) { endAt70(r, "e") }, nil, "not intact on its disk"},
+		{"a heal after the drill gave up", lossOfA, func(r *record.Record) {
+			endAt70(r, "d")
+			r.Storms[0].End = at(55)
+		}, []string{"not healed after: 35.0 s"}, "10 slots had not healed"},
+		{"the last roll call finds a host robbed", lossOfA, func(r *record.Record) {
+			endAt70(r, "d")
+			r.Seats = append(r.Seats, group(71, "d e c"))
+		}, []string{"robbed: 1"}, ""},
+
+		{"requests count in the right phase", lossOfA, func(r *record.Record) {
+			heal(r)
+			busy := failed(record.Busy)
+			r.Fetches = []record.Fetch{
+				{Span: span(1, 9)}, {Span: span(11, 12)}, {Span: span(19, 25)}, {Span: span(59, 89), Outcome: busy}, {Span: span(79, 80), Outcome: busy},
+				{Span: span(5, 90), Restore: true, Outcome: failed(record.Stopped)}, {Span: span(5, 46), Restore: true, Outcome: busy},
+			}
+			r.Stores = []record.Store{{Span: span(11, 12)}, {Span: span(21, 22)}, {Span: span(22, 23), Outcome: busy}, {Span: span(59, 61)}, {Span: span(61, 62)}}
+		}, []string{"calm: 1000 ms (p50 1000 ms, 1 fetches)", "storm: 30000 ms (p50 6000 ms, 2 fetches), 30.00 times calm", "failed fetches: 3", "0.33, 1 of 3 (calm: 1 of 1)"}, ""},
+		{"wrong bytes from a restore that was stopped", lossOfA, func(r *record.Record) {
+			heal(r)
+			r.Fetches = []record.Fetch{{Restore: true, Outcome: failed(record.Stopped), Got: "x", Want: "y"}}
+		}, nil, "wrong bytes"},
+		{"another file is acknowledged", lossOfA, func(r *record.Record) {
+			heal(r)
+			r.Stores = []record.Store{{CID: "x", Acked: "y"}}
+		}, nil, "wrong bytes"},
+
+		{"meters count in the storm alone", lossOfA, func(r *record.Record) {
+			endAt70(r, "d")
+			read(r, record.Wire, "", map[float64]int64{10: 1e6, 20: 2e6, 70: 5e6})
+			read(r, record.CPU, "", map[float64]int64{20: 1e9, 70: 8e9})
+			read(r, record.Overruns, "", map[float64]int64{10: 5, 20: 6, 70: 9})
+			read(r, record.HostMemory, "", map[float64]int64{15: 9 << 20, 30: 7 << 20, 40: 6 << 20})
+			read(r, record.Restored, "fast", map[float64]int64{10: 0, 20: 8000, 70: 58000})
+			read(r, record.Restored, "slow", map[float64]int64{10: 0, 20: 9000, 70: 34000})
+		}, []string{"per lost byte: 3.00", "7 CPU-s in 50 s", "lost 4 packets", "host memory: 7.0", "0.50 of its link (calm: 0.80)"}, ""},
+		{"only hosts that stay must be proved, and a keeper that forgets shortens no wait", lossOfA, func(r *record.Record) {
+			heal(r)
+			for t, proved := range map[float64]float64{11: 0, 70: 60, 130: -50, 140: 135} {
+				s := group(t, "a b c")
+				s.Proved = []record.Time{at(0), at(proved), at(50)}
+				r.Proofs = append(r.Proofs, s)
+			}
+		}, []string{"p50 60 s, p99 75 s, longest 90 s (2 waits)"}, ""},
+	} {
+		r := newStormRecord()
+		c.tell(r)
+		if err := r.AddTimeline(strings.NewReader(c.timeline)); err != nil {
+			t.Fatal(err)
+		}
+		figures, err := JudgeStorm(r)
+		if (err == nil) != (c.fails == "") || err != nil && !strings.Contains(err.Error(), c.fails) {
+			t.Errorf("%s: error %v, want %q", c.name, err, c.fails)
+		}
+		var out strings.Builder
+		if figures != nil {
+			figures.Print(&out)
+		}
+		for _, want := range c.want {
+			if !strings.Contains(strings.Join(strings.Fields(out.String()), " "), want) {
+				t.Errorf("%s: no %q in\n%s", c.name, want, &out)
+			}
+		}
+	}
+}

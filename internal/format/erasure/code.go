@@ -1,0 +1,162 @@
+// Package erasure turns a stripe of a file into n blocks, any k of which give
+// the stripe back. It knows nothing of files, disks or hosts.
+package erasure
+
+import "fmt"
+
+const (
+	// StripeSize is the bytes of a file in every stripe but the last. It is a
+	// power of two whatever k is, so that a stripe is a whole subtree of the
+	// file's BLAKE3 tree and can be checked alone.
+	StripeSize = 256 << 10
+	// MaxN is the most slots that a file can have.
+	MaxN = 128
+	// symbolAlign is the widest vector that the kernels work on. A symbol that
+	// is not a multiple of it would be finished a byte at a time.
+	symbolAlign = 64
+	// maxSymbols bounds the symbols in a block, and with that a stripe's padding
+	// (under 32*32*64 bytes) and the work that a peer's choice of code can cause.
+	maxSymbols = 32
+)
+
+// Kind names a family of codes. The numbers are part of the format.
+type Kind uint8
+
+const (
+	// ReedSolomon rebuilds a block by reading k whole blocks.
+	ReedSolomon Kind = 1
+	// Regenerating rebuilds a block from a small share of each of d blocks.
+	Regenerating Kind = 2
+)
+
+// ParseKind is the inverse of [Kind.String].
+func ParseKind(name string) (Kind, error) {
+	for _, kind := range []Kind{ReedSolomon, Regenerating} {
+		if name == kind.String() {
+			return kind, nil
+		}
+	}
+	return 0, fmt.Errorf("unknown code %q: choose rs or msr", name)
+}
+
+// String returns the name that flags and settings use.
+func (k Kind) String() string {
+	switch k {
+	case ReedSolomon:
+		return "rs"
+	case Regenerating:
+		return "msr"
+	}
+	return fmt.Sprintf("kind(%d)", uint8(k))
+}
+
+// Code is everything needed to encode or decode a file.
+type Code struct {
+	_      struct{} `cbor:",toarray"`
+	Kind   Kind
+	K      int // any K slots give the file back
+	N      int // slots in all
+	D      int // helpers that a rebuild reads from; K for Reed-Solomon
+	Symbol int // bytes in a symbol of a full stripe
+}
+
+// NewCode returns the code of the given kind that turns k blocks into n, with
+// the fewest helpers that the kind allows: k, or 2k-1 if it is regenerating.
+func NewCode(kind Kind, k, n int) (Code, error) {
+	c := Code{Kind: kind, K: k, N: n}
+	if kind == Regenerating {
+		return c.WithHelpers(2*k - 1)
+	}
+	return c.WithHelpers(k)
+}
+
+// spareHelpers is how many of the other slots a rebuild must be able to do
+// without, if a swarm that has lost a fifth of its hosts is to heal nearly as quickly.
+const spareHelpers = 7
+
+// UsualCode is [NewCode] with one more helper, where that can be afforded.
+// For 8-of-24 it saves a twentieth of all repair traffic.
+func UsualCode(kind Kind, k, n int) (Code, error) {
+	c, err := NewCode(kind, k, n)
+	if more, moreErr := c.WithHelpers(c.D + 1); err == nil && moreErr == nil && n-1-more.D >= spareHelpers {
+		return more, nil
+	}
+	return c, err
+}
+
+// WithHelpers returns c with d helpers. A rebuild then moves d/(d-k+1) bytes for
+// each that it makes, but needs d slots to have survived to be that cheap.
+func (c Code) WithHelpers(d int) (Code, error) {
+	c.D = d
+	if err := c.validateShape(); err != nil {
+		return Code{}, err
+	}
+	c.Symbol = c.symbolFor(StripeSize)
+	return c, nil
+}
+
+// Validate reports whether files can be stored under c. The other methods
+// assume that they can.
+func (c Code) Validate() error {
+	if err := c.validateShape(); err != nil {
+		return err
+	}
+	if want := c.symbolFor(StripeSize); c.Symbol != want {
+		return fmt.Errorf("code %v: a symbol has %d bytes, not %d", c, want, c.Symbol)
+	}
+	return nil
+}
+
+func (c Code) validateShape() error {
+	switch {
+	case c.K < 1 || c.N <= c.K || c.N > MaxN:
+		return fmt.Errorf("code %v: choose k and n with 1 <= k < n <= %d", c, MaxN)
+	case c.Kind == Regenerating:
+		return c.validateRegenerating()
+	case c.Kind != ReedSolomon:
+		return fmt.Errorf("code %v: this version has only rs and msr", c)
+	case c.D != c.K:
+		return fmt.Errorf("code %v: a rebuild reads from k helpers, not %d", c, c.D)
+	}
+	return nil
+}
+
+func (c Code) validateRegenerating() error {
+	if c.D < 2*c.K-1 || c.D >= c.N {
+		return fmt.Errorf("code %v: needs 2k-1 <= d < n; choose an n of 2k or more, or rs", c)
+	}
+	if c.Symbols() > maxSymbols {
+		return fmt.Errorf("code %v: needs d-k < %d; choose a lower k, or rs", c, maxSymbols)
+	}
+	if most := newProductMatrix(c).maxBlocks(); c.N > most {
+		return fmt.Errorf("code %v: GF(256) has room for only n=%d with that k and d; a power of two for k avoids this", c, most)
+	}
+	return nil
+}
+
+// String returns the code as people write it.
+func (c Code) String() string {
+	if c.Kind == Regenerating {
+		return fmt.Sprintf("%v %d-of-%d d=%d", c.Kind, c.K, c.N, c.D)
+	}
+	return fmt.Sprintf("%v %d-of-%d", c.Kind, c.K, c.N)
+}
+
+// Stripe returns the bytes of a file in a full stripe.
+func (c Code) Stripe() int { return StripeSize }
+
+// Symbols returns the number of equal symbols in a block. A helper's share is
+// as long as one of them.
+func (c Code) Symbols() int { return c.D - c.K + 1 }
+
+// Block returns the length of a full stripe's blocks.
+func (c Code) Block() int { return c.Symbols() * c.Symbol }
+
+// BlockFor returns the length of the blocks of a stripe that holds size bytes.
+// The stripe is padded with zeros to K such blocks.
+func (c Code) BlockFor(size int) int { return c.Symbols() * c.symbolFor(size) }
+
+func (c Code) symbolFor(size int) int {
+	step := c.K * c.Symbols() * symbolAlign
+	return (size + step - 1) / step * symbolAlign
+}

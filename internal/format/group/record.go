@@ -1,0 +1,120 @@
+package group
+
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// HostNum is the catalog's short name for a host.
+type HostNum uint32
+
+// Vacant is the host of a seat that nobody is known to hold.
+const Vacant HostNum = 0
+
+// Stage is how far a group is along its life.
+type Stage uint8
+
+const (
+	// Open groups take files. Their entries are in etcd.
+	Open Stage = iota
+	// Sealed groups take no stores, and have a packing list that is not yet on every
+	// shelf. A group comes back to this stage if its list grows.
+	Sealed
+	// Indexed groups have had their list proved by all n hosts, so their
+	// entries have left etcd.
+	Indexed
+)
+
+// Record is the catalog's account of a group. Records are shared between
+// goroutines: change only a [Record.Clone].
+type Record struct {
+	ID        ID           `cbor:"1,keyasint"`
+	Code      erasure.Code `cbor:"2,keyasint"`
+	Version   uint32       `cbor:"3,keyasint"` // rises with every write
+	Stage     Stage        `cbor:"4,keyasint"`
+	Owner     uint64       `cbor:"5,keyasint,omitempty"` // while open, the session of the keeper that hands out places
+	Contents  Contents     `cbor:"6,keyasint"`           // once sealed
+	Seats     []Seat       `cbor:"7,keyasint"`           // Code.N of them; none if the group was sealed empty
+	Faults    []Fault      `cbor:"8,keyasint,omitempty"`
+	WriteOffs WriteOffs    `cbor:"9,keyasint,omitempty"`
+	// Uncommitted is the bytes, on all shelves together, of slots that hosts were
+	// found at sealing to keep for stores that were never committed, and that are
+	// on too few shelves to be listed.
+	Uncommitted int64 `cbor:"10,keyasint,omitempty"`
+	// ChosenBy is the operator whose word alone ruled out some of the group's hosts,
+	// if any. No other operator's store may count on a copy here. It is the zero ID, which is no
+	// operator's, if a recovery has listed a file that k of the hosts may have added themselves.
+	ChosenBy *identity.ID `cbor:"11,keyasint,omitempty"`
+	// Partial has the offsets, rising, of files that joined the list without being on
+	// every seat, other than in a recovery. Any k hosts of the group can add such a file, so
+	// no store may count on it, and no host is blamed for failing to rebuild it.
+	Partial []int64 `cbor:"12,keyasint,omitempty"`
+	// RecoveredMS is when the seats were made anew from the shelves, in Unix time, if they were.
+	// It dates the loss of a seat that has been vacant since, as no host's record can.
+	RecoveredMS int64 `cbor:"13,keyasint,omitempty"`
+}
+
+// Seat says who holds one of a group's shelves.
+type Seat struct {
+	_    struct{} `cbor:",toarray"`
+	Host HostNum
+	// Since fences old orders: a shelf whose label's Order is lower can never
+	// take this seat, and so is safe to drop.
+	Since uint32
+}
+
+// FaultKind is what is wrong with a shelf.
+type FaultKind uint8
+
+const (
+	// Late means that a challenge is still unanswered. Nothing is lost yet.
+	Late FaultKind = iota + 1
+	// Lost means that the shelf failed, and must move.
+	Lost
+	// Holed means that the shelf is good but for some slots that it never got.
+	Holed
+)
+
+// Fault is written down for one seat so that it outlives the keeper that saw
+// it. The seats of a host that is gone need none: its standing says it all.
+type Fault struct {
+	Index        int       `cbor:"1,keyasint"`
+	Kind         FaultKind `cbor:"2,keyasint"`
+	UnixMS       int64     `cbor:"3,keyasint"`           // when the loss is taken to have happened; orders repairs, judges nobody
+	Seed         slot.Seed `cbor:"4,keyasint"`           // of a challenge that is still owed, or zero
+	Holes        []int64   `cbor:"5,keyasint,omitempty"` // offsets of the slots that the holder is known to lack
+	ExtraSources []HostNum `cbor:"6,keyasint,omitempty"` // earlier holders, whose shelves may have what the holes lack
+}
+
+// Clone returns a copy that shares nothing with r.
+func (r *Record) Clone() *Record {
+	c := *r
+	c.Seats = slices.Clone(r.Seats)
+	c.Faults = slices.Clone(r.Faults)
+	for i := range c.Faults {
+		t := &c.Faults[i]
+		t.Holes, t.ExtraSources = slices.Clone(t.Holes), slices.Clone(t.ExtraSources)
+	}
+	c.WriteOffs, c.Partial = slices.Clone(r.WriteOffs), slices.Clone(r.Partial)
+	for i := range c.WriteOffs {
+		c.WriteOffs[i].Slots = slices.Clone(c.WriteOffs[i].Slots)
+	}
+	return &c
+}
+
+// IsPartial reports whether the file at an offset is among r.Partial.
+func (r *Record) IsPartial(offset int64) bool {
+	_, found := slices.BinarySearch(r.Partial, offset)
+	return found
+}
+
+// IndexOf returns the index of the seat that host holds, or -1.
+func (r *Record) IndexOf(host HostNum) int {
+	return slices.IndexFunc(r.Seats, func(s Seat) bool { return s.Host == host })
+}
+
+// StopSharing makes every operator's store draw a copy of its own, and count on none in this group.
+func (r *Record) StopSharing() { r.ChosenBy = new(identity.ID) }

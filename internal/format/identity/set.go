@@ -1,0 +1,136 @@
+package identity
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+// Set is what the network's key alone decides: who the keepers are, how new
+// files are coded, and the deadline. A node obeys the newest that it has seen,
+// so no keeper can change any of these, and one that is removed can order nothing.
+type Set struct {
+	Number       uint64            `cbor:"1,keyasint"` // counts from 1
+	Keepers      []ID              `cbor:"2,keyasint"`
+	Code         erasure.Code      `cbor:"3,keyasint"` // for new files; a group is always read and repaired under its own
+	Deadline     settings.Deadline `cbor:"4,keyasint"`
+	EarlierCodes []erasure.Code    `cbor:"5,keyasint"` // of earlier sets, which stored groups may still have
+}
+
+// LeastK returns the fewest hosts that may be all that is left of a readable file.
+func (s Set) LeastK() int {
+	k := s.Code.K
+	for _, code := range s.EarlierCodes {
+		k = min(k, code.K)
+	}
+	return k
+}
+
+// Purpose implements [Statement].
+func (Set) Purpose() string { return "holdfast set v1" }
+
+// MaxKeepers keeps a set small enough to go with any message.
+const MaxKeepers = 256
+
+// SignedSet is the network key's signature of a [Set], and then the set in
+// deterministic CBOR. It has no certificate, since every node knows that key and
+// an invitation must be short enough to paste. It is never changed in place.
+type SignedSet []byte
+
+// SignSet signs a set. Only the [Admin]'s signature is accepted.
+func SignSet(self *Self, set Set) SignedSet {
+	signed := Sign(self, set)
+	return slices.Concat(signed.Sig, signed.Body)
+}
+
+// Open returns the set if the network's key signed it.
+func (s SignedSet) Open(network Network) (Set, error) {
+	if len(s) < ed25519.SignatureSize {
+		return Set{}, errors.New("the network's signed set is missing")
+	}
+	signed := Signed[Set]{Sig: s[:ed25519.SignatureSize], Body: s[ed25519.SignatureSize:]}
+	if !ed25519.Verify(network.Key[:], signed.message(network), signed.Sig) {
+		return Set{}, fmt.Errorf("the set was not signed by network %s", network.Short())
+	}
+	set, err := signed.Peek()
+	if err != nil {
+		return Set{}, err
+	}
+	if set.Number == 0 || set.Deadline <= 0 || len(set.Keepers) == 0 || len(set.Keepers) > MaxKeepers {
+		return Set{}, fmt.Errorf("a set needs a number, a deadline, and 1 to %d keepers", MaxKeepers)
+	}
+	return set, set.Code.Validate()
+}
+
+// Equal reports whether two signed sets are the same.
+func (s SignedSet) Equal(other SignedSet) bool { return bytes.Equal(s, other) }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (s SignedSet) MarshalText() ([]byte, error) {
+	return base64.RawURLEncoding.AppendEncode(nil, s), nil
+}
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (s *SignedSet) UnmarshalText(text []byte) (err error) {
+	*s, err = base64.RawURLEncoding.AppendDecode(nil, text)
+	return err
+}
+
+// openSet is a set with the bytes that it came in.
+type openSet struct {
+	Set
+	signed SignedSet
+}
+
+// supersedes orders all sets, so that nodes agree in whatever order they see
+// them. Two copies of the network's folder can sign one number twice. The set
+// with fewer keepers then wins, so that an addition does not undo a removal.
+func (s *openSet) supersedes(old *openSet) bool {
+	return cmp.Or(cmp.Compare(s.Number, old.Number), cmp.Compare(len(old.Keepers), len(s.Keepers)), bytes.Compare(s.signed, old.signed)) > 0
+}
+
+// Adopt takes up a set if it is newer than the one held, and reports whether it
+// was. An older one is no error, and neither is an empty one.
+func (t *Trust) Adopt(signed SignedSet) (changed bool, _ error) {
+	if len(signed) == 0 || signed.Equal(t.SignedSet()) {
+		return false, nil
+	}
+	set, err := signed.Open(t.network)
+	if err != nil {
+		return false, err
+	}
+	fresh := &openSet{set, slices.Clone(signed)}
+	for held := t.set.Load(); fresh.supersedes(held); held = t.set.Load() {
+		if t.set.CompareAndSwap(held, fresh) {
+			return true, nil
+		}
+	}
+	return false, nil
+}
+
+// Set returns the newest set seen. Its number is zero if there has been none.
+func (t *Trust) Set() Set { return t.set.Load().Set }
+
+// SignedSet returns [Trust.Set] in the form that other nodes accept.
+func (t *Trust) SignedSet() SignedSet { return t.set.Load().signed }
+
+// Omits reports whether a set has been seen, and the newest does not name a keeper.
+func (t *Trust) Omits(keeper ID) bool {
+	set := t.set.Load()
+	return set.Number > 0 && !slices.Contains(set.Keepers, keeper)
+}
+
+// removed reports whether a keeper has been left out of the set. One whose
+// certificate shows that a later set added it is obeyed at once: that is the
+// network key's word too, and it spares a new keeper from being refused by every
+// host that it has yet to tell.
+func (t *Trust) removed(h Holder) bool {
+	return h.Role == Keeper && h.Grant.FirstSet <= t.Set().Number && t.Omits(h.ID)
+}

@@ -1,0 +1,85 @@
+package identity
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+func setOf(signer *Self, number uint64, keepers ...*Self) SignedSet {
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	set := Set{Number: number, Code: code, Deadline: settings.DefaultDeadline}
+	for _, k := range keepers {
+		set.Keepers = append(set.Keepers, k.ID())
+	}
+	return SignSet(signer, set)
+}
+
+func TestOnlyTheNetworksKeySignsASet(t *testing.T) {
+	admin := NewNetwork()
+	keeper := admin.Issue(Keeper, Grant{})
+	good := setOf(admin, 1, keeper)
+	bad := []SignedSet{setOf(keeper, 2, keeper), setOf(NewNetwork(), 2, keeper), setOf(admin, 2), setOf(admin, 0, keeper)}
+	for i := range good {
+		flipped := slices.Clone(good)
+		flipped[i] ^= 1
+		bad = append(bad, flipped, good[:max(i, 1)])
+	}
+	trust := NewTrust(admin.Network())
+	for i, set := range bad {
+		if changed, err := trust.Adopt(set); changed || err == nil {
+			t.Errorf("bad set %d: changed %v, %v", i, changed, err)
+		}
+	}
+	if changed, err := trust.Adopt(good); !changed || err != nil {
+		t.Errorf("the good set: changed %v, %v", changed, err)
+	}
+}
+
+func TestNodesAgreeOnASetInWhateverOrderTheySeeThem(t *testing.T) {
+	admin := NewNetwork()
+	a, b, c := admin.Issue(Keeper, Grant{}), admin.Issue(Keeper, Grant{}), admin.Issue(Keeper, Grant{})
+	// Three copies of the network's folder each sign a set 2.
+	sets := []SignedSet{setOf(admin, 1, a, b), setOf(admin, 2, a, b, c), setOf(admin, 2, a), setOf(admin, 2, b)}
+	var agreed SignedSet
+	for range 2 {
+		for first := range sets {
+			trust := NewTrust(admin.Network())
+			for _, set := range slices.Concat(sets[first:], sets[:first]) {
+				if _, err := trust.Adopt(set); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if agreed == nil {
+				agreed = trust.SignedSet()
+			}
+			if set := trust.Set(); !trust.SignedSet().Equal(agreed) || set.Number != 2 || len(set.Keepers) != 1 {
+				t.Errorf("it ended with %+v", set)
+			}
+		}
+		slices.Reverse(sets)
+	}
+}
+
+func TestAKeeperIsObeyedFromTheSetThatAddsItUntilOneOmitsIt(t *testing.T) {
+	admin := NewNetwork()
+	first, added := admin.Issue(Keeper, Grant{FirstSet: 1}), admin.Issue(Keeper, Grant{FirstSet: 2})
+	trust, signed := NewTrust(admin.Network()), Sign(added, order{})
+	for i, step := range []struct {
+		keepers []*Self
+		removed bool
+	}{{[]*Self{first}, false}, {[]*Self{first, added}, false}, {[]*Self{first}, true}} {
+		if _, err := trust.Adopt(setOf(admin, uint64(i+1), step.keepers...)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := signed.Open(trust); errors.Is(err, ErrRemoved) != step.removed || (err != nil) != step.removed || signed.Void(trust) != step.removed {
+			t.Errorf("under set %d, its order gave %v", i+1, err)
+		}
+		if _, removed, err := signed.OpenPast(trust); removed != step.removed || err != nil {
+			t.Errorf("under set %d, its record gave %v, %v", i+1, removed, err)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+// Package slot lays a file out as slots and ties every byte of them to two
+// hashes: the content ID, which readers check, and the root, which proofs are
+// checked against. docs/format.md is the specification.
+package slot
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+)
+
+var (
+	// ErrTooLarge means that a file has more than [MaxFileSize] bytes.
+	ErrTooLarge = errors.New("file is larger than 4 GiB: split it")
+	// ErrAbsent means that no slot has been completed at some position.
+	ErrAbsent = errors.New("no slot there")
+	// ErrDamaged means that bytes from a disk or a peer are not the ones that
+	// were stored. Any other error from a read says nothing about them.
+	ErrDamaged = errors.New("bytes do not match their hash")
+)
+
+// MaxFileSize is the size of the largest file, in bytes.
+const MaxFileSize = 4 << 30
+
+// Hash is a BLAKE3 digest.
+type Hash [32]byte
+
+// UnmarshalCBOR refuses bytes of another length.
+func (h *Hash) UnmarshalCBOR(item []byte) error { return codec.UnmarshalFixed(item, h[:]) }
+
+// String returns the hash in hexadecimal.
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements [encoding.TextMarshaler].
+func (h Hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+
+// UnmarshalText implements [encoding.TextUnmarshaler].
+func (h *Hash) UnmarshalText(text []byte) error {
+	b, err := hex.DecodeString(string(text))
+	if err != nil || len(b) != len(h) {
+		return fmt.Errorf("hash %.80q: want 64 hexadecimal digits", text)
+	}
+	*h = Hash(b)
+	return nil
+}
+
+// Seed is the secret randomness of a challenge. It picks the cells.
+type Seed [16]byte
+
+// UnmarshalCBOR refuses bytes of another length.
+func (s *Seed) UnmarshalCBOR(item []byte) error { return codec.UnmarshalFixed(item, s[:]) }
+
+// Entry is what the catalog knows of a file.
+type Entry struct {
+	CID  ContentID
+	Size int64
+	Code erasure.Code
+	Root Hash // commits to the fields above, the file's tree and the n slot roots
+}
+
+const (
+	// EntrySize is the length of an encoded entry.
+	EntrySize = claimSize + merkle.HashSize
+	// claimSize is the length of all but the root: version, kind, k, n and d,
+	// then symbol, size and content ID.
+	claimSize = 5 + 4 + 8 + merkle.HashSize
+
+	version     = 1
+	rootPurpose = "holdfast root v1"
+)
+
+// Validate reports whether e could describe a file. Entries from peers must
+// pass it before their layout is used.
+func (e Entry) Validate() error {
+	if e.Size < 0 {
+		return fmt.Errorf("file of %d bytes", e.Size)
+	}
+	if e.Size > MaxFileSize {
+		return ErrTooLarge
+	}
+	return e.Code.Validate()
+}
+
+// Append appends the [EntrySize] bytes that encode a valid entry.
+func (e Entry) Append(dst []byte) []byte { return append(e.appendClaim(dst), e.Root[:]...) }
+
+func (e Entry) appendClaim(dst []byte) []byte {
+	c := e.Code
+	dst = append(dst, version, byte(c.Kind), byte(c.K), byte(c.N), byte(c.D))
+	dst = binary.LittleEndian.AppendUint32(dst, uint32(c.Symbol))
+	dst = binary.LittleEndian.AppendUint64(dst, uint64(e.Size))
+	return append(dst, e.CID[:]...)
+}
+
+// DecodeEntry is the inverse of [Entry.Append]. It returns only valid entries.
+func DecodeEntry(b []byte) (Entry, error) {
+	if len(b) != EntrySize {
+		return Entry{}, fmt.Errorf("entry of %d bytes, not %d", len(b), EntrySize)
+	}
+	if b[0] != version {
+		return Entry{}, fmt.Errorf("entry of format %d: this version reads format %d", b[0], version)
+	}
+	e := entryOf(b)
+	if err := e.Validate(); err != nil {
+		return Entry{}, err
+	}
+	return e, nil
+}
+
+func entryOf(b []byte) Entry {
+	return Entry{
+		Code: erasure.Code{
+			Kind: erasure.Kind(b[1]), K: int(b[2]), N: int(b[3]), D: int(b[4]),
+			Symbol: int(binary.LittleEndian.Uint32(b[5:])),
+		},
+		Size: int64(binary.LittleEndian.Uint64(b[9:])),
+		CID:  ContentID(b[17:]),
+		Root: Hash(b[claimSize:]),
+	}
+}
+
+// MarshalCBOR gives the bytes of [Entry.Append] as a byte string, so that an entry has
+// one encoding, and its version is in every message.
+func (e Entry) MarshalCBOR() ([]byte, error) {
+	var encoded [EntrySize]byte
+	return codec.AppendBytes(make([]byte, 0, 2+EntrySize), e.Append(encoded[:0])), nil
+}
+
+// UnmarshalCBOR leaves an entry of a later version zero, which fails [Entry.Validate].
+// It returns no error for that, since the rest of the message may be of use.
+func (e *Entry) UnmarshalCBOR(item []byte) error {
+	var b codec.Borrowed
+	err := b.UnmarshalCBOR(item)
+	if *e = (Entry{}); len(b) == EntrySize && b[0] == version {
+		*e = entryOf(b)
+	}
+	return err
+}
+
+// rootOver returns the root that e must have, given its slot roots end to end
+// and the hash of the file's tree.
+func (e Entry) rootOver(roots []byte, tree Hash) Hash {
+	var buf [len(rootPurpose) + claimSize + 2*merkle.HashSize]byte
+	rootsHash := merkle.Sum(roots)
+	b := e.appendClaim(append(buf[:0], rootPurpose...))
+	return merkle.Sum(append(append(b, rootsHash[:]...), tree[:]...))
+}
+
+func (e Entry) checkIndex(index int) error {
+	if index < 0 || index >= e.Code.N {
+		return fmt.Errorf("a file of %d slots has no slot %d", e.Code.N, index)
+	}
+	return nil
+}

@@ -1,0 +1,117 @@
+package gather
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// complaintDelay is how long a late request may go on after its race, to show that its host is still
+// sending. A race often ends too soon to tell a host that withholds from one that only paused.
+const complaintDelay = 3 * time.Second
+
+// fail takes a request's source out of the race.
+func (c *race) fail(q *request, err error) {
+	host, row := q.candidate.Peer.ID, c.rows[q.rows[q.next]]
+	q.candidate.failed = true
+	q.cancel()
+	c.scores.penalize(host, costFailed, time.Now())
+	if errors.Is(err, errWrong) {
+		c.caught(host, row.stripe, nil)
+		c.retract(q)
+	} else if _, refused := errors.AsType[*rpc.Error](err); refused || q.answered.Load() {
+		q.withheld = row
+	}
+}
+
+// retract removes the unchecked pieces of a reply that ended in a lie. One more helper now is far cheaper
+// than a spoiled slot later.
+func (c *race) retract(q *request) {
+	if c.checked() {
+		return
+	}
+	for _, row := range q.rows[:q.next] {
+		c.rows[row].take(q.delivery)
+	}
+}
+
+// finish ends a race's requests and scores their hosts. If every row was filled, it also complains of the
+// hosts that held back.
+func (c *race) finish(ctx context.Context) {
+	close(c.over)
+	now, link := time.Now(), c.inflow.estimate()
+	if c.plainRead() {
+		// The requests that have ended shared our link too. Measured against the whole link all would seem slow,
+		// and the reader would leave connected hosts for others that it must dial.
+		link.rate = min(link.rate, max(c.inflow.rate(), minLinkRate)/float64(max(len(c.requests), 1)))
+	}
+	won := !slices.ContainsFunc(c.rows, func(w *row) bool { return !c.satisfies(w) })
+	for _, q := range c.requests {
+		if !q.candidate.failed {
+			c.score(q, now, link)
+		}
+		if won && !q.candidate.Silent && ctx.Err() == nil {
+			c.complainOf(q)
+		} else {
+			q.cancel()
+		}
+	}
+}
+
+// score records how a request did beside its peers.
+func (c *race) score(q *request, now time.Time, link linkEstimate) {
+	host := q.candidate.Peer.ID
+	if q.running() && q.lateness >= lateBy {
+		c.scores.noteTime(host, max(q.lateness, c.slowness(q, now, link)), now)
+	} else if !q.running() {
+		c.scores.noteTime(host, c.slowness(q, now, link), now)
+	}
+	if q.withheld != nil {
+		c.scores.penalize(host, costLacking, now)
+	}
+}
+
+// slowness returns how many times its due a request took, or would have taken.
+func (c *race) slowness(q *request, now time.Time, link linkEstimate) float64 {
+	p := q.progress(now)
+	due := p.due(c.peersOf(q, now), link)
+	took := p.age.Seconds() * float64(p.size) / float64(min(max(p.got, 1), p.size))
+	slack := (jitter + link.latency).Seconds()
+	return (took + slack) / (due + slack)
+}
+
+// complainOf ends a request, and complains if its host held back what others served.
+func (c *race) complainOf(q *request) {
+	if q.withheld != nil && !c.isLiar(q.candidate.Peer.ID) {
+		c.complain(q.candidate.Peer.ID, q.withheld.stripe, api.Withheld, nil)
+	} else if q.running() && q.lateness >= lateBy {
+		go c.run.complainIfStalled(q, c.rows[q.rows[q.next]].stripe)
+		return
+	} else if q.running() && len(q.rows) == 1 && q.size <= burst {
+		time.AfterFunc(complaintDelay, q.cancel) // Let a short reply finish: cancelling closes the connection.
+		return
+	}
+	q.cancel()
+}
+
+// complainIfStalled complains of a late request that then sends next to nothing for complaintDelay. It
+// spares a host that is only slow, since the probe that follows a complaint would load it further. It also
+// spares an unreachable host, which keepers notice by themselves.
+func (r *run) complainIfStalled(q *request, at stripe) {
+	defer q.cancel()
+	before := q.got.Load()
+	select {
+	case <-q.gone:
+		return
+	case <-time.After(complaintDelay):
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), complaintDelay)
+	defer cancel()
+	if trickle(q.got.Load()-before, complaintDelay) && r.network.answers(ctx, q.candidate.Peer) {
+		r.complain(q.candidate.Peer.ID, at, api.Withheld, nil)
+	}
+}

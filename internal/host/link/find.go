@@ -1,0 +1,108 @@
+package link
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// sampleEvery is how often the delay of a busy link is sampled. An idle link is sampled every
+	// sampleIdleEvery, to learn its delay with no queue.
+	sampleEvery     = 500 * time.Millisecond
+	sampleIdleEvery = time.Minute
+	// sampleRetry is the wait after a sample that failed on an idle link.
+	sampleRetry = 2 * time.Second
+)
+
+// Gauges are the measurements from which [Link.FindLimits] finds a link's limits.
+type Gauges struct {
+	// Queues measures the queue each way, as [DelayMeter.Queues] does.
+	Queues func(context.Context) (up, down time.Duration, err error)
+	// Totals returns the bytes that have left the machine and reached it, ever.
+	// [Link.Moved] will do, but it cannot see what waits in the sockets.
+	Totals func() (up, down int64)
+}
+
+// FindLimits finds and follows the limits that were not given, until ctx ends.
+// A direction that never has a queue is never paced.
+func (l *Link) FindLimits(ctx context.Context, g Gauges) {
+	if l.up.fixed && l.down.fixed {
+		return
+	}
+	up, down := &search{way: l.up, queueAhead: true}, &search{way: l.down}
+	tuned := l.window(dialWindow)
+	var due time.Time
+	for {
+		now, next := time.Now(), time.After(sampleEvery)
+		up.readPacer(now)
+		down.readPacer(now)
+		if max(up.rate, down.rate) >= leastLimit || now.After(due) {
+			due = now.Add(sampleRetry)
+			sent, received := g.Totals()
+			if upQueue, downQueue, err := g.Queues(ctx); err == nil {
+				due = now.Add(sampleIdleEvery)
+				up.noteSample(sent, upQueue)
+				down.noteSample(received, downQueue)
+			}
+		}
+		up.apply()
+		down.apply()
+		if window := l.window(dialWindow); window > tuned*4/3 || window < tuned*3/4 {
+			tuned = window
+			l.retune()
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-next:
+		}
+	}
+}
+
+// search feeds one direction's measurements to its finder, and applies the limit that results.
+type search struct {
+	finder
+	way        *direction
+	queueAhead bool // its bytes are counted before they queue
+
+	// As of the last readPacer.
+	at      time.Time
+	moved   int64
+	waits   int
+	rate    float64 // bytes a second since the call before
+	limited bool
+
+	// As of the last sample.
+	sampledAt time.Time
+	total     int64
+}
+
+// readPacer measures what the pacer has let through, and whether the limit held traffic back.
+func (s *search) readPacer(now time.Time) {
+	s.way.mu.Lock()
+	moved, waits := s.way.moved.Load(), s.way.waits
+	s.way.mu.Unlock()
+	s.rate = float64(moved-s.moved) / now.Sub(s.at).Seconds()
+	s.limited = waits > s.waits && s.rate > 0.8*s.limit
+	s.at, s.moved, s.waits = now, moved, waits
+}
+
+// noteSample gives the finder the byte total and the queue delay, as of the last readPacer.
+func (s *search) noteSample(total int64, queue time.Duration) {
+	span := s.at.Sub(s.sampledAt)
+	if s.queueAhead { // The bytes took longer to leave, by as much as the queue grew.
+		span = max(span+queue-s.queue, span/2)
+	}
+	s.note(s.at, sample{carried: float64(total-s.total) / span.Seconds(), queue: queue, limited: s.limited})
+	s.sampledAt, s.total = s.at, total
+}
+
+func (s *search) apply() {
+	if s.sampledAt != s.at {
+		s.unwatched()
+	}
+	if !s.way.fixed {
+		s.way.limit.Store(int64(s.limit))
+		s.way.capacity.Store(int64(s.capacity))
+	}
+}

@@ -1,0 +1,99 @@
+// Package link shares a host's link among the classes of its traffic.
+//
+// The kernel and the modem know only one queue, in which a proof waits behind
+// all the repair traffic before it. So the host stays a little under its limit,
+// which keeps that queue empty, and does the queueing here, where it can choose
+// who goes next. journal/sharing-a-link.md has the measurements.
+package link
+
+import (
+	"context"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// maxUnqueued is how many bytes a call may move between two turns in the queue: a
+// request, a heartbeat or the length before a block. They are still paid for.
+const maxUnqueued = 600
+
+// Link is a [rpc.Shaper]. It is safe for concurrent use.
+type Link struct {
+	up, down *direction
+	sockets  sockets // only while a limit may change
+}
+
+// New returns a link with limits in bytes a second. A direction whose limit is
+// zero has none until [Link.FindLimits] finds one.
+func New(up, down int64) *Link { return &Link{up: newDirection(up), down: newDirection(down)} }
+
+// Rates returns the limits, in bytes a second, or zero where none is known.
+func (l *Link) Rates() (up, down int64) { return l.up.capacity.Load(), l.down.capacity.Load() }
+
+// Busy returns the part of each direction that was used in the last seconds,
+// from 0 to 1. A direction with no limit is never busy.
+func (l *Link) Busy() (up, down float64) { return l.up.busy(), l.down.busy() }
+
+// Moved returns the bytes so far, with what cost.go allows for the wire.
+func (l *Link) Moved() (up, down int64) { return l.up.moved.Load(), l.down.moved.Load() }
+
+// Crowded reports whether stores already get too little of the link for the
+// host to want more of them.
+func (l *Link) Crowded() bool { return l.down.crowded() }
+
+// Pieces implements [rpc.Shaper].
+func (l *Link) Pieces() (send, receive int) { return l.up.piece(), l.down.piece() }
+
+// Call implements [rpc.Shaper].
+func (l *Link) Call() rpc.Pacer {
+	c := &call{up: flow{way: l.up}, down: flow{way: l.down}}
+	if l.window(dialWindow) == minWindow {
+		c.down.waste = tightWaste
+	}
+	return c
+}
+
+// Send implements [rpc.Pacer], for a call of one piece.
+func (l *Link) Send(ctx context.Context, class rpc.Class, n int) error {
+	return l.Call().Send(ctx, class, n)
+}
+
+// Receive implements [rpc.Pacer], for a call of one piece.
+func (l *Link) Receive(ctx context.Context, class rpc.Class, n int) error {
+	return l.Call().Receive(ctx, class, n)
+}
+
+type call struct{ up, down flow }
+
+func (c *call) Send(ctx context.Context, class rpc.Class, n int) error {
+	err := c.up.pass(ctx, class, n)
+	if err == nil {
+		c.down.way.acknowledge(acks(n, c.up.way.piece()))
+	}
+	return err
+}
+
+// Receive holds back the next read. That fills the socket's buffer and closes
+// its window, which is the only way to slow a sender.
+func (c *call) Receive(ctx context.Context, class rpc.Class, n int) error {
+	c.up.way.acknowledge(acks(n, c.down.way.piece()))
+	return c.down.pass(ctx, class, n)
+}
+
+// flow is one direction of one call.
+type flow struct {
+	way      *direction
+	waste    float64 // for each byte
+	moved    int
+	unqueued int // since its last turn
+}
+
+func (f *flow) pass(ctx context.Context, class rpc.Class, n int) error {
+	lane, bytes := laneOf(class, f.moved), onWire(n, f.way.piece())+f.waste*float64(n)
+	f.moved += n
+	if f.unqueued += n; f.unqueued <= maxUnqueued {
+		f.way.charge(lane, bytes)
+		return nil
+	}
+	f.unqueued = 0
+	return f.way.wait(ctx, lane, bytes)
+}

@@ -1,0 +1,253 @@
+package shelf
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+const (
+	// maxSlack is kept back from new slots, under the limit and on the disk,
+	// so that a full host can still seal and repair. It is a dozen full packing
+	// lists, or a thousand short ones.
+	maxSlack = 4 << 20
+
+	// fullFor is how long the disk counts as full after a write found no room, whatever its figure for free
+	// space. That figure ignores quotas.
+	fullFor = 5 * time.Second
+)
+
+// Free returns how many more bytes of slots the store would take. The trash
+// counts as free once it has had its first day.
+func (s *Store) Free() int64 {
+	onDisk := s.space.diskFree()
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	trash := s.space.trash.totals()
+	return max(0, s.space.room(onDisk, trash, forSlots)+trash.reclaimable)
+}
+
+// Used returns the bytes of disk that the shelves take, without the trash.
+func (s *Store) Used() int64 {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	return s.space.used
+}
+
+// Surplus returns the shelves that must go for the rest, and the slack, to fit a
+// lowered limit. The answer stays the same as they go, in whatever order.
+func (s *Store) Surplus() (cut group.Cut) {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	excess := s.space.used - (s.space.limit - s.space.slack())
+	if s.space.overdraft == 0 || excess <= 0 {
+		s.space.overdraft = 0
+		return 0
+	}
+	byCut := func(a, b group.ShelfID) int { return cmp.Compare(group.CutAfter(a.Group), group.CutAfter(b.Group)) }
+	for _, id := range slices.SortedFunc(maps.Keys(s.space.sizes), byCut) {
+		if cut, excess = group.CutAfter(id.Group), excess-s.space.sizes[id]; excess <= 0 {
+			break
+		}
+	}
+	return cut
+}
+
+// LastLimit returns the limit to give as [Options.LastLimit] at the next start. A
+// lowered one counts only once the trash has given way to it.
+func (s *Store) LastLimit() int64 {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	if s.space.loweredBy > 0 {
+		return s.space.loweredFrom
+	}
+	return s.space.limit
+}
+
+// noteExcess handles a store that is over its limit when it is opened. That alone takes nothing from the
+// trash, since a keeper's orders can overshoot a limit. The trash gives way only if the volunteer has
+// lowered the limit, and by no more than the difference.
+func (s *space) noteExcess(lastLimit int64) {
+	if over := s.used - s.limit; over > 0 {
+		s.overdraft = over + maxSlack
+	}
+	if over := s.used + s.trash.totals().bytes - s.limit; over > 0 && s.limit < lastLimit {
+		s.loweredFrom, s.loweredBy = lastLimit, min(over, lastLimit-s.limit)+s.slack()
+	}
+}
+
+// yieldToLoweredLimit removes the oldest file of the trash, whatever its age, if a
+// lowered limit still wants room.
+func (s *space) yieldToLoweredLimit() (removed bool) {
+	s.reserving.Lock()
+	defer s.reserving.Unlock()
+	s.mu.Lock()
+	if s.used+s.trash.totals().bytes <= s.limit {
+		s.loweredBy = 0
+	}
+	wanted := s.loweredBy > 0
+	s.mu.Unlock()
+	if !wanted {
+		return false
+	}
+	size, removed := s.trash.removeOldest(0)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.loweredBy -= size
+	return removed
+}
+
+// need is what room is wanted for.
+type need bool
+
+const (
+	forSlots  need = false
+	forUpkeep need = true // may use the slack
+)
+
+// space accounts for the disk. It counts what the file system says that each file takes, so sparse ranges
+// are free and whatever a crash left behind is not.
+type space struct {
+	fs    disk.FS
+	limit int64
+	trash *trash
+
+	// reserving is held while the trash is emptied, which is too slow for mu.
+	reserving sync.Mutex
+
+	mu        sync.Mutex
+	sizes     map[group.ShelfID]int64
+	used      int64 // the sum of sizes
+	reserved  int64 // for writes under way
+	fullUntil time.Time
+	// overdraft is how far upkeep may go over a lowered limit, until the surplus
+	// has moved. Without it no shelf could be sealed, and all would have to move.
+	overdraft int64
+	// loweredBy is how many more bytes the trash must give up early, because the limit
+	// was lowered from loweredFrom. Nothing adds to it, so what is stored meanwhile
+	// cannot push more shelves out of the trash.
+	loweredBy, loweredFrom int64
+}
+
+func newSpace(fsys disk.FS, opts Options) *space {
+	t := &trash{fs: fsys, deadline: opts.Deadline}
+	if t.deadline == nil {
+		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
+	}
+	return &space{fs: fsys, limit: cmp.Or(opts.Space, math.MaxInt64/2), trash: t, sizes: map[group.ShelfID]int64{}}
+}
+
+// reserve sets n bytes aside, removing old trash if it must. The caller records what it has written, and
+// then calls release.
+func (s *space) reserve(n int64, need need) (release func(), err error) {
+	s.reserving.Lock()
+	defer s.reserving.Unlock()
+	for {
+		taken, hopeless := s.take(n, need)
+		if taken {
+			return func() { s.release(n) }, nil
+		} else if hopeless {
+			return nil, ErrFull
+		} else if _, removed := s.trash.removeOldest(s.trash.day()); !removed {
+			return nil, ErrFull
+		}
+		s.mu.Lock()
+		s.fullUntil = time.Time{}
+		s.mu.Unlock()
+	}
+}
+
+// take reserves n bytes if they are free. If not, it says whether there would be
+// too few even without the trash that may give way.
+func (s *space) take(n int64, need need) (taken, hopeless bool) {
+	onDisk := s.diskFree()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	trash := s.trash.totals()
+	room := s.room(onDisk, trash, need)
+	if room < n {
+		return false, room+trash.reclaimable < n
+	}
+	s.reserved += n
+	return true, false
+}
+
+func (s *space) release(n int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reserved -= n
+}
+
+// room returns the bytes that are free without emptying the trash.
+func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
+	underLimit := s.limit - s.used - trash.bytes
+	if need == forSlots {
+		underLimit -= s.slack()
+		onDisk -= maxSlack
+		if time.Now().Before(s.fullUntil) {
+			onDisk = min(onDisk, 0)
+		}
+	} else {
+		underLimit += s.overdraft
+	}
+	return min(underLimit, onDisk) - s.reserved
+}
+
+func (s *space) slack() int64 { return min(maxSlack, s.limit/8) }
+
+// diskFree returns the disk's free bytes, or zero if the disk cannot say.
+func (s *space) diskFree() int64 {
+	free, err := s.fs.Free()
+	if err != nil {
+		return 0
+	}
+	return free
+}
+
+// noticeFull takes note if err says that the disk is full, and returns it.
+func (s *space) noticeFull(err error) error {
+	if disk.IsFull(err) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.fullUntil = time.Now().Add(fullFor)
+	}
+	return err
+}
+
+func (s *space) set(id group.ShelfID, size int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used += size - s.sizes[id]
+	s.sizes[id] = size
+}
+
+func (s *space) remove(id group.ShelfID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used -= s.sizes[id]
+	delete(s.sizes, id)
+}
+
+func (s *space) shelves() []group.ShelfID {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.sizes))
+}
+
+func (s *space) shelvesOf(id group.ID) (held []group.ShelfID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for shelf := range s.sizes {
+		if shelf.Group == id {
+			held = append(held, shelf)
+		}
+	}
+	return held
+}

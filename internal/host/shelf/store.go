@@ -1,0 +1,333 @@
+// Package shelf is a host's disk: one sparse file for each shelf, which says
+// what it is and needs no index. docs/format.md has the layout.
+//
+// A place is a range of the shelf that a keeper has given to one file's slot. A slot is kept
+// once anyone may have relied on it: the host has proved or rebuilt it, or a packing list
+// names it. The host never frees or overwrites a kept slot by itself. Three rules see to that:
+//
+//   - A slot's header has a tag that only this host can make, and such slots never
+//     overlap. So the headers say where the slots are, whatever the slots contain.
+//     The log of places is checked against them before anything is written or freed.
+//   - Short of a handover or a purge, the host frees only what it has not finished
+//     writing, and its own uploads of this run that nobody has relied on ([Shelf.free]).
+//     It writes only over zeros, or over the same slot ([Shelf.makeWay]).
+//   - Every proof comes from [Shelf.Keep], which returns a slot once it is kept, synced
+//     and known not to be torn ([wholeness]).
+//
+// No slot, head or list is cached, and no file stays open between uses, so what is
+// deleted or overwritten behind the host's back shows at the next use.
+// Callers check signatures. What is on the disk is taken to have been checked,
+// so a shelf outlives the revocation of the keeper that ordered it.
+package shelf
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+var (
+	// ErrMissing means that there is no such shelf.
+	ErrMissing = errors.New("no such shelf")
+	// ErrDamaged means that a shelf's head or packing list cannot be read.
+	ErrDamaged = errors.New("the shelf is damaged")
+	// ErrFull means that the space limit, or the disk, has no room.
+	ErrFull = errors.New("no room left")
+	// ErrStale means that an order or a write was overtaken by another.
+	ErrStale = errors.New("overtaken")
+	// ErrBusy means that the shelf is being handed over, or has just been copied.
+	ErrBusy = errors.New("the shelf is being handed over")
+	// ErrTaken is the [ErrStale] of a slot whose place holds another slot, or bytes
+	// that the host cannot account for.
+	ErrTaken = fmt.Errorf("%w: the place is taken", ErrStale)
+	// ErrUnknownVersion is the [ErrDamaged] of a shelf whose head a later program
+	// wrote. Nothing on such a shelf is changed.
+	ErrUnknownVersion = fmt.Errorf("%w, or was written by a later version of holdfast", ErrDamaged)
+	// ErrInvalid means that what was offered could never belong on the shelf.
+	ErrInvalid = errors.New("does not belong on this shelf")
+)
+
+// IsLoss reports whether an error from reading a shelf means that the bytes
+// are gone, rather than out of reach for the moment.
+func IsLoss(err error) bool {
+	for _, loss := range []error{ErrMissing, ErrDamaged, slot.ErrAbsent, slot.ErrDamaged, io.EOF, io.ErrUnexpectedEOF} {
+		if errors.Is(err, loss) {
+			return true
+		}
+	}
+	return disk.IsBroken(err)
+}
+
+// Options configures a [Store].
+type Options struct {
+	// Host is the source of the tags in slots' headers. With another, the slots count as
+	// damaged. Nil means tags that anybody can make.
+	Host  *identity.Self
+	Space int64 // most bytes of disk for shelves and trash; zero for no limit
+	// LastLimit is what [Store.LastLimit] gave before this start; zero if unknown.
+	LastLimit int64
+	// Trust tells which labels and seals are void. Nil means that none is.
+	Trust *identity.Trust
+	// Deadline gives the network's, with which the trash's day and week scale.
+	// Nil means the default.
+	Deadline func() settings.Deadline
+}
+
+// Store is a host's shelves. It is safe for concurrent use.
+type Store struct {
+	fs     disk.FS
+	space  *space
+	trust  *identity.Trust
+	secret [32]byte
+
+	nonces purgeNonces
+
+	mu     sync.Mutex
+	inUse  map[group.ShelfID]*shared
+	damage map[group.ShelfID]map[int64]bool // by slot offset, or a spot
+}
+
+// Open opens the shelves in a folder. It reads none of them, except to finish
+// repairing a slot, so it is quick and no shelf can stop it.
+func Open(fsys disk.FS, opts Options) (*Store, error) {
+	files, err := fsys.List()
+	if err != nil {
+		return nil, fmt.Errorf("list shelves: %w", err)
+	}
+	s := &Store{
+		fs:     fsys,
+		space:  newSpace(fsys, opts),
+		trust:  cmp.Or(opts.Trust, identity.NewTrust(identity.Network{})),
+		nonces: purgeNonces{byShelf: map[nonceKey]purgeNonce{}},
+		inUse:  map[group.ShelfID]*shared{},
+		damage: map[group.ShelfID]map[int64]bool{},
+	}
+	if opts.Host != nil {
+		s.secret = opts.Host.Secret("holdfast slot tags v1")
+	}
+	for name, size := range files {
+		if id, ok := parseName(name); ok {
+			s.space.set(id, size)
+		} else if strings.HasSuffix(name, trashSuffix) {
+			s.space.trash.found(name, size)
+		} else if strings.HasSuffix(name, disk.TempSuffix) {
+			_ = fsys.Remove(name) // If it stays, it only wastes space.
+		}
+	}
+	s.space.noteExcess(opts.LastLimit)
+	for name := range files {
+		if id, ok := parseUnsyncedName(name); ok {
+			s.loadFailedSync(id)
+		}
+	}
+	for name := range files {
+		if id, _, ok := parseReplacementName(name); ok && s.Has(id) && s.copyIfUnsynced(id) != nil {
+			continue // It is finished once the shelf can be copied.
+		} else if ok {
+			s.resumeReplacement(name)
+		}
+	}
+	return s, nil
+}
+
+// Shelves returns the shelves now on the disk, in order, and forgets any that
+// have vanished from it.
+func (s *Store) Shelves() ([]group.ShelfID, error) {
+	files, err := s.fs.List()
+	if err != nil {
+		return nil, fmt.Errorf("list shelves: %w", err)
+	}
+	for _, id := range s.space.shelves() {
+		if _, ok := files[fileName(id)]; !ok {
+			s.forgetIfGone(id)
+		}
+	}
+	var ids []group.ShelfID
+	for name := range files {
+		if id, ok := parseName(name); ok {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortFunc(ids, group.ShelfID.Compare)
+	return ids, nil
+}
+
+// Has reports whether a shelf was on the disk when the store last looked.
+func (s *Store) Has(id group.ShelfID) bool { return slices.Contains(s.space.shelvesOf(id.Group), id) }
+
+// Get opens a shelf, which the caller must close. One whose head is damaged
+// still opens, and serves its good slots. It is [ErrBusy] during a handover, and so
+// are the slots of a shelf that was opened before one.
+func (s *Store) Get(id group.ShelfID) (*Shelf, error) {
+	sh, err := s.Examine(id)
+	if err != nil {
+		return nil, err
+	}
+	if sh.handovers.underWay(sh.opened) {
+		sh.Close()
+		return nil, explain(id, ErrBusy)
+	}
+	return sh, nil
+}
+
+// Examine is like [Store.Get], but works during a handover too. It is for reading
+// the shelf's head and lists, and for checks whose bytes never leave the host.
+func (s *Store) Examine(id group.ShelfID) (*Shelf, error) {
+	sh := s.share(id)
+	opened, copies := sh.handovers.now(), sh.copies.Load() // before the file is opened, which may then lose its name
+	f, err := s.fs.Open(fileName(id))
+	if err != nil {
+		s.unshare(id, sh)
+		return nil, explain(id, err)
+	}
+	return &Shelf{ID: id, key: s.keyOf(id), store: s, file: f, shared: sh, opened: opened, copiesAtOpen: copies}, nil
+}
+
+func (s *Store) keyOf(id group.ShelfID) slot.Key {
+	return slot.Key(merkle.Sum(slices.Concat(s.secret[:], id.Group[:], []byte{byte(id.Index)})))
+}
+
+// Create makes an empty shelf, or relabels the one that is there and keeps all
+// that it holds. A label older than the present one is [ErrStale], unless that
+// one is void. The shelf is on disk when Create returns, even if a sync of it had failed.
+//
+// A shelf that is in the trash comes back, so that a new, empty one of that name cannot
+// block [Store.Untrash]. A second shelf of a group is an [OtherShelfError].
+func (s *Store) Create(signed identity.Signed[group.Label]) error {
+	label, err := signed.Peek()
+	if err != nil || label.Validate() != nil {
+		return fmt.Errorf("the label %w", ErrInvalid)
+	} else if label.Layout != group.SlotsInOrder {
+		return fmt.Errorf("a label of layout %d, which needs a later version of holdfast, %w", label.Layout, ErrInvalid)
+	}
+	// No shelf has this index, so its lock can stand for the group.
+	_, unlockGroup := s.lock(group.ShelfID{Group: label.Shelf.Group, Index: -1})
+	defer unlockGroup()
+	if err := s.checkOnlyShelf(label.Shelf); err != nil {
+		return explain(label.Shelf, err)
+	}
+	if err := s.copyIfUnsynced(label.Shelf); err != nil {
+		return explain(label.Shelf, err)
+	}
+	sh, unlock := s.lock(label.Shelf)
+	defer unlock()
+	if _, err := s.restore(label.Shelf); err != nil {
+		return explain(label.Shelf, err)
+	}
+
+	old, err := s.Get(label.Shelf)
+	if errors.Is(err, ErrMissing) {
+		return explain(label.Shelf, s.create(label.Shelf, signed, sh))
+	} else if err != nil {
+		return err
+	}
+	defer old.Close()
+	return explain(label.Shelf, old.relabel(signed, label))
+}
+
+// OtherShelfError refuses a shelf, because the store has another of its group.
+// Were several indexes handed over to one host, one failure would take them all.
+type OtherShelfError struct{ Index int }
+
+func (e OtherShelfError) Error() string {
+	return fmt.Sprintf("the host has shelf %d of its group", e.Index)
+}
+
+func (s *Store) checkOnlyShelf(id group.ShelfID) error {
+	for _, held := range s.space.shelvesOf(id.Group) {
+		s.forgetIfGone(held)
+	}
+	if held := s.space.shelvesOf(id.Group); len(held) > 0 && !slices.Contains(held, id) {
+		return OtherShelfError{held[0].Index}
+	}
+	return nil
+}
+
+// lock takes a shelf's order lock, whether or not there is such a shelf.
+func (s *Store) lock(id group.ShelfID) (_ *shared, unlock func()) {
+	sh := s.share(id)
+	sh.order.Lock()
+	return sh, func() {
+		sh.order.Unlock()
+		s.unshare(id, sh)
+	}
+}
+
+func (s *Store) create(id group.ShelfID, label identity.Signed[group.Label], sh *shared) error {
+	page, err := record{Serial: 1, Label: label}.encode()
+	if err != nil {
+		return err
+	}
+	s.forget(id, sh) // An earlier shelf of this name may have been deleted by hand.
+	release, err := s.space.reserve(headSize, forSlots)
+	if err != nil {
+		return err
+	}
+	defer release()
+	err = disk.WriteFile(s.fs, fileName(id), bytes.Repeat(page, headCopies))
+	if errors.Is(err, disk.ErrUnsynced) {
+		sh.syncer.fail(err)
+		s.saveFailedSync(id)
+	} else if err != nil {
+		return s.space.noticeFull(err)
+	} else {
+		sh.syncer.created()
+		sh.wholeness.reset(true)
+	}
+	s.space.set(id, headSize)
+	return err
+}
+
+// forgetIfGone corrects the space accounts for a shelf that was deleted by hand.
+func (s *Store) forgetIfGone(id group.ShelfID) {
+	sh, unlock := s.lock(id)
+	defer unlock()
+	if f, err := s.fs.Open(fileName(id)); err == nil {
+		f.Close()
+	} else if disk.IsMissing(err) {
+		s.forget(id, sh)
+	}
+}
+
+// forget drops all that is known of a shelf whose file has gone. A failed sync is
+// remembered while the file is in the trash, from where it may come back.
+func (s *Store) forget(id group.ShelfID, sh *shared) {
+	sh.stopWriters(func(*writer) bool { return true })
+	if s.space.trash.has(id) {
+		sh.syncer.nameChanged()
+	} else {
+		s.forgetSyncs(id, sh)
+	}
+	sh.recent.keepAll()
+	sh.forgetLog()
+	s.space.remove(id)
+	s.nonces.forget(id)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.damage, id)
+}
+
+// explain names the shelf in an error, and gives it one of our kinds.
+func explain(id group.ShelfID, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case disk.IsMissing(err):
+		err = ErrMissing
+	case disk.IsFull(err):
+		err = fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return fmt.Errorf("shelf %s: %w", stem(id), err)
+}

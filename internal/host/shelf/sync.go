@@ -1,0 +1,237 @@
+package shelf
+
+import (
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+// Sync makes the shelf's name and all that was written to it durable. After one
+// failure it fails, and the shelf counts as damaged, until [Store.Create] has copied it.
+func (s *Shelf) Sync() error { return explain(s.ID, s.sync()) }
+
+func (s *Shelf) sync() error {
+	err := s.syncer.sync(s.file, s.store.fs)
+	if err == nil {
+		s.recent.synced(s.syncer.done.Load())
+	} else if errors.Is(err, disk.ErrUnsynced) {
+		s.note(syncSpot, err)
+		s.store.saveFailedSync(s.ID)
+	}
+	return err
+}
+
+// saveFailedSync leaves an empty file for the next process. The kernel reports a failure
+// only once, and may go on serving pages that it never wrote. The file needs no sync,
+// since a power cut that loses it takes those pages too.
+func (s *Store) saveFailedSync(id group.ShelfID) {
+	if f, err := s.fs.Create(unsyncedName(id)); err == nil {
+		f.Close()
+	}
+}
+
+// loadFailedSync marks a shelf whose sync failed before the host restarted.
+func (s *Store) loadFailedSync(id group.ShelfID) {
+	sh := s.share(id)
+	defer s.unshare(id, sh)
+	sh.syncer.fail(errors.New("a sync failed before the host restarted"))
+	if s.Has(id) {
+		s.damage[id] = map[int64]bool{syncSpot: true}
+	} else if !s.space.trash.has(id) {
+		s.forgetSyncs(id, sh)
+	}
+}
+
+// forgetSyncs resets the state of a shelf's syncs, once its file is gone.
+func (s *Store) forgetSyncs(id group.ShelfID, sh *shared) {
+	sh.syncer.nameChanged()
+	if sh.syncer.failed.Swap(nil) != nil {
+		_ = s.fs.Remove(unsyncedName(id)) // If it stays, it only costs a copy.
+	}
+}
+
+// copyIfUnsynced replaces a shelf whose sync has failed with a copy, and then finishes
+// the repairs that the failure interrupted.
+func (s *Store) copyIfUnsynced(id group.ShelfID) error {
+	replacements, err := s.copyAndListReplacements(id)
+	for _, name := range replacements {
+		s.resumeReplacement(name)
+	}
+	return err
+}
+
+// copyAndListReplacements copies the shelf, and returns the replacement files of its interrupted repairs.
+// It lists them under the lock, so that none belongs to a repair that began after the copy.
+func (s *Store) copyAndListReplacements(id group.ShelfID) ([]string, error) {
+	sh, unlock := s.lock(id)
+	defer unlock()
+	if sh.syncer.failure() == nil {
+		return nil, nil
+	} else if _, err := s.restore(id); err != nil {
+		return nil, err
+	}
+	old, err := s.Get(id)
+	if errors.Is(err, ErrMissing) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer old.Close()
+	files, err := s.fs.List()
+	if err != nil {
+		return nil, err
+	} else if err := old.rewrite(); err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(files)), func(name string) bool {
+		of, _, ok := parseReplacementName(name)
+		return !ok || of != id
+	}), nil
+}
+
+// rewrite replaces a shelf whose sync has failed with a copy of itself. The kernel may
+// have dropped any of the unsynced pages, so only a new file can be made durable. The
+// caller holds s.order.
+func (s *Shelf) rewrite() error {
+	s.stopWriters(func(*writer) bool { return true })
+	size, err := s.file.Allocated()
+	if err != nil {
+		return err
+	}
+	release, err := s.store.space.reserve(size, forUpkeep)
+	if err != nil {
+		return err
+	}
+	defer release()
+	s.sizing.Lock()
+	defer s.sizing.Unlock()
+	s.copies.Add(1)
+	defer s.copies.Add(1)
+	err = disk.Replace(s.store.fs, fileName(s.ID), s.copyTo)
+	if err != nil && !errors.Is(err, disk.ErrUnsynced) {
+		return err
+	}
+	s.forgetLog() // The copy may lack pages of it, and of any slot.
+	s.wholeness.reset(false)
+	if s.note(syncSpot, err); err == nil {
+		s.store.forgetSyncs(s.ID, s.shared)
+	}
+	return err
+}
+
+// copyTo copies the shelf's file, and keeps its holes. A page that cannot be read is an
+// error, since that may pass.
+func (s *Shelf) copyTo(to disk.File) error {
+	size, err := s.file.Size()
+	if err != nil {
+		return err
+	} else if err := to.Truncate(size); err != nil { // The last slot may end in a hole.
+		return err
+	}
+	buf := make([]byte, page)
+	for at := int64(0); ; at += page {
+		if at, err = s.file.NextData(at); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		n, err := s.file.ReadAt(buf, at)
+		if err != nil && err != io.EOF {
+			return err
+		} else if _, err := to.WriteAt(buf[:n], at); err != nil {
+			return err
+		}
+	}
+}
+
+// syncer lets the writers of one file share its syncs.
+type syncer struct {
+	begun  atomic.Uint64
+	failed atomic.Pointer[error]
+
+	beginning sync.Mutex // held to add to begun
+
+	mu     sync.Mutex
+	done   atomic.Uint64 // the number of the last sync that succeeded; zero until one has covered the name
+	length atomic.Int64  // of the file, when that sync began
+}
+
+// sync returns once a sync that began after the call has ended, and the file
+// is still the one under the shelf's name. The first syncs the folder too, since
+// whoever gave the file that name may have failed or been killed before doing so.
+func (s *syncer) sync(f disk.File, folder disk.FS) error {
+	need := s.begun.Load() + 1
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.failure(); err != nil {
+		return err
+	}
+	if s.done.Load() >= need {
+		return f.Linked()
+	}
+	s.beginning.Lock()
+	n := s.begun.Add(1)
+	s.beginning.Unlock()
+	length, _ := f.Size() // Zero only costs another sync.
+	err := f.Sync()
+	if err == nil && s.done.Load() == 0 {
+		err = folder.Sync()
+	}
+	if err != nil {
+		return s.fail(err)
+	}
+	if err := f.Linked(); err != nil {
+		return err // Our file has been replaced or removed, so this sync covers no other writer.
+	}
+	s.length.Store(length)
+	s.done.Store(n)
+	return nil
+}
+
+// created counts the syncs of a new file and of its name, which spares its first upload one.
+func (s *syncer) created() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.done.Store(s.begun.Add(1))
+}
+
+// nameChanged waits for a sync that is under way, and then counts none as done.
+func (s *syncer) nameChanged() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.done.Store(0)
+}
+
+// between runs write while no sync can begin, and tells it how many have. The last
+// of those may still be under way, and the next covers the write.
+func (s *syncer) between(write func(begun uint64) error) error {
+	s.beginning.Lock()
+	defer s.beginning.Unlock()
+	if err := s.failure(); err != nil {
+		return err
+	}
+	return write(s.begun.Load())
+}
+
+// fail records the error of a sync, and returns it.
+func (s *syncer) fail(err error) error {
+	err = errors.Join(disk.ErrUnsynced, err)
+	s.failed.Store(&err)
+	return err
+}
+
+func (s *syncer) failure() error {
+	if err := s.failed.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// used reports whether a sync of the file has ended, either way.
+func (s *syncer) used() bool { return s.done.Load() > 0 || s.failure() != nil }

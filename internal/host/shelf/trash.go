@@ -1,0 +1,230 @@
+package shelf
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+// trashDays is how long a shelf stays in the trash if its room is not needed.
+// Through the first of those days it stays even if it is, so that nobody can
+// destroy it by sending the host more to store.
+const trashDays = 7
+
+// EmptyTrash removes the shelves that have been in the trash for a week, and any
+// that a lowered limit has no room for. It saves the ages of the others.
+func (s *Store) EmptyTrash() error {
+	t := s.space.trash
+	for removed := true; removed; {
+		_, removed = t.removeOldest(trashDays * t.day())
+	}
+	for s.space.yieldToLoweredLimit() {
+	}
+	return t.saveAges()
+}
+
+// Trashed returns how many shelves have gone to the trash within the last day.
+func (s *Store) Trashed() int { return s.space.trash.totals().recent }
+
+// Untrash brings back every shelf in the trash, and returns how many there were.
+// A group may then have two shelves here: the other must not keep this one out.
+func (s *Store) Untrash() (restored int, err error) {
+	for _, id := range s.space.trash.shelves() {
+		_, unlock := s.lock(id)
+		ok, failure := s.restore(id)
+		unlock()
+		if err = errors.Join(err, explain(id, failure)); ok {
+			restored++
+		}
+	}
+	return restored, errors.Join(err, s.fs.Sync())
+}
+
+// restore brings a shelf back if it is in the trash, and never replaces a file.
+// The caller holds the shelf's order lock. The shelf's next sync covers the name.
+func (s *Store) restore(id group.ShelfID) (restored bool, _ error) {
+	if !s.space.trash.has(id) {
+		return false, nil
+	}
+	if f, err := s.fs.Open(fileName(id)); err == nil {
+		return false, f.Close()
+	} else if !disk.IsMissing(err) {
+		return false, err
+	}
+	return s.space.trash.takeOut(id, func(size int64) { s.space.set(id, size) })
+}
+
+// trash holds the files of shelves that were dropped.
+//
+// A file's age is the time for which the host has run since the drop, by the
+// monotonic clock, and is saved in its name. No date is ever read, so a wrong
+// one cannot shorten its stay, and a crash can only lengthen it.
+type trash struct {
+	fs       disk.FS
+	deadline func() settings.Deadline
+
+	// changing is held while a file is renamed or removed, which is too slow for mu.
+	changing sync.Mutex
+
+	mu    sync.Mutex
+	files []*trashed
+}
+
+// trashed is a file in the trash. Its name and saved are guarded by trash.changing.
+type trashed struct {
+	id    group.ShelfID
+	size  int64
+	since time.Time // when it would have been dropped, had the host run ever since
+	name  string
+	saved time.Duration // the age in its name
+}
+
+func trashName(id group.ShelfID, age time.Duration) string {
+	return freshName(id, fmt.Sprintf(".%d%s", age/time.Second, trashSuffix))
+}
+
+// found takes in a file from before the start. A name that gives no age is new.
+func (t *trash) found(name string, size int64) {
+	parts := strings.Split(strings.TrimSuffix(name, trashSuffix), ".")
+	id, ok := parseName(parts[0] + shelfSuffix)
+	if !ok {
+		return // not ours to remove
+	}
+	seconds, err := strconv.ParseUint(parts[len(parts)-1], 10, 32)
+	if err != nil {
+		seconds = 0
+	}
+	t.add(id, name, size, time.Duration(seconds)*time.Second)
+}
+
+// putIn moves a shelf's file to the trash.
+func (t *trash) putIn(id group.ShelfID, size int64) error {
+	name := trashName(id, 0)
+	if err := t.fs.Rename(fileName(id), name); err != nil {
+		return err
+	}
+	t.add(id, name, size, 0)
+	return nil
+}
+
+func (t *trash) add(id group.ShelfID, name string, size int64, age time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.files = append(t.files, &trashed{id: id, size: size, since: time.Now().Add(-age), name: name, saved: age})
+}
+
+// takeOut gives a shelf's file its name back, and has book count its size.
+func (t *trash) takeOut(id group.ShelfID, book func(size int64)) (found bool, _ error) {
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	for _, f := range slices.Backward(t.oldestFirst()) {
+		if f.id != id {
+			continue
+		}
+		err := t.fs.Rename(f.name, fileName(id))
+		if err == nil {
+			book(f.size)
+		} else if !disk.IsMissing(err) {
+			return false, err
+		}
+		t.forget(f)
+		return err == nil, nil
+	}
+	return false, nil
+}
+
+// removeOldest removes the oldest file that has reached an age and can be removed.
+func (t *trash) removeOldest(age time.Duration) (size int64, removed bool) {
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	for _, f := range t.oldestFirst() {
+		if time.Since(f.since) < age {
+			break
+		} else if err := t.fs.Remove(f.name); err == nil || disk.IsMissing(err) {
+			t.forget(f)
+			return f.size, true
+		}
+	}
+	return 0, false
+}
+
+// saveAges renames the files that are a deadline older than their names say. It syncs
+// the folder, as an idle host may not for days, and a power cut would bring the old names back.
+func (t *trash) saveAges() (err error) {
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	renamed := false
+	for _, f := range t.oldestFirst() {
+		age := time.Since(f.since)
+		if age-f.saved < time.Duration(t.deadline()) {
+			continue
+		}
+		name := trashName(f.id, age)
+		if failure := t.fs.Rename(f.name, name); failure == nil {
+			f.name, f.saved, renamed = name, age, true
+		} else if disk.IsMissing(failure) {
+			t.forget(f) // deleted by hand
+		} else {
+			err = cmp.Or(err, failure)
+		}
+	}
+	if renamed {
+		err = cmp.Or(err, t.fs.Sync())
+	}
+	return err
+}
+
+func (t *trash) day() time.Duration { return t.deadline().Day() }
+
+// trashTotals sums up the trash.
+type trashTotals struct {
+	bytes       int64
+	reclaimable int64 // those of the bytes that are past their first day
+	recent      int   // the files that are not
+}
+
+func (t *trash) totals() (sum trashTotals) {
+	dayAgo := time.Now().Add(-t.day())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range t.files {
+		if sum.bytes += f.size; f.since.After(dayAgo) {
+			sum.recent++
+		} else {
+			sum.reclaimable += f.size
+		}
+	}
+	return sum
+}
+
+func (t *trash) shelves() (ids []group.ShelfID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, f := range t.files {
+		ids = append(ids, f.id)
+	}
+	return ids
+}
+
+func (t *trash) has(id group.ShelfID) bool { return slices.Contains(t.shelves(), id) }
+
+func (t *trash) oldestFirst() []*trashed {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return slices.SortedFunc(slices.Values(t.files), func(a, b *trashed) int { return a.since.Compare(b.since) })
+}
+
+func (t *trash) forget(f *trashed) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.files = slices.DeleteFunc(t.files, func(other *trashed) bool { return other == f })
+}

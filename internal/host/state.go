@@ -1,0 +1,209 @@
+package host
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+const (
+	// The file holds a BLAKE3 hash, and then the state in CBOR.
+	stateFile    = "memory"
+	maxStateSize = 4 << 20 // mostly revocations, which fit a message of 1 MiB
+	// maxDamagedSaved keeps the file readable however many shelves a keeper has made
+	// seem damaged. The scrub finds the rest again.
+	maxDamagedSaved = 1 << 14
+)
+
+// state is all that a host keeps on disk besides its shelves. The host can start without it.
+type state struct {
+	Set      identity.SignedSet `cbor:"1,keyasint"`
+	Keepers  []rpc.Peer         `cbor:"2,keyasint"`
+	Revoked  identity.Revoked   `cbor:"3,keyasint"`
+	Mark     *api.SignedMark    `cbor:"4,keyasint"` // the highest seen
+	Tally    *api.SignedTally   `cbor:"5,keyasint"` // the last that a keeper gave it
+	Scrubbed group.ShelfID      `cbor:"6,keyasint"` // the last shelf that the scrub finished
+	Damaged  []group.ShelfID    `cbor:"7,keyasint"` // to be scrubbed first after a restart
+
+	Untrashed uint64 `cbor:"8,keyasint"` // the admin's last order that was obeyed
+	Limit     int64  `cbor:"9,keyasint"` // on its space, to tell when the volunteer has lowered it
+}
+
+// savedState guards the state, and writes it to disk when asked.
+type savedState struct {
+	fs     disk.FS
+	trust  *identity.Trust
+	urgent chan struct{} // signals a change that should be saved now
+
+	saving sync.Mutex
+	saved  []byte
+
+	mu      sync.Mutex
+	current state
+	mark    group.Mark // what current.Mark says
+}
+
+// loadState reads the state from a disk, and starts afresh if it cannot.
+func loadState(fsys disk.FS, trust *identity.Trust, log *slog.Logger) *savedState {
+	m := &savedState{fs: fsys, trust: trust, urgent: make(chan struct{}, 1)}
+	data, err := disk.ReadFile(fsys, stateFile, maxStateSize)
+	if err == nil {
+		m.current, err = decodeState(data)
+	}
+	if err != nil && !disk.IsMissing(err) {
+		log.Warn("starting without the host's saved state", "error", err)
+	}
+	m.saved = data
+	// These fail only on another network's disk.
+	_, _ = trust.Revoke(m.current.Revoked...)
+	_, _ = trust.Adopt(m.current.Set)
+	m.current.Set = trust.SignedSet()
+	m.reopenMark()
+	return m
+}
+
+// KnownKeepers returns the keepers and the set that the host in a folder last heard of, if any.
+func KnownKeepers(dataDir string) ([]rpc.Peer, identity.SignedSet) {
+	data, _ := disk.ReadFile(disk.ReadOnly(dataDir), stateFile, maxStateSize)
+	r, _ := decodeState(data)
+	return r.Keepers, r.Set
+}
+
+func decodeState(data []byte) (r state, err error) {
+	const n = merkle.HashSize
+	if len(data) < n || merkle.Sum(data[n:]) != [n]byte(data) {
+		return r, errors.New("its checksum is wrong")
+	}
+	if err := codec.Unmarshal(data[n:], &r); err != nil {
+		return state{}, err
+	}
+	return r, nil
+}
+
+func (m *savedState) save() error {
+	m.saving.Lock()
+	defer m.saving.Unlock()
+	body := codec.MustMarshal(m.get())
+	sum := merkle.Sum(body)
+	data := append(sum[:], body...)
+	if bytes.Equal(data, m.saved) {
+		return nil
+	}
+	err := disk.WriteFile(m.fs, stateFile, data)
+	if err == nil {
+		m.saved = data
+	}
+	return err
+}
+
+func (m *savedState) get() state {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.current
+}
+
+func (m *savedState) update(change func(*state)) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	change(&m.current)
+}
+
+// adopt obeys a set if it is newer, now and after a restart.
+func (m *savedState) adopt(set identity.SignedSet) error {
+	changed, err := m.trust.Adopt(set)
+	// Update even if nothing changed: a concurrent call that made the change may not have got this far.
+	m.update(func(r *state) { r.Set = m.trust.SignedSet() })
+	if changed {
+		signal(m.urgent)
+	}
+	return err
+}
+
+// learn records which keepers are working, and their addresses, as a keeper has listed them.
+func (m *savedState) learn(keepers []rpc.Peer) {
+	m.update(func(r *state) {
+		if len(keepers) > 0 && !slices.Equal(keepers, r.Keepers) {
+			r.Keepers = keepers
+			signal(m.urgent)
+		}
+	})
+}
+
+// revoke stops trusting some keys, now and after a restart.
+func (m *savedState) revoke(lists ...identity.Signed[identity.Revocations]) error {
+	changed, err := m.trust.Revoke(lists...)
+	// Update even if nothing changed: a concurrent call that made the change may not have got this far.
+	m.update(func(r *state) { r.Revoked = m.trust.Revocations() })
+	if changed {
+		m.reopenMark()
+		signal(m.urgent)
+	}
+	return err
+}
+
+// keepTally replaces the host's tally with a keeper's. A keeper sends one only after reading the host's, so
+// a tally signed by a stolen key cannot block later ones.
+func (m *savedState) keepTally(signed *api.SignedTally) {
+	if _, ok := signed.Open(m.trust); ok {
+		m.update(func(r *state) { r.Tally = signed })
+		signal(m.urgent)
+	}
+}
+
+// noteMark remembers a mark if it is the highest so far, and signed by a keeper that
+// has not been revoked. A new revision can wait to be saved; a new generation cannot.
+func (m *savedState) noteMark(mark group.Mark, signed api.SignedMark) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.current.Mark != nil && mark.Compare(m.mark) <= 0 {
+		return
+	}
+	if _, err := openMark(signed, m.trust); err != nil {
+		return
+	}
+	if mark.Generation != m.mark.Generation {
+		signal(m.urgent)
+	}
+	m.mark, m.current.Mark = mark, &signed
+}
+
+// replaceMark is [savedState.noteMark] for the mark that a working keeper sends, which it does only after
+// checking the host's. It also discards a removed keeper's mark, which could otherwise block all later
+// ones.
+func (m *savedState) replaceMark(mark group.Mark, signed api.SignedMark) {
+	m.update(func(r *state) {
+		if r.Mark != nil && r.Mark.Void(m.trust) {
+			m.mark, r.Mark = group.Mark{}, nil
+		}
+	})
+	m.noteMark(mark, signed)
+}
+
+// reopenMark forgets a mark whose signer has been revoked. No keeper would believe that mark, and it would
+// block the ones that they do believe.
+func (m *savedState) reopenMark() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.current.Mark == nil {
+		return
+	}
+	var err error
+	if m.mark, err = openMark(*m.current.Mark, m.trust); err != nil {
+		m.mark, m.current.Mark = group.Mark{}, nil
+	}
+}
+
+func openMark(signed api.SignedMark, trust *identity.Trust) (group.Mark, error) {
+	mark, _, err := signed.OpenPast(trust)
+	return mark, err
+}

@@ -1,0 +1,50 @@
+package audit
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// hostAudit is what this service remembers of one of the keeper's own hosts.
+type hostAudit struct {
+	lastRound  time.Duration                // when its due challenges were last queued
+	lastProbe  time.Duration                // when its last routine probe began
+	probeSoon  bool                         // it is to have an extra one
+	unanswered map[groups.Holding]slot.Seed // the seed that each shelf has yet to answer, if any
+	unrecorded map[groups.Holding]int64     // the losses that the catalog refused, with their dates in Unix milliseconds
+}
+
+// Tick starts the challenges, checks of complaints and routine probes that are due.
+func (s *Service) Tick(v *view.View) {
+	for h := range s.members.Own() {
+		s.hosts.With(h.Monitor, func(a *hostAudit) {
+			h.Record = h.Status.Unrecorded.With(h.Record)
+			s.countUnrecorded(h, a)
+			if v.Session == 0 || !h.Ready {
+				return
+			}
+			s.startChallenges(h, a)
+			s.startChecks(h.Record)
+			if s.load.HasRoomFor(routineProbeTask) {
+				s.startRoutineProbe(h, a)
+			}
+		})
+	}
+}
+
+// withAudit runs f on a host's state, if the host is this keeper's.
+func (s *Service) withAudit(num group.HostNum, f func(*hostAudit)) {
+	s.hosts.With(s.members.MonitorOf(num), f)
+}
+
+// set is m[key] = value, for a map that may be nil.
+func set[K comparable, V any](m *map[K]V, key K, value V) {
+	if *m == nil {
+		*m = map[K]V{}
+	}
+	(*m)[key] = value
+}

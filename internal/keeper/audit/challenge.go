@@ -1,0 +1,215 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/load"
+	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/cpu"
+)
+
+// startChallenges queues those of a host's challenges that are due, once a beat.
+func (s *Service) startChallenges(h members.OwnHost, a *hostAudit) {
+	if h.Now.Real-a.lastRound < s.Deadline.Beat() {
+		return
+	}
+	a.lastRound = h.Now.Real
+	w, record, held := h.Monitor, h.Record, s.Catalog.GroupsOf(h.Record.Num)
+	var due []load.Challenge
+	w.WithHistory(func(history *judge.Host, now judge.Time) {
+		for _, id := range history.Due(now, held) {
+			due = append(due, load.Challenge{Due: history.DueSince(id), Run: func(ctx context.Context, permit *load.Permit) {
+				outcome := s.challenge(ctx, permit, record, w, id)
+				w.WithHistory(func(history *judge.Host, now judge.Time) { history.Close(now, id, outcome) })
+			}})
+		}
+	})
+	for _, c := range due {
+		s.load.Enqueue(c)
+	}
+}
+
+// QuestionFor returns a challenge of every slot that a seat's holder should have. It reports
+// false if this keeper lacks the group's packing list.
+func (s *Service) QuestionFor(rec *group.Record, index int, holder rpc.Peer) (challenge.Question, bool) {
+	list, ok := s.Catalog.ListOf(rec)
+	q := challenge.NewQuestion(holder, group.ShelfID{Group: rec.ID, Index: index}, seats.Owed(rec, index, list))
+	q.Routine = true
+	if rec.Stage == group.Indexed {
+		q.List = &rec.Contents
+	}
+	// An unanswered seed is reused. With a new one each time, a host could stall until it was
+	// asked for cells that it has.
+	written, held := seats.FaultOf(rec, index).Seed, groups.Holding{Shelf: q.Shelf, Seat: rec.Seats[index]}
+	q.Seed = cmp.Or(written, q.Seed)
+	// The check of a complaint may challenge the shelf too, before that seed is in the catalog.
+	s.withAudit(held.Seat.Host, func(a *hostAudit) {
+		q.Seed = cmp.Or(written, a.unanswered[held], q.Seed)
+		set(&a.unanswered, held, q.Seed)
+	})
+	return q, ok
+}
+
+// challenge runs one challenge of one shelf to its outcome, and records any loss.
+func (s *Service) challenge(ctx context.Context, permit *load.Permit, host catalog.Host, w *members.Monitor, id group.ID) judge.Outcome {
+	if !s.groups.FetchList(ctx, id) {
+		s.Health.NoteWork(node.ErrNoList)
+		return judge.Void
+	}
+	rec, ok := s.Catalog.Group(id)
+	if !ok {
+		return judge.Excused
+	}
+	held, ok := groups.HoldingOf(rec, host.Num)
+	if !ok {
+		return judge.Excused
+	}
+	q, ok := s.QuestionFor(rec, held.Shelf.Index, host.Peer)
+	if !ok {
+		s.Health.NoteWork(node.ErrNoList)
+		return judge.Void
+	} else if len(q.Places) == 0 {
+		return judge.Excused
+	}
+	// written says that the catalog has the seed. A late challenge puts it there, and a pass
+	// clears it.
+	written := seats.FaultOf(rec, held.Shelf.Index).Seed != slot.Seed{}
+	outcome := s.awaitAnswer(ctx, permit, w, held, q, func() {
+		written = written || s.groups.Amend(ctx, held, func(rec *group.Record) { seats.MarkLate(rec, held.Shelf.Index, q.Seed) }) == nil
+	})
+	var err error
+	if outcome.Loss() {
+		err = s.RecordLoss(ctx, held, outcome)
+	} else if outcome == judge.Passed && written {
+		err = s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Answered(rec, held.Shelf.Index) })
+	}
+	if s.Health.NoteWork(err); err != nil {
+		return judge.Void
+	}
+	return outcome
+}
+
+// awaitAnswer repeats a challenge until the host answers or its grace is over. It calls late at
+// each beat in which the answer is late.
+//
+// An attempt that hangs is left open, since the host may only be slow. Another is sent beside
+// it, since the connection may be dead.
+func (s *Service) awaitAnswer(
+	ctx context.Context, permit *load.Permit, w *members.Monitor, held groups.Holding, q challenge.Question, late func(),
+) judge.Outcome {
+	num := held.Seat.Host
+	var timer, grace judge.Challenge // the grace begins again while repairs load the host
+	if !w.WithHistory(func(history *judge.Host, now judge.Time) { timer, grace = history.Open(now), history.Open(now) }) {
+		return judge.Void
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	outcomes, open, began := make(chan judge.Outcome), 0, time.Duration(0)
+	attempt := func() {
+		open, began = open+1, s.SteadyTime()
+		q := q
+		s.Tasks.Go(func(context.Context) {
+			select {
+			case outcomes <- s.Attempt(ctx, held, q).Slots:
+			case <-ctx.Done():
+			}
+		})
+	}
+	beat := time.NewTicker(s.Deadline.Beat())
+	defer beat.Stop()
+	for attempt(); ; {
+		select {
+		case <-ctx.Done():
+			return judge.Void
+		case outcome := <-outcomes:
+			if open--; outcome != judge.Void {
+				s.load.NoteAnswer(permit)
+				return outcome
+			}
+			continue
+		case <-beat.C:
+		}
+		var isLate, excusable, expired, again, silent, pingsLate bool
+		ours := w.WithHistory(func(history *judge.Host, now judge.Time) {
+			isLate, expired, silent = history.Late(now, timer), history.Expired(now, grace), history.Silent(now)
+			again, pingsLate, excusable = history.Again(now, timer, began), history.PingsLate(now), history.Excusable(now, timer)
+		})
+		if !ours {
+			return judge.Void
+		}
+		record, _ := s.Catalog.Host(num)
+		if record.Peer.ID == q.Host.ID {
+			q.Host = record.Peer // Its address may have changed.
+		}
+		// Every host that owes an answer counts as slow, so an excuse needs a further sign of
+		// load.
+		if excusable && (pingsLate || s.View().Host(num).SlowLink) && s.loadedByRepair(num) {
+			w.WithHistory(func(history *judge.Host, now judge.Time) { grace, expired = history.Open(now), false })
+		}
+		// A host that keeps us waiting must not hold a permit that other challenges need. But
+		// while the processor is overloaded, the answer may be waiting for this keeper.
+		overtaken := s.load.Overtaken(permit)
+		if silent || (overtaken || isLate) && !cpu.Overloaded() {
+			permit.Leave()
+		}
+		switch {
+		case silent && record.Standing == api.Gone:
+			return judge.Void
+		case !overtaken && s.load.Behind(s.load.Lag()):
+			// The delay may be this keeper's own, so it counts against nobody.
+		case expired:
+			return judge.Stalled
+		case isLate:
+			w.WithHistory(func(history *judge.Host, now judge.Time) { history.Owes(now) })
+			late()
+		}
+		if !silent && (open == 0 || again) {
+			attempt()
+		}
+	}
+}
+
+// Attempt sends a challenge once. The outcome for the slots is Void if no answer came.
+func (s *Service) Attempt(ctx context.Context, held groups.Holding, q challenge.Question) challenge.Answer {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.AttemptTimeout())
+	defer cancel()
+	a, err := s.Challenger.Ask(ctx, s.Client, q)
+	if err != nil {
+		s.Health.NoteCall(err)
+		return challenge.Answer{Slots: judge.Void}
+	}
+	s.withAudit(held.Seat.Host, func(audit *hostAudit) { delete(audit.unanswered, held) })
+	if a.Slots == judge.Passed && a.List.Loss() {
+		// This is a task of its own, or a slow host would have one grace for three calls.
+		s.Tasks.Start(groups.ListTask, held, func(ctx context.Context) error { return s.restoreList(ctx, held, q.Host) })
+	}
+	return a
+}
+
+// restoreList gives a shelf the packing list that it lacks, as it may just after a move. A host
+// that refuses the list is told to repair the shelf in place, unless it only lacks room.
+func (s *Service) restoreList(ctx context.Context, held groups.Holding, holder rpc.Peer) error {
+	if s.View().CatchingUp() {
+		return node.ErrTooSoon // The catalog may be wrong about who has the seat.
+	}
+	if rec, ok := s.Catalog.Group(held.Shelf.Group); ok {
+		err := s.groups.SealShelf(ctx, rec, held.Shelf.Index, holder)
+		if err == nil || rpc.CodeOf(err) == rpc.Busy || errors.Is(err, node.ErrTooSoon) {
+			return err
+		}
+	}
+	return s.groups.Doubt(ctx, held)
+}

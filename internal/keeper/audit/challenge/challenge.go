@@ -1,0 +1,180 @@
+// Package challenge sends one challenge to one host, and checks the proofs in its answer against
+// the files' roots. When to challenge, and what a failure costs, are for the caller.
+package challenge
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Question is a challenge, with what is needed to check its answer.
+type Question struct {
+	Host   rpc.Peer
+	Shelf  group.ShelfID
+	Seed   slot.Seed
+	Places group.List
+	List   *group.Contents // if the packing list must be proved too
+	// Routine challenges are repeated every period, so their proofs may be abridged.
+	Routine bool
+}
+
+// NewQuestion returns a challenge with a fresh seed, which picks the cells to prove.
+func NewQuestion(host rpc.Peer, shelf group.ShelfID, places group.List) Question {
+	q := Question{Host: host, Shelf: shelf, Places: places}
+	rand.Read(q.Seed[:])
+	return q
+}
+
+// Answer is what came of a question that the host did answer.
+type Answer struct {
+	Slots, List judge.Outcome
+	roots       rootDigest // of one part of a routine question, if its slots passed
+	passed      group.List // of one part of any other question
+}
+
+// Outcome returns the worse of the outcomes for the slots and for the packing list.
+func (a Answer) Outcome() judge.Outcome { return max(a.Slots, a.List) }
+
+// Challenger sends challenges and checks proofs. It is safe for concurrent use.
+type Challenger struct {
+	period  time.Duration // between two routine questions of a shelf
+	roots   rootDigests
+	checked atomic.Int64
+}
+
+// New returns a challenger that expects each routine challenge once a period.
+func New(period time.Duration) *Challenger { return &Challenger{period: period} }
+
+// Checked returns how many slots' proofs it has judged.
+func (c *Challenger) Checked() int64 { return c.checked.Load() }
+
+// Ask sends a challenge once, in several calls if it names many slots. An error means that there
+// was no answer to judge.
+func (c *Challenger) Ask(ctx context.Context, client *rpc.Client, q Question) (Answer, error) {
+	if len(q.Places) <= api.MaxChallenge {
+		return c.askPart(ctx, client, q)
+	}
+	parts := slices.Collect(slices.Chunk(q.Places, api.MaxChallenge))
+	answers, errs := make([]Answer, len(parts)), make([]error, len(parts))
+	var calls sync.WaitGroup
+	for i, places := range parts {
+		part := q
+		if part.Places = places; i > 0 {
+			part.List = nil
+		}
+		calls.Go(func() { answers[i], errs[i] = c.askPart(ctx, client, part) })
+	}
+	calls.Wait()
+	var worst Answer
+	for _, a := range answers {
+		worst = Answer{Slots: max(worst.Slots, a.Slots), List: max(worst.List, a.List)}
+	}
+	for _, err := range errs {
+		if err != nil && !worst.Slots.Loss() {
+			return Answer{}, err
+		}
+	}
+	return worst, nil
+}
+
+// answerSlack is what an answer may have besides its slots' proofs: the list's,
+// and the framing. A keeper has thousands of challenges open, so a few hosts could
+// fill its memory if each answer might be as long as the longest there can be.
+const answerSlack = 16 << 10
+
+// askPart makes the calls for at most [api.MaxChallenge] slots. Only a full proof can count
+// against a host: if an abridged one does not pass, the same seed is sent again for a full one.
+func (c *Challenger) askPart(ctx context.Context, client *rpc.Client, q Question) (Answer, error) {
+	subject := q.subject()
+	if known, ok := c.roots.get(subject); ok && q.mayBeAbridged() {
+		a, err := c.call(ctx, client, q, true)
+		if err != nil {
+			return a, err
+		} else if a.Slots == judge.Passed && a.roots == known {
+			c.remember(subject, known)
+			return a, nil
+		}
+	}
+	a, err := c.call(ctx, client, q, false)
+	if err == nil && a.Slots == judge.Passed && q.Routine {
+		c.remember(subject, a.roots)
+	}
+	return a, err
+}
+
+func (c *Challenger) remember(subject uint64, digest rootDigest) {
+	c.roots.set(subject, digest, 2*c.period)
+}
+
+// borrowedAnswer is an [api.Answer] that is checked in the buffer that received it. Copies would
+// be most of a keeper's garbage, and each collection walks its catalog.
+type borrowedAnswer struct {
+	Proofs []codec.Borrowed `cbor:"1,keyasint"`
+	List   codec.Borrowed   `cbor:"2,keyasint"`
+}
+
+// call makes one call, and checks its answer. The roots of abridged proofs are left for the
+// caller to compare.
+func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, abridged bool) (a Answer, _ error) {
+	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Abridged: abridged, Offsets: make([]int64, len(q.Places))}
+	call := rpc.Call[api.Challenge, borrowedAnswer](api.Prove)
+	call.Limit = answerSlack
+	for i, p := range q.Places {
+		challenge.Offsets[i] = p.Offset
+		call.Limit += int64(slot.ProofSize(p.Entry))
+	}
+	var malformed error
+	err := call.Borrow(ctx, client, q.Host, challenge, func(reply borrowedAnswer) { a, malformed = q.check(reply, abridged) })
+	if rpc.CodeOf(err) == rpc.NotFound {
+		return Answer{Slots: judge.Admitted}, nil
+	} else if err = cmp.Or(err, malformed); err == nil {
+		c.checked.Add(int64(len(q.Places)))
+	}
+	return a, err
+}
+
+func (q Question) check(reply borrowedAnswer, abridged bool) (Answer, error) {
+	if len(reply.Proofs) != len(q.Places) {
+		return Answer{}, fmt.Errorf("%d proofs for %d slots", len(reply.Proofs), len(q.Places))
+	}
+	a, check := Answer{Slots: judge.Passed}, slot.Check
+	if abridged {
+		check = slot.CheckAbridged
+	}
+	for i, p := range q.Places {
+		outcome := outcomeOf(reply.Proofs[i], check(p.Entry, q.Shelf.Index, q.Seed, p.Offset, reply.Proofs[i]))
+		if a.Slots = max(a.Slots, outcome); outcome == judge.Passed && !q.Routine {
+			a.passed = append(a.passed, p)
+		}
+	}
+	if q.List != nil {
+		a.List = outcomeOf(reply.List, group.CheckList(*q.List, q.Seed, reply.List))
+	}
+	if a.Slots == judge.Passed && q.Routine {
+		a.roots = q.digest(reply.Proofs, abridged)
+	}
+	return a, nil
+}
+
+func outcomeOf(proof []byte, check error) judge.Outcome {
+	switch {
+	case check == nil:
+		return judge.Passed
+	case len(proof) == 0:
+		return judge.Admitted
+	}
+	return judge.Lied
+}

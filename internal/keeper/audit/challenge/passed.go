@@ -1,0 +1,25 @@
+package challenge
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Passed puts a question once, and returns those of its places that the host proved, and
+// those that it gave no answer for. It is for slots that nobody is held to yet, where one
+// that fails must not hide the rest.
+func (c *Challenger) Passed(ctx context.Context, client *rpc.Client, q Question) (passed, unanswered group.List) {
+	unanswered = q.Places
+	for q.Places = range slices.Chunk(q.Places, api.MaxChallenge) {
+		a, err := c.call(ctx, client, q, false)
+		if err != nil {
+			break
+		}
+		passed, unanswered = append(passed, a.passed...), unanswered[len(q.Places):]
+	}
+	return passed, unanswered
+}

@@ -1,0 +1,180 @@
+package audit
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/load"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// A host that could foretell a seed would keep only the cells that it draws.
+func TestASeedIsAskedAgainOnlyUntilItIsAnswered(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		api.Prove.Handle(k.Server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) { return api.Answer{}, nil })
+		held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
+		seen := map[slot.Seed]bool{{}: true}
+		for range 3 {
+			// With no list to hand, it names no slot, and so an empty answer passes.
+			q, _ := k.QuestionFor(k.Rec, 0, k.Host.Peer)
+			if again, _ := k.QuestionFor(k.Rec, 0, k.Host.Peer); again.Seed != q.Seed {
+				t.Fatal("a question that is still open was changed")
+			} else if seen[q.Seed] {
+				t.Fatal("a seed that has been answered was used again")
+			}
+			seen[q.Seed], q.List = true, nil
+			if got := k.Attempt(t.Context(), held, q).Slots; got != judge.Passed {
+				t.Fatalf("the answer was %v", got)
+			}
+		}
+	})
+}
+
+func TestAChallengeDoesNotExpireUnderLoadThatKeepersOrdered(t *testing.T) {
+	for name, c := range map[string]struct {
+		slow, rebuilding bool
+		graces           time.Duration
+		want             judge.Outcome
+	}{
+		"a slow host among the last k of a rebuild": {true, true, 3, judge.Passed},
+		"one that is never done with that load":     {true, true, 6, judge.Stalled},
+		"a slow host that no rebuild reads":         {true, false, 3, judge.Stalled},
+		"a quick host that stalls in a rebuild":     {false, true, 3, judge.Stalled},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			k := newRig(t)
+			check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+			other, _ := k.AddHost()
+			if c.rebuilding {
+				k.Members.MonitorOf(other.Num).Publish(func(p *view.Status) {
+					p.Orders = []planner.Order{{Shelf: group.ShelfID{Group: k.Rec.ID, Index: 1}}}
+				})
+			}
+			k.SetStanding(k.Host, api.Slow) // as is any host that owes an answer
+			k.View().Host(k.Host.Num).SlowLink = c.slow
+			k.Deadline = settings.Deadline(time.Second)
+			w := k.Members.MonitorOf(k.Host.Num)
+			w.WithHistory(func(history *judge.Host, _ judge.Time) {
+				*history = *judge.NewHost(k.Host.Num, settings.Network{Deadline: k.Deadline})
+			})
+
+			// The host answers once it has been late for some graces, by the keeper's clock.
+			answer, lates := make(chan struct{}), 0
+			api.Prove.Handle(k.Server, func(ctx context.Context, _ rpc.Caller, _ api.Challenge) (api.Answer, error) {
+				select {
+				case <-answer:
+				case <-ctx.Done():
+				}
+				return api.Answer{}, ctx.Err()
+			})
+			ticking, stop := context.WithCancel(t.Context())
+			defer stop()
+			k.Tasks.Go(func(context.Context) {
+				for pause.For(ticking, time.Millisecond) {
+					k.Members.AdvanceClock(k.SteadyTime(), true)
+				}
+			})
+			held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
+			got := k.awaitAnswer(t.Context(), &load.Permit{Leave: func() {}}, w, held, challenge.NewQuestion(k.Host.Peer, held.Shelf, nil), func() {
+				if lates++; lates == int(c.graces*k.Deadline.Grace()/k.Deadline.Beat()) {
+					close(answer)
+				}
+			})
+			if got != c.want {
+				t.Errorf("the challenge was %v", got)
+			}
+		})
+	}
+}
+
+func TestAChallengeDoesNotWaitForTheIndexToFill(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		api.Prove.Handle(k.Server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) {
+			return api.Answer{}, rpc.Errorf(rpc.NotFound, "deleted")
+		})
+		if got := k.challenge(t.Context(), &load.Permit{}, k.Host, k.Members.MonitorOf(k.Host.Num), k.Rec.ID); got != judge.Admitted {
+			t.Errorf("the challenge of a deleted shelf was %v", got)
+		}
+	})
+}
+
+func TestAnAnswerFarLongerThanItsQuestionAllowsIsNotRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		api.Prove.Handle(k.Server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) {
+			return api.Answer{Proofs: [][]byte{make([]byte, 1<<20)}}, nil
+		})
+		if a, err := k.Challenger.Ask(t.Context(), k.Client, challenge.NewQuestion(k.Host.Peer, group.ShelfID{Group: k.Rec.ID}, keepertest.OneFile)); err == nil {
+			t.Errorf("a mebibyte was read for one proof, and judged: %v", a.Slots)
+		}
+	})
+}
+
+func TestAChallengeIsPassedBeforeAMissingListIsPutBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+		api.Prove.Handle(k.Server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) { return api.Answer{}, nil })
+		sent := make(chan struct{})
+		api.SealShelf.Handle(k.Server, func(ctx context.Context, _ rpc.Caller, _ api.SealOrder) (rpc.None, error) {
+			close(sent)
+			<-ctx.Done()
+			return rpc.None{}, ctx.Err()
+		})
+		held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
+		q := challenge.NewQuestion(k.Host.Peer, held.Shelf, nil)
+		q.List = &k.Rec.Contents
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+		defer cancel()
+		if got := k.Attempt(ctx, held, q).Slots; got != judge.Passed || ctx.Err() != nil {
+			t.Fatalf("the challenge was %v (%v)", got, ctx.Err())
+		}
+		select {
+		case <-sent:
+		case <-ctx.Done():
+			t.Fatal("the list was never sent")
+		}
+	})
+}
+
+// The keeper that was sealing it may have died with the catalog.
+func TestAMissingListPutsNoShelfInDoubtWhileALostCatalogHearsItsHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		v := *k.View()
+		v.Generation.WentBack, v.Phase = true, view.Scanning
+		k.SetView(&v)
+		held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
+		err := k.restoreList(t.Context(), held, k.Host.Peer)
+		if rec, _ := k.Catalog.Group(k.Rec.ID); len(rec.Faults) > 0 {
+			t.Errorf("its faults are %v (%v)", rec.Faults, err)
+		}
+	})
+}
+
+func TestAShelfWithNoRoomForItsListIsNotInDoubt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := keepertest.NewClaim(t)
+		api.SealShelf.Handle(c.Server, func(context.Context, rpc.Caller, api.SealOrder) (rpc.None, error) {
+			return rpc.None{}, rpc.Errorf(rpc.Busy, "no room left")
+		})
+		held, _ := groups.HoldingOf(c.Rec, c.Host.Num)
+		_ = serviceOn(c.Swarm).restoreList(t.Context(), held, c.Host.Peer)
+		c.Want(0, c.Host)
+	})
+}

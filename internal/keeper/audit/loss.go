@@ -1,0 +1,78 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// RecordLoss marks a shelf as lost in the catalog, and records the offence if it is a stall or a
+// lie. The loss is dated from the shelf's last proof, or from a complaint against it if that is
+// earlier. A loss that the catalog refuses is kept in memory, for status to count.
+func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge.Outcome) error {
+	if why == judge.Stalled {
+		if err := s.checkOwnLink(ctx); err != nil {
+			return err
+		}
+	}
+	since := s.SteadyTime() - s.Settings.ProofPeriod()
+	s.members.MonitorOf(held.Seat.Host).WithHistory(func(history *judge.Host, _ judge.Time) {
+		since = cmp.Or(history.LastSound(held.Shelf.Group), since)
+	})
+	s.withAudit(held.Seat.Host, func(a *hostAudit) {
+		if firstMS, again := a.unrecorded[held]; again { // An earlier try keeps its date.
+			since = min(since, time.Duration(firstMS)*time.Millisecond)
+		}
+	})
+	holder, _ := s.Catalog.Host(held.Seat.Host)
+	for _, c := range holder.Complaints {
+		if c.Group == held.Shelf.Group {
+			since = min(since, time.Duration(c.MadeMS)*time.Millisecond)
+		}
+	}
+	// The stall is written first: if this keeper died after writing the loss, no other would
+	// challenge the shelf again. There is no stall if the host has meanwhile reported the loss
+	// itself.
+	if rec, ok := s.Catalog.Group(held.Shelf.Group); ok && why == judge.Stalled && held.StandsIn(rec) {
+		_ = s.RecordOffence(ctx, holder, judge.Stall) // If this fails, the next stall will do.
+	}
+	if err := s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Lose(rec, held.Shelf.Index, since.Milliseconds()) }); err != nil {
+		s.withAudit(held.Seat.Host, func(a *hostAudit) { set(&a.unrecorded, held, since.Milliseconds()) })
+		return err
+	}
+	s.withAudit(held.Seat.Host, func(a *hostAudit) { delete(a.unanswered, held) })
+	s.Log.Info("shelf lost", "group", held.Shelf.Group, "index", held.Shelf.Index, "host", s.HostName(held.Seat.Host), "why", why)
+	s.RepairDue.Raise()
+	if why == judge.Lied {
+		return s.RecordOffence(ctx, holder, judge.Lie)
+	}
+	return nil
+}
+
+// countUnrecorded publishes, in a host's status, the losses that the catalog refused. It forgets
+// those that have been written since, or that a proof has disproved. A proof disproves nothing
+// while there is a complaint against the shelf.
+func (s *Service) countUnrecorded(h members.OwnHost, a *hostAudit) {
+	var sum view.Unrecorded
+	for held, sinceMS := range a.unrecorded {
+		rec, ok := s.Catalog.Group(held.Shelf.Group)
+		complained := slices.ContainsFunc(h.Record.Complaints, func(c catalog.Complaint) bool { return c.Group == held.Shelf.Group })
+		if !ok || !held.StandsIn(rec) || !complained && h.Monitor.LastProof(rec.ID).Milliseconds() > sinceMS {
+			delete(a.unrecorded, held)
+			continue
+		}
+		sum.Slots, sum.SinceMS = sum.Slots+int64(s.ContentsOf(rec).Files), min(cmp.Or(sum.SinceMS, sinceMS), sinceMS)
+	}
+	if was := h.Status.Unrecorded; sum.Slots != was.Slots || sum.SinceMS != was.SinceMS {
+		h.Monitor.Publish(func(p *view.Status) { p.Unrecorded.Slots, p.Unrecorded.SinceMS = sum.Slots, sum.SinceMS })
+	}
+}

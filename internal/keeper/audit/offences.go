@@ -1,0 +1,115 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// RecordOffence adds an offence that this keeper has seen for itself to a host's record,
+// and applies the penalty that [judge.Offences] gives. While bans are paused, a liar only
+// goes on losing each shelf that it fails, and is the last choice for new ones.
+func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind judge.Offence) error {
+	now := time.Now()
+	h, err := s.Catalog.UpdateBan(ctx, offender.Num, func(h *catalog.Host, bans func() judge.Bans) error {
+		previous := time.UnixMilli(h.Offences[kind].LastMS)
+		if h.Peer.ID != offender.Peer.ID {
+			return catalog.ErrConflict // A new catalog has given its number to another host.
+		} else if kind == judge.Stall && now.Sub(previous) < s.Deadline.Grace() {
+			return catalog.ErrConflict // One write will do for all the shelves that stall together.
+		}
+		switch penalty := h.Offences.Add(s.Deadline, kind, now); {
+		case penalty == judge.Ban && h.Standing != api.Banned && !bans().Paused():
+			h.Standing, h.SinceMS, h.Share = api.Banned, now.UnixMilli(), s.members.ShareHeldBy(h.Num)
+		case penalty == judge.Dismissal && h.Standing == api.Good:
+			// The host has been failing since its previous probe began. A later date would
+			// put off the warning that its slots are overdue.
+			since := previous.Add(-s.Deadline.Grace())
+			h.Standing, h.SinceMS, h.Share, h.Complaints = api.Gone, since.UnixMilli(), s.members.ShareHeldBy(h.Num), nil
+		case kind == judge.FailedRead:
+			h.Complaints = s.topUpComplaints(*h) // Challenges would show nothing on its other shelves.
+		}
+		return nil
+	})
+	if err == nil {
+		s.Log.Warn("host has offended", "host", h.Peer.ID.Short(), "offence", kind, "count", h.Offences[kind].Count,
+			"standing", h.Standing, "ban_waits", h.BanWaits())
+	}
+	return err
+}
+
+// unban clears a host's offences, and turns a ban into being gone. Like any host that is gone,
+// it gets back the shelves that have not moved by proving them, or joins afresh if it has none.
+func (s *Service) unban(ctx context.Context, _ rpc.Caller, choice api.HostChoice) ([]identity.ID, error) {
+	punished := func(h catalog.Host) bool { return h.Standing == api.Banned || h.BanWaits() || h.Dismissed() }
+	return s.changeChosen(ctx, choice, punished, "host unbanned by the admin", func(h *catalog.Host) {
+		if h.Standing == api.Banned {
+			h.Standing = api.Gone
+		}
+		h.Offences, h.Complaints, h.Share = judge.Offences{}, nil, 0
+	})
+}
+
+// confirmBans lets waiting bans go ahead. They count nothing towards the next pause in bans,
+// since the admin has reviewed them.
+func (s *Service) confirmBans(ctx context.Context, _ rpc.Caller, choice api.HostChoice) ([]identity.ID, error) {
+	return s.changeChosen(ctx, choice, catalog.Host.BanWaits, "host banned by the admin", func(h *catalog.Host) {
+		h.Standing, h.SinceMS, h.Share = api.Banned, time.Now().UnixMilli(), 0
+	})
+}
+
+// writesAtOnce lets an order for thousands of hosts end within an admin's one call.
+const writesAtOnce = 32
+
+// changeChosen changes those of the chosen hosts to which an admin's order applies.
+func (s *Service) changeChosen(
+	ctx context.Context, choice api.HostChoice, applies func(catalog.Host) bool, what string, change func(*catalog.Host),
+) ([]identity.ID, error) {
+	if s.View().Session == 0 || s.Catalog.Sync(ctx) != nil {
+		return nil, node.ErrNoQuorum
+	}
+	var hosts []catalog.Host
+	if choice.All {
+		hosts = s.Catalog.Hosts()
+	}
+	for _, id := range choice.Hosts {
+		h, ok := s.Catalog.HostByID(id)
+		if !ok {
+			return nil, rpc.Errorf(rpc.NotFound, "no host has the ID %v; `holdfast status --json` lists them", id)
+		}
+		hosts = append(hosts, h)
+	}
+	hosts = slices.DeleteFunc(hosts, func(h catalog.Host) bool { return !applies(h) })
+	err := task.EachOf(hosts, writesAtOnce, func(seen catalog.Host) error {
+		_, err := s.Catalog.UpdateHost(ctx, seen.Num, func(h *catalog.Host) error {
+			if h.Peer.ID != seen.Peer.ID || !applies(*h) {
+				return catalog.ErrConflict
+			}
+			change(h)
+			return nil
+		})
+		if errors.Is(err, catalog.ErrConflict) {
+			return nil // the same order has come by another keeper
+		} else if err == nil {
+			s.Log.Info(what, "host", seen.Peer.ID.Short())
+		}
+		return err
+	})
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "record the order: %v", err)
+	}
+	changed := make([]identity.ID, len(hosts))
+	for i, h := range hosts {
+		changed[i] = h.Peer.ID
+	}
+	return changed, nil
+}

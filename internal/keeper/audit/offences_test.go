@@ -1,0 +1,42 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// A catalog that is lost while a proof is awaited numbers its hosts anew.
+func TestAnOffenceSparesTheNextHostWithTheLiarsNumber(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := serviceOn(keepertest.Empty(t))
+		ctx, cat := t.Context(), k.Catalog
+		h, err := cat.AddHost(ctx, catalog.Host{Peer: rpc.Peer{ID: identity.ID{1}}, Standing: api.Good})
+		check(t, err)
+		for lies, liar := range []identity.ID{{2}, h.Peer.ID} {
+			k.RecordOffence(ctx, catalog.Host{Num: h.Num, Peer: rpc.Peer{ID: liar}}, judge.Lie)
+			if now, _ := cat.Host(h.Num); now.Offences[judge.Lie].Count != lies {
+				t.Errorf("after a lie by %v, host %v has %d lies", liar.Short(), h.Peer.ID.Short(), now.Offences[judge.Lie].Count)
+			}
+		}
+	})
+}
+
+// A keeper that dies between the two must not leave the loss without the probation.
+func TestAStallIsWrittenDownBeforeTheLoss(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
+		check(t, k.RecordLoss(t.Context(), held, judge.Stalled))
+		if h, _ := k.Catalog.Host(k.Host.Num); h.Offences[judge.Stall].LastMS == 0 || h.Revision >= k.Catalog.Mark().Revision {
+			t.Errorf("stalled at %d, in write %d of %d", h.Offences[judge.Stall].LastMS, h.Revision, k.Catalog.Mark().Revision)
+		}
+	})
+}

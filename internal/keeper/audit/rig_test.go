@@ -1,0 +1,25 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+)
+
+// rig is this service, on a swarm whose hosts answer as a test has them do.
+type rig struct {
+	*Service
+	*keepertest.Swarm
+}
+
+func serviceOn(s *keepertest.Swarm) *Service {
+	return New(s.Base, s.Load, s.Groups, s.Members)
+}
+
+func newRig(t *testing.T) rig {
+	s := keepertest.OneGroup(t)
+	return rig{serviceOn(s), s}
+}
+
+var check = nodetest.Check

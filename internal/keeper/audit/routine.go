@@ -1,0 +1,103 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/probe"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+var routineProbeTask = &task.Kind{Name: "routine read probe", Limit: 64}
+
+// startRoutineProbe has another host read from this one, a few times in a deadline. Without
+// that, nobody would complain of a shelf that nobody reads until the day that it is needed.
+//
+// A storm needs the links, so it halves these probes. It must not stop them: rebuilders and
+// readers avoid a host that has once failed them, and would not complain again.
+func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
+	now, record, period := h.Now, h.Record, s.Deadline.ProbeInterval()
+	if a.lastProbe == 0 {
+		a.lastProbe = now.Real - time.Duration(node.Rand.Int64N(int64(period)))
+		// A keeper that has restarted has forgotten any complaints that the catalog refused.
+		a.probeSoon = a.probeSoon || time.Since(s.Started) < s.Deadline.Grace()
+	}
+	if s.load.InStorm() {
+		period *= 2
+	}
+	due := now.Real-a.lastProbe >= period
+	if !due && !a.probeSoon || record.Standing != api.Good || s.Starting() {
+		return
+	}
+	if s.Tasks.Start(routineProbeTask, record.Num, func(ctx context.Context) error { s.routineProbe(ctx, record); return nil }) {
+		// An extra probe leaves the schedule alone, or all hosts would fall due together ever after.
+		if a.probeSoon = false; due {
+			a.lastProbe = now.Real
+		}
+	}
+}
+
+// ProbeSoon has the host probed at the next tick, even in a storm.
+func (s *Service) ProbeSoon(w *members.Monitor) {
+	s.hosts.With(w, func(a *hostAudit) { a.probeSoon = true })
+}
+
+// routineProbe asks one host to read a random stripe from another. A bad report is treated as a
+// complaint, which the keeper checks for itself.
+func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
+	readers := probe.Hosts(s.View(), 1, host.Num)
+	if len(readers) == 0 {
+		return
+	}
+	for c, req := range s.randomStripes(host) {
+		reports := probe.Read.Ask(ctx, s.Node, readers, s.routineProbeTimeout(host), req)
+		served := len(reports) > 0 && reports[0].Result == api.Served
+		s.members.MonitorOf(host.Num).Publish(func(p *view.Status) {
+			if p.FailedProbes++; served {
+				p.FailedProbes = 0
+			}
+		})
+		if !served {
+			s.startCheck(savedComplaintTask, host, c, nil)
+		}
+		return
+	}
+}
+
+// routineProbeTimeout is how long a routine probe may take before it counts as failed. A host
+// with a slow link gets longer, or the keeper would have to repeat every probe of it.
+func (s *Service) routineProbeTimeout(host catalog.Host) time.Duration {
+	const bytes = 3 << 20 // a probe's three reads, on a link that is shared four ways
+	wait := s.Deadline.Prompt()
+	if up := s.View().Host(host.Num).Status.Up; up > 0 {
+		wait += min(time.Duration(bytes*int64(time.Second)/up), s.Deadline.Grace())
+	}
+	return wait
+}
+
+// disputedAt is how many routine probes in a row must fail for a warning: those of two
+// deadlines. Liars with a tenth of the seats could fake that once in a million times.
+const disputedAt = 6
+
+// ReportDisputed warns of hosts that fail other hosts' reads, and keep their seats because they
+// pass the keeper's. Such a host may be serving the keepers' addresses alone, which a keeper
+// cannot check for itself.
+func ReportDisputed(v *view.View, r *api.SwarmReport) {
+	var example *view.Host
+	for h := range v.All() {
+		if h.Status.FailedProbes >= disputedAt && h.Answering() && h.Shelves > 0 {
+			r.HostsDisputed, example = r.HostsDisputed+1, h
+		}
+	}
+	if example != nil {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts, such as %v, have failed the last %d hosts sent to read from them, "+
+			"and keep their seats because no keeper can confirm that; try them from another address",
+			r.HostsDisputed, example.Record.Peer.ID, disputedAt))
+	}
+}

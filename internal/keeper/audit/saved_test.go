@@ -1,0 +1,204 @@
+package audit
+
+import (
+	"context"
+	"encoding/binary"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// slowHost is a keeper whose one host is slow, and has just been complained of in a storm.
+type slowHost struct{ rig }
+
+func newSlowHost(t *testing.T, serve func(rig)) slowHost {
+	k := newRig(t)
+	k.Deadline = settings.Deadline(30 * time.Second)
+	check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+	serve(k)
+	k.View().Session, _ = k.Catalog.Session()
+	k.SetStanding(k.Host, api.Slow)
+	k.Load.NoteStorm()
+	_, err := k.complain(t.Context(), rpc.Caller{}, api.Complaint{Host: k.Host.Peer.ID, Group: k.Rec.ID})
+	check(t, err)
+	return slowHost{rig: k}
+}
+
+// pass checks the host's complaints again and again, as its keeper's ticks do.
+func (k slowHost) pass(graces float64, storm bool) {
+	for end := time.Now().Add(time.Duration(graces * float64(k.Deadline.Grace()))); time.Now().Before(end); time.Sleep(k.Deadline.Beat()) {
+		if storm {
+			k.Load.NoteStorm()
+		}
+		k.Members.AdvanceClock(k.SteadyTime(), true)
+		record, _ := k.Catalog.Host(k.Host.Num)
+		h, _ := k.Members.MonitorOf(record.Num).Snapshot()
+		k.startChecks(h.Status.Unrecorded.With(record))
+	}
+}
+
+// standing is how a host's checks have gone so far.
+type standing struct {
+	complaints   int
+	lost, warned bool
+}
+
+func (k slowHost) expect(t *testing.T, when string, want standing) {
+	t.Helper()
+	k.Recount()
+	h, _ := k.Catalog.Host(k.Host.Num)
+	rec, _ := k.Catalog.Group(k.Rec.ID)
+	var report api.SwarmReport
+	k.ReportComplaints(k.View(), &report)
+	warned := slices.ContainsFunc(report.Warnings, func(w string) bool { return strings.Contains(w, "without a verdict") })
+	if got := (standing{len(h.Complaints), seats.FaultOf(rec, 0).Kind == group.Lost, warned}); got != want {
+		t.Errorf("%s: got %+v, want %+v", when, got, want)
+	}
+}
+
+func TestAStormExcusesAHostThatFailsItsReadersOnlyOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newSlowHost(t, func(k rig) { k.withhold(func() {}) })
+		k.pass(2, true)
+		k.expect(t, "after one check", standing{complaints: 1})
+		k.pass(1, true)
+		k.expect(t, "after two", standing{lost: true})
+	})
+}
+
+// queueRebuilders has the host serve readers at once, and never get to a rebuilder.
+func queueRebuilders(k rig) {
+	api.Echo.Handle(k.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
+	api.ReadShelf.Handle(k.Server, func(ctx context.Context, from rpc.Caller, _ api.ReadRequest, w io.Writer) error {
+		if from.Class == rpc.Repair {
+			<-ctx.Done()
+			return ctx.Err()
+		}
+		_, _, _, size := keepertest.OneFile[0].Entry.Layout().Stripe(0)
+		reply := binary.BigEndian.AppendUint32(make([]byte, len(api.Load{})), uint32(size))
+		_, err := w.Write(append(reply, make([]byte, size)...))
+		return err
+	})
+}
+
+func TestASlowHostThatServesItsReadersKeepsItsSeatThroughAStormAndStatusWarns(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newSlowHost(t, queueRebuilders)
+		k.pass(2.4, true)
+		k.expect(t, "in the time that a check may take", standing{complaints: 1})
+		k.pass(6, true)
+		k.expect(t, "after several void checks", standing{complaints: 1, warned: true})
+		k.pass(5, false)
+		k.expect(t, "after the storm and a verdict", standing{lost: true})
+	})
+}
+
+// countRoutineProbes returns how many probes a keeper that has run for uptime sends to its host in a further time.
+func countRoutineProbes(t *testing.T, deadline, uptime, during time.Duration, storm bool) int {
+	k := newRig(t)
+	check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+	k.Deadline, k.Started = settings.Deadline(deadline), time.Now().Add(-uptime)
+	_, prober := k.AddHost()
+	probes := make(chan struct{}, 100)
+	api.ReadProbe.Handle(prober, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) {
+		probes <- struct{}{}
+		return api.Served, nil
+	})
+	for end := time.Now().Add(during); time.Now().Before(end); time.Sleep(time.Second) {
+		if storm {
+			k.Load.NoteStorm()
+		}
+		k.withAudit(k.Host.Num, func(a *hostAudit) {
+			k.startRoutineProbe(members.OwnHost{Record: k.Host, Now: judge.Time{Real: k.SteadyTime()}}, a)
+		})
+	}
+	return len(probes)
+}
+
+func TestAStormDoesNotStopRoutineProbes(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		if probes := countRoutineProbes(t, time.Minute, time.Hour, 45*time.Second, true); probes != 1 {
+			t.Errorf("it had %d probes", probes)
+		}
+	})
+}
+
+// The keeper may have known of a host that fails its readers, and been unable to write that down.
+func TestAKeeperThatHasJustStartedProbesItsHostsAtOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		if probes := countRoutineProbes(t, 30*time.Minute, 0, 30*time.Second, true); probes != 1 {
+			t.Errorf("it had %d probes", probes)
+		}
+	})
+}
+
+func TestARoutineProbeAsksForASlotThatTheShelfOwes(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		hole, owed := keepertest.OneFile[0], keepertest.OneFile[0]
+		owed.Offset = hole.End()
+		list := group.List{hole, owed}
+		rec := &group.Record{ID: group.NewID(), Code: nodetest.TwoOfFour, Stage: group.Indexed, Contents: list.Contents(), Seats: make([]group.Seat, nodetest.TwoOfFour.N)}
+		h, _ := k.AddHost()
+		rec.Seats[0].Host = h.Num
+		seats.AddHoles(rec, 0, []int64{hole.Offset}, time.Now().UnixMilli())
+		check(t, k.Catalog.CreateGroup(t.Context(), rec, list))
+		for range 30 {
+			var got catalog.Complaint
+			for got = range k.randomStripes(h) {
+			}
+			if got.Offset != owed.Offset {
+				t.Fatalf("the complaint is %+v", got)
+			}
+		}
+	})
+}
+
+func TestADismissedHostsLossesAreAsOldAsItsEarlierFailedRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+		_, err := k.Catalog.UpdateHost(t.Context(), k.Host.Num, func(h *catalog.Host) error {
+			h.Offences[judge.FailedRead].Count, h.Offences[judge.FailedRead].LastMS = judge.DismissAt-1, time.Now().Add(-time.Duration(k.Deadline)).UnixMilli()
+			return nil
+		})
+		check(t, err)
+		check(t, k.RecordOffence(t.Context(), k.Host, judge.FailedRead))
+		k.Recount()
+		v := k.View()
+		need, _ := v.NeedOf(k.Rec, 0, v.Holder)
+		if age := time.Since(time.UnixMilli(need.SinceMS)); !v.Host(k.Host.Num).Record.Dismissed() || need.SinceMS == 0 || age < time.Duration(k.Deadline) {
+			t.Errorf("it is %v, and its loss is %v old", v.Host(k.Host.Num).Standing(), age)
+		}
+	})
+}
+
+func TestAComplaintIsNotDroppedForWantOfItsList(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		entry := catalog.Complaint{Group: k.Rec.ID}
+		check(t, k.saveComplaint(t.Context(), k.Host, entry))
+		k.EditView(func(v *view.View) { v.Working = []identity.ID{{1}} })
+		k.Recount() // It is now another keeper's, so no check can be judged.
+		err := k.checkComplaint(t.Context(), k.Host, entry, nil)
+		if h, _ := k.Catalog.Host(k.Host.Num); !slices.Contains(h.Complaints, entry) {
+			t.Errorf("the complaint was dropped unchecked (%v)", err)
+		}
+	})
+}

@@ -1,0 +1,134 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// maxCommits is the most commits in a transaction. Each adds at most two
+// writes and three conditions, and etcd allows 128 of either.
+const maxCommits = 40
+
+// commit is a call of [Catalog.Commit] that waits its turn.
+type commit struct {
+	rec      *group.Record
+	place    group.Place
+	operator Operator
+	refusal  error
+	done     chan error
+}
+
+// Operator is who pays for a file.
+type Operator struct {
+	ID    identity.ID
+	Quota int64 // in the bytes of [Cost]; zero for no limit
+}
+
+// ErrOverQuota means that a commit would take its operator past its quota.
+var ErrOverQuota error = rpc.Errorf(rpc.Denied, "over quota; ask the network's admin for more")
+
+// Commit enters a file in the catalog, and charges it to an operator. It is an
+// [ErrConflict] unless the group is open, owned by our session, and still at
+// rec's version. Committing the same place again changes nothing and succeeds,
+// whatever has become of the group since.
+func (c *Catalog) Commit(ctx context.Context, rec *group.Record, place group.Place, operator Operator) error {
+	if !belongs(place, rec) {
+		return fmt.Errorf("file %v has no valid place in group %v", place.Entry.CID, rec.ID)
+	}
+	request := &commit{rec: rec, place: place, operator: operator, done: make(chan error, 1)}
+	return submit(ctx, c.commits, request, request.done)
+}
+
+func (c *Catalog) serveCommits(ctx context.Context) {
+	for batch := range batches(ctx, c.commits, maxCommits) {
+		err := c.transact(ctx, func(t *txn, session uint64) error {
+			c.planCommits(t, session, batch)
+			return nil
+		})
+		for _, request := range batch {
+			request.done <- cmp.Or(err, request.refusal)
+		}
+	}
+}
+
+func (c *Catalog) planCommits(t *txn, session uint64, batch []*commit) {
+	c.mu.RLock()
+	p := commitPlan{
+		state:   c.state,
+		session: session,
+		added:   make(map[group.ID]group.List),
+		charged: make(map[Operator]int64),
+	}
+	for _, request := range batch {
+		request.refusal = p.add(request)
+	}
+	p.write(t, c.opts.Self.ID)
+	c.mu.RUnlock()
+
+	// An earlier try may have got through, just before the group moved on.
+	for _, request := range batch {
+		if request.refusal != nil && slices.Contains(c.Find(request.place.Entry.CID), Found{request.rec.ID, request.place}) {
+			request.refusal = nil
+		}
+	}
+}
+
+// commitPlan gathers commits into one transaction.
+type commitPlan struct {
+	state   *state
+	session uint64
+	added   map[group.ID]group.List
+	charged map[Operator]int64
+}
+
+func (p *commitPlan) add(request *commit) error {
+	id, place := request.rec.ID, request.place
+	rec := p.state.group(id).value
+	if rec == nil || rec.Stage != group.Open || rec.Owner != p.session || rec.Version != request.rec.Version {
+		return fmt.Errorf("group %v has moved on: %w", id, ErrConflict)
+	}
+	if slices.Contains(p.added[id], place) {
+		return nil
+	}
+	committed := p.state.entries.lists[id]
+	_, fitsCommitted := committed.Fit(place)
+	i, fitsAdded := p.added[id].Fit(place)
+	if !fitsCommitted || !fitsAdded || len(committed)+len(p.added[id]) >= group.MaxFiles {
+		return fmt.Errorf("group %v has no room at offset %d: %w", id, place.Offset, ErrConflict)
+	}
+	if op := request.operator; op.Quota > 0 && p.state.used(op.ID)+p.charged[op]+Cost(place.Entry) > op.Quota {
+		return ErrOverQuota
+	}
+	p.added[id] = slices.Insert(p.added[id], i, place)
+	p.charged[request.operator] += Cost(place.Entry)
+	return nil
+}
+
+// write requires each place to be free, which keeps a retry from being charged
+// twice when the first try is still on its way.
+func (p *commitPlan) write(t *txn, self identity.ID) {
+	for id, places := range p.added {
+		t.require(stillAt(groupKey(id), p.state.group(id).revision))
+		for _, place := range places {
+			t.require(stillAt(entriesKey(id, place.Offset), 0))
+			t.putEntries(id, group.List{place})
+		}
+	}
+	for operator, bytes := range p.charged {
+		key, used := usageKey(operator.ID, self), p.state.usage[operator.ID][self]
+		if operator.Quota > 0 { // Other keepers may be charging it too.
+			t.require(clientv3.Compare(clientv3.ModRevision(usagePrefix(operator.ID)), "<", p.state.revision+1).WithPrefix())
+		} else {
+			t.require(stillAt(key, used.revision))
+		}
+		t.do(put(key, used.value+bytes))
+	}
+}

@@ -1,0 +1,150 @@
+package catalog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// Find returns every place where a file has been committed, as far as this
+// keeper knows, oldest first. A miss is sure only after a [Catalog.Sync], and only
+// if [Catalog.MissingLists] is empty both before and after.
+func (c *Catalog) Find(cid slot.ContentID) []Found {
+	// Lists enter the index before they leave memory, so looking in the
+	// opposite order cannot miss one that is on the move.
+	c.mu.RLock()
+	found := c.state.entries.find(cid)
+	c.mu.RUnlock()
+
+	for _, in := range c.index.Find(cid) {
+		// The list may have grown since, or be from before etcd went back in time.
+		if rec, ok := c.Group(in.Group); ok && (rec.Contents.List == in.List || c.lists(in.Group, in.Place)) {
+			found = append(found, Found{in.Group, in.Place})
+		}
+	}
+	return OldestFirst(found)
+}
+
+func (c *Catalog) lists(id group.ID, p group.Place) bool {
+	list, _ := c.Places(id)
+	return list.Has(p)
+}
+
+// ListOf is [Catalog.Places] for one record of a group, and false if the list has
+// been sealed or has grown since. Only that record says which seats lack which files.
+func (c *Catalog) ListOf(rec *group.Record) (group.List, bool) {
+	list, ok := c.Places(rec.ID)
+	if now, known := c.Group(rec.ID); !ok || !known || now.Contents != rec.Contents {
+		return nil, false
+	}
+	return list, true
+}
+
+// Places returns a group's committed files, or false if it is indexed and
+// this keeper lacks its list. The caller must not change them.
+func (c *Catalog) Places(id group.ID) (group.List, bool) {
+	c.mu.RLock()
+	rec := c.state.group(id).value
+	list := slices.Clone(c.state.entries.lists[id])
+	c.mu.RUnlock()
+
+	switch {
+	case rec == nil:
+		return nil, false
+	case rec.Stage != group.Indexed || len(list) == rec.Contents.Files:
+		return list, true
+	}
+	return c.index.List(id, rec.Contents.List)
+}
+
+// MissingLists returns the indexed groups whose lists this keeper lacks. They
+// are to be fetched from the shelves and given to [Catalog.AddList].
+func (c *Catalog) MissingLists() []group.ID { return c.index.Wanted() }
+
+// Lacks reports whether a group is among [Catalog.MissingLists].
+func (c *Catalog) Lacks(id group.ID) bool { return c.index.Wants(id) }
+
+// HasAllLists reports whether [Catalog.MissingLists] is empty, but for groups whose files
+// are all retired.
+func (c *Catalog) HasAllLists() bool { return c.index.Complete() }
+
+// StaysIndexed returns a function that reports whether the index is complete, and
+// has not been emptied since this call. Only then does a miss mean anything.
+func (c *Catalog) StaysIndexed() func() bool {
+	wipes := c.index.Wipes()
+	return func() bool { return c.HasAllLists() && c.index.Wipes() == wipes }
+}
+
+// AddList gives the index a sealed group's packing list, from whatever source:
+// it is checked against the group's record.
+func (c *Catalog) AddList(id group.ID, list group.List) error {
+	valid := list.Validate() == nil
+	var contents group.Contents
+	if valid {
+		contents = list.Contents()
+	}
+	c.adding.Lock() // so that the mirror waits for one list, and not for hundreds
+	defer c.adding.Unlock()
+	c.applying.Lock()
+	defer c.applying.Unlock()
+	if rec, ok := c.Group(id); !ok || !valid || rec.Stage == group.Open || rec.Contents != contents {
+		return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
+	}
+	return c.addToIndex(id, list)
+}
+
+func (c *Catalog) addToIndex(id group.ID, list group.List) error {
+	return c.report(&c.health.add, "add to the index", c.index.Add(id, list))
+}
+
+// Totals sums up the swarm.
+type Totals struct {
+	Files     int64
+	Bytes     int64 // of the files, before redundancy
+	Groups    int64 // that have seats
+	Seats     int64 // that are held, in groups that have files
+	SlotBytes int64 // that slots take on all shelves together, committed or only kept
+
+	MiscodedSlots, RetiredCopies int64 // that have been written off
+}
+
+// Totals returns the sums over all groups, open or not.
+func (c *Catalog) Totals() Totals {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	t := c.state.totals
+	for id, list := range c.state.entries.lists {
+		if rec := c.state.group(id).value; rec != nil && rec.Stage == group.Open {
+			t.Files += int64(len(list))
+			t.Seats += int64(rec.Code.N)
+			t.Bytes += c.state.entries.bytes[id]
+			t.SlotBytes += c.state.entries.spans[id] * int64(rec.Code.N)
+		}
+	}
+	return t
+}
+
+// count adds a record to the totals, or with a negative sign takes it away.
+func (t *Totals) count(rec *group.Record, sign int64) {
+	if len(rec.Seats) > 0 {
+		t.Groups += sign
+		t.SlotBytes += sign * rec.Uncommitted
+	}
+	for _, w := range rec.WriteOffs {
+		if w.Cause == group.Retired {
+			t.RetiredCopies += sign
+		} else {
+			t.MiscodedSlots += sign * int64(w.Slots.Count())
+		}
+	}
+	for _, seat := range rec.Seats {
+		if seat.Host != group.Vacant && rec.Contents.Files > 0 {
+			t.Seats += sign
+		}
+	}
+	t.Files += sign * int64(rec.Contents.Files)
+	t.Bytes += sign * rec.Contents.Bytes
+	t.SlotBytes += sign * rec.Contents.Span * int64(rec.Code.N)
+}

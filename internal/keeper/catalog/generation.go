@@ -1,0 +1,302 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// Generation is a stretch of the catalog's history in which no write was lost, and
+// the signed set did not change.
+type Generation struct {
+	// Number is zero if none has been begun. From its high bits down, it has the number of
+	// the set, a count of the generations under that set, and 32 random bits. Hosts order labels
+	// by it, so whatever a stolen key brings about is below all that follows its removal.
+	Number uint64             `cbor:"1,keyasint"`
+	Set    identity.SignedSet `cbor:"2,keyasint"` // which shows that Number was not chosen before the set was signed
+	// Continues is zero, unless this one only follows a new set. Then it is the last that began
+	// with a recovery scan. That must not begin again, as a removed key's labels can win seats in one.
+	Continues uint64       `cbor:"3,keyasint"`
+	Resumed   uint64       `cbor:"4,keyasint"` // the generation from whose disks etcd last started, if any
+	WentBack  bool         `cbor:"5,keyasint"` // hosts showed a mark that the catalog did not know
+	Past      []group.Mark `cbor:"6,keyasint"` // where earlier generations ended, in the order in which that was learned
+	Revision  int64        `cbor:"-"`          // how far this one has come
+	Restarted group.Mark   `cbor:"7,keyasint"` // where the catalog stood when it last started from disks, until it finds that it is behind
+	Wait      Wait         `cbor:"8,keyasint"`
+}
+
+// Wait is the time until the catalog can be taken to know of every file. One begins with
+// each generation that may follow lost writes, unless the last is still going on.
+type Wait struct {
+	Over  bool        `cbor:"1,keyasint"`
+	Tally group.Tally `cbor:"2,keyasint"` // the newest from before the wait, by the catalog's own count or from a host
+	Began int64       `cbor:"3,keyasint"` // the catalog's revision at the time
+}
+
+// Memory is what a host remembers of the catalog. Each part may be zero.
+type Memory struct {
+	Mark          group.Mark
+	SignerRemoved bool // of the mark
+	Tally         group.Tally
+}
+
+// maxPast keeps the record under 150 KiB, with its tally. Hosts hear the present mark every few
+// beats, and one that was away for this many generations costs only a search
+// of the shelves.
+const maxPast = 4096
+
+func (g Generation) now() group.Mark { return group.Mark{Generation: g.Number, Revision: g.Revision} }
+
+// Complete reports whether the catalog waits for no host: its wait is over, or the network is new.
+func (g Generation) Complete() bool { return g.Wait.Over || !g.WentBack && g.Wait.Tally.IsZero() }
+
+// Knows reports whether the catalog has all that had been written by mark, or has searched the shelves for it.
+func (g Generation) Knows(mark group.Mark) bool {
+	covers := func(end group.Mark) bool { return end.Generation == mark.Generation && mark.Revision <= end.Revision }
+	return mark.Generation == g.Number && covers(g.now()) || mark.Generation != g.Number && slices.ContainsFunc(g.Past, covers)
+}
+
+// Forgot reports whether the catalog may lack what was written around a mark.
+func (g Generation) Forgot(mark group.Mark) bool { return !g.Knows(mark) || g.Knows(wholeOf(mark)) }
+
+// UnbrokenSince reports whether a mark is this catalog's own, and it can have lost no write since.
+func (g Generation) UnbrokenSince(mark group.Mark) bool {
+	return mark.Generation > g.Resumed && !g.Forgot(mark)
+}
+
+// wholeOf stands for all of a lost generation. A scan finds whatever was
+// written in it, up to any revision.
+func wholeOf(mark group.Mark) group.Mark {
+	mark.Revision = math.MaxInt64
+	return mark
+}
+
+// AccountsFor reports whether a host's memory is no news to the catalog.
+func (g Generation) AccountsFor(m Memory) bool {
+	return (m.Mark == group.Mark{} || g.Knows(m.Mark)) && !g.lacks(m.Tally)
+}
+
+// lacks reports whether a tally is from lost history, and newer than the one that the wait goes or went by.
+func (g Generation) lacks(tally group.Tally) bool {
+	return !tally.IsZero() && tally.Compare(g.Wait.Tally) > 0 && g.Forgot(tally.Signed)
+}
+
+// The parts of a generation's number.
+const (
+	randomBits = 32
+	countBits  = 20
+	maxSets    = 1 << (64 - countBits - randomBits) // later ones share the last one's numbers
+
+	// maxLeap is the highest count that a mark can make a catalog go above. Only a stolen key
+	// signs a higher one, and to follow it would use up the set's numbers.
+	maxLeap = 1 << (countBits - 1)
+)
+
+// firstNumber returns the lowest number that a generation can have under a set.
+func firstNumber(set uint64) uint64 {
+	return (min(max(set, 1), maxSets) - 1) << (countBits + randomBits)
+}
+
+// countOf returns a generation's count, if it is of the set.
+func countOf(number, set uint64) (count uint64, ok bool) {
+	count = (number - firstNumber(set)) >> randomBits
+	return count, count < 1<<countBits
+}
+
+// next ends g, and begins a generation under a set. That is above g, and above the
+// host's mark, as far as they are of the same set.
+func (g Generation) next(signed identity.SignedSet, set uint64, m Memory) Generation {
+	var count uint64
+	if own, ok := countOf(g.Number, set); ok && g.Set.Equal(signed) {
+		count = own
+	}
+	if seen, ok := countOf(m.Mark.Generation, set); ok && seen < maxLeap && !m.SignerRemoved {
+		count = max(count, seen)
+	}
+	count = min(count+1, 1<<countBits-1)
+
+	next := g
+	next.Number, next.Set, next.Continues = firstNumber(set)|count<<randomBits|uint64(rand.Uint32()), signed, 0
+	next.Past = append(slices.Clone(g.Past[max(0, len(g.Past)+3-maxPast):]), g.now())
+	for _, mark := range []group.Mark{m.Mark, m.Tally.Signed} {
+		if mark != (group.Mark{}) && !g.Knows(mark) && !slices.Contains(next.Past, wholeOf(mark)) {
+			next.Past = append(next.Past, wholeOf(mark))
+		}
+	}
+	if g.lacks(m.Tally) {
+		next.Wait.Tally = m.Tally
+	}
+	return next
+}
+
+// newestSet returns the newest signed set and its number. That may be the generation's,
+// if another keeper heard of it first. A false one there changes nothing.
+func (c *Catalog) newestSet(g Generation) (identity.SignedSet, uint64) {
+	trust := c.opts.Trust
+	if trust == nil {
+		return nil, 0
+	}
+	_, _ = trust.Adopt(g.Set)
+	for {
+		if signed, number := trust.SignedSet(), trust.Set().Number; signed.Equal(trust.SignedSet()) {
+			return signed, number
+		}
+	}
+}
+
+// next is [Generation.next] under the newest set.
+func (c *Catalog) next(g Generation, m Memory) Generation {
+	signed, set := c.newestSet(g)
+	return g.next(signed, set, m)
+}
+
+// nextAfterLoss is [Catalog.next] for when writes may have been lost.
+func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation {
+	if behind && !g.Wait.Over && g.Restarted != (group.Mark{}) { // Those disks may have been old, and their generation gone on.
+		g.Past, g.Restarted = append(slices.Clone(g.Past), wholeOf(g.Restarted)), group.Mark{}
+	} else if !behind && (g.Wait.Over || g.WentBack || g.Restarted == group.Mark{}) {
+		g.Restarted = g.now()
+	}
+	if g.WentBack = g.WentBack || behind; g.Wait.Over && g.lacks(m.Tally) { // It went by an old tally, and ended too soon.
+		g.Wait.Over, g.Wait.Began = false, g.Revision
+	} else if g.Wait.Over {
+		g.Wait = Wait{Tally: c.Tally(), Began: g.Revision}
+	}
+	return c.next(g, m)
+}
+
+// generationRecord ties a generation to the cluster in which it began.
+type generationRecord struct {
+	Generation `cbor:"1,keyasint"`
+	Cluster    uint64 `cbor:"2,keyasint"`
+	// Ended is the generation before, if that ran in this cluster too. Then it
+	// lost nothing, and lasted right up to the write of this record: a revision
+	// that the writer, racing other keepers, could not know.
+	Ended uint64 `cbor:"3,keyasint"`
+}
+
+// settle returns the record as it reads, having been written at a revision.
+func (r generationRecord) settle(written int64) generationRecord {
+	for i, end := range r.Past {
+		if r.Ended != 0 && end.Generation == r.Ended {
+			r.Past[i].Revision = max(end.Revision, written-1)
+		}
+	}
+	return r
+}
+
+// inherited reports whether the generation began in another cluster. Until it
+// has been turned, nothing may be concluded from the mirror, nor written.
+func (s *state) inherited() bool {
+	return s.generation.value.Number != 0 && s.generation.value.Cluster != s.cluster
+}
+
+// Generation returns the present generation.
+func (c *Catalog) Generation() Generation { return c.generation().value.Generation }
+
+func (c *Catalog) generation() versioned[generationRecord] {
+	return read(c, func(s *state) versioned[generationRecord] {
+		g := s.generation
+		g.value.Revision = s.revision
+		return g
+	})
+}
+
+// Mark returns the moment that the mirror has reached, for a keeper to sign. It has no
+// generation of a set that is yet to come, or the key that wrote that could outlast its removal.
+func (c *Catalog) Mark() group.Mark {
+	g := c.Generation()
+	_, set := c.newestSet(g)
+	return group.Mark{Generation: min(g.Number, firstNumber(set)|(1<<(countBits+randomBits)-1)), Revision: g.Revision}
+}
+
+// NewGeneration begins a generation, and a wait with it. If it is behind, it stays so until
+// [Catalog.EndWait]. It is not needed after etcd has been founded anew: the first
+// keeper to arrive there turns the generation by itself.
+func (c *Catalog) NewGeneration(ctx context.Context, behind bool) error {
+	return c.succeed(ctx, func(g Generation) (Generation, bool) { return c.nextAfterLoss(g, behind, Memory{}), true })
+}
+
+// CatchUp begins a generation that is behind, unless the present one [Generation.AccountsFor] a host's memory.
+func (c *Catalog) CatchUp(ctx context.Context, m Memory) error {
+	return c.succeed(ctx, func(g Generation) (Generation, bool) { return c.nextAfterLoss(g, true, m), !g.AccountsFor(m) })
+}
+
+// Outdated reports whether a generation is not one of the newest set.
+func (c *Catalog) Outdated(g Generation) bool {
+	signed, set := c.newestSet(g)
+	_, ok := countOf(g.Number, set)
+	return !ok || !g.Set.Equal(signed)
+}
+
+// FollowSet replaces a generation that is [Catalog.Outdated]. No write has been lost, so no wait begins.
+func (c *Catalog) FollowSet(ctx context.Context) error {
+	return c.succeed(ctx, func(g Generation) (Generation, bool) {
+		next := c.next(g, Memory{})
+		next.Continues = cmp.Or(g.Continues, g.Number)
+		return next, c.Outdated(g)
+	})
+}
+
+// succeed ends the present generation, if next has another.
+func (c *Catalog) succeed(ctx context.Context, next func(Generation) (Generation, bool)) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		old := c.generation()
+		if g, ok := next(old.value.Generation); ok {
+			t.require(stillAt(kindGeneration, old.revision))
+			t.do(c.putGeneration(g, old.value.Number))
+		}
+		return nil
+	})
+}
+
+// EndWait records that a generation is no longer behind, and waits for no more
+// hosts. It is an [ErrConflict] if another has begun since.
+func (c *Catalog) EndWait(ctx context.Context, number uint64) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		old := c.generation()
+		g := old.value.Generation
+		if g.Number != number {
+			return fmt.Errorf("a new generation has begun: %w", ErrConflict)
+		} else if !g.Wait.Over {
+			g.WentBack, g.Wait.Over = false, true
+			t.require(stillAt(kindGeneration, old.revision))
+			t.do(c.putGeneration(g, 0))
+		}
+		return nil
+	})
+}
+
+func (c *Catalog) putGeneration(g Generation, ended uint64) clientv3.Op {
+	cluster := read(c, func(s *state) uint64 { return s.cluster })
+	return put(kindGeneration, generationRecord{Generation: g, Cluster: cluster, Ended: ended})
+}
+
+// turnGeneration ends a generation that began in another cluster, and every
+// session with it. It comes before any session here, because revisions may be
+// about to repeat: under the old number they would vouch for lost writes.
+func (c *Catalog) turnGeneration(ctx context.Context) error {
+	for {
+		old := c.generation()
+		if !read(c, (*state).inherited) {
+			return nil
+		}
+		next := c.nextAfterLoss(old.value.Generation, false, Memory{})
+		next.Resumed = old.value.Number
+		var t txn
+		t.require(stillAt(kindGeneration, old.revision))
+		t.do(c.putGeneration(next, 0))
+		t.do(clientv3.OpDelete(kindKeeper, clientv3.WithPrefix()))
+		if _, err := c.exchange(ctx, t); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,200 @@
+package catalog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
+
+// Group returns a group's record, which the caller must not change.
+func (c *Catalog) Group(id group.ID) (*group.Record, bool) {
+	rec := c.group(id).value
+	return rec, rec != nil
+}
+
+func (c *Catalog) group(id group.ID) versioned[*group.Record] {
+	return read(c, func(s *state) versioned[*group.Record] { return s.group(id) })
+}
+
+// Groups yields every group once. No lock is held while the loop's body runs.
+func (c *Catalog) Groups() iter.Seq[*group.Record] {
+	return func(yield func(*group.Record) bool) {
+		s := read(c, func(s *state) *state { return s }) // Positions hold only within one state.
+		for at := 0; ; at++ {
+			rec := read(c, func(*state) *group.Record {
+				if at < len(s.groups) {
+					return s.groups[at].value
+				}
+				return nil
+			})
+			if rec == nil || !yield(rec) {
+				return
+			}
+		}
+	}
+}
+
+// GroupsOf returns the groups in which a host has a seat.
+func (c *Catalog) GroupsOf(num group.HostNum) []group.ID {
+	return read(c, func(s *state) []group.ID {
+		ids := make([]group.ID, len(s.shelves[num]))
+		for i, at := range s.shelves[num] {
+			ids[i] = s.groups[at].value.ID
+		}
+		return ids
+	})
+}
+
+// RecordsOf returns the records of those groups, which the caller must not change.
+func (c *Catalog) RecordsOf(num group.HostNum) []*group.Record {
+	return read(c, func(s *state) []*group.Record {
+		records := make([]*group.Record, len(s.shelves[num]))
+		for i, at := range s.shelves[num] {
+			records[i] = s.groups[at].value
+		}
+		return records
+	})
+}
+
+// ShelfCount returns the number of groups in which a host has a seat.
+func (c *Catalog) ShelfCount(num group.HostNum) int {
+	return read(c, func(s *state) int { return len(s.shelves[num]) })
+}
+
+// CreateGroup records a new group, exactly as given. One that is adopted from
+// the shelves already sealed comes with its packing list; an indexed one may
+// do without. If the ID is taken by any other record, it is an [ErrConflict].
+func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group.List) error {
+	if needed := rec.Stage == group.Sealed && rec.Contents.Files > 0; (needed || len(list) > 0) && !matches(list, rec) {
+		return fmt.Errorf("create group %v: the packing list does not match the record", rec.ID)
+	}
+	err := c.transact(ctx, func(t *txn, _ uint64) error {
+		if old, ok := c.Group(rec.ID); ok {
+			if bytes.Equal(codec.MustMarshal(old), codec.MustMarshal(rec)) {
+				return nil
+			}
+			return fmt.Errorf("group %v exists already: %w", rec.ID, ErrConflict)
+		}
+		t.about = rec.ID
+		t.require(stillAt(groupKey(rec.ID), 0))
+		if rec.Stage == group.Sealed {
+			t.putEntries(rec.ID, list)
+		}
+		t.do(put(groupKey(rec.ID), rec))
+		return nil
+	})
+	if err == nil && rec.Stage == group.Indexed && len(list) > 0 {
+		return c.AddList(rec.ID, list)
+	}
+	return err
+}
+
+func matches(list group.List, rec *group.Record) bool {
+	return list.Validate() == nil && list.Contents() == rec.Contents
+}
+
+// UpdateGroup applies change to a copy of a group's record, whose Version has
+// been raised by one, and does so again if it loses a race. An error from
+// change is returned as it is. If one of the unchanged hosts has had a new
+// standing or failed read since the caller read it, it is an [ErrConflict]. The rest
+// of a host's record has no say, since the host can change that at will.
+//
+// Only [Catalog.Seal] and [Catalog.Extend] can end a group's open stage or set its contents.
+func (c *Catalog) UpdateGroup(ctx context.Context, id group.ID, change func(*group.Record) error, unchanged ...Host) (*group.Record, error) {
+	return c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
+		for _, h := range unchanged {
+			if now, _ := c.Host(h.Num); now.Peer.ID != h.Peer.ID || now.judged != h.judged {
+				return fmt.Errorf("host %d is not as it was: %w", h.Num, ErrConflict)
+			}
+			t.require(stillAt(standingKey(h.Num), h.judged))
+		}
+		if err := change(rec); err != nil {
+			return err
+		}
+		if rec.Contents != old.Contents || rec.Stage < old.Stage || old.Stage == group.Open && rec.Stage != group.Open {
+			return fmt.Errorf("update group %v: only a seal sets its files", id)
+		}
+		return nil
+	})
+}
+
+// MarkIndexed records that every shelf has the packing list, and so lets the
+// group's entries leave etcd. It is an [ErrConflict] unless that list is still the
+// one that contents sums up.
+//
+// The list enters this keeper's index first. Were its disk full, no keeper might
+// be left that could find the files, or repair them.
+func (c *Catalog) MarkIndexed(ctx context.Context, id group.ID, contents group.Contents) error {
+	if list, _ := c.Places(id); len(list) > 0 {
+		if err := c.AddList(id, list); err != nil {
+			return err
+		}
+	}
+	_, err := c.rewrite(ctx, id, func(_ *txn, old, rec *group.Record) error {
+		switch {
+		case old.Stage == group.Open || old.Contents != contents:
+			return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
+		case old.Stage == group.Indexed:
+			return errDone
+		case contents.Files == 0: // so that no host is kept for it
+			rec.Seats, rec.Faults = nil, nil
+		}
+		rec.Stage = group.Indexed
+		return nil
+	})
+	return err
+}
+
+// errDone is how an edit says that the record is fine as it is.
+var errDone = errors.New("nothing to write")
+
+// rewrite replaces a group's record with an edited copy, and returns the one
+// that stands.
+func (c *Catalog) rewrite(ctx context.Context, id group.ID, edit func(t *txn, old, rec *group.Record) error) (*group.Record, error) {
+	if _, ok := c.Group(id); !ok {
+		if err := c.Sync(ctx); err != nil {
+			return nil, err
+		}
+	}
+	var rec *group.Record
+	err := c.transact(ctx, func(t *txn, _ uint64) error {
+		old := c.group(id)
+		if old.value == nil {
+			return fmt.Errorf("there is no group %v: %w", id, ErrConflict)
+		}
+		rec = old.value.Clone()
+		rec.Version++
+		if err := edit(t, old.value, rec); err == errDone {
+			rec = old.value
+			return nil
+		} else if err != nil {
+			return err
+		}
+		if rec.Stage == group.Indexed && old.value.Stage != group.Indexed {
+			t.do(clientv3.OpDelete(entriesPrefix(id), clientv3.WithPrefix()))
+		}
+		t.about = id
+		t.require(stillAt(groupKey(id), old.revision))
+		t.do(put(groupKey(id), rec))
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return rec, nil
+}
+
+// putEntries writes any number of places under one key, since a transaction
+// has room for a full packing list but not for a write for each of its files.
+func (t *txn) putEntries(id group.ID, places group.List) {
+	if len(places) > 0 {
+		t.do(clientv3.OpPut(entriesKey(id, places[0].Offset), string(places.Encode())))
+	}
+}

@@ -1,0 +1,207 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Host is the catalog's account of a host.
+type Host struct {
+	Num      group.HostNum `cbor:"1,keyasint"`
+	Peer     rpc.Peer      `cbor:"2,keyasint"`
+	Region   string        `cbor:"3,keyasint"`
+	Machine  string        `cbor:"4,keyasint"` // the address that it was seen to come from
+	Standing api.Standing  `cbor:"5,keyasint"` // good, gone, leaving or banned: the others are never written
+	SinceMS  int64         `cbor:"6,keyasint"` // when it took that standing, in Unix time
+	Share    judge.Share   `cbor:"7,keyasint"` // what it held when it took its standing
+	Keeper   identity.ID   `cbor:"8,keyasint"` // if set, overrides rendezvous hashing
+
+	Offences   judge.Offences `cbor:"9,keyasint"`
+	Complaints []Complaint    `cbor:"10,keyasint"` // against it, and still without a verdict
+
+	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
+	judged   int64 // the revision at which its standing or failed reads last changed
+}
+
+// BanWaits reports whether the host has earned a ban while bans were paused.
+func (h Host) BanWaits() bool {
+	return h.Offences.Earned(judge.Ban, math.MinInt64) && h.Standing != api.Banned
+}
+
+// Dismissed reports whether a host that is gone was sent away for its offences.
+func (h Host) Dismissed() bool { return h.Offences.Earned(judge.Dismissal, h.SinceMS) }
+
+// Complaint names a stripe that a host is said to serve badly.
+type Complaint struct {
+	Group  group.ID `cbor:"1,keyasint"`
+	Offset int64    `cbor:"2,keyasint"`
+	Stripe int64    `cbor:"3,keyasint"`
+	MadeMS int64    `cbor:"4,keyasint"` // when it was first made, in Unix time
+	// Excused means that the host has failed one read of it while overloaded or partly absent.
+	Excused bool `cbor:"5,keyasint"`
+}
+
+// Subject returns what two complaints of the same stripe have in common.
+func (c Complaint) Subject() Complaint {
+	return Complaint{Group: c.Group, Offset: c.Offset, Stripe: c.Stripe}
+}
+
+// Hosts returns every host that is not forgotten, by rising number.
+func (c *Catalog) Hosts() []Host {
+	hosts := read(c, func(s *state) []Host {
+		return slices.AppendSeq(make([]Host, 0, len(s.hosts)), maps.Values(s.hosts))
+	})
+	slices.SortFunc(hosts, func(a, b Host) int { return cmp.Compare(a.Num, b.Num) })
+	return hosts
+}
+
+// Host returns the host with a number.
+func (c *Catalog) Host(num group.HostNum) (Host, bool) {
+	h := read(c, func(s *state) Host { return s.hosts[num] })
+	return h, h.Num != group.Vacant
+}
+
+// HostByID returns the host with a key.
+func (c *Catalog) HostByID(id identity.ID) (Host, bool) {
+	h := read(c, func(s *state) Host { return s.hosts[s.hostNums[id]] })
+	return h, h.Num != group.Vacant
+}
+
+// maxEnrolments is the most hosts in a transaction, where etcd allows 128 conditions.
+const maxEnrolments = 100
+
+// forgetAfter is the days after which a host that is gone, and has no seat left,
+// gives up its number to a newcomer. Every keeper has tables by number, and at
+// the target they would otherwise grow by 4,000 lines a day. Bans are kept.
+const forgetAfter = 7
+
+// manyHosts is well over the 68,000 numbers that the target uses. A swarm with more
+// has had a flood of keys, and forgets those that are gone after one grace.
+const manyHosts = 100_000
+
+// enrolment is a call of [Catalog.AddHost] that waits its turn.
+type enrolment struct {
+	host Host
+	done chan error
+}
+
+// AddHost gives a host a number. If its key has one already, nothing changes,
+// and the record that stands is returned.
+func (c *Catalog) AddHost(ctx context.Context, h Host) (Host, error) {
+	request := enrolment{h, make(chan error, 1)}
+	if err := submit(ctx, c.enrolments, request, request.done); err != nil {
+		return Host{}, err
+	}
+	if h, ok := c.HostByID(h.Peer.ID); ok {
+		return h, nil
+	}
+	return Host{}, fmt.Errorf("host %v has just been forgotten: %w", h.Peer.ID.Short(), ErrConflict)
+}
+
+// serveEnrolments numbers many hosts at once, since all keepers race for the
+// next number, and only one wins in each round trip.
+func (c *Catalog) serveEnrolments(ctx context.Context) {
+	for batch := range batches(ctx, c.enrolments, maxEnrolments) {
+		err := c.transact(ctx, func(t *txn, _ uint64) error {
+			c.planEnrolments(t, batch)
+			return nil
+		})
+		for _, request := range batch {
+			request.done <- err
+		}
+	}
+}
+
+// planEnrolments writes the roll each time. So if that is as the mirror has it,
+// the mirror has every host, and these keys are not among them.
+func (c *Catalog) planEnrolments(t *txn, batch []enrolment) {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	s, added := c.state, map[identity.ID]bool{}
+	memory := forgetAfter * c.opts.Deadline.Day()
+	if s.lastHost >= manyHosts {
+		memory = c.opts.Deadline.Grace()
+	}
+	free, last := s.forgettable(time.Now().Add(-memory), len(batch)), s.lastHost
+	for _, request := range batch {
+		free = slices.DeleteFunc(free, func(num group.HostNum) bool { return num == s.hostNums[request.host.Peer.ID] })
+	}
+	for _, request := range batch {
+		h := request.host
+		if _, known := s.hostNums[h.Peer.ID]; known || added[h.Peer.ID] {
+			continue
+		}
+		if added[h.Peer.ID] = true; len(free) > 0 {
+			h.Num, free = free[0], free[1:]
+		} else {
+			last++
+			h.Num = last
+		}
+		t.require(stillAt(hostKey(h.Num), s.hosts[h.Num].Revision))
+		t.do(put(hostKey(h.Num), h))
+	}
+	if len(added) > 0 {
+		t.require(stillAt(kindRoll, s.roll.revision))
+		t.do(put(kindRoll, s.roll.value+int64(len(added))))
+	}
+}
+
+// forgettable returns up to most hosts that were gone by some time, and that no record names.
+func (s *state) forgettable(by time.Time, most int) (nums []group.HostNum) {
+	for num, h := range s.hosts {
+		if h.Standing == api.Gone && h.SinceMS < by.UnixMilli() && len(s.shelves[num])+s.extraSources[num] == 0 {
+			if nums = append(nums, num); len(nums) == most {
+				break
+			}
+		}
+	}
+	return nums
+}
+
+// UpdateHost applies change to a host's record, again if it loses a race. An
+// error from change is returned as it is. The number and key cannot change.
+func (c *Catalog) UpdateHost(ctx context.Context, num group.HostNum, change func(*Host) error) (Host, error) {
+	return c.updateHost(ctx, num, func(_ *txn, h *Host) error { return change(h) })
+}
+
+func (c *Catalog) updateHost(ctx context.Context, num group.HostNum, change func(*txn, *Host) error) (Host, error) {
+	if _, ok := c.Host(num); !ok {
+		if err := c.Sync(ctx); err != nil {
+			return Host{}, err
+		}
+	}
+	err := c.transact(ctx, func(t *txn, _ uint64) error {
+		old, ok := c.Host(num)
+		if !ok {
+			return fmt.Errorf("there is no host %d: %w", num, ErrConflict)
+		}
+		h := old
+		h.Complaints = slices.Clone(old.Complaints)
+		if err := change(t, &h); err != nil {
+			return err
+		}
+		h.Num, h.Peer.ID = old.Num, old.Peer.ID
+		t.require(stillAt(hostKey(num), old.Revision))
+		t.do(put(hostKey(num), h))
+		if h.Standing != old.Standing || h.Offences[judge.FailedRead] != old.Offences[judge.FailedRead] {
+			t.do(put(standingKey(num), h.Standing))
+		}
+		return nil
+	})
+	if err != nil {
+		return Host{}, err
+	}
+	h, _ := c.Host(num)
+	return h, nil
+}

@@ -1,0 +1,82 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// A key in etcd is one of these letters and then what the comment lists.
+// Values are CBOR, but for entries.
+const (
+	kindBans        = "b" // how many bans have ever been decided
+	kindSecret      = "d" // 32 random bytes, from which hosts are drawn
+	kindEntries     = "e" // group ID, first offset: an encoded group.List, usually of one place
+	kindUnlisted    = "f" // host's number: an unlistedRecord
+	kindGroup       = "g" // group ID: a group.Record
+	kindHost        = "h" // number: a Host
+	kindRoll        = "j" // how many hosts have ever joined
+	kindKeeper      = "k" // keeper ID: a Keeper, for as long as its lease
+	kindGeneration  = "n" // a generationRecord
+	kindProved      = "p" // the Unix time, in milliseconds, through which every shelf has been proved
+	kindRevocations = "r" // an identity.Revoked
+	kindStarts      = "s" // keeper ID: the Unix times, in milliseconds, at which its last sessions began
+	kindStanding    = "t" // a host's number: its standing. Written with each verdict, for other writes to depend on
+	kindUsage       = "u" // operator ID, keeper ID: bytes that the one committed through the other
+	kindUntrash     = "x" // an Untrash
+)
+
+func entriesPrefix(id group.ID) string { return kindEntries + string(id[:]) }
+func groupKey(id group.ID) string      { return kindGroup + string(id[:]) }
+func keeperKey(id identity.ID) string  { return kindKeeper + string(id[:]) }
+func startsKey(id identity.ID) string  { return kindStarts + string(id[:]) }
+
+func entriesKey(id group.ID, offset int64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(entriesPrefix(id)), uint64(offset)))
+}
+
+func hostKey(num group.HostNum) string {
+	return string(binary.BigEndian.AppendUint32([]byte(kindHost), uint32(num)))
+}
+
+func standingKey(num group.HostNum) string { return kindStanding + hostKey(num)[len(kindHost):] }
+
+// usageKey has a counter for each keeper, so that keepers never race for one.
+func usageKey(operator, keeper identity.ID) string {
+	return usagePrefix(operator) + string(keeper[:])
+}
+
+func usagePrefix(operator identity.ID) string { return kindUsage + string(operator[:]) }
+
+// change is a key of etcd as it was last written.
+type change struct {
+	key      string
+	value    []byte // empty if the key was deleted
+	revision int64
+}
+
+func changeOf(kv *mvccpb.KeyValue) change {
+	return change{key: string(kv.Key), value: kv.Value, revision: kv.ModRevision}
+}
+
+// split returns the key's kind and what follows it.
+func (ch change) split() (kind, name string) {
+	n := min(1, len(ch.key))
+	return ch.key[:n], ch.key[n:]
+}
+
+func (ch change) deleted() bool { return len(ch.value) == 0 }
+
+func put(key string, value any, opts ...clientv3.OpOption) clientv3.Op {
+	return clientv3.OpPut(key, string(codec.MustMarshal(value)), opts...)
+}
+
+// stillAt holds if key was last written at revision; at zero, if it is absent.
+func stillAt(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}

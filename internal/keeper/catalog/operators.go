@@ -1,0 +1,73 @@
+package catalog
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// Cost returns what a file counts against a quota: all that its n slots take on
+// the hosts, divided by the code's redundancy of n/k. For a large file that is
+// about its size. A small one counts with its padding, 32 KiB at least at 8 of 24.
+func Cost(e slot.Entry) int64 { return e.Layout().Span() * int64(e.Code.K) }
+
+// Usage returns all that an operator has been charged.
+func (c *Catalog) Usage(operator identity.ID) int64 {
+	return read(c, func(s *state) int64 { return s.used(operator) })
+}
+
+func (s *state) used(operator identity.ID) (sum int64) {
+	for _, bytes := range s.usage[operator] {
+		sum += bytes.value
+	}
+	return sum
+}
+
+// maxCharges is how many operators fit a transaction, at a condition and a write each.
+const maxCharges = 100
+
+// ChargeUncommitted charges operators, even beyond their quotas, for what a sealed
+// group's shelves keep of their uncommitted stores, and records how many bytes of that
+// no packing list will count. If there are too many, those that owe least go free.
+func (c *Catalog) ChargeUncommitted(ctx context.Context, id group.ID, costs map[identity.ID]int64, unlisted int64) error {
+	operators := slices.SortedFunc(maps.Keys(costs), func(a, b identity.ID) int { return cmp.Compare(costs[b], costs[a]) })
+	_, err := c.rewrite(ctx, id, func(t *txn, _, rec *group.Record) error {
+		if len(costs) == 0 {
+			return errDone
+		}
+		rec.Uncommitted += unlisted
+		for _, operator := range operators[:min(len(operators), maxCharges)] {
+			key := usageKey(operator, c.opts.Self.ID)
+			used := read(c, func(s *state) versioned[int64] { return s.usage[operator][c.opts.Self.ID] })
+			t.require(stillAt(key, used.revision))
+			t.do(put(key, used.value+costs[operator]))
+		}
+		return nil
+	})
+	return err
+}
+
+// Revocations returns the lists of revoked keys.
+func (c *Catalog) Revocations() identity.Revoked { return c.revocations().value }
+
+func (c *Catalog) revocations() versioned[identity.Revoked] {
+	return read(c, func(s *state) versioned[identity.Revoked] { return s.revocations })
+}
+
+// Revoke adds to the lists of revoked keys. The caller has checked the signatures.
+func (c *Catalog) Revoke(ctx context.Context, lists ...identity.Signed[identity.Revocations]) error {
+	return c.transact(ctx, func(t *txn, _ uint64) error {
+		old := c.revocations()
+		merged, err := old.value.Merge(lists)
+		if err == nil && !merged.Equal(old.value) {
+			t.require(stillAt(kindRevocations, old.revision))
+			t.do(put(kindRevocations, merged))
+		}
+		return err
+	})
+}

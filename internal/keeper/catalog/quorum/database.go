@@ -1,0 +1,132 @@
+package quorum
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"runtime/debug"
+	"syscall"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
+	"go.etcd.io/etcd/server/v3/storage/mvcc"
+	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+var errPanicked = errors.New("etcd cannot make sense of its data")
+
+// recoverPanic, when deferred, makes a panic into an error. That is how etcd and
+// bbolt report most damage.
+func recoverPanic(err *error) {
+	r := recover()
+	if cause, ok := r.(error); ok && errors.Is(cause, syscall.ENOSPC) {
+		*err = cause // The data is sound, and must not be set aside.
+	} else if r != nil {
+		*err = fmt.Errorf("%w: %v", errPanicked, r)
+	}
+}
+
+// readDatabase opens a database that may be damaged.
+func readDatabase(path string, use func(*bolt.DB) error) (err error) {
+	defer recoverPanic(&err)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The file is mapped, and may be cut short.
+	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return use(db)
+}
+
+// checkDatabase returns the last entry that a database has applied. It reads
+// every key, because etcd would meet damage where no panic can be caught.
+func checkDatabase(path string) (applied logEnd, err error) {
+	err = readDatabase(path, func(db *bolt.DB) error {
+		return db.View(func(tx *bolt.Tx) error {
+			if err := checkPages(tx); err != nil {
+				return err
+			}
+			meta := tx.Bucket(schema.Meta.Name())
+			applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
+			applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
+			return tx.ForEach(checkBucket)
+		})
+	})
+	return applied, err
+}
+
+func checkBucket(name []byte, b *bolt.Bucket) error {
+	return b.ForEach(func(key, value []byte) error {
+		if string(name) != schema.Key.String() {
+			return nil
+		}
+		mvcc.BytesToRev(key)
+		return proto.Unmarshal(value, new(mvccpb.KeyValue))
+	})
+}
+
+// refoundDatabase makes the first database of a cluster, with the keys of the
+// one at old, if any. Copying key by key also gives back its free pages.
+func refoundDatabase(path, old string, members []Member) (err error) {
+	defer recoverPanic(&err)
+	if old != "" {
+		if err := copyKeys(path, old); err != nil {
+			return err
+		}
+	}
+	be := backend.NewDefaultBackend(quiet, path)
+	defer func() { err = errors.Join(err, be.Close()) }()
+	schema.CreateMetaBucket(be.BatchTx())
+	stored := schema.NewMembershipBackend(quiet, be)
+	stored.MustCreateBackendBuckets()
+	if err := stored.TrimMembershipFromBackend(); err != nil {
+		return err
+	}
+	var voters raftpb.ConfState
+	for _, m := range members {
+		voters.Voters = append(voters.Voters, m.raftID())
+		stored.MustSaveMemberToBackend(&membership.Member{
+			ID:             types.ID(m.raftID()),
+			RaftAttributes: membership.RaftAttributes{PeerURLs: m.peerURLs().StringSlice()},
+		})
+	}
+	if old == "" {
+		stored.MustSaveClusterVersionToBackend(&version.V3_7)
+	}
+
+	tx := be.BatchTx()
+	tx.LockOutsideApply()
+	defer tx.Unlock()
+	schema.MustUnsafeSaveConfStateToBackend(quiet, tx, &voters)
+	if old == "" {
+		schema.UnsafeSetStorageVersion(tx, &version.V3_7)
+		schema.UnsafeUpdateConsistentIndexForce(tx, 1, 1) // Raft takes index 0 for no snapshot at all.
+	}
+	return nil
+}
+
+func copyKeys(path, old string) error {
+	const bytesPerTx = 16 << 20
+	db, err := bolt.Open(path, 0o600, &bolt.Options{NoSync: true})
+	if err != nil {
+		return err
+	}
+	err = readDatabase(old, func(src *bolt.DB) error { return bolt.Compact(db, src, bytesPerTx) })
+	return errors.Join(err, db.Update(dropAlarms), db.Sync(), db.Close())
+}
+
+// dropAlarms lets a catalog that once met its quota be written to again. If it is
+// still too large, the first write raises the alarm anew.
+func dropAlarms(tx *bolt.Tx) error {
+	if tx.Bucket(schema.Alarm.Name()) == nil {
+		return nil
+	}
+	return tx.DeleteBucket(schema.Alarm.Name())
+}

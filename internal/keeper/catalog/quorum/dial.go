@@ -1,0 +1,138 @@
+package quorum
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/cpu"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// Dial returns a client of the quorum, whether or not one is running yet. node
+// is nil on a keeper that is not a member.
+//
+// The client talks to one member at a time, and hangs up on one that goes quiet
+// or loses its leader, so no call or watch waits for long on a paused or
+// cut-off member. gRPC's own keepalive would take ten seconds or more.
+func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
+	if len(cfg.Members) == 0 {
+		return nil, errors.New("the quorum has no members")
+	}
+	l := &clientConn{cfg: cfg, node: node}
+	l.next.Store(rand.Uint32())
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: []string{"http://" + identity.KeeperDNSName}, // Only a name: the line dials, and does the TLS.
+		Logger:    zap.NewNop(),
+		DialOptions: []grpc.DialOption{
+			grpc.WithContextDialer(l.dial),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 25 * time.Millisecond, Multiplier: 1.5, Jitter: 0.2, MaxDelay: cfg.Deadline.Election() / 4},
+				MinConnectTimeout: time.Duration(len(cfg.Members)+1) * handshakeTimeout,
+			}),
+		},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("make a client for etcd: %w", err)
+	}
+	go l.watch(client.Ctx(), client.KV) // Until the client is closed.
+	return client, nil
+}
+
+// clientConn is a client's one connection.
+type clientConn struct {
+	cfg  Config
+	node *Node
+	next atomic.Uint32 // counts tries, to go round the members
+	conn atomic.Pointer[watchedConn]
+}
+
+// watchedConn is a connection that knows whether the other end has said anything.
+type watchedConn struct {
+	*tls.Conn
+	home  bool // it is to our own member
+	heard atomic.Bool
+}
+
+func (c *watchedConn) Read(p []byte) (int, error) {
+	defer c.heard.Store(true)
+	return c.Conn.Read(p)
+}
+
+func (l *clientConn) homeIsLed() bool { return l.node != nil && l.node.report().Phase == led }
+
+// dial prefers our own member, which no partition can take from us.
+func (l *clientConn) dial(ctx context.Context, _ string) (conn net.Conn, err error) {
+	for range l.cfg.Members {
+		index := int(l.next.Add(1) % uint32(len(l.cfg.Members)))
+		if l.homeIsLed() {
+			index = l.node.index
+		}
+		if conn, err = l.connect(ctx, l.cfg.Members[index]); err == nil {
+			return conn, nil
+		}
+	}
+	return nil, err
+}
+
+func (l *clientConn) connect(ctx context.Context, m Member) (net.Conn, error) {
+	dialer := tls.Dialer{
+		NetDialer: &net.Dialer{Timeout: l.cfg.Deadline.Election()},
+		Config: keepersOnly(l.cfg.Self, func(holder identity.Holder) error {
+			if id := holder.ID; id != m.Peer.ID {
+				return fmt.Errorf("%s is keeper %v, not %v", m.ClientAddr, id, m.Peer.ID)
+			}
+			return nil
+		}),
+	}
+	if source := l.cfg.Listen; source.IsValid() {
+		dialer.NetDialer.LocalAddr = &net.TCPAddr{IP: source.AsSlice(), Zone: source.Zone()}
+	}
+	conn, err := dialer.DialContext(ctx, "tcp", m.ClientAddr)
+	if err != nil {
+		return nil, err
+	}
+	c := &watchedConn{Conn: conn.(*tls.Conn), home: m.Peer.ID == l.cfg.Self.ID()}
+	l.conn.Store(c)
+	return c, nil
+}
+
+// watch hangs up on a member that has been no use for the time of an election.
+func (l *clientConn) watch(ctx context.Context, kv clientv3.KV) {
+	for useful := time.Now(); pause.For(ctx, l.cfg.Deadline.Election()/4); {
+		if c := l.conn.Load(); c == nil || l.probe(ctx, kv, c) || c != l.conn.Load() {
+			useful = time.Now()
+		} else if time.Since(useful) > l.cfg.Deadline.Election() && l.conn.CompareAndSwap(c, nil) {
+			_ = c.NetConn().Close() // With no farewell, which could block.
+		}
+	}
+}
+
+// probe reports whether the member has a leader, or is at worst too busy to
+// say: the answer may be queued behind a copy of the whole catalog.
+func (l *clientConn) probe(ctx context.Context, kv clientv3.KV, c *watchedConn) bool {
+	ctx, cancel := cpu.WithTimeout(clientv3.WithRequireLeader(ctx), l.cfg.Deadline.Election())
+	defer cancel()
+	if !c.home && l.homeIsLed() {
+		// A member with a slow disk or a broken link still reads its own database, and finishes no
+		// write. With our own member to go to, we stay only with one that keeps up with the leader.
+		_, err := kv.Txn(ctx).Then(clientv3.OpGet("?")).Commit()
+		return err == nil
+	}
+	c.heard.Store(false)
+	// In a transaction, because a plain read is retried until the error is lost.
+	_, err := kv.Txn(ctx).Then(clientv3.OpGet("?", clientv3.WithSerializable())).Commit()
+	return err == nil || c.home && l.homeIsLed() || c.heard.Load() && !errors.Is(err, rpctypes.ErrNoLeader)
+}

@@ -1,0 +1,93 @@
+package quorum
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"os"
+	"reflect"
+	"syscall"
+	"testing"
+
+	"go.uber.org/zap"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+var someMember = Member{Peer: rpc.Peer{ID: identity.ID{1}}, PeerAddr: "member.test:1"}
+
+func stageBlank(t *testing.T, d disk, img image) {
+	t.Helper()
+	if err := d.stage(img, someMember, func(path string) error { return refoundDatabase(path, "", []Member{someMember}) }); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestACrashInASwapLeavesTheOldDiskOrTheNew(t *testing.T) {
+	d := disk{t.TempDir()}
+	older := image{Term: 5, Tail: []entry{{Term: 2, Index: 2, Data: []byte("a")}, {Term: 5, Index: 3, Data: []byte("b")}}}
+	newer := image{Term: 6, Tail: append(older.Tail, entry{Term: 6, Index: 4, Data: []byte("c")})}
+	want := func(want image) {
+		t.Helper()
+		if got, err := d.read(); err != nil || got.Term != want.Term || !reflect.DeepEqual(got.Tail, want.Tail) {
+			t.Fatalf("read %+v, %v; want %+v", got, err, want)
+		}
+	}
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	stageBlank(t, d, older)
+	want(image{})
+	must(d.swap())
+	want(older)
+
+	stageBlank(t, d, newer)
+	want(older)
+	must(os.Rename(d.current(), d.replaced()))
+	want(older)
+	must(os.Rename(d.current(), d.replaced()))
+	must(os.Rename(d.staged(), d.current()))
+	want(newer)
+
+	stageBlank(t, d, older) // The replaced folder that the crash left is no hindrance.
+	must(d.swap())
+	want(older)
+}
+
+func TestAFullDiskIsNotTakenForADamagedOne(t *testing.T) {
+	giveUp := func(cause error) (err error) {
+		defer recoverPanic(&err)
+		etcdLogger(slog.New(slog.DiscardHandler), newFatalErrors()).Fatal("failed to read WAL, cannot be repaired", zap.Error(cause))
+		return nil
+	}
+	for cause, damaged := range map[error]bool{&os.PathError{Err: syscall.ENOSPC}: false, os.ErrInvalid: true} {
+		if err := giveUp(cause); err == nil || errors.Is(err, errPanicked) != damaged {
+			t.Errorf("%v became %v", cause, err)
+		}
+	}
+}
+
+func FuzzReadImage(f *testing.F) {
+	var seed bytes.Buffer
+	_ = writeImage(&seed, image{Cluster: 1, Term: 2, Tail: []entry{{Term: 1, Index: 1}, {Term: 2, Index: 2, Data: []byte("x")}}})
+	f.Add(seed.Bytes())
+	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		img, err := readImage(bytes.NewReader(data))
+		if err != nil {
+			return
+		}
+		last := logEnd{Term: 1, Index: 1}
+		tail, _ := after(last, img.Tail)
+		for _, e := range tail {
+			if e.Index != last.Index+1 || e.Term < last.Term {
+				t.Fatalf("raft would be given %+v after %+v", e, last)
+			}
+			last = logEnd{e.Term, e.Index}
+		}
+	})
+}

@@ -1,0 +1,124 @@
+package quorum_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"runtime"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+)
+
+// narrowPaths stands between the members' etcds, and drops the large packets to and from one of them.
+type narrowPaths struct {
+	largest int          // bytes that still pass
+	member  atomic.Value // of [netip.Addr]
+}
+
+// front listens at a new address, which it returns, and passes connections on to a member's.
+func (p *narrowPaths) front(t *testing.T, addr string) string {
+	member := netip.MustParseAddrPort(addr)
+	ip := member.Addr().As4()
+	ip[1] ^= 0x80 // The port must stay, as the member takes its own from the same setting.
+	l, err := net.Listen("tcp", netip.AddrPortFrom(netip.AddrFrom4(ip), member.Port()).String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { l.Close() })
+	go func() {
+		for in, err := l.Accept(); err == nil; in, err = l.Accept() {
+			if out, err := net.Dial("tcp", addr); err != nil {
+				in.Close()
+			} else {
+				go p.relay(out, in)
+				go p.relay(in, out)
+			}
+		}
+	}()
+	return l.Addr().String()
+}
+
+// relay copies one direction of a connection. As in TCP, nothing arrives after a packet that cannot.
+func (p *narrowPaths) relay(to, from net.Conn) {
+	defer to.Close()
+	ends := []any{netip.MustParseAddrPort(from.RemoteAddr().String()).Addr(), netip.MustParseAddrPort(to.RemoteAddr().String()).Addr()}
+	for packet := make([]byte, 64<<10); ; {
+		n, err := from.Read(packet)
+		if n > p.largest && slices.Contains(ends, p.member.Load()) {
+			_, _ = io.Copy(io.Discard, from)
+			return
+		} else if _, lost := to.Write(packet[:n]); err != nil || lost != nil {
+			return
+		}
+	}
+}
+
+// Heartbeats still pass, so raft keeps such a leader, and such a follower seems to have one.
+func TestOneMemberWhoseLargePacketsAreDroppedStopsNoOtherMember(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("it needs a loopback address for each member")
+	}
+	t.Parallel()
+	// Both sizes let a heartbeat pass. The larger lets a TLS handshake and small writes pass too.
+	for name, fault := range map[string]struct{ afterLeader, largest int }{
+		"leader 1200": {0, 1200}, "follower 1200": {1, 1200}, "leader 8000": {0, 8000}, "follower 8000": {1, 8000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			paths := narrowPaths{largest: fault.largest}
+			c := quorumtest.New(t, 3)
+			members := c.Configs[0].Members // which all share
+			for i := range members {
+				members[i].PeerAddr = paths.front(t, members[i].PeerAddr)
+			}
+			c.Start(c.All()...)
+			clients := make([]*clientv3.Client, 24) // enough that some use each member
+			for i := range clients {
+				clients[i] = dialEarly(t, c, i%3)
+			}
+			newLedger(t, c).write(1)
+			broken := (leaderOf(t, c) + fault.afterLeader) % 3
+			paths.member.Store(c.Configs[broken].Listen)
+
+			for i, client := range clients {
+				if i%3 == broken {
+					continue
+				}
+				retry(t, "write", func(ctx context.Context) error {
+					_, err := client.Put(ctx, "key", strings.Repeat("x", 8*fault.largest))
+					return err
+				})
+			}
+		})
+	}
+}
+
+func leaderOf(t *testing.T, c *quorumtest.Cluster) (index int) {
+	retry(t, "find the leader", func(context.Context) error {
+		if index = slices.IndexFunc(c.Nodes, (*quorum.Node).Leads); index < 0 {
+			return errors.New("no member leads")
+		}
+		return nil
+	})
+	return index
+}
+
+// dialEarly returns a member's client, which connects while no member is led and so takes any.
+func dialEarly(t *testing.T, c *quorumtest.Cluster, index int) *clientv3.Client {
+	client, err := quorum.Dial(c.Configs[index], c.Nodes[index])
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = client.Close() })
+	client.ActiveConnection().Connect()
+	return client
+}

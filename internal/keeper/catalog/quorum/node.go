@@ -1,0 +1,203 @@
+package quorum
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// Node is a member's own part in the quorum.
+type Node struct {
+	cfg   Config
+	log   *slog.Logger
+	index int
+	disk  disk
+
+	warnOfMembers sync.Once
+	fatal         *fatalErrors
+
+	// Only Run's goroutine uses these.
+	peers, clients *port
+	image          image // what the disk holds, while we are idle
+
+	// Only Run's goroutine changes these.
+	mu         sync.Mutex
+	status     status
+	server     *server     // nil unless we are in a cluster
+	invitation *invitation // nil unless we are the founder of its cluster
+}
+
+// New returns the node of a keeper that is one of cfg.Members.
+func New(cfg Config) (*Node, error) {
+	if cfg.memberIndex() < 0 {
+		return nil, fmt.Errorf("keeper %v is not one of the quorum's members", cfg.Self.ID())
+	}
+	return &Node{
+		cfg:   cfg,
+		log:   cfg.logger(),
+		index: cfg.memberIndex(),
+		disk:  disk{cfg.Dir},
+
+		fatal: newFatalErrors(),
+	}, nil
+}
+
+// Run keeps this member in the quorum until ctx ends, or there is a [Node.Failure].
+func (n *Node) Run(ctx context.Context) (err error) {
+	// The ports come first: they keep a second process away from the disk.
+	me := n.cfg.Members[n.index]
+	if n.peers, err = listen(n.cfg, me.PeerAddr); err != nil {
+		return err
+	}
+	defer n.peers.close()
+	if n.clients, err = listen(n.cfg, me.ClientAddr); err != nil {
+		return err
+	}
+	defer n.clients.close()
+	if err := n.disk.prepare(n.cfg.Self); err != nil {
+		return fmt.Errorf("prepare etcd's folder: %w", err)
+	}
+	defer n.leaveCluster()
+
+	n.becomeIdle()
+	for standing := new(lastVerdict); ; {
+		n.step(ctx, standing)
+		if !pause.For(ctx, n.cfg.Deadline.Election()/8) || n.Failure() != nil {
+			return nil
+		}
+	}
+}
+
+// lastVerdict is the last verdict, and since when it has been the same.
+type lastVerdict struct {
+	verdict verdict
+	since   time.Time
+}
+
+// hasStood notes a verdict, and reports whether it has stood for long enough.
+func (s *lastVerdict) hasStood(v verdict, cfg Config) bool {
+	if v != s.verdict {
+		*s = lastVerdict{v, time.Now()}
+	}
+	delay := [...]time.Duration{now: 0, soon: cfg.Deadline.Election(), patiently: cfg.Deadline.FoundingWait()}[v.haste]
+	return v.step != wait && time.Since(s.since) >= delay
+}
+
+func (n *Node) step(ctx context.Context, last *lastVerdict) {
+	if n.server != nil {
+		n.maintain()
+	}
+	if n.report().Phase == led || n.Failure() != nil {
+		*last = lastVerdict{}
+		return
+	}
+	view := n.poll(ctx)
+	if v := view.decide(n.index); last.hasStood(v, n.cfg) && ctx.Err() == nil {
+		*last = lastVerdict{}
+		if err := n.act(ctx, v, view); err != nil {
+			n.backOff(ctx, err)
+		}
+	}
+}
+
+// backOff is for a member that cannot run etcd, its disk being full, say. It
+// keeps silent for so long that the others stop waiting for it to be founder.
+func (n *Node) backOff(ctx context.Context, err error) {
+	n.log.Error("cannot start etcd; will try again", "dir", n.cfg.Dir, "err", err)
+	n.leaveCluster()
+	if pause.For(ctx, 2*n.cfg.Deadline.FoundingWait()) {
+		n.becomeIdle()
+	}
+}
+
+func (n *Node) act(ctx context.Context, v verdict, view view) error {
+	switch v.step {
+	case join, follow:
+		return n.copy(ctx, v, view[v.from].Cluster)
+	case found:
+		return n.found(view)
+	case stop:
+		n.log.Warn("no quorum; leaving this cluster to make or join another")
+		n.becomeIdle()
+	}
+	return nil
+}
+
+// maintain does the tasks of a member that is in a cluster.
+func (n *Node) maintain() {
+	if n.server.hasStopped() {
+		n.log.Error("etcd stopped by itself; starting over")
+		n.becomeIdle()
+		return
+	}
+	n.server.cutPeers()
+}
+
+// becomeIdle draws a new nonce. Invitations to the old one are void, because
+// we may have voted since, or our disk may no longer be the one they judged.
+func (n *Node) becomeIdle() {
+	if n.leaveCluster(); n.Failure() != nil {
+		return // The disk is still etcd's, and would read as damaged.
+	}
+	var err error
+	if n.image, err = n.disk.read(); err != nil {
+		n.log.Error("etcd's data is damaged; going on with what could be read", "err", err)
+	}
+	n.publish(status{Phase: idle, Nonce: newNonce(), Log: n.image.end(), Term: n.image.Term}, nil, nil)
+}
+
+func (n *Node) leaveCluster() {
+	server := n.server
+	n.publish(status{}, nil, nil)
+	if server != nil {
+		server.stop(n.fatal.said.Done())
+	}
+}
+
+// enterCluster starts etcd on the staged disk.
+func (n *Node) enterCluster(cluster uint64, inv *invitation) error {
+	server, err := n.start()
+	if err != nil {
+		return err
+	}
+	if inv != nil {
+		inv = inv.openFor(n.cfg.Deadline.FoundingWait())
+	}
+	n.publish(status{Phase: leaderless, Cluster: cluster}, server, inv)
+	return nil
+}
+
+func (n *Node) start() (*server, error) {
+	if err := n.disk.swap(); err != nil {
+		return nil, err
+	}
+	server, err := startServer(n.cfg, n.disk, n.peers, n.clients, n.fatal)
+	if errors.Is(err, errPanicked) {
+		// This disk would win the next founding too, and fail again.
+		err = errors.Join(err, n.disk.setAside())
+	}
+	return server, err
+}
+
+func (n *Node) publish(s status, server *server, inv *invitation) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.status, n.server, n.invitation = s, server, inv
+}
+
+// report returns our status as it is this instant.
+func (n *Node) report() status {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	s := n.status
+	s.MembersHash, s.Invited = n.cfg.membersHash(), n.invitation.nonces()
+	if n.server != nil && n.server.isLed() {
+		s.Phase = led
+	}
+	return s
+}

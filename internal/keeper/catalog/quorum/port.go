@@ -1,0 +1,138 @@
+package quorum
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+const handshakeTimeout = 5 * time.Second
+
+// keepersOnly returns TLS settings for either end of a connection between
+// keepers. admit has the last word on the key at the other end.
+func keepersOnly(self *identity.Self, admit func(identity.Holder) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{self.TLSCertificate()},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		InsecureSkipVerify:     true, // We go by the network's key, below, and not by names.
+		VerifyConnection: func(state tls.ConnectionState) error {
+			holder, err := self.Trust().Identify(state.PeerCertificates[0].Raw)
+			switch {
+			case err != nil:
+				return err
+			case holder.Role != identity.Keeper || self.Trust().Check(holder) != nil:
+				return fmt.Errorf("%v is not a keeper in good standing", holder.ID)
+			}
+			return admit(holder)
+		},
+	}
+}
+
+// port is one of etcd's two listening sockets. It stays bound from one run of
+// etcd to the next, and in between hangs up on everybody.
+type port struct {
+	self     *identity.Self
+	listener net.Listener
+	current  atomic.Pointer[portListener]
+	guests   sync.Map // *guest to identity.Holder
+}
+
+func listen(cfg Config, addr string) (*port, error) {
+	if _, number, err := net.SplitHostPort(addr); err == nil {
+		addr = hostOf(cfg.Listen) + ":" + number
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("open a port for etcd: %w", err)
+	}
+	p := &port{self: cfg.Self, listener: listener}
+	go p.accept()
+	return p, nil
+}
+
+func (p *port) close() { _ = p.listener.Close() }
+
+func (p *port) accept() {
+	for {
+		conn, err := p.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
+			continue
+		}
+		g := &trackedConn{conn, p}
+		secured := tls.Server(g, keepersOnly(p.self, func(holder identity.Holder) error {
+			p.guests.Store(g, holder)
+			return nil
+		}))
+		if d := p.current.Load(); d == nil || !d.admit(secured) {
+			_ = conn.Close()
+		}
+	}
+}
+
+// open returns the listener for one run of etcd.
+func (p *port) open() net.Listener {
+	d := &portListener{addr: p.listener.Addr(), conns: make(chan net.Conn)}
+	d.open, d.shut = context.WithCancel(context.Background())
+	p.current.Store(d)
+	return d
+}
+
+func (p *port) evictRevoked() {
+	for g, holder := range p.guests.Range {
+		if p.self.Trust().Check(holder.(identity.Holder)) != nil {
+			_ = g.(*trackedConn).Close()
+		}
+	}
+}
+
+// trackedConn is a connection that its port keeps track of.
+type trackedConn struct {
+	net.Conn
+	port *port
+}
+
+func (c *trackedConn) Close() error {
+	c.port.guests.Delete(c)
+	return c.Conn.Close()
+}
+
+// portListener is a [net.Listener] that can be closed without closing its port.
+type portListener struct {
+	addr  net.Addr
+	conns chan net.Conn
+	open  context.Context
+	shut  context.CancelFunc
+}
+
+func (l *portListener) admit(conn net.Conn) bool {
+	select {
+	case l.conns <- conn:
+		return true
+	case <-l.open.Done():
+		return false
+	}
+}
+
+func (l *portListener) Accept() (net.Conn, error) {
+	select {
+	case conn := <-l.conns:
+		return conn, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *portListener) Close() error   { l.shut(); return nil }
+func (l *portListener) Addr() net.Addr { return l.addr }

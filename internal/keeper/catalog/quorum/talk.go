@@ -1,0 +1,171 @@
+package quorum
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// What a member answers.
+var (
+	askStatus = rpc.Call[rpc.None, status]{Path: "/v1/quorum/status", From: identity.Keeper, Class: rpc.Control}
+	// askCopy yields a length, that many bytes of image, and then a database.
+	askCopy = rpc.Download[copyRequest]{Path: "/v1/quorum/copy", From: identity.Keeper, Class: rpc.Control}
+)
+
+type copyRequest struct {
+	Cluster uint64 `cbor:"1,keyasint"`
+	Ticket  uint64 `cbor:"2,keyasint"` // of a follower; zero for a joiner
+}
+
+// maxImage bounds the entries that a database has yet to apply, which are
+// normally a tenth of a second's worth.
+const maxImage = 1 << 30
+
+// Register has s answer the other members.
+func (n *Node) Register(s *rpc.Server) {
+	askStatus.Handle(s, func(context.Context, rpc.Caller, rpc.None) (status, error) { return n.report(), nil })
+	askCopy.Handle(s, n.serveCopy)
+}
+
+// poll asks every member for its status.
+func (n *Node) poll(ctx context.Context) view {
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.Deadline.Election())
+	defer cancel()
+	v := make(view, len(n.cfg.Members))
+	var wg sync.WaitGroup
+	for i, m := range n.cfg.Members {
+		if i != n.index {
+			wg.Go(func() { v[i] = n.ask(ctx, m) })
+		}
+	}
+	wg.Wait()
+	v[n.index] = n.report()
+	return v
+}
+
+func (n *Node) ask(ctx context.Context, m Member) status {
+	s, err := askStatus.Do(ctx, n.cfg.Client, m.Peer, rpc.None{})
+	if err != nil {
+		return status{}
+	}
+	if s.MembersHash != n.cfg.membersHash() {
+		n.warnOfMembers.Do(func() {
+			n.log.Error("ignoring a keeper that lists other members; give all the same settings", "keeper", m.Peer.ID)
+		})
+		return status{}
+	}
+	return s
+}
+
+func (n *Node) serveCopy(ctx context.Context, _ rpc.Caller, req copyRequest, w io.Writer) error {
+	n.mu.Lock()
+	server, cluster, inv := n.server, n.status.Cluster, n.invitation
+	n.mu.Unlock()
+
+	img := image{Cluster: cluster}
+	switch {
+	case server == nil || cluster != req.Cluster:
+		return rpc.Errorf(rpc.Unavailable, "this keeper is not in that cluster now")
+	case req.Ticket == 0:
+		if err := server.barrier(ctx); err != nil {
+			return rpc.Errorf(rpc.Unavailable, "this keeper has no quorum: %v", err)
+		}
+	case slices.Contains(inv.nonces(), req.Ticket):
+		img = inv.image
+	default:
+		return rpc.Errorf(rpc.Conflict, "the invitation is no longer open")
+	}
+	if err := writeImage(w, img); err != nil {
+		return err
+	}
+	return server.writeDatabase(w)
+}
+
+// copy enters a cluster with another member's data.
+func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
+	was, from := n.status, n.cfg.Members[v.from].Peer
+	req := copyRequest{Cluster: cluster}
+	if v.step == follow {
+		req.Ticket = was.Nonce
+	}
+	n.publish(status{Phase: copying, Cluster: cluster}, nil, nil)
+	if err := n.download(ctx, from, req); err != nil {
+		n.publish(was, nil, nil) // The disk is as it was, so the nonce still holds.
+		if ctx.Err() == nil {
+			n.log.Warn("could not copy etcd's data; will try again", "from", from.ID.Short(), "err", err)
+		}
+		pause.For(ctx, n.cfg.Deadline.Election()/2)
+		return nil
+	}
+	n.log.Info("entering the quorum", "from", from.ID.Short(), "founding", v.step == follow)
+	return n.enterCluster(cluster, nil)
+}
+
+func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stall := time.AfterFunc(n.cfg.Deadline.FoundingWait(), cancel)
+	defer stall.Stop()
+
+	body, err := askCopy.Do(ctx, n.cfg.Client, from, req)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	r := progressReader{body, func() { stall.Reset(n.cfg.Deadline.FoundingWait()) }}
+	img, err := readImage(r)
+	if err != nil {
+		return err
+	}
+	return n.disk.stage(img, n.cfg.Members[n.index], func(path string) error {
+		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		_, err = io.Copy(f, io.LimitReader(r, 2*quota))
+		return errors.Join(err, f.Sync(), f.Close())
+	})
+}
+
+type progressReader struct {
+	io.Reader
+	progress func()
+}
+
+func (r progressReader) Read(p []byte) (int, error) {
+	r.progress()
+	return r.Reader.Read(p)
+}
+
+func writeImage(w io.Writer, img image) error {
+	body := codec.MustMarshal(img)
+	_, err := w.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...))
+	return err
+}
+
+func readImage(r io.Reader) (img image, err error) {
+	var size uint32
+	if err := binary.Read(r, binary.BigEndian, &size); err != nil {
+		return image{}, err
+	} else if size > maxImage {
+		return image{}, fmt.Errorf("a log of %d bytes is too long", size)
+	}
+	body, err := io.ReadAll(io.LimitReader(r, int64(size))) // Grows only as bytes come.
+	if err != nil {
+		return image{}, err
+	}
+	err = codec.Unmarshal(body, &img)
+	return img, err
+}

@@ -1,0 +1,259 @@
+package catalog
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+// saved is a copy of the mirror on disk, from which a keeper that starts without a
+// quorum gives hints. It is a log of changes to etcd's keys, in which the last change
+// to a key wins, and it is rewritten whenever it has doubled.
+//
+// The log is read up to its first damaged record. So a crash or a bad sector leaves
+// an older copy, which the next load from etcd brings up to date.
+type saved struct {
+	fs disk.FS
+
+	mu      sync.Mutex
+	pending batch
+
+	// The rest is for the one goroutine that calls flush.
+	unwritten batch // what a flush that failed had taken
+	end       int64 // of the last sound record
+	named     bool  // the folder has been synced since the file got its name
+	live      int64 // the bytes that a rewrite would have kept, when last counted
+}
+
+// batch is changes that have yet to be written. It has one for each key, so it
+// stays small while the disk fails.
+type batch struct {
+	reset   bool // all keys but those of groups go first
+	changes map[string]change
+}
+
+func (b batch) empty() bool { return !b.reset && len(b.changes) == 0 }
+
+// savedRecord follows its length and checksum in the log. One with no key is a reset.
+type savedRecord struct {
+	Key      []byte `cbor:"1,keyasint"`
+	Revision int64  `cbor:"2,keyasint"`
+	Value    []byte `cbor:"3,keyasint"`
+}
+
+const (
+	savedFile    = "mirror"
+	recordHeader = 4 + 4
+	// maxRecord is well over the largest value that etcd takes.
+	maxRecord = 16 << 20
+	// minRewrite keeps a small log from being rewritten every few seconds.
+	minRewrite = 1 << 20
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errDamaged = errors.New("a record is damaged or cut short")
+)
+
+// openSaved returns the copy in a folder, and as much of the mirror as it can read.
+func openSaved(fs disk.FS, log *slog.Logger) (*saved, *state) {
+	s, mirror := &saved{fs: fs}, newState()
+	end, err := s.eachLive(func(ch change, record []byte) error {
+		mirror.take(ch, &news{}, log)
+		s.live += int64(len(record))
+		return nil
+	})
+	if s.end = end; err != nil && !disk.IsMissing(err) {
+		log.Error("the saved catalog cannot be read; it will be copied from etcd again", "err", err)
+		return &saved{fs: fs}, newState()
+	}
+	return s, mirror
+}
+
+// save takes in changes to the mirror. Who is alive is not saved: that is no use
+// after a restart.
+func (s *saved) save(changes []change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending.add(changes)
+}
+
+// replace starts the copy afresh, but for its groups. Those are too many to
+// write again, so they stay unless changes say otherwise.
+func (s *saved) replace(changes []change) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pending.reset = true
+	keepOnlyGroups(s.pending.changes)
+	s.pending.add(changes)
+}
+
+func (b *batch) add(changes []change) {
+	if b.changes == nil {
+		b.changes = map[string]change{}
+	}
+	for _, ch := range changes {
+		if kind, _ := ch.split(); kind != kindKeeper && kind != "" {
+			b.changes[ch.key] = ch
+		}
+	}
+}
+
+func keepOnlyGroups[V any](byKey map[string]V) {
+	maps.DeleteFunc(byKey, func(key string, _ V) bool { return !strings.HasPrefix(key, kindGroup) })
+}
+
+// flush writes and syncs the changes so far. If it fails, the next call writes them again.
+func (s *saved) flush() error {
+	if err := s.writeBatch(); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.unwritten, s.pending = s.pending, batch{}
+	s.mu.Unlock()
+	if err := s.writeBatch(); err != nil || s.end < max(2*s.live, minRewrite) {
+		return err
+	}
+	return s.rewrite()
+}
+
+// writeBatch appends s.unwritten to the log, and empties it.
+func (s *saved) writeBatch() error {
+	b := s.unwritten
+	if b.empty() {
+		return nil
+	}
+	f, err := s.fs.Open(savedFile)
+	if disk.IsMissing(err) {
+		s.end, s.named = 0, false
+		f, err = s.fs.Create(savedFile)
+	}
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	// Or records beyond a damaged one could be read after newer ones.
+	if err := f.Truncate(s.end); err != nil {
+		return err
+	}
+	w, size := bufio.NewWriter(io.NewOffsetWriter(f, s.end)), 0
+	write := func(ch change) {
+		n, _ := w.Write(encodeRecord(ch)) // Flush returns any error.
+		size += n
+	}
+	if b.reset {
+		write(change{})
+	}
+	for _, key := range slices.Sorted(maps.Keys(b.changes)) {
+		write(b.changes[key])
+	}
+	if err = errors.Join(w.Flush(), f.Sync()); err == nil && !s.named {
+		err = s.fs.Sync()
+	}
+	if err == nil {
+		s.end, s.named, s.unwritten = s.end+int64(size), true, batch{}
+	}
+	return err
+}
+
+// rewrite replaces the log by one with a record for each key.
+func (s *saved) rewrite() error {
+	var size int64
+	err := disk.Replace(s.fs, savedFile, func(f disk.File) error {
+		w := bufio.NewWriter(io.NewOffsetWriter(f, 0))
+		_, err := s.eachLive(func(_ change, record []byte) error {
+			size += int64(len(record))
+			_, err := w.Write(record)
+			return err
+		})
+		return errors.Join(err, w.Flush())
+	})
+	if err == nil || errors.Is(err, disk.ErrUnsynced) { // The new file has the name.
+		s.end, s.named = size, err == nil
+	}
+	s.live = s.end // After a failure too, so that a full disk is not tried at every flush.
+	return err
+}
+
+// eachLive visits the last record of each key that has a value, in the order of the
+// keys. It returns where the sound records end.
+func (s *saved) eachLive(visit func(ch change, record []byte) error) (end int64, _ error) {
+	f, err := s.fs.Open(savedFile)
+	if err != nil {
+		return 0, err
+	}
+	defer f.Close()
+	type extent struct{ offset, size int64 } // The values of a million groups would not fit in memory twice.
+	last := map[string]extent{}
+	for r := bufio.NewReader(io.NewSectionReader(f, 0, 1<<62)); ; {
+		ch, record, err := readRecord(r)
+		if errors.Is(err, errDamaged) {
+			break
+		} else if err != nil {
+			return 0, err
+		}
+		switch {
+		case ch.key == "":
+			keepOnlyGroups(last)
+		case ch.deleted():
+			delete(last, ch.key)
+		default:
+			last[ch.key] = extent{end, int64(len(record))}
+		}
+		end += int64(len(record))
+	}
+	for _, key := range slices.Sorted(maps.Keys(last)) {
+		ch, record, err := readRecord(io.NewSectionReader(f, last[key].offset, last[key].size))
+		if err == nil {
+			err = visit(ch, record)
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	return end, nil
+}
+
+func encodeRecord(ch change) []byte {
+	body := codec.MustMarshal(savedRecord{Key: []byte(ch.key), Revision: ch.revision, Value: ch.value})
+	record := binary.LittleEndian.AppendUint32(make([]byte, 0, recordHeader+len(body)), uint32(len(body)))
+	return append(binary.LittleEndian.AppendUint32(record, crc32.Checksum(body, castagnoli)), body...)
+}
+
+// readRecord returns [errDamaged] at the end of the log too.
+func readRecord(r io.Reader) (_ change, record []byte, _ error) {
+	fill := func(p []byte) error {
+		_, err := io.ReadFull(r, p)
+		if err == io.EOF || err == io.ErrUnexpectedEOF {
+			return errDamaged
+		}
+		return err
+	}
+	var header [recordHeader]byte
+	if err := fill(header[:]); err != nil {
+		return change{}, nil, err
+	}
+	size, sum := binary.LittleEndian.Uint32(header[:]), binary.LittleEndian.Uint32(header[4:])
+	if size > maxRecord {
+		return change{}, nil, errDamaged
+	}
+	record = append(header[:], make([]byte, size)...)
+	body := record[recordHeader:]
+	var decoded savedRecord
+	if err := fill(body); err != nil {
+		return change{}, nil, err
+	} else if crc32.Checksum(body, castagnoli) != sum || codec.Unmarshal(body, &decoded) != nil {
+		return change{}, nil, errDamaged
+	}
+	return change{string(decoded.Key), decoded.Value, decoded.Revision}, record, nil
+}

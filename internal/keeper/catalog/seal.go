@@ -1,0 +1,79 @@
+package catalog
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
+
+// Seal ends a group's stores, with exactly its committed entries as its packing list.
+// It does nothing to a group that is sealed already.
+func (c *Catalog) Seal(ctx context.Context, id group.ID) error {
+	// A seal loses to any commit that gets in first, and a busy group always has
+	// one on its way. So after a few lost races, take the group from its owner.
+	const races = 3
+	for attempts := 0; ; {
+		rec, err := c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
+			if old.Stage != group.Open {
+				return errDone
+			}
+			rec.Owner = 0
+			if attempts++; attempts <= races || old.Owner == 0 {
+				t.require(noEntriesSince(id, c.Generation().Revision))
+				list, _ := c.Places(id)
+				rec.Stage, rec.Contents = group.Sealed, list.Contents()
+			}
+			return nil
+		})
+		if err != nil || rec.Stage != group.Open {
+			return err
+		}
+	}
+}
+
+// Extend adds files to a group's packing list, and seals the group if it is open.
+// plan is given a copy of the record, which it may edit, and the list as it stands.
+// It returns the files to add, and is called again if the write loses a race.
+//
+// A group that was indexed is sealed again. That puts its list back in etcd, from
+// where it reaches every keeper's index and every shelf, as it did the first time.
+func (c *Catalog) Extend(ctx context.Context, id group.ID, plan func(*group.Record, group.List) group.List) (added group.List, err error) {
+	_, err = c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
+		seen := c.Generation().Revision
+		list, ok := c.Places(id)
+		if !ok {
+			return fmt.Errorf("this keeper lacks the packing list of group %v: %w", id, ErrConflict)
+		}
+		if added = plan(rec, list); len(added) == 0 {
+			return errDone
+		}
+		added = slices.SortedFunc(slices.Values(added), group.ByOffset)
+		longer := group.List(slices.SortedFunc(slices.Values(slices.Concat(list, added)), group.ByOffset))
+		if longer.Validate() != nil || slices.ContainsFunc(added, func(p group.Place) bool { return !belongs(p, rec) }) {
+			return fmt.Errorf("extend group %v: the files do not fit its packing list", id)
+		}
+		t.require(noEntriesSince(id, seen))
+		if old.Stage == group.Indexed {
+			t.putEntries(id, longer)
+		} else {
+			t.putEntries(id, added)
+		}
+		rec.Stage, rec.Owner, rec.Contents = group.Sealed, 0, longer.Contents()
+		return nil
+	})
+	return added, err
+}
+
+// noEntriesSince holds if no file has been committed to a group after a revision.
+func noEntriesSince(id group.ID, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(entriesPrefix(id)), "<", revision+1).WithPrefix()
+}
+
+// belongs reports whether a place could be in a group's packing list at all.
+func belongs(p group.Place, rec *group.Record) bool {
+	return p.Entry.Code == rec.Code && p.Validate() == nil
+}

@@ -1,0 +1,248 @@
+package catalog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// state is etcd's keys, decoded and cross-referenced. It does no I/O.
+type state struct {
+	cluster uint64 // that it was loaded from; zero if from our own disk
+	// revision is that of the latest record. Keepers coming, going and reporting
+	// progress do not count, so it follows from the keys alone, however they were loaded.
+	revision int64
+
+	// Groups are never deleted. A group is known in here by its
+	// position in groups: that makes the largest table, shelves, 4 bytes a seat.
+	groups       []versioned[*group.Record]
+	position     map[group.ID]uint32
+	shelves      map[group.HostNum][]uint32
+	extraSources map[group.HostNum]int // holes that a host might yet fill, should it come back
+	totals       Totals                // all but the files of open groups
+	entries      entries
+	unlisted     unlistedFiles
+
+	hosts    map[group.HostNum]Host
+	hostNums map[identity.ID]group.HostNum
+	judged   map[group.HostNum]int64 // the revisions of their standing keys
+	lastHost group.HostNum
+	roll     versioned[int64]
+	banCount versioned[int64]
+
+	keepers     map[identity.ID]Keeper
+	starts      map[identity.ID][]int64 // see kindStarts
+	provedMS    int64
+	untrash     versioned[Untrash]
+	usage       map[identity.ID]map[identity.ID]versioned[int64] // by operator, then keeper
+	generation  versioned[generationRecord]
+	revocations versioned[identity.Revoked]
+	secret      versioned[[32]byte]
+}
+
+// versioned is a value, with the revision at which it was written.
+type versioned[T any] struct {
+	value    T
+	revision int64
+}
+
+func newState() *state {
+	return &state{
+		position:     make(map[group.ID]uint32),
+		shelves:      make(map[group.HostNum][]uint32),
+		extraSources: make(map[group.HostNum]int),
+		entries:      newEntries(),
+		unlisted:     newUnlistedFiles(),
+		hosts:        make(map[group.HostNum]Host),
+		judged:       make(map[group.HostNum]int64),
+		hostNums:     make(map[identity.ID]group.HostNum),
+		keepers:      make(map[identity.ID]Keeper),
+		starts:       make(map[identity.ID][]int64),
+		usage:        make(map[identity.ID]map[identity.ID]versioned[int64]),
+	}
+}
+
+// news is the records that some changes brought.
+type news struct {
+	hosts  []Host
+	groups []*group.Record
+}
+
+func (s *state) apply(changes []change, log *slog.Logger) (n news) {
+	for _, ch := range changes {
+		s.take(ch, &n, log)
+	}
+	return n
+}
+
+// take passes over a change that makes no sense, since one bad record must not
+// stop every keeper.
+func (s *state) take(ch change, n *news, log *slog.Logger) {
+	if err := s.applyOne(ch, n); err != nil {
+		log.Error("ignoring a record of the catalog", "key", fmt.Sprintf("%q", ch.key), "err", err)
+	}
+}
+
+// unchanged returns our own record of a group, if ch is just that. Revisions
+// repeat when etcd goes back in time, so the bytes must match too.
+func (s *state) unchanged(ch change) (rec versioned[*group.Record], ok bool) {
+	if kind, name := ch.split(); kind == kindGroup && len(name) == len(group.ID{}) {
+		rec = s.group(group.ID([]byte(name)))
+	}
+	return rec, rec.value != nil && rec.revision == ch.revision && bytes.Equal(codec.MustMarshal(rec.value), ch.value)
+}
+
+var errBadKey = errors.New("not one of the catalog's keys")
+
+func (s *state) applyOne(ch change, n *news) error {
+	const groupID, nodeID = len(group.ID{}), len(identity.ID{})
+	kind, name := ch.split()
+	if kind == kindKeeper && len(name) == nodeID {
+		return s.setKeeper(identity.ID([]byte(name)), ch)
+	}
+	if ch.deleted() {
+		return nil // An entry. It stays in memory until the index has its list.
+	}
+	switch {
+	case kind == kindStarts && len(name) == nodeID:
+		return decode(ch, func(v versioned[[]int64]) { s.starts[identity.ID([]byte(name))] = v.value })
+	case kind == kindProved:
+		return decode(ch, func(v versioned[int64]) { s.provedMS = v.value })
+	}
+	s.revision = max(s.revision, ch.revision)
+	switch {
+	case kind == kindEntries && len(name) > groupID:
+		list, err := group.DecodeList(ch.value)
+		s.entries.add(group.ID([]byte(name)), list)
+		return err
+	case kind == kindGroup:
+		return decode(ch, func(v versioned[group.Record]) {
+			n.groups = append(n.groups, s.setGroup(versioned[*group.Record]{&v.value, v.revision}))
+		})
+	case kind == kindHost:
+		return decode(ch, func(v versioned[Host]) { n.hosts = append(n.hosts, s.setHost(v)) })
+	case kind == kindUsage && len(name) == 2*nodeID:
+		operator, keeper := identity.ID([]byte(name)), identity.ID([]byte(name[nodeID:]))
+		return decode(ch, func(v versioned[int64]) { s.setUsage(operator, keeper, v) })
+	case kind == kindStanding && len(name) == 4:
+		s.setJudged(group.HostNum(binary.BigEndian.Uint32([]byte(name))), ch.revision)
+		return nil
+	case kind == kindBans:
+		return decode(ch, func(v versioned[int64]) { s.banCount = v })
+	case kind == kindSecret:
+		return decode(ch, func(v versioned[[32]byte]) { s.secret = v })
+	case kind == kindUnlisted:
+		return decode(ch, s.unlisted.set)
+	case kind == kindUntrash:
+		return decode(ch, func(v versioned[Untrash]) { s.untrash = v })
+	case kind == kindRoll:
+		return decode(ch, func(v versioned[int64]) { s.roll = v })
+	case kind == kindGeneration:
+		return decode(ch, func(v versioned[generationRecord]) {
+			s.generation = versioned[generationRecord]{v.value.settle(v.revision), v.revision}
+		})
+	case kind == kindRevocations:
+		return decode(ch, func(v versioned[identity.Revoked]) { s.revocations = v })
+	}
+	return errBadKey
+}
+
+func decode[T any](ch change, use func(versioned[T])) error {
+	v := versioned[T]{revision: ch.revision}
+	if err := codec.Unmarshal(ch.value, &v.value); err != nil {
+		return err
+	}
+	use(v)
+	return nil
+}
+
+func (s *state) setKeeper(id identity.ID, ch change) error {
+	if ch.deleted() {
+		delete(s.keepers, id)
+		return nil
+	}
+	return decode(ch, func(v versioned[Keeper]) { s.keepers[id] = v.value })
+}
+
+func (s *state) setHost(v versioned[Host]) Host {
+	h := v.value
+	h.Revision, h.judged = v.revision, s.judged[h.Num]
+	if old, ok := s.hosts[h.Num]; ok && s.hostNums[old.Peer.ID] == h.Num {
+		delete(s.hostNums, old.Peer.ID)
+	}
+	s.hosts[h.Num], s.hostNums[h.Peer.ID] = h, h.Num
+	s.lastHost = max(s.lastHost, h.Num)
+	return h
+}
+
+func (s *state) setJudged(num group.HostNum, revision int64) {
+	s.judged[num] = revision
+	if h, ok := s.hosts[num]; ok {
+		h.judged = revision
+		s.hosts[num] = h
+	}
+}
+
+func (s *state) setUsage(operator, keeper identity.ID, v versioned[int64]) {
+	if s.usage[operator] == nil {
+		s.usage[operator] = make(map[identity.ID]versioned[int64])
+	}
+	s.usage[operator][keeper] = v
+}
+
+var noRecord group.Record
+
+func (s *state) setGroup(v versioned[*group.Record]) *group.Record {
+	rec := v.value
+	at, known := s.position[rec.ID]
+	if !known {
+		at = uint32(len(s.groups))
+		s.position[rec.ID] = at
+		s.groups = append(s.groups, versioned[*group.Record]{value: &noRecord})
+	}
+	old := s.groups[at].value
+	s.groups[at] = v
+	s.reseat(at, old, rec)
+	s.countExtraSources(old, -1)
+	s.countExtraSources(rec, +1)
+	s.totals.count(old, -1)
+	s.totals.count(rec, +1)
+	return rec
+}
+
+func (s *state) countExtraSources(rec *group.Record, sign int) {
+	for _, t := range rec.Faults {
+		for _, num := range t.ExtraSources {
+			s.extraSources[num] += sign
+		}
+	}
+}
+
+// reseat touches only the hosts that came or went.
+func (s *state) reseat(at uint32, old, rec *group.Record) {
+	for _, seat := range old.Seats {
+		if rec.IndexOf(seat.Host) < 0 {
+			s.shelves[seat.Host] = slices.DeleteFunc(s.shelves[seat.Host], func(g uint32) bool { return g == at })
+		}
+	}
+	for i, seat := range rec.Seats {
+		if seat.Host != group.Vacant && old.IndexOf(seat.Host) < 0 && rec.IndexOf(seat.Host) == i {
+			s.shelves[seat.Host] = append(s.shelves[seat.Host], at)
+		}
+	}
+}
+
+// group returns a nil record for a group that is not known.
+func (s *state) group(id group.ID) versioned[*group.Record] {
+	if at, ok := s.position[id]; ok {
+		return s.groups[at]
+	}
+	return versioned[*group.Record]{}
+}

@@ -1,0 +1,5 @@
+package groups
+
+import "context"
+
+func (s *Service) FetchLists(ctx context.Context) error { return s.fetchLists(ctx) }

@@ -1,0 +1,111 @@
+package groups_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// A host that was gone is good again only once it has proved its shelves, and that takes their lists.
+func TestAListIsFetchedFromAnyHostInReach(t *testing.T) {
+	for name, standing := range map[string]struct{ inCatalog, byPings api.Standing }{
+		"back from being gone": {api.Gone, api.Good},
+		"slow":                 {api.Good, api.Slow},
+		"leaving":              {api.Leaving, api.Good},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			k := newRig(t)
+			_, err := k.Catalog.UpdateHost(t.Context(), k.Host.Num, func(h *catalog.Host) error {
+				h.Standing = standing.inCatalog
+				return nil
+			})
+			check(t, err)
+			k.SetStanding(k.Host, standing.byPings)
+			k.Members.Look()
+			k.Recount()
+			check(t, k.FetchLists(t.Context()))
+		})
+	}
+}
+
+// Its seats owe nothing, so no shelf need have its list, and its files are found elsewhere.
+func TestTheIndexIsCompleteWithoutTheListOfAGroupThatIsAllRetired(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		retired := group.WriteOffs{{Cause: group.Retired, Slots: group.AllIndexes(nodetest.TwoOfFour.N)}}
+		miscoded := group.WriteOffs{{Cause: group.Miscoded, Slots: group.AllIndexes(1)}}
+		for _, offs := range []group.WriteOffs{miscoded, retired, nil} {
+			_, err := k.Catalog.UpdateGroup(t.Context(), k.Rec.ID, func(rec *group.Record) error { rec.WriteOffs = offs; return nil })
+			check(t, err)
+			if got := k.Catalog.HasAllLists(); got != (offs != nil && offs[0].Cause == group.Retired) || !k.Catalog.Lacks(k.Rec.ID) {
+				t.Errorf("with write-offs %v, complete: %v, and the list is wanted: %v", offs, got, k.Catalog.Lacks(k.Rec.ID))
+			}
+		}
+	})
+}
+
+func TestAnOldViewHidesNoHostFromAReader(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		newcomer, err := k.Catalog.AddHost(t.Context(), catalog.Host{Peer: rpc.Peer{ID: identity.ID{2}, Addr: "newcomer.test:1"}, Standing: api.Good})
+		check(t, err)
+		moved, err := k.Catalog.UpdateHost(t.Context(), k.Host.Num, func(h *catalog.Host) error { h.Peer.Addr = "moved.test:1"; return nil })
+		check(t, err)
+		rec := &group.Record{Seats: []group.Seat{{Host: moved.Num}, {Host: newcomer.Num}, {}}}
+		for fresh, first := range map[bool]rpc.Peer{false: k.Host.Peer, true: moved.Peer} {
+			if got := k.Sources(k.View(), rec, fresh); len(got) != 2 || got[0].Peer != first || got[1].Peer != newcomer.Peer {
+				t.Errorf("fresh is %v, and the sources are %v", fresh, got)
+			}
+		}
+	})
+}
+
+// Whichever shelf is shown first takes a vacant seat. Sealed, it would keep the
+// seat from the one that had it, whose host is only slower to join.
+func TestNoShelfIsSealedUntilALostCatalogHasHeardItsHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		rec := k.Rec.Clone()
+		rec.ID, rec.Stage = group.NewID(), group.Open
+		rec.Contents = group.Contents{}
+		check(t, k.Catalog.CreateGroup(t.Context(), rec, nil))
+		_, err := k.Catalog.Extend(t.Context(), rec.ID, func(*group.Record, group.List) group.List { return keepertest.OneFile })
+		check(t, err)
+		var sealed atomic.Bool
+		api.SealShelf.Handle(k.Server, func(context.Context, rpc.Caller, api.SealOrder) (rpc.None, error) {
+			sealed.Store(true)
+			return rpc.None{}, nil
+		})
+		for _, phase := range []view.Phase{view.Scanning, view.Waiting} {
+			v := *k.View()
+			v.Session, v.Generation.WentBack, v.Phase = 1, true, phase
+			k.Tick(&v, nil)
+			if k.Tasks.Wait(); sealed.Load() != (phase == view.Waiting) {
+				t.Errorf("in phase %v, but sealed: %v", phase, sealed.Load())
+			}
+		}
+	})
+}
+
+type rig struct {
+	*groups.Service
+	*keepertest.Swarm
+}
+
+func newRig(t *testing.T) rig {
+	s := keepertest.OneGroup(t)
+	return rig{s.Groups, s}
+}
+
+var check = nodetest.Check

@@ -1,0 +1,40 @@
+// Package groups is what the other services share about groups and their shelves. It
+// knows which groups are unfinished or faulty, puts packing lists on shelves and
+// fetches them back, signs and reads shelves' labels, and names a group's sources.
+package groups
+
+import (
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*node.Node
+	generation *generation.Service
+
+	index index
+}
+
+// New returns the service. It starts nothing.
+func New(n *node.Node, generation *generation.Service) *Service {
+	s := &Service{Node: n, generation: generation}
+	s.index.init()
+	return s
+}
+
+// Register has a server answer this service's calls.
+func (s *Service) Register(server *rpc.Server) {
+	listCall.Handle(server, s.serveList)
+}
+
+// Note takes in a group's record whenever the catalog loads or changes it.
+func (s *Service) Note(rec *group.Record) { s.index.note(rec) }
+
+// Faulty returns the groups that have a damaged shelf or a vacant seat.
+func (s *Service) Faulty() map[group.ID]bool { return s.index.faultyGroups() }
+
+// Unindexed returns the groups whose packing lists are not yet on all their shelves.
+func (s *Service) Unindexed() []group.ID { return s.index.unindexedGroups() }

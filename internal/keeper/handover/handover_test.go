@@ -1,0 +1,55 @@
+package handover
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func TestAStuckShelfIsNoLongerCountedOnceAnInventoryLacksIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := keepertest.NewStray(t)
+		s := serviceOn(c.Swarm)
+		lacking := api.DropReply{Lacking: c.Shelf.List(0)}
+		headless := group.Label{Shelf: group.ShelfID{Group: group.NewID()}}
+		s.noteDrop(Stray{Host: c.Stray, Label: c.Shelf.Label(5)}, lacking)
+		s.noteDrop(Stray{Host: c.Stray, Label: headless}, lacking)
+		if got := s.Count(); got.Stuck != 2 {
+			t.Fatalf("before the inventory: %+v", got)
+		}
+		s.SetStrays(c.Stray, StrayNotes{})
+		if got := s.Count(); got.Shelves != 1 || got.Stuck != 1 { // A shelf without a head is in no inventory.
+			t.Errorf("after it: %+v", got)
+		}
+	})
+}
+
+func TestASeatIsNotConfirmedUntilItsShelfHasThePackingList(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+		rec := k.Rec.Clone()
+		// Written off, so that the list is all there is to prove.
+		rec.WriteOffs = group.WriteOffs{{Cause: group.Miscoded, Slots: group.AllIndexes(1)}}
+		rec.Seats[0].Since = 1
+		var list atomic.Pointer[[]byte]
+		api.Prove.Handle(k.Server, func(_ context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+			return api.Answer{List: group.ProveList(*list.Load(), c.Seed)}, nil
+		})
+		for _, listed := range []bool{false, true} {
+			list.Store(new([]byte))
+			if listed {
+				*list.Load() = keepertest.OneFile.Encode()
+			}
+			if err := k.confirmSeat(t.Context(), rec, 0, 0); (err == nil) != listed {
+				t.Errorf("with the list: %v, got %v", listed, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,29 @@
+package handover
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/keeper/audit"
+	"github.com/ferrowood/holdfast/internal/keeper/intake"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+)
+
+// rig is this service, on a swarm whose hosts answer as a test has them do.
+type rig struct {
+	*Service
+	*keepertest.Swarm
+}
+
+func serviceOn(s *keepertest.Swarm) *Service {
+	auditing := audit.New(s.Base, s.Load, s.Groups, s.Members)
+	storing := intake.New(s.Base, intake.Deps{Load: s.Load, Trust: s.Trust, Groups: s.Groups, Audit: auditing})
+	return New(s.Base, s.Groups, auditing, storing)
+}
+
+func newRig(t *testing.T) rig {
+	s := keepertest.OneGroup(t)
+	return rig{serviceOn(s), s}
+}
+
+var check = nodetest.Check

@@ -1,0 +1,169 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// renew extends a ticket while its operator is still sending.
+func (s *Service) renew(_ context.Context, from rpc.Caller, id api.TicketID) (rpc.None, error) {
+	_, err := s.table.renew(from.ID, id, s.Deadline.CallTimeout())
+	return rpc.None{}, err
+}
+
+// commit draws cells only now that the client says that it has sent everything,
+// and reports as stored only what the catalog has taken.
+func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) (api.CommitReply, error) {
+	t, err := s.table.renew(from.ID, id, s.Deadline.CommitLease())
+	if err != nil {
+		return api.CommitReply{}, err
+	}
+	if t.group.alone { // so that the hosts that are proved are those that stay
+		t.group.replacing.Lock()
+		defer t.group.replacing.Unlock()
+	}
+	proved, ok := s.Catalog.Group(id.Group)
+	if !ok || proved.Stage != group.Open {
+		s.table.release(t)
+		return api.CommitReply{}, errGroupChanged
+	}
+	places := t.places
+	s.table.beginCommit(t)
+	if failed := s.ProveFiles(ctx, proved, places); failed != nil {
+		_, err := s.table.renew(from.ID, id, s.Deadline.CallTimeout())
+		return api.CommitReply{Failed: failed}, err
+	}
+
+	defer s.table.release(t)
+	// The slots are kept from now on, so the operator may not hang up to avoid the charge.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.CallTimeout())
+	defer cancel()
+	errs := make([]error, len(places))
+	task.Each(len(places), func(i int) {
+		if errs[i] = s.enter(ctx, from, proved, places[i]); errs[i] != errGroupChanged && !errors.Is(errs[i], catalog.ErrOverQuota) {
+			s.table.charged(t.group, places[i])
+		}
+	})
+	if err = cmp.Or(errs...); err == nil {
+		s.table.committed(t, proved.ChosenBy == nil)
+	}
+	return api.CommitReply{Stored: err == nil}, err
+}
+
+// enter commits a place, if its group still has the hosts that proved it.
+func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Record, place group.Place) error {
+	for rec := proved; ; {
+		err := s.Catalog.Commit(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota})
+		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
+			return err
+		} else if !errors.Is(err, catalog.ErrConflict) {
+			return s.Unavailable()
+		}
+		// A late challenge changes the record too, and that need not undo a store.
+		newer, ok := s.Catalog.Group(rec.ID)
+		if !ok || newer.Version == rec.Version || newer.Stage != group.Open || !slices.Equal(newer.Seats, proved.Seats) || groups.Damaged(newer) {
+			return errGroupChanged
+		}
+		rec = newer
+	}
+}
+
+var errGroupChanged = rpc.Errorf(rpc.Conflict, "the group was sealed, or its hosts changed, before this store ended; offer the file again")
+
+var checkTask = &task.Kind{Name: "test a host that failed a store", Limit: 64}
+
+// abandon takes no client's word against a host, but tests those that it names.
+func (s *Service) abandon(_ context.Context, from rpc.Caller, req api.AbandonRequest) (rpc.None, error) {
+	t, err := s.table.renew(from.ID, req.Ticket, 0)
+	if err != nil {
+		return rpc.None{}, nil
+	}
+	if rec, ok := s.Catalog.Group(req.Ticket.Group); ok {
+		for i, seat := range rec.Seats {
+			if slices.Contains(req.Failed, i) {
+				s.Tasks.Start(checkTask, seat.Host, func(ctx context.Context) error {
+					s.checkHost(ctx, t.group, rec, i)
+					return nil
+				})
+			}
+		}
+	}
+	s.table.giveBack(t)
+	return rpc.None{}, nil
+}
+
+// replace gives a file that is alone in its group another host for one slot.
+func (s *Service) replace(ctx context.Context, from rpc.Caller, req api.ReplaceRequest) (rpc.Peer, error) {
+	t, err := s.table.renew(from.ID, req.Ticket, s.Deadline.CommitLease())
+	if err != nil {
+		return rpc.Peer{}, err
+	}
+	g := t.group
+	g.replacing.Lock()
+	defer g.replacing.Unlock()
+	rec, ok := s.Catalog.Group(g.id)
+	if !ok || !g.alone || req.Index < 0 || req.Index >= len(rec.Seats) {
+		return rpc.Peer{}, rpc.Errorf(rpc.Usage, "only a file in a group of its own can have a host replaced")
+	}
+	if len(g.refused) >= rec.Code.N-rec.Code.K {
+		s.table.close(g)
+		return rpc.Peer{}, rpc.Errorf(rpc.Conflict, "too many of this store's hosts have failed; offer the file again")
+	}
+
+	var chosenBy *identity.ID
+	w, host := constraints{room: t.places.Span()}, s.View().Host(rec.Seats[req.Index].Host)
+	if s.gradeOf(host, w) == goodHost && !s.checkHost(ctx, g, rec, req.Index) {
+		if !req.Insist {
+			return rpc.Peer{}, api.ErrHostSound
+		}
+		chosenBy = &from.ID
+	}
+	// An operator that hangs up must not leave the new host without its shelf.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.OpenTimeout())
+	defer cancel()
+	if rec, err = s.replaceHosts(ctx, g, w, []int{req.Index}, chosenBy); err != nil {
+		return rpc.Peer{}, err
+	}
+	return s.PeersOf(rec)[req.Index], nil
+}
+
+// ProveFiles has all n slots of some files proved now, and returns the indexes of
+// those that were not. A missing proof counts against no host: for a new file the
+// client may have sent nothing, and for an old one its own keeper will see.
+func (s *Service) ProveFiles(ctx context.Context, rec *group.Record, places group.List) (failed []int) {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	passed := make([]bool, len(rec.Seats))
+	task.Each(len(rec.Seats), func(i int) {
+		if h, ok := s.Catalog.Host(rec.Seats[i].Host); ok {
+			a, err := s.Challenger.Ask(ctx, s.Client, challenge.NewQuestion(h.Peer, group.ShelfID{Group: rec.ID, Index: i}, places))
+			passed[i] = err == nil && a.Slots == judge.Passed
+			if err == nil && a.Slots == judge.Lied {
+				s.noteWrongProof(rec, h, places)
+			}
+		}
+	})
+	for i, ok := range passed {
+		if !ok {
+			failed = append(failed, i)
+		}
+	}
+	if failed == nil {
+		for _, place := range places {
+			s.firstProofs.Set(api.TicketID{Group: rec.ID, Offset: place.Offset})
+		}
+	}
+	return failed
+}

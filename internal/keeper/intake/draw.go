@@ -1,0 +1,174 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// An operator that could draw hosts again and again would in the end get its own,
+// for a copy that others then count on. So no draw is free to repeat:
+//
+//   - A large file's hosts follow from its entry and the keepers' secret.
+//   - A shared group's follow from one of a few keys, which changes only once
+//     files have been committed under it.
+//   - A host is passed over for what a keeper has seen, or else the group is marked
+//     as that operator's choice, and no other operator's store counts on it.
+//
+// journal/no-second-draw.md has the reasons.
+
+// keyOf returns the key that draws the hosts of a file in a group of its own.
+func (s *Service) keyOf(ctx context.Context, entry slot.Entry) (placement.Key, error) {
+	shared, err := s.Catalog.Secret(ctx)
+	if err != nil {
+		return placement.Key{}, s.Unavailable()
+	}
+	return placement.Key(merkle.Sum(entry.Append(append([]byte("holdfast draw v1"), shared[:]...)))), nil
+}
+
+// sharedKey draws the hosts of one shared group after another.
+type sharedKey struct {
+	key    placement.Key
+	filled float64 // committed under it, in groups
+}
+
+// keyLife is how much of a group is committed before a key changes. It is under
+// one, as a group may be closed with gaps, and the next should have other hosts.
+const keyLife = 0.5
+
+func newSharedKey() (s sharedKey) {
+	rand.Read(s.key[:])
+	return s
+}
+
+// fill records a commit in a group that was drawn with key.
+func (s *sharedKey) fill(key placement.Key, groups float64) {
+	if key != s.key {
+		return
+	}
+	if s.filled += groups; s.filled >= keyLife {
+		*s = newSharedKey()
+	}
+}
+
+func (tt *ticketTable) key(num int) placement.Key {
+	tt.mu.Lock()
+	defer tt.mu.Unlock()
+	return tt.keys[num].key
+}
+
+// inUse reports whether a key's last group still gives out places.
+func (tt *ticketTable) inUse(num int) bool {
+	tt.mu.Lock()
+	defer tt.mu.Unlock()
+	for _, g := range tt.groups {
+		if g.forAnyone() && g.keyNum == num && !g.closed {
+			return true
+		}
+	}
+	return false
+}
+
+// keysByUse returns the numbers of the shared keys: first the idle ones; then those
+// whose groups are full but have stores under way, as a burst should spread over more
+// hosts; and last those in use, the longest unused first.
+func (tt *ticketTable) keysByUse() []int {
+	tt.mu.Lock()
+	defer tt.mu.Unlock()
+	var tickets [maxShared]int
+	var lastUsed [maxShared]time.Time
+	for _, g := range tt.groups {
+		if !g.forAnyone() {
+			continue
+		} else if tickets[g.keyNum] += g.tickets; !g.closed {
+			lastUsed[g.keyNum] = g.lastUsed
+		}
+	}
+	return slices.SortedStableFunc(slices.Values(indexes(maxShared)), func(a, b int) int {
+		return cmp.Or(lastUsed[a].Compare(lastUsed[b]), tickets[a]-tickets[b])
+	})
+}
+
+// grade is how good a host is for a new store. Less is better.
+type grade int
+
+const (
+	goodHost    grade = iota
+	slowHost          // it answers late
+	failingHost       // it has failed this keeper's test; see hostcheck.go
+	unusableHost
+)
+
+// constraints are what a store asks of its hosts.
+type constraints struct {
+	room  int64
+	avoid []identity.ID
+	// insist means that the operator would rather have a copy that nobody else
+	// counts on than a host that it avoids.
+	insist bool
+}
+
+func (w constraints) avoids(h *view.Host) bool { return slices.Contains(w.avoid, h.Record.Peer.ID) }
+
+// withoutAvoid returns the constraints without what rests on the operator's word.
+func (w constraints) withoutAvoid() constraints { return constraints{room: w.room} }
+
+// gradeOf returns how well a host meets some constraints.
+func (s *Service) gradeOf(h *view.Host, w constraints) grade {
+	switch {
+	case !h.Answering() || h.Status.Crowded || h.Status.Free < w.room || w.avoids(h):
+		return unusableHost
+	case s.hostChecks.failing(h.Num, s.Deadline):
+		return failingHost
+	case h.Standing() != api.Good:
+		return slowHost
+	}
+	return goodHost
+}
+
+// worstSeat returns the grade of the worst of a group's hosts.
+func (s *Service) worstSeat(v *view.View, rec *group.Record, w constraints) (worst grade) {
+	for _, seat := range rec.Seats {
+		worst = max(worst, s.gradeOf(v.Host(seat.Host), w))
+	}
+	return worst
+}
+
+// choose returns count hosts to join those seated, and how little it had to settle
+// for: unusableHost if there are too few.
+func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated []placement.Host, count int, except []group.HostNum) ([]placement.Host, grade) {
+	for worst := range unusableHost {
+		if hosts, ok := v.Pool.Choose(key, v.Limits, seated, count, func(h placement.Host) bool {
+			return s.gradeOf(v.Host(h.Num), w) <= worst && !slices.Contains(except, h.Num)
+		}); ok {
+			return hosts, worst
+		}
+	}
+	return nil, unusableHost
+}
+
+// draw is [Service.choose] for a whole group.
+func (s *Service) draw(v *view.View, key placement.Key, w constraints) ([]placement.Host, grade) {
+	return s.choose(v, key, w, nil, s.Settings.Code.N, nil)
+}
+
+// EnoughHosts reports whether a group could be opened now.
+func (s *Service) EnoughHosts(v *view.View) bool {
+	_, worst := s.draw(v, placement.Key{}, constraints{room: slot.Align})
+	return worst != unusableHost
+}
+
+// avoidsAny reports whether a draw has a host that the operator would avoid.
+func (w constraints) avoidsAny(v *view.View, hosts []placement.Host) bool {
+	return slices.ContainsFunc(hosts, func(h placement.Host) bool { return w.avoids(v.Host(h.Num)) })
+}

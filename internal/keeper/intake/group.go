@@ -1,0 +1,66 @@
+package intake
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// openGroup is a group that this keeper is putting files in.
+type openGroup struct {
+	id      group.ID
+	session uint64
+	size    int64         // at which its shelves are full
+	key     placement.Key // that draws its hosts
+	keyNum  int           // which of the shared keys that was, if it is for anyone
+
+	alone    bool        // it is for one large file
+	file     slot.Entry  // that file
+	chosen   bool        // it was opened without hosts that an operator would not have
+	operator identity.ID // whose it is, in either case
+
+	next     int64 // offset of the next place
+	places   int
+	tickets  int
+	closed   bool // it gives out no more places
+	opened   time.Time
+	lastUsed time.Time
+
+	uncommitted uncommitted
+
+	replacing pause.Mutex
+	refused   []group.HostNum // hosts that it has given up on
+}
+
+func (g *openGroup) forAnyone() bool { return !g.alone && !g.chosen }
+
+// part returns how much of the group some places take.
+func (g *openGroup) part(places group.List) float64 {
+	if g.alone {
+		return 1
+	}
+	return max(float64(places.Span())/float64(g.size), float64(len(places))/group.MaxFiles)
+}
+
+// overdue reports whether a shared group should be sealed although tickets are out,
+// so that one operator's renewals cannot keep others' files from being scrubbed.
+func (g *openGroup) overdue(now time.Time, d settings.Deadline) bool {
+	return !g.alone && now.Sub(g.opened) > d.MaxOpen()
+}
+
+// finished reports whether a group should give out no more places. Hosts scrub only
+// sealed shelves, so not even a steady trickle of stores keeps one open for long.
+func (g *openGroup) finished(now time.Time, d settings.Deadline) bool {
+	return g.closed || now.Sub(g.opened) > d.Day() || g.tickets == 0 && now.Sub(g.lastUsed) > d.Grace()
+}
+
+// assign moves a place to the group's end.
+func (g *openGroup) assign(p *group.Place) {
+	p.Offset = g.next
+	g.next, g.places = p.End(), g.places+1
+}

@@ -1,0 +1,176 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// offer begins a store. It answers for each file: the swarm has it, it is on a new ticket,
+// or it must be offered again. An error means that no file got either of the first two.
+func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferRequest) (api.OfferReply, error) {
+	v := s.View()
+	if err := s.checkOffer(v, req); err != nil {
+		return api.OfferReply{}, err
+	}
+	if taker := v.KeeperOfFile(req.Files[0].CID); req.Refer && taker != s.ID() {
+		at := slices.IndexFunc(v.Keepers, func(other catalog.Keeper) bool { return other.Peer.ID == taker })
+		return api.OfferReply{Keeper: &v.Keepers[at].Peer}, nil
+	}
+	// Another keeper may just have revoked this key, or charged its quota.
+	if s.Catalog.Sync(ctx) != nil {
+		return api.OfferReply{}, node.ErrNoQuorum
+	}
+	if s.trust.SyncRevocations(); s.Self.Trust().Revoked(from.ID) {
+		return api.OfferReply{}, errRevoked
+	}
+
+	for giveUp := time.After(s.Deadline.Retry()); ; {
+		files := s.lookUpOffered(from.ID, req.Files)
+		reply := api.OfferReply{Copies: s.findDuplicates(ctx, req, files)}
+		t, otherSender, err := s.claim(v, from, files)
+		if t != nil {
+			err = s.issue(ctx, t, req, &reply)
+		}
+		for _, f := range files {
+			if f.outcome == api.Ticketed && err != nil {
+				f.outcome = api.OfferAgain
+			}
+			reply.Outcomes = append(reply.Outcomes, f.outcome)
+		}
+		if !reply.MustWait() {
+			return reply, nil
+		} else if err != nil || otherSender == nil {
+			return reply, err
+		}
+		select {
+		case <-otherSender:
+		case <-giveUp:
+			return reply, nil
+		}
+	}
+}
+
+func (s *Service) checkOffer(v *view.View, req api.OfferRequest) error {
+	if len(req.Files) == 0 || len(req.Files) > api.MaxBatch {
+		return rpc.Errorf(rpc.Usage, "an offer has 1 to %d files", api.MaxBatch)
+	}
+	for _, entry := range req.Files {
+		if err := entry.Validate(); err != nil {
+			return rpc.Errorf(rpc.Usage, "%v", err)
+		} else if code := s.Settings.Code; entry.Code != code {
+			return rpc.Errorf(rpc.Conflict, "this network stores files as %v; encode the file again", code)
+		}
+	}
+	if v.Session == 0 || !slices.Contains(v.Working, s.ID()) {
+		return s.Unavailable()
+	}
+	return nil
+}
+
+var errRevoked = rpc.Errorf(rpc.Denied, "this key has been revoked; ask the network's admin for another")
+
+// offeredFile is one file of an offer, and the answer for it so far.
+type offeredFile struct {
+	entry   slot.Entry
+	copies  []catalog.Found // that its operator may count on, whole or not
+	outcome api.Outcome
+}
+
+func (s *Service) lookUpOffered(operator identity.ID, entries []slot.Entry) []*offeredFile {
+	files := make([]*offeredFile, len(entries))
+	for i, entry := range entries {
+		files[i] = &offeredFile{entry: entry, copies: s.CopiesOf(entry, operator)}
+	}
+	return files
+}
+
+// claim returns a ticket, not yet placed, for those files that are neither stored nor being
+// sent. If there are none, it returns why: a channel that closes when another sender has
+// finished or given up, or an error.
+func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile) (_ *ticket, otherSender <-chan struct{}, err error) {
+	d, now := &s.table, time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	t := &ticket{operator: from.ID, done: make(chan struct{}), claimed: now, expires: now.Add(s.Deadline.CommitLease())}
+	for _, f := range files {
+		if f.outcome == api.Stored || !s.mayShare(v, t, f.entry) {
+			continue
+		} else if full := s.Catalog.WriteError(); errors.Is(full, catalog.ErrFull) {
+			err = full // Hosts would keep the slots of every try.
+		} else if other := d.senders.ahead(f.entry, from.ID, s.sendingTime(f.entry), s.Deadline.CallTimeout()); other != nil {
+			otherSender = other.done
+		} else if len(s.CopiesOf(f.entry, from.ID)) > len(f.copies) {
+			otherSender = finished // A store is committed before it leaves d.senders, so one of the two shows it.
+		} else if err = s.checkLimits(from, t, f.entry); err == nil {
+			d.addFile(t, f.entry)
+			f.outcome, t.yields = api.Ticketed, len(t.places) == 1 && len(f.copies) == 0
+		}
+	}
+	if len(t.places) == 0 {
+		return nil, otherSender, err
+	}
+	return t, nil, nil
+}
+
+// finished is the channel of a sender that has finished.
+var finished = func() <-chan struct{} {
+	c := make(chan struct{})
+	close(c)
+	return c
+}()
+
+// mayShare reports whether a file may join those on a ticket. Together they stay under
+// half a group, like any one file that shares a group. A file that belongs with another
+// keeper must be offered there, where others who store it will be.
+func (s *Service) mayShare(v *view.View, t *ticket, e slot.Entry) bool {
+	if len(t.places) == 0 {
+		return true
+	}
+	taker := v.KeeperOfFile(t.places[0].Entry.CID)
+	return t.places.Span()+e.Layout().Span() < s.ShelfSize(v)/2 && (taker != v.Self || v.KeeperOfFile(e.CID) == taker)
+}
+
+// checkLimits says why an operator may not put one more file on a ticket, if it may not.
+// The caller holds the ticket table's lock.
+func (s *Service) checkLimits(from rpc.Caller, t *ticket, e slot.Entry) error {
+	d, cost := &s.table, catalog.Cost(e)
+	underWay, used, quota := d.loads[from.ID], s.Catalog.Usage(from.ID), from.Grant.Quota
+	switch {
+	case quota > 0 && used+cost > quota:
+		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)
+	case quota > 0 && used+underWay.bytes+cost > quota:
+		return s.busy("this operator's other stores may use up its quota")
+	case len(t.places) > 0:
+		return nil
+	case underWay.tickets >= min(maxTickets/4, maxTickets-len(d.tickets)):
+		return s.busy("too many stores are under way")
+	case d.waste.exceeded(from.ID, t.claimed):
+		return s.busy("this operator has begun too many stores that it did not finish")
+	}
+	return nil
+}
+
+// issue finds a ticket its places, and signs it into a reply. If that fails, the ticket ends.
+func (s *Service) issue(ctx context.Context, t *ticket, req api.OfferRequest, reply *api.OfferReply) error {
+	rec, err := s.place(ctx, t, req)
+	if s.Self.Trust().Revoked(t.operator) { // A host may have said so while the keeper waited for enough of them.
+		err = errRevoked
+	}
+	if err != nil {
+		s.table.release(t)
+		return err
+	}
+	reply.Ticket = identity.Sign(s.Self, api.Ticket{Group: rec.ID, Places: t.places, Operator: t.operator})
+	reply.ID, reply.Hosts, reply.Lease, reply.Alone = t.id(), s.PeersOf(rec), s.Deadline.CallTimeout(), t.group.alone
+	return nil
+}

@@ -1,0 +1,303 @@
+package intake
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+const (
+	// ticketsPerGroup is how many stores share a group's hosts before another opens.
+	ticketsPerGroup = 32
+	// maxShared bounds a keeper's open groups, since etcd's size and the odds of loss
+	// both follow the number of groups. It is also the number of shared keys.
+	maxShared = 16
+	// refusalsPerSeat bounds how far down its draw a group goes for hosts that will make a shelf.
+	// An operator that can make hosts refuse must not get as far as its own.
+	refusalsPerSeat = 3
+)
+
+// place gives a ticket a place in an open group, opening one if need be.
+func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*group.Record, error) {
+	// An operator that hangs up must not make the hosts seem to fail.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.Deadline.OpenTimeout())
+	defer cancel()
+	code, v := s.Settings.Code, s.View()
+	w := constraints{room: t.places.Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
+	if v.Pool.Len() >= code.N { // else that is the better thing to say
+		if err := s.Admit(v, w.room); err != nil {
+			return nil, err
+		}
+	}
+	if 2*w.room >= s.ShelfSize(v) && len(t.places) == 1 {
+		return s.placeAlone(ctx, v, t, w)
+	}
+	return s.placeShared(ctx, t, w)
+}
+
+// placeAlone gives a large file a group of its own.
+func (s *Service) placeAlone(ctx context.Context, v *view.View, t *ticket, w constraints) (*group.Record, error) {
+	if !w.insist {
+		w = w.withoutAvoid()
+	}
+	if rec := s.resume(v, t, w); rec != nil {
+		return rec, nil
+	}
+	key, err := s.keyOf(ctx, t.places[0].Entry)
+	if err != nil {
+		return nil, err
+	}
+	g := s.newGroup(v, key)
+	g.alone, g.file, g.operator = true, t.places[0].Entry, t.operator
+	hosts, _ := s.draw(v, key, w.withoutAvoid())
+	if w.avoidsAny(v, hosts) {
+		if others, _ := s.draw(v, key, w); others != nil {
+			hosts, g.chosen = others, true
+		}
+	}
+	return s.open(ctx, v, t, w, hosts, g)
+}
+
+// resume places t in the group that its operator last gave back for the same file,
+// if that will still do. The slots that were sent there are then not wasted.
+func (s *Service) resume(v *view.View, t *ticket, w constraints) *group.Record {
+	d := &s.table
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, g := range d.groups {
+		if !g.alone || g.tickets > 0 || g.file != t.places[0].Entry || g.operator != t.operator {
+			continue
+		}
+		if rec := s.usableRecord(v, g, w, slowHost); rec != nil && d.assignPlaces(t, g, s.Deadline.CallTimeout()) {
+			return rec
+		}
+	}
+	return nil
+}
+
+// placeShared places small files in a shared group. The hosts that the operator would
+// avoid only choose among the groups that the shared keys give.
+func (s *Service) placeShared(ctx context.Context, t *ticket, w constraints) (*group.Record, error) {
+	if rec := s.placeInOpenGroup(t, w, goodHost); rec != nil {
+		return rec, nil
+	}
+	select {
+	case s.table.opening <- struct{}{}:
+		defer func() { <-s.table.opening }()
+	case <-ctx.Done():
+		return nil, s.busy("hosts are slow to open a group")
+	}
+	for ; ; w = w.withoutAvoid() {
+		if rec := s.placeInOpenGroup(t, w, goodHost); rec != nil {
+			return rec, nil
+		}
+		v := s.View()
+		g, hosts, worst := s.drawShared(v, w)
+		if hosts == nil || worst > goodHost || s.table.inUse(g.keyNum) {
+			// A new group would be no better than those that are open.
+			if rec := s.placeInOpenGroup(t, w, max(worst, slowHost)); rec != nil {
+				return rec, nil
+			}
+		}
+		if hosts == nil && w.insist {
+			g = s.newGroup(v, newSharedKey().key)
+			g.chosen, g.operator = true, t.operator
+			hosts, _ = s.draw(v, g.key, w)
+		}
+		if hosts != nil || len(w.avoid) == 0 {
+			return s.open(ctx, v, t, w, hosts, g)
+		}
+	}
+}
+
+// drawShared returns a new shared group and its hosts, which are nil if no key gives
+// any that will do. Only a store that avoids nobody may take a key that is in use.
+func (s *Service) drawShared(v *view.View, w constraints) (g *openGroup, hosts []placement.Host, worst grade) {
+	for _, num := range s.table.keysByUse() {
+		if len(w.avoid) > 0 && s.table.inUse(num) {
+			break
+		}
+		g = s.newGroup(v, s.table.key(num))
+		g.keyNum = num
+		if hosts, worst = s.draw(v, g.key, w.withoutAvoid()); hosts == nil {
+			break
+		} else if !w.avoidsAny(v, hosts) {
+			return g, hosts, worst
+		}
+	}
+	return nil, nil, goodHost
+}
+
+func (s *Service) newGroup(v *view.View, key placement.Key) *openGroup {
+	return &openGroup{
+		id: group.NewID(), session: v.Session, key: key, size: s.ShelfSize(v), opened: time.Now(),
+		uncommitted: uncommitted{operators: map[group.Place]identity.ID{}},
+	}
+}
+
+// TooFewHosts returns the refusal of a store for which no group can be opened.
+func (s *Service) TooFewHosts(v *view.View) error {
+	if have, n := len(v.Shape()), s.Settings.Code.N; have < n {
+		return rpc.Errorf(rpc.Busy, "a store needs %d hosts and the swarm has %d; add hosts", n, have)
+	}
+	return s.busy("too few hosts are answering and have room and link to spare")
+}
+
+// ShelfSize returns the size at which a new group will be full.
+func (s *Service) ShelfSize(v *view.View) int64 {
+	if size := s.Settings.ShelfSize; size > 0 {
+		return size
+	}
+	held := v.Holdings.Bytes / int64(max(1, v.Pool.Len()))
+	return placement.ShelfSize(held, v.Typical.Up, planner.Cost(s.Settings.Code), s.Deadline.Move())
+}
+
+// placeInOpenGroup places t in the fullest open group whose hosts are no worse than given, if
+// there is one. Unless they must all be good, that may be a busy one.
+func (s *Service) placeInOpenGroup(t *ticket, w constraints, worst grade) *group.Record {
+	v, d := s.View(), &s.table
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var best *openGroup
+	var bestRec *group.Record
+	for _, g := range d.groups {
+		if g.alone || g.chosen && g.operator != t.operator || worst == goodHost && g.tickets >= ticketsPerGroup || best != nil && best.next >= g.next {
+			continue
+		}
+		if rec := s.usableRecord(v, g, w, worst); rec != nil {
+			best, bestRec = g, rec
+		}
+	}
+	if best == nil || !d.assignPlaces(t, best, s.Deadline.CallTimeout()) {
+		return nil
+	}
+	return bestRec
+}
+
+// usableRecord returns an open group's record if it could take a store. The caller holds
+// the ticket table's lock.
+func (s *Service) usableRecord(v *view.View, g *openGroup, w constraints, worst grade) *group.Record {
+	if g.closed || g.lastUsed.IsZero() || g.session != v.Session {
+		return nil
+	}
+	rec, ok := s.Catalog.Group(g.id)
+	if !ok || rec.Stage != group.Open || groups.Damaged(rec) || worst == goodHost && len(rec.Faults) > 0 ||
+		rec.ChosenBy != nil && !w.insist || s.worstSeat(v, rec, w) > worst {
+		return nil
+	}
+	return rec
+}
+
+// open records a new group, has its shelves made, and gives t its first place.
+// The record comes first, so that no shelf is ever made that the catalog could
+// not account for.
+func (s *Service) open(ctx context.Context, v *view.View, t *ticket, w constraints, hosts []placement.Host, g *openGroup) (*group.Record, error) {
+	if hosts == nil {
+		return nil, s.TooFewHosts(v)
+	}
+	rec := &group.Record{ID: g.id, Code: s.Settings.Code, Owner: g.session}
+	for _, h := range hosts {
+		rec.Seats = append(rec.Seats, group.Seat{Host: h.Num})
+	}
+	if g.chosen {
+		rec.ChosenBy = new(t.operator)
+	} else {
+		w = w.withoutAvoid()
+	}
+	d := &s.table
+	d.add(g)
+
+	err := s.Catalog.CreateGroup(ctx, rec, nil)
+	if err != nil {
+		err = s.Unavailable()
+	} else if failed := s.openShelves(ctx, rec, indexes(len(hosts)), s.Deadline.QuickCallTimeout()); failed != nil {
+		rec, err = s.replaceHosts(ctx, g, w, failed, nil)
+	}
+
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	g.closed, g.lastUsed = g.closed || err != nil, time.Now()
+	if err == nil && !d.assignPlaces(t, g, s.Deadline.CallTimeout()) {
+		err = s.busy("hosts were slow to open a group")
+	}
+	return rec, err
+}
+
+// replaceHosts gives some seats of a group that has no files yet to the next hosts in its
+// draw, and has their shelves made. chosenBy is the operator on whose word alone
+// that is done, if any.
+func (s *Service) replaceHosts(ctx context.Context, g *openGroup, w constraints, seats []int, chosenBy *identity.ID) (*group.Record, error) {
+	for ctx.Err() == nil && len(g.refused)+len(seats) <= refusalsPerSeat*s.Settings.Code.N {
+		rec, err := s.Catalog.UpdateGroup(ctx, g.id, func(rec *group.Record) error {
+			rec.ChosenBy = cmp.Or(rec.ChosenBy, chosenBy)
+			return s.drawReplacements(rec, g, w, seats)
+		})
+		if _, refused := err.(*rpc.Error); refused {
+			return nil, err
+		} else if err != nil {
+			return nil, s.Unavailable()
+		}
+		if seats = s.openShelves(ctx, rec, seats, s.Deadline.ShortCallTimeout()); seats == nil {
+			return rec, nil
+		}
+	}
+	return nil, s.busy("hosts are failing to open a group")
+}
+
+func (s *Service) drawReplacements(rec *group.Record, g *openGroup, w constraints, seats []int) error {
+	if places, _ := s.Catalog.Places(rec.ID); rec.Stage != group.Open || len(places) > 0 {
+		return errGroupChanged
+	}
+	v := s.View()
+	for _, i := range seats {
+		if old := rec.Seats[i].Host; !slices.Contains(g.refused, old) {
+			g.refused = append(g.refused, old)
+		}
+		except := slices.Clone(g.refused)
+		for _, seat := range rec.Seats {
+			except = append(except, seat.Host)
+		}
+		hosts, _ := s.choose(v, g.key, w, v.Swarm.Seated(rec, i), 1, except)
+		if hosts == nil {
+			return s.TooFewHosts(v)
+		}
+		rec.Seats[i] = group.Seat{Host: hosts[0].Num, Since: rec.Version}
+	}
+	return nil
+}
+
+// openShelves has the hosts in some seats make their shelves, and returns the
+// seats of those that did not.
+func (s *Service) openShelves(ctx context.Context, rec *group.Record, seats []int, timeout time.Duration) (failed []int) {
+	errs := make([]error, len(seats))
+	task.Each(len(seats), func(i int) {
+		h, _ := s.Catalog.Host(rec.Seats[seats[i]].Host)
+		_, errs[i] = node.Ask(ctx, s.Node, timeout, api.OpenShelf, h.Peer, s.groups.Label(rec, seats[i], h))
+	})
+	for i, err := range errs {
+		if err != nil {
+			failed = append(failed, seats[i])
+		}
+	}
+	return failed
+}
+
+func indexes(n int) []int {
+	all := make([]int, n)
+	for i := range all {
+		all[i] = i
+	}
+	return all
+}

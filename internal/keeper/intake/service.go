@@ -1,0 +1,71 @@
+// Package intake is the keeper's side of a store.
+//
+// An operator offers a file. If the swarm has it already, intake says where. Otherwise,
+// if the swarm could still heal in time with it, intake gives a ticket for a place in
+// an open group. The operator sends the slots straight to that group's hosts and asks
+// to commit. Intake then has all n slots proved, and enters the file in the catalog.
+// The client challenges the same hosts meanwhile, and the two together acknowledge the store.
+//
+// Read offer.go, then open.go and draw.go for where a file goes, and then commit.go.
+// A group that is full, idle or old is sealed, and package groups puts its list on its shelves.
+package intake
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/audit"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/load"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/recent"
+	"github.com/ferrowood/holdfast/internal/keeper/trust"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*node.Node
+	load   *load.Service
+	trust  *trust.Service
+	groups *groups.Service
+	audit  *audit.Service
+
+	table       ticketTable
+	hostChecks  hostChecks
+	firstProofs recent.Times[api.TicketID] // when each lately stored file was proved
+}
+
+// Deps are the services that this one calls.
+type Deps struct {
+	Load   *load.Service
+	Trust  *trust.Service
+	Groups *groups.Service
+	Audit  *audit.Service
+}
+
+// New returns the service. It starts nothing.
+func New(n *node.Node, deps Deps) *Service {
+	s := &Service{
+		Node: n,
+		load: deps.Load, trust: deps.Trust, groups: deps.Groups, audit: deps.Audit,
+	}
+	s.table.init(n.Deadline)
+	return s
+}
+
+// Register has a server answer this service's calls.
+func (s *Service) Register(server *rpc.Server) {
+	api.Offer.Handle(server, s.offer)
+	api.Renew.Handle(server, s.renew)
+	api.Replace.Handle(server, s.replace)
+	api.Commit.Handle(server, s.commit)
+	api.Abandon.Handle(server, s.abandon)
+}
+
+// IsOpen reports whether a group is one that this keeper is putting files in.
+func (s *Service) IsOpen(id group.ID) bool { return s.table.has(id) }
+
+// FirstProof returns when a file that was lately stored here was proved, or the zero time.
+func (s *Service) FirstProof(file api.TicketID) time.Time { return s.firstProofs.Get(file) }

@@ -1,0 +1,45 @@
+package judge
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+// Fitness decides when a keeper should give its work to the others. It goes by
+// how much of the time the work fails, and not by why.
+//
+// Time spent failing adds to a balance, and other time takes from it. A keeper is
+// unfit from when the balance reaches half a grace until it is back at zero.
+type Fitness struct {
+	deadline  settings.Deadline
+	balance   time.Duration
+	unfit     bool
+	recovered time.Duration // real; when it was last found fit again
+	restUntil time.Duration // real
+}
+
+// NewFitness returns the fitness of a keeper that has not failed yet.
+func NewFitness(d settings.Deadline) *Fitness { return &Fitness{deadline: d} }
+
+// Observe records whether the work failed in the time that elapsed up to now.
+func (f *Fitness) Observe(now, elapsed time.Duration, failing bool) {
+	if !failing {
+		elapsed = -elapsed
+	}
+	limit, deadline := f.deadline.UnfitAfter(), time.Duration(f.deadline)
+	f.balance = min(max(f.balance+elapsed, 0), limit)
+	switch {
+	case !f.unfit && f.balance == limit:
+		// Some problems, such as a slow processor, show only under load. Without
+		// this wait such a keeper would hold its share, undone, for half of the time.
+		if f.unfit = true; f.recovered != 0 && now-f.recovered < deadline {
+			f.restUntil = now + deadline
+		}
+	case f.unfit && f.balance == 0 && now >= f.restUntil:
+		f.unfit, f.recovered = false, now
+	}
+}
+
+// Unfit reports whether the keeper should leave its work to others.
+func (f *Fitness) Unfit() bool { return f.unfit }

@@ -1,0 +1,142 @@
+package judge
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+// An Offence is a kind of failure that a keeper has seen for itself. The values are
+// indexes into [Offences], which the catalog stores, so new ones go last.
+type Offence uint8
+
+// The offences.
+const (
+	Lie        Offence = iota // bytes that fail the root
+	FailedRead                // a shelf that passes challenges, and is withheld from readers or served wrongly
+	Stall                     // no answer to a challenge in a whole grace, from a host that answers pings
+	LostShelf                 // for any reason. Counted in the keeper's memory only, as a bad disk loses hundreds at once
+	offenceKinds
+)
+
+func (o Offence) String() string {
+	return [...]string{"lie", "failed read", "stall", "lost shelf"}[o]
+}
+
+// A Penalty is what its offences cost a host, beyond the shelves that it has failed.
+type Penalty uint8
+
+// The penalties, mildest first.
+const (
+	NoPenalty  Penalty = iota
+	LastChoice         // the host gets new shelves only when no other can take them
+	Dismissal          // all its shelves move, and it may not join again for now
+	Ban                // all its shelves move, and it may never join again
+)
+
+const (
+	// BanAt lies are not an accident. Bad memory can spoil a proof that its host has checked, but seldom.
+	BanAt = 3
+	// DismissAt failed reads earn no ban, since a flood can make an honest host fail its readers.
+	DismissAt = 3
+)
+
+// A rule says that from count offences of a kind on, a host has a penalty. Both
+// times run from the last such offence.
+type rule struct {
+	offence Offence
+	count   int
+	counts  window // for how long the next offence adds to this count
+	penalty Penalty
+	lasts   window
+}
+
+type window func(settings.Deadline) time.Duration
+
+var day, probation window = settings.Deadline.Day, settings.Deadline.Probation
+
+// rules has each kind's rows by rising count. The last row that a host has reached applies.
+var rules = []rule{
+	{Lie, 1, day, NoPenalty, day},
+	{Lie, BanAt, forever, Ban, forever},
+	{FailedRead, 1, probation, LastChoice, probation},
+	{FailedRead, DismissAt, day, Dismissal, day},
+	{Stall, 1, probation, LastChoice, probation},
+	{LostShelf, 1, oneDeadline, NoPenalty, oneDeadline},
+	{LostShelf, 3, oneDeadline, LastChoice, oneDeadline},
+}
+
+func forever(settings.Deadline) time.Duration       { return math.MaxInt64 }
+func oneDeadline(d settings.Deadline) time.Duration { return time.Duration(d) }
+
+// Offences is a host's latest offences, by kind.
+type Offences [offenceKinds]struct {
+	Count  int   `cbor:"1,keyasint,omitempty"` // as of the last one; see [Offences.Recent]
+	LastMS int64 `cbor:"2,keyasint,omitempty"` // in Unix time
+}
+
+// Add records an offence, and returns the penalty for that kind.
+func (o *Offences) Add(d settings.Deadline, kind Offence, now time.Time) Penalty {
+	count, _ := o.apply(d, kind, now)
+	o[kind].Count, o[kind].LastMS = count+1, now.UnixMilli()
+	_, penalty := o.apply(d, kind, now)
+	return penalty
+}
+
+// Recent returns how many offences of a kind still count.
+func (o *Offences) Recent(d settings.Deadline, kind Offence, now time.Time) int {
+	count, _ := o.apply(d, kind, now)
+	return count
+}
+
+// Penalty returns the heaviest penalty in force.
+func (o *Offences) Penalty(d settings.Deadline, now time.Time) (heaviest Penalty) {
+	for kind := range offenceKinds {
+		_, penalty := o.apply(d, kind, now)
+		heaviest = max(heaviest, penalty)
+	}
+	return heaviest
+}
+
+// Dismissal returns the kind of offence for which a host is still dismissed, if any.
+func (o *Offences) Dismissal(d settings.Deadline, now time.Time) (_ Offence, dismissed bool) {
+	for kind := range offenceKinds {
+		if _, penalty := o.apply(d, kind, now); penalty == Dismissal {
+			return kind, true
+		}
+	}
+	return 0, false
+}
+
+// Earned reports whether an offence at or after a Unix time earned a penalty, which may have run out since.
+func (o *Offences) Earned(penalty Penalty, sinceMS int64) bool {
+	for kind := range offenceKinds {
+		if r, ok := o.reached(kind); ok && r.penalty == penalty && o[kind].LastMS >= sinceMS {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *Offences) reached(kind Offence) (rule, bool) {
+	for _, r := range slices.Backward(rules) {
+		if r.offence == kind && o[kind].Count >= r.count {
+			return r, true
+		}
+	}
+	return rule{}, false
+}
+
+func (o *Offences) apply(d settings.Deadline, kind Offence, now time.Time) (count int, penalty Penalty) {
+	r, ok := o.reached(kind)
+	age := now.Sub(time.UnixMilli(o[kind].LastMS))
+	if ok && age <= r.counts(d) {
+		count = o[kind].Count
+	}
+	if ok && age <= r.lasts(d) {
+		penalty = r.penalty
+	}
+	return count, penalty
+}

@@ -1,0 +1,145 @@
+package judge
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+// Host is the history of one host, as its keeper has seen it. A keeper that takes a host over
+// starts a new history: the grace begins again, and every shelf is due for a proof.
+// [Host.Resume] and [Silence] carry over what must outlive a change of keeper.
+type Host struct {
+	num      group.HostNum
+	deadline settings.Deadline
+	period   time.Duration
+	presence
+	schedule
+	conduct
+}
+
+// NewHost returns the history of a host that has not been heard from yet.
+func NewHost(num group.HostNum, network settings.Network) *Host {
+	h := &Host{num: num, deadline: network.Deadline, period: network.ProofPeriod()}
+	h.shelves = map[group.ID]*shelf{}
+	h.hurry = true
+	return h
+}
+
+// presence is how a host has answered pings.
+type presence struct {
+	met         bool          // the host has answered this keeper at least once
+	lastPing    time.Duration // real
+	waiting     bool          // a ping has gone out since its last answer
+	since       Time          // of the first such ping
+	probeResult ProbeResult   // the latest, in this silence
+	probedAt    time.Duration // fair time at which that probe began
+	reachedAt   time.Duration // and the last probe that reached the host
+	absent      time.Duration // fair length of its past silences
+	excused     time.Duration // fair time before which nothing counts
+	lateUntil   time.Duration // real
+}
+
+// ProbeResult is what a ping probe has found of a host that the keeper cannot reach.
+type ProbeResult uint8
+
+// The results of a ping probe.
+const (
+	NotAsked ProbeResult = iota
+	NoProber             // nobody could be asked
+	Reached              // so the fault may be the keeper's
+	Missed
+)
+
+// Ping reports whether to ping the host now, and if so records the ping as sent. Earlier pings
+// stay open, since they may only be slow. New ones go out beside them, since a connection that
+// was cut is slow to recover.
+func (h *Host) Ping(now Time) bool {
+	pause := h.deadline.Beat()
+	// Inside the grace a short return must not be missed, or two silences would
+	// be taken for one.
+	if h.silence(now) > h.deadline.Grace()+2*pause {
+		pause = max(2*pause, h.deadline.GonePingInterval())
+	} else if h.waiting {
+		pause *= 2
+	}
+	if h.lastPing != 0 && now.Real-h.lastPing < pause {
+		return false
+	}
+	h.lastPing = now.Real
+	if !h.waiting {
+		h.waiting, h.since = true, now
+	}
+	return true
+}
+
+// Heard records the answer to a ping that was sent at asked.
+func (h *Host) Heard(now, asked Time) {
+	h.absent = h.Absence(now)
+	h.met, h.waiting, h.probeResult = true, false, NotAsked
+	if now.Fair-asked.Fair > h.deadline.Prompt() {
+		h.lateUntil = now.Real + h.deadline.SlowFor()
+	}
+}
+
+// PingsLate reports whether the host has lately taken over two beats to answer a ping.
+func (h *Host) PingsLate(now Time) bool { return now.Real < h.lateUntil }
+
+// Met reports whether the host has ever answered this keeper.
+func (h *Host) Met() bool { return h.met }
+
+// Silent reports whether the host has left a ping unanswered for two beats.
+func (h *Host) Silent(now Time) bool { return h.silence(now) > h.deadline.Prompt() }
+
+// SilentSince returns the real time at which the present silence began.
+func (h *Host) SilentSince() time.Duration { return h.since.Real }
+
+// Absence returns the fair length of all the host's silences so far.
+func (h *Host) Absence(now Time) time.Duration {
+	if h.Silent(now) {
+		return h.absent + h.silence(now)
+	}
+	return h.absent
+}
+
+func (h *Host) silence(now Time) time.Duration {
+	if !h.waiting {
+		return 0
+	}
+	return now.Fair - h.since.Fair
+}
+
+// NoteProbe records the result of a ping probe that began at asked.
+func (h *Host) NoteProbe(asked Time, t ProbeResult) {
+	if h.waiting && asked.Real >= h.since.Real {
+		if h.probeResult, h.probedAt = t, asked.Fair; t == Reached {
+			h.reachedAt = asked.Fair
+		}
+	}
+}
+
+// ProbeResult returns the result of the latest ping probe in the present silence.
+func (h *Host) ProbeResult() ProbeResult { return h.probeResult }
+
+// Excuse starts the grace afresh, for the host's silence and its open challenges.
+func (h *Host) Excuse(now Time) { h.excused = now.Fair }
+
+// Gone reports whether the host's shelves should move. A probe must have missed the host a grace
+// after anyone last reached it. A host that others can reach gets a second grace, and no more:
+// since nobody is challenging it, it could be holding nothing.
+func (h *Host) Gone(now Time) bool {
+	if h.stallsInARow >= maxStalls {
+		return true
+	}
+	silentWhenAsked := h.probedAt - max(h.since.Fair, h.excused)
+	grace := h.deadline.GoneAfter()
+	unreached := min(silentWhenAsked, h.probedAt-h.reachedAt)
+	return (h.probeResult == Missed || h.probeResult == Reached) && (unreached >= grace || silentWhenAsked >= 2*grace)
+}
+
+// OutOfReach reports whether the host would be better off with a keeper that
+// has reached it.
+func (h *Host) OutOfReach(now Time) bool {
+	return h.probeResult == Reached && h.silence(now) > h.deadline.PassOnAfter()
+}

@@ -1,0 +1,234 @@
+package judge
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
+
+// maxOpen bounds the challenges open on one host. It is generous, so that a
+// few stalled ones cannot shield the host's other shelves.
+const maxOpen = 64
+
+// schedule is when each of a host's shelves is to be challenged.
+type schedule struct {
+	shelves   map[group.ID]*shelf
+	open      int
+	listed    time.Duration // real; when shelves was last brought up to date
+	through   time.Duration // real; see [Host.ProvedThrough]
+	hurry     bool          // every shelf is to be challenged ahead of its turn
+	lastHurry time.Duration // real
+	lagged    time.Duration // real; when the host last passed a challenge late
+	lagging   bool          // and it has passed none promptly since
+}
+
+type shelf struct {
+	asked  time.Duration // real
+	due    time.Duration // real; when the challenge last asked fell due
+	proved time.Duration // real; zero if this keeper has not seen it
+	sound  time.Duration // real; it passed a proof at this time or later
+	next   time.Duration // real; its first turn that no finished challenge covers
+	owed   bool          // it is to be challenged ahead of its turn
+	bare   bool          // it had nothing to prove, when last asked
+	open   bool
+	// inherited means that this keeper has yet to challenge the shelf, whose times come from
+	// [Host.Resume].
+	inherited bool
+	listed    bool // scratch, for forgetting shelves that have left
+}
+
+// Resume carries on from another keeper's [Host.ProvedThrough], so that the turns
+// which that keeper missed are due, and are seen to be late. It may be called
+// again when a later time becomes known.
+func (h *Host) Resume(through time.Duration) {
+	h.through = max(h.through, through)
+	for id, s := range h.shelves {
+		if s.inherited {
+			h.inherit(id, s)
+		}
+	}
+}
+
+// inherit dates a shelf by the last of its turns that is known to have been taken.
+func (h *Host) inherit(id group.ID, s *shelf) {
+	s.inherited, s.asked = true, h.through-1 // as a turn at that very time was not taken
+	s.next = s.asked + h.untilTurn(id, s.asked)
+	s.sound = s.next - h.period
+}
+
+// ProvedThrough returns a real time before which every turn of every shelf has
+// been followed by a proof or by a recorded loss. It stands still whenever that
+// work does, for whatever reason.
+func (h *Host) ProvedThrough() time.Duration { return h.through }
+
+// Hurry has all the host's shelves challenged ahead of their turn.
+func (h *Host) Hurry() { h.hurry = true }
+
+// Settled reports whether every shelf has been challenged to an outcome since the last
+// [Host.Hurry].
+func (h *Host) Settled() bool {
+	for _, s := range h.shelves {
+		if s.owed {
+			return false
+		}
+	}
+	return !h.hurry
+}
+
+// Due returns which of the host's shelves to challenge now. Call it once a beat, and call
+// [Host.Close] for each shelf that it returns.
+//
+// Every shelf has its turn, a fixed point in the period, and those whose turn has come go first.
+// Next come shelves that were hurried, starting with those whose turn a failed keeper may have
+// missed. Last come shelves that had nothing to prove: a dead keeper's open group seems empty
+// until it is sealed, and its files may by then be overdue.
+func (h *Host) Due(now Time, held []group.ID) []group.ID {
+	h.update(now, held)
+	var due, owed, bare []group.ID
+	fresh := 0 // open, but not for so long that the host seems to be stalling
+	for _, id := range held {
+		switch s := h.shelves[id]; {
+		case s.open:
+			if now.Real-s.asked < h.deadline.Recheck() {
+				fresh++
+			}
+		case h.untilTurn(id, s.asked) <= now.Real-s.asked:
+			if due, s.due = append(due, id), s.asked+h.untilTurn(id, s.asked); s.inherited {
+				s.due = now.Real // The delay so far is not this keeper's.
+			}
+		case s.owed:
+			owed, s.due = append(owed, id), now.Real
+		case s.bare && now.Real-s.asked > h.deadline.Recheck():
+			bare, s.due = append(bare, id), now.Real
+		}
+	}
+	from := now.Real - h.deadline.ProofBacklog()
+	slices.SortFunc(owed, func(a, b group.ID) int { return cmp.Compare(h.untilTurn(a, from), h.untilTurn(b, from)) })
+	slices.SortFunc(due, func(a, b group.ID) int {
+		return cmp.Or(cmp.Compare(h.shelves[a].asked, h.shelves[b].asked), cmp.Compare(h.shelves[a].next, h.shelves[b].next))
+	})
+	room := min(h.window(now, len(held))-fresh, maxOpen-h.open)
+	due = slices.Concat(due, owed, bare)
+	due = due[:min(len(due), max(0, room))]
+	for _, id := range due {
+		s := h.shelves[id]
+		s.asked, s.open, s.inherited = now.Real, true, false
+	}
+	h.open += len(due)
+	return due
+}
+
+// window returns how many challenges may be open on the host at once: a twelfth of a period's
+// work, which any link that can keep up clears in a third of the grace. Further challenges wait,
+// and that counts against nobody.
+func (h *Host) window(now Time, shelves int) int {
+	// A slow host's answers share its link, so each further challenge makes all of them later.
+	if now.Real-h.lagged < h.deadline.SlowFor() {
+		return max(2, shelves/48)
+	}
+	// A few stalled shelves must not shield the rest. But a host whose pings or last
+	// answer have been late too is overloaded, and more would only make it worse.
+	loaded := now.Real < h.lateUntil || h.lagging && now.Real-h.lagged < h.deadline.ProofBacklog()
+	if now.Real-h.lastStall < h.deadline.Grace() && !loaded {
+		return maxOpen
+	}
+	return max(4, shelves/12)
+}
+
+// DueSince returns the real time at which an open challenge fell due.
+func (h *Host) DueSince(id group.ID) time.Duration { return h.shelves[id].due }
+
+// update brings the list of shelves into line with the catalog's. A new shelf
+// has just passed its first proof, and can wait for its turn.
+func (h *Host) update(now Time, held []group.ID) {
+	since, through := cmp.Or(h.listed, now.Real), now.Real
+	for _, id := range held {
+		s := h.shelves[id]
+		if s == nil {
+			s = &shelf{asked: since, sound: since, next: since + h.untilTurn(id, since)}
+			if h.shelves[id] = s; h.listed == 0 && h.through != 0 {
+				h.inherit(id, s)
+			}
+		}
+		s.listed, s.owed, through = true, s.owed || h.hurry, min(through, s.next)
+	}
+	h.listed, h.through = now.Real, through
+	for id, s := range h.shelves {
+		if !s.listed && !s.open {
+			delete(h.shelves, id)
+		}
+		s.listed = false
+	}
+	if h.hurry {
+		h.hurry, h.lastHurry = false, now.Real
+	}
+}
+
+// untilTurn returns how long after t the shelf's next turn comes.
+func (h *Host) untilTurn(id group.ID, t time.Duration) time.Duration {
+	// Group IDs are random already. The odd multiplier spreads one group's hosts.
+	turn := time.Duration((binary.LittleEndian.Uint64(id[:]) + uint64(h.num)*0x9e3779b97f4a7c15) % uint64(h.period))
+	return h.period - ((t-turn)%h.period+h.period)%h.period
+}
+
+// LastProof returns the real time at which the shelf last passed, or zero.
+func (h *Host) LastProof(id group.ID) time.Duration {
+	if s := h.shelves[id]; s != nil {
+		return s.proved
+	}
+	return 0
+}
+
+// LastSound returns the earliest real time at which the shelf can have been lost, or zero for an
+// unknown shelf. Unlike [Host.LastProof], it counts other keepers' proofs.
+func (h *Host) LastSound(id group.ID) time.Duration {
+	if s := h.shelves[id]; s != nil {
+		return max(s.proved, s.sound)
+	}
+	return 0
+}
+
+// Challenge is the timer of one open challenge.
+type Challenge struct {
+	opened  Time
+	absence time.Duration
+}
+
+// Open starts the timer of a challenge.
+func (h *Host) Open(now Time) Challenge { return Challenge{now, h.Absence(now)} }
+
+// Again reports whether to ask a challenge once more, beside an attempt that has
+// hung since the given real time. After a silence its connection may be dead.
+// Otherwise it is more likely queued, and a second would only queue behind it.
+func (h *Host) Again(now Time, c Challenge, since time.Duration) bool {
+	wait := h.deadline.ChallengeRepeat()
+	if h.Absence(now) > c.absence && now.Real >= h.lateUntil {
+		wait /= 2
+	}
+	return now.Real-since > wait
+}
+
+// Late reports whether a challenge has been open for so long that its seed should go into the
+// catalog, so that another keeper would use the same seed.
+func (h *Host) Late(now Time, c Challenge) bool { return h.overdue(now, c, h.deadline.ChallengeLate()) }
+
+// Excusable reports whether a challenge is late, and load may still be taken for the cause. The
+// excuse has an end, since a host can feign the signs of load.
+func (h *Host) Excusable(now Time, c Challenge) bool {
+	return h.Late(now, c) && !h.overdue(now, c, h.deadline.ComplaintLimit())
+}
+
+// Expired reports whether the host has had its grace to answer a challenge.
+func (h *Host) Expired(now Time, c Challenge) bool {
+	return h.overdue(now, c, h.deadline.AnswerLimit())
+}
+
+// overdue holds only against a host that answers pings. Time in which the host was silent is
+// forgiven, but only up to one grace, or it could avoid answering by coming and going.
+func (h *Host) overdue(now Time, c Challenge, limit time.Duration) bool {
+	forgiven := min(h.Absence(now)-c.absence, h.deadline.Grace())
+	return !h.Silent(now) && now.Fair-max(c.opened.Fair, h.excused) >= limit+forgiven
+}

@@ -1,0 +1,30 @@
+package lookup
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/keeper/intake"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/repair"
+)
+
+// rig is this service, on a swarm whose hosts answer as a test has them do.
+type rig struct {
+	*Service
+	*keepertest.Swarm
+}
+
+func serviceOn(s *keepertest.Swarm) *Service {
+	return New(s.Base, Deps{
+		Groups: s.Groups, Members: s.Members,
+		Intake: intake.New(s.Base, intake.Deps{}), Repair: repair.New(s.Base, repair.Deps{}), // only asked when they last saw a proof
+	})
+}
+
+func newRig(t *testing.T) rig {
+	s := keepertest.OneGroup(t)
+	return rig{serviceOn(s), s}
+}
+
+var check = nodetest.Check

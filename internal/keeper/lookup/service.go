@@ -1,0 +1,47 @@
+// Package lookup answers questions about one file: where it can be fetched, and what
+// state its slots are in. It answers without a quorum too, but says that a file was
+// never stored only when the keeper is sure that it knows of every file.
+package lookup
+
+import (
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/intake"
+	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/repair"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*node.Node
+	groups  *groups.Service
+	members *members.Service
+	intake  *intake.Service
+	repair  *repair.Service
+}
+
+// Deps are the services that this one calls.
+type Deps struct {
+	Groups  *groups.Service
+	Members *members.Service
+	Intake  *intake.Service
+	Repair  *repair.Service
+}
+
+// New returns the service. It starts nothing.
+func New(n *node.Node, deps Deps) *Service {
+	return &Service{
+		Node:   n,
+		groups: deps.Groups, members: deps.Members, intake: deps.Intake, repair: deps.Repair,
+	}
+}
+
+// Register has a server answer this service's calls.
+func (s *Service) Register(server *rpc.Server) {
+	api.Lookup.Handle(server, s.Lookup)
+	api.Stat.Handle(server, s.Stat)
+	api.StatRoot.Handle(server, s.statRoot)
+	lastProofsCall.Handle(server, s.lastProofs)
+}

@@ -1,0 +1,161 @@
+package lookup
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+func (s *Service) Stat(ctx context.Context, from rpc.Caller, cid slot.ContentID) (api.FileReport, error) {
+	return s.statRoot(ctx, from, api.RootRequest{CID: cid})
+}
+
+// statRoot reports on the root that is asked for, or else on the one that is worst
+// off: any operator can store other bytes under a content ID, and keep those whole.
+func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootRequest) (api.FileReport, error) {
+	cid := req.CID
+	indexed := s.Catalog.StaysIndexed()
+	complete := len(s.Catalog.Find(cid)) == 0 && s.KnowsAll(ctx)
+	v, unlisted := s.View(), s.Catalog.FindUnlisted(cid, 1)
+	copies := s.bestOfEachRoot(v, s.Catalog.Find(cid))
+	if v.Phase == view.Scanning {
+		return api.FileReport{}, node.ErrNoQuorum // the hosts may yet show that our disk is old, and its seats others'
+	} else if len(copies) == 0 && len(unlisted) > 0 {
+		return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "some hosts keep slots of %v, but it is in no packing list, so nothing repairs it; store it again", cid)
+	} else if len(copies) == 0 && complete && indexed() {
+		return api.FileReport{}, rpc.Errorf(rpc.NotFound, "the swarm has never stored %v", cid)
+	} else if len(copies) == 0 {
+		return api.FileReport{}, node.ErrNoQuorum
+	}
+
+	worstFirst := []string{api.FileLost, api.FileRepairing, api.FileWhole}
+	c := slices.MinFunc(copies, func(a, b copyOf) int {
+		return cmp.Compare(slices.Index(worstFirst, a.state(v)), slices.Index(worstFirst, b.state(v)))
+	})
+	if req.Root != (slot.Hash{}) {
+		i := slices.IndexFunc(copies, func(c copyOf) bool { return c.place.Entry.Root == req.Root })
+		if i < 0 {
+			return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "this keeper knows of no root %v under %v", req.Root, cid)
+		}
+		c = copies[i]
+	}
+	code := c.record.Code
+	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, State: c.state(v), Root: c.place.Entry.Root}
+	report.MayLackRoots = v.Phase != view.Complete || slices.ContainsFunc(unlisted, func(f catalog.Found) bool { return f.Place.Entry.Root != report.Root })
+	if len(copies) > 1 || report.MayLackRoots {
+		others := slices.DeleteFunc(copies, func(other copyOf) bool { return other == c })
+		for _, c := range append([]copyOf{c}, others[:min(len(others), api.MaxRoots-1)]...) {
+			report.Roots = append(report.Roots, api.RootReport{Root: c.place.Entry.Root, Size: c.place.Entry.Size, State: c.state(v)})
+		}
+		report.MoreRoots = 1 + len(others) - len(report.Roots)
+	}
+	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
+	for i, peer := range s.PeersOf(c.record) {
+		state := v.SlotState(c.record, i, c.place.Offset)
+		if proved[i].IsZero() && state != view.Lost {
+			proved[i] = s.provedSince(v.Host(c.record.Seats[i].Host), c.record.ID)
+		}
+		report.Slots = append(report.Slots, api.SlotReport{
+			Index: i, Host: peer.ID, State: state, LastProof: proved[i],
+			WrittenOff: seats.WrittenOff(c.record, i, c.place.Offset),
+		})
+	}
+	return report, nil
+}
+
+// provedSince returns the earliest that a slot's last proof can have been, for when
+// the keeper that checked it has restarted. Each slot was proved when it was stored,
+// and each shelf in the period before its host's time.
+func (s *Service) provedSince(h *view.Host, id group.ID) time.Time {
+	turn := time.Now().Add(h.Status.Proved - s.SteadyTime() - s.Settings.ProofPeriod())
+	return time.UnixMilli(max(turn.UnixMilli(), id.Made().UnixMilli())).UTC()
+}
+
+// bestOfEachRoot returns the healthiest copy of each root, in the order in which they were found.
+func (s *Service) bestOfEachRoot(v *view.View, found []catalog.Found) (best []copyOf) {
+	at := map[slot.Hash]int{}
+	for _, f := range found {
+		rec, ok := s.Catalog.Group(f.Group)
+		if !ok {
+			continue
+		}
+		c := copyOf{rec, f.Place}
+		if i, seen := at[f.Place.Entry.Root]; !seen {
+			at[f.Place.Entry.Root], best = len(best), append(best, c)
+		} else if c.count(v, view.Held) > best[i].count(v, view.Held) {
+			best[i] = c
+		}
+	}
+	return best
+}
+
+func (c copyOf) state(v *view.View) string {
+	switch lost := c.count(v, view.Lost); {
+	case lost > c.record.Code.N-c.record.Code.K:
+		return api.FileLost
+	case lost > 0:
+		return api.FileRepairing
+	}
+	return api.FileWhole
+}
+
+// Passed proofs are not written down, so only the keeper that checked one knows of it.
+var lastProofsCall = rpc.Call[api.TicketID, []int64]{Path: "/v1/keepers/last-proofs", From: identity.Keeper}
+
+// lastProofs returns when each slot of a file last passed a proof here, in
+// milliseconds since 1970, or zero.
+func (s *Service) lastProofs(_ context.Context, _ rpc.Caller, file api.TicketID) ([]int64, error) {
+	rec, ok := s.Catalog.Group(file.Group)
+	if !ok {
+		return nil, nil
+	}
+	times := make([]int64, len(rec.Seats))
+	for i, seat := range rec.Seats {
+		times[i] = max(0, s.intake.FirstProof(file).UnixMilli(), s.repair.MoveProof(rec.ID, seat.Host).UnixMilli())
+		times[i] = max(times[i], s.members.MonitorOf(seat.Host).LastProof(rec.ID).Milliseconds())
+	}
+	return times, nil
+}
+
+// gatherLastProofs asks every keeper. A late one is not worth waiting for if the
+// others know of a proof of every slot. But of a new file's proofs only one keeper knows.
+func (s *Service) gatherLastProofs(ctx context.Context, v *view.View, file api.TicketID, n int) []time.Time {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	others := v.Others()
+	replies := make(chan []int64, len(others)+1)
+	own, _ := s.lastProofs(ctx, rpc.Caller{}, file)
+	replies <- own
+	for _, other := range others {
+		go func() {
+			reply, _ := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), lastProofsCall, other, file) // What it knows is then left out.
+			replies <- reply
+		}()
+	}
+	times, late := make([]time.Time, n), time.After(s.Deadline.Retry())
+	for waiting := len(others) + 1; waiting > 0 && (late != nil || slices.ContainsFunc(times, time.Time.IsZero)); {
+		select {
+		case <-late:
+			late = nil
+		case reply := <-replies:
+			waiting--
+			for i, ms := range reply[:min(n, len(reply))] {
+				if t := time.UnixMilli(ms).UTC(); ms > 0 && t.After(times[i]) {
+					times[i] = t
+				}
+			}
+		}
+	}
+	return times
+}

@@ -1,0 +1,57 @@
+package lookup
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func TestStatWaitsForTheOnlyKeeperThatKnowsOfAProof(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := keepertest.Empty(t)
+		k, network := serviceOn(s), s.Network
+		proved, v := time.UnixMilli(1e12).UTC(), &view.View{Self: k.ID()}
+		// The second keeper never answers, and must not be waited for once all is known.
+		for _, delay := range []time.Duration{1500 * time.Millisecond, time.Hour} {
+			other := rpctest.Start(t, network.Keeper())
+			lastProofsCall.Handle(other.Server, func(ctx context.Context, _ rpc.Caller, _ api.TicketID) ([]int64, error) {
+				select {
+				case <-time.After(delay):
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+				return []int64{proved.UnixMilli(), proved.UnixMilli()}, nil
+			})
+			v.Keepers = append(v.Keepers, catalog.Keeper{Peer: other.Peer})
+		}
+		for i, got := range k.gatherLastProofs(t.Context(), v, api.TicketID{}, 2) {
+			if !got.Equal(proved) {
+				t.Errorf("slot %d was last proved at %v", i, got)
+			}
+		}
+	})
+}
+
+// It cannot tell by itself that its disk is old.
+func TestAKeeperNamesNoHoldersUntilItHasHeardItsHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+		for _, phase := range []view.Phase{view.Scanning, view.Waiting} {
+			v := *k.View()
+			v.Phase = phase
+			k.SetView(&v)
+			if _, err := k.Stat(t.Context(), rpc.Caller{}, keepertest.OneFile[0].Entry.CID); (err == nil) != (phase == view.Waiting) {
+				t.Errorf("in phase %v, and stat gives %v", phase, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,245 @@
+package members
+
+import (
+	"context"
+	"crypto/ed25519"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/load"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// A Monitor follows one of this keeper's own hosts, and ends when the host goes to another
+// keeper. The methods of a nil or ended Monitor do nothing, and report false.
+type Monitor struct {
+	table *hostTable // whose lock guards the rest
+	num   group.HostNum
+
+	history   *judge.Host
+	pings     openPings
+	pinged    bool // the host has had its first ping
+	boot      uint64
+	checked   uint64 // the generation in which the host's mark was checked
+	checkedAt time.Duration
+	paddedAt  time.Duration // when the host last answered a padded ping
+
+	// What the host was last told, so that news goes only when something has changed.
+	told       api.Standing
+	warned     api.Conduct
+	revoked    identity.Revoked
+	set        identity.SignedSet
+	tally      []byte // the signature of the tally that the host has, if any
+	firstTally bool   // the host has none, and is sent one at once, as it may be given seats
+	toldAt     time.Duration
+
+	inventoryWanted bool
+	seats           int         // the host's count, when it was last leaving or shedding shelves
+	reachedBy       identity.ID // a keeper that reached the host when this one could not
+	returning       bool        // the host was gone, and is proving what it still has
+}
+
+var standingTask = &task.Kind{Name: "record a standing", Limit: 64}
+
+// maxFirstPings is how many hosts get their first ping in one tick, or fewer if the challenge
+// queue has less room. A keeper that takes over thousands would otherwise spend seconds on
+// handshakes, and count that time against the hosts. It would also go on pinging and challenging
+// them all in the same tick.
+const maxFirstPings = 128
+
+// MaxClaims bounds how many of the shelves that a host names in a reply are kept or acted on.
+const MaxClaims = 64
+
+// maxTrashed bounds what one host can add to the count of dropped shelves. A typical host has 600 shelves.
+const maxTrashed = 2048
+
+// A Heartbeat is the part of a host's reply to a ping that is not kept in its status.
+type Heartbeat struct {
+	Host      OwnHost
+	Sent      time.Time
+	Damaged   []group.ShelfID // by the host's own word
+	Untrashed uint64          // the number of the last order to untrash that the host has obeyed
+}
+
+// Hooks are how this service calls the services that are built on it. None may block.
+type Hooks struct {
+	Heartbeat func(Heartbeat)
+	Refused   func(catalog.Host) // a host that was sent away has asked to join
+	Strays    func() StrayCounts // this keeper's, for gossip
+	Moves     func() int64       // likewise
+}
+
+// updateStatus copies what the keeper has seen of a host into the status that it publishes.
+func (m *Monitor) updateStatus(now judge.Time, blind bool, p *view.Status) {
+	p.Proved, p.Unrecorded.Gone = max(p.Proved, m.history.ProvedThrough()), m.history.Gone(now)
+	p.Reached = m.history.ProbeResult() == judge.Reached
+	p.OnlyByHosts = p.Reached && m.reachedBy == identity.ID{}
+	switch silent := m.history.Silent(now); {
+	case silent:
+		// A silence that the last keeper saw begin keeps its date.
+		if p.Standing != api.Silent {
+			p.Standing, p.SilentMS = api.Silent, m.history.SilentSince().Milliseconds()
+		}
+		// Other keepers act on this. So an earlier confirmation lapses when a later probe
+		// reaches the host, or when this keeper suspects its own network.
+		p.Missed = p.Missed && !p.Reached && !blind || m.history.ProbeResult() == judge.Missed
+	case !m.history.Met():
+	case m.history.Slow(now):
+		p.Standing, p.Missed = api.Slow, false
+	default:
+		p.Standing, p.Missed = api.Good, false
+	}
+}
+
+// pingHosts pings those of this keeper's hosts that are due, and judges their silences.
+func (s *Service) pingHosts(v *view.View) {
+	t := &s.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	now := t.clock.Now()
+	var reach judge.Reach
+	var silent []catalog.Host
+	firstPings := min(maxFirstPings, max(load.MinPermits, s.load.Room()))
+	for _, w := range t.monitors {
+		h := t.hosts[w.num]
+		if h.monitor != w {
+			continue // Its number has gone to another host.
+		}
+		if !w.pinged {
+			if firstPings--; firstPings < 0 {
+				continue
+			}
+			w.pinged = true
+		}
+		retired := h.retired()
+		if w.history.Ping(now) || w.firstTally && s.generation.TallyFor(v, h.record.Peer.ID, nil) != nil {
+			w.firstTally = false
+			s.startPing(v, h, now)
+		}
+		if !retired {
+			reach.Count(v.Host(h.record.Num).Shelves, w.history.Silent(now), w.history.ProbeResult())
+		}
+		if w.history.Silent(now) {
+			w.returning = false
+			if !retired {
+				silent = append(silent, h.record)
+			}
+		}
+		if !t.blind {
+			s.reviewStanding(h, now)
+		}
+	}
+	t.blind = reach.Blind() || v.Reach.Blind()
+	s.startPingProbes(v, silent, reach.Wide(), now)
+}
+
+// startPing sends one ping, with news for the host if there is any, and takes in the reply.
+func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
+	w, record := h.monitor, h.record
+	var req api.PingRequest
+	if now.Real-w.paddedAt > s.Deadline.PaddedPingInterval() {
+		req = api.PaddedPing()
+	}
+	// Our news would overwrite the host's mark, so no news goes before the mark is checked. The
+	// check is repeated each period, in case the host has heard from another catalog.
+	req.AskMark = w.checked != v.Generation.Number || now.Real-w.checkedAt > s.Settings.ProofPeriod()
+	standing, conduct := v.Host(record.Num).Standing(), s.ConductOf(record)
+	set, revoked := s.Self.Trust().SignedSet(), s.Self.Trust().Revocations()
+	tally := s.generation.TallyFor(v, record.Peer.ID, w.tally)
+	changed := tally != nil || standing != w.told || conduct != w.warned || !set.Equal(w.set) || !revoked.Equal(w.revoked)
+	tell := !req.AskMark && (changed || now.Real-w.toldAt > s.Deadline.NewsInterval())
+	if tell {
+		w.told, w.warned, w.set, w.revoked, w.toldAt = standing, conduct, set, revoked, now.Real
+	}
+	call := api.Ping
+	if req.AskMark {
+		call = api.PingForMark
+	}
+	pinging, cancel := w.pings.add(s.Tasks.Context())
+	s.Tasks.Go(func(ctx context.Context) {
+		defer cancel()
+		if tell {
+			req.News = &api.News{
+				Mark: identity.Sign(s.Self, s.Catalog.Mark()), Tally: tally, Keepers: s.welcome().Keepers,
+				Set: set, Standing: standing, Conduct: conduct, Revoked: revoked,
+			}
+		}
+		sent := time.Now()
+		reply, err := node.Ask(pinging, s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
+		if err != nil {
+			return
+		}
+		latest := false
+		w.locked(func(h *host, heard judge.Time) {
+			if latest = s.heard(h, heard, now, sent, reply); req.Padding != nil {
+				w.paddedAt = heard.Real
+			}
+			if tell && tally != nil {
+				w.tally = tally.Sig
+			}
+		})
+		if h, ok := w.Snapshot(); ok && latest {
+			damaged := reply.Damaged[:min(len(reply.Damaged), MaxClaims)]
+			s.Hooks.Heartbeat(Heartbeat{Host: h, Sent: sent, Damaged: damaged, Untrashed: reply.Untrashed})
+		}
+		if req.AskMark && s.generation.CheckMark(ctx, record, reply) == nil {
+			w.locked(func(*host, judge.Time) {
+				w.checked, w.checkedAt = v.Generation.Number, now.Real
+				if w.tally, w.firstTally = nil, reply.Tally == nil; !w.firstTally {
+					w.tally = slices.Clone(reply.Tally.Sig[:min(len(reply.Tally.Sig), ed25519.SignatureSize)])
+				}
+			})
+		}
+	})
+}
+
+// heard takes in the reply to a ping. It reports false if the reply to a later ping has come
+// first.
+func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply api.PingReply) bool {
+	w, p := h.monitor, &h.status
+	if !w.history.Met() || w.history.Silent(now) {
+		s.News.Raise()
+	}
+	w.history.Heard(now, asked)
+	if sent.Before(h.statusAt) {
+		return false
+	}
+	if w.boot != 0 && w.boot != reply.Boot {
+		w.history.Hurry() // The host has restarted, perhaps with another disk.
+		w.checked, w.inventoryWanted = 0, true
+	}
+	w.boot, h.statusAt, p.Replies = reply.Boot, sent, p.Replies+1
+	p.Free, p.Up, p.Down, p.Crowded = max(0, reply.Free), plausible(reply.Up), plausible(reply.Down), reply.Crowded
+	p.Disk, p.Shed = max(0, reply.Disk), reply.Shed
+	p.Spare, p.Building = reply.Spare, slices.Clone(reply.Building[:min(len(reply.Building), MaxClaims)])
+	p.Trashed = min(max(0, reply.Trashed), maxTrashed)
+
+	num := h.record.Num
+	if p.Shed != 0 {
+		p.Free = 0 // Or a host could shed shelves and take new ones without end.
+	}
+	if p.Shed != 0 || reply.Leaving {
+		// Other keepers move the host's shelves. An inventory finds those that have moved, so
+		// that the host can hand them over.
+		if seats := s.Catalog.ShelfCount(num); seats != w.seats {
+			w.seats, w.inventoryWanted = seats, true
+		}
+	}
+	switch {
+	case reply.Leaving && h.record.Standing == api.Good:
+		s.setStanding(h.record, api.Leaving, time.Now().UnixMilli())
+	case !reply.Leaving && h.record.Standing == api.Leaving:
+		s.setStanding(h.record, api.Good, time.Now().UnixMilli())
+	}
+	return true
+}
+
+// plausible keeps a claimed rate between unknown and 10 Gbit/s.
+func plausible(rate int64) int64 { return min(max(0, rate), 10e9/8) }

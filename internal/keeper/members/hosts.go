@@ -1,0 +1,244 @@
+package members
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// hostTable is what the keeper knows of every host, beyond the catalog. None of
+// it is saved: a few beats bring it all back.
+type hostTable struct {
+	mu       sync.Mutex
+	clock    *judge.Clock
+	hosts    map[group.HostNum]*host
+	monitors []*Monitor    // by the numbers of their hosts
+	working  []identity.ID // the keepers among whom the hosts were last shared out
+	changed  bool          // some host's record has changed since the last view
+	blind    bool          // see [Service.Blind]
+}
+
+// host is one row of the host table, whose lock guards it.
+type host struct {
+	record   catalog.Host
+	keeper   identity.ID
+	status   view.Status // from our own pings, or from its keeper's gossip
+	statusAt time.Time   // when the ping that brought it was sent
+	monitor  *Monitor    // set while the host is this keeper's
+}
+
+func (h *host) retired() bool {
+	return h.record.Standing == api.Gone || h.record.Standing == api.Banned
+}
+
+func (t *hostTable) init(d settings.Deadline, now time.Duration) {
+	t.clock, t.hosts = judge.NewClock(d, now), map[group.HostNum]*host{}
+}
+
+// note takes in a host's record from the catalog.
+func (t *hostTable) note(record catalog.Host) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	h := t.hosts[record.Num]
+	if h == nil || h.record.Peer.ID != record.Peer.ID { // a new catalog numbers hosts anew
+		h = &host{status: view.Status{Num: record.Num}}
+		t.hosts[record.Num] = h
+	}
+	if h.retired() && h.monitor == nil {
+		h.status = view.Status{Num: record.Num} // so that none of its old silence is held against it
+	}
+	if record.Keeper != h.record.Keeper {
+		h.keeper = identity.ID{}
+	}
+	h.record, t.changed = record, true
+}
+
+// A view's count of hosts is reused for countCost for each host in the swarm. Counting a host
+// takes about a fiftieth of that.
+const countCost = 50 * time.Microsecond
+
+// Look moves the keeper's clock on, and publishes a view. A small swarm's hosts
+// are counted again at every tick, and 40,000 every two seconds.
+func (s *Service) Look() *view.View {
+	last := s.View()
+	v := *last
+	v.Self, v.Session, v.Keepers, v.Generation = s.ID(), 0, s.Catalog.Keepers(), s.Catalog.Generation()
+	if session, ok := s.Catalog.Session(); ok && v.Generation.Number != 0 {
+		v.Session = session
+	}
+	v.Working, v.ProofLag = working(v.Keepers), s.ProofLag(&v)
+	if s.load.Behind(v.ProofLag) && !s.load.Behind(last.ProofLag) {
+		s.Log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.ProofLag, "ours", s.load.Lag())
+	}
+
+	now := s.AdvanceClock(s.SteadyTime(), v.Session != 0 && s.Health.CallError() == nil)
+	stale := now.Real-last.Counted >= s.load.UpkeepInterval(min(time.Duration(len(last.Hosts))*countCost, s.Deadline.IdleTick()))
+	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) {
+		s.Count(&v)
+	}
+	v.Holdings = s.holdings(&v)
+	s.SetView(&v)
+	return &v
+}
+
+// AdvanceClock moves on the clock by which hosts are judged, and updates the statuses of this
+// keeper's hosts. Time in which the keeper was not fit counts against no host.
+func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
+	t := &s.table
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	excuse := t.clock.Tick(real, fit && !t.blind)
+	now := t.clock.Now()
+	for _, w := range t.monitors {
+		if excuse {
+			w.history.Excuse(now)
+		}
+		if h := t.hosts[w.num]; h.monitor == w {
+			w.updateStatus(now, t.blind, &h.status)
+		}
+	}
+	return now
+}
+
+// Count works out afresh all that a view says of hosts, as of the last tick.
+func (s *Service) Count(v *view.View) {
+	last := s.View()
+	now, _ := s.table.now()
+	v.Recount(now.Real)
+	// Newcomers come of age without any record changing.
+	if changed := s.shareOut(v); changed || now.Real-v.Limited > s.Deadline.Grace() {
+		v.Limits, v.Limited = placement.Tightest(s.Settings.Code, v.Shape()), now.Real
+		if !v.Limits.SpreadsLike(last.Limits) {
+			v.Shaped = now.Real
+		}
+	}
+	for _, num := range v.Own {
+		v.Hosts[num].Date(last.Host(num), now.Real)
+	}
+	if v.Session != 0 {
+		through, _ := v.ProvedThrough()
+		s.Catalog.SetProved(time.Now().Add(through - now.Real))
+	}
+	s.countUnfilled(v)
+	v.Weigh()
+	v.Reach = reachInSwarm(v)
+	v.Capacity = v.Measure(s.Settings.Code)
+	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
+}
+
+// shareOut assigns each host to a keeper, and adds it to v. It reports whether any host's record
+// has changed since the last call. A keeper that is starting takes from the catalog the time
+// through which hosts have been proved.
+func (s *Service) shareOut(v *view.View) (changed bool) {
+	t, proved, starting := &s.table, v.Counted, s.View().Session == 0
+	if through, known := s.Catalog.Proved(); known {
+		proved -= max(0, time.Since(through))
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	reshare, wall := !slices.Equal(t.working, v.Working), time.Now()
+	changed, t.changed, t.working, t.monitors = t.changed, false, v.Working, nil
+	for num, h := range t.hosts {
+		if record, ok := s.Catalog.Host(num); !ok || record.Peer.ID != h.record.Peer.ID {
+			delete(t.hosts, num) // the catalog has gone back to before it joined
+			continue
+		}
+		if reshare || h.keeper == (identity.ID{}) {
+			h.keeper = v.KeeperOfHost(h.record)
+		}
+		shelves := s.Catalog.ShelfCount(num)
+		if shelves == 0 || h.retired() {
+			h.status.Proved = v.Counted // It owes no proof.
+		} else if starting || h.status.Proved == 0 {
+			h.status.Proved = max(h.status.Proved, proved)
+		}
+		// A retired host with no shelves is not pinged. If it comes back, it will join.
+		if ours := h.keeper == v.Self && (!h.retired() || shelves > 0); !ours {
+			h.monitor = nil
+		} else if h.monitor == nil {
+			h.monitor = &Monitor{table: t, num: num, history: judge.NewHost(num, s.Settings)}
+			h.monitor.history.Resume(h.status.Proved)
+		}
+		if h.monitor != nil {
+			t.monitors = append(t.monitors, h.monitor)
+		}
+		v.Add(s.stateOf(h, wall))
+	}
+	slices.SortFunc(t.monitors, func(a, b *Monitor) int { return cmp.Compare(a.num, b.num) })
+	return changed
+}
+
+// stateOf returns a host as a view shows it. A host that has a penalty in force counts as slow,
+// which makes it the last choice for new shelves.
+func (s *Service) stateOf(h *host, now time.Time) view.Host {
+	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt}
+	if state.Status.Standing == api.Good && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
+		state.Status.Standing = api.Slow
+	}
+	state.Host = placement.Host{
+		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
+		Newcomer: now.Sub(time.UnixMilli(h.record.SinceMS)) < s.Deadline.Day(),
+	}
+	state.Shelves = s.Catalog.ShelfCount(state.Num)
+	return state
+}
+
+// now returns the time of the last tick, and whether the keeper then missed so
+// many hosts that it suspects itself.
+func (t *hostTable) now() (_ judge.Time, blind bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.clock.Now(), t.blind
+}
+
+func (s *Service) holdings(v *view.View) planner.Holdings {
+	totals := s.Catalog.Totals()
+	return planner.Holdings{
+		Bytes: totals.SlotBytes, Slots: totals.Files * int64(s.Settings.Code.N),
+		Links: v.Capacity.Links, Disks: v.Capacity.Disks,
+	}
+}
+
+// countUnfilled finds the shelves that must not lower their hosts' weights, lest an
+// operator change a draw by opening groups and leaving them empty.
+func (s *Service) countUnfilled(v *view.View) {
+	for _, id := range s.groups.Unindexed() {
+		if rec, ok := s.Catalog.Group(id); ok && rec.Contents.Files == 0 {
+			for _, seat := range rec.Seats {
+				v.Host(seat.Host).Unfilled++
+			}
+		}
+	}
+}
+
+// working returns the keepers that take a share of the work. If most keep losing their sessions,
+// it is their quorum that has been failing, and the few others could not bear all the work.
+// Otherwise those are left out, like the keepers that have given their work up. If that leaves
+// none then all work, since nobody is better and some may do.
+func working(keepers []catalog.Keeper) []identity.ID {
+	steady := slices.DeleteFunc(slices.Clone(keepers), func(k catalog.Keeper) bool { return k.Unsteady })
+	if 2*len(steady) < len(keepers) {
+		steady = slices.Clone(keepers)
+	}
+	awake := slices.DeleteFunc(steady, func(k catalog.Keeper) bool { return k.Resting != "" })
+	if len(awake) == 0 {
+		awake = keepers
+	}
+	var ids []identity.ID
+	for _, keeper := range awake {
+		ids = append(ids, keeper.Peer.ID)
+	}
+	slices.SortFunc(ids, func(a, b identity.ID) int { return slices.Compare(a[:], b[:]) })
+	return ids
+}

@@ -1,0 +1,155 @@
+package members
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+func (s *Service) hello(_ context.Context, from rpc.Caller, _ rpc.None) (api.Welcome, error) {
+	w := s.welcome()
+	w.Seen = from.IP.String()
+	return w, nil
+}
+
+func (s *Service) welcome() api.Welcome {
+	v, w := s.View(), api.Welcome{Set: s.Self.Trust().SignedSet(), Settings: s.Settings}
+	for _, keeper := range v.Keepers {
+		if slices.Contains(v.Working, keeper.Peer.ID) {
+			w.Keepers = append(w.Keepers, keeper.Peer)
+		}
+	}
+	return w
+}
+
+// maxLabel bounds what a stranger can have written into the catalog.
+const maxLabel = 128
+
+// Join enrols a host, or follows it to a new address.
+func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) (api.Welcome, error) {
+	if _, _, err := net.SplitHostPort(req.Addr); err != nil || len(req.Addr) > maxLabel || len(req.Region) > maxLabel {
+		return api.Welcome{}, rpc.Errorf(rpc.Usage, "a host's address must be host:port, and it and the region at most %d bytes", maxLabel)
+	}
+	if s.View().Session == 0 {
+		return api.Welcome{}, s.Unavailable()
+	}
+	applicant := catalog.Host{
+		Peer: rpc.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region, Machine: node.MachineOf(from.IP, req.Addr),
+		Standing: api.Good, SinceMS: time.Now().UnixMilli(),
+	}
+	known, enrolled := s.Catalog.HostByID(from.ID)
+	// A host that is gone and still has shelves must prove them to be good again.
+	starting := !enrolled || known.Standing == api.Gone && s.Catalog.ShelfCount(known.Num) == 0
+	if err := s.refusal(known, starting); err != nil {
+		s.Hooks.Refused(known)
+		return api.Welcome{}, err
+	}
+	if !starting && known.Peer == applicant.Peer && known.Region == applicant.Region {
+		return s.welcome(), nil
+	}
+
+	if err := s.joins.admitCallBack(applicant.Machine, time.Now()); err != nil {
+		return api.Welcome{}, err
+	}
+	// A slow host has the grace to answer, though it gives up on its own call sooner.
+	ctx := s.Tasks.Context()
+	calling := rpc.WithDialCheck(ctx, func(target netip.Addr) bool { return mayCallBack(from.IP, target) })
+	reply, err := node.Ask(calling, s.Node, s.Deadline.Grace(), api.PingForMark, applicant.Peer, api.PingRequest{AskMark: true})
+	if err != nil {
+		s.Log.Debug("cannot call a host back", "host", from.ID.Short(), "addr", req.Addr, "error", err)
+		return api.Welcome{}, api.NoCallBack(req.Addr)
+	}
+	if starting {
+		err = s.joins.admitSeatless(s.View(), applicant.Machine)
+	} else {
+		err = s.joins.admitChange(from.ID, time.Now())
+	}
+	if err != nil {
+		return api.Welcome{}, err
+	}
+	// Before anything is written, so that a catalog that is behind knows it first.
+	if err = s.generation.CheckMark(ctx, applicant, reply); err == nil {
+		err = s.enrol(ctx, applicant, starting)
+	}
+	if err != nil {
+		return api.Welcome{}, s.Unavailable()
+	}
+	s.Log.Info("host joined", "host", from.ID.Short(), "addr", req.Addr, "region", req.Region)
+	return s.welcome(), nil
+}
+
+// refusal returns the reason why a banned or dismissed host may not join, or nil.
+func (s *Service) refusal(h catalog.Host, starting bool) error {
+	switch offence, dismissed := h.Offences.Dismissal(s.Deadline, time.Now()); {
+	case h.Standing == api.Banned:
+		return rpc.Errorf(rpc.Denied, "this host is banned: it was caught giving wrong bytes %d times", h.Offences[judge.Lie].Count)
+	case starting && dismissed:
+		return rpc.Errorf(rpc.Denied, "this host was dismissed after one %v too many; "+
+			"check its link and disk. It may join again after %v", offence, s.Deadline.Day())
+	}
+	return nil
+}
+
+func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bool) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	known, enrolled := s.Catalog.HostByID(applicant.Peer.ID)
+	if !enrolled {
+		_, err := s.Catalog.AddHost(ctx, applicant)
+		return err
+	}
+	_, err := s.Catalog.UpdateHost(ctx, known.Num, func(h *catalog.Host) error {
+		if h.Peer.ID != applicant.Peer.ID {
+			return catalog.ErrConflict // its number has just gone to a newcomer
+		}
+		h.Peer, h.Region, h.Machine = applicant.Peer, applicant.Region, applicant.Machine
+		if starting && h.Standing == api.Gone {
+			h.Standing, h.SinceMS, h.Keeper = api.Good, applicant.SinceMS, identity.ID{}
+		}
+		return nil
+	})
+	return err
+}
+
+// A scope is how far an address can be reached from.
+type scope int
+
+const (
+	nowhere scope = iota // not one machine's address
+	thisMachine
+	thisLink
+	privateNetwork
+	internet
+)
+
+// sharedSpace is what carriers and overlay networks number their private sides from.
+var sharedSpace = netip.MustParsePrefix("100.64.0.0/10")
+
+func scopeOf(ip netip.Addr) scope {
+	switch ip = ip.Unmap(); {
+	case ip.IsLoopback():
+		return thisMachine
+	case ip.IsLinkLocalUnicast():
+		return thisLink
+	case ip.IsPrivate() || sharedSpace.Contains(ip):
+		return privateNetwork
+	case ip.IsGlobalUnicast():
+		return internet
+	}
+	return nowhere
+}
+
+// mayCallBack reports whether a caller may have the keeper dial an address: only one
+// that is no more private than its own, which it could have dialled itself.
+func mayCallBack(caller, target netip.Addr) bool {
+	return scopeOf(target) >= max(scopeOf(caller), thisMachine)
+}

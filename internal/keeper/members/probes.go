@@ -1,0 +1,130 @@
+package members
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/probe"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+var pingProbeTask = &task.Kind{Name: "ping probes", Limit: 1}
+
+const (
+	keeperProbers = 2
+	hostProbers   = 5
+	// maxSeatlessAsked bounds how many silent hosts with no seat are probed in a round, since
+	// keys are free. The others wait for a later round.
+	maxSeatlessAsked = 8 * api.MaxPingProbe
+)
+
+// startPingProbes asks others whether they can reach the hosts that this keeper cannot.
+func (s *Service) startPingProbes(v *view.View, silent []catalog.Host, wide bool, asked judge.Time) {
+	if len(silent) == 0 {
+		return
+	}
+	s.Tasks.Start(pingProbeTask, nil, func(ctx context.Context) error {
+		pause := time.After(s.Deadline.Beat()) // Or a round of refusals would be repeated at once.
+		node.Rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
+		seatless := 0
+		silent = slices.DeleteFunc(silent, func(h catalog.Host) bool {
+			if v.Host(h.Num).Shelves > 0 {
+				return false
+			}
+			seatless++
+			return seatless > maxSeatlessAsked
+		})
+		batches, wide := slices.Collect(slices.Chunk(silent, api.MaxPingProbe)), wide || v.Reach.Wide()
+		task.Each(len(batches), func(i int) { s.probeSilent(ctx, v, batches[i], wide, asked) })
+		select {
+		case <-pause:
+		case <-ctx.Done():
+		}
+		return nil
+	})
+}
+
+// reachInSwarm counts the silences of all keepers' hosts. When the keepers are cut off
+// together, one that has few hosts may by chance miss only one of them. A host that some
+// keeper reaches casts no doubt on the others, or one keeper's failure would stop them all.
+func reachInSwarm(v *view.View) (reach judge.Reach) {
+	for h := range v.All() {
+		result := judge.Missed
+		if h.Status.OnlyByHosts {
+			result = judge.Reached
+		}
+		if !h.Retired() {
+			reach.Count(h.Shelves, h.Status.Standing == api.Silent, result)
+		}
+	}
+	return reach
+}
+
+// probeSilent believes any keeper that has reached a host, and in an ordinary loss any keeper
+// that has missed it. Keepers may all be cut off together, so only hosts can confirm a wide
+// silence. Hosts may lie, so they are drawn by seats and their majority decides. No report
+// counts against a host that answers this keeper.
+func (s *Service) probeSilent(ctx context.Context, v *view.View, silent []catalog.Host, wide bool, asked judge.Time) {
+	answered, byKeepers := s.askProbers(ctx, probe.Keepers(v, keeperProbers), silent)
+	byHosts := make([][]identity.ID, len(silent))
+	if wide || answered == 0 {
+		answered, byHosts = s.askProbers(ctx, probe.Hosts(s.View(), hostProbers, group.Vacant), silent)
+	}
+	for i, record := range silent {
+		result, keeper := judge.Missed, identity.ID{}
+		switch {
+		case len(byKeepers[i]) > 0:
+			result, keeper = judge.Reached, byKeepers[i][0]
+		case answered == 0:
+			result = judge.NoProber
+		case 2*len(byHosts[i]) >= answered:
+			result = judge.Reached
+		}
+		s.MonitorOf(record.Num).locked(func(h *host, _ judge.Time) {
+			h.monitor.history.NoteProbe(asked, result)
+			h.monitor.reachedBy = keeper
+		})
+	}
+}
+
+// askProbers returns how many probers answered, and which of them reached each host.
+func (s *Service) askProbers(ctx context.Context, probers []rpc.Peer, hosts []catalog.Host) (answered int, reachedBy [][]identity.ID) {
+	req := api.PingProbeRequest{Within: s.Deadline.Prompt()}
+	for _, h := range hosts {
+		req.Hosts = append(req.Hosts, h.Peer)
+	}
+	reachedBy = make([][]identity.ID, len(hosts))
+	for _, report := range probe.Ping.Ask(ctx, s.Node, probers, 2*req.Within, req) {
+		if len(report.Result) != len(hosts) {
+			continue
+		}
+		answered++
+		for i, reached := range report.Result {
+			if reached {
+				reachedBy[i] = append(reachedBy[i], report.Prober)
+			}
+		}
+	}
+	return answered, reachedBy
+}
+
+// answerPingProbe pings some hosts for another keeper.
+func (s *Service) answerPingProbe(ctx context.Context, _ rpc.Caller, req api.PingProbeRequest) ([]bool, error) {
+	if len(req.Hosts) > api.MaxPingProbe {
+		return nil, rpc.Errorf(rpc.Usage, "a probe names at most %d hosts", api.MaxPingProbe)
+	}
+	reached := probe.Ping.Run(ctx, s.Node, req)
+	if err := s.Health.CallError(); err != nil {
+		return nil, rpc.Errorf(rpc.Unavailable, "this keeper cannot make calls: %v", err) // so it would miss any host
+	}
+	return reached, nil
+}

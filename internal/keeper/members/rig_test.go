@@ -1,0 +1,19 @@
+package members
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/keeper/load"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+)
+
+var check = nodetest.Check
+
+// newService returns one that can time silences and count hosts.
+func newService(t *testing.T) (*Service, rpctest.Network) {
+	n := nodetest.New(t)
+	s := New(n.Node, Deps{Load: load.New(n.Node)})
+	n.Open(s.Note, nil)
+	return s, n.Network
+}

@@ -1,0 +1,88 @@
+// Package members knows who is in the swarm, and who is answering.
+//
+// Hosts join here. Each is then pinged by one keeper, which tells the others what it finds by
+// gossip. A host is gone once it has been silent for a whole grace, and ping probes from
+// elsewhere confirm that. [Service.Look] sums all this up in the view by which every other
+// service decides.
+package members
+
+import (
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/load"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
+	"github.com/ferrowood/holdfast/internal/keeper/trust"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Service follows the swarm's hosts. It is safe for concurrent use.
+type Service struct {
+	*node.Node
+	load       *load.Service
+	trust      *trust.Service
+	generation *generation.Service
+	groups     *groups.Service
+
+	// Hooks must be set before the first call or tick.
+	Hooks Hooks
+
+	table    hostTable
+	scan     view.Scan
+	silences silences
+	joins    *joinMeter
+	gossiped sync.Map // by keeper; see [Service.LastGossip]
+}
+
+// Deps are the services that this one calls.
+type Deps struct {
+	Load       *load.Service
+	Trust      *trust.Service
+	Generation *generation.Service
+	Groups     *groups.Service
+}
+
+// New returns the service. It starts nothing.
+func New(n *node.Node, deps Deps) *Service {
+	s := &Service{
+		Node: n,
+		load: deps.Load, trust: deps.Trust, generation: deps.Generation, groups: deps.Groups,
+		joins: newJoinMeter(n.Deadline),
+	}
+	s.table.init(n.Deadline, n.SteadyTime())
+	return s
+}
+
+// Register has a server answer this service's calls.
+func (s *Service) Register(server *rpc.Server) {
+	api.Hello.Handle(server, s.hello)
+	api.Join.Handle(server, s.Join)
+	api.PingProbe.Handle(server, s.answerPingProbe)
+	gossipCall.Handle(server, s.gossip)
+}
+
+// Note takes in a host's record whenever the catalog loads or changes it.
+func (s *Service) Note(record catalog.Host) { s.table.note(record) }
+
+// Tick listens to the other keepers, pings this keeper's hosts, and judges silences.
+func (s *Service) Tick(v *view.View) {
+	if s.listenToKeepers(v); v.Session != 0 {
+		s.pingHosts(v)
+		s.timeSilences(v)
+	}
+}
+
+// WantsTicks reports whether the keeper has so many hosts that it should tick often,
+// or their pings would all fall due together.
+func WantsTicks(v *view.View) bool { return len(v.Own) > maxFirstPings }
+
+// Blind reports whether the keeper misses so many of its hosts, with no prober to confirm it,
+// that it suspects its own network.
+func (s *Service) Blind() bool {
+	_, blind := s.table.now()
+	return blind
+}

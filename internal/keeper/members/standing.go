@@ -1,0 +1,95 @@
+package members
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+)
+
+// reviewStanding moves a host between good and gone.
+func (s *Service) reviewStanding(h *host, now judge.Time) {
+	w, record := h.monitor, h.record
+	switch record.Standing {
+	case api.Good, api.Leaving:
+		w.returning = false
+		if w.history.OutOfReach(now) && w.reachedBy != (identity.ID{}) && record.Keeper != s.ID() {
+			s.passToKeeper(record, w.reachedBy) // once only, or a host could pass itself round for ever
+		} else if w.history.Gone(now) {
+			since := h.status.SilentMS
+			if !w.history.Silent(now) {
+				since = now.Real.Milliseconds() - s.Deadline.Grace().Milliseconds()
+			}
+			s.setStanding(record, api.Gone, since)
+		}
+	case api.Banned:
+		w.returning = false // if it is unbanned, it must prove its shelves afresh
+	case api.Gone:
+		// Proofs cannot restore a host that was dismissed for failing its readers.
+		if !w.history.Met() || w.history.Silent(now) || record.Dismissed() {
+			return
+		}
+		if !w.returning {
+			w.returning = true
+			w.history.Returned(now)
+			w.inventoryWanted = true
+		} else if w.history.Settled() && !w.history.Gone(now) {
+			s.setStanding(record, api.Good, time.Now().UnixMilli())
+		}
+	}
+}
+
+func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
+	change := func(h *catalog.Host) { h.Standing, h.SinceMS, h.Share = to, sinceMS, s.ShareHeldBy(h.Num) }
+	s.changeHost(h, change, "host changed standing", "standing", to)
+}
+
+func (s *Service) passToKeeper(h catalog.Host, to identity.ID) {
+	s.changeHost(h, func(h *catalog.Host) { h.Keeper = to }, "host handed to a keeper that can reach it", "keeper", to.Short())
+}
+
+// changeHost writes a change that was decided from the record seen, unless the record has
+// changed since.
+func (s *Service) changeHost(seen catalog.Host, change func(*catalog.Host), what string, details ...any) {
+	s.Tasks.Start(standingTask, seen.Num, func(ctx context.Context) error {
+		// A verdict that cannot be written now must not land when it is stale.
+		ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+		defer cancel()
+		_, err := s.Catalog.UpdateHost(ctx, seen.Num, func(h *catalog.Host) error {
+			if h.Revision != seen.Revision {
+				return catalog.ErrConflict
+			}
+			change(h)
+			return nil
+		})
+		if err == nil {
+			s.Log.Info(what, slices.Concat([]any{"host", seen.Peer.ID.Short()}, details)...)
+		}
+		return err
+	})
+}
+
+// ConductOf returns the offences that still count against a host, for its volunteer to see.
+func (s *Service) ConductOf(h catalog.Host) api.Conduct {
+	now := time.Now()
+	return api.Conduct{
+		Lies: h.Offences.Recent(s.Deadline, judge.Lie, now), BanAt: judge.BanAt,
+		FailedReads: h.Offences.Recent(s.Deadline, judge.FailedRead, now), DismissAt: judge.DismissAt,
+	}
+}
+
+// ShareHeldBy returns the part of all the bytes that is in a host's seats.
+func (s *Service) ShareHeldBy(num group.HostNum) judge.Share {
+	var held int64
+	for _, id := range s.Catalog.GroupsOf(num) {
+		if rec, ok := s.Catalog.Group(id); ok {
+			held += s.ContentsOf(rec).Span
+		}
+	}
+	return judge.ShareOf(held, s.Catalog.Totals().SlotBytes)
+}

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// CanWrite reports whether the catalog would take a write from this keeper.
+func (n *Node) CanWrite(v *view.View) bool {
+	return v.Session != 0 && !errors.Is(n.Catalog.WriteError(), catalog.ErrFull)
+}
+
+// KnowsAll reports whether the catalog, as this keeper has it now, holds every
+// file that was acknowledged before the call, in a list or among the unlisted files.
+func (n *Node) KnowsAll(ctx context.Context) bool {
+	v := n.View()
+	if v.Session == 0 || v.Phase != view.Complete {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.Deadline.QuickCallTimeout())
+	defer cancel()
+	return n.Catalog.Sync(ctx) == nil && n.Catalog.Generation().Number == v.Generation.Number && n.Catalog.HasAllLists()
+}
+
+// ErrTooSoon means that a decision must wait until more hosts have been heard.
+var ErrTooSoon = errors.New("it is too soon to tell")
+
+// HostInGroup names a shelf by its holder.
+type HostInGroup struct {
+	Group group.ID
+	Host  group.HostNum
+}
+
+// ErrNoQuorum is the answer of a keeper that has no session.
+var ErrNoQuorum = rpc.Errorf(rpc.Unavailable, "this keeper has no quorum, or is catching up")
+
+// Unavailable is [ErrNoQuorum], unless a better reason is known why this keeper
+// cannot write to the catalog.
+func (n *Node) Unavailable() error {
+	if err := n.Catalog.WriteError(); errors.Is(err, catalog.ErrFull) {
+		return err
+	} else if why := n.Health.UnfitReason(); why != "" && err == nil {
+		return rpc.Errorf(rpc.Unavailable, "this keeper has given up its work: %s", why)
+	}
+	return ErrNoQuorum
+}
+
+// HostName returns a host's ID as logs show it.
+func (n *Node) HostName(num group.HostNum) string {
+	h, _ := n.Catalog.Host(num)
+	return h.Peer.ID.Short()
+}
+
+// ContentsOf returns a group's count of files and their span, sealed or not.
+func (n *Node) ContentsOf(rec *group.Record) group.Contents {
+	if rec.Stage == group.Open {
+		if list, _ := n.Catalog.Places(rec.ID); len(list) > 0 {
+			return group.Contents{Files: len(list), Span: list.Span()}
+		}
+	}
+	return rec.Contents
+}
+
+// ErrNoList means that work on a group must wait until this keeper has its packing list.
+var ErrNoList = errors.New("this keeper lacks the group's packing list")
+
+// PeersOf returns the holder of each of a group's seats. A vacant seat has the zero peer.
+func (n *Node) PeersOf(rec *group.Record) []rpc.Peer {
+	peers := make([]rpc.Peer, len(rec.Seats))
+	for i, seat := range rec.Seats {
+		h, _ := n.Catalog.Host(seat.Host)
+		peers[i] = h.Peer
+	}
+	return peers
+}

@@ -1,0 +1,125 @@
+// Package node is what all of a keeper's services share: its settings, its client, the
+// catalog, the latest view, and the runner of background tasks. It holds no policy.
+package node
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+// InSeconds rounds a number of seconds to a whole one, for messages.
+func InSeconds(s float64) time.Duration { return time.Duration(s+0.5) * time.Second }
+
+// Config is what a keeper needs to start.
+type Config struct {
+	Self     *identity.Self // must trust a signed set that names it
+	DataDir  string
+	Addr     string     // where others find it
+	Source   netip.Addr // of its own connections, if that matters
+	Settings settings.Network
+	Members  []quorum.Member // of etcd. This keeper need not be one
+	// HasRun is known from outside DataDir. It tells an empty catalog that was
+	// lost from one that is new, before any host has had the chance to.
+	HasRun bool
+	Log    *slog.Logger
+
+	// These stand in for TCP, for the members' etcd, and for what lies in DataDir.
+	// All are optional.
+	Dial    rpc.Dial
+	Etcd    catalog.Store
+	FS      disk.FS // the keeper's own files
+	IndexFS disk.FS
+}
+
+// Node is one keeper, as its services see it.
+type Node struct {
+	Config
+	Deadline   settings.Deadline
+	Client     *rpc.Client
+	Catalog    *catalog.Catalog // nil until the keeper runs
+	Tasks      *task.Runner
+	Challenger *challenge.Challenger
+	Health     Health
+	Started    time.Time
+
+	News      task.Signal // brings the next tick forward
+	RepairDue task.Signal // has the repairs that are waiting looked at again
+
+	view   atomic.Pointer[view.View]
+	budget callBudget
+}
+
+// maxIdle connections must outnumber a keeper's hosts. It pings them in turn, so
+// with fewer, each would be closed just before it was needed. With its server's,
+// and its budget of calls, they still fit a limit of 20,000 open files.
+const maxIdle = 10_000
+
+// New returns a node with an empty view. Its owner must close its client.
+func New(cfg Config) *Node {
+	d := cfg.Settings.Deadline
+	n := &Node{
+		Config: cfg, Deadline: d, Challenger: challenge.New(cfg.Settings.ProofPeriod()), Started: time.Now(),
+		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(d),
+	}
+	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: maxIdle, Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf})
+	n.Tasks = task.NewRunner(d, cfg.Log, n.News)
+	n.Health.init(d)
+	n.SetView(&view.View{})
+	return n
+}
+
+// View returns the swarm as it looked at the last tick. A decision should take one
+// view, and go by that throughout.
+func (n *Node) View() *view.View { return n.view.Load() }
+
+// SetView publishes a view, which must not change afterwards.
+func (n *Node) SetView(v *view.View) { n.view.Store(v) }
+
+// Starting reports whether the keeper is still learning who is in the swarm.
+func (n *Node) Starting() bool { return time.Since(n.Started) < n.Deadline.Startup() }
+
+// ReuseTime returns for how long to reuse a plan or a report, given the time that it took to
+// make. The result is bounded, since that time may have been a pause of the whole keeper.
+func (n *Node) ReuseTime(took time.Duration) time.Duration { return min(10*took, n.Deadline.Move()) }
+
+// SteadyTime returns the time since 1970, unmoved by later changes to the clock.
+func (n *Node) SteadyTime() time.Duration {
+	return time.Duration(n.Started.UnixNano()) + time.Since(n.Started)
+}
+
+// ID returns this keeper's key.
+func (n *Node) ID() identity.ID { return n.Self.ID() }
+
+// Peer returns this keeper's key and address.
+func (n *Node) Peer() rpc.Peer { return rpc.Peer{ID: n.ID(), Addr: n.Addr} }
+
+// Rand draws placements and probers that nobody else can foresee. Its
+// source has no state, so it is safe to share.
+var Rand = rand.New(secretSource{})
+
+type secretSource struct{}
+
+func (secretSource) Uint64() uint64 { return rand.Uint64() } // the runtime's ChaCha8
+
+// Ask makes a call that may take at most timeout.
+func Ask[Req, Reply any](ctx context.Context, n *Node, timeout time.Duration, call rpc.Call[Req, Reply], to rpc.Peer, req Req) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reply, err := call.Do(ctx, n.Client, to, req)
+	n.Health.NoteCall(err)
+	return reply, err
+}

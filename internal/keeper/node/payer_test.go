@@ -1,0 +1,27 @@
+package node_test
+
+import (
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func TestOnlyAHostWithASeatAtItsOwnAddressUsesTheHoldersBudget(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := keepertest.OneGroup(t)
+		seatless, _ := s.AddHost()
+		holders, strangers := s.Base.Budgets()
+		for peer, want := range map[rpc.Peer]*rpc.Budget{
+			s.Host.Peer:   holders,
+			seatless.Peer: strangers,
+			{ID: s.Host.Peer.ID, Addr: "192.0.2.1:7500"}: strangers,
+			s.Base.Peer(): nil,
+		} {
+			if s.Base.PayerOf(peer).Budget != want {
+				t.Errorf("a call to %v is charged to the wrong budget", peer)
+			}
+		}
+	})
+}

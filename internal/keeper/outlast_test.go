@@ -1,0 +1,183 @@
+package keeper_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of well-formed statements of a stolen key, which honest nodes take up and keep.
+
+// During a wait, keepers sign the tally that they go by. If that is a stolen key's, any host
+// can keep the honest keeper's copy, and show it to a lost catalog long after the key's removal.
+func TestAStolenKeysTallyDoesNotOutrankThoseThatFollowItsRemoval(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		s.awaitGoodHosts()
+		s.keeper.stop()
+		thief, highest := s.network.Keeper(), group.Mark{Generation: math.MaxUint64}
+		forged := api.SignedTally(identity.Sign(thief, group.Tally{Signed: highest, Complete: highest, MostSeats: math.MaxInt64}))
+		s.tell(s.hosts[0], api.News{Tally: &forged})
+		s.start(s.keeper)
+		var copied *api.SignedTally
+		s.await("the keeper to sign a tally of the wait", func() bool {
+			reply, _ := askAsKeeper(s.swarm, api.PingForMark, s.hosts[1], api.PingRequest{AskMark: true})
+			copied = reply.Tally
+			tally, _ := copied.Open(s.keeper.self.Trust())
+			return tally.MostSeats == math.MaxInt64
+		})
+		s.remove(thief)
+		s.awaitComplete()
+
+		s.f = s.put(ownGroup)
+		s.holders = s.awaitWhole(s.f)
+		s.awaitTallies(int64(s.code.N))
+		stop(s.keeper)
+		stop(s.holders...)
+		s.tell(s.hostsBut(s.holders...)[0], api.News{Tally: copied})
+		s.loseCatalog()
+		time.Sleep(2 * time.Duration(s.deadline))
+		s.wantUnavailable(s.f)
+	})
+}
+
+// The list has the true file, so nothing contradicts it. But no host would take a shelf that long.
+func TestARemovedKeysLongListDoesNotStopAGroupsRepair(t *testing.T) {
+	for name, offset := range map[string]int64{"beyond any shelf": 1 << 47, "too large for any host": 1 << 30} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			liar, id := s.spare[0], s.shelfOf(s.f, 0)
+			s.awaitSealed(s.holders[0], id)
+			list, thief := s.describe(s.holders[0], id).Places, s.network.Keeper()
+			for next := offset; len(list) < 256; next = list[len(list)-1].End() {
+				list = append(list, group.Place{Offset: next, Entry: slot.Entry{Size: slot.MaxFileSize, Code: s.code}})
+			}
+			s.remove(thief)
+			mark := s.markOf(liar)
+			stop(s.keeper)
+			stop(s.holders...)
+			s.showOnly(liar, map[group.ShelfID]api.Description{id: {
+				Label:  identity.Sign(thief, group.Label{Mark: mark, Shelf: id, Code: s.code, Host: liar.self.ID()}),
+				Seal:   new(identity.Sign(thief, group.Seal{Mark: mark, Group: id.Group, Contents: list.Contents()})),
+				Places: list,
+			}})
+			s.loseCatalog()
+			s.awaitStatus("the group to be found", func(r api.SwarmReport) bool { return r.Groups == 1 })
+			liar.stop()
+			for _, h := range s.holders[1:] {
+				s.start(h)
+			}
+			s.awaitWhole(s.f, s.holders[0])
+		})
+	}
+}
+
+// A host keeps one shelf of a group, and hands a stray over only to a sound holder of its seat. So
+// a stray that a rebuild cannot use keeps the host from taking a lost seat, as the threat model admits.
+func TestStraysThatAStolenKeyLeftOnEveryFreeHostHoldUpRepairUntilAHostJoins(t *testing.T) {
+	for name, withJunk := range map[string]bool{"of another code": false, "with junk at the file's offset": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			id, thief, code := s.shelfOf(s.f, 0), s.network.Keeper(), s.code
+			s.awaitSealed(s.holders[0], id)
+			stop(s.keeper, s.holders[0])
+			if !withJunk {
+				code, _ = erasure.NewCode(erasure.ReedSolomon, 1, 2)
+			}
+			for _, h := range s.spare {
+				_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(thief, group.Label{Shelf: id, Code: code, Host: h.self.ID()}))
+				s.must(err)
+				if withJunk {
+					s.plantOn(h, id, thief)
+				}
+			}
+			s.removeKey(thief, s.holders[0])
+			s.start(s.keeper)
+			s.awaitWarning("not yet repaired")
+			s.awaitFile(s.f)
+			s.addHost()
+			s.awaitWhole(s.f, s.holders[0])
+		})
+	}
+}
+
+// plantOn has a host keep a slot of junk at the start of a shelf, on a ticket that a key signs.
+func (s *swarm) plantOn(h *node, id group.ShelfID, key *identity.Self) {
+	junk := s.newFile(1000)
+	entry, _ := s.encode(junk.data)
+	places := group.List{{Entry: entry}}
+	ticket := identity.Sign(key, api.Ticket{Group: id.Group, Places: places, Operator: s.operator.ID()})
+	s.upload(junk, ticket, slices.Repeat([]rpc.Peer{h.peer()}, s.code.N), id.Index)
+	_, err := api.Confirm.Do(s.Context(), rpctest.Client(s.T, s.operator), h.peer(), api.Confirmation{Shelf: id, Places: places})
+	s.must(err)
+}
+
+func TestStatementsThatNoHonestKeeperSignsDoNotOpen(t *testing.T) {
+	network := rpctest.NewNetwork()
+	key, holder := network.Keeper(), group.Holder{Seats: 1}
+	if _, err := identity.Sign(key, group.Label{Code: erasure.Code{N: -1}}).Open(key.Trust()); err == nil {
+		t.Error("a label of an impossible code opened")
+	}
+	for name, c := range map[string]struct {
+		holders group.Holders
+		opens   bool
+	}{
+		"the most hosts": {slices.Repeat(group.Holders{holder}, group.MaxHolders), true},
+		"one more":       {slices.Repeat(group.Holders{holder}, group.MaxHolders+1), false},
+		"negative seats": {group.Holders{{Seats: -1}}, false},
+	} {
+		if _, err := identity.Sign(key, group.Tally{Holders: c.holders}).Open(key.Trust()); (err == nil) != c.opens {
+			t.Errorf("a tally with %s: %v", name, err)
+		}
+	}
+}
+
+// addJunk has a key seal one honest shelf with 255 more rows, all of one file that nobody has. The
+// key is removed once the catalog has listed them, and a holder of the true file then leaves.
+func (s stored) addJunk(size int64) {
+	h, id, thief := s.holders[1], s.shelfOf(s.f, 1), s.network.Keeper()
+	s.awaitSealed(h, id)
+	time.Sleep(s.deadline.Grace()) // for the group to be indexed
+	list, mark := s.describe(h, id).Places, s.markOf(h)
+	for len(list) < 256 {
+		list = append(list, group.Place{Offset: list.Contents().End, Entry: slot.Entry{Size: size, Code: s.code}})
+	}
+	mark.Revision += 1000
+	seal := identity.Sign(thief, group.Seal{Mark: mark, Group: id.Group, Contents: list.Contents()})
+	_, err := askAsKeeper(s.swarm, api.SealShelf, h, api.SealOrder{Index: 1, Seal: seal, List: list.Encode()})
+	s.must(err)
+	h.stop()
+	s.start(h) // which brings its inventory forward
+	s.awaitStatus("the junk to be listed", func(r api.SwarmReport) bool { return r.Files == int64(len(list)) })
+	s.remove(thief)
+	s.holders[0].stop()
+}
+
+// Each row is a lost file, and each is a copy of all the others. To look for a whole one must not take cubic time.
+func TestAListThatNamesOneFileManyTimesDoesNotStopRepair(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addJunk(1000)
+		s.awaitWhole(s.f, s.holders[0])
+	})
+}
+
+// The threat model admits this: the junk makes the shelf too large for any host, and lists only grow.
+func TestAFileIsServedAndStatusWarnsIfJunkStopsItsRepair(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addJunk(slot.MaxFileSize)
+		s.awaitWarning("not yet repaired")
+		s.awaitFile(s.f)
+	})
+}

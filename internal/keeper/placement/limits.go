@@ -1,0 +1,173 @@
+// Package placement chooses the hosts of a group: at random, weighted by what
+// each can hold and serve, and spread so that one machine, one region or a
+// rush of newcomers cannot take a file with it. It does no I/O.
+package placement
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
+
+// Host is what placement knows of a host.
+type Host struct {
+	Num      group.HostNum
+	Machine  string // the address that it was seen to call from
+	Region   string // its own word
+	Newcomer bool
+	Weight   float64 // see [Weigh]
+}
+
+// Limits is the most slots of one group that may share a fate. A host never
+// has two, whatever the limits.
+type Limits struct {
+	PerMachine, PerRegion, Newcomers int
+	// Extra is the seats beyond PerRegion that each large region may have. It is
+	// never changed once made.
+	Extra map[string]int
+}
+
+// LargestRegion returns the most seats that any one region may have.
+func (l Limits) LargestRegion() int {
+	most := 0
+	for _, extra := range l.Extra {
+		most = max(most, extra)
+	}
+	return l.PerRegion + most
+}
+
+// SpreadsLike reports whether two limits are the same for machines and regions.
+func (l Limits) SpreadsLike(other Limits) bool {
+	return l.PerMachine == other.PerMachine && l.PerRegion == other.PerRegion && maps.Equal(l.Extra, other.Extra)
+}
+
+// Ideal returns the limits for a network of any size. A region gets a quarter
+// of the slots that a file can spare: four, at 8 of 24.
+func Ideal(code erasure.Code) Limits {
+	quarter := max(1, (code.N-code.K)/4)
+	return Limits{PerMachine: 1, PerRegion: quarter, Newcomers: quarter}
+}
+
+// Tightest returns the strictest limits under which hosts can fill a group.
+// Pass every host in good standing, busy or not: load must never loosen them.
+func Tightest(code erasure.Code, hosts []Host) Limits {
+	ideal := Ideal(code)
+	l := Limits{
+		PerMachine: leastPerMachine(hosts, code.N),
+		PerRegion:  ideal.PerRegion,
+		Extra:      extraSeats(hosts, code.N, ideal.PerRegion),
+		Newcomers:  max(ideal.Newcomers, newcomersShare(hosts, code.N)),
+	}
+	if len(hosts) < code.N {
+		return l
+	}
+	// Each limit can be met alone. Whether they can be met together is a flow
+	// problem, and what matters is only whether our own draws find a way.
+	pool, rng := NewPool(evenly(hosts)), rand.New(rand.NewPCG(0, 0))
+	for {
+		if _, ok := pool.Fill(rng, l, nil, code.N, nil); ok {
+			return l
+		}
+		l = l.Loosen()
+	}
+}
+
+// Loosen returns limits that are one step laxer.
+func (l Limits) Loosen() Limits {
+	return Limits{l.PerMachine + 1, l.PerRegion + 1, l.Newcomers + 1, l.Extra}
+}
+
+// Admits reports whether h may join the hosts already seated.
+func (l Limits) Admits(seated []Host, h Host) bool {
+	var machine, region, newcomers int
+	for _, s := range seated {
+		if s.Num == h.Num {
+			return false
+		}
+		if s.Machine == h.Machine {
+			machine++
+		}
+		if s.Region == h.Region {
+			region++
+		}
+		if s.Newcomer {
+			newcomers++
+		}
+	}
+	return machine < l.PerMachine && region < l.PerRegion+l.Extra[h.Region] && (!h.Newcomer || newcomers < l.Newcomers)
+}
+
+// extraSeats raises each region's limit to twice its share of n seats, or to all
+// its hosts if they are fewer. A label is a host's own word, and most give none.
+// Under one limit for all, a few hosts with a label each would be given every seat
+// that the unlabelled ones were denied.
+//
+// Shares are counted in machines, since more keys on one would else make every
+// other region look small.
+func extraSeats(hosts []Host, n, perRegion int) map[string]int {
+	onMachine := hostsPerMachine(hosts)
+	machines, sizes := map[string]float64{}, map[string]int{}
+	for _, h := range hosts {
+		machines[h.Region] += 1 / float64(onMachine[h.Machine])
+		sizes[h.Region]++
+	}
+	const rounding = 1e-6 // in the sums above, which must not earn a seat
+	extra := map[string]int{}
+	for region, size := range sizes {
+		twice := int(math.Ceil(2*float64(n)*machines[region]/float64(len(onMachine)) - rounding))
+		if seats := min(twice, size, n); seats > perRegion {
+			extra[region] = seats - perRegion
+		}
+	}
+	return extra
+}
+
+func hostsPerMachine(hosts []Host) map[string]int {
+	sizes := map[string]int{}
+	for _, h := range hosts {
+		sizes[h.Machine]++
+	}
+	return sizes
+}
+
+// leastPerMachine returns the smallest limit with which n hosts can be taken.
+func leastPerMachine(hosts []Host, n int) int {
+	sizes := hostsPerMachine(hosts)
+	for limit := 1; limit < n; limit++ {
+		total := 0
+		for _, size := range sizes {
+			total += min(size, limit)
+		}
+		if total >= n {
+			return limit
+		}
+	}
+	return n
+}
+
+// newcomersShare is half again the newcomers' fair share of n seats. The
+// tightest possible limit would pile a young network on its first few hosts.
+func newcomersShare(hosts []Host, n int) int {
+	count := 0
+	for _, h := range hosts {
+		if h.Newcomer {
+			count++
+		}
+	}
+	if count == 0 {
+		return 0
+	}
+	return min(n, (3*n*count+2*len(hosts)-1)/(2*len(hosts)))
+}
+
+func evenly(hosts []Host) []Host {
+	even := make([]Host, len(hosts))
+	for i, h := range hosts {
+		h.Weight = 1
+		even[i] = h
+	}
+	return even
+}

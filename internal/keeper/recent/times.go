@@ -1,0 +1,35 @@
+// Package recent remembers, in bounded memory, when and how often things have lately happened.
+package recent
+
+import (
+	"sync"
+	"time"
+)
+
+// Times remembers when things last happened, and forgets the oldest of them.
+type Times[K comparable] struct {
+	mu       sync.Mutex
+	new, old map[K]time.Time
+}
+
+// maxKeys keeps a recent under about 10 MiB.
+const maxKeys = 1 << 16
+
+func (r *Times[K]) Set(key K) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.new == nil || len(r.new) >= maxKeys {
+		r.new, r.old = map[K]time.Time{}, r.new
+	}
+	r.new[key] = time.Now()
+}
+
+// Get returns the zero time for what it does not remember.
+func (r *Times[K]) Get(key K) time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if t, ok := r.new[key]; ok {
+		return t
+	}
+	return r.old[key]
+}

@@ -1,0 +1,70 @@
+package generation
+
+import (
+	"context"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+var generationTask = &task.Kind{Name: "record a generation", Limit: 1}
+
+// beginOrEnd begins a generation when one is due, and records the end of a
+// recovery scan, so that a keeper that starts later need not wait for the same hosts.
+func (s *Service) beginOrEnd(v *view.View) {
+	_, alive := s.Catalog.Session()
+	switch {
+	case alive && v.Generation.Number == 0: // The catalog begins the later ones by itself.
+		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, s.HasRun) })
+	case alive && s.Catalog.Outdated(v.Generation):
+		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
+	case v.Phase == view.Complete && !v.Generation.Wait.Over:
+		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, v.Generation.Number) })
+	}
+}
+
+// CheckMark compares what a host remembers of the catalog with the catalog.
+func (s *Service) CheckMark(ctx context.Context, h catalog.Host, reply api.PingReply) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	s.trust.HearSet(reply.Set)
+	s.Self.Trust().Revoke(reply.Revoked...) // false or old lists change nothing
+	memory := s.memoryOf(reply)
+	if s.Catalog.Generation().AccountsFor(memory) {
+		return nil
+	}
+	s.checking.Lock()
+	defer s.checking.Unlock()
+	if err := s.Catalog.Sync(ctx); err != nil || s.Catalog.Generation().AccountsFor(memory) {
+		return err
+	}
+	s.Log.Warn("the catalog has gone back in time; catching up from the shelves",
+		"host", h.Peer.ID.Short(), "generation", memory.Mark.Generation, "revision", memory.Mark.Revision)
+	return s.Catalog.CatchUp(ctx, memory)
+}
+
+// Overtaken reports whether a host has heard from a catalog other than this one, as from
+// a copy that has been started elsewhere. If so, a generation above that one's has begun.
+func (s *Service) Overtaken(ctx context.Context, host rpc.Peer) bool {
+	before := s.Catalog.Generation().Number
+	reply, err := node.Ask(ctx, s.Node, s.Deadline.CallTimeout(), api.PingForMark, host, api.PingRequest{AskMark: true})
+	return err == nil && (s.CheckMark(ctx, catalog.Host{Peer: host}, reply) != nil || s.Catalog.Generation().Number != before)
+}
+
+// memoryOf returns what a host holds that keepers truly signed. A removed keeper's mark
+// counts only during a recovery scan, where it may be the only sign of what was lost. Otherwise
+// its key could begin one recovery scan after another.
+func (s *Service) memoryOf(reply api.PingReply) (m catalog.Memory) {
+	trust := s.Self.Trust()
+	m.Tally, _ = reply.Tally.Open(trust)
+	if reply.Mark != nil {
+		if mark, removed, err := reply.Mark.OpenPast(trust); err == nil && !(removed && s.View().Phase != view.Scanning) {
+			m.Mark, m.SignerRemoved = mark, removed
+		}
+	}
+	return m
+}

@@ -1,0 +1,45 @@
+// Package generation notices that the catalog has gone back in time.
+//
+// Keepers give each host a signed mark of how far the catalog has come, and a signed
+// tally of who holds seats. A host that brings a mark that the catalog does not know
+// begins a new generation. Until the hosts in the tally have shown their shelves to
+// package recovery, no keeper says not_found.
+package generation
+
+import (
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/load"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/trust"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*node.Node
+	load  *load.Service
+	trust *trust.Service
+
+	tallier  tallier
+	checking pause.Mutex // many hosts bring the same unknown mark at once
+}
+
+// New returns the service. It starts nothing.
+func New(n *node.Node, load *load.Service, trust *trust.Service) *Service {
+	return &Service{Node: n, load: load, trust: trust}
+}
+
+// Tick begins a generation or ends its wait, if either is due, and renews the tally.
+func (s *Service) Tick(v *view.View) {
+	if s.beginOrEnd(v); v.Session != 0 {
+		s.signTally(v)
+	}
+}
+
+// TallyFor returns the tally if a host that has the given signature should be sent it,
+// and else nil. It may be called only within a tick.
+func (s *Service) TallyFor(v *view.View, host identity.ID, has []byte) *api.SignedTally {
+	return s.tallier.newsFor(v, host, has)
+}

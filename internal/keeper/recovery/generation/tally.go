@@ -1,0 +1,65 @@
+package generation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// tallier keeps the [group.Tally] that this keeper gives its hosts. Only the tick uses it.
+type tallier struct {
+	signed            api.SignedTally // empty while there is none to give
+	tally             group.Tally
+	waiting           bool          // when it was made
+	counted, signedAt time.Duration // steady times
+}
+
+// Each tally goes to every host, which syncs it to disk, so they are spaced out.
+const (
+	// hostsPerBeat has them further apart in a larger swarm: 13 minutes at 40,000 hosts.
+	hostsPerBeat = 256
+	// A change of less than smallChange of the seats can wait for ten beats.
+	smallChange = 1.0 / 64
+)
+
+// signTally signs a new tally when the hosts to be named have changed.
+func (s *Service) signTally(v *view.View) {
+	t, g := &s.tallier, v.Generation
+	if !g.Complete() && g.Wait.Tally.IsZero() {
+		return
+	}
+	current := t.tally.Signed.Generation == g.Number && t.waiting != g.Complete()
+	if current && s.SteadyTime()-t.counted < s.load.UpkeepInterval(0)+s.Deadline.Beat()*time.Duration(len(v.Hosts)/hostsPerBeat) {
+		return
+	}
+	tally := s.Catalog.Tally()
+	moved := max(tally.Holders.Moved(t.tally.Holders), tally.Later.Moved(t.tally.Later))
+	canWait := moved == 0 || moved < smallChange && s.SteadyTime()-t.signedAt < s.Deadline.NewsInterval()
+	if t.counted = s.SteadyTime(); tally.IsZero() || current && canWait {
+		return
+	}
+	t.signed, t.signedAt = api.SignedTally(identity.Sign(s.Self, tally)), t.counted
+	t.tally, t.waiting = tally, !g.Complete()
+}
+
+// KeptItsDisk reports whether a host still has anything from before a wait. An honest host that
+// has lost its disk must not count as heard, or files that are lost would be said never to have been stored.
+// A liar gains nothing by it: a host counts only for the seats that the wait's tally gives it.
+// oldest is the lowest generation among the labels of the host's shelves.
+func KeptItsDisk(w catalog.Wait, hasTally bool, oldest uint64) bool {
+	return hasTally || oldest <= w.Tally.Complete.Generation
+}
+
+// newsFor returns the tally, if a host should be given it.
+func (t *tallier) newsFor(v *view.View, host identity.ID, has []byte) *api.SignedTally {
+	erased := has == nil && t.waiting && t.tally.Holders.Has(host) // see [KeptItsDisk]
+	if t.tally.Signed.Generation != v.Generation.Number || erased || slices.Equal(has, t.signed.Sig) {
+		return nil
+	}
+	return new(t.signed)
+}

@@ -1,0 +1,170 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// finding is one shelf of an inventory, and what [Reconcile] made of it.
+type finding struct {
+	Evidence
+	seen   *group.Record // the record that the evidence was gathered for
+	action Action
+}
+
+// reconcileTries bounds how often a shelf is looked at anew because its seat changed meanwhile.
+const reconcileTries = 3
+
+// reconcileShelf gathers the evidence on one shelf, and brings its group's record up to date.
+func (s *Service) reconcileShelf(ctx context.Context, h catalog.Host, held api.Holding) (f finding, err error) {
+	for range reconcileTries {
+		if f, err = s.gather(ctx, h, held); err == nil && f.seen != nil {
+			f.action, err = s.record(ctx, f)
+		}
+		if !errors.Is(err, catalog.ErrConflict) {
+			break
+		}
+	}
+	if err == nil && f.action == Prove {
+		s.startProof(ctx, f)
+	}
+	// The finding waits for the rest of the inventory, and a host may have thousands of lists.
+	if f.Holder = nil; f.Shelf != nil {
+		f.Shelf = &seats.Shown{Label: f.Shelf.Label, SignerRemoved: f.Shelf.SignerRemoved}
+	}
+	return f, err
+}
+
+// gather asks for as much evidence as the rule can use: for most shelves, none beyond
+// the inventory. The finding has no record if there is nothing to reconcile.
+func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding) (finding, error) {
+	v, id, index := s.View(), held.Shelf.Group, held.Shelf.Index
+	e := Evidence{Host: h, Held: held, Building: slices.Contains(v.Host(h.Num).Status.Building, held.Shelf), Scanning: v.Phase == view.Scanning}
+	rec, known := s.Catalog.Group(id)
+	if known && (rec.IndexOf(h.Num) == index || e.isMoving(rec)) {
+		return finding{Evidence: e, seen: rec}, nil
+	}
+
+	switch shown, err := s.groups.Describe(ctx, h.Peer, held.Shelf); {
+	case errors.Is(err, groups.ErrUnsound):
+		return finding{Evidence: e, seen: rec}, nil
+	case rpc.CodeOf(err) == rpc.NotFound:
+		return finding{}, nil
+	case err != nil:
+		return finding{}, err
+	default:
+		e.Shelf = &shown
+	}
+	rec, err := s.recoverGroup(ctx, *e.Shelf)
+	if err != nil {
+		return finding{}, err
+	}
+	s.learnList(ctx, *e.Shelf)
+
+	holder := seatOf(rec, index).Host
+	e.Generation, e.HolderGone = s.Catalog.Generation(), v.Holder(holder).Presence == seats.Gone
+	if e.isForgotten() && v.Host(holder).Reachable() {
+		if shown, err := s.groups.Describe(ctx, v.Host(holder).Record.Peer, held.Shelf); err == nil {
+			e.Holder = &shown
+		}
+	}
+	return finding{Evidence: e, seen: rec}, nil
+}
+
+// seatOf returns a vacant seat for an index that the record lacks.
+func seatOf(rec *group.Record, index int) group.Seat {
+	if index < 0 || index >= len(rec.Seats) {
+		return group.Seat{}
+	}
+	return rec.Seats[index]
+}
+
+// recoverGroup returns the record of a shelf's group. If the catalog has none, it writes one
+// with vacant seats. If the shelf has no sound list, the group is open and has no owner, and
+// its files are listed as k shelves prove them.
+func (s *Service) recoverGroup(ctx context.Context, shelf seats.Shown) (*group.Record, error) {
+	if rec, known := s.Catalog.Group(shelf.Label.Shelf.Group); known {
+		if rec.Code != shelf.Label.Code && !shelf.SignerRemoved && rec.Contents.Files == 0 && !s.isOwned(rec) {
+			return s.correctCode(ctx, rec.ID, shelf.Label.Code)
+		}
+		return rec, nil
+	}
+	rec := &group.Record{ID: shelf.Label.Shelf.Group, Code: shelf.Label.Code, Seats: make([]group.Seat, shelf.Label.Code.N)}
+	rec.RecoveredMS = time.Now().UnixMilli()
+	var list group.List
+	// Lists only grow, so a removed key's that is too long for any host would stop the group's repair for good.
+	tooFar := func(p group.Place) bool { return !isWithin(p, s.farthestEnd()) }
+	if shelf.ListStands() && !(shelf.SealerRemoved && slices.ContainsFunc(shelf.Places, tooFar)) {
+		rec.Stage, rec.Contents, list = group.Indexed, shelf.Places.Contents(), shelf.Places
+	}
+	if err := s.Catalog.CreateGroup(ctx, rec, list); err != nil {
+		return nil, err
+	}
+	s.Log.Info("group recovered from its shelves", "group", rec.ID, "files", len(list))
+	return rec, nil
+}
+
+// correctCode gives a group that has no files the code of a current keeper's label. A removed key's
+// label may have been shown first, and its code would keep the true files out of the list. The group
+// is first sealed empty, which gives up its seats. The true shelves get them as their files are listed.
+func (s *Service) correctCode(ctx context.Context, id group.ID, code erasure.Code) (*group.Record, error) {
+	if err := s.Catalog.Seal(ctx, id); err != nil {
+		return nil, err
+	}
+	if err := s.Catalog.MarkIndexed(ctx, id, group.List{}.Contents()); err != nil {
+		return nil, err
+	}
+	return s.Catalog.UpdateGroup(ctx, id, func(rec *group.Record) error {
+		if rec.Contents.Files > 0 {
+			return catalog.ErrConflict
+		}
+		rec.Code = code
+		return nil
+	})
+}
+
+// learnList gets a group's packing list if this keeper lacks it, from the shelf at hand if
+// it can. That shelf may be the last with the list, and have no seat.
+func (s *Service) learnList(ctx context.Context, shelf seats.Shown) {
+	if id := shelf.Label.Shelf.Group; s.Catalog.Lacks(id) && s.Catalog.AddList(id, shelf.Places) != nil {
+		s.groups.FetchList(ctx, id)
+	}
+}
+
+// record applies the rule, and writes what it changes. It is a [catalog.ErrConflict] if the
+// seat has changed since the evidence was gathered.
+func (s *Service) record(ctx context.Context, f finding) (Action, error) {
+	if f.Shelf != nil { // The rule has no use for the list otherwise, and most shelves have their seats.
+		f.List, _ = s.Catalog.Places(f.seen.ID)
+	}
+	next, action := Reconcile(f.seen, f.Evidence)
+	if next == f.seen {
+		return action, nil
+	}
+	index := f.Held.Shelf.Index
+	written, err := s.Catalog.UpdateGroup(ctx, f.seen.ID, func(rec *group.Record) error {
+		if seatOf(rec, index) != seatOf(f.seen, index) {
+			return catalog.ErrConflict
+		}
+		f.List, _ = s.Catalog.Places(rec.ID) // Without it, a challenge finds what the shelf lacks.
+		f.UnixMS = time.Now().UnixMilli()
+		next, action = Reconcile(rec, f.Evidence)
+		*rec = *next
+		return nil
+	})
+	if err == nil && written.IndexOf(f.Host.Num) == index {
+		s.members.MonitorOf(f.Host.Num).ProveSoon() // Or its first challenge could be a period away.
+	}
+	return action, err
+}

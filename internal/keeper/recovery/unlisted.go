@@ -1,0 +1,322 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// Packing lists follow the shelves, in two steps. An inventory records in the catalog
+// what a host says that it keeps beyond the lists, and from then on no keeper denies
+// those files. Once k shelves are recorded to keep one, they are challenged for it,
+// and it joins its group's list. grow.go has the rule.
+
+var (
+	growTask   = &task.Kind{Name: "add to a packing list", Limit: 32}
+	expireTask = &task.Kind{Name: "forget the unlisted files of hosts that have left", Limit: 1}
+)
+
+const (
+	// maxExtras bounds the places that one inventory holds in memory, to 4 MB.
+	maxExtras = 8 * group.MaxFiles
+	// maxOverflowed is how many groups one inventory may have all the shelves of asked,
+	// on its host's word alone, because there was no room to record that word.
+	maxOverflowed = 8
+)
+
+// comparison is one host's shelves, set beside the packing lists.
+type comparison struct {
+	mu       sync.Mutex
+	extras   []extras           // of the shelves that keep more than their lists
+	places   int                // in all of those
+	unread   []catalog.Unlisted // what is recorded of the shelves that could not be compared
+	err      error              // why the first of those could not
+	oldest   uint64             // the lowest generation of any shelf's label
+	growing  bool               // some places should join a list, and may not have yet
+	onRecord bool               // the catalog had room for all that is still unlisted
+}
+
+func newComparison() *comparison { return &comparison{oldest: math.MaxUint64} }
+
+// compareWithLists adds some of a host's shelves to a comparison. A shelf that cannot be
+// compared holds up no other.
+func (s *Service) compareWithLists(ctx context.Context, c *comparison, h catalog.Host, holdings []api.Holding) {
+	if s.isIgnored(h) {
+		return
+	}
+	for _, held := range holdings {
+		c.oldest = min(c.oldest, held.Generation)
+	}
+	err := task.EachOf(holdings, ShelvesAtOnce, func(held api.Holding) error { return s.compare(ctx, c, h, held) })
+	c.err = cmp.Or(c.err, err)
+}
+
+// isIgnored reports whether a host is banned, and its word on unlisted files no longer counts.
+func (s *Service) isIgnored(h catalog.Host) bool { return h.Standing == api.Banned && s.givenUp(h) }
+
+// recordComparison records what all of a host's shelves keep beyond the lists, and starts to list those files.
+func (s *Service) recordComparison(ctx context.Context, c *comparison, h catalog.Host) error {
+	if s.isIgnored(h) {
+		c.onRecord = true
+		return nil
+	}
+	all, err := s.recordExtras(ctx, h, c)
+	if err == nil && !all {
+		// Whether a file is listed must not depend on room that strangers can fill.
+		slices.SortFunc(c.extras, func(a, b extras) int { return cmp.Compare(len(b.Kept), len(a.Kept)) })
+		fullest := c.extras[:min(len(c.extras), maxOverflowed)]
+		err = task.EachOf(fullest, maxOverflowed, func(shelf extras) error { return s.grow(ctx, shelf) })
+		if err == nil {
+			all, err = s.recordExtras(ctx, h, c)
+		}
+	}
+	c.onRecord = all
+	for _, shelf := range c.extras {
+		if s.mayGrow(shelf) {
+			// Apart from the inventory, or a host that stalls would hold up its whole group's.
+			s.Tasks.Start(growTask, shelf.Shown.Label.Shelf.Group, func(ctx context.Context) error { return s.grow(ctx, shelf) })
+			c.growing = true
+		}
+	}
+	return errors.Join(c.err, err)
+}
+
+// compare adds one shelf to a comparison. Most have their seat and their group's list,
+// keep nothing else, and need not be described.
+func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, held api.Holding) (err error) {
+	rec, known := s.Catalog.Group(held.Shelf.Group)
+	if !known {
+		return nil
+	}
+	var shelf extras
+	seated := held.Shelf.Index >= 0 && rec.IndexOf(h.Num) == held.Shelf.Index
+	owned := s.isOwned(rec)
+	switch {
+	case owned && !seated:
+		return nil
+	case seated && held.Sealed && held.List == rec.Contents.List && held.Unlisted == 0:
+	default:
+		if shelf, err = s.extrasOf(ctx, h, held.Shelf); errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound {
+			return nil
+		} else if owned && shelf.Shown.Sealed { // by another catalog, so it takes no more stores
+			err = s.Catalog.Seal(ctx, rec.ID)
+		}
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err == nil && c.places+len(shelf.Kept) > maxExtras {
+		err = errors.New("the host keeps too many unlisted files for one inventory")
+	}
+	if err != nil {
+		ofAnother := func(u catalog.Unlisted) bool { return u.Host != h.Num || u.Shelf != held.Shelf }
+		c.unread = append(c.unread, slices.DeleteFunc(s.Catalog.UnlistedIn(rec.ID), ofAnother)...)
+		return fmt.Errorf("shelf %v: %w", held.Shelf, err)
+	}
+	if c.places += len(shelf.Kept); len(shelf.Kept) > 0 {
+		c.extras = append(c.extras, shelf)
+	}
+	return nil
+}
+
+// isOwned reports whether a group is open, and the keeper that opened it may still commit to it.
+func (s *Service) isOwned(rec *group.Record) bool {
+	return rec.Stage == group.Open && !groups.Orphaned(rec, s.Catalog.Keepers())
+}
+
+// extrasOf asks a host what one shelf keeps beyond its group's list. The shelf may have another
+// code than the group's record, and be the true one: a stolen key's label may have been shown first.
+func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID) (extras, error) {
+	d, err := s.groups.Describe(ctx, h.Peer, id)
+	if err != nil {
+		return extras{}, err
+	}
+	s.learnList(ctx, d)
+	list, listed := s.Catalog.Places(id.Group)
+	if !listed {
+		return extras{}, node.ErrNoList
+	}
+	// A host may have thousands of shelves, so nothing here refers to a whole list.
+	shelf := extras{Host: h.Num, Shown: d, Kept: d.Kept().Without(list)}
+	if g := s.Catalog.Generation(); !g.Wait.Over {
+		shelf.Recovered = g.Forgot(d.Label.Mark)
+	}
+	if d.ListStands() && !d.SealerRemoved {
+		shelf.Signed = d.Places.Without(list)
+	}
+	shelf.Shown.Places, shelf.Shown.Unlisted = nil, nil
+	return shelf, nil
+}
+
+// recordExtras reports whether the catalog had room for all that is still unlisted.
+func (s *Service) recordExtras(ctx context.Context, h catalog.Host, c *comparison) (all bool, err error) {
+	generation, unlisted := s.Catalog.Generation(), slices.Clone(c.unread)
+	for _, shelf := range c.extras {
+		label := shelf.Shown.Label
+		list, _ := s.Catalog.Places(label.Shelf.Group)
+		places := shelf.Kept.Without(list)
+		// A move or a repair in place gives the same slots a new label.
+		forgotten := generation.Forgot(label.Mark) || slices.ContainsFunc(s.Catalog.UnlistedIn(label.Shelf.Group), func(u catalog.Unlisted) bool {
+			return u.Forgotten && slices.ContainsFunc(places, u.Places.Has)
+		})
+		unlisted = append(unlisted, catalog.Unlisted{Shelf: label.Shelf, Host: h.Num, Places: places, Forgotten: forgotten})
+	}
+	// What may have been acknowledged goes first, in case not all of it fits.
+	slices.SortFunc(unlisted, func(a, b catalog.Unlisted) int {
+		if a.Forgotten == b.Forgotten {
+			return a.Shelf.Compare(b.Shelf)
+		} else if a.Forgotten {
+			return -1
+		}
+		return 1
+	})
+	return s.Catalog.SetUnlisted(ctx, h.Num, unlisted)
+}
+
+// mayGrow reports whether a shelf's list would grow, if the hosts in reach were to
+// prove what they are recorded to keep.
+func (s *Service) mayGrow(shelf extras) bool {
+	v, id, shelves := s.View(), shelf.Shown.Label.Shelf.Group, []extras{shelf}
+	for _, u := range s.Catalog.UnlistedIn(id) {
+		if v.Host(u.Host).Status.Standing != api.Silent {
+			shelves = append(shelves, extras{Host: u.Host, Shown: seats.Shown{Label: group.Label{Shelf: u.Shelf}}, Kept: u.Places})
+		}
+	}
+	rec, known := s.Catalog.Group(id)
+	list, listed := s.Catalog.Places(id)
+	return known && listed && len(candidatesFor(rec, list, shelves, rec.Code.K, s.farthestEnd())) > 0
+}
+
+// farthestEnd is beyond the last slot of any group that has several files. A group
+// takes a file while it is not full, if that file is under half of a full shelf.
+func (s *Service) farthestEnd() int64 { return 2 * max(placement.MaxShelf, s.Settings.ShelfSize) }
+
+// grow has the shelves of one shelf's group prove what they keep beyond its list, and
+// lists what it can. A failure counts against no host: none was held to these slots.
+func (s *Service) grow(ctx context.Context, first extras) error {
+	id := first.Shown.Label.Shelf.Group
+	rec, known := s.Catalog.Group(id)
+	list, listed := s.Catalog.Places(id)
+	if !known || !listed {
+		return node.ErrNoList
+	} else if s.isOwned(rec) {
+		return nil // To list a file seals its group, which would break the stores under way. The owner seals it instead.
+	}
+	v, shelves := s.View(), []extras{first}
+	var mu sync.Mutex
+	others := slices.DeleteFunc(s.shelvesOf(rec), func(s hostShelf) bool {
+		return s.host == first.Host || v.Host(s.host).Status.Standing == api.Silent
+	})
+	task.Each(len(others), func(i int) {
+		if h, ok := s.Catalog.Host(others[i].host); ok && h.Standing != api.Banned {
+			if shelf, err := s.extrasOf(ctx, h, group.ShelfID{Group: id, Index: others[i].index}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				shelves = append(shelves, shelf)
+			}
+		}
+	})
+
+	// A shelf of another code has no seat here. A removed keeper's key could label k hosts of its
+	// own, and add junk to any group.
+	shelves = slices.DeleteFunc(shelves, func(s extras) bool {
+		return s.Shown.Label.Code != rec.Code || s.Shown.SignerRemoved && len(list) > 0 && rec.IndexOf(s.Host) < 0
+	})
+
+	candidates := map[group.Place]bool{}
+	for _, p := range candidatesFor(rec, list, shelves, shelvesNeeded(rec.Code, v.Phase), s.farthestEnd()) {
+		candidates[p] = true
+	}
+	proving, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
+	defer cancel()
+	task.Each(len(shelves), func(i int) {
+		shelf := &shelves[i]
+		h, _ := s.Catalog.Host(shelf.Host)
+		asked := slices.DeleteFunc(slices.Clone(shelf.Kept), func(p group.Place) bool { return !candidates[p] })
+		shelf.Kept, shelf.Unanswered = s.Challenger.Passed(proving, s.Client, challenge.NewQuestion(h.Peer, shelf.Shown.Label.Shelf, asked))
+	})
+
+	added, err := s.Catalog.Extend(ctx, id, func(rec *group.Record, list group.List) group.List {
+		return growList(rec, list, shelves, s.farthestEnd(), time.Now().UnixMilli())
+	})
+	if err == nil && len(added) > 0 {
+		for _, shelf := range shelves {
+			if len(shelf.Unanswered) > 0 { // or its first challenge for them could be a period away
+				s.members.MonitorOf(shelf.Host).ProveSoon()
+			}
+		}
+		s.Log.Info("listed files that the shelves keep", "group", id, "files", len(added))
+		s.RepairDue.Raise()
+	}
+	return err
+}
+
+// hostShelf is a shelf of some group, on a host.
+type hostShelf struct {
+	index int
+	host  group.HostNum
+}
+
+// shelvesOf returns every shelf of a group that the catalog knows of, with a seat or without.
+func (s *Service) shelvesOf(rec *group.Record) (shelves []hostShelf) {
+	for index := range rec.Seats {
+		for _, num := range seats.Holders(rec, index) {
+			if num != group.Vacant {
+				shelves = append(shelves, hostShelf{index, num})
+			}
+		}
+	}
+	for _, u := range s.Catalog.UnlistedIn(rec.ID) {
+		if s := (hostShelf{u.Shelf.Index, u.Host}); !slices.Contains(shelves, s) {
+			shelves = append(shelves, s)
+		}
+	}
+	return shelves
+}
+
+// unlistedDays is how long the unlisted files of a host that is gone or banned stay on record.
+const unlistedDays = 7
+
+// givenUp reports whether what a host has said of unlisted files no longer counts.
+func (s *Service) givenUp(h catalog.Host) bool {
+	retired := h.Standing == api.Gone || h.Standing == api.Banned
+	return s.Self.Trust().Revoked(h.Peer.ID) || retired && time.Since(time.UnixMilli(h.SinceMS)) > unlistedDays*s.Deadline.Day()
+}
+
+// expireUnlisted forgets the unlisted files of those of our hosts that no inventory will reach again.
+func (s *Service) expireUnlisted(ctx context.Context) error {
+	v := s.View()
+	for _, num := range s.Catalog.UnlistedHosts() {
+		if h, ok := s.Catalog.Host(num); ok && v.Host(num).Keeper == v.Self && s.givenUp(h) {
+			if _, err := s.Catalog.SetUnlisted(ctx, num, nil); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// keepExpiring runs [Service.expireUnlisted] once in a grace.
+func (s *Service) keepExpiring() {
+	s.Tasks.Start(expireTask, nil, func(ctx context.Context) error {
+		defer pause.For(ctx, s.Deadline.Grace())
+		return s.expireUnlisted(ctx)
+	})
+}

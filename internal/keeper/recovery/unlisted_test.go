@@ -1,0 +1,275 @@
+package recovery
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/lookup"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/report"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// growing is an indexed group of one file. The holders of its first k seats keep
+// two more, which its list omits.
+type growing struct {
+	rig
+	t       *testing.T
+	extra   group.List
+	holders []catalog.Host
+	rotten  map[int64]bool // the slots that the last of them cannot prove
+}
+
+func newGrowing(t *testing.T) *growing {
+	g := &growing{rig: newRig(t), t: t, rotten: map[int64]bool{}}
+	check(t, g.Catalog.AddList(g.Rec.ID, keepertest.OneFile))
+	disks := []keepertest.Disk{make(keepertest.Disk, 4*slot.Align), make(keepertest.Disk, 4*slot.Align)}
+	for i, content := range []string{"one file", "another"} {
+		var blocks [][]byte
+		head, err := slot.Encode(nodetest.TwoOfFour, bytes.NewReader([]byte(content)), int64(len(content)), func(b [][]byte) error {
+			blocks = [][]byte{bytes.Clone(b[0]), bytes.Clone(b[1])}
+			return nil
+		})
+		check(t, err)
+		g.extra = append(g.extra, group.Place{Offset: int64(1+i) * slot.Align, Entry: head.Entry})
+		for index, disk := range disks {
+			check(t, slot.Write(disk, g.extra[i].Offset, head, index, bytes.NewReader(blocks[index])))
+		}
+	}
+	second, server := g.AddHost()
+	g.holders = []catalog.Host{g.Host, second}
+	g.serve(g.Server, 0, bytes.NewReader(disks[0]))
+	g.serve(server, 1, bytes.NewReader(disks[1]))
+	var err error
+	g.Rec, err = g.Catalog.UpdateGroup(t.Context(), g.Rec.ID, func(rec *group.Record) error { rec.Seats[1].Host = second.Num; return nil })
+	check(t, err)
+	return g
+}
+
+func (g *growing) serve(s *rpc.Server, index int, disk io.ReaderAt) {
+	seal := identity.Sign(g.Self, group.Seal{Group: g.Rec.ID, Contents: g.Rec.Contents})
+	d := api.Description{Label: g.groups.Label(g.Rec, index, g.holders[index]), Seal: &seal, Places: keepertest.OneFile, Unlisted: g.extra}
+	api.Describe.Handle(s, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) { return d, nil })
+	api.Prove.Handle(s, func(_ context.Context, _ rpc.Caller, q api.Challenge) (a api.Answer, _ error) {
+		for _, offset := range q.Offsets {
+			proof := []byte("no proof")
+			if stored, err := slot.Open(disk, offset); err == nil && !(index == 1 && g.rotten[offset]) {
+				proof, _ = stored.Prove(q.Seed, offset)
+			}
+			a.Proofs = append(a.Proofs, proof)
+		}
+		return a, nil
+	})
+}
+
+func (g *growing) lookUp(cids ...slot.ContentID) []api.Whereabouts {
+	found, err := lookup.New(g.Node, lookup.Deps{Groups: g.Groups}).Lookup(g.t.Context(), rpc.Caller{}, api.LookupRequest{CIDs: cids})
+	check(g.t, err)
+	return found
+}
+
+// inventory has each holder show its shelf after the recovery scan, and returns the list that comes of it.
+func (g *growing) inventory() group.List {
+	g.EndScan()
+	for index, h := range g.holders {
+		held := api.Holding{Shelf: group.ShelfID{Group: g.Rec.ID, Index: index}, Sealed: true, List: g.Rec.Contents.List, Unlisted: len(g.extra)}
+		err := g.compareOne(g.t.Context(), h, held)
+		check(g.t, err)
+		g.Tasks.Wait()
+	}
+	list, _ := g.Catalog.Places(g.Rec.ID)
+	return list
+}
+
+func TestTheHostsWordStopsADenialAndOnlyTheirProofsListAFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		g.rotten[g.extra[0].Offset] = true
+		if list := g.inventory(); !slices.Equal(list, group.List{keepertest.OneFile[0], g.extra[1]}) {
+			t.Errorf("the list has the offsets %v", list.Offsets())
+		}
+		check(t, g.Catalog.NewGeneration(t.Context(), false))
+		v := *g.Members.Look()
+		v.Phase = view.Complete
+		g.SetView(&v)
+		found := g.lookUp(g.extra[0].Entry.CID, slot.ContentID{1})
+		if found[0].Never || len(found[0].Locations) != 1 || !found[1].Never {
+			t.Errorf("the unproved file and an unknown one are found as %+v", found)
+		}
+		if h, _ := g.Catalog.Host(g.holders[1].Num); h.Offences[judge.Lie].Count > 0 {
+			t.Error("a host was blamed for a slot that it was never held to")
+		}
+	})
+}
+
+// fillRoom has strangers take all the room for unlisted files.
+func (g *growing) fillRoom() {
+	var junk group.List
+	for i := range int64(group.MaxFiles) {
+		junk = append(junk, group.Place{Offset: (100 + i) * slot.Align, Entry: keepertest.OneFile[0].Entry})
+	}
+	for host := range group.HostNum(32) {
+		_, err := g.Catalog.SetUnlisted(g.t.Context(), 100+host, []catalog.Unlisted{{Shelf: group.ShelfID{Group: group.NewID()}, Host: 100 + host, Places: junk}})
+		check(g.t, err)
+	}
+	// Only the allowance is left, and the first holder has more than that to show.
+	g.extra = append(g.extra, junk[:catalog.UnlistedAllowance]...)
+	seal := identity.Sign(g.Self, group.Seal{Group: g.Rec.ID, Contents: g.Rec.Contents})
+	d := api.Description{Label: g.groups.Label(g.Rec, 0, g.Host), Seal: &seal, Places: keepertest.OneFile, Unlisted: g.extra}
+	api.Describe.Handle(g.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) { return d, nil })
+}
+
+func TestAListGrowsThoughStrangersHaveFilledTheRoomForUnlistedFiles(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		g.fillRoom()
+		g.holders = g.holders[:1]
+		if list := g.inventory(); len(list) != 3 {
+			t.Errorf("the list has the offsets %v", list.Offsets())
+		}
+	})
+}
+
+// Otherwise the wait could end, and the files that were left out would be denied.
+func TestAHostIsNotHeardUntilAllItsUnlistedFilesAreOnRecord(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		g.fillRoom()
+		api.Inventory.Handle(g.Server, func(context.Context, rpc.Caller, api.InventoryRequest) ([]api.Holding, error) {
+			return []api.Holding{{Shelf: group.ShelfID{Group: g.Rec.ID}, Assigned: true, Sealed: true, Unlisted: len(g.extra)}}, nil
+		})
+		v, monitor := *g.View(), g.Members.MonitorOf(g.Host.Num)
+		v.Generation.Number = 7
+		for range 2 { // The second time there is room.
+			own, _ := monitor.Snapshot()
+			check(t, g.runInventory(t.Context(), &v, own))
+			g.Tasks.Wait()
+			own, _ = monitor.Snapshot()
+			_, cut := g.Catalog.UnlistedGroups()
+			if heard := own.Status.Heard == v.Generation.Number; heard != (cut == 0) {
+				t.Errorf("%d hosts have files that are not on record, and this one is heard: %v", cut, heard)
+			}
+			_, err := g.Catalog.SetUnlisted(t.Context(), 100, nil)
+			check(t, err)
+		}
+	})
+}
+
+// With holes for those files it would not be challenged for them, and so never be found to stall.
+func TestAHolderThatNamesFilesAndGivesNoAnswerIsHeldToThem(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		staller, server := g.AddHost()
+		_, err := g.Catalog.UpdateGroup(t.Context(), g.Rec.ID, func(rec *group.Record) error { rec.Seats[2].Host = staller.Num; return nil })
+		check(t, err)
+		d := api.Description{Label: g.groups.Label(g.Rec, 2, staller), Places: g.extra[:1]}
+		api.Describe.Handle(server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) { return d, nil })
+		api.Prove.Handle(server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) {
+			return api.Answer{}, rpc.Errorf(rpc.Unavailable, "not now")
+		})
+		g.inventory()
+		if rec, _ := g.Catalog.Group(g.Rec.ID); !slices.Equal(seats.FaultOf(rec, 2).Holes, g.extra[1:].Offsets()) {
+			t.Errorf("its seat has %+v", seats.FaultOf(rec, 2))
+		}
+	})
+}
+
+func TestAHostsWordOutlastsItByAWeek(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		g.holders = g.holders[:1]
+		g.inventory()
+		for _, days := range []time.Duration{6, 8} {
+			_, err := g.Catalog.UpdateHost(t.Context(), g.Host.Num, func(h *catalog.Host) error {
+				h.Standing, h.SinceMS = api.Gone, time.Now().Add(-days*g.Deadline.Day()).UnixMilli()
+				return nil
+			})
+			check(t, errors.Join(err, g.expireUnlisted(t.Context())))
+			if found := g.lookUp(g.extra[0].Entry.CID)[0].Locations; (len(found) > 0) != (days < 7) {
+				t.Errorf("after %d days, its unlisted file is found at %v", days, found)
+			}
+		}
+	})
+}
+
+func TestNoShelfIsChallengedForFilesThatWereListedAfterItsRecordWasRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		g.inventory()
+		if q, ok := g.audit.QuestionFor(g.Rec, 2, rpc.Peer{}); ok {
+			t.Errorf("by the old record, it is asked for the offsets %v", q.Places.Offsets())
+		}
+		rec, _ := g.Catalog.Group(g.Rec.ID)
+		if q, ok := g.audit.QuestionFor(rec, 2, rpc.Peer{}); !ok || !slices.Equal(q.Places, keepertest.OneFile) {
+			t.Errorf("by the new one, it is asked for the offsets %v", q.Places.Offsets())
+		}
+	})
+}
+
+// As a shelf whose host was off while the list grew, and that a lost catalog hears last.
+func TestAShelfWithAShorterListTakesAVacantSeatWithHoles(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		g.inventory()
+		late, _ := g.AddHost()
+		rec, _ := g.Catalog.Group(g.Rec.ID)
+		shown := seats.Shown{Label: group.Label{Shelf: group.ShelfID{Group: rec.ID, Index: 2}, Assigned: true}, Sealed: true, Places: keepertest.OneFile, Unlisted: g.extra[:1]}
+		_, err := g.record(t.Context(), finding{Evidence: Evidence{Host: late, Held: api.Holding{Shelf: shown.Label.Shelf}, Shelf: &shown}, seen: rec})
+		check(t, err)
+		if rec, _ = g.Catalog.Group(rec.ID); rec.Seats[2].Host != late.Num || !slices.Equal(seats.FaultOf(rec, 2).Holes, g.extra[1:].Offsets()) {
+			t.Errorf("the seat is host %d's, with %+v", rec.Seats[2].Host, seats.FaultOf(rec, 2))
+		}
+	})
+}
+
+// The shelf that a successor copies them to has a label that the catalog remembers.
+func TestAFileOfLostHistoryIsStillWarnedOfAfterAHandover(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		check(t, g.Catalog.NewGeneration(t.Context(), false))
+		old, shelf := g.holders[1], group.ShelfID{Group: g.Rec.ID}
+		keeps := func(h catalog.Host, mark group.Mark, places group.List) {
+			shown := seats.Shown{Label: group.Label{Shelf: shelf, Mark: mark}}
+			_, err := g.recordExtras(t.Context(), h, &comparison{extras: []extras{{Host: h.Num, Shown: shown, Kept: places}}})
+			check(t, err)
+		}
+		keeps(old, group.Mark{Generation: 1}, g.extra)
+		keeps(g.Host, g.Catalog.Mark(), g.extra)
+		keeps(old, group.Mark{Generation: 1}, nil)
+		keeps(g.Host, g.Catalog.Mark(), g.extra)
+		var r api.SwarmReport
+		if report.New(g.Node, report.Deps{}).ReportUnprotected(&r); r.FilesUnprotected != int64(len(g.extra)) {
+			t.Errorf("%d files are counted", r.FilesUnprotected)
+		}
+	})
+}
+
+func TestAListIsTakenFromAStrayShelfThatAnInventoryFinds(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		k.SetStanding(k.Host, api.Silent)
+		other, server := k.AddHost()
+		api.Describe.Handle(server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
+			return api.Description{Label: k.groups.Label(k.Rec, 1, other), Places: keepertest.OneFile}, nil
+		})
+		err := k.compareOne(t.Context(), other, api.Holding{Shelf: group.ShelfID{Group: k.Rec.ID, Index: 1}})
+		if err != nil || !k.Catalog.HasAllLists() {
+			t.Errorf("the index is complete: %v (%v)", k.Catalog.HasAllLists(), err)
+		}
+	})
+}

@@ -1,0 +1,344 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// move is a planned move, with what the keeper has done about it so far.
+type move struct {
+	*planner.Move
+	to         catalog.Host
+	labelOrder uint32        // the version of the group's record that the new label names
+	seated     *group.Record // the group's record after the swap; nil until then
+	// The packing list that was sent with the order. Files that join the list later are holes in the new
+	// shelf, so that a list that keeps growing cannot keep the other files from being repaired.
+	contents group.Contents
+	list     group.List
+}
+
+// maxSwapTries is how often a swap is tried while it conflicts with other writes.
+const maxSwapTries = 5
+
+var (
+	errCancelled  = errors.New("the seat needs no new shelf")
+	errHoles      = errors.New("the shelf still has holes")
+	errAbandoned  = errors.New("the new host did not finish")
+	errPlaceTaken = errors.New("the holder keeps another slot in the place of a hole")
+)
+
+// move carries out one repair. It adds before it drops: the new host rebuilds the shelf and proves it, and
+// only then takes the seat. The old shelf is left for an inventory to find.
+func (s *Service) move(ctx context.Context, mv *move) error {
+	if err := s.order(ctx, mv); err != nil {
+		return err
+	}
+	report, err := s.rebuildAndSeat(ctx, mv)
+	s.Tasks.Go(func(ctx context.Context) { s.endRebuild(ctx, mv) })
+	if err != nil && s.groups.HasGrown(mv.Shelf.Group, mv.contents) {
+		return errCancelled // The longer list may be the cause, so back off neither the host nor the shelf.
+	} else if errors.Is(err, errHoles) {
+		return s.judgeHoles(ctx, mv, report, err)
+	} else if errors.Is(err, errAbandoned) && len(report.Miscoded) > 0 {
+		s.startFileCheck(mv.Shelf, report, func() {}) // so that the next host need not try those files
+	}
+	return err
+}
+
+// rebuildAndSeat takes a move from its order to the swap, and returns the new host's last report.
+func (s *Service) rebuildAndSeat(ctx context.Context, mv *move) (api.Progress, error) {
+	report, err := s.awaitRebuild(ctx, mv)
+	if err != nil {
+		return report, err
+	}
+	s.scheduler.release(mv, report.Spare)
+	s.RepairDue.Raise()
+	if err := s.awaitGrace(ctx, mv); err != nil {
+		return report, err
+	}
+	return report, s.proveAndSwap(ctx, mv, report.Holes)
+}
+
+// inPlace reports whether the move is a repair in place by the seat's own holder.
+func (mv *move) inPlace() bool { return mv.To == mv.Holder }
+
+// stillFit fails if the move's new host has failed a read probe since the order. Such a host is likely to
+// be dismissed, and moving the shelf again would then wait behind every lost shelf.
+func (mv *move) stillFit(to catalog.Host) error {
+	if to.Offences[judge.FailedRead].LastMS > mv.to.Offences[judge.FailedRead].LastMS {
+		return fmt.Errorf("%w: it has since failed its readers", errAbandoned)
+	}
+	return nil
+}
+
+// endRebuild gives a shelf that has moved its assignment, and lets its host forget the
+// rebuild. An inventory makes up for an assignment that does not arrive.
+func (s *Service) endRebuild(ctx context.Context, mv *move) {
+	if mv.seated != nil && !mv.inPlace() && s.groups.Assign(ctx, mv.seated, mv.Shelf.Index, mv.to) != nil {
+		s.members.MonitorOf(mv.To).RequestInventory()
+	}
+	if mv.seated != nil || s.View().Ours(mv.Shelf.Group) { // Otherwise the group's new keeper takes the rebuild over.
+		node.Ask(ctx, s.Node, s.Deadline.Grace(), api.EndRebuild, mv.to.Peer, mv.Shelf)
+	}
+	if mv.seated != nil {
+		s.members.MonitorOf(mv.Holder).RequestInventory()
+	}
+}
+
+// currentNeed returns the group's record and the seat's need as they are now, or an error if the move
+// should stop.
+func (s *Service) currentNeed(mv *move) (*group.Record, seats.Need, error) {
+	v := s.View()
+	if err := mv.stillFit(v.Host(mv.to.Num).Record); err != nil {
+		return nil, seats.Need{}, err
+	}
+	rec, ok := s.Catalog.Group(mv.Shelf.Group)
+	if !ok || !v.Ours(rec.ID) {
+		return nil, seats.Need{}, errCancelled
+	}
+	need, ok := v.NeedOf(rec, mv.Shelf.Index, v.Holder)
+	if !ok || !mv.Meets(need) {
+		return nil, seats.Need{}, errCancelled
+	}
+	return rec, need, nil
+}
+
+// order sends the new host all that it needs for the rebuild. An open group is sealed first, so that the
+// packing list is complete.
+func (s *Service) order(ctx context.Context, mv *move) error {
+	if !s.groups.FetchList(ctx, mv.Shelf.Group) {
+		return node.ErrNoList
+	}
+	rec, _, err := s.currentNeed(mv)
+	if err == nil && rec.Stage == group.Open {
+		if err = s.Catalog.Seal(ctx, rec.ID); err == nil {
+			rec, _, err = s.currentNeed(mv)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if mv.Stray != nil {
+		if err := s.makeRoom(ctx, mv, rec); err != nil {
+			return err
+		} else if rec, _, err = s.currentNeed(mv); err != nil {
+			return err
+		}
+	}
+	sealed, err := s.groups.SealOrder(rec)
+	if err != nil {
+		return err
+	}
+	mv.contents = rec.Contents
+	if mv.list, err = group.DecodeList(sealed.List); err != nil {
+		return err
+	}
+	mv.labelOrder, mv.Bytes = rec.Version, rec.Contents.Span
+	sources := slices.DeleteFunc(s.groups.Sources(s.View(), rec, true), func(s api.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
+	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
+		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
+		WriteOffs: rec.WriteOffs,
+	})
+	if err != nil {
+		return s.orderFailed(ctx, mv, err)
+	}
+	return nil
+}
+
+// orderFailed returns the error that ends a move whose order was not accepted. It decides whether the host
+// is to blame.
+func (s *Service) orderFailed(ctx context.Context, mv *move, err error) error {
+	_, occupied := api.OtherShelf(err)
+	_, refused := errors.AsType[*rpc.Error](err)
+	switch {
+	case (rpc.CodeOf(err) == rpc.Busy || occupied) && !mv.Resumed:
+		return err
+	case mv.inPlace() && !refused && !s.answersPing(ctx, mv.to):
+		return errCancelled // This keeper's network may be at fault, and blame would cost the holder its seat.
+	}
+	return fmt.Errorf("%w: %v", errAbandoned, err)
+}
+
+// awaitRebuild polls the new host until the rebuild ends, passes its time limit or is no longer needed.
+// Reported progress does not extend the limit, since a host could make it up.
+func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, error) {
+	wait := api.RebuildWait{Shelf: mv.Shelf, Wait: s.Deadline.Prompt()}
+	answerTime := s.Deadline.ShortCallTimeout()
+	if mv.inPlace() {
+		answerTime = s.Deadline.Grace() // Giving up on a slow holder would cost it the seat.
+	}
+	began := time.Now()
+	for {
+		pause := time.After(wait.Wait / 2) // in case the host answers at once, instead of waiting
+		p, err := node.Ask(ctx, s.Node, wait.Wait+answerTime, api.AwaitRebuild, mv.to.Peer, wait)
+		_, refused := errors.AsType[*rpc.Error](err)
+		switch {
+		case err == nil && p.Done:
+			return p, nil
+		case rpc.CodeOf(err) == rpc.Conflict && mv.inPlace():
+			return p, fmt.Errorf("%w: %v", errPlaceTaken, err)
+		case refused || err != nil && !s.View().Host(mv.to.Num).Reachable():
+			return p, fmt.Errorf("%w: %v", errAbandoned, err)
+		case time.Since(began) > mv.Limit:
+			return p, fmt.Errorf("%w: after %v it claimed %d of %d bytes", errAbandoned, time.Since(began).Round(time.Second), p.Bytes, mv.Bytes)
+		}
+		if _, _, err := s.currentNeed(mv); err != nil {
+			return p, err
+		}
+		select {
+		case <-pause:
+		case <-ctx.Done():
+			return p, ctx.Err()
+		}
+	}
+}
+
+// awaitGrace waits while the seat's holder is silent but within its grace, and so may still come back.
+func (s *Service) awaitGrace(ctx context.Context, mv *move) error {
+	for {
+		if _, need, err := s.currentNeed(mv); err != nil || need.Reason != seats.AtRisk {
+			return err
+		}
+		select {
+		case <-time.After(s.Deadline.BusyTick()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// proveAndSwap challenges every slot of a rebuilt shelf but for its holes, and swaps the shelf in if it passes.
+func (s *Service) proveAndSwap(ctx context.Context, mv *move, holes []int64) error {
+	shelf := mv.Shelf
+	rec, known := s.Catalog.Group(shelf.Group)
+	if !known || shelf.Index >= len(rec.Seats) {
+		return node.ErrNoList
+	}
+	built := seats.Rebuilt{Index: shelf.Index, Host: mv.to.Num, Order: mv.labelOrder}
+	q := challenge.NewQuestion(mv.to.Peer, shelf, nil)
+	q.List = &mv.contents
+	holes = slices.Sorted(slices.Values(holes))
+	for _, p := range mv.list {
+		if _, hole := slices.BinarySearch(holes, p.Offset); hole || seats.WrittenOff(rec, shelf.Index, p.Offset) {
+			built.Holes = append(built.Holes, p.Offset)
+		} else {
+			q.Places = append(q.Places, p)
+		}
+	}
+	proving, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
+	defer cancel()
+	if a, err := s.Challenger.Ask(proving, s.Client, q); err != nil || a.Outcome() != judge.Passed {
+		if a.Slots == judge.Lied { // Audits reach only seated hosts, so record its offences here.
+			err = s.audit.RecordOffence(ctx, mv.to, judge.Lie)
+		} else if proving.Err() != nil && s.answersPing(ctx, mv.to) {
+			_ = s.audit.RecordOffence(ctx, mv.to, judge.Stall)
+		}
+		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
+	}
+	// A change to either host's record fails the swap, even if it does not matter to the move. So try again.
+	for tries := 1; ; tries++ {
+		if err := s.swap(ctx, mv, rec.Seats[shelf.Index], built); !errors.Is(err, catalog.ErrConflict) || tries == maxSwapTries {
+			return err
+		}
+	}
+}
+
+// answersPing tells a host that stalls from a host that only this keeper cannot reach. The view cannot
+// tell, since it may come from another keeper's pings.
+func (s *Service) answersPing(ctx context.Context, h catalog.Host) bool {
+	if !s.View().Host(h.Num).Reachable() {
+		return false
+	}
+	_, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), api.LinkTest, h.Peer, api.LinkTestPing())
+	return err == nil
+}
+
+// swap is the one catalog write that gives a seat to a new shelf. It checks again that the seat needs the
+// shelf and that placement allows it, and commits only if the records of both hosts are unchanged.
+func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built seats.Rebuilt) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	successor, _ := s.Catalog.Host(built.Host)
+	if successor.Standing != api.Good || successor.Peer.ID != mv.to.Peer.ID {
+		return errAbandoned
+	} else if err := mv.stillFit(successor); err != nil {
+		return err
+	}
+	unchanged := []catalog.Host{successor}
+	old, known := s.Catalog.Host(from.Host)
+	if known && old.Num != successor.Num {
+		unchanged = append(unchanged, old)
+	}
+	v, swapped, holder := s.View(), false, view.HolderOf(old)
+	holder.Shed = v.Holder(from.Host).Shed // only the holder's request to move shelves, so a stale value is harmless
+	rec, err := s.Catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
+		if v.Phase == view.Scanning || v.Generation.Number != s.Catalog.Generation().Number {
+			return errCancelled // The catalog may have been rolled back since the plan, so the seat may only seem lost.
+		}
+		need, ok := v.NeedOf(rec, built.Index, func(group.HostNum) seats.Holder { return holder })
+		if !ok || !mv.Meets(need) || rec.Seats[built.Index] != from {
+			return errCancelled
+		}
+		if built.Host != from.Host && !mv.Limits.Admits(v.Swarm.Seated(rec, built.Index), v.Host(built.Host).Host) {
+			return seats.ErrOvertaken
+		}
+		built := built
+		if rec.Contents != mv.contents {
+			list, ok := s.Catalog.ListOf(rec)
+			if !ok {
+				return catalog.ErrConflict
+			}
+			built.Holes = slices.Concat(built.Holes, list.Without(mv.list).Offsets())
+		}
+		swapped, err = seats.Swap(rec, built, need)
+		return err
+	}, unchanged...)
+	if err != nil {
+		return err
+	}
+	holes := len(seats.FaultOf(rec, built.Index).Holes)
+	if swapped {
+		s.movedProofs.Set(node.HostInGroup{Group: rec.ID, Host: built.Host})
+		mv.seated = rec
+		s.Log.Info("shelf moved", "group", rec.ID, "index", built.Index, "from", old.Peer.ID.Short(), "host", successor.Peer.ID.Short(), "holes", holes)
+	}
+	if !swapped || holes > 0 {
+		return fmt.Errorf("%w: %d of %d files could not be rebuilt", errHoles, len(built.Holes), rec.Contents.Files)
+	}
+	return nil
+}
+
+// makeRoom has the move's host hand over its stray shelf of the same group, since a host may keep only one.
+// Handovers usually wait until the group is whole, but here no other host is free to make it whole.
+func (s *Service) makeRoom(ctx context.Context, mv *move, rec *group.Record) error {
+	l, err := s.handover.StrayOn(ctx, mv.to, rec, *mv.Stray)
+	var reply api.DropReply
+	if err == nil {
+		reply, err = s.handover.HandOverShelf(ctx, l, rec)
+	}
+	if err == nil && len(reply.Lacking) > 0 {
+		err = fmt.Errorf("no successor can take %d of its slots", len(reply.Lacking))
+	}
+	if err != nil {
+		s.Log.Warn("a repair waits for a handover", "group", rec.ID, "index", mv.Stray.Index, "host", mv.to.Peer.ID.Short(), "error", err)
+		return api.HoldsOtherShelf(mv.Stray.Index)
+	}
+	s.scheduler.mu.Lock()
+	defer s.scheduler.mu.Unlock()
+	s.scheduler.planner.NoteHandover(mv.Move)
+	return nil
+}

@@ -1,0 +1,197 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+func TestAMoveEndsWhenItsNewHostFailsARead(t *testing.T) {
+	k, v := &Service{Node: new(node.Node)}, new(view.View)
+	v.Add(view.Host{Host: placement.Host{Num: 1}, Record: catalog.Host{Num: 1, Offences: judge.Offences{judge.FailedRead: {Count: 1, LastMS: 1000}}}})
+	k.SetView(v)
+	if _, _, err := k.currentNeed(&move{Move: new(planner.Move), to: catalog.Host{Num: 1}}); !errors.Is(err, errAbandoned) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAHostThatFailsAReadDuringItsFirstProofIsNotSeated(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		to, err := k.Catalog.AddHost(t.Context(), catalog.Host{Peer: rpc.Peer{ID: identity.ID{1}}, Standing: api.Good})
+		check(t, err)
+		_, err = k.Catalog.UpdateHost(t.Context(), to.Num, func(h *catalog.Host) error {
+			h.Offences.Add(k.Deadline, judge.FailedRead, time.Now())
+			return nil
+		})
+		check(t, err)
+		v := k.Members.Look()
+		need, _ := v.NeedOf(k.Rec, 1, v.Holder)
+		mv := &move{Move: &planner.Move{Need: need, To: to.Num, Limits: v.Limits}, to: to}
+		if err := k.swap(t.Context(), mv, k.Rec.Seats[1], seats.Rebuilt{Index: 1, Host: to.Num}); !errors.Is(err, errAbandoned) || mv.seated != nil {
+			t.Errorf("seated: %v (%v)", mv.seated, err)
+		}
+	})
+}
+
+// A keeper that is no member of etcd runs on when the catalog goes back in time. A move
+// that it began before would take a seat from a shelf that the hosts have yet to show.
+func TestNoSeatChangesHandsUntilTheScanOfTheCatalogsGenerationIsOver(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		to, _ := k.AddHost()
+		k.EndScan()
+		v := k.View()
+		need, _ := v.NeedOf(k.Rec, 1, v.Holder)
+		seated := func() bool {
+			mv := &move{Move: &planner.Move{Need: need, To: to.Num, Limits: placement.Limits{PerMachine: 4, PerRegion: 4, Newcomers: 4}}, to: to, contents: k.Rec.Contents}
+			k.swap(t.Context(), mv, k.Rec.Seats[1], seats.Rebuilt{Index: 1, Host: to.Num})
+			return mv.seated != nil
+		}
+		check(t, k.Catalog.NewGeneration(t.Context(), true))
+		if seated() {
+			t.Fatal("a shelf was seated by the view of an earlier generation")
+		}
+		if k.Members.Look(); seated() {
+			t.Fatal("a shelf was seated during the recovery scan")
+		}
+		if k.EndScan(); !seated() {
+			t.Error("the shelf was not seated after the recovery scan")
+		}
+	})
+}
+
+func TestASlowHolderHasTheGraceToReportItsRepair(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		k.Deadline = settings.Deadline(30 * time.Second)
+		api.AwaitRebuild.Handle(k.Server, func(ctx context.Context, _ rpc.Caller, _ api.RebuildWait) (api.Progress, error) {
+			pause.For(ctx, k.Deadline.Grace()*4/10)
+			return api.Progress{Done: true}, ctx.Err()
+		})
+		mv := &move{Move: &planner.Move{Need: seats.Need{Shelf: group.ShelfID{Group: k.Rec.ID}, Holder: k.Host.Num}, To: k.Host.Num}, to: k.Host}
+		if p, err := k.awaitRebuild(t.Context(), mv); !p.Done {
+			t.Errorf("got %v", err)
+		}
+	})
+}
+
+// Its own keeper has it for good all along.
+func TestAFirstProofThatNeverComesIsAStallOnlyIfWeCanReachTheHost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+		k.Deadline = settings.Deadline(time.Second)
+		api.Prove.Handle(k.Server, func(ctx context.Context, _ rpc.Caller, _ api.Challenge) (api.Answer, error) {
+			<-ctx.Done()
+			return api.Answer{}, ctx.Err()
+		})
+		stalls := func() bool {
+			k.proveAndSwap(t.Context(), &move{Move: &planner.Move{Need: seats.Need{Shelf: group.ShelfID{Group: k.Rec.ID}}}, to: k.Host}, nil)
+			h, _ := k.Catalog.Host(k.Host.Num)
+			return h.Offences[judge.Stall].LastMS != 0
+		}
+		if stalls() {
+			t.Error("a host that answers us nothing is on probation")
+		}
+		api.Ping.Handle(k.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) { return api.PingReply{}, nil })
+		for !stalls() { // on a busy machine, the ping may be late too
+			check(t, k.Tasks.Context().Err())
+		}
+	})
+}
+
+func TestAMoveIsCalledOffWhenItsHolderIsBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		to, server := k.AddHost()
+		k.Members.MonitorOf(k.Host.Num).Publish(func(p *view.Status) { p.Standing, p.Missed = api.Silent, true })
+		k.Recount()
+		v := k.View()
+		need, ok := v.NeedOf(k.Rec, 0, v.Holder)
+		if !ok || need.Reason != seats.AtRisk {
+			t.Fatalf("a silent host's seat needs %+v", need)
+		}
+
+		var polls atomic.Int32
+		api.AwaitRebuild.Handle(server, func(context.Context, rpc.Caller, api.RebuildWait) (api.Progress, error) {
+			if polls.Add(1) == 2 {
+				k.Members.MonitorOf(k.Host.Num).Publish(func(p *view.Status) { p.Standing, p.Missed = api.Good, false })
+				k.Recount()
+			}
+			return api.Progress{Bytes: int64(polls.Load()), Done: polls.Load() > 2}, nil
+		})
+		_, err := k.awaitRebuild(t.Context(), &move{Move: &planner.Move{Need: need, To: to.Num, Limit: time.Hour}, to: to})
+		if !errors.Is(err, errCancelled) || polls.Load() != 2 {
+			t.Errorf("%v, after %d reports", err, polls.Load())
+		}
+	})
+}
+
+func TestARepairThatWeCannotOrderIsNoFaultOfTheHolder(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		repair := &move{Move: &planner.Move{Need: seats.Need{Holder: k.Host.Num}, To: k.Host.Num}, to: k.Host}
+		if err := k.orderFailed(t.Context(), repair, context.DeadlineExceeded); endingOf(err) != planner.Cancelled {
+			t.Errorf("with no answer to a ping either: %v", err)
+		}
+		if err := k.orderFailed(t.Context(), repair, rpc.Errorf(rpc.Failed, "no")); endingOf(err) != planner.Abandoned {
+			t.Errorf("with a refusal: %v", err)
+		}
+		api.Ping.Handle(k.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) { return api.PingReply{}, nil })
+		if err := k.orderFailed(t.Context(), repair, context.DeadlineExceeded); endingOf(err) != planner.Abandoned {
+			t.Errorf("from a host that answers pings: %v", err)
+		}
+	})
+}
+
+func TestAMoveThatAListOutgrewTakesItsSeatWithHoles(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newRig(t)
+		check(t, g.Catalog.AddList(g.Rec.ID, keepertest.OneFile))
+		extra := group.List{{Offset: keepertest.OneFile[0].End(), Entry: slot.Entry{CID: slot.ContentID{1}, Size: 1, Code: nodetest.TwoOfFour}}}
+		to, server := g.AddHost()
+		api.Rebuild.Handle(server, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) { return rpc.None{}, nil })
+		v := g.View()
+		need, _ := v.NeedOf(g.Rec, 2, v.Holder)
+		mv := &move{Move: &planner.Move{Need: need, To: to.Num, Limits: v.Limits}, to: to}
+		check(t, g.order(t.Context(), mv))
+		_, err := g.Catalog.Extend(t.Context(), g.Rec.ID, func(*group.Record, group.List) group.List { return extra })
+		check(t, err)
+		g.EndScan()
+		g.swap(t.Context(), mv, g.Rec.Seats[2], seats.Rebuilt{Index: 2, Host: to.Num, Order: mv.labelOrder})
+		if rec, _ := g.Catalog.Group(g.Rec.ID); rec.Seats[2].Host != to.Num || !slices.Equal(seats.FaultOf(rec, 2).Holes, extra.Offsets()) {
+			t.Errorf("the seat is host %d's, with %+v", rec.Seats[2].Host, seats.FaultOf(rec, 2))
+		}
+	})
+}
+
+func TestAMoveDoesNotWaitForTheIndexToFill(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		api.Rebuild.Handle(k.Server, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) { return rpc.None{}, nil })
+		need, _ := k.View().NeedOf(k.Rec, 1, k.View().Holder)
+		check(t, k.order(t.Context(), &move{Move: &planner.Move{Need: need, To: k.Host.Num}, to: k.Host}))
+	})
+}

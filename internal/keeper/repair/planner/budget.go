@@ -1,0 +1,24 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+// Cost returns the bytes that a rebuild reads for each that it makes: d shares,
+// each a (d-k+1)th of a block. That is k for Reed-Solomon, where d is k.
+func Cost(code erasure.Code) float64 { return float64(code.D) / float64(code.D-code.K+1) }
+
+// Floor returns the least time in which links that total rate bytes a second
+// could rebuild so many lost bytes.
+func Floor(code erasure.Code, lost, rate int64) time.Duration {
+	return seconds(float64(lost)*Cost(code), float64(rate))
+}
+
+// Early reports whether to rebuild the shelves of silent hosts before the grace
+// is over, given the floor for all that is lost or at risk. Waiting saves the
+// traffic of every reboot, but a backlog this large marks the start of a storm,
+// and a storm needs the whole deadline.
+func Early(d settings.Deadline, floor time.Duration) bool { return floor > d.StormBacklog() }

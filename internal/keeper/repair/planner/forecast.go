@@ -1,0 +1,66 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+// Holdings is what a swarm holds, and what its hosts have to heal it with.
+type Holdings struct {
+	Bytes int64 // on all shelves together
+	Slots int64
+	Links int64 // bytes a second that all the hosts could pass among them; see [Uploads]
+	Disks int64 // bytes a second that all their disks could read
+}
+
+// The storm that a swarm must survive: a twentieth of the hosts, leaving over a third of the deadline.
+const (
+	stormShare = 0.05
+	stormSpan  = 1.0 / 3
+)
+
+const (
+	// proofBytes is a proof on the wire: the slot roots, a cell or two, their paths,
+	// and its share of the headers.
+	proofBytes = 2600
+	// slotBytes is what each rebuilt slot moves besides its shares: its head and first proof.
+	slotBytes = 3000
+	// inefficiency is how much longer than its floor a storm takes. Headers, readers
+	// and stores keep part of each link, and the last shelves cannot fill it. This
+	// and proofBytes are as measured in journal/healing-a-region.md.
+	inefficiency = 1.4
+)
+
+// Forecast returns the longest that a slot would wait, from its loss, if the
+// planned-for storm began now. The last host to leave waits longest: for the whole
+// backlog, less the head start that the repairs had on it.
+func Forecast(network settings.Network, h Holdings) time.Duration {
+	d, code := network.Deadline, network.Code
+	lost, surviving := stormShare*float64(h.Bytes), 1-stormShare
+	proofs := float64(h.Slots) * proofBytes / network.ProofPeriod().Seconds()
+	byLinks := seconds(lost*Cost(code)+stormShare*float64(h.Slots)*slotBytes, surviving*(float64(h.Links)-proofs))
+	byDisks := seconds(lost*float64(code.D), surviving*float64(h.Disks)) // a helper reads a whole block for each share
+
+	noticed := d.NoticeLoss()
+	backlog := time.Duration(inefficiency*float64(max(byLinks, byDisks))) - time.Duration(stormSpan*float64(d))
+	return max(d.Grace()+d.Move(), noticed+backlog)
+}
+
+// Admits reports whether a swarm may take more files.
+func Admits(network settings.Network, h Holdings) bool {
+	return Forecast(network, h) < time.Duration(network.Deadline)
+}
+
+// With returns the holdings with one more file, whose slots take span bytes each.
+func (h Holdings) With(code erasure.Code, span int64) Holdings {
+	h.Bytes, h.Slots = h.Bytes+span*int64(code.N), h.Slots+int64(code.N)
+	return h
+}
+
+// seconds returns how long some bytes take at a rate, or ten years if that is less.
+func seconds(bytes, rate float64) time.Duration {
+	const forever = 10 * 365 * 24 * time.Hour
+	return time.Duration(min(forever.Seconds(), bytes/max(1, rate)) * float64(time.Second))
+}

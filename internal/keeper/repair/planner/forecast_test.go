@@ -1,0 +1,38 @@
+package planner
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
+)
+
+func TestAdmissionAtTheTarget(t *testing.T) {
+	regenerating, _ := erasure.NewCode(erasure.Regenerating, 8, 24)
+	target := func(hosts, link, disk int64) Holdings {
+		return Holdings{Bytes: 6e15, Slots: 24 * 60e6, Links: hosts * link / 8, Disks: hosts * disk}
+	}
+	tiny := target(40_000, 100e6, 150e6)
+	tiny.Bytes, tiny.Slots = 4e15, 325e9 // of 12 KiB each
+	for name, c := range map[string]struct {
+		code erasure.Code
+		Holdings
+		minutes time.Duration // or zero for past the deadline
+	}{
+		"the target":          {regenerating, target(40_000, 100e6, 150e6), 20},
+		"after a storm":       {regenerating, target(38_000, 100e6, 150e6), 21},
+		"half the link":       {regenerating, target(40_000, 50e6, 150e6), 0},
+		"fast link, bad disk": {regenerating, target(40_000, 1e9, 50e6), 0},
+		"only the smallest":   {regenerating, tiny, 0},
+		"Reed-Solomon":        {seatstest.Code, target(40_000, 100e6, 150e6), 0},
+		"empty":               {seatstest.Code, Holdings{Links: 1, Disks: 1}, 7},
+	} {
+		network := settings.Network{Code: c.code, Deadline: settings.DefaultDeadline}
+		got, admits := Forecast(network, c.Holdings).Round(time.Minute), Admits(network, c.Holdings)
+		if admits != (c.minutes > 0) || admits && got != c.minutes*time.Minute {
+			t.Errorf("%s: heals in %v, and admits is %v", name, got, admits)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package planner
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// strays is what a planner has learned from hosts that refused a shelf, because
+// they still have another of its group. Such a host is drawn last, and must then
+// hand that shelf over first.
+type strays struct {
+	of      map[group.ID]map[group.HostNum]stray
+	waiting map[group.ShelfID]bool // lost shelves that can go only to such a host
+}
+
+type stray struct {
+	index int
+	seen  time.Time
+	stuck bool // its handover failed when it was last seen
+}
+
+// NoteStray records that a move's host has another shelf of the group. If the
+// move was to begin by handing that over, the host is passed over for a grace.
+func (p *Planner) NoteStray(now time.Time, mv *Move, index int) {
+	id := mv.Shelf.Group
+	if p.strays.of[id] == nil {
+		p.strays.of[id] = map[group.HostNum]stray{}
+	}
+	p.strays.of[id][mv.To] = stray{index: index, seen: now, stuck: mv.Stray != nil}
+}
+
+// NoteHandover records that a move's host has handed its other shelf over.
+func (p *Planner) NoteHandover(mv *Move) {
+	delete(p.strays.of[mv.Shelf.Group], mv.To)
+	delete(p.strays.waiting, mv.Shelf)
+}
+
+// AwaitingHandover returns how many lost shelves can go only to a host that has yet
+// to hand over another.
+func (p *Planner) AwaitingHandover() int { return len(p.strays.waiting) }
+
+// Stray names a shelf that has no seat, and its host.
+type Stray struct {
+	Host  group.HostNum
+	Shelf group.ShelfID
+}
+
+// Blocking returns the stray shelves that a lost shelf waits for, and whose handover has failed. Their
+// groups cannot be whole until those strays have gone.
+func (p *Planner) Blocking() (blocking []Stray) {
+	for lost := range p.strays.waiting {
+		for host, old := range p.strays.of[lost.Group] {
+			l := Stray{host, group.ShelfID{Group: lost.Group, Index: old.index}}
+			if old.stuck && !slices.Contains(blocking, l) {
+				blocking = append(blocking, l)
+			}
+		}
+	}
+	return blocking
+}
+
+// prune forgets what was seen before a time, and the waits of needs that were met.
+func (l *strays) prune(before time.Time, needs []seats.Need) {
+	maps.DeleteFunc(l.of, func(_ group.ID, hosts map[group.HostNum]stray) bool {
+		maps.DeleteFunc(hosts, func(_ group.HostNum, old stray) bool { return old.seen.Before(before) })
+		return len(hosts) == 0
+	})
+	if len(l.waiting) == 0 {
+		return
+	}
+	waiting := map[group.ShelfID]bool{}
+	for _, need := range needs {
+		if l.waiting[need.Shelf] {
+			waiting[need.Shelf] = true
+		}
+	}
+	l.waiting = waiting
+}
+
+// blocks reports whether a host is known to have a shelf that keeps another out.
+func (l *strays) blocks(host group.HostNum, shelf group.ShelfID) bool {
+	old, ok := l.of[shelf.Group][host]
+	return ok && old.index != shelf.Index
+}
+
+// afterHandover looks for a host that is ruled out only by its stray shelf, and returns a move that begins
+// with that shelf's handover. exists reports whether there is such a host to wait for. It is a last resort,
+// since a handover otherwise waits until the group is whole.
+func (r *round) afterHandover(need seats.Need, limits placement.Limits, seated []placement.Host, hasRoom func(placement.Host) bool) (mv *Move, exists bool) {
+	known := r.strays.of[need.Shelf.Group]
+	if len(known) == 0 {
+		return nil, false
+	}
+	blocked := func(h placement.Host) bool { return r.strays.blocks(h.Num, need.Shelf) && hasRoom(h) }
+	if _, ok := r.Pool.Draw(r.rng, limits, seated, blocked); !ok {
+		return nil, false
+	} else if need.Reason == seats.AtRisk || need.Reason == seats.Misplaced {
+		return nil, true // nothing is lost yet, so the handover can wait its turn
+	} else if need.Reason != seats.Departing {
+		r.strays.waiting[need.Shelf] = true
+	}
+	worthTrying := func(h placement.Host) bool {
+		old := known[h.Num]
+		return blocked(h) && (!old.stuck || r.now.Sub(old.seen) > r.deadline.Grace())
+	}
+	if h, ok := r.drawIdle(limits, seated, worthTrying); ok {
+		other := &group.ShelfID{Group: need.Shelf.Group, Index: known[h.Num].index}
+		return &Move{Need: need, To: h.Num, Limits: limits, Stray: other}, true
+	}
+	_, exists = r.Pool.Draw(r.rng, limits, seated, worthTrying)
+	return nil, exists
+}

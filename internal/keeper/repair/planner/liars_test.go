@@ -1,0 +1,137 @@
+package planner
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
+)
+
+// A lie is how a liar's moves end, and when. With no time, it never finishes.
+type lie struct {
+	ending Ending
+	after  time.Duration
+	busy   bool // it never asks for a move
+}
+
+// timeToHeal runs a swarm in which hosts other than honest tell one lie. It returns when
+// that one is given a move, or an hour, and the most moves that were under way at once.
+func (w *world) timeToHeal(honest group.HostNum, l lie) (took time.Duration, most int) {
+	for i := range w.hosts {
+		if l.busy && i > seatstest.Code.N && i != int(honest) {
+			w.hosts[i].Spare = 0
+		}
+	}
+	var moves []*Move
+	ends := map[*Move]time.Time{}
+	for ; took < time.Hour; took += w.deadline.Beat() {
+		moves = slices.DeleteFunc(moves, func(mv *Move) bool {
+			if w.now.Before(ends[mv]) {
+				return false
+			}
+			w.End(w.now, mv, l.ending)
+			return true
+		})
+		for _, mv := range w.dispatch() {
+			if mv.To == honest {
+				return took, most
+			} else if moves, ends[mv] = append(moves, mv), w.now.Add(l.after); l.after == 0 {
+				ends[mv] = w.now.Add(mv.Limit)
+			}
+		}
+		most = max(most, len(moves))
+		w.wait(w.deadline.Beat())
+	}
+	return took, most
+}
+
+// The one honest host is the last that the planner would choose.
+func TestLiarsCostASeatATurnForEachDoublingOfTheirNumber(t *testing.T) {
+	lies := map[string]lie{
+		"never finish":             {ending: Abandoned},
+		"fail at once":             {ending: Abandoned, after: time.Second},
+		"fail within their turn":   {ending: Abandoned, after: 80 * time.Second},
+		"leave false holes":        {ending: FalseHoles, after: 80 * time.Second},
+		"refuse at once":           {ending: Refused, after: time.Second},
+		"refuse within their turn": {ending: Refused, after: 80 * time.Second},
+		"are always busy":          {busy: true},
+	}
+	lastResorts := map[string]func(*world) group.HostNum{
+		"slow":         func(w *world) group.HostNum { w.hosts[25].Slow = true; return 25 },
+		"badly placed": func(w *world) group.HostNum { w.hosts[25].Machine = w.hosts[2].Machine; return 25 },
+		"in need of a handover": func(w *world) group.HostNum {
+			w.NoteStray(w.now, &Move{To: 25}, 7)
+			return 25
+		},
+		"the holder": func(w *world) group.HostNum {
+			w.hosts[1].Member, w.hosts[1].Reachable, w.hosts[25].Member = true, true, false
+			seats.Lose(w.groups[group.ID{}], 0, 1)
+			return 1
+		},
+	}
+	for lieName, l := range lies {
+		for place, prepare := range lastResorts {
+			for _, liars := range []uint{1, 4, 30} {
+				t.Run(fmt.Sprintf("%d %s, and the honest host is %s", liars, lieName, place), func(t *testing.T) {
+					w := newWorld(25+int(liars), 1)
+					turns := time.Duration(bits.Len(liars) + 2)
+					if took, _ := w.timeToHeal(prepare(w), l); took > turns*w.deadline.Move() {
+						t.Errorf("the seat waited %v", took)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAHolderThatNeverFinishesItsRepairHasTwoGraces(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, 1)
+	if took, _ := w.timeToHeal(25, lie{ending: Abandoned}); took < 2*w.deadline.Grace() || took > 2*w.deadline.Grace()+w.deadline.Beat() {
+		t.Errorf("another host was asked after %v", took)
+	}
+}
+
+// Nobody else may be asked for a partial file, and its holes break no promise.
+func TestAHolderThatNeverFinishesAPartialFileIsLeftAloneForHours(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	rec := w.groups[group.ID{}]
+	rec.Partial = []int64{0}
+	seats.AddHoles(rec, 0, []int64{0}, 1)
+	mv := w.wantOneMoveTo(t, 1)
+	w.wait(mv.Limit)
+	w.End(w.now, mv, Abandoned)
+	if _, most := w.timeToHeal(25, lie{ending: Abandoned}); most > 0 {
+		t.Error("it was asked again within the hour")
+	}
+	w.wait(w.deadline.Day() / 6)
+	w.wantOneMoveTo(t, 1)
+}
+
+// There the hosts are tried one at a time, since a slow source may be the cause.
+func TestLiarsCostATurnEachInAStormAndOnTheLastSources(t *testing.T) {
+	const liars = 6
+	for name, crowd := range map[string]func(*world){
+		"a storm": func(w *world) { w.storm = true },
+		"k quick sources": func(w *world) {
+			for num := 2 + seatstest.Code.K; num <= seatstest.Code.N; num++ {
+				w.hosts[num].Slow = true
+			}
+		},
+	} {
+		w := newWorld(25+liars, 1)
+		w.hosts[25].Slow = true
+		crowd(w)
+		took, most := w.timeToHeal(25, lie{ending: Abandoned})
+		if took > liars*(w.deadline.Move()+w.deadline.Beat()) || !w.storm && most > maxOnLastSources {
+			t.Errorf("with %s the seat waited %v, and had %d moves at once", name, took, most)
+		}
+	}
+}

@@ -1,0 +1,273 @@
+// Package planner decides which shelf to rebuild first, and on which host. It also forecasts how long a
+// large loss would take to heal. It does no I/O and reads no clock.
+//
+// [Planner.Queue] sorts the needs. [Planner.Dispatch] makes one round over them (round.go), and searches
+// for a host for each (search.go). [Planner.End] records how a move went, and backs off the host or the
+// shelf. turn.go has the time limits that keep a slow or lying host from holding a repair up.
+//
+// A storm is a loss so large that rebuilds start before the grace is over ([Early]). A shelf is extant if
+// it is still on its holder's disk, so that moving it is less urgent.
+package planner
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// maxMovesPerHost keeps a host that boasts of its link from drawing every move.
+const maxMovesPerHost = 8
+
+// immediateRetries is how many hosts may fail a shelf before each further try waits a beat. Without that
+// wait, an order that every host fails would quickly back off the whole swarm.
+const immediateRetries = 4
+
+// Planner matches the shelves that need rebuilding with the hosts that have
+// link to spare. Nothing in it need be saved: the needs follow from the
+// catalog, and the hosts say what they are already building.
+type Planner struct {
+	deadline   settings.Deadline
+	rng        *rand.Rand
+	histories  map[group.ShelfID]*history
+	strays     strays
+	rebuilders []rebuilder // by host number
+	storm      bool        // as of the last call of Queue
+	stormAt    time.Time   // when storm was last true
+	lostMoves  int         // moves under way of shelves that are not extant
+}
+
+// Move is one shelf on its way to one host, which may be its holder.
+type Move struct {
+	seats.Need
+	To     group.HostNum
+	Limits placement.Limits // to check again when it takes its seat
+	// Resumed means that the host was not drawn now. It had already begun, under an earlier order that is
+	// still valid.
+	Resumed bool
+	// Stray is another shelf of the group, which the host must hand over first.
+	Stray *group.ShelfID
+	// Limit is how long the host may take, whatever progress it reports.
+	Limit time.Duration
+
+	released bool      // the host has finished its part
+	lowRisk  bool      // no acknowledged slot depends on the move
+	overdue  bool      // the need was overdue when the move began
+	due      time.Time // the end of the move's turn
+}
+
+// Meets reports whether the move still answers its seat's need. It does not if the seat has changed hands,
+// or if a lost holder has come back with only holes to fill.
+func (mv *Move) Meets(now seats.Need) bool {
+	if (now.Reason == seats.Misplaced) != (mv.Reason == seats.Misplaced) {
+		return false
+	}
+	return now.Holder == mv.Holder && (now.Reason != seats.Holed || mv.Reason == seats.Holed || mv.To == mv.Holder)
+}
+
+// rebuilder is what the planner knows of one host's capacity for rebuilds, and of its failures.
+type rebuilder struct {
+	spare      int       // more rebuilds that the host would take
+	asOf       time.Time // a status from before this is out of date
+	spareSince time.Time // since when the host has reported spare capacity
+	moves      int       // under way, from this planner
+
+	failures        int       // in a row
+	pausedUntil     time.Time // until then the host gets no new shelf
+	lastResortUntil time.Time // until then it gets only shelves that no other host can take
+}
+
+func (b *rebuilder) eligible(now time.Time) bool {
+	return b.moves < maxMovesPerHost && !now.Before(b.pausedUntil)
+}
+func (b *rebuilder) free() bool               { return b.spare > 0 && b.moves < maxMovesPerHost }
+func (b *rebuilder) ready(now time.Time) bool { return b.free() && b.eligible(now) }
+
+// fail backs a host off. Each failure in a row makes it a last resort for four times as long, up to a day.
+// Moves that fail together, as when the host's link drops, count once.
+func (b *rebuilder) fail(now time.Time, d settings.Deadline) {
+	if !now.Before(b.pausedUntil) {
+		b.failures++
+		b.lastResortUntil = now.Add(min(d.Move()<<(2*min(b.failures-1, 5)), d.Day()))
+	}
+	b.pausedUntil = now.Add(d.Move())
+}
+
+// noteStatus records the spare capacity in a host's latest status. Every keeper sees that status, and if
+// all sent orders, all but one would be refused. So one keeper has priority for each status, and the others
+// use only capacity that has stayed spare for two beats.
+func (b *rebuilder) noteStatus(h *Host, firstCall bool, beat time.Duration) {
+	if h.Spare <= 0 || b.spareSince.IsZero() || h.AsOf.Sub(b.asOf) > 4*beat {
+		b.spareSince = h.AsOf
+	}
+	if b.spare, b.asOf = h.Spare, h.AsOf; !firstCall && h.AsOf.Sub(b.spareSince) < 2*beat {
+		b.spare = 0
+	}
+}
+
+// New returns a planner that draws hosts with rng, which must be secret
+// outside tests, or a host could arrange to get the groups that it wants.
+func New(d settings.Deadline, rng *rand.Rand) *Planner {
+	return &Planner{
+		deadline: d, rng: rng,
+		histories: map[group.ShelfID]*history{},
+		strays:    strays{of: map[group.ID]map[group.HostNum]stray{}, waiting: map[group.ShelfID]bool{}},
+	}
+}
+
+// Queue returns the needs to meet, the most urgent first. Shelves that are only at risk are left out,
+// unless early is set or their group is endangered.
+func (p *Planner) Queue(now time.Time, needs []seats.Need, early bool) []seats.Need {
+	maps.DeleteFunc(p.histories, func(_ group.ShelfID, h *history) bool {
+		return len(h.moves) == 0 && now.Sub(h.seen) > time.Duration(p.deadline)
+	})
+	needs = slices.DeleteFunc(needs, func(n seats.Need) bool { return n.Reason == seats.AtRisk && !early && !n.Endangered })
+	p.strays.prune(now.Add(-time.Duration(p.deadline)), needs)
+	seats.Sort(needs, p.deadline.Grace())
+	if p.storm = early; early {
+		p.stormAt = now
+	}
+	return needs
+}
+
+// Dispatch returns the moves to start now, and the rest of the queue. Each move
+// must be followed by a call of [Planner.End].
+func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []*Move, rest []seats.Need) {
+	if len(queue) == 0 {
+		return nil, nil
+	}
+	r := p.newRound(now, s)
+	rest = queue[:0]
+	for i, need := range queue {
+		if r.exhausted() && len(r.inherited) == 0 {
+			return moves, append(rest, queue[i:]...)
+		}
+		h, begun := r.historyOf(need), r.inherited[need.Shelf]
+		delete(r.inherited, need.Shelf)
+		for r.wantsMove(h) {
+			mv := r.plan(h, begun)
+			if mv == nil {
+				rest = append(rest, need)
+				break
+			}
+			if mv.Stray == nil {
+				delete(p.strays.waiting, need.Shelf)
+			}
+			r.assign(mv.To, mv.To == begun)
+			if !mv.Extant {
+				p.lostMoves++
+			}
+			h.moves, moves, begun = append(h.moves, mv), append(moves, mv), group.Vacant
+		}
+	}
+	return moves, rest
+}
+
+// Release records that a move's host has finished rebuilding, and says that it can take spare more.
+func (p *Planner) Release(now time.Time, mv *Move, spare int) {
+	if b := &p.rebuilders[mv.To]; !mv.released {
+		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, now, true
+		b.spareSince = time.Time{}
+	}
+}
+
+// Ending is how a move ended.
+type Ending uint8
+
+// The endings.
+const (
+	Healed      Ending = iota
+	Cancelled          // no longer wanted
+	Refused            // its host was busy after all, or has another shelf of the group
+	Interrupted        // by something other than its host, such as the catalog
+	LeftHoles          // its host finished, with holes that are not its fault
+	Abandoned          // its host did not finish, or failed its first proof
+	FalseHoles         // its host finished without a slot that the keeper could make
+)
+
+// Failed reports whether the move was tried, and did not heal the shelf.
+func (e Ending) Failed() bool { return e != Healed && e != Cancelled && e != Refused }
+
+// BlamesHost reports whether the move's host is at fault.
+func (e Ending) BlamesHost() bool { return e == Abandoned || e == FalseHoles }
+
+// End records how a move went, and returns how many moves of its shelf have now failed in a row.
+//
+// If the host is to blame it is backed off, and the shelf goes straight to another host. Otherwise the
+// shelf waits, and its turn then begins again.
+func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
+	p.Release(now, mv, 0) // The host's next status will give the true number.
+	if !mv.Extant {
+		p.lostMoves--
+	}
+	h, b := p.histories[mv.Shelf], &p.rebuilders[mv.To]
+	h.moves = slices.DeleteFunc(h.moves, func(other *Move) bool { return other == mv })
+	switch {
+	case how == Healed:
+		if *h = (history{moves: h.moves}); len(h.moves) == 0 {
+			delete(p.histories, mv.Shelf)
+		}
+		b.failures, b.lastResortUntil = 0, time.Time{}
+		return 0
+	case how == Cancelled || !mv.Meets(h.need) && mv.To != h.need.Holder: // Another host has taken the seat since.
+		return h.failures
+	case how == Refused:
+		if mv.overdue { // Before that, a busy host is probably honest, and worth waiting for.
+			h.addTried(mv.To)
+		}
+		return h.failures
+	}
+	if h.failures++; how.BlamesHost() {
+		p.backOffHost(now, mv, h)
+		h.falseHoles = h.falseHoles || how == FalseHoles
+	} else {
+		p.backOffShelf(now, mv, h, how)
+	}
+	return h.failures
+}
+
+// backOffHost keeps new moves from a host that has failed one. Failing the same shelf
+// again does not lengthen the host's back-off, but delays the shelf's next try on such hosts.
+func (p *Planner) backOffHost(now time.Time, mv *Move, h *history) {
+	if b := &p.rebuilders[mv.To]; h.tried(mv.To) {
+		b.pausedUntil = now.Add(p.deadline.Move())
+		h.retryTriedAt = later(h.retryTriedAt, now.Add(backoff(p.deadline, h.failures)))
+	} else {
+		b.fail(now, p.deadline)
+	}
+	if mv.lowRisk && mv.late(now) {
+		h.retryTriedAt = now.Add(p.deadline.SpreadRetry()) // or a host that never finishes would be asked again and again
+	}
+	if h.failures >= immediateRetries {
+		h.retryAt = now.Add(p.deadline.Beat())
+	}
+	h.addTried(mv.To)
+}
+
+// backOffShelf delays the next move of a shelf, after a failure that was no host's fault.
+func (p *Planner) backOffShelf(now time.Time, mv *Move, h *history, how Ending) {
+	wait := backoff(p.deadline, h.failures)
+	if how == LeftHoles && (mv.Reason == seats.Holed || mv.To == mv.Holder) {
+		// A repair of holes that had every source and still failed will not succeed soon.
+		wait = max(wait, min(p.deadline.Grace()*time.Duration(h.failures)/4, p.deadline.Grace()))
+	}
+	// A holder that left holes does not restart the turn, since another host might fill them.
+	if h.retryAt = now.Add(wait); how == Interrupted || mv.To != mv.Holder {
+		h.since = h.retryAt
+	}
+	if how == LeftHoles && mv.To != mv.Holder {
+		h.triedHosts, h.falseHoles = []group.HostNum{mv.To}, false
+	}
+}
+
+// backoff returns how long to wait after a shelf's nth failed rebuild. It is
+// short at first, as most failures are the new host's. It grows to a grace, so
+// that a file that cannot be rebuilt costs little and is never given up.
+func backoff(d settings.Deadline, failures int) time.Duration {
+	return min(d.Grace(), d.Beat()<<min(failures, 16)/4)
+}

@@ -1,0 +1,171 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// A round ends once its failed searches for an idle host have cost maxSearch, which is a few milliseconds.
+// Otherwise a few idle hosts that suit no group would be tried for each of a storm's million needs. The
+// unit is a look at one host.
+const (
+	maxSearch  = 1 << 18
+	searchCost = 64 // besides the hosts looked at
+)
+
+// round is one pass of a planner over its queue.
+type round struct {
+	*Planner
+	Swarm
+	now        time.Time
+	idle       float64         // the weight of the hosts that would take a move
+	capacity   int             // how many moves they would take in all
+	candidates *placement.Pool // the idle hosts, and some others
+	searched   int             // the cost of failed searches; see maxSearch
+	regions    map[string]int  // answering hosts by region; counted only in a storm
+	// inherited holds the rebuilds that hosts are running on an earlier keeper's order.
+	inherited map[group.ShelfID]group.HostNum
+}
+
+func (p *Planner) newRound(now time.Time, s Swarm) *round {
+	r := &round{Planner: p, Swarm: s, now: now, candidates: s.Pool, regions: map[string]int{}, inherited: map[group.ShelfID]group.HostNum{}}
+	p.rebuilders = append(p.rebuilders, make([]rebuilder, max(0, len(s.Hosts)-len(p.rebuilders)))...)
+	for num := range s.Hosts {
+		h, b := &s.Hosts[num], &p.rebuilders[num]
+		if !h.answering() {
+			continue
+		}
+		if p.storm {
+			r.regions[h.Region]++
+		}
+		if h.AsOf.After(b.asOf) {
+			b.noteStatus(h, s.hasPriority(h), p.deadline.Beat())
+		}
+		if b.ready(now) {
+			r.idle, r.capacity = r.idle+h.Weight, r.capacity+min(b.spare, maxMovesPerHost-b.moves)
+		}
+		for _, order := range h.Orders {
+			if past := p.histories[order.Shelf]; past != nil && len(past.moves) > 0 {
+				continue
+			} else if rec, ours := s.Group(order.Shelf.Group); ours && order.StandsIn(rec) {
+				r.inherited[order.Shelf] = h.Num
+			}
+		}
+	}
+	return r
+}
+
+func (r *round) isIdle(h placement.Host) bool {
+	return r.rebuilders[h.Num].ready(r.now) && r.Hosts[h.Num].answering()
+}
+
+// drawIdle draws an idle host that ok accepts. It drops the busy hosts from the candidates whenever they
+// have most of the weight, so that draws stay cheap as a storm uses the hosts up.
+func (r *round) drawIdle(limits placement.Limits, seated []placement.Host, ok func(placement.Host) bool) (placement.Host, bool) {
+	if r.candidates.Weight() > 2*r.idle {
+		r.candidates = r.candidates.Only(r.isIdle)
+		r.idle = r.candidates.Weight()
+	}
+	h, found := r.candidates.Draw(r.rng, limits, seated, func(h placement.Host) bool { return r.isIdle(h) && ok(h) })
+	if !found {
+		r.searched += searchCost + r.candidates.Len()
+	}
+	return h, found
+}
+
+// assign counts a move against its host. A rebuild that the host has already begun takes no more of its
+// spare capacity.
+func (r *round) assign(to group.HostNum, begun bool) {
+	b := &r.rebuilders[to]
+	wasIdle := b.ready(r.now)
+	if b.moves++; !begun {
+		b.spare, b.asOf = b.spare-1, r.now
+		r.capacity--
+	}
+	if wasIdle && !b.ready(r.now) {
+		r.idle = max(0, r.idle-r.Hosts[to].Weight)
+	}
+}
+
+// exhausted reports whether the round can draw no more hosts. It can still resume inherited rebuilds.
+func (r *round) exhausted() bool { return r.capacity <= 0 || r.searched > maxSearch }
+
+// plan returns a move that meets a need, or nil if the need must wait. begun
+// is a host that has begun on the shelf by an earlier order, if there is one.
+func (r *round) plan(h *history, begun group.HostNum) *Move {
+	need, index := h.need, h.need.Shelf.Index
+	// Once any host has failed the shelf, draw the next at random. Otherwise hosts that had saved up old
+	// orders could take turns to stall the repair.
+	if begun != group.Vacant && (!r.rebuilders[begun].eligible(r.now) || len(h.triedHosts) > 0) {
+		begun = group.Vacant
+	}
+	if r.now.Before(h.retryAt) || r.exhausted() && begun == group.Vacant {
+		return nil
+	}
+	rec, ok := r.Group(need.Shelf.Group)
+	if !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) {
+		h.since = r.now
+		return nil
+	}
+	readers := r.lastSourceReaders(need, rec)
+	if r.storm && (r.yieldsToLost(need) || r.awaitsHelpers(need, rec)) || begun == group.Vacant && readers >= maxOnLastSources {
+		return nil
+	}
+	s := r.newSearch(h, rec, begun)
+	mv := s.choose()
+	if mv == nil {
+		return nil
+	}
+	turn := r.turn(need, rec)
+	mv.Limit, mv.due, mv.overdue = maxTurns*turn, r.now.Add(turn), s.overdue
+	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, index)
+	if readers > 0 && need.Reason != seats.Holed {
+		mv.Limit = turn
+	}
+	if need.Reason == seats.AtRisk { // It cannot take the seat before the grace is over.
+		mv.due = later(mv.due, r.now.Add(r.deadline.Grace()+r.deadline.Move()))
+	}
+	return mv
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}
+
+// yieldsToLost reports whether an extant shelf should wait, and leave the links to lost shelves. Those fill
+// the links for a while even after the last has begun. Daily churn keeps far fewer than half the hosts
+// busy, so it never makes an extant shelf wait.
+func (r *round) yieldsToLost(need seats.Need) bool {
+	return need.Extant && !need.Endangered && 2*r.lostMoves*max(r.Planners, 1) > r.Pool.Len()
+}
+
+// awaitsHelpers reports whether a need should wait for others of its group. With
+// fewer than d helpers a shelf costs k blocks, over four times the bytes. In a storm
+// only as many are rebuilt that way as it takes to have d again.
+func (r *round) awaitsHelpers(need seats.Need, rec *group.Record) bool {
+	if rec.Code.D == rec.Code.K || need.Reason == seats.Departing {
+		return false
+	}
+	helpers, coming := 0, 0
+	for i, seat := range rec.Seats {
+		if _, moving := r.onTimeMove(rec, i); r.host(seat.Host).helps() && seats.FaultOf(rec, i).Kind != group.Lost {
+			helpers++
+		} else if moving {
+			coming++
+		}
+	}
+	return helpers < rec.Code.D && helpers+coming >= rec.Code.D
+}
+
+// inFailingRegion reports whether a host shares a region with a holder that has just vanished in a storm,
+// and so may be the next to go. A region with a quarter of the swarm is too large to avoid.
+func (r *round) inFailingRegion(h placement.Host, need seats.Need) bool {
+	holder := r.host(need.Holder)
+	return r.storm && !holder.Reachable && h.Region == holder.Region && 4*r.regions[h.Region] < r.Pool.Len()
+}

@@ -1,0 +1,121 @@
+package planner
+
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// search looks for the host of one move.
+type search struct {
+	*round
+	*history
+	rec     *group.Record
+	begun   group.HostNum // has begun by an earlier order; or Vacant
+	overdue bool
+	others  []*Move          // under way in the group
+	seated  []placement.Host // in the group's other seats, or on their way to them
+}
+
+func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum) *search {
+	s := &search{round: r, history: h, rec: rec, begun: begun, overdue: r.overdue(h, rec), others: r.movesIn(rec)}
+	s.seated = r.Seated(rec, h.need.Shelf.Index)
+	for i, seat := range rec.Seats {
+		if other, ok := r.onTimeMove(rec, i); ok && other.To != seat.Host && i != h.need.Shelf.Index {
+			if !r.host(seat.Host).Member { // The new host will replace it.
+				s.seated = slices.DeleteFunc(s.seated, func(h placement.Host) bool { return h.Num == seat.Host })
+			}
+			s.seated = append(s.seated, r.host(other.To).Host)
+		}
+	}
+	return s
+}
+
+// choose returns the move to make, or nil to wait. It prefers a new host to the holder, and a host that has
+// not been tried to one that has: if only liars are well placed, a worse place is better than none.
+func (s *search) choose() *Move {
+	need := s.need
+	// The holder fills its own holes. Another host is asked only once the need is overdue, and not if too few
+	// slots are left. Nor for holes in partial files, which other hosts may have added to make the holder
+	// fail.
+	mayMove := need.Reason != seats.Holed || s.overdue && need.Margin >= 0 && !seats.OnlyPartialHoles(s.rec, need.Shelf.Index)
+	for _, tried := range []bool{false, true} {
+		if tried && (s.now.Before(s.retryTriedAt) || need.Reason == seats.Misplaced) {
+			break
+		}
+		if mayMove {
+			if mv, wait := s.drawNewHost(tried); mv != nil || wait {
+				return mv
+			}
+		}
+		if s.tried(need.Holder) == tried && s.holderCanRepair() {
+			return &Move{Need: need, To: need.Holder}
+		}
+	}
+	return nil
+}
+
+func (s *search) holderCanRepair() bool {
+	holder, reason := s.host(s.need.Holder), s.need.Reason
+	return (reason == seats.Lost || reason == seats.Holed) && holder.answering() && !s.rebuildsInGroup(holder.Num) &&
+		(s.begun == holder.Num || s.rebuilders[holder.Num].free())
+}
+
+// rebuildsInGroup reports whether a host is rebuilding some shelf of the group. A host may hold only one.
+func (s *search) rebuildsInGroup(num group.HostNum) bool {
+	return slices.ContainsFunc(s.others, func(mv *Move) bool { return mv.To == num })
+}
+
+func (s *search) hasRoom(h placement.Host) bool {
+	return s.rec.IndexOf(h.Num) < 0 && s.host(h.Num).Free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
+}
+
+// preferred reports whether a host is not slow, not in a failing region and not backed off.
+func (s *search) preferred(h placement.Host) bool {
+	return !s.host(h.Num).Slow && !s.inFailingRegion(h, s.need) && !s.now.Before(s.rebuilders[h.Num].lastResortUntil)
+}
+
+// drawNewHost draws a host from those that have been tried, or from the rest. It takes a preferred host,
+// then any that fits, then one that must first hand a stray over, and loosens the placement limits until it
+// finds one. If the best kind of host exists but is busy, it says to wait, unless the need is overdue. So
+// load alone does not worsen a group's placement.
+func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
+	need, limits := s.need, s.Limits
+	fits := func(h placement.Host) bool {
+		return s.hasRoom(h) && s.tried(h.Num) == tried && !s.strays.blocks(h.Num, need.Shelf)
+	}
+	best := func(h placement.Host) bool { return fits(h) && s.preferred(h) }
+	if h := s.host(s.begun).Host; s.begun != group.Vacant && best(h) && limits.Admits(s.seated, h) {
+		return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false
+	}
+	n := s.rec.Code.N
+	for range n {
+		for _, kind := range []func(placement.Host) bool{best, fits} {
+			if h, ok := s.drawIdle(limits, s.seated, kind); ok {
+				return &Move{Need: need, To: h.Num, Limits: limits}, false
+			} else if !s.overdue && s.exists(limits, kind) {
+				return nil, true
+			}
+		}
+		if mv, exists := s.afterHandover(need, limits, s.seated, s.hasRoom); mv != nil || exists && !s.overdue {
+			return mv, true
+		}
+		// Looser limits are no use to a misplaced shelf. Nor loosen them if no host would fit under any limits,
+		// or a few such needs would use up every round.
+		candidate := func(h placement.Host) bool {
+			return fits(h) && (!s.overdue || s.isIdle(h)) || s.hasRoom(h) && s.strays.blocks(h.Num, need.Shelf)
+		}
+		if need.Reason == seats.Misplaced || !s.exists(placement.Limits{PerMachine: n, PerRegion: n, Newcomers: n}, candidate) {
+			break
+		}
+		limits = limits.Loosen()
+	}
+	return nil, false
+}
+
+func (s *search) exists(limits placement.Limits, kind func(placement.Host) bool) bool {
+	_, ok := s.Pool.Draw(s.rng, limits, s.seated, kind)
+	return ok
+}

@@ -1,0 +1,104 @@
+package planner
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// Swarm is what a [Planner] knows of the world at one moment.
+type Swarm struct {
+	Hosts  []Host          // by host number, with gaps
+	Pool   *placement.Pool // the hosts that are answering
+	Limits placement.Limits
+	Link   int64 // of a typical host, in bytes a second
+	// Planner is this keeper's position among the Planners keepers that are working. All keepers agree on the
+	// order.
+	Planner, Planners int
+	// Group returns the record of a group that this planner may work on now.
+	Group func(group.ID) (*group.Record, bool)
+}
+
+// Host is what a [Planner] knows of a host.
+type Host struct {
+	placement.Host
+	Member    bool    // neither gone, banned nor leaving
+	Reachable bool    // whatever its standing, its shelves can be read
+	Slow      bool    // in its answers or its link; it rebuilds only what nobody else can
+	Orders    []Order // of the rebuilds that it has under way
+
+	// The host's own report, as of a time.
+	Free        int64
+	Spare       int // more rebuilds that it would take
+	AsOf        time.Time
+	StatusCount uint32 // how many statuses the host has sent
+}
+
+// Order is a keeper's order to rebuild a shelf, whose signed label a host has shown.
+type Order struct {
+	Shelf   group.ShelfID `cbor:"1,keyasint"`
+	Version uint32        `cbor:"2,keyasint"` // of the group's record, when it was given
+}
+
+// StandsIn reports whether the order is still valid: a shelf that is made by it could take its seat.
+func (o Order) StandsIn(rec *group.Record) bool {
+	index := o.Shelf.Index
+	return index >= 0 && index < len(rec.Seats) && o.Version >= rec.Seats[index].Since
+}
+
+func (h Host) answering() bool { return h.Member && h.Reachable }
+func (h Host) helps() bool     { return h.answering() && !h.Slow }
+
+// hasPriority reports whether this planner has the first use of the capacity in a host's latest status.
+// Priority rotates with each status. Otherwise a host could choose its planner, and so its groups, by
+// choosing its key.
+func (s Swarm) hasPriority(h *Host) bool {
+	return s.Planners == 0 || int((uint32(h.Num)+h.StatusCount)%uint32(s.Planners)) == s.Planner
+}
+
+func (s Swarm) host(num group.HostNum) Host {
+	if int(num) >= len(s.Hosts) {
+		return Host{}
+	}
+	return s.Hosts[num]
+}
+
+// Seated returns the hosts that count against the placement limits when one of a group's seats is filled:
+// the holders of the other seats, except those that are neither members nor reachable. A reachable one may
+// yet prove its shelf, and keep it.
+func (s Swarm) Seated(rec *group.Record, except int) []placement.Host {
+	hosts := make([]placement.Host, 0, len(rec.Seats))
+	for i, seat := range rec.Seats {
+		if h := s.host(seat.Host); i != except && (h.Member || h.Reachable) {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	return hosts
+}
+
+// canRebuild reports whether enough of a group's shelves are in reach to try.
+func (s Swarm) canRebuild(rec *group.Record, index int) bool {
+	inReach := 0
+	for i := range rec.Seats {
+		if slices.ContainsFunc(seats.Holders(rec, i), func(num group.HostNum) bool { return s.host(num).Reachable }) {
+			if inReach++; i == index || inReach >= rec.Code.K {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// QuickSources returns how many of a group's shelves are in reach, not known to be
+// lost, and on hosts that are not slow.
+func (s Swarm) QuickSources(rec *group.Record) (n int) {
+	for i, seat := range rec.Seats {
+		if h := s.host(seat.Host); h.Reachable && !h.Slow && seats.FaultOf(rec, i).Kind != group.Lost {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,195 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/fitness"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// scheduler guards the planner, which [Service.Run] shares with the moves under way.
+type scheduler struct {
+	underWay         atomic.Int64
+	awaitingHandover atomic.Int64 // the planner's count, for reports, which must not wait for its lock
+
+	mu      sync.Mutex
+	planner *planner.Planner
+}
+
+func (sch *scheduler) init(d settings.Deadline) {
+	sch.planner = planner.New(d, node.Rand)
+}
+
+// Run lists the needs after each tick, and starts moves whenever a host may have come free. After a large
+// loss both steps are slow, so Run pauses between them to leave the processor to the moves.
+func (s *Service) Run(ctx context.Context) {
+	var queue []seats.Need
+	var nextPlan time.Time
+	for task.Await(ctx, nil, s.RepairDue) {
+		v := s.View()
+		// Until the hosts have shown their shelves, a seat may only seem to be lost.
+		if v.Session == 0 || v.Phase == view.Scanning {
+			continue
+		}
+		if began := time.Now(); began.After(nextPlan) {
+			queue = s.plan(v)
+			nextPlan = time.Now().Add(max(s.Deadline.BusyTick()/2, s.ReuseTime(time.Since(began))))
+		}
+		began := time.Now()
+		queue = s.dispatch(v, queue)
+		time.Sleep(min(4*time.Since(began), s.Deadline.BusyTick()))
+	}
+}
+
+// Needs returns the needs of all the swarm's groups, whichever keeper they belong to.
+func (s *Service) Needs(v *view.View) []seats.Need {
+	needs, _ := s.needsAmong(v, func(group.ID) bool { return true })
+	return needs
+}
+
+// needsAmong returns the needs of the wanted groups. The backlog is the bytes of every shelf in the swarm
+// that has a need, which is much quicker to sum than to list.
+func (s *Service) needsAmong(v *view.View, wanted func(group.ID) bool) (needs []seats.Need, backlog int64) {
+	faulty := s.groups.Faulty()
+	for id := range faulty {
+		if rec, ok := s.Catalog.Group(id); ok {
+			all := seats.Needs(rec, v.Holder)
+			if backlog += int64(len(all)) * rec.Contents.Span; wanted(id) {
+				needs = append(needs, all...)
+			}
+		}
+	}
+	for i := range v.Hosts {
+		num := group.HostNum(i)
+		holder := v.Holder(num)
+		if num == group.Vacant || holder.Presence == seats.Here && holder.Shed == 0 {
+			continue
+		}
+		for _, rec := range s.Catalog.RecordsOf(num) {
+			if faulty[rec.ID] || holder.Keeps(rec.ID) {
+				continue
+			}
+			if backlog += rec.Contents.Span; !wanted(rec.ID) {
+				continue
+			}
+			// This loop reaches a group once for each absent holder. List its needs only at the first.
+			if first := slices.IndexFunc(rec.Seats, func(s group.Seat) bool { return !v.Holder(s.Host).Keeps(rec.ID) }); rec.Seats[first].Host == num {
+				needs = append(needs, seats.Needs(rec, v.Holder)...)
+			}
+		}
+	}
+	return needs, backlog
+}
+
+// plan returns the needs of this keeper's groups, the most urgent first.
+func (s *Service) plan(v *view.View) []seats.Need {
+	needs, backlog := s.needsAmong(v, v.Ours)
+	early := planner.Early(s.Deadline, planner.Floor(s.Settings.Code, backlog, v.Capacity.Links))
+	if early {
+		s.load.NoteStorm()
+	}
+	s.startRetiring(needs)
+	needs = append(slices.DeleteFunc(needs, s.awaitsReadableFile), s.misplaced(v)...)
+	s.scheduler.mu.Lock()
+	defer s.scheduler.mu.Unlock()
+	return s.scheduler.planner.Queue(time.Now(), needs, early)
+}
+
+// dispatch starts a move for each need that has a free host, and returns the rest of the queue.
+func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
+	swarm := v.Swarm
+	swarm.Planner, swarm.Planners = slices.Index(v.Working, v.Self), len(v.Working)
+	swarm.Group = func(id group.ID) (*group.Record, bool) {
+		if !v.Ours(id) {
+			return nil, false
+		}
+		rec, ok := s.Catalog.Group(id)
+		return rec, ok && !groups.Orphaned(rec, v.Keepers)
+	}
+	s.scheduler.mu.Lock()
+	defer s.scheduler.mu.Unlock()
+	moves, rest := s.scheduler.planner.Dispatch(time.Now(), swarm, queue)
+	s.scheduler.awaitingHandover.Store(int64(s.scheduler.planner.AwaitingHandover()))
+	s.scheduler.underWay.Add(int64(len(moves)))
+	for _, planned := range moves {
+		mv := &move{Move: planned, to: v.Host(planned.To).Record}
+		s.Tasks.Go(func(ctx context.Context) { s.endMove(mv, s.move(ctx, mv)) })
+	}
+	return rest
+}
+
+// release tells the planner that a move's host has finished rebuilding, and says that it can take spare
+// more.
+func (sch *scheduler) release(mv *move, spare int) {
+	sch.mu.Lock()
+	defer sch.mu.Unlock()
+	sch.planner.Release(time.Now(), mv.Move, spare)
+}
+
+// end returns how many moves of the shelf have now failed in a row.
+func (sch *scheduler) end(mv *move, how planner.Ending, err error) int {
+	sch.mu.Lock()
+	defer sch.mu.Unlock()
+	if index, occupied := api.OtherShelf(err); occupied {
+		sch.planner.NoteStray(time.Now(), mv.Move, index)
+	}
+	return sch.planner.End(time.Now(), mv.Move, how)
+}
+
+func (sch *scheduler) blocking() []planner.Stray {
+	sch.mu.Lock()
+	defer sch.mu.Unlock()
+	return sch.planner.Blocking()
+}
+
+// endMove tells the planner how a move ended, so that it can back off the host or the shelf.
+func (s *Service) endMove(mv *move, err error) {
+	if s.Health.NoteWork(err); err != nil {
+		s.Tasks.Start(fitness.LinksTask, nil, s.fitness.CheckLinks)
+	}
+	s.scheduler.underWay.Add(-1)
+	how := endingOf(err)
+	if how == planner.LeftHoles || how.BlamesHost() && mv.Reason == seats.Holed && mv.inPlace() {
+		s.noteUnmet(mv.Shelf)
+	}
+	tries := s.scheduler.end(mv, how, err)
+	s.RepairDue.Raise()
+	if how.Failed() {
+		s.Health.NoteFailedMove(mv.to.Peer.ID.Short(), err)
+		s.Log.Warn("shelf not healed", "group", mv.Shelf.Group, "index", mv.Shelf.Index, "host", mv.to.Peer.ID.Short(), "tries", tries, "error", err)
+	}
+}
+
+// endingOf classifies the result of [Service.move].
+func endingOf(err error) planner.Ending {
+	_, occupied := api.OtherShelf(err)
+	switch {
+	case err == nil:
+		return planner.Healed
+	case errors.Is(err, errCancelled):
+		return planner.Cancelled
+	case rpc.CodeOf(err) == rpc.Busy || occupied:
+		return planner.Refused
+	case errors.Is(err, errFalseHoles):
+		return planner.FalseHoles
+	case errors.Is(err, errHoles) || errors.Is(err, errPlaceTaken):
+		return planner.LeftHoles
+	case errors.Is(err, errAbandoned):
+		return planner.Abandoned
+	}
+	return planner.Interrupted
+}

@@ -1,0 +1,93 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/recent"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// A rebuild that failed for want of slots is not ordered again until the keeper has been able to read one
+// of the group's lost files. Otherwise every seat of the group would be repaired for ever. The missing
+// slots still count as lost, and the keeper keeps trying to read those files.
+
+// unmetNeeds remembers which needs a rebuild has been unable to meet.
+type unmetNeeds struct {
+	tried recent.Times[needKey]
+	retry recent.Times[group.ID] // when one of a group's lost files was last read
+}
+
+// needKey identifies one need of a seat. A later loss of the same seat has another key.
+type needKey struct {
+	shelf   group.ShelfID
+	holder  group.HostNum
+	reason  seats.Reason
+	sinceMS int64
+}
+
+func keyOf(need seats.Need) needKey {
+	return needKey{need.Shelf, need.Holder, need.Reason, need.SinceMS}
+}
+
+// noteUnmet records that a seat's need outlasted a rebuild: either the holes were nobody's fault, or the
+// holder failed its repair in place. No other host is asked to fill the holes of lost files.
+func (s *Service) noteUnmet(shelf group.ShelfID) {
+	v := s.View()
+	if rec, ok := s.Catalog.Group(shelf.Group); ok {
+		if need, ok := v.NeedOf(rec, shelf.Index, v.Holder); ok && (need.Reason == seats.Lost || need.Reason == seats.Holed) {
+			s.unmet.tried.Set(keyOf(need))
+		}
+	}
+}
+
+// awaitsReadableFile reports whether a need should wait for the keeper to read a lost file.
+func (s *Service) awaitsReadableFile(need seats.Need) bool {
+	return s.mayBeForLostFiles(need) && s.unmet.tried.Get(keyOf(need)).After(s.unmet.retry.Get(need.Shelf.Group))
+}
+
+// awaitsRepairInPlace reports whether a seat's holder is sure to be ordered to fill its holes. That repair
+// also puts right any other damage to the shelf.
+func (s *Service) awaitsRepairInPlace(rec *group.Record, index int) bool {
+	v, fault := s.View(), seats.FaultOf(rec, index)
+	if fault.Kind != group.Holed {
+		return false
+	}
+	need, _ := v.NeedOf(rec, index, v.Holder)
+	return len(fault.Holes) == 0 || !s.mayBeForLostFiles(need)
+}
+
+// lostFilesPerRead is how many of a group's lost files the keeper tries to read at a time. A sample is
+// enough, since hosts that come back mostly bring all of the files.
+const lostFilesPerRead = 16
+
+// readLostFiles tries to read some of a group's lost files. If one can be read, the group's unmet needs
+// return to the queue.
+func (s *Service) readLostFiles(ctx context.Context, id group.ID) error {
+	rec, known := s.Catalog.Group(id)
+	list, listed := s.Catalog.Places(id)
+	if !known || !listed {
+		return node.ErrNoList
+	}
+	needs := seats.Needs(rec, s.View().Holder)
+	if !slices.ContainsFunc(needs, s.awaitsReadableFile) || time.Since(s.unmet.retry.Get(id)) < s.Deadline.Grace() {
+		return nil
+	}
+	places := seats.Retirable(rec, list, needs)
+	if len(places) == 0 { // Too many seats are silent to tell.
+		s.unmet.retry.Set(id)
+		return nil
+	}
+	node.Rand.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
+	places = places[:min(len(places), lostFilesPerRead)]
+	slices.SortFunc(places, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
+	read, err := s.checkEncodings(ctx, rec, places)
+	if len(read) > 0 {
+		s.unmet.retry.Set(id)
+	}
+	return err
+}

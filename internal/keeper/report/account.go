@@ -1,0 +1,44 @@
+package report
+
+import (
+	"context"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// account tells a host how it stands. A volunteer may erase a disk on the
+// strength of it, so it says whether the catalog is complete.
+func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountRequest) (api.Account, error) {
+	complete := s.KnowsAll(ctx)
+	v := s.View()
+	h, enrolled := s.Catalog.HostByID(from.ID)
+	switch {
+	case v.Session == 0:
+		return api.Account{}, node.ErrNoQuorum
+	case !enrolled:
+		return api.Account{}, rpc.Errorf(rpc.NotFound, "this host has not joined")
+	}
+	a := api.Account{
+		Standing: h.Standing, Conduct: s.members.ConductOf(h), Seats: s.Catalog.ShelfCount(h.Num), Complete: complete, Grace: s.Deadline.Grace(),
+	}
+	if seen := v.Host(h.Num); h.Standing == api.Good && seen.Record.Standing == api.Good {
+		a.Standing = seen.Standing()
+	}
+	for _, shelf := range req.Shelves {
+		if rec, ok := s.Catalog.Group(shelf.Group); ok && v.CountsOn(h.Num, rec, shelf.Index) {
+			a.Needed++
+		}
+	}
+	n := 0 // seats in its widest group
+	for _, rec := range s.Catalog.RecordsOf(h.Num) {
+		n = max(n, rec.Code.N)
+	}
+	if h.Standing == api.Leaving {
+		a.NoSuccessors = len(v.Shape()) < n
+	} else if v.Holder(h.Num).Shed != 0 {
+		a.NoSuccessors = len(v.Shape()) <= n // it is one of them
+	}
+	return a, nil
+}

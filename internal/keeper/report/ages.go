@@ -1,0 +1,90 @@
+package report
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// reportAges warns when the oldest unproved slot or the oldest loss is past its
+// limit. It knows nothing of causes, and so covers those that nobody has thought of.
+// Both ages grow by themselves, and only news of finished work lowers them.
+func (s *Service) reportAges(v *view.View, r *api.SwarmReport) {
+	through, last := v.ProvedThrough()
+	if last != nil {
+		r.OldestUnproved = (s.SteadyTime() - through).Seconds()
+	}
+	if limit := s.Deadline.ProofLimit(); r.OldestUnproved > limit.Seconds() {
+		for h := range v.All() {
+			if h.Status.Proved < v.Counted && s.SteadyTime()-h.Status.Proved > limit {
+				r.HostsOverdue++
+			}
+		}
+		r.Warnings = append(r.Warnings, fmt.Sprintf("proofs are overdue on %d hosts, so a loss there may not be repaired in time; host %v, "+
+			"whose keeper is %s, has had one due for %v",
+			r.HostsOverdue, last.Record.Peer.ID.Short(), addrOfKeeper(v, last), node.InSeconds(r.OldestUnproved)))
+	}
+	if r.OldestLoss > s.Deadline.LossLimit().Seconds() {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the oldest loss is %v old and not yet repaired, and the deadline is %v",
+			node.InSeconds(r.OldestLoss), time.Duration(s.Deadline)))
+		s.reportFailedMoves(v, r)
+	}
+}
+
+// reportFailedMoves quotes each keeper's last failed move since the oldest loss. Where a cause has
+// no warning of its own, such as a broken link to the only free host, nothing else points to it.
+func (s *Service) reportFailedMoves(v *view.View, r *api.SwarmReport) {
+	for _, keeper := range v.Keepers {
+		failed := s.Health.FailedMove()
+		if keeper.Peer.ID != v.Self {
+			gossip, _ := s.members.LastGossip(keeper.Peer.ID)
+			failed = gossip.FailedMove
+		}
+		if ago := time.Since(time.UnixMilli(failed.AtMS)).Seconds(); ago < r.OldestLoss {
+			r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s last failed to move a shelf %v ago, to host %s: %q",
+				keeper.Peer.Addr, node.InSeconds(ago), failed.Host, failed.Error))
+		}
+	}
+}
+
+func addrOfKeeper(v *view.View, h *view.Host) string {
+	for _, keeper := range v.Keepers {
+		if keeper.Peer.ID == h.Keeper {
+			return keeper.Peer.Addr
+		}
+	}
+	return "not running"
+}
+
+// noteLoss takes in the date of a loss, if it has one.
+func noteLoss(r *api.SwarmReport, sinceMS int64) {
+	if sinceMS > 0 {
+		r.OldestLoss = max(r.OldestLoss, time.Since(time.UnixMilli(sinceMS)).Seconds())
+	}
+}
+
+// countUnwritten adds to a report what is known of a host and is not in the
+// catalog: a silence, with or without a probe's confirmation, and the losses that its keeper
+// could not record.
+func (s *Service) countUnwritten(h *view.Host, r *api.SwarmReport) {
+	if h.Retired() || h.Shelves == 0 {
+		return
+	}
+	if h.Status.Standing == api.Silent {
+		noteLoss(r, h.Status.SilentMS)
+	}
+	noteLoss(r, h.Status.Unrecorded.SinceMS)
+	if !h.Status.Unrecorded.Gone {
+		r.SlotsLost += h.Status.Unrecorded.Slots
+		return
+	}
+	for _, rec := range s.Catalog.RecordsOf(h.Num) {
+		if _, ok := groups.HoldingOf(rec, h.Num); ok {
+			r.SlotsLost += int64(s.ContentsOf(rec).Files)
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package report
+
+import (
+	"context"
+	"errors"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Readings is what a keeper shows to monitoring.
+type Readings struct {
+	ProofsChecked int64              // by this keeper, since it started
+	Swarm         *api.SwarmOverview // nil while it has no quorum
+}
+
+// Readings returns the latest figures. It may be called at any time.
+func (s *Service) Readings(ctx context.Context) Readings {
+	r := Readings{ProofsChecked: s.Challenger.Checked()}
+	if o, err := s.overview(ctx, rpc.Caller{}, rpc.None{}); err == nil {
+		r.Swarm = &o
+	}
+	return r
+}
+
+// Ready returns why the keeper cannot take its share of the work now, or nil.
+func (s *Service) Ready(context.Context) error {
+	if s.View().Session == 0 {
+		return node.ErrNoQuorum
+	} else if s.Health.UnfitReason() != "" || errors.Is(s.Catalog.WriteError(), catalog.ErrFull) {
+		return s.Unavailable()
+	}
+	return nil
+}

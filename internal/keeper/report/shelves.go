@@ -1,0 +1,69 @@
+package report
+
+import (
+	"fmt"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// countWriteOffs adds the write-offs to a report.
+func (s *Service) countWriteOffs(r *api.SwarmReport) {
+	totals := s.Catalog.Totals()
+	if r.SlotsWrittenOff, r.CopiesRetired = totals.MiscodedSlots, totals.RetiredCopies; r.SlotsWrittenOff > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots were wrongly encoded when they were stored, and are written off: "+
+			"they are neither proved nor rebuilt. Store their files again", r.SlotsWrittenOff))
+	}
+}
+
+func (s *Service) reportStrays(v *view.View, r *api.SwarmReport) {
+	c := s.members.StrayTotals(v)
+	r.SlotsUnlisted, r.Strays, r.StuckStrays, r.AwaitingHandover = c.UnlistedSlots, c.Shelves, c.Stuck, c.AwaitingHandover
+	if r.AwaitingHandover > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the repair of %d shelves waits for a handover: "+
+			"every host that could take them still has an old shelf of the same group. Add hosts, or see what `holdfast purge` would free",
+			r.AwaitingHandover))
+	}
+}
+
+// dropSurgeShare is the share of all shelves that may go to the trash in a day without a
+// warning. A region that comes back drops a twentieth, and to destroy every file
+// takes over two thirds.
+const dropSurgeShare = 0.2
+
+// reportTrash goes by the hosts' word, since a stolen key gives its orders to them.
+// Strangers can so raise a false alarm, but cannot hide a true one.
+func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
+	var seats int64
+	for h := range v.All() {
+		if seats += int64(h.Shelves); h.Reachable() {
+			r.Trashed += int64(h.Status.Trashed)
+		}
+	}
+	if r.DropSurge = r.Trashed > max(int64(dropSurgeShare*float64(seats)), int64(s.Settings.Code.N)); r.DropSurge {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("a surge of drops: hosts have moved %d shelves to the trash within a day, "+
+			"and the swarm has %d. Unless many hosts have just come back or are leaving, suspect a stolen keeper's key: remove it, "+
+			"and run `holdfast untrash`, before the day is out", r.Trashed, seats))
+	}
+}
+
+// reportWait says how far the keepers have come in hearing the hosts, while that keeps
+// them from saying not_found.
+func reportWait(v *view.View, r *api.SwarmReport) {
+	g := v.Generation
+	if v.Phase == view.Complete || g.Complete() {
+		return
+	}
+	progress := v.Progress()
+	r.SeatsHeard, r.SeatsAwaited = progress.Heard, progress.Awaited
+	cause := "the keepers have started again from their disks, which may be old"
+	if g.WentBack {
+		cause = "the catalog was lost, or went back in time"
+	}
+	heard := fmt.Sprintf("the hosts of %d of %d seats have been heard", r.SeatsHeard, r.SeatsAwaited)
+	if g.Wait.Tally.IsZero() {
+		heard = "only hosts that remember nothing of it have been heard"
+	}
+	r.Warnings = append(r.Warnings, fmt.Sprintf("%s, and %s. Until nearly all have, an unknown file is unavailable, and never not_found. "+
+		"Start the missing hosts or, if they are gone for good, run `holdfast end-wait`", cause, heard))
+}

@@ -1,0 +1,128 @@
+package report
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/audit"
+	"github.com/ferrowood/holdfast/internal/keeper/intake"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// cachedReport lets any number of callers share one report for each view.
+type cachedReport struct {
+	mu     sync.Mutex
+	view   *view.View
+	report api.SwarmReport
+	keep   time.Time // in a great storm a report is slow to make, and outlives its view
+}
+
+// status refuses without a session, so that the caller tries a keeper that knows more.
+func (s *Service) status(ctx context.Context, from rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
+	if s.View().Session == 0 {
+		return api.SwarmReport{}, node.ErrNoQuorum
+	}
+	return s.lastStatus(ctx, from, rpc.None{})
+}
+
+func (s *Service) lastStatus(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
+	v, c := s.View(), &s.report
+	if v.Counted == 0 {
+		return api.SwarmReport{}, rpc.Errorf(rpc.Unavailable, "it has had no session yet: %s", s.fitness.WhyNoSession())
+	}
+	complete := s.KnowsAll(ctx)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// A view that is never replaced means that the keeper is stuck, and the ages must show that.
+	if began := time.Now(); began.After(c.keep) && (c.view != v || began.Sub(c.keep) > s.Deadline.Beat()) {
+		c.view, c.report = v, s.reportOn(v)
+		c.keep = time.Now().Add(s.ReuseTime(time.Since(began)))
+	}
+	r, totals := c.report, s.Catalog.Totals()
+	r.Complete, r.Files, r.Bytes, r.Groups = complete, totals.Files, totals.Bytes, totals.Groups
+	return r, nil
+}
+
+func (s *Service) reportOn(v *view.View) api.SwarmReport {
+	code := s.Settings.Code
+	r := api.SwarmReport{Keepers: len(v.Keepers), Hosts: []api.HostReport{}}
+	for _, total := range s.proofTotals(v) {
+		r.ProofsChecked += total
+	}
+	for h := range v.All() {
+		r.Hosts = append(r.Hosts, s.hostReport(h))
+	}
+	s.fitness.ReportKeepers(v, &r)
+	aboutKeepers := len(r.Warnings)
+	r.Storing = s.intake.EnoughHosts(v)
+	if !r.Storing {
+		r.Warnings = append(r.Warnings, s.intake.TooFewHosts(v).Error())
+	}
+	s.countLosses(v, &r)
+	s.reportStrays(v, &r)
+	audit.ReportDisputed(v, &r)
+	s.audit.ReportComplaints(v, &r)
+	s.reportBans(v, &r)
+	s.reportGone(v, &r)
+	s.countWriteOffs(&r)
+	s.reportTrash(v, &r)
+	s.reportWithheld(v, &r)
+	r.Deadline, r.StormHeal = time.Duration(s.Deadline).Seconds(), planner.Forecast(s.Settings, v.Holdings).Seconds()
+	if r.ProofLag = v.ProofLag.Seconds(); s.load.Behind(v.ProofLag) {
+		r.Storing, r.Warnings = false, append(r.Warnings, intake.LagWarning(v.ProofLag))
+	} else if err := s.intake.Admit(v, slot.Align); err != nil && r.Storing {
+		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
+	}
+
+	r.Storing = r.Storing && s.CanWrite(v)
+	s.reportAges(v, &r)
+	reportWait(v, &r)
+	s.ReportUnprotected(&r)
+	if r.Holes > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))
+	}
+	if len(r.Warnings) > aboutKeepers { // A guess at the cause is no warning by itself.
+		r.Warnings = slices.Insert(r.Warnings, aboutKeepers, suspectLinks(v)...)
+	}
+	if ideal := placement.Ideal(code); v.Limits.PerMachine > ideal.PerMachine || v.Limits.LargestRegion() > ideal.PerRegion {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("too few machines or regions: "+
+			"a file may have %d slots on one machine and %d in one region, not %d and %d",
+			v.Limits.PerMachine, v.Limits.LargestRegion(), ideal.PerMachine, ideal.PerRegion))
+	}
+	return r
+}
+
+func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
+	for _, need := range s.repair.Needs(v) {
+		rec, ok := s.Catalog.Group(need.Shelf.Group)
+		if !ok {
+			continue
+		}
+		holes, files := int64(len(seats.FaultOf(rec, need.Shelf.Index).Holes)), int64(s.ContentsOf(rec).Files)
+		if r.Holes += holes; need.Reason == seats.Lost {
+			r.SlotsLost += files - int64(rec.WriteOffs.OnShelf(need.Shelf.Index))
+		} else if !v.Host(need.Holder).Status.Unrecorded.Gone { // else all its slots are counted later
+			r.SlotsLost += holes
+		}
+		if need.Reason != seats.Departing && files > 0 {
+			noteLoss(r, need.SinceMS)
+			if need.SinceMS == 0 && v.Phase != view.Scanning { // Until then its holder may be heard.
+				noteLoss(r, rec.RecoveredMS)
+			}
+		}
+	}
+	for h := range v.All() {
+		s.countUnwritten(h, r)
+	}
+	r.Moving = s.members.MovesUnderWay(v)
+}

@@ -1,0 +1,229 @@
+// Package seats holds the rules for a group's record: the states that each of its n
+// seats can be in, every change between them, and what repair each state needs.
+// It does no I/O. docs/architecture.md has the states as a table.
+package seats
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
+
+// Presence is as much of a host's standing as repair cares about.
+type Presence uint8
+
+// The presences.
+const (
+	Here    Presence = iota
+	Silent           // confirmed by probers, but inside the grace
+	Leaving          // still serving
+	Gone             // or banned, or never known
+)
+
+// Holder is the state of the host in a seat.
+type Holder struct {
+	Presence Presence
+	Shed     group.Cut // the shelves that it wants moved, though it stays
+	SinceMS  int64
+	// Dismissed means that it is gone for failing its readers, and could still
+	// prove its shelves.
+	Dismissed bool
+}
+
+// Keeps reports whether the host is here, and content to hold a group's shelf.
+func (h Holder) Keeps(id group.ID) bool { return h.Presence == Here && !h.Shed.Takes(id) }
+
+// Reason is why a shelf needs work.
+type Reason uint8
+
+// The reasons.
+const (
+	Lost      Reason = iota + 1 // it is gone or damaged
+	Departing                   // it is good, and its host wants to leave, or has no room for it
+	Holed                       // it is good, but for some slots
+	AtRisk                      // its host is silent. It may be rebuilt, but not yet change hands
+	Misplaced                   // it is good, but shares a machine or a region with too many of its group
+)
+
+// Need is a shelf that needs work.
+type Need struct {
+	Shelf   group.ShelfID
+	Holder  group.HostNum
+	Reason  Reason
+	SinceMS int64
+	Bytes   int64
+	// Margin is how many further losses of a shelf the weakest of this need's files
+	// can survive. Below zero, that file cannot be read from whole slots.
+	Margin int
+	// Endangered groups have lost over a third of their n−k spare slots. They go before
+	// all others, and do not wait for the grace.
+	Endangered bool
+	// Extant shelves are still on their holders' disks, and go after those that are not.
+	Extant bool
+}
+
+// Needs returns the work that a group needs.
+func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
+	var needs []Need
+	for i, seat := range rec.Seats {
+		h := holder(seat.Host)
+		reason, since := reasonFor(rec.ID, FaultOf(rec, i), h)
+		if reason == 0 || !OwesAny(rec, i) {
+			continue
+		}
+		needs = append(needs, Need{
+			Shelf: group.ShelfID{Group: rec.ID, Index: i}, Holder: seat.Host, Reason: reason, SinceMS: since, Bytes: rec.Contents.Span,
+			Extant: reason == Departing || h.Dismissed,
+		})
+	}
+	setMargins(rec, needs)
+	return needs
+}
+
+// setMargins gives a group's needs the margin of its weakest file. Files that over n-k
+// rebuilders have failed to make are left out, since no haste will help them, and they
+// would keep their group at the head of the queue for ever.
+func setMargins(rec *group.Record, needs []Need) {
+	spare := rec.Code.N - rec.Code.K
+	margin := spare
+	var holes map[int64]int // by file, on shelves that are otherwise good
+	for _, need := range needs {
+		if known := knownHoles(rec, need); len(known) > 0 {
+			if holes == nil {
+				holes = map[int64]int{}
+			}
+			for offset := range setOf(known) {
+				holes[offset]++
+			}
+		} else if need.Reason != Departing {
+			margin--
+		}
+	}
+	worst := 0
+	for offset, n := range holes {
+		// A slot that is written off is no source either. But a miscoded file gains no haste by that.
+		if missing := n + rec.WriteOffs.Of(offset).Count(); missing > spare {
+			holes[offset] = missing
+		} else {
+			worst = max(worst, n)
+		}
+	}
+	for i, need := range needs {
+		// The loss of a region with 5% of the hosts endangers one group in a thousand.
+		needs[i].Margin, needs[i].Endangered = margin-worst, 3*(margin-worst) < 2*spare
+		if known := knownHoles(rec, need); len(known) > 0 && !slices.ContainsFunc(known, func(offset int64) bool { return holes[offset] <= spare }) {
+			needs[i].Margin, needs[i].Endangered = margin-holes[known[0]], false
+		}
+	}
+}
+
+// knownHoles returns the slots that a need is for, unless it may be for all of them.
+func knownHoles(rec *group.Record, need Need) []int64 {
+	if need.Reason != Holed {
+		return nil
+	}
+	return FaultOf(rec, need.Shelf.Index).Holes
+}
+
+func reasonFor(id group.ID, t group.Fault, h Holder) (Reason, int64) {
+	switch {
+	case t.Kind == group.Lost:
+		return Lost, t.UnixMS
+	case h.Presence == Gone:
+		return Lost, withHoles(t, h.SinceMS)
+	case h.Presence == Silent:
+		return AtRisk, withHoles(t, h.SinceMS)
+	case h.Presence == Leaving:
+		return Departing, h.SinceMS
+	case t.Kind == group.Holed:
+		return Holed, t.UnixMS
+	case h.Shed.Takes(id):
+		return Departing, h.SinceMS
+	}
+	return 0, 0
+}
+
+// withHoles returns the date of a silence, or of the seat's holes if they are older.
+func withHoles(t group.Fault, unixMS int64) int64 {
+	if len(t.Holes) > 0 {
+		return min(t.UnixMS, unixMS)
+	}
+	return unixMS
+}
+
+// Sort puts needs in the order in which to meet them: endangered groups first, by
+// margin, and then the oldest loss. A large shelf must start sooner to end as soon,
+// so each loss is backdated in proportion to its size, the largest by lead.
+//
+// The shelves of one group are of one size, and would all start together on the
+// same helpers. So the backdating is staggered by index, from a half to the whole.
+func Sort(needs []Need, lead time.Duration) {
+	largest := int64(1)
+	for _, n := range needs {
+		largest = max(largest, n.Bytes)
+	}
+	perByte := float64(lead.Milliseconds()) / float64(largest)
+	start := func(n Need) int64 {
+		const steps = 32
+		part := 1 - float64(n.Shelf.Index*13%steps)/(2*steps) // neighbours far apart
+		return n.SinceMS - int64(part*perByte*float64(n.Bytes))
+	}
+	urgency := func(n Need) int {
+		const calm = 1 << 10 // above any margin
+		switch {
+		case n.Endangered:
+			return n.Margin
+		case n.Extant:
+			return calm + 1
+		}
+		return calm
+	}
+	slices.SortFunc(needs, func(a, b Need) int {
+		return cmp.Or(
+			cmp.Compare(urgency(a), urgency(b)),
+			cmp.Compare(start(a), start(b)),
+			bytes.Compare(a.Shelf.Group[:], b.Shelf.Group[:]),
+			cmp.Compare(a.Shelf.Index, b.Shelf.Index),
+		)
+	})
+}
+
+// Whole reports whether every seat of a group holds all that can be rebuilt. Only
+// then are its stray shelves handed over. Otherwise one liar could take seat
+// after seat, have each honest shelf handed over to it, and delete them all.
+func Whole(rec *group.Record, holder func(group.HostNum) Holder) bool {
+	for i, seat := range rec.Seats {
+		if !OwesAny(rec, i) {
+			continue
+		}
+		presence := holder(seat.Host).Presence
+		rebuildable := func(offset int64) bool { return seatsWith(rec, offset) >= rec.Code.K }
+		if presence == Silent || presence == Gone || InDoubt(rec, i) || slices.ContainsFunc(FaultOf(rec, i).Holes, rebuildable) {
+			return false
+		}
+	}
+	return true
+}
+
+// InDoubt reports whether a seat has any fault other than holes that are known.
+func InDoubt(rec *group.Record, index int) bool {
+	t := FaultOf(rec, index)
+	return t.Kind != 0 && (t.Kind != group.Holed || len(t.Holes) == 0)
+}
+
+func seatsWith(rec *group.Record, offset int64) (n int) {
+	for i := range rec.Seats {
+		if !Lacks(rec, i, offset) {
+			n++
+		}
+	}
+	return n
+}
+
+// Holders returns the hosts that may have some of a seat's slots, its own first.
+func Holders(rec *group.Record, index int) []group.HostNum {
+	return append([]group.HostNum{rec.Seats[index].Host}, FaultOf(rec, index).ExtraSources...)
+}

@@ -1,0 +1,78 @@
+package seats
+
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+)
+
+// WriteOff lets every seat of a sealed group off some slots, so that they are
+// holes no longer. A seat that then owes nothing is given up, as its shelf could
+// never be challenged. That shelf has no successor, and so stays on its host.
+func WriteOff(rec *group.Record, offs ...group.WriteOff) {
+	for _, w := range offs {
+		rec.WriteOffs.Set(w)
+	}
+	for index := range rec.Seats {
+		t := FaultOf(rec, index)
+		had := len(t.Holes)
+		t.Holes = owedAmong(rec, index, t.Holes)
+		if !OwesAny(rec, index) {
+			t, rec.Seats[index].Host = group.Fault{Index: index}, group.Vacant
+			Fence(rec, index, 0)
+		} else if t.Kind == group.Holed && had > 0 && len(t.Holes) == 0 {
+			t = group.Fault{Index: index, Seed: t.Seed}
+			if t.Seed != (group.Fault{}).Seed {
+				t.Kind = group.Late
+			}
+		}
+		setFault(rec, t)
+	}
+}
+
+// OwesAny reports whether a seat has to hold any slot, now or once its group is sealed.
+func OwesAny(rec *group.Record, index int) bool {
+	return rec.Stage == group.Open || rec.WriteOffs.OnShelf(index) < rec.Contents.Files
+}
+
+// WrittenOff reports whether a seat has been let off holding the slot at offset.
+func WrittenOff(rec *group.Record, index int, offset int64) bool {
+	return rec.WriteOffs.Of(offset).Has(index)
+}
+
+// owedAmong returns those of some offsets at which a seat's slot is not written off.
+func owedAmong(rec *group.Record, index int, offsets []int64) []int64 {
+	return slices.DeleteFunc(slices.Clone(offsets), func(offset int64) bool { return WrittenOff(rec, index, offset) })
+}
+
+// Retirable returns the files of a group that are still being repaired, and may never
+// be whole: they have lost more than n-k slots, or are partial and have holes. The needs
+// are the group's.
+func Retirable(rec *group.Record, list group.List, needs []Need) group.List {
+	shelves, holes := 0, map[int64]int{}
+	for _, need := range needs {
+		if need.Reason == Lost {
+			shelves++
+			continue
+		}
+		for _, offset := range FaultOf(rec, need.Shelf.Index).Holes {
+			holes[offset]++
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(p group.Place) bool {
+		writtenOff := rec.WriteOffs.Of(p.Offset).Count()
+		dead := max(shelves, writtenOff)+holes[p.Offset] > rec.Code.N-rec.Code.K || PartialWithHoles(rec, p.Offset)
+		return !dead || writtenOff == rec.Code.N
+	})
+}
+
+// PartialWithHoles reports whether a file is partial, and some seat still lacks it.
+func PartialWithHoles(rec *group.Record, offset int64) bool {
+	return rec.IsPartial(offset) && slices.ContainsFunc(rec.Faults, func(t group.Fault) bool { return slices.Contains(t.Holes, offset) })
+}
+
+// OnlyPartialHoles reports whether a seat has known holes, and all are of partial files.
+func OnlyPartialHoles(rec *group.Record, index int) bool {
+	holes := FaultOf(rec, index).Holes
+	return len(holes) > 0 && !slices.ContainsFunc(holes, func(offset int64) bool { return !rec.IsPartial(offset) })
+}

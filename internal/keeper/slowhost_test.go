@@ -1,0 +1,82 @@
+package keeper_test
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// reportLink puts a front on a host, which says that its upload carries so many bytes a second.
+func (s *swarm) reportLink(h *node, up int64) front {
+	f := s.putFrontOn(h)
+	for _, call := range []rpc.Call[api.PingRequest, api.PingReply]{api.Ping, api.PingForMark} {
+		call.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api.PingReply, error) {
+			reply, err := call.Do(ctx, f.client, f.real, req)
+			reply.Up = up
+			return reply, err
+		})
+	}
+	return f
+}
+
+// slowWriter takes as long as a link of so many bytes a second would.
+type slowWriter struct {
+	io.Writer
+	ctx  context.Context
+	rate int64
+}
+
+func (w slowWriter) Write(p []byte) (int, error) {
+	pause.For(w.ctx, time.Duration(int64(len(p))*int64(time.Second)/w.rate))
+	return w.Writer.Write(p)
+}
+
+// Its proofs wait behind the reads of the rebuilds, for two graces at most, as on a
+// disk that takes them in order.
+func TestASlowHostKeepsTheShelfThatRebuildsAreReading(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const usual, slow = 1 << 20, 50 << 10
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		holders := s.awaitWhole(f)
+		for _, h := range s.hostsBut(holders[0], holders[2], holders[3]) {
+			s.reportLink(h, usual)
+		}
+		var reading, longestWait atomic.Int64
+		source := s.reportLink(holders[0], slow)
+		api.ReadShelf.Handle(source.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+			reading.Add(1)
+			defer reading.Add(-1)
+			return source.read(ctx, from, req, slowWriter{w, ctx, slow})
+		})
+		api.Prove.Handle(source.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+			began := time.Now()
+			for reading.Load() > 0 && time.Since(began) < 2*s.deadline.Grace() && pause.For(ctx, s.deadline.Beat()) {
+			}
+			longestWait.Store(max(longestWait.Load(), int64(time.Since(began))))
+			return api.Prove.Do(ctx, source.client, source.real, c)
+		})
+
+		holders[2].stop()
+		holders[3].stop()
+		s.awaitStatus("both shelves to be moving", func(r api.SwarmReport) bool { return r.Moving == 2 })
+		if now := s.awaitWhole(f, holders[2], holders[3]); !slices.Equal(now[:2], holders[:2]) {
+			t.Error("a host that stayed has lost its seat")
+		}
+		detail, err := api.StatHost.Do(t.Context(), source.client, s.keeper.peer(), holders[0].self.ID())
+		if s.must(err); detail.FailedReads > 0 {
+			t.Error("the slow host has a failed read")
+		}
+		if wait := time.Duration(longestWait.Load()); wait < s.deadline.Grace() {
+			t.Errorf("the rebuilds held a proof up for only %v", wait)
+		}
+	})
+}

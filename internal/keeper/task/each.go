@@ -1,0 +1,26 @@
+package task
+
+import (
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// EachOf runs f on all the items, so many at a time.
+func EachOf[T any](items []T, atOnce int, f func(T) error) error {
+	var g errgroup.Group
+	g.SetLimit(atOnce)
+	for _, item := range items {
+		g.Go(func() error { return f(item) })
+	}
+	return g.Wait()
+}
+
+// Each runs f for 0 to n-1 at once, and waits for them all.
+func Each(n int, f func(i int)) {
+	var wg sync.WaitGroup
+	for i := range n {
+		wg.Go(func() { f(i) })
+	}
+	wg.Wait()
+}

@@ -1,0 +1,160 @@
+package trash
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/handover"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/recovery"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+var errIncomplete = rpc.Errorf(rpc.Unavailable, "the catalog may not know of every file yet, so nothing can be purged")
+
+// listPurgeable asks this keeper's hosts afresh about the shelves that had something
+// to purge at their last inventory, and any host about a shelf that one of this keeper's
+// repairs waits for. It tries each handover once more.
+func (s *Service) listPurgeable(ctx context.Context, _ rpc.Caller, groups []group.ID) (found api.Purgeable, _ error) {
+	if !s.KnowsAll(ctx) {
+		return found, errIncomplete
+	}
+	blocking := s.repair.Blocking()
+	candidates := slices.Clone(blocking)
+	s.handover.EachStray(func(h catalog.Host, shelf group.ShelfID, note handover.StrayNote) {
+		if c := (planner.Stray{Host: h.Num, Shelf: shelf}); (note.Stuck || !note.Seatless) && !slices.Contains(blocking, c) {
+			candidates = append(candidates, c)
+		}
+	})
+	candidates = slices.DeleteFunc(candidates, func(c planner.Stray) bool { return len(groups) > 0 && !slices.Contains(groups, c.Shelf.Group) })
+	// At random, so that shelves that cannot be asked do not keep the others out.
+	node.Rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	asked, slots := candidates[:min(len(candidates), api.MaxPurgeShelves)], 0
+	found.Omitted = len(candidates) - len(asked)
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	var mu sync.Mutex
+	return found, task.EachOf(asked, recovery.ShelvesAtOnce, func(c planner.Stray) error {
+		h, _ := s.Catalog.Host(c.Host)
+		item, err := s.purgeableOn(ctx, h, c.Shelf)
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil || slots+len(item.Slots) > api.MaxPurgeSlots {
+			found.Omitted++
+		} else if len(item.Slots) > 0 {
+			found.Items, slots = append(found.Items, item), slots+len(item.Slots)
+		}
+		return nil
+	})
+}
+
+// purgeableOn returns the slots of one shelf that nothing but a purge can free.
+func (s *Service) purgeableOn(ctx context.Context, h catalog.Host, shelf group.ShelfID) (p api.Purge, _ error) {
+	rec, ok := s.Catalog.Group(shelf.Group)
+	if !ok || rec.Stage == group.Open {
+		return p, catalog.ErrConflict
+	}
+	stray, err := s.handover.StrayOn(ctx, h, rec, shelf)
+	if err != nil {
+		return p, err
+	}
+	if p.Label, p.Stray = stray.Label, rec.IndexOf(h.Num) != shelf.Index; p.Stray {
+		if err = s.checkWholeOrBlocked(rec, h, shelf); err == nil {
+			var reply api.DropReply
+			reply, err = s.handover.HandOverShelf(ctx, stray, rec)
+			p.Slots, p.Nonce = reply.Lacking, reply.PurgeNonce
+		}
+	} else {
+		var d api.Description
+		d, err = api.Describe.Do(ctx, s.Client, h.Peer, shelf)
+		p.Slots, p.Nonce = d.Unlisted, d.PurgeNonce
+	}
+	if err != nil {
+		return p, err
+	}
+	return p, s.checkUnlisted(ctx, p)
+}
+
+// checkWholeOrBlocked has a stray shelf wait for a whole group, unless that waits for it.
+// Only the group's keeper knows of such a wait, so the admin asks each keeper in turn.
+func (s *Service) checkWholeOrBlocked(rec *group.Record, h catalog.Host, shelf group.ShelfID) error {
+	err := s.handover.CheckWhole(rec)
+	if err != nil && slices.Contains(s.repair.Blocking(), planner.Stray{Host: h.Num, Shelf: shelf}) {
+		return nil
+	}
+	return err
+}
+
+// checkUnlisted fails if a purge names a slot of a file that its group lists. A stray
+// shelf may take with it those that are written off, since no seat will ever have them.
+func (s *Service) checkUnlisted(ctx context.Context, p api.Purge) error {
+	id := p.Label.Shelf.Group
+	s.groups.FetchList(ctx, id)
+	rec, known := s.Catalog.Group(id)
+	list, ok := s.Catalog.Places(id)
+	isListed := func(place group.Place) bool {
+		return list.Has(place) && !(p.Stray && seats.WrittenOff(rec, p.Label.Shelf.Index, place.Offset))
+	}
+	switch {
+	case p.Slots.Validate() != nil:
+		return rpc.Errorf(rpc.Usage, "those slots could not be on one shelf")
+	case !known || !ok:
+		return node.ErrNoList
+	case slices.ContainsFunc(p.Slots, isListed):
+		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that its group lists")
+	}
+	return nil
+}
+
+// purge takes the admin's order to its host, unless it has become unsafe since it was
+// shown. A stray shelf must still hand over all the slots that the order omits.
+func (s *Service) purge(ctx context.Context, _ rpc.Caller, signed identity.Signed[api.Purge]) (rpc.None, error) {
+	p, err := signed.Open(s.Self.Trust())
+	if err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Denied, "%v", err)
+	} else if !s.KnowsAll(ctx) {
+		return rpc.None{}, errIncomplete
+	}
+	h, enrolled := s.Catalog.HostByID(p.Label.Host)
+	rec, known := s.Catalog.Group(p.Label.Shelf.Group)
+	if !enrolled || !known || rec.Stage == group.Open || p.Stray == (rec.IndexOf(h.Num) == p.Label.Shelf.Index) {
+		return rpc.None{}, rpc.Errorf(rpc.Conflict, "the shelf has changed since it was shown")
+	} else if err := s.checkUnlisted(ctx, p); err != nil {
+		return rpc.None{}, err
+	}
+	if p.Stray {
+		err = s.purgeStray(ctx, h, rec, p.Label.Shelf, signed)
+	} else {
+		_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.PurgeShelf, h.Peer, api.PurgeOrder{Purge: signed})
+	}
+	if err == nil {
+		s.Log.Info("slots purged", "group", rec.ID, "index", p.Label.Shelf.Index, "host", h.Peer.ID.Short(), "slots", len(p.Slots))
+		s.handover.Forget(h.Peer.ID, p.Label.Shelf)
+		s.members.MonitorOf(h.Num).RequestInventory()
+	}
+	return rpc.None{}, err
+}
+
+func (s *Service) purgeStray(ctx context.Context, h catalog.Host, rec *group.Record, shelf group.ShelfID, purge identity.Signed[api.Purge]) error {
+	if err := s.checkWholeOrBlocked(rec, h, shelf); err != nil {
+		return err
+	}
+	stray, err := s.handover.StrayOn(ctx, h, rec, shelf)
+	if err != nil {
+		return err
+	}
+	drop, err := s.handover.PrepareDrop(ctx, stray, rec)
+	if err != nil {
+		return err
+	}
+	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.PurgeShelf, h.Peer, api.PurgeOrder{Purge: purge, Drop: new(identity.Sign(s.Self, drop))})
+	return err
+}

@@ -1,0 +1,73 @@
+package trash
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/audit"
+	"github.com/ferrowood/holdfast/internal/keeper/handover"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/repair"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// claim is this service, and a stray shelf.
+type claim struct {
+	*Service
+	*keepertest.Claim
+}
+
+func newStray(t *testing.T) claim {
+	c := keepertest.NewStray(t)
+	auditing := audit.New(c.Base, c.Load, c.Groups, c.Members)
+	return claim{New(c.Base, Deps{
+		Groups: c.Groups, Members: c.Members, Handover: handover.New(c.Base, c.Groups, auditing, nil), Repair: repair.New(c.Base, repair.Deps{}),
+	}), c}
+}
+
+// A host frees whatever the admin has signed for, and the swarm may have changed since it was shown.
+func TestAPurgeThatHasBecomeUnsafeIsNotPassedOn(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func(claim, *api.Purge)
+		passed bool
+	}{
+		"nothing has changed":       {func(claim, *api.Purge) {}, true},
+		"its file has been listed":  {func(c claim, p *api.Purge) { p.Slots = c.Shelf.List(0) }, false},
+		"its shelf has no seat now": {func(_ claim, p *api.Purge) { p.Stray = false }, false},
+		"another seat has been lost": {func(c claim, _ *api.Purge) {
+			c.Edit(func(rec *group.Record) { rec.Faults = []group.Fault{{Index: 3, Kind: group.Lost}} })
+		}, false},
+		"the catalog may lack files": {func(c claim, _ *api.Purge) { c.setPhase(view.Waiting) }, false},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			k := newStray(t)
+			nodetest.Check(t, k.Catalog.AddList(k.Catalog.MissingLists()[0], keepertest.OneFile))
+			k.setPhase(view.Complete)
+			var passed atomic.Bool
+			api.PurgeShelf.Handle(k.StrayServer, func(context.Context, rpc.Caller, api.PurgeOrder) (rpc.None, error) {
+				passed.Store(true)
+				return rpc.None{}, nil
+			})
+			unlisted := k.Shelf.Slots[0].Place
+			unlisted.Offset = k.Rec.Contents.End
+			p := api.Purge{Label: k.Shelf.Label(5), Slots: group.List{unlisted}, Stray: true}
+			c.change(k, &p)
+			if _, err := k.purge(t.Context(), rpc.Caller{}, identity.Sign(k.Network.Admin, p)); passed.Load() != c.passed {
+				t.Errorf("passed on: %v (%v)", passed.Load(), err)
+			}
+		})
+	}
+}
+
+func (c claim) setPhase(phase view.Phase) {
+	v := *c.View()
+	v.Session, v.Phase, v.Generation = 1, phase, c.Catalog.Generation()
+	c.SetView(&v)
+}

@@ -1,0 +1,49 @@
+// Package trash takes the admin's orders about dropped shelves to the hosts: untrash,
+// which brings them back, and purge, which frees what no handover can.
+package trash
+
+import (
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/handover"
+	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/recovery"
+	"github.com/ferrowood/holdfast/internal/keeper/repair"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*node.Node
+	groups   *groups.Service
+	members  *members.Service
+	handover *handover.Service
+	repair   *repair.Service
+	recovery *recovery.Service
+}
+
+// Deps are the services that this one calls.
+type Deps struct {
+	Groups   *groups.Service
+	Members  *members.Service
+	Handover *handover.Service
+	Repair   *repair.Service
+	Recovery *recovery.Service
+}
+
+// New returns the service. It starts nothing.
+func New(n *node.Node, deps Deps) *Service {
+	return &Service{
+		Node:   n,
+		groups: deps.Groups, members: deps.Members, handover: deps.Handover, repair: deps.Repair, recovery: deps.Recovery,
+	}
+}
+
+// Register has a server answer this service's calls.
+func (s *Service) Register(server *rpc.Server) {
+	api.Untrash.Handle(server, s.untrash)
+	api.LastUntrash.Handle(server, s.lastUntrash)
+	api.ListPurgeable.Handle(server, s.listPurgeable)
+	api.OrderPurge.Handle(server, s.purge)
+}

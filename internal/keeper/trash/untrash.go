@@ -1,0 +1,52 @@
+package trash
+
+import (
+	"context"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/members"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// untrash only writes the order down. Each host obeys it after its next ping, however
+// long it has been away.
+func (s *Service) untrash(ctx context.Context, _ rpc.Caller, signed identity.Signed[api.UntrashOrder]) (rpc.None, error) {
+	order, err := signed.Open(s.Self.Trust())
+	if err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Denied, "%v", err)
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	if err := s.Catalog.SetUntrash(ctx, catalog.Untrash{Number: order.Number, Signed: signed}); err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "cannot record the order: %v", err)
+	}
+	s.Log.Info("the admin has ordered hosts to bring back their trash")
+	return rpc.None{}, nil
+}
+
+func (s *Service) lastUntrash(context.Context, rpc.Caller, rpc.None) (identity.Signed[api.UntrashOrder], error) {
+	return s.Catalog.Untrash().Signed, nil
+}
+
+var untrashTask = &task.Kind{Name: "have a host bring back its trash", Limit: 256}
+
+// OnHeartbeat gives a host the admin's last order, unless it has obeyed that
+// already. It waits until the host has been sent news, which may remove the key
+// that would drop the shelves again.
+func (s *Service) OnHeartbeat(beat members.Heartbeat) {
+	order, w, record := s.Catalog.Untrash(), beat.Host.Monitor, beat.Host.Record
+	if order.Number <= beat.Untrashed || !beat.Host.HasNews {
+		return
+	}
+	s.Tasks.Start(untrashTask, record.Num, func(ctx context.Context) error {
+		restored, err := node.Ask(ctx, s.Node, s.Deadline.Grace(), api.RestoreTrash, record.Peer, order.Signed)
+		if restored > 0 {
+			s.recovery.BringInventoryForward(w)
+		}
+		return err
+	})
+}

@@ -1,0 +1,36 @@
+// Package trust keeps and spreads what the network's key has signed about who may be
+// trusted: the numbered set of keepers, and the lists of revoked keys. Hosts keep copies
+// of both, so they outlive every keeper's disk.
+package trust
+
+import (
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	*node.Node
+	sets *setStore
+}
+
+// New adopts the set on the keeper's disk. It fails if the keeper may not run under that set.
+func New(n *node.Node) (*Service, error) {
+	sets, err := openSetStore(n.Config)
+	if err != nil {
+		return nil, err
+	}
+	return &Service{Node: n, sets: sets}, nil
+}
+
+// Register has a server answer this service's calls.
+func (s *Service) Register(server *rpc.Server) {
+	api.AnnounceSet.Handle(server, s.announceSet)
+	api.Revoke.Handle(server, s.revoke)
+	api.Revoked.Handle(server, s.revoked)
+}
+
+// HearSet adopts a set that came with some other message, if it is true and newer.
+func (s *Service) HearSet(signed identity.SignedSet) { s.sets.hear(signed) }

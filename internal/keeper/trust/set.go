@@ -1,0 +1,120 @@
+package trust
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+const (
+	setFile    = "set"
+	maxSetFile = 64 << 10
+)
+
+// setStore keeps the newest signed set on the keeper's own disk. It is not in the
+// catalog, since it decides who may connect to etcd. The keeper learns of a newer
+// one from the admin, from other keepers' gossip, and from what hosts remember.
+type setStore struct {
+	fs   disk.FS
+	self *identity.Self
+	log  *slog.Logger
+
+	mu    sync.Mutex
+	saved identity.SignedSet
+}
+
+// openSetStore adopts the saved set, and checks that the keeper may run under it.
+func openSetStore(cfg node.Config) (*setStore, error) {
+	s, trust := &setStore{fs: cmp.Or(cfg.FS, disk.Dir(cfg.DataDir)), self: cfg.Self, log: cfg.Log}, cfg.Self.Trust()
+	var err error
+	if s.saved, err = disk.ReadFile(s.fs, setFile, maxSetFile); err == nil {
+		_, err = trust.Adopt(s.saved)
+	}
+	if err != nil && !disk.IsMissing(err) {
+		s.log.Warn("ignoring the saved set; hosts and other keepers have it too", "error", err)
+	}
+	switch set := trust.Set(); {
+	case set.Number == 0:
+		return nil, errors.New("a keeper needs the network's signed set")
+	case trust.Omits(cfg.Self.ID()):
+		return nil, fmt.Errorf("this keeper has been removed from the network, by set %d or an earlier one", set.Number)
+	case set.Code != cfg.Settings.Code || set.Deadline != cfg.Settings.Deadline:
+		return nil, fmt.Errorf("this keeper's code or deadline is not that of the network's set %d: copy its keeper.toml from the network's folder again", set.Number)
+	}
+	return s, nil
+}
+
+// adopt takes up a set if it is newer. The newest is on disk when it returns nil.
+func (s *setStore) adopt(signed identity.SignedSet) error {
+	trust := s.self.Trust()
+	changed, err := trust.Adopt(signed)
+	if err != nil {
+		return rpc.Errorf(rpc.Denied, "%v", err)
+	}
+	if changed && trust.Omits(s.self.ID()) {
+		s.log.Error("this keeper has been removed from the network; stop it", "set", trust.Set().Number)
+	} else if changed {
+		s.log.Info("adopted a newer set", "set", trust.Set().Number, "keepers", len(trust.Set().Keepers))
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if newest := trust.SignedSet(); !newest.Equal(s.saved) {
+		if err := disk.WriteFile(s.fs, setFile, newest); err != nil {
+			return fmt.Errorf("save the set: %w", err)
+		}
+		s.saved = newest
+	}
+	return nil
+}
+
+// hear is [setStore.adopt] for a set that came with some other message. A false
+// one changes nothing, and a failed save is tried again with the next.
+func (s *setStore) hear(signed identity.SignedSet) {
+	if err := s.adopt(signed); err != nil && rpc.CodeOf(err) != rpc.Denied {
+		s.log.Warn("a restart would forget the newest set", "error", err)
+	}
+}
+
+// announceSet succeeds once enough hosts have saved the set for it to outlive
+// every keeper's disk.
+func (s *Service) announceSet(ctx context.Context, _ rpc.Caller, signed identity.SignedSet) (rpc.None, error) {
+	if err := s.sets.adopt(signed); err != nil {
+		return rpc.None{}, err
+	}
+	if trust := s.Self.Trust(); !trust.SignedSet().Equal(signed) {
+		return rpc.None{}, rpc.Errorf(rpc.Conflict, "the network has another set, number %d", trust.Set().Number)
+	} else if trust.Omits(s.ID()) {
+		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "this keeper has been removed")
+	}
+	return rpc.None{}, deposit(ctx, s, api.AdoptSet, signed)
+}
+
+// ScanSettings has a recovery scan allow for the smallest k that any group may have. A
+// lost catalog cannot say what codes its groups had, but the set can.
+func (s *Service) ScanSettings() settings.Network {
+	network := s.Settings
+	network.Code.K = s.Self.Trust().Set().LeastK()
+	return network
+}
+
+// EndSession shares a removed keeper's work out among the others. Its lease need
+// never lapse, if its key was stolen.
+func (s *Service) EndSession(ctx context.Context, removed rpc.Peer) error {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	err := s.Catalog.EndSession(ctx, removed.ID)
+	if err == nil {
+		s.Log.Info("ended the session of a keeper that is not in the set", "keeper", removed.ID.Short())
+	}
+	return err
+}

@@ -1,0 +1,155 @@
+package view
+
+import (
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// Status is what a host's keeper has learned of it from pings and challenges, and tells the
+// other keepers. It is never written to the catalog.
+type Status struct {
+	Num          group.HostNum   `cbor:"1,keyasint"`
+	Standing     api.Standing    `cbor:"2,keyasint"`            // good, slow or silent; empty until it has answered
+	Missed       bool            `cbor:"3,keyasint,omitempty"`  // probers confirm its silence
+	Reached      bool            `cbor:"4,keyasint,omitempty"`  // the latest probe reached it
+	OnlyByHosts  bool            `cbor:"23,keyasint,omitempty"` // hosts did, and no keeper
+	SilentMS     int64           `cbor:"5,keyasint,omitempty"`
+	Scanned      uint64          `cbor:"6,keyasint"` // the generation in which its inventory was last taken
+	Heard        uint64          `cbor:"7,keyasint"` // the same, unless it had lost its disk
+	Free         int64           `cbor:"8,keyasint"`
+	Up           int64           `cbor:"9,keyasint"`
+	Down         int64           `cbor:"10,keyasint"`
+	Disk         int64           `cbor:"11,keyasint,omitempty"`
+	Spare        int             `cbor:"12,keyasint,omitempty"`
+	Crowded      bool            `cbor:"13,keyasint,omitempty"`
+	Shed         group.Cut       `cbor:"14,keyasint,omitempty"`
+	Trashed      int             `cbor:"15,keyasint,omitempty"` // shelves that it has dropped within a day
+	Building     []group.ShelfID `cbor:"16,keyasint,omitempty"` // by its own word
+	Orders       []planner.Order `cbor:"17,keyasint,omitempty"` // those of them whose signed labels its keeper has checked
+	FailedProbes int             `cbor:"18,keyasint,omitempty"` // how many of its latest routine probes, in a row, have failed
+	Replies      uint32          `cbor:"19,keyasint"`           // counts its replies to pings
+	Age          time.Duration   `cbor:"20,keyasint"`           // of the reply; in gossip only
+
+	// Proved is the steady time through which its shelves have been proved; see
+	// [judge.Host.ProvedThrough]. Every keeper holds on to the latest that it has
+	// heard, so it ages everywhere if the host's own keeper fails.
+	Proved     time.Duration `cbor:"21,keyasint"`
+	Unrecorded Unrecorded    `cbor:"22,keyasint"`
+}
+
+// Unrecorded is what a host's keeper has found lost, and the catalog does not show yet.
+type Unrecorded struct {
+	Gone    bool  `cbor:"1,keyasint"` // all its shelves
+	Slots   int64 `cbor:"2,keyasint"` // on its shelves that have failed
+	SinceMS int64 `cbor:"3,keyasint"` // of the oldest of those
+	// Complaints are those that the catalog refused. They pass to the host's next keeper, since
+	// readers avoid a host that they have caught, and may not complain again.
+	Complaints []catalog.Complaint `cbor:"4,keyasint,omitempty"`
+}
+
+// With returns a host's record with the complaints that could not be written to it.
+func (u Unrecorded) With(record catalog.Host) catalog.Host {
+	saved := record.Complaints
+	for _, c := range u.Complaints {
+		if !slices.ContainsFunc(saved, func(other catalog.Complaint) bool { return other.Group == c.Group }) {
+			record.Complaints = append(slices.Clip(record.Complaints), c)
+		}
+	}
+	return record
+}
+
+// Host is one host, as a view has it.
+type Host struct {
+	placement.Host
+	Record   catalog.Host
+	Shelves  int
+	Unfilled int  // those of them that are open or empty, which any offer can add to
+	SlowLink bool // its link is far below the typical one
+	Keeper   identity.ID
+	Status   Status
+	StatusAt time.Time
+	Dated    time.Duration // if it is ours, the first count that had this status
+}
+
+// Date notes whether there is news of the host since the last count.
+func (h *Host) Date(last *Host, now time.Duration) {
+	h.Dated = now
+	is, was := &h.Status, &last.Status
+	if h.Keeper == last.Keeper && h.StatusAt.Equal(last.StatusAt) && is.Standing == was.Standing && is.Scanned == was.Scanned && is.Heard == was.Heard {
+		h.Dated = last.Dated
+	}
+}
+
+// Standing returns the host's standing in the catalog or, if that is good, what its keeper has
+// seen.
+func (h *Host) Standing() api.Standing {
+	switch {
+	case h.Num == group.Vacant:
+		return api.Gone
+	case h.Record.Standing != api.Good:
+		return h.Record.Standing
+	case h.Status.Standing == "":
+		return api.Silent
+	}
+	return h.Status.Standing
+}
+
+// Answering reports whether the host may be given new shelves.
+func (h *Host) Answering() bool { return h.Standing() == api.Good || h.Standing() == api.Slow }
+
+// Reachable reports whether the host, whatever its standing, is there to be read.
+func (h *Host) Reachable() bool {
+	return h.Status.Standing == api.Good || h.Status.Standing == api.Slow
+}
+
+func (h *Host) holder() seats.Holder {
+	if holder := HolderOf(h.Record); holder.Presence != seats.Here || !h.Status.Missed {
+		holder.Shed = h.Status.Shed
+		return holder
+	}
+	return seats.Holder{Presence: seats.Silent, SinceMS: h.Status.SilentMS}
+}
+
+// HolderOf goes by the catalog's record alone. The zero record is a vacant seat's.
+func HolderOf(h catalog.Host) seats.Holder {
+	switch h.Standing {
+	case api.Good:
+		return seats.Holder{}
+	case api.Leaving:
+		return seats.Holder{Presence: seats.Leaving, SinceMS: h.SinceMS}
+	}
+	// Lies to readers ban a host before they dismiss it.
+	failedReaders := h.Dismissed() || h.Standing == api.Banned && h.Offences[judge.FailedRead].Count > 0
+	return seats.Holder{Presence: seats.Gone, SinceMS: h.SinceMS, Dismissed: failedReaders}
+}
+
+// Source returns what a reader is told of a host with that record, for any seat.
+func (h *Host) Source(record catalog.Host) api.Source {
+	sound := h.Status.Standing == api.Good && !h.SlowLink && len(record.Complaints) == 0 &&
+		(record.Standing == api.Good || record.Standing == api.Leaving)
+	silent := h.Status.Standing == api.Silent || record.Standing == api.Gone || record.Standing == api.Banned
+	return api.Source{Peer: record.Peer, Doubtful: !sound, Silent: silent}
+}
+
+// Peers returns the keys and addresses of some hosts.
+func Peers(hosts []*Host) (peers []rpc.Peer) {
+	for _, h := range hosts {
+		peers = append(peers, h.Record.Peer)
+	}
+	return peers
+}
+
+// Retired reports whether the catalog has given up all of the host's shelves.
+func (h *Host) Retired() bool {
+	return h.Record.Standing == api.Gone || h.Record.Standing == api.Banned
+}

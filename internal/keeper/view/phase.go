@@ -1,0 +1,139 @@
+package view
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+)
+
+// Phase is how much the catalog is known to have of what the hosts hold.
+//
+// A keeper cannot tell by itself that its disk went back in time. So whenever etcd starts
+// from disks, not from a running quorum, a new generation begins, in the first phase.
+type Phase uint8
+
+const (
+	// Scanning is the recovery scan: the hosts in reach are showing their shelves. Repairs
+	// wait, since a seat that seems lost may only have been forgotten.
+	Scanning Phase = iota
+	// Waiting means that the scan is over or has timed out, and repairs go on. But some hosts
+	// that the wait's [group.Tally] names have not been heard, and may hold anything. This
+	// can last for days.
+	Waiting
+	// Complete means that the catalog knows of every file. Only then does a keeper say not_found.
+	Complete
+)
+
+// Scan follows each generation of the catalog through its phases.
+type Scan struct {
+	generation     uint64
+	session        uint64 // in which it began
+	wentBack       bool
+	began          time.Duration // in fair time
+	rush           time.Duration // when hosts were last coming in faster than newcomers do
+	heard          int           // hosts, at that time
+	over, complete bool
+}
+
+// maxScanGraces is how long repairs wait for hosts that are there but slow.
+// Each of a scan's four steps may take them nearly a grace.
+const maxScanGraces = 4
+
+// Update takes in a new view, and returns its phase.
+func (s *Scan) Update(v *View, now time.Duration, network settings.Network) Phase {
+	switch s.advance(v, now, network); {
+	case s.complete:
+		return Complete
+	case s.over:
+		return Waiting
+	}
+	return Scanning
+}
+
+func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
+	g, k, grace := v.Generation, network.Code.K, network.Deadline.Grace()
+	if first := cmp.Or(g.Continues, g.Number); s.generation != first {
+		began := now
+		if s.wentBack && s.session == v.Session && now-s.began < 2*maxScanGraces*grace {
+			// Two catalogs that run at once keep finding that they are behind each other.
+			// Repairs still have half of the time. A catalog that truly goes back ends every session.
+			began = s.began
+		}
+		*s = Scan{generation: first, session: v.Session, began: began, rush: now}
+	}
+	s.wentBack, s.over = g.WentBack, s.over || now-s.began > maxScanGraces*grace
+	s.complete = s.complete || s.over && g.Wait.Over // by another keeper's scan, or the admin's word
+	if s.complete || v.Session == 0 {
+		return
+	}
+
+	var heard, unheard, gone int
+	for h := range v.All() {
+		switch {
+		case h.Status.Scanned == g.Number:
+			heard++
+		case h.Record.Standing == api.Good || h.Record.Standing == api.Leaving:
+			unheard++
+		case h.Record.Standing == api.Gone && h.Record.Revision > g.Wait.Began:
+			gone++ // giving a host up tells us nothing of what it holds
+		}
+	}
+	if heard > s.heard+s.heard/100 {
+		s.rush, s.heard = now, heard
+	}
+	if heard < k {
+		return
+	}
+	// Keys are free, so they count only towards a longer wait, or where the catalog knew
+	// of them all. A file that is still promised is on k honest hosts: with fewer than k
+	// hosts unheard, or k seats, one of them has shown it.
+	tally := g.Wait.Tally
+	nearlyAll := !tally.IsZero() && v.heardOf(tally.Holders).nearlyAll(k) && v.heardOf(tally.Later).nearlyAll(k)
+	if g.WentBack {
+		// This catalog may not know of all the hosts, so it gives them the grace to join
+		// again. Until one brings a tally, it does not know whom to wait for.
+		s.over = s.over || unheard == 0 && now-s.rush > grace
+		s.complete = s.over && nearlyAll
+	} else {
+		s.over = s.over || unheard < k
+		s.complete = unheard+gone < k || s.over && (g.Wait.Over || nearlyAll && len(tally.Holders) > 0)
+	}
+}
+
+// Progress is how far a wait has come, in seats.
+type Progress struct{ Heard, Awaited int64 }
+
+// Unheard returns the seats whose hosts have yet to be heard.
+func (p Progress) Unheard() int64 { return p.Awaited - p.Heard }
+
+func (p Progress) nearlyAll(k int) bool { return p.Unheard() < int64(k) || 10*p.Unheard() <= p.Awaited }
+
+// Progress goes by whichever list of the wait's tally has more seats unheard.
+func (v *View) Progress() Progress {
+	before, later := v.heardOf(v.Generation.Wait.Tally.Holders), v.heardOf(v.Generation.Wait.Tally.Later)
+	if later.Unheard() > before.Unheard() {
+		return later
+	}
+	return before
+}
+
+func (v *View) heardOf(holders group.Holders) (p Progress) {
+	seats := make(map[identity.ID]int64, len(holders))
+	for _, h := range holders {
+		seats[h.Host], p.Awaited = h.Seats, p.Awaited+h.Seats
+	}
+	for h := range v.All() {
+		if h.Status.Heard == v.Generation.Number {
+			p.Heard += seats[h.Record.Peer.ID]
+		}
+	}
+	return p
+}
+
+// CatchingUp reports whether the catalog has gone back in time, and hosts may yet
+// come with what it has forgotten.
+func (v *View) CatchingUp() bool { return v.Generation.WentBack && v.Phase == Scanning }

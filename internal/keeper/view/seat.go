@@ -1,0 +1,73 @@
+package view
+
+import (
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// Holder tells repair about the host in a seat.
+func (v *View) Holder(num group.HostNum) seats.Holder {
+	switch {
+	case num == group.Vacant:
+		return HolderOf(catalog.Host{})
+	case int(num) >= len(v.holders):
+		return seats.Holder{} // it joined since the last count
+	}
+	return v.holders[num]
+}
+
+// ApparentHolder is [View.Holder], but counts a silence that no probe has confirmed. Repair
+// waits for that confirmation. When every host is silent there is nobody to give it, and a
+// report must not then show a healthy swarm.
+func (v *View) ApparentHolder(num group.HostNum) seats.Holder {
+	holder, h := v.Holder(num), v.Host(num)
+	if holder.Presence != seats.Gone && h.Status.Standing == api.Silent {
+		return seats.Holder{Presence: seats.Silent, SinceMS: h.Status.SilentMS}
+	}
+	return holder
+}
+
+// NeedOf returns what a seat needs now.
+func (v *View) NeedOf(rec *group.Record, index int, holder func(group.HostNum) seats.Holder) (seats.Need, bool) {
+	needs := seats.Needs(rec, holder)
+	i := slices.IndexFunc(needs, func(n seats.Need) bool { return n.Shelf.Index == index })
+	if i < 0 {
+		need, ok := v.Swarm.Misplaced(rec)
+		return need, ok && need.Shelf.Index == index
+	}
+	return needs[i], true
+}
+
+// CountsOn reports whether a group would be the worse for losing the shelf that
+// a host has for one of its seats.
+func (v *View) CountsOn(num group.HostNum, rec *group.Record, index int) bool {
+	if index < 0 || index >= len(rec.Seats) {
+		return false
+	}
+	holder := rec.Seats[index].Host
+	return holder == num || seats.FaultOf(rec, index).Kind != 0 || !v.Host(holder).Reachable() || v.Holder(holder).Presence == seats.Gone
+}
+
+// The states of a slot.
+const (
+	Held    = "held"
+	Suspect = "suspect"
+	Lost    = "lost"
+)
+
+// SlotState returns the state of the slot at an offset on one of a group's shelves.
+func (v *View) SlotState(rec *group.Record, index int, offset int64) string {
+	fault, holder := seats.FaultOf(rec, index), rec.Seats[index].Host
+	switch {
+	case fault.Kind == group.Lost || seats.Lacks(rec, index, offset) || v.Holder(holder).Presence == seats.Gone:
+		return Lost
+	case fault.Seed != slot.Seed{} || v.Host(holder).Standing() == api.Silent:
+		return Suspect
+	}
+	return Held
+}

@@ -1,0 +1,230 @@
+// Package view is a keeper's picture of the swarm at one moment, and all that can
+// be worked out from that alone. It does no I/O.
+package view
+
+import (
+	"cmp"
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// View is the swarm as it looked at the last tick. It never changes, so anyone
+// may read it without a lock. It guides choices; what must be true is checked
+// again in the write to the catalog.
+type View struct {
+	Self       identity.ID
+	Session    uint64 // zero while this keeper may not write
+	Generation catalog.Generation
+	Phase      Phase
+	Keepers    []catalog.Keeper
+	Working    []identity.ID
+	ProofLag   time.Duration // of the slowest keeper
+	Holdings   planner.Holdings
+
+	// The rest may be older, by up to half a beat. Times are steady ones.
+	Counted  time.Duration
+	Hosts    []Host          // by number
+	holders  []seats.Holder  // by number; a storm reads them by the million
+	sources  []api.Source    // by number; so do look-ups
+	Own      []group.HostNum // the hosts that this keeper looks after
+	Limits   placement.Limits
+	Limited  time.Duration   // when the limits were worked out
+	Shaped   time.Duration   // when those of machines and regions last changed
+	Pool     *placement.Pool // the hosts that are answering and have room
+	Typical  placement.Means
+	Capacity Capacity
+	Reach    judge.Reach // how many seats the keepers miss, all together
+	Swarm    planner.Swarm
+	// Rebuilding has the groups that some host has a checked order to rebuild a shelf of.
+	Rebuilding map[group.ID]bool
+}
+
+// Recount begins a count of the hosts, which [View.Add] and [View.Weigh] complete.
+func (v *View) Recount(now time.Duration) {
+	v.Counted, v.Hosts, v.holders, v.Own = now, make([]Host, 0, len(v.Hosts)), nil, nil
+}
+
+// Add counts a host.
+func (v *View) Add(h Host) {
+	if missing := int(h.Num) + 1 - len(v.Hosts); missing > 0 {
+		v.Hosts = append(v.Hosts, make([]Host, missing)...)
+		v.holders = append(v.holders, make([]seats.Holder, missing)...)
+	}
+	v.Hosts[h.Num], v.holders[h.Num] = h, h.holder()
+	if h.Keeper == v.Self {
+		v.Own = append(v.Own, h.Num)
+	}
+}
+
+// Host returns a vacant host for a number that the view lacks.
+func (v *View) Host(num group.HostNum) *Host {
+	if int(num) >= len(v.Hosts) {
+		return &Host{}
+	}
+	return &v.Hosts[num]
+}
+
+// All yields every host.
+func (v *View) All() iter.Seq[*Host] {
+	return func(yield func(*Host) bool) {
+		for i := range v.Hosts {
+			if h := &v.Hosts[i]; h.Num != group.Vacant && !yield(h) {
+				return
+			}
+		}
+	}
+}
+
+// Shape returns the hosts that are in good standing in the catalog, whether or not they are
+// answering now.
+func (v *View) Shape() []placement.Host {
+	hosts := make([]placement.Host, 0, len(v.Hosts))
+	for h := range v.All() {
+		if h.Record.Standing == api.Good {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	return hosts
+}
+
+// Weigh completes a count: it works out the hosts' weights, and the tables that placement,
+// repair and look-ups read.
+func (v *View) Weigh() {
+	answering, means := make([]*Host, 0, len(v.Hosts)), make([]placement.Means, 0, len(v.Hosts))
+	for h := range v.All() {
+		if h.Answering() {
+			answering, means = append(answering, h), append(means, placement.Means{Free: h.Status.Free, Up: h.Status.Up, Shelves: h.Shelves - h.Unfilled})
+		}
+	}
+	v.Typical = placement.Typical(means)
+	hosts := make([]placement.Host, len(answering))
+	for i, h := range answering {
+		h.Weight, h.SlowLink = placement.Weigh(means[i], v.Typical), means[i].SlowLink(v.Typical)
+		hosts[i] = h.Host
+	}
+	v.Pool = placement.NewPool(hosts)
+
+	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, Link: cmp.Or(v.Typical.Up, AssumedLink)}
+	v.sources, v.Rebuilding = make([]api.Source, len(v.Hosts)), map[group.ID]bool{}
+	for h := range v.All() {
+		for _, order := range h.Status.Orders {
+			if h.Reachable() {
+				v.Rebuilding[order.Shelf.Group] = true
+			}
+		}
+		v.sources[h.Num] = h.Source(h.Record)
+		v.Swarm.Hosts[h.Num] = planner.Host{
+			Host: h.Host, Member: h.Record.Standing == api.Good, Reachable: h.Reachable(), Slow: h.Status.Standing == api.Slow || h.SlowLink,
+			Free: h.Status.Free, Spare: h.Status.Spare, Orders: h.Status.Orders, AsOf: h.StatusAt, StatusCount: h.Status.Replies,
+		}
+	}
+}
+
+// Sample returns up to n random hosts that are answering and are ok. As far as
+// can be they are not slow, and are on different machines, since keys cost nothing.
+func (v *View) Sample(rng *rand.Rand, n int, ok func(*Host) bool) []*Host {
+	var hosts []*Host
+	for h := range v.All() {
+		if h.Answering() && ok(h) {
+			hosts = append(hosts, h)
+		}
+	}
+	rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	var first, again []*Host
+	seen := map[string]bool{}
+	for _, h := range hosts {
+		if !seen[h.Machine] && h.Standing() == api.Good {
+			first, seen[h.Machine] = append(first, h), true
+		} else {
+			again = append(again, h)
+		}
+		if len(first) == n {
+			break
+		}
+	}
+	return append(first, again...)[:min(n, len(hosts))]
+}
+
+// SampleBySeats returns up to n hosts that are answering and are ok, each drawn in
+// proportion to the seats that it holds, so that making keys earns no say. Hosts
+// with no seat are drawn only when none has one.
+func (v *View) SampleBySeats(rng *rand.Rand, n int, ok func(*Host) bool) []*Host {
+	var holders []*Host
+	seats := 0
+	for h := range v.All() {
+		if h.Shelves > 0 && h.Answering() && ok(h) {
+			holders, seats = append(holders, h), seats+h.Shelves
+		}
+	}
+	if seats == 0 {
+		return v.Sample(rng, n, ok)
+	}
+	n = min(n, len(holders))
+	for i := range n {
+		j := i
+		for seat := rng.IntN(seats); seat >= holders[j].Shelves; j++ {
+			seat -= holders[j].Shelves
+		}
+		holders[i], holders[j], seats = holders[j], holders[i], seats-holders[j].Shelves
+	}
+	return holders[:n]
+}
+
+// KeeperOfHost returns the keeper that is to look after a host.
+func (v *View) KeeperOfHost(h catalog.Host) identity.ID {
+	if slices.Contains(v.Working, h.Keeper) {
+		return h.Keeper
+	}
+	return identity.First(h.Peer.ID[:], v.Working)
+}
+
+// Source returns what a reader is told of a host, if it was there at the count.
+func (v *View) Source(num group.HostNum) (api.Source, bool) {
+	if int(num) >= len(v.sources) {
+		return api.Source{}, false
+	}
+	s := v.sources[num]
+	return s, s.Peer.Addr != "" && !s.Silent
+}
+
+// Ours reports whether this keeper looks after a sealed or orphaned group.
+func (v *View) Ours(id group.ID) bool { return identity.First(id[:], v.Working) == v.Self }
+
+// KeeperOfFile returns the keeper to which a file should be offered.
+func (v *View) KeeperOfFile(cid slot.ContentID) identity.ID { return identity.First(cid[:], v.Working) }
+
+// Others returns the other live keepers.
+func (v *View) Others() []rpc.Peer {
+	var peers []rpc.Peer
+	for _, k := range v.Keepers {
+		if k.Peer.ID != v.Self {
+			peers = append(peers, k.Peer)
+		}
+	}
+	return peers
+}
+
+// ProvedThrough returns the steady time through which every host's shelves have
+// been proved, and the host that is furthest behind, if any is.
+func (v *View) ProvedThrough() (through time.Duration, last *Host) {
+	through = v.Counted
+	for h := range v.All() {
+		if h.Status.Proved < through {
+			through, last = h.Status.Proved, h
+		}
+	}
+	return through, last
+}

@@ -1,0 +1,163 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+// Budget bounds the calls that clients have open, and the bytes of the large
+// replies that they are reading, however the peers behave.
+//
+// A call that finds no room waits, and ends the oldest call of the payer whose
+// calls have been open longest in all. So peers that stall calls only evict
+// one another's, and peers that answer promptly lose none.
+type Budget struct{ calls, bytes quota }
+
+// NewBudget returns a budget that ends no call that is younger than minAge. There
+// must be room for the bytes of the largest reply that a call allows.
+func NewBudget(calls int, bytes int64, minAge time.Duration) *Budget {
+	b := new(Budget)
+	b.calls.init(int64(calls), minAge)
+	b.bytes.init(bytes, minAge)
+	return b
+}
+
+// Payer says which budget a call draws on, and in whose name. The zero Payer has no limit.
+type Payer struct {
+	Budget *Budget
+	Name   string
+}
+
+var errEvicted = errors.New("the call was ended to make room for others")
+
+// reservation is what one call has taken from a budget.
+type reservation struct {
+	Payer
+	end      context.CancelCauseFunc
+	releases []func()
+}
+
+// open waits for room for a call, and returns the context in which to make it.
+func (a Payer) open(ctx context.Context) (context.Context, *reservation, error) {
+	if a.Budget == nil {
+		return ctx, nil, nil
+	}
+	calling, end := context.WithCancelCause(ctx)
+	c := &reservation{Payer: a, end: end}
+	if err := c.take(ctx, &a.Budget.calls, 1); err != nil {
+		c.close()
+		return ctx, nil, err
+	}
+	return calling, c, nil
+}
+
+// expect waits for room for a reply. Small ones are bounded by the number of calls.
+func (c *reservation) expect(ctx context.Context, size int64) error {
+	if c == nil || size <= SmallMessage {
+		return nil
+	}
+	return c.take(ctx, &c.Budget.bytes, size)
+}
+
+func (c *reservation) take(ctx context.Context, from *quota, amount int64) error {
+	release, err := from.take(ctx, &usage{payer: c.Name, amount: amount, end: c.end})
+	if err == nil {
+		c.releases = append(c.releases, release)
+	}
+	return err
+}
+
+// close gives back all that the call took. It may be called again.
+func (c *reservation) close() {
+	if c == nil {
+		return
+	}
+	c.end(nil)
+	for _, release := range c.releases {
+		release()
+	}
+}
+
+// quota is one of a budget's two limits.
+type quota struct {
+	room   *semaphore.Weighted
+	minAge time.Duration
+
+	mu            sync.Mutex
+	uses          map[string][]*usage // by payer, oldest first
+	tooYoungUntil time.Time           // until when no use is old enough to be ended
+}
+
+type usage struct {
+	payer  string
+	amount int64
+	since  time.Time
+	end    context.CancelCauseFunc
+}
+
+func (a *quota) init(size int64, minAge time.Duration) {
+	a.room, a.minAge, a.uses = semaphore.NewWeighted(size), minAge, map[string][]*usage{}
+}
+
+func (a *quota) take(ctx context.Context, u *usage) (release func(), _ error) {
+	for taken := a.room.TryAcquire(u.amount); !taken; {
+		a.evict(u.amount)
+		waiting, cancel := context.WithTimeout(ctx, a.minAge/4)
+		taken = a.room.Acquire(waiting, u.amount) == nil
+		if cancel(); !taken && ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	u.since, a.uses[u.payer] = time.Now(), append(a.uses[u.payer], u)
+	return sync.OnceFunc(func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.forget(u)
+		a.room.Release(u.amount)
+	}), nil
+}
+
+// evict ends calls until they hold amount in all. Their room comes free as they return.
+func (a *quota) evict(amount int64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for now := time.Now(); amount > 0 && !now.Before(a.tooYoungUntil); {
+		var victim *usage
+		oldest, most := now, 0.0
+		for _, uses := range a.uses {
+			if uses[0].since.Before(oldest) {
+				oldest = uses[0].since
+			}
+			if now.Sub(uses[0].since) < a.minAge {
+				continue
+			}
+			held := 0.0
+			for _, u := range uses {
+				held += float64(u.amount) * now.Sub(u.since).Seconds()
+			}
+			if held > most {
+				victim, most = uses[0], held
+			}
+		}
+		if victim == nil {
+			a.tooYoungUntil = oldest.Add(a.minAge)
+			return
+		}
+		victim.end(errEvicted)
+		a.forget(victim)
+		amount -= victim.amount
+	}
+}
+
+func (a *quota) forget(u *usage) {
+	if a.uses[u.payer] = slices.DeleteFunc(a.uses[u.payer], func(other *usage) bool { return other == u }); len(a.uses[u.payer]) == 0 {
+		delete(a.uses, u.payer)
+	}
+}

@@ -1,0 +1,135 @@
+// Package rpc carries typed calls between nodes, as CBOR over HTTP/1.1 and mutual TLS
+// with pinned keys. It knows none of the messages, which are in package api.
+package rpc
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// Call is a request with a reply.
+type Call[Req, Reply any] struct {
+	Path  string
+	From  identity.Role // the one role that may call; all may if it is Anyone
+	Class Class
+	Limit int64 // bytes in either message; 64 KiB if zero
+	// ReplyLimit, if set, is all that a caller reads of a reply.
+	ReplyLimit int64
+}
+
+// Upload is a call whose request is followed by a stream of bytes.
+type Upload[Req, Reply any] Call[Req, Reply]
+
+// Download is a call whose reply is a stream of bytes.
+type Download[Req any] Call[Req, None]
+
+// route is what the transport needs to know of a call, whatever its types.
+type route struct {
+	path  string
+	from  identity.Role
+	class Class
+	limit int64
+	reply int64 // the caller's limit
+}
+
+func (c Call[Req, Reply]) route() route {
+	return route{path: c.Path, from: c.From, class: c.Class, limit: cmp.Or(c.Limit, SmallMessage), reply: cmp.Or(c.ReplyLimit, c.Limit, SmallMessage)}
+}
+
+// Do makes the call, and waits for as long as ctx allows. A refusal comes back
+// as an [*Error]; any other error means that the peer may or may not have
+// acted. The peer may see the request twice.
+func (c Call[Req, Reply]) Do(ctx context.Context, client *Client, to Peer, req Req) (Reply, error) {
+	return Upload[Req, Reply](c).Do(ctx, client, to, req, bytes.NewReader(nil), 0)
+}
+
+// Borrow is [Call.Do] for a reply that has [codec.Borrowed] bytes. They are good
+// only during use, which is called unless there is an error.
+func (c Call[Req, Reply]) Borrow(ctx context.Context, client *Client, to Peer, req Req, use func(Reply)) error {
+	res, err := client.call(ctx, c.route(), to, req, bytes.NewReader(nil), 0)
+	if err != nil {
+		return err
+	}
+	defer res.Close()
+	var reply Reply
+	return res.lend(&reply, func() { use(reply) })
+}
+
+// Do is [Call.Do], with size bytes of body sent after the request. It has
+// stopped reading body when it returns, so it waits for a Read that blocks.
+func (u Upload[Req, Reply]) Do(ctx context.Context, client *Client, to Peer, req Req, body io.Reader, size int64) (Reply, error) {
+	var reply, none Reply
+	res, err := client.call(ctx, Call[Req, Reply](u).route(), to, req, body, size)
+	if err != nil {
+		return none, err
+	}
+	defer res.Close()
+	if err := res.decode(&reply); err != nil {
+		return none, err
+	}
+	return reply, nil
+}
+
+// Do is [Call.Do], with a reply that lasts as long as ctx and must be closed.
+// Only a whole reply ends in [io.EOF]. Its length is the peer's choice: read no
+// more than you expect.
+func (d Download[Req]) Do(ctx context.Context, client *Client, to Peer, req Req) (io.ReadCloser, error) {
+	res, err := client.call(ctx, Call[Req, None](d).route(), to, req, bytes.NewReader(nil), 0)
+	if err != nil {
+		return nil, err
+	}
+	return res, nil
+}
+
+// Handle has s answer the call with handle, whose context ends when the caller
+// hangs up. An error without a [Code] reaches the caller as [Failed].
+func (c Call[Req, Reply]) Handle(s *Server, handle func(context.Context, Caller, Req) (Reply, error)) {
+	Upload[Req, Reply](c).Handle(s, func(ctx context.Context, from Caller, req Req, _ io.Reader) (Reply, error) {
+		return handle(ctx, from, req)
+	})
+}
+
+// Handle is [Call.Handle]. Only a whole body ends in [io.EOF]. Its length is
+// the caller's choice: read no more than you expect.
+func (u Upload[Req, Reply]) Handle(s *Server, handle func(context.Context, Caller, Req, io.Reader) (Reply, error)) {
+	s.handle(Call[Req, Reply](u).route(), func(x *exchange) error {
+		var req Req
+		if err := x.decode(&req); err != nil {
+			return err
+		}
+		reply, err := handle(x.ctx, x.caller, req, x)
+		if err != nil {
+			return err
+		}
+		return x.reply(reply)
+	})
+}
+
+// Handle is [Call.Handle]. An error after the first byte breaks the stream.
+// The writer is buffered; a handler that means to pause can have what it wrote
+// sent through the writer's method Flush() error.
+func (d Download[Req]) Handle(s *Server, handle func(context.Context, Caller, Req, io.Writer) error) {
+	s.handle(Call[Req, None](d).route(), func(x *exchange) error {
+		var req Req
+		if err := x.decode(&req); err != nil {
+			return err
+		}
+		return x.stream(func(w io.Writer) error { return handle(x.ctx, x.caller, req, w) })
+	})
+}
+
+// None is an empty message.
+type None struct{}
+
+// Peer is a node's key, and where to find it.
+type Peer struct {
+	ID   identity.ID `toml:"id" cbor:"1,keyasint"`
+	Addr string      `toml:"addr" cbor:"2,keyasint"`
+}
+
+// String names the peer in a log.
+func (p Peer) String() string { return p.ID.Short() + "@" + p.Addr }

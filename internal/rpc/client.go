@@ -1,0 +1,206 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// dialTimeout covers the handshake too. A caller that needs a shorter timeout sets
+// it in its context.
+const dialTimeout = 30 * time.Second
+
+// Dial makes a connection, as [net.Dialer.DialContext] does.
+type Dial func(ctx context.Context, network, addr string) (net.Conn, error)
+
+// ClientOptions are all optional.
+type ClientOptions struct {
+	Source  netip.Addr // the address that connections come from
+	Pacer   Pacer
+	MaxIdle int // connections kept between calls
+	// Dial stands in for TCP. Source and Prepare then have no effect.
+	Dial Dial
+	// Prepare sets the options of each socket before it connects.
+	Prepare func(syscall.RawConn)
+	// Watch stands in for each connection once it is made.
+	Watch func(net.Conn) net.Conn
+	// Payer says which budget a call to a peer draws on.
+	Payer func(Peer) Payer
+}
+
+// Client makes calls, over connections that it keeps for the next ones. It is
+// safe for concurrent use.
+type Client struct {
+	self       *identity.Self
+	pacer      Pacer
+	connect    Dial
+	watch      func(net.Conn) net.Conn
+	payer      func(Peer) Payer
+	idle       pool
+	handshakes handshakes
+}
+
+// NewClient returns a client that calls as self.
+func NewClient(self *identity.Self, opts ClientOptions) *Client {
+	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
+	if c.connect = opts.Dial; c.connect == nil {
+		c.connect = dialTCP(opts)
+	}
+	if c.payer = opts.Payer; c.payer == nil {
+		c.payer = func(Peer) Payer { return Payer{} }
+	}
+	return c
+}
+
+func dialTCP(opts ClientOptions) Dial {
+	dialer := &net.Dialer{KeepAlive: keepAliveAfter}
+	dialer.ControlContext = func(ctx context.Context, _, address string, socket syscall.RawConn) error {
+		if allowed, ok := ctx.Value(dialCheckKey{}).(func(netip.Addr) bool); ok {
+			if to, err := netip.ParseAddrPort(address); err != nil || !allowed(to.Addr()) {
+				return errors.New("that address may not be dialled")
+			}
+		}
+		if opts.Prepare != nil {
+			opts.Prepare(socket)
+		}
+		return nil
+	}
+	if opts.Source.IsValid() {
+		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(opts.Source, 0))
+	}
+	return dialer.DialContext
+}
+
+type dialCheckKey struct{}
+
+// WithDialCheck has the calls that are made in ctx dial only addresses that are
+// allowed. The check is made on the socket, so a name cannot resolve its way past it.
+func WithDialCheck(ctx context.Context, allowed func(netip.Addr) bool) context.Context {
+	return context.WithValue(ctx, dialCheckKey{}, allowed)
+}
+
+// Self returns whom the client calls as.
+func (c *Client) Self() *identity.Self { return c.self }
+
+// Close closes the idle connections, and the others when their calls end.
+func (c *Client) Close() { c.idle.close() }
+
+// CloseIdle gives back the descriptors of the idle connections. Calls can go on.
+func (c *Client) CloseIdle() { c.idle.empty() }
+
+// call returns once the peer has begun a reply that is not a refusal.
+func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body io.Reader, size int64) (*response, error) {
+	req := &request{route: rt, to: to, meter: newMeter(c.pacer, classOf(ctx, rt.class))}
+	defer req.release()
+	ctx, reservation, err := c.payer(to).open(ctx)
+	if err != nil {
+		return nil, req.failure(ctx, err)
+	}
+	if err := req.prepare(message, body, size); err != nil {
+		reservation.close()
+		return nil, err
+	}
+	res, err := c.deliver(ctx, req)
+	if err != nil {
+		defer reservation.close()
+		return nil, req.failure(ctx, err)
+	}
+	res.reservation = reservation
+	if res.status == statusRefused {
+		defer res.Close()
+		return nil, res.refusal()
+	}
+	return res, nil
+}
+
+// deliver tries a kept connection, and then a fresh one: the peer may have
+// closed the first, or restarted, since its last use.
+func (c *Client) deliver(ctx context.Context, req *request) (*response, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if c.self.Trust().Revoked(req.to.ID) {
+		return nil, identity.ErrRevoked
+	}
+	if conn := c.idle.take(req.to, time.Time{}); conn != nil {
+		res, err := conn.roundTrip(ctx, req)
+		if err == nil || req.spent || ctx.Err() != nil {
+			return res, err
+		}
+	}
+	conn, err := c.dial(ctx, req.to, req.meter.class)
+	if err != nil {
+		return nil, err
+	}
+	return conn.roundTrip(ctx, req)
+}
+
+// dial returns a new connection, or one that has come free while it waited to
+// shake hands. Heartbeats, proofs and orders do not wait.
+func (c *Client) dial(ctx context.Context, to Peer, class Class) (*conn, error) {
+	began := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	tcp, err := c.connect(ctx, "tcp", to.Addr)
+	if err != nil {
+		return nil, err
+	}
+	if class != Control {
+		end, err := c.handshakes.begin(ctx, to)
+		if err != nil {
+			tcp.Close()
+			return nil, err
+		}
+		defer end()
+		if freed := c.idle.take(to, began); freed != nil {
+			tcp.Close()
+			return freed, nil
+		}
+	}
+	if c.watch != nil {
+		tcp = c.watch(tcp)
+	}
+	socket := &socket{Conn: tcp}
+	secure := tls.Client(socket, tlsConfig(c.self, pin(to.ID)))
+	if err := secure.HandshakeContext(ctx); err != nil {
+		socket.Close()
+		return nil, err
+	}
+	return newConn(&c.idle, to, socket, secure), nil
+}
+
+func pin(want identity.ID) func(tls.ConnectionState) error {
+	return func(state tls.ConnectionState) error {
+		got, err := identity.KeyOf(state.PeerCertificates[0])
+		if err == nil && got != want {
+			return fmt.Errorf("another node, %s, is at that address", got.Short())
+		}
+		return err
+	}
+}
+
+// ConnectError is a failure to get as far as a peer's port.
+type ConnectError struct{ error }
+
+// Unwrap returns the dialer's error.
+func (e ConnectError) Unwrap() error { return e.error }
+
+// CheckPort tells a peer that is out of reach from one that is stuck, since a
+// call to either only times out.
+func (c *Client) CheckPort(ctx context.Context, to Peer) error {
+	tcp, err := c.connect(ctx, "tcp", to.Addr)
+	if err != nil {
+		return ConnectError{err}
+	}
+	tcp.Close()
+	return nil
+}

@@ -1,0 +1,123 @@
+package rpc
+
+import (
+	"bufio"
+	"container/list"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"time"
+)
+
+// conn is a client's connection. It carries one call at a time, on the
+// caller's own goroutine, and costs no goroutine while it is idle.
+type conn struct {
+	pool   *pool
+	to     Peer
+	socket *socket
+	secure *tls.Conn
+	limit  io.LimitedReader // between secure and in; tight while a head is read
+	in     *bufio.Reader
+
+	// Guarded by the pool.
+	idleSince time.Time
+	place     *list.Element
+}
+
+func newConn(pool *pool, to Peer, socket *socket, secure *tls.Conn) *conn {
+	c := &conn{pool: pool, to: to, socket: socket, secure: secure}
+	c.limit.R = secure
+	c.in = bufio.NewReaderSize(&c.limit, maxHead)
+	return c
+}
+
+// close ends any read or write. It skips TLS's close_notify, which could block.
+func (c *conn) close() { c.socket.Close() }
+
+// Write sends p with one system call.
+func (c *conn) Write(p []byte) (n int, err error) {
+	err = c.socket.writeAtOnce(func() error {
+		n, err = c.secure.Write(p)
+		return err
+	})
+	return n, err
+}
+
+// roundTrip sends a request and reads the head of the reply. Afterwards the
+// connection is either closed or belongs to the response.
+func (c *conn) roundTrip(ctx context.Context, req *request) (*response, error) {
+	unwatch := context.AfterFunc(ctx, c.close)
+	head, err := c.sendAndReadHead(ctx, req)
+	if err != nil {
+		unwatch()
+		c.close()
+		return nil, err
+	}
+	return &response{
+		ctx: ctx, req: req, conn: c, unwatch: unwatch,
+		status: head.StatusCode, length: head.ContentLength, body: head.Body, last: head.Close,
+	}, nil
+}
+
+func (c *conn) sendAndReadHead(ctx context.Context, req *request) (*http.Response, error) {
+	if err := req.meter.writeTo(ctx, c, req.opening); err != nil {
+		return nil, err
+	}
+	head, err := c.readHead()
+	switch {
+	case err != nil:
+		return nil, err
+	case req.body != nil && head.StatusCode == http.StatusContinue:
+		if head, err = c.upload(ctx, req); err != nil {
+			return nil, err
+		}
+	case req.body != nil:
+		head.Close = true // the peer is still owed a body
+	}
+	if head.StatusCode != http.StatusOK && head.StatusCode != statusRefused {
+		return nil, fmt.Errorf("unexpected HTTP status %d", head.StatusCode)
+	}
+	if head.ContentLength < 0 && len(head.TransferEncoding) == 0 {
+		return nil, errors.New("reply does not say where it ends")
+	}
+	return head, nil
+}
+
+// upload sends the rest of a request while it listens for the reply, since a
+// peer that refuses stops reading.
+func (c *conn) upload(ctx context.Context, req *request) (*http.Response, error) {
+	sending, stop := context.WithCancel(ctx)
+	defer stop()
+	var head *http.Response
+	heard := make(chan error, 1)
+	go func() {
+		var err error
+		head, err = c.readHead()
+		stop()
+		c.socket.SetWriteDeadline(time.Unix(1, 0))
+		heard <- err
+	}()
+
+	sendErr := req.sendRest(sending, c)
+	if _, ours := errors.AsType[localError](sendErr); ours && sending.Err() == nil {
+		c.close() // or the peer would wait for the rest
+		<-heard
+		return nil, sendErr
+	}
+	if err := <-heard; err != nil {
+		return nil, err
+	}
+	c.socket.SetWriteDeadline(time.Time{})
+	head.Close = head.Close || sendErr != nil
+	return head, nil
+}
+
+func (c *conn) readHead() (*http.Response, error) {
+	c.limit.N = maxHead
+	defer func() { c.limit.N = math.MaxInt64 }()
+	return http.ReadResponse(c.in, nil)
+}

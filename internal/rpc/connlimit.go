@@ -1,0 +1,170 @@
+package rpc
+
+import (
+	"cmp"
+	"container/list"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// connLimiter is a listener with room for so many connections. When full it still accepts
+// a new one, which may be a keeper's, and closes the least recently used connection of the
+// address that has the most. So a flood evicts only itself. A connection that has shown a
+// keeper's key is neither counted nor evicted.
+type connLimiter struct {
+	net.Listener
+	room int
+	// closeIdle is called when there is no file descriptor for a new connection, whose
+	// caller may be asking what is wrong.
+	closeIdle func()
+
+	mu       sync.Mutex
+	conns    map[*inbound]bool           // nil once closed
+	byOrigin map[netip.Prefix]*list.List // of the conns that count, least recently used first
+	counted  int
+	clock    uint64 // ticks with each arrival and call
+}
+
+// inbound is a connection that a connLimiter has accepted.
+type inbound struct {
+	*socket
+	limiter *connLimiter
+	ip      netip.Addr
+	caller  *Caller // once it has called
+
+	// Guarded by the limiter.
+	place *list.Element // nil if it does not count
+	seen  uint64
+}
+
+func newConnLimiter(listener net.Listener, room int) *connLimiter {
+	return &connLimiter{Listener: listener, room: room, conns: map[*inbound]bool{}, byOrigin: map[netip.Prefix]*list.List{}}
+}
+
+func (g *connLimiter) Accept() (net.Conn, error) {
+	tcp, err := g.Listener.Accept()
+	if err != nil {
+		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) {
+			g.closeIdle()
+		}
+		return nil, err
+	}
+	if c, ok := tcp.(*net.TCPConn); ok {
+		_ = c.SetKeepAlivePeriod(keepAliveAfter) // only a saving
+	}
+	remote, _ := netip.ParseAddrPort(tcp.RemoteAddr().String())
+	arrived := &inbound{socket: &socket{Conn: tcp}, limiter: g, ip: remote.Addr().Unmap()}
+
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.conns == nil {
+		tcp.Close()
+		return nil, net.ErrClosed
+	}
+	if g.counted >= g.room {
+		evicted := g.toEvict()
+		g.uncount(evicted)
+		evicted.Conn.Close()
+	}
+	g.conns[arrived] = true
+	g.count(arrived)
+	return arrived, nil
+}
+
+// Close closes the listener and every connection, in an order that does not depend on their addresses.
+func (g *connLimiter) Close() error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for _, accepted := range slices.SortedFunc(maps.Keys(g.conns), func(a, b *inbound) int { return cmp.Compare(a.seen, b.seen) }) {
+		accepted.Conn.Close()
+	}
+	g.conns = nil
+	return g.Listener.Close()
+}
+
+func (g *connLimiter) toEvict() (worst *inbound) {
+	size := 0
+	for _, fromOrigin := range g.byOrigin {
+		stalest := fromOrigin.Front().Value.(*inbound)
+		if fromOrigin.Len() > size || fromOrigin.Len() == size && stalest.seen < worst.seen {
+			worst, size = stalest, fromOrigin.Len()
+		}
+	}
+	return worst
+}
+
+func (g *connLimiter) count(accepted *inbound) {
+	origin := accepted.origin()
+	if g.byOrigin[origin] == nil {
+		g.byOrigin[origin] = list.New()
+	}
+	g.counted++
+	g.clock++
+	accepted.place, accepted.seen = g.byOrigin[origin].PushBack(accepted), g.clock
+}
+
+func (g *connLimiter) uncount(accepted *inbound) {
+	if accepted.place == nil {
+		return
+	}
+	origin := accepted.origin()
+	g.byOrigin[origin].Remove(accepted.place)
+	if g.byOrigin[origin].Len() == 0 {
+		delete(g.byOrigin, origin)
+	}
+	g.counted--
+	accepted.place = nil
+}
+
+// called notes that a connection is in use, and by whom.
+func (g *connLimiter) called(accepted *inbound, role identity.Role) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if role == identity.Keeper {
+		g.uncount(accepted)
+	} else if accepted.place != nil {
+		g.clock++
+		accepted.seen = g.clock
+		g.byOrigin[accepted.origin()].MoveToBack(accepted.place)
+	}
+}
+
+// origin is the caller's address or, since one IPv6 machine has many, its network.
+func (c *inbound) origin() netip.Prefix {
+	origin, _ := c.ip.Prefix(min(c.ip.BitLen(), 64))
+	return origin
+}
+
+func (c *inbound) Close() error {
+	c.limiter.mu.Lock()
+	c.limiter.uncount(c)
+	delete(c.limiter.conns, c)
+	c.limiter.mu.Unlock()
+	return c.Conn.Close()
+}
+
+// identify returns who is making a call. The certificate is checked once for a
+// connection, and the set and revocations every time.
+func (c *inbound) identify(trust *identity.Trust, state *tls.ConnectionState) (Caller, error) {
+	if c.caller == nil {
+		holder, err := trust.Identify(state.PeerCertificates[0].Raw)
+		if err != nil {
+			return Caller{}, err
+		}
+		c.caller = &Caller{ID: holder.ID, Role: holder.Role, Grant: holder.Grant, IP: c.ip}
+	}
+	if err := trust.Check(identity.Holder{ID: c.caller.ID, Role: c.caller.Role, Grant: c.caller.Grant}); err != nil {
+		return Caller{}, fmt.Errorf("%v %s: %w", c.caller.Role, c.caller.ID.Short(), err)
+	}
+	c.limiter.called(c, c.caller.Role)
+	return *c.caller, nil
+}

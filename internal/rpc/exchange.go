@@ -1,0 +1,154 @@
+package rpc
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// exchange is one call, as its server sees it. Reading it reads the request's body.
+type exchange struct {
+	ctx      context.Context
+	server   *Server
+	accepted *inbound
+	request  *http.Request
+	out      http.ResponseWriter
+
+	caller Caller
+	limit  int64
+	meter  meter
+	unread int64 // bytes of the request's body
+	held   int64 // bytes of the server's budget for large messages
+}
+
+func newExchange(s *Server, w http.ResponseWriter, r *http.Request) *exchange {
+	w.Header()["Date"], w.Header()["Content-Type"] = nil, nil // net/http would work them out
+	return &exchange{
+		ctx: r.Context(), server: s, accepted: r.Context().Value(inboundKey{}).(*inbound), request: r, out: w,
+		meter: newMeter(s.opts.Pacer, Control), unread: r.ContentLength,
+	}
+}
+
+// finish bounds what net/http still does for the call after we return.
+func (x *exchange) finish() {
+	if x.held > 0 {
+		x.server.large.Release(x.held)
+	}
+	x.accepted.SetWriteDeadline(time.Now().Add(stallTimeout))
+}
+
+func (x *exchange) Read(p []byte) (int, error) {
+	if x.unread <= 0 {
+		return 0, io.EOF
+	}
+	// At the body's end net/http lifts the deadline, to listen for a hang-up.
+	x.accepted.SetDeadline(time.Now().Add(min(stallTimeout, x.server.opts.StallTimeout())))
+	n, err := x.request.Body.Read(x.meter.limit(p))
+	x.unread -= int64(n)
+	if err != nil && x.unread > 0 {
+		return n, notEOF(err)
+	}
+	return n, x.meter.receive(x.ctx, n)
+}
+
+// decode reads the request's message.
+func (x *exchange) decode(v any) error {
+	size, err := strconv.ParseInt(x.request.Header.Get(headerMessage), 10, 64)
+	if err != nil || size < 0 || size > x.unread {
+		return Errorf(Usage, "request does not say how long it is")
+	}
+	if size > x.limit {
+		return Errorf(Usage, "a request of %d bytes is over the limit of %d", size, x.limit)
+	}
+	if err := x.hold(size); err != nil {
+		return err
+	}
+	if err := readMessage(x, size, v, func() {}); err != nil {
+		if x.ctx.Err() != nil {
+			return x.ctx.Err()
+		}
+		return Errorf(Usage, "%v", err)
+	}
+	return nil
+}
+
+// hold counts a large message against the server's budget until the call ends.
+func (x *exchange) hold(size int64) error {
+	if size <= SmallMessage || x.caller.Role == identity.Keeper {
+		return nil
+	}
+	if !x.server.large.TryAcquire(size) {
+		return &Error{Code: Busy, Message: "too many large messages at once; try again", RetryAfter: time.Second}
+	}
+	x.held += size
+	return nil
+}
+
+// reply sends a message. It fails only if nothing has been sent.
+func (x *exchange) reply(v any) error {
+	message, err := codec.Marshal(v)
+	if err != nil {
+		return err
+	}
+	if int64(len(message)) > x.limit {
+		return Errorf(Failed, "a reply of %d bytes is over the limit of %d", len(message), x.limit)
+	}
+	if err := x.hold(int64(len(message))); err != nil {
+		return err
+	}
+	x.sendWhole(http.StatusOK, message)
+	return nil
+}
+
+func (x *exchange) refuse(err error) {
+	x.sendWhole(statusRefused, codec.MustMarshal(refusalOf(err)))
+}
+
+func (x *exchange) sendWhole(status int, body []byte) {
+	x.out.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
+	x.begin(status)
+	for chunk := range slices.Chunk(body, chunkSize) {
+		if x.send(chunk) != nil {
+			x.abort()
+		}
+	}
+}
+
+// begin starts the reply. Of a request that is not all read, net/http first
+// skips the rest so as to keep the connection. That is worth waiting for only
+// if the request came in one piece.
+func (x *exchange) begin(status int) {
+	if x.unread != 0 {
+		x.accepted.SetReadDeadline(time.Now().Add(headTimeout))
+		if x.request.ContentLength > maxOpening {
+			x.out.Header().Set("Connection", "close")
+		}
+	}
+	x.out.WriteHeader(status)
+}
+
+func (x *exchange) send(chunk []byte) error {
+	return x.meter.write(x.ctx, chunk, func(piece []byte, more bool) error {
+		x.accepted.SetWriteDeadline(time.Now().Add(stallTimeout))
+		err := x.accepted.writeAtOnce(func() error {
+			if _, err := x.out.Write(piece); err != nil || !more {
+				return err
+			}
+			return http.NewResponseController(x.out).Flush()
+		})
+		if err != nil {
+			x.accepted.Close() // TLS believes that those bytes were sent.
+		}
+		return err
+	})
+}
+
+// abort breaks the connection, so that the caller cannot mistake the part of
+// a reply that it has for the whole.
+func (x *exchange) abort() { panic(http.ErrAbortHandler) }

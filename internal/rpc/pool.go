@@ -1,0 +1,116 @@
+package rpc
+
+import (
+	"container/list"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// defaultMaxIdle is 120 MiB, at about 30 KiB a connection.
+	defaultMaxIdle = 4096
+	maxIdlePerPeer = 64
+	// idleTimeout is shorter than a server's stallTimeout, so that it is nearly
+	// always the client that closes.
+	idleTimeout = stallTimeout / 2
+	// keepAliveAfter keeps TCP from probing them meanwhile. At Go's 15 s, that took a
+	// fiftieth of a slow link in a storm.
+	keepAliveAfter = stallTimeout
+	// minSweepInterval lets one sweep close many connections.
+	minSweepInterval = time.Second
+)
+
+// pool holds the connections that are between calls. When it is full, it
+// closes the one that has waited longest.
+type pool struct {
+	room int
+
+	mu     sync.Mutex
+	byPeer map[Peer][]*conn // oldest first
+	byAge  list.List        // of *conn, oldest first
+	sweep  *time.Timer      // pending while there are any
+	closed bool
+}
+
+// take returns the connection to a peer that was used last, or nil if none has
+// been since the given time.
+func (p *pool) take(to Peer, since time.Time) *conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	conns := p.byPeer[to]
+	if len(conns) == 0 || conns[len(conns)-1].idleSince.Before(since) {
+		return nil
+	}
+	return p.remove(conns[len(conns)-1])
+}
+
+// put closes outside the lock, which every call needs.
+func (p *pool) put(c *conn) {
+	if surplus := p.keep(c); surplus != nil {
+		surplus.close()
+	}
+}
+
+func (p *pool) keep(c *conn) (surplus *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch conns := p.byPeer[c.to]; {
+	case p.closed:
+		return c
+	case len(conns) == maxIdlePerPeer:
+		surplus = p.remove(conns[0])
+	case p.byAge.Len() == p.room:
+		surplus = p.remove(p.oldest())
+	case p.byPeer == nil:
+		p.byPeer = map[Peer][]*conn{}
+	}
+	c.idleSince, c.place = time.Now(), p.byAge.PushBack(c)
+	p.byPeer[c.to] = append(p.byPeer[c.to], c)
+	if p.sweep == nil {
+		p.sweep = time.AfterFunc(idleTimeout, p.closeStale)
+	}
+	return surplus
+}
+
+func (p *pool) closeStale() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.byAge.Len() > 0 {
+		if left := idleTimeout - time.Since(p.oldest().idleSince); left > 0 {
+			p.sweep.Reset(max(left, minSweepInterval))
+			return
+		}
+		p.remove(p.oldest()).close()
+	}
+	p.sweep = nil
+}
+
+// empty closes every connection that is waiting, and goes on taking others.
+func (p *pool) empty() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.byAge.Len() > 0 {
+		p.remove(p.oldest()).close()
+	}
+}
+
+func (p *pool) close() {
+	p.mu.Lock()
+	if p.closed = true; p.sweep != nil {
+		p.sweep.Stop()
+	}
+	p.mu.Unlock()
+	p.empty()
+}
+
+func (p *pool) oldest() *conn { return p.byAge.Front().Value.(*conn) }
+
+func (p *pool) remove(c *conn) *conn {
+	p.byAge.Remove(c.place)
+	p.byPeer[c.to] = slices.DeleteFunc(p.byPeer[c.to], func(other *conn) bool { return other == c })
+	if len(p.byPeer[c.to]) == 0 {
+		delete(p.byPeer, c.to)
+	}
+	return c
+}

@@ -1,0 +1,183 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+const (
+	// headTimeout is how long a caller has for a handshake or an HTTP head.
+	headTimeout = 30 * time.Second
+	// stallTimeout is how long a caller may move no bytes, in a call or
+	// between two, before the server hangs up.
+	stallTimeout = 2 * time.Minute
+	// largeBudget is the bytes of large messages, in and out, that a server
+	// holds at once for callers other than keepers. Past it they get Busy.
+	largeBudget = 256 << 20
+	// defaultMaxConns bounds what strangers can make a server hold at about
+	// 4096 × (a TLS connection, a message and a chunk: 170 KiB) = 680 MiB.
+	defaultMaxConns = 4096
+)
+
+// ServerOptions are all optional.
+type ServerOptions struct {
+	Pacer Pacer
+	Log   *slog.Logger
+	// MaxConns bounds the connections from all but keepers. One more closes
+	// the least recently used connection of the address that has the most.
+	MaxConns int
+	// StallTimeout says how long a request's body may stall, if that is to be less
+	// than the usual two minutes.
+	StallTimeout func() time.Duration
+}
+
+// Caller is who made a call.
+type Caller struct {
+	ID    identity.ID
+	Role  identity.Role
+	Grant identity.Grant
+	IP    netip.Addr // as observed
+	Class Class      // that the call is paced as
+}
+
+// Server answers the calls that are given to it with their Handle methods.
+type Server struct {
+	self     *identity.Self
+	opts     ServerOptions
+	large    *semaphore.Weighted
+	handlers sync.Map // path to handler
+}
+
+type handler struct {
+	route
+	serve func(*exchange) error
+}
+
+// NewServer returns a server that answers as self.
+func NewServer(self *identity.Self, opts ServerOptions) *Server {
+	if opts.Log == nil {
+		opts.Log = slog.New(slog.DiscardHandler)
+	}
+	if opts.MaxConns == 0 {
+		opts.MaxConns = defaultMaxConns
+	}
+	if opts.StallTimeout == nil {
+		opts.StallTimeout = func() time.Duration { return stallTimeout }
+	}
+	return &Server{self: self, opts: opts, large: semaphore.NewWeighted(largeBudget)}
+}
+
+// handle replaces any earlier handler of the same path.
+func (s *Server) handle(rt route, serve func(*exchange) error) {
+	s.handlers.Store(rt.path, &handler{rt, serve})
+}
+
+// Serve answers calls until ctx ends, which is no error. It returns once the
+// listener and all connections are closed and every handler has returned.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	serving, stop := context.WithCancel(ctx)
+	defer stop()
+	limiter := newConnLimiter(listener, s.opts.MaxConns)
+	context.AfterFunc(serving, func() { limiter.Close() })
+
+	server := &http.Server{
+		Handler:           http.HandlerFunc(s.serveHTTP),
+		ReadHeaderTimeout: headTimeout,
+		IdleTimeout:       stallTimeout,
+		MaxHeaderBytes:    maxHead,
+		ErrorLog:          log.New(httpLog{s.opts.Log}, "", 0),
+		BaseContext:       func(net.Listener) context.Context { return serving },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			conns.Add(1)
+			return context.WithValue(ctx, inboundKey{}, c.(*tls.Conn).NetConn())
+		},
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				conns.Done()
+			}
+		},
+		DisableGeneralOptionsHandler: true,
+	}
+	limiter.closeIdle = func() {
+		server.SetKeepAlivesEnabled(false) // net/http has no other way to ask for it
+		server.SetKeepAlivesEnabled(true)
+	}
+	err := server.Serve(tls.NewListener(limiter, tlsConfig(s.self, nil)))
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+type inboundKey struct{}
+
+func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
+	x := newExchange(s, w, r)
+	defer x.finish()
+	if err := s.dispatch(x); err != nil {
+		x.refuse(err)
+	}
+}
+
+func (s *Server) dispatch(x *exchange) error {
+	caller, err := x.accepted.identify(s.self.Trust(), x.request.TLS)
+	if err != nil {
+		return Errorf(Denied, "%v", err)
+	}
+	found, ok := s.handlers.Load(x.request.URL.Path)
+	if !ok {
+		return Errorf(Failed, "this node does not answer %.80q", x.request.URL.Path)
+	}
+	h := found.(*handler)
+	if h.from != identity.Anyone && h.from != caller.Role {
+		return Errorf(Denied, "%s takes the key of a certified %v", h.path, h.from)
+	}
+	caller.Class = h.class
+	if h.class == Read && x.request.Header.Get(headerRepair) != "" {
+		caller.Class = Repair
+	}
+	x.caller, x.limit, x.meter.class = caller, h.limit, caller.Class
+	return h.serve(x)
+}
+
+// refusalOf is what a caller is told of a handler's error.
+func refusalOf(err error) *Error {
+	refusal := Error{Code: Failed}
+	if e, ok := errors.AsType[*Error](err); ok {
+		refusal = *e
+	} else if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		refusal.Code = Unavailable
+	}
+	refusal.Message = printable(err.Error())
+	return &refusal
+}
+
+// httpLog takes net/http's complaints. All but panics are about what some
+// stranger sent, and strangers must not be able to fill the log.
+type httpLog struct{ log *slog.Logger }
+
+func (h httpLog) Write(p []byte) (int, error) {
+	level := slog.LevelDebug
+	if strings.HasPrefix(string(p), "http: panic") {
+		level = slog.LevelError
+	} else if strings.HasPrefix(string(p), "http: Accept error") { // this node's own fault, where the rest are callers'
+		level = slog.LevelWarn
+	}
+	h.log.Log(context.Background(), level, strings.TrimSpace(string(p)))
+	return len(p), nil
+}
