@@ -1,7 +1,7 @@
 # Needs only Go and make. The programs are static: there is no cgo.
 export CGO_ENABLED = 0
 
-.PHONY: build dist demo test promises sim fuzz race lint clean
+.PHONY: build dist demo test promises check sim fuzz race lint clean
 
 build:
 	go build -trimpath -o bin/ ./cmd/...
@@ -30,6 +30,16 @@ test: build
 # on a swarm that two cores can carry. It takes a little over five minutes.
 promises: build
 	bin/drill promises --hosts 32 --k 4 --n 12 --seeds 3-4
+
+# Every node as its own process, judged from outside against docs/promise-list.md.
+# It needs Linux and root, and a run takes two cores. See check/README.md.
+FIRST_SEED = $(shell date +%s)
+AT_ONCE = 2
+check: build
+	@for need in python3:python3 b3sum:b3sum nft:nftables ip:iproute2 unshare:util-linux; do \
+		command -v $${need%:*} >/dev/null || missing="$$missing $${need#*:}"; \
+	done; test -z "$$missing" || { echo "the check needs: apt-get install$$missing"; exit 1; }
+	check/all bin/holdfast $(FIRST_SEED) $(AT_ONCE)
 
 # The real nodes in a simulator, on every core. See docs/simulator.md.
 SEEDS = 1-100

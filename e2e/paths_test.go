@@ -26,7 +26,7 @@ func TestDocumentsNameFilesThatExist(t *testing.T) {
 			return err
 		}))
 	}
-	for _, pattern := range []string{"README.md", "docs/*.md", "journal/*.md"} {
+	for _, pattern := range []string{"README.md", "check/*.md", "docs/*.md", "journal/*.md"} {
 		pages, _ := fs.Glob(tree, pattern)
 		if len(pages) == 0 {
 			t.Errorf("no page matches %s", pattern)
