@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
@@ -123,5 +124,25 @@ func TestASurgeOfGoneHostsIsWarnedOf(t *testing.T) {
 		holders[1].stop()
 		holders[2].stop()
 		s.awaitStatus("the warning", func(r api.SwarmReport) bool { return r.GoneSurge && warns(r, "3 hosts with") })
+	})
+}
+
+// With no spare host, the liar is asked again and again to repair its shelf in place.
+func TestLiesAboutOneShelfCountOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		holders := s.awaitWhole(s.put(1000))
+		stop(s.hostsBut(holders...)...)
+		time.Sleep(3 * s.deadline.Grace())
+		s.corrupt(holders[0], liar.Conduct{Vice: liar.Forge})
+		for range 2 {
+			time.Sleep(2 * time.Duration(s.deadline))
+			account, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, holders[0].self), s.keeper.peer(), api.AccountRequest{})
+			if s.must(err); account.Conduct.Lies != 1 {
+				t.Fatalf("it lied about one shelf, has %d lies counted, and is %s", account.Conduct.Lies, account.Standing)
+			}
+			s.keeper.stop() // The count must not depend on a keeper's memory.
+			s.start(s.keeper)
+		}
 	})
 }

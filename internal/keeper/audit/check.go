@@ -116,7 +116,7 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	if outcome.Loss() {
 		s.members.MonitorOf(host.Num).NoteLoss()
 		if err := s.RecordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
-			return s.RecordOffence(ctx, host, judge.FailedRead)
+			return s.RecordOffence(ctx, host, judge.FailedRead, held.Shelf.Group)
 		} else if err != nil && !errors.Is(err, catalog.ErrConflict) {
 			return errors.Join(err, s.saveComplaint(ctx, host, c))
 		}

@@ -43,7 +43,7 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 	// challenge the shelf again. There is no stall if the host has meanwhile reported the loss
 	// itself.
 	if rec, ok := s.Catalog.Group(held.Shelf.Group); ok && why == judge.Stalled && held.StandsIn(rec) {
-		_ = s.RecordOffence(ctx, holder, judge.Stall) // If this fails, the next stall will do.
+		_ = s.RecordOffence(ctx, holder, judge.Stall, held.Shelf.Group) // If this fails, the next stall will do.
 	}
 	if err := s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Lose(rec, held.Shelf.Index, since.Milliseconds()) }); err != nil {
 		s.withAudit(held.Seat.Host, func(a *hostAudit) { set(&a.unrecorded, held, since.Milliseconds()) })
@@ -53,7 +53,7 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 	s.Log.Info("shelf lost", "group", held.Shelf.Group, "index", held.Shelf.Index, "host", s.HostName(held.Seat.Host), "why", why)
 	s.RepairDue.Raise()
 	if why == judge.Lied {
-		return s.RecordOffence(ctx, holder, judge.Lie)
+		return s.RecordOffence(ctx, holder, judge.Lie, held.Shelf.Group)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
@@ -18,7 +19,10 @@ import (
 // RecordOffence adds an offence that this keeper has seen for itself to a host's record,
 // and applies the penalty that [judge.Offences] gives. While bans are paused, a liar only
 // goes on losing each shelf that it fails, and is the last choice for new ones.
-func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind judge.Offence) error {
+//
+// The offence concerns the host's shelf of one group. Lies about one shelf count once, however
+// often it is asked for a proof.
+func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind judge.Offence, about group.ID) error {
 	now := time.Now()
 	h, err := s.Catalog.UpdateBan(ctx, offender.Num, func(h *catalog.Host, bans func() judge.Bans) error {
 		previous := time.UnixMilli(h.Offences[kind].LastMS)
@@ -26,6 +30,8 @@ func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind
 			return catalog.ErrConflict // A new catalog has given its number to another host.
 		} else if kind == judge.Stall && now.Sub(previous) < s.Deadline.Grace() {
 			return catalog.ErrConflict // One write will do for all the shelves that stall together.
+		} else if kind == judge.Lie && !s.noteLie(h, about, now) {
+			return errCounted
 		}
 		switch penalty := h.Offences.Add(s.Deadline, kind, now); {
 		case penalty == judge.Ban && h.Standing != api.Banned && !bans().Paused():
@@ -43,8 +49,27 @@ func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind
 	if err == nil {
 		s.Log.Warn("host has offended", "host", h.Peer.ID.Short(), "offence", kind, "count", h.Offences[kind].Count,
 			"standing", h.Standing, "ban_waits", h.BanWaits())
+	} else if errors.Is(err, errCounted) {
+		return nil
 	}
 	return err
+}
+
+var errCounted = errors.New("a lie about this shelf has been counted already")
+
+// noteLie adds a group to those about which a host has lied, and reports whether the lie counts.
+// Once a ban is earned every lie does, so that the next one brings a ban that has been waiting.
+func (s *Service) noteLie(h *catalog.Host, about group.ID, now time.Time) bool {
+	switch lies := h.Offences.Recent(s.Deadline, judge.Lie, now); {
+	case lies == 0:
+		h.LiedAbout = []group.ID{about}
+	case lies >= judge.BanAt:
+	case slices.Contains(h.LiedAbout, about):
+		return false
+	default:
+		h.LiedAbout = append(slices.Clip(h.LiedAbout), about)
+	}
+	return true
 }
 
 // unban clears a host's offences, and turns a ban into being gone. Like any host that is gone,

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
@@ -21,7 +22,7 @@ func TestAnOffenceSparesTheNextHostWithTheLiarsNumber(t *testing.T) {
 		h, err := cat.AddHost(ctx, catalog.Host{Peer: rpc.Peer{ID: identity.ID{1}}, Standing: api.Good})
 		check(t, err)
 		for lies, liar := range []identity.ID{{2}, h.Peer.ID} {
-			k.RecordOffence(ctx, catalog.Host{Num: h.Num, Peer: rpc.Peer{ID: liar}}, judge.Lie)
+			k.RecordOffence(ctx, catalog.Host{Num: h.Num, Peer: rpc.Peer{ID: liar}}, judge.Lie, group.NewID())
 			if now, _ := cat.Host(h.Num); now.Offences[judge.Lie].Count != lies {
 				t.Errorf("after a lie by %v, host %v has %d lies", liar.Short(), h.Peer.ID.Short(), now.Offences[judge.Lie].Count)
 			}

@@ -179,7 +179,7 @@ func TestADismissedHostsLossesAreAsOldAsItsEarlierFailedRead(t *testing.T) {
 			return nil
 		})
 		check(t, err)
-		check(t, k.RecordOffence(t.Context(), k.Host, judge.FailedRead))
+		check(t, k.RecordOffence(t.Context(), k.Host, judge.FailedRead, k.Rec.ID))
 		k.Recount()
 		v := k.View()
 		need, _ := v.NeedOf(k.Rec, 0, v.Holder)

@@ -28,7 +28,8 @@ type Host struct {
 	Keeper   identity.ID   `cbor:"8,keyasint"` // if set, overrides rendezvous hashing
 
 	Offences   judge.Offences `cbor:"9,keyasint"`
-	Complaints []Complaint    `cbor:"10,keyasint"` // against it, and still without a verdict
+	Complaints []Complaint    `cbor:"10,keyasint"`           // against it, and still without a verdict
+	LiedAbout  []group.ID     `cbor:"11,keyasint,omitempty"` // the shelves behind its count of lies
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
 	judged   int64 // the revision at which its standing or failed reads last changed

@@ -60,7 +60,7 @@ func (s *Service) noteWrongProof(rec *group.Record, h catalog.Host, places group
 		if err != nil || len(places.Without(d.Kept())) > 0 {
 			return err
 		}
-		return s.audit.RecordOffence(ctx, h, judge.Lie)
+		return s.audit.RecordOffence(ctx, h, judge.Lie, rec.ID)
 	})
 }
 

@@ -13,7 +13,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 )
 
@@ -61,9 +60,8 @@ func (s *Service) prove(ctx context.Context, f finding) error {
 	defer cancel()
 	a, err := s.Challenger.Ask(proving, s.Client, challenge.NewQuestion(f.Host.Peer, shelf, list))
 	if err != nil || a.Slots != judge.Passed {
-		// Lies count shelves, and this one is challenged again at every inventory.
-		if first := !seats.IsSource(f.seen, shelf.Index, f.Host.Num); first && a.Slots == judge.Lied {
-			err = s.audit.RecordOffence(ctx, f.Host, judge.Lie)
+		if a.Slots == judge.Lied {
+			err = s.audit.RecordOffence(ctx, f.Host, judge.Lie, shelf.Group)
 		}
 		return fmt.Errorf("the stray's proof was %v (%v)", a.Slots, err)
 	}

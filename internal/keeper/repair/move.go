@@ -243,9 +243,9 @@ func (s *Service) proveAndSwap(ctx context.Context, mv *move, holes []int64) err
 	defer cancel()
 	if a, err := s.Challenger.Ask(proving, s.Client, q); err != nil || a.Outcome() != judge.Passed {
 		if a.Slots == judge.Lied { // Audits reach only seated hosts, so record its offences here.
-			err = s.audit.RecordOffence(ctx, mv.to, judge.Lie)
+			err = s.audit.RecordOffence(ctx, mv.to, judge.Lie, shelf.Group)
 		} else if proving.Err() != nil && s.answersPing(ctx, mv.to) {
-			_ = s.audit.RecordOffence(ctx, mv.to, judge.Stall)
+			_ = s.audit.RecordOffence(ctx, mv.to, judge.Stall, shelf.Group)
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
 	}
