@@ -339,7 +339,7 @@ type SwarmReport struct {
 	StormHeal         float64      `json:"storm_heal_seconds" cbor:"10,keyasint"` // if 5% of the hosts left now, over a third of the deadline
 	Keepers           int          `json:"keepers" cbor:"11,keyasint"`
 	Storing           bool         `json:"storing" cbor:"12,keyasint"`            // a store would be taken now
-	Complete          bool         `json:"complete" cbor:"13,keyasint"`           // the catalog is known to be complete
+	Complete          bool         `json:"sure" cbor:"13,keyasint"`               // the keepers have stopped waiting for hosts
 	BannedShare       float64      `json:"banned_share" cbor:"14,keyasint"`       // of all bytes, held by the hosts that were banned within a day
 	BansWaiting       int          `json:"bans_waiting" cbor:"15,keyasint"`       // for the admin, since that share was too large
 	GoneShare         float64      `json:"gone_share" cbor:"16,keyasint"`         // likewise, by those that were declared gone within a deadline
