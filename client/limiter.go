@@ -40,7 +40,13 @@ func (t *ticketLimiter) acquire(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-	return enter(ctx, t.taken)
+	if err := enter(ctx, t.taken); err != nil {
+		return err
+	} else if err := ctx.Err(); err != nil { // A place that came too late is no turn.
+		t.release()
+		return err
+	}
+	return nil
 }
 
 func (t *ticketLimiter) release() { <-t.taken }

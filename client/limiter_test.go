@@ -65,3 +65,29 @@ func TestAStoreThatNeverHadItsTurnIsBusy(t *testing.T) {
 		stores.Wait()
 	})
 }
+
+// Stores that began together time out together, and so free their places just as the others give up.
+func TestAStoreWhoseTurnComesTooLateIsBusy(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c, data := s.client(patient), randomFile(100)
+		s.mustPut(c, data)
+		for range 200 { // A select picks at random among the cases that are ready.
+			for range maxOpenOffers {
+				c.limiter.taken <- struct{}{}
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), impatient)
+			var others sync.WaitGroup
+			others.Go(func() {
+				<-ctx.Done()
+				for range maxOpenOffers {
+					c.limiter.release()
+				}
+			})
+			_, err := put(ctx, c, data)
+			cancel()
+			others.Wait()
+			wantCode(t, err, Busy)
+		}
+	})
+}
