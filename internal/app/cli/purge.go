@@ -106,19 +106,19 @@ func showPurge(ctx context.Context, cmd *cobra.Command, network *admin.Network, 
 
 func carryOutPurge(ctx context.Context, cmd *cobra.Command, network *admin.Network) error {
 	items, errs, err := network.Purge(ctx)
-	failed := 0
+	var failed failures
 	for i, item := range items {
 		line, outcome := purgeLineOf(item), "purged"
 		if line.Purged = errs[i] == nil; !line.Purged {
 			line.failure, outcome = new(failureOf(errs[i])), fmt.Sprintf("kept (%v)", errs[i])
-			failed++
+			failed.add(line.Host.Short(), errs[i])
 		}
 		if err := printResult(cmd, line, "%s: %v\n", outcome, line); err != nil {
-			return err
+			return failed.stoppedBy(err)
 		}
 	}
-	if failed > 0 {
-		return itemized{fmt.Errorf("%d of %d shelves were not purged: run this without --yes to see what is left", failed, len(items))}
+	if failed.count > 0 {
+		return itemized{failed.stoppedBy(fmt.Errorf("%d of %d shelves were not purged: run this without --yes to see what is left", failed.count, len(items)))}
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -92,11 +91,12 @@ func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []strin
 		return err
 	}
 	job.Run(ctx, paths)
-	err := failed.err(job.Progress.Files.Load())
 	if list != nil {
-		err = cmp.Or(err, list.Sync())
+		if err := list.Sync(); err != nil {
+			return failed.stoppedBy(err)
+		}
 	}
-	return err
+	return failed.err(job.Progress.Files.Load())
 }
 
 // appendFile adds a stored file's line to a list, in the form in which it is printed.

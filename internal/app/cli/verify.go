@@ -29,7 +29,8 @@ Any other file is read in full.
 
 It exits 0 only if every slot was proved. A file that lacks some but can be read
 is "failed", and one that cannot be read is "unavailable". A path whose last line
-in the list records a failed store is "failed" too.`,
+in the list records a failed store is "failed" too. The exit status is that of the
+worst failure.`,
 		Example: `  holdfast verify --list old-blocks.list`,
 	}
 	config := addConfigFlag(cmd)
@@ -101,13 +102,13 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 	for verdict := range c.Verify(ctx, stored, depth) {
 		path := items[0].Path
 		if client.CodeOf(verdict.Err) == client.Denied {
-			return verdict.Err // The same for every file.
+			return failed.stoppedBy(verdict.Err) // The same for every file.
 		} else if errors.Is(verdict.Err, context.Canceled) {
-			return fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total)
+			return failed.stoppedBy(fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total))
 		} else if errors.Is(verdict.Err, client.ErrNoKeeper) && !wantsJSON(cmd) {
-			return fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err)
+			return failed.stoppedBy(fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err))
 		} else if err := printVerdict(cmd, path, verdict); err != nil {
-			return err
+			return failed.stoppedBy(err)
 		}
 		if items, slots = items[1:], slots+verdict.Proved; verdict.Err != nil {
 			failed.tell(cmd.ErrOrStderr(), path, verdict.Err, total)
