@@ -78,13 +78,25 @@ func (h *history) apply(sweep record.Sweep, held map[record.Slot]*holding) {
 		}
 	}
 	for _, s := range sweep.Gained {
-		if held[s] == nil && s.Index >= 0 && s.Index < h.run.N {
-			held[s] = &holding{shelf: shelf{sweep.Host, s.Group}, slot: s, came: when, went: never}
-			p := h.placingOf(s)
-			p.began = cmp.Or(p.began, when.To)
-			p.holdings[s.Index] = append(p.holdings[s.Index], held[s])
+		if held[s] == nil && h.hasIndex(s) {
+			held[s] = h.addHolding(sweep.Host, s, when)
 		}
 	}
+	// Nothing is written to the trash. So a slot that is first seen there both came and went since the last sweep.
+	for _, s := range sweep.Trashed {
+		if !sweep.First && h.hasIndex(s) && newestOn(h.placingOf(s).holdings[s.Index], sweep.Host, record.Forever) < 0 {
+			h.addHolding(sweep.Host, s, when).went = when
+		}
+	}
+}
+
+func (h *history) hasIndex(s record.Slot) bool { return s.Index >= 0 && s.Index < h.run.N }
+
+func (h *history) addHolding(host string, s record.Slot, came record.Span) *holding {
+	c, p := &holding{shelf: shelf{host, s.Group}, slot: s, came: came, went: never}, h.placingOf(s)
+	p.began = cmp.Or(p.began, came.To)
+	p.holdings[s.Index] = append(p.holdings[s.Index], c)
+	return c
 }
 
 func notAmong(held map[record.Slot]*holding, found []record.Slot) (lost []record.Slot) {

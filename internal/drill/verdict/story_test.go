@@ -78,6 +78,17 @@ func (s *story) freedAndRebuilt(acked float64) {
 	s.place("new", "g", 24, "a")
 }
 
+// firstSeenInTrash has a new file acknowledged at 20 s. Its slot on c is not there at
+// lastSweep, and at the next is on d, and in c's trash.
+func (s *story) firstSeenInTrash(lastSweep float64) {
+	s.place("new", "g", 20, "a", "b", "")
+	s.store("new", "", 20, ok).Copy.Hosts = []string{"a", "b", "c"}
+	slot := []record.Slot{{Root: "new", Group: "g", Index: 2}}
+	s.Sweeps = append(s.Sweeps,
+		record.Sweep{Span: span(20.1, 20.3), Host: "d", Gained: slot},
+		record.Sweep{Span: span(lastSweep, 20.4), Host: "c", Trashed: slot})
+}
+
 func (s *story) fetch(t float64, o record.Outcome) *record.Fetch {
 	f := record.Fetch{Span: span(t, t+0.5), Outcome: o, CID: "file", Length: 9}
 	if o.OK() {

@@ -84,6 +84,8 @@ var cases = []struct {
 		s.Faults[0].Firm = span(20.1, 22.9)
 		s.store("file", "", 23, ok)
 	}},
+	{"a slot is acknowledged and handed over between two sweeps", "", func(s *story) { s.firstSeenInTrash(19.9) }},
+	{"or reaches its host only after the acknowledgement", "placed", func(s *story) { s.firstSeenInTrash(20.1) }},
 	{"a slot may have gone down with its watch", "", func(s *story) {
 		s.place("new", "g", 20, "a", "b", "")
 		s.store("new", "", 20, ok).Copy.Hosts = []string{"a", "b", "d"}
