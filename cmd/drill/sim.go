@@ -15,7 +15,7 @@ import (
 
 func newSim(c *common) *cobra.Command {
 	batch := simrun.Batch{Parallel: runtime.GOMAXPROCS(0)}
-	var seeds, faults string
+	var seeds, faults, known string
 	var profile bool
 	cmd := &cobra.Command{
 		Use:   "sim",
@@ -31,6 +31,14 @@ shape, its code and its faults. It needs Go, and must be run in the repository.`
 			if batch.Seeds, err = promises.ParseSeeds(seeds); err != nil {
 				return err
 			}
+			if known != "" {
+				text, err := os.ReadFile(known)
+				if err != nil {
+					return err
+				} else if batch.Known, err = simrun.ParseKnown(string(text)); err != nil {
+					return err
+				}
+			}
 			batch.Dir = cmp.Or(c.dir, filepath.Join(os.TempDir(), "holdfast-sim"))
 			batch.Args = []string{"-faults", faults, fmt.Sprint("-profile=", profile)}
 			return batch.Run(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
@@ -40,6 +48,7 @@ shape, its code and its faults. It needs Go, and must be run in the repository.`
 	f.StringVar(&seeds, "seeds", "1", "run these `seeds`, such as 1-50,77")
 	f.IntVar(&batch.Parallel, "parallel", batch.Parallel, "seeds at once")
 	f.IntVar(&batch.Replays, "replays", 0, "run the first `N` seeds twice, and fail any that ends differently")
+	f.StringVar(&known, "known", "", "a `file` of the seeds that are expected to fail, and how")
 	f.BoolVar(&batch.Keep, "keep", false, "keep the traces of seeds that pass, too")
 	f.StringVar(&faults, "faults", "", "inject these `kinds` instead of those that each seed draws")
 	f.BoolVar(&profile, "profile", false, "profile each seed's use of the processor")

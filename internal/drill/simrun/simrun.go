@@ -40,6 +40,7 @@ type Batch struct {
 	Args     []string // for each run, beside its seed and folder
 	Dir      string   // gets a folder for each seed
 	Keep     bool     // the folders of seeds that pass
+	Known    map[uint64]Known
 }
 
 // Run prints a line for each seed as it ends, and tells of the failures on log.
@@ -56,15 +57,21 @@ func (b Batch) Run(ctx context.Context, out, log io.Writer) error {
 	}
 	var mu sync.Mutex
 	var failed []uint64
+	var expected int
 	var used time.Duration
 	began := time.Now()
 	err = load.Each(ctx, b.Seeds, b.Parallel, func(ctx context.Context, i int, seed uint64) error {
 		dir := filepath.Join(b.Dir, fmt.Sprint("seed-", seed))
 		line, ok, cpu := b.runSeed(ctx, program, seed, dir, usualGC)
-		if ok && i < b.Replays {
-			if again, _, _ := b.runSeed(ctx, program, seed, filepath.Join(dir, "again"), replayGC); again != line {
-				line, ok = fmt.Sprintf("seed %d FAILED to replay: %q, and then %q", seed, line, again), false
-			}
+		again := line
+		if i < b.Replays {
+			again, _, _ = b.runSeed(ctx, program, seed, filepath.Join(dir, "again"), replayGC)
+		}
+		known, isKnown := b.Known[seed]
+		if again != line {
+			line, ok = fmt.Sprintf("seed %d FAILED to replay: %q, and then %q", seed, line, again), false
+		} else if isKnown {
+			line, ok = known.judge(seed, line, ok)
 		}
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -75,7 +82,11 @@ func (b Batch) Run(ctx context.Context, out, log io.Writer) error {
 		if fmt.Fprintln(out, line); !ok {
 			failed = append(failed, seed)
 			fmt.Fprintf(log, "  see %s; repeat it with: make sim SEEDS=%d\n", dir, seed)
-		} else if !b.Keep {
+			return nil
+		} else if isKnown {
+			expected++
+		}
+		if !b.Keep {
 			return os.RemoveAll(dir)
 		}
 		return nil
@@ -84,7 +95,10 @@ func (b Batch) Run(ctx context.Context, out, log io.Writer) error {
 		return err
 	}
 	took := time.Since(began)
-	fmt.Fprintf(log, "sim: %d passed, %d failed\n", len(b.Seeds)-len(failed), len(failed))
+	fmt.Fprintf(log, "sim: %d passed, %d failed\n", len(b.Seeds)-len(failed)-expected, len(failed))
+	if expected > 0 {
+		fmt.Fprintf(log, "%d more failed as expected, by bugs that are still open.\n", expected)
+	}
 	fmt.Fprintf(log, "That took %v: %.0f seeds an hour, at %.1f s of processor each.\n",
 		took.Round(time.Second), float64(len(b.Seeds))/took.Hours(), used.Seconds()/float64(len(b.Seeds)))
 	if len(failed) > 0 {
