@@ -78,7 +78,25 @@ Without root or user namespaces it leaves out the faults that need them, and say
 	f.BoolVar(&o.OwnMounts, promises.MountsFlag, false, "")
 	f.MarkHidden(promises.InsideFlag)
 	f.MarkHidden(promises.MountsFlag)
-	cmd.AddCommand(newPromisesLoad(c), newPromisesWatch(c), newPromisesJudge())
+	cmd.AddCommand(newPromisesLoad(c), newPromisesWatch(c), newPromisesJudge(), newPromisesFlood())
+	return cmd
+}
+
+// newPromisesFlood is the process that a run starts for its flood.
+func newPromisesFlood() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:         promises.FloodCommand,
+		Hidden:      true,
+		Annotations: withoutHoldfast,
+		Args:        cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return recording(path, func(w *record.Writer) error {
+				return promises.ServeFlood(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout(), w)
+			})
+		},
+	}
+	cmd.Flags().StringVar(&path, "record", "", "append the record to this `file`")
 	return cmd
 }
 

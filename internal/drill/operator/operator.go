@@ -22,10 +22,10 @@ import (
 type Config struct {
 	Client          string   // an operator's config file
 	Gateway         string   // a URL; optional
-	Dial            rpc.Dial // nil for TCP
+	Dial            rpc.Dial `json:"-"` // nil for TCP
 	Seed            uint64
-	Stores, Fetches float64 // a second
-	Record          *record.Writer
+	Stores, Fetches float64        // a second
+	Record          *record.Writer `json:"-"`
 }
 
 // Operators are some clients of one swarm. Their methods are safe for

@@ -74,7 +74,7 @@ func (b Batch) Run(ctx context.Context, out io.Writer) (err error) {
 		switch {
 		case err != nil:
 			fmt.Fprintf(out, "seed %d DID NOT FINISH: %v\n", seed, err)
-		case len(b.Seeds) == 1:
+		case len(b.Seeds) == 1 || len(v.Broken()) > 0: // The folder may not outlast the machine.
 			fmt.Fprintf(out, "seed %d ", seed)
 			v.Explain(out, 3)
 		default:

@@ -15,12 +15,11 @@ func hostLeave(s *strike) error {
 	if err != nil {
 		return err
 	}
-	s.forGood(s.fault(hosts, record.Leaving))
-	if err := hosts[0].leave(); err != nil || !s.await(func() bool { return len(hosts[0].folder.Shelves()) == 0 }) {
+	err = s.forGood(s.fault(hosts, record.Leaving), hosts[0].leave)
+	if err != nil || !s.await(func() bool { return len(hosts[0].folder.Shelves()) == 0 }) {
 		return err
 	}
-	s.forGood(s.fault(hosts, record.Down))
-	return hosts[0].Kill()
+	return s.killForGood(hosts)
 }
 
 // churn replaces a host every grace or two, for a deadline.

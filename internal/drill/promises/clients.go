@@ -2,7 +2,6 @@ package promises
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -54,30 +53,6 @@ func clientCrowd(s *strike) error {
 			}
 			crowd.Wait()
 		}
-		return nil
-	})
-}
-
-func flood(s *strike) error {
-	const waves = 3
-	endpoints, close, err := s.openClients(3)
-	if err != nil {
-		return err
-	}
-	defer close()
-	if url := s.swarm.gateway(); url != "" {
-		endpoints = append(slices.Clone(endpoints), load.NewGateway(url))
-	}
-	var stores sync.WaitGroup
-	return s.during(s.fault(nil, record.Overload), func() error {
-		for range waves {
-			for i := range s.Flood {
-				file := load.NewFile(s.rng.Uint64(), 16<<10)
-				stores.Go(func() { s.clients.Store(s.ctx, endpoints[i%len(endpoints)], record.Flood, file) })
-			}
-			s.sleep(s.grace() / 2)
-		}
-		stores.Wait()
 		return nil
 	})
 }

@@ -20,8 +20,7 @@ func hostKill(s *strike) error {
 	if err != nil {
 		return err
 	}
-	s.forGood(s.fault(hosts, record.Down))
-	return hosts[0].Kill()
+	return s.killForGood(hosts)
 }
 
 func hostOut(how outage, l length) func(*strike) error {

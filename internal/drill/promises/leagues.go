@@ -27,9 +27,8 @@ func inLeague(calls []string, then func(*strike) error) func(*strike) error {
 			members = append(members, host.self.ID())
 		}
 		league := liar.NewLeague(s.rng.Uint64(), members, calls...)
-		s.forGood(s.fault(hosts, record.NoReads, record.Dishonest))
-		for _, mask := range masks {
-			mask.Behave(liar.Conduct{League: league})
+		if err := s.forGood(s.fault(hosts, record.NoReads, record.Dishonest), behave(liar.Conduct{League: league}, masks...)); err != nil {
+			return err
 		}
 		context.AfterFunc(s.ctx, func() { s.Log.Info("a league's lies", "kind", s.kind, "told", league.Lies()) })
 		if s.sleep(s.draw(short)); then == nil || !s.hasSpareHost() {
@@ -45,9 +44,8 @@ func dawdle(s *strike) error {
 	if err != nil {
 		return err
 	}
-	s.forGood(s.fault(hosts, record.Dishonest))
-	for _, mask := range masks {
-		mask.Behave(liar.Conduct{Vice: liar.Dawdle})
+	if err := s.forGood(s.fault(hosts, record.Dishonest), behave(liar.Conduct{Vice: liar.Dawdle}, masks...)); err != nil {
+		return err
 	}
 	return hostKill(s)
 }
@@ -59,8 +57,9 @@ func forgeTogether(s *strike) error {
 		return err
 	}
 	for i, mask := range masks {
-		s.forGood(s.fault(hosts[i:i+1], record.NoProofs, record.Dishonest))
-		mask.Behave(liar.Conduct{Vice: liar.Forge})
+		if err := s.forGood(s.fault(hosts[i:i+1], record.NoProofs, record.Dishonest), behave(liar.Conduct{Vice: liar.Forge}, mask)); err != nil {
+			return err
+		}
 		s.sleep(s.draw(short))
 	}
 	return nil

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"net"
 	"slices"
 	"time"
 
@@ -22,18 +23,23 @@ func (s *strike) possess() ([]*node, *liar.Host, error) {
 }
 
 // front moves a host to another port, and puts at its address a liar that is honest so far.
+// The host is surely down only from its kill until the liar begins to serve.
 func (s *strike) front(host *node, within time.Duration) (mask *liar.Host, _ error) {
-	err := s.during(s.fault([]*node{host}, record.Down), func() error {
+	config := liar.Config{Self: host.self, Callers: s.callers()}
+	var listener net.Listener
+	move := func() (err error) {
 		ctx, cancel := context.WithTimeout(s.ctx, within)
 		defer cancel()
 		s.noteStart(host)
-		listener, hidden, dial, err := host.hide(ctx)
-		if err == nil {
-			mask = newLiar(liar.Config{Self: host.self, Real: hidden, Dial: dial, Callers: s.callers()}, s.Record)
-			s.background.Go(func() error { return mask.Serve(s.lasting, listener) })
-		}
+		listener, config.Real, config.Dial, err = host.hide(ctx)
 		return err
-	})
+	}
+	serve := func() error {
+		mask = newLiar(config, s.Record)
+		s.background.Go(func() error { return mask.Serve(s.lasting, listener) })
+		return nil
+	}
+	err := s.during(s.fault([]*node{host}, record.Down), host.Kill, move, serve)
 	return mask, err
 }
 
@@ -61,9 +67,17 @@ func (s *strike) lie(vice liar.Vice, effect record.Effect) error {
 	if err != nil {
 		return err
 	}
-	s.forGood(s.fault(hosts, effect, record.Dishonest))
-	mask.Behave(liar.Conduct{Vice: vice})
-	return nil
+	return s.forGood(s.fault(hosts, effect, record.Dishonest), behave(liar.Conduct{Vice: vice}, mask))
+}
+
+// behave returns a step that changes the conduct of some liars.
+func behave(conduct liar.Conduct, masks ...*liar.Host) func() error {
+	return func() error {
+		for _, mask := range masks {
+			mask.Behave(conduct)
+		}
+		return nil
+	}
 }
 
 func forge(s *strike) error   { return s.lie(liar.Forge, record.NoProofs) }
@@ -79,9 +93,7 @@ func stall(s *strike) error {
 	for some := range slices.Chunk(s.shelves(hosts[0]), 2) {
 		f.Groups, conduct.Groups = append(f.Groups, some[0][0].Group), append(conduct.Groups, some[0][0].GroupID)
 	}
-	s.forGood(f)
-	mask.Behave(conduct)
-	return nil
+	return s.forGood(f, behave(conduct, mask))
 }
 
 // spell has a host behave in some way for a time.

@@ -148,8 +148,7 @@ func operatorMiscode(s *strike) error {
 	hosts := s.free.take(1, func(n *node) bool {
 		return slices.ContainsFunc(n.disk.Spots(), func(spot ledger.Spot) bool { return slices.Contains(roots, spot.Root) })
 	})
-	s.forGood(s.fault(hosts, record.Down))
-	return each(hosts, (*node).Kill)()
+	return s.killForGood(hosts)
 }
 
 // operatorSquat keeps asking for a file's ticket and renewing it, and sends nothing,

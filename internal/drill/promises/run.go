@@ -78,6 +78,7 @@ func drill(ctx context.Context, swarm testbed, o Options) (err error) {
 	}
 	if r.onProcesses() {
 		r.background.Go(r.watchMemory)
+		r.background.Go(r.watchLateness)
 	}
 	err = r.play(r.lasting)
 	for _, note := range r.atEnd {
@@ -192,6 +193,20 @@ func (r *run) watchMemory() error {
 				peaks[n] = bytes
 				r.Record.Write(record.Record{Memory: []record.Memory{{At: record.Now(), Node: n.name, Bytes: bytes}}})
 			}
+		}
+	}
+	return nil
+}
+
+// watchLateness records each rise in how late the drill's own timers fire. A drill that
+// is short of processor misdates what it sees, so a reader of its verdict needs to know.
+func (r *run) watchLateness() error {
+	const every = 20 * time.Millisecond
+	var worst time.Duration
+	for began := time.Now(); load.Sleep(r.lasting, every) == nil; began = time.Now() {
+		if late := time.Since(began) - every; late > worst {
+			worst = late
+			r.Record.Write(record.Record{Delays: []record.Delay{{At: record.Now(), Late: late}}})
 		}
 	}
 	return nil

@@ -227,8 +227,9 @@ func (s *storm) strike(ctx context.Context, kind string) *strike {
 func (s *storm) strikeAndHeal(ctx context.Context) (unfinished, err error) {
 	if s.liar != nil {
 		lying := s.strike(ctx, "liar-sabotage")
-		lying.forGood(lying.fault([]*node{s.liar}, record.Dishonest))
-		s.mask.Behave(liar.Conduct{Vice: liar.Sabotage})
+		if err := lying.forGood(lying.fault([]*node{s.liar}, record.Dishonest), behave(liar.Conduct{Vice: liar.Sabotage}, s.mask)); err != nil {
+			return nil, err
+		}
 	}
 	var allLeft atomic.Bool
 	work, ctx := errgroup.WithContext(ctx)
@@ -263,15 +264,17 @@ func (s *storm) leave(ctx context.Context) error {
 // cutOff drops hosts' packets before it kills them, so that no reset gives them away.
 func (s *storm) cutOff(ctx context.Context, hosts ...*node) error {
 	leaving := s.strike(ctx, "storm")
-	at := leaving.forGood(leaving.fault(hosts, record.Down))
-	var labels []string
-	for _, h := range hosts {
-		s.losses.Depart(h.name, at)
-		labels = append(labels, h.label)
-	}
-	_, err := s.swarm.cut(addrs(hosts), nil, true)
-	s.log.Printf("gone: %v", labels)
-	return errors.Join(err, each(hosts, (*node).Kill)())
+	return leaving.forGood(leaving.fault(hosts, record.Down), func() error {
+		at := record.Now()
+		var labels []string
+		for _, h := range hosts {
+			s.losses.Depart(h.name, at)
+			labels = append(labels, h.label)
+		}
+		_, err := s.swarm.cut(addrs(hosts), nil, true)
+		s.log.Printf("gone: %v", labels)
+		return errors.Join(err, each(hosts, (*node).Kill)())
+	})
 }
 
 // lookBack records what the keepers and the disks say once the storm is over.

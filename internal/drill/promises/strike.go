@@ -105,11 +105,21 @@ func (s *strike) during(f record.Fault, steps ...func() error) (err error) {
 	return nil
 }
 
-// forGood records a fault that begins now and never ends, and returns that moment.
-func (s *strike) forGood(f record.Fault) record.Time {
+// forGood takes a step, and records a fault that begins with it and never ends.
+// The fault is sure only from the step's end, which a busy machine can delay.
+func (s *strike) forGood(f record.Fault, begin func() error) error {
 	f.Span = record.Span{From: record.Now(), To: record.Forever}
+	if err := begin(); err != nil {
+		return err
+	}
+	f.Firm = record.Span{From: record.Now(), To: record.Forever}
 	s.Record.Write(record.Record{Faults: []record.Fault{f}})
-	return f.From
+	return nil
+}
+
+// killForGood kills hosts that are never started again.
+func (s *strike) killForGood(hosts []*node) error {
+	return s.forGood(s.fault(hosts, record.Down), each(hosts, (*node).Kill))
 }
 
 // withHost gives use a host of its own. If use keeps it, no other fault gets it.

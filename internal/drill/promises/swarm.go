@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/drill/ledger"
 	"github.com/ferrowood/holdfast/internal/drill/load"
+	"github.com/ferrowood/holdfast/internal/drill/operator"
 	"github.com/ferrowood/holdfast/internal/drill/record"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -33,6 +34,8 @@ type testbed interface {
 	cut(from, to []netip.Addr, bothWays bool) (heal func() error, err error)
 	// startPut begins a store by a process of its own.
 	startPut(ctx context.Context, file load.File) (kill func(), err error)
+	// flood runs a flood, apart from the drill's other work.
+	flood(ctx context.Context, f operator.Flood, acked func(load.File)) error
 	// addHost starts a new host.
 	addHost(ctx context.Context) (*node, error)
 	// copyKeepers takes a snapshot of the keepers. It returns the steps that start and stop

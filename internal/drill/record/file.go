@@ -105,6 +105,7 @@ func (r *Record) add(e Record) {
 	r.Starts = append(r.Starts, e.Starts...)
 	r.Reports = append(r.Reports, e.Reports...)
 	r.Memory = append(r.Memory, e.Memory...)
+	r.Delays = append(r.Delays, e.Delays...)
 	r.Storms = append(r.Storms, e.Storms...)
 	r.Readings = append(r.Readings, e.Readings...)
 	r.Inspections = append(r.Inspections, e.Inspections...)

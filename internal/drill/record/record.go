@@ -25,6 +25,7 @@ type Record struct {
 	Seats   []Seats  `json:",omitempty"`
 	Reports []Report `json:",omitempty"`
 	Memory  []Memory `json:",omitempty"`
+	Delays  []Delay  `json:",omitempty"`
 
 	Storms      []Storm      `json:",omitempty"`
 	Readings    []Reading    `json:",omitempty"`
@@ -241,4 +242,10 @@ type Memory struct {
 	At    Time
 	Node  string
 	Bytes int64
+}
+
+// Delay is the latest that a timer of the drill itself has fired so far. It excuses nothing.
+type Delay struct {
+	At   Time
+	Late time.Duration
 }

@@ -75,6 +75,8 @@ type Verdict struct {
 	Stores, Fetches int
 	// Stopped is how long the repair clock stood still for the whole swarm.
 	Stopped time.Duration
+	// Late is the most that the drill's own timers were late by; zero in the simulator.
+	Late time.Duration
 }
 
 // Judge checks a record against every promise. Skew is the most that the
@@ -89,6 +91,9 @@ func Judge(r *record.Record, skew time.Duration) (*Verdict, error) {
 	}
 	v := &Verdict{Run: h.run, Faults: h.Faults, Stopped: h.run.Length() - h.clock(h.run.Span)}
 	v.Stores, v.Fetches = h.served()
+	for _, d := range r.Delays {
+		v.Late = max(v.Late, d.Late)
+	}
 	for _, p := range Promises {
 		f := Finding{Promise: p}
 		p.check(h, &f)

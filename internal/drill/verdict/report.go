@@ -18,8 +18,12 @@ func (v *Verdict) Summary() string {
 		outcome = "BROKE " + strings.Join(broken, ", ")
 	}
 	repaired := v.Findings[slices.IndexFunc(v.Findings, func(f Finding) bool { return f.Name == "repaired" })]
-	return fmt.Sprintf("%s: %d stores and %d fetches in %v, %d faults, %d slots lost, the slowest back in %v",
+	summary := fmt.Sprintf("%s: %d stores and %d fetches in %v, %d faults, %d slots lost, the slowest back in %v",
 		outcome, v.Stores, v.Fetches, v.Run.Length().Round(time.Second), len(gathered(v.Faults)), repaired.Checked, repaired.Longest.Round(100*time.Millisecond))
+	if v.Late > 0 {
+		summary += fmt.Sprintf("; the drill's own timers were up to %v late", v.Late.Round(time.Millisecond))
+	}
+	return summary
 }
 
 // Explain writes the whole verdict, with up to most violations of each promise.
