@@ -6,6 +6,10 @@ import (
 	"os"
 
 	"github.com/ferrowood/holdfast/internal/app/cli"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
-func main() { os.Exit(cli.Main()) }
+func main() {
+	guard.Contain()
+	os.Exit(cli.Main())
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -65,6 +66,8 @@ func fill(v reflect.Value) {
 		v.Set(reflect.ValueOf(time.Unix(1e9, 1).UTC()))
 	case v.Type() == reflect.TypeFor[slot.Entry]():
 		v.Set(reflect.ValueOf(slot.Entry{CID: slot.ContentID{7}, Size: 7, Code: erasure.Code{Kind: 1, K: 2, N: 4, D: 2, Symbol: 7}, Root: slot.Hash{7}}))
+	case v.Type() == reflect.TypeFor[group.ShelfID]():
+		v.Set(reflect.ValueOf(group.ShelfID{Group: group.ID{7}, Index: 7}))
 	case v.CanInt():
 		v.SetInt(-7)
 	case v.CanUint():

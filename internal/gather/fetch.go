@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // Fetch writes the bytes in [from, to) of a file to w, and returns how many it
@@ -85,7 +86,7 @@ func newFetch(r *run, place group.Place) *fetch {
 
 func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written int64, err error) {
 	ctx, cancel := context.WithCancel(ctx)
-	var beside sync.WaitGroup
+	var beside guard.Group
 	defer beside.Wait()
 	defer cancel()
 	f.shareHeads(ctx, f.file)

@@ -3,11 +3,11 @@ package gather
 import (
 	"context"
 	"hash/maphash"
-	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // claim is a hash of the unproved piece that a source sent for a stripe. A slot's claims are kept until its
@@ -68,7 +68,7 @@ func (r *run) compare(claims []claim, proof *row, found suspects) {
 // that block contradicts its claim. An honest host also seems wrong if it was given wrongly encoded parity,
 // and an operator must not be able to frame it that way.
 func (r *run) askSuspects(ctx context.Context, found suspects) {
-	var asking sync.WaitGroup
+	var asking guard.Group
 	for host, s := range found {
 		if r.isLiar(host) {
 			continue

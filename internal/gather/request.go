@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // request is one read of one source, for some rows of a race.
@@ -74,8 +76,10 @@ func (c *race) ask(ctx context.Context, candidate *candidate, rows []int) {
 	}
 	go func() {
 		defer close(q.gone)
-		err := r.read(ctx, q.delivery, stripes, func(piece []byte) bool {
-			return tell(event{request: q, piece: piece})
+		err := guard.Do(func() error {
+			return r.read(ctx, q.delivery, stripes, func(piece []byte) bool {
+				return tell(event{request: q, piece: piece})
+			})
 		})
 		if err != nil {
 			tell(event{request: q, err: err})

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // run is one fetch or one rebuild.
@@ -113,25 +114,36 @@ const MaxMemory = (lookahead + 1) * batchBytes
 func readAhead[B, T any](ctx context.Context, batches iter.Seq[B], width func() int, read func(context.Context, B) T) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		ctx, cancel := context.WithCancel(ctx)
-		var reading sync.WaitGroup
+		var reading guard.Group
 		defer reading.Wait()
 		defer cancel()
 
 		var queue []chan T
+		await := func(result chan T) T {
+			value, ok := <-result
+			if !ok {
+				cancel()
+				reading.Wait() // The read has panicked, so this does.
+			}
+			return value
+		}
 		for batch := range batches {
 			var ready []T
 			if len(queue) >= width() {
-				ready, queue = []T{<-queue[0]}, queue[1:]
+				ready, queue = []T{await(queue[0])}, queue[1:]
 			}
 			result := make(chan T, 1)
-			reading.Go(func() { result <- read(ctx, batch) })
+			reading.Go(func() {
+				defer close(result)
+				result <- read(ctx, batch)
+			})
 			queue = append(queue, result)
 			if ready != nil && !yield(ready[0]) {
 				return
 			}
 		}
 		for _, result := range queue {
-			if !yield(<-result) {
+			if !yield(await(result)) {
 				return
 			}
 		}

@@ -3,10 +3,10 @@ package gather
 import (
 	"context"
 	"iter"
-	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // made is one block of the slot being rebuilt, and where it came from.
@@ -55,7 +55,7 @@ func (s *stream) next() made {
 }
 
 func (m *rebuild) makeBatch(ctx context.Context, batch []stripe, ways []query) []made {
-	var beside sync.WaitGroup
+	var beside guard.Group
 	defer beside.Wait()
 	beside.Go(func() { batch[len(batch)-1].file.head() })
 

@@ -130,8 +130,9 @@ func once(f func()) func() {
 	done := make(chan struct{})
 	return func() {
 		if started.CompareAndSwap(false, true) {
+			defer close(done)
 			f()
-			close(done)
+			return
 		}
 		<-done
 	}

@@ -37,6 +37,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/host/traffic"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // maxIdle connections are enough for the rebuilds under way. In a large swarm the next rebuild has other
@@ -177,7 +178,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	for _, task := range []func(context.Context){
 		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.housekeep, h.findLimits, h.rebuilder.Run, h.sendComplaints,
 	} {
-		work.Go(func() { task(ctx) })
+		work.Go(func() { guard.Loop(ctx, task) })
 	}
 	err := h.server.Serve(ctx, h.traffic.Listen(h.link.Listen(listener)))
 	stop()

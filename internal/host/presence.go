@@ -3,7 +3,6 @@ package host
 import (
 	"context"
 	"math/rand/v2"
-	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -11,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 const (
@@ -124,7 +124,7 @@ func (h *Host) pingProbe(ctx context.Context, _ rpc.Caller, req api.PingProbeReq
 	within, cancel := context.WithTimeout(ctx, min(req.Within, maxProbeTime))
 	defer cancel()
 	reached := make([]bool, len(req.Hosts))
-	var calls sync.WaitGroup
+	var calls guard.Group
 	for i, peer := range req.Hosts {
 		calls.Go(func() {
 			_, err := api.Echo.Do(within, h.client, peer, rpc.None{})

@@ -34,6 +34,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/trust"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // maxCallers has room for each of the target's 3,000 operators, who store through
@@ -142,9 +143,9 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	}
 	g.Go(func() error { return n.Catalog.Run(ctx) })
 	g.Go(func() error { return server.Serve(ctx, k.load.Listener(l)) })
-	g.Go(func() error { k.runTicks(ctx); return nil })
-	g.Go(func() error { k.repair.Run(ctx); return nil })
-	g.Go(func() error { k.report.Run(ctx); return nil })
+	g.Go(func() error { guard.Loop(ctx, k.runTicks); return nil })
+	g.Go(func() error { guard.Loop(ctx, k.repair.Run); return nil })
+	g.Go(func() error { guard.Loop(ctx, k.report.Run); return nil })
 	return g.Wait()
 }
 
@@ -194,19 +195,20 @@ func (k *Keeper) runTicks(ctx context.Context) {
 	}
 }
 
-// tick makes a view, and has each service start what is due by it. None waits on the network.
+// tick makes a view, and has each service start what is due by it. None waits on the network,
+// and a panic in one does not stop the others.
 func (k *Keeper) tick() *view.View {
 	v := k.members.Look()
-	k.load.Tick()
-	k.trust.SyncRevocations()
-	k.generation.Tick(v)
-	k.members.Tick(v)
-	k.fitness.Tick(v)
-	k.intake.Tick(v)
-	k.groups.Tick(v, k.intake.IsOpen)
-	k.recovery.Tick(v)
-	k.audit.Tick(v)
-	k.repair.Tick(v)
+	guard.Run(k.load.Tick)
+	guard.Run(k.trust.SyncRevocations)
+	guard.Run(func() { k.generation.Tick(v) })
+	guard.Run(func() { k.members.Tick(v) })
+	guard.Run(func() { k.fitness.Tick(v) })
+	guard.Run(func() { k.intake.Tick(v) })
+	guard.Run(func() { k.groups.Tick(v, k.intake.IsOpen) })
+	guard.Run(func() { k.recovery.Tick(v) })
+	guard.Run(func() { k.audit.Tick(v) })
+	guard.Run(func() { k.repair.Tick(v) })
 	return v
 }
 

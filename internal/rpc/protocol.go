@@ -55,6 +55,9 @@ type answerBuffer [256 << 10]byte
 
 var answerBuffers = sync.Pool{New: func() any { return new(answerBuffer) }}
 
+// Bounded is a message that is malformed if some of its numbers are out of range.
+type Bounded interface{ CheckBounds() error }
+
 // readMessage decodes the next size bytes of r into v, and calls use while what v
 // has borrowed from them is good. The caller has checked size against a limit.
 func readMessage(r io.Reader, size int64, v any, use func()) error {
@@ -72,7 +75,11 @@ func readMessage(r io.Reader, size int64, v any, use func()) error {
 	if _, err := io.ReadFull(r, buf); err != nil {
 		return notEOF(err)
 	}
-	if err := codec.Unmarshal(buf, v); err != nil {
+	err := codec.Unmarshal(buf, v)
+	if bounded, ok := v.(Bounded); ok && err == nil {
+		err = bounded.CheckBounds()
+	}
+	if err != nil {
 		return fmt.Errorf("malformed message: %w", notEOF(err))
 	}
 	use()

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 const (
@@ -129,6 +130,14 @@ type inboundKey struct{}
 func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 	x := newExchange(s, w, r)
 	defer x.finish()
+	defer func() {
+		if value := recover(); value != nil {
+			if value != http.ErrAbortHandler {
+				_ = guard.Caught(value) // Part of a reply may have been sent, so the caller is only hung up on.
+			}
+			x.abort()
+		}
+	}()
 	if err := s.dispatch(x); err != nil {
 		x.refuse(err)
 	}

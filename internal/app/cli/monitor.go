@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/ferrowood/holdfast/internal/app/metrics"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 func addMetricsFlag(cmd *cobra.Command, addr *string) {
@@ -58,10 +59,12 @@ func newLog(cmd *cobra.Command) *slog.Logger {
 	var level slog.Level
 	level.UnmarshalText([]byte(os.Getenv("HOLDFAST_LOG")))
 	options := &slog.HandlerOptions{Level: level}
+	log := slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
 	if wantsJSON(cmd) || cmd.Flag("log").Value.String() == "json" {
-		return slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
+		log = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), options))
 	}
-	return slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), options))
+	guard.SetLog(log)
+	return log
 }
 
 // logFlags has a child process write its log as log does.

@@ -100,3 +100,46 @@ func changeOptional(rng *rand.Rand, v reflect.Value) {
 }
 
 func pick[T any](rng *rand.Rand, among ...T) T { return among[rng.IntN(len(among))] }
+
+// Several returns a copy of m in which any number of parts have changed, each by its own
+// draw. Some slips show only when two fields are wrong at once. The copy can be encoded.
+func Several[T any](rng *rand.Rand, m T) T {
+	var changed T
+	if codec.Unmarshal(codec.MustMarshal(m), &changed) != nil {
+		return m
+	}
+	changeSome(rng, reflect.ValueOf(&changed).Elem(), pick(rng, 0.05, 0.2, 0.5))
+	if _, err := codec.Marshal(changed); err != nil {
+		return m
+	}
+	return changed
+}
+
+// changeSome changes each number and flag under v by the given chance. It mostly spares keys,
+// hashes, signatures and the shapes of lists, or few messages would get past their first check.
+func changeSome(rng *rand.Rand, v reflect.Value, chance float64) {
+	own := chance / 4
+	switch v.Kind() {
+	case reflect.Struct:
+		for i := range v.NumField() {
+			if v.Field(i).CanSet() {
+				changeSome(rng, v.Field(i), chance)
+			}
+		}
+		return
+	case reflect.Pointer:
+		if !v.IsNil() {
+			changeSome(rng, v.Elem(), chance)
+		}
+	case reflect.Slice, reflect.Array:
+		for i := 0; i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
+			changeSome(rng, v.Index(i), chance)
+		}
+	case reflect.String:
+	default:
+		own = chance
+	}
+	if rng.Float64() < own {
+		change(rng, v)
+	}
+}

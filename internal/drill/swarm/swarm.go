@@ -4,6 +4,7 @@
 package swarm
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/unit"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // Options are the flags of `holdfast dev`. Zero leaves the product's default.
@@ -126,7 +128,7 @@ func (s *Swarm) read(listing string) error {
 	return nil
 }
 
-// Close ends every process that the drill started, and waits for that.
+// Close ends every process that the drill started, and waits for that. It fails if a node has panicked.
 func (s *Swarm) Close() error {
 	var errs []error
 	for _, n := range s.all() {
@@ -141,10 +143,24 @@ func (s *Swarm) Close() error {
 			errs = append(errs, n.Kill())
 		}
 	}
+	for _, n := range s.all() {
+		errs = append(errs, panicIn(n.LogFile()))
+	}
 	if s.temporary {
 		errs = append(errs, os.RemoveAll(s.Dir))
 	}
 	return errors.Join(errs...)
+}
+
+// panicIn returns the first panic in a node's log. The node outlives it, so nothing else would fail the run.
+func panicIn(log string) error {
+	text, _ := os.ReadFile(log) // A node that never started has none.
+	for line := range bytes.Lines(text) {
+		if bytes.Contains(line, []byte(guard.ErrPanic.Error())) {
+			return fmt.Errorf("%s: %s", log, line)
+		}
+	}
+	return nil
 }
 
 // Hosts returns the hosts, dead or alive.

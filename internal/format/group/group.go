@@ -71,6 +71,27 @@ type ShelfID struct {
 	Index int
 }
 
+// UnmarshalCBOR refuses an index that no code has. [Record.IndexOf] gives -1 for a host with
+// no seat, so a shelf with that index would pass for the host's own.
+func (s *ShelfID) UnmarshalCBOR(item []byte) error {
+	type plain ShelfID
+	if err := codec.Unmarshal(item, (*plain)(s)); err != nil {
+		return err
+	}
+	return CheckIndexes(s.Index)
+}
+
+// CheckIndexes returns an error if no code has one of these indexes. Whoever knows the
+// group must still compare them with its n.
+func CheckIndexes(indexes ...int) error {
+	for _, index := range indexes {
+		if index < 0 || index >= erasure.MaxN {
+			return fmt.Errorf("no shelf has index %d", index)
+		}
+	}
+	return nil
+}
+
 // Compare orders shelves by group, then index.
 func (s ShelfID) Compare(other ShelfID) int {
 	return cmp.Or(bytes.Compare(s.Group[:], other.Group[:]), cmp.Compare(s.Index, other.Index))

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // job is the rebuild of one shelf.
@@ -50,7 +51,10 @@ func startJob(cfg Config, o *order) *job {
 		defer close(j.done)
 		defer cancel()
 		started := time.Now()
-		j.gaps, j.err = j.run(ctx, cfg)
+		j.err = guard.Do(func() (err error) {
+			j.gaps, err = j.run(ctx, cfg)
+			return err
+		})
 		j.close(nil)
 		log := cfg.Log.With("group", j.shelf.Group, "index", j.shelf.Index)
 		switch {

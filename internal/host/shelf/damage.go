@@ -127,10 +127,9 @@ func (s *Shelf) checkMetadata() (group.List, error) {
 
 // Recheck checks the head, the packing list and the slot at an offset, if
 // there should be one, and notes any damage. The offset need not be trusted.
-func (s *Shelf) Recheck(offset int64) error {
-	s.order.Lock()
-	places, err := s.checkMetadata()
-	s.order.Unlock()
+func (s *Shelf) Recheck(offset int64) (err error) {
+	var places group.List
+	holding(&s.order, func() { places, err = s.checkMetadata() })
 	if place, ok := places.At(offset); ok {
 		err = s.check(s.file, place)
 	}
@@ -142,12 +141,13 @@ func (s *Shelf) Recheck(offset int64) error {
 func (s *Shelf) Scrub(pace func(n int) error) error {
 	s.measure()
 	_, _ = s.checkedLog() // for repairLog. The slots must be read even if this fails.
-	s.order.Lock()
-	places, err := s.checkMetadata()
-	if err == nil {
-		err = errors.Join(s.repairHead(), s.repairLog())
-	}
-	s.order.Unlock()
+	var places group.List
+	var err error
+	holding(&s.order, func() {
+		if places, err = s.checkMetadata(); err == nil {
+			err = errors.Join(s.repairHead(), s.repairLog())
+		}
+	})
 	for _, place := range places {
 		if err := s.check(pacedReader{s.file, pace}, place); err != nil && !IsLoss(err) {
 			return explain(s.ID, err)

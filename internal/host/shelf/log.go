@@ -288,9 +288,7 @@ func (s *Shelf) repairLog() error {
 	if err != nil {
 		return err
 	}
-	l.checking.Lock()
-	err = s.logPlaces(l, l.places().Without(l.written()))
-	l.checking.Unlock()
+	holding(&l.checking, func() { err = s.logPlaces(l, l.places().Without(l.written())) })
 	for range 2 { // A page that has lost every copy needs two.
 		if err == nil {
 			err = s.copyLogPages(l)

@@ -228,3 +228,10 @@ func (s *Shelf) measure() {
 		s.store.space.set(s.ID, size)
 	}
 }
+
+// holding runs f under a lock, which is freed even if f panics.
+func holding(lock sync.Locker, f func()) {
+	lock.Lock()
+	defer lock.Unlock()
+	f()
+}

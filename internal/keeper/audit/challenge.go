@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/cpu"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // startChallenges queues those of a host's challenges that are due, once a beat.
@@ -32,7 +33,8 @@ func (s *Service) startChallenges(h members.OwnHost, a *hostAudit) {
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		for _, id := range history.Due(now, held) {
 			due = append(due, load.Challenge{Due: history.DueSince(id), Run: func(ctx context.Context, permit *load.Permit) {
-				outcome := s.challenge(ctx, permit, record, w, id)
+				outcome := judge.Void
+				guard.Run(func() { outcome = s.challenge(ctx, permit, record, w, id) })
 				w.WithHistory(func(history *judge.Host, now judge.Time) { history.Close(now, id, outcome) })
 			}})
 		}
@@ -122,8 +124,10 @@ func (s *Service) awaitAnswer(
 		open, began = open+1, s.SteadyTime()
 		q := q
 		s.Tasks.Go(func(context.Context) {
+			outcome := judge.Void
+			guard.Run(func() { outcome = s.Attempt(ctx, held, q).Slots })
 			select {
-			case outcomes <- s.Attempt(ctx, held, q).Slots:
+			case outcomes <- outcome:
 			case <-ctx.Done():
 			}
 		})

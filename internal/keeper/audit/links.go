@@ -47,13 +47,15 @@ func (s *Service) startLinkTest() <-chan struct{} {
 	if t.done == nil {
 		t.done = make(chan struct{})
 		s.Tasks.Go(func(ctx context.Context) {
+			defer func() {
+				t.mu.Lock()
+				defer t.mu.Unlock()
+				close(t.done)
+				t.done = nil
+			}()
 			if s.linkFails(ctx) {
 				s.Health.NoteLinkFailure()
 			}
-			t.mu.Lock()
-			defer t.mu.Unlock()
-			close(t.done)
-			t.done = nil
 		})
 	}
 	return t.done

@@ -102,7 +102,16 @@ func (s *Service) noteList(ctx context.Context, p *progress, held Holding, err e
 	if errors.Is(err, node.ErrTooSoon) {
 		return err
 	}
+	if s.listOverdue(p, held, err, optional) {
+		return errors.Join(err, s.Doubt(ctx, held))
+	}
+	return err
+}
+
+// listOverdue is the part of [Service.noteList] that needs the lock. It reports whether the shelf is to be repaired.
+func (s *Service) listOverdue(p *progress, held Holding, err error, optional bool) bool {
 	p.mu.Lock()
+	defer p.mu.Unlock()
 	p.listed[held] = err == nil || optional
 	if p.failing[held].IsZero() {
 		p.failing[held] = time.Now()
@@ -111,11 +120,7 @@ func (s *Service) noteList(ctx context.Context, p *progress, held Holding, err e
 	if rec, ok := s.Catalog.Group(held.Shelf.Group); ok && overdue && rpc.CodeOf(err) == rpc.Busy {
 		p.listed[held], overdue = 2*p.countListed() > rec.Code.N, false
 	}
-	p.mu.Unlock()
-	if overdue {
-		return errors.Join(err, s.Doubt(ctx, held))
-	}
-	return err
+	return overdue
 }
 
 // countListed returns how many shelves indexing no longer waits for. The caller holds p.mu.

@@ -131,10 +131,11 @@ func TestAnEndlessInventoryIsGivenUp(t *testing.T) {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			k := newRig(t)
 			k.Deadline = settings.Deadline(time.Second) // so that a day is soon over
-			var shelf group.ShelfID
+			shelf, pages := group.ShelfID{}, 0
 			api.Inventory.Handle(k.Server, func(context.Context, rpc.Caller, api.InventoryRequest) ([]api.Holding, error) {
 				time.Sleep(k.Deadline.SlowCallTimeout() * 9 / 10)
-				shelf.Index += step
+				shelf.Group = group.ID{byte(pages >> 8), byte(pages)}
+				pages += step
 				return pageOf(shelf), nil
 			})
 			api.Describe.Handle(k.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {

@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // scheduler guards the planner, which [Service.Run] shares with the moves under way.
@@ -127,7 +128,7 @@ func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 	s.scheduler.underWay.Add(int64(len(moves)))
 	for _, planned := range moves {
 		mv := &move{Move: planned, to: v.Host(planned.To).Record}
-		s.Tasks.Go(func(ctx context.Context) { s.endMove(mv, s.move(ctx, mv)) })
+		s.Tasks.Go(func(ctx context.Context) { s.endMove(mv, guard.Do(func() error { return s.move(ctx, mv) })) })
 	}
 	return rest
 }

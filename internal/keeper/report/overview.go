@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/report/overview"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 const (
@@ -97,11 +98,14 @@ func (s *Service) renewOverview(v *view.View) (made <-chan struct{}) {
 		c.making = make(chan struct{})
 		s.Tasks.Go(func(context.Context) {
 			began := time.Now()
-			o := s.makeOverview(v, began)
+			var o api.SwarmOverview
+			made := guard.Run(func() { o = s.makeOverview(v, began) })
 			c.mu.Lock()
 			defer c.mu.Unlock()
-			close(c.making)
-			c.last, c.making, c.stale = o, nil, began.Add(max(overviewLife, min(overviewRest*time.Since(began), s.Deadline.Move())))
+			if close(c.making); made {
+				c.last = o
+			}
+			c.making, c.stale = nil, began.Add(max(overviewLife, min(overviewRest*time.Since(began), s.Deadline.Move())))
 		})
 	}
 	return c.making

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // cachedReport lets any number of callers share one report for each view.
@@ -63,6 +64,9 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 		r.Hosts = append(r.Hosts, s.hostReport(h))
 	}
 	s.fitness.ReportKeepers(v, &r)
+	if n := guard.Panics(); n > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s: %v, %d times since it started; please report the stack that is in its log", s.ID().Short(), guard.ErrPanic, n))
+	}
 	aboutKeepers := len(r.Warnings)
 	r.Storing = s.intake.EnoughHosts(v)
 	if !r.Storing {

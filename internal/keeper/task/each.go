@@ -1,9 +1,9 @@
 package task
 
 import (
-	"sync"
-
 	"golang.org/x/sync/errgroup"
+
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // EachOf runs f on all the items, so many at a time.
@@ -11,14 +11,14 @@ func EachOf[T any](items []T, atOnce int, f func(T) error) error {
 	var g errgroup.Group
 	g.SetLimit(atOnce)
 	for _, item := range items {
-		g.Go(func() error { return f(item) })
+		g.Go(func() error { return guard.Do(func() error { return f(item) }) })
 	}
 	return g.Wait()
 }
 
 // Each runs f for 0 to n-1 at once, and waits for them all.
 func Each(n int, f func(i int)) {
-	var wg sync.WaitGroup
+	var wg guard.Group
 	for i := range n {
 		wg.Go(func() { f(i) })
 	}

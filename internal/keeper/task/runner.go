@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // A Kind is a kind of background work. Every tick asks for whatever looks
@@ -78,7 +79,8 @@ func (r *Runner) Count(kind *Kind) int {
 }
 
 // Go runs f in the background. The caller must bound how many such calls are running.
-func (r *Runner) Go(f func(context.Context)) { r.wg.Go(func() { f(r.ctx) }) }
+// A panic ends only f, which must tell whoever waits for it even then.
+func (r *Runner) Go(f func(context.Context)) { r.wg.Go(func() { guard.Run(func() { f(r.ctx) }) }) }
 
 // A Result is what came of asking for a task.
 type Result int
@@ -112,7 +114,7 @@ func (r *Runner) TryStart(kind *Kind, subject any, f func(context.Context) error
 		// No task is worth more than this, and none may hang on a lost quorum.
 		ctx, cancel := context.WithTimeout(ctx, time.Duration(r.deadline))
 		defer cancel()
-		err, level := f(ctx), slog.LevelDebug
+		err, level := guard.Do(func() error { return f(ctx) }), slog.LevelDebug
 		if r.keepsFailing(kind, err, time.Now(), r.deadline.Grace()) {
 			level = slog.LevelWarn
 		}

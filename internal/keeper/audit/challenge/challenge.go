@@ -8,7 +8,6 @@ import (
 	"crypto/rand"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // Question is a challenge, with what is needed to check its answer.
@@ -69,7 +69,7 @@ func (c *Challenger) Ask(ctx context.Context, client *rpc.Client, q Question) (A
 	}
 	parts := slices.Collect(slices.Chunk(q.Places, api.MaxChallenge))
 	answers, errs := make([]Answer, len(parts)), make([]error, len(parts))
-	var calls sync.WaitGroup
+	var calls guard.Group
 	for i, places := range parts {
 		part := q
 		if part.Places = places; i > 0 {
