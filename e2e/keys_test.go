@@ -22,7 +22,7 @@ var encoders = strings.Fields(`
 
 // closed are the structs that are encoded as arrays, and so can never gain a field.
 var closed = strings.Fields(`
-	erasure.Code group.ShelfID group.Spot group.Seat group.Holder identity.Network
+	erasure.Code group.ShelfID group.plainShelfID group.Spot group.Seat group.Holder identity.Network
 	api.TicketID api.Receipt api.ShareRun
 `)
 

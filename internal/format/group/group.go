@@ -74,8 +74,8 @@ type ShelfID struct {
 // UnmarshalCBOR refuses an index that no code has. [Record.IndexOf] gives -1 for a host with
 // no seat, so a shelf with that index would pass for the host's own.
 func (s *ShelfID) UnmarshalCBOR(item []byte) error {
-	type plain ShelfID
-	if err := codec.Unmarshal(item, (*plain)(s)); err != nil {
+	type plainShelfID ShelfID
+	if err := codec.Unmarshal(item, (*plainShelfID)(s)); err != nil {
 		return err
 	}
 	return CheckIndexes(s.Index)
