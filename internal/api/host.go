@@ -35,7 +35,7 @@ var (
 	// OpenShelf makes an empty shelf, or gives a shelf a later label. Either is on disk before it returns.
 	OpenShelf = rpc.Call[identity.Signed[group.Label], rpc.None]{Path: "/v1/open", From: identity.Keeper, Class: rpc.Control}
 	// PutSlot stores a slot for each place of a ticket, sent as slot.Head and then
-	// the body, on an open shelf. A missing or sealed shelf is a Conflict. The caller
+	// the body, on an open shelf. One that is missing, sealed or being rebuilt is a Conflict. The caller
 	// is the one whom the ticket names: an operator, or a keeper that tests the host.
 	PutSlot = rpc.Upload[SlotUpload, rpc.None]{Path: "/v1/put", Class: rpc.Store}
 	// SealShelf puts the packing list on a shelf and frees what it omits. An

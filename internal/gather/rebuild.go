@@ -139,9 +139,9 @@ func (m *rebuild) pass(ctx context.Context, files []*file) (left []*file, err er
 	defer blocks.stop()
 	blocks.fill() // The first heads come with the first batch.
 	for i, f := range files {
-		var claims [][]claim // by stripe
+		claims := make([][]claim, f.layout.Stripes())
 		err := m.write(f, blocks, func(w *row, q query) {
-			if claims = append(claims, nil); !q.checked() {
+			if !q.checked() {
 				claims[w.number] = claimsIn(w)
 			}
 		})

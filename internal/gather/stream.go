@@ -85,7 +85,7 @@ func (m *rebuild) reuseGoodBlocks(batch []stripe) []made {
 		if i == 0 || s.file != batch[i-1].file {
 			stored, _ = m.Shelf.Slot(s.file.Offset) // Mostly there is none.
 		}
-		blocks[i] = made{err: ErrTooFew, row: &row{stripe: s}}
+		blocks[i] = made{err: ErrTooFew, row: newRow(s, m.code.N)}
 		if stored != nil && stored.Entry == s.file.Entry {
 			if block, err := stored.Blocks(s.number, s.number+1).Next(nil); err == nil {
 				blocks[i].block, blocks[i].err = block, nil

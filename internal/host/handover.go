@@ -161,7 +161,7 @@ func (h *Host) handOver(ctx context.Context, ho handover) (api.DropReply, error)
 	if err := h.checkSigner(ho); err != nil {
 		return api.DropReply{}, err
 	} else if slices.Contains(h.rebuilder.Building(), id) {
-		return api.DropReply{}, rpc.Errorf(rpc.Conflict, "the shelf is being rebuilt")
+		return api.DropReply{}, errBeingRebuilt
 	}
 	kept, err := h.store.KeptUnder(ho.Label)
 	if errors.Is(err, shelf.ErrMissing) {

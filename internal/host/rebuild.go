@@ -12,6 +12,8 @@ import (
 // maxComplaints may wait to be sent. More are dropped: others will complain too.
 const maxComplaints = 32
 
+var errBeingRebuilt = rpc.Errorf(rpc.Conflict, "the shelf is being rebuilt")
+
 func (h *Host) startRebuild(_ context.Context, _ rpc.Caller, order api.RebuildOrder) (rpc.None, error) {
 	if err := h.acceptLabel(order.Label); err != nil {
 		return rpc.None{}, err

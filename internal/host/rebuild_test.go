@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
 // neighbour starts another host in the same network.
@@ -122,4 +123,20 @@ func TestRotIsHeldBackFromReadersAndReported(t *testing.T) {
 		t.Errorf("finding %d of a rotten cell, want withheld", got)
 	}
 	r.await("the damage to be reported", func() bool { return slices.Contains(r.reply().Damaged, s.ID) })
+}
+
+// A ticket names no host and never lapses at one, and a shelf is not sealed until it has been rebuilt.
+func TestAnOldTicketPutsNothingOnAShelfThatIsBeingRebuilt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, time.Hour)
+		s, source := shelftest.New(r.keeper, r.peer.ID, 1000, 2000, 3000), rpctest.Start(t, r.network.Anyone())
+		api.ReadShelf.Handle(source.Server, func(ctx context.Context, _ rpc.Caller, _ api.ReadRequest, _ io.Writer) error {
+			<-ctx.Done()
+			return ctx.Err()
+		})
+		r.want("", errOf(order(r, api.Rebuild, r.rebuildOrder(*s, source.Peer))))
+		for _, sl := range s.Slots { // The last is not in the packing list.
+			r.want(rpc.Conflict, r.put(s, sl))
+		}
+	})
 }

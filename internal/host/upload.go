@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -35,6 +36,9 @@ func (h *Host) putSlot(ctx context.Context, from rpc.Caller, req api.SlotUpload,
 	}
 	defer h.uploads.end(from.ID)
 	id := group.ShelfID{Group: ticket.Group, Index: req.Index}
+	if slices.Contains(h.rebuilder.Building(), id) { // Its group is sealed, though the shelf is not yet.
+		return rpc.None{}, errBeingRebuilt
+	}
 	return rpc.None{}, uploadRefusal(h.receive(id, ticket.Places, body))
 }
 
