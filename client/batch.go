@@ -59,11 +59,13 @@ func (s *store) storeInBatch(ctx context.Context) error {
 		return ctx.Err()
 	}
 	if t := b.tried; t != nil {
+		s.heard, s.challengeFailed, s.avoided, s.stalls = t.heard, t.challengeFailed, slices.Clone(t.avoided), t.stalls
 		if acked, ok := t.confirmed[file.entry]; ok {
 			s.confirmed[file.entry] = acked
-			return s.options.unchanged()
+			if s.lastErr = s.readBack(ctx); s.lastErr == nil {
+				return s.options.unchanged()
+			}
 		}
-		s.heard, s.challengeFailed, s.avoided, s.stalls = t.heard, t.challengeFailed, slices.Clone(t.avoided), t.stalls
 	}
 	return s.offerUntilStored(ctx)
 }

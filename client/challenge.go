@@ -22,6 +22,8 @@ const (
 	// answerBytes bounds an answer to half a second of a 2 Mbit/s link, so that
 	// a slow host is not taken for a silent one.
 	answerBytes = 128 << 10
+	// checkBytes of slots end a challenge too. The host reads them all, and one that is silent is waited for that long.
+	checkBytes = 16 << 20
 )
 
 // Why a slot was not proved.
@@ -98,8 +100,10 @@ func (c *Client) challengeHost(ctx context.Context, host rpc.Peer, claims []clai
 
 // oneChallenge returns how many of the first claims go together.
 func oneChallenge(claims []claim) (n int) {
-	for size := 0; n < min(len(claims), api.MaxChallenge) && claims[n].shelf == claims[0].shelf && size < answerBytes; n++ {
-		size += slot.ProofSize(claims[n].place.Entry)
+	var answer, checked int64
+	for ; n < min(len(claims), api.MaxChallenge) && claims[n].shelf == claims[0].shelf && answer < answerBytes && checked < checkBytes; n++ {
+		answer += int64(slot.ProofSize(claims[n].place.Entry))
+		checked += claims[n].place.Entry.Layout().Span()
 	}
 	return n
 }
@@ -108,10 +112,14 @@ func oneChallenge(claims []claim) (n int) {
 func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) bool {
 	q := api.Challenge{Shelf: claims[0].shelf}
 	rand.Read(q.Seed[:])
+	within := c.timing().limit
 	for _, claim := range claims {
 		q.Offsets = append(q.Offsets, claim.place.Offset)
+		within += checkTime(claim.place.Entry.Layout().Span())
 	}
-	answer, err := c.askForProofs(ctx, host, q)
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	answer, err := callWhileBusy(ctx, c, api.Verify, host, q)
 	for i, claim := range claims {
 		reason := ""
 		switch {
@@ -128,12 +136,6 @@ func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) b
 		claim.outcome.Reason = reason
 	}
 	return answered(err) && CodeOf(err) != Busy
-}
-
-func (c *Client) askForProofs(ctx context.Context, host rpc.Peer, q api.Challenge) (api.Answer, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.timing().limit)
-	defer cancel()
-	return callWhileBusy(ctx, c, api.Verify, host, q)
 }
 
 // callWhileBusy repeats a challenge until ctx ends, for as long as the host is busy

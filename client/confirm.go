@@ -29,7 +29,11 @@ var errWrongProof = errors.New("its proof was wrong")
 // confirm challenges a copy's hosts, and returns the errors of those that failed,
 // by index. The caller has checked that the places have its own files' entries.
 func (s *store) confirm(ctx context.Context, c api.Copy, sample bool) map[int]error {
-	ctx, cancel := context.WithTimeout(ctx, max(s.timing.limit, s.timing.slowHost))
+	within := max(s.timing.limit, s.timing.slowHost)
+	if !sample {
+		within += checkTime(c.Places.Span())
+	}
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
 	failed := map[int]error{}
 	var mu sync.Mutex
@@ -94,7 +98,7 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 		if err := s.checkHosts(keeper, c.Hosts); err != nil {
 			return err
 		}
-		copies[i].Places = slices.DeleteFunc(c.Places, func(p group.Place) bool {
+		copies[i].Places = slices.DeleteFunc(c.Places[:min(len(c.Places), len(files))], func(p group.Place) bool {
 			return !slices.ContainsFunc(files, func(f *encodedFile) bool { return f.entry == p.Entry })
 		})
 	}
@@ -103,12 +107,12 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 	var err error
 	for i, c := range copies {
 		if len(failed[i]) == 0 {
-			s.confirmed.add(c)
+			s.confirmed.add(c, false)
 		} else if err == nil {
 			err = s.unconfirmed(keeper, c.Hosts, failed[i])
 		}
 	}
-	if err == nil && slices.ContainsFunc(files, func(f *encodedFile) bool { return s.confirmed[f.entry].Hosts == nil }) {
+	if err == nil && slices.ContainsFunc(files, func(f *encodedFile) bool { return s.confirmed[f.entry].hosts == nil }) {
 		err = s.doubt(keeper, rpc.Errorf(Unavailable, "keeper %s says that the file is stored, but not where", keeper.Addr))
 	}
 	return err

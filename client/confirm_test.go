@@ -203,3 +203,21 @@ func TestEveryChallengeOfAStoreHasANewSeed(t *testing.T) {
 		}
 	})
 }
+
+// The hosts that could not give the first copy back have friends, who are given the second.
+func TestOnceACopyCannotBeReadBackTheNextIsReadBackToo(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, data := newSwarm(t, 1, 3*testN), randomFile(small)
+		c := s.client(patient)
+		cid := s.mustPut(c, data)
+		for _, host := range s.hosts[:testN+2] {
+			api.ReadShelf.Handle(host.Server, s.readShelf(host, func(int64) bool { return true }))
+		}
+		if _, err := c.Put(t.Context(), bytes.NewReader(data), small, WithReadBack()); err != nil {
+			t.Fatal(err)
+		}
+		if err := c.Get(t.Context(), cid, io.Discard); err != nil {
+			t.Errorf("the store was acknowledged, and then: %v", err)
+		}
+	})
+}

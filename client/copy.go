@@ -5,6 +5,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // Copy is the copy of a file that an acknowledgement was for, as the swarm may
@@ -19,14 +20,33 @@ type Copy struct {
 func WithCopy(acked *Copy) PutOption { return func(o *putOptions) { o.acked = acked } }
 
 // confirmedCopies has the copies whose hosts have passed a store's challenge.
-type confirmedCopies map[slot.Entry]Copy
+type confirmedCopies map[slot.Entry]confirmedCopy
 
-func (cs confirmedCopies) add(c api.Copy) {
-	hosts := make([]identity.ID, len(c.Hosts))
-	for i, host := range c.Hosts {
-		hosts[i] = host.ID
-	}
+type confirmedCopy struct {
+	group group.ID
+	place group.Place
+	hosts []rpc.Peer // by index
+	sent  bool       // by this store, or its batch
+}
+
+func (cs confirmedCopies) add(c api.Copy, sent bool) {
 	for _, p := range c.Places {
-		cs[p.Entry] = Copy{Group: c.Group, Offset: p.Offset, Hosts: hosts}
+		cs[p.Entry] = confirmedCopy{c.Group, p, c.Hosts, sent}
 	}
+}
+
+func (c confirmedCopy) acked() Copy {
+	acked := Copy{Group: c.group, Offset: c.place.Offset}
+	for _, host := range c.hosts {
+		acked.Hosts = append(acked.Hosts, host.ID)
+	}
+	return acked
+}
+
+func (c confirmedCopy) location() api.Location {
+	loc := api.Location{Group: c.group, Place: c.place}
+	for i, host := range c.hosts {
+		loc.Sources = append(loc.Sources, api.Source{Index: i, Peer: host})
+	}
+	return loc
 }

@@ -118,7 +118,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		return nil, err
 	} else if reply.Stored {
 		if err = d.unconfirmed(d.keeper, sent.Hosts, <-unconfirmed); err == nil {
-			d.confirmed.add(sent)
+			d.confirmed.add(sent, true)
 		}
 		return nil, err
 	}

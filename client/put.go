@@ -20,6 +20,7 @@ type putOptions struct {
 	unchanged func() error
 	root      *Root
 	acked     *Copy
+	readBack  bool
 }
 
 // WithProgress has f told now and then how much of the file has been sent. The

@@ -38,6 +38,7 @@ type store struct {
 	insists         bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
 	doubted         []identity.ID // keepers whose word did not hold, the latest last
 	challengeFailed bool          // its own challenge has failed, so keepers are to prove a duplicate first
+	readBackFailed  bool          // a copy that had passed it could not be read
 	stalls          int           // tickets that were given up for slow hosts
 	admitted        bool          // by the limiter
 	queued          bool          // it was still waiting for the limiter when its time ran out
@@ -78,9 +79,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	case err == nil:
 		s.options.progress(size, size)
 		*s.options.root = file.entry.Root
-		acked := s.confirmed[file.entry]
-		acked.Hosts = slices.Clone(acked.Hosts) // The files of a batch share them.
-		*s.options.acked = acked
+		*s.options.acked = s.confirmed[file.entry].acked()
 		return file.entry.CID, nil
 	case ctx.Err() != nil:
 		return ContentID{}, interrupted(ctx, s.lastError())
@@ -139,7 +138,10 @@ func (s *store) try(ctx context.Context, policy *retryPolicy) (step, error) {
 	case reply.MustWait():
 		return policy.waited(time.Since(asked)), rpc.Errorf(Busy, "another operator was still sending the same file")
 	}
-	if err := s.acknowledge(ctx, keeper, reply); err != nil {
+	if err = s.acknowledge(ctx, keeper, reply); err == nil {
+		err = s.readBack(ctx)
+	}
+	if err != nil {
 		return policy.failed(err, time.Since(asked)), err
 	}
 	return step{}, nil

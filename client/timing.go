@@ -64,3 +64,10 @@ func (t timing) until(end time.Time) func(context.Context) bool {
 		return left > 0 && pause.For(ctx, min(left, t.backoff(tries, 0)))
 	}
 }
+
+// checkTime is how much longer a host may take to answer, if it must first read some bytes
+// of slots. A busy one reads 16 MiB a second for all such checks, and may have 16 of ours.
+func checkTime(bytes int64) time.Duration {
+	const bytesASecond = 1 << 20
+	return time.Duration(float64(bytes) / bytesASecond * float64(time.Second))
+}

@@ -65,7 +65,7 @@ const (
 
 // Verify has every slot of some files proved now, and yields a verdict for each
 // file, in order. It draws the cells and checks the proofs itself: keepers only
-// say where to ask. It takes an operator's key.
+// say where to ask. An honest host reads all of a slot before it proves it. It takes an operator's key.
 //
 // A proof shows only that a host has what was stored under some root. So a copy
 // whose root is not known to be the file's is also read in full.

@@ -20,7 +20,8 @@ type Confirmation struct {
 	Seed   slot.Seed     `cbor:"2,keyasint"`
 	Places group.List    `cbor:"3,keyasint"` // 1 to [MaxRiders]+1
 	// Sample asks for the proof of only one. It is for files that the client has
-	// just sent, and that the keeper proves in full.
+	// just sent, and that the keeper proves in full. Without it the host first checks
+	// every byte of each slot against its root, as it does those of an upload.
 	Sample bool `cbor:"4,keyasint,omitempty"`
 }
 

@@ -29,7 +29,7 @@ var (
 	AdoptSet = rpc.Call[identity.SignedSet, rpc.None]{Path: "/v1/set/adopt", From: identity.Keeper, Class: rpc.Control}
 	// Prove answers a challenge. A missing shelf is NotFound.
 	Prove = rpc.Call[Challenge, Answer]{Path: "/v1/prove", From: identity.Keeper, Class: rpc.Control, Limit: 16 << 20}
-	// Verify is an operator's own challenge. It takes its turn, or is Busy.
+	// Verify is an operator's own challenge, for which the host first checks each slot in full. It takes its turn, or is Busy.
 	Verify = rpc.Call[Challenge, Answer]{Path: "/v1/verify", From: identity.Operator, Class: rpc.Read, Limit: 1 << 20}
 
 	// OpenShelf makes an empty shelf, or gives a shelf a later label. Either is on disk before it returns.

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"sync"
 
@@ -24,15 +25,12 @@ var errTooManyConfirms = &rpc.Error{Code: rpc.Busy, Message: "too many stores wa
 // confirmQueue bounds the challenges that end stores. It is apart from [verifyQueue],
 // so that an operator who verifies an archive holds up no store.
 type confirmQueue struct {
-	turns chan struct{}
-
-	mu         sync.Mutex
-	total      int
-	byOperator map[identity.ID]int
+	*operatorQuota
+	turns limiter
 }
 
 func newConfirmQueue() *confirmQueue {
-	return &confirmQueue{turns: make(chan struct{}, confirmsAtOnce), byOperator: map[identity.ID]int{}}
+	return &confirmQueue{newOperatorQuota(maxConfirms, maxConfirmsEach), make(limiter, confirmsAtOnce)}
 }
 
 // do runs f in its turn, unless the queue or the operator's share of it is full.
@@ -41,19 +39,30 @@ func (q *confirmQueue) do(ctx context.Context, operator identity.ID, f func() er
 		return errTooManyConfirms
 	}
 	defer q.leave(operator)
-	select {
-	case q.turns <- struct{}{}:
-		defer func() { <-q.turns }()
-		return f()
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := q.turns.enter(ctx); err != nil {
+		return err
 	}
+	defer q.turns.leave()
+	return f()
 }
 
-func (q *confirmQueue) join(operator identity.ID) bool {
+// operatorQuota bounds a count of calls, and each operator's share of it.
+type operatorQuota struct {
+	most, mostEach int
+
+	mu         sync.Mutex
+	total      int
+	byOperator map[identity.ID]int
+}
+
+func newOperatorQuota(most, mostEach int) *operatorQuota {
+	return &operatorQuota{most: most, mostEach: mostEach, byOperator: map[identity.ID]int{}}
+}
+
+func (q *operatorQuota) join(operator identity.ID) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.total == maxConfirms || q.byOperator[operator] == maxConfirmsEach {
+	if q.total == q.most || q.byOperator[operator] == q.mostEach {
 		return false
 	}
 	q.total++
@@ -61,7 +70,7 @@ func (q *confirmQueue) join(operator identity.ID) bool {
 	return true
 }
 
-func (q *confirmQueue) leave(operator identity.ID) {
+func (q *operatorQuota) leave(operator identity.ID) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.total--
@@ -73,6 +82,16 @@ func (q *confirmQueue) leave(operator identity.ID) {
 func (h *Host) confirm(ctx context.Context, from rpc.Caller, c api.Confirmation) (answer api.Answer, _ error) {
 	if len(c.Places) == 0 || len(c.Places) > api.MaxBatch {
 		return answer, rpc.Errorf(rpc.Usage, "a store has 1 to %d files", api.MaxBatch)
+	}
+	if !c.Sample { // before the queue, so that no new file's store waits for this
+		offsets := make([]int64, len(c.Places))
+		for i, p := range c.Places {
+			offsets[i] = p.Offset
+		}
+		losses, err := h.checkWhole(ctx, from.ID, c.Shelf, offsets)
+		if err = cmp.Or(err, cmp.Or(losses...)); err != nil {
+			return answer, refusal(err)
+		}
 	}
 	err := h.confirms.do(ctx, from.ID, func() (err error) {
 		answer, err = h.keepAndProve(c)

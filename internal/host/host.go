@@ -6,7 +6,7 @@
 // and traffic counts its bytes.
 //
 //	store     upload.go, confirm.go, orders.go
-//	prove     prove.go, verify.go, scrub.go
+//	prove     prove.go, verify.go, check.go, scrub.go
 //	read      read.go
 //	repair    rebuild.go
 //	handover  handover.go, successor.go, trash.go
@@ -86,6 +86,7 @@ type Host struct {
 
 	gatherer   *gather.Gatherer
 	rebuilder  *rebuild.Rebuilder
+	proofs     atomic.Int32 // challenges being answered
 	reads      atomic.Int32 // reads being served to readers
 	helps      atomic.Int32 // reads being served to rebuilders
 	complaints chan api.Complaint
@@ -93,8 +94,9 @@ type Host struct {
 	uploads   *uploadLimiter
 	verifies  verifyQueue
 	confirms  *confirmQueue
+	checker   *checker
 	handovers *handovers
-	suspects  chan suspect
+	suspects  chan slotAt
 	pinged    chan struct{}
 	marksRead chan struct{} // closed once state has taken in the marks on the shelves
 
@@ -119,7 +121,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		verifies:  newVerifyQueue(),
 		confirms:  newConfirmQueue(),
 		handovers: newHandovers(),
-		suspects:  make(chan suspect, maxSuspects),
+		suspects:  make(chan slotAt, maxSuspects),
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
 
@@ -136,6 +138,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	h.keepers.Learn(h.state.get().Keepers)
 	h.gatherer = gather.New(h.client, gather.Options{Complain: h.complain})
 	h.rebuilder = rebuild.New(rebuild.Config{Store: store, Gatherer: h.gatherer, Deadline: h.deadline, Down: h.down, Log: h.log})
+	h.checker = newChecker(h.diskInUse)
 	h.route()
 	return h, nil
 }

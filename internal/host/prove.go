@@ -19,9 +19,11 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 	if from.Role == identity.Keeper {
 		h.handovers.noteChallenge(c.Shelf)
 	}
-	if len(c.Offsets) > api.MaxChallenge || !slices.IsSorted(c.Offsets) {
-		return api.Answer{}, rpc.Errorf(rpc.Usage, "a challenge has at most %d offsets, rising", api.MaxChallenge)
+	if err := checkChallenge(c); err != nil {
+		return api.Answer{}, err
 	}
+	h.proofs.Add(1)
+	defer h.proofs.Add(-1)
 	sh, err := h.store.Get(c.Shelf)
 	if err != nil {
 		return api.Answer{}, refusal(err)
@@ -60,6 +62,13 @@ func (h *Host) prove(ctx context.Context, from rpc.Caller, c api.Challenge) (api
 		answer.List = group.ProveList(list, c.Seed)
 	}
 	return answer, nil
+}
+
+func checkChallenge(c api.Challenge) error {
+	if len(c.Offsets) > api.MaxChallenge || !slices.IsSorted(c.Offsets) {
+		return rpc.Errorf(rpc.Usage, "a challenge has at most %d offsets, rising", api.MaxChallenge)
+	}
+	return nil
 }
 
 // farApart reports whether reading ahead of one slot's cells is unlikely to bring

@@ -25,16 +25,11 @@ const (
 	noSlot = -1
 )
 
-type suspect struct {
-	shelf  group.ShelfID
-	offset int64
-}
-
 // suspect has a slot checked soon, along with its shelf's head and packing
 // list. Any damage then shows in replies to pings. It does not wait.
 func (h *Host) suspect(id group.ShelfID, offset int64) {
 	select {
-	case h.suspects <- suspect{id, offset}:
+	case h.suspects <- slotAt{id, offset}:
 	default:
 	}
 }
@@ -45,10 +40,7 @@ func (h *Host) checkSuspects(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case s := <-h.suspects:
-			// A popular file with a bad cell must not be read whole for each reader.
-			if !h.isDamaged(s.shelf) {
-				h.examine(ctx, s.shelf, func(sh *shelf.Shelf) error { return sh.Recheck(s.offset) })
-			}
+			h.examine(ctx, s.shelf, func(sh *shelf.Shelf) error { return sh.Recheck(s.offset) })
 		}
 	}
 }
@@ -110,16 +102,25 @@ func (h *Host) scrubShelf(ctx context.Context, id group.ShelfID) {
 
 // examine runs a check on a shelf, and logs what it finds.
 func (h *Host) examine(ctx context.Context, id group.ShelfID, check func(*shelf.Shelf) error) {
-	known := h.isDamaged(id)
+	defer h.watchForDamage(id)()
 	sh, err := h.store.Examine(id)
 	if err == nil {
 		err = check(sh)
 		sh.Close()
 	}
-	if !known && h.isDamaged(id) {
-		h.log.Warn("a shelf is damaged; the keepers will have it repaired", "group", id.Group, "index", id.Index)
-		signal(h.state.urgent)
-	} else if err != nil && !shelf.IsLoss(err) && !errors.Is(err, ctx.Err()) {
+	if err != nil && !shelf.IsLoss(err) && !errors.Is(err, ctx.Err()) {
 		h.log.Warn("cannot check a shelf", "group", id.Group, "index", id.Index, "error", err)
+	}
+}
+
+// watchForDamage returns a function to call after a check, which logs and saves
+// that a shelf is damaged if that is news.
+func (h *Host) watchForDamage(id group.ShelfID) func() {
+	known := h.isDamaged(id)
+	return func() {
+		if !known && h.isDamaged(id) {
+			h.log.Warn("a shelf is damaged; the keepers will have it repaired", "group", id.Group, "index", id.Index)
+			signal(h.state.urgent)
+		}
 	}
 }

@@ -19,6 +19,23 @@ func newVerifyQueue() verifyQueue {
 }
 
 func (h *Host) verify(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
+	if err := checkChallenge(c); err != nil {
+		return api.Answer{}, err
+	}
+	losses, err := h.checkWhole(ctx, from.ID, c.Shelf, c.Offsets)
+	if err != nil {
+		return api.Answer{}, refusal(err)
+	}
+	answer, err := h.proveInTurn(ctx, from, c)
+	for i := range answer.Proofs {
+		if losses[i] != nil {
+			answer.Proofs[i] = nil
+		}
+	}
+	return answer, err
+}
+
+func (h *Host) proveInTurn(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
 	select {
 	case h.verifies.queue <- struct{}{}:
 		defer func() { <-h.verifies.queue }()

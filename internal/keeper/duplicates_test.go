@@ -3,15 +3,27 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 func TestAHostThatProvesToKeepersAloneCannotBlockAStore(t *testing.T) {
@@ -61,4 +73,81 @@ func TestADuplicateWhoseSlotsAreSecretlyLostIsStoredAgain(t *testing.T) {
 			t.Errorf("the store was acknowledged, and the keeper can prove no copy: %+v", reply)
 		}
 	})
+}
+
+// rotByte changes one byte in the middle of a host's slot of a file.
+func (s *swarm) rotByte(h *node, e slot.Entry) {
+	s.Helper()
+	for _, name := range s.shelvesOn(h) {
+		data, _ := disk.ReadFile(h.files(), name, math.MaxInt64)
+		for at := int64(shelf.SlotsAt); at < int64(len(data)); at += slot.Align {
+			if stored, err := slot.Open(bytes.NewReader(data), at); err == nil && stored.Entry == e {
+				at = stored.BodyAt() + e.Layout().Body()/2
+				s.overwrite(h, name, at, []byte{^data[at]})
+				return
+			}
+		}
+	}
+	s.Fatal("the host has no slot of the file")
+}
+
+// One byte is spoiled in the same stripe of n-k+1 slots, which nearly every challenge misses.
+func TestAFileThatHasRottedUnseenIsStoredAgainAndDoesNotVerify(t *testing.T) {
+	for name, size := range map[string]int{"in an open group": 400 << 10, "in a sealed one": ownGroup} {
+		rotted := func(t *testing.T) (*swarm, file, slot.Entry) {
+			s := newPatientSwarm(t)
+			f := s.put(size)
+			entry, _ := s.encode(f.data)
+			time.Sleep(s.deadline.Beat())
+			for _, h := range s.awaitWhole(f)[1:] {
+				s.rotByte(h, entry)
+			}
+			return s, f, entry
+		}
+		simtest.RunNamed(t, "put "+name, func(t *testing.T) {
+			s, f, _ := rotted(t)
+			_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), int64(size))
+			s.must(err)
+			if err := s.client.Get(t.Context(), f.cid, io.Discard); err != nil {
+				t.Errorf("the store was acknowledged, and then: %v", err)
+			}
+		})
+		simtest.RunNamed(t, "verify "+name, func(t *testing.T) {
+			s, f, entry := rotted(t)
+			for v := range s.client.Verify(t.Context(), []client.Stored{{CID: f.cid, Root: entry.Root}}, client.ProofsOnly) {
+				if v.Proved != 1 || client.CodeOf(v.Err) != client.Unavailable {
+					t.Errorf("%d slots were proved: %v", v.Proved, v.Err)
+				}
+			}
+		})
+	}
+}
+
+// n-k+1 hosts of a copy pass every proof, and spoil every read of it.
+func TestAFileIsNotRemovedForADuplicateThatCannotBeRead(t *testing.T) {
+	for name, sizes := range map[string][]int{"alone": {ownGroup}, "in a batch": {5000, 6000, 7000}} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s, folder := newPatientSwarm(t), t.TempDir()
+			var files []file
+			for i, size := range sizes {
+				files = append(files, s.put(size))
+				s.must(os.WriteFile(filepath.Join(folder, fmt.Sprint(i)), files[i].data, 0o600))
+			}
+			for _, h := range s.awaitWhole(files[0])[1:] {
+				s.corrupt(h, liar.Conduct{Vice: liar.Garble, Groups: []group.ID{s.shelfOf(files[0], 0).Group}})
+			}
+			job := bulk.Store{Sink: s.client, Remove: true, Report: func(r bulk.Result) error {
+				if r.Err != nil {
+					t.Errorf("file %s: %v", r.Path, r.Err)
+				}
+				return nil
+			}}
+			job.Run(t.Context(), []string{folder})
+			for i, f := range files {
+				if err := s.client.Get(t.Context(), f.cid, io.Discard); err != nil {
+					t.Errorf("file %d was removed, and then: %v", i, err)
+				}
+			}
+		})
+	}
 }

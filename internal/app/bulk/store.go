@@ -160,6 +160,9 @@ func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
 		u.tally.setSize(size)
 		u.tally.moveTo(done)
 	})}
+	if s.Remove {
+		opts = append(opts, client.WithReadBack())
+	}
 	if u.path == Stdin {
 		r.CID, r.Size, err = s.Sink.PutStream(ctx, interruptible(ctx, s.Stdin), opts...)
 	} else {

@@ -20,7 +20,8 @@ func newVerify() *cobra.Command {
 		Short: "Have every slot of some files proved now, and check the proofs here",
 		Long: `Have every slot of some files proved now, and check the proofs here.
 
-Each host is asked for random cells, a few KiB a slot. It takes an operator's key.
+Each host checks all of its slot, and is asked for random cells, a few KiB a slot.
+It takes an operator's key.
 
 Anyone who may store can claim a content ID for other bytes, so proofs count only
 under the file's own root. A list that "put --json" or "verify --json" wrote has

@@ -1,12 +1,15 @@
 package shelf
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
@@ -18,12 +21,32 @@ const (
 	syncSpot
 )
 
+// fault is the damage at one spot.
+type fault struct {
+	entry slot.Entry // of the slot, if the spot is one
+	// unlisted damage is not reported. It may be the remains of an upload that was never
+	// confirmed, and only a sealed shelf knows which slots it is meant to hold.
+	unlisted bool
+}
+
+var errKnownDamage = fmt.Errorf("an earlier check failed: %w", slot.ErrDamaged)
+
 // Damaged returns the shelves that are known to be damaged, in order. A shelf
 // stays among them until it is repaired or dropped.
 func (s *Store) Damaged() []group.ShelfID {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.SortedFunc(maps.Keys(s.damage), group.ShelfID.Compare)
+	ids := slices.SortedFunc(maps.Keys(s.damage), group.ShelfID.Compare)
+	return slices.DeleteFunc(ids, func(id group.ShelfID) bool { return !anyListed(s.damage[id]) })
+}
+
+func anyListed(faults map[int64]fault) bool {
+	for _, f := range faults {
+		if !f.unlisted {
+			return true
+		}
+	}
+	return false
 }
 
 // DamageOn returns the offsets of a shelf's slots that are known to be damaged, in
@@ -31,34 +54,54 @@ func (s *Store) Damaged() []group.ShelfID {
 func (s *Store) DamageOn(id group.ShelfID) []int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return slices.Sorted(maps.Keys(s.damage[id]))
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.damage[id])), func(spot int64) bool { return s.damage[id][spot].unlisted })
+}
+
+// knownDamage returns an error if the slot at a place has failed a check, and
+// has neither passed one nor been repaired since.
+func (s *Shelf) knownDamage(p group.Place) error {
+	s.store.mu.Lock()
+	defer s.store.mu.Unlock()
+	if f, ok := s.store.damage[s.ID][p.Offset]; ok && f.entry == p.Entry {
+		return errKnownDamage
+	}
+	return nil
 }
 
 // note records what is wrong at a spot: nothing, if err is nil.
 func (s *Shelf) note(spot int64, err error) {
+	if err != nil {
+		s.noteFault(spot, fault{})
+		return
+	}
 	damage := s.store.damage
 	s.store.mu.Lock()
 	defer s.store.mu.Unlock()
-	if err == nil {
-		if delete(damage[s.ID], spot); len(damage[s.ID]) == 0 {
-			delete(damage, s.ID)
-		}
-		return
+	if delete(damage[s.ID], spot); len(damage[s.ID]) == 0 {
+		delete(damage, s.ID)
 	}
-	if damage[s.ID] == nil {
-		damage[s.ID] = map[int64]bool{}
-	}
-	damage[s.ID][spot] = true
 }
 
-// keepDamage forgets all damage but that at places, once a shelf is sealed.
-func (s *Store) keepDamage(id group.ShelfID, places group.List) {
+func (s *Shelf) noteFault(spot int64, f fault) {
+	damage := s.store.damage
+	s.store.mu.Lock()
+	defer s.store.mu.Unlock()
+	if damage[s.ID] == nil {
+		damage[s.ID] = map[int64]fault{}
+	}
+	damage[s.ID][spot] = f
+}
+
+// keepDamage forgets all damage but that of slots, once a shelf is sealed with some list.
+func (s *Store) keepDamage(id group.ShelfID, listed group.List) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	maps.DeleteFunc(s.damage[id], func(spot int64, _ bool) bool {
-		_, listed := places.At(spot)
-		return !listed
-	})
+	for spot, f := range s.damage[id] {
+		f.unlisted = !listed.Has(group.Place{Offset: spot, Entry: f.entry})
+		if s.damage[id][spot] = f; spot < 0 {
+			delete(s.damage[id], spot)
+		}
+	}
 	if len(s.damage[id]) == 0 {
 		delete(s.damage, id)
 	}
@@ -66,7 +109,7 @@ func (s *Store) keepDamage(id group.ShelfID, places group.List) {
 
 // Check verifies the slot at a place in full, and returns what is wrong with
 // it. A slot that passes is kept and synced, since a rebuild will count it as made.
-// Damage is noted if the shelf is meant to hold that slot.
+// Damage is noted, and reported if the shelf is meant to hold that slot.
 func (s *Shelf) Check(place group.Place) error {
 	if err := s.check(s.file, place); err != nil {
 		return err
@@ -78,6 +121,25 @@ func (s *Shelf) Check(place group.Place) error {
 	return err
 }
 
+// CheckAt verifies in full whichever slot is at an offset, unless it is known to be
+// damaged, and notes the outcome. It reads the shelf through what wrap makes of it.
+func (s *Shelf) CheckAt(offset int64, wrap func(io.ReaderAt) io.ReaderAt) error {
+	r := wrap(servedFile{s})
+	stored, err := s.slotsIn(r).at(offset)
+	if err != nil {
+		return err
+	}
+	return s.checkUnlessDamaged(r, group.Place{Offset: offset, Entry: stored.Entry})
+}
+
+// checkUnlessDamaged keeps a popular file with a bad cell from being read whole for each reader.
+func (s *Shelf) checkUnlessDamaged(r io.ReaderAt, place group.Place) error {
+	if err := s.knownDamage(place); err != nil {
+		return err
+	}
+	return s.check(r, place)
+}
+
 func (s *Shelf) check(r io.ReaderAt, place group.Place) error {
 	err := s.readWhole(r, place)
 	if err == nil {
@@ -87,21 +149,14 @@ func (s *Shelf) check(r io.ReaderAt, place group.Place) error {
 		// happen.
 		s.order.Lock()
 		defer s.order.Unlock()
-		if owed, ok := s.listedAt(place.Offset); ok && owed == place {
-			if err = s.slotsIn(s.file).verify(place); IsLoss(err) {
-				s.note(place.Offset, err)
-			}
+		list, _ := s.checkMetadata()
+		err = s.slotsIn(s.file).verify(place)
+		there := !errors.Is(err, slot.ErrAbsent) && !errors.Is(err, errOtherFile)
+		if listed := list.Has(place); IsLoss(err) && (listed || there) {
+			s.noteFault(place.Offset, fault{place.Entry, !listed})
 		}
 	}
 	return err
-}
-
-// listedAt returns the slot that the shelf is meant to hold at an offset. That is
-// known only of a sealed shelf. On an open one, a bad slot may be the remains
-// of an upload that was never confirmed.
-func (s *Shelf) listedAt(offset int64) (group.Place, bool) {
-	places, _ := s.checkMetadata()
-	return places.At(offset)
 }
 
 // checkMetadata checks the head and the packing list, notes how they are, and returns
@@ -126,12 +181,14 @@ func (s *Shelf) checkMetadata() (group.List, error) {
 }
 
 // Recheck checks the head, the packing list and the slot at an offset, if
-// there should be one, and notes any damage. The offset need not be trusted.
+// there is or should be one, and notes any damage. The offset need not be trusted.
 func (s *Shelf) Recheck(offset int64) (err error) {
 	var places group.List
 	holding(&s.order, func() { places, err = s.checkMetadata() })
 	if place, ok := places.At(offset); ok {
-		err = s.check(s.file, place)
+		err = s.checkUnlessDamaged(s.file, place)
+	} else if stored, absent := s.slotsIn(s.file).at(offset); absent == nil {
+		err = cmp.Or(err, s.checkUnlessDamaged(s.file, group.Place{Offset: offset, Entry: stored.Entry}))
 	}
 	return explain(s.ID, err)
 }

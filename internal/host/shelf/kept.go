@@ -38,11 +38,16 @@ func contentsAt(f disk.File, p group.Place) (contents, error) {
 
 // Keep opens a slot for a proof, and returns once the slot is kept, synced and known not to be torn. It
 // waits for no upload: a slot is absent until its writer has ended. It voids any purge nonce for the slot.
+// It refuses a slot that is known to be damaged, though most challenges would miss that.
 func (s *Shelf) Keep(offset int64) (*slot.Stored, error) {
 	stored, err := s.keepSynced(offset)
 	if err != nil {
 		return nil, err
-	} else if err := s.ensureWhole(servedFile{s}, group.Place{Offset: offset, Entry: stored.Entry}); err != nil {
+	}
+	place := group.Place{Offset: offset, Entry: stored.Entry}
+	if err := s.knownDamage(place); err != nil {
+		return nil, err
+	} else if err := s.ensureWhole(servedFile{s}, place); err != nil {
 		return nil, err
 	}
 	// A power cut may have left the file too short, and another slot's write made it longer since.

@@ -12,7 +12,7 @@
 //     writing, and its own uploads of this run that nobody has relied on ([Shelf.free]).
 //     It writes only over zeros, or over the same slot ([Shelf.makeWay]).
 //   - Every proof comes from [Shelf.Keep], which returns a slot once it is kept, synced
-//     and known not to be torn ([wholeness]).
+//     and known not to be torn ([wholeness]), and never one that has failed a check.
 //
 // No slot, head or list is cached, and no file stays open between uses, so what is
 // deleted or overwritten behind the host's back shows at the next use.
@@ -96,7 +96,7 @@ type Store struct {
 
 	mu     sync.Mutex
 	inUse  map[group.ShelfID]*shared
-	damage map[group.ShelfID]map[int64]bool // by slot offset, or a spot
+	damage map[group.ShelfID]map[int64]fault // by slot offset, or a spot
 }
 
 // Open opens the shelves in a folder. It reads none of them, except to finish
@@ -112,7 +112,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		trust:  cmp.Or(opts.Trust, identity.NewTrust(identity.Network{})),
 		nonces: purgeNonces{byShelf: map[nonceKey]purgeNonce{}},
 		inUse:  map[group.ShelfID]*shared{},
-		damage: map[group.ShelfID]map[int64]bool{},
+		damage: map[group.ShelfID]map[int64]fault{},
 	}
 	if opts.Host != nil {
 		s.secret = opts.Host.Secret("holdfast slot tags v1")

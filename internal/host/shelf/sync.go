@@ -42,7 +42,7 @@ func (s *Store) loadFailedSync(id group.ShelfID) {
 	defer s.unshare(id, sh)
 	sh.syncer.fail(errors.New("a sync failed before the host restarted"))
 	if s.Has(id) {
-		s.damage[id] = map[int64]bool{syncSpot: true}
+		s.damage[id] = map[int64]fault{syncSpot: {}}
 	} else if !s.space.trash.has(id) {
 		s.forgetSyncs(id, sh)
 	}
