@@ -51,14 +51,14 @@ kept its group at the head of the queue, and kept any holder of holes from being
 still be saved.
 
 ## A lost copy of a file that was stored again
-A lost file that was stored again had its old copy rebuilt once a grace for ever. That copy is now written off too, once another with the
-same root has proved all n slots. The content ID is not enough, since anyone can store a false file under it. A copy with a write-off is
+A lost file that was stored again had its old copy rebuilt once a grace for ever. For a time that copy was written off too, once another with the
+same root had proved all n slots. That [lost files](bugs/b06-only-copy-retired.md), so such a copy is now only counted apart. A copy with a write-off is
 never taken for a duplicate.
 
 A host reports a listed slot that it lacks as damage, for ever, and the keeper used to order an in-place repair twice in a deadline to see
 whether there was more. It now asks which slots are damaged.
 
 ## What is left
-- A write-off is never undone, except by a lost catalog. If a retired copy's hosts come back, nobody proves their slots.
+- A write-off is never undone, except by a lost catalog.
 - A file with wrong slots in both halves may be written off whole although it can be read.
 - An operator with a few 4 GiB miscoded files can keep a keeper's four checks busy. Other groups' holes are then counted, and wait.

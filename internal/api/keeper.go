@@ -320,8 +320,7 @@ type SlotReport struct {
 	Host      identity.ID `json:"host" cbor:"2,keyasint"`
 	State     string      `json:"state" cbor:"3,keyasint"`      // held, suspect or lost
 	LastProof time.Time   `json:"last_proof" cbor:"4,keyasint"` // or the earliest that it can have been, if no running keeper saw it
-	// WrittenOff slots are lost, and will not be rebuilt: they were wrongly encoded,
-	// or belong to a copy that was retired.
+	// WrittenOff slots are lost, and will not be rebuilt: they were wrongly encoded.
 	WrittenOff bool `json:"written_off,omitempty" cbor:"5,keyasint"`
 }
 
@@ -369,7 +368,7 @@ type SwarmReport struct {
 	OldestLoss     float64 `json:"oldest_loss_seconds" cbor:"36,keyasint"`     // since the oldest slot that is lost, or on a silent host, was last known to be held
 
 	SlotsWrittenOff int64 `json:"slots_written_off" cbor:"37,keyasint"` // wrongly encoded, and so not rebuilt
-	CopiesRetired   int64 `json:"copies_retired" cbor:"38,keyasint"`    // lost copies of files that are whole elsewhere
+	CopiesRetired   int64 `json:"copies_retired" cbor:"38,keyasint"`    // lost copies of files that are whole elsewhere now; no other count has them
 }
 
 // HostReport is one host in a [SwarmReport].

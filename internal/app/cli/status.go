@@ -52,8 +52,11 @@ func describeSwarm(r client.SwarmReport) string {
 	fmt.Fprintf(table, "Oldest loss\t%v old\n", roundSeconds(r.OldestLoss))
 	fmt.Fprintf(table, "Oldest unproved slot\thas waited %v for its proof\n", roundSeconds(r.OldestUnproved))
 	fmt.Fprintf(table, "Unlisted slots\t%d, kept by their hosts and in no packing list\n", r.SlotsUnlisted)
-	if r.SlotsWrittenOff+r.CopiesRetired > 0 {
-		fmt.Fprintf(table, "Written off\t%d wrongly encoded slots, and %d lost copies of files that are whole elsewhere\n", r.SlotsWrittenOff, r.CopiesRetired)
+	if r.SlotsWrittenOff > 0 {
+		fmt.Fprintf(table, "Written off\t%d wrongly encoded slots\n", r.SlotsWrittenOff)
+	}
+	if r.CopiesRetired > 0 {
+		fmt.Fprintf(table, "Lost copies\t%d, of files that are whole elsewhere\n", r.CopiesRetired)
 	}
 	fmt.Fprintf(table, "Stray shelves\t%d, of which %d cannot be handed over; %d went to the trash within a day\n", r.Strays, r.StuckStrays, r.Trashed)
 	fmt.Fprintf(table, "A lost region\twould heal in about %v, and the deadline is %v\n", roundSeconds(r.StormHeal), roundSeconds(r.Deadline))

@@ -58,7 +58,7 @@ var (
 			{Index: 1, Kind: Late, UnixMS: 1_800_000_000_000, Seed: sampleSeed},
 			{Index: 3, Kind: Holed, UnixMS: 1_800_000_000_001, Holes: []int64{8192}, ExtraSources: []HostNum{4}},
 		},
-		WriteOffs: WriteOffs{{Offset: 4096, Cause: Miscoded, Slots: Indexes{0b1000}}, {Offset: 16384, Cause: Retired, Slots: AllIndexes(4)}},
+		WriteOffs: WriteOffs{{Offset: 4096, Cause: Miscoded, Slots: Indexes{0b1000}}, {Offset: 16384, Cause: 2, Slots: AllIndexes(4)}},
 
 		Uncommitted: 12_288, ChosenBy: &identity.ID{0x55, 31: 0x66}, Partial: []int64{8192},
 	}

@@ -17,12 +17,8 @@ type WriteOff struct {
 // Cause is why slots were written off. Each rests on bytes that a keeper has checked.
 type Cause uint8
 
-const (
-	// Miscoded slots match their roots, but are not what the file's other slots give.
-	Miscoded Cause = iota + 1
-	// Retired slots are those of a lost copy, whose root is whole in another place.
-	Retired
-)
+// Miscoded slots match their roots, but are not what the file's other slots give.
+const Miscoded Cause = 1
 
 // WriteOffs are a group's write-offs, by rising offset, and at most one for a file.
 type WriteOffs []WriteOff

@@ -66,8 +66,7 @@ func (c *Catalog) MissingLists() []group.ID { return c.index.Wanted() }
 // Lacks reports whether a group is among [Catalog.MissingLists].
 func (c *Catalog) Lacks(id group.ID) bool { return c.index.Wants(id) }
 
-// HasAllLists reports whether [Catalog.MissingLists] is empty, but for groups whose files
-// are all retired.
+// HasAllLists reports whether [Catalog.MissingLists] is empty.
 func (c *Catalog) HasAllLists() bool { return c.index.Complete() }
 
 // StaysIndexed returns a function that reports whether the index is complete, and
@@ -107,7 +106,7 @@ type Totals struct {
 	Seats     int64 // that are held, in groups that have files
 	SlotBytes int64 // that slots take on all shelves together, committed or only kept
 
-	MiscodedSlots, RetiredCopies int64 // that have been written off
+	MiscodedSlots int64 // that have been written off
 }
 
 // Totals returns the sums over all groups, open or not.
@@ -133,11 +132,7 @@ func (t *Totals) count(rec *group.Record, sign int64) {
 		t.SlotBytes += sign * rec.Uncommitted
 	}
 	for _, w := range rec.WriteOffs {
-		if w.Cause == group.Retired {
-			t.RetiredCopies += sign
-		} else {
-			t.MiscodedSlots += sign * int64(w.Slots.Count())
-		}
+		t.MiscodedSlots += sign * int64(w.Slots.Count())
 	}
 	for _, seat := range rec.Seats {
 		if seat.Host != group.Vacant && rec.Contents.Files > 0 {

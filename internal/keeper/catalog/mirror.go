@@ -185,7 +185,6 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 // caller holds c.applying, so the state cannot change.
 func (c *Catalog) indexLists(groups []*group.Record) {
 	for _, rec := range groups {
-		c.index.SetOptional(rec.ID, allRetired(rec))
 		if rec.Stage == group.Sealed {
 			c.index.Unwant(rec.ID) // if its list has grown, all of it is in etcd again
 		}
@@ -197,13 +196,6 @@ func (c *Catalog) indexLists(groups []*group.Record) {
 			c.index.Want(rec.ID, rec.Contents.List)
 		}
 	}
-}
-
-// allRetired reports whether every file of a group has a copy elsewhere in its stead.
-// Its shelves may then all have gone, and its list with them.
-func allRetired(rec *group.Record) bool {
-	return len(rec.WriteOffs) > 0 && len(rec.WriteOffs) == rec.Contents.Files &&
-		!slices.ContainsFunc(rec.WriteOffs, func(w group.WriteOff) bool { return w.Cause != group.Retired })
 }
 
 func (c *Catalog) everything() news {

@@ -39,22 +39,6 @@ func TestAListIsFetchedFromAnyHostInReach(t *testing.T) {
 	}
 }
 
-// Its seats owe nothing, so no shelf need have its list, and its files are found elsewhere.
-func TestTheIndexIsCompleteWithoutTheListOfAGroupThatIsAllRetired(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		k := newRig(t)
-		retired := group.WriteOffs{{Cause: group.Retired, Slots: group.AllIndexes(nodetest.TwoOfFour.N)}}
-		miscoded := group.WriteOffs{{Cause: group.Miscoded, Slots: group.AllIndexes(1)}}
-		for _, offs := range []group.WriteOffs{miscoded, retired, nil} {
-			_, err := k.Catalog.UpdateGroup(t.Context(), k.Rec.ID, func(rec *group.Record) error { rec.WriteOffs = offs; return nil })
-			check(t, err)
-			if got := k.Catalog.HasAllLists(); got != (offs != nil && offs[0].Cause == group.Retired) || !k.Catalog.Lacks(k.Rec.ID) {
-				t.Errorf("with write-offs %v, complete: %v, and the list is wanted: %v", offs, got, k.Catalog.Lacks(k.Rec.ID))
-			}
-		}
-	})
-}
-
 func TestAnOldViewHidesNoHostFromAReader(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)

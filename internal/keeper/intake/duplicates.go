@@ -76,10 +76,10 @@ func (s *Service) seemsWhole(rec *group.Record, places group.List) bool {
 	return len(rec.Seats) == rec.Code.N && !slices.ContainsFunc(places, writtenOff) && len(seats.Needs(rec, s.View().Holder)) == 0
 }
 
-// AllWhole reports whether some files of a group prove all their slots just now.
-func (s *Service) AllWhole(ctx context.Context, id group.ID, places group.List) bool {
-	_, whole := s.wholeCopy(ctx, id, places, true)
-	return whole
+// SeemsWhole reports whether nothing is known to be wrong with a copy of a file.
+func (s *Service) SeemsWhole(c catalog.Found) bool {
+	rec, ok := s.Catalog.Group(c.Group)
+	return ok && s.seemsWhole(rec, group.List{c.Place})
 }
 
 // wholeCopy returns where some files of a group are, if they seem whole and, if

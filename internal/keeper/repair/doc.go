@@ -36,8 +36,8 @@
 // A host that refuses, stalls or fails its proof is backed off, and the shelf goes to another
 // ([planner.Planner.End]). If the host reports holes, the keeper reads those files itself to learn whether
 // the host, the file or nobody is at fault (holes.go). A file that has too few slots left is not tried
-// again until the keeper can read it (unmet.go), or until it has been stored anew and this copy can be
-// written off (retire.go).
+// again until the keeper can read it (unmet.go). No copy of a file is given up because another exists
+// (copies.go).
 //
 // The keeper saves nothing about a move. Its successor finds the same needs in the catalog, and takes over
 // the rebuilds for which hosts can show a signed order (orders.go).

@@ -103,7 +103,7 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	if early {
 		s.load.NoteStorm()
 	}
-	s.startRetiring(needs)
+	s.startReadingLostFiles(needs)
 	needs = append(slices.DeleteFunc(needs, s.awaitsReadableFile), s.misplaced(v)...)
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()

@@ -35,7 +35,7 @@ type Service struct {
 	unmet       unmetNeeds
 	movedProofs recent.Times[node.HostInGroup] // when each lately moved shelf was proved
 	askedDamage recent.Times[node.HostInGroup] // when each shelf with known damage was last asked about it
-	retiring    recent.Times[group.ID]         // when each group's lost files were last looked for elsewhere
+
 }
 
 // Deps are the services that repair calls.

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
 )
 
 // A rebuild that failed for want of slots is not ordered again until the keeper has been able to read one
@@ -18,8 +19,9 @@ import (
 
 // unmetNeeds remembers which needs a rebuild has been unable to meet.
 type unmetNeeds struct {
-	tried recent.Times[needKey]
-	retry recent.Times[group.ID] // when one of a group's lost files was last read
+	tried   recent.Times[needKey]
+	retry   recent.Times[group.ID] // when one of a group's lost files was last read
+	checked recent.Times[group.ID] // when that was last tried
 }
 
 // needKey identifies one need of a seat. A later loss of the same seat has another key.
@@ -45,6 +47,22 @@ func (s *Service) noteUnmet(shelf group.ShelfID) {
 	}
 }
 
+// mayBeForLostFiles reports whether a need may be impossible to meet, because a file has too few slots
+// left.
+func (s *Service) mayBeForLostFiles(need seats.Need) bool {
+	return need.Margin < 0 || s.staysPartial(need)
+}
+
+// staysPartial reports whether a seat lacks only partial files, and its holder has had time to fill them
+// in.
+func (s *Service) staysPartial(need seats.Need) bool {
+	if need.Reason != seats.Holed || time.Since(time.UnixMilli(need.SinceMS)) < s.Deadline.InPlaceLimit() {
+		return false
+	}
+	rec, ok := s.Catalog.Group(need.Shelf.Group)
+	return ok && seats.OnlyPartialHoles(rec, need.Shelf.Index)
+}
+
 // awaitsReadableFile reports whether a need should wait for the keeper to read a lost file.
 func (s *Service) awaitsReadableFile(need seats.Need) bool {
 	return s.mayBeForLostFiles(need) && s.unmet.tried.Get(keyOf(need)).After(s.unmet.retry.Get(need.Shelf.Group))
@@ -59,6 +77,25 @@ func (s *Service) awaitsRepairInPlace(rec *group.Record, index int) bool {
 	}
 	need, _ := v.NeedOf(rec, index, v.Holder)
 	return len(fault.Holes) == 0 || !s.mayBeForLostFiles(need)
+}
+
+var lostFilesTask = &task.Kind{Name: "read lost files", Limit: 8}
+
+// startReadingLostFiles starts a periodic check of each group that may have a lost file, or a partial file
+// whose holes have outlasted their repair in place.
+func (s *Service) startReadingLostFiles(needs []seats.Need) {
+	for _, need := range needs {
+		id := need.Shelf.Group
+		if !s.mayBeForLostFiles(need) || time.Since(s.unmet.checked.Get(id)) < s.Deadline.Recheck() {
+			continue
+		}
+		if s.Tasks.TryStart(lostFilesTask, id, func(ctx context.Context) error {
+			defer s.unmet.checked.Set(id)
+			return s.readLostFiles(ctx, id)
+		}) == task.NoRoom {
+			return
+		}
+	}
 }
 
 // lostFilesPerRead is how many of a group's lost files the keeper tries to read at a time. A sample is
@@ -77,7 +114,7 @@ func (s *Service) readLostFiles(ctx context.Context, id group.ID) error {
 	if !slices.ContainsFunc(needs, s.awaitsReadableFile) || time.Since(s.unmet.retry.Get(id)) < s.Deadline.Grace() {
 		return nil
 	}
-	places := seats.Retirable(rec, list, needs)
+	places := seats.LostFiles(rec, list, needs)
 	if len(places) == 0 { // Too many seats are silent to tell.
 		s.unmet.retry.Set(id)
 		return nil

@@ -10,7 +10,7 @@ import (
 // countWriteOffs adds the write-offs to a report.
 func (s *Service) countWriteOffs(r *api.SwarmReport) {
 	totals := s.Catalog.Totals()
-	if r.SlotsWrittenOff, r.CopiesRetired = totals.MiscodedSlots, totals.RetiredCopies; r.SlotsWrittenOff > 0 {
+	if r.SlotsWrittenOff = totals.MiscodedSlots; r.SlotsWrittenOff > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots were wrongly encoded when they were stored, and are written off: "+
 			"they are neither proved nor rebuilt. Store their files again", r.SlotsWrittenOff))
 	}

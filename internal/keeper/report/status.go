@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
@@ -107,18 +108,23 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 }
 
 func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
-	for _, need := range s.repair.Needs(v) {
+	needs := s.repair.Needs(v)
+	replaced := s.repair.Replaced(v, needs)
+	for _, offsets := range replaced {
+		r.CopiesRetired += int64(len(offsets))
+	}
+	for _, need := range needs {
 		rec, ok := s.Catalog.Group(need.Shelf.Group)
 		if !ok {
 			continue
 		}
-		holes, files := int64(len(seats.FaultOf(rec, need.Shelf.Index).Holes)), int64(s.ContentsOf(rec).Files)
+		files, holes, allReplaced := s.slotsAtStake(rec, need, replaced[rec.ID])
 		if r.Holes += holes; need.Reason == seats.Lost {
-			r.SlotsLost += files - int64(rec.WriteOffs.OnShelf(need.Shelf.Index))
+			r.SlotsLost += files
 		} else if !v.Host(need.Holder).Status.Unrecorded.Gone { // else all its slots are counted later
 			r.SlotsLost += holes
 		}
-		if need.Reason != seats.Departing && files > 0 {
+		if need.Reason != seats.Departing && files > 0 && !allReplaced {
 			noteLoss(r, need.SinceMS)
 			if need.SinceMS == 0 && v.Phase != view.Scanning { // Until then its holder may be heard.
 				noteLoss(r, rec.RecoveredMS)
@@ -129,4 +135,23 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 		s.countUnwritten(h, r)
 	}
 	r.Moving = s.members.MovesUnderWay(v)
+}
+
+// slotsAtStake returns how many slots a need's seat owes, and how many of them are holes. Both leave
+// out the files that are whole elsewhere. allReplaced means that the need is for holes of such files alone.
+func (s *Service) slotsAtStake(rec *group.Record, need seats.Need, replaced map[int64]bool) (files, holes int64, allReplaced bool) {
+	index := need.Shelf.Index
+	files = int64(s.ContentsOf(rec).Files - rec.WriteOffs.OnShelf(index))
+	for offset := range replaced {
+		if !seats.WrittenOff(rec, index, offset) {
+			files--
+		}
+	}
+	known := seats.FaultOf(rec, index).Holes
+	for _, offset := range known {
+		if !replaced[offset] {
+			holes++
+		}
+	}
+	return files, holes, need.Reason == seats.Holed && len(known) > 0 && holes == 0
 }

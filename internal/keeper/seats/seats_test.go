@@ -157,7 +157,7 @@ func TestAMiscodedFileIsLostOnceFewerThanKRightSlotsAreLeft(t *testing.T) {
 	if len(needs) != 1 || needs[0].Margin >= 0 || needs[0].Endangered {
 		t.Errorf("the needs are %+v", needs)
 	}
-	if lost := Retirable(rec, group.List{{Offset: 1}, {Offset: 2}}, needs); !slices.Equal(lost.Offsets(), []int64{1}) {
+	if lost := LostFiles(rec, group.List{{Offset: 1}, {Offset: 2}}, needs); !slices.Equal(lost.Offsets(), []int64{1}) {
 		t.Errorf("the lost files are at %v", lost.Offsets())
 	}
 }
@@ -189,7 +189,7 @@ func TestTheMarginIsThatOfTheWeakestFileThatCanBeSaved(t *testing.T) {
 		}
 	}
 	list := group.List{{Offset: 0}, {Offset: 1}, {Offset: 2}}
-	if got := Retirable(rec, list, Needs(rec, goneUpTo(2, 0))); !slices.Equal(got, list[:1]) {
+	if got := LostFiles(rec, list, Needs(rec, goneUpTo(2, 0))); !slices.Equal(got, list[:1]) {
 		t.Errorf("unreadable: %v", got)
 	}
 }

@@ -45,10 +45,10 @@ func owedAmong(rec *group.Record, index int, offsets []int64) []int64 {
 	return slices.DeleteFunc(slices.Clone(offsets), func(offset int64) bool { return WrittenOff(rec, index, offset) })
 }
 
-// Retirable returns the files of a group that are still being repaired, and may never
+// LostFiles returns the files of a group that are still being repaired, and may never
 // be whole: they have lost more than n-k slots, or are partial and have holes. The needs
 // are the group's.
-func Retirable(rec *group.Record, list group.List, needs []Need) group.List {
+func LostFiles(rec *group.Record, list group.List, needs []Need) group.List {
 	shelves, holes := 0, map[int64]int{}
 	for _, need := range needs {
 		if need.Reason == Lost {

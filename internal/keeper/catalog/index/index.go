@@ -53,9 +53,8 @@ type Index struct {
 	adding sync.Mutex   // taken before mu. Whoever changes end or tail holds both
 	mu     sync.RWMutex // held for reading while files are read
 	contents
-	wanted   map[group.ID]slot.Hash
-	optional map[group.ID]bool // lists without which it is complete
-	err      error             // why it takes no more lists
+	wanted map[group.ID]slot.Hash
+	err    error // why it takes no more lists
 }
 
 // contents is all that an empty index lacks.
@@ -222,24 +221,9 @@ func (x *Index) Wanted() []group.ID {
 // Wipes counts the times that damage has emptied the index.
 func (x *Index) Wipes() uint64 { return x.wipes.Load() }
 
-// SetOptional says whether the index is complete without a group's list. The list
-// is wanted all the same.
-func (x *Index) SetOptional(id group.ID, optional bool) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	if delete(x.optional, id); optional {
-		x.optional[id] = true
-	}
-}
-
-// Complete reports whether no list is missing, but for optional ones.
+// Complete reports whether no list is missing.
 func (x *Index) Complete() bool {
 	x.mu.RLock()
 	defer x.mu.RUnlock()
-	for id := range x.wanted {
-		if !x.optional[id] {
-			return false
-		}
-	}
-	return x.err == nil
+	return len(x.wanted) == 0 && x.err == nil
 }

@@ -20,7 +20,7 @@ import (
 func Open(fsys disk.FS, log *slog.Logger) (*Index, error) { return open(fsys, log, tailSize) }
 
 func open(fsys disk.FS, log *slog.Logger, tailSize int) (_ *Index, err error) {
-	x := &Index{fs: fsys, log: log, tailSize: tailSize, emptied: make(chan struct{}, 1), contents: noContents(), wanted: map[group.ID]slot.Hash{}, optional: map[group.ID]bool{}}
+	x := &Index{fs: fsys, log: log, tailSize: tailSize, emptied: make(chan struct{}, 1), contents: noContents(), wanted: map[group.ID]slot.Hash{}}
 	if x.rows.File, err = openOrCreate(fsys, "rows"); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
