@@ -252,7 +252,7 @@ func (s *search) failure() error {
 	case s.readErr != nil:
 		return because(s.readErr, Unavailable, "%v cannot be read now; try again when hosts are back", s.cid)
 	case s.answered:
-		return rpc.Errorf(Unavailable, "no keeper knows of %v, but none can be sure yet; try again later", s.cid)
+		return rpc.Errorf(Unavailable, "no keeper knows of %v, but none can be sure yet; try again later, or see `holdfast status`", s.cid)
 	case errors.Is(s.lookErr, context.DeadlineExceeded):
 		return errNoAnswer
 	case CodeOf(s.lookErr) == Denied || errors.Is(s.lookErr, ErrNoKeeper):

@@ -59,8 +59,8 @@ var (
 	AnnounceSet = rpc.Call[identity.SignedSet, rpc.None]{Path: "/v1/set/announce", From: identity.Admin, Class: rpc.Control}
 	// Revoke adds keys to those that nobody may trust.
 	Revoke = rpc.Call[identity.Signed[identity.Revocations], rpc.None]{Path: "/v1/revoke", From: identity.Admin, Class: rpc.Control, Limit: identity.MaxRevoked}
-	// EndWait has the keepers stop waiting for hosts that they have not heard since the
-	// catalog went back in time, so that they say not_found again.
+	// EndWait is the admin's word that the catalog knows of every file. The keepers stop waiting
+	// for hosts, and may say not_found.
 	EndWait = rpc.Call[rpc.None, WaitEnded]{Path: "/v1/end-wait", From: identity.Admin, Class: rpc.Control}
 	// Revoked returns the lists so far.
 	Revoked = rpc.Call[rpc.None, identity.Revoked]{Path: "/v1/revoked", Class: rpc.Control, Limit: withRevoked}
@@ -70,6 +70,7 @@ var (
 type WaitEnded struct {
 	Waiting      bool  `json:"was_waiting" cbor:"1,keyasint"`
 	SeatsUnheard int64 `json:"seats_unheard" cbor:"2,keyasint"`
+	HostsUnheard int   `json:"hosts_unheard" cbor:"3,keyasint"`
 }
 
 // Welcome is a keeper's answer to Hello and Join.
@@ -348,6 +349,10 @@ type SwarmReport struct {
 	ComplaintsOverdue int          `json:"complaints_overdue" cbor:"20,keyasint"` // that a host fails its readers, with no verdict in half a deadline
 	Warnings          []string     `json:"warnings,omitempty" cbor:"21,keyasint"`
 	Hosts             []HostReport `json:"hosts" cbor:"22,keyasint"`
+
+	AwaitsHosts  bool `json:"awaits_hosts" cbor:"68,keyasint"`  // the catalog may be old, and too few hosts have shown their shelves
+	AwaitsAdmin  bool `json:"awaits_admin" cbor:"69,keyasint"`  // no miss is not_found until the admin runs end-wait
+	HostsUnheard int  `json:"hosts_unheard" cbor:"70,keyasint"` // known hosts that may have files that the catalog has forgotten
 
 	SeatsAwaited     int64 `json:"seats_awaited" cbor:"23,keyasint"`     // that hosts must show, nearly all, before the catalog is complete
 	SeatsHeard       int64 `json:"seats_heard" cbor:"24,keyasint"`       // those of them that have been shown

@@ -82,6 +82,10 @@ func New(cfg Config) (_ *Keeper, err error) {
 		return nil, err
 	}
 	k.generation = generation.New(n, k.load, k.trust)
+	if err := k.generation.NoteRestore(); err != nil {
+		n.Client.Close()
+		return nil, err
+	}
 	k.groups = groups.New(n, k.generation)
 	k.members = members.New(n, members.Deps{Load: k.load, Trust: k.trust, Generation: k.generation, Groups: k.groups})
 	k.fitness = fitness.New(n, k.load, k.members)

@@ -108,7 +108,22 @@ func (s *swarm) shelfOf(f file, index int) group.ShelfID {
 	return group.ShelfID{Group: found[0].Locations[0].Group, Index: index}
 }
 
+// awaitComplete waits until the keeper stops waiting for hosts by itself, and then gives the admin's word if that is wanted.
 func (s *swarm) awaitComplete() {
+	s.Helper()
+	if s.awaitSure().AwaitsAdmin {
+		s.endWait()
+	}
+	s.awaitNotFound()
+}
+
+func (s *swarm) awaitSure() api.SwarmReport {
+	s.Helper()
+	return s.awaitStatus("the wait for hosts to end", func(r api.SwarmReport) bool { return r.Complete && !r.AwaitsHosts })
+}
+
+func (s *swarm) awaitNotFound() {
+	s.Helper()
 	s.await("a miss to be sure", func() bool {
 		_, err := s.client.Stat(s.Context(), client.ContentID{1})
 		return client.CodeOf(err) == client.NotFound

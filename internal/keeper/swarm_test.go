@@ -58,18 +58,19 @@ type cluster struct {
 
 // node is a keeper or a host that can be stopped, and started again.
 type node struct {
-	self   *identity.Self
-	addr   string
-	dir    string // of its disk, unless that is in memory
-	memory *memoryDisk
-	etcd   *simetcd.Member // of a simulated keeper that is a member
-	source netip.Addr      // of its connections, which tells its machine
-	region string
-	disk   int64    // the speed that it gives
-	dial   rpc.Dial // of a keeper, if not the usual
-	index  disk.FS  // likewise
-	run    func(context.Context, net.Listener) error
-	stop   func()
+	self     *identity.Self
+	addr     string
+	dir      string // of its disk, unless that is in memory
+	memory   *memoryDisk
+	etcd     *simetcd.Member // of a simulated keeper that is a member
+	source   netip.Addr      // of its connections, which tells its machine
+	region   string
+	disk     int64    // the speed that it gives
+	dial     rpc.Dial // of a keeper, if not the usual
+	index    disk.FS  // likewise
+	restored bool     // what the admin says of a keeper's disk
+	run      func(context.Context, net.Listener) error
+	stop     func()
 }
 
 func (n *node) peer() rpc.Peer { return rpc.Peer{ID: n.self.ID(), Addr: n.addr} }
@@ -102,7 +103,19 @@ func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm
 	s.operator = s.network.Operator()
 	s.client = s.clientOf(s.operator)
 	s.awaitGoodHosts()
+	s.endWait()
 	return s
+}
+
+// endWait gives the admin's word, as soon as the keeper takes it.
+func (s *swarm) endWait() (ended api.WaitEnded) {
+	admin := rpctest.Client(s.T, s.network.Admin)
+	s.await("the keeper to take the admin's word", func() (taken bool) {
+		var err error
+		ended, err = api.EndWait.Do(s.Context(), admin, s.keeper.peer(), rpc.None{})
+		return err == nil
+	})
+	return ended
 }
 
 func (s *swarm) awaitGoodHosts() {
@@ -147,7 +160,7 @@ func (s *swarm) runKeeper(k *node, c cluster) func(context.Context, net.Listener
 	log := slog.New(slog.NewTextHandler(s.Output(), nil)).With("keeper", k.self.ID().Short())
 	return func(ctx context.Context, l net.Listener) error {
 		cfg := keeper.Config{
-			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, Log: log,
+			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, Restored: k.restored, Log: log,
 			Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: rpctest.Dial(s.T),
 		}
 		if d := k.memory; d != nil {

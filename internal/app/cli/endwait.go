@@ -11,12 +11,13 @@ import (
 func newEndWait() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "end-wait --dir DIR",
-		Short: "Stop waiting for hosts that a restored catalog has not heard",
-		Long: `Stop waiting for hosts that a restored catalog has not heard. After the keepers have
-lost their catalog, or all started again, an unknown file is unavailable until the hosts
-of nine tenths of the seats have shown their shelves. Run this if the rest are gone for
-good. A file that only they have is then not_found, until one of them comes back.
-Nothing is deleted.`,
+		Short: "Let the keepers say not_found, in a new network or after a restore",
+		Long: `Give the keepers your word that their catalog knows of every file. Until then an unknown
+file is unavailable, and never not_found. They need it once in a new network, after their
+catalog was lost or restored, and after all have restarted while k or more hosts were away.
+
+Look at ` + "`holdfast status`" + ` first, and start every host that can be started. A file that only
+unheard hosts have will be not_found, until one of them comes back. Nothing is deleted.`,
 		Example: "  holdfast end-wait --dir network",
 		Args:    cobra.NoArgs,
 	}
@@ -28,8 +29,10 @@ Nothing is deleted.`,
 		if err != nil {
 			return err
 		} else if !ended.Waiting {
-			return printResult(cmd, ended, "The keepers were not waiting for any host.\n")
+			return printResult(cmd, ended, "The keepers were not waiting for any host, nor for your word.\n")
 		}
-		return printResult(cmd, ended, "The wait is over. The hosts of %d seats were not heard.\n", ended.SeatsUnheard)
+		return printResult(cmd, ended, "The wait is over, and an unknown file is now not_found. %d known hosts, with %d seats, were not heard.\n"+
+			"A file that only they have, or only hosts that the keepers have forgotten, is not_found until one of those comes back.\n",
+			ended.HostsUnheard, ended.SeatsUnheard)
 	})
 }

@@ -28,6 +28,7 @@ func newKeeper() *cobra.Command {
 	}
 	dir := addDirFlag(cmd, "the keeper's `folder`, as init or keeper add made it")
 	listenAddr := cmd.Flags().String("listen", "", "the `address` to listen on (default: as in its settings)")
+	restored := cmd.Flags().Bool("restored", false, "its folder is from a backup: say no not_found until the admin runs end-wait")
 	var metricsAddr string
 	addMetricsFlag(cmd, &metricsAddr)
 	cmd.AddCommand(newKeeperAdd(), newKeeperRemove(), newKeeperMembers(), newKeeperAnnounce())
@@ -40,13 +41,13 @@ func newKeeper() *cobra.Command {
 			return usagef("%v", err)
 		}
 		settings.Listen = cmp.Or(*listenAddr, settings.Listen, listenAddrFor(settings.Addr))
-		return runKeeper(cmd.Context(), *dir, settings, metricsAddr, newLog(cmd))
+		return runKeeper(cmd.Context(), *dir, settings, *restored, metricsAddr, newLog(cmd))
 	}
 	return cmd
 }
 
-func runKeeper(ctx context.Context, dir string, settings config.Keeper, metricsAddr string, log *slog.Logger) (err error) {
-	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, Log: log}
+func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored bool, metricsAddr string, log *slog.Logger) (err error) {
+	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, Restored: restored, Log: log}
 	if cfg.Self, err = config.LoadKey(dir); err != nil {
 		return usagef("%v", err)
 	} else if cfg.Self.Role() != identity.Keeper {

@@ -37,8 +37,16 @@ func (s *swarm) launch(ctx context.Context, nodes *fleet.Fleet) error {
 	w := &watch{swarm: s, up: map[*Node]bool{}}
 	w.client = rpc.NewClient(identity.NewAnyone(s.network.Invitation().Network), rpc.ClientOptions{Source: s.gateway.Addr.Addr()})
 	defer w.client.Close()
-	return w.await(ctx)
+	if err := w.await(ctx); err != nil || !w.mayGiveWord() {
+		return err
+	}
+	_, err := s.network.EndWait(ctx)
+	return err
 }
+
+// mayGiveWord reports whether the swarm is known to hold no file, so that its keepers may say not_found.
+// With fewer than k hosts they take no such word for a long while.
+func (s *swarm) mayGiveWord() bool { return s.founded && s.Hosts >= s.Settings.K }
 
 func (n *Node) start(nodes *fleet.Fleet) (err error) {
 	if err := config.MakeDir(n.Dir); err != nil {
@@ -152,6 +160,8 @@ func (w *watch) shortfall(report api.SwarmReport) error {
 		return fmt.Errorf("%d of %d keepers are working", report.Keepers, w.Keepers)
 	case len(absent) > 0:
 		return fmt.Errorf("%d hosts have not joined, such as %s", len(absent), absent[0].Dir)
+	case !report.Complete && w.mayGiveWord():
+		return errors.New("it is still hearing its hosts")
 	case !report.Storing && w.Hosts >= w.Settings.N:
 		return fmt.Errorf("it takes no stores yet %q", report.Warnings)
 	}

@@ -56,6 +56,7 @@ type swarm struct {
 	log      *slog.Logger
 	network  *admin.Network
 	operator *identity.Self
+	founded  bool // by this run
 
 	keepers, hosts []*Node
 	gateway        *Node
@@ -138,6 +139,7 @@ func (s *swarm) foundNetwork() (err error) {
 		return err
 	}
 	s.network, err = admin.Init(s.networkDir(), s.Settings, addrs, 0)
+	s.founded = true
 	return err
 }
 

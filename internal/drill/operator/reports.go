@@ -3,7 +3,6 @@ package operator
 import (
 	"context"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -145,7 +144,7 @@ func ReportOf(status api.SwarmReport, when record.Span, deadline settings.Deadli
 		Lost: status.SlotsLost, Retired: status.CopiesRetired, GivenUp: (status.CopiesRetired + status.FilesUnprotected) * int64(n),
 		Moving: status.Moving, Strays: status.Strays, Warnings: status.Warnings,
 		Stalled: status.HostsOverdue > 0 || status.VerdictsWithheld > 0 || status.OldestLoss > deadline.LossLimit().Seconds(),
-		Untried: status.ComplaintsOverdue > 0, Incomplete: !status.Complete, AwaitsHosts: awaitsHosts(status),
+		Untried: status.ComplaintsOverdue > 0, Incomplete: !status.Complete, AwaitsHosts: status.AwaitsHosts, AwaitsAdmin: status.AwaitsAdmin,
 		Files: status.Files, Groups: status.Groups, Holes: status.Holes, Keepers: status.Keepers,
 		ProofLag: time.Duration(status.ProofLag * float64(time.Second)),
 	}
@@ -157,10 +156,4 @@ func ReportOf(status api.SwarmReport, when record.Span, deadline settings.Deadli
 		}
 	}
 	return report
-}
-
-// awaitsHosts goes by the warning too, since a catalog that has heard no host has no
-// count of the seats that it waits for.
-func awaitsHosts(status api.SwarmReport) bool {
-	return status.SeatsAwaited > 0 || slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "holdfast end-wait") })
 }

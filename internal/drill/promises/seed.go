@@ -133,7 +133,7 @@ func startSimulated(ctx context.Context, seed uint64, shape sim.Config, dir stri
 	return bed, nil
 }
 
-// awaitReady returns once every host has joined, and the swarm takes stores.
+// awaitReady returns once every host has joined, the swarm takes stores, and it has the word that a new network needs.
 func (s *simulated) awaitReady(ctx context.Context) error {
 	c, err := client.Open(s.configPath, client.WithDialer(s.dial()))
 	if err != nil {
@@ -145,7 +145,7 @@ func (s *simulated) awaitReady(ctx context.Context) error {
 	for {
 		status, _ := c.Status(ctx) // The zero report is not ready.
 		good := slices.DeleteFunc(status.Hosts, func(h api.HostReport) bool { return h.Standing != api.Good })
-		if status.Complete && status.Storing && len(good) == len(s.swarm.Hosts) {
+		if status.Complete && status.Storing && len(good) == len(s.swarm.Hosts) && giveWord(ctx, s.admin(), s.dial(), s.swarm.Invitation().Keepers) == nil {
 			return nil
 		} else if load.Sleep(ctx, time.Second) != nil {
 			return fmt.Errorf("the swarm did not start: %d hosts are good, and status warns %q", len(good), status.Warnings)

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -22,7 +23,7 @@ func (r *run) settle(ctx context.Context, since record.Time) record.Span {
 	load.Sleep(ctx, since.Add(time.Duration(lastCalm*float64(deadline))).Sub(record.Now()))
 	for {
 		status, ok := r.clients.Status(ctx)
-		if status.AwaitsHosts {
+		if status.AwaitsHosts || status.AwaitsAdmin {
 			r.endWait(ctx)
 		}
 		if ok && status.Moving == 0 && !status.Incomplete || record.Since(since).Length() > longestCalm*deadline || load.Sleep(ctx, deadline/30) != nil {
@@ -34,10 +35,15 @@ func (r *run) settle(ctx context.Context, since record.Time) record.Span {
 // endWait does as the runbook tells an admin who knows that the missing hosts
 // are gone for good.
 func (r *run) endWait(ctx context.Context) {
-	admin := rpc.NewClient(r.swarm.admin(), rpc.ClientOptions{Dial: r.swarm.dial()})
-	defer admin.Close()
 	ctx, cancel := r.clients.WithTimeout(ctx)
 	defer cancel()
-	_, err := api.Ask(ctx, api.NewKeepers(admin, r.operator.Keepers), api.EndWait, rpc.None{})
-	r.Log.Info("the admin ends the wait for hosts", "error", err)
+	r.Log.Info("the admin ends the wait for hosts", "error", giveWord(ctx, r.swarm.admin(), r.swarm.dial(), r.operator.Keepers))
+}
+
+// giveWord is `holdfast end-wait`.
+func giveWord(ctx context.Context, key *identity.Self, dial rpc.Dial, keepers []rpc.Peer) error {
+	admin := rpc.NewClient(key, rpc.ClientOptions{Dial: dial})
+	defer admin.Close()
+	_, err := api.Ask(ctx, api.NewKeepers(admin, keepers), api.EndWait, rpc.None{})
+	return err
 }

@@ -224,6 +224,7 @@ type Report struct {
 	Untried     bool     `json:",omitempty"` // it warns that complaints have no verdict
 	Incomplete  bool     `json:",omitempty"` // the catalog may be incomplete
 	AwaitsHosts bool     `json:",omitempty"` // and it warns that hosts have yet to be heard
+	AwaitsAdmin bool     `json:",omitempty"` // no miss is not_found until the admin gives the word
 	Warnings    []string `json:",omitempty"`
 
 	Files, Groups, Holes int64         `json:",omitempty"`

@@ -31,9 +31,10 @@ type Generation struct {
 	Revision  int64        `cbor:"-"`          // how far this one has come
 	Restarted group.Mark   `cbor:"7,keyasint"` // where the catalog stood when it last started from disks, until it finds that it is behind
 	Wait      Wait         `cbor:"8,keyasint"`
+	Word      Word         `cbor:"9,keyasint"`
 }
 
-// Wait is the time until the catalog can be taken to know of every file. One begins with
+// Wait is the time until nearly all hosts have shown their shelves. One begins with
 // each generation that may follow lost writes, unless the last is still going on.
 type Wait struct {
 	Over  bool        `cbor:"1,keyasint"`
@@ -48,7 +49,7 @@ type Memory struct {
 	Tally         group.Tally
 }
 
-// maxPast keeps the record under 150 KiB, with its tally. Hosts hear the present mark every few
+// maxPast keeps the record under 200 KiB, with its lists of hosts. Hosts hear the present mark every few
 // beats, and one that was away for this many generations costs only a search
 // of the shelves.
 const maxPast = 4096
@@ -160,6 +161,7 @@ func (c *Catalog) next(g Generation, m Memory) Generation {
 
 // nextAfterLoss is [Catalog.next] for when writes may have been lost.
 func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation {
+	g.Word = g.Word.afterLoss(behind, g.Revision)
 	if behind && !g.Wait.Over && g.Restarted != (group.Mark{}) { // Those disks may have been old, and their generation gone on.
 		g.Past, g.Restarted = append(slices.Clone(g.Past), wholeOf(g.Restarted)), group.Mark{}
 	} else if !behind && (g.Wait.Over || g.WentBack || g.Restarted == group.Mark{}) {
@@ -259,15 +261,27 @@ func (c *Catalog) succeed(ctx context.Context, next func(Generation) (Generation
 }
 
 // EndWait records that a generation is no longer behind, and waits for no more
-// hosts. It is an [ErrConflict] if another has begun since.
-func (c *Catalog) EndWait(ctx context.Context, number uint64) error {
+// hosts, though some may be unheard. It is an [ErrConflict] if another has begun since.
+func (c *Catalog) EndWait(ctx context.Context, number uint64, unheard ...group.Holder) error {
+	return c.amend(ctx, number, func(g *Generation) bool {
+		if g.Wait.Over {
+			return false
+		}
+		if g.WentBack, g.Wait.Over = false, true; g.Word.State != Given {
+			g.Word.Unheard = unheard[:min(len(unheard), group.MaxHolders)]
+		}
+		return true
+	})
+}
+
+// amend changes a generation's record, if change says so. It is an [ErrConflict] if another has begun since.
+func (c *Catalog) amend(ctx context.Context, number uint64, change func(*Generation) bool) error {
 	return c.transact(ctx, func(t *txn, _ uint64) error {
 		old := c.generation()
 		g := old.value.Generation
 		if g.Number != number {
 			return fmt.Errorf("a new generation has begun: %w", ErrConflict)
-		} else if !g.Wait.Over {
-			g.WentBack, g.Wait.Over = false, true
+		} else if change(&g) {
 			t.require(stillAt(kindGeneration, old.revision))
 			t.do(c.putGeneration(g, 0))
 		}

@@ -34,7 +34,7 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 		missed = missed || len(found[i]) == 0
 	}
 	indexed := s.Catalog.StaysIndexed()
-	complete := (missed || req.Fresh) && s.KnowsAll(ctx)
+	complete := (missed || req.Fresh) && s.MayDeny(ctx)
 
 	v := s.View()
 	for i, cid := range req.CIDs {

@@ -26,7 +26,7 @@ func (s *Service) Stat(ctx context.Context, from rpc.Caller, cid slot.ContentID)
 func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootRequest) (api.FileReport, error) {
 	cid := req.CID
 	indexed := s.Catalog.StaysIndexed()
-	complete := len(s.Catalog.Find(cid)) == 0 && s.KnowsAll(ctx)
+	complete := len(s.Catalog.Find(cid)) == 0 && s.MayDeny(ctx)
 	v, unlisted := s.View(), s.Catalog.FindUnlisted(cid, 1)
 	copies := s.bestOfEachRoot(v, s.Catalog.Find(cid))
 	if v.Phase == view.Scanning {
@@ -35,6 +35,8 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "some hosts keep slots of %v, but it is in no packing list, so nothing repairs it; store it again", cid)
 	} else if len(copies) == 0 && complete && indexed() {
 		return api.FileReport{}, rpc.Errorf(rpc.NotFound, "the swarm has never stored %v", cid)
+	} else if len(copies) == 0 && v.Session != 0 {
+		return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "this keeper has no record of %v, but cannot be sure yet; `holdfast status` says why", cid)
 	} else if len(copies) == 0 {
 		return api.FileReport{}, node.ErrNoQuorum
 	}

@@ -135,6 +135,7 @@ func (s *Service) Count(v *view.View) {
 	v.Reach = reachInSwarm(v)
 	v.Capacity = v.Measure(s.Settings.Code)
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
+	v.ScanAge = s.scan.Age(now.Fair)
 }
 
 // shareOut assigns each host to a keeper, and adds it to v. It reports whether any host's record

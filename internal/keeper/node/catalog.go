@@ -15,8 +15,8 @@ func (n *Node) CanWrite(v *view.View) bool {
 	return v.Session != 0 && !errors.Is(n.Catalog.WriteError(), catalog.ErrFull)
 }
 
-// KnowsAll reports whether the catalog, as this keeper has it now, holds every
-// file that was acknowledged before the call, in a list or among the unlisted files.
+// KnowsAll reports whether the keepers have stopped waiting for hosts, and this one has all
+// that the catalog had before the call.
 func (n *Node) KnowsAll(ctx context.Context) bool {
 	v := n.View()
 	if v.Session == 0 || v.Phase != view.Complete {
@@ -25,6 +25,12 @@ func (n *Node) KnowsAll(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, n.Deadline.QuickCallTimeout())
 	defer cancel()
 	return n.Catalog.Sync(ctx) == nil && n.Catalog.Generation().Number == v.Generation.Number && n.Catalog.HasAllLists()
+}
+
+// MayDeny reports whether the catalog, as this keeper has it now, holds every file that was
+// acknowledged before the call, in a list or among the unlisted files. That takes the admin's word.
+func (n *Node) MayDeny(ctx context.Context) bool {
+	return n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given
 }
 
 // ErrTooSoon means that a decision must wait until more hosts have been heard.

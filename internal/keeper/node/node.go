@@ -35,7 +35,9 @@ type Config struct {
 	// HasRun is known from outside DataDir. It tells an empty catalog that was
 	// lost from one that is new, before any host has had the chance to.
 	HasRun bool
-	Log    *slog.Logger
+	// Restored is the admin's word that DataDir is from a backup.
+	Restored bool
+	Log      *slog.Logger
 
 	// These stand in for TCP, for the members' etcd, and for what lies in DataDir.
 	// All are optional.

@@ -4,12 +4,13 @@ import (
 	"context"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// endWait takes the admin's word that the hosts that have not been heard never will be.
+// endWait takes the admin's word that the catalog knows of every file, whatever hosts are unheard.
 // Those that are in reach are heard first, which takes a bounded time.
 func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.WaitEnded, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
@@ -21,12 +22,12 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 	case v.Phase == view.Scanning:
 		return api.WaitEnded{}, rpc.Errorf(rpc.Unavailable,
 			"the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
-	case s.Catalog.Sync(ctx) != nil || s.Catalog.EndWait(ctx, v.Generation.Number) != nil:
+	case s.Catalog.Sync(ctx) != nil || s.Catalog.GiveWord(ctx, v.Generation.Number) != nil:
 		return api.WaitEnded{}, node.ErrNoQuorum
-	case v.Phase == view.Complete || v.Generation.Wait.Over:
+	case v.Generation.Word.State == catalog.Given:
 		return api.WaitEnded{}, nil
 	}
-	ended := api.WaitEnded{Waiting: true, SeatsUnheard: v.Progress().Unheard()}
-	s.Log.Warn("the admin has ended the wait for hosts", "seats_unheard", ended.SeatsUnheard)
+	ended := api.WaitEnded{Waiting: true, SeatsUnheard: v.Progress().Unheard(), HostsUnheard: len(v.Unheard())}
+	s.Log.Warn("the admin has ended the wait for hosts", "hosts_unheard", ended.HostsUnheard, "seats_unheard", ended.SeatsUnheard)
 	return ended, nil
 }

@@ -92,13 +92,15 @@ func (s *Service) runInventory(ctx context.Context, v *view.View, h members.OwnH
 	number := v.Generation.Number
 	findings, compared, err := s.takeInventory(ctx, h.Record)
 	settled := compared != nil && s.actOnAll(ctx, findings) == nil && err == nil && !compared.growing && compared.onRecord
+	// A wait that counted a host whose files found no room could end, and those files would be denied.
+	heard := err == nil && compared.onRecord && generation.KeptItsDisk(v.Generation.Wait, h.HasTally, compared.oldest)
 	s.inventories.With(h.Monitor, func(schedule *inventorySchedule) {
 		soon := s.SteadyTime() + s.Deadline.Recheck()
 		if compared != nil && compared.places > catalog.UnlistedAllowance {
 			// Hold the next inventory back. Otherwise the host could have a megabyte written to etcd every beat.
 			schedule.heldIn, schedule.heldUntil = number, soon
 		}
-		if !settled || len(findings) == maxFindings {
+		if !settled || !heard || len(findings) == maxFindings {
 			schedule.next = min(schedule.next, soon)
 		}
 	})
@@ -112,8 +114,7 @@ func (s *Service) runInventory(ctx context.Context, v *view.View, h members.OwnH
 		h.Monitor.ProveSoon()
 	}
 	h.Monitor.Publish(func(p *view.Status) {
-		// A wait that counted a host whose files found no room could end, and those files would be denied.
-		if p.Scanned = number; compared.onRecord && generation.KeptItsDisk(v.Generation.Wait, h.HasTally, compared.oldest) {
+		if p.Scanned = number; heard {
 			p.Heard = number
 		}
 	})

@@ -16,9 +16,9 @@
 //     from another only after a proof (actions.go).
 //  5. What a shelf keeps beyond its group's packing list is recorded, so that no keeper denies
 //     those files (unlisted.go). A file that k shelves prove joins the list (grow.go).
-//  6. Hosts out of reach may hold anything. So no keeper says not_found until hosts with nine
-//     tenths of the seats in the last signed tally have been heard, or the admin ends the wait
-//     (endwait.go). [view.Phase] says how far this has come.
+//  6. The keepers wait until hosts with nine tenths of the seats in the last signed tally have been
+//     heard. [view.Phase] says how far this has come. Hosts out of reach may hold anything, so no
+//     keeper says not_found until the admin gives the word (endwait.go).
 //
 // Nothing here frees a slot. A host does that itself, once it has challenged the seat's holder.
 package recovery

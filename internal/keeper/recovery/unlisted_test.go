@@ -104,6 +104,7 @@ func TestTheHostsWordStopsADenialAndOnlyTheirProofsListAFile(t *testing.T) {
 			t.Errorf("the list has the offsets %v", list.Offsets())
 		}
 		check(t, g.Catalog.NewGeneration(t.Context(), false))
+		check(t, g.Catalog.GiveWord(t.Context(), g.Catalog.Generation().Number))
 		v := *g.Members.Look()
 		v.Phase = view.Complete
 		g.SetView(&v)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -47,23 +48,30 @@ func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
 	}
 }
 
-// reportWait says how far the keepers have come in hearing the hosts, while that keeps
-// them from saying not_found.
-func reportWait(v *view.View, r *api.SwarmReport) {
+// reportWait says what keeps the keepers from saying not_found: hosts that they have not heard,
+// and the admin's word. Each has its own warning, since unheard seats may be a loss.
+func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 	g := v.Generation
-	if v.Phase == view.Complete || g.Complete() {
+	if g.Number == 0 || g.Word.State == catalog.Given {
 		return
 	}
-	progress := v.Progress()
-	r.SeatsHeard, r.SeatsAwaited = progress.Heard, progress.Awaited
-	cause := "the keepers have started again from their disks, which may be old"
-	if g.WentBack {
-		cause = "the catalog was lost, or went back in time"
+	r.AwaitsHosts, r.AwaitsAdmin = v.Phase != view.Complete && !g.Complete(), v.WantsWord(s.Settings.Code.K)
+	r.HostsUnheard = len(v.Unheard())
+	if progress := v.Progress(); r.AwaitsHosts || r.AwaitsAdmin && progress.Unheard() > 0 {
+		r.SeatsHeard, r.SeatsAwaited = progress.Heard, progress.Awaited
+		cause := "the keepers have started again from their disks, which may be old"
+		if g.Word.State == catalog.Wanted {
+			cause = "the catalog was lost, or may have gone back in time"
+		}
+		heard := fmt.Sprintf("the hosts of %d of %d seats have been heard", r.SeatsHeard, r.SeatsAwaited)
+		if r.SeatsAwaited == 0 && g.Wait.Tally.IsZero() {
+			heard = "only hosts that remember nothing of it have been heard"
+		}
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%s, and %s. The rest may hold files that the keepers "+
+			"do not know of, and so do not repair. Start the missing hosts", cause, heard))
 	}
-	heard := fmt.Sprintf("the hosts of %d of %d seats have been heard", r.SeatsHeard, r.SeatsAwaited)
-	if g.Wait.Tally.IsZero() {
-		heard = "only hosts that remember nothing of it have been heard"
+	if r.AwaitsAdmin || r.AwaitsHosts {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the catalog is new or may be old, so an unknown file is unavailable, and never not_found. "+
+			"Run `holdfast end-wait` once every host that will come back has been heard; %d known hosts have not", r.HostsUnheard))
 	}
-	r.Warnings = append(r.Warnings, fmt.Sprintf("%s, and %s. Until nearly all have, an unknown file is unavailable, and never not_found. "+
-		"Start the missing hosts or, if they are gone for good, run `holdfast end-wait`", cause, heard))
 }

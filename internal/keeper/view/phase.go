@@ -24,7 +24,8 @@ const (
 	// that the wait's [group.Tally] names have not been heard, and may hold anything. This
 	// can last for days.
 	Waiting
-	// Complete means that the catalog knows of every file. Only then does a keeper say not_found.
+	// Complete means that the keepers have stopped waiting for hosts. To say not_found they also
+	// need the admin's word: see [catalog.Word].
 	Complete
 )
 
@@ -53,6 +54,9 @@ func (s *Scan) Update(v *View, now time.Duration, network settings.Network) Phas
 	}
 	return Scanning
 }
+
+// Age returns for how long hosts have been showing their shelves to this generation.
+func (s *Scan) Age(now time.Duration) time.Duration { return now - s.began }
 
 func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 	g, k, grace := v.Generation, network.Code.K, network.Deadline.Grace()
@@ -112,13 +116,20 @@ func (p Progress) Unheard() int64 { return p.Awaited - p.Heard }
 
 func (p Progress) nearlyAll(k int) bool { return p.Unheard() < int64(k) || 10*p.Unheard() <= p.Awaited }
 
-// Progress goes by whichever list of the wait's tally has more seats unheard.
-func (v *View) Progress() Progress {
-	before, later := v.heardOf(v.Generation.Wait.Tally.Holders), v.heardOf(v.Generation.Wait.Tally.Later)
-	if later.Unheard() > before.Unheard() {
-		return later
+// awaited returns the lists of the hosts that held seats before the catalog may have gone back.
+func (v *View) awaited() []group.Holders {
+	g := v.Generation
+	return []group.Holders{g.Wait.Tally.Holders, g.Wait.Tally.Later, g.Word.Unheard}
+}
+
+// Progress goes by whichever list of awaited hosts has most seats unheard.
+func (v *View) Progress() (worst Progress) {
+	for i, holders := range v.awaited() {
+		if p := v.heardOf(holders); i == 0 || p.Unheard() > worst.Unheard() {
+			worst = p
+		}
 	}
-	return before
+	return worst
 }
 
 func (v *View) heardOf(holders group.Holders) (p Progress) {

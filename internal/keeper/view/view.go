@@ -29,6 +29,7 @@ type View struct {
 	Session    uint64 // zero while this keeper may not write
 	Generation catalog.Generation
 	Phase      Phase
+	ScanAge    time.Duration // since this keeper began the generation's recovery scan
 	Keepers    []catalog.Keeper
 	Working    []identity.ID
 	ProofLag   time.Duration // of the slowest keeper

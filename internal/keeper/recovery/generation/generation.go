@@ -13,17 +13,21 @@ import (
 
 var generationTask = &task.Kind{Name: "record a generation", Limit: 1}
 
-// beginOrEnd begins a generation when one is due, and records the end of a
-// recovery scan, so that a keeper that starts later need not wait for the same hosts.
+// beginOrEnd begins a generation when one is due. It records the end of a wait, so that a keeper
+// that starts later need not wait for the same hosts, and carries the admin's word over a restart.
 func (s *Service) beginOrEnd(v *view.View) {
 	_, alive := s.Catalog.Session()
 	switch {
+	case alive && s.restored.Load():
+		s.Tasks.Start(generationTask, nil, s.declareRestore)
 	case alive && v.Generation.Number == 0: // The catalog begins the later ones by itself.
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, s.HasRun) })
 	case alive && s.Catalog.Outdated(v.Generation):
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
 	case v.Phase == view.Complete && !v.Generation.Wait.Over:
-		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, v.Generation.Number) })
+		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, v.Generation.Number, v.Unheard()...) })
+	case v.WordResumes(s.trust.ScanSettings()):
+		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.GiveWord(ctx, v.Generation.Number) })
 	}
 }
 

@@ -2,11 +2,13 @@
 //
 // Keepers give each host a signed mark of how far the catalog has come, and a signed
 // tally of who holds seats. A host that brings a mark that the catalog does not know
-// begins a new generation. Until the hosts in the tally have shown their shelves to
-// package recovery, no keeper says not_found.
+// begins a new generation. The keepers then wait for the hosts in the tally to show their
+// shelves to package recovery, and say not_found only once the admin has given the word.
 package generation
 
 import (
+	"sync/atomic"
+
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
@@ -24,6 +26,7 @@ type Service struct {
 
 	tallier  tallier
 	checking pause.Mutex // many hosts bring the same unknown mark at once
+	restored atomic.Bool // see [restoredFile]
 }
 
 // New returns the service. It starts nothing.

@@ -1,0 +1,48 @@
+package view
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+)
+
+// Unheard returns the hosts that may hold files that the catalog has forgotten: those that it knows
+// or a tally names, and that have not shown their shelves. Each has the seats that a tally gave it, if any.
+func (v *View) Unheard() (unheard group.Holders) {
+	g, seats := v.Generation, map[identity.ID]int64{}
+	for _, h := range slices.Concat(v.awaited()...) {
+		seats[h.Host] = max(seats[h.Host], h.Seats)
+	}
+	for h := range v.All() {
+		switch id, standing := h.Record.Peer.ID, h.Record.Standing; {
+		case h.Status.Heard == g.Number:
+			delete(seats, id)
+		case standing == api.Good || standing == api.Leaving || standing == api.Gone && h.Record.Revision > g.Word.Lapsed:
+			seats[id] += 0
+		}
+	}
+	for id, held := range seats {
+		unheard = append(unheard, group.Holder{Host: id, Seats: held})
+	}
+	slices.SortFunc(unheard, func(a, b group.Holder) int { return bytes.Compare(a.Host[:], b.Host[:]) })
+	return unheard
+}
+
+// WantsWord reports whether only the admin, or the return of hosts, can let keepers say not_found.
+// A file that is still promised is on k honest hosts, so with fewer unheard one of them has shown it.
+func (v *View) WantsWord(k int) bool {
+	state := v.Generation.Word.State
+	return state == catalog.Wanted || state == catalog.Suspended && len(v.Unheard()) >= k
+}
+
+// WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in
+// which hosts that this catalog has never known join again, and may show that its disks were old.
+func (v *View) WordResumes(network settings.Network) bool {
+	return v.Generation.Word.State == catalog.Suspended && v.Phase == Complete &&
+		v.ScanAge > network.Deadline.Grace() && !v.WantsWord(network.Code.K)
+}

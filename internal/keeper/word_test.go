@@ -1,0 +1,201 @@
+package keeper_test
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of the admin's word, without which no keeper says not_found.
+
+// makeLarge stops the keeper, and tells the hosts that those without the file have a hundred seats each.
+func (s stored) makeLarge() {
+	s.keeper.stop()
+	mark, seats := s.markOf(s.spare[0]), map[identity.ID]int64{}
+	for _, h := range s.hosts {
+		if seats[h.self.ID()] = 100; slices.Contains(s.holders, h) {
+			seats[h.self.ID()] = 1
+		}
+	}
+	tally := api.SignedTally(identity.Sign(s.keeper.self, group.Tally{Signed: mark, Complete: mark, MostSeats: 1000, Holders: group.DrawHolders(seats)}))
+	for _, h := range s.hosts {
+		s.tell(h, api.News{Mark: identity.Sign(s.keeper.self, mark), Tally: &tally})
+	}
+}
+
+// denial returns the first not_found that a file meets within two deadlines.
+func (s *swarm) denial(f file) error {
+	for end := time.Now().Add(2 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+		_, statErr := s.client.Stat(s.Context(), f.cid)
+		for _, err := range []error{statErr, s.client.Get(s.Context(), f.cid, io.Discard)} {
+			if client.CodeOf(err) == client.NotFound {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func TestAFileOnTheLastTenthOfTheSeatsIsNotDeniedAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.makeLarge()
+		stop(s.holders...)
+		s.loseCatalog()
+		for range 2 { // A restart forgets neither that the word is wanted, nor who is unheard.
+			s.awaitSure()
+			s.must(s.denial(s.f))
+			r := s.awaitSure()
+			if !warns(r, "end-wait") || !warns(r, "seats have been heard") || r.SeatsAwaited-r.SeatsHeard != 4 || r.HostsUnheard != 4 {
+				t.Fatalf("%d of %d seats are heard and %d hosts are not, and status warns %q", r.SeatsHeard, r.SeatsAwaited, r.HostsUnheard, r.Warnings)
+			}
+			s.keeper.stop()
+			s.start(s.keeper)
+		}
+
+		for _, h := range s.holders {
+			s.start(h)
+		}
+		s.awaitAllWell(s.f)
+		if ended := s.endWait(); !ended.Waiting || ended.HostsUnheard != 0 {
+			t.Errorf("ending the wait gives %+v", ended)
+		}
+		s.awaitNotFound()
+	})
+}
+
+// So it is for a keeper that is put back from the folder that init made.
+func TestALostCatalogThatMeetsOnlyNewHostsDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.hosts...)
+		s.loseCatalog()
+		for range s.code.K {
+			s.addHost()
+		}
+		s.awaitSure()
+		s.must(s.denial(s.f))
+		s.awaitWarning("end-wait")
+	})
+}
+
+func TestTheWordOutlastsARestartOnlyOnceFewerThanKHostsAreUnheard(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		away := s.spare[:s.code.K]
+		stop(s.keeper)
+		stop(away...)
+		for range 2 { // At the second restart those hosts have long been gone.
+			s.keeper.stop()
+			s.start(s.keeper)
+			s.awaitSure()
+			s.must(s.denial(file{}))
+			s.awaitWarning("end-wait")
+		}
+		s.start(away[0])
+		s.awaitNotFound()
+		if r := s.awaitSure(); warns(r, "end-wait") || warns(r, "have been heard") {
+			t.Errorf("status warns %q", r.Warnings)
+		}
+	})
+}
+
+// rollBackAll stores a file on new hosts, which are then off. The keeper and all other hosts go
+// back to before they joined, and the keeper is left off.
+func rollBackAll(t *testing.T) (s *swarm, f file, newer []*node) {
+	s = newSwarm(t)
+	older := slices.Clone(s.hosts)
+	var restores []func()
+	for _, n := range append([]*node{s.keeper}, older...) {
+		restores = append(restores, s.backup(n))
+	}
+	stop(older...)
+	for range s.code.N {
+		s.addHost()
+	}
+	s.await("them to be gone", func() bool { return s.standing(older[len(older)-1]) == api.Gone })
+	f = s.put(1000)
+	stop(append(slices.Clone(s.hosts), s.keeper)...)
+	for _, restore := range restores {
+		restore()
+	}
+	for _, h := range older {
+		s.start(h)
+	}
+	return s, f, s.hostsBut(older...)
+}
+
+func TestARestoreThatIsDeclaredDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f, _ := rollBackAll(t)
+		s.keeper.restored = true
+		s.start(s.keeper).stop() // before it has written anything to the catalog
+		s.keeper.restored = false
+		s.start(s.keeper)
+		s.awaitSure()
+		s.must(s.denial(f))
+
+		s.endWait()
+		s.keeper.stop()
+		s.start(s.keeper)
+		s.awaitNotFound() // The declaration counts once.
+	})
+}
+
+func TestHostsThatAnOldCatalogNeverKnewHaveAGraceToShowThatItIsOld(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f, newer := rollBackAll(t)
+		s.start(s.keeper)
+		s.awaitSure()
+		for _, h := range newer {
+			if _, err := s.client.Stat(t.Context(), f.cid); client.CodeOf(err) == client.NotFound {
+				t.Fatal(err)
+			}
+			s.start(h)
+		}
+		s.awaitFile(f)
+		s.awaitWarning("end-wait")
+	})
+}
+
+func TestARestoreThatNobodyDeclaresAndNoHostCanShowDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f, _ := rollBackAll(t)
+		s.start(s.keeper)
+		knownbug.Shows(t, "B55", s.denial(f))
+	})
+}
+
+func TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.holders...)
+		s.loseCatalog()
+		s.awaitWarning("0 of 4 seats")
+		if ended := s.endWait(); ended.HostsUnheard != s.code.N {
+			t.Fatalf("ending the wait gives %+v", ended)
+		}
+		knownbug.Shows(t, "B55", s.denial(s.f))
+	})
+}
+
+func TestAMissIsNotFoundWithNoAdminOnceALostCatalogHasHeardEveryHost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.loseCatalog()
+		s.awaitSure()
+		var broken error
+		if s.denial(file{}) == nil {
+			_, broken = s.client.Stat(t.Context(), file{}.cid)
+		}
+		knownbug.Shows(t, "B55", broken)
+	})
+}

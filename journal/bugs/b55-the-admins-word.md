@@ -1,0 +1,30 @@
+# B55: `not_found` rests on the admin's word, which can be wrong or late
+
+Status: open.
+
+## How it showed
+These three cases remain after [B20](b20-not-found-after-a-lost-catalog.md).
+1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
+2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
+3. After a lost catalog an ID that was never stored is `unavailable` until the admin acts, though every host has been heard.
+
+## Cause
+Take two histories. In one, a file was stored on some hosts, those are off, and every other disk went back to before they joined. In the other, that
+file and those hosts never existed. Every running machine has the same bytes in both, so any rule gives the same answer in both. `not_found` is
+wrong in the first (cases 1 and 2), and `unavailable` for ever breaks the promise of `not_found` in the second (case 3). A clean shutdown proves
+nothing, since a copy of that disk is clean too. Only someone outside the disks can tell the histories apart.
+
+## What was tried
+Counts of hosts, of groups and of seats, and a signed list of hosts: see [the earlier rule](../waiting-for-hosts-by-seats.md). Each denied some file.
+To want the word after every restart would end case 2, but a lone keeper would then need the admin at each start.
+
+## Cost
+We give up the promise that a miss becomes `not_found` by itself, to keep the promise that `not_found` is true.
+
+## Tests
+The three expected failures at the end of `keeper/word_test.go`.
+
+## Known issue
+After the catalog has been lost or restored, an unknown ID is `unavailable` until the admin runs `holdfast end-wait`. If the admin does that while all of a
+file's hosts are off, or restores keepers without `--restored` while every host that knows better is off, the file is `not_found` until one of those hosts
+is back. Nothing is deleted. Start every host that you can, and read `holdfast status`, before you give the word.
