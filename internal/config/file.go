@@ -72,7 +72,16 @@ func WriteFile(path string, data []byte) error {
 	if old, err := readFile(path); err == nil && bytes.Equal(old, data) {
 		return nil
 	}
+	return writeFile(path, data, (*os.Root).Rename)
+}
+
+func writeFile(path string, data []byte, rename func(root *os.Root, from, to string) error) error {
 	dir := filepath.Dir(path)
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
 	f, err := os.CreateTemp(dir, "."+filepath.Base(path)+"-*")
 	if err != nil {
 		return err
@@ -82,7 +91,7 @@ func WriteFile(path string, data []byte) error {
 	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(f.Name(), path); err != nil {
+	if err := rename(root, filepath.Base(f.Name()), filepath.Base(path)); err != nil {
 		return err
 	}
 	return syncDir(dir)

@@ -9,6 +9,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // DataDir returns where the node of a folder saves all but its key and settings.
@@ -30,12 +31,12 @@ func LoadKey(dir string) (*identity.Self, error) {
 	return self, nil
 }
 
-// SaveKey writes a folder's key, and makes the folder if need be.
+// SaveKey writes a folder's key, and makes the folder if need be. It never replaces a file.
 func SaveKey(dir string, self *identity.Self) error {
 	if err := MakeDir(dir); err != nil {
 		return err
 	}
-	return WriteFile(KeyFile(dir), self.EncodePEM())
+	return writeFile(KeyFile(dir), self.EncodePEM(), disk.RenameNew)
 }
 
 // lockTimeout lets a process that has just been killed finish dying.
@@ -51,7 +52,7 @@ func Lock(dir string) (unlock func(), err error) {
 	if locked, err := lock.TryLockContext(ctx, lockTimeout/100); err != nil && ctx.Err() == nil {
 		return nil, err
 	} else if !locked {
-		return nil, fmt.Errorf("another holdfast process is using %s: stop it, or choose another --dir", dir)
+		return nil, fmt.Errorf("another holdfast process is using %s: let it end or stop it, or choose another --dir", dir)
 	}
 	return func() { lock.Unlock() }, nil
 }

@@ -62,8 +62,10 @@ func Init(dir string, settings config.Settings, addrs []string, members int) (*N
 	if err := n.record.validate(); err != nil {
 		return nil, usagef("%v", err)
 	}
-	if _, err := config.LoadKey(dir); err == nil {
-		return nil, usagef("%s already holds a key: choose another --dir, or empty this one", dir)
+	for _, path := range []string{config.KeyFile(dir), n.RecoveryKeyFile(), n.OperatorConfig(), n.ReaderConfig(), n.InvitationFile()} {
+		if _, err := os.Lstat(path); err == nil {
+			return nil, usagef("%s exists, and would be replaced: choose another --dir", path)
+		}
 	}
 	if err := config.SaveKey(dir, n.self); err != nil {
 		return nil, err

@@ -1,0 +1,22 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+)
+
+// RenameNew renames a file within root, but replaces nothing: its error matches
+// [fs.ErrExist] if the name is taken. On a file system without hard links, such
+// as FAT, it can only look first.
+func RenameNew(root *os.Root, from, to string) error {
+	if err := root.Link(from, to); err == nil {
+		return root.Remove(from)
+	}
+	if _, err := root.Lstat(to); err == nil {
+		return &fs.PathError{Op: "create", Path: to, Err: fs.ErrExist}
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return root.Rename(from, to)
+}
