@@ -21,7 +21,7 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 	}
 	overrule := cmd.Flags().Bool("overrule", false, "replace a set that another copy of the folder signed, and undo its changes")
 	withTimeout := addAnnounceTimeout(cmd)
-	return runOnNetwork(cmd, func(network *admin.Network, _ []string) error {
+	return changeNetwork(cmd, func(network *admin.Network, _ []string) error {
 		prepare := network.CheckCurrent
 		if *overrule {
 			prepare = network.Overrule

@@ -14,7 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
-// runOnNetwork has cmd open the network's folder, named by --dir, for run.
+// runOnNetwork has cmd open the network's folder, named by --dir, for run, which must not change it.
 func runOnNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
 	dir := addDirFlag(cmd, "the network's `folder`, as init made it")
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
@@ -23,6 +23,23 @@ func runOnNetwork(cmd *cobra.Command, run func(network *admin.Network, args []st
 			return err
 		}
 		return run(network, args)
+	}
+	return cmd
+}
+
+// changeNetwork is [runOnNetwork] for a command that may write to the folder. It locks
+// that before it reads it, or else one of two commands could undo the other.
+func changeNetwork(cmd *cobra.Command, run func(network *admin.Network, args []string) error) *cobra.Command {
+	openAndRun := runOnNetwork(cmd, run).RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if dir := cmd.Flag("dir").Value.String(); admin.Exists(dir) {
+			unlock, err := config.Lock(dir)
+			if err != nil {
+				return err
+			}
+			defer unlock()
+		}
+		return openAndRun(cmd, args)
 	}
 	return cmd
 }
@@ -45,7 +62,7 @@ repairs as soon as it runs, but is no member: it has no vote on the catalog.`,
 		Example: "  holdfast keeper add --dir network k4.example.org",
 		Args:    cobra.ExactArgs(1),
 	}
-	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		if err := network.CheckCurrent(cmd.Context()); err != nil {
 			return err
 		}
@@ -84,7 +101,7 @@ func newOperatorAdd() *cobra.Command {
 	var quota unit.Size
 	cmd.Flags().Var(&quota, "quota", "the most that the operator may store, before redundancy; a small file counts as 4KiB times k (default no limit)")
 	path := cmd.Flags().StringP("output", "o", "", "the `file` to write (default NAME.toml in the network's folder)")
-	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		name := args[0]
 		if name != filepath.Base(name) {
 			return usagef("%q is a path: give a name, and the path after -o", name)

@@ -25,7 +25,7 @@ to do on the keepers' machines. If its key may have been stolen, see the runbook
 		Args:    cobra.ExactArgs(1),
 	}
 	withTimeout := addAnnounceTimeout(cmd)
-	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		i, err := network.FindKeeper(args[0])
 		if err != nil {
 			return err
@@ -64,7 +64,7 @@ always the earliest made. Three members survive the loss of one, and five of two
 		Example: "  holdfast keeper members --dir network 3",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {
+	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		before := network.Members()
 		if len(args) > 0 {
 			count, err := strconv.Atoi(args[0])

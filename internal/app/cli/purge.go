@@ -31,7 +31,7 @@ a keeper: the list is the keepers' word.`,
 	}
 	yes := cmd.Flags().Bool("yes", false, "free what the last run showed")
 	withTimeout := addTimeoutFlag(cmd, 5*time.Minute, "how long to try for")
-	return runOnNetwork(cmd, func(network *admin.Network, args []string) (err error) {
+	return changeNetwork(cmd, func(network *admin.Network, args []string) (err error) {
 		ctx, cancel := withTimeout()
 		defer cancel()
 		if *yes && len(args) > 0 {

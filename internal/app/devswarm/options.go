@@ -19,6 +19,7 @@ type Options struct {
 	HostSpace unit.Size       `toml:"host_space"`
 	Settings  config.Settings `toml:"settings"`
 	Block     Block           `toml:"addresses"` // chosen on the first run
+	Network   string          `toml:"network"`   // the ID of the one that the first run made
 }
 
 // DefaultOptions have twice the hosts that a file needs, and regions small

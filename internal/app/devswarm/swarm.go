@@ -102,6 +102,18 @@ func Run(ctx context.Context, dir string, o Options, log *slog.Logger, ready fun
 
 // prepare brings the folder in line with the options.
 func (s *swarm) prepare() (err error) {
+	if admin.Exists(s.networkDir()) {
+		unlock, err := config.Lock(s.networkDir())
+		if err != nil {
+			return err
+		}
+		defer unlock()
+		if s.network, err = admin.Open(s.networkDir()); err != nil {
+			return err
+		} else if s.networkID() != s.Network {
+			return rpc.Errorf(rpc.Usage, "%s holds a network that `holdfast dev` did not make, and would be rewritten: choose another --dir", s.networkDir())
+		}
+	}
 	if err := os.Remove(s.listingFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -113,7 +125,7 @@ func (s *swarm) prepare() (err error) {
 			return err
 		}
 	}
-	if admin.Exists(s.networkDir()) {
+	if s.network != nil {
 		err = s.resumeNetwork()
 	} else {
 		err = s.foundNetwork()
@@ -125,7 +137,7 @@ func (s *swarm) prepare() (err error) {
 	if err != nil {
 		return err
 	}
-	s.operator = operator.Self
+	s.operator, s.Network = operator.Self, s.networkID()
 	s.describeNodes()
 	return s.save(s.dir)
 }
@@ -143,10 +155,7 @@ func (s *swarm) foundNetwork() (err error) {
 	return err
 }
 
-func (s *swarm) resumeNetwork() (err error) {
-	if s.network, err = admin.Open(s.networkDir()); err != nil {
-		return err
-	}
+func (s *swarm) resumeNetwork() error {
 	if members := s.network.Members(); s.Keepers < members {
 		return rpc.Errorf(rpc.Usage, "this swarm's first %d keepers hold its catalog, so it cannot run with fewer", members)
 	}
@@ -190,5 +199,6 @@ func (s *swarm) publish() (Listing, error) {
 	return listing, config.WriteFile(s.listingFile(), append(text, '\n'))
 }
 
+func (s *swarm) networkID() string   { return s.network.Invitation().Network.ID().String() }
 func (s *swarm) networkDir() string  { return filepath.Join(s.dir, "network") }
 func (s *swarm) listingFile() string { return filepath.Join(s.dir, "swarm.json") }
