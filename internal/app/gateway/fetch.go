@@ -19,6 +19,10 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		g.fail(w, r, err)
 		return
 	}
+	if format := r.URL.Query().Get("format"); format != "" && format != "raw" {
+		refuse(w, http.StatusBadRequest, client.Usage, "this gateway serves only a file's own bytes: leave out ?format")
+		return
+	}
 	etag := `"` + cid.String() + `"`
 	if hasTag(r.Header.Get("If-None-Match"), etag) {
 		w.Header().Set("ETag", etag)

@@ -17,7 +17,7 @@ paths:
       security:
         - token: []
       requestBody:
-        description: The file itself, of at most 4 GiB; not a form.
+        description: The file itself, of at most 4 GiB, with a length or in chunks; not a form, a part or an encoding of it.
         content:
           application/octet-stream: {}
       responses:
@@ -39,7 +39,9 @@ paths:
         "400": {$ref: "#/components/responses/Usage"}
         "401": {$ref: "#/components/responses/Denied"}
         "403": {$ref: "#/components/responses/Denied"}
+        "411": {$ref: "#/components/responses/Usage"}
         "413": {$ref: "#/components/responses/Usage"}
+        "415": {$ref: "#/components/responses/Usage"}
         "503": {$ref: "#/components/responses/TryLater"}
   /ipfs/{cid}:
     parameters:
@@ -82,7 +84,7 @@ components:
     token:
       type: http
       scheme: bearer
-      description: The token in the gateway's --token-file. A gateway started with --open asks for none.
+      description: The token in the gateway's --token-file. A gateway started with --open asks for none, and refuses stores from browsers.
   schemas:
     ContentID:
       type: string

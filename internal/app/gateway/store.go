@@ -15,6 +15,10 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 	if !g.authorize(w, r) {
 		return
 	}
+	if status, reason := notAFile(r); status != 0 {
+		refuse(w, status, client.Usage, reason+", so nothing was stored: send the whole file as the body, as `curl -X POST -T FILE` does")
+		return
+	}
 	if r.ContentLength > client.MaxFileSize {
 		g.fail(w, r, client.ErrTooLarge)
 		return
@@ -42,10 +46,28 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// notAFile says why a request's body is not the whole of a file and nothing else, or returns zero.
+func notAFile(r *http.Request) (status int, reason string) {
+	switch encoding := r.Header.Get("Content-Encoding"); {
+	case r.ContentLength == 0 && r.Header.Get("Content-Length") == "":
+		return http.StatusLengthRequired, "the body has neither a length nor chunks"
+	case r.Header.Get("Content-Range") != "":
+		return http.StatusBadRequest, "the body is only a part"
+	case strings.HasPrefix(strings.ToLower(r.Header.Get("Content-Type")), "multipart/"):
+		return http.StatusUnsupportedMediaType, "the body is a form"
+	case encoding != "" && !strings.EqualFold(encoding, "identity"):
+		return http.StatusUnsupportedMediaType, "the body is encoded"
+	}
+	return 0, ""
+}
+
 // authorize reports whether r may store, and answers it if not.
 func (g *Gateway) authorize(w http.ResponseWriter, r *http.Request) bool {
 	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	switch {
+	case g.config.Open && r.Header.Get("Origin")+r.Header.Get("Sec-Fetch-Site") != "":
+		// Even from our own origin: no page of ours stores, and any page can point its name at this address.
+		refuse(w, http.StatusForbidden, client.Denied, "an open gateway stores nothing for a web page")
 	case g.config.Open:
 		return true
 	case g.config.Token == "":
