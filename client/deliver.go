@@ -196,7 +196,7 @@ func (d *delivery) blame(failed map[int]error, blamed []int) error {
 	for _, i := range blamed {
 		d.avoid(d.offer.Hosts[i].ID)
 	}
-	var example error
+	var example error = rpc.Errorf(Busy, "the slots were cut short") // Never nil, which is the acknowledgement.
 	stalled, busy := false, true
 	for i, err := range failed {
 		stalled, busy = stalled || errors.Is(err, errStalled), busy && rpc.CodeOf(err) == Busy

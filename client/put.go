@@ -65,12 +65,16 @@ func (c *Client) PutFile(ctx context.Context, path string, opts ...PutOption) (C
 	return cid, before.Size(), err
 }
 
-// unchanged catches what hashing cannot: a file that grew, or that was written
-// to during the only pass over it.
+var errLonger = fmt.Errorf("%w. It is longer than its size says; if it always is, store it from a pipe", ErrChanged)
+
+// unchanged catches what hashing cannot: a file that grew, that was written
+// to during the only pass over it, or whose size is false, as in /proc.
 func unchanged(f *os.File, before fs.FileInfo) error {
 	now, err := f.Stat()
 	if err == nil && (now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime())) {
 		return ErrChanged
+	} else if n, _ := f.ReadAt(make([]byte, 1), before.Size()); n > 0 {
+		return errLonger
 	}
 	return err
 }
