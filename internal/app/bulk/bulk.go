@@ -1,8 +1,8 @@
 // Package bulk moves files between a disk and the swarm: folders in, lists out,
 // several at a time, carrying on past those that fail.
 //
-// It never leaves part of a file under the file's name, and never deletes a file
-// whose bytes it does not know to be acknowledged.
+// It never leaves part of a file under the file's name, never deletes a file whose
+// bytes it does not know to be acknowledged, and replaces none unless asked to.
 package bulk
 
 import (

@@ -147,7 +147,7 @@ func TestFolderComesBackFromEitherFormOfList(t *testing.T) {
 	}}
 	t.Chdir(dir)
 	job.Run(t.Context(), []string{"."})
-	if !slices.Equal(skipped, []string{"link"}) || !strings.Contains(inJSON.String(), `{"path":"bad","code":"busy","error":"no room"}`) {
+	if len(skipped) > 0 || !strings.Contains(inJSON.String(), `{"path":"link","code":"failed"`) || !strings.Contains(inJSON.String(), `{"path":"bad","code":"busy","error":"no room"}`) {
 		t.Fatalf("skipped %v, and listed\n%s", skipped, &inJSON)
 	}
 	for _, list := range []io.Reader{&plain, &inJSON} {
@@ -233,11 +233,11 @@ func TestRestoreStaysInItsFolderAndCarriesOn(t *testing.T) {
 	got := restore(t, m, into,
 		Item{Path: "../up", CID: x}, Item{Path: "link/through", CID: x}, Item{Path: "/abs/path", CID: x}, Item{Path: "stale", CID: x},
 		Item{Path: "missing/file", CID: cidOf("z")}, Item{Path: "twice", CID: x}, Item{Path: "twice", CID: x}, Item{Path: "./twice", CID: y})
-	want := []string{"../up:usage", "./twice:", "/abs/path:", "link/through:failed", "missing/file:not_found", "stale:", "twice:usage"}
+	want := []string{"../up:usage", "./twice:", "/abs/path:", "link/through:failed", "missing/file:not_found", "stale:failed", "twice:usage"}
 	if !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	wantTree(t, outer, tree{"into/abs/path": "x", "into/stale": "x", "into/twice": "y"})
+	wantTree(t, outer, tree{"into/abs/path": "x", "into/stale": "old", "into/twice": "y"})
 }
 
 func TestRestoreResumes(t *testing.T) {
@@ -317,7 +317,7 @@ func TestFailedFetchLeavesNothing(t *testing.T) {
 			t.Fatalf("got %v", err)
 		}
 	}
-	restore(t, m, dir, Item{Path: "out", CID: cid})
+	check(t, (&Restore{Source: m, Replace: true, Report: func(Result) {}}).Run(t.Context(), []Item{{Path: "out", CID: cid}}, dir))
 	wantTree(t, dir, tree{"out": "old"})
 }
 

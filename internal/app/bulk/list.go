@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"regexp"
@@ -98,7 +99,13 @@ func ReadList(r io.Reader) (list List, err error) {
 	lines, unstored := bufio.NewReaderSize(r, maxLine), map[string]bool{}
 	for n := 1; err == nil; n++ {
 		var line []byte
-		if line, err = lines.ReadSlice('\n'); err != nil && err != io.EOF {
+		if line, err = lines.ReadSlice('\n'); err == bufio.ErrBufferFull {
+			line = []byte("too long") // It stands for the line, and is as bad.
+		}
+		for err == bufio.ErrBufferFull {
+			_, err = lines.ReadSlice('\n')
+		}
+		if err != nil && err != io.EOF {
 			return List{}, rpc.Errorf(rpc.Usage, "read line %d of the list: %v", n, err)
 		}
 		text, whole := strings.CutSuffix(string(line), "\n")
@@ -162,6 +169,8 @@ func parseRecord(line string) (Item, error) {
 		item.Size = min(max(*r.Size, 0), client.MaxFileSize)
 	}
 	switch {
+	case r.Code != "" && item.Path == "":
+		return item, fmt.Errorf("the command that printed the list failed, so files may be missing from it: %q", r.Error)
 	case r.CID == nil && r.Code != "":
 		return item, errUnstored
 	case r.CID == nil || item.Path == "":

@@ -3,6 +3,7 @@ package bulk
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -54,6 +55,11 @@ func (l *ListFile) prepare() (err error) {
 		return err
 	}
 	return syncFolder(filepath.Dir(target))
+}
+
+// Read returns what the list said when it was opened.
+func (l *ListFile) Read() (List, error) {
+	return ReadList(io.NewSectionReader(l.file, 0, l.Info.Size()))
 }
 
 // Append adds a line. After one failure the list takes no more: a failed write

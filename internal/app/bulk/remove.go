@@ -2,12 +2,16 @@ package bulk
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"runtime"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 var (
@@ -16,13 +20,13 @@ var (
 )
 
 // checkAtRest refuses a file that may not be finished.
-func checkAtRest(path string, minAge time.Duration) error {
+func (s *Store) checkAtRest(path string) error {
 	info, err := os.Stat(path)
 	if err != nil || !info.Mode().IsRegular() {
 		return err // Opening a pipe would hang. It is stored, and then not removed.
 	}
-	if minAge > 0 && time.Since(info.ModTime()) < minAge {
-		return fmt.Errorf("left alone, since it has changed in the last %v: run this again later, or lower --min-age", minAge)
+	if s.MinAge > 0 && time.Since(info.ModTime()) < s.MinAge {
+		return fmt.Errorf("left alone, since it has changed in the last %v: run this again later, or lower --min-age", s.MinAge)
 	}
 	f, err := os.Open(path)
 	if err != nil {
@@ -31,6 +35,8 @@ func checkAtRest(path string, minAge time.Duration) error {
 	defer f.Close()
 	if watchWriters(f)() {
 		return fmt.Errorf("left alone, since %w", errBeingWritten)
+	} else if s.MustSeeWriters && !seesWriters(f, os.Geteuid()) {
+		return errors.New("left alone, since a program may have it open unseen: give a --min-age that is longer than any writer pauses")
 	}
 	return nil
 }
@@ -38,29 +44,56 @@ func checkAtRest(path string, minAge time.Duration) error {
 // remove deletes the file at path if it still is what was acknowledged, and
 // nobody is writing to it. Times can be coarse or set back, so it reads the file
 // again to be sure.
+//
+// The last check comes after a rename. Until then a program can open the file by
+// its name, or give that name to another.
 func remove(ctx context.Context, path string, cid client.ContentID) error {
-	before, err := os.Lstat(path)
+	root, name, err := openFolderOf(path)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	before, err := root.Lstat(name)
 	if err != nil {
 		return err
 	} else if !before.Mode().IsRegular() {
 		return errors.New("it is not a regular file")
 	}
-	f, err := os.Open(path)
+	f, err := root.Open(name)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
 	written := watchWriters(f)
+	untouched := func(name string) error {
+		now, err := root.Lstat(name)
+		if err != nil || !os.SameFile(before, now) || now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime()) {
+			return errChanged
+		} else if written() {
+			return errBeingWritten
+		}
+		return nil
+	}
 	_, same := holds(ctx, f, cid)
-	after, err := os.Lstat(path)
-	switch {
+	switch err := untouched(name); {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case !same || err != nil || !os.SameFile(before, after) || after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime()):
+	case !same:
 		return errChanged
-	case written():
-		return errBeingWritten
+	case err != nil:
+		return err
+	case runtime.GOOS == "windows":
+		f.Close() // It renames no file that is open.
 	}
-	f.Close() // Windows removes no file that is open.
-	return os.Remove(path)
+	aside := ".holdfast-" + rand.Text() + ".removing"
+	if err := root.Rename(name, aside); err != nil {
+		return err
+	}
+	if err = untouched(aside); err == nil {
+		err = root.Remove(aside)
+	}
+	if err != nil && disk.RenameNew(root, aside, name) != nil {
+		return fmt.Errorf("%w. It is now %s", err, filepath.Join(root.Name(), aside))
+	}
+	return err
 }

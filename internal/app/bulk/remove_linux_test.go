@@ -46,3 +46,12 @@ func TestAWriterIsFoundWithoutALease(t *testing.T) {
 		t.Error("the writer was not found")
 	}
 }
+
+func TestAnotherUsersWritersCannotBeRuledOut(t *testing.T) {
+	f, err := os.Open(filepath.Join(tree{"file": "a"}.write(t), "file"))
+	check(t, err)
+	defer f.Close()
+	if seesWriters(f, os.Geteuid()+1) || !seesWriters(f, os.Geteuid()) {
+		t.Error("only a file's owner, and root, see its writers")
+	}
+}

@@ -27,6 +27,8 @@ type Restore struct {
 	// Latest accepts that a path's last line replaces its earlier ones. The last
 	// is restored in any case, but without Latest the others are reported as failed.
 	Latest bool
+	// Replace allows a file to take the place of another. Without it, that one fails.
+	Replace bool
 
 	unanswered atomic.Int64 // look-ups in a row
 }
@@ -44,7 +46,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
-	root, err := os.OpenRoot(dir)
+	root, err := openFolder(dir)
 	if err != nil {
 		return err
 	}
@@ -111,6 +113,10 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size 
 	if size, had = has(ctx, root, d.name, d.CID); had {
 		d.tally.setSize(size)
 		return size, true, nil
+	} else if ctx.Err() == nil && !r.Replace { // An interrupted look proves no difference.
+		if _, err := root.Lstat(d.name); err == nil {
+			return 0, false, errInTheWay
+		}
 	}
 	file, err := r.find(ctx, d.CID)
 	if err != nil {
@@ -119,7 +125,7 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size 
 	if err := root.MkdirAll(filepath.Dir(d.name), 0o777); err != nil {
 		return 0, false, fmt.Errorf("make its folder: %w", err)
 	}
-	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, resumable: file.Size() >= worthResuming}
+	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, replace: r.Replace, resumable: true}
 	return file.Size(), false, p.fetch(ctx, file)
 }
 

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/merkle"
@@ -32,9 +35,14 @@ func Copy(ctx context.Context, source Source, cid client.ContentID, w io.Writer,
 // Save fetches one file to path, and returns its size. If it fails, it leaves
 // what was at path as it was, and nothing beside it.
 func Save(ctx context.Context, source Source, cid client.ContentID, path string, progress *Progress) (int64, error) {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		// A device or a pipe must be written to, and not replaced.
-		f, err := os.OpenFile(path, os.O_WRONLY, 0)
+	old, missing := os.Stat(path)
+	if missing == nil && (!old.Mode().IsRegular() || isDescriptor(path)) {
+		// A device, a pipe or an open file must be written to, and not replaced.
+		flag := os.O_WRONLY
+		if old.Mode().IsRegular() {
+			flag |= os.O_APPEND
+		}
+		f, err := os.OpenFile(path, flag, 0)
 		if err != nil {
 			return 0, err
 		}
@@ -44,13 +52,13 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 	if target, err := filepath.EvalSymlinks(path); err == nil {
 		path = target
 	}
-	root, err := os.OpenRoot(filepath.Dir(path))
+	root, name, err := openFolderOf(path)
 	if err != nil {
 		return 0, fmt.Errorf("%w; make that folder, or choose another", err)
 	}
 	defer root.Close()
 
-	p := part{root: root, name: filepath.Base(path), cid: cid, tally: progress.add()}
+	p := part{root: root, name: name, cid: cid, tally: progress.add(), replace: true}
 	defer p.tally.finish()
 	file, err := source.Find(ctx, cid)
 	if err != nil {
@@ -59,6 +67,30 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 	return file.Size(), p.fetch(ctx, file)
 }
 
+// isDescriptor reports whether path stands for a file that some process has open.
+func isDescriptor(path string) bool {
+	return slices.ContainsFunc([]string{"/dev/std", "/dev/fd/", "/proc/"}, func(start string) bool { return strings.HasPrefix(path, start) })
+}
+
+// openFolder opens the folder that the system takes path for. The root's name has no
+// link in it, so [filepath.Join] can be used on it: that takes LINK/.. for nothing.
+func openFolder(path string) (*os.Root, error) {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return nil, err
+	}
+	return os.OpenRoot(path)
+}
+
+// openFolderOf opens the folder that a file is in, and returns its name there.
+func openFolderOf(path string) (root *os.Root, name string, err error) {
+	folder, name := filepath.Split(path)
+	root, err = openFolder(folder + ".")
+	return root, name, err
+}
+
+var errInTheWay = errors.New("something else has this path, and is left as it is: move it away, restore into another folder, or give --replace")
+
 // part is a file on its way to its name. The order is: write under a hidden
 // name, sync, rename, sync the folders.
 type part struct {
@@ -66,7 +98,8 @@ type part struct {
 	name      string
 	cid       client.ContentID
 	tally     *tally
-	resumable bool // the hidden file outlives an interruption, and is found again
+	replace   bool // whatever has the name
+	resumable bool // the hidden name is the same in every run, so the next takes up what one leaves
 }
 
 func (p part) hiddenName() string {
@@ -84,19 +117,33 @@ func (p part) fetch(ctx context.Context, file File) error {
 	if err != nil {
 		return err
 	}
+	if old, err := p.root.Lstat(p.name); err == nil && old.Mode().IsRegular() {
+		_ = f.Chmod(old.Mode().Perm()) // Some file systems have no modes.
+	}
 	if err = p.fill(ctx, f, file); err == nil {
 		err = p.settle(f, hidden)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
-		err = p.root.Rename(hidden, p.name)
+		err = p.rename(hidden)
 	}
-	if err != nil && !p.worthKeeping(err) {
+	if err != nil && !p.worthKeeping(file, err) {
 		_ = p.root.Remove(hidden) // The first error is the one to tell.
 	}
 	if err != nil {
 		return err
 	}
 	return p.syncFolders()
+}
+
+func (p part) rename(hidden string) error {
+	if p.replace {
+		return p.root.Rename(hidden, p.name)
+	}
+	err := disk.RenameNew(p.root, hidden, p.name)
+	if errors.Is(err, fs.ErrExist) {
+		return errInTheWay
+	}
+	return err
 }
 
 // syncFolders makes the file's name durable, and those of the folders that may
@@ -114,8 +161,9 @@ var syncFolder = func(path string) error { return disk.Dir(path).Sync() }
 
 // worthKeeping reports whether a fetch that failed should leave its start for
 // the next run: it was interrupted, or it had come far when the swarm fell out of reach.
-func (p part) worthKeeping(err error) bool {
-	return p.resumable && (errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && p.tally.done >= worthResuming)
+func (p part) worthKeeping(file File, err error) bool {
+	return p.resumable && file.Size() >= worthResuming &&
+		(errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && p.tally.done >= worthResuming)
 }
 
 // fill makes f the whole file, going on from what an earlier run left in it.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -34,11 +35,15 @@ type Store struct {
 	// MinAge is how long a file must have been unchanged, if it is to be removed.
 	// A younger one, or one that is open for writing, is not stored either.
 	MinAge time.Duration
+	// MustSeeWriters also leaves alone a file whose writers the system would not show.
+	MustSeeWriters bool
+	// Listed is what the list had before. No new path may make one of these impossible to restore.
+	Listed []Item
 	// Report is told of each file, one at a time. If it fails, the content ID is
 	// on no record, so the file is not removed. A file that cannot be removed is
 	// reported a second time, with the reason.
 	Report func(Result) error
-	// Skipped is told of what is not stored: links and devices in folders, and Except.
+	// Skipped is told of what is not stored: pipes and sockets in folders, and Except.
 	Skipped func(path string)
 	// Except is the files to pass over: those that Report writes to, and the config.
 	Except   []fs.FileInfo
@@ -62,11 +67,11 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 		uploads = append(uploads, s.expand(ctx, path)...)
 	}
 	window := newWindow()
-	each(distinct(uploads), widest, func(u upload) {
+	each(restorable(uploads, s.Listed), widest, func(u upload) {
 		defer u.tally.finish()
 		result, removing := Result{Path: u.name, Err: u.err}, s.Remove && u.path != Stdin
 		if result.Err == nil && removing {
-			result.Err = checkAtRest(u.path, s.MinAge)
+			result.Err = s.checkAtRest(u.path)
 		}
 		if result.Err == nil {
 			result.Err = window.through(func() error { return s.put(ctx, u, &result) })
@@ -81,31 +86,13 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 	})
 }
 
-// distinct drops a file that is named twice, and fails one whose path in the
-// list is already another's, since a restore could bring back only one of them.
-func distinct(uploads []upload) []upload {
-	var kept []upload
-	taken := make(map[string]int, len(uploads))
-	for _, u := range uploads {
-		name, err := localName(u.name)
-		switch first, clash := taken[name]; {
-		case u.err != nil || err != nil:
-		case !clash:
-			taken[name] = len(kept)
-		case os.SameFile(u.info, kept[first].info):
-			u.tally.finish()
-			continue
-		default:
-			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since this path already stands for %s: give each folder a list of its own, or store a folder that has both", u.path, kept[first].path)
-		}
-		kept = append(kept, u)
-	}
-	return kept
-}
-
 func (s *Store) excepts(info fs.FileInfo) bool {
 	return slices.ContainsFunc(s.Except, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
 }
+
+const separator = string(filepath.Separator)
+
+var errNotFollowed = errors.New("a link or a device in a folder is not stored, so a restore would lack it: store it by its own path, or move it out")
 
 // expand returns the files that an argument stands for.
 func (s *Store) expand(ctx context.Context, path string) []upload {
@@ -120,7 +107,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 		s.Skipped(path)
 		return nil
 	} else if err != nil || !info.IsDir() {
-		return []upload{s.upload(path, filepath.ToSlash(path), info, err)}
+		return []upload{s.upload(path, listName(path), info, err)}
 	}
 	var uploads []upload
 	var walk func(folder, prefix string)
@@ -131,15 +118,17 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 			return
 		}
 		for _, entry := range entries {
-			path, name := filepath.Join(folder, entry.Name()), prefix+entry.Name()
+			// Not filepath.Join, which takes LINK/.. for nothing, and would make "-" of a file of that name.
+			path, name := strings.TrimSuffix(folder, separator)+separator+entry.Name(), prefix+entry.Name()
 			switch info, err := entry.Info(); {
 			case entry.IsDir():
 				walk(path, name+"/")
-			case err == nil && (!info.Mode().IsRegular() || s.excepts(info)):
+			case err == nil && (info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 || s.excepts(info)):
 				s.Skipped(path)
+			case err == nil && !info.Mode().IsRegular():
+				uploads = append(uploads, s.upload(path, name, nil, errNotFollowed))
 			default:
-				// A file called "-" is not standard input.
-				uploads = append(uploads, s.upload(folder+string(filepath.Separator)+entry.Name(), name, info, err))
+				uploads = append(uploads, s.upload(path, name, info, err))
 			}
 		}
 	}
@@ -163,21 +152,34 @@ func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
 	if s.Remove {
 		opts = append(opts, client.WithReadBack())
 	}
-	if u.path == Stdin {
-		r.CID, r.Size, err = s.Sink.PutStream(ctx, interruptible(ctx, s.Stdin), opts...)
+	if u.isStream() {
+		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)
 	} else {
 		r.CID, r.Size, err = s.Sink.PutFile(ctx, u.path, opts...)
 	}
 	return err
 }
 
-// interruptible returns a reader that ends with ctx even while r blocks, as a
-// quiet standard input does.
-func interruptible(ctx context.Context, r io.Reader) io.Reader {
+// isStream reports whether the file can be read only once.
+func (u upload) isStream() bool { return u.info == nil || !u.info.Mode().IsRegular() }
+
+// stream returns a reader that ends with ctx even while standard input, or
+// the opening or reading of a pipe, blocks.
+func (s *Store) stream(ctx context.Context, path string) io.Reader {
 	pipe, w := io.Pipe()
 	stop := context.AfterFunc(ctx, func() { w.CloseWithError(ctx.Err()) })
 	go func() {
 		defer stop()
+		r := s.Stdin
+		if path != Stdin {
+			f, err := os.Open(path)
+			if err != nil {
+				w.CloseWithError(err)
+				return
+			}
+			defer f.Close()
+			r = f
+		}
 		_, err := io.Copy(w, r)
 		w.CloseWithError(err)
 	}()

@@ -25,6 +25,12 @@ func watchWriters(f *os.File) (written func() bool) {
 	}
 }
 
+// seesWriters reports whether [watchWriters], run by a user, can rule out a writer.
+func seesWriters(f *os.File, user int) bool {
+	var stat unix.Stat_t
+	return unix.Fstat(int(f.Fd()), &stat) == nil && (user == 0 || user == int(stat.Uid)) && !onNetwork(f)
+}
+
 // onNetwork reports whether f is on a file system that refuses leases as if
 // there were a writer, whenever its server has not lent it the file.
 func onNetwork(f *os.File) bool {

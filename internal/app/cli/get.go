@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 
@@ -21,10 +22,12 @@ Every byte is checked against its content ID before it is written, and a file ge
 its name only when it is whole.
 
 After an interruption, run the same --list again: files that are right are kept,
-and a large one goes on from where it stopped.
+and a large one goes on from where it stopped. A file that differs from the list's
+is left alone and reported as failed, unless --replace is given.
 
 Of several files that a list gives one path, the last is restored. The others are
-reported as failed, unless --latest is given. So is a line that was cut short.`,
+reported as failed, unless --latest is given. So is a line that was cut short, or
+that records a failure.`,
 		Example: `  holdfast get bafkr4if... -o block.dat
   holdfast get --list old-blocks.list --into old-blocks/`,
 		Args: cobra.MaximumNArgs(1),
@@ -34,6 +37,7 @@ reported as failed, unless --latest is given. So is a line that was cut short.`,
 	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
 	into := cmd.Flags().String("into", "", "the `folder` to restore the list's files under")
 	latest := cmd.Flags().Bool("latest", false, "pass over lines whose path a later line gives to another file")
+	replace := cmd.Flags().Bool("replace", false, "with --list, replace files in the folder that differ from the list's")
 	cmd.MarkFlagsMutuallyExclusive("list", "output")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if (len(args) == 1) == (*list != "") || (*list == "") != (*into == "") {
@@ -41,7 +45,7 @@ reported as failed, unless --latest is given. So is a line that was cut short.`,
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			if *list != "" {
-				return getList(ctx, cmd, &bulk.Restore{Source: bulk.From(c), Latest: *latest}, *list, *into, flags.quiet)
+				return getList(ctx, cmd, &bulk.Restore{Source: bulk.From(c), Latest: *latest, Replace: *replace}, *list, *into, flags.quiet)
 			}
 			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
 		})
@@ -54,7 +58,8 @@ func getOne(ctx context.Context, cmd *cobra.Command, source bulk.Source, id, pat
 	if err != nil {
 		return err
 	}
-	toStdout := path == "" || path == "-"
+	named, _ := os.Stat(path) // It may well not exist yet.
+	toStdout := path == "" || path == "-" || os.SameFile(named, regularFile(cmd.OutOrStdout()))
 	var progress bulk.Progress
 	bar := showProgress(cmd, &progress, quiet || toStdout && isTerminal(cmd.OutOrStdout()))
 	defer bar.close()
@@ -76,11 +81,8 @@ func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, i
 	if err != nil {
 		return err
 	}
-	for _, path := range list.Unstored {
-		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping a line for %s: it records a store that failed\n", path)
-	}
 	var failed failures
-	bad := tellBadLines(cmd, list, &failed)
+	bad := tellFailedLines(cmd, list, &failed)
 	bar := showProgress(cmd, &job.Progress, quiet)
 	defer bar.close()
 	job.Report = func(r bulk.Result) {
@@ -126,16 +128,26 @@ func readList(cmd *cobra.Command, path string) (bulk.List, error) {
 	return list, usagef("%s names no file: give the list that `holdfast put` printed", path)
 }
 
-// tellBadLines counts each bad line of a list as a failure, and returns how many there are.
-func tellBadLines(cmd *cobra.Command, list bulk.List, failed *failures) int64 {
-	for _, line := range list.Bad {
-		failed.tell(cmd.ErrOrStderr(), fmt.Sprintf("line %d of the list", line.Number), line.Err, int64(len(list.Items)+len(list.Bad)))
-		if wantsJSON(cmd) {
-			_ = printJSON(cmd, struct { // The command fails in any case.
-				Line int `json:"line"`
-				failure
-			}{line.Number, failureOf(line.Err)})
+var errStoreFailed = errors.New("the list says that its store failed: store it again, or delete that line")
+
+// tellFailedLines counts as a failure each line of a list that is bad, or records a
+// store that failed, and returns how many there are. They are printed in JSON too,
+// so that a list that is made from this one is no better.
+func tellFailedLines(cmd *cobra.Command, list bulk.List, failed *failures) int64 {
+	count := int64(len(list.Bad) + len(list.Unstored))
+	tell := func(name string, err error, line any) {
+		if failed.tell(cmd.ErrOrStderr(), name, err, count+int64(len(list.Items))); wantsJSON(cmd) {
+			_ = printJSON(cmd, line) // The command fails in any case.
 		}
 	}
-	return int64(len(list.Bad))
+	for _, line := range list.Bad {
+		tell(fmt.Sprintf("line %d of the list", line.Number), line.Err, struct {
+			Line int `json:"line"`
+			failure
+		}{line.Number, failureOf(line.Err)})
+	}
+	for _, path := range list.Unstored {
+		tell(path, errStoreFailed, bulk.Result{Path: path, Err: errStoreFailed})
+	}
+	return count
 }

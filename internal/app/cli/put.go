@@ -30,10 +30,14 @@ already has is not sent again, so after an interruption just run the same comman
 
 --remove deletes a file only once its line is synced to the file that --list names.
 It leaves alone a file that is open for writing, or has changed within --min-age.
+Where the system does not show a file's writers, --min-age must be given.
+
+A link in a folder is not followed, and counts as a failure. Only files' paths and
+bytes are stored: not their modes or times, nor empty folders.
 
 A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 		Example: `  holdfast put block.dat
-  holdfast put --json --list old-blocks.list --remove --rate 50mbit old-blocks/`,
+  holdfast put --json --list old-blocks.list --remove --min-age 1h --rate 50mbit old-blocks/`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	flags := addTransferFlags(cmd)
@@ -48,7 +52,7 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 			return usagef("--remove needs --list FILE, so that each content ID is on a disk before its file is deleted")
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
-			job := &bulk.Store{Sink: c, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge)}
+			job := &bulk.Store{Sink: c, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
 			// The config has the operator's key, and may be the only way to the swarm.
 			path, _ := flags.config.path() // The client has just been opened from it.
 			if config, err := os.Stat(path); err == nil {
@@ -73,12 +77,17 @@ func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []strin
 		if job.Except = append(job.Except, list.Info); os.SameFile(stdout, list.Info) {
 			return usagef("the output is redirected to the file that --list names; leave the redirection out")
 		}
+		listed, err := list.Read()
+		if err != nil {
+			return err
+		}
+		job.Listed = listed.Items
 	}
 	bar := showProgress(cmd, &job.Progress, quiet)
 	defer bar.close()
 	var failed failures
 	job.Skipped = func(path string) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: links, devices, the config and the list itself are not stored\n", path)
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: pipes, sockets, the config and the list itself are not stored\n", path)
 	}
 	job.Report = func(r bulk.Result) error {
 		err := printFile(cmd, r)

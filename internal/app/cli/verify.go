@@ -84,8 +84,6 @@ func namedFiles(cmd *cobra.Command, list string, ids []string) (files bulk.List,
 	return files, nil
 }
 
-var errStoreFailed = errors.New("the list says that its store failed: store it again, or delete that line")
-
 func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bulk.List, depth client.Depth) error {
 	items := files.Items
 	stored := make([]client.Stored, len(items))
@@ -93,13 +91,7 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 		stored[i] = client.Stored{CID: item.CID, Root: item.Root}
 	}
 	var failed failures
-	total, slots := int64(len(items)+len(files.Unstored))+tellBadLines(cmd, files, &failed), 0
-	for _, path := range files.Unstored {
-		failed.tell(cmd.ErrOrStderr(), path, errStoreFailed, total)
-		if wantsJSON(cmd) { // so that the list that is printed still says so
-			_ = printJSON(cmd, bulk.Result{Path: path, Err: errStoreFailed}) // The command fails in any case.
-		}
-	}
+	total, slots := int64(len(items))+tellFailedLines(cmd, files, &failed), 0
 	for verdict := range c.Verify(ctx, stored, depth) {
 		path := items[0].Path
 		if client.CodeOf(verdict.Err) == client.Denied {

@@ -1,0 +1,70 @@
+package bulk
+
+import (
+	"os"
+	"path"
+	"path/filepath"
+
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// listName returns the path that a list gives a file that was named by itself. One
+// that leads upwards loses that start, as with tar, since no restore would take it.
+func listName(arg string) string {
+	name := filepath.ToSlash(arg)
+	if _, err := localName(name); err != nil {
+		name = path.Clean("/" + name)[1:]
+	}
+	return name
+}
+
+// restorable drops a file that is named twice, and fails one that a restore could
+// not bring back beside the others: it has the path of another file or of a folder,
+// or its folder has the path of a file. It may have that of a file that was listed before.
+func restorable(uploads []upload, listed []Item) []upload {
+	var kept []upload
+	names, taken := names{}, make(map[string]upload, len(uploads))
+	for _, item := range listed {
+		if name, err := localName(item.Path); err == nil {
+			names.add(name)
+		}
+	}
+	for _, u := range uploads {
+		name, err := localName(u.name)
+		switch first, clash := taken[name]; {
+		case u.err != nil:
+		case err != nil:
+			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since no restore could give it this path: rename it", u.path)
+		case clash && os.SameFile(u.info, first.info):
+			u.tally.finish()
+			continue
+		case clash:
+			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since this path already stands for %s: give each folder a list of its own, or store a folder that has both", u.path, first.path)
+		case !names.add(name):
+			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since the list would have a file and a folder of one name: give it a list of its own", u.path)
+		default:
+			taken[name] = u
+		}
+		kept = append(kept, u)
+	}
+	return kept
+}
+
+// names tells, for each name that a restore would make, whether it is a folder's.
+type names map[string]bool
+
+// add adds a file and its folders, unless one of them would be both.
+func (n names) add(file string) bool {
+	for folder := filepath.Dir(file); folder != "."; folder = filepath.Dir(folder) {
+		if isFolder, known := n[folder]; known && !isFolder {
+			return false
+		}
+	}
+	if n[file] {
+		return false
+	}
+	for name := file; name != "."; name = filepath.Dir(name) {
+		n[name] = name != file
+	}
+	return true
+}
