@@ -297,9 +297,10 @@ type FileReport struct {
 
 // The states of a file.
 const (
-	FileWhole     = "whole"
-	FileRepairing = "repairing"
-	FileLost      = "lost"
+	FileWhole       = "whole"       // all n slots are held, on recent evidence
+	FileRepairing   = "repairing"   // k or more are
+	FileUnavailable = "unavailable" // fewer are, but enough of the rest are only suspect
+	FileLost        = "lost"        // over n−k are lost
 )
 
 // MaxRoots is the most roots in a report.

@@ -2,12 +2,14 @@ package keeper_test
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -92,6 +94,19 @@ func TestStatVouchesForTheContentOfAnOnlyRootOnlyIfItHasReadIt(t *testing.T) {
 				t.Errorf("want it %s, but the report is %+v: %v", c.state, report, err)
 			}
 		}
+	})
+}
+
+func TestPlainStatDoesNotCallAnOnlyRootWholeThatIsFalse(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		forged := s.newFile(8 * erasure.StripeSize)
+		s.storeFalseCopy(forged)
+		report, err := s.client.Stat(t.Context(), forged.cid)
+		if s.must(err); report.State == api.FileWhole {
+			err = errors.New("stat says whole of a content ID that no stored bytes have")
+		}
+		knownbug.Shows(t, "B22", err)
 	})
 }
 

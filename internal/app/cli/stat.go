@@ -19,6 +19,10 @@ func newStat() *cobra.Command {
 		Short: "Show where a file's slots are, and when each last passed a proof",
 		Long: `Show where a file's slots are, and when each last passed a proof.
 
+A slot is held while its host answers and its proofs are on time. A file is whole with
+all n slots held, and repairing with k or more. With fewer it is unavailable, or lost
+if over n-k of its slots are.
+
 Anyone who may store can claim a content ID for other bytes. If an ID has several
 roots, each is listed, and they are read in full until the file's own is found.
 If it has one, that is the file's provided that a put of it ever succeeded. To be

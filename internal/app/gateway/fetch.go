@@ -35,7 +35,11 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 	}
 	defer func() { <-g.downloads }()
 
-	file, err := g.swarm.Find(r.Context(), cid)
+	swarm := g.swarm
+	if c, ok := swarm.(*cache); ok && r.Method == http.MethodHead {
+		swarm = c.Swarm // HEAD says that the file can be read now, and a cached size does not show that.
+	}
+	file, err := swarm.Find(r.Context(), cid)
 	if err != nil {
 		g.fail(w, r, err)
 		return

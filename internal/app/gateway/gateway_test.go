@@ -285,3 +285,16 @@ func TestCurlStoresAndResumes(t *testing.T) {
 		t.Fatalf("resumed to %d bytes of %d, %v", len(got), len(data), err)
 	}
 }
+
+func TestHEADAsksTheSwarmThoughTheFileIsCached(t *testing.T) {
+	s := &shelf{}
+	path, g := "/ipfs/"+s.add([]byte("history")).String(), New(Cached(s, DefaultCache), Config{})
+	for _, want := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+		g.ServeHTTP(httptest.NewRecorder(), httptest.NewRequest("GET", path, nil))
+		res := httptest.NewRecorder()
+		if g.ServeHTTP(res, httptest.NewRequest("HEAD", path, nil)); res.Code != want {
+			t.Errorf("HEAD gives %d, not %d", res.Code, want)
+		}
+		s.refusal = rpc.Errorf(rpc.Unavailable, "too few hosts")
+	}
+}

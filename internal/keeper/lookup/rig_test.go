@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
 // rig is this service, on a swarm whose hosts answer as a test has them do.
@@ -24,6 +25,7 @@ func serviceOn(s *keepertest.Swarm) *Service {
 
 func newRig(t *testing.T) rig {
 	s := keepertest.OneGroup(t)
+	s.EditView(func(v *view.View) { v.Session, _ = s.Base.Catalog.Session() })
 	return rig{serviceOn(s), s}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -29,7 +30,9 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	complete := len(s.Catalog.Find(cid)) == 0 && s.MayDeny(ctx)
 	v, unlisted := s.View(), s.Catalog.FindUnlisted(cid, 1)
 	copies := s.bestOfEachRoot(v, s.Catalog.Find(cid))
-	if v.Phase == view.Scanning {
+	if session, _ := s.Catalog.Session(); session == 0 || session != v.Session {
+		return api.FileReport{}, node.ErrNoQuorum // we ping no host, and the seats may have moved
+	} else if v.Phase == view.Scanning {
 		return api.FileReport{}, node.ErrNoQuorum // the hosts may yet show that our disk is old, and its seats others'
 	} else if len(copies) == 0 && len(unlisted) > 0 {
 		return api.FileReport{}, rpc.Errorf(rpc.Unavailable, "some hosts keep slots of %v, but it is in no packing list, so nothing repairs it; store it again", cid)
@@ -41,7 +44,7 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		return api.FileReport{}, node.ErrNoQuorum
 	}
 
-	worstFirst := []string{api.FileLost, api.FileRepairing, api.FileWhole}
+	worstFirst := []string{api.FileLost, api.FileUnavailable, api.FileRepairing, api.FileWhole}
 	c := slices.MinFunc(copies, func(a, b copyOf) int {
 		return cmp.Compare(slices.Index(worstFirst, a.state(v)), slices.Index(worstFirst, b.state(v)))
 	})
@@ -53,27 +56,41 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 		c = copies[i]
 	}
 	code := c.record.Code
-	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, State: c.state(v), Root: c.place.Entry.Root}
+	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, Root: c.place.Entry.Root}
+	report.Slots, report.State = s.slotsOf(ctx, v, c)
 	report.MayLackRoots = v.Phase != view.Complete || slices.ContainsFunc(unlisted, func(f catalog.Found) bool { return f.Place.Entry.Root != report.Root })
 	if len(copies) > 1 || report.MayLackRoots {
 		others := slices.DeleteFunc(copies, func(other copyOf) bool { return other == c })
 		for _, c := range append([]copyOf{c}, others[:min(len(others), api.MaxRoots-1)]...) {
 			report.Roots = append(report.Roots, api.RootReport{Root: c.place.Entry.Root, Size: c.place.Entry.Size, State: c.state(v)})
 		}
-		report.MoreRoots = 1 + len(others) - len(report.Roots)
+		report.Roots[0].State, report.MoreRoots = report.State, 1+len(others)-len(report.Roots)
 	}
+	return report, nil
+}
+
+// slotsOf reports on a copy's slots, and sums them up in a state. A slot whose proof is
+// overdue is suspect, whoever's fault that is.
+func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []api.SlotReport, state string) {
+	code, counts := c.record.Code, map[string]int{}
+	overdue := time.Now().Add(-s.Settings.ProofPeriod() - s.Deadline.ProofLimit())
 	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
 	for i, peer := range s.PeersOf(c.record) {
 		state := v.SlotState(c.record, i, c.place.Offset)
+		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record.ID)
 		if proved[i].IsZero() && state != view.Lost {
-			proved[i] = s.provedSince(v.Host(c.record.Seats[i].Host), c.record.ID)
+			proved[i] = since
 		}
-		report.Slots = append(report.Slots, api.SlotReport{
+		if state == view.Held && proved[i].Before(overdue) && since.Before(overdue) {
+			state = view.Suspect
+		}
+		counts[state]++
+		slots = append(slots, api.SlotReport{
 			Index: i, Host: peer.ID, State: state, LastProof: proved[i],
 			WrittenOff: seats.WrittenOff(c.record, i, c.place.Offset),
 		})
 	}
-	return report, nil
+	return slots, fileState(code, counts[view.Held], counts[view.Lost])
 }
 
 // provedSince returns the earliest that a slot's last proof can have been, for when
@@ -103,10 +120,16 @@ func (s *Service) bestOfEachRoot(v *view.View, found []catalog.Found) (best []co
 }
 
 func (c copyOf) state(v *view.View) string {
-	switch lost := c.count(v, view.Lost); {
-	case lost > c.record.Code.N-c.record.Code.K:
+	return fileState(c.record.Code, c.count(v, view.Held), c.count(v, view.Lost))
+}
+
+func fileState(code erasure.Code, held, lost int) string {
+	switch {
+	case lost > code.N-code.K:
 		return api.FileLost
-	case lost > 0:
+	case held < code.K:
+		return api.FileUnavailable
+	case held < code.N:
 		return api.FileRepairing
 	}
 	return api.FileWhole

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -52,6 +53,30 @@ func TestAKeeperNamesNoHoldersUntilItHasHeardItsHosts(t *testing.T) {
 			if _, err := k.Stat(t.Context(), rpc.Caller{}, keepertest.OneFile[0].Entry.CID); (err == nil) != (phase == view.Waiting) {
 				t.Errorf("in phase %v, and stat gives %v", phase, err)
 			}
+		}
+	})
+}
+
+// Nothing challenges the hosts here, as when their keeper is stuck.
+func TestASlotWhoseProofIsOverdueIsNotHeld(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+		k.FillSeats()
+		k.EndScan()
+		k.Settings.Period = time.Second // so that the test is over before the node is
+		stat := func() string {
+			report, err := k.Stat(t.Context(), rpc.Caller{}, keepertest.OneFile[0].Entry.CID)
+			check(t, err)
+			return report.State
+		}
+		if state := stat(); state != api.FileWhole {
+			t.Fatalf("a new file is %s", state)
+		}
+		k.Deadline = settings.Deadline(time.Minute)
+		time.Sleep(time.Minute)
+		if state := stat(); state != api.FileUnavailable {
+			t.Errorf("a deadline later, with no proof, it is %s", state)
 		}
 	})
 }

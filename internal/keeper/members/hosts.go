@@ -184,6 +184,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 // which makes it the last choice for new shelves.
 func (s *Service) stateOf(h *host, now time.Time) view.Host {
 	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt}
+	state.Stale = h.status.Replies > 0 && now.Sub(h.statusAt) > s.Deadline.GoneAfter()
 	if state.Status.Standing == api.Good && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
 		state.Status.Standing = api.Slow
 	}

@@ -31,7 +31,7 @@ func (s *Service) listHosts(_ context.Context, _ rpc.Caller, q api.HostQuery) (a
 
 func (s *Service) hostReport(h *view.Host) api.HostReport {
 	return api.HostReport{
-		ID: h.Record.Peer.ID, Addr: h.Record.Peer.Addr, Region: h.Region, Standing: h.Standing(), Shelves: s.Catalog.ShelfCount(h.Num),
+		ID: h.Record.Peer.ID, Addr: h.Record.Peer.Addr, Region: h.Region, Standing: h.ApparentStanding(), Shelves: s.Catalog.ShelfCount(h.Num),
 		BanWaits: h.Record.BanWaits(),
 	}
 }
@@ -67,8 +67,8 @@ func (s *Service) statHost(ctx context.Context, from rpc.Caller, id identity.ID)
 		Lies: h.Record.Offences[judge.Lie].Count, FailedReads: h.Record.Offences[judge.FailedRead].Count,
 		Free: h.Status.Free, Up: h.Status.Up, Down: h.Status.Down, Building: len(h.Status.Building),
 	}
-	if h.Standing() == api.Silent {
-		detail.SinceMS = h.Status.SilentMS
+	if since, silent := h.ApparentSilence(); silent && detail.Host.Standing == api.Silent {
+		detail.SinceMS = since
 	}
 	s.listShelves(v, h.Num, &detail)
 	return detail, nil

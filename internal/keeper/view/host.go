@@ -78,6 +78,7 @@ type Host struct {
 	Keeper   identity.ID
 	Status   Status
 	StatusAt time.Time
+	Stale    bool          // no ping has been answered for a grace, whatever Status says
 	Dated    time.Duration // if it is ours, the first count that had this status
 }
 
@@ -102,6 +103,24 @@ func (h *Host) Standing() api.Standing {
 		return api.Silent
 	}
 	return h.Status.Standing
+}
+
+// ApparentSilence reports whether the host is to be shown as silent, and since when. A status
+// stands still while the host's keeper is out of reach, or has stopped its clock, so an old
+// one says nothing in the host's favour. That is no evidence against it, and moves no seat.
+func (h *Host) ApparentSilence() (sinceMS int64, silent bool) {
+	if h.Status.Standing == api.Silent {
+		return h.Status.SilentMS, true
+	}
+	return h.StatusAt.UnixMilli(), h.Stale
+}
+
+// ApparentStanding is [Host.Standing] for reports; see [Host.ApparentSilence].
+func (h *Host) ApparentStanding() api.Standing {
+	if h.Stale && h.Answering() {
+		return api.Silent
+	}
+	return h.Standing()
 }
 
 // Answering reports whether the host may be given new shelves.

@@ -26,8 +26,8 @@ func (v *View) Holder(num group.HostNum) seats.Holder {
 // report must not then show a healthy swarm.
 func (v *View) ApparentHolder(num group.HostNum) seats.Holder {
 	holder, h := v.Holder(num), v.Host(num)
-	if holder.Presence != seats.Gone && h.Status.Standing == api.Silent {
-		return seats.Holder{Presence: seats.Silent, SinceMS: h.Status.SilentMS}
+	if since, silent := h.ApparentSilence(); holder.Presence != seats.Gone && silent {
+		return seats.Holder{Presence: seats.Silent, SinceMS: since}
 	}
 	return holder
 }
@@ -66,7 +66,7 @@ func (v *View) SlotState(rec *group.Record, index int, offset int64) string {
 	switch {
 	case fault.Kind == group.Lost || seats.Lacks(rec, index, offset) || v.Holder(holder).Presence == seats.Gone:
 		return Lost
-	case fault.Seed != slot.Seed{} || v.Host(holder).Standing() == api.Silent:
+	case fault.Seed != slot.Seed{} || v.Host(holder).Standing() == api.Silent || v.ApparentHolder(holder).Presence == seats.Silent:
 		return Suspect
 	}
 	return Held

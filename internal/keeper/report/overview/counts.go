@@ -90,8 +90,8 @@ func CountHosts(v *view.View, hasDeparted func(*view.Host) bool, o *api.SwarmOve
 		if regions[h.Region] == nil {
 			regions[h.Region] = api.Headcount{}
 		}
-		regions[h.Region][h.Standing()]++
-		o.Hosts[h.Standing()]++
+		regions[h.Region][h.ApparentStanding()]++
+		o.Hosts[h.ApparentStanding()]++
 	}
 	names := slices.SortedFunc(maps.Keys(regions), func(a, b string) int {
 		x, y := regions[a], regions[b]

@@ -14,7 +14,7 @@ var concern = []api.Standing{api.Silent, api.Slow, api.Leaving, api.Good, api.Go
 func PickHosts(v *view.View, q api.HostQuery) (page []*view.Host, total int) {
 	picked := map[api.Standing][]*view.Host{}
 	for h := range v.All() {
-		standing, peer := h.Standing(), h.Record.Peer
+		standing, peer := h.ApparentStanding(), h.Record.Peer
 		if (q.Region == nil || *q.Region == h.Region) && (q.Standing == "" || q.Standing == standing) &&
 			(strings.HasPrefix(peer.Addr, q.Prefix) || strings.HasPrefix(peer.ID.String(), q.Prefix)) {
 			picked[standing] = append(picked[standing], h)

@@ -1,0 +1,58 @@
+package keeper_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+func TestAFileWithASilentHostIsNotWhole(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.holders[0].stop()
+		time.Sleep(s.deadline.Grace() / 2)
+		if report, err := s.client.Stat(t.Context(), s.f.cid); err != nil || report.State != api.FileRepairing {
+			t.Errorf("stat says %q, %v", report.State, err)
+		}
+	})
+}
+
+// Nobody is left to confirm the silence, so the keeper suspects itself, and stops the
+// clock by which it would find the last host silent.
+func TestNothingIsHeldOrGoodOnceEveryHostIsDead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		last := s.holders[0]
+		stop(s.hostsBut(last)...)
+		s.awaitStatus("the others to be silent", func(r api.SwarmReport) bool { return lineOf(r, s.holders[1]).Standing == api.Silent })
+		last.stop()
+		time.Sleep(time.Duration(s.deadline))
+
+		report, err := s.client.Stat(t.Context(), s.f.cid)
+		if s.must(err); report.State != api.FileUnavailable {
+			t.Errorf("stat says %q", report.State)
+		}
+		for _, slot := range report.Slots {
+			if slot.State == "held" {
+				t.Errorf("slot %d is held", slot.Index)
+			}
+		}
+		if standing := s.standing(last); standing == api.Good {
+			t.Errorf("the last host to die is %s", standing)
+		}
+	})
+}
+
+func TestAKeeperWithoutASessionCallsNoFileWhole(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.keeper.etcd.SetRunning(false)
+		time.Sleep(2 * s.deadline.Session())
+		if report, err := s.client.Stat(t.Context(), s.f.cid); client.CodeOf(err) != client.Unavailable {
+			t.Errorf("stat says %q, %v", report.State, err)
+		}
+	})
+}
