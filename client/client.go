@@ -171,7 +171,8 @@ func ask[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Req, Repl
 	defer cancel()
 	retry := t.briefly()
 	for {
-		reply, err := api.Ask(ctx, c.keepers, call, req)
+		_, _ = c.welcome(ctx) // to learn of new keepers. If it fails, so will the call.
+		reply, err := api.AskOfFile(ctx, c.keepers, call, req)
 		if CodeOf(err) != Unavailable || !retry(ctx) {
 			return reply, err
 		}

@@ -87,7 +87,7 @@ func TestAShortFileIsReadAtOnce(t *testing.T) {
 	})
 }
 
-func TestNotFoundTakesAKeeperThatIsSure(t *testing.T) {
+func TestNotFoundTakesTwoKeepersThatAreSure(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 3, 0)
 		c := s.client(patient)
@@ -96,7 +96,10 @@ func TestNotFoundTakesAKeeperThatIsSure(t *testing.T) {
 		s.answerWith(func(int, bool) api.Whereabouts { return api.Whereabouts{} })
 		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
 
-		s.answerWith(func(keeper int, fresh bool) api.Whereabouts { return api.Whereabouts{Never: keeper == 1 && fresh} })
+		s.answerWith(func(keeper int, fresh bool) api.Whereabouts { return api.Whereabouts{Never: keeper == 1} })
+		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), Unavailable)
+
+		s.answerWith(func(keeper int, fresh bool) api.Whereabouts { return api.Whereabouts{Never: keeper != 0 && fresh} })
 		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
 	})
 }

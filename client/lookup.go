@@ -121,7 +121,7 @@ func (c *Client) nextPage(ctx context.Context, cid ContentID, from *group.Spot) 
 }
 
 // askSeveralKeepers has several keepers catch up and say where a file is, and
-// yields their answers as they come.
+// yields their answers as they come. One says Never only once enough keepers have.
 func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[answer] {
 	return func(yield func(answer) bool) {
 		ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
@@ -139,10 +139,25 @@ func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[
 				answers <- answerAt(found, 0, fromKeeper(keeper, err))
 			}()
 		}
+		denials := c.keepers.DenialsNeeded()
 		for range keepers {
-			if !yield(<-answers) {
+			a := <-answers
+			if a.Never {
+				denials--
+			}
+			if a.Never = a.Never && denials <= 0; !yield(a) {
 				return
 			}
 		}
 	}
+}
+
+// confirmMiss returns the first answer of several keepers that settles whether there is such a file.
+func (c *Client) confirmMiss(ctx context.Context, cid ContentID) answer {
+	for a := range c.askSeveralKeepers(ctx, cid) {
+		if a.Never || len(a.Locations) > 0 {
+			return a
+		}
+	}
+	return answer{err: api.ErrOneDenial}
 }

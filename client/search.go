@@ -73,6 +73,7 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 		first.Locations = []api.Location{*s.served}
 	} else {
 		first = s.client.lookUp(ctx, s.cid)
+		first.Never = false // One keeper's word may not be enough; see askSeveralKeepers.
 	}
 	if done, _ := s.try(ctx, first, read); done {
 		return nil

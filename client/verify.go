@@ -146,6 +146,9 @@ func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Ve
 		found, err := c.lookUpAfresh(ctx, some)
 		for i, cid := range some {
 			a := answerAt(found, i, err)
+			if a.Never && c.keepers.DenialsNeeded() > 1 {
+				a = c.confirmMiss(ctx, cid)
+			}
 			s := search{cid: cid, never: a.Never, answered: true}
 			verdicts = append(verdicts, Verdict{CID: cid, Err: cmp.Or(a.err, s.failure())})
 			pages = append(pages, a)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -21,6 +22,28 @@ const (
 // the next when one cannot be reached, is slow, or says [rpc.Unavailable]. If none
 // answers, or ctx ends, the error's code is Unavailable.
 func Ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req) (Reply, error) {
+	return ask(ctx, k, call, req, 1)
+}
+
+// AskOfFile is [Ask] for a question about a file, to which [rpc.NotFound] is the answer only
+// once [Keepers.DenialsNeeded] have given it.
+func AskOfFile[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req) (Reply, error) {
+	return ask(ctx, k, call, req, k.DenialsNeeded())
+}
+
+// DenialsNeeded returns how many keepers must say that a file was never stored: two where there
+// are several, since one that has missed a change of members may have a catalog of its own.
+func (k *Keepers) DenialsNeeded() int {
+	if k.client.Self().Trust().Set().Members > 1 || len(k.Ranked(nil)) > 1 {
+		return 2
+	}
+	return 1
+}
+
+// ErrOneDenial is the answer about a file that too few keepers have denied.
+var ErrOneDenial = rpc.Errorf(rpc.Unavailable, "one keeper knows of no such file, but no second keeper has confirmed that; try again later")
+
+func ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req, denials int) (Reply, error) {
 	type answer struct {
 		from  int
 		reply Reply
@@ -31,7 +54,7 @@ func Ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Rep
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()
 
-	reason := errors.New("none is known")
+	reason, denied := errors.New("none is known"), map[identity.ID]bool{}
 	for asked, heard := 0, 0; heard < len(keepers); {
 		var hedge <-chan time.Time
 		if asked < len(keepers) {
@@ -51,6 +74,12 @@ func Ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Rep
 			}
 		case a := <-answers:
 			refusal, refused := errors.AsType[*rpc.Error](a.err)
+			if refused && refusal.Code == rpc.NotFound {
+				if denied[keepers[a.from].ID] = true; len(denied) < denials {
+					heard++
+					continue
+				}
+			}
 			if a.err == nil || refused && refusal.Code != rpc.Unavailable {
 				k.answered(keepers[a.from])
 				return a.reply, a.err
@@ -65,6 +94,9 @@ func Ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Rep
 		}
 	}
 	var none Reply
+	if len(denied) > 0 {
+		return none, ErrOneDenial
+	}
 	return none, noKeeper(reason)
 }
 

@@ -89,6 +89,8 @@ type PingRequest struct {
 	AskMark bool   `cbor:"1,keyasint,omitempty"` // and for the tally, the set and the revocations
 	News    *News  `cbor:"2,keyasint,omitempty"`
 	Padding []byte `cbor:"3,keyasint,omitempty"` // to be sent back
+	// SetNumber is that of the caller's set. If it is given, a host that has a later set returns it.
+	SetNumber uint64 `cbor:"4,keyasint,omitempty"`
 }
 
 // PaddedPing fills a packet each way. A path that drops only large packets

@@ -118,6 +118,9 @@ func (k *Keeper) countStrays() members.StrayCounts {
 
 // Run serves on l until ctx ends, and returns once all its work has stopped.
 // It may be called once.
+//
+// A keeper that conflicts with the newest set leaves etcd for good, which ends its session and
+// its work. It still says where files are, hands that set on, and tells status why it has stopped.
 func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	n := k.node
 	defer n.Client.Close()
@@ -141,11 +144,13 @@ func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	n.Tasks.SetContext(ctx)
 	defer n.Tasks.Wait()
 	k.register(server)
+	inSet, leave := context.WithCancel(ctx)
+	g.Go(func() error { defer leave(); k.trust.AwaitConflict(ctx); return nil })
 	if member := k.fitness.Member; member != nil {
-		g.Go(func() error { return member.Run(ctx) })
+		g.Go(func() error { return member.Run(inSet) })
 		g.Go(func() error { return k.fitness.AwaitRestart(ctx) })
 	}
-	g.Go(func() error { return n.Catalog.Run(ctx) })
+	g.Go(func() error { return n.Catalog.Run(inSet) })
 	g.Go(func() error { return server.Serve(ctx, k.load.Listener(l)) })
 	g.Go(func() error { guard.Loop(ctx, k.runTicks); return nil })
 	g.Go(func() error { guard.Loop(ctx, k.repair.Run); return nil })

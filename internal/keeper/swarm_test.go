@@ -92,6 +92,9 @@ func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm
 	simtest.Parallel(t)
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
 	s := &swarm{T: t, network: rpctest.NewNetwork(), code: code, inFolders: inFolders}
+	if !s.simulated() {
+		s.network.Members = 1
+	}
 	s.set = s.network.Set(1, code, deadline)
 	s.deadline = deadline
 	k, cluster := s.newKeeper(s.network.Keeper())
@@ -156,19 +159,24 @@ func (s *swarm) newKeeper(self *identity.Self) (*node, cluster) {
 	return k, c
 }
 
+func (s *swarm) configOf(k *node, c cluster) keeper.Config {
+	cfg := keeper.Config{
+		Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, Restored: k.restored,
+		Log:      slog.New(slog.NewTextHandler(s.Output(), nil)).With("keeper", k.self.ID().Short()),
+		Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: rpctest.Dial(s.T),
+	}
+	if d := k.memory; d != nil {
+		cfg.FS, cfg.IndexFS = d.files, cmp.Or(k.index, disk.FS(d.index))
+	}
+	if k.dial != nil {
+		cfg.Dial = k.dial
+	}
+	return cfg
+}
+
 func (s *swarm) runKeeper(k *node, c cluster) func(context.Context, net.Listener) error {
-	log := slog.New(slog.NewTextHandler(s.Output(), nil)).With("keeper", k.self.ID().Short())
 	return func(ctx context.Context, l net.Listener) error {
-		cfg := keeper.Config{
-			Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, Restored: k.restored, Log: log,
-			Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: rpctest.Dial(s.T),
-		}
-		if d := k.memory; d != nil {
-			cfg.FS, cfg.IndexFS = d.files, cmp.Or(k.index, disk.FS(d.index))
-		}
-		if k.dial != nil {
-			cfg.Dial = k.dial
-		}
+		cfg := s.configOf(k, c)
 		if c.standIn != nil {
 			cfg.Etcd = c.standIn.Client(simtest.Sockets(s.T, cfg.Source))
 		}
@@ -238,9 +246,10 @@ func (s *swarm) start(n *node) *node {
 	return n
 }
 
-func (s *swarm) clientOf(self *identity.Self) *client.Client {
+// clientOf returns a client whose config names the first keeper, and any others that are given.
+func (s *swarm) clientOf(self *identity.Self, others ...rpc.Peer) *client.Client {
 	path := filepath.Join(s.TempDir(), "client.toml")
-	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: []rpc.Peer{s.keeper.peer()}, Set: s.set}}.Save(path))
+	s.must(config.Client{Self: self, Invitation: config.Invitation{Network: s.network.Admin.Network(), Keepers: append(others, s.keeper.peer()), Set: s.set}}.Save(path))
 	c, err := client.Open(path, client.WithDialer(rpctest.Dial(s.T)))
 	s.must(err)
 	s.Cleanup(func() { c.Close() })

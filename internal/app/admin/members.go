@@ -37,7 +37,7 @@ func (n *Network) RemoveKeeper(i int) error {
 	return n.rewrite(r)
 }
 
-// SetMembers makes the first so many keepers the members.
+// SetMembers makes the first so many keepers the members. It signs the next set, if that is a change.
 func (n *Network) SetMembers(count int) error {
 	r := n.record
 	r.Members = count

@@ -73,3 +73,12 @@ func TestTheCatalogIsNeverLeftWithoutAMember(t *testing.T) {
 		t.Errorf("a refusal changed the record: %+v", network.record)
 	}
 }
+
+func TestAChangeOfMembersSignsTheNextSet(t *testing.T) {
+	network := must(Init(t.TempDir(), config.DefaultSettings, []string{"a", "b", "c"}, 1))
+	must(0, network.SetMembers(3))
+	set := must(must(config.LoadKeeper(network.KeeperDir(1))).Set.Open(network.Invitation().Network))
+	if set.Number != 2 || set.Members != 3 {
+		t.Errorf("set %d has %d members", set.Number, set.Members)
+	}
+}

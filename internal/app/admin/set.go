@@ -44,7 +44,7 @@ func (n *Network) currentSet() identity.Set {
 // signSet signs the next set, if the last no longer describes the record, which must be valid.
 func (n *Network) signSet() {
 	last, next := n.currentSet(), n.describeSet()
-	if !slices.Equal(next.Keepers, last.Keepers) || next.Code != last.Code || next.Deadline != last.Deadline {
+	if !slices.Equal(next.Keepers, last.Keepers) || next.Members != last.Members || next.Code != last.Code || next.Deadline != last.Deadline {
 		n.signAfter(last.Number)
 	}
 }
@@ -60,7 +60,7 @@ func (n *Network) signAfter(number uint64) {
 
 func (n *Network) describeSet() identity.Set {
 	network, _ := n.record.Settings.Network()
-	set := identity.Set{Code: network.Code, Deadline: network.Deadline}
+	set := identity.Set{Code: network.Code, Deadline: network.Deadline, Members: n.record.Members}
 	for _, k := range n.record.Keepers {
 		set.Keepers = append(set.Keepers, k.ID)
 	}

@@ -24,11 +24,11 @@ func TestEachChangeSignsOneSet(t *testing.T) {
 		number, leastK int
 	}{
 		{"the same settings", func() error { return n.Change(config.DefaultSettings) }, 1, 8},
-		{"more members", func() error { return n.SetMembers(3) }, 1, 8},
-		{"a new keeper", func() error { _, err := n.AddKeeper("d"); return err }, 2, 8},
-		{"its removal", func() error { return n.RemoveKeeper(3) }, 3, 8},
-		{"a smaller k", func() error { return n.Change(narrower) }, 4, 4},
-		{"a larger k", func() error { return n.Change(wider) }, 5, 4},
+		{"more members", func() error { return n.SetMembers(3) }, 2, 8},
+		{"a new keeper", func() error { _, err := n.AddKeeper("d"); return err }, 3, 8},
+		{"its removal", func() error { return n.RemoveKeeper(3) }, 4, 8},
+		{"a smaller k", func() error { return n.Change(narrower) }, 5, 4},
+		{"a larger k", func() error { return n.Change(wider) }, 6, 4},
 	} {
 		must(0, step.do())
 		n = must(Open(dir))

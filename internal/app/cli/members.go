@@ -70,7 +70,13 @@ always the earliest made. Three members survive the loss of one, and five of two
 			count, err := strconv.Atoi(args[0])
 			if err != nil {
 				return usagef("%q is no count of members: choose 1, 3 or 5", args[0])
+			} else if err := network.CheckCurrent(cmd.Context()); err != nil {
+				return err
 			} else if err := network.SetMembers(count); err != nil {
+				return err
+			}
+			// The keepers have the set in their new settings, so it will do if none hears now.
+			if err := network.AnnounceOnce(cmd.Context()); err != nil && !errors.Is(err, admin.ErrNotAnnounced) {
 				return err
 			}
 		}
@@ -85,7 +91,7 @@ always the earliest made. Three members survive the loss of one, and five of two
 // reseating starts the old members first, lest new ones with empty disks make a
 // majority by themselves.
 const reseating = `
-The members have changed. Stores and repairs wait from step 2 to step 3; fetches need any one keeper.
+The members have changed. Stores and repairs wait from now until step 3; fetches need any one keeper.
   1. Copy each keeper.toml above over the one on its machine. Open the two ports after a new member's own.
   2. Stop all the members, old and new.
   3. Start those that were members before, and then the new ones.

@@ -45,7 +45,10 @@ func (t through) Host(ctx context.Context, id identity.ID) (api.HostDetail, erro
 }
 
 func (t through) File(ctx context.Context, cid slot.ContentID) (api.FileReport, error) {
-	return ask(ctx, t.keepers, api.Stat, cid)
+	if _, err := t.keepers.Welcome(ctx); err != nil {
+		return api.FileReport{}, err
+	}
+	return api.AskOfFile(ctx, t.keepers, api.Stat, cid)
 }
 
 // ask first learns of keepers that the config does not name.

@@ -13,7 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
-// Set is what the network's key alone decides: who the keepers are, how new
+// Set is what the network's key alone decides: who the keepers and members are, how new
 // files are coded, and the deadline. A node obeys the newest that it has seen,
 // so no keeper can change any of these, and one that is removed can order nothing.
 type Set struct {
@@ -22,6 +22,7 @@ type Set struct {
 	Code         erasure.Code      `cbor:"3,keyasint"` // for new files; a group is always read and repaired under its own
 	Deadline     settings.Deadline `cbor:"4,keyasint"`
 	EarlierCodes []erasure.Code    `cbor:"5,keyasint"` // of earlier sets, which stored groups may still have
+	Members      int               `cbor:"6,keyasint"` // so many of the first Keepers vote on the catalog
 }
 
 // LeastK returns the fewest hosts that may be all that is left of a readable file.
@@ -65,6 +66,9 @@ func (s SignedSet) Open(network Network) (Set, error) {
 	}
 	if set.Number == 0 || set.Deadline <= 0 || len(set.Keepers) == 0 || len(set.Keepers) > MaxKeepers {
 		return Set{}, fmt.Errorf("a set needs a number, a deadline, and 1 to %d keepers", MaxKeepers)
+	}
+	if set.Members < 0 || set.Members > len(set.Keepers) {
+		return Set{}, fmt.Errorf("a set of %d keepers cannot have %d members", len(set.Keepers), set.Members)
 	}
 	return set, set.Code.Validate()
 }

@@ -164,6 +164,10 @@ func (d Deadline) SpreadRetry() time.Duration { return d.Day() / 6 }
 // The floor lets a session ride out an election.
 func (d Deadline) Session() time.Duration { return max(d.Move(), 2*time.Second).Round(time.Second) }
 
+// HeardLately is how recently hosts must have answered for a keeper to be sure that its catalog is
+// the network's. It allows for a ping, and for gossip about it.
+func (d Deadline) HeardLately() time.Duration { return max(4*d.Beat(), 2*time.Second) }
+
 // Election is how long etcd's followers wait for a leader: up to twice this, at random.
 // It fits five times into the shortest session.
 func (d Deadline) Election() time.Duration {

@@ -129,6 +129,9 @@ func (s *Service) tellProblem(context.Context, rpc.Caller, rpc.None) (string, er
 // WhyNoSession says why this keeper has no session. Its own problem goes first: to etcd's
 // client, a slow disk or a lack of processor looks like a lost quorum.
 func (s *Service) WhyNoSession() string {
+	if err := s.CheckSet(); err != nil {
+		return err.Error()
+	}
 	why := cmp.Or(s.Health.UnfitReason(), cmp.Or(s.Catalog.WriteError(), error(node.ErrNoQuorum)).Error())
 	if grace := s.Deadline.Grace(); s.Health.UnfitReason() == "" && (s.Health.LateWithin(grace) || s.load.OverloadedWithin(grace)) {
 		why = node.ShortOfProcessor + "; " + why

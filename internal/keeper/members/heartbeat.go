@@ -152,6 +152,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 	req.AskMark = w.checked != v.Generation.Number || now.Real-w.checkedAt > s.Settings.ProofPeriod()
 	standing, conduct := v.Host(record.Num).Standing(), s.ConductOf(record)
 	set, revoked := s.Self.Trust().SignedSet(), s.Self.Trust().Revocations()
+	req.SetNumber = s.Self.Trust().Set().Number
 	tally := s.generation.TallyFor(v, record.Peer.ID, w.tally)
 	changed := tally != nil || standing != w.told || conduct != w.warned || !set.Equal(w.set) || !revoked.Equal(w.revoked)
 	tell := !req.AskMark && (changed || now.Real-w.toldAt > s.Deadline.NewsInterval())
@@ -175,6 +176,9 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		reply, err := node.Ask(pinging, s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
 		if err != nil {
 			return
+		}
+		if len(reply.Set) > 0 { // First, or the answer would count for a catalog that the set has replaced.
+			s.trust.HearSet(reply.Set)
 		}
 		latest := false
 		w.locked(func(h *host, heard judge.Time) {

@@ -114,7 +114,7 @@ func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
 // Count works out afresh all that a view says of hosts, as of the last tick.
 func (s *Service) Count(v *view.View) {
 	last := s.View()
-	now, _ := s.table.now()
+	now, blind := s.table.now()
 	v.Recount(now.Real)
 	// Newcomers come of age without any record changing.
 	if changed := s.shareOut(v); changed || now.Real-v.Limited > s.Deadline.Grace() {
@@ -133,6 +133,9 @@ func (s *Service) Count(v *view.View) {
 	s.countUnfilled(v)
 	v.Weigh()
 	v.Reach = reachInSwarm(v)
+	if v.Heard = v.HeardSince(s.Settings.Code.K); blind {
+		v.Heard = time.Time{}
+	}
 	v.Capacity = v.Measure(s.Settings.Code)
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
 	v.ScanAge = s.scan.Age(now.Fair)

@@ -19,7 +19,7 @@ func (n *Node) CanWrite(v *view.View) bool {
 // that the catalog had before the call.
 func (n *Node) KnowsAll(ctx context.Context) bool {
 	v := n.View()
-	if v.Session == 0 || v.Phase != view.Complete {
+	if v.Session == 0 || v.Phase != view.Complete || !n.isCurrent(v) {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.Deadline.QuickCallTimeout())
@@ -48,7 +48,9 @@ var ErrNoQuorum = rpc.Errorf(rpc.Unavailable, "this keeper has no quorum, or is 
 // Unavailable is [ErrNoQuorum], unless a better reason is known why this keeper
 // cannot write to the catalog.
 func (n *Node) Unavailable() error {
-	if err := n.Catalog.WriteError(); errors.Is(err, catalog.ErrFull) {
+	if err := n.CheckSet(); err != nil {
+		return rpc.Errorf(rpc.Unavailable, "%v", err)
+	} else if err := n.Catalog.WriteError(); errors.Is(err, catalog.ErrFull) {
 		return err
 	} else if why := n.Health.UnfitReason(); why != "" && err == nil {
 		return rpc.Errorf(rpc.Unavailable, "this keeper has given up its work: %s", why)

@@ -106,7 +106,7 @@ func TestTheHostsWordStopsADenialAndOnlyTheirProofsListAFile(t *testing.T) {
 		check(t, g.Catalog.NewGeneration(t.Context(), false))
 		check(t, g.Catalog.GiveWord(t.Context(), g.Catalog.Generation().Number))
 		v := *g.Members.Look()
-		v.Phase = view.Complete
+		v.Phase, v.Heard = view.Complete, time.Now()
 		g.SetView(&v)
 		found := g.lookUp(g.extra[0].Entry.CID, slot.ContentID{1})
 		if found[0].Never || len(found[0].Locations) != 1 || !found[1].Never {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -68,6 +69,6 @@ func TestAPurgeThatHasBecomeUnsafeIsNotPassedOn(t *testing.T) {
 
 func (c claim) setPhase(phase view.Phase) {
 	v := *c.View()
-	v.Session, v.Phase, v.Generation = 1, phase, c.Catalog.Generation()
+	v.Session, v.Phase, v.Generation, v.Heard = 1, phase, c.Catalog.Generation(), time.Now()
 	c.SetView(&v)
 }

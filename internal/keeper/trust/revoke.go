@@ -45,7 +45,7 @@ func deposit[T any](ctx context.Context, k *Service, call rpc.Call[T, rpc.None],
 			saved.Add(1)
 		}
 	})
-	if v.Session == 0 || v.CatchingUp() { // so there is no telling how many hosts there are
+	if v.Session == 0 && int(saved.Load()) < k.Settings.Code.K || v.CatchingUp() { // so there is no telling how many hosts there are
 		return node.ErrNoQuorum
 	}
 	members := slices.DeleteFunc(k.Catalog.Hosts(), func(h catalog.Host) bool { return h.Standing != api.Good || trust.Revoked(h.Peer.ID) })

@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 const (
@@ -46,12 +47,10 @@ func openSetStore(cfg node.Config) (*setStore, error) {
 	switch set := trust.Set(); {
 	case set.Number == 0:
 		return nil, errors.New("a keeper needs the network's signed set")
-	case trust.Omits(cfg.Self.ID()):
-		return nil, fmt.Errorf("this keeper has been removed from the network, by set %d or an earlier one", set.Number)
 	case set.Code != cfg.Settings.Code || set.Deadline != cfg.Settings.Deadline:
 		return nil, fmt.Errorf("this keeper's code or deadline is not that of the network's set %d: copy its keeper.toml from the network's folder again", set.Number)
 	}
-	return s, nil
+	return s, cfg.CheckSet()
 }
 
 // adopt takes up a set if it is newer. The newest is on disk when it returns nil.
@@ -61,9 +60,7 @@ func (s *setStore) adopt(signed identity.SignedSet) error {
 	if err != nil {
 		return rpc.Errorf(rpc.Denied, "%v", err)
 	}
-	if changed && trust.Omits(s.self.ID()) {
-		s.log.Error("this keeper has been removed from the network; stop it", "set", trust.Set().Number)
-	} else if changed {
+	if changed {
 		s.log.Info("adopted a newer set", "set", trust.Set().Number, "keepers", len(trust.Set().Keepers))
 	}
 	s.mu.Lock()
@@ -97,6 +94,16 @@ func (s *Service) announceSet(ctx context.Context, _ rpc.Caller, signed identity
 		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "this keeper has been removed")
 	}
 	return rpc.None{}, deposit(ctx, s, api.AdoptSet, signed)
+}
+
+// AwaitConflict returns once [node.Config.CheckSet] fails, or ctx ends.
+func (s *Service) AwaitConflict(ctx context.Context) {
+	for pause.For(ctx, s.Deadline.Retry()) {
+		if err := s.CheckSet(); err != nil {
+			s.Log.Error("this keeper has stopped its work", "why", err)
+			return
+		}
+	}
 }
 
 // ScanSettings has a recovery scan allow for the smallest k that any group may have. A

@@ -48,6 +48,7 @@ type View struct {
 	Typical  placement.Means
 	Capacity Capacity
 	Reach    judge.Reach // how many seats the keepers miss, all together
+	Heard    time.Time   // see [View.HeardSince]; zero while the keeper suspects its own network
 	Swarm    planner.Swarm
 	// Rebuilding has the groups that some host has a checked order to rebuild a shelf of.
 	Rebuilding map[group.ID]bool
@@ -216,6 +217,22 @@ func (v *View) Others() []rpc.Peer {
 		}
 	}
 	return peers
+}
+
+// HeardSince returns a time since which k hosts have answered a ping, or as many as the swarm
+// has left. It is zero if there is no such time, or no host.
+func (v *View) HeardSince(k int) time.Time {
+	var times []time.Time
+	for h := range v.All() {
+		if !h.Retired() {
+			times = append(times, h.StatusAt)
+		}
+	}
+	if len(times) == 0 {
+		return time.Time{}
+	}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[max(0, len(times)-k)]
 }
 
 // ProvedThrough returns the steady time through which every host's shelves have

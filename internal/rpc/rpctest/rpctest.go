@@ -18,6 +18,7 @@ import (
 // Network makes keys that trust one another.
 type Network struct {
 	Admin   *identity.Self
+	Members int              // in its sets; none where a test stands in for etcd
 	keepers []*identity.Self // all that its sets name
 	issued  *atomic.Int32
 }
@@ -41,7 +42,7 @@ func NetworkOf(admin *identity.Self, keepers ...*identity.Self) Network {
 // Set signs a set of all the keepers that [Network.Keeper] has given or will
 // give, less those removed.
 func (n Network) Set(number uint64, code erasure.Code, deadline settings.Deadline, removed ...identity.ID) identity.SignedSet {
-	set := identity.Set{Number: number, Code: code, Deadline: deadline}
+	set := identity.Set{Number: number, Code: code, Deadline: deadline, Members: n.Members}
 	for _, keeper := range n.keepers {
 		if !slices.Contains(removed, keeper.ID()) {
 			set.Keepers = append(set.Keepers, keeper.ID())

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+)
+
+// CheckSet fails if the newest set has removed this keeper, or has other members than its
+// settings. Its catalog may then be a second one, beside the network's.
+func (c *Config) CheckSet() error {
+	set := c.Self.Trust().Set()
+	same := func(id identity.ID, m quorum.Member) bool { return id == m.Peer.ID }
+	if !slices.Contains(set.Keepers, c.Self.ID()) {
+		return fmt.Errorf("this keeper has been removed from the network, by set %d or an earlier one", set.Number)
+	} else if !slices.EqualFunc(set.Keepers[:set.Members], c.Members, same) {
+		return fmt.Errorf("this keeper's members are not those of the network's set %d: copy its keeper.toml from the network's folder again, and restart it", set.Number)
+	}
+	return nil
+}
+
+// isCurrent reports whether hosts have lately taken this keeper's pings, and shown no set that
+// it conflicts with. A session does not show that, since a lone member is its own quorum.
+func (n *Node) isCurrent(v *view.View) bool {
+	// By the wall clock too, as the other stands still while a machine is suspended.
+	age := max(time.Since(v.Heard), time.Since(v.Heard.Round(0)))
+	return age <= n.Deadline.HeardLately() && n.CheckSet() == nil
+}

@@ -1,0 +1,128 @@
+package keeper_test
+
+import (
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// tellHosts gives every host a set behind the keeper's back, as the keepers of another catalog would.
+func (s *swarm) tellHosts(set identity.SignedSet) {
+	for _, h := range s.hosts {
+		_, err := askAsKeeper(s, api.AdoptSet, h, set)
+		s.must(err)
+	}
+}
+
+// setWithOtherMembers returns a second set, whose members are not those in the keepers' settings.
+func (s *swarm) setWithOtherMembers() identity.SignedSet {
+	changed := s.network
+	changed.Members = 3
+	return changed.Set(2, s.code, s.deadline)
+}
+
+// wantNoDenial checks every way of asking for a file that another catalog may have.
+func (s *swarm) wantNoDenial() {
+	s.Helper()
+	ctx, unknown := s.Context(), client.ContentID{1}
+	_, statErr := s.client.Stat(ctx, unknown)
+	verdicts := slices.Collect(s.client.Verify(ctx, []client.Stored{{CID: unknown}}, client.ProofsAndSample))
+	for i, err := range []error{s.client.Get(ctx, unknown, io.Discard), statErr, verdicts[0].Err} {
+		if client.CodeOf(err) != client.Unavailable {
+			s.Errorf("%s: %v", []string{"get", "stat", "verify"}[i], err)
+		}
+	}
+}
+
+func TestAKeeperThatMissedAChangeOfMembersStopsAtItsNextPing(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.awaitComplete()
+		s.tellHosts(s.setWithOtherMembers())
+		time.Sleep(3 * s.deadline.Beat())
+
+		s.wantNoDenial()
+		entry, _ := s.encode(random(1000))
+		if _, err := s.byHand(s.operator).tryOffer(api.OfferRequest{Files: []slot.Entry{entry}}); client.CodeOf(err) != client.Unavailable {
+			t.Errorf("an offer: %v", err)
+		}
+		s.awaitWarning("keeper.toml")
+		s.awaitFile(s.f) // Fetches need not wait for the admin.
+
+		s.keeper.stop()
+		if _, err := keeper.New(s.configOf(s.keeper, s.cluster)); err == nil {
+			t.Error("it starts again with the same settings")
+		}
+	})
+}
+
+// The admin announces the removal of a member to keepers that all stop on hearing of it.
+func TestAKeeperThatHasStoppedStillHasHostsSaveTheSet(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		set, admin := s.setWithOtherMembers(), rpctest.Client(t, s.network.Admin)
+		for range 2 {
+			_, err := api.AnnounceSet.Do(t.Context(), admin, s.keeper.peer(), set)
+			s.must(err)
+			s.awaitWarning("keeper.toml")
+		}
+	})
+}
+
+// Hosts refuse its key, so it never hears of the set, and it is its own quorum.
+func TestARemovedLoneMemberDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.awaitComplete()
+		s.tellHosts(s.network.Set(2, s.code, s.deadline, s.keeper.self.ID()))
+		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
+		s.wantNoDenial()
+	})
+}
+
+func TestAKeeperIsSureOnlyWhileItReachesHosts(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.awaitComplete()
+		stop(s.hosts...)
+		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
+		s.wantNoDenial()
+		for _, h := range s.hosts {
+			s.start(h)
+		}
+		s.awaitComplete()
+	})
+}
+
+func TestOneKeeperOfSeveralCannotDenyAFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		second := s.addKeeper()
+		s.client = s.clientOf(s.operator, second.peer())
+		s.awaitComplete()
+		second.stop()
+		s.await("the first keeper to be sure by itself", func() bool {
+			found, err := api.Lookup.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.LookupRequest{CIDs: []client.ContentID{{1}}})
+			return err == nil && found[0].Never && !s.isWorking(second)
+		})
+		s.wantNoDenial()
+
+		s.start(second)
+		s.awaitComplete()
+		err := s.client.Get(t.Context(), client.ContentID{1}, io.Discard)
+		verdicts := slices.Collect(s.client.Verify(t.Context(), []client.Stored{{CID: client.ContentID{1}}}, client.ProofsAndSample))
+		if rpc.CodeOf(err) != rpc.NotFound || rpc.CodeOf(verdicts[0].Err) != rpc.NotFound {
+			t.Errorf("with two keepers, get: %v; verify: %v", err, verdicts[0].Err)
+		}
+	})
+}
