@@ -267,8 +267,10 @@ func (s *strike) askAmiss(c *rogue.Client) {
 	}
 	spot := pick(s.rng, spots)
 	shelf, place := group.ShelfID{Group: spot.GroupID, Index: spot.Index}, spot.Place()
+	began := record.Now()
 	callAmiss(s, c, api.Confirm, host.peer(), api.Confirmation{Shelf: shelf, Places: group.List{place}})
 	callAmiss(s, c, api.Verify, host.peer(), api.Challenge{Shelf: shelf, Offsets: []int64{place.Offset}})
+	s.Record.Write(record.Record{Asks: []record.Ask{{Span: record.Since(began), Host: host.name, Slot: spot.Slot}}})
 	callAmiss(s, c, api.Lookup, pick(s.rng, s.keepers).peer(), api.LookupRequest{CIDs: []slot.ContentID{place.Entry.CID}})
 	read := api.ReadRequest{Shelf: shelf, Form: api.Form(s.rng.IntN(4)), Spans: []api.Span{{Offset: place.Offset, Root: [8]byte(place.Entry.Root[:]), To: 1}}}
 	s.briefly(func(ctx context.Context) {

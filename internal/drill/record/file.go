@@ -101,6 +101,7 @@ func (r *Record) add(e Record) {
 	r.Probes = append(r.Probes, e.Probes...)
 	r.Sweeps = append(r.Sweeps, e.Sweeps...)
 	r.Lies = append(r.Lies, e.Lies...)
+	r.Asks = append(r.Asks, e.Asks...)
 	r.Seats = append(r.Seats, e.Seats...)
 	r.Starts = append(r.Starts, e.Starts...)
 	r.Reports = append(r.Reports, e.Reports...)

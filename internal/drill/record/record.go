@@ -22,6 +22,7 @@ type Record struct {
 	Probes  []Probe  `json:",omitempty"`
 	Sweeps  []Sweep  `json:",omitempty"`
 	Lies    []Lie    `json:",omitempty"`
+	Asks    []Ask    `json:",omitempty"`
 	Seats   []Seats  `json:",omitempty"`
 	Reports []Report `json:",omitempty"`
 	Memory  []Memory `json:",omitempty"`
@@ -187,6 +188,13 @@ type Lie struct {
 	Host  string
 	Group string
 	Proof bool `json:",omitempty"` // a wrong proof, rather than a bad read
+}
+
+// Ask is a hostile operator's request that a host prove a slot, which the host must then keep.
+type Ask struct {
+	Span
+	Host string
+	Slot Slot
 }
 
 // Seats is what the product said of a file's slots. It can only accuse it.

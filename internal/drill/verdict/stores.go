@@ -229,7 +229,7 @@ func (h *history) splitKept(s record.Store, p *placing) (kept, rest *placing) {
 		var ofIndex []*holding
 		for _, c := range holdings {
 			copied := slices.ContainsFunc(ofIndex, func(from *holding) bool { return from.came.To < c.came.From && c.came.From < from.went.To })
-			if challenged || copied || h.foundAtRestart(c, s.To) || h.foundInTrash(c, s.To, ofIndex) {
+			if challenged || copied || h.askedFor(c, s.To) || h.foundAtRestart(c, s.To) || h.foundInTrash(c, s.To, ofIndex) {
 				ofIndex = append(ofIndex, c)
 			} else {
 				rest.holdings = append(rest.holdings, []*holding{c})
@@ -254,6 +254,14 @@ func (h *history) swallowers(when record.Span) (count int) {
 		}
 	}
 	return count
+}
+
+// askedFor reports whether another operator had a slot proved, before its host must
+// have freed that of a store that was given up at some time.
+func (h *history) askedFor(c *holding, givenUp record.Time) bool {
+	return slices.ContainsFunc(h.Asks, func(a record.Ask) bool {
+		return a.Host == c.host && a.Slot == c.slot && a.Touches(c.perhaps()) && !h.freedBy(record.Span{From: givenUp, To: max(givenUp, a.From)})
+	})
 }
 
 // foundAtRestart reports whether a slot's host was restarted while it had the slot,

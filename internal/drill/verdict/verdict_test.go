@@ -786,6 +786,10 @@ var cases = []struct {
 	{"nor is another host's restart", "space-back", func(s *story) { s.abandon(9, "a", "b", "").restart("a", 21) }},
 	{"nor one before the slot came", "space-back", func(s *story) { s.abandon(9, "a", "", "").restart("a", 15) }},
 	{"nor one after it was due to be freed", "space-back", func(s *story) { s.abandon(9, "a", "", "").restart("a", 90) }},
+	{"a host keeps what another operator has it prove", "", func(s *story) { s.abandon(1, "a", "", "").ask("a", 21) }},
+	{"if status counts that slot", "space-back", func(s *story) { s.abandon(0, "a", "", "").ask("a", 21) }},
+	{"which excuses no other host", "space-back", func(s *story) { s.abandon(9, "a", "b", "").ask("a", 21) }},
+	{"nor a slot that was overdue by then", "space-back", func(s *story) { s.abandon(9, "a", "", "").ask("a", 90) }},
 	{"a host keeps what it brings back from its trash", "", func(s *story) { s.abandon(1, "a", "", "").viaTrash(30) }},
 	{"if status counts it", "space-back", func(s *story) { s.abandon(0, "a", "", "").viaTrash(30) }},
 	{"and it was not overdue as it went there", "space-back", func(s *story) { s.abandon(1, "a", "", "").viaTrash(81) }},
@@ -981,6 +985,11 @@ func (s *story) viaTrash(t float64) {
 func (s *story) restart(host string, t float64) *story {
 	s.Starts = append(s.Starts, record.Start{At: at(t), Node: host})
 	return s
+}
+
+// ask has a host prove slot 0 of the abandoned file.
+func (s *story) ask(host string, t float64) {
+	s.Asks = append(s.Asks, record.Ask{Span: span(t, t+0.1), Host: host, Slot: record.Slot{Root: "new", Group: "g"}})
 }
 
 // backToTheCopysShelf has a copy of the keepers put a's slot on d, and the true ones on e.
