@@ -59,8 +59,19 @@ fuzz:
 # tests are about other processes. Left to itself, it maps its records afresh for
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
 # On two cores the keeper's tests take half of go's own timeout, even by themselves.
-race:
-	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -timeout 30m $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill)
+RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill)
+race: bin/race/overlay.json
+	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -overlay $< -tags raceoverlay -timeout 30m $(RACE)
+
+# On fake time, Go 1.26 lets two threads fire timers under one race detector context, which
+# crashes now and then (golang/go#78156). This gives such timers their own thread's context.
+.PHONY: bin/race/overlay.json
+bin/race/overlay.json:
+	@mkdir -p $(@D)
+	@source=$$(go env GOROOT)/src/runtime/time.go; \
+	sed -e '/var tsLocal \*timers/{n;s/bubble == nil/& || t.ts == nil/;}' \
+		-e '/throw("unexpected racectx")/{n;n;s/bubble == nil/& || ts == nil/;}' "$$source" > $(@D)/time.go.txt && \
+	printf '{"Replace": {"%s": "%s"}}\n' "$$source" "$(CURDIR)/$(@D)/time.go.txt" > $@
 
 lint:
 	@files=$$(gofmt -l .); test -z "$$files" || { echo "run gofmt -w on:" $$files; exit 1; }
