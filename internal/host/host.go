@@ -231,7 +231,7 @@ func (h *Host) findLimits(ctx context.Context) {
 	h.link.FindLimits(ctx, link.Gauges{Queues: meter.Queues, Totals: h.totals})
 }
 
-// deadline returns the network's deadline, from which all timers follow. It is the
+// deadline returns the network's deadline, from which most timers follow. It is the
 // signed set's, so that no keeper can shorten the life of the trash.
 func (h *Host) deadline() settings.Deadline { return h.cfg.Self.Trust().Set().Deadline }
 

@@ -10,7 +10,7 @@ import (
 )
 
 // Deadline is the repair promise: the longest that a slot may take from its
-// loss to a new host. Every policy timer is a fraction of it, so shortening it
+// loss to a new host. Most timers are a fraction of it, so shortening it
 // speeds up a whole swarm.
 type Deadline time.Duration
 
