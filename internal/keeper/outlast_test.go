@@ -1,12 +1,16 @@
 package keeper_test
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"math"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -104,6 +108,7 @@ func TestStraysThatAStolenKeyLeftOnEveryFreeHostHoldUpRepairUntilAHostJoins(t *t
 			s.removeKey(thief, s.holders[0])
 			s.start(s.keeper)
 			s.awaitWarning("not yet repaired")
+			knownbug.Shows(t, "B89", s.stillLost())
 			s.awaitFile(s.f)
 			s.addHost()
 			s.awaitWhole(s.f, s.holders[0])
@@ -178,6 +183,44 @@ func TestAFileIsServedAndStatusWarnsIfJunkStopsItsRepair(t *testing.T) {
 		s := newStored(t)
 		s.addJunk(slot.MaxFileSize)
 		s.awaitWarning("not yet repaired")
+		knownbug.Shows(t, "B89", s.stillLost())
 		s.awaitFile(s.f)
+	})
+}
+
+// stillLost returns an error unless the file's first slot has a new holder within a deadline.
+func (s stored) stillLost() error {
+	time.Sleep(time.Duration(s.deadline))
+	if h := s.swarm.holders(s.f)[0]; h == nil || h == s.holders[0] {
+		return errors.New("the key has been removed and hosts are free, but a lost slot is not rebuilt")
+	}
+	return nil
+}
+
+// No shelf has proved the files of the list, and yet they count towards what the swarm would have to heal.
+func TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		liar, thief := s.spare[0], s.network.Keeper()
+		s.remove(thief)
+		mark, invented := s.markOf(liar), map[group.ShelfID]api.Description{}
+		list := group.List{{Entry: slot.Entry{Size: slot.MaxFileSize, Code: s.code}}}
+		for range 8 {
+			id := group.ShelfID{Group: group.NewID()}
+			invented[id] = api.Description{
+				Label:  identity.Sign(thief, group.Label{Mark: mark, Shelf: id, Code: s.code, Host: liar.self.ID(), Assigned: true}),
+				Seal:   new(identity.Sign(thief, group.Seal{Mark: mark, Group: id.Group, Contents: list.Contents()})),
+				Places: list,
+			}
+		}
+		s.showOnly(liar, invented)
+		s.loseCatalog()
+		time.Sleep(2 * time.Duration(s.deadline))
+		s.awaitFile(s.f)
+
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(s.deadline))
+		defer cancel()
+		_, refusal := s.client.Put(ctx, bytes.NewReader(random(1000)), 1000)
+		knownbug.Shows(t, "B89", refusal)
 	})
 }

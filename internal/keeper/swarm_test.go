@@ -66,6 +66,7 @@ type node struct {
 	source   netip.Addr      // of its connections, which tells its machine
 	region   string
 	disk     int64    // the speed that it gives
+	link     int64    // its limit each way, in bytes a second
 	dial     rpc.Dial // of a keeper, if not the usual
 	index    disk.FS  // likewise
 	restored bool     // what the admin says of a keeper's disk
@@ -134,7 +135,7 @@ func (s *swarm) addHost() {
 	h.run = func(ctx context.Context, l net.Listener) error {
 		node, err := host.New(host.Config{
 			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
-			Region: h.region, Disk: h.disk, Keepers: keepers,
+			Region: h.region, Disk: h.disk, Up: h.link, Down: h.link, Keepers: keepers,
 		})
 		if err != nil {
 			return err
