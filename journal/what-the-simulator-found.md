@@ -91,7 +91,7 @@ A seed replays only at its own commit. At 5854a59, seeds 1 to 500 passed, and so
 
 | seed and commit | broke | what is known |
 |---|---|---|
-| 65 at 63ab0fe (A); 811148 at f0dc50e | `not-robbed` | A keeper that has been cut off declares its own slow host gone. Probers wait two beats, so they miss a slow host too. Process seed 9305 looks the same |
+| 65 at 63ab0fe (A); 811148 at f0dc50e | `not-robbed` | A keeper that has been cut off declares its own slow host gone. Probers wait two beats, so they miss a slow host too. Process seed 9305 looks the same. Since mended: [B80](bugs/b80-slow-host-gone-when-its-keeper-is-cut-off.md) |
 | 150144 at 0b6715d; probably 64 and 109 at 63ab0fe (A) | `counted`, `warned`, `repaired` | The only keeper restarts, and forgets what a full catalog had refused. In 109 a repair was 38 s late |
 | 71 at 63ab0fe (A) | `counted`, `warned` | A trickling host repaired in place the shelf that it had just lost, which hid the loss for 15 minutes |
 | 82 at 63ab0fe (A) | the same | From the verdict alone: a shelf moved to a trickling host |

@@ -66,6 +66,9 @@ func (d Deadline) SlowFor() time.Duration { return d.Grace() / 2 }
 // GoneAfter is the silence after which a host is gone, if probers miss it too.
 func (d Deadline) GoneAfter() time.Duration { return d.Grace() + d.Beat() }
 
+// DowntimeLimit is by how much a host's silences may outweigh the time for which it answers.
+func (d Deadline) DowntimeLimit() time.Duration { return d.Grace() * 5 / 2 }
+
 // GonePingInterval is the time between pings to a host whose grace is over.
 func (d Deadline) GonePingInterval() time.Duration { return d.Grace() / 10 }
 

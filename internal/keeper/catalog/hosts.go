@@ -30,6 +30,7 @@ type Host struct {
 	Offences   judge.Offences `cbor:"9,keyasint"`
 	Complaints []Complaint    `cbor:"10,keyasint"`           // against it, and still without a verdict
 	LiedAbout  []group.ID     `cbor:"11,keyasint,omitempty"` // the shelves behind its count of lies
+	Downtime   time.Duration  `cbor:"12,keyasint,omitempty"` // see [judge.Host.Downtime]; saved only now and then
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
 	judged   int64 // the revision at which its standing or failed reads last changed

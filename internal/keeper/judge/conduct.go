@@ -80,7 +80,8 @@ func (h *Host) Returned(now Time) {
 func (h *Host) Owes(now Time) { h.owesUntil = now.Real + h.deadline.LateTick() }
 
 // Slow reports whether the host should get new shelves only when nobody else
-// can take them: it has lately answered late, owes an answer, or lost several.
+// can take them: it has lately answered late, owes an answer, lost several, or been mostly down.
 func (h *Host) Slow(now Time) bool {
-	return now.Real < max(h.lateUntil, h.owesUntil) || h.losses.Penalty(h.deadline, now.date()) == LastChoice
+	return now.Real < max(h.lateUntil, h.owesUntil) || h.balance > h.deadline.DowntimeLimit()-h.deadline.Grace() ||
+		h.losses.Penalty(h.deadline, now.date()) == LastChoice
 }

@@ -50,8 +50,10 @@ func (s *story) play(d time.Duration, sc scene, stop func() bool) time.Duration 
 		if s.clock.Tick(s.now().Real+time.Second, !sc.unfit) {
 			s.host.Excuse(s.now())
 		}
-		if s.host.Ping(s.now()) && sc.answers {
+		if pinged := s.host.Ping(s.now()); pinged && sc.answers {
 			s.host.Heard(s.now(), s.now())
+		} else if pinged {
+			s.host.PingFailed(s.now())
 		}
 		if s.host.Silent(s.now()) && !sc.answers {
 			s.host.NoteProbe(s.now(), sc.probers)
@@ -77,12 +79,41 @@ func TestSilenceMovesShelvesOnlyAfterTheGrace(t *testing.T) {
 	between(t, "gone", s.play(time.Hour, silent, s.gone), grace, grace+3*beat)
 }
 
-func TestShortSilencesDoNotAddUp(t *testing.T) {
+func TestShortSilencesDoNotAddUpForAHostThatAnswersHalfTheTime(t *testing.T) {
 	s := newStory()
-	for range 10 {
-		s.play(grace-time.Second, silent, s.gone)
-		if s.play(time.Minute, calm, s.gone) < time.Minute {
+	for range 100 {
+		if s.play(grace-time.Second, silent, s.gone)+s.play(grace+2*beat, calm, s.gone) < 2*grace+2*beat-time.Second {
 			t.Fatal("gone, though it was never silent for a grace")
+		}
+	}
+}
+
+func TestAHostThatIsMostlyDownIsGoneUntilItStays(t *testing.T) {
+	s := newStory()
+	for began := s.now(); !s.gone(); {
+		s.play(time.Minute, calm, nil)
+		s.play(grace-time.Second, silent, s.gone)
+		if took := s.now().Real - began.Real; s.gone() || took > time.Hour {
+			between(t, "gone", took, 3*grace, 4*grace)
+			break
+		}
+	}
+	s.play(3*beat, calm, nil)
+	s.play(grace-time.Second, silent, nil)
+	between(t, "good again", s.play(time.Hour, calm, func() bool { return !s.gone() }), grace/4, grace)
+}
+
+func TestASlowHostIsNeverDown(t *testing.T) {
+	s := newStory()
+	for range 100 {
+		asked := s.now()
+		for s.now().Real-asked.Real < grace-beat {
+			s.clock.Tick(s.now().Real+beat, true)
+			s.host.Ping(s.now())
+			s.host.NoteProbe(s.now(), Missed)
+		}
+		if s.host.Heard(s.now(), asked); s.host.Downtime() > 0 {
+			t.Fatalf("it has been down for %v", s.host.Downtime())
 		}
 	}
 }
@@ -303,4 +334,24 @@ func TestAShelfWithNothingToProveDoesNotWaitForItsNextTurn(t *testing.T) {
 		t.Error("a host that returns would wait for it")
 	}
 	between(t, "asked again", s.play(period, calm, asked), grace/2, grace/2+beat)
+}
+
+// At this deadline a period has 80 beats, in which 64 challenges at a time reach 5,120 shelves.
+func TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas(t *testing.T) {
+	network := settings.Network{Deadline: settings.Deadline(time.Minute)}
+	period, beat := network.ProofPeriod(), network.Deadline.Beat()
+	h, held, last := NewHost(1, network), shelves(8000), map[group.ID]time.Duration{}
+	for at := time.Hour; at < time.Hour+2*period; at += beat {
+		now := Time{Real: at, Fair: at}
+		for _, id := range h.Due(now, held) {
+			if before, ok := last[id]; ok && at-before > period+2*beat {
+				t.Fatalf("a shelf was asked again after %v, in a period of %v", at-before, period)
+			}
+			last[id] = at
+			h.Close(now, id, Passed)
+		}
+	}
+	if len(last) != len(held) {
+		t.Errorf("%d of %d shelves were asked", len(last), len(held))
+	}
 }

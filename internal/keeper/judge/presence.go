@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -9,12 +10,13 @@ import (
 
 // Host is the history of one host, as its keeper has seen it. A keeper that takes a host over
 // starts a new history: the grace begins again, and every shelf is due for a proof.
-// [Host.Resume] and [Silence] carry over what must outlive a change of keeper.
+// [Host.Resume], [Host.ResumeDowntime] and [Silence] carry over what must outlive a change of keeper.
 type Host struct {
 	num      group.HostNum
 	deadline settings.Deadline
 	period   time.Duration
 	presence
+	downtime
 	schedule
 	conduct
 }
@@ -36,6 +38,7 @@ type presence struct {
 	probeResult ProbeResult   // the latest, in this silence
 	probedAt    time.Duration // fair time at which that probe began
 	reachedAt   time.Duration // and the last probe that reached the host
+	lateAnswer  time.Duration // fair time of the last late answer, to any keeper
 	absent      time.Duration // fair length of its past silences
 	excused     time.Duration // fair time before which nothing counts
 	lateUntil   time.Duration // real
@@ -67,7 +70,7 @@ func (h *Host) Ping(now Time) bool {
 	if h.lastPing != 0 && now.Real-h.lastPing < pause {
 		return false
 	}
-	h.lastPing = now.Real
+	h.lastPing, h.metAt = now.Real, cmp.Or(h.metAt, now.Real)
 	if !h.waiting {
 		h.waiting, h.since = true, now
 	}
@@ -76,11 +79,23 @@ func (h *Host) Ping(now Time) bool {
 
 // Heard records the answer to a ping that was sent at asked.
 func (h *Host) Heard(now, asked Time) {
+	prompt := now.Fair-asked.Fair <= h.deadline.Prompt()
+	h.settleDowntime(now, prompt)
 	h.absent = h.Absence(now)
 	h.met, h.waiting, h.probeResult = true, false, NotAsked
-	if now.Fair-asked.Fair > h.deadline.Prompt() {
+	if !prompt {
 		h.lateUntil = now.Real + h.deadline.SlowFor()
+		h.AnsweredLate(now)
 	}
+}
+
+// AnsweredLate records that the host has answered a keeper, but later than an ordinary probe would wait.
+func (h *Host) AnsweredLate(now Time) { h.lateAnswer, h.reachedAt = now.Fair, now.Fair }
+
+// OnlySlow reports whether the host has answered late within a grace, so that its silence
+// may be no more than the wait for its next answer.
+func (h *Host) OnlySlow(now Time) bool {
+	return h.lateAnswer != 0 && now.Fair-h.lateAnswer < h.deadline.Grace()
 }
 
 // PingsLate reports whether the host has lately taken over two beats to answer a ping.
@@ -114,7 +129,9 @@ func (h *Host) silence(now Time) time.Duration {
 func (h *Host) NoteProbe(asked Time, t ProbeResult) {
 	if h.waiting && asked.Real >= h.since.Real {
 		if h.probeResult, h.probedAt = t, asked.Fair; t == Reached {
-			h.reachedAt = asked.Fair
+			h.reachedAt = max(h.reachedAt, asked.Fair)
+		} else if t == Missed {
+			h.missedFor = max(h.missedFor, min(asked.Fair-max(h.since.Fair, h.excused, h.reachedAt), h.deadline.Grace()))
 		}
 	}
 }
@@ -127,9 +144,10 @@ func (h *Host) Excuse(now Time) { h.excused = now.Fair }
 
 // Gone reports whether the host's shelves should move. A probe must have missed the host a grace
 // after anyone last reached it. A host that others can reach gets a second grace, and no more:
-// since nobody is challenging it, it could be holding nothing.
+// since nobody is challenging it, it could be holding nothing. A host that is mostly down is gone
+// even while it answers.
 func (h *Host) Gone(now Time) bool {
-	if h.stallsInARow >= maxStalls {
+	if h.stallsInARow >= maxStalls || h.Downtime() >= h.deadline.DowntimeLimit() {
 		return true
 	}
 	silentWhenAsked := h.probedAt - max(h.since.Fair, h.excused)
@@ -139,7 +157,8 @@ func (h *Host) Gone(now Time) bool {
 }
 
 // OutOfReach reports whether the host would be better off with a keeper that
-// has reached it.
+// has reached it. A slow host has the whole grace to answer this one.
 func (h *Host) OutOfReach(now Time) bool {
-	return h.probeResult == Reached && h.silence(now) > h.deadline.PassOnAfter()
+	return h.probeResult == Reached && h.silence(now) > h.deadline.PassOnAfter() ||
+		h.OnlySlow(now) && h.silence(now) > h.deadline.Grace()
 }

@@ -43,6 +43,7 @@ type Monitor struct {
 	inventoryWanted bool
 	seats           int         // the host's count, when it was last leaving or shedding shelves
 	reachedBy       identity.ID // a keeper that reached the host when this one could not
+	reachedLateBy   identity.ID // the same, by a patient probe
 	returning       bool        // the host was gone, and is proving what it still has
 }
 
@@ -80,7 +81,7 @@ type Hooks struct {
 func (m *Monitor) updateStatus(now judge.Time, blind bool, p *view.Status) {
 	p.Proved, p.Unrecorded.Gone = max(p.Proved, m.history.ProvedThrough()), m.history.Gone(now)
 	p.Reached = m.history.ProbeResult() == judge.Reached
-	p.OnlyByHosts = p.Reached && m.reachedBy == identity.ID{}
+	p.OnlyByHosts, p.OnlySlow = p.Reached && m.reachedBy == identity.ID{}, m.history.OnlySlow(now)
 	switch silent := m.history.Silent(now); {
 	case silent:
 		// A silence that the last keeper saw begin keeps its date.
@@ -130,6 +131,7 @@ func (s *Service) pingHosts(v *view.View) {
 			w.returning = false
 			if !retired {
 				silent = append(silent, h.record)
+				s.startPatientProbe(v, w, h.record)
 			}
 		}
 		if !t.blind {
@@ -175,6 +177,9 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		sent := time.Now()
 		reply, err := node.Ask(pinging, s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
 		if err != nil {
+			if pinging.Err() == nil { // or this keeper gave the ping up
+				w.locked(func(*host, judge.Time) { w.history.PingFailed(now) })
+			}
 			return
 		}
 		if len(reply.Set) > 0 { // First, or the answer would count for a catalog that the set has replaced.

@@ -173,6 +173,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		} else if h.monitor == nil {
 			h.monitor = &Monitor{table: t, num: num, history: judge.NewHost(num, s.Settings)}
 			h.monitor.history.Resume(h.status.Proved)
+			h.monitor.history.ResumeDowntime(h.record.Downtime)
 		}
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 var pingProbeTask = &task.Kind{Name: "ping probes", Limit: 1}
@@ -33,7 +34,7 @@ func (s *Service) startPingProbes(v *view.View, silent []catalog.Host, wide bool
 		return
 	}
 	s.Tasks.Start(pingProbeTask, nil, func(ctx context.Context) error {
-		pause := time.After(s.Deadline.Beat()) // Or a round of refusals would be repeated at once.
+		next := time.After(s.Deadline.Beat()) // Or a round of refusals would be repeated at once.
 		node.Rand.Shuffle(len(silent), func(i, j int) { silent[i], silent[j] = silent[j], silent[i] })
 		seatless := 0
 		silent = slices.DeleteFunc(silent, func(h catalog.Host) bool {
@@ -46,9 +47,39 @@ func (s *Service) startPingProbes(v *view.View, silent []catalog.Host, wide bool
 		batches, wide := slices.Collect(slices.Chunk(silent, api.MaxPingProbe)), wide || v.Reach.Wide()
 		task.Each(len(batches), func(i int) { s.probeSilent(ctx, v, batches[i], wide, asked) })
 		select {
-		case <-pause:
+		case <-next:
 		case <-ctx.Done():
 		}
+		return nil
+	})
+}
+
+var patientProbeTask = &task.Kind{Name: "patient ping probe", Limit: 1024}
+
+// startPatientProbe has other keepers wait a whole grace for a silent host. An ordinary probe
+// waits two beats and misses a slow host, which would be gone once its own keeper was cut off from it.
+func (s *Service) startPatientProbe(v *view.View, w *Monitor, silent catalog.Host) {
+	if len(v.Working) < 2 || v.Host(silent.Num).Shelves == 0 {
+		return
+	}
+	s.Tasks.Start(patientProbeTask, silent.Num, func(ctx context.Context) error {
+		asking, cancel := context.WithCancel(ctx)
+		defer cancel()
+		began, probers := time.Now(), probe.Keepers(v, keeperProbers)
+		req := api.PingProbeRequest{Hosts: []rpc.Peer{silent.Peer}, Within: s.Deadline.Grace()}
+		task.Each(len(probers), func(i int) {
+			reached, err := node.Ask(asking, s.Node, s.Deadline.SlowCallTimeout(), api.PingProbe, probers[i], req)
+			if err != nil || !slices.Contains(reached, true) {
+				return
+			}
+			if cancel(); time.Since(began) > s.Deadline.Prompt() { // A prompt answer is for the ordinary probes to find.
+				w.locked(func(_ *host, now judge.Time) {
+					w.history.AnsweredLate(now)
+					w.reachedLateBy = probers[i].ID
+				})
+			}
+		})
+		pause.For(ctx, s.Deadline.GonePingInterval()-time.Since(began))
 		return nil
 	})
 }

@@ -54,7 +54,7 @@ func (s *Service) timeSilences(v *view.View) {
 		return
 	}
 	for h := range v.All() {
-		if h.Status.Standing != api.Silent || h.Status.Reached || h.Retired() || h.Shelves == 0 {
+		if h.Status.Standing != api.Silent || h.Status.Reached || h.Status.OnlySlow || h.Retired() || h.Shelves == 0 {
 			continue
 		}
 		key := silentHost{h.Num, h.Record.Peer.ID}

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
 )
 
 // reviewStanding moves a host between good and gone.
@@ -18,14 +19,16 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 	switch record.Standing {
 	case api.Good, api.Leaving:
 		w.returning = false
-		if w.history.OutOfReach(now) && w.reachedBy != (identity.ID{}) && record.Keeper != s.ID() {
-			s.passToKeeper(record, w.reachedBy) // once only, or a host could pass itself round for ever
+		if to := w.betterKeeper(now); to != (identity.ID{}) && record.Keeper != s.ID() {
+			s.passToKeeper(record, to) // once only, or a host could pass itself round for ever
 		} else if w.history.Gone(now) {
 			since := h.status.SilentMS
 			if !w.history.Silent(now) {
 				since = now.Real.Milliseconds() - s.Deadline.Grace().Milliseconds()
 			}
 			s.setStanding(record, api.Gone, since)
+		} else if w.history.DowntimeUnsaved(now, record.Downtime) {
+			s.saveDowntime(record, w.history.Downtime())
 		}
 	case api.Banned:
 		w.returning = false // if it is unbanned, it must prove its shelves afresh
@@ -44,6 +47,26 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 	}
 }
 
+// betterKeeper returns the keeper to which the host should be passed, or zero.
+func (m *Monitor) betterKeeper(now judge.Time) identity.ID {
+	switch {
+	case !m.history.OutOfReach(now):
+		return identity.ID{}
+	case m.history.ProbeResult() == judge.Reached:
+		return m.reachedBy
+	}
+	return m.reachedLateBy
+}
+
+var downtimeTask = &task.Kind{Name: "save a host's downtime", Limit: 16}
+
+// saveDowntime writes down a host's balance of downtime, for its next keeper.
+func (s *Service) saveDowntime(seen catalog.Host, downtime time.Duration) {
+	s.Tasks.Start(downtimeTask, seen.Num, func(ctx context.Context) error {
+		return s.updateSeen(ctx, seen, func(h *catalog.Host) { h.Downtime = downtime })
+	})
+}
+
 func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 	change := func(h *catalog.Host) { h.Standing, h.SinceMS, h.Share = to, sinceMS, s.ShareHeldBy(h.Num) }
 	s.changeHost(h, change, "host changed standing", "standing", to)
@@ -57,21 +80,26 @@ func (s *Service) passToKeeper(h catalog.Host, to identity.ID) {
 // changed since.
 func (s *Service) changeHost(seen catalog.Host, change func(*catalog.Host), what string, details ...any) {
 	s.Tasks.Start(standingTask, seen.Num, func(ctx context.Context) error {
-		// A verdict that cannot be written now must not land when it is stale.
-		ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
-		defer cancel()
-		_, err := s.Catalog.UpdateHost(ctx, seen.Num, func(h *catalog.Host) error {
-			if h.Revision != seen.Revision {
-				return catalog.ErrConflict
-			}
-			change(h)
-			return nil
-		})
+		err := s.updateSeen(ctx, seen, change)
 		if err == nil {
 			s.Log.Info(what, slices.Concat([]any{"host", seen.Peer.ID.Short()}, details)...)
 		}
 		return err
 	})
+}
+
+func (s *Service) updateSeen(ctx context.Context, seen catalog.Host, change func(*catalog.Host)) error {
+	// A verdict that cannot be written now must not land when it is stale.
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	_, err := s.Catalog.UpdateHost(ctx, seen.Num, func(h *catalog.Host) error {
+		if h.Revision != seen.Revision {
+			return catalog.ErrConflict
+		}
+		change(h)
+		return nil
+	})
+	return err
 }
 
 // ConductOf returns the offences that still count against a host, for its volunteer to see.

@@ -23,6 +23,7 @@ type Status struct {
 	Missed       bool            `cbor:"3,keyasint,omitempty"`  // probers confirm its silence
 	Reached      bool            `cbor:"4,keyasint,omitempty"`  // the latest probe reached it
 	OnlyByHosts  bool            `cbor:"23,keyasint,omitempty"` // hosts did, and no keeper
+	OnlySlow     bool            `cbor:"30,keyasint,omitempty"` // it has lately answered some keeper late
 	SilentMS     int64           `cbor:"5,keyasint,omitempty"`
 	Scanned      uint64          `cbor:"6,keyasint"` // the generation in which its inventory was last taken
 	Heard        uint64          `cbor:"7,keyasint"` // the same, unless it had lost its disk

@@ -1,0 +1,65 @@
+package judge
+
+import "time"
+
+// downtime is the balance of the time for which a host has been down, less the time for which it
+// has answered since. A single silence moves shelves only if it lasts a grace, under one keeper.
+// The balance finds a host that returns for a moment in each grace, and, since the catalog saves
+// it, one whose keepers never run for a whole grace.
+//
+// A slow host is silent for most of the time too, and is not down. So a silence counts only if
+// probers missed the host, and either a ping failed or the host then answered promptly.
+type downtime struct {
+	balance    time.Duration // without the present silence
+	missedFor  time.Duration // how much of the present silence probers have confirmed, up to a grace
+	pingFailed bool          // in the present silence
+	unsure     time.Duration // the last missedFor, if a late answer ended it
+	heardAt    time.Duration // fair
+	metAt      time.Duration // real; of the first ping
+}
+
+// Downtime returns the host's balance.
+func (h *Host) Downtime() time.Duration {
+	if h.pingFailed {
+		return h.capped(h.balance + h.missedFor)
+	}
+	return h.balance
+}
+
+// capped leaves a host that is mostly down half a grace to answer for, before it is good again.
+func (h *Host) capped(balance time.Duration) time.Duration {
+	return min(balance, h.deadline.DowntimeLimit()+h.deadline.Recheck())
+}
+
+// ResumeDowntime carries on from a saved balance. That may be stale, so it is never enough alone
+// to make the host gone.
+func (h *Host) ResumeDowntime(saved time.Duration) {
+	h.balance = min(saved, h.deadline.DowntimeLimit()-h.deadline.Prompt())
+}
+
+// DowntimeUnsaved reports whether the balance is far enough from a saved one to be worth a write.
+// A keeper that has only just met the host may be one that keeps restarting, and writes more often.
+func (h *Host) DowntimeUnsaved(now Time, saved time.Duration) bool {
+	step := min(max((now.Real-h.metAt)/8, h.deadline.Prompt()), h.deadline.Recheck())
+	return (h.Downtime() - saved).Abs() > step
+}
+
+// PingFailed records that a ping that was sent at asked has been refused, or has run out of time.
+func (h *Host) PingFailed(asked Time) {
+	h.pingFailed = h.pingFailed || h.waiting && asked.Real >= h.since.Real
+}
+
+// settleDowntime brings the balance up to date when an answer comes.
+func (h *Host) settleDowntime(now Time, prompt bool) {
+	if h.met && !h.Silent(now) {
+		h.balance = max(0, h.balance-(now.Fair-h.heardAt))
+	}
+	// A process that was paused answers its oldest ping first, and the latest a moment later.
+	if h.pingFailed || h.missedFor > h.deadline.Unobserved() {
+		h.unsure = h.missedFor
+	}
+	if h.pingFailed || prompt {
+		h.balance, h.unsure = h.capped(h.balance+h.unsure), 0
+	}
+	h.missedFor, h.pingFailed, h.heardAt = 0, false, now.Fair
+}

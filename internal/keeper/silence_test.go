@@ -1,0 +1,120 @@
+package keeper_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// trueDeadline is for tests whose figures are those of the README.
+const trueDeadline = time.Duration(settings.DefaultDeadline)
+
+// onPing has f called before each ping is answered, with the reply, which it may change or withhold.
+func (f front) onPing(edit func(context.Context, rpc.Caller, *api.PingReply) error) {
+	for _, call := range []rpc.Call[api.PingRequest, api.PingReply]{api.Ping, api.PingForMark} {
+		call.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.PingRequest) (api.PingReply, error) {
+			reply, err := call.Do(ctx, f.client, f.real, req)
+			if err == nil {
+				err = edit(ctx, from, &reply)
+			}
+			return reply, err
+		})
+	}
+}
+
+// isWholeWithout reports whether every slot of f is held, by others than those named.
+func (s *swarm) isWholeWithout(f file, without ...*node) bool {
+	return !slices.ContainsFunc(s.holders(f), func(h *node) bool { return h == nil || slices.Contains(without, h) })
+}
+
+// The other keeper's ordinary probes miss the host, since they wait for only two beats.
+func TestASlowHostIsNotGoneWhenItsKeeperIsCutOffFromIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f := s.put(1000)
+		slow, delay := s.awaitWhole(f)[0], s.deadline.Grace()*7/10
+		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+		id := slow.self.ID()
+		itsKeeper := identity.Rank(id[:], []identity.ID{s.keeper.self.ID(), s.addKeeper().self.ID()})[0]
+		var cut atomic.Bool
+		front := s.putFrontOn(slow)
+		front.proxy.Behave(liar.Conduct{Delay: delay})
+		api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+			return api.Prove.Do(ctx, front.client, front.real, c) // The front lacks the second keeper's key.
+		})
+		front.onPing(func(ctx context.Context, from rpc.Caller, _ *api.PingReply) error {
+			if pause.For(ctx, delay); cut.Load() && from.ID == itsKeeper {
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
+		for _, isCut := range []bool{false, true} {
+			cut.Store(isCut)
+			for end := time.Now().Add(4 * s.deadline.Grace()); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+				if s.standing(slow) == api.Gone {
+					t.Fatalf("the host is gone; its keeper is cut off: %v", isCut)
+				}
+			}
+		}
+	})
+}
+
+func TestHostsThatAreMostlyDownLoseTheirSeats(t *testing.T) {
+	const down, up = 270 * time.Second, 15 * time.Second
+	for name, outage := range map[string]func(*swarm, *node) func(){
+		"they crash": func(s *swarm, h *node) func() {
+			return func() { h.stop(); time.Sleep(down); s.start(h) }
+		},
+		"they freeze": func(s *swarm, h *node) func() {
+			var thaw atomic.Int64
+			wait := func(ctx context.Context) error {
+				pause.For(ctx, time.Until(time.Unix(0, thaw.Load())))
+				return ctx.Err()
+			}
+			front := s.putFrontOn(h)
+			front.onPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error { return wait(ctx) })
+			api.Echo.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, _ rpc.None) (rpc.None, error) { return rpc.None{}, wait(ctx) })
+			return func() { thaw.Store(time.Now().Add(down).UnixNano()); time.Sleep(down) }
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f := s.put(1000)
+			host := s.awaitWhole(f)[0]
+			goDown := outage(s, host)
+			for began := time.Now(); !s.isWholeWithout(f, host); time.Sleep(up) {
+				if goDown(); time.Since(began) > trueDeadline {
+					t.Fatal("the host has its seat after a deadline")
+				}
+			}
+		})
+	}
+}
+
+func TestADeadHostLosesItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
+	for _, life := range []time.Duration{2 * time.Minute, 4 * time.Minute} {
+		simtest.RunNamed(t, life.String(), func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f := s.put(1000)
+			dead := s.awaitWhole(f)[0]
+			dead.stop()
+			for began := time.Now(); time.Since(began)+life <= trueDeadline; s.start(s.keeper) {
+				if time.Sleep(life); s.isWholeWithout(f, dead) {
+					return
+				}
+				s.keeper.stop()
+			}
+			t.Fatal("the host has its seat after a deadline")
+		})
+	}
+}

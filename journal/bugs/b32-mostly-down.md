@@ -1,0 +1,25 @@
+# B32: a host that answered once in each grace kept its seats for ever
+
+Status: fixed.
+
+## How it showed
+A host that was down for 270 s and up for 15 s, as in a crash loop, still had its seats after two hours, and `status` did not warn. Five such
+hosts of a file's six made every read fail for an hour, with six good hosts free.
+
+## Cause
+Any answer ended a silence, and only the present silence could make a host gone.
+
+## Fix
+A host has a balance of *downtime*: the time for which it was down, less the time for which it has answered since (`judge/downtime.go`). At 2½ graces it is gone,
+and it stays so until the balance is below that again. From 1½ graces on it is the last choice for new shelves. One silence adds a grace at most.
+
+Adding up all silences would rob slow hosts, which are silent while each answer is on its way. So a silence counts only as far as probers confirmed it, and only if a
+ping failed, or if the host then answered promptly, as a process does after a pause.
+
+## Cost
+A host that is down for much more than half the time now loses its seats, though it is always back within the grace. One that is up for half the time loses nothing.
+A hostile host that always answers late is slow, and not down; challenges and read probes deal with it ([B36](b36-stallers.md)).
+
+## Tests
+`TestHostsThatAreMostlyDownLoseTheirSeats` in `internal/keeper`. `TestAHostThatIsMostlyDownIsGoneUntilItStays`, `TestASlowHostIsNeverDown` and
+`TestShortSilencesDoNotAddUpForAHostThatAnswersHalfTheTime` in `judge`.
