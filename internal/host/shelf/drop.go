@@ -127,6 +127,7 @@ func (s *Shelf) discard(fate fate) error {
 	defer s.sizing.Unlock()
 	fsys := s.store.fs
 	if fate == toTrash {
+		_ = s.sync() // A rebuild that was given up has not. A failure is remembered, and the successor has the slots.
 		size, err := s.file.Allocated()
 		if err != nil {
 			return err

@@ -340,3 +340,43 @@ func TestTheTrashDoesNotForgetAFailedSync(t *testing.T) {
 		})
 	}
 }
+
+// lyingCache is a disk after a failed sync. The system still shows the pages that it lost, until it forgets them.
+type lyingCache struct {
+	disk.FS
+	lostFrom, lostTo int64
+}
+
+func (c lyingCache) Uncache(name string) {
+	f := must(c.Open(name))
+	defer f.Close()
+	must(0, f.Punch(c.lostFrom, c.lostTo-c.lostFrom))
+}
+
+// The host is killed before it can record the failure, or the disk refuses that too.
+func TestAFailedSyncThatWasNotRecordedLeavesNoSlotToProve(t *testing.T) {
+	for name, dropped := range map[string]bool{"on a shelf": false, "back from the trash": true} {
+		t.Run(name, func(t *testing.T) {
+			fsys := disktest.New()
+			r := newRig(t, fsys, Options{}, 1<<20)
+			r.want(nil, r.restore(r.Slots[0]))
+			if r.failSync(fsys); dropped {
+				r.drop(1)
+			}
+			r.want(nil, fsys.Remove(unsyncedName(r.ID)))
+			r.store = must(Open(lyingCache{fsys, r.bodyAt(0) + page, r.bodyAt(0) + 2*page}, Options{}))
+			must(r.store.Untrash())
+			r.want(slot.ErrDamaged, func() error { _, err := r.open().shelf.Keep(0); return err }())
+		})
+	}
+}
+
+func TestARebuiltSlotInTheTrashOutlastsAPowerCut(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000)
+	r.want(nil, r.restore(r.Slots[0])) // The rebuild is given up before its seal, which would sync.
+	r.drop(1)
+	r.store = must(Open(fsys.Crash(nil), Options{}))
+	must(r.store.Untrash())
+	r.open().wantSlots(0)
+}

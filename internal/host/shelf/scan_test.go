@@ -240,3 +240,18 @@ func TestARestartDoesNotForgetAFailedSync(t *testing.T) {
 	r.wantDamaged(false)
 	r.want(nil, r.shelf.Check(r.Slots[0].Place))
 }
+
+// The log loses the true slot's place, a keeper's key has an upload begin at the forged
+// one's, and the admin purges whatever the host then reports as unlisted.
+func TestAPurgeOfASlotForgedInsideAProvedOneFreesNothing(t *testing.T) {
+	r := nested(t)
+	r.want(nil, r.put(r.Slots[0]))
+	r.prove(0).rot(logCopyAt(0, 0)) // An open shelf has one copy of its newest page.
+	r = r.restart(r.fs, Options{})
+	_ = r.put(r.Slots[1])
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+	for _, places := range []group.List{must(r.shelf.Unlisted()), r.List(1)} {
+		_ = r.shelf.Purge(places, r.shelf.PurgeNonce(places))
+		r.want(nil, verifySlot(r.shelf.file, r.ID, r.Slots[0].Place))
+	}
+}

@@ -118,6 +118,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		s.secret = opts.Host.Secret("holdfast slot tags v1")
 	}
 	for name, size := range files {
+		fsys.Uncache(name) // The last process may have met a failed sync, and been unable to record it.
 		if id, ok := parseName(name); ok {
 			s.space.set(id, size)
 		} else if strings.HasSuffix(name, trashSuffix) {

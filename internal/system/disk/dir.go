@@ -105,6 +105,13 @@ func (d dir) Free() (int64, error) {
 	return freeSpace(d.path)
 }
 
+func (d dir) Uncache(name string) {
+	if f, err := d.open(name, os.O_RDONLY); err == nil {
+		uncache(f.File)
+		f.Close()
+	}
+}
+
 type file struct {
 	*os.File
 	path string

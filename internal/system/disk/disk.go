@@ -22,6 +22,9 @@ type FS interface {
 	Sync() error
 	// Free returns how many more bytes the disk would take.
 	Free() (int64, error)
+	// Uncache has the system forget what it has cached of a file and takes to be on the
+	// disk, if it can. After a failed sync it may think so of pages that it never wrote.
+	Uncache(name string)
 }
 
 // File is an open, sparse file.

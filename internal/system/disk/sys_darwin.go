@@ -12,3 +12,5 @@ func punch(f *os.File, off, n int64) error {
 }
 
 func scatter(f *os.File) { _, _ = unix.FcntlInt(f.Fd(), unix.F_RDAHEAD, 0) }
+
+func uncache(*os.File) {}

@@ -74,3 +74,5 @@ func nextData(_ *os.File, off int64) (int64, error) { return off, nil }
 
 // Windows takes such advice only when a file is opened.
 func scatter(*os.File) {}
+
+func uncache(*os.File) {}

@@ -209,6 +209,9 @@ func (d *FS) Sync() error {
 	})
 }
 
+// Uncache implements [disk.FS].
+func (d *FS) Uncache(string) {}
+
 // Free implements [disk.FS].
 func (d *FS) Free() (int64, error) {
 	d.mu.Lock()
