@@ -131,7 +131,9 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
 	}
-	h.store = store
+	if h.store = store; store.NoHoles() {
+		h.log.Warn("this file system has no sparse files, so the host could not keep to its space; it serves what it has, and takes nothing new")
+	}
 	h.client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: maxIdle, Dial: cfg.Dial, Source: cfg.Source, Pacer: h.link, Prepare: h.link.PrepareDial, Watch: h.traffic.Watch})
 	h.server = rpc.NewServer(cfg.Self, rpc.ServerOptions{Pacer: h.link, Log: h.log, StallTimeout: h.stallTimeout})
 	h.keepers = api.NewKeepers(h.client, cfg.Keepers)

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // openLabel checks that a keeper signed a label, and for this host.
@@ -61,7 +62,8 @@ func (h *Host) sealShelf(_ context.Context, _ rpc.Caller, order api.SealOrder) (
 }
 
 // inventory lists one page of the host's shelves. It leaves out a shelf that has lost its head, which is
-// reported as damaged instead. It fails rather than leave out a shelf that may be fine.
+// reported as damaged instead, and one that the disk keeps refusing, which must not hide the others.
+// It fails rather than leave out a shelf that may be fine.
 func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryRequest) ([]api.Holding, error) {
 	ids, err := h.store.Shelves()
 	if err != nil {
@@ -80,6 +82,8 @@ func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryReq
 			holdings = append(holdings, held)
 		case shelf.IsLoss(err):
 			h.suspect(id, noSlot)
+		case disk.IsLasting(err):
+			h.log.Warn("cannot read a shelf; repair or delete its file", "error", err)
 		default:
 			return nil, refusal(err)
 		}

@@ -24,6 +24,8 @@ type Status struct {
 	Stuck    int   `json:"shelves_stuck"` // that have slots that no successor could take
 	Up       Flow  `json:"up"`
 	Down     Flow  `json:"down"`
+	// NoHoles means that it takes nothing new, as it could not keep to its limit without sparse files.
+	NoHoles bool `json:"no_sparse_files,omitempty"`
 	// Estimated means that the totals are not the system's count, and err on the high side.
 	Estimated bool `json:"totals_estimated,omitempty"`
 }
@@ -44,7 +46,7 @@ func (h *Host) Status() Status {
 	s.Up.Busy, s.Down.Busy = h.link.Busy()
 	s.Up.Total, s.Down.Total = h.totals()
 	s.Stuck = len(slices.DeleteFunc(h.handovers.stuck(), func(id group.ShelfID) bool { return !h.store.Has(id) }))
-	s.Estimated = !traffic.Counted
+	s.NoHoles, s.Estimated = h.store.NoHoles(), !traffic.Counted
 
 	c := &h.contact
 	c.mu.Lock()

@@ -21,6 +21,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/host/nat"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
 )
 
 func newHost() *cobra.Command {
@@ -171,6 +172,13 @@ func hostKey(dir string, network identity.Network) (*identity.Self, error) {
 	self, err := config.LoadKey(dir)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
+		// Under a new key no old shelf could be proved or handed over.
+		if usage, err := shelf.Measure(config.DataDir(dir)); err != nil {
+			return nil, err
+		} else if len(usage.Shelves) > 0 || usage.Trash > 0 {
+			return nil, usagef("%s is missing, and the shelves in %s are of no use without it: put it back. If it is lost, delete that folder to join as a new host",
+				config.KeyFile(dir), config.DataDir(dir))
+		}
 		self = identity.NewAnyone(network)
 		return self, config.SaveKey(dir, self)
 	case err != nil:

@@ -38,7 +38,9 @@ type Report struct {
 	Safe    bool `json:"safe_to_switch_off"` // for good
 	// NotHandedOver names the shelves that a leaving host still has, once it has no seat.
 	NotHandedOver []string `json:"shelves_not_handed_over,omitempty"`
-	Warnings      []string `json:"warnings,omitempty"`
+	// Unreadable names the shelves whose files cannot be opened, which only their owner can get rid of.
+	Unreadable []string `json:"shelves_unreadable,omitempty"`
+	Warnings   []string `json:"warnings,omitempty"`
 }
 
 // Report asks the host's disk, the host if it is running, and the keepers. Only
@@ -59,6 +61,7 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 		return Report{}, err
 	}
 	r.Shelves, r.Used, r.Trash = len(usage.Shelves), usage.Total, usage.Trash
+	r.Unreadable = namesOf(usage.Unreadable)
 
 	client := rpc.NewClient(self, rpc.ClientOptions{})
 	defer client.Close()
@@ -70,18 +73,23 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 	}
 	r.conclude(askAccount(ctx, keepers, r.Leaving, usage.Shelves))
 	if r.Leaving && r.Account != nil && r.Account.Seats == 0 {
-		for _, id := range slices.SortedFunc(slices.Values(usage.Shelves), group.ShelfID.Compare) {
-			r.NotHandedOver = append(r.NotHandedOver, shelf.Name(id))
-		}
+		r.NotHandedOver = namesOf(usage.Shelves)
 	}
 	return r, nil
 }
 
-// Stuck reports whether a leaving host has only shelves that no successor can take,
+func namesOf(shelves []group.ShelfID) (names []string) {
+	for _, id := range slices.SortedFunc(slices.Values(shelves), group.ShelfID.Compare) {
+		names = append(names, shelf.Name(id))
+	}
+	return names
+}
+
+// Stuck reports whether a leaving host has only shelves that no successor can take or that cannot be opened,
 // so that waiting will not help.
 func (r Report) Stuck() bool {
 	a := r.Account
-	return r.Leaving && a != nil && a.Complete && a.Seats == 0 && a.Needed == 0 && r.Running != nil && r.Shelves > 0 && r.Running.Stuck >= r.Shelves
+	return r.Leaving && a != nil && a.Complete && a.Seats == 0 && a.Needed == 0 && r.Running != nil && r.Shelves > 0 && r.Running.Stuck+len(r.Unreadable) >= r.Shelves
 }
 
 // askAccount names the shelves only once they can make a difference, and are few.

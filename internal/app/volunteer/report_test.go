@@ -33,10 +33,11 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 		"Keep it running: the keepers are catching up": {leaving, api.Account{}, nil},
 		"Keep it running: no keeper":                   {leaving, api.Account{}, errors.New("no keeper")},
 		// Keepers that have lost their disks do not know it either.
-		"Keep it running: it has not joined":   {leaving, api.Account{}, rpc.Errorf(rpc.NotFound, "")},
-		"2 shelves have yet to be handed over": {leaving, api.Account{Complete: true}, nil},
-		"1 shelf cannot be handed over: abc-3": {Report{Running: &host.Status{Stuck: 1}, Leaving: true, Shelves: 1, NotHandedOver: []string{"abc-3"}}, api.Account{Complete: true}, nil},
-		"It is safe to switch off":             {Report{Running: new(host.Status), Leaving: true}, api.Account{Complete: true}, nil},
+		"Keep it running: it has not joined":                      {leaving, api.Account{}, rpc.Errorf(rpc.NotFound, "")},
+		"2 shelves have yet to be handed over":                    {leaving, api.Account{Complete: true}, nil},
+		"1 shelf cannot be handed over: abc-3":                    {Report{Running: &host.Status{Stuck: 1}, Leaving: true, Shelves: 1, NotHandedOver: []string{"abc-3"}}, api.Account{Complete: true}, nil},
+		"1 shelf cannot be opened, and so not handed over: abc-3": {Report{Running: new(host.Status), Leaving: true, Shelves: 1, Unreadable: []string{"abc-3"}}, api.Account{Complete: true}, nil},
+		"It is safe to switch off":                                {Report{Running: new(host.Status), Leaving: true}, api.Account{Complete: true}, nil},
 	} {
 		c.conclude(c.account, c.err)
 		if got := c.Describe(time.Now()); !strings.Contains(got, want) || c.Safe != strings.Contains(want, "safe") {

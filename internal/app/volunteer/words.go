@@ -49,8 +49,10 @@ func (r *Report) warnings() (all []string) {
 	}
 	if s := r.Running; s != nil {
 		warn(s.Problem != "", "%s. What to do: %s", s.Problem, s.Advice)
+		warn(s.NoHoles, "this file system has no sparse files, so the host could not keep to --space, and takes nothing new. Move its folder to another, or start it with --space 0 for no limit")
 		warn(s.Damaged > 0, "damage was found on %s, which others will rebuild. That is not held against you, but check the disk", count(s.Damaged, "shelf", "shelves"))
 	}
+	warn(len(r.Unreadable) > 0, "%s cannot be opened: %s. Check the disk, and who owns the files", count(len(r.Unreadable), "shelf", "shelves"), firstFew(r.Unreadable))
 	warn(r.Running == nil && !r.Safe, "the host is not running. Start it with `holdfast host --dir %s`", r.Dir)
 	warn(r.Space > 0 && r.Used-r.Trash > r.Space && !r.Leaving, "it holds %s more than --space, so some shelves are moving to other hosts. Keep it running until they have", bytes(r.Used-r.Trash-r.Space))
 	return all
@@ -67,6 +69,9 @@ func (r Report) Progress() string {
 		return "Keep it running: " + count(a.Seats, "shelf has", "shelves have") + " yet to move"
 	case a.Needed > 0:
 		return "Keep it running: " + count(a.Needed, "shelf has", "shelves have") + " moved to hosts that cannot yet serve every slot"
+	case r.Stuck() && len(r.Unreadable) > 0:
+		return count(len(r.Unreadable), "shelf", "shelves") + " cannot be opened, and so not handed over: " + firstFew(r.Unreadable) +
+			". Repair those files if you can, or else delete them, and run this again"
 	case r.Stuck():
 		return count(r.Shelves, "shelf", "shelves") + " cannot be handed over: " + firstFew(r.NotHandedOver) +
 			". No other host can take some slots there, which are most likely of abandoned stores. Ask the network's admin to run `holdfast purge`"

@@ -34,6 +34,29 @@ func (s *Store) Free() int64 {
 	return max(0, s.space.room(onDisk, trash, forSlots)+trash.reclaimable)
 }
 
+// NoHoles reports whether the store takes no new slots because it has a limit, and its disk has
+// no sparse files. A write there also fills the gap before it, for which no room was reserved.
+func (s *Store) NoHoles() bool {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	return s.space.noHoles
+}
+
+// testHoles finds out whether the limit can be kept, unless that is known. A disk that is
+// full or failing cannot say, and is tested again before the next shelf is made.
+func (s *space) testHoles() {
+	s.reserving.Lock()
+	defer s.reserving.Unlock()
+	if !s.untested {
+		return
+	}
+	if holes, err := disk.HasHoles(s.fs); err == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.untested, s.noHoles = false, !holes
+	}
+}
+
 // Used returns the bytes of disk that the shelves take, without the trash.
 func (s *Store) Used() int64 {
 	s.space.mu.Lock()
@@ -121,12 +144,14 @@ type space struct {
 
 	// reserving is held while the trash is emptied, which is too slow for mu.
 	reserving sync.Mutex
+	untested  bool // for holes, though there is a limit
 
 	mu        sync.Mutex
 	sizes     map[group.ShelfID]int64
 	used      int64 // the sum of sizes
 	reserved  int64 // for writes under way
 	fullUntil time.Time
+	noHoles   bool
 	// overdraft is how far upkeep may go over a lowered limit, until the surplus
 	// has moved. Without it no shelf could be sealed, and all would have to move.
 	overdraft int64
@@ -141,7 +166,7 @@ func newSpace(fsys disk.FS, opts Options) *space {
 	if t.deadline == nil {
 		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
 	}
-	return &space{fs: fsys, limit: cmp.Or(opts.Space, math.MaxInt64/2), trash: t, sizes: map[group.ShelfID]int64{}}
+	return &space{fs: fsys, limit: cmp.Or(opts.Space, math.MaxInt64/2), untested: opts.Space > 0, trash: t, sizes: map[group.ShelfID]int64{}}
 }
 
 // reserve sets n bytes aside, removing old trash if it must. The caller records what it has written, and
@@ -187,6 +212,9 @@ func (s *space) release(n int64) {
 
 // room returns the bytes that are free without emptying the trash.
 func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
+	if need == forSlots && s.noHoles {
+		return -trash.reclaimable // Emptying it would not help.
+	}
 	underLimit := s.limit - s.used - trash.bytes
 	if need == forSlots {
 		underLimit -= s.slack()

@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
@@ -90,4 +92,32 @@ func TestAShelfOverALoweredLimitIsSurplusAndCanBeSealed(t *testing.T) {
 	if cut := r.store.Surplus(); cut != 0 {
 		t.Errorf("an empty store cuts at %d", cut)
 	}
+}
+
+// noHoles is a file system like FAT, on which a file takes all of its length.
+type noHoles struct{ disk.FS }
+
+type denseFile struct{ disk.File }
+
+func (d noHoles) Open(name string) (disk.File, error)   { return dense(d.FS.Open(name)) }
+func (d noHoles) Create(name string) (disk.File, error) { return dense(d.FS.Create(name)) }
+func (f denseFile) Allocated() (int64, error)           { return f.Size() }
+
+func dense(f disk.File, err error) (disk.File, error) { return denseFile{f}, err }
+
+func TestADiskWithoutHolesTakesNothingNewUnderALimit(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, noHoles{fsys}, Options{}, 5000, 6000)
+	r.want(nil, r.put(r.Slots[0]))
+
+	r = r.restart(r.fs, Options{Space: 16 << 20})
+	r.want(ErrFull, r.store.Create(shelftest.New(keeper, r.Host).SignedLabel(1)))
+	r.want(ErrFull, r.put(r.Slots[1]))
+	if free := r.store.Free(); free != 0 {
+		t.Errorf("it offers %d bytes", free)
+	}
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+	must(r.shelf.Keep(0))
+
+	r.restart(fsys, Options{Space: 16 << 20}).another(5000).putAll()
 }

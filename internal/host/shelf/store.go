@@ -128,6 +128,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		}
 	}
 	s.space.noteExcess(opts.LastLimit)
+	s.space.testHoles()
 	for name := range files {
 		if id, ok := parseUnsyncedName(name); ok {
 			s.loadFailedSync(id)
@@ -272,6 +273,7 @@ func (s *Store) create(id group.ShelfID, label identity.Signed[group.Label], sh 
 		return err
 	}
 	s.forget(id, sh) // An earlier shelf of this name may have been deleted by hand.
+	s.space.testHoles()
 	release, err := s.space.reserve(headSize, forSlots)
 	if err != nil {
 		return err

@@ -11,13 +11,16 @@ import (
 // Usage is what a host's folder takes of its disk, by the file system's count.
 type Usage struct {
 	Shelves []group.ShelfID
-	Total   int64 // bytes, the trash included
-	Trash   int64
+	// Unreadable are those of them whose files cannot be opened, for a reason that will not pass.
+	Unreadable []group.ShelfID
+	Total      int64 // bytes, the trash included
+	Trash      int64
 }
 
 // Measure looks at a host's folder, running or not, and changes nothing.
 func Measure(dataDir string) (u Usage, err error) {
-	files, err := disk.ReadOnly(dataDir).List()
+	fsys := disk.ReadOnly(dataDir)
+	files, err := fsys.List()
 	if err != nil {
 		return u, fmt.Errorf("list shelves: %w", err)
 	}
@@ -25,6 +28,11 @@ func Measure(dataDir string) (u Usage, err error) {
 		u.Total += size
 		if id, ok := parseName(name); ok {
 			u.Shelves = append(u.Shelves, id)
+			if f, err := fsys.Open(name); err == nil {
+				f.Close()
+			} else if disk.IsLasting(err) && !disk.IsMissing(err) {
+				u.Unreadable = append(u.Unreadable, id)
+			}
 		} else if strings.HasSuffix(name, trashSuffix) {
 			u.Trash += size
 		}

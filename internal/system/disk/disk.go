@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"syscall"
 )
 
 // FS is a folder. Its methods are safe for concurrent use.
@@ -98,12 +99,39 @@ func ReadFile(fsys FS, name string, limit int64) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(f, 0, limit))
 }
 
+// HasHoles reports whether a range of a file that holds nothing can take no space.
+func HasHoles(fsys FS) (_ bool, err error) {
+	const name, gap = "holes" + TempSuffix, 2 << 20
+	f, err := fsys.Create(name)
+	if err != nil {
+		return false, err
+	}
+	defer func() { err = errors.Join(err, f.Close(), fsys.Remove(name)) }()
+	if _, err := f.WriteAt([]byte{1}, gap); err != nil {
+		return false, err
+	}
+	size, err := f.Allocated()
+	if err == nil && size >= gap { // Some file systems fill a short gap, but can punch it out.
+		if err = f.Punch(0, gap); err == nil {
+			size, err = f.Allocated()
+		}
+	}
+	return size < gap, err
+}
+
 // IsFull reports whether err means that the disk, or a quota on it, is full.
 func IsFull(err error) bool { return isAny(err, fullErrors) }
 
 // IsBroken reports whether err means that the disk cannot give the bytes back,
 // as opposed to a passing trouble such as too many open files.
 func IsBroken(err error) bool { return isAny(err, brokenErrors) }
+
+// IsLasting reports whether the system refused for a reason that waiting will not cure. File
+// systems have many errors for a damaged file, so it goes by the few that pass.
+func IsLasting(err error) bool {
+	errno, ok := errors.AsType[syscall.Errno](err)
+	return ok && !errno.Temporary() && !isAny(errno, passingErrors)
+}
 
 // IsMissing reports whether err means that there is no such file.
 func IsMissing(err error) bool { return errors.Is(err, fs.ErrNotExist) }

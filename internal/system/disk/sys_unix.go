@@ -15,6 +15,7 @@ import (
 var (
 	fullErrors     = []error{unix.ENOSPC, unix.EDQUOT, unix.EFBIG}
 	brokenErrors   = []error{unix.EIO, unix.EBADMSG, unix.EISDIR}
+	passingErrors  = []error{unix.ENOMEM, unix.ENOBUFS, unix.EBUSY}
 	readOnlyErrors = []error{unix.EROFS}
 )
 

@@ -13,6 +13,7 @@ import (
 var (
 	fullErrors     = []error{windows.ERROR_DISK_FULL, windows.ERROR_HANDLE_DISK_FULL, windows.ERROR_DISK_QUOTA_EXCEEDED}
 	brokenErrors   = []error{windows.ERROR_CRC, windows.ERROR_FILE_CORRUPT, windows.ERROR_IO_DEVICE}
+	passingErrors  = []error{windows.ERROR_NOT_ENOUGH_MEMORY, windows.ERROR_NO_SYSTEM_RESOURCES, windows.ERROR_TOO_MANY_OPEN_FILES, windows.ERROR_SHARING_VIOLATION, windows.ERROR_LOCK_VIOLATION}
 	readOnlyErrors = []error{windows.ERROR_WRITE_PROTECT}
 
 	getCompressedFileSize = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetCompressedFileSizeW")
