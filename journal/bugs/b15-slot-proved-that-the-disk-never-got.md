@@ -12,12 +12,13 @@ so the next process read the slot from the cache and synced with success. The mo
 
 ## Fix
 - A host records a failed sync in an empty file, and proves nothing new on that shelf until it has copied it (`shelf/sync.go`).
-- That record needs the same failing disk, and a host that lives long enough. So at its start a host also has the system forget what it has cached of its files.
+- That record needs the same failing disk, and a host that lives long enough. So at its start a host also has the system forget what it has cached of its other files.
   It reads every slot of a shelf that was being written before its first proof, and that read now comes from the disk.
 - A shelf is synced before it goes to the trash.
 
 ## Cost
-A cold cache after each start, and one sync for each drop. Only Linux is asked to forget: macOS and Windows rely on the record, and were not tested with a failing device.
+A cold cache after each start, and one sync for each drop. After a failure that was not recorded, ext4 gives errors for the lost pages, so that shelf must go to another host.
+Only Linux is asked to forget: macOS and Windows rely on the record, and were not tested with a failing device.
 
 ## Tests
 `shelf`: `TestARestartDoesNotForgetAFailedSync`, `TestAFailedSyncThatWasNotRecordedLeavesNoSlotToProve`, `TestARebuiltSlotInTheTrashOutlastsAPowerCut`.

@@ -380,3 +380,13 @@ func TestARebuiltSlotInTheTrashOutlastsAPowerCut(t *testing.T) {
 	must(r.store.Untrash())
 	r.open().wantSlots(0)
 }
+
+func TestAShelfWhoseFailedSyncWasRecordedIsCopiedFromTheCache(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 1<<20)
+	r.want(nil, r.restore(r.Slots[0]))
+	r.failSync(fsys)
+	r = r.restart(lyingCache{fsys, r.bodyAt(0) + page, r.bodyAt(0) + 2*page}, Options{})
+	r.want(nil, r.store.Create(r.SignedLabel(2)))
+	r.open().wantSlots(0)
+}

@@ -117,8 +117,8 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 	if opts.Host != nil {
 		s.secret = opts.Host.Secret("holdfast slot tags v1")
 	}
+	s.distrustCache(files)
 	for name, size := range files {
-		fsys.Uncache(name) // The last process may have met a failed sync, and been unable to record it.
 		if id, ok := parseName(name); ok {
 			s.space.set(id, size)
 		} else if strings.HasSuffix(name, trashSuffix) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -33,6 +34,17 @@ func (s *Shelf) sync() error {
 func (s *Store) saveFailedSync(id group.ShelfID) {
 	if f, err := s.fs.Create(unsyncedName(id)); err == nil {
 		f.Close()
+	}
+}
+
+// distrustCache has later reads come from the disk, as the last process may have met a failed sync
+// that it could not record. Where it did record one, the cache has the best bytes for the copy.
+func (s *Store) distrustCache(files map[string]int64) {
+	for name := range files {
+		stem, _, _ := strings.Cut(name, ".")
+		if _, recorded := files[stem+unsyncedSuffix]; !recorded {
+			s.fs.Uncache(name)
+		}
 	}
 }
 
