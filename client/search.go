@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -43,6 +45,7 @@ type search struct {
 	served *api.Location // the last that did, to be tried first
 
 	tried        []api.Location // those that failed where the reader now stands
+	pooled       int            // how many had, when they were last tried together
 	failedRounds int
 	never        bool  // a keeper is sure that there is no such file
 	readErr      error // the latest from a location
@@ -60,7 +63,7 @@ func (s *search) run(ctx context.Context, read reader) error {
 	*s = search{client: s.client, cid: s.cid, served: s.served}
 	err := s.runOnce(ctx, read)
 	if _, waits := ctx.Deadline(); err != nil && waits && s.late && ctx.Err() == nil {
-		s.tried, s.failedRounds, s.late = nil, 0, false
+		s.tried, s.pooled, s.failedRounds, s.late = nil, 0, 0, false
 		return s.runOnce(gather.WithSilenceTimeout(ctx, s.client.timing().call), read)
 	}
 	return err
@@ -89,6 +92,9 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 			if anyNew, heard = isNew, heard || a.err == nil; isNew || s.never {
 				break // The other answers are stale by now.
 			}
+		}
+		if !anyNew && s.tryPooled(ctx, read) {
+			return nil
 		}
 		crowded := !heard && s.client.gatherer.Received()-received > busyLinkBytes
 		switch {
@@ -133,6 +139,41 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 	return false, anyNew
 }
 
+// tryPooled reads from the copies that have failed apart, taking together those that have one root.
+func (s *search) tryPooled(ctx context.Context, read reader) (done bool) {
+	if len(s.tried) == s.pooled {
+		return false
+	}
+	for queue, doublings := pool(s.tried), 0; len(queue) > 0 && !done && ctx.Err() == nil; doublings++ {
+		queue, done = s.round(ctx, queue, doublings, false, read)
+	}
+	s.pooled = len(s.tried)
+	return done
+}
+
+// pool returns one location for each root that several of some locations have, with the sources of them all.
+// Where a place comes twice, the later one counts.
+func pool(locations []api.Location) (pooled []api.Location) {
+	seen, at := map[group.Spot]bool{}, map[slot.Entry]int{}
+	for _, loc := range slices.Backward(locations) {
+		spot := group.Spot{Group: loc.Group, Offset: loc.Place.Offset}
+		if i, again := at[loc.Place.Entry]; seen[spot] || isPooled(loc) {
+			continue
+		} else if again {
+			elsewhere := api.Elsewhere{Group: loc.Group, Offsets: [][2]int64{{pooled[i].Place.Offset, spot.Offset}}}
+			pooled[i].Sources = api.Pool(pooled[i].Sources, []api.OtherCopies{{At: elsewhere, Sources: loc.Sources}})
+		} else {
+			at[loc.Place.Entry], pooled = len(pooled), append(pooled, loc)
+		}
+		seen[spot] = true
+	}
+	return slices.DeleteFunc(pooled, func(loc api.Location) bool { return !isPooled(loc) })
+}
+
+func isPooled(loc api.Location) bool {
+	return slices.ContainsFunc(loc.Sources, func(s api.Source) bool { return s.Elsewhere != nil })
+}
+
 // round gives each location a turn, and returns those that ran out of time. One
 // that is left alone, with no more to come, has all the time that there is.
 func (s *search) round(ctx context.Context, queue []api.Location, doublings int, more bool, read reader) (again []api.Location, done bool) {
@@ -149,7 +190,7 @@ func (s *search) round(ctx context.Context, queue []api.Location, doublings int,
 			return nil, true
 		case advanced:
 			// Hosts come and go during a long read, so all is worth another try.
-			s.tried, s.failedRounds = nil, 0
+			s.tried, s.pooled, s.failedRounds = nil, 0, 0
 		case !overtime:
 			s.tried = append(s.tried, queue[i])
 		}

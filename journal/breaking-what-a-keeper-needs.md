@@ -252,7 +252,7 @@ After those changes, and after the reshaping of probes and offences, each thing 
 | `get --timeout` gives up early | `AReaderWithADeadlineWaitsForKeepersThatAreDownOrUnsure` |
 | a volunteer's disk fills | `AShelfIsSealedOnADiskThatSomethingElseHasFilled` |
 | keepers alone miss most hosts | `KeepersThatAloneMissMostHostsDeclareNoneGone` |
-| a dead copy | `ADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot` |
+| a dead copy | `ADeadCopyIsRebuiltOnlyFromOneOfTheSameRoot` |
 | moves that never end | `AHolderThatFailsToRepairALostFileIsNeitherAskedAgainNorCountedAsMoving` |
 | no last proof | `StatHasALastProofThoughTheKeeperThatCheckedItHasRestarted` |
 | the checker's fault behind seed 1955 | `Verdicts` |

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -46,6 +48,8 @@ var (
 	Inventory = rpc.Call[InventoryRequest, []Holding]{Path: "/v1/inventory", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
 	// Describe reads out what a shelf says of itself.
 	Describe = rpc.Call[group.ShelfID, Description]{Path: "/v1/describe", From: identity.Keeper, Class: rpc.Control, Limit: 2 << 20}
+	// DescribeTrashed is Describe for a shelf in the trash. It gives no slots but those of the packing list.
+	DescribeTrashed = rpc.Call[group.ShelfID, Description]{Path: "/v1/trash/describe", From: identity.Keeper, Class: rpc.Control, Limit: Describe.Limit}
 	// ListDamage returns the offsets of the slots that a host knows to be damaged on a
 	// shelf. A negative one stands for any other part of it.
 	ListDamage = rpc.Call[group.ShelfID, []int64]{Path: "/v1/damage", From: identity.Keeper, Class: rpc.Control, Limit: 64 << 10}
@@ -82,6 +86,45 @@ type Source struct {
 	Doubtful bool `cbor:"3,keyasint,omitempty"`
 	// Silent ones do not even answer their keeper, or are banned: they are a last resort.
 	Silent bool `cbor:"4,keyasint,omitempty"`
+	// Elsewhere is set by a reader, for a source whose shelf is of another copy.
+	Elsewhere *Elsewhere `cbor:"-"`
+}
+
+// Elsewhere is a group that has some files with the same roots as those wanted, and so the same slots.
+type Elsewhere struct {
+	Group   group.ID   `cbor:"1,keyasint"`
+	Offsets [][2]int64 `cbor:"2,keyasint"` // a wanted file's own, and that of its copy; the first ones rise
+}
+
+// OtherCopies are the copies that one group has of some wanted files, and that group's sources.
+type OtherCopies struct {
+	At      Elsewhere `cbor:"1,keyasint"`
+	Sources []Source  `cbor:"2,keyasint"`
+}
+
+// Pool returns some sources, and after them those of other copies, which are doubtful. Any k
+// different slots of a root give its file, whichever copies they belong to.
+func Pool(own []Source, others []OtherCopies) []Source {
+	pooled := slices.Clone(own)
+	for _, other := range others {
+		for _, source := range other.Sources {
+			source.Elsewhere, source.Doubtful = &other.At, true
+			pooled = append(pooled, source)
+		}
+	}
+	return pooled
+}
+
+// OffsetOf returns where a source has the slot of the file that is wanted at an offset, unless it is of copies that omit that file.
+func (s Source) OffsetOf(wanted int64) (_ int64, ok bool) {
+	if s.Elsewhere == nil {
+		return wanted, true
+	}
+	pairs := s.Elsewhere.Offsets
+	if i, ok := slices.BinarySearchFunc(pairs, wanted, func(pair [2]int64, offset int64) int { return cmp.Compare(pair[0], offset) }); ok {
+		return pairs[i][1], true
+	}
+	return 0, false
 }
 
 // PingRequest is usually empty.
@@ -239,7 +282,8 @@ const InventoryPage = 4096
 
 // InventoryRequest asks for one page of an inventory.
 type InventoryRequest struct {
-	After *group.ShelfID `cbor:"1,keyasint,omitempty"` // the last shelf of the page before; nil for the first page
+	After     *group.ShelfID `cbor:"1,keyasint,omitempty"` // the last shelf of the page before; nil for the first page
+	WithTrash bool           `cbor:"2,keyasint,omitempty"`
 }
 
 // Includes reports whether a shelf belongs on the page that r asks for, or on a later one.
@@ -257,6 +301,8 @@ type Holding struct {
 	Unlisted   int       `cbor:"5,keyasint"`
 	List       slot.Hash `cbor:"6,keyasint"` // of that list, by its seal
 	Generation uint64    `cbor:"7,keyasint"` // from its label
+	// Trashed means that the shelf is in the trash. No other field but Shelf is then set.
+	Trashed bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Description is what a shelf says of itself.
@@ -282,6 +328,8 @@ type RebuildOrder struct {
 	Sources []Source                     `cbor:"4,keyasint"` // those with the label's own index can be copied from
 	// WriteOffs are slots not to rebuild, and not to rebuild from.
 	WriteOffs group.WriteOffs `cbor:"5,keyasint,omitempty"`
+	// Copies are further sources, for files that have too few slots in this group.
+	Copies []OtherCopies `cbor:"6,keyasint,omitempty"`
 }
 
 // RebuildWait asks how a rebuild is going.

@@ -8,7 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// ReadShelf streams pieces of one shelf to anyone. A missing shelf is NotFound.
+// ReadShelf streams pieces of one shelf to anyone, from the trash too. A missing shelf is NotFound.
 //
 // The reply is a [Load], and then every piece asked for, in order: a big-endian uint32 length and as
 // many bytes. A length of zero says that the host lacks that piece, or found it

@@ -29,6 +29,10 @@ var (
 	PurgeShelf = rpc.Call[PurgeOrder, rpc.None]{Path: "/v1/shelf/purge", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
 )
 
+// AskNeeded is a host's question to a keeper before it removes shelves from its trash: for each
+// of at most [InventoryPage] shelves, whether its group may lack slots that it has.
+var AskNeeded = rpc.Call[[]group.ShelfID, []bool]{Path: "/v1/trash/needed", Class: rpc.Control, Limit: 256 << 10}
+
 // UntrashOrder is the network key's, and a host obeys it only if it has obeyed none
 // with as high a number. It can leave a host with two shelves of a group, so a
 // keeper that could give or repeat it could gather a whole group on one host.

@@ -65,7 +65,7 @@ func (r *run) read(ctx context.Context, d *delivery, stripes []stripe, yield fun
 	defer r.inflow.requests.Add(-1)
 	defer r.scores.with(host.ID, func(h *hostScore) { h.asked-- })
 
-	body, err := r.network.read(ctx, host, r.message(q, index, stripes))
+	body, err := r.network.read(ctx, host, r.message(q, d.source, stripes))
 	if err != nil {
 		return err
 	}

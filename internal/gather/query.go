@@ -54,9 +54,10 @@ func provedBy(source api.Source) query {
 // checked reports whether each piece is checked against the root as it comes.
 func (q query) checked() bool { return q.form == api.ProvedBlocks || q.form == api.Heads }
 
-// suits reports whether a file's slot of some index is worth asking for.
-func (q query) suits(f *file, index int) bool {
-	return q.form == api.Heads || index == q.target || !f.writtenOff.Has(index) && !f.writtenOff.Has(q.target)
+// suits reports whether a source is worth asking for its slot of a file.
+func (q query) suits(f *file, s api.Source) bool {
+	_, has := s.OffsetOf(f.Offset)
+	return has && (q.form == api.Heads || s.Index == q.target || !f.writtenOff.Has(s.Index) && !f.writtenOff.Has(q.target))
 }
 
 func (q query) enough(have *indexes) bool {
@@ -77,14 +78,18 @@ func (q query) worth(s stripe, index int) int {
 }
 
 // message returns the request for some stripes, by rising offset, of one shelf.
-func (r *run) message(q query, index int, stripes []stripe) api.ReadRequest {
-	req := api.ReadRequest{Shelf: group.ShelfID{Group: r.group, Index: index}, Form: q.form}
+func (r *run) message(q query, source api.Source, stripes []stripe) api.ReadRequest {
+	req := api.ReadRequest{Shelf: group.ShelfID{Group: r.group, Index: source.Index}, Form: q.form}
+	if source.Elsewhere != nil {
+		req.Shelf.Group = source.Elsewhere.Group
+	}
 	if q.form == api.Shares {
 		req.Target = q.target
 	}
 	for i, s := range stripes {
 		if i == 0 || stripes[i-1] != (stripe{s.file, s.number - 1}) {
-			req.Spans = append(req.Spans, api.Span{Offset: s.file.Offset, Root: [8]byte(s.file.Entry.Root[:]), From: s.number})
+			offset, _ := source.OffsetOf(s.file.Offset)
+			req.Spans = append(req.Spans, api.Span{Offset: offset, Root: [8]byte(s.file.Entry.Root[:]), From: s.number})
 		}
 		req.Spans[len(req.Spans)-1].To = s.number + 1
 	}

@@ -130,7 +130,7 @@ func (c *race) askMore(ctx context.Context) (open bool) {
 		open = true
 		for j, candidate := range c.candidates {
 			short := desperate || !c.enough(&sure) || spares > 0 && sure.count() < c.need+spares
-			if short && !candidate.failed && candidate.asked[i] == nil && c.suits(w.file, candidate.Index) && sure.add(candidate.Index) {
+			if short && !candidate.failed && candidate.asked[i] == nil && c.suits(w.file, candidate.Source) && sure.add(candidate.Index) {
 				wanted[j] = append(wanted[j], i)
 			}
 		}
@@ -175,7 +175,7 @@ func (c *race) prospects(row int) (sure, possible indexes) {
 	sure, possible = c.rows[row].has, c.rows[row].has
 	for _, candidate := range c.candidates {
 		switch q := candidate.asked[row]; {
-		case candidate.failed || !c.suits(c.rows[row].file, candidate.Index):
+		case candidate.failed || !c.suits(c.rows[row].file, candidate.Source):
 		case q == nil:
 			possible.add(candidate.Index)
 		case !q.owes(row):

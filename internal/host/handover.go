@@ -201,7 +201,9 @@ func (h *Host) challengeAndDrop(ctx context.Context, ho handover) error {
 	if dropped {
 		h.handovers.forget(id)
 		h.log.Info("moved a shelf to the trash", "group", id.Group, "index", id.Index, "successor", ho.Successor)
-		h.emptyTrash() // in case it is over a lowered limit
+		if h.store.OverLoweredLimit() {
+			signal(h.trashDue)
+		}
 	}
 	return err
 }

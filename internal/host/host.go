@@ -97,6 +97,8 @@ type Host struct {
 	checker   *checker
 	handovers *handovers
 	suspects  chan slotAt
+	released  released
+	trashDue  chan struct{}
 	pinged    chan struct{}
 	marksRead chan struct{} // closed once state has taken in the marks on the shelves
 
@@ -122,12 +124,15 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		confirms:  newConfirmQueue(),
 		handovers: newHandovers(),
 		suspects:  make(chan slotAt, maxSuspects),
+		trashDue:  make(chan struct{}, 1),
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
 
 		complaints: make(chan api.Complaint, maxComplaints),
 	}
-	store, err := shelf.Open(fsys, shelf.Options{Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline})
+	store, err := shelf.Open(fsys, shelf.Options{
+		Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline, Needed: h.released.omits,
+	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)
 	}
@@ -165,6 +170,7 @@ func (h *Host) route() {
 	api.ProveSuccessor.Handle(h.server, h.proveSuccessor)
 	api.Inventory.Handle(h.server, h.inventory)
 	api.Describe.Handle(h.server, h.describe)
+	api.DescribeTrashed.Handle(h.server, h.describeTrashed)
 	api.ReadShelf.Handle(h.server, h.readShelf)
 	api.AskLoad.Handle(h.server, h.askLoad)
 	api.Rebuild.Handle(h.server, h.startRebuild)
@@ -181,7 +187,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
-		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.housekeep, h.findLimits, h.rebuilder.Run, h.sendComplaints,
+		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.housekeep, h.tendTrash, h.findLimits, h.rebuilder.Run, h.sendComplaints,
 	} {
 		work.Go(func() { guard.Loop(ctx, task) })
 	}
@@ -193,7 +199,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	return err
 }
 
-// housekeep saves the host's state, at once when that is urgent, and empties the trash.
+// housekeep saves the host's state, at once when that is urgent.
 func (h *Host) housekeep(ctx context.Context) {
 	for {
 		select {
@@ -203,7 +209,6 @@ func (h *Host) housekeep(ctx context.Context) {
 		case <-time.After(h.deadline().Grace()):
 		}
 		h.save()
-		h.emptyTrash()
 	}
 }
 

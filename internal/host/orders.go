@@ -69,6 +69,9 @@ func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryReq
 	if err != nil {
 		return nil, refusal(err)
 	}
+	if req.WithTrash {
+		ids = slices.Compact(slices.SortedFunc(slices.Values(append(ids, h.store.InTrash()...)), group.ShelfID.Compare))
+	}
 	ids = slices.DeleteFunc(ids, func(id group.ShelfID) bool { return !req.Includes(id) })
 	holdings := make([]api.Holding, 0, min(len(ids), api.InventoryPage))
 	for _, id := range ids {
@@ -80,6 +83,8 @@ func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryReq
 			return nil, ctx.Err()
 		case err == nil:
 			holdings = append(holdings, held)
+		case req.WithTrash && errors.Is(err, shelf.ErrMissing) && h.store.HasTrashed(id):
+			holdings = append(holdings, api.Holding{Shelf: id, Trashed: true})
 		case shelf.IsLoss(err):
 			h.suspect(id, noSlot)
 		case disk.IsLasting(err):

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"io"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -20,23 +21,29 @@ const (
 // readShelf serves a reader or a rebuilder. Damage that it meets is queued for a full check, and so reaches
 // the keepers before any challenge would find it.
 func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
-	sh, err := h.store.Get(req.Shelf)
-	if err != nil {
+	reply := gather.Reply{Self: h.cfg.Self}
+	if sh, err := h.store.Get(req.Shelf); err == nil {
+		defer sh.Close()
+		reply.Slot, reply.Failed = sh.Slot, func(offset int64, err error) {
+			if shelf.IsLoss(err) {
+				h.suspect(req.Shelf, offset)
+			}
+		}
+	} else if !errors.Is(err, shelf.ErrMissing) {
+		return refusal(err)
+	} else if trashed, err := h.store.GetTrashed(req.Shelf); err == nil {
+		defer trashed.Close()
+		reply.Slot, reply.Failed = trashed.Slot, func(int64, error) {}
+	} else {
 		return refusal(err)
 	}
-	defer sh.Close()
-	load, serving := h.load(from.Class), &h.reads
+	reply.Load = h.load(from.Class)
+	serving := &h.reads
 	if from.Class == rpc.Repair {
 		serving = &h.helps
 	}
 	serving.Add(1)
 	defer serving.Add(-1)
-
-	reply := gather.Reply{Self: h.cfg.Self, Slot: sh.Slot, Load: load, Failed: func(offset int64, err error) {
-		if shelf.IsLoss(err) {
-			h.suspect(req.Shelf, offset)
-		}
-	}}
 	return reply.Send(w, req)
 }
 

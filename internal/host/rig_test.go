@@ -48,6 +48,9 @@ func newRig(t testing.TB, deadline time.Duration) *rig {
 		r.joins.Add(1)
 		return api.Welcome{Set: r.set, Keepers: []rpc.Peer{r.keeperNode.Peer}}, nil
 	})
+	api.AskNeeded.Handle(r.keeperNode.Server, func(_ context.Context, _ rpc.Caller, shelves []group.ShelfID) ([]bool, error) {
+		return make([]bool, len(shelves)), nil
+	})
 	r.cfg = Config{Self: r.network.Anyone(), DataDir: t.TempDir(), Keepers: []rpc.Peer{r.keeperNode.Peer}}
 	r.start(disk.Dir(r.cfg.DataDir))
 	return r

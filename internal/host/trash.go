@@ -2,16 +2,86 @@ package host
 
 import (
 	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-func (h *Host) emptyTrash() {
+// released is the shelves in the trash that the keepers could do without, when they were last asked.
+// Any other shelf stays there, since it may have the last copies of its slots.
+type released struct {
+	shelves atomic.Pointer[map[group.ShelfID]bool]
+}
+
+func (r *released) omits(id group.ShelfID) bool {
+	shelves := r.shelves.Load()
+	return shelves == nil || !(*shelves)[id]
+}
+
+// tendTrash empties the trash once in a grace, and whenever a drop may have put it over a lowered limit.
+func (h *Host) tendTrash(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.trashDue:
+		case <-time.After(h.deadline().Grace()):
+		}
+		h.emptyTrash(ctx)
+	}
+}
+
+func (h *Host) emptyTrash(ctx context.Context) {
+	unneeded := map[group.ShelfID]bool{}
+	for shelves := range slices.Chunk(h.store.InTrash(), api.InventoryPage) {
+		for _, id := range h.unneededAmong(ctx, shelves) {
+			unneeded[id] = true
+		}
+	}
+	h.released.shelves.Store(&unneeded)
 	if err := h.store.EmptyTrash(); err != nil {
 		h.log.Warn("cannot save the age of the trash, so a restart would make it last longer", "error", err)
 	}
+}
+
+// unneededAmong returns the shelves that no keeper needs, or none if no keeper answers. It asks
+// them all, since one may be the thief who had those shelves dropped.
+func (h *Host) unneededAmong(ctx context.Context, shelves []group.ShelfID) (unneeded []group.ShelfID) {
+	ctx, cancel := context.WithTimeout(ctx, h.deadline().Grace()/2)
+	defer cancel()
+	keepers := h.keepers.Ranked(nil)
+	answers := make([][]bool, len(keepers))
+	var calls sync.WaitGroup
+	for i, keeper := range keepers {
+		calls.Go(func() { answers[i], _ = api.AskNeeded.Do(ctx, h.client, keeper, shelves) })
+	}
+	calls.Wait()
+	answers = slices.DeleteFunc(answers, func(needed []bool) bool { return len(needed) != len(shelves) })
+	for i, id := range shelves {
+		if len(answers) > 0 && !slices.ContainsFunc(answers, func(needed []bool) bool { return needed[i] }) {
+			unneeded = append(unneeded, id)
+		}
+	}
+	return unneeded
+}
+
+func (h *Host) describeTrashed(_ context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
+	sh, err := h.store.GetTrashed(id)
+	if err != nil {
+		return api.Description{}, refusal(err)
+	}
+	defer sh.Close()
+	head, places, err := sh.Describe()
+	if err != nil && !head.Sealed() { // else only the list is unreadable, and other shelves have it
+		return api.Description{}, refusal(err)
+	}
+	return api.Description{Label: head.SignedLabel, Seal: head.SignedSeal, Places: places}, nil
 }
 
 // restoreTrash remembers the order only once all of it is done, so that a keeper

@@ -46,3 +46,38 @@ func TestALostCopyIsStillRepairedAfterItsFileWasStoredAgain(t *testing.T) {
 		s.await("the first copy to be whole", func() bool { return s.soundSourcesIn(first, f) == s.code.N })
 	})
 }
+
+// splitCopies leaves each of two copies of a file with one slot, and the two with different indexes.
+// It returns the hosts that it has stopped.
+func splitCopies(t *testing.T) (s *swarm, f file, stopped []*node) {
+	s = newSwarm(t)
+	s.addHost()
+	s.awaitGoodHosts()
+	f = s.put(1000)
+	first := s.awaitWhole(f)
+	// The second copy goes to the other four hosts.
+	stop(first...)
+	s.awaitStatus("the first copy to be lost", func(r api.SwarmReport) bool { return r.SlotsLost == 4 })
+	s.put(2000) // so that the copies have different offsets
+	s.putAgain(f)
+	second := s.awaitWhole(f)
+	stop(second[1:]...)
+	s.start(first[1])
+	return s, f, slices.Concat(first[:1], first[2:], second[1:])
+}
+
+func TestTwoCopiesOfOneRootAreReadTogether(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f, _ := splitCopies(t)
+		s.wantReadNow(f)
+	})
+}
+
+func TestTwoCopiesOfOneRootAreRebuiltFromEachOther(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f, stopped := splitCopies(t)
+		s.addHosts(4)
+		s.awaitWhole(f, stopped...)
+		s.wantReadNow(f)
+	})
+}

@@ -128,7 +128,7 @@ func TestMiscodedSlotsAreWrittenOffAndCounted(t *testing.T) {
 	})
 }
 
-func TestADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot(t *testing.T) {
+func TestADeadCopyIsRebuiltOnlyFromOneOfTheSameRoot(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		content := load.NewFile(1, ownGroup)
@@ -151,7 +151,7 @@ func TestADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot(t *testing.T) {
 		}
 
 		put()
-		s.awaitStatus("the dead copy to be retired", func(r api.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 1 })
+		s.awaitStatus("the dead copy to be rebuilt from the new one", func(r api.SwarmReport) bool { return r.SlotsLost == 0 && r.CopiesRetired == 0 })
 		if now := s.shelvesOn(holders[0]); len(left) != 1 || !slices.Contains(now, left[0]) {
 			t.Errorf("the dead copy's last shelf was %v, and its host now has %v", left, now)
 		}

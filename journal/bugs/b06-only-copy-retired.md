@@ -14,11 +14,11 @@ copies could still retire each other, and the copy that was kept could be the on
 ## Fix
 Retiring is gone: no copy is given up for another. `status` works out at each report which lost files have a whole copy of the same root in another
 group, and counts those as `copies_retired` and not as `slots_lost` (`repair/copies.go`). Nothing is written. The old copy counts as lost
-again once the other needs any repair, and is itself repaired as soon as it can be.
+again once the other needs any repair, and is itself repaired as soon as it can be, [from the other copy too](b10-a-slot-that-exists.md).
 
 ## Cost
 A file that was stored again may take twice the space. A report reads up to 16,384 rows of the index while files are lost, and counts any
 beyond those as lost. The write-off cause 2 is no longer written.
 
 ## Tests
-`TestALostCopyIsStillRepairedAfterItsFileWasStoredAgain` failed before the fix. `TestADeadCopyIsRetiredOnlyForAWholeOneOfTheSameRoot` checks the counts.
+`TestALostCopyIsStillRepairedAfterItsFileWasStoredAgain` failed before the fix. `TestHostsCannotTakeASeatWithAFileThatHasNoPlaceOnItsShelf` checks the counts.

@@ -51,6 +51,7 @@ func (r *Report) warnings() (all []string) {
 		warn(s.Problem != "", "%s. What to do: %s", s.Problem, s.Advice)
 		warn(s.NoHoles, "this file system has no sparse files, so the host could not keep to --space, and takes nothing new. Move its folder to another, or start it with --space 0 for no limit")
 		warn(s.Damaged > 0, "damage was found on %s, which others will rebuild. That is not held against you, but check the disk", count(s.Damaged, "shelf", "shelves"))
+		warn(s.Overstayed > 0, "the trash keeps %s whose slots the swarm may lack, and that room takes no new shelves. They go once the keepers say so", count(s.Overstayed, "shelf", "shelves"))
 	}
 	warn(len(r.Unreadable) > 0, "%s cannot be opened: %s. Check the disk, and who owns the files", count(len(r.Unreadable), "shelf", "shelves"), firstFew(r.Unreadable))
 	warn(r.Running == nil && !r.Safe, "the host is not running. Start it with `holdfast host --dir %s`", r.Dir)
@@ -140,7 +141,7 @@ func (r Report) space() string {
 		text += " of " + unit.Size(r.Space).String()
 	}
 	if r.Trash > 0 {
-		text += ", of which " + bytes(r.Trash) + " is trash that goes within a week"
+		text += ", of which " + bytes(r.Trash) + " is trash that goes within a week unless the swarm needs it"
 	}
 	if r.Running != nil && !r.Leaving {
 		text += "; room for " + bytes(r.Running.Free) + " more"

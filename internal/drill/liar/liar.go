@@ -93,6 +93,7 @@ func New(config Config) *Host {
 	passOr(h, api.AskSuccessor, lackAll)
 	passOr(h, api.Inventory, falseInventory)
 	passOr(h, api.Describe, inventFile)
+	pass(h, api.DescribeTrashed)
 	passOr(h, api.ShowOrders, showOldOrders)
 	pass(h, api.ListDamage)
 	pass(h, api.EndRebuild)

@@ -37,6 +37,7 @@ func openOrder(signed api.RebuildOrder) (*order, error) {
 	signed.Sources = slices.DeleteFunc(slices.Clone(signed.Sources), func(s api.Source) bool {
 		return s.Peer.ID == label.Host && s.Index == label.Shelf.Index
 	})
+	signed.Sources = api.Pool(signed.Sources, signed.Copies)
 	return &order{RebuildOrder: signed, shelf: label.Shelf, code: label.Code, contents: seal.Contents, places: places}, nil
 }
 

@@ -25,7 +25,7 @@ const (
 )
 
 // Free returns how many more bytes of slots the store would take. The trash
-// counts as free once it has had its first day.
+// counts as free once it has had its first day, unless it is needed.
 func (s *Store) Free() int64 {
 	onDisk := s.space.diskFree()
 	s.space.mu.Lock()
@@ -93,6 +93,9 @@ func (s *Store) LastLimit() int64 {
 	}
 	return s.space.limit
 }
+
+// OverLoweredLimit reports whether the trash has yet to give way to a lowered limit.
+func (s *Store) OverLoweredLimit() bool { return s.LastLimit() != s.space.limit }
 
 // noteExcess handles a store that is over its limit when it is opened. That alone takes nothing from the
 // trash, since a keeper's orders can overshoot a limit. The trash gives way only if the volunteer has
@@ -162,7 +165,10 @@ type space struct {
 }
 
 func newSpace(fsys disk.FS, opts Options) *space {
-	t := &trash{fs: fsys, deadline: opts.Deadline}
+	t := &trash{fs: fsys, deadline: opts.Deadline, needed: opts.Needed}
+	if t.needed == nil {
+		t.needed = func(group.ShelfID) bool { return false }
+	}
 	if t.deadline == nil {
 		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
 	}

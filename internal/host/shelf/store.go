@@ -83,6 +83,9 @@ type Options struct {
 	// Deadline gives the network's, with which the trash's day and week scale.
 	// Nil means the default.
 	Deadline func() settings.Deadline
+	// Needed reports whether a shelf must stay in the trash, whatever its age and however
+	// little room there is. It must not block, or call the store. Nil means that none must.
+	Needed func(group.ShelfID) bool
 }
 
 // Store is a host's shelves. It is safe for concurrent use.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
@@ -21,7 +22,7 @@ import (
 const trashDays = 7
 
 // EmptyTrash removes the shelves that have been in the trash for a week, and any
-// that a lowered limit has no room for. It saves the ages of the others.
+// that a lowered limit has no room for. It leaves those that are needed, and saves the ages of all that stay.
 func (s *Store) EmptyTrash() error {
 	t := s.space.trash
 	for removed := true; removed; {
@@ -34,6 +35,42 @@ func (s *Store) EmptyTrash() error {
 
 // Trashed returns how many shelves have gone to the trash within the last day.
 func (s *Store) Trashed() int { return s.space.trash.totals().recent }
+
+// InTrash returns the shelves in the trash, in order.
+func (s *Store) InTrash() []group.ShelfID {
+	return slices.Compact(slices.SortedFunc(slices.Values(s.space.trash.shelves()), group.ShelfID.Compare))
+}
+
+// HasTrashed reports whether a shelf is in the trash.
+func (s *Store) HasTrashed(id group.ShelfID) bool { return s.space.trash.has(id) }
+
+// Overstayed returns how many shelves are past their first day in the trash, and keep their room because they are needed.
+func (s *Store) Overstayed() int { return s.space.trash.totals().overstayed }
+
+// TrashedShelf is a shelf in the trash, open for reading. Nothing proves or changes it.
+type TrashedShelf struct {
+	file  disk.File
+	id    group.ShelfID
+	slots slots
+}
+
+// GetTrashed opens a shelf in the trash, which the caller must close.
+func (s *Store) GetTrashed(id group.ShelfID) (*TrashedShelf, error) {
+	f, err := s.space.trash.open(id)
+	if err != nil {
+		return nil, explain(id, err)
+	}
+	return &TrashedShelf{f, id, slots{f, id.Index, s.keyOf(id).Open}}, nil
+}
+
+// Slot is as [Shelf.Slot].
+func (s *TrashedShelf) Slot(offset int64) (*slot.Stored, error) { return s.slots.at(offset) }
+
+// Describe returns the shelf's head and its packing list, or the head alone with [ErrDamaged].
+func (s *TrashedShelf) Describe() (Head, group.List, error) { return readPlaces(s.file, s.id) }
+
+// Close releases the shelf.
+func (s *TrashedShelf) Close() error { return s.file.Close() }
 
 // Untrash brings back every shelf in the trash, and returns how many there were.
 // A group may then have two shelves here: the other must not keep this one out.
@@ -71,6 +108,7 @@ func (s *Store) restore(id group.ShelfID) (restored bool, _ error) {
 type trash struct {
 	fs       disk.FS
 	deadline func() settings.Deadline
+	needed   func(group.ShelfID) bool
 
 	// changing is held while a file is renamed or removed, which is too slow for mu.
 	changing sync.Mutex
@@ -122,6 +160,21 @@ func (t *trash) add(id group.ShelfID, name string, size int64, age time.Duration
 	t.files = append(t.files, &trashed{id: id, size: size, since: time.Now().Add(-age), name: name, saved: age})
 }
 
+// open opens the file that [trash.takeOut] would bring back.
+func (t *trash) open(id group.ShelfID) (disk.File, error) {
+	if !t.has(id) {
+		return nil, ErrMissing
+	}
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	for _, f := range slices.Backward(t.oldestFirst()) {
+		if f.id == id {
+			return t.fs.Open(f.name)
+		}
+	}
+	return nil, ErrMissing
+}
+
 // takeOut gives a shelf's file its name back, and has book count its size.
 func (t *trash) takeOut(id group.ShelfID, book func(size int64)) (found bool, _ error) {
 	t.changing.Lock()
@@ -142,13 +195,15 @@ func (t *trash) takeOut(id group.ShelfID, book func(size int64)) (found bool, _ 
 	return false, nil
 }
 
-// removeOldest removes the oldest file that has reached an age and can be removed.
+// removeOldest removes the oldest file that has reached an age, is not needed, and can be removed.
 func (t *trash) removeOldest(age time.Duration) (size int64, removed bool) {
 	t.changing.Lock()
 	defer t.changing.Unlock()
 	for _, f := range t.oldestFirst() {
 		if time.Since(f.since) < age {
 			break
+		} else if t.needed(f.id) {
+			continue
 		} else if err := t.fs.Remove(f.name); err == nil || disk.IsMissing(err) {
 			t.forget(f)
 			return f.size, true
@@ -188,8 +243,9 @@ func (t *trash) day() time.Duration { return t.deadline().Day() }
 // trashTotals sums up the trash.
 type trashTotals struct {
 	bytes       int64
-	reclaimable int64 // those of the bytes that are past their first day
-	recent      int   // the files that are not
+	reclaimable int64 // those of the bytes that are past their first day, and not needed
+	recent      int   // the files that are in their first day
+	overstayed  int   // the files that are past it, and needed
 }
 
 func (t *trash) totals() (sum trashTotals) {
@@ -199,6 +255,8 @@ func (t *trash) totals() (sum trashTotals) {
 	for _, f := range t.files {
 		if sum.bytes += f.size; f.since.After(dayAgo) {
 			sum.recent++
+		} else if t.needed(f.id) {
+			sum.overstayed++
 		} else {
 			sum.reclaimable += f.size
 		}

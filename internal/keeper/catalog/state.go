@@ -29,6 +29,7 @@ type state struct {
 	totals       Totals                // all but the files of open groups
 	entries      entries
 	unlisted     unlistedFiles
+	spares       spares
 
 	hosts    map[group.HostNum]Host
 	hostNums map[identity.ID]group.HostNum
@@ -60,6 +61,7 @@ func newState() *state {
 		extraSources: make(map[group.HostNum]int),
 		entries:      newEntries(),
 		unlisted:     newUnlistedFiles(),
+		spares:       newSpares(),
 		hosts:        make(map[group.HostNum]Host),
 		judged:       make(map[group.HostNum]int64),
 		hostNums:     make(map[identity.ID]group.HostNum),
@@ -140,6 +142,8 @@ func (s *state) applyOne(ch change, n *news) error {
 		return decode(ch, func(v versioned[[32]byte]) { s.secret = v })
 	case kind == kindUnlisted:
 		return decode(ch, s.unlisted.set)
+	case kind == kindSpares:
+		return decode(ch, s.spares.set)
 	case kind == kindUntrash:
 		return decode(ch, func(v versioned[Untrash]) { s.untrash = v })
 	case kind == kindRoll:

@@ -19,7 +19,16 @@ var ErrUnsound = errors.New("the shelf is not one that a keeper ordered")
 
 // Describe asks a host about one shelf, and checks the signatures in the answer.
 func (s *Service) Describe(ctx context.Context, host rpc.Peer, shelf group.ShelfID) (seats.Shown, error) {
-	reply, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.Describe, host, shelf)
+	return s.describe(ctx, api.Describe, host, shelf)
+}
+
+// DescribeTrashed is [Service.Describe] for a shelf in the trash.
+func (s *Service) DescribeTrashed(ctx context.Context, host rpc.Peer, shelf group.ShelfID) (seats.Shown, error) {
+	return s.describe(ctx, api.DescribeTrashed, host, shelf)
+}
+
+func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api.Description], host rpc.Peer, shelf group.ShelfID) (seats.Shown, error) {
+	reply, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), call, host, shelf)
 	if err != nil {
 		return seats.Shown{}, err
 	}

@@ -4,19 +4,23 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const (
-	// maxLocations is the most in an answer. That leaves 8 KiB of a look-up's limit
-	// for each, where 40 sources take under 3, and 8 for each of the most files.
+	// maxLocations is the most in an answer, and 8 for each of the most files.
 	maxLocations = 2048
+	// maxSources is the most in an answer, shared equally among its locations. With the longest
+	// address a source takes 180 bytes, so these take 14 of the 16 MiB that an answer may have.
+	maxSources = 40 * maxLocations
 	// maxPage is the most for one file, and keeps its reader from waiting for megabytes.
 	maxPage = 128
 )
@@ -36,16 +40,26 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 	indexed := s.Catalog.StaysIndexed()
 	complete := (missed || req.Fresh) && s.MayDeny(ctx)
 
-	v := s.View()
+	v, locations := s.View(), 0
 	for i, cid := range req.CIDs {
 		if req.Fresh || len(found[i]) == 0 {
 			all := s.findAnywhere(cid)
 			reply[i].Never = complete && len(all) == 0 && indexed()
 			found[i], reply[i].Next = page(all, req)
 		}
+		locations += len(found[i])
+	}
+	rebuilds := sync.OnceValue(func() map[group.ID][]catalog.Spare { return rebuildsIn(v) })
+	for i := range reply {
 		reply[i].Incomplete = v.Phase != view.Complete
 		for _, c := range s.healthiestFirst(v, found[i]) {
-			reply[i].Locations = append(reply[i].Locations, api.Location{Group: c.record.ID, Place: c.place, Sources: s.sourcesOf(v, c, req.Fresh)})
+			sources := s.sourcesOf(v, c, req.Fresh)
+			if req.Fresh {
+				sources = s.withRebuilds(v, c, s.groups.WithSpares(v, c.record, sources), rebuilds)
+			}
+			// A reader who needs more than these asks about that one file.
+			sources = sources[:min(len(sources), maxSources/locations)]
+			reply[i].Locations = append(reply[i].Locations, api.Location{Group: c.record.ID, Place: c.place, Sources: sources})
 		}
 	}
 	return reply, nil
@@ -112,10 +126,35 @@ func (s *Service) sourcesOf(v *view.View, c copyOf, fresh bool) []api.Source {
 	for _, u := range s.Catalog.UnlistedIn(c.record.ID) {
 		s, ok := s.groups.Source(v, u.Host, fresh)
 		s.Index = u.Shelf.Index
-		named := slices.ContainsFunc(sources, func(other api.Source) bool { return other.Index == s.Index && other.Peer == s.Peer })
-		if ok && !named && u.Places.Has(c.place) {
-			sources = append(sources, s)
+		if ok && u.Places.Has(c.place) {
+			sources = groups.AddSource(sources, s)
 		}
 	}
 	return sources
+}
+
+// withRebuilds adds to the sources of a copy that is short of slots the shelves that are being rebuilt for it.
+// One that is finished may have to wait out the grace before it has its seat.
+func (s *Service) withRebuilds(v *view.View, c copyOf, sources []api.Source, rebuilds func() map[group.ID][]catalog.Spare) []api.Source {
+	if c.count(v, view.Held) == c.record.Code.N {
+		return sources
+	}
+	for _, shelf := range rebuilds()[c.record.ID] {
+		if source, ok := s.groups.Source(v, shelf.Host, true); ok {
+			source.Index, source.Doubtful = shelf.Index, true
+			sources = groups.AddSource(sources, source)
+		}
+	}
+	return sources
+}
+
+// rebuildsIn returns the shelves for whose rebuilding hosts have shown a keeper's order.
+func rebuildsIn(v *view.View) map[group.ID][]catalog.Spare {
+	shelves := map[group.ID][]catalog.Spare{}
+	for h := range v.All() {
+		for _, order := range h.Status.Orders {
+			shelves[order.Shelf.Group] = append(shelves[order.Shelf.Group], catalog.Spare{Index: order.Shelf.Index, Host: h.Num})
+		}
+	}
+	return shelves
 }

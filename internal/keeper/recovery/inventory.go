@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -141,11 +142,14 @@ func (s *Service) StartClearing(h catalog.Host) {
 // a bounded amount from the pages before.
 func (s *Service) takeInventory(ctx context.Context, h catalog.Host) (findings []finding, compared *comparison, err error) {
 	compared, strays := newComparison(), handover.StrayNotes{}
+	var spares []group.ShelfID
 	for page, pageErr := range s.pagesOf(ctx, h) {
 		if pageErr != nil {
 			return findings, nil, pageErr
 		}
-		found, reconcileErr := s.reconcilePage(ctx, h, page)
+		found, reconcileErr := s.reconcilePage(ctx, h, withoutTrash(page))
+		reconcileErr = cmp.Or(reconcileErr, s.findSpares(ctx, h, page, &spares))
+		page = withoutTrash(page)
 		findings = append(findings, found[:min(len(found), maxFindings-len(findings))]...)
 		s.handover.NoteStrays(strays, h, page)
 		if err = cmp.Or(err, reconcileErr); err == nil {
@@ -153,6 +157,7 @@ func (s *Service) takeInventory(ctx context.Context, h catalog.Host) (findings [
 		}
 	}
 	s.handover.SetStrays(h, strays)
+	s.recordSpares(ctx, h, spares)
 	if err != nil {
 		return findings, nil, err
 	}
@@ -165,7 +170,7 @@ var errEndless = errors.New("the host's inventory does not end")
 // twice, since that would cost its seat's holder as many proofs. A host has a day for all its pages.
 func (s *Service) pagesOf(ctx context.Context, h catalog.Host) iter.Seq2[[]api.Holding, error] {
 	return func(yield func([]api.Holding, error) bool) {
-		var req api.InventoryRequest
+		req := api.InventoryRequest{WithTrash: true}
 		for began := time.Now(); time.Since(began) < s.Deadline.Day(); {
 			page, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.Inventory, h.Peer, req)
 			if err == nil {

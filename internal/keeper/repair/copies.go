@@ -1,11 +1,18 @@
 package repair
 
 import (
+	"cmp"
+	"context"
+	"io"
 	"slices"
+	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
@@ -43,4 +50,67 @@ func (s *Service) Replaced(v *view.View, needs []seats.Need) map[group.ID]map[in
 		}
 	}
 	return replaced
+}
+
+// These bound what a rebuild order says of other copies, to a third of its limit.
+const (
+	maxCopySources = 1024
+	maxCopyOffsets = 2 * group.MaxFiles
+)
+
+// otherCopies returns where some of a group's lost files have copies of the same root in other groups.
+// If there are too many for one order it returns some at random, and later orders name the rest.
+func (s *Service) otherCopies(v *view.View, rec *group.Record, lost group.List) (others []api.OtherCopies) {
+	lost = slices.Clone(lost)
+	node.Rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
+	at, rows, sources, offsets := map[group.ID]int{}, 0, 0, 0
+	for _, p := range lost {
+		if rows >= maxRowsRead {
+			break
+		}
+		found := s.Catalog.Find(p.Entry.CID)
+		rows += len(found)
+		for _, c := range slices.CompactFunc(found, func(a, b catalog.Found) bool { return a.Group == b.Group && a.Place.Entry == b.Place.Entry }) {
+			other, known := s.Catalog.Group(c.Group)
+			if !known || c.Group == rec.ID || c.Place.Entry != p.Entry || offsets == maxCopyOffsets {
+				continue
+			}
+			if _, named := at[c.Group]; !named {
+				theirs := s.groups.RepairSources(v, other)
+				if sources+len(theirs) > maxCopySources {
+					continue
+				}
+				at[c.Group], sources = len(others), sources+len(theirs)
+				others = append(others, api.OtherCopies{At: api.Elsewhere{Group: c.Group}, Sources: theirs})
+			}
+			elsewhere := &others[at[c.Group]].At
+			elsewhere.Offsets, offsets = append(elsewhere.Offsets, [2]int64{p.Offset, c.Place.Offset}), offsets+1
+		}
+	}
+	for _, other := range others {
+		slices.SortFunc(other.At.Offsets, func(a, b [2]int64) int { return cmp.Compare(a[0], b[0]) })
+	}
+	return others
+}
+
+// readFromCopies reports whether one of a group's lost files can be read with the help of its other copies.
+func (s *Service) readFromCopies(ctx context.Context, rec *group.Record, lost group.List) bool {
+	v := s.View()
+	others := s.otherCopies(v, rec, lost)
+	sources := api.Pool(s.groups.RepairSources(v, rec), others)
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
+	defer cancel()
+	for _, other := range others[:min(len(others), lostFilesPerRead)] {
+		p, _ := lost.At(other.At.Offsets[node.Rand.IntN(len(other.At.Offsets))][0])
+		loc := api.Location{Group: rec.ID, Place: p, Sources: sources}
+		if _, err := s.checked.gatherer.Fetch(ctx, loc, io.Discard, 0, min(p.Entry.Size, 1)); err == nil {
+			return true
+		}
+	}
+	return false
+}
+
+// readsFromCopies reports whether [Service.readFromCopies] has lately succeeded for a group.
+func (s *Service) readsFromCopies(id group.ID) bool {
+	return time.Since(s.unmet.pooled.Get(id)) < 2*s.Deadline.Grace()
 }

@@ -150,7 +150,7 @@ func (s *Service) writeOffMiscoded(ctx context.Context, id group.ID, places grou
 // checkEncodings returns the wrong slots of each of some files that the keeper can read.
 func (s *Service) checkEncodings(ctx context.Context, rec *group.Record, places group.List) (map[int64]group.Indexes, error) {
 	return s.checked.gatherer.CheckEncodings(ctx, gather.EncodingCheck{
-		Group: rec.ID, Places: places, Sources: s.groups.Sources(s.View(), rec, true), Rate: fileCheckRate, Grace: s.Deadline.Grace(),
+		Group: rec.ID, Places: places, Sources: s.groups.RepairSources(s.View(), rec), Rate: fileCheckRate, Grace: s.Deadline.Grace(),
 	})
 }
 

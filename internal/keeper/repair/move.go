@@ -148,10 +148,13 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 		return err
 	}
 	mv.labelOrder, mv.Bytes = rec.Version, rec.Contents.Span
-	sources := slices.DeleteFunc(s.groups.Sources(s.View(), rec, true), func(s api.Source) bool { return s.Peer.ID == mv.to.Peer.ID })
+	// The host may have another of the group's shelves in its trash, and reads that as any other source.
+	ownShelf := func(s api.Source) bool { return s.Peer.ID == mv.to.Peer.ID && s.Index == mv.Shelf.Index }
+	v := s.View()
+	sources := slices.DeleteFunc(s.groups.RepairSources(v, rec), ownShelf)
 	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
-		WriteOffs: rec.WriteOffs,
+		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))),
 	})
 	if err != nil {
 		return s.orderFailed(ctx, mv, err)

@@ -121,6 +121,9 @@ func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 		rec, ok := s.Catalog.Group(id)
 		return rec, ok && !groups.Orphaned(rec, v.Keepers)
 	}
+	swarm.OtherSource = func(rec *group.Record, index int) bool {
+		return s.groups.HasOtherSource(v, rec, index) || s.readsFromCopies(rec.ID)
+	}
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()
 	moves, rest := s.scheduler.planner.Dispatch(time.Now(), swarm, queue)

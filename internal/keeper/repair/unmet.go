@@ -22,6 +22,7 @@ type unmetNeeds struct {
 	tried   recent.Times[needKey]
 	retry   recent.Times[group.ID] // when one of a group's lost files was last read
 	checked recent.Times[group.ID] // when that was last tried
+	pooled  recent.Times[group.ID] // when one was last read with the help of its other copies
 }
 
 // needKey identifies one need of a seat. A later loss of the same seat has another key.
@@ -111,10 +112,17 @@ func (s *Service) readLostFiles(ctx context.Context, id group.ID) error {
 		return node.ErrNoList
 	}
 	needs := seats.Needs(rec, s.View().Holder)
-	if !slices.ContainsFunc(needs, s.awaitsReadableFile) || time.Since(s.unmet.retry.Get(id)) < s.Deadline.Grace() {
+	if time.Since(s.unmet.retry.Get(id)) < s.Deadline.Grace() {
 		return nil
 	}
 	places := seats.LostFiles(rec, list, needs)
+	if s.readFromCopies(ctx, rec, places) {
+		s.unmet.pooled.Set(id)
+		s.unmet.retry.Set(id)
+		return nil
+	} else if !slices.ContainsFunc(needs, s.awaitsReadableFile) {
+		return nil
+	}
 	if len(places) == 0 { // Too many seats are silent to tell.
 		s.unmet.retry.Set(id)
 		return nil

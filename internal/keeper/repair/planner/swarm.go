@@ -20,6 +20,8 @@ type Swarm struct {
 	Planner, Planners int
 	// Group returns the record of a group that this planner may work on now.
 	Group func(group.ID) (*group.Record, bool)
+	// OtherSource, if not nil, reports whether a seat's slots may be had from any but a holder that answers pings.
+	OtherSource func(rec *group.Record, index int) bool
 }
 
 // Host is what a [Planner] knows of a host.
@@ -83,7 +85,8 @@ func (s Swarm) Seated(rec *group.Record, except int) []placement.Host {
 func (s Swarm) canRebuild(rec *group.Record, index int) bool {
 	inReach := 0
 	for i := range rec.Seats {
-		if slices.ContainsFunc(seats.Holders(rec, i), func(num group.HostNum) bool { return s.host(num).Reachable }) {
+		if slices.ContainsFunc(seats.Holders(rec, i), func(num group.HostNum) bool { return s.host(num).Reachable }) ||
+			s.OtherSource != nil && s.OtherSource(rec, i) {
 			if inReach++; i == index || inReach >= rec.Code.K {
 				return true
 			}

@@ -1,0 +1,80 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// A slot that exists is used. So an inventory also records the host's spares: its strays and the
+// shelves in its trash. Look-ups and rebuild orders name them as sources.
+
+func withoutTrash(page []api.Holding) []api.Holding {
+	return slices.DeleteFunc(slices.Clone(page), func(held api.Holding) bool { return held.Trashed })
+}
+
+// findSpares adds to spares those on one page of a host's inventory.
+func (s *Service) findSpares(ctx context.Context, h catalog.Host, page []api.Holding, spares *[]group.ShelfID) error {
+	var mu sync.Mutex
+	return task.EachOf(page, ShelvesAtOnce, func(held api.Holding) error {
+		spare, err := s.isSpare(ctx, h, held)
+		mu.Lock()
+		defer mu.Unlock()
+		if spare && len(*spares) < catalog.MaxSpares {
+			*spares = append(*spares, held.Shelf)
+		}
+		return err
+	})
+}
+
+// isSpare believes a shelf once it has shown a keeper's label, or any stranger could crowd out the sources of every
+// group. A shelf in the trash also brings back a group that the catalog has lost, since all its shelves may be there.
+// It fails only if such a group may have been missed.
+func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding) (bool, error) {
+	id, describe := held.Shelf.Group, s.groups.Describe
+	rec, known := s.Catalog.Group(id)
+	_, recorded := slices.BinarySearchFunc(s.Catalog.SparesOn(h.Num), held.Shelf, group.ShelfID.Compare)
+	switch {
+	case held.Trashed && recorded && known && !s.Catalog.Lacks(id):
+		return true, nil
+	case held.Trashed:
+		describe = s.groups.DescribeTrashed
+	case !known || seatOf(rec, held.Shelf.Index).Host == h.Num:
+		return false, nil
+	case recorded:
+		return true, nil
+	case !held.Assigned && slices.Contains(s.View().Host(h.Num).Status.Building, held.Shelf):
+		return false, nil // It will soon have its seat.
+	}
+	shown, err := describe(ctx, h.Peer, held.Shelf)
+	if errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound || err != nil && known {
+		return recorded, nil
+	} else if err != nil {
+		return false, err
+	}
+	if !known && shown.ListStands() {
+		// Another host's inventory may make the record first.
+		if _, err := s.recoverGroup(ctx, shown); err != nil && !errors.Is(err, catalog.ErrConflict) {
+			return true, err
+		}
+	}
+	s.learnList(ctx, shown)
+	return true, nil
+}
+
+// recordSpares does not fail the inventory, on which the scan waits. The next one tries again.
+func (s *Service) recordSpares(ctx context.Context, h catalog.Host, spares []group.ShelfID) {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	if err := s.Catalog.SetSpares(ctx, h.Num, spares); err != nil {
+		s.Log.Debug("cannot record a host's spare shelves", "host", h.Peer.ID.Short(), "error", err)
+	}
+}

@@ -1,0 +1,137 @@
+package keeper_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of good slots on shelves that have no seat, or are in the trash.
+
+func (s *swarm) awaitTrash(shelves int, hosts ...*node) {
+	s.Helper()
+	s.await("the trash", func() bool {
+		return !slices.ContainsFunc(hosts, func(h *node) bool { return len(s.filesOn(h, ".trash")) != shelves })
+	})
+}
+
+// wantReadNow fails unless the first try at a file gives it.
+func (s *swarm) wantReadNow(f file) {
+	s.Helper()
+	var got bytes.Buffer
+	if err := s.client.Get(s.Context(), f.cid, &got); err != nil || !bytes.Equal(got.Bytes(), f.data) {
+		s.Fatalf("read %d of %d bytes: %v", got.Len(), len(f.data), err)
+	}
+}
+
+// handOver has some holders lose their seats while they are away, and then hand their shelves over.
+// It returns the file's holders.
+func (s stored) handOver(old ...*node) []*node {
+	stop(old...)
+	holders := s.awaitWhole(s.f, old...)
+	for _, h := range old {
+		s.start(h)
+	}
+	s.awaitTrash(1, old...)
+	return holders
+}
+
+func (s *swarm) addHosts(n int) {
+	for range n {
+		s.addHost()
+	}
+}
+
+func TestSlotsInTheTrashAreRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.handOver(s.most...)...)
+		s.wantReadNow(s.f)
+	})
+}
+
+func TestAFileIsRebuiltFromTheTrash(t *testing.T) {
+	for name, catalogToo := range map[string]bool{"its holders are lost": false, "and the catalog": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			holders := s.handOver(s.most...)
+			if stop(holders...); catalogToo {
+				s.loseCatalog()
+			}
+			s.addHosts(3)
+			s.awaitWhole(s.f, holders...)
+			s.wantReadNow(s.f)
+		})
+	}
+}
+
+// A third holder is silent, so the group is not whole, and the old shelves are not handed over.
+func TestAShelfThatHasLostItsSeatIsRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.most...)
+		holders := s.awaitWhole(s.f, s.most...)
+		stop(holders...)
+		for _, h := range s.most {
+			s.start(h)
+		}
+		time.Sleep(s.deadline.Grace() / 2)
+		s.wantReadNow(s.f)
+	})
+}
+
+// ageTrash stops a host, and has what is in its trash seem eight days old at its next start.
+func (s *swarm) ageTrash(h *node) {
+	h.stop()
+	for _, name := range s.filesOn(h, ".trash") {
+		stem, _, _ := strings.Cut(name, ".")
+		s.must(h.files().Rename(name, fmt.Sprintf("%s.old.%d.trash", stem, 8*s.deadline.Day()/time.Second)))
+	}
+}
+
+// The successor is the only other host left, and fails once the week is over.
+func TestTheTrashOutlastsAShortGroup(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		old := s.holders[0]
+		holders := s.handOver(old)
+		stop(holders[1:]...)
+		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 3 })
+		s.ageTrash(old)
+		s.start(old)
+		time.Sleep(3 * s.deadline.Grace())
+
+		stop(holders[0])
+		s.start(holders[1])
+		s.addHosts(2)
+		s.awaitWhole(s.f, holders[0], holders[2], holders[3])
+		s.wantReadNow(s.f)
+	})
+}
+
+func TestTheTrashIsKeptUntilAKeeperSaysThatItMayGo(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		old := s.holders[0]
+		s.handOver(old)
+		stop(s.keeper)
+		stop(s.hostsBut(old)...)
+		s.ageTrash(old)
+		s.start(old)
+		time.Sleep(3 * s.deadline.Grace())
+		if len(s.filesOn(old, ".trash")) != 1 {
+			t.Fatal("the trash was emptied while no keeper answered")
+		}
+		for _, n := range append(s.hostsBut(old), s.keeper) {
+			s.start(n)
+		}
+		s.awaitStatus("a status", func(r api.SwarmReport) bool { return r.Complete })
+		s.awaitTrash(0, old)
+	})
+}
