@@ -171,7 +171,7 @@ func pool(locations []api.Location) (pooled []api.Location) {
 }
 
 func isPooled(loc api.Location) bool {
-	return slices.ContainsFunc(loc.Sources, func(s api.Source) bool { return s.Elsewhere != nil })
+	return slices.ContainsFunc(loc.Sources, api.Source.Pooled)
 }
 
 // round gives each location a turn, and returns those that ran out of time. One

@@ -94,38 +94,51 @@ func (th *thief) rob(ctx context.Context, victim rpc.Peer) error {
 // This follows "A key is stolen" in the runbook.
 func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 	t.Parallel()
-	d := startDev(t, swarm.Options{Hosts: 6, K: 2, N: 4, Deadline: deadline})
+	d := startDev(t, swarm.Options{Hosts: 8, K: 2, N: 4, Deadline: deadline})
 	files := someFiles(30, 1000, 100<<10, 2<<20, 2<<20+1)
 	d.put(files...)
 	want(t, done, "keeper", "add", "--dir", d.networkDir(), "127.0.0.1:1")
 	key, err := config.LoadKey(filepath.Join(d.networkDir(), "keeper-2"))
 	check(t, err)
 	th, away := newThief(d, key, 4), d.holders(files[3])[0]
+	d.kill(d.Keepers()[0]) // or repair would race the thief
 	before(t, time.Now().Add(waitLimit), func() (err error) {
 		for _, victim := range d.Hosts() {
 			if robErr := th.rob(t.Context(), d.peerOf(victim)); len(d.usageOf(victim).Shelves) > 0 {
 				err = fmt.Errorf("%v still has shelves: %v", victim, robErr)
 			}
 		}
-		for _, f := range files { // A repair may have been under way.
-			if got := run(t, "get", "--timeout", "2s", "--config", d.Config, f.CID); got.status != unavailable {
-				err = fmt.Errorf("a file has survived: %v", got.stderr.String())
-			}
-		}
 		return err
 	})
-
-	d.awaitStatus("a surge of drops, and the losses", func(r api.SwarmReport) bool {
-		return r.DropSurge && r.SlotsLost > 0 && strings.Contains(strings.Join(r.Warnings, "\n"), "holdfast untrash")
-	})
 	d.kill(away)
-	want(t, done, "keeper", "remove", "--dir", d.networkDir(), "keeper-2")
-	want(t, done, "untrash", "--dir", d.networkDir())
-	d.awaitStatus("an empty trash", func(r api.SwarmReport) bool { return !r.DropSurge })
+	check(t, d.Keepers()[0].Restart())
+
+	// With no admin, every file is read from the trash, and then rebuilt from it.
 	for _, f := range files {
 		before(t, time.Now().Add(waitLimit), func() error { return f.Check(&run(t, "get", "--config", d.Config, f.CID).stdout) })
 	}
+	d.awaitStatus("a surge of drops", func(r api.SwarmReport) bool {
+		return r.DropSurge && strings.Contains(strings.Join(r.Warnings, "\n"), "holdfast untrash")
+	})
+	before(t, time.Now().Add(waitLimit), func() error {
+		for _, f := range files {
+			reports, err := d.Stat(t.Context(), f.CID)
+			if err != nil {
+				return err
+			}
+			for _, slot := range reports[0].Slots {
+				if !slot.Held() || d.Node(slot.Host) == away {
+					return fmt.Errorf("slot %d of %v has no holder", slot.Index, f.CID)
+				} else if _, err := d.slotOn(d.Node(slot.Host), f, slot.Index); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
 
+	want(t, done, "keeper", "remove", "--dir", d.networkDir(), "keeper-2")
+	want(t, done, "untrash", "--dir", d.networkDir())
 	check(t, away.Restart())
 	before(t, time.Now().Add(waitLimit), func() error {
 		if log, err := os.ReadFile(away.LogFile()); !strings.Contains(string(log), "brought shelves back from the trash") {

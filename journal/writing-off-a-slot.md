@@ -18,7 +18,7 @@ one batch of 2 MiB, reads at 100 Mbit/s, and runs four checks at most.
 | the slot that the rebuilder failed, seat by seat | 24 checks of one file, and each new host first fails at it again |
 | the whole file | simplest. But one flipped bit in an honest client's parity would then end the repair of a readable file |
 | nothing, but accept any rebuilder's hole once the file is known to be miscoded | rests on a stranger's word again |
-| **the slots that differ from the true encoding** | needs k slots that give the content ID. We try any k, then each half of the indexes, so a single wrong slot is always found while both halves have k. If none gives the content, all n are written off |
+| **the slots that differ from the true encoding** | needs k slots that give the content ID. We try [many choices of k](bugs/b16-two-wrong-slots.md). If none gives the content, all n are written off |
 
 Only the last was built. Rebuilders are told the written-off slots, and neither make them nor read them to make others. They still copy one
 from a holder that is leaving, so that it can hand its shelf over. A seat whose slots are all written off is vacated, and its shelf stays
@@ -60,5 +60,5 @@ whether there was more. It now asks which slots are damaged.
 
 ## What is left
 - A write-off is never undone, except by a lost catalog.
-- A file with wrong slots in both halves may be written off whole although it can be read.
+- A file with many wrong slots may be written off whole although k are right.
 - An operator with a few 4 GiB miscoded files can keep a keeper's four checks busy. Other groups' holes are then counted, and wait.

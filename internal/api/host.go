@@ -45,11 +45,11 @@ var (
 	SealShelf = rpc.Call[SealOrder, rpc.None]{Path: "/v1/seal", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
 
 	// Inventory lists one page of a host's shelves, by rising ID. A page of fewer than [InventoryPage] is the last.
-	Inventory = rpc.Call[InventoryRequest, []Holding]{Path: "/v1/inventory", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20}
+	Inventory = rpc.Call[InventoryRequest, []Holding]{Path: "/v1/inventory", From: identity.Keeper, Class: rpc.Control, Limit: 1 << 20, ToRevoked: true}
 	// Describe reads out what a shelf says of itself.
-	Describe = rpc.Call[group.ShelfID, Description]{Path: "/v1/describe", From: identity.Keeper, Class: rpc.Control, Limit: 2 << 20}
+	Describe = rpc.Call[group.ShelfID, Description]{Path: "/v1/describe", From: identity.Keeper, Class: rpc.Control, Limit: 2 << 20, ToRevoked: true}
 	// DescribeTrashed is Describe for a shelf in the trash. It gives no slots but those of the packing list.
-	DescribeTrashed = rpc.Call[group.ShelfID, Description]{Path: "/v1/trash/describe", From: identity.Keeper, Class: rpc.Control, Limit: Describe.Limit}
+	DescribeTrashed = rpc.Call[group.ShelfID, Description]{Path: "/v1/trash/describe", From: identity.Keeper, Class: rpc.Control, Limit: Describe.Limit, ToRevoked: true}
 	// ListDamage returns the offsets of the slots that a host knows to be damaged on a
 	// shelf. A negative one stands for any other part of it.
 	ListDamage = rpc.Call[group.ShelfID, []int64]{Path: "/v1/damage", From: identity.Keeper, Class: rpc.Control, Limit: 64 << 10}
@@ -86,8 +86,8 @@ type Source struct {
 	Doubtful bool `cbor:"3,keyasint,omitempty"`
 	// Silent ones do not even answer their keeper, or are banned: they are a last resort.
 	Silent bool `cbor:"4,keyasint,omitempty"`
-	// Elsewhere is set by a reader, for a source whose shelf is of another copy.
-	Elsewhere *Elsewhere `cbor:"-"`
+
+	elsewhere *Elsewhere // set by [Pool], and never sent
 }
 
 // Elsewhere is a group that has some files with the same roots as those wanted, and so the same slots.
@@ -108,19 +108,30 @@ func Pool(own []Source, others []OtherCopies) []Source {
 	pooled := slices.Clone(own)
 	for _, other := range others {
 		for _, source := range other.Sources {
-			source.Elsewhere, source.Doubtful = &other.At, true
+			source.elsewhere, source.Doubtful = &other.At, true
 			pooled = append(pooled, source)
 		}
 	}
 	return pooled
 }
 
+// Pooled reports whether a source's shelf is of another copy than the one that is wanted.
+func (s Source) Pooled() bool { return s.elsewhere != nil }
+
+// ShelfOf returns the shelf to ask a source for, when files of a group are wanted.
+func (s Source) ShelfOf(wanted group.ID) group.ShelfID {
+	if s.elsewhere != nil {
+		wanted = s.elsewhere.Group
+	}
+	return group.ShelfID{Group: wanted, Index: s.Index}
+}
+
 // OffsetOf returns where a source has the slot of the file that is wanted at an offset, unless it is of copies that omit that file.
 func (s Source) OffsetOf(wanted int64) (_ int64, ok bool) {
-	if s.Elsewhere == nil {
+	if s.elsewhere == nil {
 		return wanted, true
 	}
-	pairs := s.Elsewhere.Offsets
+	pairs := s.elsewhere.Offsets
 	if i, ok := slices.BinarySearchFunc(pairs, wanted, func(pair [2]int64, offset int64) int { return cmp.Compare(pair[0], offset) }); ok {
 		return pairs[i][1], true
 	}

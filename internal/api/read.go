@@ -14,10 +14,10 @@ import (
 // many bytes. A length of zero says that the host lacks that piece, or found it
 // damaged: an honest host checks what it sends. A reply of [Shares] ends with one
 // more piece: the host's signature of their [Receipt].
-var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read}
+var ReadShelf = rpc.Download[ReadRequest]{Path: "/v1/read", Class: rpc.Read, ToRevoked: true}
 
 // AskLoad lets a rebuilder choose its helpers before it reads from any.
-var AskLoad = rpc.Call[rpc.None, Load]{Path: "/v1/load", Class: rpc.Control}
+var AskLoad = rpc.Call[rpc.None, Load]{Path: "/v1/load", Class: rpc.Control, ToRevoked: true}
 
 // Load is a host's own word on how soon it can serve a read. It takes two bytes:
 // the number of other reads that it is serving, under a top bit that says that its

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -27,9 +28,10 @@ type EncodingCheck struct {
 // each file that it could read, by offset. It holds one batch at a time.
 //
 // Any k slots of a rightly encoded file give all the others, so no host can make
-// one seem wrong. If the blocks also give the content that the file's ID names,
-// the slots that differ are the wrong ones. If no choice of k that was tried gives
-// it, there is no telling which are right, and all count as wrong.
+// one seem wrong. Where the blocks do not give the content that the file's ID names, it reads all
+// that there are of that stripe, and looks for k that do. The slots that differ from that content's are
+// the wrong ones. If no choice that it tries gives the content, all count as wrong: unless many
+// were missing, and then the file counts as unread.
 func (g *Gatherer) CheckEncodings(ctx context.Context, check EncodingCheck) (map[int64]group.Indexes, error) {
 	wrong := map[int64]group.Indexes{}
 	if len(check.Places) == 0 {
@@ -43,63 +45,62 @@ func (g *Gatherer) CheckEncodings(ctx context.Context, check EncodingCheck) (map
 	ctx = rpc.WithClass(ctx, rpc.Repair)
 	files := slices.DeleteFunc(r.files(ctx, check.Places), func(f *file) bool { return f.head() == nil })
 
-	// After any k, each half of the slots by itself: a single wrong slot is in only one.
-	half := r.code.N / 2
-	for _, admits := range []func(api.Source) bool{
-		nil,
-		func(s api.Source) bool { return s.Index < half },
-		func(s api.Source) bool { return s.Index >= half },
-	} {
-		q := proved(r.code, noTarget)
-		q.admits = admits
-		results := r.encodeAgain(ctx, q, files, check.Rate)
-		files = nil
-		for _, e := range results {
-			if wrong[e.file.Offset] = e.differing; e.differing != nil && !e.content {
-				wrong[e.file.Offset], files = group.AllIndexes(r.code.N), append(files, e.file)
+	q, unread, encoders := proved(r.code, noTarget), map[*file]bool{}, map[*file]*encoder{}
+	for batch := range r.batches(q, stripesOf(files, unread)) {
+		began, rows := time.Now(), r.race(ctx, q, batch)
+		var spoiled []*row
+		for _, w := range rows {
+			if w.number == 0 {
+				encoders[w.file] = newEncoder(w.file)
+			}
+			if e := encoders[w.file]; !unread[w.file] && e.verifier != nil && q.satisfies(w) && e.content(r, w, slices.Clone(w.pieces)) == nil {
+				spoiled = append(spoiled, w)
 			}
 		}
+		r.readAllBlocks(ctx, spoiled)
+		bytes := 0
+		for _, w := range rows {
+			bytes += w.has.count() * w.blockLen()
+			e := encoders[w.file]
+			if unread[w.file] = unread[w.file] || e.add(r, w) != nil; !unread[w.file] && w.number+1 == w.file.layout.Stripes() {
+				wrong[w.file.Offset] = e.wrongSlots()
+				delete(encoders, w.file)
+			}
+		}
+		if !pause.For(ctx, time.Duration(float64(bytes)/check.Rate*float64(time.Second))-time.Since(began)) {
+			break
+		}
 	}
-	if ctx.Err() != nil { // or a file would be written off whole for want of a second look
+	if ctx.Err() != nil { // or a file would be written off whole for want of the blocks that were on their way
 		return nil, context.Cause(ctx)
 	}
 	return wrong, nil
 }
 
-// encoded is what came of encoding a file again from some k of its slots.
-type encoded struct {
-	file      *file
-	content   bool          // they gave the content that its ID names
-	differing group.Indexes // the slots whose roots are not those in its head
-}
-
-// encodeAgain returns a result for each of the files that q could read to its end.
-func (r *run) encodeAgain(ctx context.Context, q query, files []*file, rate float64) (results []encoded) {
-	unread := map[*file]bool{}
-	var current *encoder
-	for batch := range r.batches(q, stripesOf(files, unread)) {
-		began, bytes := time.Now(), 0
-		for _, w := range r.race(ctx, q, batch) {
-			if w.number == 0 {
-				current = newEncoder(w.file)
-			}
-			bytes += w.has.count() * w.blockLen()
-			if unread[w.file] = unread[w.file] || current.add(r, w) != nil; !unread[w.file] && w.number+1 == w.file.layout.Stripes() {
-				results = append(results, current.result())
-			}
+// readAllBlocks adds to some rows the proved block of every index that a source will give.
+func (r *run) readAllBlocks(ctx context.Context, rows []*row) {
+	stripes := make([]stripe, len(rows))
+	for i, w := range rows {
+		stripes[i] = w.stripe
+	}
+	for index := 0; index < r.code.N && len(rows) > 0; index++ {
+		if !slices.ContainsFunc(rows, func(w *row) bool { return !w.has.has(index) }) {
+			continue
 		}
-		if !pause.For(ctx, time.Duration(float64(bytes)/rate*float64(time.Second))-time.Since(began)) {
-			break
+		q := query{form: api.ProvedBlocks, need: 1, target: noTarget, admits: func(s api.Source) bool { return s.Index == index }}
+		for i, got := range r.race(ctx, q, stripes) {
+			if got.has.has(index) {
+				rows[i].put(got.from[index], got.pieces[index])
+			}
 		}
 	}
-	return results
 }
 
 // encoder hashes all n slots of a file as its stripes come, in order.
 type encoder struct {
 	file     *file
 	slots    []*merkle.Hasher
-	verifier *slot.Verifier // nil once the file is known not to be its content
+	verifier *slot.Verifier // nil once the content could not be found
 }
 
 func newEncoder(f *file) *encoder {
@@ -111,18 +112,72 @@ func newEncoder(f *file) *encoder {
 	return e
 }
 
-// add takes the next stripe. It fails if the row has fewer than k blocks.
-func (e *encoder) add(r *run, w *row) error {
-	blocks := slices.Clone(w.pieces)
-	if err := r.coder.Decode(blocks); err != nil {
-		return err
+// content decodes some blocks of a row in place, and returns them if they are the file's. Otherwise it returns nil.
+func (e *encoder) content(r *run, w *row, blocks [][]byte) [][]byte {
+	if r.coder.Decode(blocks) != nil {
+		return nil
 	}
-	_, length, _, size := e.file.layout.Stripe(w.number)
+	_, length, _, _ := e.file.layout.Stripe(w.number)
 	// A wrong slot may spoil only the padding, which the content ID does not cover.
 	data := slices.Concat(blocks[:r.code.K]...)
-	if e.verifier != nil && (e.verifier.Check(w.number, data[:length]) != nil || slices.ContainsFunc(data[length:], func(b byte) bool { return b != 0 })) {
-		e.verifier = nil
+	if e.verifier.Check(w.number, data[:length]) != nil || slices.ContainsFunc(data[length:], func(b byte) bool { return b != 0 }) {
+		return nil
 	}
+	return blocks
+}
+
+// randomChoices is how many choices of k blocks are drawn for a stripe. Under the default code they
+// miss the content once in 30,000 times if four slots are wrong, and once in 200 million if three are.
+const randomChoices = 64
+
+// findContent returns the decoded blocks of the first choice of k in a row that gives the file's content, or nil.
+// It tries each run of k indexes, beginning with the data blocks, and then random choices.
+func (e *encoder) findContent(r *run, w *row) [][]byte {
+	var have []int
+	for index := range r.code.N {
+		if w.has.has(index) {
+			have = append(have, index)
+		}
+	}
+	k, tried := r.code.K, map[indexes]bool{}
+	runs := (len(have) + k - 1) / k
+	rng := rand.New(rand.NewChaCha8(e.file.Entry.Root)) // so that all keepers come to one verdict
+	for try := range runs + randomChoices {
+		if try >= runs {
+			rng.Shuffle(len(have), func(i, j int) { have[i], have[j] = have[j], have[i] })
+		}
+		var choice indexes
+		blocks := make([][]byte, r.code.N)
+		for _, index := range have[min(try*k, len(have)-k):][:k] {
+			choice.add(index)
+			blocks[index] = w.pieces[index]
+		}
+		if !tried[choice] && e.content(r, w, blocks) != nil {
+			return blocks
+		}
+		tried[choice] = true
+	}
+	return nil
+}
+
+// add takes the next stripe. It fails if the row has too few blocks to tell what it should be.
+func (e *encoder) add(r *run, w *row) error {
+	if w.has.count() < r.code.K {
+		return ErrTooFew
+	}
+	var blocks [][]byte
+	if e.verifier != nil {
+		if blocks = e.findContent(r, w); blocks == nil && 2*(r.code.N-w.has.count()) > r.code.N-r.code.K {
+			return ErrTooFew
+		}
+	}
+	if blocks == nil {
+		e.verifier, blocks = nil, slices.Clone(w.pieces)
+		if err := r.coder.Decode(blocks); err != nil {
+			return err
+		}
+	}
+	size := w.blockLen()
 	for i := r.code.K; i < r.code.N; i++ {
 		blocks[i] = make([]byte, size)
 	}
@@ -137,12 +192,16 @@ func (e *encoder) add(r *run, w *row) error {
 	return nil
 }
 
-func (e *encoder) result() encoded {
-	result := encoded{file: e.file, content: e.verifier != nil}
+// wrongSlots returns the slots whose roots are not those in the file's head. If there are
+// any, and the content was not found, there is no telling which are right.
+func (e *encoder) wrongSlots() (wrong group.Indexes) {
 	for i, h := range e.slots {
 		if root, err := h.Sum(); err == nil && root != e.file.head().Roots[i] {
-			result.differing.Add(i)
+			wrong.Add(i)
 		}
 	}
-	return result
+	if wrong != nil && e.verifier == nil {
+		return group.AllIndexes(len(e.slots))
+	}
+	return wrong
 }

@@ -1,12 +1,14 @@
 package gather
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
@@ -104,5 +106,50 @@ func TestWrittenOffSlotsAreOnlyCopied(t *testing.T) {
 		if !rebuild(0) {
 			t.Error("a right slot was not made from the only k right ones")
 		}
+	})
+}
+
+// Whichever k are read first, and though the slot that is being rebuilt is missing.
+func TestAFewWrongSlotsDoNotCostTheOthers(t *testing.T) {
+	simulate(t, nil, func(t *testing.T, s *swarm) {
+		want := map[int]group.Indexes{}
+		for _, wrong := range [][]int{{9, 13}, {1, 13}, {1, 9, 20}} {
+			file := s.store(300*kib, spoil(wrong...))
+			s.rot(s.hosts[5].shelf, file, 0)
+			want[file] = setOf(wrong...)
+		}
+		for range 10 {
+			s.wantWrong(want)
+			s.settle()
+			s.forget()
+		}
+	})
+}
+
+// The hosts that are away have enough right slots.
+func TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile(t *testing.T) {
+	simulate(t, nil, func(t *testing.T, s *swarm) {
+		file := s.store(30*kib, spoil(1, 2))
+		for _, h := range s.hosts[s.code.K+1:] {
+			s.rot(h.shelf, file, 0)
+		}
+		s.wantWrong(nil)
+	})
+}
+
+func TestAFileWithJustKRightSlotsIsNotFoundAllWrong(t *testing.T) {
+	simulate(t, nil, func(t *testing.T, s *swarm) {
+		var wrong []int
+		for i := range s.code.N {
+			if s.hosts[i].Doubtful = i%3 == 0; i%3 != 0 {
+				wrong = append(wrong, i)
+			}
+		}
+		s.store(30*kib, spoil(wrong...))
+		got, err := s.CheckEncodings(t.Context(), EncodingCheck{Places: s.places, Sources: s.sources(), Rate: 100 * mbit, Grace: time.Minute})
+		if must(t, err); got[0].Count() > len(wrong) {
+			err = fmt.Errorf("%d slots were found wrong, and %d are", got[0].Count(), len(wrong))
+		}
+		knownbug.Shows(t, "B16", err)
 	})
 }

@@ -5,7 +5,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
-	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
 
@@ -79,10 +78,7 @@ func (q query) worth(s stripe, index int) int {
 
 // message returns the request for some stripes, by rising offset, of one shelf.
 func (r *run) message(q query, source api.Source, stripes []stripe) api.ReadRequest {
-	req := api.ReadRequest{Shelf: group.ShelfID{Group: r.group, Index: source.Index}, Form: q.form}
-	if source.Elsewhere != nil {
-		req.Shelf.Group = source.Elsewhere.Group
-	}
+	req := api.ReadRequest{Shelf: source.ShelfOf(r.group), Form: q.form}
 	if q.form == api.Shares {
 		req.Target = q.target
 	}

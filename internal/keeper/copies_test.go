@@ -66,16 +66,10 @@ func splitCopies(t *testing.T) (s *swarm, f file, stopped []*node) {
 	return s, f, slices.Concat(first[:1], first[2:], second[1:])
 }
 
-func TestTwoCopiesOfOneRootAreReadTogether(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s, f, _ := splitCopies(t)
-		s.wantReadNow(f)
-	})
-}
-
 func TestTwoCopiesOfOneRootAreRebuiltFromEachOther(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, f, stopped := splitCopies(t)
+		s.wantReadNow(f)
 		s.addHosts(4)
 		s.awaitWhole(f, stopped...)
 		s.wantReadNow(f)

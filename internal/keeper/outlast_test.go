@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -222,5 +223,25 @@ func TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm(t *testing.T) {
 		defer cancel()
 		_, refusal := s.client.Put(ctx, bytes.NewReader(random(1000)), 1000)
 		knownbug.Shows(t, "B89", refusal)
+	})
+}
+
+func TestARemovedKeyAddsNoGroupToTheCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		liar, id, thief := s.spare[0], group.ShelfID{Group: group.NewID()}, s.network.Keeper()
+		s.remove(thief)
+		mark, list := s.markOf(liar), group.List{{Entry: slot.Entry{Size: 1000, Code: s.code}}}
+		s.showOnly(liar, map[group.ShelfID]api.Description{id: {
+			Label:  identity.Sign(thief, group.Label{Mark: mark, Shelf: id, Code: s.code, Host: liar.self.ID()}),
+			Seal:   new(identity.Sign(thief, group.Seal{Mark: mark, Group: id.Group, Contents: list.Contents()})),
+			Places: list,
+		}})
+		time.Sleep(2 * time.Duration(s.deadline))
+		var broken error
+		if r := s.awaitStatus("a status", anyReport); r.Files != 1 {
+			broken = fmt.Errorf("the catalog has %d files, and one was stored", r.Files)
+		}
+		knownbug.Shows(t, "B48", broken)
 	})
 }

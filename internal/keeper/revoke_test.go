@@ -2,7 +2,9 @@ package keeper_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
@@ -168,4 +170,31 @@ func (s *swarm) refuses(h *node, key *identity.Self) bool {
 	defer c.Close()
 	_, err := api.Echo.Do(s.Context(), c, h.peer(), rpc.None{})
 	return rpc.CodeOf(err) == rpc.Denied
+}
+
+// An admin who suspects a theft may revoke honest hosts, and cannot take that back.
+func TestRevokedHostsAreRebuiltFrom(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHost()
+		s.awaitGoodHosts()
+		for _, h := range s.holders {
+			s.revoke(h.self.ID())
+		}
+		s.awaitWhole(s.f, s.holders...)
+		stop(s.holders...)
+		s.wantReadNow(s.f)
+	})
+}
+
+func TestARevokedHostStaysASourceOnceItHasLostItsSeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.revoke(s.most[0].self.ID(), s.most[1].self.ID())
+		holders := s.awaitWhole(s.f, s.most...)
+		time.Sleep(s.deadline.Grace())
+		stop(holders...)
+		s.addHosts(3)
+		s.awaitWhole(s.f, slices.Concat(holders, s.most)...)
+	})
 }

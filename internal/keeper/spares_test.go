@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +10,12 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -134,4 +141,58 @@ func TestTheTrashIsKeptUntilAKeeperSaysThatItMayGo(t *testing.T) {
 		s.awaitStatus("a status", func(r api.SwarmReport) bool { return r.Complete })
 		s.awaitTrash(0, old)
 	})
+}
+
+// steal has every holder drop its shelf for a successor that answers for them all, and is then gone.
+// It takes a keeper's key and no host.
+func (s stored) steal(key *identity.Self) {
+	thief := rpctest.Start(s.T, s.network.Anyone())
+	asKeeper, slots := rpctest.Client(s.T, key), map[int]*slot.Stored{}
+	entry, uploads := s.encode(s.f.data)
+	for index, h := range s.holders {
+		s.awaitSealed(h, s.shelfOf(s.f, index))
+		upload, disk := bytes.NewReader(uploads[index]), make(keepertest.Disk, entry.Layout().Span())
+		head, err := slot.ReadHead(upload, entry)
+		s.must(err)
+		s.must(slot.Write(disk, 0, head, index, upload))
+		slots[index], err = slot.Open(bytes.NewReader(disk), 0)
+		s.must(err)
+	}
+	api.AskSuccessor.Handle(thief.Server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]int64, error) { return nil, nil })
+	api.ProveSuccessor.Handle(thief.Server, func(_ context.Context, _ rpc.Caller, req api.SuccessorRequest) (api.Answer, error) {
+		drop, _ := req.Drop.Peek()
+		proof, err := slots[drop.Label.Shelf.Index].Prove(req.Seed, 0)
+		return api.Answer{Proofs: [][]byte{proof}}, err
+	})
+	id := s.shelfOf(s.f, 0).Group
+	for index, h := range s.holders {
+		label, err := s.describe(h, group.ShelfID{Group: id, Index: index}).Label.Peek()
+		s.must(err)
+		_, err = api.DropShelf.Do(s.Context(), asKeeper, h.peer(), identity.Sign(key, api.Drop{Label: label, Successor: &thief.Peer}))
+		s.must(err)
+	}
+	s.awaitTrash(1, s.holders...)
+}
+
+func TestATheftHealsByItself(t *testing.T) {
+	for name, meanwhile := range map[string]func(stored){
+		"at once":                 func(stored) {},
+		"and the catalog is lost": func(s stored) { s.loseCatalog() },
+		"after a week with no keeper": func(s stored) {
+			stop(s.keeper)
+			time.Sleep(8 * s.deadline.Day())
+			s.start(s.keeper)
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			s.steal(s.network.Keeper())
+			s.wantReadNow(s.f)
+			meanwhile(s)
+			s.await("every slot to be on a shelf that has its seat", func() bool {
+				return !slices.ContainsFunc(s.swarm.holders(s.f), func(h *node) bool { return h == nil || len(s.shelvesOn(h)) == 0 })
+			})
+			s.wantReadNow(s.f)
+		})
+	}
 }

@@ -1,12 +1,10 @@
 package keeper_test
 
 import (
-	"io"
 	"slices"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -24,6 +22,6 @@ func TestKSlotsThatAreSplitBetweenTwoCopiesGiveTheFileBack(t *testing.T) {
 		stop(s.hostsBut(other)...)
 		s.start(first[1])
 		s.await("the host to be back", func() bool { return s.standing(first[1]) == api.Good })
-		knownbug.Shows(t, "B94", s.client.Get(t.Context(), s.f.cid, io.Discard))
+		s.wantReadNow(s.f)
 	})
 }

@@ -19,6 +19,8 @@ type Call[Req, Reply any] struct {
 	Limit int64 // bytes in either message; 64 KiB if zero
 	// ReplyLimit, if set, is all that a caller reads of a reply.
 	ReplyLimit int64
+	// ToRevoked lets the call go to a peer whose key is revoked. It is for reads whose every byte the caller checks.
+	ToRevoked bool
 }
 
 // Upload is a call whose request is followed by a stream of bytes.
@@ -34,10 +36,12 @@ type route struct {
 	class Class
 	limit int64
 	reply int64 // the caller's limit
+
+	toRevoked bool
 }
 
 func (c Call[Req, Reply]) route() route {
-	return route{path: c.Path, from: c.From, class: c.Class, limit: cmp.Or(c.Limit, SmallMessage), reply: cmp.Or(c.ReplyLimit, c.Limit, SmallMessage)}
+	return route{path: c.Path, from: c.From, class: c.Class, limit: cmp.Or(c.Limit, SmallMessage), reply: cmp.Or(c.ReplyLimit, c.Limit, SmallMessage), toRevoked: c.ToRevoked}
 }
 
 // Do makes the call, and waits for as long as ctx allows. A refusal comes back

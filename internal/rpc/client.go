@@ -128,7 +128,7 @@ func (c *Client) deliver(ctx context.Context, req *request) (*response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	if c.self.Trust().Revoked(req.to.ID) {
+	if !req.toRevoked && c.self.Trust().Revoked(req.to.ID) {
 		return nil, identity.ErrRevoked
 	}
 	if conn := c.idle.take(req.to, time.Time{}); conn != nil {

@@ -162,3 +162,20 @@ func TestALoweredLimitTakesNoMoreFromTheTrashThanItWasLoweredBy(t *testing.T) {
 		t.Errorf("%d shelves of 4 are left in the trash, want 3", store.Trashed())
 	}
 }
+
+func TestAShelfThatIsNeededKeepsItsRoomInTheTrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys, needed := disktest.New(), true
+		old := newRig(t, fsys, Options{Space: 1 << 20, Needed: func(group.ShelfID) bool { return needed }}, 1200_000).putAll()
+		r := old.another(1200_000)
+		old.drop(1)
+		time.Sleep(2 * trashDays * day)
+		r.want(nil, r.store.EmptyTrash())
+		r.want(ErrFull, r.put(r.Slots[0]))
+		if r.store.Overstayed() != 1 {
+			t.Errorf("%d shelves are said to keep their room", r.store.Overstayed())
+		}
+		needed = false
+		r.want(nil, r.put(r.Slots[0]))
+	})
+}

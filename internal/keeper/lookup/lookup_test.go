@@ -2,13 +2,18 @@ package lookup
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -65,6 +70,33 @@ func TestAReaderIsToldThatMoreSourcesMayComeWhileHostsAreAwaited(t *testing.T) {
 			reply, err := k.Lookup(t.Context(), rpc.Caller{}, api.LookupRequest{CIDs: []slot.ContentID{keepertest.OneFile[0].Entry.CID}})
 			if check(t, err); reply[0].Incomplete == (phase == view.Complete) {
 				t.Errorf("in phase %v, the keeper says that more may come: %v", phase, reply[0].Incomplete)
+			}
+		}
+	})
+}
+
+func TestAnAnswerFitsItsLimitHoweverManySourcesAGroupHas(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		cid, list := slot.ContentID{1}, make(group.List, maxPage)
+		for i := range list {
+			list[i] = group.Place{Offset: int64(i) * keepertest.OneFile[0].End(), Entry: slot.Entry{CID: cid, Size: 1000, Code: nodetest.TwoOfFour}}
+		}
+		rec := &group.Record{ID: group.NewID(), Code: nodetest.TwoOfFour, Stage: group.Indexed, Seats: slices.Clone(k.Rec.Seats), Contents: list.Contents()}
+		const extra = 100
+		for i := range extra {
+			h, err := k.Catalog.AddHost(t.Context(), catalog.Host{Peer: rpc.Peer{ID: identity.ID{byte(i), 1}, Addr: strings.Repeat("a", 128)}, Standing: api.Good})
+			check(t, err)
+			seats.AddSource(rec, 0, h.Num, 1)
+		}
+		check(t, k.Catalog.CreateGroup(t.Context(), rec, list))
+
+		for _, files := range []int{api.MaxLookup, 1} {
+			reply, err := k.Lookup(t.Context(), rpc.Caller{}, api.LookupRequest{CIDs: slices.Repeat([]slot.ContentID{cid}, files)})
+			if check(t, err); int64(len(codec.MustMarshal(reply))) > api.Lookup.Limit {
+				t.Errorf("the answer for %d files has %d bytes", files, len(codec.MustMarshal(reply)))
+			} else if named := len(reply[0].Locations[0].Sources); files == 1 && named < extra {
+				t.Errorf("the answer for one file names only %d sources", named)
 			}
 		}
 	})

@@ -16,6 +16,12 @@ import (
 // reviewStanding moves a host between good and gone.
 func (s *Service) reviewStanding(h *host, now judge.Time) {
 	w, record := h.monitor, h.record
+	if s.Self.Trust().Revoked(record.Peer.ID) { // No probe could confirm its silence, and it can never come back.
+		if record.Standing == api.Good || record.Standing == api.Leaving {
+			s.setStanding(record, api.Gone, time.Now().UnixMilli())
+		}
+		return
+	}
 	switch record.Standing {
 	case api.Good, api.Leaving:
 		w.returning = false

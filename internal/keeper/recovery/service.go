@@ -51,6 +51,7 @@ type Service struct {
 
 	inventories members.PerHost[inventorySchedule]
 	cleared     recent.Times[group.HostNum] // when each banned or dismissed host was last cleared out
+	revoked     recent.Times[group.HostNum] // when each revoked host was last asked for its shelves
 }
 
 // Deps are the services that this one calls.
@@ -79,6 +80,7 @@ func (s *Service) Register(server *rpc.Server) {
 func (s *Service) Tick(v *view.View) {
 	if v.Session != 0 {
 		s.startInventories(v)
+		s.startRevoked(v)
 		s.keepExpiring()
 	}
 }

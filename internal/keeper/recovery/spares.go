@@ -5,12 +5,14 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -47,7 +49,7 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		return true, nil
 	case held.Trashed:
 		describe = s.groups.DescribeTrashed
-	case !known || seatOf(rec, held.Shelf.Index).Host == h.Num:
+	case !known || seatOf(rec, held.Shelf.Index).Host == h.Num && !s.Self.Trust().Revoked(h.Peer.ID): // A revoked host is losing its seats.
 		return false, nil
 	case recorded:
 		return true, nil
@@ -76,5 +78,34 @@ func (s *Service) recordSpares(ctx context.Context, h catalog.Host, spares []gro
 	defer cancel()
 	if err := s.Catalog.SetSpares(ctx, h.Num, spares); err != nil {
 		s.Log.Debug("cannot record a host's spare shelves", "host", h.Peer.ID.Short(), "error", err)
+	}
+}
+
+var revokedTask = &task.Kind{Name: "record the shelves of a revoked host", Limit: 8}
+
+// startRevoked has the spares of this keeper's revoked hosts recorded, once a period. Such a host can
+// neither join nor be pinged, and so has no inventory. It is only ever read from.
+func (s *Service) startRevoked(v *view.View) {
+	if len(s.Self.Trust().Revocations()) == 0 {
+		return
+	}
+	for h := range v.All() {
+		record := h.Record
+		if h.Keeper != v.Self || !h.Retired() || !s.Self.Trust().Revoked(record.Peer.ID) || time.Since(s.revoked.Get(h.Num)) < s.Settings.ProofPeriod() {
+			continue
+		}
+		s.Tasks.Start(revokedTask, h.Num, func(ctx context.Context) error {
+			defer s.revoked.Set(record.Num)
+			ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
+			defer cancel()
+			var spares []group.ShelfID
+			for page, err := range s.pagesOf(ctx, record) {
+				if err != nil || s.findSpares(ctx, record, page, &spares) != nil {
+					return nil // Most such hosts have been switched off.
+				}
+			}
+			s.recordSpares(ctx, record, spares)
+			return nil
+		})
 	}
 }

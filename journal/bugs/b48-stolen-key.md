@@ -1,0 +1,29 @@
+# B48: one keeper's key, with no hosts, sent every file to the trash
+
+Status: partly fixed.
+
+## How it showed
+A thief with a keeper's key and one socket named itself as the successor of every shelf. Six deadlines later 113 of 120 files could not be read, and without `untrash` all would have gone within a week.
+
+## Cause
+Any successor that passes the challenge will do, and the trash was neither read nor kept for a group that needed it.
+
+## Fix
+The theft now heals by itself, since [the trash is a source](b10-a-slot-that-exists.md). Reads never stop. The next challenges find the seats lost, and they are copied from the trash. A host asks every keeper before it
+removes a shelf, and keeps it if any needs it or none answers. So the thief's word is not enough while an honest keeper runs, and no week's absence of the keepers loses a file.
+
+Two more harms of such a key are mended elsewhere: a purge cannot be repeated after `untrash`, and a client takes `not_found` only from two keepers where it knows of several.
+
+## What is left
+Removing a key does not undo what it wrote to the catalog, and its labels still count in a recovery, as they must for a keeper that was removed in good faith: nothing shows when a label was signed.
+Only a revocation voids them. B54 has the key with n hosts of its own, and B89 the rows that no command takes out of the catalog.
+
+## Cost
+As for B10.
+
+## Tests
+`TestATheftHealsByItself` in `internal/keeper`, and `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash` in `e2e`. Expected failure: `TestARemovedKeyAddsNoGroupToTheCatalog`.
+
+## Known issue
+Removing a stolen keeper's key does not undo all that it did. Seats that it gave to its own hosts stay theirs, and until the key is also revoked, a host can use its labels to add groups of junk to the catalog.
+Remove the key at once, revoke it a deadline later, and revoke the hosts that it seated, as the runbook says.
