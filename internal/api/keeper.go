@@ -359,8 +359,8 @@ type SwarmReport struct {
 	SeatsHeard       int64 `json:"seats_heard" cbor:"24,keyasint"`       // those of them that have been shown
 	FilesUnprotected int64 `json:"files_unprotected" cbor:"25,keyasint"` // that may have been acknowledged, and are in no packing list
 
-	Strays           int64 `json:"shelves_stray" cbor:"26,keyasint"`             // that have no seat, and have not been handed over
-	StuckStrays      int64 `json:"shelves_stray_stuck" cbor:"27,keyasint"`       // those of them that only a purge can free
+	Strays           int64 `json:"shelves_leftover" cbor:"26,keyasint"`          // that have no seat, and have not been handed over
+	StuckStrays      int64 `json:"shelves_leftover_stuck" cbor:"27,keyasint"`    // those of them that only a purge can free
 	SlotsUnlisted    int64 `json:"slots_unlisted" cbor:"28,keyasint"`            // that hosts keep, though no packing list on their shelves names them
 	AwaitingHandover int64 `json:"shelves_awaiting_handover" cbor:"29,keyasint"` // lost ones, for which no host is free until it has handed another over
 	Trashed          int64 `json:"shelves_trashed" cbor:"30,keyasint"`           // within a day, as the hosts that answer say

@@ -54,7 +54,7 @@ type purgeLine struct {
 	Host   identity.ID      `json:"host"`
 	Group  group.ID         `json:"group"`
 	Index  int              `json:"index"`
-	Stray  bool             `json:"stray"` // the shelf has no seat, and goes to the trash
+	Stray  bool             `json:"leftover"` // the shelf has no seat, and goes to the trash
 	CIDs   []slot.ContentID `json:"cids"`
 	Bytes  int64            `json:"bytes"` // of those slots
 	Purged bool             `json:"purged"`
