@@ -28,7 +28,7 @@ func typesOf(call any) []reflect.Type {
 }
 
 var calls = []any{
-	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, SealShelf, Inventory, Describe, ListDamage,
+	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, SealShelf, Inventory, Describe, ListDamage, ScrubShelf,
 	DropShelf, CopySlots, AskSuccessor, ProveSuccessor, RestoreTrash, PurgeShelf, DescribeTrashed, AskNeeded,
 	Rebuild, AwaitRebuild, ShowOrders, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet,
 	Hello, Join, Clock, Offer, Renew, Replace, Commit, Abandon, Lookup, Complain,

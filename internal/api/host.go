@@ -53,6 +53,8 @@ var (
 	// ListDamage returns the offsets of the slots that a host knows to be damaged on a
 	// shelf. A negative one stands for any other part of it.
 	ListDamage = rpc.Call[group.ShelfID, []int64]{Path: "/v1/damage", From: identity.Keeper, Class: rpc.Control, Limit: 64 << 10}
+	// ScrubShelf has a host read all of a shelf soon, and returns at once. What it finds shows in [PingReply.Damaged].
+	ScrubShelf = rpc.Call[group.ShelfID, rpc.None]{Path: "/v1/scrub", From: identity.Keeper, Class: rpc.Control}
 
 	// Rebuild starts a rebuild and returns at once, or refuses as Busy. Good
 	// slots already on the shelf are kept, and a rebuild of it that is under

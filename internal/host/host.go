@@ -99,6 +99,7 @@ type Host struct {
 	suspects  chan slotAt
 	released  released
 	trashDue  chan struct{}
+	scrubs    scrubQueue
 	pinged    chan struct{}
 	marksRead chan struct{} // closed once state has taken in the marks on the shelves
 
@@ -125,6 +126,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		handovers: newHandovers(),
 		suspects:  make(chan slotAt, maxSuspects),
 		trashDue:  make(chan struct{}, 1),
+		scrubs:    scrubQueue{added: make(chan struct{}, 1)},
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
 
@@ -177,6 +179,7 @@ func (h *Host) route() {
 	api.AwaitRebuild.Handle(h.server, h.awaitRebuild)
 	api.ShowOrders.Handle(h.server, h.showOrders)
 	api.ListDamage.Handle(h.server, h.listDamage)
+	api.ScrubShelf.Handle(h.server, h.orderScrub)
 	api.EndRebuild.Handle(h.server, h.endRebuild)
 	api.ReadProbe.Handle(h.server, h.readProbe)
 }
@@ -187,7 +190,7 @@ func (h *Host) Run(ctx context.Context, listener net.Listener) error {
 	ctx, stop := context.WithCancel(ctx)
 	var work sync.WaitGroup
 	for _, task := range []func(context.Context){
-		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.housekeep, h.tendTrash, h.findLimits, h.rebuilder.Run, h.sendComplaints,
+		h.readMarks, h.stayJoined, h.askForSet, h.checkSuspects, h.scrub, h.scrubAsOrdered, h.housekeep, h.tendTrash, h.findLimits, h.rebuilder.Run, h.sendComplaints,
 	} {
 		work.Go(func() { guard.Loop(ctx, task) })
 	}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -73,6 +75,54 @@ func (h *Host) scrub(ctx context.Context) {
 		}
 		if damaged := h.store.Damaged(); len(damaged) > 0 && rand.N(recheckOdds) == 0 {
 			h.scrubShelf(ctx, sample(damaged, 1)[0])
+		}
+	}
+}
+
+// scrubQueue has the shelves that keepers want scrubbed, each once.
+type scrubQueue struct {
+	added chan struct{}
+
+	mu      sync.Mutex
+	shelves []group.ShelfID
+}
+
+func (q *scrubQueue) add(id group.ShelfID) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if !slices.Contains(q.shelves, id) {
+		q.shelves = append(q.shelves, id)
+	}
+	signal(q.added)
+}
+
+func (q *scrubQueue) take() (id group.ShelfID, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if ok = len(q.shelves) > 0; ok {
+		id, q.shelves = q.shelves[0], q.shelves[1:]
+	}
+	return id, ok
+}
+
+func (h *Host) orderScrub(_ context.Context, _ rpc.Caller, id group.ShelfID) (rpc.None, error) {
+	if !h.store.Has(id) { // which bounds the queue
+		return rpc.None{}, refusal(shelf.ErrMissing)
+	}
+	h.scrubs.add(id)
+	return rpc.None{}, nil
+}
+
+// scrubAsOrdered reads one shelf at a time, at the pace of the scrub.
+func (h *Host) scrubAsOrdered(ctx context.Context) {
+	for ctx.Err() == nil {
+		if id, ok := h.scrubs.take(); ok {
+			h.scrubShelf(ctx, id)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-h.scrubs.added:
 		}
 	}
 }

@@ -75,20 +75,29 @@ func TestADuplicateWhoseSlotsAreSecretlyLostIsStoredAgain(t *testing.T) {
 	})
 }
 
-// rotByte changes one byte in the middle of a host's slot of a file.
-func (s *swarm) rotByte(h *node, e slot.Entry) {
+// slotOn returns a copy of a host's slot of a file, and the name of its shelf.
+func (s *swarm) slotOn(h *node, e slot.Entry) (name string, _ *slot.Stored) {
 	s.Helper()
 	for _, name := range s.shelvesOn(h) {
 		data, _ := disk.ReadFile(h.files(), name, math.MaxInt64)
 		for at := int64(shelf.SlotsAt); at < int64(len(data)); at += slot.Align {
 			if stored, err := slot.Open(bytes.NewReader(data), at); err == nil && stored.Entry == e {
-				at = stored.BodyAt() + e.Layout().Body()/2
-				s.overwrite(h, name, at, []byte{^data[at]})
-				return
+				return name, stored
 			}
 		}
 	}
 	s.Fatal("the host has no slot of the file")
+	return "", nil
+}
+
+// rotByteAt changes one byte of the body of a host's slot of a file.
+func (s *swarm) rotByteAt(h *node, e slot.Entry, at int64) {
+	s.Helper()
+	name, stored := s.slotOn(h, e)
+	var old [1]byte
+	_, err := stored.Body().ReadAt(old[:], at)
+	s.must(err)
+	s.overwrite(h, name, stored.BodyAt()+at, []byte{^old[0]})
 }
 
 // One byte is spoiled in the same stripe of n-k+1 slots, which nearly every challenge misses.
@@ -100,7 +109,7 @@ func TestAFileThatHasRottedUnseenIsStoredAgainAndDoesNotVerify(t *testing.T) {
 			entry, _ := s.encode(f.data)
 			time.Sleep(s.deadline.Beat())
 			for _, h := range s.awaitWhole(f)[1:] {
-				s.rotByte(h, entry)
+				s.rotByteAt(h, entry, entry.Layout().Body()/2)
 			}
 			return s, f, entry
 		}

@@ -23,7 +23,7 @@ const (
 	year  = 365 * day
 
 	// proofsPerKeeper, a second, is two fifths of a core and about a gigabit of link.
-	proofsPerKeeper = 40_000
+	proofsPerKeeper = 27_000
 	// leastKeepers is the smallest quorum that survives the loss of one.
 	leastKeepers = 3
 	// most keeps every product of the inputs inside an int64.

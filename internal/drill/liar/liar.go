@@ -96,6 +96,7 @@ func New(config Config) *Host {
 	pass(h, api.DescribeTrashed)
 	passOr(h, api.ShowOrders, showOldOrders)
 	pass(h, api.ListDamage)
+	pass(h, api.ScrubShelf)
 	pass(h, api.EndRebuild)
 	passOr(h, api.ReadProbe, accuseOthers)
 	pass(h, api.AskLoad)

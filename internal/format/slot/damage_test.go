@@ -9,6 +9,7 @@ import (
 	"testing/iotest"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
 
 func verify(d *disk) error {
@@ -193,6 +194,39 @@ func TestVerifierRefusesAllButTheContent(t *testing.T) {
 	} {
 		if !errors.Is(err, ErrNotContent) {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// A host that deletes data can keep its hashes, so only the cells that are drawn count.
+func TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough(t *testing.T) {
+	for _, size := range []int64{1, 2050, 5000, 64 << 10, 1 << 20, 33_333_333, 100 << 20, MaxFileSize} {
+		e := Entry{Code: rs(2, 4), Size: size}
+		l := e.Layout()
+		cells := merkle.Cells(l.Body())
+		parts := max(2, min(16, 1+l.Body()>>24))
+		for seed := range byte(200) {
+			drawn := slices.Sorted(challenge{seed: Seed{seed}}.bodyCells(l))
+			for i, cell := range append(drawn[1:], drawn[0]+cells) {
+				if missed := cell - drawn[i] - 1; missed*parts >= cells {
+					t.Fatalf("a file of %d bytes: %d cells in a row are missed, of %d", size, missed, cells)
+				}
+			}
+		}
+	}
+}
+
+func TestEveryChallengeFindsTheLossOfHalfASlot(t *testing.T) {
+	f := encode(rs(2, 4), randomBytes(1<<20))
+	body := f.Layout().Body()
+	for _, from := range []int64{0, body / 5, body / 2} {
+		d := f.shelve(t, 1)
+		stored := must(Open(d, shelfStart))
+		clear(d.bytes[stored.BodyAt()+from:][:body/2])
+		for seed := range byte(100) {
+			if _, err := stored.Prove(Seed{seed}, 0); !errors.Is(err, ErrDamaged) {
+				t.Fatalf("with the half from %d gone, seed %d gives: %v", from, seed, err)
+			}
 		}
 	}
 }

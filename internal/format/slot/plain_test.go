@@ -168,8 +168,10 @@ func (s plainSlot) proof(seed Seed, offset uint64) []byte {
 		return le.Uint64(h.Sum(nil))
 	}
 	proof := slices.Concat(s.roots, plainHash(s.tree.data))
-	for i := 0; len(s.body.data) > 0 && i < min(16, 1+len(s.body.data)>>24); i++ {
-		proof = append(proof, s.body.proof(draw(i))...)
+	cells := uint64(len(s.body.data)+1023) / 1024
+	m := min(16, cells, uint64(max(2, 1+len(s.body.data)>>24)))
+	for j := range m {
+		proof = append(proof, s.body.proof(draw(0)%cells+j*cells/m)...)
 	}
 	if len(s.tree.data) > 0 {
 		proof = append(proof, s.tree.proof(draw(255))...)

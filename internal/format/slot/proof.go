@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/ferrowood/holdfast/internal/format/merkle"
 )
@@ -22,18 +23,18 @@ const (
 	// bytesPerCell is how much more body adds another cell to a challenge. A big
 	// slot is worth more, and a given amount of damage is a smaller share of it.
 	bytesPerCell = 16 << 20
+	// minCells find the loss of any half of a body. Each costs a hard disk a seek, and a
+	// host at the target proves 30 slots a second, so there is no time for a third.
+	minCells = 2
 	// maxCells keeps a proof under 32 KiB.
 	maxCells = 16
-	// treeDraw numbers the draw of the tree's cell, apart from the body's.
-	treeDraw = 255
+	// The draws of the body's first cell, and of the tree's cell, have these numbers.
+	bodyDraw, treeDraw = 0, 255
 )
 
 // cells returns how many cells of the body a challenge asks for.
 func (l Layout) cells() int {
-	if l.size == 0 {
-		return 0
-	}
-	return int(min(1+l.Body()/bytesPerCell, maxCells))
+	return int(min(max(1+l.Body()/bytesPerCell, minCells), maxCells, merkle.Cells(l.Body())))
 }
 
 // ProofSize returns the length of the longest proof for a valid entry.
@@ -58,6 +59,23 @@ func (c challenge) cell(draw int, size int64) int64 {
 	return merkle.Draw(c.root, append(message, byte(c.index), byte(draw)), merkle.Cells(size))
 }
 
+// bodyCells yields the cells of the body that are asked for. They are evenly spaced from one
+// drawn start, going round, so that of m cells one lies in every mth part of the body.
+func (c challenge) bodyCells(l Layout) iter.Seq[int64] {
+	return func(yield func(int64) bool) {
+		m, all := int64(l.cells()), merkle.Cells(l.Body())
+		if m == 0 {
+			return
+		}
+		start := c.cell(bodyDraw, l.Body())
+		for j := range m {
+			if !yield((start + j*all/m) % all) {
+				return
+			}
+		}
+	}
+}
+
 // Prove answers a challenge to the slot at the given offset in its group. It
 // returns [ErrDamaged] rather than a proof that would fail, so that an honest
 // host admits a loss instead of being caught at one.
@@ -80,8 +98,8 @@ func (s *Stored) prove(c challenge) (_ []byte, err error) {
 	}
 	proof = append(proof, s.treeHash[:]...)
 	body := s.bodyTree(shelf)
-	for draw := range l.cells() {
-		if proof, err = body.AppendProof(proof, c.cell(draw, body.Size)); err != nil {
+	for cell := range c.bodyCells(l) {
+		if proof, err = body.AppendProof(proof, cell); err != nil {
 			return nil, err
 		}
 	}
@@ -119,10 +137,12 @@ func (c challenge) answeredBy(e Entry, proof []byte) bool {
 // cellsLeadTo checks the rest of a proof against its slot's root and its tree's hash.
 func (c challenge) cellsLeadTo(l Layout, root, tree Hash, rest []byte) bool {
 	ok, body := true, l.Body()
-	for draw := 0; ok && draw < l.cells(); draw++ {
-		rest, ok = merkle.CheckProof(root, body, c.cell(draw, body), rest)
+	for cell := range c.bodyCells(l) {
+		if rest, ok = merkle.CheckProof(root, body, cell, rest); !ok {
+			return false
+		}
 	}
-	if ok && l.tree() > 0 {
+	if l.tree() > 0 {
 		rest, ok = merkle.CheckProof(tree, l.tree(), c.cell(treeDraw, l.tree()), rest)
 	}
 	return ok && len(rest) == 0

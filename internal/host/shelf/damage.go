@@ -193,11 +193,11 @@ func (s *Shelf) Recheck(offset int64) (err error) {
 	return explain(s.ID, err)
 }
 
-// Scrub reads all that a sealed shelf should hold, and notes any damage. It
+// Scrub reads all that a sealed shelf should hold, or that an open one does, and notes any damage. It
 // calls pace before each read, and gives up if that fails.
 func (s *Shelf) Scrub(pace func(n int) error) error {
 	s.measure()
-	_, _ = s.checkedLog() // for repairLog. The slots must be read even if this fails.
+	l, logErr := s.checkedLog() // for repairLog. The slots must be read even if this fails.
 	var places group.List
 	var err error
 	holding(&s.order, func() {
@@ -205,6 +205,9 @@ func (s *Shelf) Scrub(pace func(n int) error) error {
 			err = errors.Join(s.repairHead(), s.repairLog())
 		}
 	})
+	if head, headErr := s.Head(); headErr == nil && !head.Sealed() && logErr == nil {
+		places = l.places()
+	}
 	for _, place := range places {
 		if err := s.check(pacedReader{s.file, pace}, place); err != nil && !IsLoss(err) {
 			return explain(s.ID, err)

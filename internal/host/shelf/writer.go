@@ -61,6 +61,9 @@ func (w *writer) begin() error {
 	if w.begun = w.empty || w.rebuild; w.begun {
 		w.shelf.recent.begin(w.place, !w.rebuild)
 	}
+	if w.empty && !w.rebuild {
+		w.shelf.note(w.place.Offset, nil) // A check may have met an earlier upload as it was being freed.
+	}
 	return nil
 }
 

@@ -52,6 +52,9 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 	s.withAudit(held.Seat.Host, func(a *hostAudit) { delete(a.unanswered, held) })
 	s.Log.Info("shelf lost", "group", held.Shelf.Group, "index", held.Shelf.Index, "host", s.HostName(held.Seat.Host), "why", why)
 	s.RepairDue.Raise()
+	if why != judge.Stalled {
+		s.scrubOthers(held.Shelf)
+	}
 	if why == judge.Lied {
 		return s.RecordOffence(ctx, holder, judge.Lie, held.Shelf.Group)
 	}
