@@ -248,3 +248,33 @@ func TestAStallerThatIsMostlySilentIsReplacedInTime(t *testing.T) {
 		knownbug.Shows(t, "B36", s.refilledInTime(f, *deleted.Load(), holder))
 	})
 }
+
+// The links are so slow that the shelf's turn is as long as the deadline. Its first rebuilder is
+// honest, and reports a pace at which it would finish just within that turn.
+func TestASlowRebuildGetsASecondHostBeforeItsTurnIsOver(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const size, link = 3 << 20, 20 << 10
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f := s.put(size)
+		holders := s.awaitWhole(f)
+		spares := s.spareHosts(holders)
+		stop(spares[1:]...)
+		for _, h := range holders[1:] {
+			s.reportLink(h, link)
+		}
+		var ordered atomic.Pointer[time.Time]
+		slow := s.reportLink(spares[0], link)
+		api.Rebuild.Handle(slow.Server, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) {
+			ordered.CompareAndSwap(nil, new(time.Now()))
+			return rpc.None{}, nil
+		})
+		api.AwaitRebuild.Handle(slow.Server, func(context.Context, rpc.Caller, api.RebuildWait) (api.Progress, error) {
+			return api.Progress{Bytes: int64(size / 2 * time.Since(*ordered.Load()).Seconds() / trueDeadline.Seconds())}, nil
+		})
+		holders[0].stop()
+		lost := time.Now()
+		s.must(inTime(lost, func() bool { return ordered.Load() != nil }))
+		s.addHost()
+		s.must(s.refilledInTime(f, lost, holders[0]))
+	})
+}

@@ -198,6 +198,8 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
 		case time.Since(began) > mv.Limit:
 			return p, fmt.Errorf("%w: after %v it claimed %d of %d bytes", errAbandoned, time.Since(began).Round(time.Second), p.Bytes, mv.Bytes)
+		case err == nil:
+			s.scheduler.noteProgress(mv, p.Bytes)
 		}
 		if _, _, err := s.currentNeed(mv); err != nil {
 			return p, err

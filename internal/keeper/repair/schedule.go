@@ -144,6 +144,12 @@ func (sch *scheduler) release(mv *move, spare int) {
 	sch.planner.Release(time.Now(), mv.Move, spare)
 }
 
+func (sch *scheduler) noteProgress(mv *move, made int64) {
+	sch.mu.Lock()
+	defer sch.mu.Unlock()
+	sch.planner.NoteProgress(time.Now(), mv.Move, made)
+}
+
 // end returns how many moves of the shelf have now failed in a row.
 func (sch *scheduler) end(mv *move, how planner.Ending, err error) int {
 	sch.mu.Lock()

@@ -59,6 +59,9 @@ type Move struct {
 	lowRisk  bool      // no acknowledged slot depends on the move
 	overdue  bool      // the need was overdue when the move began
 	due      time.Time // the end of the move's turn
+	began    time.Time
+	made     int64     // bytes, by the host's own word
+	madeAt   time.Time // when it said so
 }
 
 // Meets reports whether the move still answers its seat's need. It does not if the seat has changed hands,

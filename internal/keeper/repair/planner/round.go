@@ -120,7 +120,7 @@ func (r *round) plan(h *history, begun group.HostNum) *Move {
 		return nil
 	}
 	turn := r.turn(need, rec)
-	mv.Limit, mv.due, mv.overdue = maxTurns*turn, r.now.Add(turn), s.overdue
+	mv.Limit, mv.began, mv.due, mv.overdue = maxTurns*turn, r.now, r.now.Add(turn), s.overdue
 	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, index)
 	if readers > 0 && need.Reason != seats.Holed {
 		mv.Limit = turn

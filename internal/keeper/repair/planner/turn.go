@@ -7,8 +7,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
 
-// A host can lie about being busy, and about its progress. So the planner goes only by a shelf's size and
-// its own clock. A turn is the time in which an honest host would rebuild the shelf.
+// A host can lie about being busy, and about its progress. So the planner goes by a shelf's size and
+// its own clock. A turn is the time in which an honest host would rebuild the shelf. A host's word
+// can end its turn early, and never lengthens it.
 //
 //   - A move that has run for its turn is late. It goes on, since its host may only be slow, but another
 //     move may start beside it. The first to pass its proof takes the seat.
@@ -21,6 +22,8 @@ const (
 	// linkSharing is how many times slower than its link an honest rebuild may be: it shares
 	// with its host's other rebuilds, with readers, and with its helpers' other work.
 	linkSharing = 12
+	// usualSharing is how many times slower than its link a rebuild usually is, in a storm.
+	usualSharing = 4
 	// maxTurns is when a move is given up. For a small shelf it is half the deadline.
 	maxTurns = 10
 	// maxOnTime is how many hosts may begin on one shelf in a turn.
@@ -36,6 +39,26 @@ func (r *round) turn(need seats.Need, rec *group.Record) time.Duration {
 		code.D = code.K // With a slow helper or two, the host reads k whole blocks instead of d shares.
 	}
 	return max(r.deadline.Move(), Floor(code, need.Bytes, r.Link/linkSharing))
+}
+
+// NoteProgress records how many bytes of its shelf a move's host says that it has made.
+func (p *Planner) NoteProgress(now time.Time, mv *Move, made int64) {
+	mv.made, mv.madeAt = min(max(made, 0), mv.Bytes), now
+}
+
+// lags reports whether a rebuild of a lost shelf will, at its pace so far, need longer than a new host
+// would from the start. With only k quick sources, those set the pace and a second host would slow it.
+func (r *round) lags(mv *Move, need seats.Need) bool {
+	took, least := mv.madeAt.Sub(mv.began), 2*r.deadline.Move()
+	if took < least || mv.released || need.Reason != seats.Lost || need.Extant {
+		return false
+	}
+	rec, ok := r.Group(need.Shelf.Group)
+	if !ok || r.QuickSources(rec) <= rec.Code.K {
+		return false
+	}
+	left := seconds(float64(mv.Bytes-mv.made), float64(mv.made)/took.Seconds())
+	return left > max(least, r.turn(need, rec)*usualSharing/linkSharing)
 }
 
 // overdue reports whether a need has waited for its turn since the last storm. An extant shelf waits
@@ -61,11 +84,17 @@ func (r *round) wantsMove(h *history) bool {
 	}
 	onTime := 0
 	for _, mv := range h.moves {
-		if !mv.late(r.now) {
+		lags := !mv.late(r.now) && r.lags(mv, h.need)
+		if lags {
+			mv.due = mv.began
+		}
+		if b := &r.rebuilders[mv.To]; !mv.late(r.now) {
 			onTime++
 		} else if !h.tried(mv.To) {
 			h.addTried(mv.To)
-			r.rebuilders[mv.To].fail(r.now, r.deadline)
+			if b.fail(r.now, r.deadline); lags { // or it would be free again in time for a storm's last shelves
+				b.lastResortUntil = later(b.lastResortUntil, r.now.Add(time.Duration(r.deadline)))
+			}
 		}
 	}
 	if onTime >= min(max(len(h.triedHosts), 1), maxOnTime) {
