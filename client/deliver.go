@@ -25,16 +25,21 @@ type delivery struct {
 	keeper rpc.Peer
 	offer  api.OfferReply
 	watch  *stallWatch
+
+	challenged bool // its hosts have been asked for proofs, and keep what they proved
 }
 
 // deliver sends the slots and has them committed. Nil is the acknowledgement.
 // Any other outcome gives the ticket back.
 func (s *store) deliver(ctx context.Context, keeper rpc.Peer, offer api.OfferReply, files []*encodedFile) error {
 	n := s.files[0].entry.Code.N
-	d := &delivery{s, files, keeper, offer, newStallWatch(n, s.timing.slowHost, s.stalls)}
+	d := &delivery{store: s, files: files, keeper: keeper, offer: offer, watch: newStallWatch(n, s.timing.slowHost, s.stalls)}
 	failed, err := d.run(ctx)
 	if err == nil && len(failed) == 0 {
 		return nil
+	}
+	if d.challenged {
+		s.copiesLeft++
 	}
 	blamed := s.hostsAtFault(failed)
 	d.abandon(ctx, err, blamed)
@@ -109,6 +114,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	if err != nil {
 		return nil, err
 	}
+	d.challenged = true
 	confirming, cancel := context.WithCancel(ctx)
 	defer cancel()
 	unconfirmed := make(chan map[int]error, 1)

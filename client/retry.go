@@ -10,10 +10,14 @@ import (
 // maxTickets is how many tickets a store without a deadline may fail to use.
 const maxTickets = 8
 
+// maxCopiesLeft ends even a store with a deadline. Hosts keep what they have proved, so each
+// ticket that fails after that may leave a copy, which the swarm then repairs for good.
+const maxCopiesLeft = 8
+
 // retryPolicy decides what a store does after a failure. It does no I/O.
 type retryPolicy struct {
 	timing  timing
-	bounded bool // the caller has set a deadline, and that alone ends the store
+	bounded bool // the caller has set a deadline, and this policy leaves it to end the store
 
 	refusals    int           // in a row
 	refusedFor  time.Duration // how long they have lasted

@@ -40,6 +40,7 @@ type store struct {
 	challengeFailed bool          // its own challenge has failed, so keepers are to prove a duplicate first
 	readBackFailed  bool          // a copy that had passed it could not be read
 	stalls          int           // tickets that were given up for slow hosts
+	copiesLeft      int           // tickets that failed after hosts had proved their slots
 	admitted        bool          // by the limiter
 	queued          bool          // it was still waiting for the limiter when its time ran out
 	heard           bool          // a keeper has answered an offer
@@ -112,7 +113,7 @@ func (s *store) offerUntilStored(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if s.lastErr = err; next.giveUp {
+		if s.lastErr = err; next.giveUp || s.copiesLeft >= maxCopiesLeft {
 			return s.lastError()
 		}
 		if next.stopAvoiding {
