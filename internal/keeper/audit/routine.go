@@ -48,25 +48,35 @@ func (s *Service) ProbeSoon(w *members.Monitor) {
 	s.hosts.With(w, func(a *hostAudit) { a.probeSoon = true })
 }
 
-// routineProbe asks one host to read a random stripe from another. A bad report is treated as a
-// complaint, which the keeper checks for itself.
+// routineProbe asks one host to read random stripes from another: one drawn by bytes, and one
+// by files. Most files are small and most bytes are in large ones, so either draw alone would let a
+// host withhold the other kind. A bad report is treated as a complaint, which the keeper checks for itself.
 func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
 	readers := probe.Hosts(s.View(), 1, host.Num)
 	if len(readers) == 0 {
 		return
 	}
-	for c, req := range s.randomStripes(host) {
-		reports := probe.Read.Ask(ctx, s.Node, readers, s.routineProbeTimeout(host), req)
-		served := len(reports) > 0 && reports[0].Result == api.Served
-		s.members.MonitorOf(host.Num).Publish(func(p *view.Status) {
-			if p.FailedProbes++; served {
-				p.FailedProbes = 0
+	var last catalog.Complaint
+	served := true
+	for _, weigh := range []weight{byBytes, evenly} {
+		for c, req := range s.randomStripes(host, weigh) {
+			if served && (c.Group != last.Group || c.Offset != last.Offset) {
+				reports := probe.Read.Ask(ctx, s.Node, readers, s.routineProbeTimeout(host), req)
+				last, served = c, len(reports) > 0 && reports[0].Result == api.Served
 			}
-		})
-		if !served {
-			s.startCheck(savedComplaintTask, host, c, nil)
+			break
 		}
-		return
+	}
+	if last == (catalog.Complaint{}) {
+		return // It owes no slot.
+	}
+	s.members.MonitorOf(host.Num).Publish(func(p *view.Status) {
+		if p.FailedProbes++; served {
+			p.FailedProbes = 0
+		}
+	})
+	if !served {
+		s.startCheck(savedComplaintTask, host, last, nil)
 	}
 }
 

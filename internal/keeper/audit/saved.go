@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"iter"
@@ -70,7 +71,7 @@ func (s *Service) failedReadLately(h catalog.Host) bool {
 func (s *Service) topUpComplaints(h catalog.Host) []catalog.Complaint {
 	stands := func(c catalog.Complaint) bool { _, _, ok := s.probeFor(h, c); return ok }
 	complaints := slices.DeleteFunc(slices.Clone(h.Complaints), func(c catalog.Complaint) bool { return !stands(c) })
-	for c := range s.randomStripes(h) {
+	for c := range s.randomStripes(h, byBytes) {
 		if len(complaints) >= judge.DismissAt {
 			break
 		} else if !slices.ContainsFunc(complaints, func(old catalog.Complaint) bool { return old.Group == c.Group }) {
@@ -80,19 +81,35 @@ func (s *Service) topUpComplaints(h catalog.Host) []catalog.Complaint {
 	return complaints
 }
 
+// A weight turns the bytes of a shelf or a slot into its odds of being drawn.
+type weight func(bytes int64) float64
+
+func evenly(int64) float64        { return 1 }
+func byBytes(bytes int64) float64 { return float64(max(bytes, 1)) }
+
+// drawOrder returns the numbers below n in random order, the heavier ones tending to come first.
+func drawOrder(n int, weightOf func(i int) float64) []int {
+	order, keys := make([]int, n), make([]float64, n)
+	for i := range order {
+		order[i], keys[i] = i, node.Rand.ExpFloat64()/weightOf(i)
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(keys[a], keys[b]) })
+	return order
+}
+
 // randomStripes yields a random stripe from each of a host's shelves, in random order: as a
 // complaint, and as the read that would check it.
-func (s *Service) randomStripes(h catalog.Host) iter.Seq2[catalog.Complaint, api.ReadProbeRequest] {
+func (s *Service) randomStripes(h catalog.Host, weigh weight) iter.Seq2[catalog.Complaint, api.ReadProbeRequest] {
 	return func(yield func(catalog.Complaint, api.ReadProbeRequest) bool) {
-		groups := s.Catalog.GroupsOf(h.Num)
-		for _, i := range node.Rand.Perm(len(groups)) {
-			list := s.owedBy(h.Num, groups[i])
+		groups := s.Catalog.RecordsOf(h.Num)
+		for _, i := range drawOrder(len(groups), func(i int) float64 { return weigh(s.ContentsOf(groups[i]).Span) }) {
+			list := s.owedBy(h.Num, groups[i].ID)
 			if len(list) == 0 {
 				continue
 			}
-			place := list[node.Rand.IntN(len(list))]
+			place := list[drawOrder(len(list), func(i int) float64 { return weigh(list[i].End() - list[i].Offset) })[0]]
 			stripe := node.Rand.Int64N(max(1, place.Entry.Layout().Stripes()))
-			c := catalog.Complaint{Group: groups[i], Offset: place.Offset, Stripe: stripe, MadeMS: time.Now().UnixMilli()}
+			c := catalog.Complaint{Group: groups[i].ID, Offset: place.Offset, Stripe: stripe, MadeMS: time.Now().UnixMilli()}
 			if req, _, stands := s.probeFor(h, c); stands && !yield(c, req) {
 				return
 			}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -161,7 +162,7 @@ func TestARoutineProbeAsksForASlotThatTheShelfOwes(t *testing.T) {
 		check(t, k.Catalog.CreateGroup(t.Context(), rec, list))
 		for range 30 {
 			var got catalog.Complaint
-			for got = range k.randomStripes(h) {
+			for got = range k.randomStripes(h, evenly) {
 			}
 			if got.Offset != owed.Offset {
 				t.Fatalf("the complaint is %+v", got)
@@ -199,6 +200,43 @@ func TestAComplaintIsNotDroppedForWantOfItsList(t *testing.T) {
 		err := k.checkComplaint(t.Context(), k.Host, entry, nil)
 		if h, _ := k.Catalog.Host(k.Host.Num); !slices.Contains(h.Complaints, entry) {
 			t.Errorf("the complaint was dropped unchecked (%v)", err)
+		}
+	})
+}
+
+// A host may serve its many small files, and withhold the few large ones that are most of its bytes.
+func TestRoutineProbesReadBothLargeAndSmallFiles(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		list := group.List{keepertest.OneFile[0]}
+		list[0].Entry.Size = 1 << 30
+		for range 400 {
+			small := keepertest.OneFile[0]
+			small.Offset = list[len(list)-1].End()
+			list = append(list, small)
+		}
+		rec := &group.Record{ID: group.NewID(), Code: nodetest.TwoOfFour, Stage: group.Indexed, Contents: list.Contents(), Seats: make([]group.Seat, nodetest.TwoOfFour.N)}
+		h, _ := k.AddHost()
+		rec.Seats[0].Host = h.Num
+		check(t, k.Catalog.CreateGroup(t.Context(), rec, list))
+		_, prober := k.AddHost()
+		var large, small atomic.Int64
+		for _, server := range []*rpc.Server{k.Server, prober} {
+			api.ReadProbe.Handle(server, func(_ context.Context, _ rpc.Caller, req api.ReadProbeRequest) (api.Finding, error) {
+				if req.Place == list[0] {
+					large.Add(1)
+				} else {
+					small.Add(1)
+				}
+				return api.Served, nil
+			})
+		}
+		const rounds = 20
+		for range rounds {
+			k.routineProbe(t.Context(), h)
+		}
+		if large.Load() < rounds/2 || small.Load() < rounds/2 {
+			t.Errorf("in %d rounds the large file was read %d times, and small ones %d", rounds, large.Load(), small.Load())
 		}
 	})
 }
