@@ -9,9 +9,15 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
 
-// maxOpen bounds the challenges open on one host. It is generous, so that a
-// few stalled ones cannot shield the host's other shelves.
+// maxOpen bounds the challenges open on a host with an ordinary number of shelves. It is
+// generous, so that a few stalled ones cannot shield the host's other shelves.
 const maxOpen = 64
+
+// mostOpen raises that bound for a host with so many shelves that it would not get through them
+// in a period: to the turns of two beats, since rounds come at least that often.
+func (h *Host) mostOpen(shelves int) int {
+	return max(maxOpen, int(float64(shelves)*float64(2*h.deadline.Beat())/float64(h.period)))
+}
 
 // schedule is when each of a host's shelves is to be challenged.
 type schedule struct {
@@ -110,7 +116,7 @@ func (h *Host) Due(now Time, held []group.ID) []group.ID {
 	slices.SortFunc(due, func(a, b group.ID) int {
 		return cmp.Or(cmp.Compare(h.shelves[a].asked, h.shelves[b].asked), cmp.Compare(h.shelves[a].next, h.shelves[b].next))
 	})
-	room := min(h.window(now, len(held))-fresh, maxOpen-h.open)
+	room := min(h.window(now, len(held))-fresh, h.mostOpen(len(held))-h.open)
 	due = slices.Concat(due, owed, bare)
 	due = due[:min(len(due), max(0, room))]
 	for _, id := range due {
@@ -133,7 +139,7 @@ func (h *Host) window(now Time, shelves int) int {
 	// answer have been late too is overloaded, and more would only make it worse.
 	loaded := now.Real < h.lateUntil || h.lagging && now.Real-h.lagged < h.deadline.ProofBacklog()
 	if now.Real-h.lastStall < h.deadline.Grace() && !loaded {
-		return maxOpen
+		return h.mostOpen(shelves)
 	}
 	return max(4, shelves/12)
 }

@@ -2,6 +2,7 @@ package members
 
 import (
 	"context"
+	"encoding/binary"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -27,7 +28,7 @@ type gossip struct {
 	AsOf          time.Duration      `cbor:"2,keyasint"` // what to ask from next time, by the sender's clock
 	Now           time.Duration      `cbor:"3,keyasint"` // by the same clock, which gives times in the statuses their meaning
 	Statuses      []view.Status      `cbor:"4,keyasint"`
-	Proved        []time.Duration    `cbor:"5,keyasint"` // of every host, by number; only for a keeper that has just started
+	Proved        []byte             `cbor:"5,keyasint"` // of every host, by number, as varints: a list could be too long. Only for a keeper that has just started
 	ProofsChecked int64              `cbor:"6,keyasint"`
 	ProofLag      time.Duration      `cbor:"7,keyasint"`
 	Moves         int64              `cbor:"8,keyasint"`
@@ -51,7 +52,7 @@ func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (
 		g.Unsaved = map[group.HostNum][]catalog.Complaint{}
 		for i := range v.Hosts {
 			status := &v.Hosts[i].Status
-			g.Proved = append(g.Proved, status.Proved)
+			g.Proved = binary.AppendVarint(g.Proved, int64(status.Proved))
 			if len(status.Unrecorded.Complaints) > 0 {
 				g.Unsaved[group.HostNum(i)] = status.Unrecorded.Complaints
 			}
@@ -142,11 +143,17 @@ func (t *hostTable) hear(from identity.ID, statuses []view.Status, skew time.Dur
 
 // hearProved takes in the time through which another keeper knows each host to have been proved.
 // The catalog has that time only for the host that is furthest behind.
-func (t *hostTable) hearProved(proved []time.Duration, skew time.Duration) {
+func (t *hostTable) hearProved(proved []byte, skew time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	for num, through := range proved {
-		if h := t.hosts[group.HostNum(num)]; h != nil && through != 0 && through+skew > h.status.Proved {
+	for num := group.HostNum(0); ; num++ {
+		value, size := binary.Varint(proved)
+		if size <= 0 {
+			return
+		}
+		through := time.Duration(value)
+		proved = proved[size:]
+		if h := t.hosts[num]; h != nil && through != 0 && through+skew > h.status.Proved {
 			if h.status.Proved = through + skew; h.monitor != nil {
 				h.monitor.history.Resume(h.status.Proved)
 			}
