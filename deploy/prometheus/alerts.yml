@@ -116,7 +116,7 @@ groups:
           summary: "{{ $value }} hosts keep failing other hosts' reads, and no keeper can confirm it"
           runbook: docs/runbook.md#bans-wait-for-you
       - alert: StormWouldHealLate
-        expr: min(holdfast_swarm_storm_heal_seconds) > 0.9 * max(holdfast_swarm_deadline_seconds)
+        expr: min(holdfast_swarm_storm_heal_seconds) > 0.75 * max(holdfast_swarm_deadline_seconds)
         for: 1h
         labels: {severity: ticket}
         annotations:

@@ -337,7 +337,7 @@ type SwarmReport struct {
 	ProofsChecked     int64        `json:"proofs_checked" cbor:"7,keyasint"`
 	ProofLag          float64      `json:"proof_lag_seconds" cbor:"8,keyasint"` // how far the slowest keeper is behind with its challenges
 	Deadline          float64      `json:"deadline_seconds" cbor:"9,keyasint"`
-	StormHeal         float64      `json:"storm_heal_seconds" cbor:"10,keyasint"` // if 5% of the hosts left now, over a third of the deadline
+	StormHeal         float64      `json:"storm_heal_seconds" cbor:"10,keyasint"` // if 5% of the hosts left now, all at once
 	Keepers           int          `json:"keepers" cbor:"11,keyasint"`
 	Storing           bool         `json:"storing" cbor:"12,keyasint"`            // a store would be taken now
 	Complete          bool         `json:"sure" cbor:"13,keyasint"`               // the keepers have stopped waiting for hosts

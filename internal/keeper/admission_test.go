@@ -27,7 +27,7 @@ func TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo(t *testing.T) {
 		s.await("status to warn", func() bool {
 			status, _ := s.client.Status(t.Context())
 			full := slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "heal in time") })
-			return full && !status.Storing && status.StormHeal > status.Deadline
+			return full && warns(status, "would not heal in time") && !status.Storing && status.StormHeal > status.Deadline
 		})
 		entry, _ := s.encode(random(1000))
 		if _, err := api.Offer.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.OfferRequest{Files: []slot.Entry{entry}}); rpc.CodeOf(err) != rpc.Busy {

@@ -12,6 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/app/plan"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/unit"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 )
 
 func newPlan() *cobra.Command {
@@ -67,12 +68,12 @@ func describePlan(n plan.Network, f plan.Figures) string {
 	row("keepers\t%d, each taking in %s of proofs (%s a second in all)",
 		f.Keepers, humanize.SIWithDigits(8*f.KeeperLink, 1, "bit/s"), humanize.Comma(int64(f.Proofs)))
 	row("links\t%.0f%% can help in a storm, once the first hosts have been replaced", 100*f.Usable)
-	row("heal time\t%v, when 5%% of the hosts leave over a third of the deadline", unit.Duration(time.Duration(f.StormHeal)*time.Second))
+	row("heal time\t%v, when 5%% of the hosts leave at once", unit.Duration(time.Duration(f.StormHeal)*time.Second))
 	if f.Admitted {
 		row("room\tstores are admitted up to %s", size(float64(f.MostBytes)))
 	} else {
-		row("too much\tpast the deadline of %v, so stores are refused from %s on; add hosts, or faster links or disks",
-			unit.Duration(n.Deadline), size(float64(f.MostBytes)))
+		row("too much\tover %.0f%% of the deadline of %v, so stores are refused from %s on; add hosts, or faster links or disks",
+			100*planner.AdmitShare, unit.Duration(n.Deadline), size(float64(f.MostBytes)))
 	}
 	row("any loss in a year\t%s, from churn and %g storms", odds(f.YearlyLoss), n.Storms)
 	row("\nGONE AT ONCE\tANY FILE IS LOST\tA GIVEN FILE IS LOST")

@@ -58,7 +58,7 @@ func TestTheTargetUnderEachCode(t *testing.T) {
 		{msr, 16, 40, 125e9, 0.7e12, 666_667, [3]float64{9e-6, 5e-3, 1}},
 	} {
 		n := target(t, c.kind, c.k, c.n)
-		n.Period = time.Hour
+		n.Period, n.Link, n.Disk = time.Hour, 140e6/8, 220e6 // enough for a sudden loss, under the regenerating codes
 		t.Run(n.Code.String(), func(t *testing.T) {
 			f := figures(t, n)
 			near(t, "a host's disk", float64(f.HostBytes), c.disk, 1.03)
@@ -82,7 +82,7 @@ func TestTheMostBytesAreWhereAdmissionEnds(t *testing.T) {
 	if over := figures(t, n); !full.Admitted || over.Admitted {
 		t.Errorf("admitted when full: %v, and with one more file: %v", full.Admitted, over.Admitted)
 	}
-	near(t, "the heal time when full", full.StormHeal, 1800, 1.001)
+	near(t, "the heal time when full", full.StormHeal, 0.85*1800, 1.001)
 }
 
 // A group of 2 of 4 dies often enough to be watched doing it.

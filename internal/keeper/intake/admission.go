@@ -17,7 +17,7 @@ func (s *Service) Admit(v *view.View, span int64) error {
 	network := s.Settings
 	if after := v.Holdings.With(network.Code, span); !planner.Admits(network, after) {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: with this file, losing a region would take " +
-			planner.Forecast(network, after).Round(time.Second).String() + " to heal, which is past the deadline; it needs more hosts or faster links"}
+			planner.Forecast(network, after).Round(time.Second).String() + " to heal, which is too near the deadline or past it; it needs more hosts or faster links"}
 	}
 	return nil
 }

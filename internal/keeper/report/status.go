@@ -89,6 +89,11 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
 	}
 
+	if r.StormHeal > r.Deadline && s.intake.EnoughHosts(v) {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("if a twentieth of the hosts left now, their slots would not heal in time: "+
+			"it would take %.1f times the deadline", r.StormHeal/r.Deadline))
+	}
+
 	r.Storing = r.Storing && s.CanWrite(v)
 	s.reportAges(v, &r)
 	s.reportWait(v, &r)

@@ -15,10 +15,12 @@ type Holdings struct {
 	Disks int64 // bytes a second that all their disks could read
 }
 
-// The storm that a swarm must survive: a twentieth of the hosts, leaving over a third of the deadline.
 const (
+	// stormShare of the hosts, lost all at once, is the storm that a swarm must heal in time.
 	stormShare = 0.05
-	stormSpan  = 1.0 / 3
+	// AdmitShare of the deadline is the longest forecast at which stores are taken. Storms have
+	// taken up to 0.06 longer than their forecasts, and hosts leave after stores have stopped.
+	AdmitShare = 0.85
 )
 
 const (
@@ -33,9 +35,8 @@ const (
 	inefficiency = 1.4
 )
 
-// Forecast returns the longest that a slot would wait, from its loss, if the
-// planned-for storm began now. The last host to leave waits longest: for the whole
-// backlog, less the head start that the repairs had on it.
+// Forecast returns the longest that a slot would wait, from its loss, if a
+// twentieth of the hosts left now, all at once.
 func Forecast(network settings.Network, h Holdings) time.Duration {
 	d, code := network.Deadline, network.Code
 	lost, surviving := stormShare*float64(h.Bytes), 1-stormShare
@@ -44,13 +45,13 @@ func Forecast(network settings.Network, h Holdings) time.Duration {
 	byDisks := seconds(lost*float64(code.D), surviving*float64(h.Disks)) // a helper reads a whole block for each share
 
 	noticed := d.NoticeLoss()
-	backlog := time.Duration(inefficiency*float64(max(byLinks, byDisks))) - time.Duration(stormSpan*float64(d))
+	backlog := time.Duration(inefficiency * float64(max(byLinks, byDisks)))
 	return max(d.Grace()+d.Move(), noticed+backlog)
 }
 
 // Admits reports whether a swarm may take more files.
 func Admits(network settings.Network, h Holdings) bool {
-	return Forecast(network, h) < time.Duration(network.Deadline)
+	return float64(Forecast(network, h)) < AdmitShare*float64(network.Deadline)
 }
 
 // With returns the holdings with one more file, whose slots take span bytes each.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -19,10 +20,11 @@ func TestAdmissionAtTheTarget(t *testing.T) {
 	for name, c := range map[string]struct {
 		code erasure.Code
 		Holdings
-		minutes time.Duration // or zero for past the deadline
+		minutes time.Duration // or zero if stores are refused
 	}{
-		"the target":          {regenerating, target(40_000, 100e6, 150e6), 20},
-		"after a storm":       {regenerating, target(38_000, 100e6, 150e6), 21},
+		"the target":          {regenerating, target(40_000, 135e6, 150e6), 23},
+		"after a storm":       {regenerating, target(38_000, 135e6, 150e6), 24},
+		"on 100 Mbit/s":       {regenerating, target(40_000, 100e6, 150e6), 0},
 		"half the link":       {regenerating, target(40_000, 50e6, 150e6), 0},
 		"fast link, bad disk": {regenerating, target(40_000, 1e9, 50e6), 0},
 		"only the smallest":   {regenerating, tiny, 0},
@@ -33,6 +35,22 @@ func TestAdmissionAtTheTarget(t *testing.T) {
 		got, admits := Forecast(network, c.Holdings).Round(time.Minute), Admits(network, c.Holdings)
 		if admits != (c.minutes > 0) || admits && got != c.minutes*time.Minute {
 			t.Errorf("%s: heals in %v, and admits is %v", name, got, admits)
+		}
+	}
+}
+
+// The heal times are from `drill storm --true-weight --link 1200kbit --random 0.05 --over 0`. A
+// weight is what a host holds, in deadlines of its link.
+func TestTheForecastIsForALossThatComesAllAtOnce(t *testing.T) {
+	code, _ := erasure.NewCode(erasure.Regenerating, 8, 24)
+	network := settings.Network{Code: code, Deadline: settings.DefaultDeadline}
+	deadline := time.Duration(network.Deadline).Seconds()
+	for weight, measured := range map[float64]float64{5: 0.85, 6.7: 1.14} {
+		const links, usable = 1e9, 0.9
+		held := Holdings{Bytes: int64(weight * deadline * links), Links: usable * links, Disks: 1e15}
+		share := Forecast(network, held).Seconds() / deadline
+		if math.Abs(share-measured) > 0.1 || measured > 1 && Admits(network, held) {
+			t.Errorf("a weight of %v healed in %v deadlines; the forecast is %.2f, and admits is %v", weight, measured, share, Admits(network, held))
 		}
 	}
 }
