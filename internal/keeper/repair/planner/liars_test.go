@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -134,4 +135,23 @@ func TestLiarsCostATurnEachInAStormAndOnTheLastSources(t *testing.T) {
 			t.Errorf("with %s the seat waited %v, and had %d moves at once", name, took, most)
 		}
 	}
+}
+
+func TestAStormDoesNotGiveManyLiarsATurnEach(t *testing.T) {
+	w := newWorld(25+30, 1)
+	w.hosts[25].Slow, w.storm = true, true
+	if took, _ := w.timeToHeal(25, lie{ending: Abandoned}); took > 9*w.deadline.Move() {
+		t.Errorf("the seat waited %v", took)
+	}
+}
+
+// The liars report good progress, so none is seen to lag.
+func TestNMinusKLiarsDoNotKeepALargeShelfPastTheDeadline(t *testing.T) {
+	w := newWorld(25+seatstest.Code.N-seatstest.Code.K, 1)
+	w.hosts[25].Slow, w.groups[group.ID{}].Contents.Span = true, 64<<20
+	var late error
+	if took, _ := w.timeToHeal(25, lie{ending: Abandoned}); w.deadline.Grace()+took > time.Duration(w.deadline) {
+		late = fmt.Errorf("the honest host was asked %v after the grace", took)
+	}
+	knownbug.Shows(t, "B31", late)
 }

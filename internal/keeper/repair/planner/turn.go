@@ -28,6 +28,8 @@ const (
 	maxTurns = 10
 	// maxOnTime is how many hosts may begin on one shelf in a turn.
 	maxOnTime = 16
+	// maxTriedInStorm is how many hosts may fail a shelf, one at a time, before a storm is no longer taken for the cause.
+	maxTriedInStorm = 4
 	// maxOnLastSources is how many rebuilds may read from a group's last k sources at once.
 	maxOnLastSources = 2
 )
@@ -65,6 +67,9 @@ func (r *round) lags(mv *Move, need seats.Need) bool {
 // longer, to give its holder time to fill the holes, unless the keeper has found that the holes were false.
 func (r *round) overdue(h *history, rec *group.Record) bool {
 	waited, need := min(r.now.Sub(h.since), r.now.Sub(r.stormAt)), h.need
+	if len(h.triedHosts) >= maxTriedInStorm {
+		waited = r.now.Sub(h.since)
+	}
 	switch {
 	case need.Reason == seats.AtRisk || need.Reason == seats.Misplaced:
 		return false
