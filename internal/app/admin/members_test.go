@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -80,5 +82,15 @@ func TestAChangeOfMembersSignsTheNextSet(t *testing.T) {
 	set := must(must(config.LoadKeeper(network.KeeperDir(1))).Set.Open(network.Invitation().Network))
 	if set.Number != 2 || set.Members != 3 {
 		t.Errorf("set %d has %d members", set.Number, set.Members)
+	}
+}
+
+// Nothing undoes a revocation, and it voids every label that the keeper has signed.
+func TestACurrentKeeperCannotBeRevoked(t *testing.T) {
+	network := must(Init(t.TempDir(), config.DefaultSettings, []string{"127.0.0.1:1"}, 0))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if err := network.Revoke(ctx, network.Invitation().Keepers[0].ID); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("revoking the only keeper: %v", err)
 	}
 }
