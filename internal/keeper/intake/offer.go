@@ -107,6 +107,9 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile) (_ 
 			continue
 		} else if full := s.Catalog.WriteError(); errors.Is(full, catalog.ErrFull) {
 			err = full // Hosts would keep the slots of every try.
+		} else if failing := s.Catalog.DiskError(); failing != nil {
+			// etcd may still take the commit, but it would not start again, and no saved copy would have the file.
+			err = rpc.Errorf(rpc.Unavailable, "this keeper's disk is full or failing: %v", failing)
 		} else if other := d.senders.ahead(f.entry, from.ID, s.sendingTime(f.entry), s.Deadline.CallTimeout()); other != nil {
 			otherSender = other.done
 		} else if len(s.CopiesOf(f.entry, from.ID)) > len(f.copies) {
