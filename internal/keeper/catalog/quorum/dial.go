@@ -48,6 +48,7 @@ func Dial(cfg Config, node *Node) (*clientv3.Client, error) {
 		return nil, fmt.Errorf("make a client for etcd: %w", err)
 	}
 	go l.watch(client.Ctx(), client.KV) // Until the client is closed.
+	go l.watchProgress(client.Ctx(), client.KV)
 	return client, nil
 }
 
@@ -64,11 +65,14 @@ type watchedConn struct {
 	*tls.Conn
 	home  bool // it is to our own member
 	heard atomic.Bool
+	bytes atomic.Int64
 }
 
 func (c *watchedConn) Read(p []byte) (int, error) {
-	defer c.heard.Store(true)
-	return c.Conn.Read(p)
+	n, err := c.Conn.Read(p)
+	c.heard.Store(true)
+	c.bytes.Add(int64(n))
+	return n, err
 }
 
 func (l *clientConn) homeIsLed() bool { return l.node != nil && l.node.report().Phase == led }
@@ -114,23 +118,53 @@ func (l *clientConn) watch(ctx context.Context, kv clientv3.KV) {
 	for useful := time.Now(); pause.For(ctx, l.cfg.Deadline.Election()/4); {
 		if c := l.conn.Load(); c == nil || l.probe(ctx, kv, c) || c != l.conn.Load() {
 			useful = time.Now()
-		} else if time.Since(useful) > l.cfg.Deadline.Election() && l.conn.CompareAndSwap(c, nil) {
-			_ = c.NetConn().Close() // With no farewell, which could block.
+		} else if time.Since(useful) > l.cfg.Deadline.Election() {
+			l.hangUp(c)
 		}
+	}
+}
+
+// watchProgress hangs up on another keeper's member that has stopped keeping up with its leader.
+// One whose disk hangs goes on answering from its database, which satisfies [clientConn.probe].
+func (l *clientConn) watchProgress(ctx context.Context, kv clientv3.KV) {
+	const copying = 256 << 10                             // bytes in one wait, which show that the answer is queued behind the catalog
+	limit := min(l.cfg.Deadline.Session(), 5*time.Second) // etcd gives up on a read soon after that
+	for pause.For(ctx, limit/2) {
+		if c := l.conn.Load(); c != nil && !c.home {
+			// A read that fails at once, as in an election, is for watch to judge.
+			before, asked := c.bytes.Load(), time.Now()
+			if !keepsUp(ctx, kv, limit) && time.Since(asked) >= limit && c.bytes.Load()-before < copying {
+				l.hangUp(c)
+			}
+		}
+	}
+}
+
+// keepsUp makes a read that a member can answer only once it has applied all that is committed.
+func keepsUp(ctx context.Context, kv clientv3.KV, within time.Duration) bool {
+	ctx, cancel := cpu.WithTimeout(clientv3.WithRequireLeader(ctx), within)
+	defer cancel()
+	_, err := kv.Txn(ctx).Then(clientv3.OpGet("?")).Commit()
+	return err == nil
+}
+
+// hangUp closes a connection, unless another has replaced it.
+func (l *clientConn) hangUp(c *watchedConn) {
+	if l.conn.CompareAndSwap(c, nil) {
+		_ = c.NetConn().Close() // With no farewell, which could block.
 	}
 }
 
 // probe reports whether the member has a leader, or is at worst too busy to
 // say: the answer may be queued behind a copy of the whole catalog.
 func (l *clientConn) probe(ctx context.Context, kv clientv3.KV, c *watchedConn) bool {
-	ctx, cancel := cpu.WithTimeout(clientv3.WithRequireLeader(ctx), l.cfg.Deadline.Election())
-	defer cancel()
 	if !c.home && l.homeIsLed() {
 		// A member with a slow disk or a broken link still reads its own database, and finishes no
 		// write. With our own member to go to, we stay only with one that keeps up with the leader.
-		_, err := kv.Txn(ctx).Then(clientv3.OpGet("?")).Commit()
-		return err == nil
+		return keepsUp(ctx, kv, l.cfg.Deadline.Election())
 	}
+	ctx, cancel := cpu.WithTimeout(clientv3.WithRequireLeader(ctx), l.cfg.Deadline.Election())
+	defer cancel()
 	c.heard.Store(false)
 	// In a transaction, because a plain read is retried until the error is lost.
 	_, err := kv.Txn(ctx).Then(clientv3.OpGet("?", clientv3.WithSerializable())).Commit()

@@ -37,3 +37,39 @@ func (n *Node) Leads() bool {
 	defer n.mu.Unlock()
 	return n.server != nil && n.server.leads()
 }
+
+// HangDisk keeps this member from applying any write, until it is resumed.
+func (n *Node) HangDisk() (resume func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	tx := n.server.etcd.Backend().BatchTx()
+	tx.Lock()
+	return tx.Unlock
+}
+
+// Stuck plays a member whose disk hangs: it goes on saying the same, and gives no copy.
+type Stuck string
+
+const (
+	StuckWithALeader Stuck = "with a leader"
+	StuckFounding    Stuck = "founding"
+)
+
+// Register has s answer as that member would.
+func (stuck Stuck) Register(cfg Config, s *rpc.Server) {
+	askStatus.Handle(s, func(ctx context.Context, _ rpc.Caller, _ rpc.None) (status, error) {
+		says := status{MembersHash: cfg.membersHash(), Phase: led, Cluster: 7}
+		if stuck == StuckFounding {
+			says.Phase = copying
+			for _, m := range cfg.Members[1:] {
+				guest, _ := askStatus.Do(ctx, cfg.Client, m.Peer, rpc.None{})
+				says.Invited = append(says.Invited, guest.Nonce)
+			}
+		}
+		return says, nil
+	})
+	askCopy.Handle(s, func(ctx context.Context, _ rpc.Caller, _ copyRequest, _ io.Writer) error {
+		<-ctx.Done()
+		return ctx.Err()
+	})
+}

@@ -24,6 +24,7 @@ type Node struct {
 	// Only Run's goroutine uses these.
 	peers, clients *port
 	image          image // what the disk holds, while we are idle
+	stalls         stalls
 
 	// Only Run's goroutine changes these.
 	mu         sync.Mutex
@@ -93,10 +94,14 @@ func (n *Node) step(ctx context.Context, last *lastVerdict) {
 		n.maintain()
 	}
 	if n.report().Phase == led || n.Failure() != nil {
-		*last = lastVerdict{}
+		*last, n.stalls = lastVerdict{}, stalls{}
 		return
 	}
 	view := n.poll(ctx)
+	for _, i := range n.stalls.silence(view, n.index, time.Now(), n.cfg.Deadline.FoundingWait()) {
+		n.log.Warn("going on without a member that answers and gets nowhere; check its disk, and that it can call the others",
+			"keeper", n.cfg.Members[i].Peer.ID.Short())
+	}
 	if v := view.decide(n.index); last.hasStood(v, n.cfg) && ctx.Err() == nil {
 		*last = lastVerdict{}
 		if err := n.act(ctx, v, view); err != nil {

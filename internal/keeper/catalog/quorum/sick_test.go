@@ -1,0 +1,71 @@
+package quorum_test
+
+import (
+	"context"
+	"net"
+	"slices"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+)
+
+// Such a member still has a leader, and still answers from its own database.
+func TestAPlainKeeperLeavesAMemberWhoseDiskHangs(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 3)
+	put := func(client *clientv3.Client) {
+		retry(t, "write", func(ctx context.Context) error {
+			_, err := client.Put(ctx, "key", "value")
+			return err
+		})
+	}
+	newLedger(t, c).check(c.All()...)
+	clients := make([]*clientv3.Client, 16) // enough that some use each member
+	for i := range clients {
+		clients[i] = c.Dial(c.NewKeeper())
+		put(clients[i])
+	}
+	defer c.Nodes[(leaderOf(t, c)+1)%3].HangDisk()()
+	for _, client := range clients {
+		put(client)
+	}
+}
+
+// Of equal logs the first founds, and it sees no majority.
+func TestTwoMembersGoOnWithoutOneThatCannotCallOut(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.New(t, 3)
+	mute := &c.Configs[0]
+	mute.Members = slices.Clone(mute.Members)
+	mute.Members[1].Peer.Addr, mute.Members[2].Peer.Addr = "127.0.0.1:1", "127.0.0.1:1"
+	c.Start(c.All()...)
+	l := newLedger(t, c)
+	l.write(1)
+	l.check(1, 2)
+}
+
+func TestTwoMembersGoOnWithoutOneThatIsStuck(t *testing.T) {
+	t.Parallel()
+	for _, stuck := range []quorum.Stuck{quorum.StuckWithALeader, quorum.StuckFounding} {
+		t.Run(string(stuck), func(t *testing.T) {
+			t.Parallel()
+			c := quorumtest.New(t, 3)
+			cfg := c.Configs[0]
+			listener, err := net.Listen("tcp", cfg.Members[0].Peer.Addr)
+			if err != nil {
+				t.Fatal(err)
+			}
+			cfg.Client = rpctest.Client(t, cfg.Self)
+			stuck.Register(cfg, rpctest.StartOn(t, cfg.Self, listener, rpc.ServerOptions{}).Server)
+			c.Start(1, 2)
+			l := newLedger(t, c)
+			l.write(1)
+			l.check(1, 2)
+		})
+	}
+}
