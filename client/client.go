@@ -165,6 +165,20 @@ func (c *Client) Status(ctx context.Context) (SwarmReport, error) {
 	return api.AskAll(ctx, c.keepers, api.LastStatus, rpc.None{})
 }
 
+// Ping returns nil if some keeper answers. One without a quorum will do, as it still
+// says where files are.
+func (c *Client) Ping(ctx context.Context) error {
+	_, err := c.welcome(ctx)
+	if err == nil {
+		_, err = api.Ask(ctx, c.keepers, api.Lookup, api.LookupRequest{})
+	}
+	return err
+}
+
+// Keepers returns the client's list of keepers, for Holdfast's own commands to put other
+// questions to. A second list would not learn what this one does.
+func (c *Client) Keepers() *api.Keepers { return c.keepers }
+
 // ask puts a question to any keeper, and again for a moment if none can answer.
 func ask[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Req, Reply], req Req) (Reply, error) {
 	t := c.timing()

@@ -1,10 +1,12 @@
 package client
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -48,6 +50,33 @@ func TestOneNewKeeperDoesNotDisplaceAllThatAreKnown(t *testing.T) {
 		d.note(s.set, keepers[:1])
 		if _, saved := openDirectory(path, s.invitation()); !slices.Equal(saved, keepers[:3]) {
 			t.Errorf("the file has %v", saved)
+		}
+	})
+}
+
+func TestAConfigThatIsOnlyUsedForReportsLearnsOfNewKeepers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 2, 0)
+		for _, keeper := range s.keepers {
+			api.Status.Handle(keeper.Server, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) { return api.SwarmReport{}, nil })
+		}
+		path := filepath.Join(t.TempDir(), "reader.toml")
+		if err := (config.Client{Invitation: s.invitation(s.keepers[0].Peer)}).Save(path); err != nil {
+			t.Fatal(err)
+		}
+		for _, when := range []string{"with the first keeper", "without it"} {
+			c, err := Open(path, WithDialer(rpctest.Dial(t)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			if _, err := c.Status(t.Context()); err != nil {
+				t.Errorf("status, %s: %v", when, err)
+			}
+			if err := c.Ping(t.Context()); err != nil {
+				t.Errorf("a ping, %s: %v", when, err)
+			}
+			s.keepers[0].Stop()
 		}
 	})
 }

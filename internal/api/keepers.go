@@ -31,6 +31,7 @@ type Keepers struct {
 
 	mu           sync.Mutex
 	live         []rpc.Peer // as last heard
+	idle         []rpc.Peer // those that were, and are not now
 	seeds        []rpc.Peer
 	failed       map[identity.ID]time.Time
 	badReferrals map[identity.ID]time.Time // when a referral to each keeper last failed
@@ -110,13 +111,18 @@ func (k *Keepers) AskAnother(ctx context.Context) {
 	}
 }
 
-// Learn takes a keeper's word for which keepers are working.
-func (k *Keepers) Learn(live []rpc.Peer) {
+// Learn takes a keeper's word for which keepers are working. It returns those, and then the
+// others of the signed set that it was told of before: they may be all that is left later.
+func (k *Keepers) Learn(live []rpc.Peer) (learned []rpc.Peer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(live) > 0 {
-		k.live = slices.Clone(live)
+		k.idle = slices.DeleteFunc(slices.Concat(k.live, k.idle), func(old rpc.Peer) bool {
+			return k.omitted(old) || slices.ContainsFunc(live, func(p rpc.Peer) bool { return p.ID == old.ID })
+		})
+		k.live, k.idle = slices.Clone(live), k.idle[:min(len(k.idle), identity.MaxKeepers)]
 	}
+	return slices.Concat(k.live, k.idle)
 }
 
 // Failed puts a keeper last for a while, and has the next [Keepers.Welcome]
@@ -157,13 +163,13 @@ func (k *Keepers) answered(keeper rpc.Peer) {
 }
 
 // Ranked returns every known keeper of the signed set, in the order in which to ask about key:
-// the working ones by [identity.Rank], then the other seeds, and last those
+// the working ones by [identity.Rank], then the others, and last those
 // that have just failed.
 func (k *Keepers) Ranked(key []byte) []rpc.Peer {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	var first, last []rpc.Peer
-	for _, keeper := range slices.Concat(rank(key, k.live), rank(key, k.seeds)) {
+	for _, keeper := range slices.Concat(rank(key, k.live), rank(key, k.seeds), rank(key, k.idle)) {
 		switch at, failed := k.failed[keeper.ID]; {
 		case k.omitted(keeper) || slices.Contains(first, keeper) || slices.Contains(last, keeper):
 		case failed && time.Since(at) < failureBackoff:

@@ -62,8 +62,8 @@ type Config struct {
 	FS   disk.FS
 	Dial rpc.Dial
 
-	// Locate is asked before each join, with the IP that a keeper sees. Optional.
-	Locate func(ctx context.Context, seen netip.Addr) (nat.Address, error)
+	// Locate is asked before each join, with the IP that a keeper sees, and every keeper that is known. Optional.
+	Locate func(ctx context.Context, seen netip.Addr, keepers []rpc.Peer) (nat.Address, error)
 	// Leaving says whether the owner wants the shelves moved. Optional.
 	Leaving func() bool
 }

@@ -149,7 +149,7 @@ func (h *Host) locate(ctx context.Context) (nat.Address, error) {
 		return nat.Address{}, err
 	}
 	seen, _ := netip.ParseAddr(welcome.Seen) // Without it, the machine's own address is tried.
-	return h.cfg.Locate(ctx, seen)
+	return h.cfg.Locate(ctx, seen, h.keepers.Ranked(nil))
 }
 
 // awaitSilence returns true once the pings have stopped, and false if ctx ends.

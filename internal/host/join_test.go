@@ -3,7 +3,9 @@ package host
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -28,7 +30,7 @@ func TestAHostFollowsItsAddressAndSaysWhenItIsCutOff(t *testing.T) {
 			joined.Store(req.Addr)
 			return api.Welcome{}, nil
 		})
-		r.cfg.Locate = func(_ context.Context, seen netip.Addr) (nat.Address, error) {
+		r.cfg.Locate = func(_ context.Context, seen netip.Addr, _ []rpc.Peer) (nat.Address, error) {
 			return nat.Address{Addr: seen.String() + ":7500", Advice: "forward the port"}, nil
 		}
 		r.restart()
@@ -79,4 +81,29 @@ func TestOperatorsCannotCrowdOutAKeepersChallenge(t *testing.T) {
 	for range maxVerifyWaiters {
 		r.want("", <-answers)
 	}
+}
+
+// The invitation's keepers may all have been replaced, and their names dropped from the DNS.
+func TestAHostFindsItsAddressByEveryKeeperThatItHasHeardOf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 6*time.Second)
+		later := []rpc.Peer{{ID: r.network.Keeper().ID(), Addr: "k4.test:7400"}, {ID: r.network.Keeper().ID(), Addr: "k5.test:7400"}}
+		var joins atomic.Int32
+		api.Join.Handle(r.keeperNode.Server, func(context.Context, rpc.Caller, api.JoinRequest) (api.Welcome, error) {
+			return api.Welcome{Keepers: []rpc.Peer{later[joins.Add(1)%2]}}, nil // They never work at the same time.
+		})
+		api.Hello.Handle(r.keeperNode.Server, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) { return api.Welcome{}, nil })
+		r.await("two joins", func() bool { return joins.Load() > 2 })
+
+		var first sync.Once
+		known := make(chan []rpc.Peer, 1)
+		r.cfg.Locate = func(_ context.Context, _ netip.Addr, keepers []rpc.Peer) (nat.Address, error) {
+			first.Do(func() { known <- keepers })
+			return nat.Address{Addr: r.peer.Addr}, nil
+		}
+		r.restart()
+		if keepers := <-known; !slices.Contains(keepers, later[0]) || !slices.Contains(keepers, later[1]) {
+			t.Errorf("after a restart it looks for a route to %v", keepers)
+		}
+	})
 }

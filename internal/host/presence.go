@@ -76,8 +76,7 @@ func (h *Host) learn(set identity.SignedSet, working []rpc.Peer) {
 	if err := h.state.adopt(set); err != nil {
 		h.log.Warn("ignoring a set", "error", err)
 	}
-	h.keepers.Learn(working)
-	h.state.learn(working)
+	h.state.learn(h.keepers.Learn(working))
 }
 
 func (h *Host) adoptSet(_ context.Context, _ rpc.Caller, set identity.SignedSet) (rpc.None, error) {

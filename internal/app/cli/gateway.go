@@ -11,13 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/dashboard"
 	"github.com/ferrowood/holdfast/internal/app/gateway"
 	"github.com/ferrowood/holdfast/internal/app/metrics"
-	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/unit"
-	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // cacheVar also reaches the gateway that `holdfast dev` starts.
@@ -71,18 +68,13 @@ put a proxy in front.`,
 			return err
 		}
 		defer c.Close()
-		keepers, hangUp, err := callKeepers(config, source)
-		if err != nil {
-			return err
-		}
-		defer hangUp()
 		listener, err := net.Listen("tcp", *listen)
 		if err != nil {
 			return fmt.Errorf("%w; choose another address with --listen", err)
 		}
 		settings.Log = newLog(cmd)
 		settings.Log.Info("gateway is listening", "addr", listener.Addr().String(), "stores", settings.Open || settings.Token != "")
-		return watching.serve(cmd.Context(), listener, gateway.Cached(gateway.Through(c), int64(cache)), keepers, settings)
+		return watching.serve(cmd.Context(), listener, gateway.Cached(gateway.Through(c), int64(cache)), c, settings)
 	}
 	return cmd
 }
@@ -93,35 +85,16 @@ type watchFlags struct {
 	metrics   string
 }
 
-func (f watchFlags) serve(ctx context.Context, l net.Listener, swarm gateway.Swarm, keepers *api.Keepers, settings gateway.Config) error {
+func (f watchFlags) serve(ctx context.Context, l net.Listener, swarm gateway.Swarm, c *client.Client, settings gateway.Config) error {
 	counts := metrics.NewGateway()
 	if f.metrics != "" {
 		settings.Count = counts.Count
 	}
 	g := gateway.New(swarm, settings)
 	if f.dashboard {
-		g.Mount(dashboard.Prefix, dashboard.New(dashboard.Through(keepers)))
+		g.Mount(dashboard.Prefix, dashboard.New(dashboard.Through(c.Keepers())))
 	}
-	// A keeper without a quorum will do: it still says where files are.
-	ready := func(ctx context.Context) error {
-		_, err := api.Ask(ctx, keepers, api.Lookup, api.LookupRequest{})
-		return err
-	}
-	return monitored(ctx, f.metrics, counts.Node(ready), func(ctx context.Context) error { return g.Serve(ctx, l) })
-}
-
-// callKeepers is for the questions that the public client does not ask.
-func callKeepers(flag *configFlag, source netip.Addr) (keepers *api.Keepers, hangUp func(), err error) {
-	path, err := flag.path()
-	if err != nil {
-		return nil, nil, err
-	}
-	cfg, err := config.LoadClient(path)
-	if err != nil {
-		return nil, nil, usagef("%v", err)
-	}
-	caller := rpc.NewClient(cfg.Self, rpc.ClientOptions{Source: source})
-	return api.NewKeepers(caller, cfg.Keepers), caller.Close, nil
+	return monitored(ctx, f.metrics, counts.Node(c.Ping), func(ctx context.Context) error { return g.Serve(ctx, l) })
 }
 
 // readToken takes the token from a file, since anyone can read a command line.

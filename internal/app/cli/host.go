@@ -144,7 +144,7 @@ func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Lo
 	}
 	defer listener.Close()
 	locator := nat.New(nat.Config{
-		Listening: listener.Addr().(*net.TCPAddr).AddrPort(), Advertise: settings.Advertise, Keepers: settings.Keepers,
+		Listening: listener.Addr().(*net.TCPAddr).AddrPort(), Advertise: settings.Advertise,
 		UPnP: !settings.NoUPnP && os.Getenv("HOLDFAST_UPNP") != "off", Log: log,
 	})
 	cfg.Source, cfg.Locate = source, locator.Locate

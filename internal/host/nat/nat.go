@@ -19,8 +19,7 @@ import (
 type Config struct {
 	Listening netip.AddrPort
 	Advertise string // the owner's word, which overrules all else; optional
-	Keepers   []rpc.Peer
-	UPnP      bool // whether a router may be asked to forward the port
+	UPnP      bool   // whether a router may be asked to forward the port
 	Log       *slog.Logger
 }
 
@@ -54,11 +53,11 @@ func (l *Locator) Run(ctx context.Context) {
 }
 
 // Locate returns the host's address now, given the one that a keeper has just
-// seen it call from. A router is looked for only if those show that there is
+// seen it call from, and the keepers that it knows of. A router is looked for only if those show that there is
 // one in the way.
-func (l *Locator) Locate(ctx context.Context, seen netip.Addr) (Address, error) {
+func (l *Locator) Locate(ctx context.Context, seen netip.Addr, keepers []rpc.Peer) (Address, error) {
 	port := l.cfg.Listening.Port()
-	own, err := l.ownName()
+	own, err := l.ownName(keepers)
 	if err != nil && l.cfg.Advertise == "" {
 		return Address{}, fmt.Errorf("cannot tell this machine's address: %w; check its network, or give one with --advertise", err)
 	}
@@ -112,11 +111,11 @@ func isPublic(ip netip.Addr) bool { return ip.IsGlobalUnicast() && !ip.IsPrivate
 // ownName returns the IP listened on, or else the one that leads to some
 // keeper. Loopback is of no use to others, but shows that the keeper's name is
 // this machine's own.
-func (l *Locator) ownName() (name string, err error) {
+func (l *Locator) ownName(keepers []rpc.Peer) (name string, err error) {
 	if ip := l.cfg.Listening.Addr().Unmap(); !ip.IsUnspecified() {
 		return ip.String(), nil
 	}
-	for _, keeper := range l.cfg.Keepers {
+	for _, keeper := range keepers {
 		var ip net.IP
 		if ip, err = l.routeTo(keeper.Addr); ip.IsLoopback() {
 			name, _, _ = net.SplitHostPort(keeper.Addr)

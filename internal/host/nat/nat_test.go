@@ -27,8 +27,9 @@ func TestLocate(t *testing.T) {
 		"with no network":        {"[::]:7500", "", "gone:1", "127.0.0.1", "", ""},
 	} {
 		l := New(Config{Listening: netip.MustParseAddrPort(c.listen), Advertise: c.advertise})
+		var keepers []rpc.Peer
 		for addr := range strings.FieldsSeq(c.keepers) {
-			l.cfg.Keepers = append(l.cfg.Keepers, rpc.Peer{Addr: addr})
+			keepers = append(keepers, rpc.Peer{Addr: addr})
 		}
 		l.routeTo = func(addr string) (net.IP, error) {
 			if ip := routes[addr]; ip != "" {
@@ -36,7 +37,7 @@ func TestLocate(t *testing.T) {
 			}
 			return nil, errors.New("no such host")
 		}
-		got, err := l.Locate(t.Context(), netip.MustParseAddr(c.seen))
+		got, err := l.Locate(t.Context(), netip.MustParseAddr(c.seen), keepers)
 		if got.Addr != c.addr || !strings.Contains(got.Advice, c.advice) || (err != nil) != (c.addr == "") {
 			t.Errorf("%s: got %+v, %v", name, got, err)
 		}
@@ -51,7 +52,7 @@ func TestNoRouterIsSoughtWithoutLeaveOrNeed(t *testing.T) {
 	home := newFakeRouter(t)
 	l := home.locator("")
 	for _, seen := range []string{"127.0.0.1", "192.168.1.5", "203.0.113.9"} {
-		l.Locate(t.Context(), netip.MustParseAddr(seen))
+		l.Locate(t.Context(), netip.MustParseAddr(seen), nil)
 	}
 	if n := home.searches.Load(); n > 0 {
 		t.Errorf("%d searches were sent", n)
