@@ -9,6 +9,7 @@ import (
 type status struct {
 	MembersHash uint64 `cbor:"1,keyasint"`
 	Phase       phase  `cbor:"2,keyasint"`
+	Process     uint64 `cbor:"8,keyasint"` // random, and new with each start
 
 	// While idle:
 	Nonce uint64 `cbor:"3,keyasint"` // names this spell of idleness, in which the disk does not change

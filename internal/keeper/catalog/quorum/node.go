@@ -13,10 +13,11 @@ import (
 
 // Node is a member's own part in the quorum.
 type Node struct {
-	cfg   Config
-	log   *slog.Logger
-	index int
-	disk  disk
+	cfg     Config
+	log     *slog.Logger
+	index   int
+	disk    disk
+	process uint64 // see [status]
 
 	warnOfMembers sync.Once
 	fatal         *fatalErrors
@@ -39,10 +40,11 @@ func New(cfg Config) (*Node, error) {
 		return nil, fmt.Errorf("keeper %v is not one of the quorum's members", cfg.Self.ID())
 	}
 	return &Node{
-		cfg:   cfg,
-		log:   cfg.logger(),
-		index: cfg.memberIndex(),
-		disk:  disk{cfg.Dir},
+		cfg:     cfg,
+		log:     cfg.logger(),
+		index:   cfg.memberIndex(),
+		disk:    disk{cfg.Dir},
+		process: newNonce(),
 
 		fatal: newFatalErrors(),
 	}, nil
@@ -67,8 +69,9 @@ func (n *Node) Run(ctx context.Context) (err error) {
 
 	n.becomeIdle()
 	for standing := new(lastVerdict); ; {
-		n.step(ctx, standing)
-		if !pause.For(ctx, n.cfg.Deadline.Election()/8) || n.Failure() != nil {
+		if err := n.step(ctx, standing); err != nil {
+			return err
+		} else if !pause.For(ctx, n.cfg.Deadline.Election()/8) || n.Failure() != nil {
 			return nil
 		}
 	}
@@ -89,13 +92,13 @@ func (s *lastVerdict) hasStood(v verdict, cfg Config) bool {
 	return v.step != wait && time.Since(s.since) >= delay
 }
 
-func (n *Node) step(ctx context.Context, last *lastVerdict) {
+func (n *Node) step(ctx context.Context, last *lastVerdict) error {
 	if n.server != nil {
 		n.maintain()
 	}
 	if n.report().Phase == led || n.Failure() != nil {
 		*last, n.stalls = lastVerdict{}, stalls{}
-		return
+		return nil
 	}
 	view := n.poll(ctx)
 	for _, i := range n.stalls.silence(view, n.index, time.Now(), n.cfg.Deadline.FoundingWait()) {
@@ -104,10 +107,13 @@ func (n *Node) step(ctx context.Context, last *lastVerdict) {
 	}
 	if v := view.decide(n.index); last.hasStood(v, n.cfg) && ctx.Err() == nil {
 		*last = lastVerdict{}
-		if err := n.act(ctx, v, view); err != nil {
+		if err := n.act(ctx, v, view); errors.Is(err, errTwin) {
+			return err
+		} else if err != nil {
 			n.backOff(ctx, err)
 		}
 	}
+	return nil
 }
 
 // backOff is for a member that cannot run etcd, its disk being full, say. It
@@ -200,7 +206,7 @@ func (n *Node) report() status {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	s := n.status
-	s.MembersHash, s.Invited = n.cfg.membersHash(), n.invitation.nonces()
+	s.MembersHash, s.Process, s.Invited = n.cfg.membersHash(), n.process, n.invitation.nonces()
 	if n.server != nil && n.server.isLed() {
 		s.Phase = led
 	}

@@ -4,10 +4,14 @@ import (
 	"context"
 	"net"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -68,4 +72,45 @@ func TestTwoMembersGoOnWithoutOneThatIsStuck(t *testing.T) {
 			l.check(1, 2)
 		})
 	}
+}
+
+// Two processes with one vote could elect two leaders.
+func TestAMembersOldMachineIsKeptOutBesideItsReplacement(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 3)
+	l := newLedger(t, c)
+	l.write(1)
+	l.check(c.All()...)
+
+	// It has lost the member's name, so nobody calls it. But it can call.
+	old, elsewhere := c.Configs[0], quorumtest.New(t, 1).Configs[0]
+	old.Dir, old.Listen, old.Client = elsewhere.Dir, elsewhere.Listen, rpctest.Client(t, old.Self)
+	if old.Listen == c.Configs[0].Listen {
+		t.Log("this system has only one loopback address")
+		return
+	}
+	node, err := quorum.New(old)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), eventually)
+	defer cancel()
+	if err := node.Run(ctx); err == nil || !strings.Contains(err.Error(), "another process") {
+		t.Errorf("the old machine ends with %v, and its etcd with %v", err, node.Failure())
+	}
+	l.write(1)
+	l.check(c.All()...)
+}
+
+// etcd gives up at the first file that it cannot open, and keeps its locks.
+func TestAMemberIsBackInTheQuorumOnceItHasDescriptorsAgain(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	newLedger(t, c).write(1)
+	c.Nodes[0].FailToWrite(syscall.EMFILE)
+	var broken error
+	for end := time.Now().Add(eventually); broken == nil && time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		broken = c.Nodes[0].Failure() // which lasts until the process is started again
+	}
+	knownbug.Shows(t, "B43", broken)
 }

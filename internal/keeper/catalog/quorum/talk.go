@@ -27,6 +27,12 @@ var (
 type copyRequest struct {
 	Cluster uint64 `cbor:"1,keyasint"`
 	Ticket  uint64 `cbor:"2,keyasint"` // of a follower; zero for a joiner
+	Process uint64 `cbor:"3,keyasint"` // see [status]
+}
+
+var errTwin = &rpc.Error{
+	Code: rpc.Conflict, Cause: "twin",
+	Message: "another process with this keeper's key answers at its address; if this machine has been replaced, erase the keeper's folder here",
 }
 
 // maxImage bounds the entries that a database has yet to apply, which are
@@ -69,7 +75,10 @@ func (n *Node) ask(ctx context.Context, m Member) status {
 	return s
 }
 
-func (n *Node) serveCopy(ctx context.Context, _ rpc.Caller, req copyRequest, w io.Writer) error {
+func (n *Node) serveCopy(ctx context.Context, from rpc.Caller, req copyRequest, w io.Writer) error {
+	if err := n.callBack(ctx, from.ID, req.Process); err != nil {
+		return err
+	}
 	n.mu.Lock()
 	server, cluster, inv := n.server, n.status.Cluster, n.invitation
 	n.mu.Unlock()
@@ -93,15 +102,34 @@ func (n *Node) serveCopy(ctx context.Context, _ rpc.Caller, req copyRequest, w i
 	return server.writeDatabase(w)
 }
 
+// callBack checks that a member which asks for a copy is the process at that member's address. Its
+// old machine may be running beside its replacement, and the two must not share one vote.
+func (n *Node) callBack(ctx context.Context, caller identity.ID, process uint64) error {
+	at := slices.IndexFunc(n.cfg.Members, func(m Member) bool { return m.Peer.ID == caller })
+	if at < 0 {
+		return nil // It has no vote.
+	}
+	ctx, cancel := context.WithTimeout(ctx, n.cfg.Deadline.FoundingWait()/2)
+	defer cancel()
+	if s := n.ask(ctx, n.cfg.Members[at]); s.Process == 0 {
+		return rpc.Errorf(rpc.Unavailable, "it cannot call this keeper back at %s", n.cfg.Members[at].Peer.Addr)
+	} else if s.Process != process {
+		return errTwin
+	}
+	return nil
+}
+
 // copy enters a cluster with another member's data.
 func (n *Node) copy(ctx context.Context, v verdict, cluster uint64) error {
 	was, from := n.status, n.cfg.Members[v.from].Peer
-	req := copyRequest{Cluster: cluster}
+	req := copyRequest{Cluster: cluster, Process: n.process}
 	if v.step == follow {
 		req.Ticket = was.Nonce
 	}
 	n.publish(status{Phase: copying, Cluster: cluster}, nil, nil)
-	if err := n.download(ctx, from, req); err != nil {
+	if err := n.download(ctx, from, req); errors.Is(err, errTwin) {
+		return errTwin
+	} else if err != nil {
 		n.publish(was, nil, nil) // The disk is as it was, so the nonce still holds.
 		if ctx.Err() == nil {
 			n.log.Warn("could not copy etcd's data; will try again", "from", from.ID.Short(), "err", err)
