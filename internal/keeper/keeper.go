@@ -124,7 +124,7 @@ func (k *Keeper) countStrays() members.StrayCounts {
 func (k *Keeper) Run(ctx context.Context, l net.Listener) error {
 	n := k.node
 	defer n.Client.Close()
-	server := rpc.NewServer(n.Self, rpc.ServerOptions{Log: n.Log, MaxConns: maxCallers})
+	server := rpc.NewServer(n.Self, rpc.ServerOptions{Log: n.Log, MaxConns: n.Connections(maxCallers)})
 	etcd, disconnect, err := k.connectEtcd(server)
 	if err != nil {
 		return err

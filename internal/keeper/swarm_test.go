@@ -58,20 +58,21 @@ type cluster struct {
 
 // node is a keeper or a host that can be stopped, and started again.
 type node struct {
-	self     *identity.Self
-	addr     string
-	dir      string // of its disk, unless that is in memory
-	memory   *memoryDisk
-	etcd     *simetcd.Member // of a simulated keeper that is a member
-	source   netip.Addr      // of its connections, which tells its machine
-	region   string
-	disk     int64    // the speed that it gives
-	link     int64    // its limit each way, in bytes a second
-	dial     rpc.Dial // of a keeper, if not the usual
-	index    disk.FS  // likewise
-	restored bool     // what the admin says of a keeper's disk
-	run      func(context.Context, net.Listener) error
-	stop     func()
+	self      *identity.Self
+	addr      string
+	dir       string // of its disk, unless that is in memory
+	memory    *memoryDisk
+	etcd      *simetcd.Member // of a simulated keeper that is a member
+	source    netip.Addr      // of its connections, which tells its machine
+	region    string
+	disk      int64    // the speed that it gives
+	link      int64    // its limit each way, in bytes a second
+	dial      rpc.Dial // of a keeper, if not the usual
+	index     disk.FS  // likewise
+	restored  bool     // what the admin says of a keeper's disk
+	openFiles int      // its limit on descriptors, if it has one
+	run       func(context.Context, net.Listener) error
+	stop      func()
 }
 
 func (n *node) peer() rpc.Peer { return rpc.Peer{ID: n.self.ID(), Addr: n.addr} }
@@ -162,7 +163,7 @@ func (s *swarm) newKeeper(self *identity.Self) (*node, cluster) {
 
 func (s *swarm) configOf(k *node, c cluster) keeper.Config {
 	cfg := keeper.Config{
-		Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, Restored: k.restored,
+		Self: s.afresh(k.self), DataDir: k.dir, Addr: k.addr, Source: netip.MustParseAddrPort(k.addr).Addr(), Members: c.members, OpenFiles: k.openFiles, Restored: k.restored,
 		Log:      slog.New(slog.NewTextHandler(s.Output(), nil)).With("keeper", k.self.ID().Short()),
 		Settings: settings.Network{Code: s.code, Deadline: s.deadline}, Dial: rpctest.Dial(s.T),
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 func newKeeper() *cobra.Command {
@@ -47,7 +48,7 @@ func newKeeper() *cobra.Command {
 }
 
 func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored bool, metricsAddr string, log *slog.Logger) (err error) {
-	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, Restored: restored, Log: log}
+	cfg := keeper.Config{DataDir: config.DataDir(dir), Addr: settings.Addr, OpenFiles: disk.OpenFileLimit(), Restored: restored, Log: log}
 	if cfg.Self, err = config.LoadKey(dir); err != nil {
 		return usagef("%v", err)
 	} else if cfg.Self.Role() != identity.Keeper {

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"slices"
 
-	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -22,9 +21,22 @@ const (
 // not, so hosts with seats have a part of it that no other key can use.
 type callBudget struct{ holders, strangers *rpc.Budget }
 
-func newCallBudget(d settings.Deadline) callBudget {
-	minAge := d.BudgetWait()
-	return callBudget{rpc.NewBudget(holderCalls, holderBytes, minAge), rpc.NewBudget(strangerCalls, strangerBytes, minAge)}
+func newCallBudget(cfg *Config) callBudget {
+	minAge := cfg.Settings.Deadline.BudgetWait()
+	return callBudget{
+		rpc.NewBudget(cfg.Connections(holderCalls), holderBytes, minAge),
+		rpc.NewBudget(cfg.Connections(strangerCalls), strangerBytes, minAge),
+	}
+}
+
+// Connections scales one of a keeper's limits on connections down to its descriptors. Some must
+// always be left for files, since etcd stops for good at the first that it cannot open.
+func (c *Config) Connections(usual int) int {
+	const enough, reserved, fewest = 20_000, 160, 4
+	if c.OpenFiles == 0 || c.OpenFiles >= enough {
+		return usual
+	}
+	return max(fewest, usual*(c.OpenFiles-reserved)/(enough-reserved))
 }
 
 // PayerOf charges a call to a host with seats to that host, and one to any other

@@ -35,6 +35,8 @@ type Config struct {
 	// HasRun is known from outside DataDir. It tells an empty catalog that was
 	// lost from one that is new, before any host has had the chance to.
 	HasRun bool
+	// OpenFiles is the process's limit on descriptors. Zero means that there are enough.
+	OpenFiles int
 	// Restored is the admin's word that DataDir is from a backup.
 	Restored bool
 	Log      *slog.Logger
@@ -75,9 +77,9 @@ func New(cfg Config) *Node {
 	d := cfg.Settings.Deadline
 	n := &Node{
 		Config: cfg, Deadline: d, Challenger: challenge.New(cfg.Settings.ProofPeriod()), Started: time.Now(),
-		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(d),
+		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(&cfg),
 	}
-	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: maxIdle, Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf})
+	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: cfg.Connections(maxIdle), Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf})
 	n.Tasks = task.NewRunner(d, cfg.Log, n.News)
 	n.Health.init(d)
 	n.SetView(&view.View{})
