@@ -136,6 +136,13 @@ func (p progress) timedOut(timeout time.Duration, link linkEstimate) bool {
 	return p.quiet > timeout || trickle(p.got, p.age-timeout)
 }
 
+// crowdedOut reports whether our own link can explain a request's slowness: the link has been at work, and
+// of all that it has brought to a crowd of requests, this one has had half a share, less a burst.
+func (p progress) crowdedOut(crowd, all int64) bool {
+	const slowestLink = 8 << 10 // bytes a second
+	return float64(all) >= slowestLink*p.age.Seconds() && 2*(p.got+burst)*crowd >= all
+}
+
 // longSilence returns how long a sound host would never be silent on an idle link. That
 // takes no knowledge of speeds, which a new gatherer lacks.
 func (l linkEstimate) longSilence(wave int) time.Duration {

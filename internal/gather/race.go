@@ -243,7 +243,10 @@ func (c *race) review(now time.Time) {
 		if !q.running() {
 			continue
 		}
-		if p := q.progress(now); p.timedOut(c.silenceTimeout+c.paused, link) || c.watchdog.givesUpOn(p, c.paused) {
+		p := q.progress(now)
+		q.crowd = max(q.crowd, c.inflow.requests.Load())
+		crowdedOut := c.reader && link.quiet < c.silenceTimeout && p.crowdedOut(q.crowd, c.inflow.received.Load()-q.before)
+		if p.timedOut(c.silenceTimeout+c.paused, link) && !crowdedOut || c.watchdog.givesUpOn(p, c.paused) {
 			c.giveUpOn(q.candidate.Peer.ID)
 			c.fail(q, context.DeadlineExceeded)
 			continue

@@ -24,6 +24,7 @@ type request struct {
 	ended    time.Time
 	lateness float64 // the worst so far; see lateBy
 	withheld *row    // a row that the host would not serve
+	crowd    int64   // the most requests, of all races, that were under way at once in its life
 }
 
 // event is the next piece of a request, nil if the host lacks it, or its failure.
