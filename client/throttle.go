@@ -23,12 +23,16 @@ func newThrottle(bytesPerSecond int64) throttle {
 	}
 }
 
+// A turn at the limiter is for this share of a second's bytes, or this many bytes.
+const turnsPerSecond, minTurn = 200, 256
+
 // admit waits until some of n bytes may pass, and returns how many.
 func admit(ctx context.Context, l *rate.Limiter, n int) (int, error) {
 	if l == nil {
 		return n, nil
 	}
-	n = min(n, l.Burst())
+	// Up to some hundred connections take turns, and a host hangs up on one that stays quiet.
+	n = min(n, l.Burst(), max(int(l.Limit())/turnsPerSecond, minTurn))
 	// Not WaitN, which fails early, and obscurely, when a deadline is near.
 	if !pause.For(ctx, l.ReserveN(time.Now(), n).Delay()) {
 		return n, ctx.Err()

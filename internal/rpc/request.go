@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 )
@@ -63,8 +64,8 @@ func (r *request) sendRest(ctx context.Context, w io.Writer) error {
 	r.spent = true
 	for len(r.message) > 0 || r.size > 0 {
 		n := copy(r.chunk, r.message)
-		more := int(min(r.size, int64(chunkSize-n)))
-		if err := readBody(r.body, r.chunk[n:n+more]); err != nil {
+		more, err := readSome(r.body, r.chunk[n:n+int(min(r.size, int64(chunkSize-n)))])
+		if err != nil {
 			return err
 		}
 		r.message, r.size = r.message[n:], r.size-int64(more)
@@ -81,7 +82,27 @@ type localError struct{ error }
 func (e localError) Unwrap() error { return e.error }
 
 func readBody(body io.Reader, p []byte) error {
-	switch _, err := io.ReadFull(body, p); err {
+	_, err := io.ReadFull(body, p)
+	return bodyError(err)
+}
+
+// maxFillTime is how long the bytes of a slow body wait for more to fill their chunk.
+// Its receiver would take a longer silence for a stall.
+const maxFillTime = 100 * time.Millisecond
+
+// readSome fills p, or as much of it as comes in maxFillTime.
+func readSome(body io.Reader, p []byte) (n int, _ error) {
+	for began := time.Now(); n < len(p) && time.Since(began) < maxFillTime; {
+		more, err := io.ReadAtLeast(body, p[n:], 1)
+		if n += more; err != nil {
+			return n, bodyError(err)
+		}
+	}
+	return n, nil
+}
+
+func bodyError(err error) error {
+	switch err {
 	case nil:
 		return nil
 	case io.EOF, io.ErrUnexpectedEOF:
