@@ -37,7 +37,14 @@ type File struct {
 // Find finds a file and reads its last stripe, since only that proves its size,
 // or all of a short one. That is kept, so Find and a copy together read no byte twice.
 func (c *Client) Find(ctx context.Context, cid ContentID) (*File, error) {
-	f := &File{search: c.newSearch(cid)}
+	return c.FindStored(ctx, Stored{CID: cid})
+}
+
+// FindStored is [Client.Find] for a file whose root may be known. Copies under that root
+// are tried first, so no number of false ones under its content ID delays it.
+func (c *Client) FindStored(ctx context.Context, file Stored) (*File, error) {
+	f := &File{search: c.newSearch(file.CID)}
+	f.search.root = file.Root
 	err := f.search.run(ctx, func(ctx context.Context, loc api.Location) (bool, error) {
 		var tail appender
 		size := loc.Place.Entry.Size

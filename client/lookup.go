@@ -120,6 +120,14 @@ func (c *Client) nextPage(ctx context.Context, cid ContentID, from *group.Spot) 
 	return answerAt(found, 0, err)
 }
 
+// underRoot asks for the first of a file's locations that have a given root.
+func (c *Client) underRoot(ctx context.Context, cid ContentID, root Root) answer {
+	found, err := ask(ctx, c, api.Lookup, api.LookupRequest{CIDs: []ContentID{cid}, Root: &root})
+	a := answerAt(found, 0, err)
+	a.Never, a.Next = false, nil
+	return a
+}
+
 // askSeveralKeepers has several keepers catch up and say where a file is, and
 // yields their answers as they come. One says Never only once enough keepers have.
 func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[answer] {

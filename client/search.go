@@ -42,6 +42,7 @@ type reader func(context.Context, api.Location) (advanced bool, err error)
 type search struct {
 	client *Client
 	cid    ContentID
+	root   Root          // zero if it is not known
 	served *api.Location // the last that did, to be tried first
 
 	tried        []api.Location // those that failed where the reader now stands
@@ -52,31 +53,64 @@ type search struct {
 	lookErr      error // the latest from a keeper, unless one has answered
 	answered     bool
 	late         bool // a location failed for want of a host that was slow
+	tooFew       bool // or for want of any host
+	advanced     bool // a location got the reader further, and then failed
 }
 
 func (c *Client) newSearch(cid ContentID) *search { return &search{client: c, cid: cid} }
 
-// run gives locations to read until it returns nil. A host may answer as late as the
-// grace, so a caller that has said how long it will wait gets a second, patient search
-// if the first gave up on one.
-func (s *search) run(ctx context.Context, read reader) error {
-	*s = search{client: s.client, cid: s.cid, served: s.served}
-	err := s.runOnce(ctx, read)
-	if _, waits := ctx.Deadline(); err != nil && waits && s.late && ctx.Err() == nil {
-		s.tried, s.pooled, s.failedRounds, s.late = nil, 0, 0, false
-		return s.runOnce(gather.WithSilenceTimeout(ctx, s.client.timing().call), read)
+type noRetriesKey struct{}
+
+// WithoutRetries makes a fetch fail as soon as it has asked all that it could ask. It is for a
+// caller that has other files to get on with, and will come back to this one by itself.
+func WithoutRetries(ctx context.Context) context.Context {
+	return context.WithValue(ctx, noRetriesKey{}, true)
+}
+
+// unlessHurried returns retry, or for a context of [WithoutRetries] one that always declines.
+func unlessHurried(ctx context.Context, retry func(context.Context) bool) func(context.Context) bool {
+	if ctx.Value(noRetriesKey{}) != nil {
+		return func(context.Context) bool { return false }
 	}
-	return err
+	return retry
+}
+
+// run gives locations to read until it returns nil. With no host to spare, one dropped connection
+// fails a location, so the search is repeated for a while. And a host may answer as late as the grace,
+// so a caller that has said how long it will wait gets a patient search if one gave up on a host.
+func (s *search) run(ctx context.Context, read reader) error {
+	*s = search{client: s.client, cid: s.cid, root: s.root, served: s.served}
+	_, mayWait := ctx.Deadline()
+	var retry func(context.Context) bool
+	for {
+		err := s.runOnce(ctx, read)
+		if err == nil || ctx.Err() != nil {
+			return err
+		} else if retry == nil || s.advanced {
+			retry = unlessHurried(ctx, s.client.timing().forHosts(ctx))
+		}
+		if s.late && mayWait {
+			ctx, mayWait = gather.WithSilenceTimeout(ctx, s.client.timing().call), false
+		} else if !s.tooFew || !retry(ctx) {
+			return interrupted(ctx, err)
+		}
+		s.tried, s.pooled, s.failedRounds, s.late, s.tooFew, s.advanced = nil, 0, 0, false, false, false
+	}
 }
 
 func (s *search) runOnce(ctx context.Context, read reader) error {
-	retry := s.client.timing().untilDeadline(ctx)
+	retry := unlessHurried(ctx, s.client.timing().untilDeadline(ctx))
 	var first answer
 	if s.served != nil {
 		first.Locations = []api.Location{*s.served}
 	} else {
 		first = s.client.lookUp(ctx, s.cid)
 		first.Never = false // One keeper's word may not be enough; see askSeveralKeepers.
+	}
+	if s.root != (Root{}) && (len(first.Locations) > 1 || first.Next != nil) {
+		if done, _ := s.try(ctx, s.client.underRoot(ctx, s.cid, s.root), read); done {
+			return nil
+		}
 	}
 	if done, _ := s.try(ctx, first, read); done {
 		return nil
@@ -190,11 +224,11 @@ func (s *search) round(ctx context.Context, queue []api.Location, doublings int,
 			return nil, true
 		case advanced:
 			// Hosts come and go during a long read, so all is worth another try.
-			s.tried, s.pooled, s.failedRounds = nil, 0, 0
+			s.tried, s.pooled, s.failedRounds, s.advanced = nil, 0, 0, true
 		case !overtime:
 			s.tried = append(s.tried, queue[i])
 		}
-		s.late = s.late || errors.Is(err, gather.ErrLate)
+		s.late, s.tooFew = s.late || errors.Is(err, gather.ErrLate), s.tooFew || errors.Is(err, gather.ErrTooFew)
 		if s.readErr = err; overtime {
 			again = append(again, queue[i])
 		}

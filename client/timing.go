@@ -56,6 +56,15 @@ func (t timing) untilDeadline(ctx context.Context) func(context.Context) bool {
 	return t.briefly()
 }
 
+// forHosts is like [timing.briefly], but goes on longer if ctx has a deadline. It does
+// not go on until then, since most hosts that refuse for so long are gone.
+func (t timing) forHosts(ctx context.Context) func(context.Context) bool {
+	if _, ok := ctx.Deadline(); ok {
+		return t.until(time.Now().Add(t.limit))
+	}
+	return t.briefly()
+}
+
 func (t timing) until(end time.Time) func(context.Context) bool {
 	tries := 0
 	return func(ctx context.Context) bool {

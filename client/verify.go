@@ -26,7 +26,7 @@ const (
 	sampleWidth = 16
 )
 
-// Stored names a file to verify.
+// Stored names a file to find or to verify.
 type Stored struct {
 	CID  ContentID
 	Root Root // from [WithRoot] or an earlier [Verdict]; zero if it is not known

@@ -186,6 +186,8 @@ type LookupRequest struct {
 	Fresh bool `cbor:"2,keyasint,omitempty"`
 	// From skips the locations before it. It is the Next of an earlier answer.
 	From *group.Spot `cbor:"3,keyasint,omitempty"`
+	// Root leaves out the locations under any other root, and so all that are false.
+	Root *slot.Hash `cbor:"4,keyasint,omitempty"`
 }
 
 // Whereabouts is where one content ID may be had. Any operator can add false

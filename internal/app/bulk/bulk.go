@@ -130,7 +130,7 @@ func holds(ctx context.Context, f *os.File, cid client.ContentID) (size int64, o
 
 // Source is what a fetch needs of a client. [From] makes one.
 type Source interface {
-	Find(ctx context.Context, cid client.ContentID) (File, error)
+	Find(ctx context.Context, file client.Stored) (File, error)
 }
 
 // File is a file that has been found, and whose size is proved.
@@ -144,6 +144,6 @@ func From(c *client.Client) Source { return from{c} }
 
 type from struct{ c *client.Client }
 
-func (f from) Find(ctx context.Context, cid client.ContentID) (File, error) {
-	return f.c.Find(ctx, cid)
+func (f from) Find(ctx context.Context, file client.Stored) (File, error) {
+	return f.c.FindStored(ctx, file)
 }

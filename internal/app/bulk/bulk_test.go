@@ -55,8 +55,8 @@ func (m *memory) PutStream(_ context.Context, r io.Reader, _ ...client.PutOption
 	return m.add(string(data)), int64(len(data)), nil
 }
 
-func (m *memory) Find(_ context.Context, cid client.ContentID) (File, error) {
-	if content, ok := m.files.Load(cid); ok {
+func (m *memory) Find(_ context.Context, file client.Stored) (File, error) {
+	if content, ok := m.files.Load(file.CID); ok {
 		return found{m, content.(string)}, nil
 	}
 	return nil, rpc.Errorf(rpc.NotFound, "never stored")
@@ -284,7 +284,7 @@ type failing struct {
 	asked atomic.Int64
 }
 
-func (f *failing) Find(context.Context, client.ContentID) (File, error) {
+func (f *failing) Find(context.Context, client.Stored) (File, error) {
 	f.asked.Add(1)
 	return nil, f.err
 }

@@ -40,7 +40,7 @@ type meddling struct {
 	meanwhile func()
 }
 
-func (m meddling) Find(context.Context, client.ContentID) (File, error) { return m, nil }
+func (m meddling) Find(context.Context, client.Stored) (File, error) { return m, nil }
 
 func (m meddling) CopyRange(ctx context.Context, w io.Writer, from, to int64) error {
 	m.meanwhile()

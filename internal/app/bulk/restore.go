@@ -9,13 +9,18 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // restoreWidth is how many fetches are in flight.
 const restoreWidth = 16
+
+// maxRoundPause is the longest wait before the files that failed are tried again.
+const maxRoundPause = 10 * time.Second
 
 // Restore is a job that fetches the files of a list into a folder. Run again
 // after an interruption, it keeps the files that are right, and the start of a
@@ -36,12 +41,15 @@ type Restore struct {
 type download struct {
 	Item
 	name  string // within the folder
-	err   error  // that makes it pointless to try
+	size  int64
+	had   bool
+	err   error // that makes it pointless to try, or that of the last try
 	tally *tally
 }
 
 // Run restores items under dir, and writes nothing outside it. Its error is
-// about dir alone. What ctx cuts short is reported as failed.
+// about dir alone. What ctx cuts short is reported as failed. If it has a deadline,
+// files that are unavailable are tried again until then.
 func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
@@ -53,21 +61,44 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	defer root.Close()
 
 	var reporting sync.Mutex
-	each(r.plan(items), restoreWidth, func(d download) {
+	finish := func(d *download) {
 		defer d.tally.finish()
-		result := Result{Path: d.Path, CID: d.CID, Err: d.err}
-		if d.err == nil {
-			result.Size, result.Had, result.Err = r.restore(ctx, root, d)
-		}
 		reporting.Lock()
 		defer reporting.Unlock()
-		r.Report(result)
-	})
+		r.Report(Result{Path: d.Path, CID: d.CID, Size: d.size, Had: d.had, Err: d.err})
+	}
+	_, waits := ctx.Deadline()
+	trying := ctx
+	if waits {
+		trying = client.WithoutRetries(noDeadline{ctx})
+	}
+	for left := r.plan(items); len(left) > 0; trying = client.WithoutRetries(ctx) {
+		began := time.Now()
+		r.unanswered.Store(0)
+		left = round(left, restoreWidth, func(d *download) bool {
+			if d.err == nil || mayPassLater(d.err) {
+				earlier := d.err
+				if d.size, d.had, d.err = r.restore(trying, root, d); earlier != nil && errors.Is(d.err, context.Canceled) {
+					d.err = earlier // An interruption hides no worse failure.
+				}
+			}
+			if waits && mayPassLater(d.err) {
+				return false
+			}
+			finish(d)
+			return true
+		})
+		// The pause grows with the round, so that a long list of misses does not keep the keepers busy.
+		if len(left) > 0 && !pause.For(ctx, min(time.Second+time.Since(began), maxRoundPause)) {
+			each(left, 1, finish)
+			break
+		}
+	}
 	return nil
 }
 
 // plan gives each item its place, and drops those that repeat another.
-func (r *Restore) plan(items []Item) []download {
+func (r *Restore) plan(items []Item) []*download {
 	type version struct {
 		name string
 		cid  client.ContentID
@@ -77,10 +108,10 @@ func (r *Restore) plan(items []Item) []download {
 		name, _ := localName(item.Path) // The error is reported below.
 		latest[name] = item.CID
 	}
-	var downloads []download
+	var downloads []*download
 	seen := make(map[version]bool, len(items))
 	for _, item := range items {
-		d := download{Item: item}
+		d := &download{Item: item}
 		d.name, d.err = localName(item.Path)
 		switch replaced := latest[d.name] != d.CID; {
 		case d.err != nil:
@@ -109,7 +140,7 @@ func localName(path string) (string, error) {
 	return name, nil
 }
 
-func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size int64, had bool, err error) {
+func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size int64, had bool, err error) {
 	if size, had = has(ctx, root, d.name, d.CID); had {
 		d.tally.setSize(size)
 		return size, true, nil
@@ -118,7 +149,7 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size 
 			return 0, false, errInTheWay
 		}
 	}
-	file, err := r.find(ctx, d.CID)
+	file, err := r.find(ctx, d.Item)
 	if err != nil {
 		return 0, false, err
 	}
@@ -131,11 +162,11 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d download) (size 
 
 // find gives up on the rest of the list once every fetch in flight has waited
 // for a keeper in vain.
-func (r *Restore) find(ctx context.Context, cid client.ContentID) (File, error) {
+func (r *Restore) find(ctx context.Context, item Item) (File, error) {
 	if r.unanswered.Load() >= restoreWidth {
 		return nil, fmt.Errorf("%w, since %w", ErrNotTried, client.ErrNoKeeper)
 	}
-	file, err := r.Source.Find(ctx, cid)
+	file, err := r.Source.Find(ctx, client.Stored{CID: item.CID, Root: item.Root})
 	if errors.Is(err, client.ErrNoKeeper) {
 		r.unanswered.Add(1)
 	} else {

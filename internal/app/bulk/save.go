@@ -24,7 +24,7 @@ const worthResuming = 16 << 20
 func Copy(ctx context.Context, source Source, cid client.ContentID, w io.Writer, progress *Progress) (int64, error) {
 	tally := progress.add()
 	defer tally.finish()
-	file, err := source.Find(ctx, cid)
+	file, err := source.Find(ctx, client.Stored{CID: cid})
 	if err != nil {
 		return 0, err
 	}
@@ -60,7 +60,7 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 
 	p := part{root: root, name: name, cid: cid, tally: progress.add(), replace: true}
 	defer p.tally.finish()
-	file, err := source.Find(ctx, cid)
+	file, err := source.Find(ctx, client.Stored{CID: cid})
 	if err != nil {
 		return 0, err
 	}

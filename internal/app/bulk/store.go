@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -66,23 +67,43 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 	for _, path := range paths {
 		uploads = append(uploads, s.expand(ctx, path)...)
 	}
+	uploads = restorable(uploads, s.Listed)
+	if _, waits := ctx.Deadline(); waits && len(uploads) > 1 {
+		uploads = s.storeAll(ctx, uploads, true)
+		// Those that there is no room for then hold up only larger ones.
+		slices.SortStableFunc(uploads, func(a, b upload) int { return cmp.Compare(a.size(), b.size()) })
+	}
+	s.storeAll(ctx, uploads, false)
+}
+
+// storeAll stores and reports files. If hurried, it waits as if ctx had no deadline, and
+// returns the files that were refused instead of reporting them.
+func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (refused []upload) {
 	window := newWindow()
-	each(restorable(uploads, s.Listed), widest, func(u upload) {
-		defer u.tally.finish()
+	return round(uploads, widest, func(u upload) bool {
 		result, removing := Result{Path: u.name, Err: u.err}, s.Remove && u.path != Stdin
+		trying, mayPutOff := ctx, hurried && !u.isStream()
+		if mayPutOff {
+			trying = noDeadline{ctx}
+		}
 		if result.Err == nil && removing {
 			result.Err = s.checkAtRest(u.path)
 		}
 		if result.Err == nil {
-			result.Err = window.through(func() error { return s.put(ctx, u, &result) })
+			result.Err = window.through(u.size(), func() error { return s.put(trying, u, &result) })
 		}
+		if mayPutOff && ctx.Err() == nil && mayPassLater(result.Err) {
+			return false
+		}
+		defer u.tally.finish()
 		if s.report(result) != nil || result.Err != nil || !removing {
-			return
+			return true
 		}
 		if err := remove(ctx, u.path, result.CID); err != nil {
 			result.Err = fmt.Errorf("stored, but not removed: %w", err)
 			_ = s.report(result) // The file is still there, so nothing hangs on it.
 		}
+		return true
 	})
 }
 
@@ -162,6 +183,14 @@ func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
 
 // isStream reports whether the file can be read only once.
 func (u upload) isStream() bool { return u.info == nil || !u.info.Mode().IsRegular() }
+
+// size is zero if it is not known.
+func (u upload) size() int64 {
+	if u.isStream() {
+		return 0
+	}
+	return u.info.Size()
+}
 
 // stream returns a reader that ends with ctx even while standard input, or
 // the opening or reading of a pipe, blocks.

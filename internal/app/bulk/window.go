@@ -1,7 +1,9 @@
 package bulk
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,7 +17,7 @@ const (
 	// will help. One that is this slow waited for a link, so they will only crowd it.
 	quick, slow = 2 * time.Second, 5 * time.Second
 	// maxRefusals is how many stores in a row may wait for the swarm in vain,
-	// before the rest of a folder is spared the same wait.
+	// before files that are no smaller are spared the same wait.
 	maxRefusals = firstWidth
 )
 
@@ -25,8 +27,8 @@ type window struct {
 	changed  sync.Cond
 	width    int
 	inFlight int
-	refusals int   // in a row
-	refusal  error // the latest
+	refused  []int64 // the sizes of the smallest files that were refused in a row, in order; at most maxRefusals
+	refusal  error   // the latest
 }
 
 func newWindow() *window {
@@ -35,45 +37,55 @@ func newWindow() *window {
 	return w
 }
 
-// through runs store when there is room, unless the swarm is taking nothing.
-func (w *window) through(store func() error) error {
-	if err := w.enter(); err != nil {
+// through runs store when there is room, unless the swarm is taking nothing of that size.
+func (w *window) through(size int64, store func() error) error {
+	if err := w.enter(size); err != nil {
 		return err
 	}
 	began := time.Now()
 	err := store()
-	w.leave(time.Since(began), err)
+	w.leave(size, time.Since(began), err)
 	return err
 }
 
-func (w *window) enter() error {
+// refusals counts the refusals that a file of some size would have met too.
+func (w *window) refusals(size int64) int {
+	n, _ := slices.BinarySearch(w.refused, size+1)
+	return n
+}
+
+func (w *window) enter(size int64) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// While refusals mount, the stores in flight are enough to show whether they last.
-	for w.inFlight >= w.width || w.inFlight > 0 && w.refusals > 0 && w.refusals+w.inFlight >= maxRefusals {
+	for w.inFlight >= w.width || w.inFlight > 0 && w.refusals(size) > 0 && w.refusals(size)+w.inFlight >= maxRefusals {
 		w.changed.Wait()
 	}
-	if w.refusals >= maxRefusals {
-		return fmt.Errorf("%w, since %d files in a row were refused: %w", ErrNotTried, w.refusals, w.refusal)
+	if w.refusals(size) >= maxRefusals {
+		return fmt.Errorf("%w, since %d files in a row were refused: %w", ErrNotTried, maxRefusals, w.refusal)
 	}
 	w.inFlight++
 	return nil
 }
 
-func (w *window) leave(took time.Duration, err error) {
+func (w *window) leave(size int64, took time.Duration, err error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
 	w.inFlight--
-	switch code := client.CodeOf(err); {
-	case code == client.Busy || code == client.Unavailable:
-		w.refusals, w.refusal = w.refusals+1, err
+	if errors.Is(err, client.ErrNoKeeper) {
+		size = 0 // No file is small enough for that.
+	}
+	switch {
+	case mayPassLater(err):
+		w.refused = slices.Insert(w.refused, w.refusals(size), size)
+		w.refused, w.refusal = w.refused[:min(len(w.refused), maxRefusals)], err
 	case err != nil:
 	case took < quick:
-		w.refusals, w.width = 0, min(w.width+1, widest)
+		w.refused, w.width = nil, min(w.width+1, widest)
 	case took > slow:
-		w.refusals, w.width = 0, max(w.width-1, narrowest)
+		w.refused, w.width = nil, max(w.width-1, narrowest)
 	default:
-		w.refusals = 0
+		w.refused = nil
 	}
 }

@@ -80,6 +80,9 @@ func (s *Service) findAnywhere(cid slot.ContentID) []catalog.Found {
 // page returns those of a file's places that a look-up is to name, and where the
 // rest begin. That means the same to every keeper, whatever is stored meanwhile.
 func page(found []catalog.Found, req api.LookupRequest) (_ []catalog.Found, next *group.Spot) {
+	if req.Root != nil {
+		found = slices.DeleteFunc(slices.Clone(found), func(f catalog.Found) bool { return f.Place.Entry.Root != *req.Root })
+	}
 	if req.From != nil {
 		at, _ := slices.BinarySearchFunc(found, *req.From, func(f catalog.Found, s group.Spot) int { return f.Spot().Compare(s) })
 		found = slices.Clone(found[at:]) // so as not to hold on to them all

@@ -101,3 +101,17 @@ func TestAnAnswerFitsItsLimitHoweverManySourcesAGroupHas(t *testing.T) {
 		}
 	})
 }
+
+func TestALookUpByRootNamesNoOtherAndDeniesNothing(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
+		entry := keepertest.OneFile[0].Entry
+		for root, want := range map[slot.Hash]int{entry.Root: 1, {0xff}: 0} {
+			reply, err := k.Lookup(t.Context(), rpc.Caller{}, api.LookupRequest{CIDs: []slot.ContentID{entry.CID}, Root: &root})
+			if check(t, err); len(reply[0].Locations) != want || reply[0].Never {
+				t.Errorf("under root %v: %+v", root, reply[0])
+			}
+		}
+	})
+}
