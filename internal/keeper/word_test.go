@@ -87,6 +87,22 @@ func TestALostCatalogThatMeetsOnlyNewHostsDeniesNoFile(t *testing.T) {
 	})
 }
 
+func TestAHostThatHoldsNothingIsHeardAtItsFirstInventory(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		stop(s.hosts...)
+		s.loseCatalog()
+		for range s.code.K {
+			s.addHost()
+		}
+		s.awaitSure()
+		time.Sleep(2 * s.deadline.Beat())
+		if ended := s.endWait(); ended.HostsUnheard != 0 {
+			t.Errorf("ending the wait gives %+v", ended)
+		}
+	})
+}
+
 func TestTheWordOutlastsARestartOnlyOnceFewerThanKHostsAreUnheard(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)

@@ -94,7 +94,7 @@ func (s *Service) runInventory(ctx context.Context, v *view.View, h members.OwnH
 	findings, compared, err := s.takeInventory(ctx, h.Record)
 	settled := compared != nil && s.actOnAll(ctx, findings) == nil && err == nil && !compared.growing && compared.onRecord
 	// A wait that counted a host whose files found no room could end, and those files would be denied.
-	heard := err == nil && compared.onRecord && generation.KeptItsDisk(v.Generation.Wait, h.HasTally, compared.oldest)
+	heard := err == nil && compared.onRecord && generation.KeptItsDisk(v.Generation.Wait, h.Record.Peer.ID, h.HasTally, compared.oldest)
 	s.inventories.With(h.Monitor, func(schedule *inventorySchedule) {
 		soon := s.SteadyTime() + s.Deadline.Recheck()
 		if compared != nil && compared.places > catalog.UnlistedAllowance {

@@ -47,12 +47,13 @@ func (s *Service) signTally(v *view.View) {
 	t.tally, t.waiting = tally, !g.Complete()
 }
 
-// KeptItsDisk reports whether a host still has anything from before a wait. An honest host that
+// KeptItsDisk reports whether a host that had seats before a wait still has anything from then. An honest host that
 // has lost its disk must not count as heard, or files that are lost would be said never to have been stored.
 // A liar gains nothing by it: a host counts only for the seats that the wait's tally gives it.
 // oldest is the lowest generation among the labels of the host's shelves.
-func KeptItsDisk(w catalog.Wait, hasTally bool, oldest uint64) bool {
-	return hasTally || oldest <= w.Tally.Complete.Generation
+func KeptItsDisk(w catalog.Wait, host identity.ID, hasTally bool, oldest uint64) bool {
+	hadSeats := w.Tally.Holders.Has(host) || w.Tally.Later.Has(host)
+	return !hadSeats || hasTally || oldest <= w.Tally.Complete.Generation
 }
 
 // newsFor returns the tally, if a host should be given it.
