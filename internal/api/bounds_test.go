@@ -1,11 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"context"
+	"reflect"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
@@ -23,6 +26,17 @@ func TestAnImpossibleIndexIsRefusedAsItIsDecoded(t *testing.T) {
 		}
 		if _, err := Complain.Do(t.Context(), c, node.Peer, Complaint{Evidence: &Evidence{Receipt: Receipt{Target: index}}}); (err == nil) != possible {
 			t.Errorf("a request with index %d: %v", index, err)
+		}
+	}
+}
+
+// A server makes room for a request of the size that its caller announces.
+func TestAStrangerCanAnnounceOnlyASmallRequest(t *testing.T) {
+	for _, call := range calls {
+		v := reflect.ValueOf(call)
+		path, limit := v.FieldByName("Path").String(), cmp.Or(v.FieldByName("RequestLimit").Int(), v.FieldByName("Limit").Int())
+		if v.FieldByName("From").Interface() == identity.Anyone && limit > rpc.SmallMessage && path != AccountOf.Path {
+			t.Errorf("anyone may send %s a request of %d bytes", path, limit)
 		}
 	}
 }

@@ -24,7 +24,7 @@ var (
 	// AskSuccessor returns the offsets of the places at which it has no such slot.
 	AskSuccessor = rpc.Call[SuccessorRequest, []int64]{Path: "/v1/successor/lacks", Class: rpc.Read}
 	// ProveSuccessor challenges it for those places. It syncs before it answers.
-	ProveSuccessor = rpc.Call[SuccessorRequest, Answer]{Path: "/v1/successor/prove", Class: rpc.Read, Limit: 16 << 20}
+	ProveSuccessor = rpc.Call[SuccessorRequest, Answer]{Path: "/v1/successor/prove", Class: rpc.Read, Limit: 16 << 20, RequestLimit: rpc.SmallMessage}
 )
 
 // Drop names the very shelf to drop by its whole label, so that a late or

@@ -40,7 +40,7 @@ var (
 	Abandon = rpc.Call[AbandonRequest, rpc.None]{Path: "/v1/abandon", From: identity.Operator, Class: rpc.Control}
 
 	// Lookup finds up to MaxLookup files, and answers in the same order.
-	Lookup = rpc.Call[LookupRequest, []Whereabouts]{Path: "/v1/lookup", Class: rpc.Control, Limit: 16 << 20}
+	Lookup = rpc.Call[LookupRequest, []Whereabouts]{Path: "/v1/lookup", Class: rpc.Control, Limit: 16 << 20, RequestLimit: rpc.SmallMessage}
 	// Complain reports a host that served a reader or rebuilder badly.
 	Complain = rpc.Call[Complaint, rpc.None]{Path: "/v1/complain", Class: rpc.Control}
 	// Stat reports on one file. A keeper cannot tell which of several roots is
@@ -49,10 +49,10 @@ var (
 	// StatRoot is Stat for a caller who knows which root to report on.
 	StatRoot = rpc.Call[RootRequest, FileReport]{Path: "/v1/stat/root", Class: rpc.Control}
 	// Status reports on the swarm.
-	Status = rpc.Call[rpc.None, SwarmReport]{Path: "/v1/status", Class: rpc.Control, Limit: 64 << 20}
+	Status = rpc.Call[rpc.None, SwarmReport]{Path: "/v1/status", Class: rpc.Control, Limit: 64 << 20, RequestLimit: rpc.SmallMessage}
 	// LastStatus is for when no keeper gives a [Status]. One without a session
 	// answers too, with what it last knew and a warning that says so.
-	LastStatus = rpc.Call[rpc.None, SwarmReport]{Path: "/v1/last-status", Class: rpc.Control, Limit: 64 << 20}
+	LastStatus = rpc.Call[rpc.None, SwarmReport]{Path: "/v1/last-status", Class: rpc.Control, Limit: 64 << 20, RequestLimit: rpc.SmallMessage}
 
 	// AnnounceSet gives a keeper a new set, and succeeds once hosts have saved it.
 	// It is a Conflict if the keeper has a newer one.
@@ -63,7 +63,7 @@ var (
 	// for hosts, and may say not_found.
 	EndWait = rpc.Call[rpc.None, WaitEnded]{Path: "/v1/end-wait", From: identity.Admin, Class: rpc.Control}
 	// Revoked returns the lists so far.
-	Revoked = rpc.Call[rpc.None, identity.Revoked]{Path: "/v1/revoked", Class: rpc.Control, Limit: withRevoked}
+	Revoked = rpc.Call[rpc.None, identity.Revoked]{Path: "/v1/revoked", Class: rpc.Control, Limit: withRevoked, RequestLimit: rpc.SmallMessage}
 )
 
 // WaitEnded is what the keepers have given up on. Its JSON is what `holdfast end-wait` prints.

@@ -12,13 +12,13 @@ import (
 // What a keeper tells the dashboard. Unlike [Status], no reply grows with the swarm.
 var (
 	// Overview sums up the swarm, now and over the last two deadlines.
-	Overview = rpc.Call[rpc.None, SwarmOverview]{Path: "/v1/overview", Class: rpc.Control, Limit: 1 << 20}
+	Overview = rpc.Call[rpc.None, SwarmOverview]{Path: "/v1/overview", Class: rpc.Control, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
 	// LastOverview is to [Overview] as [LastStatus] is to [Status].
-	LastOverview = rpc.Call[rpc.None, SwarmOverview]{Path: "/v1/last-overview", Class: rpc.Control, Limit: Overview.Limit}
+	LastOverview = rpc.Call[rpc.None, SwarmOverview]{Path: "/v1/last-overview", Class: rpc.Control, Limit: Overview.Limit, RequestLimit: rpc.SmallMessage}
 	// ListHosts returns one page of hosts, the least healthy first.
-	ListHosts = rpc.Call[HostQuery, HostList]{Path: "/v1/hosts", Class: rpc.Control, Limit: 1 << 20}
+	ListHosts = rpc.Call[HostQuery, HostList]{Path: "/v1/hosts", Class: rpc.Control, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
 	// StatHost reports on one host. An unknown one is NotFound.
-	StatHost = rpc.Call[identity.ID, HostDetail]{Path: "/v1/host", Class: rpc.Control, Limit: 1 << 20}
+	StatHost = rpc.Call[identity.ID, HostDetail]{Path: "/v1/host", Class: rpc.Control, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
 )
 
 // The bounds on those replies.

@@ -19,6 +19,8 @@ type Call[Req, Reply any] struct {
 	Limit int64 // bytes in either message; 64 KiB if zero
 	// ReplyLimit, if set, is all that a caller reads of a reply.
 	ReplyLimit int64
+	// RequestLimit, if set, is all that a server reads of a request.
+	RequestLimit int64
 	// ToRevoked lets the call go to a peer whose key is revoked. It is for reads whose every byte the caller checks.
 	ToRevoked bool
 }
@@ -31,17 +33,19 @@ type Download[Req any] Call[Req, None]
 
 // route is what the transport needs to know of a call, whatever its types.
 type route struct {
-	path  string
-	from  identity.Role
-	class Class
-	limit int64
-	reply int64 // the caller's limit
+	path    string
+	from    identity.Role
+	class   Class
+	limit   int64
+	reply   int64 // the caller's limit
+	request int64 // the server's
 
 	toRevoked bool
 }
 
 func (c Call[Req, Reply]) route() route {
-	return route{path: c.Path, from: c.From, class: c.Class, limit: cmp.Or(c.Limit, SmallMessage), reply: cmp.Or(c.ReplyLimit, c.Limit, SmallMessage), toRevoked: c.ToRevoked}
+	limit := cmp.Or(c.Limit, SmallMessage)
+	return route{path: c.Path, from: c.From, class: c.Class, limit: limit, reply: cmp.Or(c.ReplyLimit, limit), request: cmp.Or(c.RequestLimit, limit), toRevoked: c.ToRevoked}
 }
 
 // Do makes the call, and waits for as long as ctx allows. A refusal comes back

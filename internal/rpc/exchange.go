@@ -21,10 +21,10 @@ type exchange struct {
 	out      http.ResponseWriter
 
 	caller Caller
-	limit  int64
+	route  route
 	meter  meter
 	unread int64 // bytes of the request's body
-	held   int64 // bytes of the server's budget for large messages
+	held   []*largeHold
 }
 
 func newExchange(s *Server, w http.ResponseWriter, r *http.Request) *exchange {
@@ -37,8 +37,9 @@ func newExchange(s *Server, w http.ResponseWriter, r *http.Request) *exchange {
 
 // finish bounds what net/http still does for the call after we return.
 func (x *exchange) finish() {
-	if x.held > 0 {
-		x.server.large.Release(x.held)
+	for _, h := range x.held {
+		budget, _ := x.budget()
+		budget.release(h)
 	}
 	x.accepted.SetWriteDeadline(time.Now().Add(stallTimeout))
 }
@@ -63,8 +64,8 @@ func (x *exchange) decode(v any) error {
 	if err != nil || size < 0 || size > x.unread {
 		return Errorf(Usage, "request does not say how long it is")
 	}
-	if size > x.limit {
-		return Errorf(Usage, "a request of %d bytes is over the limit of %d", size, x.limit)
+	if size > x.route.request {
+		return Errorf(Usage, "a request of %d bytes is over the limit of %d", size, x.route.request)
 	}
 	if err := x.hold(size); err != nil {
 		return err
@@ -80,14 +81,24 @@ func (x *exchange) decode(v any) error {
 
 // hold counts a large message against the server's budget until the call ends.
 func (x *exchange) hold(size int64) error {
-	if size <= SmallMessage || x.caller.Role == identity.Keeper {
+	if size <= SmallMessage || x.caller.Role == identity.Keeper || x.caller.Role == identity.Admin {
 		return nil
 	}
-	if !x.server.large.TryAcquire(size) {
+	budget, name := x.budget()
+	h := &largeHold{name: name, size: size, hangUp: func() { x.accepted.Conn.Close() }}
+	if !budget.take(h) {
 		return &Error{Code: Busy, Message: "too many large messages at once; try again", RetryAfter: time.Second}
 	}
-	x.held += size
+	x.held = append(x.held, h)
 	return nil
+}
+
+// budget returns what the caller draws on, and in whose name. Other keys are free, so they go by their address.
+func (x *exchange) budget() (_ *largeMessages, name string) {
+	if x.caller.Role == identity.Operator {
+		return &x.server.operators, string(x.caller.ID[:])
+	}
+	return &x.server.strangers, x.accepted.origin().String()
 }
 
 // reply sends a message. It fails only if nothing has been sent.
@@ -96,8 +107,8 @@ func (x *exchange) reply(v any) error {
 	if err != nil {
 		return err
 	}
-	if int64(len(message)) > x.limit {
-		return Errorf(Failed, "a reply of %d bytes is over the limit of %d", len(message), x.limit)
+	if int64(len(message)) > x.route.limit {
+		return Errorf(Failed, "a reply of %d bytes is over the limit of %d", len(message), x.route.limit)
 	}
 	if err := x.hold(int64(len(message))); err != nil {
 		return err

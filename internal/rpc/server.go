@@ -13,8 +13,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/system/guard"
 )
@@ -25,9 +23,6 @@ const (
 	// stallTimeout is how long a caller may move no bytes, in a call or
 	// between two, before the server hangs up.
 	stallTimeout = 2 * time.Minute
-	// largeBudget is the bytes of large messages, in and out, that a server
-	// holds at once for callers other than keepers. Past it they get Busy.
-	largeBudget = 256 << 20
 	// defaultMaxConns bounds what strangers can make a server hold at about
 	// 4096 × (a TLS connection, a message and a chunk: 170 KiB) = 680 MiB.
 	defaultMaxConns = 4096
@@ -58,8 +53,9 @@ type Caller struct {
 type Server struct {
 	self     *identity.Self
 	opts     ServerOptions
-	large    *semaphore.Weighted
 	handlers sync.Map // path to handler
+
+	strangers, operators largeMessages
 }
 
 type handler struct {
@@ -78,7 +74,7 @@ func NewServer(self *identity.Self, opts ServerOptions) *Server {
 	if opts.StallTimeout == nil {
 		opts.StallTimeout = func() time.Duration { return stallTimeout }
 	}
-	return &Server{self: self, opts: opts, large: semaphore.NewWeighted(largeBudget)}
+	return &Server{self: self, opts: opts}
 }
 
 // handle replaces any earlier handler of the same path.
@@ -160,7 +156,7 @@ func (s *Server) dispatch(x *exchange) error {
 	if h.class == Read && x.request.Header.Get(headerRepair) != "" {
 		caller.Class = Repair
 	}
-	x.caller, x.limit, x.meter.class = caller, h.limit, caller.Class
+	x.caller, x.route, x.meter.class = caller, h.route, caller.Class
 	return h.serve(x)
 }
 
