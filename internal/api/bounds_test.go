@@ -35,7 +35,7 @@ func TestAStrangerCanAnnounceOnlyASmallRequest(t *testing.T) {
 	for _, call := range calls {
 		v := reflect.ValueOf(call)
 		path, limit := v.FieldByName("Path").String(), cmp.Or(v.FieldByName("RequestLimit").Int(), v.FieldByName("Limit").Int())
-		if v.FieldByName("From").Interface() == identity.Anyone && limit > rpc.SmallMessage && path != AccountOf.Path {
+		if v.FieldByName("From").Interface() == identity.Anyone && limit > rpc.SmallMessage && path != AccountOf.Path && path != AskNeeded.Path { // A host lists its shelves in those.
 			t.Errorf("anyone may send %s a request of %d bytes", path, limit)
 		}
 	}

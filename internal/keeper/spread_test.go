@@ -35,8 +35,8 @@ func TestAGroupIsSpreadOutOnceTheSwarmHasMoreMachines(t *testing.T) {
 	})
 }
 
-// Two hosts of sixteen have a right to one seat of four.
-func TestAGroupIsSpreadOutOfASmallRegion(t *testing.T) {
+// Two hosts of sixteen would be given only one seat of four. But whoever adds hosts can make a region small.
+func TestALabelTakesNoGoodShelfAway(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.Deadline(3*time.Second))
 		f := s.put(3 << 20)
@@ -54,7 +54,10 @@ func TestAGroupIsSpreadOutOfASmallRegion(t *testing.T) {
 		if seats := inRegion(); seats != 2 {
 			t.Fatalf("the region has %d seats to begin with", seats)
 		}
-		s.await("the region to have one seat", func() bool { return inRegion() == 1 })
+		time.Sleep(2 * s.deadline.SpreadAfter())
+		if seats := inRegion(); seats != 2 {
+			t.Errorf("the region is left with %d seats", seats)
+		}
 		s.awaitFile(f)
 	})
 }

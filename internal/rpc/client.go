@@ -88,6 +88,13 @@ func WithDialCheck(ctx context.Context, allowed func(netip.Addr) bool) context.C
 	return context.WithValue(ctx, dialCheckKey{}, allowed)
 }
 
+type reachedKey struct{}
+
+// WithReached has a call that is made in ctx write down the address that answered it.
+func WithReached(ctx context.Context, reached *netip.Addr) context.Context {
+	return context.WithValue(ctx, reachedKey{}, reached)
+}
+
 // Self returns whom the client calls as.
 func (c *Client) Self() *identity.Self { return c.self }
 
@@ -115,6 +122,10 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		return nil, req.failure(ctx, err)
 	}
 	res.reservation = reservation
+	if reached, ok := ctx.Value(reachedKey{}).(*netip.Addr); ok {
+		remote, _ := netip.ParseAddrPort(res.conn.socket.RemoteAddr().String())
+		*reached = remote.Addr().Unmap()
+	}
 	if res.status == statusRefused {
 		defer res.Close()
 		return nil, res.refusal()

@@ -160,8 +160,7 @@ func (s *Service) ShelfSize(v *view.View) int64 {
 	if size := s.Settings.ShelfSize; size > 0 {
 		return size
 	}
-	held := v.Holdings.Bytes / int64(max(1, v.Pool.Len()))
-	return placement.ShelfSize(held, v.Typical.Up, planner.Cost(s.Settings.Code), s.Deadline.Move())
+	return placement.ShelfSize(v.HeldByEach(), v.Link, planner.Cost(s.Settings.Code), s.Deadline.Move())
 }
 
 // placeInOpenGroup places t in the fullest open group whose hosts are no worse than given, if

@@ -3,6 +3,7 @@ package members
 import (
 	"context"
 	"crypto/ed25519"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // A Monitor follows one of this keeper's own hosts, and ends when the host goes to another
@@ -175,12 +177,15 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 			}
 		}
 		sent := time.Now()
-		reply, err := node.Ask(pinging, s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
+		var reached netip.Addr
+		reply, err := node.Ask(rpc.WithReached(pinging, &reached), s.Node, s.Deadline.SlowCallTimeout(), call, record.Peer, req)
 		if err != nil {
 			if pinging.Err() == nil { // or this keeper gave the ping up
 				w.locked(func(*host, judge.Time) { w.history.PingFailed(now) })
 			}
 			return
+		} else if req.AskMark {
+			s.followName(record, reached)
 		}
 		if len(reply.Set) > 0 { // First, or the answer would count for a catalog that the set has replaced.
 			s.trust.HearSet(reply.Set)

@@ -119,7 +119,7 @@ func (s *Service) Count(v *view.View) {
 	// Newcomers come of age without any record changing.
 	if changed := s.shareOut(v); changed || now.Real-v.Limited > s.Deadline.Grace() {
 		v.Limits, v.Limited = placement.Tightest(s.Settings.Code, v.Shape()), now.Real
-		if !v.Limits.SpreadsLike(last.Limits) {
+		if v.Limits.PerMachine != last.Limits.PerMachine {
 			v.Shaped = now.Real
 		}
 	}

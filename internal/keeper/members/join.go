@@ -43,7 +43,7 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		return api.Welcome{}, s.Unavailable()
 	}
 	applicant := catalog.Host{
-		Peer: rpc.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region, Machine: node.MachineOf(from.IP, req.Addr),
+		Peer: rpc.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region,
 		Standing: api.Good, SinceMS: time.Now().UnixMilli(),
 	}
 	known, enrolled := s.Catalog.HostByID(from.ID)
@@ -57,17 +57,27 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		return s.welcome(), nil
 	}
 
-	if err := s.joins.admitCallBack(applicant.Machine, time.Now()); err != nil {
+	caller, hasSeats := node.MachineOf(from.IP, req.Addr), enrolled && s.Catalog.ShelfCount(known.Num) > 0
+	if err := s.joins.admitCallBack(caller, time.Now()); err != nil {
+		return api.Welcome{}, err
+	} else if hasSeats {
+		caller = from.ID.String()
+	}
+	end, err := s.joins.beginJoin(caller, hasSeats)
+	if err != nil {
 		return api.Welcome{}, err
 	}
+	defer end()
 	// A slow host has the grace to answer, though it gives up on its own call sooner.
 	ctx := s.Tasks.Context()
 	calling := rpc.WithDialCheck(ctx, func(target netip.Addr) bool { return mayCallBack(from.IP, target) })
-	reply, err := node.Ask(calling, s.Node, s.Deadline.Grace(), api.PingForMark, applicant.Peer, api.PingRequest{AskMark: true})
+	var reached netip.Addr
+	reply, err := node.Ask(rpc.WithReached(calling, &reached), s.Node, s.Deadline.Grace(), api.PingForMark, applicant.Peer, api.PingRequest{AskMark: true})
 	if err != nil {
 		s.Log.Debug("cannot call a host back", "host", from.ID.Short(), "addr", req.Addr, "error", err)
 		return api.Welcome{}, api.NoCallBack(req.Addr)
 	}
+	applicant.Machine = machineAt(reached)
 	if starting {
 		err = s.joins.admitSeatless(s.View(), applicant.Machine)
 	} else {
@@ -146,6 +156,28 @@ func scopeOf(ip netip.Addr) scope {
 		return internet
 	}
 	return nowhere
+}
+
+// machineAt names what placement takes for one machine: where a host was reached, since a call
+// can be made from anywhere. Public addresses are rented by the subnet. A test bed's are private.
+func machineAt(ip netip.Addr) string {
+	if scopeOf(ip) != internet {
+		return node.MachineOf(ip, "")
+	}
+	bits := 24
+	if ip.Is6() {
+		bits = 32
+	}
+	subnet, _ := ip.Prefix(bits)
+	return subnet.String()
+}
+
+// followName corrects the machine of a host that goes by a name, which it can point elsewhere once it has joined.
+func (s *Service) followName(h catalog.Host, reached netip.Addr) {
+	machine := machineAt(reached)
+	if _, err := netip.ParseAddrPort(h.Peer.Addr); err != nil && machine != h.Machine {
+		s.changeHost(h, func(h *catalog.Host) { h.Machine = machine }, "host's name leads to another machine", "machine", machine)
+	}
 }
 
 // mayCallBack reports whether a caller may have the keeper dial an address: only one

@@ -61,3 +61,14 @@ func TestAFloodOfKeysShutsOutOnlyItsOwnMachineAtFirst(t *testing.T) {
 		t.Errorf("%d other machines could join", others)
 	}
 }
+
+func TestAPublicSubnetIsOneMachine(t *testing.T) {
+	for pair, same := range map[[2]string]bool{
+		{"192.0.2.1", "192.0.2.200"}: true, {"192.0.2.1", "192.0.3.1"}: false, {"2001:db8:1::1", "2001:db8:2::1"}: true,
+		{"10.0.0.1", "10.0.0.2"}: false, {"127.0.0.1", "127.0.0.2"}: false,
+	} {
+		if a, b := machineAt(netip.MustParseAddr(pair[0])), machineAt(netip.MustParseAddr(pair[1])); (a == b) != same {
+			t.Errorf("%v are the machines %s and %s", pair, a, b)
+		}
+	}
+}

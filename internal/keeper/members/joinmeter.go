@@ -14,6 +14,9 @@ import (
 const (
 	// callBacksPerMachine, in a grace, lets a large machine's hosts all join at once.
 	callBacksPerMachine = 1024
+	// maxJoining bounds the call backs under way, which outlive their callers, to 56 MiB. There is
+	// as much room again for the first of each machine, and hosts with seats have room for one each.
+	maxJoining = 2048
 	// changesPerHost, in a grace, is enough for an address that changes often.
 	changesPerHost = 4
 
@@ -30,10 +33,12 @@ type joinMeter struct {
 	callBacks *recent.Limiter[string]      // by machine
 	changes   *recent.Limiter[identity.ID] // of the records of hosts that have joined before
 
-	mu       sync.Mutex
-	counted  time.Duration  // of the view that the rest is from
-	seatless map[string]int // by machine: hosts that have no seat and are not gone, and applicants since
-	total    int
+	mu         sync.Mutex
+	counted    time.Duration  // of the view that the rest is from
+	seatless   map[string]int // by machine: hosts that have no seat and are not gone, and applicants since
+	total      int
+	joining    map[string]int // call backs under way: by machine, or by key for a host with seats
+	allJoining int
 }
 
 func newJoinMeter(d settings.Deadline) *joinMeter {
@@ -42,6 +47,7 @@ func newJoinMeter(d settings.Deadline) *joinMeter {
 		callBacks: recent.NewLimiter[string](callBacksPerMachine, d.Grace()),
 		changes:   recent.NewLimiter[identity.ID](changesPerHost, d.Grace()),
 		seatless:  map[string]int{},
+		joining:   map[string]int{},
 	}
 }
 
@@ -51,6 +57,25 @@ func (m *joinMeter) admitCallBack(machine string, now time.Time) error {
 		return m.busy("too many hosts are joining from this address; it may try again soon")
 	}
 	return nil
+}
+
+// beginJoin refuses a join when too many are under way. Otherwise end must be called.
+func (m *joinMeter) beginJoin(name string, hasSeats bool) (end func(), _ error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.allJoining >= maxJoining && m.joining[name] > 0 || m.allJoining >= 2*maxJoining && !hasSeats {
+		return nil, m.busy("too many hosts are joining at once; this one may try again soon")
+	}
+	m.joining[name]++
+	m.allJoining++
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.allJoining--
+		if m.joining[name]--; m.joining[name] == 0 {
+			delete(m.joining, name)
+		}
+	}, nil
 }
 
 // admitChange refuses a host that has had its record rewritten too often.

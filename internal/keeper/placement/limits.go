@@ -4,9 +4,9 @@
 package placement
 
 import (
-	"maps"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -15,9 +15,10 @@ import (
 // Host is what placement knows of a host.
 type Host struct {
 	Num      group.HostNum
-	Machine  string // the address that it was seen to call from
+	Machine  string // the address, or public subnet, at which it was reached
 	Region   string // its own word
 	Newcomer bool
+	Full     bool    // it has no room for a new shelf
 	Weight   float64 // see [Weigh]
 }
 
@@ -39,11 +40,6 @@ func (l Limits) LargestRegion() int {
 	return l.PerRegion + most
 }
 
-// SpreadsLike reports whether two limits are the same for machines and regions.
-func (l Limits) SpreadsLike(other Limits) bool {
-	return l.PerMachine == other.PerMachine && l.PerRegion == other.PerRegion && maps.Equal(l.Extra, other.Extra)
-}
-
 // Ideal returns the limits for a network of any size. A region gets a quarter
 // of the slots that a file can spare: four, at 8 of 24.
 func Ideal(code erasure.Code) Limits {
@@ -51,16 +47,28 @@ func Ideal(code erasure.Code) Limits {
 	return Limits{PerMachine: 1, PerRegion: quarter, Newcomers: quarter}
 }
 
+// OneOwner is the most seats for hosts that may well have one owner: half of those that a file can spare.
+func OneOwner(code erasure.Code) int { return max(1, (code.N-code.K)/2) }
+
 // Tightest returns the strictest limits under which hosts can fill a group.
 // Pass every host in good standing, busy or not: load must never loosen them.
+//
+// The limit on newcomers comes first, as they may all have one owner. And if the older hosts
+// could fill a group alone, newcomers' addresses and labels have no say in the other limits.
 func Tightest(code erasure.Code, hosts []Host) Limits {
-	ideal := Ideal(code)
-	l := Limits{
-		PerMachine: leastPerMachine(hosts, code.N),
-		PerRegion:  ideal.PerRegion,
-		Extra:      extraSeats(hosts, code.N, ideal.PerRegion),
-		Newcomers:  max(ideal.Newcomers, newcomersShare(hosts, code.N)),
+	older := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Newcomer })
+	// Old keys on one machine must not be owed most of a group either.
+	withRoom := 0
+	for _, size := range hostsPerMachine(slices.DeleteFunc(slices.Clone(older), func(h Host) bool { return h.Full })) {
+		withRoom += min(size, OneOwner(code))
 	}
+	// A third of the older hosts may be silent or busy, and a store still find enough.
+	ideal, unfilled := Ideal(code), code.N-withRoom*2/3
+	newcomers := max(ideal.Newcomers, min(newcomersShare(hosts, code.N), OneOwner(code)), unfilled)
+	if withRoom >= code.N {
+		hosts = older
+	}
+	l := Limits{PerMachine: leastPerMachine(hosts, code.N), PerRegion: ideal.PerRegion, Extra: extraSeats(hosts, code.N, ideal.PerRegion), Newcomers: newcomers}
 	if len(hosts) < code.N {
 		return l
 	}
@@ -75,9 +83,9 @@ func Tightest(code erasure.Code, hosts []Host) Limits {
 	}
 }
 
-// Loosen returns limits that are one step laxer.
+// Loosen returns limits that are one step laxer for machines and regions.
 func (l Limits) Loosen() Limits {
-	return Limits{l.PerMachine + 1, l.PerRegion + 1, l.Newcomers + 1, l.Extra}
+	return Limits{l.PerMachine + 1, l.PerRegion + 1, l.Newcomers, l.Extra}
 }
 
 // Admits reports whether h may join the hosts already seated.
@@ -114,7 +122,6 @@ func extraSeats(hosts []Host, n, perRegion int) map[string]int {
 		machines[h.Region] += 1 / float64(onMachine[h.Machine])
 		sizes[h.Region]++
 	}
-	const rounding = 1e-6 // in the sums above, which must not earn a seat
 	extra := map[string]int{}
 	for region, size := range sizes {
 		twice := int(math.Ceil(2*float64(n)*machines[region]/float64(len(onMachine)) - rounding))
@@ -124,6 +131,9 @@ func extraSeats(hosts []Host, n, perRegion int) map[string]int {
 	}
 	return extra
 }
+
+// rounding is the error in a sum of parts of machines, which must decide nothing.
+const rounding = 1e-6
 
 func hostsPerMachine(hosts []Host) map[string]int {
 	sizes := map[string]int{}
@@ -148,19 +158,16 @@ func leastPerMachine(hosts []Host, n int) int {
 	return n
 }
 
-// newcomersShare is half again the newcomers' fair share of n seats. The
+// newcomersShare is half again the newcomers' fair share of n seats, by machines. The
 // tightest possible limit would pile a young network on its first few hosts.
 func newcomersShare(hosts []Host, n int) int {
-	count := 0
+	onMachine, machines := hostsPerMachine(hosts), 0.0
 	for _, h := range hosts {
 		if h.Newcomer {
-			count++
+			machines += 1 / float64(onMachine[h.Machine])
 		}
 	}
-	if count == 0 {
-		return 0
-	}
-	return min(n, (3*n*count+2*len(hosts)-1)/(2*len(hosts)))
+	return int(math.Ceil(1.5*float64(n)*machines/float64(max(1, len(onMachine))) - rounding))
 }
 
 func evenly(hosts []Host) []Host {

@@ -153,9 +153,9 @@ func TestAKeyChoosesByWeightAndAHostThatGoesChangesOneSeat(t *testing.T) {
 }
 
 func TestTheScarcerOfDiskAndLinkSetsTheWeight(t *testing.T) {
-	typical := Typical([]Means{{100, 10, 0}, {100, 0, 0}, {0, 10, 0}, {1 << 60, 1 << 60, 0}})
+	typical := Typical([]Means{{Free: 100, Up: 10}, {Free: 100, Up: 0}, {Free: 0, Up: 10}, {Free: 1 << 60, Up: 1 << 60}})
 	for m, want := range map[Means]float64{
-		{100, 10, 0}: 1, {100, 2, 0}: 0.2, {50, 100, 0}: 0.5, {100, 0, 0}: 1, {0, 10, 0}: 0, {1 << 60, 1 << 60, 0}: 2,
+		{Free: 100, Up: 10}: 1, {Free: 100, Up: 2}: 0.2, {Free: 50, Up: 100}: 0.5, {Free: 100, Up: 0}: 1, {Free: 0, Up: 10}: 0, {Free: 1 << 60, Up: 1 << 60}: 2,
 	} {
 		if got := Weigh(m, typical); got != want {
 			t.Errorf("%+v weighs %v, want %v", m, got, want)
@@ -164,9 +164,9 @@ func TestTheScarcerOfDiskAndLinkSetsTheWeight(t *testing.T) {
 }
 
 func TestAHostStopsFillingSoonAfterItsLinksPartOfTheShelves(t *testing.T) {
-	typical := Typical([]Means{{100, 10, 0}, {100, 10, 1200}, {100, 20, 400}})
+	typical := Typical([]Means{{Free: 100, Up: 10, Shelves: 1}, {Free: 100, Up: 10, Shelves: 1199}, {Free: 100, Up: 20, Shelves: 400}})
 	for m, want := range map[Means]float64{
-		{100, 10, 400}: 1, {100, 10, 450}: 0.5, {100, 10, 1200}: 0.02, {100, 20, 800}: 1, {100, 1000, 1200}: 0.02,
+		{Free: 100, Up: 10, Shelves: 400}: 1, {Free: 100, Up: 10, Shelves: 450}: 0.5, {Free: 100, Up: 10, Shelves: 1200}: 0.02, {Free: 100, Up: 20, Shelves: 800}: 1, {Free: 100, Up: 1000, Shelves: 1200}: 0.02,
 	} {
 		if got := Weigh(m, typical); got != want {
 			t.Errorf("%+v weighs %v beside %+v, want %v", m, got, typical, want)

@@ -1,48 +1,103 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
-// Means is what a host says that it has, and what it is known to hold.
+// Means is what a host says that it has, and what is known of it.
 type Means struct {
-	Free    int64 // bytes
-	Up      int64 // bytes a second; zero if unknown
-	Shelves int
+	Free     int64 // bytes
+	Up       int64 // bytes a second; zero if unknown
+	Shelves  int   // that have files, and so have been proved
+	Siblings int   // other hosts on its machine
+	Newcomer bool
 }
 
-// Typical returns the median disk and link, over the hosts that give them, and
-// the shelves that such a link would bear if all links bore the same load.
-func Typical(all []Means) Means {
-	median := func(figure func(Means) int64) int64 {
-		var known []int64
-		for _, m := range all {
-			if v := figure(m); v > 0 {
-				known = append(known, v)
-			}
-		}
-		if len(known) == 0 {
+// part is how much of its machine a host is.
+func (m Means) part() float64 { return 1 / float64(1+m.Siblings) }
+
+// A voice is how much a host counts for in a median. Keys are free, so none counts keys.
+type voice func(Means) float64
+
+func byShelves(m Means) float64 { return float64(m.Shelves) }
+
+// byMachines gives each machine one voice, and none to newcomers if there are older hosts.
+func byMachines(all []Means) voice {
+	older := slices.ContainsFunc(all, func(m Means) bool { return !m.Newcomer })
+	return func(m Means) float64 {
+		if older && m.Newcomer {
 			return 0
 		}
-		slices.Sort(known)
-		return known[len(known)/2]
+		return m.part()
 	}
+}
+
+// byProof is [byShelves], or [byMachines] in a swarm that holds nothing yet.
+func byProof(all []Means) voice {
+	if slices.ContainsFunc(all, func(m Means) bool { return m.Shelves > 0 }) {
+		return byShelves
+	}
+	return byMachines(all)
+}
+
+// median is over the hosts that give the figure. But over two fifths of all voices must be at or below it,
+// which is more than newcomers can have, or a few could set it while the rest give none. Else it is zero, for unknown.
+func median(all []Means, voice voice, figure func(Means) int64) int64 {
+	type vote struct {
+		figure int64
+		voice  float64
+	}
+	var voices, given, below float64
+	votes := make([]vote, 0, len(all))
+	for _, m := range all {
+		v := vote{figure(m), voice(m)}
+		if voices += v.voice; v.figure > 0 && v.voice > 0 {
+			votes, given = append(votes, v), given+v.voice
+		}
+	}
+	slices.SortFunc(votes, func(a, b vote) int { return cmp.Compare(a.figure, b.figure) })
+	for _, v := range votes {
+		if below += v.voice; 2*below > given+rounding && 5*below > 2*voices {
+			return v.figure
+		}
+	}
+	return 0
+}
+
+func free(m Means) int64 { return m.Free }
+func up(m Means) int64   { return m.Up }
+
+// Link returns the link of the host of a typical shelf, or zero if that is unknown.
+func Link(all []Means) int64 { return median(all, byProof(all), up) }
+
+// Typical returns the disk and link against which hosts are weighed, and the shelves that a
+// machine with such a link would bear if all that hold any bore the same load.
+//
+// A boast that became typical would take every honest host's weight away. So each figure is
+// the lower of two medians, and to raise it takes most of the shelves and most of the machines.
+func Typical(all []Means) Means {
+	proof, machines := byProof(all), byMachines(all)
 	typical := Means{
-		Free: median(func(m Means) int64 { return m.Free }),
-		Up:   median(func(m Means) int64 { return m.Up }),
+		Free: min(median(all, proof, free), median(all, machines, free)),
+		Up:   min(median(all, proof, up), median(all, machines, up)),
 	}
 	var shelves, links float64
 	for _, m := range all {
-		shelves, links = shelves+float64(m.Shelves), links+m.link(typical)
+		if m.Shelves > 0 {
+			shelves, links = shelves+float64(m.Shelves), links+m.link(typical)*m.part()
+		}
 	}
-	typical.Shelves = int(shelves / max(1, links))
+	if links > 0 {
+		typical.Shelves = int(shelves / links)
+	}
 	return typical
 }
 
-// Weigh returns a host's share of new shelves, where a typical host's is one.
+// Weigh returns a host's share of new shelves, where a typical machine's is one.
 // The scarcer of its disk and its link decides, since a shelf that cannot be
-// served is no use. A boast earns at most double.
+// served is no use. A boast earns at most double, and more keys on a machine earn nothing.
 func Weigh(m, typical Means) float64 {
 	if m.Free <= 0 {
 		return 0
@@ -51,7 +106,7 @@ func Weigh(m, typical Means) float64 {
 	if m.Up > 0 {
 		weight = min(weight, float64(m.Up)/float64(typical.Up))
 	}
-	return weight * m.room(typical)
+	return weight * m.part() * m.room(typical)
 }
 
 // SlowLink reports whether a host's link is so far below the typical one that a
@@ -72,7 +127,7 @@ func (m Means) link(typical Means) float64 {
 // never zero, as a loaded host is better than none.
 func (m Means) room(typical Means) float64 {
 	const chance = 24 // shelves that a host may be ahead by, in a young swarm
-	fair := float64(typical.Shelves) * m.link(typical)
+	fair := float64(typical.Shelves) * m.link(typical) * m.part()
 	excess := (float64(m.Shelves) - fair) / max(fair/4, chance)
 	return min(1, max(0.02, 1-excess))
 }

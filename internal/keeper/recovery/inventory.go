@@ -48,7 +48,7 @@ func (s *Service) startInventories(v *view.View) {
 			return
 		} else if h, ok := w.Snapshot(); ok {
 			s.inventories.With(w, func(schedule *inventorySchedule) {
-				if s.Tasks.Start(inventoryTask, h.Record.Num, func(ctx context.Context) error { return s.runInventory(ctx, v, h) }) {
+				if s.startInventory(v, h) {
 					schedule.last, schedule.next = h.Now.Real, h.Now.Real+s.Settings.ProofPeriod()
 				}
 			})
@@ -58,8 +58,9 @@ func (s *Service) startInventories(v *view.View) {
 
 // dueInventories returns the hosts that are due, the one whose last inventory is oldest
 // first. There may not be room for all, and some must not have two before another has one.
+// Keys are free, so each machine's second host with no seat comes after every machine's first.
 func (s *Service) dueInventories(generation uint64) (due []*members.Monitor) {
-	last := map[*members.Monitor]time.Duration{}
+	last, seatlessOn := map[*members.Monitor]time.Duration{}, map[*members.Monitor]string{}
 	for h := range s.members.Own() {
 		if !h.Ready || h.CheckedIn != generation {
 			continue
@@ -72,10 +73,21 @@ func (s *Service) dueInventories(generation uint64) (due []*members.Monitor) {
 			held := schedule.heldIn == generation && h.Now.Real < schedule.heldUntil
 			if !held && (h.Now.Real >= schedule.next || h.Status.Scanned != generation) {
 				due, last[h.Monitor] = append(due, h.Monitor), schedule.last
+				if s.Catalog.ShelfCount(h.Record.Num) == 0 {
+					seatlessOn[h.Monitor] = h.Record.Machine
+				}
 			}
 		})
 	}
 	slices.SortStableFunc(due, func(a, b *members.Monitor) int { return cmp.Compare(last[a], last[b]) })
+	turn, turns := map[*members.Monitor]int{}, map[string]int{}
+	for _, w := range due {
+		if machine, seatless := seatlessOn[w]; seatless {
+			turn[w] = turns[machine]
+			turns[machine]++
+		}
+	}
+	slices.SortStableFunc(due, func(a, b *members.Monitor) int { return turn[a] - turn[b] })
 	return due
 }
 

@@ -50,6 +50,7 @@ type Service struct {
 	handover *handover.Service
 
 	inventories members.PerHost[inventorySchedule]
+	unproven    unprovenHosts
 	cleared     recent.Times[group.HostNum] // when each banned or dismissed host was last cleared out
 	revoked     recent.Times[group.HostNum] // when each revoked host was last asked for its shelves
 }

@@ -65,6 +65,7 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding) 
 		return finding{}, err
 	default:
 		e.Shelf = &shown
+		s.unproven.remove(h.Num)
 	}
 	rec, err := s.recoverGroup(ctx, *e.Shelf)
 	if err != nil {

@@ -20,18 +20,26 @@ type Capacity struct{ Links, Disks int64 }
 // Measure returns the swarm's capacity. It counts silent hosts too: they will be back or gone
 // within the grace, and a brief outage should not stop stores.
 func (v *View) Measure(code erasure.Code) Capacity {
-	var down, disks int64
+	var holders, others Capacity // their downloads and disks
 	helpers := make([]planner.Helper, 0, len(v.Hosts))
 	// A host's own figure counts for at most a few typical hosts, since a false one would let in
 	// files that the swarm could not heal.
-	most := 4 * cmp.Or(v.Typical.Up, AssumedLink)
+	most := 4 * cmp.Or(v.Link, AssumedLink)
 	for h := range v.All() {
 		if h.Record.Standing == api.Good {
-			up := min(most, cmp.Or(h.Status.Up, v.Typical.Up, AssumedLink))
+			up := min(most, cmp.Or(h.Status.Up, v.Link, AssumedLink))
 			helpers = append(helpers, planner.Helper{Up: up, Shelves: h.Shelves, Weight: h.Weight})
-			down += min(4*most, cmp.Or(h.Status.Down, v.Typical.Up, AssumedLink))
-			disks += min(16*assumedDisk, cmp.Or(h.Status.Disk, assumedDisk))
+			sum := &holders
+			if h.Shelves == 0 {
+				sum = &others
+			}
+			sum.Links += min(4*most, cmp.Or(h.Status.Down, v.Link, AssumedLink))
+			sum.Disks += min(16*assumedDisk, cmp.Or(h.Status.Disk, assumedDisk))
 		}
 	}
-	return Capacity{min(planner.Uploads(code, helpers), down), disks}
+	// Hosts with no shelf may be keys and nothing more. They add what they do to uploads: a hundredth.
+	if holders.Links > 0 {
+		others = Capacity{min(others.Links, holders.Links/100), min(others.Disks, holders.Disks/100)}
+	}
+	return Capacity{min(planner.Uploads(code, helpers), holders.Links+others.Links), holders.Disks + others.Disks}
 }

@@ -43,9 +43,10 @@ type View struct {
 	Own      []group.HostNum // the hosts that this keeper looks after
 	Limits   placement.Limits
 	Limited  time.Duration   // when the limits were worked out
-	Shaped   time.Duration   // when those of machines and regions last changed
+	Shaped   time.Duration   // when that of machines last changed
 	Pool     *placement.Pool // the hosts that are answering and have room
-	Typical  placement.Means
+	Link     int64           // of the host of a typical shelf, in bytes a second; zero if unknown
+	Holders  int             // hosts that are answering, and have shelves
 	Capacity Capacity
 	Reach    judge.Reach // how many seats the keepers miss, all together
 	Heard    time.Time   // see [View.HeardSince]; zero while the keeper suspects its own network
@@ -93,33 +94,48 @@ func (v *View) All() iter.Seq[*Host] {
 // Shape returns the hosts that are in good standing in the catalog, whether or not they are
 // answering now.
 func (v *View) Shape() []placement.Host {
-	hosts := make([]placement.Host, 0, len(v.Hosts))
+	hosts, shelf := make([]placement.Host, 0, len(v.Hosts)), placement.ShelfSize(v.HeldByEach(), 0, 0, 0)
 	for h := range v.All() {
 		if h.Record.Standing == api.Good {
-			hosts = append(hosts, h.Host)
+			host := h.Host
+			host.Full = h.Reachable() && h.Status.Free < shelf
+			hosts = append(hosts, host)
 		}
 	}
 	return hosts
 }
 
+// HeldByEach returns the mean bytes of the hosts that hold any.
+func (v *View) HeldByEach() int64 { return v.Holdings.Bytes / int64(max(1, v.Holders)) }
+
 // Weigh completes a count: it works out the hosts' weights, and the tables that placement,
 // repair and look-ups read.
 func (v *View) Weigh() {
-	answering, means := make([]*Host, 0, len(v.Hosts)), make([]placement.Means, 0, len(v.Hosts))
+	answering, onMachine := make([]*Host, 0, len(v.Hosts)), make(map[string]int, len(v.Hosts))
 	for h := range v.All() {
 		if h.Answering() {
-			answering, means = append(answering, h), append(means, placement.Means{Free: h.Status.Free, Up: h.Status.Up, Shelves: h.Shelves - h.Unfilled})
+			answering = append(answering, h)
+			onMachine[h.Machine]++
 		}
 	}
-	v.Typical = placement.Typical(means)
+	means := make([]placement.Means, len(answering))
+	v.Holders = 0
+	for i, h := range answering {
+		means[i] = placement.Means{
+			Free: h.Status.Free, Up: h.Status.Up, Shelves: h.Shelves - h.Unfilled, Siblings: onMachine[h.Machine] - 1, Newcomer: h.Newcomer,
+		}
+		v.Holders += min(1, h.Shelves)
+	}
+	typical := placement.Typical(means)
+	v.Link = placement.Link(means)
 	hosts := make([]placement.Host, len(answering))
 	for i, h := range answering {
-		h.Weight, h.SlowLink = placement.Weigh(means[i], v.Typical), means[i].SlowLink(v.Typical)
+		h.Weight, h.SlowLink = placement.Weigh(means[i], typical), means[i].SlowLink(typical)
 		hosts[i] = h.Host
 	}
 	v.Pool = placement.NewPool(hosts)
 
-	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, Link: cmp.Or(v.Typical.Up, AssumedLink)}
+	v.Swarm = planner.Swarm{Hosts: make([]planner.Host, len(v.Hosts)), Pool: v.Pool, Limits: v.Limits, Link: cmp.Or(v.Link, AssumedLink)}
 	v.sources, v.Rebuilding = make([]api.Source, len(v.Hosts)), map[group.ID]bool{}
 	for h := range v.All() {
 		for _, order := range h.Status.Orders {

@@ -155,3 +155,18 @@ func TestNMinusKLiarsDoNotKeepALargeShelfPastTheDeadline(t *testing.T) {
 	}
 	knownbug.Shows(t, "B31", late)
 }
+
+func TestARepairTakesAWorsePlaceBeforeOneMoreNewcomer(t *testing.T) {
+	w := newWorld(60, 1)
+	for num := range w.hosts {
+		w.hosts[num].Newcomer = num >= 2 && num <= 5 || num > 25 // The group has all the newcomers that it may.
+	}
+	w.hosts[25].Machine = w.hosts[9].Machine
+	w.wantOneMoveTo(t, 25)
+
+	w = newWorld(25, 1)
+	for num := range w.hosts {
+		w.hosts[num].Newcomer = num >= 2 && num <= 5 || num == 25
+	}
+	w.wantOneMoveTo(t, 25) // There is no older host.
+}

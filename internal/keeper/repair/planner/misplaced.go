@@ -5,22 +5,22 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 )
 
-// Misplaced returns a shelf to move if a group is spread less widely than the swarm's shape now allows, as
-// when it was placed in a smaller swarm. Of the shelves that exceed a limit, it picks the last to be
-// seated. It returns none while the group needs any other work.
+// Misplaced returns a shelf to move if a group has more seats on one machine than the swarm now allows, as
+// when it was placed in a smaller swarm. Of those shelves it picks the last to be seated. It returns none
+// while the group needs any other work. Regions do not count: a label is a host's own word, and other
+// hosts' labels must not take a good shelf away.
 func (s Swarm) Misplaced(rec *group.Record) (seats.Need, bool) {
 	absent := func(seat group.Seat) bool { return !s.host(seat.Host).answering() }
 	if rec.Stage != group.Indexed || len(rec.Faults) > 0 || slices.ContainsFunc(rec.Seats, absent) {
 		return seats.Need{}, false
 	}
-	surplus := -1
+	surplus, limits := -1, placement.Limits{PerMachine: s.Limits.PerMachine, PerRegion: rec.Code.N, Newcomers: rec.Code.N}
 	for i, seat := range rec.Seats {
-		h := s.host(seat.Host).Host
-		h.Newcomer = false // A newcomer stops being one without any move.
-		if !s.Limits.Admits(s.Seated(rec, i), h) && (surplus < 0 || seat.Since >= rec.Seats[surplus].Since) {
+		if !limits.Admits(s.Seated(rec, i), s.host(seat.Host).Host) && (surplus < 0 || seat.Since >= rec.Seats[surplus].Since) {
 			surplus = i
 		}
 	}

@@ -64,14 +64,17 @@ func TestLabelledNewcomersDrawNoShelvesFromUnlabelledHosts(t *testing.T) {
 		t.Error("a repair could only go to a labelled host")
 	}
 
-	// But a region of five hosts has no right to five seats.
+	// Other hosts can make any region seem small. It is then given no fifth seat, but keeps those that it has.
 	for i := range 5 {
 		w.hosts[1+i].Region, shape[i].Region = "small", "small"
 	}
 	s = w.swarm()
 	s.Limits = placement.Tightest(seatstest.Code, shape)
-	if need, ok := s.Misplaced(rec); !ok || need.Holder > 5 {
+	if need, ok := s.Misplaced(rec); ok {
 		t.Errorf("with five seats in a small region, spreading would move %+v", need)
+	}
+	if s.Limits.Admits(s.Seated(rec, 0), w.hosts[1].Host) {
+		t.Error("a repair could give a small region its fifth seat")
 	}
 }
 

@@ -110,9 +110,21 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 		if need.Reason == seats.Misplaced || !s.exists(placement.Limits{PerMachine: n, PerRegion: n, Newcomers: n}, candidate) {
 			break
 		}
-		limits = limits.Loosen()
+		if limits = limits.Loosen(); s.mayAddNewcomer(limits, fits) {
+			limits.Newcomers++
+		}
 	}
 	return nil, false
+}
+
+// mayAddNewcomer reports whether the limit on newcomers may be loosened. They may all have one owner, so an
+// older host that fits is waited for. An overdue need waits only if newcomers could else take the file away.
+func (s *search) mayAddNewcomer(limits placement.Limits, fits func(placement.Host) bool) bool {
+	n := s.rec.Code.N
+	if limits.Newcomers >= n || s.overdue && limits.Newcomers < n-s.rec.Code.K {
+		return true
+	}
+	return !s.exists(placement.Limits{PerMachine: max(s.Limits.PerMachine, placement.OneOwner(s.rec.Code)), PerRegion: n}, fits)
 }
 
 func (s *search) exists(limits placement.Limits, kind func(placement.Host) bool) bool {

@@ -1,0 +1,106 @@
+package keeper_test
+
+import (
+	"context"
+	"io"
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// moveTo starts a host again at another address, from which it also calls.
+func (s *swarm) moveTo(h *node, ip netip.Addr) {
+	h.stop()
+	h.source, h.addr = ip, netip.AddrPortFrom(ip, 0).String()
+	s.start(h)
+}
+
+func TestAHostsMachineIsWhereItIsReached(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		for i, h := range s.hosts { // Each joins again, by a proxy of its own.
+			h.stop()
+			h.source, h.addr = netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)}), netip.AddrPortFrom(simtest.Loopback, 0).String()
+			s.start(h)
+		}
+		time.Sleep(s.deadline.Grace())
+		s.awaitGoodHosts()
+		s.awaitWarning("4 slots on one machine")
+	})
+}
+
+func TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.Deadline(3*time.Second))
+		for i, h := range s.hosts {
+			s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)}))
+		}
+		files := []file{s.put(1000)}
+		time.Sleep(s.deadline.Day())
+		honest := len(s.hosts)
+		for i := range 2 * honest {
+			s.addHost()
+			h := s.hosts[honest+i]
+			h.stop()
+			h.region = string(rune('a' + i))
+			h.memory.files.SetCapacity(1 << 50)
+			s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+		}
+		s.awaitGoodHosts()
+		time.Sleep(s.deadline.Grace())
+		for range 6 {
+			files = append(files, s.put(ownGroup))
+		}
+		s.hosts[0].stop() // Its seats are there to be taken too.
+		for _, f := range files {
+			s.awaitWhole(f, s.hosts[0])
+		}
+		for _, h := range s.hosts[honest:] {
+			h.stop()
+		}
+		for _, f := range files {
+			s.awaitFile(f)
+		}
+	})
+}
+
+// New keys join a keeper that has lost its disk, before the hosts do. Each names shelves
+// that do not exist, and never describes them.
+func TestStrangersCannotHoldUpARecovery(t *testing.T) {
+	simtest.RunAlone(t, func(t *testing.T) { // Its goroutines would make other tests' keepers seem overloaded.
+		s := newSwarmWith(t, settings.Deadline(time.Minute))
+		f := s.put(ownGroup)
+		time.Sleep(s.deadline.Grace())
+		for _, h := range s.hosts {
+			h.stop()
+		}
+		s.loseCatalog()
+		invented := make([]api.Holding, api.InventoryPage-1)
+		for i := range invented {
+			invented[i].Shelf.Group = group.NewID()
+		}
+		for range 64 {
+			stranger, _ := s.enrol(answerPing)
+			api.Inventory.Handle(stranger.Server, func(context.Context, rpc.Caller, api.InventoryRequest) ([]api.Holding, error) { return invented, nil })
+			api.Describe.Handle(stranger.Server, func(ctx context.Context, _ rpc.Caller, _ group.ShelfID) (api.Description, error) {
+				<-ctx.Done()
+				return api.Description{}, ctx.Err()
+			})
+		}
+		time.Sleep(s.deadline.Grace())
+		for _, h := range s.hosts {
+			s.start(h)
+		}
+		for began := time.Now(); s.client.Get(t.Context(), f.cid, io.Discard) != nil; time.Sleep(time.Second) {
+			if time.Since(began) > 4*s.deadline.Grace() {
+				t.Fatal("with all its hosts running, the file cannot be read")
+			}
+		}
+	})
+}

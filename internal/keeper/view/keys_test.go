@@ -1,0 +1,114 @@
+package view
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/placement"
+)
+
+// crowd is some hosts that are alike. They take turns over their machines.
+type crowd struct {
+	hosts, machines, shelves int
+	free, link               int64
+	newcomers                bool
+}
+
+var eightOf24 = erasure.Code{Kind: erasure.ReedSolomon, K: 8, N: 24, D: 8}
+
+// viewWith returns the view of some honest hosts with no region, and after them of a stranger's keys, each with its own.
+func viewWith(honest, keys crowd) *View {
+	v := &View{}
+	for side, c := range []crowd{honest, keys} {
+		for i := range c.hosts {
+			h := Host{Record: catalog.Host{Standing: api.Good}, Shelves: c.shelves}
+			h.Host = placement.Host{Num: group.HostNum(max(1, len(v.Hosts))), Machine: fmt.Sprint(side, "/", i%c.machines), Newcomer: c.newcomers}
+			if side == 1 {
+				h.Region = fmt.Sprint(i)
+			}
+			h.Status.Standing, h.Status.Free, h.Status.Up, h.Status.Down = api.Good, c.free, c.link, c.link
+			v.Add(h)
+		}
+	}
+	v.Limits = placement.Tightest(eightOf24, v.Shape())
+	v.Weigh()
+	v.Capacity = v.Measure(eightOf24)
+	return v
+}
+
+const disk, link, boast = 1e10, 12_500_000, 1_250_000_000
+
+func TestKeysMoveNoFigureOfTheHonestHosts(t *testing.T) {
+	old, young := crowd{48, 48, 100, disk, link, false}, crowd{48, 48, 100, disk, link, true}
+	for name, c := range map[string]struct{ honest, keys crowd }{
+		"boasts":                                     {old, crowd{500, 500, 0, 1e15, boast, true}},
+		"boasts on the first day":                    {young, crowd{500, 500, 0, 1e15, boast, true}},
+		"boasts in an empty swarm":                   {crowd{48, 48, 0, disk, link, true}, crowd{500, 20, 0, 1e15, boast, true}},
+		"slow links":                                 {old, crowd{500, 500, 0, disk, 1, true}},
+		"slow links on the first day":                {young, crowd{500, 1, 0, disk, 1, true}},
+		"old keys with nothing":                      {old, crowd{500, 1, 0, 0, 1, false}},
+		"slow links, told with a third of the seats": {crowd{48, 48, 100, disk, 0, false}, crowd{24, 24, 100, disk, 1, true}},
+		"the only link that anyone has told":         {crowd{48, 48, 0, disk, 0, true}, crowd{1, 1, 0, 0, 1, true}},
+	} {
+		before, after := viewWith(c.honest, crowd{}), viewWith(c.honest, c.keys)
+		if was, is := before.Host(1), after.Host(1); is.Weight != was.Weight || is.SlowLink || after.Swarm.Link != before.Swarm.Link {
+			t.Errorf("%s: a host's weight went from %v to %v, and the typical link to %d", name, was.Weight, is.Weight, after.Swarm.Link)
+		}
+		if was, is := before.Capacity, after.Capacity; is.Links < was.Links*99/100 || c.honest.shelves > 0 && c.keys.shelves == 0 && (is.Links > was.Links*102/100 || is.Disks > was.Disks*102/100) {
+			t.Errorf("%s: the capacity went from %v to %v", name, was, is)
+		}
+	}
+}
+
+func TestWhatAStrangersKeysGetOfAGroup(t *testing.T) {
+	old, empty := crowd{48, 48, 100, disk, link, false}, crowd{48, 48, 0, disk, link, true}
+	for name, c := range map[string]struct {
+		honest, keys crowd
+		least, most  int
+	}{
+		"new, each on its own address":      {old, crowd{96, 96, 0, 1e15, boast, true}, 1, 8},
+		"new, beside a few large machines":  {crowd{48, 3, 100, disk, link, false}, crowd{500, 500, 0, 1e15, boast, true}, 1, 8},
+		"on 17 addresses, in a new network": {empty, crowd{490, 17, 0, 1e15, boast, true}, 1, 16},
+		"old, on one machine":               {empty, crowd{500, 1, 0, 1e15, boast, false}, 0, 8},
+		"an honest doubling":                {old, crowd{48, 48, 0, disk, link, true}, 4, 8},
+		"when the older hosts are full":     {crowd{48, 48, 100, 0, link, false}, crowd{48, 48, 0, disk, link, true}, 24, 24},
+	} {
+		v, rng := viewWith(c.honest, c.keys), rand.New(rand.NewPCG(1, 2))
+		for range 200 {
+			hosts, ok := v.Pool.Fill(rng, v.Limits, nil, eightOf24.N, nil)
+			seats := len(slices.DeleteFunc(hosts, func(h placement.Host) bool { return h.Region == "" }))
+			if !ok || seats < c.least || seats > c.most {
+				t.Errorf("%s: %d seats, under %d a machine and %d for newcomers (filled: %v)", name, seats, v.Limits.PerMachine, v.Limits.Newcomers, ok)
+				break
+			}
+		}
+	}
+}
+
+func TestAllTheKeysOfAMachineWeighAsOneHost(t *testing.T) {
+	v := viewWith(crowd{48, 48, 0, disk, link, false}, crowd{100, 1, 0, disk, link, false})
+	if total := v.Pool.Weight(); total > 49.01 {
+		t.Errorf("49 machines weigh %v", total)
+	}
+}
+
+// Hosts are all newcomers on a network's first day, and again after its catalog is lost.
+func TestWithNoOlderHostsAStrangersSubnetsGetAtMostTheSpareSeats(t *testing.T) {
+	v := viewWith(crowd{48, 48, 100, disk, link, true}, crowd{200, 200, 0, disk, link, true})
+	hosts, ok := v.Pool.Fill(rand.New(rand.NewPCG(1, 2)), v.Limits, nil, eightOf24.N, nil)
+	if !ok {
+		t.Fatal("no group can be filled")
+	}
+	var broken error
+	if seats := len(slices.DeleteFunc(hosts, func(h placement.Host) bool { return h.Region == "" })); seats > eightOf24.N-eightOf24.K {
+		broken = fmt.Errorf("one owner has %d of 24 seats", seats)
+	}
+	knownbug.Shows(t, "B44", broken)
+}
