@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 On fake time, with the reader's own link at 0.25 Mbit/s, six fetches gave up although k honest hosts were serving. It needs no liar: with n−k hosts dead,
-64 of 64 fetches of 600 KiB at once failed with `some were too slow`. With 16 at once and n−k hosts silent or lying, 2 failed. It was not tried with processes.
+64 of 64 fetches of 600 KiB at once failed with `some were too slow`. With 16 at once and n−k hosts silent or lying, 2 failed. The six were not replayed, and it was not tried with processes.
 
 ## Cause
 A request timed out if it was silent for long, or averaged under 512 bytes a second. The allowance for a crowded link took that link to be 1 Mbit/s at least,
