@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -32,6 +33,10 @@ type Generation struct {
 	Restarted group.Mark   `cbor:"7,keyasint"` // where the catalog stood when it last started from disks, until it finds that it is behind
 	Wait      Wait         `cbor:"8,keyasint"`
 	Word      Word         `cbor:"9,keyasint"`
+	// LossMS is when the last generation that may follow lost writes began. FirstLossMS is the same for
+	// the first of those that have followed each other closely, so that they cannot hold repairs up in turn.
+	LossMS      int64 `cbor:"10,keyasint"`
+	FirstLossMS int64 `cbor:"11,keyasint"`
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with
@@ -161,7 +166,11 @@ func (c *Catalog) next(g Generation, m Memory) Generation {
 
 // nextAfterLoss is [Catalog.next] for when writes may have been lost.
 func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation {
-	g.Word = g.Word.afterLoss(behind, g.Revision)
+	now := time.Now()
+	if now.Sub(time.UnixMilli(g.LossMS)).Abs() > 2*c.opts.Deadline.Grace() {
+		g.FirstLossMS = now.UnixMilli()
+	}
+	g.LossMS, g.Word = now.UnixMilli(), g.Word.afterLoss(behind, g.Revision)
 	if behind && !g.Wait.Over && g.Restarted != (group.Mark{}) { // Those disks may have been old, and their generation gone on.
 		g.Past, g.Restarted = append(slices.Clone(g.Past), wholeOf(g.Restarted)), group.Mark{}
 	} else if !behind && (g.Wait.Over || g.WentBack || g.Restarted == group.Mark{}) {

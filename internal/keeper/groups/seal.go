@@ -45,8 +45,8 @@ func (s *Service) Tick(v *view.View, inUse func(group.ID) bool) {
 			s.Tasks.Start(SealTask, id, func(ctx context.Context) error { return s.Catalog.Seal(ctx, id) })
 		case Orphaned(rec, v.Keepers) && Orphaned(rec, s.Catalog.Keepers()): // its keeper may be newer than v
 			// Its keeper has died, and the catalog may have lost its last commits. Those files
-			// are listed from the shelves, and mostly have been by the end of a recovery scan.
-			if v.Phase != view.Scanning && v.Ours(id) {
+			// are listed from the shelves, and mostly have been by the time that repairs begin.
+			if !s.RepairsWait(v) && v.Ours(id) {
 				s.Tasks.Start(SealTask, id, func(ctx context.Context) error { return s.Catalog.Seal(ctx, id) })
 			}
 		case v.CatchingUp():

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -141,6 +142,9 @@ func (s *Service) worthCopying(stray Stray, rec *group.Record, lacking group.Lis
 // PrepareDrop names a shelf's successor, once that has proved its own shelf and the
 // stray can never take the seat. A seat that owes nothing has no successor.
 func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Record) (api.Drop, error) {
+	if s.View().Phase == view.Scanning {
+		return api.Drop{}, node.ErrTooSoon // The catalog may be wrong about who has the seat.
+	}
 	index := stray.Label.Shelf.Index
 	hasSeat := func(rec *group.Record) bool {
 		return seats.OwesAny(rec, index) && index >= 0 && index < len(rec.Seats)

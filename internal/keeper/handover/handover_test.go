@@ -53,3 +53,19 @@ func TestASeatIsNotConfirmedUntilItsShelfHasThePackingList(t *testing.T) {
 		}
 	})
 }
+
+// Repairs go on during a recovery scan, and one may ask for a handover to make room.
+func TestNoDropIsOrderedDuringARecoveryScan(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := keepertest.NewStray(t)
+		s, stray := serviceOn(c.Swarm), Stray{Host: c.Stray, Label: c.Shelf.Label(5), Ordered: true}
+		rec, _ := s.Catalog.Group(c.Rec.ID)
+		if s.HandOverShelf(t.Context(), stray, rec); c.Dropped.Load() {
+			t.Fatal("a shelf was dropped during the scan")
+		}
+		c.EndScan()
+		if _, err := s.HandOverShelf(t.Context(), stray, rec); !c.Dropped.Load() {
+			t.Errorf("it was not dropped after the scan: %v", err)
+		}
+	})
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -32,6 +33,9 @@ func (n *Node) KnowsAll(ctx context.Context) bool {
 func (n *Node) MayDeny(ctx context.Context) bool {
 	return n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given
 }
+
+// RepairsWait is [view.View.RepairsWait] at this moment.
+func (n *Node) RepairsWait(v *view.View) bool { return v.RepairsWait(time.Now(), n.Deadline) }
 
 // ErrTooSoon means that a decision must wait until more hosts have been heard.
 var ErrTooSoon = errors.New("it is too soon to tell")

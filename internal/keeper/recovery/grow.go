@@ -7,7 +7,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
-	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
 // A packing list follows its shelves. A catalog cannot know that it has all its last
@@ -77,10 +76,10 @@ func candidatesFor(rec *group.Record, list group.List, shelves []extras, needed 
 func isWithin(p group.Place, limit int64) bool { return p.End() <= limit || p.Offset == 0 }
 
 // shelvesNeeded returns how many shelves must name a file that no keeper signed for, before they are
-// challenged for it. During the recovery scan they must be too many to be all liars. Otherwise k liars
+// challenged for it. In the first grace of a recovery they must be too many to be all liars. Otherwise k liars
 // that are heard first could list junk, which would keep out the true files that it overlaps.
-func shelvesNeeded(code erasure.Code, phase view.Phase) int {
-	if phase == view.Scanning {
+func shelvesNeeded(code erasure.Code, early bool) int {
+	if early {
 		return max(code.K, code.N-code.K+1)
 	}
 	return code.K

@@ -6,7 +6,7 @@
 //  1. Hosts keep the last mark that a keeper signed. A mark that the catalog does not know
 //     shows that it has gone back in time, and begins a new generation (package generation).
 //  2. The recovery scan begins: every host in reach is asked for its inventory at once
-//     (inventory.go). Repairs wait until they have answered, or the scan times out.
+//     (inventory.go). Repairs wait for their answers, for a grace at most. Nothing is dropped meanwhile.
 //  3. A shelf's signed label names its group, so a group that the catalog lacks gets a
 //     record with vacant seats (shelves.go).
 //  4. [Reconcile] decides who has each seat (reconcile.go). A keeper signs an assignment for

@@ -241,7 +241,7 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	})
 
 	candidates := map[group.Place]bool{}
-	for _, p := range candidatesFor(rec, list, shelves, shelvesNeeded(rec.Code, v.Phase), s.farthestEnd()) {
+	for _, p := range candidatesFor(rec, list, shelves, shelvesNeeded(rec.Code, s.RepairsWait(v)), s.farthestEnd()) {
 		candidates[p] = true
 	}
 	proving, cancel := context.WithTimeout(ctx, s.Deadline.Grace())

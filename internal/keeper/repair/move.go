@@ -111,6 +111,7 @@ func (s *Service) currentNeed(mv *move) (*group.Record, seats.Need, error) {
 		return nil, seats.Need{}, errCancelled
 	}
 	need, ok := v.NeedOf(rec, mv.Shelf.Index, v.Holder)
+	need = duringScan(v, need)
 	if !ok || !mv.Meets(need) {
 		return nil, seats.Need{}, errCancelled
 	}
@@ -120,7 +121,10 @@ func (s *Service) currentNeed(mv *move) (*group.Record, seats.Need, error) {
 // order sends the new host all that it needs for the rebuild. An open group is sealed first, so that the
 // packing list is complete.
 func (s *Service) order(ctx context.Context, mv *move) error {
-	if !s.groups.FetchList(ctx, mv.Shelf.Group) {
+	if v := s.View(); v.Phase == view.Scanning && v.Host(mv.To).Status.Scanned != v.Generation.Number {
+		// It may have this very shelf, and the order would take the place of its assignment.
+		return rpc.Errorf(rpc.Busy, "the host has yet to show its shelves")
+	} else if !s.groups.FetchList(ctx, mv.Shelf.Group) {
 		return node.ErrNoList
 	}
 	rec, _, err := s.currentNeed(mv)
@@ -212,7 +216,8 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 	}
 }
 
-// awaitGrace waits while the seat's holder is silent but within its grace, and so may still come back.
+// awaitGrace waits while the seat's holder may still come back: it is silent but within its grace, or
+// the recovery scan may yet find it.
 func (s *Service) awaitGrace(ctx context.Context, mv *move) error {
 	for {
 		if _, need, err := s.currentNeed(mv); err != nil || need.Reason != seats.AtRisk {
@@ -291,7 +296,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 	v, swapped, holder := s.View(), false, view.HolderOf(old)
 	holder.Shed = v.Holder(from.Host).Shed // only the holder's request to move shelves, so a stale value is harmless
 	rec, err := s.Catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
-		if v.Phase == view.Scanning || v.Generation.Number != s.Catalog.Generation().Number {
+		if s.RepairsWait(v) || v.Generation.Number != s.Catalog.Generation().Number {
 			return errCancelled // The catalog may have been rolled back since the plan, so the seat may only seem lost.
 		}
 		need, ok := v.NeedOf(rec, built.Index, func(group.HostNum) seats.Holder { return holder })

@@ -42,8 +42,7 @@ func (s *Service) Run(ctx context.Context) {
 	var nextPlan time.Time
 	for task.Await(ctx, nil, s.RepairDue) {
 		v := s.View()
-		// Until the hosts have shown their shelves, a seat may only seem to be lost.
-		if v.Session == 0 || v.Phase == view.Scanning {
+		if v.Session == 0 || s.RepairsWait(v) {
 			continue
 		}
 		if began := time.Now(); began.After(nextPlan) {
@@ -105,9 +104,24 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	}
 	s.startReadingLostFiles(needs)
 	needs = append(slices.DeleteFunc(needs, s.awaitsReadableFile), s.misplaced(v)...)
+	if v.Phase == view.Scanning {
+		needs = slices.DeleteFunc(needs, func(need seats.Need) bool { return need.Reason != seats.Lost && !need.Endangered })
+		for i, need := range needs {
+			needs[i], early = duringScan(v, need), true
+		}
+	}
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()
 	return s.scheduler.planner.Queue(time.Now(), needs, early)
+}
+
+// duringScan returns a need as it stands while slow hosts may yet show their shelves. A seat that seems lost
+// is rebuilt, but changes hands only if its files cannot be read without that.
+func duringScan(v *view.View, need seats.Need) seats.Need {
+	if v.Phase == view.Scanning && need.Reason == seats.Lost && need.Margin >= 0 {
+		need.Reason = seats.AtRisk
+	}
+	return need
 }
 
 // dispatch starts a move for each need that has a free host, and returns the rest of the queue.

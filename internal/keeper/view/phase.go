@@ -17,10 +17,10 @@ import (
 type Phase uint8
 
 const (
-	// Scanning is the recovery scan: the hosts in reach are showing their shelves. Repairs
-	// wait, since a seat that seems lost may only have been forgotten.
+	// Scanning is the recovery scan: the hosts in reach are showing their shelves. Nothing is
+	// dropped. Repairs wait for a grace at most: see [View.RepairsWait].
 	Scanning Phase = iota
-	// Waiting means that the scan is over or has timed out, and repairs go on. But some hosts
+	// Waiting means that the scan is over or has timed out. But some hosts
 	// that the wait's [group.Tally] names have not been heard, and may hold anything. This
 	// can last for days.
 	Waiting
@@ -40,7 +40,7 @@ type Scan struct {
 	over, complete bool
 }
 
-// maxScanGraces is how long repairs wait for hosts that are there but slow.
+// maxScanGraces is how long a scan waits for hosts that are there but slow.
 // Each of a scan's four steps may take them nearly a grace.
 const maxScanGraces = 4
 
@@ -64,7 +64,7 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 		began := now
 		if s.wentBack && s.session == v.Session && now-s.began < 2*maxScanGraces*grace {
 			// Two catalogs that run at once keep finding that they are behind each other.
-			// Repairs still have half of the time. A catalog that truly goes back ends every session.
+			// Half of the time is still free of scans. A catalog that truly goes back ends every session.
 			began = s.began
 		}
 		*s = Scan{generation: first, session: v.Session, began: began, rush: now}
@@ -148,3 +148,11 @@ func (v *View) heardOf(holders group.Holders) (p Progress) {
 // CatchingUp reports whether the catalog has gone back in time, and hosts may yet
 // come with what it has forgotten.
 func (v *View) CatchingUp() bool { return v.Generation.WentBack && v.Phase == Scanning }
+
+// RepairsWait reports whether a seat that seems lost may only have been forgotten, since its holder has
+// not had a grace to show its shelf. Neither new hosts nor restarts of the keepers make that longer.
+func (v *View) RepairsWait(now time.Time, d settings.Deadline) bool {
+	g := v.Generation
+	overdue := g.Number != 0 && !g.Wait.Over && now.Sub(time.UnixMilli(g.FirstLossMS)) > d.Grace()
+	return v.Phase == Scanning && v.ScanAge <= d.Grace() && !overdue
+}

@@ -1,0 +1,49 @@
+package keeper_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// shelvesOf counts the hosts that have a slot of a file on some shelf of its group.
+func (s *swarm) shelvesOf(id group.ID, hosts []*node) (count int) {
+	for _, h := range hosts {
+		for index := range s.code.N {
+			if d := s.describe(h, group.ShelfID{Group: id, Index: index}); len(d.Places) > 0 {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// The keeper loses its catalog while a file is down to k hosts, and something then prolongs the recovery scan.
+func TestRepairWaitsForARecoveryScanForOneGraceAtMost(t *testing.T) {
+	for name, prolong := range map[string]func(stored){
+		"hosts keep joining":       func(s stored) { s.addHost() },
+		"strangers show nothing":   func(s stored) { s.joinAndShowNothing() },
+		"the keeper keeps failing": func(s stored) { s.keeper.stop(); s.start(s.keeper) },
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := stored{swarm: newPatientSwarm(t)}
+			s.f = s.put(ownGroup)
+			s.holders = s.awaitWhole(s.f)
+			id, dead := s.shelfOf(s.f, 0).Group, s.holders[:s.code.N-s.code.K]
+			s.awaitSealed(s.holders[s.code.N-1], group.ShelfID{Group: id, Index: s.code.N - 1})
+			s.awaitTallies(int64(s.code.N))
+			stop(dead...)
+			s.loseCatalog()
+			for range 3 {
+				time.Sleep(s.deadline.Grace() * 2 / 5)
+				prolong(s)
+			}
+			time.Sleep(s.deadline.Grace() * 2 / 5)
+			if shelves := s.shelvesOf(id, s.hostsBut(dead...)); shelves < s.code.N {
+				t.Errorf("the group has %d shelves", shelves)
+			}
+		})
+	}
+}
