@@ -165,7 +165,7 @@ func (k *Keeper) connectEtcd(server *rpc.Server) (_ catalog.Store, disconnect fu
 	client := rpc.NewClient(n.Self, rpc.ClientOptions{Dial: n.Dial, Source: n.Source})
 	cfg := quorum.Config{
 		Dir: filepath.Join(n.DataDir, "etcd"), Self: n.Self, Client: client,
-		Members: n.Members, Listen: n.Source, Deadline: n.Deadline, Log: n.Log,
+		Members: n.Members, Listen: n.Source, Deadline: n.Deadline, Log: n.Log, Intact: catalog.Intact,
 	}
 	if slices.ContainsFunc(n.Members, func(m quorum.Member) bool { return m.Peer.ID == n.ID() }) {
 		if k.fitness.Member, err = quorum.New(cfg); err != nil {

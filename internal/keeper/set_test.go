@@ -108,7 +108,8 @@ func TestARemovedKeepersSessionIsEnded(t *testing.T) {
 		stolen := s.network.Keeper()
 		etcd := s.standIn.Client(simtest.Sockets(t, simtest.Loopback))
 		session := catalog.Keeper{Peer: rpc.Peer{ID: stolen.ID(), Addr: "127.0.0.1:1"}, Session: 1}
-		_, err := etcd.Txn(t.Context()).Then(clientv3.OpPut("k"+string(session.Peer.ID[:]), string(codec.MustMarshal(session)))).Commit()
+		key := "k" + string(session.Peer.ID[:])
+		_, err := etcd.Txn(t.Context()).Then(clientv3.OpPut(key, catalog.WithChecksum(key, codec.MustMarshal(session)))).Commit()
 		s.must(err)
 		s.awaitStatus("two keepers", func(status client.SwarmReport) bool { return status.Keepers == 2 })
 		s.remove(stolen)

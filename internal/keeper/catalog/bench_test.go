@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 )
 
@@ -118,7 +119,7 @@ func fill(b *testing.B, etcd *clientv3.Client, groups int) {
 			for range 24 {
 				rec.Seats = append(rec.Seats, group.Seat{Host: 1 + rand.N[group.HostNum](hosts), Since: 1})
 			}
-			puts = append(puts, clientv3.OpPut("g"+string(rec.ID[:]), string(codec.MustMarshal(rec))))
+			puts = append(puts, clientv3.OpPut("g"+string(rec.ID[:]), catalog.WithChecksum("g"+string(rec.ID[:]), codec.MustMarshal(rec))))
 		}
 		_, err := etcd.Txn(b.Context()).Then(puts...).Commit()
 		must(b, err)

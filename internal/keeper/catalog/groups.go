@@ -70,7 +70,7 @@ func (c *Catalog) ShelfCount(num group.HostNum) int {
 
 // CreateGroup records a new group, exactly as given. One that is adopted from
 // the shelves already sealed comes with its packing list; an indexed one may
-// do without. If the ID is taken by any other record, it is an [ErrConflict].
+// do without. If the ID is taken by any other record that is not damaged, it is an [ErrConflict].
 func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group.List) error {
 	if needed := rec.Stage == group.Sealed && rec.Contents.Files > 0; (needed || len(list) > 0) && !matches(list, rec) {
 		return fmt.Errorf("create group %v: the packing list does not match the record", rec.ID)
@@ -83,7 +83,7 @@ func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group
 			return fmt.Errorf("group %v exists already: %w", rec.ID, ErrConflict)
 		}
 		t.about = rec.ID
-		t.require(stillAt(groupKey(rec.ID), 0))
+		t.require(stillAt(groupKey(rec.ID), read(c, func(s *state) int64 { return s.damaged[groupKey(rec.ID)] })))
 		if rec.Stage == group.Sealed {
 			t.putEntries(rec.ID, list)
 		}
@@ -195,6 +195,7 @@ func (c *Catalog) rewrite(ctx context.Context, id group.ID, edit func(t *txn, ol
 // has room for a full packing list but not for a write for each of its files.
 func (t *txn) putEntries(id group.ID, places group.List) {
 	if len(places) > 0 {
-		t.do(clientv3.OpPut(entriesKey(id, places[0].Offset), string(places.Encode())))
+		key := entriesKey(id, places[0].Offset)
+		t.do(clientv3.OpPut(key, WithChecksum(key, places.Encode())))
 	}
 }

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"hash/crc32"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/client/v3"
@@ -12,7 +13,7 @@ import (
 )
 
 // A key in etcd is one of these letters and then what the comment lists.
-// Values are CBOR, but for entries.
+// Values are CBOR, but for entries, and end in a checksum: see [Intact].
 const (
 	kindBans        = "b" // how many bans have ever been decided
 	kindSecret      = "d" // 32 random bytes, from which hosts are drawn
@@ -61,8 +62,27 @@ type change struct {
 	revision int64
 }
 
+// damagedValue stands for a value that fails its checksum. It is no record's encoding.
+var damagedValue = []byte{0xff}
+
 func changeOf(kv *mvccpb.KeyValue) change {
-	return change{key: string(kv.Key), value: kv.Value, revision: kv.ModRevision}
+	ch := change{key: string(kv.Key), value: damagedValue, revision: kv.ModRevision}
+	if Intact(kv.Key, kv.Value) {
+		ch.value = kv.Value[:max(0, len(kv.Value)-crc32.Size)]
+	}
+	return ch
+}
+
+// WithChecksum returns a value as it is kept in etcd, whose own database has no checksums.
+func WithChecksum(key string, value []byte) string {
+	sum := crc32.Update(crc32.Checksum([]byte(key), castagnoli), castagnoli, value)
+	return string(value) + string(binary.BigEndian.AppendUint32(nil, sum))
+}
+
+// Intact reports whether a key of etcd and its value are as they were written. A deleted key has no value.
+func Intact(key, value []byte) bool {
+	end := len(value) - crc32.Size
+	return len(value) == 0 || end > 0 && binary.BigEndian.Uint32(value[end:]) == crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value[:end])
 }
 
 // split returns the key's kind and what follows it.
@@ -74,7 +94,7 @@ func (ch change) split() (kind, name string) {
 func (ch change) deleted() bool { return len(ch.value) == 0 }
 
 func put(key string, value any, opts ...clientv3.OpOption) clientv3.Op {
-	return clientv3.OpPut(key, string(codec.MustMarshal(value)), opts...)
+	return clientv3.OpPut(key, WithChecksum(key, codec.MustMarshal(value)), opts...)
 }
 
 // stillAt holds if key was last written at revision; at zero, if it is absent.

@@ -19,6 +19,7 @@ type state struct {
 	// revision is that of the latest record. Keepers coming, going and reporting
 	// progress do not count, so it follows from the keys alone, however they were loaded.
 	revision int64
+	damaged  map[string]int64 // the keys that fail their checksums, with their revisions
 
 	// Groups are never deleted. A group is known in here by its
 	// position in groups: that makes the largest table, shelves, 4 bytes a seat.
@@ -56,6 +57,7 @@ type versioned[T any] struct {
 
 func newState() *state {
 	return &state{
+		damaged:      make(map[string]int64),
 		position:     make(map[group.ID]uint32),
 		shelves:      make(map[group.HostNum][]uint32),
 		extraSources: make(map[group.HostNum]int),
@@ -101,10 +103,20 @@ func (s *state) unchanged(ch change) (rec versioned[*group.Record], ok bool) {
 	return rec, rec.value != nil && rec.revision == ch.revision && bytes.Equal(codec.MustMarshal(rec.value), ch.value)
 }
 
-var errBadKey = errors.New("not one of the catalog's keys")
+var (
+	errBadKey   = errors.New("not one of the catalog's keys")
+	errChecksum = errors.New("it fails its checksum; restart the members one at a time, and the one with the damaged disk will copy another's")
+)
+
+// Damaged reports whether etcd has given this keeper a record that fails its checksum, and still stands.
+func (c *Catalog) Damaged() bool { return read(c, func(s *state) bool { return len(s.damaged) > 0 }) }
 
 func (s *state) applyOne(ch change, n *news) error {
 	const groupID, nodeID = len(group.ID{}), len(identity.ID{})
+	if delete(s.damaged, ch.key); bytes.Equal(ch.value, damagedValue) {
+		s.damaged[ch.key] = ch.revision
+		return errChecksum
+	}
 	kind, name := ch.split()
 	if kind == kindKeeper && len(name) == nodeID {
 		return s.setKeeper(identity.ID([]byte(name)), ch)

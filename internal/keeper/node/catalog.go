@@ -31,7 +31,7 @@ func (n *Node) KnowsAll(ctx context.Context) bool {
 // MayDeny reports whether the catalog, as this keeper has it now, holds every file that was
 // acknowledged before the call, in a list or among the unlisted files. That takes the admin's word.
 func (n *Node) MayDeny(ctx context.Context) bool {
-	return n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given
+	return n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given && !n.Catalog.Damaged()
 }
 
 // RepairsWait is [view.View.RepairsWait] at this moment.

@@ -136,10 +136,16 @@ func (s *Service) correctCode(ctx context.Context, id group.ID, code erasure.Cod
 }
 
 // learnList gets a group's packing list if this keeper lacks it, from the shelf at hand if
-// it can. That shelf may be the last with the list, and have no seat.
+// it can. That shelf may be the last with the list, and have no seat. If nobody has the list that
+// the record names, as when it has grown since a backup, the shelf's signed one takes its place.
 func (s *Service) learnList(ctx context.Context, shelf seats.Shown) {
-	if id := shelf.Label.Shelf.Group; s.Catalog.Lacks(id) && s.Catalog.AddList(id, shelf.Places) != nil {
-		s.groups.FetchList(ctx, id)
+	id := shelf.Label.Shelf.Group
+	rec, known := s.Catalog.Group(id)
+	if !known || !s.Catalog.Lacks(id) || s.Catalog.AddList(id, shelf.Places) == nil || s.groups.FetchList(ctx, id) {
+		return
+	}
+	if shelf.ListStands() && !shelf.SealerRemoved && shelf.Places.Contents() != rec.Contents && s.Catalog.ReplaceList(ctx, id, rec.Contents, shelf.Places) == nil {
+		s.Log.Warn("nobody has the packing list that the catalog named; took a shelf's", "group", id, "files", len(shelf.Places))
 	}
 }
 

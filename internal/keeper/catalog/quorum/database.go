@@ -47,7 +47,7 @@ func readDatabase(path string, use func(*bolt.DB) error) (err error) {
 
 // checkDatabase returns the last entry that a database has applied. It reads
 // every key, because etcd would meet damage where no panic can be caught.
-func checkDatabase(path string) (applied logEnd, err error) {
+func checkDatabase(path string, intact func(key, value []byte) bool) (applied logEnd, err error) {
 	err = readDatabase(path, func(db *bolt.DB) error {
 		return db.View(func(tx *bolt.Tx) error {
 			if err := checkPages(tx); err != nil {
@@ -56,19 +56,23 @@ func checkDatabase(path string) (applied logEnd, err error) {
 			meta := tx.Bucket(schema.Meta.Name())
 			applied.Index = binary.BigEndian.Uint64(meta.Get(schema.MetaConsistentIndexKeyName))
 			applied.Term = binary.BigEndian.Uint64(meta.Get(schema.MetaTermKeyName))
-			return tx.ForEach(checkBucket)
+			return tx.ForEach(func(name []byte, b *bolt.Bucket) error { return checkBucket(name, b, intact) })
 		})
 	})
 	return applied, err
 }
 
-func checkBucket(name []byte, b *bolt.Bucket) error {
+func checkBucket(name []byte, b *bolt.Bucket, intact func(key, value []byte) bool) error {
 	return b.ForEach(func(key, value []byte) error {
 		if string(name) != schema.Key.String() {
 			return nil
 		}
 		mvcc.BytesToRev(key)
-		return proto.Unmarshal(value, new(mvccpb.KeyValue))
+		var kv mvccpb.KeyValue
+		if err := proto.Unmarshal(value, &kv); err != nil || intact == nil || intact(kv.Key, kv.Value) {
+			return err
+		}
+		return fmt.Errorf("key %q fails its checksum", kv.Key)
 	})
 }
 

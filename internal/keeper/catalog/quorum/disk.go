@@ -40,7 +40,10 @@ func (img image) end() logEnd {
 }
 
 // disk is a member's folder.
-type disk struct{ dir string }
+type disk struct {
+	dir    string
+	intact func(key, value []byte) bool // see [Config]
+}
 
 func (d disk) current() string     { return filepath.Join(d.dir, "current") }  // etcd's data
 func (d disk) staged() string      { return filepath.Join(d.dir, "staged") }   // what will replace it
@@ -69,7 +72,7 @@ func (d disk) read() (img image, err error) {
 	paths, _ := fs.Glob(os.DirFS(datadir.ToSnapDir(d.current())), "*db")
 	for _, name := range paths {
 		path := filepath.Join(datadir.ToSnapDir(d.current()), name)
-		if applied, readErr := checkDatabase(path); readErr != nil {
+		if applied, readErr := checkDatabase(path, d.intact); readErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", path, readErr))
 		} else if applied.compare(img.applied) > 0 {
 			img.database, img.applied = path, applied
@@ -97,7 +100,7 @@ func (d disk) stage(img image, self Member, fill func(path string) error) error 
 	if err != nil {
 		return err
 	}
-	if img.applied, err = checkDatabase(img.database); err != nil {
+	if img.applied, err = checkDatabase(img.database, d.intact); err != nil {
 		return err
 	}
 	if err := writeLog(datadir.ToWALDir(d.staged()), img, self); err != nil {

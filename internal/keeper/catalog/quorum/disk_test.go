@@ -25,7 +25,7 @@ func stageBlank(t *testing.T, d disk, img image) {
 }
 
 func TestACrashInASwapLeavesTheOldDiskOrTheNew(t *testing.T) {
-	d := disk{t.TempDir()}
+	d := disk{dir: t.TempDir()}
 	older := image{Term: 5, Tail: []entry{{Term: 2, Index: 2, Data: []byte("a")}, {Term: 5, Index: 3, Data: []byte("b")}}}
 	newer := image{Term: 6, Tail: append(older.Tail, entry{Term: 6, Index: 4, Data: []byte("c")})}
 	want := func(want image) {

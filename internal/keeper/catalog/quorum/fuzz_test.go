@@ -79,7 +79,7 @@ func checkDamaged(t *testing.T, path string, sound []byte, at int, damage ...byt
 	if err := os.WriteFile(path, data, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	return checkDatabase(path)
+	return checkDatabase(path, nil)
 }
 
 // One of these makes an inline bucket's page a branch, which leads to itself.

@@ -43,7 +43,7 @@ func New(cfg Config) (*Node, error) {
 		cfg:     cfg,
 		log:     cfg.logger(),
 		index:   cfg.memberIndex(),
-		disk:    disk{cfg.Dir},
+		disk:    disk{dir: cfg.Dir, intact: cfg.Intact},
 		process: newNonce(),
 
 		fatal: newFatalErrors(),

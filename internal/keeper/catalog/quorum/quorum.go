@@ -54,6 +54,9 @@ type Config struct {
 	Listen   netip.Addr // where we listen and connect from; if not set, any address
 	Deadline settings.Deadline
 	Log      *slog.Logger
+	// Intact, if set, reports whether a key and its value are as they were written. A disk with
+	// any that are not is damaged: it founds nothing, and is not copied.
+	Intact func(key, value []byte) bool
 }
 
 func (c Config) logger() *slog.Logger { return cmp.Or(c.Log, slog.New(slog.DiscardHandler)) }

@@ -22,6 +22,8 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, s.declareRestore)
 	case alive && v.Generation.Number == 0: // The catalog begins the later ones by itself.
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, s.HasRun) })
+	case alive && s.Catalog.Damaged() && s.Catalog.Generation().Word.State != catalog.Wanted: // A record is as good as lost.
+		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, true) })
 	case alive && s.Catalog.Outdated(v.Generation):
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
 	case v.Phase == view.Complete && !v.Generation.Wait.Over:
