@@ -1,10 +1,12 @@
 package host
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -87,4 +89,20 @@ func TestAnOldPurgeSendsNoStrayShelfToTheTrash(t *testing.T) {
 			r.wantProofs(s, "++")
 		})
 	}
+}
+
+func TestAPurgeOfAShelfThatHasItsSeatCanBeUndone(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, time.Hour)
+		s := r.stock(5000, 6000)
+		r.wantProofs(s, "+++")
+		r.want("", r.seal(s, 3, 0))
+		must(order(r, api.PurgeShelf, r.signPurge(s)))
+		r.want("", r.untrash(r.network.Admin, 1))
+		var gone error
+		if len(must(order(r, api.Describe, s.ID)).Unlisted) == 0 {
+			gone = errors.New("untrash did not bring the purged slot back")
+		}
+		knownbug.Shows(t, "B12", gone)
+	})
 }

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -273,5 +275,24 @@ func TestAFileThatALeagueKeptOutAfterTheScanIsServedAndWarnedOf(t *testing.T) {
 		s.awaitWarning(s.f.cid.String())
 		s.putAgain(s.f)
 		s.awaitWhole(s.f)
+	})
+}
+
+func TestAFileThatALeagueKeptOutOfItsListIsRepaired(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		honest := s.loseCatalogToLeague()
+		s.awaitStatus("the junk to be listed", func(r api.SwarmReport) bool { return r.Files == 1 })
+		for _, h := range honest {
+			s.start(h)
+		}
+		s.awaitFile(s.f)
+		time.Sleep(2 * time.Duration(s.deadline))
+		var unlisted, unrepaired error
+		if _, unlisted = s.client.Stat(t.Context(), s.f.cid); slices.Contains(s.swarm.holders(s.f), nil) {
+			unrepaired = errors.New("a file with k good slots has not been made whole")
+		}
+		knownbug.Shows(t, "B49", unlisted)
+		knownbug.Shows(t, "B12", unrepaired)
 	})
 }

@@ -17,7 +17,8 @@ file is unavailable, and never not_found. They need it once in a new network, af
 catalog was lost or restored, and after all have restarted while k or more hosts were away.
 
 Look at ` + "`holdfast status`" + ` first, and start every host that can be started. A file that only
-unheard hosts have will be not_found, until one of them comes back. Nothing is deleted.`,
+unheard hosts have will be not_found, until one of them comes back. Nothing is deleted,
+but purge will then take what is left of such a file for an abandoned store.`,
 		Example: "  holdfast end-wait --dir network",
 		Args:    cobra.NoArgs,
 	}

@@ -75,7 +75,8 @@ func (r Report) Progress() string {
 			". Repair those files if you can, or else delete them, and run this again"
 	case r.Stuck():
 		return count(r.Shelves, "shelf", "shelves") + " cannot be handed over: " + firstFew(r.NotHandedOver) +
-			". No other host can take some slots there, which are most likely of abandoned stores. Ask the network's admin to run `holdfast purge`"
+			". No other host can take some slots there, which are of abandoned stores, or of files whose other hosts are away. " +
+			"Keep it running, and ask the network's admin whether `holdfast purge` should free them"
 	case a.Complete:
 		return "Keep it running: " + count(r.Shelves, "shelf has", "shelves have") + " yet to be handed over: " + firstFew(r.NotHandedOver)
 	}

@@ -24,7 +24,7 @@ type extras struct {
 	// Signed are the files on a packing list of the shelf's own, which a keeper signed
 	// in a history that this catalog does not have.
 	Signed group.List
-	// Recovered means that the catalog is still finding out what it has lost, and the shelf
+	// Recovered means that the catalog may not know of every file yet, and the shelf
 	// is from that time. Its files may have been acknowledged, however few shelves show them.
 	Recovered bool
 }

@@ -155,7 +155,7 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	}
 	// A host may have thousands of shelves, so nothing here refers to a whole list.
 	shelf := extras{Host: h.Num, Shown: d, Kept: d.Kept().Without(list)}
-	if g := s.Catalog.Generation(); !g.Wait.Over {
+	if g := s.Catalog.Generation(); g.Word.State != catalog.Given {
 		shelf.Recovered = g.Forgot(d.Label.Mark)
 	}
 	if d.ListStands() && !d.SealerRemoved {

@@ -274,3 +274,16 @@ func TestAListIsTakenFromAStrayShelfThatAnInventoryFinds(t *testing.T) {
 		}
 	})
 }
+
+// Its hosts come after the keepers have stopped waiting, and it may have been acknowledged.
+func TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		check(t, g.Catalog.CatchUp(t.Context(), catalog.Memory{Mark: group.Mark{Revision: 1 << 40}}))
+		check(t, g.Catalog.EndWait(t.Context(), g.Catalog.Generation().Number))
+		list := g.inventory()
+		if rec, _ := g.Catalog.Group(g.Rec.ID); len(list) != 3 || len(rec.Partial) > 0 {
+			t.Errorf("of %d files, those at %v are partial", len(list), rec.Partial)
+		}
+	})
+}

@@ -18,13 +18,13 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-var errIncomplete = rpc.Errorf(rpc.Unavailable, "the catalog may not know of every file yet, so nothing can be purged")
+var errIncomplete = rpc.Errorf(rpc.Unavailable, "the catalog may not know of every file yet, so nothing can be purged; `holdfast status` says why")
 
 // listPurgeable asks this keeper's hosts afresh about the shelves that had something
 // to purge at their last inventory, and any host about a shelf that one of this keeper's
 // repairs waits for. It tries each handover once more.
 func (s *Service) listPurgeable(ctx context.Context, _ rpc.Caller, groups []group.ID) (found api.Purgeable, _ error) {
-	if !s.KnowsAll(ctx) {
+	if !s.MayDeny(ctx) {
 		return found, errIncomplete
 	}
 	blocking := s.repair.Blocking()
@@ -72,7 +72,7 @@ func (s *Service) purgeableOn(ctx context.Context, h catalog.Host, shelf group.S
 			reply, err = s.handover.HandOverShelf(ctx, stray, rec)
 			p.Slots, p.Nonce = reply.Lacking, reply.PurgeNonce
 		}
-	} else {
+	} else if err = s.handover.CheckWhole(rec); err == nil {
 		var d api.Description
 		d, err = api.Describe.Do(ctx, s.Client, h.Peer, shelf)
 		p.Slots, p.Nonce = d.Unlisted, d.PurgeNonce
@@ -80,7 +80,16 @@ func (s *Service) purgeableOn(ctx context.Context, h catalog.Host, shelf group.S
 	if err != nil {
 		return p, err
 	}
+	p.Slots = slices.DeleteFunc(p.Slots, func(place group.Place) bool { return s.isOnlyCopy(rec.ID, place) })
 	return p, s.checkUnlisted(ctx, p)
+}
+
+// isOnlyCopy reports whether k hosts keep an unlisted file that no list has anywhere. It can be read,
+// and may have been acknowledged.
+func (s *Service) isOnlyCopy(id group.ID, p group.Place) bool {
+	sameFile := func(f catalog.Found) bool { return f.Place.Entry == p.Entry }
+	return slices.Contains(s.Catalog.FindUnlisted(p.Entry.CID, p.Entry.Code.K), catalog.Found{Group: id, Place: p}) &&
+		!slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), sameFile)
 }
 
 // checkWholeOrBlocked has a stray shelf wait for a whole group, unless that waits for it.
@@ -110,6 +119,8 @@ func (s *Service) checkUnlisted(ctx context.Context, p api.Purge) error {
 		return node.ErrNoList
 	case slices.ContainsFunc(p.Slots, isListed):
 		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that its group lists")
+	case slices.ContainsFunc(p.Slots, func(place group.Place) bool { return s.isOnlyCopy(id, place) }):
+		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that can be read, and has no other copy")
 	}
 	return nil
 }
@@ -120,7 +131,7 @@ func (s *Service) purge(ctx context.Context, _ rpc.Caller, signed identity.Signe
 	p, err := signed.Open(s.Self.Trust())
 	if err != nil {
 		return rpc.None{}, rpc.Errorf(rpc.Denied, "%v", err)
-	} else if !s.KnowsAll(ctx) {
+	} else if !s.MayDeny(ctx) {
 		return rpc.None{}, errIncomplete
 	}
 	h, enrolled := s.Catalog.HostByID(p.Label.Host)
@@ -132,7 +143,7 @@ func (s *Service) purge(ctx context.Context, _ rpc.Caller, signed identity.Signe
 	}
 	if p.Stray {
 		err = s.purgeStray(ctx, h, rec, p.Label.Shelf, signed)
-	} else {
+	} else if err = s.handover.CheckWhole(rec); err == nil { // Hosts that are away may have the file's other slots.
 		_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.PurgeShelf, h.Peer, api.PurgeOrder{Purge: signed})
 	}
 	if err == nil {

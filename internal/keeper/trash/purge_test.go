@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
@@ -45,11 +46,28 @@ func TestAPurgeThatHasBecomeUnsafeIsNotPassedOn(t *testing.T) {
 		"another seat has been lost": {func(c claim, _ *api.Purge) {
 			c.Edit(func(rec *group.Record) { rec.Faults = []group.Fault{{Index: 3, Kind: group.Lost}} })
 		}, false},
+		"the admin's word is wanted": {func(c claim, _ *api.Purge) {
+			c.Catalog.NewGeneration(context.Background(), true)
+			c.setPhase(view.Complete)
+		}, false},
+		"it has its seat": {func(c claim, p *api.Purge) { c.seat(p) }, true},
+		"it has its seat, and another is lost": {func(c claim, p *api.Purge) {
+			c.seat(p)
+			c.Edit(func(rec *group.Record) { rec.Faults = []group.Fault{{Index: 3, Kind: group.Lost}} })
+		}, false},
+		"k hosts keep the file, and it has no other copy": {func(c claim, p *api.Purge) {
+			p.Slots[0].Entry.CID[0]++
+			for _, h := range []catalog.Host{c.Host, c.Stray} {
+				c.Catalog.SetUnlisted(context.Background(), h.Num, []catalog.Unlisted{{Shelf: c.Shelf.ID, Host: h.Num, Places: p.Slots}})
+			}
+		}, false},
 		"the catalog may lack files": {func(c claim, _ *api.Purge) { c.setPhase(view.Waiting) }, false},
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			k := newStray(t)
 			nodetest.Check(t, k.Catalog.AddList(k.Catalog.MissingLists()[0], keepertest.OneFile))
+			nodetest.Check(t, k.Catalog.NewGeneration(t.Context(), false))
+			nodetest.Check(t, k.Catalog.GiveWord(t.Context(), k.Catalog.Generation().Number))
 			k.setPhase(view.Complete)
 			var passed atomic.Bool
 			api.PurgeShelf.Handle(k.StrayServer, func(context.Context, rpc.Caller, api.PurgeOrder) (rpc.None, error) {
@@ -71,4 +89,10 @@ func (c claim) setPhase(phase view.Phase) {
 	v := *c.View()
 	v.Session, v.Phase, v.Generation, v.Heard = 1, phase, c.Catalog.Generation(), time.Now()
 	c.SetView(&v)
+}
+
+// seat gives the stray its seat, and makes the purge one of a shelf that has a seat.
+func (c claim) seat(p *api.Purge) {
+	p.Stray = false
+	c.Edit(func(rec *group.Record) { rec.Seats[c.Shelf.ID.Index].Host = c.Stray.Num })
 }

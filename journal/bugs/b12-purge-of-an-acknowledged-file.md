@@ -1,0 +1,35 @@
+# B12: `purge` freed a slot of an acknowledged file, and unlisted files were never repaired
+
+Status: partly fixed.
+
+## How it showed
+A file was acknowledged, the keeper was restored or lost its disk, and three of the file's four hosts were off. `purge --yes` freed the fourth slot, and
+`host leave` then called that host's folder safe to delete. When one host came back, the file had one slot where it would have had the two that it needed.
+
+## Cause
+`purge` needed only that the keepers were `sure`, which they are with a tenth of the seats unheard. It did not look at the group of a shelf that had its seat.
+And a file whose hosts came back after that wait was listed as *partial*, so that no seat moved for it.
+
+## Fix
+- `purge` needs the admin's word ([B20](b20-not-found-after-a-lost-catalog.md)), which is the admin's way to say that unheard hosts are gone for good.
+- It takes nothing from a shelf with a seat unless the group is whole, and never an unlisted file that k hosts keep and that has no listed copy.
+- `host leave` is safe only once the host has no shelf, so it follows from that. It no longer guesses that the slots are of abandoned stores.
+- A file from lost history is repaired in full if its hosts come before the admin's word.
+
+## What is left
+- **A file whose offset another file has is served, and not repaired.** Lists only grow, and no shelf can hold both. The fix is for a keeper to store the file
+  anew from its k slots, which needs the client's store path in the keeper. We did not have time to build that.
+- **A purge of a shelf that has its seat does not go to the trash.** The trash holds whole shelves, and `untrash` never replaces one that is in place.
+  A copy of the shelf in the trash would so bring nothing back, and nothing can yet merge two shelves.
+- A file whose hosts come only after the word is still partial: its holders fill their holes, and a lying one is not replaced for that alone.
+
+## Cost
+`purge` refuses more, so a host that is leaving may wait longer. Junk that k hosts keep cannot be purged until one is revoked.
+
+## Tests
+`TestAPurgeThatHasBecomeUnsafeIsNotPassedOn` in `keeper/trash`, and `TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord` in `keeper/recovery`.
+Expected failures: `TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `keeper`, and `TestAPurgeOfAShelfThatHasItsSeatCanBeUndone` in `host`.
+
+## Known issue
+After a lost or restored catalog, an acknowledged file whose place another file has taken can be read, but is not repaired. `status` names it: store it again.
+`purge` frees slots on a shelf that has its seat for good, and not into the trash. If you ran `end-wait` while hosts were away, ask the operators about the IDs that `purge` shows before you add `--yes`.
