@@ -27,8 +27,10 @@ type Account struct {
 	// Complete means that the catalog knows of every file, and was up to date for this call.
 	Complete bool `json:"complete" cbor:"5,keyasint"`
 	// NoSuccessors means that too few other hosts are answering to take its shelves.
-	NoSuccessors bool          `json:"no_successors,omitempty" cbor:"6,keyasint"`
-	Grace        time.Duration `json:"-" cbor:"7,keyasint"`
+	NoSuccessors bool `json:"no_successors,omitempty" cbor:"6,keyasint"`
+	// Stranded counts the shelves named that must stay, since too many of their groups' hosts are gone.
+	Stranded int           `json:"shelves_stranded,omitempty" cbor:"20,keyasint"`
+	Grace    time.Duration `json:"-" cbor:"7,keyasint"`
 }
 
 // Conduct is what is held against a host now. Time wipes both counts.

@@ -68,9 +68,10 @@ var (
 
 // WaitEnded is what the keepers have given up on. Its JSON is what `holdfast end-wait` prints.
 type WaitEnded struct {
-	Waiting      bool  `json:"was_waiting" cbor:"1,keyasint"`
-	SeatsUnheard int64 `json:"seats_unheard" cbor:"2,keyasint"`
-	HostsUnheard int   `json:"hosts_unheard" cbor:"3,keyasint"`
+	Waiting       bool  `json:"was_waiting" cbor:"1,keyasint"`
+	SeatsUnheard  int64 `json:"seats_unheard" cbor:"2,keyasint"`
+	HostsUnheard  int   `json:"hosts_unheard" cbor:"3,keyasint"`
+	GroupsGivenUp int   `json:"groups_given_up" cbor:"4,keyasint"` // whose hosts are gone, and their packing lists with them
 }
 
 // Welcome is a keeper's answer to Hello and Join.

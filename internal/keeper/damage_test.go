@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -18,20 +19,20 @@ import (
 
 // These tests are of a catalog that is wrong about a group whose hosts are all sound.
 
-// indexed waits until a file's group is sealed on every shelf, and returns its list.
-func (s *swarm) indexed(f file) (holders []*node, id group.ID, list group.List) {
+// awaitIndexed waits until a file's group is sealed on every shelf, and returns its list.
+func (s *swarm) awaitIndexed(f file) (holders []*node, id group.ID, list group.List) {
 	holders, id = s.awaitWhole(f), s.shelfOf(f, 0).Group
 	for i, h := range holders {
 		s.awaitSealed(h, group.ShelfID{Group: id, Index: i})
 	}
-	s.put(ownGroup) // by when the keeper has heard as much
+	time.Sleep(s.deadline.Grace()) // for the keeper to record that
 	return holders, id, s.describe(holders[0], group.ShelfID{Group: id}).Places
 }
 
 func TestAFlippedBitInEtcdsDatabaseLosesNoFile(t *testing.T) {
 	s := newSwarm(t) // on real etcd
 	f := s.put(ownGroup)
-	_, _, list := s.indexed(f)
+	_, _, list := s.awaitIndexed(f)
 	s.keeper.stop()
 
 	path, hash := filepath.Join(s.keeper.dir, "etcd", "current", "member", "snap", "db"), list.Contents().List
@@ -53,7 +54,7 @@ func TestAGroupWhoseRecordIsDamagedWhileEtcdRunsIsRecoveredFromItsHosts(t *testi
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(ownGroup)
-		_, id, _ := s.indexed(f)
+		_, id, _ := s.awaitIndexed(f)
 		s.keeper.stop()
 		s.keeper.etcd.SetRunning(true)
 		etcd := s.standIn.Client(simtest.Sockets(t, simtest.Loopback))
@@ -70,7 +71,7 @@ func TestAnOldCatalogWithoutItsIndexTakesTheLongerListOfTheShelves(t *testing.T)
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		f, later := s.put(1000), s.newFile(1000)
-		holders, id, list := s.indexed(f)
+		holders, id, list := s.awaitIndexed(f)
 		s.keeper.stop()
 
 		// The list grows in a history that this catalog does not have.

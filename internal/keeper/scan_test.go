@@ -47,3 +47,23 @@ func TestRepairWaitsForARecoveryScanForOneGraceAtMost(t *testing.T) {
 		})
 	}
 }
+
+// The hosts that it has heard have meanwhile handed their shelves over.
+func TestAWaitEndsThoughTheKeeperRestartsDuringIt(t *testing.T) {
+	for name, fromBackup := range map[string]bool{"with its disk": false, "from a backup of that time": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			s.loseCatalogAndRebuild(s.most...)
+			second := s.put(ownGroup)
+			restore := s.backup(s.keeper)
+			s.start(s.most[0])
+			time.Sleep(time.Duration(s.deadline))
+			if s.keeper.stop(); fromBackup {
+				restore()
+			}
+			s.start(s.keeper)
+			s.start(s.most[1])
+			s.awaitAllWell(s.f, second)
+		})
+	}
+}

@@ -2,7 +2,7 @@
 
 Status: fixed.
 
-This entry covers the two causes on the host: a shelf that cannot be opened, and a lost key.
+This entry covers the two causes on the host: a shelf that cannot be opened, and a lost key. The third, a group that is never whole, is in [B40](b40-endless-wait.md).
 
 ## How it showed
 - One of a host's shelves had a damaged inode. None of its other shelves was ever handed over, and `status` was green.

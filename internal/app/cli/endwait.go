@@ -32,8 +32,8 @@ but purge will then take what is left of such a file for an abandoned store.`,
 		} else if !ended.Waiting {
 			return printResult(cmd, ended, "The keepers were not waiting for any host, nor for your word.\n")
 		}
-		return printResult(cmd, ended, "The wait is over, and an unknown file is now not_found. %d known hosts, with %d seats, were not heard.\n"+
+		return printResult(cmd, ended, "The wait is over, and an unknown file is now not_found. %d known hosts, with %d seats, were not heard, and %d groups that have lost their lists are given up.\n"+
 			"A file that only they have, or only hosts that the keepers have forgotten, is not_found until one of those comes back.\n",
-			ended.HostsUnheard, ended.SeatsUnheard)
+			ended.HostsUnheard, ended.SeatsUnheard, ended.GroupsGivenUp)
 	})
 }

@@ -85,11 +85,11 @@ func namesOf(shelves []group.ShelfID) (names []string) {
 	return names
 }
 
-// Stuck reports whether a leaving host has only shelves that no successor can take or that cannot be opened,
-// so that waiting will not help.
+// Stuck reports whether a leaving host has only shelves that no successor can take, that cannot be opened,
+// or whose groups cannot be repaired, so that waiting will not help.
 func (r Report) Stuck() bool {
 	a := r.Account
-	return r.Leaving && a != nil && a.Complete && a.Seats == 0 && a.Needed == 0 && r.Running != nil && r.Shelves > 0 && r.Running.Stuck+len(r.Unreadable) >= r.Shelves
+	return r.Leaving && a != nil && a.Complete && a.Seats == 0 && a.Needed == 0 && r.Running != nil && r.Shelves > 0 && r.Running.Stuck+len(r.Unreadable)+a.Stranded >= r.Shelves
 }
 
 // askAccount names the shelves only once they can make a difference, and are few.

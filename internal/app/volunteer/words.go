@@ -73,6 +73,9 @@ func (r Report) Progress() string {
 	case r.Stuck() && len(r.Unreadable) > 0:
 		return count(len(r.Unreadable), "shelf", "shelves") + " cannot be opened, and so not handed over: " + firstFew(r.Unreadable) +
 			". Repair those files if you can, or else delete them, and run this again"
+	case r.Stuck() && a.Stranded > 0:
+		return "Keep it running: " + count(a.Stranded, "shelf is", "shelves are") + " among the last of a group whose other hosts are gone, " +
+			"and cannot be handed over until some of those are back. Tell the network's admin"
 	case r.Stuck():
 		return count(r.Shelves, "shelf", "shelves") + " cannot be handed over: " + firstFew(r.NotHandedOver) +
 			". No other host can take some slots there, which are of abandoned stores, or of files whose other hosts are away. " +

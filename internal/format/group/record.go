@@ -55,6 +55,8 @@ type Record struct {
 	// RecoveredMS is when the seats were made anew from the shelves, in Unix time, if they were.
 	// It dates the loss of a seat that has been vacant since, as no host's record can.
 	RecoveredMS int64 `cbor:"13,keyasint,omitempty"`
+	// GivenUp means that nobody has the group's packing list, and the admin has said that keepers may deny files without it.
+	GivenUp bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Seat says who holds one of a group's shelves.

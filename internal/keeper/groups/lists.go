@@ -91,3 +91,15 @@ func listHolders(v *view.View, rec *group.Record) []listHolder {
 	}
 	return append(good, others...)
 }
+
+// LostLists returns the groups whose packing lists this keeper lacks, and whose hosts are gone. They may
+// list any file, so no keeper denies one until the admin gives them up.
+func (s *Service) LostLists(v *view.View) (lost []group.ID) {
+	if !s.Catalog.HasListsBut(v.Abandoned) {
+		return nil // It is still filling its index.
+	}
+	return slices.DeleteFunc(s.Catalog.MissingLists(), func(id group.ID) bool {
+		rec, ok := s.Catalog.Group(id)
+		return !ok || rec.GivenUp
+	})
+}

@@ -25,13 +25,13 @@ func (n *Node) KnowsAll(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, n.Deadline.QuickCallTimeout())
 	defer cancel()
-	return n.Catalog.Sync(ctx) == nil && n.Catalog.Generation().Number == v.Generation.Number && n.Catalog.HasAllLists()
+	return n.Catalog.Sync(ctx) == nil && n.Catalog.Generation().Number == v.Generation.Number && n.Catalog.HasListsBut(v.Abandoned)
 }
 
 // MayDeny reports whether the catalog, as this keeper has it now, holds every file that was
 // acknowledged before the call, in a list or among the unlisted files. That takes the admin's word.
 func (n *Node) MayDeny(ctx context.Context) bool {
-	return n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given && !n.Catalog.Damaged()
+	return n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given && !n.Catalog.Damaged() && n.Catalog.HasListsBut(nil)
 }
 
 // RepairsWait is [view.View.RepairsWait] at this moment.

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -24,10 +25,27 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 			"the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
 	case s.Catalog.Sync(ctx) != nil || s.Catalog.GiveWord(ctx, v.Generation.Number) != nil:
 		return api.WaitEnded{}, node.ErrNoQuorum
-	case v.Generation.Word.State == catalog.Given:
-		return api.WaitEnded{}, nil
 	}
-	ended := api.WaitEnded{Waiting: true, SeatsUnheard: v.Progress().Unheard(), HostsUnheard: len(v.Unheard())}
-	s.Log.Warn("the admin has ended the wait for hosts", "hosts_unheard", ended.HostsUnheard, "seats_unheard", ended.SeatsUnheard)
+	ended := api.WaitEnded{}
+	if v.Generation.Word.State != catalog.Given {
+		ended = api.WaitEnded{Waiting: true, SeatsUnheard: v.Progress().Unheard(), HostsUnheard: len(v.Unheard())}
+	}
+	for _, id := range s.groups.LostLists(v) {
+		if s.groups.FetchList(ctx, id) {
+			continue
+		} else if s.setGivenUp(ctx, id, true) != nil {
+			return ended, node.ErrNoQuorum
+		}
+		ended.Waiting, ended.GroupsGivenUp = true, ended.GroupsGivenUp+1
+	}
+	if ended.Waiting {
+		s.Log.Warn("the admin has ended the wait for hosts",
+			"hosts_unheard", ended.HostsUnheard, "seats_unheard", ended.SeatsUnheard, "groups_given_up", ended.GroupsGivenUp)
+	}
 	return ended, nil
+}
+
+func (s *Service) setGivenUp(ctx context.Context, id group.ID, givenUp bool) error {
+	_, err := s.Catalog.UpdateGroup(ctx, id, func(rec *group.Record) error { rec.GivenUp = givenUp; return nil })
+	return err
 }

@@ -105,6 +105,11 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	if !known {
 		return nil
 	}
+	if rec.GivenUp && !s.Catalog.Lacks(rec.ID) { // Its list is back, and any keeper that lacks it must wait for it again.
+		if err := s.setGivenUp(ctx, rec.ID, false); err != nil {
+			return err
+		}
+	}
 	var shelf extras
 	seated := held.Shelf.Index >= 0 && rec.IndexOf(h.Num) == held.Shelf.Index
 	owned := s.isOwned(rec)

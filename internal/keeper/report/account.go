@@ -29,6 +29,8 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 	for _, shelf := range req.Shelves {
 		if rec, ok := s.Catalog.Group(shelf.Group); ok && v.CountsOn(h.Num, rec, shelf.Index) {
 			a.Needed++
+		} else if ok && rec.Contents.Files > 0 && v.Abandoned(rec) {
+			a.Stranded++
 		}
 	}
 	n := 0 // seats in its widest group

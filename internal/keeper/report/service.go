@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/fitness"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -19,6 +20,7 @@ import (
 type Service struct {
 	*node.Node
 	load    *load.Service
+	groups  *groups.Service
 	members *members.Service
 	fitness *fitness.Service
 	audit   *audit.Service
@@ -32,6 +34,7 @@ type Service struct {
 // Deps are the services that this one calls.
 type Deps struct {
 	Load    *load.Service
+	Groups  *groups.Service
 	Members *members.Service
 	Fitness *fitness.Service
 	Audit   *audit.Service
@@ -43,7 +46,7 @@ type Deps struct {
 func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node: n,
-		load: deps.Load, members: deps.Members, fitness: deps.Fitness, audit: deps.Audit, intake: deps.Intake, repair: deps.Repair,
+		load: deps.Load, groups: deps.Groups, members: deps.Members, fitness: deps.Fitness, audit: deps.Audit, intake: deps.Intake, repair: deps.Repair,
 	}
 }
 

@@ -75,3 +75,10 @@ func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 			"Run `holdfast end-wait` once every host that will come back has been heard; %d known hosts have not", r.HostsUnheard))
 	}
 }
+
+func (s *Service) reportLostLists(v *view.View, r *api.SwarmReport) {
+	if lost := len(s.groups.LostLists(v)); lost > 0 && v.Phase != view.Scanning {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("the hosts of %d groups are gone, and their packing lists with them, so an unknown file is unavailable. "+
+			"Bring back one host of each, or run `holdfast end-wait` to give them up: their files are then not_found", lost))
+	}
+}

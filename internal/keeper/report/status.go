@@ -97,6 +97,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	r.Storing = r.Storing && s.CanWrite(v)
 	s.reportAges(v, &r)
 	s.reportWait(v, &r)
+	s.reportLostLists(v, &r)
 	s.ReportUnprotected(&r)
 	if r.Holes > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d slots could not be rebuilt; they stay queued. Bring back any hosts that can be", r.Holes))

@@ -71,3 +71,14 @@ func (v *View) SlotState(rec *group.Record, index int, offset int64) string {
 	}
 	return Held
 }
+
+// Abandoned reports whether over n−k of a group's seats have no host that is not gone. Only their return can make it whole.
+func (v *View) Abandoned(rec *group.Record) bool {
+	gone := 0
+	for _, seat := range rec.Seats {
+		if v.Holder(seat.Host).Presence == seats.Gone {
+			gone++
+		}
+	}
+	return gone > rec.Code.N-rec.Code.K
+}

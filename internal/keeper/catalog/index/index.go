@@ -227,3 +227,13 @@ func (x *Index) Complete() bool {
 	defer x.mu.RUnlock()
 	return len(x.wanted) == 0 && x.err == nil
 }
+
+// FewWanted is [Index.Wanted], unless over limit lists are missing, or the index takes no more.
+func (x *Index) FewWanted(limit int) (_ []group.ID, ok bool) {
+	x.mu.RLock()
+	defer x.mu.RUnlock()
+	if len(x.wanted) > limit || x.err != nil {
+		return nil, false
+	}
+	return slices.Collect(maps.Keys(x.wanted)), true
+}
