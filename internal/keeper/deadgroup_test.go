@@ -12,7 +12,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
-// These tests are of waits that must end though most of a group's hosts are gone.
+// These tests are of groups whose hosts are gone: every wait must still end, and status must say so.
 
 func TestAListThatIsLostWithItsHostsEndsNoWaitButThatForNotFound(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
@@ -61,5 +61,28 @@ func TestAHostIsToldThatItsShelfWaitsForHostsThatAreGone(t *testing.T) {
 			account, _ := api.AccountOf.Do(t.Context(), c, s.keeper.peer(), api.AccountRequest{Shelves: shelves})
 			return account.Stranded == 1
 		})
+	})
+}
+
+func TestStatusWarnsAtOnceOfAFileBelowK(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.holders[1:]...)
+		if r := s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 3 }); !warns(r, "fewer than k slots") {
+			t.Errorf("status warns %q", r.Warnings)
+		}
+	})
+}
+
+func TestStatusWarnsOfALossWhoseDateWentWithTheCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(append(s.spare, s.holders[0])...) // so that no host is free
+		s.awaitWarning("the oldest loss")
+		s.loseCatalog()
+		s.endWait()
+		if r := s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 }); !warns(r, "past the deadline") {
+			t.Errorf("status warns %q", r.Warnings)
+		}
 	})
 }

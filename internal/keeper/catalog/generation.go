@@ -37,6 +37,7 @@ type Generation struct {
 	// the first of those that have followed each other closely, so that they cannot hold repairs up in turn.
 	LossMS      int64 `cbor:"10,keyasint"`
 	FirstLossMS int64 `cbor:"11,keyasint"`
+	BehindMS    int64 `cbor:"12,keyasint"` // when the catalog last found that it had gone back, and so may have forgotten the dates of losses
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with
@@ -169,6 +170,9 @@ func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation 
 	now := time.Now()
 	if now.Sub(time.UnixMilli(g.LossMS)).Abs() > 2*c.opts.Deadline.Grace() {
 		g.FirstLossMS = now.UnixMilli()
+	}
+	if behind {
+		g.BehindMS = now.UnixMilli()
 	}
 	g.LossMS, g.Word = now.UnixMilli(), g.Word.afterLoss(behind, g.Revision)
 	if behind && !g.Wait.Over && g.Restarted != (group.Mark{}) { // Those disks may have been old, and their generation gone on.

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -58,6 +59,25 @@ func addrOfKeeper(v *view.View, h *view.Host) string {
 		}
 	}
 	return "not running"
+}
+
+// isUndated reports whether a loss may be older than its date. A catalog that has gone back finds
+// old losses anew: at once if a seat has no holder, and else by the first round of challenges.
+func (s *Service) isUndated(v *view.View, need seats.Need) bool {
+	behind := v.Generation.BehindMS
+	return need.SinceMS == 0 || behind != 0 && need.SinceMS < behind+time.Duration(s.Deadline).Milliseconds()
+}
+
+// warnOfLosses warns of the losses that cannot wait to grow old.
+func warnOfLosses(r *api.SwarmReport, unreadableGroups, undatedShelves int) {
+	if unreadableGroups > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d groups have files with fewer than k slots in reach, which can be neither read nor repaired. "+
+			"Bring back any hosts that can be", unreadableGroups))
+	}
+	if undatedShelves > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("%d shelves lack slots, perhaps since before the catalog was lost or restored, "+
+			"so their repair may be past the deadline", undatedShelves))
+	}
 }
 
 // noteLoss takes in the date of a loss, if it has one.

@@ -119,6 +119,7 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 	for _, offsets := range replaced {
 		r.CopiesRetired += int64(len(offsets))
 	}
+	unreadable, undated := map[group.ID]bool{}, 0
 	for _, need := range needs {
 		rec, ok := s.Catalog.Group(need.Shelf.Group)
 		if !ok {
@@ -131,11 +132,20 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 			r.SlotsLost += holes
 		}
 		if need.Reason != seats.Departing && files > 0 && !allReplaced {
+			if need.Margin < 0 {
+				unreadable[rec.ID] = true
+			}
+			if s.isUndated(v, need) {
+				undated++
+			}
 			noteLoss(r, need.SinceMS)
 			if need.SinceMS == 0 && v.Phase != view.Scanning { // Until then its holder may be heard.
 				noteLoss(r, rec.RecoveredMS)
 			}
 		}
+	}
+	if !s.RepairsWait(v) { // Until then most seats only seem lost, and there is a warning of the wait.
+		warnOfLosses(r, len(unreadable), undated)
 	}
 	for h := range v.All() {
 		s.countUnwritten(h, r)
