@@ -1,12 +1,10 @@
 package keeper_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -36,10 +34,8 @@ func TestALostCatalogGivesNoSeatBackToAHostThatLostIt(t *testing.T) {
 		s.start(successor)
 		time.Sleep(time.Duration(s.deadline))
 
-		var reseated error
 		if s.awaitWhole(f)[index] == old {
-			reseated = errors.New("the host with the lower assignment has the seat, though both were heard in the scan")
+			t.Error("the host with the lower assignment has the seat, though both were heard in the scan")
 		}
-		knownbug.Shows(t, "B92", reseated)
 	})
 }

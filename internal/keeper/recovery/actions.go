@@ -47,7 +47,8 @@ func (s *Service) startProof(ctx context.Context, f finding) {
 	}
 }
 
-// prove challenges a stray for every file of its group, and gives it its seat if it passes.
+// prove challenges a stray for every file of its group, and gives it its seat if it passes. Against a
+// holder that only came first, it need not have them all.
 func (s *Service) prove(ctx context.Context, f finding) error {
 	shelf := f.Held.Shelf
 	list, ok := s.Catalog.Places(shelf.Group)
@@ -59,7 +60,13 @@ func (s *Service) prove(ctx context.Context, f finding) error {
 	proving, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
 	defer cancel()
 	a, err := s.Challenger.Ask(proving, s.Client, challenge.NewQuestion(f.Host.Peer, shelf, list))
-	if err != nil || a.Slots != judge.Passed {
+	passed := err == nil && a.Slots == judge.Passed
+	if err == nil && !passed && a.Slots != judge.Lied && f.holderCameFirst(f.seen) {
+		// Heard first, it would have had the seat with no proof. Its holes may be of slots that nobody can make.
+		some, unanswered := s.Challenger.Passed(proving, s.Client, challenge.NewQuestion(f.Host.Peer, shelf, list))
+		passed, f.Unproved = len(some) > 0 && len(unanswered) == 0, list.Without(some)
+	}
+	if !passed {
 		if a.Slots == judge.Lied {
 			err = s.audit.RecordOffence(ctx, f.Host, judge.Lie, shelf.Group)
 		}

@@ -17,6 +17,7 @@ type Evidence struct {
 	Shelf    *seats.Shown // nil if no keeper signed its label, or if the rule has no use for it
 	Building bool         // the host says that it is rebuilding the shelf
 	Proved   bool         // the shelf has just proved every file of the list
+	Unproved group.List   // but for these
 
 	// The host that has the shelf's seat in the record.
 	Holder     *seats.Shown // its shelf; nil if it has not shown one
@@ -62,8 +63,12 @@ func Reconcile(rec *group.Record, e Evidence) (*group.Record, Action) {
 	switch wins := e.winsSeat(rec); {
 	case wins && (e.Proved || rec.Seats[index].Host == group.Vacant || rec.Stage == group.Open):
 		// No proof is needed where nobody is displaced, and an open group has no list to prove.
+		old := rec.Seats[index].Host
 		rec = rec.Clone()
-		seats.Restore(rec, e.Host.Num, *e.Shelf, e.Shelf.Lacking(e.List).Offsets(), e.UnixMS)
+		seats.Restore(rec, e.Host.Num, *e.Shelf, slices.Concat(e.Shelf.Lacking(e.List), e.Unproved).Offsets(), e.UnixMS)
+		if len(e.Unproved) > 0 {
+			seats.AddSource(rec, index, old, e.UnixMS)
+		}
 		return rec, e.forHolder(rec)
 	case wins:
 		// It is a source meanwhile, since it may be one of the last k and yet be slow, or have holes.
@@ -124,6 +129,13 @@ func (e Evidence) winsSeat(rec *group.Record) bool {
 		return !fenced // The holder's assignment never reached it, but the record has the swap.
 	}
 	return label.Compare(e.Holder.Label) > 0
+}
+
+// holderCameFirst reports whether the holder has the seat only because this scan heard it first, with an
+// assignment that is below this shelf's.
+func (e Evidence) holderCameFirst(rec *group.Record) bool {
+	return e.Scanning && rec.RecoveredMS != 0 && rec.RecoveredMS >= e.Generation.FirstLossMS && !e.Shelf.SignerRemoved &&
+		e.Holder != nil && e.Generation.Forgot(e.Holder.Label.Mark) && e.Shelf.Label.Compare(e.Holder.Label) > 0
 }
 
 // contradictsList reports whether the shelf names none of the listed files, and keeps another file in the
