@@ -14,7 +14,8 @@ A second host begins beside it, and its own host is a last resort for a deadline
 does not apply, since the sources then set the pace.
 
 ## Cost
-Some shelves are rebuilt twice at once.
+Some shelves are rebuilt twice at once. In one run each of the case above, the last slot healed at 1.42 deadlines before, and at 0.50 after.
+The extra traffic in an ordinary storm has not been measured.
 
 ## Tests
 `TestASlowRebuildGetsASecondHostBeforeItsTurnIsOver` in `internal/keeper`.
