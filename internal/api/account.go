@@ -14,6 +14,7 @@ var AccountOf = rpc.Call[AccountRequest, Account]{Path: "/v1/account", Class: rp
 // AccountRequest is empty, unless the host means to leave.
 type AccountRequest struct {
 	Shelves []group.ShelfID `cbor:"1,keyasint,omitempty"` // all that are on its disk
+	Trashed []group.ShelfID `cbor:"2,keyasint,omitempty"` // and those in its trash
 }
 
 // Account is the keepers' account of one host.

@@ -145,12 +145,11 @@ func TestTheTrashIsKeptUntilAKeeperSaysThatItMayGo(t *testing.T) {
 
 // steal has every holder drop its shelf for a successor that answers for them all, and is then gone.
 // It takes a keeper's key and no host.
-func (s stored) steal(key *identity.Self) {
+func (s stored) steal(key *identity.Self, id group.ID) {
 	thief := rpctest.Start(s.T, s.network.Anyone())
 	asKeeper, slots := rpctest.Client(s.T, key), map[int]*slot.Stored{}
 	entry, uploads := s.encode(s.f.data)
-	for index, h := range s.holders {
-		s.awaitSealed(h, s.shelfOf(s.f, index))
+	for index := range s.holders {
 		upload, disk := bytes.NewReader(uploads[index]), make(keepertest.Disk, entry.Layout().Span())
 		head, err := slot.ReadHead(upload, entry)
 		s.must(err)
@@ -164,7 +163,6 @@ func (s stored) steal(key *identity.Self) {
 		proof, err := slots[drop.Label.Shelf.Index].Prove(req.Seed, 0)
 		return api.Answer{Proofs: [][]byte{proof}}, err
 	})
-	id := s.shelfOf(s.f, 0).Group
 	for index, h := range s.holders {
 		label, err := s.describe(h, group.ShelfID{Group: id, Index: index}).Label.Peek()
 		s.must(err)
@@ -186,7 +184,11 @@ func TestATheftHealsByItself(t *testing.T) {
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)
-			s.steal(s.network.Keeper())
+			id := s.shelfOf(s.f, 0).Group
+			for index, h := range s.holders {
+				s.awaitSealed(h, group.ShelfID{Group: id, Index: index})
+			}
+			s.steal(s.network.Keeper(), id)
 			s.wantReadNow(s.f)
 			meanwhile(s)
 			s.await("every slot to be on a shelf that has its seat", func() bool {
@@ -195,4 +197,40 @@ func TestATheftHealsByItself(t *testing.T) {
 			s.wantReadNow(s.f)
 		})
 	}
+}
+
+// The shelves have no packing list, so only their slots say which files they have.
+func TestAnOpenGroupIsRecoveredFromTheTrash(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		s.f = s.put(1000)
+		s.holders = s.awaitWhole(s.f)
+		shelf := s.shelfOf(s.f, 0)
+		stop(s.keeper)
+		if s.describe(s.holders[0], shelf).Seal != nil {
+			t.Fatal("the group is sealed already")
+		}
+		s.steal(s.network.Keeper(), shelf.Group)
+		s.loseCatalog()
+		s.awaitFile(s.f)
+		s.awaitWhole(s.f)
+	})
+}
+
+// A volunteer erases the disk once the keepers need nothing on it.
+func TestAHostIsToldWhenTheSwarmCountsOnItsTrash(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		old, shelf := s.holders[0], s.shelfOf(s.f, 0)
+		c, successor := rpctest.Client(t, old.self), s.handOver(old)[0]
+		needs := func(shelves int) func() bool {
+			return func() bool {
+				account, err := api.AccountOf.Do(t.Context(), c, s.keeper.peer(), api.AccountRequest{Trashed: []group.ShelfID{shelf}})
+				return err == nil && account.Needed == shelves
+			}
+		}
+		s.await("the shelf not to be needed", needs(0))
+		stop(successor)
+		s.await("the shelf to be needed", needs(1))
+	})
 }

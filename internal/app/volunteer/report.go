@@ -71,7 +71,7 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 	for _, set := range []identity.SignedSet{settings.Set, set} {
 		_, _ = self.Trust().Adopt(set) // The host ignores a false one too.
 	}
-	r.conclude(askAccount(ctx, keepers, r.Leaving, usage.Shelves))
+	r.conclude(askAccount(ctx, keepers, r.Leaving, api.AccountRequest{Shelves: usage.Shelves, Trashed: usage.Trashed}))
 	if r.Leaving && r.Account != nil && r.Account.Seats == 0 {
 		r.NotHandedOver = namesOf(usage.Shelves)
 	}
@@ -93,18 +93,19 @@ func (r Report) Stuck() bool {
 }
 
 // askAccount names the shelves only once they can make a difference, and are few.
-func askAccount(ctx context.Context, keepers *api.Keepers, leaving bool, shelves []group.ShelfID) (api.Account, error) {
+func askAccount(ctx context.Context, keepers *api.Keepers, leaving bool, held api.AccountRequest) (api.Account, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTime)
 	defer cancel()
 	account, err := api.Ask(ctx, keepers, api.AccountOf, api.AccountRequest{})
-	if err != nil || !leaving || account.Seats > 0 || len(shelves) == 0 {
+	shelves := len(held.Shelves) + len(held.Trashed)
+	if err != nil || !leaving || account.Seats > 0 || shelves == 0 {
 		return account, err
 	}
-	if len(shelves) > codec.MaxElements {
-		account.Needed = len(shelves)
+	if shelves > codec.MaxElements {
+		account.Needed = shelves
 		return account, nil
 	}
-	return api.Ask(ctx, keepers, api.AccountOf, api.AccountRequest{Shelves: shelves})
+	return api.Ask(ctx, keepers, api.AccountOf, held)
 }
 
 // conclude takes in the keepers' answer.

@@ -130,10 +130,15 @@ func trashName(id group.ShelfID, age time.Duration) string {
 	return freshName(id, fmt.Sprintf(".%d%s", age/time.Second, trashSuffix))
 }
 
+func parseTrashName(name string) (group.ShelfID, bool) {
+	stem, _, _ := strings.Cut(name, ".")
+	return parseName(stem + shelfSuffix)
+}
+
 // found takes in a file from before the start. A name that gives no age is new.
 func (t *trash) found(name string, size int64) {
 	parts := strings.Split(strings.TrimSuffix(name, trashSuffix), ".")
-	id, ok := parseName(parts[0] + shelfSuffix)
+	id, ok := parseTrashName(name)
 	if !ok {
 		return // not ours to remove
 	}

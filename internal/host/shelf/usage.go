@@ -13,6 +13,7 @@ type Usage struct {
 	Shelves []group.ShelfID
 	// Unreadable are those of them whose files cannot be opened, for a reason that will not pass.
 	Unreadable []group.ShelfID
+	Trashed    []group.ShelfID
 	Total      int64 // bytes, the trash included
 	Trash      int64
 }
@@ -35,6 +36,9 @@ func Measure(dataDir string) (u Usage, err error) {
 			}
 		} else if strings.HasSuffix(name, trashSuffix) {
 			u.Trash += size
+			if id, ok := parseTrashName(name); ok {
+				u.Trashed = append(u.Trashed, id)
+			}
 		}
 	}
 	return u, nil

@@ -32,10 +32,26 @@ func (c *Catalog) SetSpares(ctx context.Context, host group.HostNum, shelves []g
 	if slices.Equal(shelves, c.SparesOn(host)) {
 		return nil
 	}
+	return c.changeSpares(ctx, host, func([]group.ShelfID) []group.ShelfID { return shelves })
+}
+
+// AddSpare adds one shelf to a host's spares, if there is room.
+func (c *Catalog) AddSpare(ctx context.Context, host group.HostNum, shelf group.ShelfID) error {
+	return c.changeSpares(ctx, host, func(old []group.ShelfID) []group.ShelfID {
+		at, recorded := slices.BinarySearchFunc(old, shelf, group.ShelfID.Compare)
+		if recorded || len(old) >= MaxSpares {
+			return old
+		}
+		return slices.Insert(slices.Clone(old), at, shelf)
+	})
+}
+
+func (c *Catalog) changeSpares(ctx context.Context, host group.HostNum, change func(old []group.ShelfID) []group.ShelfID) error {
 	key := string(binary.BigEndian.AppendUint32([]byte(kindSpares), uint32(host)))
 	return c.transact(ctx, func(t *txn, _ uint64) error {
-		t.require(stillAt(key, read(c, func(s *state) int64 { return s.spares.byHost[host].revision })))
-		t.do(put(key, sparesRecord{host, shelves}))
+		old := read(c, func(s *state) versioned[sparesRecord] { return s.spares.byHost[host] })
+		t.require(stillAt(key, old.revision))
+		t.do(put(key, sparesRecord{host, change(old.value.Shelves)}))
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package groups
 
 import (
+	"context"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -43,6 +44,14 @@ func (s *Service) WithSpares(v *view.View, rec *group.Record, sources []api.Sour
 		}
 	}
 	return sources
+}
+
+// NoteSpare records a shelf that has just lost its seat, since its host's next inventory may be a period away.
+// That inventory makes up for a failure.
+func (s *Service) NoteSpare(ctx context.Context, host group.HostNum, shelf group.ShelfID) {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	_ = s.Catalog.AddSpare(ctx, host, shelf)
 }
 
 // AddSource adds a source, unless its shelf is named already.

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -69,7 +70,23 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		}
 	}
 	s.learnList(ctx, shown)
+	if held.Trashed && !recorded && !shown.Sealed && (!known || rec.Contents.Files == 0 && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
+		return true, s.bringBack(ctx, h, held.Shelf)
+	}
 	return true, nil
+}
+
+// bringBack takes a shelf with no packing list out of the trash, as its files can be listed only from its proofs. Any
+// label does that, so it sends the shelf's own. It fails if the shelf is back, since the inventory must then be taken again.
+func (s *Service) bringBack(ctx context.Context, h catalog.Host, shelf group.ShelfID) error {
+	d, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.DescribeTrashed, h.Peer, shelf)
+	if err == nil {
+		_, err = node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.OpenShelf, h.Peer, d.Label)
+	}
+	if err != nil {
+		return nil // It stays in the trash for as long as its group is unknown, and the admin can bring it back.
+	}
+	return node.ErrTooSoon
 }
 
 // recordSpares does not fail the inventory, on which the scan waits. The next one tries again.

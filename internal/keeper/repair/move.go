@@ -94,6 +94,9 @@ func (s *Service) endRebuild(ctx context.Context, mv *move) {
 	if mv.seated != nil || s.View().Ours(mv.Shelf.Group) { // Otherwise the group's new keeper takes the rebuild over.
 		node.Ask(ctx, s.Node, s.Deadline.Grace(), api.EndRebuild, mv.to.Peer, mv.Shelf)
 	}
+	if mv.seated != nil && !mv.inPlace() && s.View().Host(mv.Holder).Reachable() {
+		s.groups.NoteSpare(ctx, mv.Holder, mv.Shelf)
+	}
 	if mv.seated != nil {
 		s.members.MonitorOf(mv.Holder).RequestInventory()
 	}

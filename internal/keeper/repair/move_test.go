@@ -195,3 +195,17 @@ func TestAMoveDoesNotWaitForTheIndexToFill(t *testing.T) {
 		check(t, k.order(t.Context(), &move{Move: &planner.Move{Need: need, To: k.Host.Num}, to: k.Host}))
 	})
 }
+
+// Its next inventory may be a period away, since its host may be another keeper's.
+func TestAShelfThatHasJustLostItsSeatStaysASource(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		old, _ := k.AddHost()
+		to, _ := k.AddHost()
+		need := seats.Need{Shelf: group.ShelfID{Group: k.Rec.ID, Index: 1}, Holder: old.Num}
+		k.endRebuild(t.Context(), &move{Move: &planner.Move{Need: need, To: to.Num}, to: to, seated: k.Rec})
+		if sources := k.groups.WithSpares(k.View(), k.Rec, nil); len(sources) != 1 || sources[0].Peer != old.Peer || sources[0].Index != 1 {
+			t.Errorf("the spares are %v", sources)
+		}
+	})
+}

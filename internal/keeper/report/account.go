@@ -33,6 +33,11 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 			a.Stranded++
 		}
 	}
+	for _, shelf := range req.Trashed {
+		if rec, ok := s.Catalog.Group(shelf.Group); ok && s.ContentsOf(rec).Files > 0 && v.CountsOnTrashed(h.Num, rec, shelf.Index) {
+			a.Needed++
+		}
+	}
 	n := 0 // seats in its widest group
 	for _, rec := range s.Catalog.RecordsOf(h.Num) {
 		n = max(n, rec.Code.N)

@@ -11,7 +11,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// needed tells a host which of the shelves in its trash must stay there. While some hosts have yet to be heard, all must.
+// needed tells a host which of the shelves in its trash must stay there. While some hosts have yet to be heard, all must,
+// and so must one of a group that the catalog knows nothing of.
 func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.ShelfID) ([]bool, error) {
 	if len(shelves) > api.InventoryPage {
 		return nil, rpc.Errorf(rpc.Usage, "a question names at most %d shelves", api.InventoryPage)
@@ -24,7 +25,7 @@ func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.S
 	needed := make([]bool, len(shelves))
 	for i, shelf := range shelves {
 		rec, known := s.Catalog.Group(shelf.Group)
-		needed[i] = !complete || known && s.ContentsOf(rec).Files > 0 && mayLack(v, rec, shelf.Index, asker.Num)
+		needed[i] = !complete || !known || s.ContentsOf(rec).Files > 0 && mayLack(v, rec, shelf.Index, asker.Num)
 	}
 	return needed, nil
 }

@@ -53,6 +53,16 @@ func (v *View) CountsOn(num group.HostNum, rec *group.Record, index int) bool {
 	return holder == num || seats.FaultOf(rec, index).Kind != 0 || !v.Host(holder).Reachable() || v.Holder(holder).Presence == seats.Gone
 }
 
+// CountsOnTrashed is [View.CountsOn] for a shelf that has been handed over. It cannot fill the
+// holes that outlast a repair, since that repair was told of it.
+func (v *View) CountsOnTrashed(num group.HostNum, rec *group.Record, index int) bool {
+	if !v.CountsOn(num, rec, index) || !seats.OwesAny(rec, index) {
+		return false
+	}
+	holder := rec.Seats[index].Host
+	return holder == num || seats.InDoubt(rec, index) || !v.Host(holder).Reachable() || v.Holder(holder).Presence == seats.Gone
+}
+
 // The states of a slot.
 const (
 	Held    = "held"
