@@ -101,6 +101,13 @@ func TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash(t *testing.T) {
 	key, err := config.LoadKey(filepath.Join(d.networkDir(), "keeper-2"))
 	check(t, err)
 	th, away := newThief(d, key, 4), d.holders(files[3])[0]
+	before(t, time.Now().Add(waitLimit), func() (err error) { // for every host to have the set that names the thief
+		for _, victim := range d.Hosts() {
+			_, refusal := api.Inventory.Do(t.Context(), th.client, d.peerOf(victim), api.InventoryRequest{})
+			err = errors.Join(err, refusal)
+		}
+		return err
+	})
 	d.kill(d.Keepers()[0]) // or repair would race the thief
 	before(t, time.Now().Add(waitLimit), func() (err error) {
 		for _, victim := range d.Hosts() {

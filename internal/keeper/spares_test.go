@@ -168,8 +168,8 @@ func (s stored) steal(key *identity.Self, id group.ID) {
 		s.must(err)
 		_, err = api.DropShelf.Do(s.Context(), asKeeper, h.peer(), identity.Sign(key, api.Drop{Label: label, Successor: &thief.Peer}))
 		s.must(err)
+		s.awaitTrash(1, h)
 	}
-	s.awaitTrash(1, s.holders...)
 }
 
 func TestATheftHealsByItself(t *testing.T) {
@@ -197,6 +197,22 @@ func TestATheftHealsByItself(t *testing.T) {
 			s.wantReadNow(s.f)
 		})
 	}
+}
+
+// With no free host, every shelf takes its seat again where it is.
+func TestATheftThatHasHealedStillCountsTowardsTheAlarm(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.spare...)
+		id := s.shelfOf(s.f, 0).Group
+		for index, h := range s.holders {
+			s.awaitSealed(h, group.ShelfID{Group: id, Index: index})
+		}
+		s.steal(s.network.Keeper(), id)
+		s.awaitTrash(0, s.holders...)
+		time.Sleep(s.deadline.Grace())
+		s.awaitStatus("the drops to be counted", func(r api.SwarmReport) bool { return r.Trashed == int64(s.code.N) && r.SlotsLost == 0 })
+	})
 }
 
 // The shelves have no packing list, so only their slots say which files they have.

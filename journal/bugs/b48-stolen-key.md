@@ -11,6 +11,7 @@ Any successor that passes the challenge will do, and the trash was neither read 
 ## Fix
 The theft now heals by itself, since [the trash is a source](b10-a-slot-that-exists.md). Reads never stop. The next challenges find the seats lost, and they are copied from the trash. A host asks every keeper before it
 removes a shelf, and keeps it if any needs it or none answers. So the thief's word is not enough while an honest keeper runs, and no week's absence of the keepers loses a file.
+A shelf that repair takes out of the trash still counts towards the surge of drops for its day, so that the admin hears of the theft.
 
 Two more harms of such a key are mended elsewhere: a purge cannot be repeated after `untrash`, and a client takes `not_found` only from two keepers where it knows of several.
 
@@ -22,7 +23,7 @@ Only a revocation voids them. B54 has the key with n hosts of its own, and B89 t
 As for B10.
 
 ## Tests
-`TestATheftHealsByItself` in `internal/keeper`, and `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash` in `e2e`. Expected failure: `TestARemovedKeyAddsNoGroupToTheCatalog`.
+`TestATheftHealsByItself` and `TestATheftThatHasHealedStillCountsTowardsTheAlarm` in `internal/keeper`, and `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash` in `e2e`. Expected failure: `TestARemovedKeyAddsNoGroupToTheCatalog`.
 
 ## Known issue
 Removing a stolen keeper's key does not undo all that it did. Seats that it gave to its own hosts stay theirs, and until the key is also revoked, a host can use its labels to add groups of junk to the catalog.

@@ -33,8 +33,9 @@ func (s *Store) EmptyTrash() error {
 	return t.saveAges()
 }
 
-// Trashed returns how many shelves have gone to the trash within the last day.
-func (s *Store) Trashed() int { return s.space.trash.totals().recent }
+// Trashed returns how many shelves have gone to the trash within the last day. Those that have been given a label
+// since, and so come back, still count until [Store.Untrash]. Otherwise repair would end the alarm for a stolen key.
+func (s *Store) Trashed() int { return s.space.trash.totals().recent + s.space.trash.takenOutLately() }
 
 // InTrash returns the shelves in the trash, in order.
 func (s *Store) InTrash() []group.ShelfID {
@@ -83,6 +84,7 @@ func (s *Store) Untrash() (restored int, err error) {
 			restored++
 		}
 	}
+	s.space.trash.forgetTakenOut()
 	return restored, errors.Join(err, s.fs.Sync())
 }
 
@@ -113,8 +115,9 @@ type trash struct {
 	// changing is held while a file is renamed or removed, which is too slow for mu.
 	changing sync.Mutex
 
-	mu    sync.Mutex
-	files []*trashed
+	mu       sync.Mutex
+	files    []*trashed
+	takenOut []time.Time // when each of those that have come back was dropped
 }
 
 // trashed is a file in the trash. Its name and saved are guarded by trash.changing.
@@ -191,6 +194,7 @@ func (t *trash) takeOut(id group.ShelfID, book func(size int64)) (found bool, _ 
 		err := t.fs.Rename(f.name, fileName(id))
 		if err == nil {
 			book(f.size)
+			t.noteTakenOut(f)
 		} else if !disk.IsMissing(err) {
 			return false, err
 		}
@@ -198,6 +202,27 @@ func (t *trash) takeOut(id group.ShelfID, book func(size int64)) (found bool, _ 
 		return err == nil, nil
 	}
 	return false, nil
+}
+
+func (t *trash) noteTakenOut(f *trashed) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.takenOut = append(t.takenOut, f.since)
+}
+
+// takenOutLately counts the files that were dropped within a day, and have come back.
+func (t *trash) takenOutLately() int {
+	dayAgo := time.Now().Add(-t.day())
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.takenOut = slices.DeleteFunc(t.takenOut, dayAgo.After)
+	return len(t.takenOut)
+}
+
+func (t *trash) forgetTakenOut() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.takenOut = nil
 }
 
 // removeOldest removes the oldest file that has reached an age, is not needed, and can be removed.
