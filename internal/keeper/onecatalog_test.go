@@ -79,6 +79,20 @@ func TestAKeeperThatHasStoppedStillHasHostsSaveTheSet(t *testing.T) {
 	})
 }
 
+// The network's catalog would deny such a file until it next compared itself with the hosts.
+func TestAKeeperAcknowledgesNothingOnceItHasHeardOfOtherMembers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f, offer := s.offer(random(1000))
+		s.upload(f, offer.Ticket, offer.Hosts, 0, 1, 2, 3)
+		_, err := api.AnnounceSet.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), s.setWithOtherMembers())
+		s.must(err)
+		if reply, err := api.Commit.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), offer.ID); reply.Stored || err == nil {
+			t.Errorf("the commit gives %+v, %v", reply, err)
+		}
+	})
+}
+
 // Hosts refuse its key, so it never hears of the set, and it is its own quorum.
 func TestARemovedLoneMemberDeniesNoFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

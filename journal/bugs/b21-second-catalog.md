@@ -13,7 +13,7 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
 
 ## Fix
 - The signed set says how many of its keepers are members, so `keeper members` signs and announces a set, and refuses an old copy of the folder.
-- A keeper that the newest set has removed, or whose settings name other members, will not start. If it is running it leaves etcd, which ends
+- A keeper that the newest set has removed, or whose settings name other members, will not start. If it is running it commits no more stores, and leaves etcd, which ends
   its work. It still says where files are, hands the set on, and tells `status` why it has stopped.
 - Every ping carries the number of the keeper's set, and a host that has a later one returns it.
 - A keeper is sure of nothing unless k hosts have answered it within four beats (20 s), and it does not suspect its own network.

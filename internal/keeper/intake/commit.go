@@ -64,6 +64,9 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 
 // enter commits a place, if its group still has the hosts that proved it.
 func (s *Service) enter(ctx context.Context, from rpc.Caller, proved *group.Record, place group.Place) error {
+	if s.CheckSet() != nil { // The keeper is about to leave etcd, and this catalog may be a second one.
+		return s.Unavailable()
+	}
 	for rec := proved; ; {
 		err := s.Catalog.Commit(ctx, rec, place, catalog.Operator{ID: from.ID, Quota: from.Grant.Quota})
 		if err == nil || errors.Is(err, catalog.ErrOverQuota) {
