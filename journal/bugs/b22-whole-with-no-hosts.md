@@ -19,6 +19,11 @@ stops. A file is `whole` with n slots held, `repairing` with k or more, `lost` w
 `status` and the dashboard show a host that has not answered for a grace as `silent`. This is for reports only, and moves no seat.
 A keeper without a live session refuses `stat`, so the client asks another or exits 4. HEAD goes past the cache, and reads the file's end from the hosts.
 
+The false root is not mended. Only reading all of a copy ties its root to the content ID ([why](../health-belongs-to-a-root.md)), and `stat --read` does that.
+For a file of 256 MiB it took 2.4 s where `stat` takes 0.035 s. As the default, it would make a `stat` of a list a download of the archive, on the links that
+repair needs. A fix that is left to try: `put` writes each root down beside the config, and `stat` reads only a file whose root is not there.
+The dashboard, which reads no files, would still speak of the slots alone.
+
 ## Cost
 `stat` needs a quorum, where `get` does not. It says `repairing` while a host restarts, though nothing is being rebuilt. Each HEAD is a read from k hosts.
 
