@@ -3,7 +3,6 @@ package view
 import (
 	"slices"
 
-	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -76,7 +75,7 @@ func (v *View) SlotState(rec *group.Record, index int, offset int64) string {
 	switch {
 	case fault.Kind == group.Lost || seats.Lacks(rec, index, offset) || v.Holder(holder).Presence == seats.Gone:
 		return Lost
-	case fault.Seed != slot.Seed{} || v.Host(holder).Standing() == api.Silent || v.ApparentHolder(holder).Presence == seats.Silent:
+	case fault.Seed != slot.Seed{} || !v.Host(holder).Reachable() || v.Host(holder).Stale:
 		return Suspect
 	}
 	return Held

@@ -35,3 +35,15 @@ func TestABannedHostIsALastResortHoweverWellItAnswers(t *testing.T) {
 		t.Errorf("got %+v", s)
 	}
 }
+
+// A leaver's standing in the catalog hides what its keeper has seen, or has yet to see.
+func TestALeaversSlotIsHeldOnlyWhileItAnswers(t *testing.T) {
+	rec := &group.Record{Seats: []group.Seat{{Host: 1}}}
+	for seen, want := range map[api.Standing]string{api.Good: Held, api.Slow: Held, api.Silent: Suspect, "": Suspect} {
+		var v View
+		v.Add(Host{Host: placement.Host{Num: 1}, Record: catalog.Host{Standing: api.Leaving}, Status: Status{Standing: seen}})
+		if got := v.SlotState(rec, 0, 0); got != want {
+			t.Errorf("with the status %q, the slot is %s", seen, got)
+		}
+	}
+}
