@@ -11,6 +11,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -120,6 +122,18 @@ func TestTheWordOutlastsARestartOnlyOnceFewerThanKHostsAreUnheard(t *testing.T) 
 		s.awaitNotFound()
 		if r := s.awaitSure(); warns(r, "end-wait") || warns(r, "have been heard") {
 			t.Errorf("status warns %q", r.Warnings)
+		}
+	})
+}
+
+func TestAPurgeFailsAtOnceWhileTheWordIsWanted(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.loseCatalog()
+		s.awaitSure()
+		_, err := api.ListPurgeable.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), nil)
+		if rpc.CodeOf(err) != rpc.Conflict {
+			t.Errorf("asking what to purge gives %v", err)
 		}
 	})
 }

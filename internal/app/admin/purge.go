@@ -39,7 +39,9 @@ func (n *Network) PlanPurge(ctx context.Context, groups []group.ID) (plan api.Pu
 		}
 		for _, keeper := range welcome.Keepers {
 			part, err := api.ListPurgeable.Do(ctx, client, keeper, groups)
-			if err != nil {
+			if rpc.CodeOf(err) == rpc.Conflict {
+				return err
+			} else if err != nil {
 				return rpc.Errorf(rpc.Unavailable, "keeper %v: %v", keeper, err)
 			}
 			plan.Items, plan.Omitted = append(plan.Items, part.Items...), plan.Omitted+part.Omitted

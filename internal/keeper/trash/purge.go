@@ -15,17 +15,30 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 var errIncomplete = rpc.Errorf(rpc.Unavailable, "the catalog may not know of every file yet, so nothing can be purged; `holdfast status` says why")
 
+// checkComplete fails if some unlisted slot may be of a file that the catalog has forgotten. The admin's
+// command tries again while that is [rpc.Unavailable], which is no use if the admin is awaited.
+func (s *Service) checkComplete(ctx context.Context) error {
+	if s.MayDeny(ctx) {
+		return nil
+	} else if v := s.View(); v.Session != 0 && v.Phase != view.Scanning && v.WantsWord(s.Settings.Code.K) {
+		return rpc.Errorf(rpc.Conflict, "the catalog is new or may be old, so an unlisted slot may be of an acknowledged file. "+
+			"Nothing can be purged until the missing hosts are back and you have run `holdfast end-wait`; `holdfast status` counts them")
+	}
+	return errIncomplete
+}
+
 // listPurgeable asks this keeper's hosts afresh about the shelves that had something
 // to purge at their last inventory, and any host about a shelf that one of this keeper's
 // repairs waits for. It tries each handover once more.
 func (s *Service) listPurgeable(ctx context.Context, _ rpc.Caller, groups []group.ID) (found api.Purgeable, _ error) {
-	if !s.MayDeny(ctx) {
-		return found, errIncomplete
+	if err := s.checkComplete(ctx); err != nil {
+		return found, err
 	}
 	blocking := s.repair.Blocking()
 	candidates := slices.Clone(blocking)
@@ -131,8 +144,8 @@ func (s *Service) purge(ctx context.Context, _ rpc.Caller, signed identity.Signe
 	p, err := signed.Open(s.Self.Trust())
 	if err != nil {
 		return rpc.None{}, rpc.Errorf(rpc.Denied, "%v", err)
-	} else if !s.MayDeny(ctx) {
-		return rpc.None{}, errIncomplete
+	} else if err := s.checkComplete(ctx); err != nil {
+		return rpc.None{}, err
 	}
 	h, enrolled := s.Catalog.HostByID(p.Label.Host)
 	rec, known := s.Catalog.Group(p.Label.Shelf.Group)
