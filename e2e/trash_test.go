@@ -201,9 +201,10 @@ func TestAbandonedSlotsAreHandedOverOrStayUntilAPurge(t *testing.T) {
 
 	want(t, usage, "purge", "--dir", d.networkDir(), "--yes")
 	type line struct {
-		Host          string
-		CIDs          []string
-		Stray, Purged bool
+		Host   string
+		CIDs   []string
+		Stray  bool `json:"leftover"`
+		Purged bool
 	}
 	wantLines := func(purged bool, got *outcome) error {
 		all := lines[line](t, got)
