@@ -99,7 +99,7 @@ func TestAHostFindsItsAddressByEveryKeeperThatItHasHeardOf(t *testing.T) {
 		known := make(chan []rpc.Peer, 1)
 		r.cfg.Locate = func(_ context.Context, _ netip.Addr, keepers []rpc.Peer) (nat.Address, error) {
 			first.Do(func() { known <- keepers })
-			return nat.Address{Addr: r.peer.Addr}, nil
+			return nat.Address{Addr: "203.0.113.1:7500"}, nil
 		}
 		r.restart()
 		if keepers := <-known; !slices.Contains(keepers, later[0]) || !slices.Contains(keepers, later[1]) {
