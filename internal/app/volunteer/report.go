@@ -89,7 +89,11 @@ func namesOf(shelves []group.ShelfID) (names []string) {
 // or whose groups cannot be repaired, so that waiting will not help.
 func (r Report) Stuck() bool {
 	a := r.Account
-	return r.Leaving && a != nil && a.Complete && a.Seats == 0 && a.Needed == 0 && r.Running != nil && r.Shelves > 0 && r.Running.Stuck+len(r.Unreadable)+a.Stranded >= r.Shelves
+	if !r.Leaving || a == nil || !a.Complete || a.Seats > 0 || r.Running == nil || r.Shelves == 0 {
+		return false
+	}
+	// A stuck shelf is needed too if the slots that its successor cannot take are listed.
+	return a.Needed <= r.Running.Stuck && r.Running.Stuck+len(r.Unreadable)+a.Stranded >= r.Shelves
 }
 
 // askAccount names the shelves only once they can make a difference, and are few.

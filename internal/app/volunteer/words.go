@@ -68,7 +68,7 @@ func (r Report) Progress() string {
 		return "Keep it running: " + r.Why
 	case a.Seats > 0:
 		return "Keep it running: " + count(a.Seats, "shelf has", "shelves have") + " yet to move"
-	case a.Needed > 0:
+	case a.Needed > 0 && !r.Stuck():
 		return "Keep it running: " + count(a.Needed, "shelf has", "shelves have") + " moved to hosts that cannot yet serve every slot"
 	case r.Stuck() && len(r.Unreadable) > 0:
 		return count(len(r.Unreadable), "shelf", "shelves") + " cannot be opened, and so not handed over: " + firstFew(r.Unreadable) +
@@ -78,7 +78,7 @@ func (r Report) Progress() string {
 			"and cannot be handed over until some of those are back. Tell the network's admin"
 	case r.Stuck():
 		return count(r.Shelves, "shelf", "shelves") + " cannot be handed over: " + firstFew(r.NotHandedOver) +
-			". No other host can take some slots there, which are of abandoned stores, or of files whose other hosts are away. " +
+			". No other host can take some slots there, which are damaged, or of abandoned stores, or of files whose other hosts are away. " +
 			"Keep it running, and ask the network's admin whether `holdfast purge` should free them"
 	case a.Complete:
 		return "Keep it running: " + count(r.Shelves, "shelf has", "shelves have") + " yet to be handed over: " + firstFew(r.NotHandedOver)

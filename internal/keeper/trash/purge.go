@@ -116,14 +116,23 @@ func (s *Service) checkWholeOrBlocked(rec *group.Record, h catalog.Host, shelf g
 }
 
 // checkUnlisted fails if a purge names a slot of a file that its group lists. A stray
-// shelf may take with it those that are written off, since no seat will ever have them.
+// shelf may take with it those that are written off, since no seat will ever have them,
+// and those that its seat lacks and cannot copy, as the stray's own are damaged.
 func (s *Service) checkUnlisted(ctx context.Context, p api.Purge) error {
 	id := p.Label.Shelf.Group
 	s.groups.FetchList(ctx, id)
 	rec, known := s.Catalog.Group(id)
 	list, ok := s.Catalog.Places(id)
+	damaged := sync.OnceValue(func() []int64 { // That is only the host's word, but it could delete them anyway.
+		h, _ := s.Catalog.HostByID(p.Label.Host)
+		offsets, _ := node.Ask(ctx, s.Node, s.Deadline.CallTimeout(), api.ListDamage, h.Peer, p.Label.Shelf)
+		return offsets
+	})
+	mayGo := func(index int, offset int64) bool {
+		return seats.WrittenOff(rec, index, offset) || seats.Lacks(rec, index, offset) && slices.Contains(damaged(), offset)
+	}
 	isListed := func(place group.Place) bool {
-		return list.Has(place) && !(p.Stray && seats.WrittenOff(rec, p.Label.Shelf.Index, place.Offset))
+		return list.Has(place) && !(p.Stray && mayGo(p.Label.Shelf.Index, place.Offset))
 	}
 	switch {
 	case p.Slots.Validate() != nil:

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -61,7 +62,10 @@ func TestAPurgeThatHasBecomeUnsafeIsNotPassedOn(t *testing.T) {
 				c.Catalog.SetUnlisted(context.Background(), h.Num, []catalog.Unlisted{{Shelf: c.Shelf.ID, Host: h.Num, Places: p.Slots}})
 			}
 		}, false},
-		"the catalog may lack files": {func(c claim, _ *api.Purge) { c.setPhase(view.Waiting) }, false},
+		"it is of a lost file":               {func(c claim, p *api.Purge) { p.Slots = c.loseFile(); c.admitsDamage() }, false},
+		"it is of a lost file, and damaged":  {func(c claim, p *api.Purge) { p.Slots = c.loseFile(); c.admitsDamage(0) }, true},
+		"it is damaged, and its seat has it": {func(c claim, p *api.Purge) { p.Slots = c.Shelf.List(0); c.admitsDamage(0) }, false},
+		"the catalog may lack files":         {func(c claim, _ *api.Purge) { c.setPhase(view.Waiting) }, false},
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			k := newStray(t)
@@ -95,4 +99,18 @@ func (c claim) setPhase(phase view.Phase) {
 func (c claim) seat(p *api.Purge) {
 	p.Stray = false
 	c.Edit(func(rec *group.Record) { rec.Seats[c.Shelf.ID.Index].Host = c.Stray.Num })
+}
+
+// loseFile gives every seat a hole for the first file, and returns its place.
+func (c claim) loseFile() group.List {
+	c.Edit(func(rec *group.Record) {
+		for i := range rec.Seats {
+			seats.AddHoles(rec, i, []int64{0}, 1)
+		}
+	})
+	return c.Shelf.List(0)
+}
+
+func (c claim) admitsDamage(offsets ...int64) {
+	api.ListDamage.Handle(c.StrayServer, func(context.Context, rpc.Caller, group.ShelfID) ([]int64, error) { return offsets, nil })
 }
