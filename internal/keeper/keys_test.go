@@ -1,9 +1,11 @@
 package keeper_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -70,8 +72,8 @@ func TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm(t *testing.T) {
 	})
 }
 
-// New keys join a keeper that has lost its disk, before the hosts do. Each names shelves
-// that do not exist, and never describes them.
+// New keys join a keeper that has lost its disk, before the hosts do. Each names, page after page,
+// a shelf that does not exist, and never describes it.
 func TestStrangersCannotHoldUpARecovery(t *testing.T) {
 	simtest.RunAlone(t, func(t *testing.T) { // Its goroutines would make other tests' keepers seem overloaded.
 		s := newSwarmWith(t, settings.Deadline(time.Minute))
@@ -81,13 +83,13 @@ func TestStrangersCannotHoldUpARecovery(t *testing.T) {
 			h.stop()
 		}
 		s.loseCatalog()
-		invented := make([]api.Holding, api.InventoryPage-1)
-		for i := range invented {
-			invented[i].Shelf.Group = group.NewID()
-		}
 		for range 64 {
 			stranger, _ := s.enrol(answerPing)
-			api.Inventory.Handle(stranger.Server, func(context.Context, rpc.Caller, api.InventoryRequest) ([]api.Holding, error) { return invented, nil })
+			api.Inventory.Handle(stranger.Server, func(_ context.Context, _ rpc.Caller, req api.InventoryRequest) ([]api.Holding, error) {
+				next := *cmp.Or(req.After, &group.ShelfID{})
+				next.Index++
+				return slices.Repeat([]api.Holding{{Shelf: next}}, api.InventoryPage), nil
+			})
 			api.Describe.Handle(stranger.Server, func(ctx context.Context, _ rpc.Caller, _ group.ShelfID) (api.Description, error) {
 				<-ctx.Done()
 				return api.Description{}, ctx.Err()
