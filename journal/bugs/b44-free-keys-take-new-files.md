@@ -24,6 +24,8 @@ In a swarm that holds nothing the medians are by machines, and not fixed figures
 ## Cost
 An honest farm on one /24, or one provider's customers in one IPv6 /32, fill like one host. For a day after a doubling, the older hosts take two thirds of new shelves,
 and stores wait if over a third of a small number of them are silent or busy. In a storm, idle newcomers beyond the limit are used only for overdue repairs.
+One run of `drill model` (seed 1, 1,000 hosts, 25,000 groups, a storm on day 2) showed no cost: the longest heal was 22m20s for 31,132 shelves, where it had been 27m35s for 37,083.
+That model has no farms, and a storm among large farms has not been measured.
 
 ## Tests
 `TestKeysMoveNoFigureOfTheHonestHosts`, `TestWhatAStrangersKeysGetOfAGroup`, `TestAllTheKeysOfAMachineWeighAsOneHost`, `TestAHostsMachineIsWhereItIsReached`,
