@@ -21,5 +21,9 @@ orphaned groups are sealed, and k shelves can list a file. Until the scan ends:
 Shelves of hosts that take over a grace to be heard are rebuilt for nothing. Liars now need honest
 hosts to be late by one grace, and not by the whole scan, to get junk into a list first. The generation's record has two new fields.
 
+A slow host can lose its seat during a scan if its group seems to be below k. Its shelf is then handed over, so no slot is lost. With
+`--faults keeper-all-old,keeper-all-lost,exodus-rollback,rollback,keeper-restart-all,host-leave,host-slow,churn`, 3 of the simulator's seeds 101 to 150 broke `not-robbed`,
+and those three pass without this fix. 106 and 127 fit that cause. In 135 the holder was not slow, and we have not traced it.
+
 ## Tests
 `TestRepairWaitsForARecoveryScanForOneGraceAtMost` in `keeper/scan_test.go`, with newcomers, mute strangers and restarts, and `TestNoDropIsOrderedDuringARecoveryScan` in `keeper/handover`.
