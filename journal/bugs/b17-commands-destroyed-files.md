@@ -16,8 +16,9 @@ Status: fixed.
 
 ## Fix
 1. A restore takes a name only if it is free, in one step (`disk.RenameNew`). Otherwise that file fails, unless `--replace` is given.
+   It writes to no hidden part that has another name too.
 2. `init` refuses a folder that has any file that it would write, and `config.SaveKey` never replaces one.
-3. Paths are joined without being cleaned, or their links are resolved first.
+3. Paths are joined without being cleaned, and the system follows their links.
 4. `remove` renames the file, checks it again, and only then deletes it. One that fails the check gets its name back. Where writers cannot be seen,
    a file is left alone unless the user has given `--min-age`, and so said how long a writer may pause.
 
@@ -30,3 +31,7 @@ Status: fixed.
 ## Tests
 `TestRestoreReplacesNothing`, `TestInitReplacesNoFile`, `TestAPathThroughALinkNamesWhatTheSystemSays`, `TestRemoveLeavesAFileThatIsReplacedAtAnyStep`,
 `TestAnotherUsersWritersCannotBeRuledOut`, and `e2e/testdata/files.txtar`. The code for macOS and Windows is compiled, and not run.
+
+## Attacked
+A second reader broke the fix in two ways, with processes, and both are mended (`bulk/parts_linux_test.go`). A restore that was killed as it named a file left its hidden part as a hard link,
+through which a later restore overwrote that file's newer bytes; and `/proc/PID/root/DIR` was resolved to the `DIR` outside that container, where the files then went.

@@ -25,3 +25,7 @@ Modes, times and empty folders are still not stored, which `put --help` and the 
 ## Tests
 `bulk/harm_test.go`, `TestOnlyAWholeFileIsStoredOrServed`, `TestAFileThatIsLongerThanItsSizeIsNotAcknowledgedShort`,
 `TestADeliveryThatFailedIsNeverAnAcknowledgement`, and `e2e/testdata/files.txtar`.
+
+## Attacked
+A second reader found that `get -o` appended to any file whose path began with `/proc/`, with exit 0, and that an interrupted `--replace` of a read-only file left a part that only root could open again.
+Both are mended (`bulk/parts_linux_test.go`). The gateway refused bodies and chunks that were cut short.

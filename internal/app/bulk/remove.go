@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"runtime"
+	"strings"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
@@ -93,7 +93,7 @@ func remove(ctx context.Context, path string, cid client.ContentID) error {
 		err = root.Remove(aside)
 	}
 	if err != nil && disk.RenameNew(root, aside, name) != nil {
-		return fmt.Errorf("%w. It is now %s", err, filepath.Join(root.Name(), aside))
+		return fmt.Errorf("%w. It is now %s", err, strings.TrimSuffix(path, name)+aside)
 	}
 	return err
 }

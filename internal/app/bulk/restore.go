@@ -54,7 +54,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return err
 	}
-	root, err := openFolder(dir)
+	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return err
 	}

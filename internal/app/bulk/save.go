@@ -9,7 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
+	"regexp"
 	"strings"
 
 	"github.com/ferrowood/holdfast/client"
@@ -36,7 +36,7 @@ func Copy(ctx context.Context, source Source, cid client.ContentID, w io.Writer,
 // what was at path as it was, and nothing beside it.
 func Save(ctx context.Context, source Source, cid client.ContentID, path string, progress *Progress) (int64, error) {
 	old, missing := os.Stat(path)
-	if missing == nil && (!old.Mode().IsRegular() || isDescriptor(path)) {
+	if missing == nil && (!old.Mode().IsRegular() || descriptor.MatchString(path)) {
 		// A device, a pipe or an open file must be written to, and not replaced.
 		flag := os.O_WRONLY
 		if old.Mode().IsRegular() {
@@ -50,7 +50,10 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 		return size, errors.Join(err, f.Close())
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {
-		path = target
+		// A link in /proc may show one path and lead to another, as that to a container's root does.
+		if shown, _ := os.Stat(target); os.SameFile(old, shown) {
+			path = target
+		}
 	}
 	root, name, err := openFolderOf(path)
 	if err != nil {
@@ -67,25 +70,19 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 	return file.Size(), p.fetch(ctx, file)
 }
 
-// isDescriptor reports whether path stands for a file that some process has open.
-func isDescriptor(path string) bool {
-	return slices.ContainsFunc([]string{"/dev/std", "/dev/fd/", "/proc/"}, func(start string) bool { return strings.HasPrefix(path, start) })
-}
+// descriptor matches a path that stands for a file that some process has open.
+var descriptor = regexp.MustCompile(`^/(dev/std(in|out|err)|(dev|proc/[^/]+(/task/\d+)?)/fd/\d+)$`)
 
-// openFolder opens the folder that the system takes path for. The root's name has no
-// link in it, so [filepath.Join] can be used on it: that takes LINK/.. for nothing.
-func openFolder(path string) (*os.Root, error) {
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return nil, err
-	}
-	return os.OpenRoot(path)
+// within returns the path of a name in a folder. It is not [filepath.Join], which
+// takes LINK/.. for nothing, and would make "-" of a file of that name.
+func within(folder, name string) string {
+	return strings.TrimSuffix(folder, separator) + separator + name
 }
 
 // openFolderOf opens the folder that a file is in, and returns its name there.
 func openFolderOf(path string) (root *os.Root, name string, err error) {
 	folder, name := filepath.Split(path)
-	root, err = openFolder(folder + ".")
+	root, err = os.OpenRoot(folder + ".")
 	return root, name, err
 }
 
@@ -111,16 +108,46 @@ func (p part) hiddenName() string {
 	return filepath.Join(filepath.Dir(p.name), ".holdfast-"+tag+".part")
 }
 
+// open opens what an earlier run left under the hidden name, or a new file.
+func (p part) open(hidden string) (*os.File, error) {
+	if info, err := p.root.Lstat(hidden); err == nil && !p.mayTakeUp(hidden, info) {
+		if err := p.root.Remove(hidden); err != nil {
+			return nil, err
+		}
+	}
+	return p.root.OpenFile(hidden, os.O_RDWR|os.O_CREATE, 0o666)
+}
+
+// mayTakeUp reports whether the hidden file can be written to without changing another.
+// A run that is killed as it names its file leaves a link to that.
+func (p part) mayTakeUp(hidden string, info fs.FileInfo) bool {
+	if !info.Mode().IsRegular() {
+		return false
+	}
+	f, err := p.root.OpenFile(hidden, os.O_RDWR, 0)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	return !disk.HasOtherNames(f)
+}
+
+// keepMode gives f the mode of the file that it is to replace, and some more permissions.
+func (p part) keepMode(f *os.File, more fs.FileMode) {
+	if old, err := p.root.Lstat(p.name); err == nil && old.Mode().IsRegular() {
+		_ = f.Chmod(old.Mode().Perm() | more) // Some file systems have no modes.
+	}
+}
+
 func (p part) fetch(ctx context.Context, file File) error {
 	hidden := p.hiddenName()
-	f, err := p.root.OpenFile(hidden, os.O_RDWR|os.O_CREATE, 0o666)
+	f, err := p.open(hidden)
 	if err != nil {
 		return err
 	}
-	if old, err := p.root.Lstat(p.name); err == nil && old.Mode().IsRegular() {
-		_ = f.Chmod(old.Mode().Perm()) // Some file systems have no modes.
-	}
+	p.keepMode(f, 0o600) // The next run may have to open it.
 	if err = p.fill(ctx, f, file); err == nil {
+		p.keepMode(f, 0)
 		err = p.settle(f, hidden)
 	}
 	if err = errors.Join(err, f.Close()); err == nil {
@@ -150,8 +177,11 @@ func (p part) rename(hidden string) error {
 // have been made for it.
 func (p part) syncFolders() (err error) {
 	for name := p.name; name != "." && err == nil; {
-		name = filepath.Dir(name)
-		err = syncFolder(filepath.Join(p.root.Name(), name))
+		folder := p.root.Name()
+		if name = filepath.Dir(name); name != "." {
+			folder = within(folder, name)
+		}
+		err = syncFolder(folder)
 	}
 	return err
 }

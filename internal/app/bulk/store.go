@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -139,8 +138,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 			return
 		}
 		for _, entry := range entries {
-			// Not filepath.Join, which takes LINK/.. for nothing, and would make "-" of a file of that name.
-			path, name := strings.TrimSuffix(folder, separator)+separator+entry.Name(), prefix+entry.Name()
+			path, name := within(folder, entry.Name()), prefix+entry.Name()
 			switch info, err := entry.Info(); {
 			case entry.IsDir():
 				walk(path, name+"/")

@@ -8,7 +8,7 @@ import (
 
 // RenameNew renames a file within root, but replaces nothing: its error matches
 // [fs.ErrExist] if the name is taken. On a file system without hard links, such
-// as FAT, it can only look first.
+// as FAT, it can only look first. A crash may leave the file with both names.
 func RenameNew(root *os.Root, from, to string) error {
 	if err := root.Link(from, to); err == nil {
 		return root.Remove(from)

@@ -55,6 +55,12 @@ func syncDir(path string) error {
 	return d.Sync()
 }
 
+// HasOtherNames reports whether an open file is known to have more than one hard link.
+func HasOtherNames(f *os.File) bool {
+	var s unix.Stat_t
+	return unix.Fstat(int(f.Fd()), &s) == nil && s.Nlink > 1
+}
+
 func nextData(f *os.File, off int64) (int64, error) {
 	next, err := f.Seek(off, unix.SEEK_DATA)
 	if errors.Is(err, unix.ENXIO) {

@@ -71,6 +71,12 @@ func freeSpace(path string) (int64, error) {
 // syncDir has nothing to do: NTFS journals names, and a folder cannot be flushed.
 func syncDir(string) error { return nil }
 
+// HasOtherNames reports whether an open file is known to have more than one hard link.
+func HasOtherNames(f *os.File) bool {
+	var info windows.ByHandleFileInformation
+	return windows.GetFileInformationByHandle(windows.Handle(f.Fd()), &info) == nil && info.NumberOfLinks > 1
+}
+
 func nextData(_ *os.File, off int64) (int64, error) { return off, nil }
 
 // Windows takes such advice only when a file is opened.
