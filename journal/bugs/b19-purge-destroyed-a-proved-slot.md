@@ -16,7 +16,10 @@ log against the tagged headers (`shelf/scan.go`). [docs/format.md](../../docs/fo
 Two narrower cases remain in [the threat model](../../docs/threat-model.md): a slot that has lost both its header and its place in the log, and a forger who has the host's own key.
 
 ## Cost
-The header's format changed. A folder that is moved under another key has no slots that its host will prove.
+The header's format changed. Under another key a folder has no slots that could be proved, so its host does not start.
 
 ## Tests
 `shelf`: `TestAPurgeOfASlotForgedInsideAProvedOneFreesNothing` tells this story, and `TestAWholeForgedSlotCoversNoTrueOne` the one with the forged slot outside.
+
+## Attacked
+A second reader took out the tags, the scan, and the rule that only zeros are written over. Other tests fail without either of the first two, and the test of this story fails once all three are gone.

@@ -17,7 +17,7 @@ This entry covers three causes: a shelf that cannot be opened, a lost key, and a
 ## Fix
 - An inventory now goes by the few errors that pass (`disk.IsLasting`). On any other it logs that shelf and lists the rest. `host status` warns of a shelf that cannot be
   opened. `host leave` names it and fails, once the swarm needs nothing else from the host.
-- A host that has shelves or trash and no key refuses to start, and says what to do.
+- A host that has shelves or trash and no key refuses to start, and says what to do. So does one whose shelves all name another host.
 - `leave` fails on such a stray shelf, and names it. It can be purged of a listed slot that its seat lacks and its own host reports as damaged, and then goes to the trash.
 
 ## Cost
@@ -26,3 +26,7 @@ This entry covers three causes: a shelf that cannot be opened, a lost key, and a
 ## Tests
 `host`: `TestAShelfThatCannotBeOpenedHidesNoOther`. `volunteer`: `TestWhatTheOwnerIsTold`. `trash`: `TestAPurgeThatHasBecomeUnsafeIsNotPassedOn`.
 `cli`: `TestAHostMakesNoNewKeyForOldShelves`.
+
+## Attacked
+A second reader put another host's key in the place of the lost one, and `host leave` again never ended. Such a host now refuses to start too; a folder with shelves of two hosts still starts.
+The stray shelf was not tried.

@@ -186,6 +186,10 @@ func hostKey(dir string, network identity.Network) (*identity.Self, error) {
 	case self.Role() != identity.Anyone || self.Network() != network:
 		return nil, usagef("%s is not the key of one of this network's hosts: choose another --dir", config.KeyFile(dir))
 	}
+	if owner, ok := shelf.OtherOwner(config.DataDir(dir), self.ID()); ok {
+		return nil, usagef("the shelves in %s are host %s's, and %s is another's: put back that host's key. If it is lost, delete that folder",
+			config.DataDir(dir), owner.Short(), config.KeyFile(dir))
+	}
 	return self, nil
 }
 

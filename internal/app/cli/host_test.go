@@ -32,6 +32,15 @@ func TestAHostMakesNoNewKeyForOldShelves(t *testing.T) {
 			t.Fatalf("with a shelf and no key: %v", err)
 		}
 	}
+	check(config.SaveKey(dir, identity.NewAnyone(admin.Network())))
+	if _, err := hostKey(dir, admin.Network()); rpc.CodeOf(err) != rpc.Usage {
+		t.Fatalf("with a shelf and another host's key: %v", err)
+	}
+	check(config.WriteFile(config.KeyFile(dir), self.EncodePEM()))
+	_, err = hostKey(dir, admin.Network())
+	check(err)
+
+	check(os.Remove(config.KeyFile(dir)))
 	check(os.RemoveAll(config.DataDir(dir)))
 	_, err = hostKey(dir, admin.Network())
 	check(err)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
@@ -42,4 +43,28 @@ func Measure(dataDir string) (u Usage, err error) {
 		}
 	}
 	return u, nil
+}
+
+// OtherOwner returns a host that the labels in a folder name, if none of those that can be read names this one.
+func OtherOwner(dataDir string, host identity.ID) (other identity.ID, ok bool) {
+	fsys := disk.ReadOnly(dataDir)
+	files, _ := fsys.List() // What cannot be read says nothing of its owner.
+	for name := range files {
+		id, isShelf := parseName(name)
+		if !isShelf {
+			continue
+		}
+		f, err := fsys.Open(name)
+		if err != nil {
+			continue
+		}
+		head, err := readHead(f, id)
+		if f.Close(); err != nil {
+			continue
+		} else if head.Label.Host == host {
+			return identity.ID{}, false
+		}
+		other, ok = head.Label.Host, true
+	}
+	return other, ok
 }
