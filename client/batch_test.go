@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"slices"
@@ -120,6 +121,41 @@ func TestADuplicateAcknowledgesOnlyTheFilesThatTheirHostsProve(t *testing.T) {
 		defer s.lock()()
 		if len(alone) != 2 || !slices.Contains(alone, wantAlone[0]) || !slices.Contains(alone, wantAlone[1]) {
 			t.Errorf("%v were offered again, want %v", alone, wantAlone)
+		}
+	})
+}
+
+func TestEveryDuplicateOfABatchIsReadBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, 3*testN)
+		for i := range 4 {
+			s.mustPut(s.client(patient), batchFile(i))
+		}
+		for _, host := range s.hosts[:testN] {
+			api.ReadShelf.Handle(host.Server, s.readShelf(host, func(int64) bool { return true }))
+		}
+		var batched int
+		api.Offer.Handle(s.keepers[0].Server, func(ctx context.Context, from rpc.Caller, req api.OfferRequest) (reply api.OfferReply, _ error) {
+			if len(req.Files) == 1 {
+				return s.offer(ctx, from, req)
+			}
+			defer s.lock()()
+			for _, entry := range req.Files {
+				reply.Outcomes, reply.Copies = append(reply.Outcomes, api.Stored), append(reply.Copies, copyAt(s.stored[entry.CID][0]))
+				batched++
+			}
+			return reply, nil
+		})
+		storeFourTogether(s, func(c *Client, data []byte) {
+			if cid, err := c.Put(t.Context(), bytes.NewReader(data), int64(len(data)), WithReadBack()); err != nil {
+				t.Error(err)
+			} else if err := c.Get(t.Context(), cid, io.Discard); err != nil {
+				t.Errorf("the store was acknowledged, and then: %v", err)
+			}
+		})
+		defer s.lock()()
+		if batched != 4 {
+			t.Errorf("%d files were in a batch, not 4", batched)
 		}
 	})
 }
