@@ -22,3 +22,6 @@ None.
 ## Tests
 `TestAStoreThatNeverHadItsTurnIsBusy` is unchanged, and passes 200 of 200 under the race detector. `TestAStoreWhoseTurnComesTooLateIsBusy`
 makes the second race 200 times, and failed in every run without the fix.
+
+## Attacked
+A second reader undid the limiter's check, and `TestAStoreWhoseTurnComesTooLateIsBusy` fails. Nothing else was tried.

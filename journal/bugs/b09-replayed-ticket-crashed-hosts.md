@@ -25,3 +25,6 @@ None.
 ## Tests
 `gather`: `TestASpoiledSlotThatArrivesBeforeItsSecondTryIsKept` and `TestARepairOutlastsAFailedReadAndAWrongShare`, which both panic without the first fix.
 `host`: `TestAnOldTicketPutsNothingOnAShelfThatIsBeingRebuilt`.
+
+## Attacked
+A second reader ran the first attack again with processes, and none of 19 hosts crashed. The tests fail without each part of the fix.

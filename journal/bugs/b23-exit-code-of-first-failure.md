@@ -19,3 +19,6 @@ The summary's wording has changed.
 
 ## Tests
 `TestTheExitCodeIsThatOfTheWorstFailure`, `TestAnEarlyEndHidesNoWorseFailure`, and the list `mixed` in `e2e/testdata/files.txtar`.
+
+## Attacked
+A second reader undid the ranking, which fails its test, and verified a list of sound and unreadable files with processes. Nothing broke.

@@ -21,3 +21,6 @@ A web page can store only with a token.
 
 ## Tests
 `TestNoWebPageCanStoreThroughAnOpenGateway`. The library's version has no test.
+
+## Attacked
+A second reader sent a cross-site store and one with `Origin: null`, and both were refused. The test fails without the fix.

@@ -17,3 +17,6 @@ Such a host is of no further use until its folder is moved, or its limit is take
 
 ## Tests
 `shelf`: `TestADiskWithoutHolesTakesNothingNewUnderALimit`.
+
+## Attacked
+A second reader undid the fix, and its test fails. No real file system without holes was tried.
