@@ -49,6 +49,9 @@ Each damaged shelf costs n − 1 shelves' reading, at 16 MiB a second for each h
 `slot`: `TestEveryChallengeFindsTheLossOfHalfASlot`, `TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough`. `keeper`: `TestDamageToOneSlotHasTheOtherHostsCheckTheirs`.
 `host`: `TestAKeeperCanHaveAShelfScrubbedAtOnce`, and `TestOneRottenByteIsFoundWithinADeadline`, which is expected to fail.
 
+## Attacked
+A second reader rotted one byte on an open shelf, and `verify` found it; it was repaired within seconds, also when its host was killed just after. The tests fail with one cell, or without the scrub of the other hosts. The first case still shows, as the known issue says.
+
 ## Known issue
 Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. An honest host finds it within a week, and a host that
 hides it is found only by chance. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` has honest hosts

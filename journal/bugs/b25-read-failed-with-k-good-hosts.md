@@ -32,6 +32,9 @@ rebuilt from them. That is [not built](../false-entries-and-forked-lists.md).
 `TestFalseEntriesDoNotDelayAReaderThatKnowsTheRoot` and `TestALookUpByRootNamesNoOtherAndDeniesNothing`.
 `TestFalseEntriesDoNotDelayAReaderThatKnowsOnlyTheID` is expected to fail.
 
+## Attacked
+A second reader began a restore with a timeout while the only keeper was down, and it ended well once that was back; the tests fail without each of the three fixes. Reads on a very slow link still fail: see [B76](b76-reads-gave-up-on-a-slow-link.md).
+
 ## Known issue
 An operator who stores many false entries under a file's content ID can delay those who fetch it by that ID alone, by up to a second or more for each entry, and
 without limit. No wrong byte is returned. `get --list` with a list from `put --json` asks by the file's root, and is not delayed. Revoking the operator's key stops more entries, but removes none.

@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// slowWriter passes on 16 KiB a second.
+type slowWriter struct{ io.Writer }
+
+func (w slowWriter) Write(p []byte) (n int, err error) {
+	for more := 0; n < len(p) && err == nil; n += more {
+		time.Sleep(time.Second)
+		more, err = w.Writer.Write(p[n:min(n+16<<10, len(p))])
+	}
+	return n, err
+}
+
+// A full link drops packets, and a new connection backs off further than those that fill it.
+// Here none gets through to one file's hosts until the read of another has ended, which takes two minutes.
+func TestAReadWaitsForConnectionsThatOurOtherReadsCrowdOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, 2*testN)
+		writer := s.client(patient)
+		first := s.mustPut(writer, randomFile(testK*4<<20))
+		for _, host := range s.hosts[:testK] {
+			serve := s.readShelf(host, nil)
+			api.ReadShelf.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+				return serve(ctx, from, req, slowWriter{w})
+			})
+		}
+		unlock := s.lock()
+		slices.Reverse(s.hosts) // The second file has the other hosts.
+		unlock()
+		second := s.mustPut(writer, randomFile(small))
+		for _, host := range s.hosts[testK : 2*testN-testK] {
+			host.Stop()
+		}
+		free, dial := make(chan struct{}), rpctest.Dial(t)
+		c := newClient(s.network.Operator(), peers(s.keepers), WithDialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if slices.ContainsFunc(s.hosts[:testK], func(host *rpctest.Node) bool { return host.Peer.Addr == addr }) {
+				select {
+				case <-free:
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
+			return dial(ctx, network, addr)
+		}))
+		defer c.Close()
+		go func() {
+			defer close(free)
+			if err := c.Get(t.Context(), first, io.Discard); err != nil {
+				t.Errorf("the read that fills the link: %v", err)
+			}
+		}()
+		time.Sleep(10 * time.Second)
+		err := c.Get(t.Context(), second, io.Discard)
+		<-free
+		if err := c.Get(t.Context(), second, io.Discard); err != nil {
+			t.Fatalf("with the link free: %v", err)
+		}
+		knownbug.Shows(t, "B76", err)
+	})
+}
