@@ -7,7 +7,7 @@
 //
 // Both retry by themselves. A store that the swarm is too busy for waits until
 // its context's deadline, or for half a minute at most if there is none. It gives up
-// sooner once hosts have spoiled eight tries, each of which may leave a copy. A fetch
+// sooner once hosts have spoiled 18 tries (under the default code), each of which may leave a copy. A fetch
 // waits for keepers that are down or unsure until that deadline, or for three seconds.
 // With a deadline, it also gives a grace to a slow host that it cannot do without.
 package client

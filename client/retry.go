@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -11,8 +12,9 @@ import (
 const maxTickets = 8
 
 // maxCopiesLeft ends even a store with a deadline. Hosts keep what they have proved, so each
-// ticket that fails after that may leave a copy, which the swarm then repairs for good.
-const maxCopiesLeft = 8
+// ticket that fails after that may leave a copy, which the swarm then repairs for good. But n−k
+// hostile hosts must not outlast a store: each can spoil one try, and one a second, before all are avoided.
+func maxCopiesLeft(code erasure.Code) int { return max(maxTickets, code.N-code.K+2) }
 
 // retryPolicy decides what a store does after a failure. It does no I/O.
 type retryPolicy struct {

@@ -113,7 +113,7 @@ func (s *store) offerUntilStored(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if s.lastErr = err; next.giveUp || s.copiesLeft >= maxCopiesLeft {
+		if s.lastErr = err; next.giveUp || s.copiesLeft >= maxCopiesLeft(s.files[0].entry.Code) {
 			return s.lastError()
 		}
 		if next.stopAvoiding {

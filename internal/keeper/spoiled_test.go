@@ -4,32 +4,68 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// Four hosts of the seven pass the keeper's first proof, and fail the client's. So every try has one.
+// putWhileSpoiled stores a file while some hosts pass the keeper's first proof, and fail the client's.
+// Just one of them does so for each copy, so the client learns of only one in each try.
+func (s *swarm) putWhileSpoiled(hostile []*node) (copies int64, _ error) {
+	var spoilers sync.Map // by group
+	asOperator := rpctest.Client(s.T, s.operator)
+	for _, h := range hostile {
+		front := s.putFrontOn(h)
+		api.Confirm.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Confirmation) (api.Answer, error) {
+			if spoiler, _ := spoilers.LoadOrStore(c.Shelf.Group, h); spoiler == h {
+				return api.Answer{}, errors.New("no")
+			}
+			return api.Confirm.Do(ctx, asOperator, front.real, c)
+		})
+	}
+	ctx, cancel := context.WithTimeout(s.Context(), trueDeadline)
+	defer cancel()
+	_, failure := s.client.Put(ctx, bytes.NewReader(random(1000)), 1000)
+	status, err := s.client.Status(s.Context())
+	s.must(err)
+	return status.Files, failure
+}
+
+// Four hosts of the seven are hostile, so every try has one.
 func TestAStoreThatHostsKeepSpoilingLeavesFewCopies(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
-		for _, h := range s.hosts[:4] {
-			api.Confirm.Handle(s.putFrontOn(h).Server, func(context.Context, rpc.Caller, api.Confirmation) (api.Answer, error) {
-				return api.Answer{}, errors.New("no")
-			})
+		copies, err := s.putWhileSpoiled(s.hosts[:4])
+		if client.CodeOf(err) != client.Busy || copies > 9 {
+			t.Fatalf("the store left %d copies, and got %v", copies, err)
 		}
-		ctx, cancel := context.WithTimeout(t.Context(), trueDeadline)
-		defer cancel()
-		if _, err := s.client.Put(ctx, bytes.NewReader(random(1000)), 1000); client.CodeOf(err) != client.Busy {
-			t.Fatalf("the store got %v", err)
+	})
+}
+
+// There are just n honest hosts, so every try has a hostile one until all of those are avoided.
+func TestHostsThatSpoilAStoreInTurnDoNotOutlastIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 12, 22, settings.DefaultDeadline, false)
+		_, err := s.putWhileSpoiled(s.hosts[:s.code.N-s.code.K])
+		s.must(err)
+	})
+}
+
+func TestASpoiledStoreLeavesOneCopy(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		var broken error
+		if copies, _ := s.putWhileSpoiled(s.hosts[:4]); copies > 1 {
+			broken = fmt.Errorf("the store left %d copies", copies)
 		}
-		status, err := s.client.Status(t.Context())
-		if s.must(err); status.Files > 9 {
-			t.Errorf("the store left %d copies", status.Files)
-		}
+		knownbug.Shows(t, "B42", broken)
 	})
 }

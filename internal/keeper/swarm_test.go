@@ -67,6 +67,7 @@ type node struct {
 	region    string
 	disk      int64    // the speed that it gives
 	link      int64    // its limit each way, in bytes a second
+	space     int64    // its limit, if it has one
 	dial      rpc.Dial // of a keeper, if not the usual
 	index     disk.FS  // likewise
 	restored  bool     // what the admin says of a keeper's disk
@@ -91,8 +92,13 @@ func newSwarmWith(t *testing.T, deadline settings.Deadline) *swarm {
 }
 
 func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm {
+	return startSwarmOf(t, 4, 7, deadline, inFolders)
+}
+
+// startSwarmOf starts a swarm that stores 2 of n.
+func startSwarmOf(t *testing.T, n, hosts int, deadline settings.Deadline, inFolders bool) *swarm {
 	simtest.Parallel(t)
-	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, n)
 	s := &swarm{T: t, network: rpctest.NewNetwork(), code: code, inFolders: inFolders}
 	if !s.simulated() {
 		s.network.Members = 1
@@ -102,7 +108,7 @@ func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm
 	k, cluster := s.newKeeper(s.network.Keeper())
 	s.keeper, s.cluster = s.start(k), cluster
 
-	for range 7 {
+	for range hosts {
 		s.addHost()
 	}
 	s.operator = s.network.Operator()
@@ -136,7 +142,7 @@ func (s *swarm) addHost() {
 	h.run = func(ctx context.Context, l net.Listener) error {
 		node, err := host.New(host.Config{
 			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
-			Region: h.region, Disk: h.disk, Up: h.link, Down: h.link, Keepers: keepers,
+			Region: h.region, Disk: h.disk, Up: h.link, Down: h.link, Space: h.space, Keepers: keepers,
 		})
 		if err != nil {
 			return err
