@@ -50,8 +50,8 @@ func (h *Host) emptyTrash(ctx context.Context) {
 	}
 }
 
-// unneededAmong returns the shelves that no keeper needs, or none if no keeper answers. It asks
-// them all, since one may be the thief who had those shelves dropped.
+// unneededAmong returns the shelves that no keeper needs. One keeper may be the thief who had those
+// shelves dropped, so it asks them all, and where it knows of several it needs the answers of two.
 func (h *Host) unneededAmong(ctx context.Context, shelves []group.ShelfID) (unneeded []group.ShelfID) {
 	ctx, cancel := context.WithTimeout(ctx, h.deadline().Grace()/2)
 	defer cancel()
@@ -62,9 +62,18 @@ func (h *Host) unneededAmong(ctx context.Context, shelves []group.ShelfID) (unne
 		calls.Go(func() { answers[i], _ = api.AskNeeded.Do(ctx, h.client, keeper, shelves) })
 	}
 	calls.Wait()
+	known, answered := map[identity.ID]bool{}, map[identity.ID]bool{} // by key, since a keeper may have two addresses
+	for i, keeper := range keepers {
+		if known[keeper.ID] = true; len(answers[i]) == len(shelves) {
+			answered[keeper.ID] = true
+		}
+	}
+	if len(answered) == 0 || len(answered) == 1 && len(known) > 1 {
+		return nil
+	}
 	answers = slices.DeleteFunc(answers, func(needed []bool) bool { return len(needed) != len(shelves) })
 	for i, id := range shelves {
-		if len(answers) > 0 && !slices.ContainsFunc(answers, func(needed []bool) bool { return needed[i] }) {
+		if !slices.ContainsFunc(answers, func(needed []bool) bool { return needed[i] }) {
 			unneeded = append(unneeded, id)
 		}
 	}

@@ -3,13 +3,16 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -140,6 +143,77 @@ func TestTheTrashIsKeptUntilAKeeperSaysThatItMayGo(t *testing.T) {
 		}
 		s.awaitStatus("a status", func(r api.SwarmReport) bool { return r.Complete })
 		s.awaitTrash(0, old)
+	})
+}
+
+// The thief is a keeper that every host knows of. It says that nothing is needed.
+func TestAThiefsWordDoesNotEmptyTheTrash(t *testing.T) {
+	for name, trouble := range map[string]func(honest *node){
+		"beside an honest keeper":      func(*node) {},
+		"beside one with no quorum":    func(k *node) { k.etcd.SetRunning(false) },
+		"while the honest one is away": func(k *node) { k.stop() },
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			old, thief := s.holders[0], s.addKeeper()
+			holders := s.handOver(old)
+			stop(thief, old)
+			stop(holders...)
+			front := rpctest.StartOn(t, thief.self, s.listen(thief), rpc.ServerOptions{})
+			var asked atomic.Int64
+			api.AskNeeded.Handle(front.Server, func(_ context.Context, _ rpc.Caller, shelves []group.ShelfID) ([]bool, error) {
+				asked.Add(1)
+				return make([]bool, len(shelves)), nil
+			})
+			trouble(s.keeper)
+			time.Sleep(2 * s.deadline.Grace())
+			s.ageTrash(old)
+			s.start(old)
+			s.await("the host to ask twice", func() bool { return asked.Load() > 1 || len(s.filesOn(old, ".trash")) == 0 })
+			if len(s.filesOn(old, ".trash")) == 0 {
+				t.Fatal("the last copy of a slot has gone")
+			}
+		})
+	}
+}
+
+func TestTheTrashGoesOnTheWordOfTwoKeepersOfThree(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addKeeper()
+		old, third := s.holders[0], s.addKeeper()
+		s.handOver(old)
+		stop(third)
+		s.ageTrash(old)
+		s.start(old)
+		s.awaitTrash(0, old)
+	})
+}
+
+// The only free host has room for one shelf, and its old trash is a second copy of a seat that is sound.
+func TestTrashThatNoSeatLacksGivesWayToARebuild(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		old := s.holders[0]
+		holders := s.handOver(old)
+		stop(s.hostsBut(holders[0], holders[2], holders[3])...)
+		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
+		s.ageTrash(old)
+		old.space = ownGroup * 3 / 4
+		s.start(old)
+		time.Sleep(time.Duration(s.deadline))
+		var broken error
+		if !s.isWholeWithout(s.f, holders[1]) {
+			broken = errors.New("the slot is still lost after a deadline")
+		}
+		knownbug.Shows(t, "B105", broken)
+
+		old.stop() // The trash is all that is in the way.
+		for _, name := range s.filesOn(old, ".trash") {
+			s.must(old.files().Remove(name))
+		}
+		s.start(old)
+		s.awaitWhole(s.f, holders[1])
 	})
 }
 
