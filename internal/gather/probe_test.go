@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 const within = 30 * time.Second
@@ -120,5 +121,36 @@ func TestAQuickerTrickleIsServedOnlyIfAReaderWouldWaitForIt(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+// failsAfterProbe returns an error if the k-th host passes a probe, and a reader that needs it then fails.
+// The reader has no timeout, as with the gateway or a plain get.
+func (s *swarm) failsAfterProbe(file int, rate float64) error {
+	finding, last := s.trickleProbe(file, rate), s.location(file)
+	last.Sources = last.Sources[:s.code.K]
+	s.forget()
+	if _, err := s.Fetch(s.t.Context(), last, io.Discard, 0, last.Place.Entry.Size); finding == api.Served {
+		return err
+	}
+	return nil
+}
+
+func TestATrickleThatPassesItsProbeServesAReaderWithNoTimeout(t *testing.T) {
+	simulate(t, trickledSizes, func(t *testing.T, s *swarm) {
+		for file, size := range trickledSizes {
+			for _, rate := range []float64{100, 300, 500, 520, 1000} {
+				if err := s.failsAfterProbe(file, rate); err != nil {
+					t.Errorf("for %d bytes at %v a second: %v", size, rate, err)
+				}
+			}
+		}
+	})
+}
+
+func TestALateHostThatPassesItsProbeServesAReaderWithNoTimeout(t *testing.T) {
+	simulate(t, []int{mib}, func(t *testing.T, s *swarm) {
+		s.hosts[s.code.K-1].lag = 4 * time.Minute
+		knownbug.Shows(t, "B36", s.failsAfterProbe(0, 100*mbit))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -217,6 +218,18 @@ func TestARebuildersOwnFigureDoesNotLengthenItsTurn(t *testing.T) {
 	})
 }
 
+// stallAfterNextProof has a host answer one more challenge of a shelf, and returns the time of that once it has come.
+func (f front) stallAfterNextProof(shelf group.ShelfID) *atomic.Pointer[time.Time] {
+	var proved atomic.Pointer[time.Time]
+	api.Prove.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+		if c.Shelf != shelf || proved.CompareAndSwap(nil, new(time.Now())) {
+			return api.Prove.Do(ctx, f.client, f.real, c)
+		}
+		return api.Answer{}, errors.New("not now")
+	})
+	return &proved
+}
+
 // The holder deletes its shelf just after a proof, and never answers another. From just before its
 // next challenge it also answers pings for only 15 s in each 285.
 func TestAStallerThatIsMostlySilentIsReplacedInTime(t *testing.T) {
@@ -227,13 +240,7 @@ func TestAStallerThatIsMostlySilentIsReplacedInTime(t *testing.T) {
 		holder := s.awaitWhole(f)[0]
 		front := s.putFrontOn(holder)
 		time.Sleep(trueDeadline)
-		var deleted atomic.Pointer[time.Time]
-		api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
-			if deleted.CompareAndSwap(nil, new(time.Now())) {
-				return api.Prove.Do(ctx, front.client, front.real, c)
-			}
-			return api.Answer{}, errors.New("not now")
-		})
+		deleted := front.stallAfterNextProof(s.shelfOf(f, 0))
 		asleep := func() error {
 			if at := deleted.Load(); at != nil {
 				if since := time.Since(*at) - (trueDeadline*2/3 - 30*time.Second); since >= 0 && since%(down+up) < down {
@@ -247,6 +254,46 @@ func TestAStallerThatIsMostlySilentIsReplacedInTime(t *testing.T) {
 		s.must(inTime(time.Now(), func() bool { return deleted.Load() != nil }))
 		knownbug.Shows(t, "B36", s.refilledInTime(f, *deleted.Load(), holder))
 	})
+}
+
+// The holder deletes its shelf just after a proof, never answers another, and answers pings late. The
+// storm is another group's lost shelf, which is a long backlog for links as slow as these.
+func TestAStallerThatSeemsSlowInAStormIsReplacedInTime(t *testing.T) {
+	for name, storm := range map[string]bool{"with no storm": false, "in a storm": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, large := s.put(1000), s.put(ownGroup)
+			holders, largeGroup := s.awaitWhole(f), s.shelfOf(large, 0).Group
+			dead := slices.DeleteFunc(s.awaitWhole(large), func(h *node) bool { return h == holders[0] })[0]
+			var staller front
+			for _, h := range s.hostsBut(dead) {
+				front := s.reportLink(h, 500)
+				api.Rebuild.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, o api.RebuildOrder) (rpc.None, error) {
+					if label, _ := o.Label.Peek(); label.Shelf.Group == largeGroup && storm {
+						return rpc.None{}, rpc.Errorf(rpc.Busy, "busy")
+					}
+					return api.Rebuild.Do(ctx, front.client, front.real, o)
+				})
+				if h == holders[0] {
+					staller = front
+				}
+			}
+			dead.stop()
+			time.Sleep(trueDeadline)
+			staller.onPing(func(ctx context.Context, _ rpc.Caller, reply *api.PingReply) error {
+				reply.Up = 500
+				pause.For(ctx, 3*s.deadline.Beat())
+				return nil
+			})
+			deleted := staller.stallAfterNextProof(s.shelfOf(f, 0))
+			s.must(inTime(time.Now(), func() bool { return deleted.Load() != nil }))
+			if err := s.refilledInTime(f, *deleted.Load(), holders[0]); storm {
+				knownbug.Shows(t, "B36", err)
+			} else {
+				s.must(err)
+			}
+		})
+	}
 }
 
 // The links are so slow that the shelf's turn is as long as the deadline. Its first rebuilder is

@@ -2,12 +2,15 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -115,6 +118,44 @@ func TestADeadHostLosesItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
 				s.keeper.stop()
 			}
 			t.Fatal("the host has its seat after a deadline")
+		})
+	}
+}
+
+// The host serves readers and its keeper for 15 s in each 285. Neither way of hiding that counts as downtime.
+func TestAHostileHostThatIsMostlySilentLosesItsSeat(t *testing.T) {
+	const down, up = 270 * time.Second, 15 * time.Second
+	for name, late := range map[string]bool{"it answers probers": false, "it answers every ping late": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f := s.put(1000)
+			host := s.awaitWhole(f)[0]
+			time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+			front := s.putFrontOn(host)
+			time.Sleep(time.Minute)
+			began := time.Now()
+			untilUp := func() time.Duration { return max(0, down-time.Since(began)%(down+up)) }
+			asleep := func(ctx context.Context) error {
+				if late {
+					pause.For(ctx, untilUp())
+				} else if untilUp() > 0 {
+					return errors.New("asleep")
+				}
+				return ctx.Err()
+			}
+			front.onPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error {
+				if late {
+					pause.For(ctx, 3*s.deadline.Beat())
+				}
+				return asleep(ctx)
+			})
+			api.ReadShelf.Handle(front.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+				if err := asleep(ctx); err != nil {
+					return err
+				}
+				return front.read(ctx, from, req, w)
+			})
+			knownbug.Shows(t, "B32", s.refilledInTime(f, began, host))
 		})
 	}
 }
