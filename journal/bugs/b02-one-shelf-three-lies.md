@@ -19,3 +19,6 @@ Up to three group IDs in the record of a host that has lied. A host that lies ab
 
 ## Tests
 `TestLiesAboutOneShelfCountOnce` in `internal/keeper`.
+
+## Attacked
+A second reader undid the fix and saw its test fail, and found no way round it by reading.

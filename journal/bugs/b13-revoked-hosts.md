@@ -20,3 +20,6 @@ Keepers and rebuilders dial the addresses of revoked hosts.
 
 ## Tests
 `TestRevokedHostsAreRebuiltFrom` and `TestARevokedHostStaysASourceOnceItHasLostItsSeat` failed before the fix.
+
+## Attacked
+A second reader revoked hosts while they were off, or had only trash, and brought them back after every holder had died, once across a keeper's restart. The file was read and rebuilt each time.

@@ -23,6 +23,9 @@ A stripe that does not give its content costs the keeper three times the bytes, 
 `TestAFewWrongSlotsDoNotCostTheOthers` and `TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile` failed before the fix.
 Expected failure: `TestAFileWithJustKRightSlotsIsNotFoundAllWrong`. All are in `internal/gather`.
 
+## Attacked
+A second reader undid each half of the fix and saw its test fail. The figures below are for one spoiled stripe with all slots there: by calculation, with four wrong and eight missing the search fails once in 13.
+
 ## Known issue
 If a client with bad memory encodes many slots of one file wrongly, data slots among them, the keeper may not find k right ones, and then stops repairing the whole file. Under the default code that
 happens once in 30,000 times with four wrong slots of 24, and once in 25 with six; most reads of such a file fail too. `status` warns of the write-off. Store the file again from a sound machine.

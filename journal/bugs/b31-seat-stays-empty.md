@@ -24,6 +24,9 @@ A seat that has waited for its turn may go to a worse place, until its group is 
 `seat_clock_test.go` in `internal/keeper` has the cases above, with real nodes, and `planner/liars_test.go` has many liars.
 There, `TestNMinusKLiarsDoNotKeepALargeShelfPastTheDeadline` is an expected failure.
 
+## Attacked
+A second reader undid the doubling in a storm and saw its test fail. Former holders that trickled, garbled or delayed as sources did not slow a rebuild; no new kind of lying rebuilder was run.
+
 ## Known issue
 Hostile hosts that take a rebuild, report good progress and never finish can keep a large shelf's seat empty past the deadline, if several are drawn in a row: four, for the largest shelves. It takes fewer when the file has only k quick
 sources left, or its loss was found late. `status` warns of the old loss, and the keepers' logs name the hosts, which the admin can revoke.

@@ -18,3 +18,6 @@ A swarm that is near its limit refuses stores from a loss on, as it then has few
 
 ## Tests
 `TestTheForecastIsForALossThatComesAllAtOnce` in `planner`, and `TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo` in `internal/keeper`.
+
+## Attacked
+A second reader undid the fix and saw its test fail, and checked the tests whose figures it changed. No storm was run.

@@ -21,8 +21,13 @@ The rule that is wanted is to rebuild a shelf whose challenge has been due for a
 Routine probes read up to twice as many stripes, and one of them is usually a full one.
 
 ## Tests
-`TestRoutineProbesReadBothLargeAndSmallFiles` in `audit`. `TestAStallerThatIsMostlySilentIsReplacedInTime` in `internal/keeper` is an expected failure.
+`TestRoutineProbesReadBothLargeAndSmallFiles` in `audit`. Expected failures: `TestAStallerThatIsMostlySilentIsReplacedInTime` and `TestAStallerThatSeemsSlowInAStormIsReplacedInTime`
+in `internal/keeper`, and `TestALateHostThatPassesItsProbeServesAReaderWithNoTimeout` in `gather`.
+
+## Attacked
+A second reader found that a steady trickle no longer passes a probe and fails a reader (`TestATrickleThatPassesItsProbeServesAReaderWithNoTimeout`). A host that waits minutes before each reply
+still does both, and the excuse of a storm still puts a rebuild past the deadline.
 
 ## Known issue
-A hostile host that has deleted a shelf can put off its rebuild to about 35 minutes after the loss by going silent between pings, and longer by seeming slow during a storm. One that trickles to readers just
-fast enough to pass the keeper's probe can keep its seats. A file stays readable while at most n−k of its hosts do so, and the admin can revoke a host that `status` keeps warning of.
+A hostile host that has deleted a shelf can put off its rebuild to about 35 minutes after the loss by going silent between pings, and longer by seeming slow during a storm. One that waits up to five minutes
+before each reply passes the keeper's probe and keeps its seats, though only a reader with a timeout waits for it. A file stays readable while at most n−k of its hosts do so, and the admin can revoke a host that `status` keeps warning of.

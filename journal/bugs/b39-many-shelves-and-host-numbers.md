@@ -22,6 +22,9 @@ The gossip message has changed, so old and new keepers do not understand each ot
 `TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas` in `judge`, and `TestTheFirstGossipDecodesHoweverHighTheHostNumbers` in `members`.
 `TestATrickleOfSmallFilesSharesAGroup` in `internal/keeper` is an expected failure.
 
+## Attacked
+A second reader undid the bound on challenges and saw its test fail, and ran nothing else against it.
+
 ## Known issue
 Small files that reach a keeper over five minutes apart get a group each, and groups are never merged. At one file in ten minutes, each of 48 hosts gains 72 shelves a day, and after five years
 has more than its inventory can name (from reading the code). Store small files together, or add hosts as the shelves grow.

@@ -10,7 +10,8 @@ Any successor that passes the challenge will do, and the trash was neither read 
 
 ## Fix
 The theft now heals by itself, since [the trash is a source](b10-a-slot-that-exists.md). Reads never stop. The next challenges find the seats lost, and they are copied from the trash. A host asks every keeper before it
-removes a shelf, and keeps it if any needs it or none answers. So the thief's word is not enough while an honest keeper runs, and no week's absence of the keepers loses a file.
+removes a shelf, and keeps it if any needs it, or if fewer than two answer where it knows of several. So the thief's word is not enough, and no week's absence of the keepers loses a file.
+That does not help where the stolen key is the only keeper that the host knows of.
 A shelf that repair takes out of the trash still counts towards the surge of drops for its day, so that the admin hears of the theft.
 
 Two more harms of such a key are mended elsewhere: a purge cannot be repeated after `untrash`, and a client takes `not_found` only from two keepers where it knows of several.
@@ -24,6 +25,10 @@ As for B10.
 
 ## Tests
 `TestATheftHealsByItself` and `TestATheftThatHasHealedStillCountsTowardsTheAlarm` in `internal/keeper`, and `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash` in `e2e`. Expected failure: `TestARemovedKeyAddsNoGroupToTheCatalog`.
+
+## Attacked
+A second reader had the thief answer hosts while the honest keeper was away or had no quorum, and the last copies of slots left the trash, since one answer was enough.
+It now takes two (`TestAThiefsWordDoesNotEmptyTheTrash`, which failed before).
 
 ## Known issue
 Removing a stolen keeper's key does not undo all that it did. Seats that it gave to its own hosts stay theirs, and until the key is also revoked, a host can use its labels to add groups of junk to the catalog.
