@@ -160,14 +160,18 @@ func (h *history) wantSeated(f *Finding) {
 	for p, seats := range h.seatsOf() {
 		stopped := h.stoppedFor(p)
 		for i := range p.holdings {
-			lost := record.Span{From: record.Forever}
+			lost, served := record.Span{From: record.Forever}, record.Time(0)
 			for _, s := range seats {
 				if h.serves(p, i, s.Hosts[i], s.Span) {
-					lost.From = record.Forever
+					lost.From, served = record.Forever, s.From
 					continue
 				}
 				if sweep, ok := arriving(p.holdings[i], s.Hosts[i], s.Span); !ok {
-					lost = record.Span{From: min(lost.From, h.lostSince(p, i, s)), To: s.From}
+					since := h.lostSince(p, i, s)
+					if h.rebuiltAfterLostCatalog(p, i, s, since) {
+						since = max(since, served)
+					}
+					lost = record.Span{From: min(lost.From, since), To: s.From}
 				} else if lost.From != record.Forever {
 					lost.To = min(sweep.From, s.From) // the loss that earlier reports showed went on so long at least
 				} else {
@@ -180,6 +184,13 @@ func (h *history) wantSeated(f *Finding) {
 			}
 		}
 	}
+}
+
+// rebuiltAfterLostCatalog reports whether the host that a report names has rebuilt the slot anew, for
+// keepers that cannot know that it lost that seat at some time. That is a second loss, and not the first going on.
+func (h *history) rebuiltAfterLostCatalog(p *placing, index int, s record.Seats, lost record.Time) bool {
+	i := newestOn(p.holdings[index], s.Hosts[index], s.To)
+	return i >= 0 && p.holdings[index][i].came.From > lost && h.catalogLost(record.Span{From: lost, To: p.holdings[index][i].came.From})
 }
 
 func (h *history) serves(p *placing, index int, host string, when record.Span) bool {

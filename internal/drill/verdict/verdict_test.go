@@ -447,6 +447,12 @@ var cases = []struct {
 		s.dies(49).status(30.1)
 		s.fault("k", 21, 22, down)
 	}},
+	{"a host that fails its readers is given its old seat again", "repaired", func(s *story) { s.reseatsTrickler() }},
+	{"by keepers that have lost their catalog since", "", func(s *story) { s.reseatsTrickler().fault("k", 40, 41, down, record.Forgets) }},
+	{"but they must take it away in time", "repaired", func(s *story) {
+		s.reseatsTrickler().fault("k", 40, 41, down, record.Forgets)
+		s.seats(120, "a", "b", "c")
+	}},
 	{"an erased slot is not counted yet", "", func(s *story) { s.erased(49).status(47.4) }},
 	{"nor after a period, and a grace and a half", "counted", func(s *story) { s.erased(49).status(47.6) }},
 	{"a loss outlasts the deadline with no warning", "repaired warned", func(s *story) { s.dies(51).status(49).Lost = 1 }},
@@ -990,6 +996,17 @@ func (s *story) restart(host string, t float64) *story {
 // ask has a host prove slot 0 of the abandoned file.
 func (s *story) ask(host string, t float64) {
 	s.Asks = append(s.Asks, record.Ask{Span: span(t, t+0.1), Host: host, Slot: record.Slot{Root: "new", Group: "g"}})
+}
+
+// reseatsTrickler has a's slot move to d. That host dies at 78 s, a rebuilds the slot and has
+// the seat at 86 s, and e has the slot from 90 s.
+func (s *story) reseatsTrickler() *story {
+	s.trickles().handOver().seats(77, "d", "b", "c")
+	s.fault("d", 78, forGood, down)
+	s.gain("a", 0, 85)
+	s.seats(86, "a", "b", "c")
+	s.gain("e", 0, 90)
+	return s
 }
 
 // backToTheCopysShelf has a copy of the keepers put a's slot on d, and the true ones on e.
