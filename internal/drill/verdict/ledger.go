@@ -26,6 +26,7 @@ func (c *holding) perhaps() record.Span { return record.Span{From: c.came.From, 
 // placing is one place where a file's slots were put. A file has several if a
 // store was tried again, or if it was lost and stored anew.
 type placing struct {
+	root     string
 	group    string
 	offset   int64
 	began    record.Time  // when its first slot was seen
@@ -141,7 +142,7 @@ func (h *history) placingOf(s record.Slot) *placing {
 	if p := h.placingAt(s.Root, s.Group, s.Offset); p != nil {
 		return p
 	}
-	p := &placing{group: s.Group, offset: s.Offset, holdings: make([][]*holding, h.run.N)}
+	p := &placing{root: s.Root, group: s.Group, offset: s.Offset, holdings: make([][]*holding, h.run.N)}
 	h.placings[s.Root] = append(h.placings[s.Root], p)
 	return p
 }

@@ -135,10 +135,11 @@ func (h *history) forgotten(p *placing, when record.Span) bool {
 	return h.catalogLost(record.Span{From: p.acked, To: when.To}) && (h.readableSlots(p, when) == 0 || h.replaced(p, when) || h.outlived(p, when))
 }
 
-// outlived reports whether a placing had fewer than k slots, and an older one of its file had k.
+// outlived reports whether a placing had fewer than k slots, and an older one of its root had k.
+// That may be a try that was not acknowledged: its hosts keep it, so it joins their list.
 func (h *history) outlived(p *placing, when record.Span) bool {
-	return h.readableSlots(p, when) < h.run.K && slices.ContainsFunc(h.acksOf[p.cid], func(a ack) bool {
-		return a.placing != nil && a.To < p.acked && h.readableSlots(a.placing, when) >= h.run.K
+	return h.readableSlots(p, when) < h.run.K && slices.ContainsFunc(h.placings[p.root], func(older *placing) bool {
+		return older.began < p.acked && h.readableSlots(older, when) >= h.run.K
 	})
 }
 

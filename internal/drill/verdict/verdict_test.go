@@ -453,6 +453,8 @@ var cases = []struct {
 		s.reseatsTrickler().fault("k", 40, 41, down, record.Forgets)
 		s.seats(120, "a", "b", "c")
 	}},
+	{"a lost catalog need not count a dead copy, if an earlier try of its file is sound", "", func(s *story) { s.deadBesideATry("x", "y", "z") }},
+	{"but must if that has too few slots as well", "counted warned", func(s *story) { s.deadBesideATry("x", "", "") }},
 	{"an erased slot is not counted yet", "", func(s *story) { s.erased(49).status(47.4) }},
 	{"nor after a period, and a grace and a half", "counted", func(s *story) { s.erased(49).status(47.6) }},
 	{"a loss outlasts the deadline with no warning", "repaired warned", func(s *story) { s.dies(51).status(49).Lost = 1 }},
@@ -1007,6 +1009,15 @@ func (s *story) reseatsTrickler() *story {
 	s.seats(86, "a", "b", "c")
 	s.gain("e", 0, 90)
 	return s
+}
+
+// deadBesideATry loses the catalog and all but one slot of the file, which had been tried on some other hosts first.
+func (s *story) deadBesideATry(hosts ...string) {
+	s.place("file", "other", 9, hosts...)
+	s.fault("a", 20, forGood, down)
+	s.fault("b", 20, forGood, down)
+	s.fault("k", 20, 21, down, record.Forgets)
+	s.status(70)
 }
 
 // backToTheCopysShelf has a copy of the keepers put a's slot on d, and the true ones on e.
