@@ -3,6 +3,8 @@
 There is one entry for each design decision. Each opens with the problem, the options, the choice and a figure. Then it gives every option that
 was tried, with its measurements, what failed, and our wrong guesses. [docs/results.md](../docs/results.md) has the figures that the system reaches now.
 
+[Bugs have an index of their own](bugs/README.md).
+
 ## Start here
 Twelve decisions shape the system. The first five are its structure, the next four keep anyone's word from destroying a file, and the last
 three are how we know that it works.
@@ -130,6 +132,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [One record and one checker for every drill](one-drill.md) | The same storm on processes, on machines and in the simulator. |
 | [Tests on fake time](tests-on-fake-time.md) | The same tests, with no real clock. |
 | [The keeper as a set of services](the-keeper-as-services.md) | Folders, services and timers, with checksums to show that nothing else changed. |
+| [Which tree to mend](which-tree-to-mend.md) | The split keeper against the one before it, on the same seeds. |
 
 ## For people
 | entry | in short |
@@ -138,7 +141,7 @@ An entry describes the code as it was then, so it may name files that have since
 | [A dashboard that is cheap for keepers, and hides no problem](a-dashboard-that-costs-little.md) | The keeper computes a summary. |
 
 ## The baseline
-The tag `baseline`, commit `8c4fe251f4e3cf14f6bfab2a2b93d679d04f0ad8`, is the first whole version: Reed-Solomon 8 of 24, and no link scheduler.
+Commit `8c4fe251f4e3cf14f6bfab2a2b93d679d04f0ad8` is the first whole version: Reed-Solomon 8 of 24, and no link scheduler.
 Today's `drill` times it with `--holdfast`.
 
 `drill storm --true-weight --link 1200kbit`: 100 hosts and a deadline of 3 minutes, on four-core machines.

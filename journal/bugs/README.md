@@ -1,0 +1,70 @@
+# Bugs
+
+One entry for each bug: how it showed, what caused it, how it was fixed, what that cost, and which test shows it. B1 to B55 were found at f0f747d, and the rest
+since; some numbers were never used. What is still open is in the [known issues](../../README.md#known-issues).
+
+| | what happened | status |
+|---|---|---|
+| [B1](b01-the-judge-blames-the-wrong-copy.md) | the drill's judge raised false alarms | fixed |
+| [B2](b02-one-shelf-three-lies.md) | lies about one shelf were counted three times, and banned its host | fixed |
+| [B3](b03-queued-store-said-unavailable.md) | a store that timed out in its own client's queue said `unavailable` | fixed |
+| [B6](b06-only-copy-retired.md) | a file's only copy was retired, and then rotted under a green status | fixed |
+| [B7](b07-damaged-duplicate-acknowledged.md) | a duplicate was acknowledged on a copy that could not be read | fixed |
+| [B8](b08-a-message-ends-a-node.md) | one line of an inventory crashed the keepers, again at every restart | fixed |
+| [B9](b09-replayed-ticket-crashed-hosts.md) | a replayed ticket crashed the hosts that rebuilt its group | fixed |
+| [B10](b10-a-slot-that-exists.md) | good slots in the trash, or on a shelf with no seat, were neither read nor rebuilt from | fixed |
+| [B11](b11-repairs-waited-for-the-scan.md) | after a lost catalog, hosts that joined held up all repair for 20 minutes | fixed |
+| [B12](b12-purge-of-an-acknowledged-file.md) | `purge` freed a slot of an acknowledged file, and unlisted files were never repaired | **partly fixed** |
+| [B13](b13-revoked-hosts.md) | the runbook had the admin revoke honest hosts, which were then never read again | fixed |
+| [B13](b13b-revoking-a-current-keeper.md) | second half: `revoke` took a current keeper's key, and the steps for a stolen key failed with three keepers | fixed |
+| [B14](b14-wrong-record.md) | one wrong record made a group unreadable for good, with all its hosts sound | fixed |
+| [B15](b15-slot-proved-that-the-disk-never-got.md) | after a failed sync and a restart, a host proved a slot that its disk never got | fixed |
+| [B16](b16-two-wrong-slots.md) | a readable file with two wrong slots had all its slots written off | **partly fixed** |
+| [B17](b17-commands-destroyed-files.md) | commands destroyed a user's file or key unasked | fixed |
+| [B18](b18-small-damage-goes-unseen.md) | small damage to a slot goes unrepaired, while `stat` says `whole` | **partly fixed** |
+| [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
+| [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
+| [B21](b21-second-catalog.md) | a keeper that missed a change of members ran a second catalog, and denied acknowledged files | fixed |
+| [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | **partly fixed** |
+| [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
+| [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
+| [B25](b25-read-failed-with-k-good-hosts.md) | a read failed with k good hosts running | **partly fixed** |
+| [B26](b26-keeper-disk-full.md) | with a full disk a lone keeper acknowledged files that it then could not find | fixed |
+| [B27](b27-forgotten-age-of-a-loss.md) | a lost catalog forgot how old a loss was, so `status` did not warn | fixed |
+| [B28](b28-refusals-stopped-other-files.md) | eight refused files stopped all the rest, and `put --rate` failed on a healthy swarm | fixed |
+| [B29](b29-admin-folder-unguarded.md) | one of two admin commands was undone, and `dev` took over a real network | fixed |
+| [B30](b30-false-statements.md) | twenty statements in the documents were false or stale | fixed |
+| [B31](b31-seat-stays-empty.md) | a seat stayed empty for hours, with honest hosts free | **partly fixed** |
+| [B32](b32-mostly-down.md) | a host that answered once in each grace kept its seats for ever | **partly fixed** |
+| [B33](b33-one-sick-member.md) | one sick member of three stopped all stores and repairs | fixed |
+| [B34](b34-slow-rebuilders.md) | slow, honest hosts kept their rebuilds past the deadline | fixed |
+| [B35](b35-admission-too-generous.md) | admission took more than heals in time after a sudden loss | fixed |
+| [B36](b36-stallers.md) | a host that stalls, or starves its readers, can keep its seats past the deadline | **partly fixed** |
+| [B37](b37-restarting-keepers.md) | while keepers kept restarting, no dead host was declared gone | fixed |
+| [B38](b38-first-keepers-replaced.md) | once the first keepers were replaced, old hosts could not join again, and `stat`, `status` and `/readyz` failed | fixed |
+| [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | **partly fixed** |
+| [B40](b40-endless-wait.md) | the wait for hosts never ended | fixed |
+| [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
+| [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **partly fixed** |
+| [B43](b43-keeper-short-of-resources.md) | a keeper ended when it had few descriptors or its old machine returned, and stops work when it is short of processor | **partly fixed** |
+| [B44](b44-free-keys-take-new-files.md) | new keys on one machine took over n−k slots of new files, and left | **partly fixed** |
+| [B45](b45-spreading-moves-files-to-one-machine.md) | spreading moved over n−k slots of every old file to one stranger's machine | fixed |
+| [B46](b46-keys-stop-stores-and-repair.md) | keys with no disk stopped all stores, all repair, or a recovery | fixed |
+| [B47](b47-strangers-hold-memory.md) | idle connections made a node refuse every large reply, and joins filled a keeper's memory | fixed |
+| [B48](b48-stolen-key.md) | one keeper's key, with no hosts, sent every file to the trash | **partly fixed** |
+| [B49](b49-old-labels-in-a-recovery.md) | in a recovery, old labels let hosts list junk, or take a seat unproved | **open** |
+| [B50](b50-cross-site-stores-and-an-advisory.md) | any web page could store through an open gateway, and a library had an advisory | fixed |
+| [B50](b50-space-overrun-without-holes.md) | a host overran `--space` on a file system without holes | fixed |
+| [B51](b51-nothing-without-keepers.md) | with every keeper down no file can be read, and with no quorum nothing is repaired | **open** |
+| [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **open** |
+| [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **open** |
+| [B54](b54-one-owner-many-hosts.md) | one owner of enough hosts can hold more than n−k slots of a file, and leave | **open** |
+| [B55](b55-the-admins-word.md) | `not_found` rests on the admin's word, which can be wrong or late | **open** |
+| [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
+| [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | **partly fixed** |
+| [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
+| [B89](b89-false-records-outlast-a-key.md) | what a stolen keeper's key has signed stops repair or stores, even after its removal | **open** |
+| [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgets the losses that a full catalog had refused | **open** |
+| [B92](b92-lost-catalog-reseats-a-liar.md) | a lost catalog gives a seat back to a host that had lost it | fixed |
+| [B93](b93-judge-excuses-a-lost-revocation.md) | the drill's judge excuses a revoked key too widely | **open** |
+| [B105](b105-trash-holds-up-a-rebuild.md) | a host's trash waited for a rebuild, which waited for the room that it took | **open** |
