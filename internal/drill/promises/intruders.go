@@ -191,10 +191,10 @@ func (s *strike) storeRevoked() error {
 	ctx, cancel := s.clients.WithTimeout(s.ctx)
 	defer cancel()
 	list := identity.Sign(s.guests.admin, identity.Revocations{Keys: []identity.ID{s.guests.ousted.ID()}})
-	began := record.Now()
 	if _, err := api.Ask(ctx, api.NewKeepers(admin, s.operator.Keepers), api.Revoke, list); err == nil {
+		confirmed := record.Now()
 		s.sleep(s.grace())
-		s.wantDenied("with a revoked key", endpoint, s.guests.ousted, began)
+		s.wantDenied("with a revoked key", endpoint, s.guests.ousted, confirmed)
 	}
 	return nil
 }

@@ -115,4 +115,6 @@ func swallow(s *strike) error {
 }
 
 // hostSlow lasts over a period, so that every shelf is challenged.
-func hostSlow(s *strike) error { return s.spell(liar.Conduct{Delay: s.draw(short)}, length{5, 6.5}) }
+func hostSlow(s *strike) error {
+	return s.spell(liar.Conduct{Delay: s.draw(short)}, length{5, 6.5}, record.Slow)
+}

@@ -155,7 +155,7 @@ type Probe struct {
 	// Store is whether this was a store by an ordinary client, which is owed
 	// the code Denied. Any refusal will do for the others.
 	Store bool `json:",omitempty"`
-	// Revoked is when the admin began to revoke the key that was used, if that is why it must be refused.
+	// Revoked is when the revocation of the key that was used was confirmed, if that is why it must be refused.
 	Revoked Time `json:",omitempty"`
 	// FromCatalog is whether the refusal rests on what a keeper wrote down during the span,
 	// which a fault of the keepers, or of too many hosts, may prevent or undo.

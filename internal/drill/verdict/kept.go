@@ -201,7 +201,10 @@ func (h *history) readTrash() map[heldSlot][]record.Span {
 }
 
 func checkTrash(h *history, f *Finding) {
-	stays, told := h.readTrash(), map[shelf]bool{}
+	stays, told, gaps := h.readTrash(), map[shelf]bool{}, map[string][]gap{}
+	for _, g := range h.gaps() {
+		gaps[g.placing.group] = append(gaps[g.placing.group], g)
+	}
 	for _, d := range h.drops() {
 		f.Checked++
 		inTrash := stays[heldSlot{d.host, d.slot}]
@@ -213,7 +216,9 @@ func checkTrash(h *history, f *Finding) {
 		case told[d.shelf]:
 			continue
 		case h.leftTooSoon(d, gone):
-		case h.stayedTooLong(d.host, inTrash):
+		case h.leftWhileNeeded(d, gone, gaps[d.group]):
+			how = "destroyed the last copy of"
+		case h.stayedTooLong(d.host, inTrash, gaps[d.group]):
 			gone, how = min(gone, h.end), "still had"
 		default:
 			continue
@@ -253,11 +258,31 @@ func (h *history) leftTooSoon(d drop, gone record.Time) bool {
 	return gone.Sub(d.went.From) < least && !h.hit(d.host, d.slot, when, record.Forgets, record.Erased, record.Rotted)
 }
 
-// stayedTooLong allows a day over the week, as a host's crash may cost the trash
-// some of its age. A host that was at fault for longer is not judged.
-func (h *history) stayedTooLong(host string, inTrash []record.Span) bool {
+// leftWhileNeeded reports whether a slot left the trash though the keepers had had time to find that
+// no other host has it. A host goes by their answer for a grace, and waits half as long for the next.
+func (h *history) leftWhileNeeded(d drop, gone record.Time, gaps []gap) bool {
+	when := record.Span{From: gone, To: gone}.Widen(h.skew, h.skew)
+	return !h.hit(d.host, d.slot, when, record.Forgets, record.Erased, record.Rotted) && slices.ContainsFunc(gaps, func(g gap) bool {
+		return g.placing == d.placing && g.index == d.index && d.went.To < g.From && when.To <= g.To && h.noticeable(g, when.From.Add(-h.grace*3/2))
+	})
+}
+
+// stayedTooLong allows a day over the week, as a host's crash may cost the trash some of its age.
+// Time for which the host was at fault does not count. Nor, after the week, does time for which the
+// group lacked a slot, or no keeper could say that it lacked none: the host must then keep its trash.
+func (h *history) stayedTooLong(host string, inTrash []record.Span, gaps []gap) bool {
+	needed := h.unwatched
+	for _, g := range gaps {
+		needed = needed.Plus(record.Spans{g.Span})
+	}
 	return slices.ContainsFunc(inTrash, func(s record.Span) bool {
 		s.To = min(s.To, h.end)
-		return s.Minus(h.under(host, record.Down, record.Full)).Length() > (week+day)*h.run.Deadline
+		young, overdue := week*h.run.Deadline, time.Duration(0)
+		for _, running := range s.Minus(h.under(host, record.Down, record.Full)) {
+			aged := min(young, running.Length())
+			young, running.From = young-aged, running.From.Add(aged)
+			overdue += running.Minus(needed).Length()
+		}
+		return overdue > day*h.run.Deadline
 	})
 }

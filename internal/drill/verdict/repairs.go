@@ -75,39 +75,9 @@ func (h *history) gaps() (gaps []gap) {
 }
 
 // stoppedFor returns when the repair clock stood still for one file: with the
-// swarm's, while fewer than k of its slots could be read, and once it was retired.
+// swarm's, and while fewer than k of its slots could be read.
 func (h *history) stoppedFor(p *placing) record.Spans {
-	tooFew := h.tooFewSlots(p)
-	return h.stopped.Plus(tooFew.Prolong(h.grace)).Plus(record.Spans{{From: h.retired(p, tooFew), To: record.Forever}})
-}
-
-// retired returns when status first counted one more copy as retired, while a placing had too
-// few slots and its file had a better copy. It stays retired if hosts come back. The count must
-// rise, or the retirement of one copy would later excuse the other too.
-func (h *history) retired(p *placing, tooFew record.Spans) record.Time {
-	for _, short := range tooFew.Prolong(h.grace) {
-		fewest := h.lastReportBy(short.From).Retired
-		for _, r := range h.Reports {
-			if !short.Touches(r.Span) {
-				continue
-			} else if r.Retired > fewest && h.hasBetterCopy(p, r.Span) {
-				return r.From
-			}
-			fewest = min(fewest, r.Retired)
-		}
-	}
-	return record.Forever
-}
-
-// hasBetterCopy reports whether a file had another acknowledged copy that could be read.
-// An older one counts only while this one had too few slots, or each would excuse the other.
-func (h *history) hasBetterCopy(p *placing, when record.Span) bool {
-	return slices.ContainsFunc(h.acksOf[p.cid], func(a ack) bool {
-		if a.placing == nil || a.placing == p || a.To > when.From {
-			return false
-		}
-		return h.readableSlots(a.placing, when) >= h.run.K && (a.To > p.acked || h.readableSlots(p, when) < h.run.K)
-	})
+	return h.stopped.Plus(h.tooFewSlots(p).Prolong(h.grace))
 }
 
 func (h *history) tooFewSlots(p *placing) record.Spans {

@@ -86,7 +86,7 @@ func checkWarned(h *history, f *Finding) {
 	gaps, told := h.gaps(), toldGaps{}
 	for _, r := range h.Reports {
 		open := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool {
-			return r.Retired > 0 && h.replaced(g.placing, r.Span) || h.forgotten(g.placing, r.Span)
+			return r.Retired > 0 && h.superseded(g.placing, r.Span) || h.forgotten(g.placing, r.Span)
 		})
 		late := slices.DeleteFunc(open, func(g gap) bool {
 			return h.known(g.Span) <= h.run.Deadline || h.known(record.Span{From: g.From, To: r.From}) <= h.run.Deadline*19/20
@@ -119,10 +119,10 @@ func (h *history) awaitsProbe(r record.Report, g gap) bool {
 	})
 }
 
-// replaced reports whether a placing had fewer than k slots at some time, and its file
-// had by then been stored again. Status counts such a copy, and has nothing to warn of.
-func (h *history) replaced(p *placing, when record.Span) bool {
-	return h.storedAgain(p, when.From) && h.readableSlots(p, when) < h.run.K || h.retired(p, h.tooFewSlots(p)) <= when.From
+// superseded reports whether a placing had fewer than k slots at some time, and its file had
+// another copy. Status counts such a copy, and has nothing to warn of.
+func (h *history) superseded(p *placing, when record.Span) bool {
+	return h.storedAgain(p, when.From) && h.readableSlots(p, when) < h.run.K || h.outlived(p, when)
 }
 
 func (h *history) storedAgain(p *placing, by record.Time) bool {
@@ -132,7 +132,7 @@ func (h *history) storedAgain(p *placing, by record.Time) bool {
 // forgotten reports whether the catalog has been lost since a placing was made, and
 // need not learn of it again: no disk in reach has a slot of it, or another has its file.
 func (h *history) forgotten(p *placing, when record.Span) bool {
-	return h.catalogLost(record.Span{From: p.acked, To: when.To}) && (h.readableSlots(p, when) == 0 || h.replaced(p, when) || h.outlived(p, when))
+	return h.catalogLost(record.Span{From: p.acked, To: when.To}) && (h.readableSlots(p, when) == 0 || h.superseded(p, when))
 }
 
 // outlived reports whether a placing had fewer than k slots, and an older one of its root had k.

@@ -55,29 +55,37 @@ func (h *history) putOff(when record.Span, o record.Outcome) bool {
 func checkOneCopy(h *history, f *Finding) {
 	h.wantNoVainTries(f)
 	for cid, acks := range h.acksOf {
-		if len(acks) < 2 || acks[0].Manner != record.Crowd || acks[0].placing == nil {
+		first := acks[0]
+		if len(acks) < 2 || first.Manner != record.Crowd || first.placing == nil {
 			continue
 		}
-		crowd := acks[0].Span
+		crowd := first.Span
 		for _, a := range acks {
-			crowd.From, crowd.To = min(crowd.From, a.From), max(crowd.To, a.To)
+			if a.Manner == record.Crowd {
+				crowd.From, crowd.To = min(crowd.From, a.From), max(crowd.To, a.To)
+			}
 		}
 		// A copy that has lost a host cannot acknowledge a duplicate, and
 		// keepers that disagree on who is alive cannot bring a crowd together.
-		if !h.keepersCalm(crowd) || !h.whole(acks[0].placing, record.Span{From: acks[0].To, To: crowd.To}) {
+		sufficed := func(until record.Time) bool {
+			return h.keepersCalm(record.Span{From: crowd.From, To: until}) && h.whole(first.placing, record.Span{From: first.To, To: until})
+		}
+		if !sufficed(crowd.To) {
 			continue
 		}
-		copies := 0
-		for _, p := range h.placings[acks[0].Root] {
-			if len(h.remains(p, h.run.To)) >= h.run.K && !h.spoiledTry(p, crowd) {
-				copies++
+		copies, stores := 0, crowd
+		for _, p := range h.placings[first.Root] {
+			// A later store of the file must find the crowd's copy too, unless a fault has come between.
+			untilMade := record.Span{From: crowd.From, To: max(crowd.To, p.began)}
+			if len(h.remains(p, h.run.To)) >= h.run.K && sufficed(untilMade.To) && !h.spoiledTry(p, untilMade) {
+				copies, stores.To = copies+1, max(stores.To, untilMade.To)
 			}
 		}
-		if copies > 1 && !h.freedBy(record.Span{From: crowd.To, To: h.run.To}) {
+		if copies > 1 && !h.freedBy(record.Span{From: stores.To, To: h.run.To}) {
 			continue
 		}
 		if f.Checked++; copies > 1 {
-			f.violate(crowd, "%s, stored by %d clients at once, is kept %d times", cid, len(acks), copies)
+			f.violate(stores, "%s, stored by a crowd and acknowledged %d times, is kept %d times", cid, len(acks), copies)
 		}
 	}
 }
@@ -112,11 +120,11 @@ func (h *history) wantNoVainTries(f *Finding) {
 	}
 }
 
-// whole reports whether every slot of a placing could be proved throughout s.
+// whole reports whether every slot of a placing could be proved promptly throughout s.
 func (h *history) whole(p *placing, s record.Span) bool {
 	for _, holdings := range p.holdings {
 		if !slices.ContainsFunc(holdings, func(c *holding) bool {
-			return c.came.From <= s.From && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
+			return c.came.From <= s.From && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Plus(h.under(c.host, record.Slow)).Touches(s)
 		}) {
 			return false
 		}
@@ -318,12 +326,40 @@ func (h *history) catalogLosses() record.Spans {
 	return record.AtLeast(len(h.members)/2+1, forgetful...)
 }
 
-// allForgot reports whether every keeper and host had lost its disk since some time, or was down throughout s.
-// No node can then know what the admin said at that time.
-func (h *history) allForgot(since record.Time, s record.Span) bool {
-	return !slices.ContainsFunc(slices.Concat(h.keepers, h.hosts), func(node string) bool {
-		return !h.under(node, record.Forgets).Touches(record.Span{From: since, To: s.To}) && s.Minus(h.under(node, record.Down)).Length() > 0
-	})
+// allForgot reports whether a swarm could have served a key during s with no way to know that it was revoked at some
+// time: some host ran, and each node that still knew was down throughout.
+func (h *history) allForgot(revoked record.Time, s record.Span) bool {
+	ran := func(node string) bool { return s.Minus(h.under(node, record.Down)).Length() > 0 }
+	return slices.ContainsFunc(h.hosts, ran) && !slices.ContainsFunc(h.stillKnow(revoked, s), ran)
+}
+
+// stillKnow returns the nodes that must know, throughout s, what the admin said at some time. A node
+// forgets it with its disk. A keeper and a host that are in touch for a grace tell each other.
+func (h *history) stillKnow(said record.Time, s record.Span) []string {
+	nodes := slices.Concat(h.keepers, h.hosts)
+	learnt := map[string]record.Time{}
+	for _, node := range nodes {
+		learnt[node] = said
+	}
+	knew := func(node string, during record.Span) bool {
+		return learnt[node] <= during.From && !h.under(node, record.Forgets).Touches(record.Span{From: learnt[node], To: during.To})
+	}
+	for t := said.Add(h.grace); t <= s.From; t = t.Add(h.grace / 10) {
+		lately := record.Span{From: t.Add(-h.grace), To: t}
+		apart := func(node string) bool {
+			return h.under(node, record.Down, record.Forgets, record.Isolated, record.Blind, record.Slow, record.Full, record.Dishonest).Touches(lately)
+		}
+		keepers, hosts := slices.DeleteFunc(slices.Clone(h.keepers), apart), slices.DeleteFunc(slices.Clone(h.hosts), apart)
+		for _, side := range []struct{ tell, hear []string }{{keepers, hosts}, {hosts, keepers}} {
+			told := slices.ContainsFunc(side.tell, func(node string) bool { return knew(node, lately) })
+			for _, node := range side.hear {
+				if told && !knew(node, record.Span{From: t, To: t}) {
+					learnt[node] = t
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(nodes, func(node string) bool { return !knew(node, s) })
 }
 
 func checkDenied(h *history, f *Finding) {

@@ -136,6 +136,17 @@ func (s *story) handOver() *story {
 	return s
 }
 
+// lostWithTrash has a hand its slot over, and all three holders then be away for a time. The run lasts some deadlines.
+func (s *story) lostWithTrash(from, to, deadlines float64) *story {
+	for _, host := range []string{"b", "c", "d"} {
+		s.fault(host, from, to, down)
+	}
+	if r := s.settle(30 * deadlines); to == forGood {
+		r.GivenUp, r.Warnings = 3, []string{"a file has too few slots"}
+	}
+	return s.handOver()
+}
+
 // empty takes the slot that a has handed over out of its trash, some deadlines later.
 func (s *story) empty(deadlines float64) {
 	t := 30 + 30*deadlines
@@ -216,6 +227,14 @@ func (s *story) crowdTwice(first ...string) {
 	s.place("new", "g", 20, "a", "b", "c")
 	s.store("new", record.Crowd, 20, ok)
 	s.store("new", record.Crowd, 20, ok)
+}
+
+// crowdAndLater has a crowd store a file on a, b and c, and one more client put it on others at 40 s.
+func (s *story) crowdAndLater() *story {
+	s.crowdTwice()
+	s.place("new", "other", 40, "x", "y", "z")
+	s.store("new", "", 40, ok)
+	return s
 }
 
 // storedAgain has the file lose two of its hosts at 20 s, and be stored on others at 30 s.

@@ -280,20 +280,25 @@ var cases = []struct {
 		s.fault("a", 20, forGood, down)
 		s.fault("b", 20, 60, down)
 	}},
-	{"unless the file was stored again meanwhile, and the old copy retired", "", func(s *story) {
+	{"even if the file was stored again meanwhile, and status counted the old copy as retired", "repaired warned", func(s *story) {
 		retire(s.storedAgainWhileAway().status(50))
 		retire(s.status(140))
 	}},
-	{"but not if status only counted some file as unprotected", "repaired", func(s *story) { s.storedAgainWhileAway().warn(50).GivenUp = 3 }},
+	{"or status only counted some file as unprotected", "repaired", func(s *story) { s.storedAgainWhileAway().warn(50).GivenUp = 3 }},
 	{"or never said so", "repaired", func(s *story) { s.storedAgainWhileAway().warn(50).Lost = 2 }},
 	{"or only once the copy had k slots again", "repaired", func(s *story) { retire(s.storedAgainWhileAway().warn(66)) }},
-	{"or the first copy came back whole, and the second was retired", "", func(s *story) {
+	{"or the first copy came back whole, and the second was counted as retired", "repaired warned", func(s *story) {
 		retire(s.secondCopyAway().status(64))
 		retire(s.status(140))
 	}},
-	{"but then the first must be repaired", "repaired", func(s *story) {
+	{"the second needs no warning while it has fewer than k slots, and a repair once it has k", "", func(s *story) {
+		retire(s.secondCopyAway().status(99))
+		s.place("file", "other", 120, "x")
+	}},
+	{"and the first must be repaired too", "repaired", func(s *story) {
 		retire(s.secondCopyAway().status(64))
-		retire(s.status(105))
+		retire(s.status(99))
+		s.place("file", "other", 120, "x")
 		s.fault("c", 110, forGood, down)
 	}},
 	{"one retirement does not excuse both copies", "repaired", func(s *story) {
@@ -416,6 +421,16 @@ var cases = []struct {
 	{"the trash is emptied after a week", "", func(s *story) { s.handOver().empty(week + 1) }},
 	{"or sooner", "trash", func(s *story) { s.handOver().empty(week - 1) }},
 	{"or never", "trash", func(s *story) { s.handOver().settle(30 * (week + day + 2)) }},
+	{"it stays while its group lacks a slot", "", func(s *story) { s.lostWithTrash(100, forGood, week+day+2) }},
+	{"which is no excuse if that was over within the week", "trash", func(s *story) { s.lostWithTrash(100, 30*week, week+day+2) }},
+	{"it has a day once the group is whole", "", func(s *story) { s.lostWithTrash(100, 30*(week+day), week+2*day-1) }},
+	{"and no more", "trash", func(s *story) { s.lostWithTrash(100, 30*(week+day), week+2*day+1) }},
+	{"it stays while no keeper can answer", "", func(s *story) {
+		s.handOver().fault("k", 30*week, 30*(week+day), down)
+		s.settle(30 * (week + day + 2))
+	}},
+	{"it is emptied of a slot that nobody else has", "trash", func(s *story) { s.lostWithTrash(100, forGood, week+day).empty(week + 1) }},
+	{"before the keepers could know that", "", func(s *story) { s.lostWithTrash(30*(week+2)-15, forGood, week+day).empty(week + 1) }},
 	{"a full disk takes room from it after a day", "", func(s *story) {
 		s.handOver().fault("a", 40, forGood, record.Full)
 		s.empty(day + 1)
@@ -741,6 +756,15 @@ var cases = []struct {
 		s.fault("e", 21, 25, record.NoProofs, dishonest)
 	}},
 	{"or if a slot was only never sent", "one-copy", func(s *story) { s.crowdTwice("c", "d", "") }},
+	{"a later store of a crowd's file makes a second copy", "one-copy", func(s *story) { s.crowdAndLater() }},
+	{"as it may if a host of the first is slow", "", func(s *story) { s.crowdAndLater().fault("a", 30, 45, record.Slow) }},
+	{"but not if another host is", "one-copy", func(s *story) { s.crowdAndLater().fault("d", 30, 45, record.Slow) }},
+	{"or that host only afterwards", "one-copy", func(s *story) { s.crowdAndLater().fault("a", 41, 45, record.Slow) }},
+	{"a fault before a later store does not excuse the crowd's own second copy", "one-copy", func(s *story) {
+		s.crowdTwice("c", "d", "e")
+		s.fault("a", 30, 32, down)
+		s.store("new", "", 40, ok)
+	}},
 	{"a store tries once at each keeper while the catalog is full", "", func(s *story) {
 		s.moreKeepers()
 		s.tryInVain("1", "2", "3")
@@ -827,7 +851,23 @@ var cases = []struct {
 		s.Probes = []record.Probe{{Span: span(20, 21), Outcome: failed(record.Busy), Store: true}}
 	}},
 	{"a revocation is lost with every disk", "", func(s *story) { s.revokedAndForgotten("k", "a", "b", "c", "d", "e", "x", "y", "z") }},
-	{"but one host that kept its disk must bring it back", "denied", func(s *story) { s.revokedAndForgotten("k", "a", "b", "c", "d", "e", "x", "y") }},
+	{"but not with disks that are lost one at a time, as the others tell each node again", "denied", func(s *story) { s.revokedAndLostInTurn(10) }},
+	{"unless there is no time for that", "", func(s *story) { s.revokedAndLostInTurn(0.5) }},
+	{"nor with disks that were lost before it was confirmed", "denied", func(s *story) {
+		s.revokedAndForgotten("k", "a", "b", "c", "d", "e", "x", "y", "z")
+		s.Probes[0].Revoked = at(5)
+	}},
+	{"a keeper that has forgotten it may admit the key while the hosts that know are down", "", func(s *story) {
+		s.revokedAndForgotten("k", "a", "b", "c", "d", "e", "x", "y")
+		s.fault("z", 3, 8.5, down)
+	}},
+	{"but not while all hosts are", "denied", func(s *story) {
+		s.revokedAndForgotten("k")
+		for _, host := range s.Nodes[:8] {
+			s.fault(host.Name, 3, 8.5, down)
+		}
+	}},
+	{"and one host that kept its disk must bring it back", "denied", func(s *story) { s.revokedAndForgotten("k", "a", "b", "c", "d", "e", "x", "y") }},
 	{"a quota is overrun", "denied", func(s *story) { s.Probes = []record.Probe{{Span: span(20, 30), FromCatalog: true}} }},
 	{"but the keeper died before it could charge it", "", func(s *story) {
 		s.Probes = []record.Probe{{Span: span(20, 30), FromCatalog: true}}
@@ -1106,6 +1146,14 @@ func (s *story) revokedAndForgotten(nodes ...string) {
 		s.fault(node, 3, 4, down, record.Forgets)
 	}
 	s.Probes = []record.Probe{{Span: span(7, 8), Revoked: at(2)}}
+}
+
+// revokedAndLostInTurn has a key revoked, each node lose its disk some seconds after the last, and the key then be let in.
+func (s *story) revokedAndLostInTurn(apart float64) {
+	for i, node := range s.Nodes {
+		s.fault(node.Name, 20+apart*float64(i), 21+apart*float64(i), down, record.Forgets)
+	}
+	s.Probes = []record.Probe{{Span: span(130, 131), Revoked: at(2)}}
 }
 
 func TestVerdicts(t *testing.T) {
