@@ -31,3 +31,7 @@ None to the product, but for the copy in each acknowledgement.
 ## Tests
 `TestVerdicts` in `internal/drill/verdict` has a story for 1, 3 and 4, each beside a planted fault that must still be caught.
 `TestALastingFaultIsSureOnlyOnceItHasBegun` in `internal/drill/promises` is for 2.
+
+## Attacked
+A second reader spoiled 48 acknowledgements in real records in eight ways, and built products that skip the first proof, name the wrong hosts, or free nothing. The judge caught each.
+The flood stores the same files from its own process as it did before, and the last reading fetched all 2,700 of them.

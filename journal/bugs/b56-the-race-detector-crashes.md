@@ -16,3 +16,6 @@ whichever thread receives from it, so two threads can use that context at once. 
 
 ## Tests
 `TestManyGoroutinesCanFireExpiredTimersAtOnce` in `internal/sim/simtest` crashes without the patch, and passed 10 runs of 10 with it.
+
+## Attacked
+A second reader planted eight data races on fake time, around sleeps, timers that had expired, and contexts. Each was reported as often with the patch as without, and `make race` failed.
