@@ -17,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -101,6 +102,32 @@ func TestNotFoundTakesTwoKeepersThatAreSure(t *testing.T) {
 
 		s.answerWith(func(keeper int, fresh bool) api.Whereabouts { return api.Whereabouts{Never: keeper != 0 && fresh} })
 		wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), NotFound)
+	})
+}
+
+// A config may have an address that a keeper no longer gives as its own.
+func TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		for others, want := range []Code{NotFound, Unavailable} {
+			s := newSwarm(t, others, 0)
+			self := s.network.Keeper()
+			for range 2 {
+				k := rpctest.Start(t, self)
+				api.Hello.Handle(k.Server, s.hello)
+				api.Stat.Handle(k.Server, func(context.Context, rpc.Caller, ContentID) (api.FileReport, error) {
+					return api.FileReport{}, rpc.Errorf(NotFound, "never")
+				})
+				s.keepers = append(s.keepers, k)
+			}
+			for _, k := range s.keepers[:others] {
+				k.Stop()
+			}
+			s.answerWith(func(int, bool) api.Whereabouts { return api.Whereabouts{Never: true} })
+			c := s.client(patient)
+			wantCode(t, c.Get(t.Context(), ContentID{1}, io.Discard), want)
+			_, err := c.Stat(t.Context(), ContentID{1})
+			wantCode(t, err, want)
+		}
 	})
 }
 

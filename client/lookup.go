@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -139,21 +140,25 @@ func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[
 		keepers := c.keepers.Ranked(cid[:])
 		keepers = keepers[:min(len(keepers), maxKeepersAsked)]
 
-		answers := make(chan answer, len(keepers))
+		type reply struct {
+			answer
+			from identity.ID
+		}
+		replies := make(chan reply, len(keepers))
 		req := api.LookupRequest{CIDs: []ContentID{cid}, Fresh: true}
 		for _, keeper := range keepers {
 			go func() {
 				found, err := api.Lookup.Do(ctx, c.rpc, keeper, req)
-				answers <- answerAt(found, 0, fromKeeper(keeper, err))
+				replies <- reply{answerAt(found, 0, fromKeeper(keeper, err)), keeper.ID}
 			}()
 		}
-		denials := c.keepers.DenialsNeeded()
+		needed, denied := c.keepers.DenialsNeeded(), map[identity.ID]bool{}
 		for range keepers {
-			a := <-answers
-			if a.Never {
-				denials--
+			r := <-replies
+			if r.Never {
+				denied[r.from] = true
 			}
-			if a.Never = a.Never && denials <= 0; !yield(a) {
+			if r.Never = r.Never && len(denied) >= needed; !yield(r.answer) {
 				return
 			}
 		}

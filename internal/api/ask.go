@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -34,7 +35,8 @@ func AskOfFile[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Re
 // DenialsNeeded returns how many keepers must say that a file was never stored: two where there
 // are several, since one that has missed a change of members may have a catalog of its own.
 func (k *Keepers) DenialsNeeded() int {
-	if k.client.Self().Trust().Set().Members > 1 || len(k.Ranked(nil)) > 1 {
+	known := k.Ranked(nil) // which has a keeper once for each of its addresses
+	if k.client.Self().Trust().Set().Members > 1 || slices.ContainsFunc(known, func(p rpc.Peer) bool { return p.ID != known[0].ID }) {
 		return 2
 	}
 	return 1
