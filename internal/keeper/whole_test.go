@@ -1,12 +1,15 @@
 package keeper_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 func TestAFileWithASilentHostIsNotWhole(t *testing.T) {
@@ -54,5 +57,37 @@ func TestAKeeperWithoutASessionCallsNoFileWhole(t *testing.T) {
 		if report, err := s.client.Stat(t.Context(), s.f.cid); client.CodeOf(err) != client.Unavailable {
 			t.Errorf("stat says %q, %v", report.State, err)
 		}
+	})
+}
+
+// Such a shelf takes its vacant seat before it is challenged.
+func TestAShelfThatALostCatalogHasSeatedIsNotHeldUntilItIsProved(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.awaitIndexed(s.f)
+		stop(s.holders...)
+		entry, _ := s.encode(s.f.data)
+		for _, h := range s.holders {
+			name, stored := s.slotOn(h, entry)
+			s.overwrite(h, name, stored.BodyAt(), make([]byte, entry.Layout().Body()))
+		}
+		s.loseCatalog()
+		time.Sleep(2 * time.Duration(s.deadline))
+		for _, h := range s.holders {
+			f := s.putFrontOn(h)
+			api.Prove.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+				pause.For(ctx, s.deadline.Grace()/4)
+				return api.Prove.Do(ctx, f.client, f.real, c)
+			})
+		}
+		s.await("the file to be lost", func() bool {
+			report, _ := s.client.Stat(t.Context(), s.f.cid)
+			for _, slot := range report.Slots {
+				if slot.State == "held" {
+					t.Errorf("slot %d is held, and the file %s", slot.Index, report.State)
+				}
+			}
+			return report.State == api.FileLost
+		})
 	})
 }

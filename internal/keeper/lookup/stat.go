@@ -77,7 +77,7 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
 	for i, peer := range s.PeersOf(c.record) {
 		state := v.SlotState(c.record, i, c.place.Offset)
-		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record.ID)
+		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record)
 		if proved[i].IsZero() && state != view.Lost {
 			proved[i] = since
 		}
@@ -96,9 +96,12 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 // provedSince returns the earliest that a slot's last proof can have been, for when
 // the keeper that checked it has restarted. Each slot was proved when it was stored,
 // and each shelf in the period before its host's time.
-func (s *Service) provedSince(h *view.Host, id group.ID) time.Time {
-	turn := time.Now().Add(h.Status.Proved - s.SteadyTime() - s.Settings.ProofPeriod())
-	return time.UnixMilli(max(turn.UnixMilli(), id.Made().UnixMilli())).UTC()
+func (s *Service) provedSince(h *view.Host, rec *group.Record) time.Time {
+	turn := time.Now().Add(h.Status.Proved - s.SteadyTime() - s.Settings.ProofPeriod()).UnixMilli()
+	if rec.RecoveredMS != 0 && turn < max(rec.RecoveredMS, h.Record.SinceMS) {
+		turn = 0 // The shelf may have taken a vacant seat since, which needs no proof.
+	}
+	return time.UnixMilli(max(turn, rec.ID.Made().UnixMilli())).UTC()
 }
 
 // bestOfEachRoot returns the healthiest copy of each root, in the order in which they were found.
