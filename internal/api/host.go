@@ -147,6 +147,8 @@ type PingRequest struct {
 	Padding []byte `cbor:"3,keyasint,omitempty"` // to be sent back
 	// SetNumber is that of the caller's set. If it is given, a host that has a later set returns it.
 	SetNumber uint64 `cbor:"4,keyasint,omitempty"`
+	// Generation is that of the caller's catalog. If it is given, a host whose mark is of a later one returns the mark.
+	Generation uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // PaddedPing fills a packet each way. A path that drops only large packets

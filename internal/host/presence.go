@@ -29,6 +29,9 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 	if trust := h.cfg.Self.Trust(); req.SetNumber != 0 && req.SetNumber < trust.Set().Number {
 		reply.Set = trust.SignedSet()
 	}
+	if req.Generation != 0 {
+		reply.Mark = h.state.markAfter(req.Generation)
+	}
 	if req.AskMark {
 		select {
 		case <-h.marksRead:

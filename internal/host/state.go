@@ -160,6 +160,16 @@ func (m *savedState) keepTally(signed *api.SignedTally) {
 	}
 }
 
+// markAfter returns the host's mark if it is of a later generation, and else nil.
+func (m *savedState) markAfter(generation uint64) *api.SignedMark {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.mark.Generation <= generation {
+		return nil
+	}
+	return m.current.Mark
+}
+
 // noteMark remembers a mark if it is the highest so far, and signed by a keeper that
 // has not been revoked. A new revision can wait to be saved; a new generation cannot.
 func (m *savedState) noteMark(mark group.Mark, signed api.SignedMark) {

@@ -2,12 +2,14 @@ package keeper_test
 
 import (
 	"io"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper"
@@ -115,6 +117,88 @@ func TestAKeeperIsSureOnlyWhileItReachesHosts(t *testing.T) {
 			s.start(h)
 		}
 		s.awaitComplete()
+	})
+}
+
+// moveApart gives the keeper and some hosts one machine, and the other hosts another. It returns what cuts the
+// link between the two. Clients and new keepers are on a third machine, and reach both.
+func (s *swarm) moveApart(near ...*node) (cut func() (heal func())) {
+	nearIP, farIP := netip.MustParseAddr("127.0.1.1"), netip.MustParseAddr("127.0.2.1")
+	for _, h := range s.hosts {
+		if slices.Contains(near, h) {
+			s.moveTo(h, nearIP)
+		} else {
+			s.moveTo(h, farIP)
+		}
+	}
+	time.Sleep(s.deadline.Grace())
+	s.keeper.dial = s.dialFrom(nearIP)
+	s.moveTo(s.keeper, nearIP)
+	s.client = s.clientOf(s.operator)
+	s.endWait()
+	s.awaitGoodHosts()
+	s.awaitNotFound()
+	return func() func() { return simtest.Network(s.T).Cut([]netip.Addr{nearIP}, []netip.Addr{farIP}) }
+}
+
+// storeThroughBackup is an admin who takes the lone keeper for dead, and starts its backup elsewhere. That takes
+// a file, and is stopped. The swarm that is returned has the first keeper.
+func storeThroughBackup(t *testing.T, cutOff bool) (*swarm, file) {
+	s := newPatientSwarm(t)
+	cut, heal := s.moveApart(), func() {}
+	first := *s
+	s.keeper, _ = s.newKeeper(first.keeper.self)
+	s.snapshot(first.keeper)(s.keeper)
+	if cutOff {
+		heal = cut()
+	}
+	s.keeper.restored = true
+	s.start(s.keeper)
+	s.client = s.clientOf(s.operator)
+	s.awaitGoodHosts()
+	time.Sleep(s.deadline.HeardLately())
+	f := s.put(1000)
+	s.keeper.stop()
+	heal()
+	return &first, f
+}
+
+func TestAKeeperDeniesNoFileThatItsBackupHasTaken(t *testing.T) {
+	for name, cutOff := range map[string]bool{"while it was cut off": true, "while it ran on": false} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s, f := storeThroughBackup(t, cutOff)
+			s.must(s.denial(f))
+			s.awaitFile(f)
+		})
+	}
+}
+
+// The first keeper has heard every host, but before the store.
+func TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f := storeThroughBackup(t, false)
+		s.endWait()
+		knownbug.Shows(t, "B55", s.denial(f))
+	})
+}
+
+// The admin, on the far side of a partition, replaces the keeper.
+func TestAKeeperThatIsCutOffTogetherWithKHostsDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		near := s.hosts[:s.code.K]
+		s.moveApart(near...)()
+		first := *s
+		s.set = s.network.Set(2, s.code, s.deadline, first.keeper.self.ID())
+		s.keeper, _ = s.newKeeper(s.network.Keeper())
+		s.start(s.keeper)
+		s.hosts, s.client = s.hostsBut(near...), s.clientOf(s.operator)
+		for _, h := range s.hosts {
+			s.tell(h, api.News{Set: s.set, Keepers: []rpc.Peer{s.keeper.peer()}})
+		}
+		s.endWait()
+		s.awaitGoodHosts()
+		knownbug.Shows(t, "B21", first.denial(s.put(1000)))
 	})
 }
 

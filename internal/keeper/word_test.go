@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -214,6 +215,25 @@ func TestTheWordThatIsGivenWhileAFilesHostsAreAwayDeniesNoFile(t *testing.T) {
 			t.Fatalf("ending the wait gives %+v", ended)
 		}
 		knownbug.Shows(t, "B55", s.denial(s.f))
+	})
+}
+
+func TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		stop(s.awaitWhole(f)[1:]...)
+		s.loseCatalog()
+		s.awaitWarning("no packing list")
+		s.endWait()
+		var broken error
+		admin := rpctest.Client(t, s.network.Admin)
+		for end := time.Now().Add(2 * time.Duration(s.deadline)); broken == nil && time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
+			if plan, _ := api.ListPurgeable.Do(t.Context(), admin, s.keeper.peer(), nil); len(plan.Items) > 0 {
+				broken = fmt.Errorf("a purge would take shelf %v, with a slot of the acknowledged file %v", plan.Items[0].Label.Shelf, f.cid)
+			}
+		}
+		knownbug.Shows(t, "B12", broken)
 	})
 }
 

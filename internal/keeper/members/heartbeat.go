@@ -157,6 +157,11 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 	standing, conduct := v.Host(record.Num).Standing(), s.ConductOf(record)
 	set, revoked := s.Self.Trust().SignedSet(), s.Self.Trust().Revocations()
 	req.SetNumber = s.Self.Trust().Set().Number
+	// A keeper that may deny files must hear at once of a copy of it that has been started elsewhere. Others
+	// can wait for the period, or two catalogs would each begin a generation at every beat.
+	if v.Generation.Word.State != catalog.Wanted {
+		req.Generation = v.Generation.Number
+	}
 	tally := s.generation.TallyFor(v, record.Peer.ID, w.tally)
 	changed := tally != nil || standing != w.told || conduct != w.warned || !set.Equal(w.set) || !revoked.Equal(w.revoked)
 	tell := !req.AskMark && (changed || now.Real-w.toldAt > s.Deadline.NewsInterval())
@@ -189,6 +194,9 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 		}
 		if len(reply.Set) > 0 { // First, or the answer would count for a catalog that the set has replaced.
 			s.trust.HearSet(reply.Set)
+		}
+		if reply.Mark != nil && !req.AskMark { // Likewise. If the check fails, the next ping brings the mark again.
+			_ = s.generation.CheckMark(ctx, record, reply)
 		}
 		latest := false
 		w.locked(func(h *host, heard judge.Time) {
