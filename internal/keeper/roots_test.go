@@ -128,3 +128,23 @@ func TestAFalseCopyIsNotWholeWhileALostCatalogWaitsForHosts(t *testing.T) {
 		}
 	})
 }
+
+// The keepers are sure, though the last tenth of the seats may have the true copy.
+func TestAFalseCopyIsNotWholeWhileTheAdminsWordIsWanted(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		s.f = s.put(8 * erasure.StripeSize)
+		s.holders = s.awaitWhole(s.f)
+		s.addHost()
+		s.awaitGoodHosts()
+		s.spare = s.hostsBut(s.holders...)
+		s.makeLarge()
+		stop(s.holders...)
+		s.loseCatalog()
+		s.awaitSure()
+		s.storeFalseCopy(s.f)
+		if report, err := s.client.Stat(t.Context(), s.f.cid); client.CodeOf(err) != client.Unavailable {
+			t.Fatalf("stat says %q, %v", report.State, err)
+		}
+	})
+}

@@ -58,7 +58,8 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	code := c.record.Code
 	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, Root: c.place.Entry.Root}
 	report.Slots, report.State = s.slotsOf(ctx, v, c)
-	report.MayLackRoots = v.Phase != view.Complete || slices.ContainsFunc(unlisted, func(f catalog.Found) bool { return f.Place.Entry.Root != report.Root })
+	report.MayLackRoots = v.Phase != view.Complete || s.Catalog.Generation().Word.State == catalog.Wanted ||
+		slices.ContainsFunc(unlisted, func(f catalog.Found) bool { return f.Place.Entry.Root != report.Root })
 	if len(copies) > 1 || report.MayLackRoots {
 		others := slices.DeleteFunc(copies, func(other copyOf) bool { return other == c })
 		for _, c := range append([]copyOf{c}, others[:min(len(others), api.MaxRoots-1)]...) {
