@@ -27,3 +27,6 @@ and those three pass without this fix. 106 and 127 fit that cause. In 135 the ho
 
 ## Tests
 `TestRepairWaitsForARecoveryScanForOneGraceAtMost` in `keeper/scan_test.go`, with newcomers, mute strangers and restarts, and `TestNoDropIsOrderedDuringARecoveryScan` in `keeper/handover`.
+
+## Attacked
+A second reader read the fix, undid it to see its test fail, and lost and restored catalogs under load with hosts away. Every file was repaired.

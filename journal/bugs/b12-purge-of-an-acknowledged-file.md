@@ -21,6 +21,8 @@ And a file whose hosts came back after that wait was listed as *partial*, so tha
   anew from its k slots, which needs the client's store path in the keeper. We did not have time to build that.
 - **A purge of a shelf that has its seat does not go to the trash.** The trash holds whole shelves, and `untrash` never replaces one that is in place.
   A copy of the shelf in the trash would so bring nothing back, and nothing can yet merge two shelves.
+- **After `end-wait` with most of a file's hosts away, `purge` takes its last stray shelf,** since nothing tells it from an abandoned store. That goes to the trash,
+  but `host leave` then calls the folder safe to delete. To refuse would keep that host from ever leaving, though the admin has said that the others are gone for good.
 - A file whose hosts come only after the word is still partial: its holders fill their holes, and a lying one is not replaced for that alone.
 
 ## Cost
@@ -28,8 +30,12 @@ And a file whose hosts came back after that wait was listed as *partial*, so tha
 
 ## Tests
 `TestAPurgeThatHasBecomeUnsafeIsNotPassedOn` in `keeper/trash`, and `TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord` in `keeper/recovery`.
-Expected failures: `TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `keeper`, and `TestAPurgeOfAShelfThatHasItsSeatCanBeUndone` in `host`.
+Expected failures: `TestAFileThatALeagueKeptOutOfItsListIsRepaired` and `TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged` in `keeper`, and `TestAPurgeOfAShelfThatHasItsSeatCanBeUndone` in `host`.
+
+## Attacked
+A second reader ran both first cases on real processes, with `end-wait` before the purge. The shelf that had its seat was spared. The stray was not, and the file
+was lost once its host had left, which is now listed above.
 
 ## Known issue
 After a lost or restored catalog, an acknowledged file whose place another file has taken can be read, but is not repaired. `status` names it: store it again.
-`purge` frees slots on a shelf that has its seat for good, and not into the trash. If you ran `end-wait` while hosts were away, ask the operators about the IDs that `purge` shows before you add `--yes`.
+`purge` frees slots on a shelf that has its seat for good, and not into the trash. If you ran `end-wait` while hosts were away, it may take the last slots of an acknowledged file, and a host that then leaves deletes its trash: ask the operators about the IDs that `purge` shows before you add `--yes`.

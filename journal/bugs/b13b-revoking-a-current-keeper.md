@@ -19,3 +19,6 @@ The runbook now has the admin add a keeper first, and take the four steps of a c
 ## Tests
 `TestACurrentKeeperCannotBeRevoked` in `app/admin`. The commands in docs/keepers.md are run as a test on three real keepers. They now
 go on, after a member's removal, to `untrash` and to revoking the removed key.
+
+## Attacked
+A second reader followed the steps for a stolen key on real processes, with a member and a host away, and then erased every keeper's disk. `revoke` refused the current keeper, and every file came back whole.

@@ -24,4 +24,8 @@ keepers, and until the admin acts after a lost catalog. At the target about 14 h
 Stores, and reads of stored files, are as before. The generation's record has a new field, and `status` three. What cannot be fixed is [B55](b55-the-admins-word.md).
 
 ## Tests
-`keeper/word_test.go`. All but the three of B55 fail if look-ups ignore the word.
+`keeper/word_test.go`. All but the expected failures fail if look-ups ignore the word.
+
+## Attacked
+A second reader restored keepers on real processes, with and without `--restored` and with a host and a keeper away, and got no false `not_found`.
+One came from a keeper whose backup had run beside it, and is mended under [B21](b21-second-catalog.md).

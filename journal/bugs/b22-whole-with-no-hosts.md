@@ -23,14 +23,21 @@ The false root is not mended. Only reading all of a copy ties its root to the co
 For a file of 256 MiB it took 2.4 s where `stat` takes 0.035 s. As the default, it would make a `stat` of a list a download of the archive, on the links that
 repair needs. A fix that is left to try: `put` writes each root down beside the config, and `stat` reads only a file whose root is not there.
 The dashboard, which reads no files, would still speak of the slots alone.
+A shelf that a recovery has seated is not `held` until it has passed a proof. And while the admin's word is wanted `stat` reads the file, as its true root may be unheard.
 
 ## Cost
 `stat` needs a quorum, where `get` does not. It says `repairing` while a host restarts, though nothing is being rebuilt. Each HEAD is a read from k hosts.
+From a new or lost catalog until `end-wait`, each `stat` reads its file in full.
 
 ## Tests
 `internal/keeper/whole_test.go`, `TestASlotWhoseProofIsOverdueIsNotHeld` in `keeper/lookup`, and `TestHEADAsksTheSwarmThoughTheFileIsCached` in `app/gateway`.
+`TestAFalseCopyIsNotWholeWhileTheAdminsWordIsWanted` is in `internal/keeper`.
 `TestPlainStatDoesNotCallAnOnlyRootWholeThatIsFalse` in `internal/keeper` is expected to fail.
+
+## Attacked
+A second reader got `whole` twice after a lost catalog: for rotten shelves that had taken vacant seats and were yet to be challenged, and for a false copy
+of a file whose hosts were among the last tenth of the seats. Both are mended.
 
 ## Known issue
 An operator can store other bytes under a content ID that nobody has truly stored, and `stat` then calls that ID `whole`, with `genuine` as `null`.
-It cannot happen to a file whose `put` was acknowledged, and `get` and `verify` are not fooled. For any other ID use `stat --read`, which reads the file and says `lost`.
+It cannot happen to a file whose `put` was acknowledged, unless a lost catalog was given `end-wait` while that file's hosts were away, and `get` and `verify` are not fooled. For any other ID use `stat --read`, which reads the file and says `lost`.

@@ -20,3 +20,6 @@ Every question that a client asks brings the list up to date, and the dashboard 
 
 ## Tests
 `TestAHostFindsItsAddressByEveryKeeperThatItHasHeardOf` in `host`, and `TestAConfigThatIsOnlyUsedForReportsLearnsOfNewKeepers` in `client`.
+
+## Attacked
+A second reader ran both first cases again, which held, and undid both parts to see their tests fail. The list can have one keeper at two addresses, which then counted twice towards `not_found`: see [B21](b21-second-catalog.md).

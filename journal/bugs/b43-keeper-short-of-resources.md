@@ -28,6 +28,9 @@ Members' messages have a new field each.
 `TestCallersCannotUseUpAKeepersDescriptors` in `internal/keeper`, and `TestAMembersOldMachineIsKeptOutBesideItsReplacement` in `keeper/catalog/quorum`.
 `TestAMemberIsBackInTheQuorumOnceItHasDescriptorsAgain` there is expected to fail.
 
+## Attacked
+A second reader read both fixes, and undid them to see their tests fail. They do not cover the old machine of a lone member, which is now found as [B21](b21-second-catalog.md) says.
+
 ## Known issue
 A member still exits if its etcd cannot open a file, which takes a limit of under about 200 descriptors, or a machine that has run out of them.
 A keeper that gets almost no processor loses its session, and if all do, stores and repairs wait while `status` says why.

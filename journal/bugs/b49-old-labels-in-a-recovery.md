@@ -24,6 +24,9 @@ None.
 ## Tests
 Expected failure: `TestAFileThatALeagueKeptOutOfItsListIsRepaired` in `internal/keeper`.
 
+## Attacked
+A second reader found that a shelf which had taken a vacant seat unproved made `stat` say `whole`. That is mended under [B22](b22-whole-with-no-hosts.md); the rest was only read.
+
 ## Known issue
 If the keepers lose their catalog while a group's honest hosts are away, k hostile hosts of that group can have junk listed in the place of its files. Those files can still be read
 once their hosts are back, but nothing repairs them. `status` names them: store them again.

@@ -3,10 +3,12 @@
 Status: open.
 
 ## How it showed
-These three cases remain after [B20](b20-not-found-after-a-lost-catalog.md).
+These four cases remain after [B20](b20-not-found-after-a-lost-catalog.md).
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
 3. After a lost catalog an ID that was never stored is `unavailable` until the admin acts, though every host has been heard.
+4. A copy of the keepers reaches the hosts, takes a store, and is stopped. The admin runs `end-wait` before the hosts' next inventories, which are up to a proof
+   period away. The file is `not_found` until then.
 
 ## Cause
 Take two histories. In one, a file was stored on some hosts, those are off, and every other disk went back to before they joined. In the other, that
@@ -17,14 +19,19 @@ nothing, since a copy of that disk is clean too. Only someone outside the disks 
 ## What was tried
 Counts of hosts, of groups and of seats, and a signed list of hosts: see [the earlier rule](../waiting-for-hosts-by-seats.md). Each denied some file.
 To want the word after every restart would end case 2, but a lone keeper would then need the admin at each start.
+Case 4 would nearly go if keepers asked for later marks at every ping while the word is wanted, but two catalogs would then each begin a scan at every beat.
 
 ## Cost
 We give up the promise that a miss becomes `not_found` by itself, to keep the promise that `not_found` is true.
 
 ## Tests
-The three expected failures at the end of `keeper/word_test.go`.
+The three that name B55 at the end of `keeper/word_test.go`, and `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` in `keeper`, are expected to fail.
+
+## Attacked
+A second reader found no flaw in the argument for cases 1 and 3, and found case 4. Case 2 is a choice and no impossibility: it could be traded for the admin's
+word at every restart, as said above.
 
 ## Known issue
 After the catalog has been lost or restored, an unknown ID is `unavailable` until the admin runs `holdfast end-wait`. If the admin does that while all of a
 file's hosts are off, or restores keepers without `--restored` while every host that knows better is off, the file is `not_found` until one of those hosts
-is back. Nothing is deleted. Start every host that you can, and read `holdfast status`, before you give the word.
+is back. Nothing is deleted. Start every host that you can, and read `holdfast status`, before you give the word; if a copy of the keepers has reached the hosts, stop it and wait a deadline first.

@@ -20,3 +20,6 @@ One more challenge of such a shelf. If the successor comes only after the scan, 
 
 ## Tests
 `TestALostCatalogGivesNoSeatBackToAHostThatLostIt`, in `internal/keeper`.
+
+## Attacked
+A second reader read the fix, and undid it to see its test fail. Nothing else was tried.
