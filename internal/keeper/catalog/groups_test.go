@@ -192,7 +192,7 @@ func TestFindNeverMissesAFileThatIsBeingIndexed(t *testing.T) {
 		b.sync()
 		var wg sync.WaitGroup
 		wg.Go(func() { a.markIndexed(rec.ID) })
-		for done := false; !done; {
+		for done := false; !done && !t.Failed(); {
 			now, _ := b.Group(rec.ID)
 			done = now.Stage == group.Indexed
 			b.wantFiles(rec.ID, list)
