@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -70,32 +72,76 @@ func (s *swarm) fillEtcd() {
 	})
 }
 
-// This runs in real time, since the cure is what a real etcd does as it starts.
 func TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		s.standIn.SetFull(true)
+		holders[0].stop()
+		s.deleteShelves(holders[1])
+
+		if status := s.awaitWarning("quota"); status.Storing {
+			t.Error("status says that stores are taken")
+		}
+		s.await("both losses to be counted", func() bool {
+			status, _ := s.client.Status(t.Context())
+			return status.SlotsLost == 2
+		})
+		if status := s.awaitWarning("overdue"); !strings.Contains(status.Warnings[0], "quota") || warns(status, "network") {
+			t.Errorf("status blames something else: %q", status.Warnings)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		if _, err := s.client.Put(ctx, bytes.NewReader(random(10)), 10); err == nil || !strings.Contains(err.Error(), "quota") {
+			t.Errorf("put: %v", err)
+		}
+
+		// The runbook's cure.
+		s.keeper.stop()
+		s.standIn.SetFull(false)
+		s.start(s.keeper)
+		s.awaitWhole(f, holders[0])
+	})
+}
+
+// A session begins with a write, so a keeper that is held up at the quota gets no other.
+func TestAtTheQuotaOfEtcdAKeeperThatLostItsSessionCountsLosses(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		s.standIn.SetFull(true)
+		s.awaitWarning("quota")
+		s.keeper.etcd.SetRunning(false)
+		s.awaitWarning("has no session")
+		s.keeper.etcd.SetRunning(true)
+		holders[0].stop()
+		time.Sleep(time.Duration(s.deadline))
+
+		var uncounted error
+		if status := s.awaitWarning("quota"); status.SlotsLost == 0 {
+			uncounted = fmt.Errorf("a deadline after a host went, status counts no loss, and warns of %q", status.Warnings)
+		}
+		knownbug.Shows(t, "B110", uncounted)
+		s.standIn.SetFull(false)
+		s.awaitWhole(f, holders[0])
+	})
+}
+
+// This runs in real time, since the cure is what a real etcd does as it starts.
+// A busy machine may cost the keeper its session, so nothing here depends on that.
+func TestARestartLiftsTheAlarmThatEtcdRaisesAtItsQuota(t *testing.T) {
 	s := newSwarm(t)
 	f := s.put(1000)
 	holders := s.awaitWhole(f)
 	s.fillEtcd()
 	holders[0].stop()
 	s.deleteShelves(holders[1])
-
 	if status := s.awaitWarning("quota"); status.Storing {
 		t.Error("status says that stores are taken")
 	}
-	s.await("both losses to be counted", func() bool {
-		status, _ := s.client.Status(t.Context())
-		return status.SlotsLost == 2
-	})
-	if status := s.awaitWarning("overdue"); !strings.Contains(status.Warnings[0], "quota") || warns(status, "network") {
-		t.Errorf("status blames something else: %q", status.Warnings)
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	if _, err := s.client.Put(ctx, bytes.NewReader(random(10)), 10); err == nil || !strings.Contains(err.Error(), "quota") {
-		t.Errorf("put: %v", err)
-	}
 
-	// The runbook's cure.
 	s.keeper.stop()
 	s.start(s.keeper)
 	s.awaitWhole(f, holders[0])
