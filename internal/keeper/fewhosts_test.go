@@ -30,14 +30,18 @@ func TestAKeeperThatIsCutOffAndHasNoHostsGivesUpItsGroups(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Duration(s.deadline))
-		var files []file
-		for range 16 { // in groups of their own, so that some are the second keeper's
-			files = append(files, s.put(1000))
+		var files, seconds []file
+		for len(files) < 16 || len(seconds) == 0 { // in groups of their own
+			f := s.put(1000)
+			files = append(files, f)
+			if id := s.shelfOf(f, 0).Group; identity.First(id[:], keepers) == second.self.ID() {
+				seconds = append(seconds, f)
+			}
 			time.Sleep(time.Duration(s.deadline))
 		}
-		// The fullest hosts are the ones to stop, or the second keeper may have nothing to repair.
+		// The hosts to stop are those with most of the second keeper's shelves, so that it has something to repair.
 		shelves := map[*node]int{}
-		for _, f := range files {
+		for _, f := range seconds {
 			for _, h := range s.awaitWhole(f) {
 				shelves[h]++
 			}
