@@ -89,6 +89,7 @@ func TestNewDamageBesideTheHoleOfALostFileIsALoss(t *testing.T) {
 		s.spoilSlots(entry)
 		s.awaitStatus("the holes to be counted", func(r api.SwarmReport) bool { return r.SlotsLost == 4 })
 		time.Sleep(time.Duration(s.deadline))
+		s.addHost() // The free hosts may all be former holders, which keep their damaged slots and so can take no other seat.
 
 		holder, shelf := s.awaitWhole(sound)[0], s.shelfOf(sound, 0)
 		f := s.putFrontOn(holder)
