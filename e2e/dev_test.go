@@ -53,7 +53,7 @@ func TestAFolderHasOneProcessWhateverBecomesOfItsData(t *testing.T) {
 	t.Parallel()
 	d := startDev(t, swarm.Options{Hosts: 1})
 	host := d.Hosts()[0]
-	check(t, os.RemoveAll(host.DataDir()))
+	check(t, os.Rename(host.DataDir(), filepath.Join(t.TempDir(), "data"))) // in one step, as the host is writing there
 	for _, args := range [][]string{
 		{"host", "--dir", host.Dir, "--listen", "127.0.0.1:0"},
 		{"keeper", "--dir", d.Keepers()[0].Dir, "--listen", "127.0.0.1:0"},
