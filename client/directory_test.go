@@ -55,28 +55,30 @@ func TestOneNewKeeperDoesNotDisplaceAllThatAreKnown(t *testing.T) {
 }
 
 func TestAConfigThatIsOnlyUsedForReportsLearnsOfNewKeepers(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t, 2, 0)
-		for _, keeper := range s.keepers {
-			api.Status.Handle(keeper.Server, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) { return api.SwarmReport{}, nil })
-		}
-		path := filepath.Join(t.TempDir(), "reader.toml")
-		if err := (config.Client{Invitation: s.invitation(s.keepers[0].Peer)}).Save(path); err != nil {
-			t.Fatal(err)
-		}
-		for _, when := range []string{"with the first keeper", "without it"} {
-			c, err := Open(path, WithDialer(rpctest.Dial(t)))
-			if err != nil {
+	for name, question := range map[string]func(*Client, context.Context) error{
+		"status": func(c *Client, ctx context.Context) error { _, err := c.Status(ctx); return err },
+		"ping":   (*Client).Ping,
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarm(t, 2, 0)
+			for _, keeper := range s.keepers {
+				api.Status.Handle(keeper.Server, func(context.Context, rpc.Caller, rpc.None) (api.SwarmReport, error) { return api.SwarmReport{}, nil })
+			}
+			path := filepath.Join(t.TempDir(), "reader.toml")
+			if err := (config.Client{Invitation: s.invitation(s.keepers[0].Peer)}).Save(path); err != nil {
 				t.Fatal(err)
 			}
-			defer c.Close()
-			if _, err := c.Status(t.Context()); err != nil {
-				t.Errorf("status, %s: %v", when, err)
+			for _, when := range []string{"with the first keeper", "without it"} {
+				c, err := Open(path, WithDialer(rpctest.Dial(t)))
+				if err != nil {
+					t.Fatal(err)
+				}
+				defer c.Close()
+				if err := question(c, t.Context()); err != nil {
+					t.Errorf("%s: %v", when, err)
+				}
+				s.keepers[0].Stop()
 			}
-			if err := c.Ping(t.Context()); err != nil {
-				t.Errorf("a ping, %s: %v", when, err)
-			}
-			s.keepers[0].Stop()
-		}
-	})
+		})
+	}
 }
