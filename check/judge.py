@@ -284,7 +284,10 @@ class Judge:
             if file.get("remove"):
                 self.hold([22], file["left"] or file["listed"], "a file was deleted and is in no list", tell)
             if call["via"] == "cli" and call["exit"] == 0:
-                self.hold([15], file["acked"] and file.get("listed", True), "exit 0 with a file not stored or not listed", tell)
+                self.hold([15], file["acked"] and file.get("listed", True) and not file.get("code"), "exit 0 with a file not stored or not listed", tell)
+            if file["acked"] and file.get("code"):
+                ran_out = file.get("remove") and file["left"] and call["t1"] - call["t0"] >= call["timeout"]
+                self.hold([15] + [5] * overloaded, ran_out, "a stored file was said to have failed, with time left or nothing to remove", tell)
             if file["acked"]:
                 self.hold([14], (file["said_cid"], file["said_size"]) == (cid, file["size"]), "a wrong ID or size", tell)
                 holders = [[h for h, c in w.copies[cid][i].items() if (c.maybe | c.speck) & ~w.down[h] & when] for i in range(w.n)]
@@ -303,7 +306,7 @@ class Judge:
         keepers_well = at_least(len(w.keepers) // 2 + 1, w.long_works.values())
         if (hosts_well and covers(keepers_well, when) and covers(w.room, lately) and not w.during("any", "flood", "storm") & lately
                 and not self.cut_short(call) and (call["via"] == "cli" or covers(w.long_up["g1"], when)) and not w.setup["link"]):
-            self.hold([28], all(file["acked"] for file in call["files"]), "a store failed with the hosts well and a quorum", lambda: self.tell(call))
+            self.hold([28], all(file["acked"] and not file.get("code") for file in call["files"]), "a store failed with the hosts well and a quorum", lambda: self.tell(call))
 
     def check_denial(self, call, file):
         """Returns whether the call is about a file that was acknowledged before it began."""
