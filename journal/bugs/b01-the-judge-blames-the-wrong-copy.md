@@ -12,12 +12,15 @@ that became 045acc2. The record of that last run was not kept, so its cause is i
 3. A slot that was stored and handed over between two sweeps of the disks was never seen, which also broke `placed`. The black-box check
    showed this on `mixed`, seed 101, at 045acc2: a damaged shelf went to the trash 0.6 s after a store. Either 2 or 3 explains CI's failure.
 4. The drill's hostile operator has random slots proved. A host then rightly keeps even a slot of an abandoned store, which broke `space-back`.
+5. A host renames the files in its trash as they age, and a sweep can miss one just then. The next sweep finds it, but the last had no next, so seed 41001
+   broke `trash` at 418c853. Its disks were not kept, so this is inferred: the file was just due for its new name, and four others had been missed and found again within 25 s.
 
 ## Fix
 1. The client reports the group, offset and hosts that it confirmed, and the judge holds each of those hosts to its slot.
 2. A fault is sure only from the end of the step that begins it.
 3. A slot that is first seen in the trash was on its shelf since the last sweep. It is held to `kept` and `trash` like any other.
 4. Those requests are in the record. Such a slot may stay only if `status` counts it. Seed 600220 then passes, with the same checksum.
+5. The ledger sweeps again if its last sweep missed anything in the trash.
 
 A seed that fails now prints its violations, so that they outlast the machine.
 
@@ -30,7 +33,8 @@ None to the product, but for the copy in each acknowledgement.
 
 ## Tests
 `TestVerdicts` in `internal/drill/verdict` has a story for 1, 3 and 4, each beside a planted fault that must still be caught.
-`TestALastingFaultIsSureOnlyOnceItHasBegun` in `internal/drill/promises` is for 2.
+`TestALastingFaultIsSureOnlyOnceItHasBegun` in `internal/drill/promises` is for 2, and
+`TestTheLastSweepTellsARenamedFileFromADestroyedOne` in `internal/drill/ledger` for 5.
 
 ## Attacked
 A second reader spoiled 48 acknowledgements in real records in eight ways, and built products that skip the first proof, name the wrong hosts, or free nothing. The judge caught each.

@@ -24,6 +24,7 @@ type Disk struct {
 	shelves map[string]*shelf // by file name
 	trash   map[string]*shelf // likewise
 	last    record.Time       // when the last sweep began; zero before the first
+	missed  bool              // some slots had left the trash at the last sweep
 }
 
 // shelf is what was last seen in one file.
@@ -34,14 +35,16 @@ func NewDisk(host string, folder Folder, report func(record.Sweep)) *Disk {
 	return &Disk{host: host, folder: folder, report: report}
 }
 
-// Watch sweeps until ctx ends, and once more.
+// Watch sweeps until ctx ends, and once more. A sweep can miss a file that is being
+// renamed, and only the next finds it, so the last is one that missed nothing in the trash.
 func (d *Disk) Watch(ctx context.Context) error {
 	for {
 		ending := ctx.Err() != nil
 		d.mu.Lock()
 		err := d.sweep(false)
+		missed := d.missed
 		d.mu.Unlock()
-		if err != nil || ending {
+		if err != nil || ending && !missed {
 			return err
 		}
 		d.folder.Wait(ctx)
@@ -115,7 +118,7 @@ func (d *Disk) sweep(thorough bool) error {
 	if sweep.First || len(sweep.Gained)+len(sweep.Lost)+len(sweep.Trashed)+len(sweep.Emptied) > 0 {
 		d.report(sweep)
 	}
-	d.shelves, d.trash, d.last = shelves, trash, began
+	d.shelves, d.trash, d.last, d.missed = shelves, trash, began, len(sweep.Emptied) > 0
 	return nil
 }
 

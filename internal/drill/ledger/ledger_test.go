@@ -2,9 +2,11 @@ package ledger
 
 import (
 	"bytes"
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/record"
@@ -68,6 +70,49 @@ func TestLedgerFollowsTheBytes(t *testing.T) {
 			t.Fatalf("%s: reported %d slots and has %d, want %d; %v", step.name, held, len(disk.Spots()), step.want, err)
 		} else if trashed != step.inTrash {
 			t.Fatalf("%s: reported %d slots in the trash, want %d", step.name, trashed, step.inTrash)
+		}
+	}
+}
+
+// meddled is a folder that changes just after its next look.
+type meddled struct {
+	Folder
+	change func() error
+}
+
+func (m *meddled) Look() (map[string]Change, record.Time, error) {
+	files, unchanged, err := m.Folder.Look()
+	if err == nil && m.change != nil {
+		err, m.change = m.change(), nil
+	}
+	return files, unchanged, err
+}
+
+func TestTheLastSweepTellsARenamedFileFromADestroyedOne(t *testing.T) {
+	for _, c := range []struct {
+		name    string
+		change  func(path string) error
+		inTrash int
+	}{
+		{"renamed", func(path string) error { return os.Rename(path, path+".30.trash") }, 3},
+		{"destroyed", os.Remove, 0},
+	} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, group.NewID().String()+"-1.trash")
+		folder, trashed := &meddled{Folder: Dir(dir)}, 0
+		disk := NewDisk("host", folder, func(s record.Sweep) { trashed += len(s.Trashed) - len(s.Emptied) })
+		if err := disk.Alter(func([]Spot) error { return writeShelf(path) }); err != nil || trashed != 3 {
+			t.Fatalf("%s: %d slots in the trash at first; %v", c.name, trashed, err)
+		}
+		// A file that has settled is not read again, so this one is given a new date.
+		if err := os.Chtimes(path, time.Time{}, time.Unix(1, 0)); err != nil {
+			t.Fatal(err)
+		}
+		folder.change = func() error { return c.change(path) }
+		ended, end := context.WithCancel(t.Context())
+		end()
+		if err := disk.Watch(ended); err != nil || trashed != c.inTrash {
+			t.Errorf("%s: %d slots in the trash at the end, want %d; %v", c.name, trashed, c.inTrash, err)
 		}
 	}
 }
