@@ -58,12 +58,14 @@ func OneOwner(code erasure.Code) int { return max(1, (code.N-code.K)/2) }
 func Tightest(code erasure.Code, hosts []Host) Limits {
 	older := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Newcomer })
 	// Old keys on one machine must not be owed most of a group either.
-	withRoom := 0
+	spare, keys, withRoom, atMost := code.N-code.K, 0, 0, 0
 	for _, size := range hostsPerMachine(slices.DeleteFunc(slices.Clone(older), func(h Host) bool { return h.Full })) {
-		withRoom += min(size, OneOwner(code))
+		keys, withRoom, atMost = keys+size, withRoom+min(size, OneOwner(code)), atMost+min(size, spare)
 	}
-	// A third of the older hosts may be silent or busy, and a store still find enough.
-	ideal, unfilled := Ideal(code), code.N-withRoom*2/3
+	// A third of the older hosts may be silent or busy, and a store still find enough. But the k seats
+	// that keep a file are owed to as few as n, and on few machines, up to n−k for each.
+	owed := max(withRoom*2/3, min(code.K, atMost, max(keys*2/3, keys-spare)))
+	ideal, unfilled := Ideal(code), code.N-owed
 	newcomers := max(ideal.Newcomers, min(newcomersShare(hosts, code.N), OneOwner(code)), unfilled)
 	if withRoom >= code.N {
 		hosts = older

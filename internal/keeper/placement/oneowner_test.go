@@ -42,3 +42,33 @@ func TestOneOwnerOnManySubnetsHoldsAtMostNMinusKSeatsOfAGroup(t *testing.T) {
 	}
 	knownbug.Shows(t, "B54", lost)
 }
+
+// newcomersTake returns an error if twice as many newcomers, each on its own machine, may have
+// more seats than a file can spare, beside n older hosts on so many machines.
+func newcomersTake(code erasure.Code, machines int) error {
+	var hosts []Host
+	for i := range 3 * code.N {
+		h := Host{Num: group.HostNum(1 + i), Machine: fmt.Sprint(i), Newcomer: i >= code.N}
+		if !h.Newcomer {
+			h.Machine = fmt.Sprint(i % machines)
+		}
+		hosts = append(hosts, h)
+	}
+	if seats := Tightest(code, hosts).Newcomers; seats > code.N-code.K {
+		return fmt.Errorf("at %d of %d, beside %d machines, newcomers may have %d seats", code.K, code.N, machines, seats)
+	}
+	return nil
+}
+
+func TestNewcomersLeaveKSeatsToTheOlderHosts(t *testing.T) {
+	for _, c := range []struct{ k, n, machines int }{{8, 24, 1}, {3, 9, 1}, {2, 4, 2}, {12, 16, 3}, {12, 16, 16}} {
+		if err := newcomersTake(erasure.Code{K: c.k, N: c.n}, c.machines); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+// Here k seats would be more than a file can spare for the one older machine, whose keys may be a stranger's too.
+func TestNewcomersLeaveKSeatsToOneOlderMachineUnderAThinCode(t *testing.T) {
+	knownbug.Shows(t, "B44", newcomersTake(erasure.Code{K: 12, N: 16}, 1))
+}

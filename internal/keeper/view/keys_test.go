@@ -75,6 +75,7 @@ func TestWhatAStrangersKeysGetOfAGroup(t *testing.T) {
 	}{
 		"new, each on its own address":      {old, crowd{96, 96, 0, 1e15, boast, true}, 1, 8},
 		"new, beside a few large machines":  {crowd{48, 3, 100, disk, link, false}, crowd{500, 500, 0, 1e15, boast, true}, 1, 8},
+		"new, beside one large machine":     {crowd{48, 1, 100, disk, link, false}, crowd{96, 96, 0, 1e15, boast, true}, 1, 16},
 		"on 17 addresses, in a new network": {empty, crowd{490, 17, 0, 1e15, boast, true}, 1, 16},
 		"old, on one machine":               {empty, crowd{500, 1, 0, 1e15, boast, false}, 0, 8},
 		"an honest doubling":                {old, crowd{48, 48, 0, disk, link, true}, 4, 8},
