@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/netip"
 	"slices"
@@ -37,37 +38,63 @@ func TestAHostsMachineIsWhereItIsReached(t *testing.T) {
 	})
 }
 
+// addBoasters adds twice as many hosts as there are, each with a huge disk, and an address and a region of its own.
+func (s *swarm) addBoasters() []*node {
+	honest := len(s.hosts)
+	for i := range 2 * honest {
+		s.addHost()
+		h := s.hosts[honest+i]
+		h.stop()
+		h.region = string(rune('a' + i))
+		h.memory.files.SetCapacity(1 << 50)
+		s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+	}
+	s.awaitGoodHosts()
+	return s.hosts[honest:]
+}
+
 func TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm(t *testing.T) {
+	for _, machines := range []int{7, 1} {
+		t.Run(fmt.Sprint("honest machines: ", machines), func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) { twiceAsManyNewKeys(t, machines) })
+		})
+	}
+}
+
+func twiceAsManyNewKeys(t *testing.T, honestMachines int) {
+	s := newSwarmWith(t, settings.Deadline(3*time.Second))
+	for i, h := range s.hosts {
+		s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i%honestMachines)}))
+	}
+	files := []file{s.put(1000)}
+	time.Sleep(s.deadline.Day())
+	boasters := s.addBoasters()
+	time.Sleep(s.deadline.Grace())
+	for range 6 {
+		files = append(files, s.put(ownGroup))
+	}
+	s.hosts[0].stop() // Its seats are there to be taken too.
+	for _, f := range files {
+		s.awaitWhole(f, s.hosts[0])
+	}
+	for _, h := range boasters {
+		h.stop()
+	}
+	for _, f := range files {
+		s.awaitFile(f)
+	}
+}
+
+// Every host is a newcomer here, as after a lost catalog, so the limit on newcomers is no help.
+func TestSpreadingMovesNoGoodShelfToANewcomer(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.Deadline(3*time.Second))
-		for i, h := range s.hosts {
-			s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)}))
-		}
-		files := []file{s.put(1000)}
-		time.Sleep(s.deadline.Day())
-		honest := len(s.hosts)
-		for i := range 2 * honest {
-			s.addHost()
-			h := s.hosts[honest+i]
-			h.stop()
-			h.region = string(rune('a' + i))
-			h.memory.files.SetCapacity(1 << 50)
-			s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
-		}
-		s.awaitGoodHosts()
-		time.Sleep(s.deadline.Grace())
-		for range 6 {
-			files = append(files, s.put(ownGroup))
-		}
-		s.hosts[0].stop() // Its seats are there to be taken too.
-		for _, f := range files {
-			s.awaitWhole(f, s.hosts[0])
-		}
-		for _, h := range s.hosts[honest:] {
-			h.stop()
-		}
-		for _, f := range files {
-			s.awaitFile(f)
+		f := s.put(ownGroup)
+		first := s.awaitWhole(f)
+		s.addBoasters()
+		time.Sleep(s.deadline.SpreadAfter() * 3 / 2)
+		if !slices.Equal(s.awaitWhole(f), first) {
+			t.Error("a shelf has moved")
 		}
 	})
 }

@@ -24,6 +24,7 @@ func TestAGroupIsSpreadOutOnceTheSwarmHasMoreMachines(t *testing.T) {
 				s.start(h)
 			}
 		}
+		time.Sleep(s.deadline.Day()) // No good shelf moves to a newcomer.
 		s.await("a machine for each slot", func() bool {
 			machines := map[netip.Addr]bool{}
 			for _, h := range s.awaitWhole(f) {
@@ -39,6 +40,7 @@ func TestAGroupIsSpreadOutOnceTheSwarmHasMoreMachines(t *testing.T) {
 func TestALabelTakesNoGoodShelfAway(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.Deadline(3*time.Second))
+		time.Sleep(s.deadline.Day()) // No good shelf would move to a newcomer anyway.
 		f := s.put(3 << 20)
 		for _, h := range s.awaitWhole(f)[:2] {
 			h.stop()

@@ -12,10 +12,15 @@ their shelves were misplaced, and only the stranger's hosts were in other region
 
 ## Fix
 A shelf is misplaced only if its machine has too many of the group's seats. A label is a host's own word, and now takes no shelf from anyone.
-[B44](b44-free-keys-take-new-files.md) makes the machines real, and bounds what newcomers can be given.
+[B44](b44-free-keys-take-new-files.md) makes the machines real, and bounds what newcomers can be given. A misplaced shelf moves only to a host that is a day old.
 
 ## Cost
 A group that was placed when there were few regions is no longer moved into new ones. It spreads only as its seats are repaired.
+Groups spread to new machines after a day, where it was a quarter of one.
 
 ## Tests
-`TestALabelTakesNoGoodShelfAway` and `TestLabelledNewcomersDrawNoShelvesFromUnlabelledHosts`.
+`TestALabelTakesNoGoodShelfAway`, `TestSpreadingMovesNoGoodShelfToANewcomer` and `TestLabelledNewcomersDrawNoShelvesFromUnlabelledHosts`.
+
+## Attacked
+A second reader found that new keys with an address each still drew over n−k slots of old files from honest hosts that shared one address; spreading now passes over newcomers.
+Keys that stay for a day can still do so to a swarm on fewer than k subnets, which is [B54](b54-one-owner-many-hosts.md).

@@ -83,6 +83,9 @@ func (s *search) preferred(h placement.Host) bool {
 // load alone does not worsen a group's placement.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	need, limits := s.need, s.Limits
+	if need.Reason == seats.Misplaced {
+		limits.Newcomers = 0 // A good shelf can wait until they have been here for a day.
+	}
 	fits := func(h placement.Host) bool {
 		return s.hasRoom(h) && s.tried(h.Num) == tried && !s.strays.blocks(h.Num, need.Shelf)
 	}
