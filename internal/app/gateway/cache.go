@@ -8,6 +8,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 const (
@@ -132,7 +133,11 @@ func (c *cache) Find(ctx context.Context, cid client.ContentID) (File, error) {
 			return &cachedFile{cache: c, cid: cid, size: p.size, sized: p}, nil
 		}
 	}
-	found, err := c.Swarm.Find(ctx, cid)
+	var found File
+	err := guard.Do(func() (err error) { // The promise must be settled even after a panic.
+		found, err = c.Swarm.Find(ctx, cid)
+		return err
+	})
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if known {

@@ -3,7 +3,9 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // tollRoad is a swarm that takes time over each page, and counts them.
@@ -161,5 +164,51 @@ func TestFailuresAreNotKept(t *testing.T) {
 		}
 		road.reach = 0
 		wantRead(t, cached, cid, data, 0, int64(len(data)))
+	})
+}
+
+// slippery is a swarm that panics once, as at a slip in work on a host's reply.
+type slippery struct {
+	shelf
+	next string // the method that will panic
+}
+
+func (s *slippery) slipIn(method string) {
+	if s.next == method {
+		s.next = ""
+		panic("a slip")
+	}
+}
+
+func (s *slippery) Find(ctx context.Context, cid client.ContentID) (File, error) {
+	s.slipIn("Find")
+	f, err := s.shelf.Find(ctx, cid)
+	return slipping{f, s}, err
+}
+
+type slipping struct {
+	File
+	swarm *slippery
+}
+
+func (f slipping) CopyRange(ctx context.Context, w io.Writer, from, to int64) error {
+	f.swarm.slipIn("CopyRange")
+	return f.File.CopyRange(ctx, w, from, to)
+}
+
+func TestAPanicFailsOnlyTheReadThatMetIt(t *testing.T) {
+	t.Cleanup(guard.Contain())
+	guard.SetLog(slog.New(slog.DiscardHandler))
+	defer guard.SetLog(nil)
+	synctest.Test(t, func(t *testing.T) { // which fails if the second read waits for ever
+		for _, method := range []string{"Find", "CopyRange"} {
+			swarm, data := &slippery{next: method}, noise(3*pageSize)
+			cid, cached := swarm.add(data), Cached(swarm, DefaultCache)
+			handler := func() error { return readThrough(t.Context(), cached, cid, io.Discard, 0, pageSize) }
+			if err := guard.Do(handler); !errors.Is(err, guard.ErrPanic) {
+				t.Errorf("after a panic in %s, the read ended in %v", method, err)
+			}
+			wantRead(t, cached, cid, data, 0, int64(len(data)))
+		}
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // lead is how many pages a flight fills beyond the furthest that was asked for.
@@ -73,14 +74,15 @@ func (fl *flight) land(err error) {
 }
 
 func (fl *flight) run(file File, cid client.ContentID, first int64) {
-	var err error
-	if file == nil {
-		file, err = fl.cache.Swarm.Find(fl.ctx, cid)
-	}
-	if err == nil {
+	err := guard.Do(func() (err error) {
+		if file == nil {
+			if file, err = fl.cache.Swarm.Find(fl.ctx, cid); err != nil {
+				return err
+			}
+		}
 		w := &filler{flight: fl, number: first}
-		err = file.CopyRange(fl.ctx, w, first*pageSize, min(fl.end*pageSize, fl.size))
-	}
+		return file.CopyRange(fl.ctx, w, first*pageSize, min(fl.end*pageSize, fl.size))
+	})
 	fl.cache.mu.Lock()
 	defer fl.cache.mu.Unlock()
 	fl.land(cmp.Or(err, io.ErrUnexpectedEOF))
