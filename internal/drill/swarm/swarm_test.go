@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/ferrowood/holdfast/internal/system/guard"
 )
 
 // script stands in for holdfast.
@@ -76,6 +78,19 @@ func TestWithFlag(t *testing.T) {
 		got := WithFlag(strings.Fields(argv), "--link", "2mbit")
 		if !slices.Equal(got, strings.Fields("host --dir d --link 2mbit")) {
 			t.Errorf("%s became %v", argv, got)
+		}
+	}
+}
+
+// A node writes to "log" if dev started it, and to "drill.log" if the drill did.
+func TestCloseReportsALoggedPanic(t *testing.T) {
+	for _, log := range []string{"log", "drill.log", "dev.log"} {
+		s, err := Start(t.Context(), Options{Holdfast: script(t, "echo "+guard.ErrPanic.Error()+" >> $3/"+log+carelessDev)})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := s.Close(); err == nil || !strings.Contains(err.Error(), guard.ErrPanic.Error()) {
+			t.Errorf("with a panic in %s, Close gave %v", log, err)
 		}
 	}
 }
