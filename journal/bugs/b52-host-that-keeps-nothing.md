@@ -31,6 +31,9 @@ None.
 ## Tests
 Expected failure: `TestAHostThatWorksItsCellsOutFromOtherHostsLosesItsSeat`, in `internal/keeper`.
 
+## Attacked
+A second reader went through the three ways, and found no fix. The arithmetic is right for one cell a challenge; since B18 there are at least two, which doubles the price.
+
 ## Known issue
 A hostile host can delete its slots, and answer each challenge by reading the file from the other hosts. `stat`, `status` and `verify` then count slots that
 are not there, and nothing rebuilds them. It costs that host far more in traffic than it saves in disk, and a file is lost only once such hosts and

@@ -26,7 +26,7 @@ the price. This is the Sybil attack, which Douceur showed to have no general def
 
 Waiting is far cheaper, since honest hosts leave and the owner's keep each seat that they are drawn for. In a model of 40,000 hosts, with a subnet weighing at most two typical hosts, 256 subnets
 took a chosen group in about 170 days, and 1,000 in 55. A cloud address costs $1 to 4 a month, so that is **$250 to 1,000 a month for half a year,** and the hosts' disks and traffic besides.
-A network of a few dozen hosts falls to a few dozen subnets.
+A network of a few dozen hosts falls to a few dozen subnets, and in a day, which is all that a key needs to count as older. It keeps its age when it moves, so it can spend that day on one machine.
 
 *Left to try:* a term for each seat, after which it is drawn again. In a model that cost 7% more traffic, and it then took about 470 subnets to lose some file within three years, and 1,100 for a chosen one.
 
@@ -42,7 +42,11 @@ None.
 Expected failures: `TestOneOwnerOnManySubnetsHoldsAtMostNMinusKSeatsOfAGroup` in `internal/keeper/placement`, and
 `TestAKeepersKeyWithNHostsOfItsOwnCannotHaveAStoreAcknowledged` in `internal/keeper`.
 
+## Attacked
+A second reader found the argument sound, and the price too high for a small network: the months are for old files in a large one. New files are at risk after a day, and so are old ones
+in a swarm on fewer than k subnets, since spreading moves their shelves to whoever brings more.
+
 ## Known issue
 Anyone may volunteer, so an attacker who runs honest-looking hosts on hundreds of rented subnets for months can come to hold more than n−k slots of some files, and then
-delete them. Whoever has a keeper's key and n hosts can have a new store acknowledged on those hosts alone. Nothing warns of either. Guard the keepers' keys, and keep a
+delete them; in a small network, about as many subnets as it has and one day are enough. Whoever has a keeper's key and n hosts can have a new store acknowledged on those hosts alone. Nothing warns of either. Guard the keepers' keys, and keep a
 second copy elsewhere of anything that an attacker would pay a few thousand dollars to destroy.
