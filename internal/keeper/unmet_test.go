@@ -47,6 +47,27 @@ func TestALostFileIsNotRebuiltAgainUntilItCanBeRead(t *testing.T) {
 	})
 }
 
+func TestAFileThatHasKSlotsAgainIsRebuiltThoughAnotherOfItsGroupStaysLost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		sound, lost := s.put(1000), s.put(1000)
+		holders := s.awaitWhole(lost)
+		stop(s.hostsBut(holders...)...) // so that the holes stay on these hosts
+		entry, _ := s.encode(lost.data)
+		s.spoilSlots(entry)
+		time.Sleep(2 * time.Duration(s.deadline))
+		s.addHosts(3)
+		s.deleteShelves(holders[1])
+		stop(holders[2:]...)
+		time.Sleep(2 * time.Duration(s.deadline)) // for the rebuilds to fail
+
+		s.start(holders[2])
+		time.Sleep(time.Duration(s.deadline))
+		stop(holders[0], holders[2])
+		s.wantReadNow(sound)
+	})
+}
+
 // Nobody else may be asked for that hole, and the holder's failure says nothing new of the file.
 func TestAHolderThatFailsToRepairALostFileIsNeitherAskedAgainNorCountedAsMoving(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

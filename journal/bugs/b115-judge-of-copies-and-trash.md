@@ -7,7 +7,7 @@ Status: fixed.
 In 1015 the crowd made one copy. Ordinary stores of two of its files came later, while a host of those copies held back every answer, and each made a second copy.
 The product was right: a copy acknowledges a duplicate only if all n hosts prove it, and a store need not wait for a slow one.
 
-The rules for the trash and for retired copies were found to be out of date by reading them. No seed had failed by them.
+The rules for the trash and for retired copies were found to be out of date by reading them. No seed had failed by them. Without the excuse for retired copies, seed 94 showed B116.
 
 ## Cause
 1. `one-copy` stretched the crowd's time to the last store of the file, and the record gave a slow host no effect, so it did not count as at fault.

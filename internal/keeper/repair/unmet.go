@@ -115,24 +115,42 @@ func (s *Service) readLostFiles(ctx context.Context, id group.ID) error {
 	if time.Since(s.unmet.retry.Get(id)) < s.Deadline.Grace() {
 		return nil
 	}
-	places := seats.LostFiles(rec, list, needs)
-	if s.readFromCopies(ctx, rec, places) {
+	lost := seats.LostFiles(rec, list, needs)
+	if s.readFromCopies(ctx, rec, lost) {
 		s.unmet.pooled.Set(id)
 		s.unmet.retry.Set(id)
 		return nil
 	} else if !slices.ContainsFunc(needs, s.awaitsReadableFile) {
 		return nil
 	}
-	if len(places) == 0 { // Too many seats are silent to tell.
+	if len(lost) == 0 { // Too many seats are silent to tell.
 		s.unmet.retry.Set(id)
 		return nil
 	}
-	node.Rand.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
-	places = places[:min(len(places), lostFilesPerRead)]
+	places := sampleOf(lost)
+	// A seat that is lost lacks every file, so it also waits for those that have k slots again.
+	if slices.ContainsFunc(needs, func(need seats.Need) bool { return need.Reason == seats.Lost && s.awaitsReadableFile(need) }) {
+		places = append(places, sampleOf(without(list, lost))...)
+	}
 	slices.SortFunc(places, func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) })
 	read, err := s.checkEncodings(ctx, rec, places)
 	if len(read) > 0 {
 		s.unmet.retry.Set(id)
 	}
 	return err
+}
+
+// sampleOf shuffles some files, and returns a copy of the first few.
+func sampleOf(places group.List) group.List {
+	node.Rand.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
+	return slices.Clone(places[:min(len(places), lostFilesPerRead)])
+}
+
+// without returns the files of a list that are not among some of them.
+func without(list, some group.List) group.List {
+	omitted := map[int64]bool{}
+	for _, p := range some {
+		omitted[p.Offset] = true
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(p group.Place) bool { return omitted[p.Offset] })
 }
