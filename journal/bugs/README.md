@@ -66,5 +66,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B89](b89-false-records-outlast-a-key.md) | what a stolen keeper's key has signed stops repair or stores, even after its removal | **open** |
 | [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgets the losses that a full catalog had refused | **open** |
 | [B92](b92-lost-catalog-reseats-a-liar.md) | a lost catalog gives a seat back to a host that had lost it | fixed |
-| [B93](b93-judge-excuses-a-lost-revocation.md) | the drill's judge excuses a revoked key too widely | **open** |
+| [B93](b93-judge-excuses-a-lost-revocation.md) | the drill's judge excused a revoked key too widely | fixed |
 | [B105](b105-trash-holds-up-a-rebuild.md) | a host's trash waited for a rebuild, which waited for the room that it took | **open** |
+| [B115](b115-judge-of-copies-and-trash.md) | the drill's judge blamed a crowd for a later store's copy, and did not know that trash can be needed | fixed |
+| [B116](b116-repair-waited-for-another-file.md) | a file that had k slots again was not rebuilt, while another of its group stayed lost | fixed |
