@@ -18,7 +18,7 @@ func (d dev) awaitWhole(f load.File, lossAt time.Time, lost func(host *swarm.Nod
 	d.t.Helper()
 	var holders []*swarm.Node
 	before(d.t, lossAt.Add(deadline), func() error {
-		holders = d.holders(f)
+		holders = d.heldNow(f)
 		for i, host := range holders {
 			if host == nil || lost(host, i) {
 				return fmt.Errorf("slot %d of %s has no new host: %v", i, f.CID, holders)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/load"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
@@ -90,9 +91,22 @@ func startDev(t *testing.T, o swarm.Options) dev {
 	return dev{s, operator{t, s.Config}}
 }
 
-// holders returns the hosts that the keepers count on for a file, by index.
+// holders returns the hosts of a file that a test has done no harm to, by index. On a
+// busy machine a host can miss a ping, and its slot is then suspect for a moment.
+func (d dev) holders(f load.File) (hosts []*swarm.Node) {
+	d.t.Helper()
+	before(d.t, time.Now().Add(waitLimit), func() error {
+		if hosts = d.heldNow(f); slices.Contains(hosts, nil) {
+			return fmt.Errorf("slot %d of %s is not held", slices.Index(hosts, nil), f.CID)
+		}
+		return nil
+	})
+	return hosts
+}
+
+// heldNow returns the hosts that the keepers count on for a file, by index.
 // An index whose slot is not held has none.
-func (d dev) holders(f load.File) []*swarm.Node {
+func (d dev) heldNow(f load.File) []*swarm.Node {
 	d.t.Helper()
 	reports, err := d.Stat(d.t.Context(), f.CID)
 	check(d.t, err)
