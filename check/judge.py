@@ -509,7 +509,10 @@ class Judge:
         if len(first) != 1 or self.stored_twice(cid):
             return
         old, cause = first[0], True
-        if host != old and host in copies and copies[host].first:
+        moved = host != old and host in copies and copies[host].first
+        if moved and copies[host].group != copies[old].group and not any(t < call["t1"] for _, t, *_ in copies[old].removals):
+            return  # stat shows another try of the store, which a recovery has made whole, and the first host still has its slot.
+        if moved:
             dropped = min([call["t1"]] + [t for _, t, *_ in copies[old].removals if t > w.acked[cid]])
             before = span(min(copies[host].first[0], dropped) - 1.5 * w.deadline, dropped)
             silences = lingering(w.always & ~w.up[old], 2)
