@@ -26,12 +26,13 @@ Members' messages have a new field each.
 
 ## Tests
 `TestCallersCannotUseUpAKeepersDescriptors` in `internal/keeper`, and `TestAMembersOldMachineIsKeptOutBesideItsReplacement` in `keeper/catalog/quorum`.
-`TestAMemberIsBackInTheQuorumOnceItHasDescriptorsAgain` there is expected to fail.
+`TestAMemberIsBackInTheQuorumOnceItHasDescriptorsAgain` there is expected to fail, and so is `TestAMemberIsBackInTheQuorumOnceItsDiskHasRoomAgain`.
+The cause is one: etcd gives up at its first failed write and keeps its locks, so only a new process can start it. `make check` counts that exit as `disk-full`.
 
 ## Attacked
 A second reader read both fixes, and undid them to see their tests fail. They do not cover the old machine of a lone member, which is now found as [B21](b21-second-catalog.md) says.
 
 ## Known issue
-A member still exits if its etcd cannot open a file, which takes a limit of under about 200 descriptors, or a machine that has run out of them.
+A member still exits if its etcd cannot open a file, which takes a limit of under about 200 descriptors, or a machine that has run out of them. It also exits once a full disk has room again.
 A keeper that gets almost no processor loses its session, and if all do, stores and repairs wait while `status` says why.
 No file is harmed. Give keepers whole cores and 20,000 open files, and run them under something that starts them again, such as the systemd unit.

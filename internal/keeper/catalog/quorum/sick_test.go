@@ -105,12 +105,22 @@ func TestAMembersOldMachineIsKeptOutBesideItsReplacement(t *testing.T) {
 // etcd gives up at the first file that it cannot open, and keeps its locks.
 func TestAMemberIsBackInTheQuorumOnceItHasDescriptorsAgain(t *testing.T) {
 	t.Parallel()
+	knownbug.Shows(t, "B43", failureAfter(t, syscall.EMFILE))
+}
+
+// It does the same at the first write that the disk refuses.
+func TestAMemberIsBackInTheQuorumOnceItsDiskHasRoomAgain(t *testing.T) {
+	t.Parallel()
+	knownbug.Shows(t, "B43", failureAfter(t, syscall.ENOSPC))
+}
+
+// failureAfter returns why a member has stopped for good after one failed write, if it has.
+func failureAfter(t *testing.T, cause error) (broken error) {
 	c := quorumtest.Start(t, 1)
 	newLedger(t, c).write(1)
-	c.Nodes[0].FailToWrite(syscall.EMFILE)
-	var broken error
+	c.Nodes[0].FailToWrite(cause)
 	for end := time.Now().Add(eventually); broken == nil && time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
 		broken = c.Nodes[0].Failure() // which lasts until the process is started again
 	}
-	knownbug.Shows(t, "B43", broken)
+	return broken
 }
