@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
 var whoami = rpc.Call[rpc.None, string]{Path: "/whoami"}
@@ -28,27 +29,31 @@ func deadKeeper(t *testing.T, network rpctest.Network) rpc.Peer {
 }
 
 func TestAskGoesOnPastKeepersThatCannotAnswer(t *testing.T) {
-	network := rpctest.NewNetwork()
-	good := keeperSaying(t, network, nil)
-	silent := rpc.Peer{ID: network.Keeper().ID(), Addr: rpctest.Listen(t).Addr().String()}
-	keepers := api.NewKeepers(rpctest.Client(t, network.Anyone()), []rpc.Peer{good})
-	keepers.Learn([]rpc.Peer{silent, deadKeeper(t, network), keeperSaying(t, network, rpc.Errorf(rpc.Unavailable, "behind"))})
+	simtest.Run(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		good := keeperSaying(t, network, nil)
+		silent := rpc.Peer{ID: network.Keeper().ID(), Addr: rpctest.Listen(t).Addr().String()}
+		keepers := api.NewKeepers(rpctest.Client(t, network.Anyone()), []rpc.Peer{good})
+		keepers.Learn([]rpc.Peer{silent, deadKeeper(t, network), keeperSaying(t, network, rpc.Errorf(rpc.Unavailable, "behind"))})
 
-	if got, err := api.Ask(t.Context(), keepers, whoami, rpc.None{}); got != "here" || err != nil {
-		t.Fatalf("got %q, %v", got, err)
-	}
-	if ranked := keepers.Ranked(nil); len(ranked) != 4 || ranked[0] != good {
-		t.Errorf("the next call would go to %v, not first to %v", ranked, good)
-	}
+		if got, err := api.Ask(t.Context(), keepers, whoami, rpc.None{}); got != "here" || err != nil {
+			t.Fatalf("got %q, %v", got, err)
+		}
+		if ranked := keepers.Ranked(nil); len(ranked) != 4 || ranked[0] != good {
+			t.Errorf("the next call would go to %v, not first to %v", ranked, good)
+		}
+	})
 }
 
 func TestAskStopsAtAnAnswer(t *testing.T) {
-	network := rpctest.NewNetwork()
-	keepers := api.NewKeepers(rpctest.Client(t, network.Anyone()), []rpc.Peer{keeperSaying(t, network, nil)})
-	keepers.Learn([]rpc.Peer{keeperSaying(t, network, rpc.Errorf(rpc.NotFound, "never"))})
-	if _, err := api.Ask(t.Context(), keepers, whoami, rpc.None{}); rpc.CodeOf(err) != rpc.NotFound {
-		t.Errorf("got %v", err)
-	}
+	simtest.Run(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		keepers := api.NewKeepers(rpctest.Client(t, network.Anyone()), []rpc.Peer{keeperSaying(t, network, nil)})
+		keepers.Learn([]rpc.Peer{keeperSaying(t, network, rpc.Errorf(rpc.NotFound, "never"))})
+		if _, err := api.Ask(t.Context(), keepers, whoami, rpc.None{}); rpc.CodeOf(err) != rpc.NotFound {
+			t.Errorf("got %v", err)
+		}
+	})
 }
 
 func TestNoKeeperIsUnavailable(t *testing.T) {
