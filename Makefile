@@ -59,9 +59,14 @@ fuzz:
 # tests are about other processes. Left to itself, it maps its records afresh for
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
 # On two cores the keeper's tests take half of go's own timeout, even by themselves.
-RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill)
+# The catalog's tests run real etcd, whose elections fail on a starved machine, so they come after the rest.
+RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e /keeper/catalog)
+RACE_TEST = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -overlay $< -tags raceoverlay -timeout 30m
 race: bin/race/overlay.json
-	CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -overlay $< -tags raceoverlay -timeout 30m $(RACE)
+	$(RACE_TEST) $(RACE)
+ifeq ($(origin RACE),file)
+	$(RACE_TEST) ./internal/keeper/catalog/...
+endif
 
 # On fake time, Go 1.26 lets two threads fire timers under one race detector context, which
 # crashes now and then (golang/go#78156). This gives such timers their own thread's context.
