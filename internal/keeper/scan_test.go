@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,6 +45,66 @@ func TestRepairWaitsForARecoveryScanForOneGraceAtMost(t *testing.T) {
 			if shelves := s.shelvesOf(id, s.hostsBut(dead...)); shelves < s.code.N {
 				t.Errorf("the group has %d shelves", shelves)
 			}
+		})
+	}
+}
+
+// rebuildDuringScan loses the catalog while n−k of a file's holders are off, and has a stranger prolong the
+// scan. It returns once their shelves have been rebuilt, and names the hosts that did that.
+func rebuildDuringScan(t *testing.T) (s stored, id group.ID, rebuilders []*node) {
+	s = stored{swarm: newPatientSwarm(t)}
+	s.f = s.put(ownGroup)
+	s.holders = s.awaitWhole(s.f)
+	id, s.most = s.shelfOf(s.f, 0).Group, s.holders[:s.code.N-s.code.K]
+	s.addHosts(3)
+	s.awaitSealed(s.holders[s.code.N-1], group.ShelfID{Group: id, Index: s.code.N - 1})
+	s.awaitTallies(int64(s.code.N))
+	stop(s.most...)
+	s.loseCatalog()
+	s.joinAndShowNothing()
+	time.Sleep(s.deadline.Grace() * 6 / 5)
+	for _, h := range s.hostsBut(s.holders...) {
+		if s.shelvesOf(id, []*node{h}) > 0 {
+			rebuilders = append(rebuilders, h)
+		}
+	}
+	if len(rebuilders) != len(s.most) {
+		t.Fatalf("%d shelves were rebuilt", len(rebuilders))
+	}
+	return s, id, rebuilders
+}
+
+func TestAHolderThatIsHeardDuringTheScanKeepsItsSeatThoughItsGroupSeemedBelowK(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, _, _ := rebuildDuringScan(t)
+		last := s.holders[s.code.N-1]
+		last.stop()
+		time.Sleep(s.deadline.Grace() / 2)
+		s.wantReadNow(s.f)
+		for _, h := range append(slices.Clone(s.most), last) {
+			s.start(h)
+		}
+		time.Sleep(3 * s.deadline.Grace()) // to the end of the scan
+		if holders := s.awaitWhole(s.f); !slices.Equal(holders, s.holders) {
+			t.Error("a seat has changed hands")
+		}
+	})
+}
+
+func TestRepairGoesOnDuringAScanWhoeverDies(t *testing.T) {
+	for name, choose := range map[string]func(s stored, rebuilders []*node) []*node{
+		"the last holders":         func(s stored, _ []*node) []*node { return s.holders[len(s.most):] },
+		"the hosts of new shelves": func(_ stored, rebuilders []*node) []*node { return rebuilders },
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s, id, rebuilders := rebuildDuringScan(t)
+			dead := choose(s, rebuilders)
+			stop(dead...)
+			time.Sleep(s.deadline.Grace() * 3 / 2)
+			if shelves := s.shelvesOf(id, s.hostsBut(slices.Concat(s.most, dead)...)); shelves < s.code.N {
+				t.Errorf("the group has %d shelves", shelves)
+			}
+			s.wantReadNow(s.f)
 		})
 	}
 }

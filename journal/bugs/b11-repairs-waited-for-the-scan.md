@@ -14,19 +14,29 @@ Repairs wait for one grace, counted from the start of the scan (`View.RepairsWai
 within two graces of each other share it, so restarts do not begin it again. After that grace, seats that are unheard are rebuilt, nearest to loss first,
 orphaned groups are sealed, and k shelves can list a file. Until the scan ends:
 - no drop is ordered, and no rebuild on a host that has yet to show its shelves;
-- a rebuilt shelf takes its seat only if the group is below k without it. Otherwise it waits, and a slow host that shows its shelf in time keeps the seat.
-  We first seated it at once in any endangered group, and 18 of 26 simulator seeds with slow hosts and lost catalogs broke `not-robbed`.
+- no seat changes hands. A rebuilt shelf waits, and a slow host that shows its shelf in time keeps the seat. Meanwhile the new shelf serves readers and
+  other rebuilds, and is made again if its host is silent for a grace;
+- no need grows overdue, so a holder has its whole time to fill its holes once the scan is over.
 
 ## Cost
 Shelves of hosts that take over a grace to be heard are rebuilt for nothing. Liars now need honest
 hosts to be late by one grace, and not by the whole scan, to get junk into a list first. The generation's record has two new fields.
 
-A slow host can lose its seat during a scan if its group seems to be below k. Its shelf is then handed over, so no slot is lost. With
-`--faults keeper-all-old,keeper-all-lost,exodus-rollback,rollback,keeper-restart-all,host-leave,host-slow,churn`, 3 of the simulator's seeds 101 to 150 broke `not-robbed`,
-and those three pass without this fix. 106 and 127 fit that cause. In 135 the holder was not slow, and we have not traced it.
+A host that is leaving keeps its seats until the scan ends.
 
 ## Tests
 `TestRepairWaitsForARecoveryScanForOneGraceAtMost` in `keeper/scan_test.go`, with newcomers, mute strangers and restarts, and `TestNoDropIsOrderedDuringARecoveryScan` in `keeper/handover`.
+For what the attack found, `TestAHolderThatIsHeardDuringTheScanKeepsItsSeatThoughItsGroupSeemedBelowK` and `TestRepairGoesOnDuringAScanWhoeverDies` in
+`keeper/scan_test.go`, and `TestAHoldersTimeToFillItsHolesDoesNotRunDuringAScan` in `keeper/repair`.
 
 ## Attacked
 A second reader read the fix, undid it to see its test fail, and lost and restored catalogs under load with hosts away. Every file was repaired.
+
+But the first version seated a rebuilt shelf during the scan if its group was below k. With
+`--faults keeper-all-old,keeper-all-lost,exodus-rollback,rollback,keeper-restart-all,host-leave,host-slow,churn` it broke `not-robbed` in 3 of the seeds 101 to 150.
+Another reader traced those, and killed hosts during a long scan. All that came of it is mended:
+- In 106 and 127, churn took a group below k while a slow holder was unheard, and its seat went to the shelf that was waiting. The seat of a leaving host in an
+  endangered group did not wait at all, though a slow host might have had a higher assignment.
+- In 135, holes were queued while their group was endangered, and left out once it was not. Their holders' time ran on, and at the scan's end the shelves moved to other hosts.
+- If the host of a waiting shelf died, nothing was rebuilt for that seat until the scan ended, which could lose a file.
+- Merely to make every shelf wait would have stopped repair once the last k seated hosts had died, since rebuilds did not read from waiting shelves.

@@ -46,7 +46,7 @@ func (s *Service) WithSpares(v *view.View, rec *group.Record, sources []api.Sour
 	return sources
 }
 
-// NoteSpare records a shelf that has just lost its seat, since its host's next inventory may be a period away.
+// NoteSpare records a shelf that has just lost its seat or must wait for one, since its host's next inventory may be a period away.
 // That inventory makes up for a failure.
 func (s *Service) NoteSpare(ctx context.Context, host group.HostNum, shelf group.ShelfID) {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())

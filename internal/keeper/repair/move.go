@@ -223,8 +223,17 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 // the recovery scan may yet find it.
 func (s *Service) awaitGrace(ctx context.Context, mv *move) error {
 	for {
-		if _, need, err := s.currentNeed(mv); err != nil || need.Reason != seats.AtRisk {
+		_, need, err := s.currentNeed(mv)
+		if err != nil || need.Reason != seats.AtRisk {
 			return err
+		}
+		if v := s.View(); v.Phase == view.Scanning {
+			// This wait can last for graces, and the group must outlive further losses in it.
+			if v.Holder(mv.To).Presence == seats.Gone {
+				return fmt.Errorf("%w: it was lost while its shelf waited for the recovery scan", errAbandoned)
+			} else if need.Endangered && !slices.Contains(s.Catalog.SparesOn(mv.To), mv.Shelf) {
+				s.groups.NoteSpare(ctx, mv.To, mv.Shelf) // so that other rebuilds read from it
+			}
 		}
 		select {
 		case <-time.After(s.Deadline.BusyTick()):
@@ -299,7 +308,7 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 	v, swapped, holder := s.View(), false, view.HolderOf(old)
 	holder.Shed = v.Holder(from.Host).Shed // only the holder's request to move shelves, so a stale value is harmless
 	rec, err := s.Catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {
-		if s.RepairsWait(v) || v.Generation.Number != s.Catalog.Generation().Number {
+		if s.RepairsWait(v) || v.Phase == view.Scanning && !mv.inPlace() || v.Generation.Number != s.Catalog.Generation().Number {
 			return errCancelled // The catalog may have been rolled back since the plan, so the seat may only seem lost.
 		}
 		need, ok := v.NeedOf(rec, built.Index, func(group.HostNum) seats.Holder { return holder })

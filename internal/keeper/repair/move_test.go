@@ -209,3 +209,35 @@ func TestAShelfThatHasJustLostItsSeatStaysASource(t *testing.T) {
 		}
 	})
 }
+
+// The holes are queued early in the scan, while their group is endangered, and then left out until it ends.
+func TestAHoldersTimeToFillItsHolesDoesNotRunDuringAScan(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		k.FillSeats()
+		other, _ := k.AddHost()
+		addHole := func(rec *group.Record) { seats.AddHoles(rec, 0, []int64{0}, 1) }
+		k.Edit(addHole)
+		dispatch := func(now time.Time, holderIsIdle bool) []*planner.Move {
+			v := k.Members.Look()
+			swarm := v.Swarm
+			swarm.Group, swarm.Planners, swarm.Hosts = k.Catalog.Group, 1, slices.Clone(swarm.Hosts)
+			swarm.Pool = placement.NewPool([]placement.Host{{Num: other.Num, Weight: 1}})
+			for i := range swarm.Hosts {
+				if h := &swarm.Hosts[i]; holderIsIdle || h.Num != k.Host.Num {
+					h.Spare, h.Free, h.AsOf, h.Weight = 1, 1<<30, now, 1
+				}
+			}
+			moves, _ := k.scheduler.planner.Dispatch(now, swarm, k.Needs(v))
+			return moves
+		}
+		dispatch(time.Now().Add(-k.Deadline.InPlaceLimit()-k.Deadline.Grace()), false)
+		k.EditView(func(v *view.View) { v.Phase = view.Scanning })
+		k.Edit(func(rec *group.Record) { rec.Faults = nil }) // With this code any hole endangers, and would be queued.
+		k.plan(k.View())
+		k.Edit(addHole)
+		if moves := dispatch(time.Now(), true); len(moves) != 1 || moves[0].To != k.Host.Num {
+			t.Errorf("%d moves, and not just one by the holder", len(moves))
+		}
+	})
+}

@@ -107,18 +107,19 @@ func (s *Service) plan(v *view.View) []seats.Need {
 	if v.Phase == view.Scanning {
 		needs = slices.DeleteFunc(needs, func(need seats.Need) bool { return need.Reason != seats.Lost && !need.Endangered })
 		for i, need := range needs {
-			needs[i], early = duringScan(v, need), true
+			needs[i] = duringScan(v, need)
 		}
+		early = true // No need grows overdue, or a holder could lose its seat for holes that it was never asked to fill.
 	}
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()
 	return s.scheduler.planner.Queue(time.Now(), needs, early)
 }
 
-// duringScan returns a need as it stands while slow hosts may yet show their shelves. A seat that seems lost
-// is rebuilt, but changes hands only if its files cannot be read without that.
+// duringScan returns a need as it stands while slow hosts may yet show their shelves. Any of them may be a
+// seat's true holder, so a shelf is rebuilt on another host, but waits for its seat.
 func duringScan(v *view.View, need seats.Need) seats.Need {
-	if v.Phase == view.Scanning && need.Reason == seats.Lost && need.Margin >= 0 {
+	if v.Phase == view.Scanning && (need.Reason == seats.Lost || need.Reason == seats.Departing) {
 		need.Reason = seats.AtRisk
 	}
 	return need
