@@ -1,12 +1,10 @@
 package host
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -99,10 +97,9 @@ func TestAPurgeOfAShelfThatHasItsSeatCanBeUndone(t *testing.T) {
 		r.want("", r.seal(s, 3, 0))
 		must(order(r, api.PurgeShelf, r.signPurge(s)))
 		r.want("", r.untrash(r.network.Admin, 1))
-		var gone error
 		if len(must(order(r, api.Describe, s.ID)).Unlisted) == 0 {
-			gone = errors.New("untrash did not bring the purged slot back")
+			t.Error("untrash did not bring the purged slot back")
 		}
-		knownbug.Shows(t, "B12", gone)
+		r.wantProofs(s, "++!") // The packing list still omits it.
 	})
 }

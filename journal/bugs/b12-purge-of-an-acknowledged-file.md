@@ -13,24 +13,25 @@ And a file whose hosts came back after that wait was listed as *partial*, so tha
 ## Fix
 - `purge` needs the admin's word ([B20](b20-not-found-after-a-lost-catalog.md)), which is the admin's way to say that unheard hosts are gone for good.
 - It takes nothing from a shelf with a seat unless the group is whole, and never an unlisted file that k hosts keep and that has no listed copy.
+- What it takes from a shelf with a seat is first copied to the trash, in a file of its own, and `untrash` writes it back at its place if that is still free.
 - `host leave` is safe only once the host has no shelf, so it follows from that. It no longer guesses that the slots are of abandoned stores.
 - A file from lost history is repaired in full if its hosts come before the admin's word.
 
 ## What is left
 - **A file whose offset another file has is served, and not repaired.** Lists only grow, and no shelf can hold both. The fix is for a keeper to store the file
   anew from its k slots, which needs the client's store path in the keeper. We did not have time to build that.
-- **A purge of a shelf that has its seat does not go to the trash.** The trash holds whole shelves, and `untrash` never replaces one that is in place.
-  A copy of the shelf in the trash would so bring nothing back, and nothing can yet merge two shelves.
 - **After `end-wait` with most of a file's hosts away, `purge` takes its last stray shelf,** since nothing tells it from an abandoned store. That goes to the trash,
   but `host leave` then calls the folder safe to delete. To refuse would keep that host from ever leaving, though the admin has said that the others are gone for good.
 - A file whose hosts come only after the word is still partial: its holders fill their holes, and a lying one is not replaced for that alone.
 
 ## Cost
 `purge` refuses more, so a host that is leaving may wait longer. Junk that k hosts keep cannot be purged until one is revoked.
+Purged slots keep their room for a day to a week, and a purge fails if the disk has no room for their copy. A host's folder has a new kind of file, `.purged`.
 
 ## Tests
 `TestAPurgeThatHasBecomeUnsafeIsNotPassedOn` in `keeper/trash`, and `TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord` in `keeper/recovery`.
-Expected failures: `TestAFileThatALeagueKeptOutOfItsListIsRepaired` and `TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged` in `keeper`, and `TestAPurgeOfAShelfThatHasItsSeatCanBeUndone` in `host`.
+For the trash, `TestAPurgeOfAShelfThatHasItsSeatCanBeUndone` in `host`, and `host/shelf/purged_test.go`.
+Expected failures: `TestAFileThatALeagueKeptOutOfItsListIsRepaired` and `TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged` in `keeper`.
 
 ## Attacked
 A second reader ran both first cases on real processes, with `end-wait` before the purge. The shelf that had its seat was spared. The stray was not, and the file
@@ -38,4 +39,4 @@ was lost once its host had left, which is now listed above.
 
 ## Known issue
 After a lost or restored catalog, an acknowledged file whose place another file has taken can be read, but is not repaired. `status` names it: store it again.
-`purge` frees slots on a shelf that has its seat for good, and not into the trash. If you ran `end-wait` while hosts were away, it may take the last slots of an acknowledged file, and a host that then leaves deletes its trash: ask the operators about the IDs that `purge` shows before you add `--yes`.
+If you ran `end-wait` while hosts were away, `purge` may take the last slots of an acknowledged file, and a host that then leaves deletes its trash: ask the operators about the IDs that `purge` shows before you add `--yes`.

@@ -23,7 +23,7 @@ func newPurge() *cobra.Command {
 all. Most are of stores that were abandoned. Without --yes this only shows them, and
 with it, it frees exactly what it last showed.
 
-A stray shelf goes to the trash. Slots on a shelf that has its seat are gone for good.
+They go to their hosts' trash for a day to a week, and ` + "`untrash`" + ` brings them back.
 Check that no operator needs the content IDs shown, and never purge while you suspect
 a keeper: the list is the keepers' word.`,
 		Example: `  holdfast purge --dir network

@@ -13,6 +13,7 @@ import (
 const (
 	shelfSuffix    = ".shelf"
 	trashSuffix    = ".trash"
+	purgedSuffix   = ".purged"
 	unsyncedSuffix = ".unsynced"
 )
 

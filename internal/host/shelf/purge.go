@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -33,7 +34,7 @@ func (s *Store) CheckWaiver(id group.ShelfID, slots group.List, nonce uint64) er
 	return nil
 }
 
-// Purge frees slots even though they are kept, which only the network's key may ask
+// Purge moves slots to the trash even though they are kept, which only the network's key may ask
 // for. It passes over places that are in the packing list or not in the log, and is
 // [ErrStale] unless the nonce is still good for them all.
 func (s *Shelf) Purge(places group.List, nonce uint64) error {
@@ -61,7 +62,19 @@ func (s *Shelf) purge(places group.List, nonce uint64) error {
 	s.stopWriters(func(w *writer) bool { return slices.Contains(places, w.place) })
 	if err := s.markDirty(head); err != nil {
 		return err
-	} else if err := s.punchWith(l, nonce, places); err != nil {
+	} else if !s.store.nonces.isGood(nonceKey{shelf: s.ID}, nonce, places) {
+		return errOldPurge
+	}
+	var copied *trashed
+	if len(places) > 0 {
+		if copied, err = s.trashSlots(places); err != nil {
+			return err
+		}
+	}
+	if err := s.punchWith(l, nonce, places); err != nil {
+		if copied != nil && errors.Is(err, errOldPurge) { // Nothing was freed.
+			_ = s.store.space.trash.remove(copied)
+		}
 		return err
 	}
 	return s.sync()

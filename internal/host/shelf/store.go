@@ -124,7 +124,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 	for name, size := range files {
 		if id, ok := parseName(name); ok {
 			s.space.set(id, size)
-		} else if strings.HasSuffix(name, trashSuffix) {
+		} else if isTrashName(name) {
 			s.space.trash.found(name, size)
 		} else if strings.HasSuffix(name, disk.TempSuffix) {
 			_ = fsys.Remove(name) // If it stays, it only wastes space.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
 	"strings"
@@ -73,7 +74,7 @@ func (s *TrashedShelf) Describe() (Head, group.List, error) { return readPlaces(
 // Close releases the shelf.
 func (s *TrashedShelf) Close() error { return s.file.Close() }
 
-// Untrash brings back every shelf in the trash, and returns how many there were.
+// Untrash brings back every shelf and purged slot in the trash, and returns how many shelves came back or got slots back.
 // A group may then have two shelves here: the other must not keep this one out.
 func (s *Store) Untrash() (restored int, err error) {
 	for _, id := range s.space.trash.shelves() {
@@ -82,6 +83,14 @@ func (s *Store) Untrash() (restored int, err error) {
 		unlock()
 		if err = errors.Join(err, explain(id, failure)); ok {
 			restored++
+		}
+	}
+	for _, f := range s.space.trash.oldestFirst() {
+		if f.purged {
+			ok, failure := s.unpurge(f)
+			if err = errors.Join(err, explain(f.id, failure)); ok {
+				restored++
+			}
 		}
 	}
 	s.space.trash.forgetTakenOut()
@@ -102,7 +111,7 @@ func (s *Store) restore(id group.ShelfID) (restored bool, _ error) {
 	return s.space.trash.takeOut(id, func(size int64) { s.space.set(id, size) })
 }
 
-// trash holds the files of shelves that were dropped.
+// trash holds the files of shelves that were dropped, and of slots that were purged.
 //
 // A file's age is the time for which the host has run since the drop, by the
 // monotonic clock, and is saved in its name. No date is ever read, so a wrong
@@ -122,16 +131,25 @@ type trash struct {
 
 // trashed is a file in the trash. Its name and saved are guarded by trash.changing.
 type trashed struct {
-	id    group.ShelfID
-	size  int64
-	since time.Time // when it would have been dropped, had the host run ever since
-	name  string
-	saved time.Duration // the age in its name
+	id     group.ShelfID
+	purged bool // It has only some slots of that shelf, which the admin gave up. Nothing reads or needs them.
+	size   int64
+	since  time.Time // when it would have been dropped, had the host run ever since
+	name   string
+	saved  time.Duration // the age in its name
 }
 
-func trashName(id group.ShelfID, age time.Duration) string {
-	return freshName(id, fmt.Sprintf(".%d%s", age/time.Second, trashSuffix))
+func trashName(id group.ShelfID, age time.Duration, suffix string) string {
+	return freshName(id, fmt.Sprintf(".%d%s", age/time.Second, suffix))
 }
+
+func isTrashName(name string) bool {
+	return strings.HasSuffix(name, trashSuffix) || strings.HasSuffix(name, purgedSuffix)
+}
+
+func (f *trashed) isShelf(id group.ShelfID) bool { return f.id == id && !f.purged }
+
+func (t *trash) isNeeded(f *trashed) bool { return !f.purged && t.needed(f.id) }
 
 func parseTrashName(name string) (group.ShelfID, bool) {
 	stem, _, _ := strings.Cut(name, ".")
@@ -140,7 +158,7 @@ func parseTrashName(name string) (group.ShelfID, bool) {
 
 // found takes in a file from before the start. A name that gives no age is new.
 func (t *trash) found(name string, size int64) {
-	parts := strings.Split(strings.TrimSuffix(name, trashSuffix), ".")
+	parts := strings.Split(strings.TrimSuffix(name, path.Ext(name)), ".")
 	id, ok := parseTrashName(name)
 	if !ok {
 		return // not ours to remove
@@ -154,7 +172,7 @@ func (t *trash) found(name string, size int64) {
 
 // putIn moves a shelf's file to the trash.
 func (t *trash) putIn(id group.ShelfID, size int64) error {
-	name := trashName(id, 0)
+	name := trashName(id, 0, trashSuffix)
 	if err := t.fs.Rename(fileName(id), name); err != nil {
 		return err
 	}
@@ -162,10 +180,28 @@ func (t *trash) putIn(id group.ShelfID, size int64) error {
 	return nil
 }
 
-func (t *trash) add(id group.ShelfID, name string, size int64, age time.Duration) {
+func (t *trash) add(id group.ShelfID, name string, size int64, age time.Duration) *trashed {
+	f := &trashed{id: id, purged: path.Ext(name) == purgedSuffix, size: size, since: time.Now().Add(-age), name: name, saved: age}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.files = append(t.files, &trashed{id: id, size: size, since: time.Now().Add(-age), name: name, saved: age})
+	t.files = append(t.files, f)
+	return f
+}
+
+func (t *trash) openFile(f *trashed) (disk.File, error) {
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	return t.fs.Open(f.name)
+}
+
+func (t *trash) remove(f *trashed) error {
+	t.changing.Lock()
+	defer t.changing.Unlock()
+	if err := t.fs.Remove(f.name); err != nil && !disk.IsMissing(err) {
+		return err
+	}
+	t.forget(f)
+	return nil
 }
 
 // open opens the file that [trash.takeOut] would bring back.
@@ -176,7 +212,7 @@ func (t *trash) open(id group.ShelfID) (disk.File, error) {
 	t.changing.Lock()
 	defer t.changing.Unlock()
 	for _, f := range slices.Backward(t.oldestFirst()) {
-		if f.id == id {
+		if f.isShelf(id) {
 			return t.fs.Open(f.name)
 		}
 	}
@@ -188,7 +224,7 @@ func (t *trash) takeOut(id group.ShelfID, book func(size int64)) (found bool, _ 
 	t.changing.Lock()
 	defer t.changing.Unlock()
 	for _, f := range slices.Backward(t.oldestFirst()) {
-		if f.id != id {
+		if !f.isShelf(id) {
 			continue
 		}
 		err := t.fs.Rename(f.name, fileName(id))
@@ -232,7 +268,7 @@ func (t *trash) removeOldest(age time.Duration) (size int64, removed bool) {
 	for _, f := range t.oldestFirst() {
 		if time.Since(f.since) < age {
 			break
-		} else if t.needed(f.id) {
+		} else if t.isNeeded(f) {
 			continue
 		} else if err := t.fs.Remove(f.name); err == nil || disk.IsMissing(err) {
 			t.forget(f)
@@ -253,7 +289,7 @@ func (t *trash) saveAges() (err error) {
 		if age-f.saved < time.Duration(t.deadline()) {
 			continue
 		}
-		name := trashName(f.id, age)
+		name := trashName(f.id, age, path.Ext(f.name))
 		if failure := t.fs.Rename(f.name, name); failure == nil {
 			f.name, f.saved, renamed = name, age, true
 		} else if disk.IsMissing(failure) {
@@ -274,7 +310,7 @@ func (t *trash) day() time.Duration { return t.deadline().Day() }
 type trashTotals struct {
 	bytes       int64
 	reclaimable int64 // those of the bytes that are past their first day, and not needed
-	recent      int   // the files that are in their first day
+	recent      int   // the shelves that are in their first day
 	overstayed  int   // the files that are past it, and needed
 }
 
@@ -284,8 +320,10 @@ func (t *trash) totals() (sum trashTotals) {
 	defer t.mu.Unlock()
 	for _, f := range t.files {
 		if sum.bytes += f.size; f.since.After(dayAgo) {
-			sum.recent++
-		} else if t.needed(f.id) {
+			if !f.purged {
+				sum.recent++
+			}
+		} else if t.isNeeded(f) {
 			sum.overstayed++
 		} else {
 			sum.reclaimable += f.size
@@ -298,7 +336,9 @@ func (t *trash) shelves() (ids []group.ShelfID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, f := range t.files {
-		ids = append(ids, f.id)
+		if !f.purged {
+			ids = append(ids, f.id)
+		}
 	}
 	return ids
 }

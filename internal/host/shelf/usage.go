@@ -35,9 +35,9 @@ func Measure(dataDir string) (u Usage, err error) {
 			} else if disk.IsLasting(err) && !disk.IsMissing(err) {
 				u.Unreadable = append(u.Unreadable, id)
 			}
-		} else if strings.HasSuffix(name, trashSuffix) {
+		} else if isTrashName(name) {
 			u.Trash += size
-			if id, ok := parseTrashName(name); ok {
+			if id, ok := parseTrashName(name); ok && strings.HasSuffix(name, trashSuffix) {
 				u.Trashed = append(u.Trashed, id)
 			}
 		}

@@ -1,0 +1,147 @@
+package shelf
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+// The slots that a purge takes from a shelf go to the trash, in a file of their own. It has their
+// number in four bytes, their places, and then each slot's bytes as they lay on the shelf.
+
+const purgedPlacesAt = 4
+
+// trashSlots copies some slots to the trash, and returns once the copy is durable. It reserves
+// no room, since the caller is about to free as much, and a host that is full must be able to.
+func (s *Shelf) trashSlots(places group.List) (*trashed, error) {
+	fsys, name := s.store.fs, trashName(s.ID, 0, purgedSuffix)
+	f, err := fsys.Create(name + disk.TempSuffix)
+	if err != nil {
+		return nil, err
+	}
+	size, err := s.writePurged(f, places)
+	if err = errors.Join(err, f.Close()); err == nil {
+		err = fsys.Rename(name+disk.TempSuffix, name)
+	}
+	if err != nil {
+		_ = fsys.Remove(name + disk.TempSuffix) // The next start does that too.
+		return nil, err
+	}
+	return s.store.space.trash.add(s.ID, name, size, 0), fsys.Sync()
+}
+
+func (s *Shelf) writePurged(f disk.File, places group.List) (size int64, _ error) {
+	head := append(binary.BigEndian.AppendUint32(nil, uint32(len(places))), places.Encode()...)
+	if _, err := f.WriteAt(head, 0); err != nil {
+		return 0, err
+	}
+	at := int64(len(head))
+	for _, p := range places {
+		if err := copyReadable(f, at, s.file, SlotsAt+p.Offset, spanOf(p)); err != nil {
+			return 0, err
+		}
+		at += spanOf(p)
+	}
+	if err := f.Sync(); err != nil {
+		return 0, err
+	}
+	return f.Allocated()
+}
+
+// copyReadable copies n bytes, with zeros for those that are lost.
+func copyReadable(to io.WriterAt, toAt int64, from io.ReaderAt, fromAt, n int64) error {
+	buf := make([]byte, min(n, 16*page))
+	for done := int64(0); done < n; done += int64(len(buf)) {
+		buf = buf[:min(n-done, int64(len(buf)))]
+		clear(buf)
+		if _, err := from.ReadAt(buf, fromAt+done); err != nil && !IsLoss(err) {
+			return err
+		} else if _, err := to.WriteAt(buf, toAt+done); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// unpurge puts the slots of one file in the trash back on their shelf. The file stays, and that is
+// no error, if it is damaged, the shelf is gone, or another slot has taken one of the places.
+func (s *Store) unpurge(purged *trashed) (restored bool, err error) {
+	defer func() {
+		if IsLoss(err) || errors.Is(err, ErrTaken) || errors.Is(err, ErrInvalid) {
+			err = nil
+		}
+	}()
+	sh, err := s.Get(purged.id)
+	if err != nil {
+		return false, err
+	}
+	defer sh.Close()
+	f, err := s.space.trash.openFile(purged)
+	if disk.IsMissing(err) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer f.Close()
+	places, err := readPurged(f)
+	if err != nil {
+		return false, err
+	}
+	usable, err := sh.Expect(places)
+	if err != nil {
+		return false, err
+	}
+	at := int64(purgedPlacesAt + len(places)*group.PlaceSize)
+	for _, p := range places {
+		if usable.Has(p) {
+			if err := sh.putBack(p, f, at); err != nil {
+				return false, err
+			}
+		}
+		at += spanOf(p)
+	}
+	if err := sh.sync(); err != nil || len(usable) < len(places) {
+		return len(usable) > 0, err
+	}
+	return true, s.space.trash.remove(purged)
+}
+
+func readPurged(f disk.File) (group.List, error) {
+	count := make([]byte, purgedPlacesAt)
+	if _, err := f.ReadAt(count, 0); err != nil {
+		return nil, err
+	}
+	encoded, err := io.ReadAll(io.NewSectionReader(f, purgedPlacesAt, int64(min(binary.BigEndian.Uint32(count), group.MaxFiles))*group.PlaceSize))
+	if err != nil {
+		return nil, err
+	}
+	places, err := group.DecodeList(encoded)
+	if err != nil {
+		return nil, ErrDamaged
+	}
+	return places, nil
+}
+
+// putBack writes a slot's bytes at its place, unless the slot is there. Its header comes last, as for any slot.
+func (s *Shelf) putBack(place group.Place, from io.ReaderAt, at int64) error {
+	writers, err := s.begin(group.List{place}, true)
+	for _, w := range writers {
+		defer w.close()
+	}
+	if err != nil || !writers[0].empty {
+		return err
+	}
+	w := writers[0]
+	s.keep(place)
+	return s.fill(writers, func() error {
+		if err := w.markUnfinished(); err != nil {
+			return err
+		} else if err := copyReadable(w, w.at()+page, from, at+page, spanOf(place)-page); err != nil {
+			return err
+		}
+		return copyReadable(w, w.at(), from, at, page)
+	})
+}
