@@ -15,28 +15,32 @@ And a file whose hosts came back after that wait was listed as *partial*, so tha
 - It takes nothing from a shelf with a seat unless the group is whole, and never an unlisted file that k hosts keep and that has no listed copy.
 - What it takes from a shelf with a seat is first copied to the trash, in a file of its own, and `untrash` writes it back at its place if that is still free.
 - `host leave` is safe only once the host has no shelf, so it follows from that. It no longer guesses that the slots are of abandoned stores.
-- A file from lost history is repaired in full if its hosts come before the admin's word.
+- A file from lost history is repaired in full if its hosts come before the admin's word, or if its group has no listed file, as when all of them were away.
 
 ## What is left
 - **A file whose offset another file has is served, and not repaired.** Lists only grow, and no shelf can hold both. The fix is for a keeper to store the file
   anew from its k slots, which needs the client's store path in the keeper. We did not have time to build that.
 - **After `end-wait` with most of a file's hosts away, `purge` takes its last stray shelf,** since nothing tells it from an abandoned store. That goes to the trash,
   but `host leave` then calls the folder safe to delete. To refuse would keep that host from ever leaving, though the admin has said that the others are gone for good.
-- A file whose hosts come only after the word is still partial: its holders fill their holes, and a lying one is not replaced for that alone.
+- **A file whose hosts come after the word, to a group that lists other files, is still partial.** Its holders fill their holes, and a lying one is not replaced for that alone.
+  Shelves keep no tickets, so it cannot be told from junk that k hosts with old labels have added. To repair that in full would let them have the group's honest holders
+  replaced at any time, by withholding it.
 
 ## Cost
 `purge` refuses more, so a host that is leaving may wait longer. Junk that k hosts keep cannot be purged until one is revoked.
 Purged slots keep their room for a day to a week, and a purge fails if the disk has no room for their copy. A host's folder has a new kind of file, `.purged`.
+k hosts with labels from a lost catalog can have junk repaired in full in an empty group, once for each such group, even after the word.
 
 ## Tests
 `TestAPurgeThatHasBecomeUnsafeIsNotPassedOn` in `keeper/trash`, and `TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord` in `keeper/recovery`.
-For the trash, `TestAPurgeOfAShelfThatHasItsSeatCanBeUndone` in `host`, and `host/shelf/purged_test.go`.
-Expected failures: `TestAFileThatALeagueKeptOutOfItsListIsRepaired` and `TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged` in `keeper`.
+For late hosts, `TestAFileWhoseWholeGroupComesAfterTheWordIsRepairedInFull` in `keeper/recovery`. For the trash, `TestAPurgeOfAShelfThatHasItsSeatCanBeUndone` in `host`, and `host/shelf/purged_test.go`.
+Expected failures: `TestAFileThatALeagueKeptOutOfItsListIsRepaired` and `TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged` in `keeper`,
+and `TestAFileThatComesAfterTheWordToAGroupWithOthersIsRepairedInFull` in `keeper/recovery`.
 
 ## Attacked
 A second reader ran both first cases on real processes, with `end-wait` before the purge. The shelf that had its seat was spared. The stray was not, and the file
 was lost once its host had left, which is now listed above.
 
 ## Known issue
-After a lost or restored catalog, an acknowledged file whose place another file has taken can be read, but is not repaired. `status` names it: store it again.
+After a lost or restored catalog, an acknowledged file whose place another file has taken can be read, but is not repaired. `status` names it: store it again. Do the same for a file whose hosts came back after `end-wait`, if `status` keeps warning of a lost slot.
 If you ran `end-wait` while hosts were away, `purge` may take the last slots of an acknowledged file, and a host that then leaves deletes its trash: ask the operators about the IDs that `purge` shows before you add `--yes`.

@@ -160,7 +160,8 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	}
 	// A host may have thousands of shelves, so nothing here refers to a whole list.
 	shelf := extras{Host: h.Num, Shown: d, Kept: d.Kept().Without(list)}
-	if g := s.Catalog.Generation(); g.Word.State != catalog.Given {
+	// After the word, k hosts could so have honest ones lose their seats. But an empty group has none to lose.
+	if g := s.Catalog.Generation(); g.Word.State != catalog.Given || len(list) == 0 {
 		shelf.Recovered = g.Forgot(d.Label.Mark)
 	}
 	if d.ListStands() && !d.SealerRemoved {

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -36,8 +38,13 @@ type growing struct {
 }
 
 func newGrowing(t *testing.T) *growing {
-	g := &growing{rig: newRig(t), t: t, rotten: map[int64]bool{}}
-	check(t, g.Catalog.AddList(g.Rec.ID, keepertest.OneFile))
+	r := newRig(t)
+	check(t, r.Catalog.AddList(r.Rec.ID, keepertest.OneFile))
+	return growingOn(t, r)
+}
+
+func growingOn(t *testing.T, r rig) *growing {
+	g := &growing{rig: r, t: t, rotten: map[int64]bool{}}
 	disks := []keepertest.Disk{make(keepertest.Disk, 4*slot.Align), make(keepertest.Disk, 4*slot.Align)}
 	for i, content := range []string{"one file", "another"} {
 		var blocks [][]byte
@@ -63,7 +70,8 @@ func newGrowing(t *testing.T) *growing {
 
 func (g *growing) serve(s *rpc.Server, index int, disk io.ReaderAt) {
 	seal := identity.Sign(g.Self, group.Seal{Group: g.Rec.ID, Contents: g.Rec.Contents})
-	d := api.Description{Label: g.groups.Label(g.Rec, index, g.holders[index]), Seal: &seal, Places: keepertest.OneFile, Unlisted: g.extra}
+	listed, _ := g.Catalog.Places(g.Rec.ID)
+	d := api.Description{Label: g.groups.Label(g.Rec, index, g.holders[index]), Seal: &seal, Places: listed, Unlisted: g.extra}
 	api.Describe.Handle(s, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) { return d, nil })
 	api.Prove.Handle(s, func(_ context.Context, _ rpc.Caller, q api.Challenge) (a api.Answer, _ error) {
 		for _, offset := range q.Offsets {
@@ -286,4 +294,30 @@ func TestAFileOfLostHistoryIsRepairedInFullUntilTheAdminGivesTheWord(t *testing.
 			t.Errorf("of %d files, those at %v are partial", len(list), rec.Partial)
 		}
 	})
+}
+
+// partialAfterTheWord has hosts show files of lost history once the admin has given the word.
+func (g *growing) partialAfterTheWord() error {
+	ctx := g.t.Context()
+	check(g.t, g.Catalog.CatchUp(ctx, catalog.Memory{Mark: group.Mark{Revision: 1 << 40}}))
+	check(g.t, g.Catalog.GiveWord(ctx, g.Catalog.Generation().Number))
+	if list := g.inventory(); len(g.extra.Without(list)) > 0 {
+		g.t.Fatalf("only %d files are listed", len(list))
+	}
+	if rec, _ := g.Catalog.Group(g.Rec.ID); len(rec.Partial) > 0 {
+		return fmt.Errorf("the files at %v are partial, so no seat will move for them", rec.Partial)
+	}
+	return nil
+}
+
+func TestAFileWhoseWholeGroupComesAfterTheWordIsRepairedInFull(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.CreateGroup(group.NewID(), 0, group.List{}.Contents(), group.List{})
+		check(t, growingOn(t, r).partialAfterTheWord())
+	})
+}
+
+func TestAFileThatComesAfterTheWordToAGroupWithOthersIsRepairedInFull(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B12", newGrowing(t).partialAfterTheWord()) })
 }
