@@ -40,3 +40,5 @@ Another reader traced those, and killed hosts during a long scan. All that came 
 - In 135, holes were queued while their group was endangered, and left out once it was not. Their holders' time ran on, and at the scan's end the shelves moved to other hosts.
 - If the host of a waiting shelf died, nothing was rebuilt for that seat until the scan ended, which could lose a file.
 - Merely to make every shelf wait would have stopped repair once the last k seated hosts had died, since rebuilds did not read from waiting shelves.
+
+No seed of those 50 now breaks `not-robbed`. Seed 147, which had passed, breaks `repaired` by [B130](b130-a-slow-successor-holds-up-a-repair.md).
