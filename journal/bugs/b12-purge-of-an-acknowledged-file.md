@@ -19,7 +19,8 @@ And a file whose hosts came back after that wait was listed as *partial*, so tha
 
 ## What is left
 - **A file whose offset another file has is served, and not repaired.** Lists only grow, and no shelf can hold both. The fix is for a keeper to store the file
-  anew from its k slots, which needs the client's store path in the keeper. We did not have time to build that.
+  anew from its k slots, which needs the client's store path in the keeper. We did not have time to build that. To evict the other file instead
+  [failed](b49-old-labels-in-a-recovery.md#what-was-tried), and that one may have been acknowledged too.
 - **After `end-wait` with most of a file's hosts away, `purge` takes its last stray shelf,** since nothing tells it from an abandoned store. That goes to the trash,
   but `host leave` then calls the folder safe to delete. To refuse would keep that host from ever leaving, though the admin has said that the others are gone for good.
 - **A file whose hosts come after the word, to a group that lists other files, is still partial.** Its holders fill their holes, and a lying one is not replaced for that alone.

@@ -16,7 +16,10 @@ shelves unrepaired, which is [B11](b11-repairs-waited-for-the-scan.md).
 A host that once had a seat also takes it unproved while it is vacant. It is challenged at once, and a higher assignment that proves its slots displaces it. To ask for the
 proof first would keep slow honest hosts out of their seats, so we left that.
 
-*Left to try:* let a current keeper's seal evict the files that joined a list on hosts' proofs alone, or have shelves keep their tickets.
+We let a shelf's list, sealed by a current keeper, replace a list that has another file at one of its offsets. That made things worse. By then the keeper has itself sealed
+the junk on the shelves that it rebuilt, so the two lists kept replacing each other, honest hosts lost their seats for lying, and the true file stayed unlisted.
+
+*Left to try:* have a seal say which of its files joined on hosts' proofs alone, so that only those can be evicted, or have shelves keep their tickets.
 
 ## Cost
 None.
