@@ -68,3 +68,14 @@ func TestALinkInProcIsNotTakenForThePathThatItShows(t *testing.T) {
 	restore(t, m, gone, Item{Path: "restored", CID: m.add("new")})
 	wantTree(t, dir, tree{"gone (deleted)/out": "bystander"})
 }
+
+func TestSaveAppendsToAnOpenFileHoweverItIsNamed(t *testing.T) {
+	dir, m := tree{"log": "old"}.write(t), &memory{}
+	open, link := throughProc(t, filepath.Join(dir, "log")), filepath.Join(t.TempDir(), "out")
+	check(t, os.Symlink(open, link))
+	for _, path := range []string{link, strings.Replace(open, "/fd/", "/fd//", 1)} {
+		_, err := Save(t.Context(), m, m.add(", new"), path, &Progress{})
+		check(t, err)
+	}
+	wantTree(t, dir, tree{"log": "old, new, new"})
+}

@@ -36,7 +36,7 @@ func Copy(ctx context.Context, source Source, cid client.ContentID, w io.Writer,
 // what was at path as it was, and nothing beside it.
 func Save(ctx context.Context, source Source, cid client.ContentID, path string, progress *Progress) (int64, error) {
 	old, missing := os.Stat(path)
-	if missing == nil && (!old.Mode().IsRegular() || descriptor.MatchString(path)) {
+	if missing == nil && (!old.Mode().IsRegular() || isDescriptor(path)) {
 		// A device, a pipe or an open file must be written to, and not replaced.
 		flag := os.O_WRONLY
 		if old.Mode().IsRegular() {
@@ -72,6 +72,25 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 
 // descriptor matches a path that stands for a file that some process has open.
 var descriptor = regexp.MustCompile(`^/(dev/std(in|out|err)|(dev|proc/[^/]+(/task/\d+)?)/fd/\d+)$`)
+
+// isDescriptor reports whether a path is a descriptor's, or a link to one.
+func isDescriptor(path string) bool {
+	const maxLinks = 40 // as in Linux
+	for range maxLinks {
+		if plain, err := filepath.Abs(path); err == nil && descriptor.MatchString(plain) {
+			return true
+		}
+		target, err := os.Readlink(path)
+		if err != nil {
+			break
+		}
+		if folder, _ := filepath.Split(path); !filepath.IsAbs(target) {
+			target = folder + target
+		}
+		path = target
+	}
+	return false
+}
 
 // within returns the path of a name in a folder. It is not [filepath.Join], which
 // takes LINK/.. for nothing, and would make "-" of a file of that name.
