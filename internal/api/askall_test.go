@@ -3,11 +3,13 @@ package api_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -38,6 +40,21 @@ func TestAskAllSaysHowEachKeeperFailed(t *testing.T) {
 		began := time.Now()
 		if got, err := api.AskAll(t.Context(), keepers, whoami, rpc.None{}); got != "here" || err != nil || time.Since(began) > time.Second {
 			t.Errorf("with one good keeper: %q, %v, after %v", got, err, time.Since(began))
+		}
+	})
+}
+
+// A host empties its trash on one keeper's word if it knows of no other.
+func TestAKeeperCannotHaveAnotherForgotten(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		network := rpctest.NewNetwork()
+		thief, honest := deadKeeper(t, network), deadKeeper(t, network)
+		keepers := api.NewKeepers(rpctest.Client(t, network.Anyone()), []rpc.Peer{thief})
+		keepers.Learn([]rpc.Peer{thief, honest})
+		keepers.Learn(slices.Repeat([]rpc.Peer{thief}, identity.MaxKeepers))
+		keepers.Learn([]rpc.Peer{{ID: identity.ID{1}, Addr: thief.Addr}})
+		if !slices.Contains(keepers.Ranked(nil), honest) {
+			t.Error("the honest keeper is forgotten")
 		}
 	})
 }

@@ -117,8 +117,14 @@ func (k *Keepers) Learn(live []rpc.Peer) (learned []rpc.Peer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(live) > 0 {
+		known := map[identity.ID]bool{} // Each is kept once, or one keeper could crowd the others out.
+		for _, p := range live {
+			known[p.ID] = true
+		}
 		k.idle = slices.DeleteFunc(slices.Concat(k.live, k.idle), func(old rpc.Peer) bool {
-			return k.omitted(old) || slices.ContainsFunc(live, func(p rpc.Peer) bool { return p.ID == old.ID })
+			drop := k.omitted(old) || known[old.ID]
+			known[old.ID] = true
+			return drop
 		})
 		k.live, k.idle = slices.Clone(live), k.idle[:min(len(k.idle), identity.MaxKeepers)]
 	}
