@@ -17,9 +17,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// putWhileSpoiled stores a file while some hosts pass the keeper's first proof, and fail the client's.
+// spoilStores has some hosts pass the keeper's first proof, and fail the client's.
 // Just one of them does so for each copy, so the client learns of only one in each try.
-func (s *swarm) putWhileSpoiled(hostile []*node) (copies int64, _ error) {
+func (s *swarm) spoilStores(hostile []*node) {
 	var spoilers sync.Map // by group
 	asOperator := rpctest.Client(s.T, s.operator)
 	for _, h := range hostile {
@@ -31,6 +31,10 @@ func (s *swarm) putWhileSpoiled(hostile []*node) (copies int64, _ error) {
 			return api.Confirm.Do(ctx, asOperator, front.real, c)
 		})
 	}
+}
+
+func (s *swarm) putWhileSpoiled(hostile []*node) (copies int64, _ error) {
+	s.spoilStores(hostile)
 	ctx, cancel := context.WithTimeout(s.Context(), trueDeadline)
 	defer cancel()
 	_, failure := s.client.Put(ctx, bytes.NewReader(random(1000)), 1000)
@@ -56,6 +60,15 @@ func TestHostsThatSpoilAStoreInTurnDoNotOutlastIt(t *testing.T) {
 		s := startSwarmOf(t, 12, 22, settings.DefaultDeadline, false)
 		_, err := s.putWhileSpoiled(s.hosts[:s.code.N-s.code.K])
 		s.must(err)
+	})
+}
+
+func TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 12, 22, settings.DefaultDeadline, false)
+		s.spoilStores(s.hosts[:s.code.N-s.code.K])
+		_, err := s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
+		knownbug.Shows(t, "B42", err)
 	})
 }
 
