@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -196,5 +197,19 @@ func TestARevokedHostStaysASourceOnceItHasLostItsSeat(t *testing.T) {
 		stop(holders...)
 		s.addHosts(3)
 		s.awaitWhole(s.f, slices.Concat(holders, s.most)...)
+	})
+}
+
+// No prober may call such a host, so its silence would never be confirmed.
+func TestARevokedHostIsGoneAtOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		revoked := s.hosts[0]
+		s.revoke(revoked.self.ID())
+		time.Sleep(s.deadline.Grace() / 2)
+		status, err := s.client.Status(t.Context())
+		if s.must(err); lineOf(status, revoked).Standing != api.Gone {
+			t.Fatalf("after half a grace the host is %s", lineOf(status, revoked).Standing)
+		}
 	})
 }

@@ -19,7 +19,7 @@ A revoked host cannot join, so a catalog that is lost before its shelves have be
 Keepers and rebuilders dial the addresses of revoked hosts.
 
 ## Tests
-`TestRevokedHostsAreRebuiltFrom` and `TestARevokedHostStaysASourceOnceItHasLostItsSeat` failed before the fix.
+`TestRevokedHostsAreRebuiltFrom` and `TestARevokedHostStaysASourceOnceItHasLostItsSeat` failed before the fix. `TestARevokedHostIsGoneAtOnce` fails without its first rule.
 
 ## Attacked
 A second reader revoked hosts while they were off, or had only trash, and brought them back after every holder had died, once across a keeper's restart. The file was read and rebuilt each time.
