@@ -32,8 +32,8 @@ func AskOfFile[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Re
 	return ask(ctx, k, call, req, k.DenialsNeeded())
 }
 
-// DenialsNeeded returns how many keepers must say that a file was never stored: two where there
-// are several, since one that has missed a change of members may have a catalog of its own.
+// DenialsNeeded returns how many keepers must say that a file was never stored, or that trash may go: two where
+// there are several, since one that has missed a change of members may have a catalog of its own.
 func (k *Keepers) DenialsNeeded() int {
 	known := k.Ranked(nil) // which has a keeper once for each of its addresses
 	if k.client.Self().Trust().Set().Members > 1 || slices.ContainsFunc(known, func(p rpc.Peer) bool { return p.ID != known[0].ID }) {

@@ -30,8 +30,18 @@ var (
 )
 
 // AskNeeded is a host's question to a keeper before it removes shelves from its trash: for each
-// of at most [InventoryPage] shelves, whether its group may lack slots that it has.
-var AskNeeded = rpc.Call[[]group.ShelfID, []bool]{Path: "/v1/trash/needed", Class: rpc.Control, Limit: 256 << 10}
+// of at most [InventoryPage] shelves, how much its group needs it.
+var AskNeeded = rpc.Call[[]group.ShelfID, []Need]{Path: "/v1/trash/needed", Class: rpc.Control, Limit: 256 << 10}
+
+// Need is how much a group needs a shelf that is in the trash. A higher one keeps it longer.
+type Need uint
+
+// The needs. One that a host does not know counts as Needed.
+const (
+	Unneeded Need = iota // It goes once it is old, or its room is wanted.
+	Useful               // Its group is short of other slots. It goes only when its room is wanted.
+	Needed               // It may have the last copies of its slots, and stays.
+)
 
 // UntrashOrder is the network key's, and a host obeys it only if it has obeyed none
 // with as high a number. It can leave a host with two shelves of a group, so a

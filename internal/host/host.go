@@ -91,17 +91,17 @@ type Host struct {
 	helps      atomic.Int32 // reads being served to rebuilders
 	complaints chan api.Complaint
 
-	uploads   *uploadLimiter
-	verifies  verifyQueue
-	confirms  *confirmQueue
-	checker   *checker
-	handovers *handovers
-	suspects  chan slotAt
-	released  released
-	trashDue  chan struct{}
-	scrubs    scrubQueue
-	pinged    chan struct{}
-	marksRead chan struct{} // closed once state has taken in the marks on the shelves
+	uploads    *uploadLimiter
+	verifies   verifyQueue
+	confirms   *confirmQueue
+	checker    *checker
+	handovers  *handovers
+	suspects   chan slotAt
+	trashNeeds trashNeeds
+	trashDue   chan struct{}
+	scrubs     scrubQueue
+	pinged     chan struct{}
+	marksRead  chan struct{} // closed once state has taken in the marks on the shelves
 
 	damageLoaded atomic.Bool // the shelves that were damaged before the start have been checked again
 }
@@ -133,7 +133,8 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		complaints: make(chan api.Complaint, maxComplaints),
 	}
 	store, err := shelf.Open(fsys, shelf.Options{
-		Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline, Needed: h.released.omits,
+		Host: cfg.Self, Space: cfg.Space, LastLimit: h.state.get().Limit, Trust: cfg.Self.Trust(), Deadline: h.deadline,
+		Needed: h.trashNeeds.needed, Useful: h.trashNeeds.useful, Recheck: h.recheckTrash,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", cfg.DataDir, err)

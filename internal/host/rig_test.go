@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,6 +36,7 @@ type rig struct {
 	asKeeper, asOperator *rpc.Client
 	keeperNode           *rpctest.Node
 	joins                atomic.Int32
+	need                 atomic.Uint64 // what the keeper says of all trash
 }
 
 // newRig starts a host on a real folder, in a network with some deadline.
@@ -48,8 +50,8 @@ func newRig(t testing.TB, deadline time.Duration) *rig {
 		r.joins.Add(1)
 		return api.Welcome{Set: r.set, Keepers: []rpc.Peer{r.keeperNode.Peer}}, nil
 	})
-	api.AskNeeded.Handle(r.keeperNode.Server, func(_ context.Context, _ rpc.Caller, shelves []group.ShelfID) ([]bool, error) {
-		return make([]bool, len(shelves)), nil
+	api.AskNeeded.Handle(r.keeperNode.Server, func(_ context.Context, _ rpc.Caller, shelves []group.ShelfID) ([]api.Need, error) {
+		return slices.Repeat([]api.Need{api.Need(r.need.Load())}, len(shelves)), nil
 	})
 	r.cfg = Config{Self: r.network.Anyone(), DataDir: t.TempDir(), Keepers: []rpc.Peer{r.keeperNode.Peer}}
 	r.start(disk.Dir(r.cfg.DataDir))

@@ -4,25 +4,51 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// released is the shelves in the trash that the keepers could do without, when they were last asked.
-// Any other shelf stays there, since it may have the last copies of its slots.
-type released struct {
-	shelves atomic.Pointer[map[group.ShelfID]bool]
+// trashNeeds is what the keepers said of the shelves in the trash, when they were last asked.
+// A shelf of which they said nothing stays there, since it may have the last copies of its slots.
+type trashNeeds struct {
+	rechecking pause.Mutex
+
+	mu      sync.Mutex
+	asked   time.Time
+	byShelf map[group.ShelfID]api.Need
 }
 
-func (r *released) omits(id group.ShelfID) bool {
-	shelves := r.shelves.Load()
-	return shelves == nil || !(*shelves)[id]
+// set keeps the answers to a question, unless a later one has been answered sooner.
+func (n *trashNeeds) set(asked time.Time, byShelf map[group.ShelfID]api.Need) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if !asked.Before(n.asked) {
+		n.asked, n.byShelf = asked, byShelf
+	}
 }
+
+func (n *trashNeeds) age() time.Duration {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return time.Since(n.asked)
+}
+
+func (n *trashNeeds) of(id group.ShelfID) api.Need {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if need, ok := n.byShelf[id]; ok {
+		return need
+	}
+	return api.Needed
+}
+
+func (n *trashNeeds) needed(id group.ShelfID) bool { return n.of(id) >= api.Needed }
+func (n *trashNeeds) useful(id group.ShelfID) bool { return n.of(id) == api.Useful }
 
 // tendTrash empties the trash once in a grace, and whenever a drop may have put it over a lowered limit.
 func (h *Host) tendTrash(ctx context.Context) {
@@ -38,46 +64,60 @@ func (h *Host) tendTrash(ctx context.Context) {
 }
 
 func (h *Host) emptyTrash(ctx context.Context) {
-	unneeded := map[group.ShelfID]bool{}
-	for shelves := range slices.Chunk(h.store.InTrash(), api.InventoryPage) {
-		for _, id := range h.unneededAmong(ctx, shelves) {
-			unneeded[id] = true
-		}
-	}
-	h.released.shelves.Store(&unneeded)
+	h.askAboutTrash(ctx, h.deadline().Grace()/2)
 	if err := h.store.EmptyTrash(); err != nil {
 		h.log.Warn("cannot save the age of the trash, so a restart would make it last longer", "error", err)
 	}
 }
 
-// unneededAmong returns the shelves that no keeper needs. One keeper may be the thief who had those
-// shelves dropped, so it asks them all, and where it knows of several it needs the answers of two.
-func (h *Host) unneededAmong(ctx context.Context, shelves []group.ShelfID) (unneeded []group.ShelfID) {
-	ctx, cancel := context.WithTimeout(ctx, h.deadline().Grace()/2)
+// recheckTrash asks the keepers again before the trash gives up room, as a seat may have been lost since
+// they were last asked. A write is waiting, so they have little time. Writes that come together share one question.
+func (h *Host) recheckTrash() {
+	h.trashNeeds.rechecking.Lock()
+	defer h.trashNeeds.rechecking.Unlock()
+	if patience := h.deadline().QuickCallTimeout(); h.trashNeeds.age() > 2*patience {
+		ctx, cancel := context.WithTimeout(context.Background(), patience)
+		defer cancel()
+		h.askAboutTrash(ctx, patience)
+	}
+}
+
+func (h *Host) askAboutTrash(ctx context.Context, patience time.Duration) {
+	asked, byShelf := time.Now(), map[group.ShelfID]api.Need{}
+	for shelves := range slices.Chunk(h.store.InTrash(), api.InventoryPage) {
+		for i, need := range h.askNeeds(ctx, shelves, patience) {
+			byShelf[shelves[i]] = need
+		}
+	}
+	h.trashNeeds.set(asked, byShelf)
+}
+
+// askNeeds returns the highest need that any keeper has of each shelf, or nil if too few answer. One keeper may be
+// the thief who had those shelves dropped, so it asks them all, and where there are several it needs the answers of two.
+func (h *Host) askNeeds(ctx context.Context, shelves []group.ShelfID, patience time.Duration) []api.Need {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	keepers := h.keepers.Ranked(nil)
-	answers := make([][]bool, len(keepers))
+	answers := make([][]api.Need, len(keepers))
 	var calls sync.WaitGroup
 	for i, keeper := range keepers {
 		calls.Go(func() { answers[i], _ = api.AskNeeded.Do(ctx, h.client, keeper, shelves) })
 	}
 	calls.Wait()
-	known, answered := map[identity.ID]bool{}, map[identity.ID]bool{} // by key, since a keeper may have two addresses
-	for i, keeper := range keepers {
-		if known[keeper.ID] = true; len(answers[i]) == len(shelves) {
-			answered[keeper.ID] = true
+	needs, answered := make([]api.Need, len(shelves)), map[identity.ID]bool{} // by key, since a keeper may have two addresses
+	for k, answer := range answers {
+		if len(answer) != len(shelves) {
+			continue
+		}
+		answered[keepers[k].ID] = true
+		for i, need := range answer {
+			needs[i] = max(needs[i], need)
 		}
 	}
-	if len(answered) == 0 || len(answered) == 1 && len(known) > 1 {
+	if len(answered) < h.keepers.DenialsNeeded() {
 		return nil
 	}
-	answers = slices.DeleteFunc(answers, func(needed []bool) bool { return len(needed) != len(shelves) })
-	for i, id := range shelves {
-		if !slices.ContainsFunc(answers, func(needed []bool) bool { return needed[i] }) {
-			unneeded = append(unneeded, id)
-		}
-	}
-	return unneeded
+	return needs
 }
 
 func (h *Host) describeTrashed(_ context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {

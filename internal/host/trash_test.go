@@ -1,6 +1,7 @@
 package host
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,6 +9,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 func (r *rig) untrash(signer *identity.Self, number uint64) error {
@@ -91,4 +94,36 @@ func TestOnlyAFreshOrderOfTheAdminsBringsBackTheTrash(t *testing.T) {
 	r.wantProofs(s, "not_found")
 	r.want("", r.untrash(r.network.Admin, 8))
 	r.wantProofs(s, "++")
+}
+
+// The keeper's last answer is a minute old, and a seat has been lost since.
+func TestTheKeepersAreAskedAgainBeforeTheTrashGivesUpRoom(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r, fsys := newRig(t, 30*time.Minute), disktest.New()
+		r.cfg.Space = 1 << 20
+		r.restartOn(fsys)
+		old, next := r.stock(1200_000), r.open(1200_000)
+		r.wantDropped(old, r.successorOf(old, 0).peer)
+		r.stop()
+		for name := range must(fsys.List()) {
+			if stem, ok := strings.CutSuffix(name, ".0.trash"); ok {
+				r.want("", fsys.Rename(name, stem+".100000.trash")) // over a day old
+			}
+		}
+		r.start(fsys)
+
+		for _, c := range []struct {
+			need api.Need
+			left int
+		}{{api.Needed, 1}, {api.Useful, 0}} {
+			r.need.Store(uint64(api.Unneeded))
+			r.host.emptyTrash(t.Context())
+			r.need.Store(uint64(c.need))
+			time.Sleep(time.Minute)
+			err := r.put(next, next.Slots[0])
+			if left := len(r.host.store.InTrash()); left != c.left || (err == nil) != (left == 0) {
+				t.Fatalf("at need %d the trash has %d shelves, and the upload got %v", c.need, left, err)
+			}
+		}
+	})
 }

@@ -3,19 +3,20 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -161,9 +162,9 @@ func TestAThiefsWordDoesNotEmptyTheTrash(t *testing.T) {
 			stop(holders...)
 			front := rpctest.StartOn(t, thief.self, s.listen(thief), rpc.ServerOptions{})
 			var asked atomic.Int64
-			api.AskNeeded.Handle(front.Server, func(_ context.Context, _ rpc.Caller, shelves []group.ShelfID) ([]bool, error) {
+			api.AskNeeded.Handle(front.Server, func(_ context.Context, _ rpc.Caller, shelves []group.ShelfID) ([]api.Need, error) {
 				asked.Add(1)
-				return make([]bool, len(shelves)), nil
+				return make([]api.Need, len(shelves)), nil
 			})
 			trouble(s.keeper)
 			time.Sleep(2 * s.deadline.Grace())
@@ -202,18 +203,29 @@ func TestTrashThatNoSeatLacksGivesWayToARebuild(t *testing.T) {
 		old.space = ownGroup * 3 / 4
 		s.start(old)
 		time.Sleep(time.Duration(s.deadline))
-		var broken error
 		if !s.isWholeWithout(s.f, holders[1]) {
-			broken = errors.New("the slot is still lost after a deadline")
+			t.Fatal("the slot is still lost after a deadline")
 		}
-		knownbug.Shows(t, "B105", broken)
+	})
+}
 
-		old.stop() // The trash is all that is in the way.
-		for _, name := range s.filesOn(old, ".trash") {
-			s.must(old.files().Remove(name))
-		}
+// If the successor has lost the slot unnoticed, then the file is lost with the trash.
+func TestASecondCopyOfOneOfTheLastSlotsKeepsItsRoom(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		old := s.holders[0]
+		holders := s.handOver(old)
+		stop(s.hostsBut(holders[:s.code.K]...)...)
+		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 2 })
+		s.ageTrash(old)
+		old.space = ownGroup * 3 / 4
 		s.start(old)
-		s.awaitWhole(s.f, holders[1])
+		time.Sleep(time.Duration(s.deadline))
+		if len(s.filesOn(old, ".trash")) != 1 {
+			t.Fatal("the trash gave way")
+		}
+		stop(holders[0])
+		s.wantReadNow(s.f)
 	})
 }
 
@@ -322,5 +334,54 @@ func TestAHostIsToldWhenTheSwarmCountsOnItsTrash(t *testing.T) {
 		s.await("the shelf not to be needed", needs(0))
 		stop(successor)
 		s.await("the shelf to be needed", needs(1))
+	})
+}
+
+func TestABannedHostsLeftoverShelfIsRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(ownGroup)
+		old := s.awaitWhole(f)
+		banned, others := old[0], s.hostsBut(old...)
+		stop(others...) // so that every group has a seat on that host
+		s.awaitStatus("the other hosts to go", func(r api.SwarmReport) bool {
+			return !slices.ContainsFunc(others, func(h *node) bool { return lineOf(r, h).Standing != api.Gone })
+		})
+		var spoiled []group.ID
+		for range judge.BanAt {
+			spoiled = append(spoiled, s.shelfOf(s.put(ownGroup), 0).Group)
+		}
+		s.corrupt(banned, liar.Conduct{Vice: liar.Forge, Groups: spoiled})
+		s.awaitStatus("the ban", func(r api.SwarmReport) bool { return lineOf(r, banned).Standing == api.Banned })
+		for _, h := range others {
+			s.start(h)
+		}
+		s.awaitWhole(f, banned)
+		time.Sleep(2 * s.deadline.Grace())
+		stop(s.hostsBut(banned, old[1])...)
+		s.wantReadNow(f)
+	})
+}
+
+// The rebuilder has the slot, and never says that it is done, so it has no seat yet.
+func TestARebuildUnderWayIsRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.spare[1:]...)
+		rebuilder, done := s.spare[0], make(chan struct{})
+		front, finished := s.putFrontOn(rebuilder), sync.OnceFunc(func() { close(done) })
+		api.AwaitRebuild.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, req api.RebuildWait) (api.Progress, error) {
+			progress, err := api.AwaitRebuild.Do(ctx, front.client, front.real, req)
+			if err == nil && progress.Done {
+				finished()
+				<-ctx.Done()
+				return api.Progress{}, ctx.Err()
+			}
+			return progress, err
+		})
+		stop(s.holders[0])
+		<-done
+		stop(s.holders[2:]...)
+		s.wantReadNow(s.f)
 	})
 }

@@ -1,23 +1,22 @@
 # B105: a host's trash waited for a rebuild, which waited for the room that it took
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 A group had one seat lost. The only free host had room for one shelf, and in its trash a week-old shelf of the same group, whose own seat was sound. The trash stayed, and so did the loss.
 
 ## Cause
-Since [B10](b10-a-slot-that-exists.md) a shelf stays in the trash while any seat of its group is short, and gives up no room. After a large loss that is most groups.
+Since [B10](b10-a-slot-that-exists.md) a shelf stayed in the trash while any seat of its group was short, and gave up no room. After a large loss that is most groups.
 
-## What was tried
-Nothing was built. To keep only shelves whose own seat is short would free a second copy of one of a file's last slots for its age alone, which `TestTheTrashOutlastsAShortGroup` forbids.
-The fix is a third answer from keepers, for a shelf that outlasts its week but gives way to a rebuild.
+## Fix
+Keepers have a third answer (`trash/needed.go`). A shelf of a short group is *useful* if its own seat is sound, and so are k others. It outlasts its week, but gives way
+when its room is wanted, after all the trash that is not needed. A host goes by the highest need that any keeper has, and asks again just before a write takes such room.
 
 ## Cost
-None.
+The answer's format changed. A useful shelf gives way to a store as well as to a rebuild.
+A shelf still keeps its room, even from a rebuild, while its own seat is in doubt or fewer than k others are sound. Its successor may have lost a slot unnoticed, and the file would then go with
+the trash. A swarm with no other room needs more: `host status` says that the trash is needed, and `status` warns of the old loss.
 
 ## Tests
-`TestTrashThatNoSeatLacksGivesWayToARebuild` in `internal/keeper` is an expected failure. It also shows that the seat is rebuilt once the trash is gone.
-
-## Known issue
-A host keeps a shelf in its trash while any seat of that shelf's group is lost. If every host that could take the seat has no room but such trash, the seat is not rebuilt.
-`status` warns of the old loss, and `host status` says that the trash is needed. Add a host, or raise one's `--space`.
+In `internal/keeper`: `TestTrashThatNoSeatLacksGivesWayToARebuild`, which failed before, and `TestASecondCopyOfOneOfTheLastSlotsKeepsItsRoom`, which fails without the k other seats.
+In `shelf`: `TestAUsefulShelfOutlastsItsWeekAndIsTheLastToGiveWay`.

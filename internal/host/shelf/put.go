@@ -229,7 +229,7 @@ func (s *Shelf) fill(writers []*writer, write func() error) error {
 	for _, w := range empty {
 		room += spanOf(w.place)
 	}
-	release, err := s.store.space.reserve(room, forSlots)
+	release, err := s.store.space.reserveAfresh(room, forSlots)
 	if err == nil {
 		defer release()
 		err = write()

@@ -33,7 +33,7 @@ func parseReplacementName(name string) (id group.ShelfID, offset int64, ok bool)
 // helper cannot turn one bad cell into many. A power cut cannot either: that file is durable from before
 // the shelf is touched until after it is synced, and [Open] finishes the work.
 func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) error {
-	release, err := s.store.space.reserve(2*spanOf(w.place), forUpkeep) // The damage may be a hole.
+	release, err := s.store.space.reserveAfresh(2*spanOf(w.place), forUpkeep) // The damage may be a hole.
 	if err != nil {
 		return err
 	}

@@ -123,7 +123,7 @@ func (s *space) yieldToLoweredLimit() (removed bool) {
 	if !wanted {
 		return false
 	}
-	size, removed := s.trash.removeOldest(0)
+	size, removed := s.trash.giveWay(0)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.loweredBy -= size
@@ -165,9 +165,13 @@ type space struct {
 }
 
 func newSpace(fsys disk.FS, opts Options) *space {
-	t := &trash{fs: fsys, deadline: opts.Deadline, needed: opts.Needed}
+	t := &trash{fs: fsys, deadline: opts.Deadline, needed: opts.Needed, useful: opts.Useful, recheck: opts.Recheck}
+	none := func(group.ShelfID) bool { return false }
 	if t.needed == nil {
-		t.needed = func(group.ShelfID) bool { return false }
+		t.needed = none
+	}
+	if t.useful == nil {
+		t.useful = none
 	}
 	if t.deadline == nil {
 		t.deadline = func() settings.Deadline { return settings.DefaultDeadline }
@@ -186,13 +190,24 @@ func (s *space) reserve(n int64, need need) (release func(), err error) {
 			return func() { s.release(n) }, nil
 		} else if hopeless {
 			return nil, ErrFull
-		} else if _, removed := s.trash.removeOldest(s.trash.day()); !removed {
+		} else if _, removed := s.trash.giveWay(s.trash.day()); !removed {
 			return nil, ErrFull
 		}
 		s.mu.Lock()
 		s.fullUntil = time.Time{}
 		s.mu.Unlock()
 	}
+}
+
+// reserveAfresh is [space.reserve], but finds out again what is needed before any trash goes.
+// That may take seconds, so the caller must hold no lock.
+func (s *space) reserveAfresh(n int64, need need) (release func(), err error) {
+	if taken, hopeless := s.take(n, need); taken {
+		return func() { s.release(n) }, nil
+	} else if !hopeless && s.trash.recheck != nil {
+		s.trash.recheck()
+	}
+	return s.reserve(n, need)
 }
 
 // take reserves n bytes if they are free. If not, it says whether there would be

@@ -86,6 +86,10 @@ type Options struct {
 	// Needed reports whether a shelf must stay in the trash, whatever its age and however
 	// little room there is. It must not block, or call the store. Nil means that none must.
 	Needed func(group.ShelfID) bool
+	// Useful is like Needed, for a shelf that stays whatever its age, but is the last to give up its room.
+	Useful func(group.ShelfID) bool
+	// Recheck brings Needed and Useful up to date before the trash gives up room for a shelf or a slot. It may block, or be nil.
+	Recheck func()
 }
 
 // Store is a host's shelves. It is safe for concurrent use.
@@ -216,6 +220,11 @@ func (s *Store) Create(signed identity.Signed[group.Label]) error {
 		return fmt.Errorf("the label %w", ErrInvalid)
 	} else if label.Layout != group.SlotsInOrder {
 		return fmt.Errorf("a label of layout %d, which needs a later version of holdfast, %w", label.Layout, ErrInvalid)
+	}
+	if !s.Has(label.Shelf) && !s.HasTrashed(label.Shelf) {
+		if release, err := s.space.reserveAfresh(headSize, forSlots); err == nil {
+			release() // This only makes the room, since nobody may be asked under the locks.
+		}
 	}
 	// No shelf has this index, so its lock can stand for the group.
 	_, unlockGroup := s.lock(group.ShelfID{Group: label.Shelf.Group, Index: -1})

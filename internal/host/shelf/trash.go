@@ -22,12 +22,12 @@ import (
 // destroy it by sending the host more to store.
 const trashDays = 7
 
-// EmptyTrash removes the shelves that have been in the trash for a week, and any
+// EmptyTrash removes the shelves that have been in the trash for a week and are not useful, and any
 // that a lowered limit has no room for. It leaves those that are needed, and saves the ages of all that stay.
 func (s *Store) EmptyTrash() error {
 	t := s.space.trash
 	for removed := true; removed; {
-		_, removed = t.removeOldest(trashDays * t.day())
+		_, removed = t.removeOldest(trashDays*t.day(), false)
 	}
 	for s.space.yieldToLoweredLimit() {
 	}
@@ -120,6 +120,8 @@ type trash struct {
 	fs       disk.FS
 	deadline func() settings.Deadline
 	needed   func(group.ShelfID) bool
+	useful   func(group.ShelfID) bool
+	recheck  func()
 
 	// changing is held while a file is renamed or removed, which is too slow for mu.
 	changing sync.Mutex
@@ -261,14 +263,22 @@ func (t *trash) forgetTakenOut() {
 	t.takenOut = nil
 }
 
+// giveWay removes a file for the sake of its room: one that is useful only if there is no other.
+func (t *trash) giveWay(age time.Duration) (size int64, removed bool) {
+	if size, removed = t.removeOldest(age, false); removed {
+		return size, true
+	}
+	return t.removeOldest(age, true)
+}
+
 // removeOldest removes the oldest file that has reached an age, is not needed, and can be removed.
-func (t *trash) removeOldest(age time.Duration) (size int64, removed bool) {
+func (t *trash) removeOldest(age time.Duration, evenUseful bool) (size int64, removed bool) {
 	t.changing.Lock()
 	defer t.changing.Unlock()
 	for _, f := range t.oldestFirst() {
 		if time.Since(f.since) < age {
 			break
-		} else if t.isNeeded(f) {
+		} else if t.isNeeded(f) || !evenUseful && !f.purged && t.useful(f.id) {
 			continue
 		} else if err := t.fs.Remove(f.name); err == nil || disk.IsMissing(err) {
 			t.forget(f)

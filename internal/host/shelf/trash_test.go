@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
@@ -178,4 +180,37 @@ func TestAShelfThatIsNeededKeepsItsRoomInTheTrash(t *testing.T) {
 		needed = false
 		r.want(nil, r.put(r.Slots[0]))
 	})
+}
+
+func TestAUsefulShelfOutlastsItsWeekAndIsTheLastToGiveWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var useful group.ShelfID
+		older := newRig(t, disktest.New(), Options{Space: 3 << 19, Useful: func(id group.ShelfID) bool { return id == useful }}, 1200_000).putAll()
+		newer, r := older.another(1200_000).putAll(), older.another(1200_000, 1200_000)
+		useful = older.shelf.ID
+		older.drop(1)
+		time.Sleep(2 * trashDays * day)
+		newer.drop(1)
+		time.Sleep(day)
+		r.want(nil, r.store.EmptyTrash())
+		r.want(nil, r.put(r.Slots[0]))
+		if left := r.store.InTrash(); len(left) != 1 || left[0] != useful {
+			t.Fatalf("the trash has %v", left)
+		}
+		r.want(nil, r.put(r.Slots[1]))
+	})
+}
+
+// Under another key, no slot in the trash could be read.
+func TestTheTrashNamesItsOwner(t *testing.T) {
+	dir := t.TempDir()
+	r := newRig(t, disk.Dir(dir), Options{}, 5000).putAll()
+	r.drop(1)
+	owner := r.Label(1).Host
+	if other, ok := OtherOwner(dir, identity.ID{0xff}); !ok || other != owner {
+		t.Errorf("a stranger is told %v, %v", other, ok)
+	}
+	if _, ok := OtherOwner(dir, owner); ok {
+		t.Error("the owner is taken for a stranger")
+	}
 }

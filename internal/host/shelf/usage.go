@@ -51,6 +51,9 @@ func OtherOwner(dataDir string, host identity.ID) (other identity.ID, ok bool) {
 	files, _ := fsys.List() // What cannot be read says nothing of its owner.
 	for name := range files {
 		id, isShelf := parseName(name)
+		if strings.HasSuffix(name, trashSuffix) {
+			id, isShelf = parseTrashName(name)
+		}
 		if !isShelf {
 			continue
 		}

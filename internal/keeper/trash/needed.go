@@ -13,7 +13,7 @@ import (
 
 // needed tells a host which of the shelves in its trash must stay there. While some hosts have yet to be heard, all must,
 // and so must one of a group that the catalog knows nothing of.
-func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.ShelfID) ([]bool, error) {
+func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.ShelfID) ([]api.Need, error) {
 	if len(shelves) > api.InventoryPage {
 		return nil, rpc.Errorf(rpc.Usage, "a question names at most %d shelves", api.InventoryPage)
 	}
@@ -22,15 +22,35 @@ func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.S
 		return nil, node.ErrNoQuorum
 	}
 	asker, _ := s.Catalog.HostByID(from.ID)
-	needed := make([]bool, len(shelves))
+	needed := make([]api.Need, len(shelves))
 	for i, shelf := range shelves {
-		rec, known := s.Catalog.Group(shelf.Group)
-		needed[i] = !complete || !known || s.ContentsOf(rec).Files > 0 && mayLack(v, rec, shelf.Index, asker.Num)
+		if rec, known := s.Catalog.Group(shelf.Group); !complete || !known {
+			needed[i] = api.Needed
+		} else if s.ContentsOf(rec).Files > 0 {
+			needed[i] = needOf(v, rec, shelf.Index, asker.Num)
+		}
 	}
 	return needed, nil
 }
 
-// mayLack reports whether a group that has files is short of slots, or may lack those that a host has for one seat.
-func mayLack(v *view.View, rec *group.Record, index int, host group.HostNum) bool {
-	return !seats.Whole(rec, v.ApparentHolder) || v.CountsOn(host, rec, index) && seats.OwesAny(rec, index)
+// needOf returns how much a group that has files needs the shelf that a host has for one seat. If a short group
+// kept all its trash, no host might have room to rebuild it. But a seat that seems sound may not be, so
+// its old shelf gives way only if k other seats are sound too.
+func needOf(v *view.View, rec *group.Record, index int, host group.HostNum) api.Need {
+	switch {
+	case v.CountsOn(host, rec, index) && seats.OwesAny(rec, index):
+		return api.Needed
+	case seats.Whole(rec, v.ApparentHolder):
+		return api.Unneeded
+	}
+	others := 0
+	for i := range rec.Seats {
+		if i != index && !v.CountsOn(host, rec, i) && rec.WriteOffs.OnShelf(i) == 0 {
+			others++
+		}
+	}
+	if others < rec.Code.K {
+		return api.Needed
+	}
+	return api.Useful
 }
