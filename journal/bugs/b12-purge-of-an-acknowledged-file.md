@@ -41,6 +41,8 @@ and `TestAFileThatComesAfterTheWordToAGroupWithOthersIsRepairedInFull` in `keepe
 ## Attacked
 A second reader ran both first cases on real processes, with `end-wait` before the purge. The shelf that had its seat was spared. The stray was not, and the file
 was lost once its host had left, which is now listed above.
+A third reader found that `untrash` failed on a host at its limit, and after a day destroyed one purged slot to make room for another. It now reserves no room
+(`TestAHostAtItsLimitBringsBackEveryPurgedSlot`).
 
 ## Known issue
 After a lost or restored catalog, an acknowledged file whose place another file has taken can be read, but is not repaired. `status` names it: store it again. Do the same for a file whose hosts came back after `end-wait`, if `status` keeps warning of a lost slot.

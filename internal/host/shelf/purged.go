@@ -126,7 +126,8 @@ func readPurged(f disk.File) (group.List, error) {
 }
 
 // putBack writes a slot's bytes at its place, unless the slot is there. Its header comes last, as for any slot.
-func (s *Shelf) putBack(place group.Place, from io.ReaderAt, at int64) error {
+// It reserves no room, since the copy in the trash is about to free as much, and other purged slots would give way.
+func (s *Shelf) putBack(place group.Place, from io.ReaderAt, at int64) (err error) {
 	writers, err := s.begin(group.List{place}, true)
 	for _, w := range writers {
 		defer w.close()
@@ -136,12 +137,16 @@ func (s *Shelf) putBack(place group.Place, from io.ReaderAt, at int64) error {
 	}
 	w := writers[0]
 	s.keep(place)
-	return s.fill(writers, func() error {
-		if err := w.markUnfinished(); err != nil {
-			return err
-		} else if err := copyReadable(w, w.at()+page, from, at+page, spanOf(place)-page); err != nil {
-			return err
+	defer func() {
+		if err != nil {
+			w.erase()
 		}
-		return copyReadable(w, w.at(), from, at, page)
-	})
+		s.measure()
+	}()
+	if err := w.markUnfinished(); err != nil {
+		return err
+	} else if err := copyReadable(w, w.at()+page, from, at+page, spanOf(place)-page); err != nil {
+		return err
+	}
+	return copyReadable(w, w.at(), from, at, page)
 }

@@ -68,3 +68,25 @@ func TestAPurgeFreesNothingIfTheDiskHasNoRoomForTheCopy(t *testing.T) {
 	r.wantSlots(0, 1)
 	wantFiles(t, fsys, 1)
 }
+
+// Room for the first slot could be had only by removing a purged one.
+func TestAHostAtItsLimitBringsBackEveryPurgedSlot(t *testing.T) {
+	for _, age := range []time.Duration{0, 2 * day} {
+		synctest.Test(t, func(t *testing.T) {
+			fsys := disktest.New()
+			r := newRig(t, fsys, Options{}, 5000, 900_000, 900_000).putAll().prove(0, 1, 2)
+			r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+			for i := 1; i <= 2; i++ {
+				r.want(nil, r.shelf.Purge(r.List(i), r.shelf.PurgeNonce(r.List(i))))
+			}
+			r = r.restart(fsys, Options{Space: fsys.Used() * 5 / 4})
+			time.Sleep(age)
+			_, err := r.store.Untrash()
+			if err != nil {
+				t.Errorf("at an age of %v: %v", age, err)
+			}
+			r.wantSlots(0, 1, 2)
+			wantFiles(t, fsys, 1)
+		})
+	}
+}
