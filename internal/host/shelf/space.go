@@ -104,10 +104,13 @@ func (s *space) noteExcess(lastLimit int64) {
 	if over := s.used - s.limit; over > 0 {
 		s.overdraft = over + maxSlack
 	}
-	if over := s.used + s.trash.totals().bytes - s.limit; over > 0 && s.limit < lastLimit {
+	if over := s.total() - s.limit; over > 0 && s.limit < lastLimit {
 		s.loweredFrom, s.loweredBy = lastLimit, min(over, lastLimit-s.limit)+s.slack()
 	}
 }
+
+// total returns what the whole folder takes.
+func (s *space) total() int64 { return s.used + s.trash.totals().bytes + s.others }
 
 // yieldToLoweredLimit removes the oldest file of the trash, whatever its age, if a
 // lowered limit still wants room.
@@ -115,7 +118,7 @@ func (s *space) yieldToLoweredLimit() (removed bool) {
 	s.reserving.Lock()
 	defer s.reserving.Unlock()
 	s.mu.Lock()
-	if s.used+s.trash.totals().bytes <= s.limit {
+	if s.total() <= s.limit {
 		s.loweredBy = 0
 	}
 	wanted := s.loweredBy > 0
@@ -152,6 +155,7 @@ type space struct {
 	mu        sync.Mutex
 	sizes     map[group.ShelfID]int64
 	used      int64 // the sum of sizes
+	others    int64 // the host's own files, as they were at the start
 	reserved  int64 // for writes under way
 	fullUntil time.Time
 	noHoles   bool

@@ -132,6 +132,8 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 			s.space.trash.found(name, size)
 		} else if strings.HasSuffix(name, disk.TempSuffix) {
 			_ = fsys.Remove(name) // If it stays, it only wastes space.
+		} else {
+			s.space.others += size
 		}
 	}
 	s.space.noteExcess(opts.LastLimit)

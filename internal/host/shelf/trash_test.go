@@ -31,6 +31,18 @@ func TestALoweredLimitEmptiesTheTrash(t *testing.T) {
 	}
 }
 
+func TestALoweredLimitCountsTheHostsOwnFiles(t *testing.T) {
+	fsys := disktest.New()
+	newRig(t, fsys, Options{}, 1200_000).putAll().drop(1)
+	limit := fsys.Used()
+	f := must(fsys.Create("state"))
+	must(f.WriteAt([]byte("of the host"), 0))
+	f.Close()
+	if must(Open(fsys, Options{Space: limit, LastLimit: 2 << 20})).EmptyTrash(); fsys.Used() > limit {
+		t.Errorf("under a limit of %d, %d bytes are used", limit, fsys.Used())
+	}
+}
+
 func TestTheTrashGivesWayOnlyAfterADayAndWhenThatHelps(t *testing.T) {
 	for name, tight := range map[string]func(*disktest.FS) Options{
 		"limit": func(*disktest.FS) Options { return Options{Space: 1 << 20} },
