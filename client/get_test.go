@@ -131,6 +131,33 @@ func TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound(t *testing.T) {
 	})
 }
 
+func TestAKeeperWithManyAddressesHidesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 2, testN)
+		data := randomFile(small)
+		loc := s.location(s.mustPut(s.client(patient), data))
+		honest, self := s.keepers, s.network.Keeper()
+		var addresses []*rpctest.Node
+		for range maxKeepersAsked {
+			addresses = append(addresses, rpctest.Start(t, self))
+		}
+		s.keepers = slices.Concat(honest, addresses)
+		for _, k := range s.keepers { // as if the client had asked the liar who is working
+			api.Hello.Handle(k.Server, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+				return api.Welcome{Set: s.set, Keepers: peers(addresses)}, nil
+			})
+		}
+		s.answerWith(func(keeper int, fresh bool) api.Whereabouts {
+			if keeper < len(honest) && fresh {
+				return at(loc)
+			}
+			return api.Whereabouts{}
+		})
+		s.keepers = honest
+		mustGet(t, s.client(patient), loc.Place.Entry.CID, data)
+	})
+}
+
 func TestOneKeeperThatKnowsIsEnough(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t, 3, testN)

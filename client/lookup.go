@@ -129,6 +129,26 @@ func (c *Client) underRoot(ctx context.Context, cid ContentID, root Root) answer
 	return a
 }
 
+// firstKeepers returns the first few keepers of a ranking, counted by key, or one with many addresses could
+// crowd the others out. Of each it keeps the first address, which is some keeper's word, and the last, which may be the config's.
+func firstKeepers(ranked []rpc.Peer) (keepers []rpc.Peer) {
+	last := map[identity.ID]rpc.Peer{}
+	for _, keeper := range ranked {
+		last[keeper.ID] = keeper
+	}
+	taken := map[identity.ID]bool{}
+	for _, keeper := range ranked {
+		if taken[keeper.ID] || len(taken) == maxKeepersAsked {
+			continue
+		}
+		taken[keeper.ID], keepers = true, append(keepers, keeper)
+		if last[keeper.ID] != keeper {
+			keepers = append(keepers, last[keeper.ID])
+		}
+	}
+	return keepers
+}
+
 // askSeveralKeepers has several keepers catch up and say where a file is, and
 // yields their answers as they come. One says Never only once enough keepers have.
 func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[answer] {
@@ -137,8 +157,7 @@ func (c *Client) askSeveralKeepers(ctx context.Context, cid ContentID) iter.Seq[
 		defer cancel()
 		// The config may name only some keepers. If none tells of more, those will do.
 		_, _ = c.welcome(ctx)
-		keepers := c.keepers.Ranked(cid[:])
-		keepers = keepers[:min(len(keepers), maxKeepersAsked)]
+		keepers := firstKeepers(c.keepers.Ranked(cid[:]))
 
 		type reply struct {
 			answer

@@ -38,6 +38,8 @@ It is `unavailable` while only one keeper of several runs, or no host answers.
 ## Attacked
 A second reader changed and replaced members on real processes, with a host and a keeper down or paused, and got no wrong answer. On fake time a keeper denied
 a file that its backup had taken, and one keeper with two addresses counted as two: both are mended, and the partition is now a test.
+A third reader found that a lying keeper which named five addresses of its own was the only one that a reader in trouble asked, so a stored file was `unavailable`.
+The five are now counted by key (`TestAKeeperWithManyAddressesHidesNoFile`).
 
 ## Known issue
 If you replace keepers that are only cut off, and k hosts are cut off with them, the old keepers run on. Until the network heals, a client that asks only
