@@ -38,6 +38,8 @@ That model has no farms, and a storm among large farms has not been measured.
 ## Attacked
 A second reader ran twice as many boasting keys as honest hosts, each on its own address, against a day-old swarm of real processes at 3 of 9. With an address for each honest host no file was lost;
 with all twelve on one address the keys took 7 seats, and 20 of 25 files were lost, which is why older hosts are now owed k seats (the keys then took 6, and none was lost).
+A third reader tried 1,200 random swarms. At 12 of 16, newcomers' labels could raise the limit for one older machine over n−k, and more often since those k seats were owed. It now stays at n−k
+if a group can be filled so (`TestNewcomersLabelsGiveNoMachineMoreSeatsThanAFileCanSpare`). A repair that finds no host still loosens it.
 
 ## Known issue
 On a network's first day, and for a day after its catalog is lost, every host is a newcomer, so the limit on newcomers protects nothing. A stranger who then

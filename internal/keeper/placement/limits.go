@@ -77,12 +77,21 @@ func Tightest(code erasure.Code, hosts []Host) Limits {
 	// Each limit can be met alone. Whether they can be met together is a flow
 	// problem, and what matters is only whether our own draws find a way.
 	pool, rng := NewPool(evenly(hosts)), rand.New(rand.NewPCG(0, 0))
-	for {
-		if _, ok := pool.Fill(rng, l, nil, code.N, nil); ok {
-			return l
-		}
+	fills := func(l Limits) bool {
+		_, ok := pool.Fill(rng, l, nil, code.N, nil)
+		return ok
+	}
+	safe := max(l.PerMachine, spare)
+	for !fills(l) {
 		l = l.Loosen()
 	}
+	// It may have been only the regions that needed that, and a machine with over n−k seats can take a file with it.
+	if l.PerMachine > safe {
+		if tighter := (Limits{safe, l.PerRegion, l.Newcomers, l.Extra}); fills(tighter) {
+			return tighter
+		}
+	}
+	return l
 }
 
 // Loosen returns limits that are one step laxer for machines and regions.

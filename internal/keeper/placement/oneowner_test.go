@@ -72,3 +72,19 @@ func TestNewcomersLeaveKSeatsToTheOlderHosts(t *testing.T) {
 func TestNewcomersLeaveKSeatsToOneOlderMachineUnderAThinCode(t *testing.T) {
 	knownbug.Shows(t, "B44", newcomersTake(erasure.Code{K: 12, N: 16}, 1))
 }
+
+// The labels make the older hosts' region look small, and the limits are loosened until it has its seats.
+func TestNewcomersLabelsGiveNoMachineMoreSeatsThanAFileCanSpare(t *testing.T) {
+	code := erasure.Code{K: 12, N: 16}
+	var hosts []Host
+	for i := range 100 {
+		h := Host{Num: group.HostNum(1 + i), Machine: fmt.Sprint(i % 6)}
+		if i >= 42 {
+			h.Machine, h.Region, h.Newcomer = fmt.Sprint(i), fmt.Sprint(i), true
+		}
+		hosts = append(hosts, h)
+	}
+	if seats := Tightest(code, hosts).PerMachine; seats > code.N-code.K {
+		t.Errorf("one machine may have %d seats", seats)
+	}
+}
