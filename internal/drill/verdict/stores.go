@@ -70,14 +70,14 @@ func checkOneCopy(h *history, f *Finding) {
 		sufficed := func(until record.Time) bool {
 			return h.keepersCalm(record.Span{From: crowd.From, To: until}) && h.whole(first.placing, record.Span{From: first.To, To: until})
 		}
-		if !sufficed(crowd.To) {
+		if !sufficed(crowd.To) || h.slowHolder(first.placing, record.Span{From: first.To, To: crowd.To}) {
 			continue
 		}
 		copies, stores := 0, crowd
 		for _, p := range h.placings[first.Root] {
 			// A later store of the file must find the crowd's copy too, unless a fault has come between.
 			untilMade := record.Span{From: crowd.From, To: max(crowd.To, p.began)}
-			if len(h.remains(p, h.run.To)) >= h.run.K && sufficed(untilMade.To) && !h.spoiledTry(p, untilMade) {
+			if len(h.remains(p, h.run.To)) >= h.run.K && sufficed(untilMade.To) && !h.spoiledTry(p, untilMade) && !(p.began > crowd.To && h.outran(p, first.placing)) {
 				copies, stores.To = copies+1, max(stores.To, untilMade.To)
 			}
 		}
@@ -120,11 +120,25 @@ func (h *history) wantNoVainTries(f *Finding) {
 	}
 }
 
-// whole reports whether every slot of a placing could be proved promptly throughout s.
+// slowHolder reports whether a host that has had a slot of a placing was slow during s.
+func (h *history) slowHolder(p *placing, s record.Span) bool {
+	return slices.ContainsFunc(slices.Concat(p.holdings...), func(c *holding) bool { return h.under(c.host, record.Slow).Touches(s) })
+}
+
+// outran reports whether the store that made a later placing need not have waited for a slow host of the first.
+// Slowness harms no slot, so it excuses nothing once it has been over for a grace.
+func (h *history) outran(later, first *placing) bool {
+	lately := record.Span{From: later.began.Add(-h.grace), To: later.began}
+	return slices.ContainsFunc(h.Stores, func(s record.Store) bool {
+		return s.Root == later.root && s.Touches(lately) && h.slowHolder(first, record.Span{From: s.From.Add(-h.grace), To: later.began})
+	})
+}
+
+// whole reports whether every slot of a placing could be proved throughout s.
 func (h *history) whole(p *placing, s record.Span) bool {
 	for _, holdings := range p.holdings {
 		if !slices.ContainsFunc(holdings, func(c *holding) bool {
-			return c.came.From <= s.From && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Plus(h.under(c.host, record.Slow)).Touches(s)
+			return c.came.From <= s.From && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
 		}) {
 			return false
 		}

@@ -760,6 +760,7 @@ var cases = []struct {
 	{"as it may if a host of the first is slow", "", func(s *story) { s.crowdAndLater().fault("a", 30, 45, record.Slow) }},
 	{"but not if another host is", "one-copy", func(s *story) { s.crowdAndLater().fault("d", 30, 45, record.Slow) }},
 	{"or that host only afterwards", "one-copy", func(s *story) { s.crowdAndLater().fault("a", 41, 45, record.Slow) }},
+	{"or only long before", "one-copy", func(s *story) { s.crowdAndLater().fault("a", 22, 25, record.Slow) }},
 	{"a fault before a later store does not excuse the crowd's own second copy", "one-copy", func(s *story) {
 		s.crowdTwice("c", "d", "e")
 		s.fault("a", 30, 32, down)
