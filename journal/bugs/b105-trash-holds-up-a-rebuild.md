@@ -20,3 +20,6 @@ the trash. A swarm with no other room needs more: `host status` says that the tr
 ## Tests
 In `internal/keeper`: `TestTrashThatNoSeatLacksGivesWayToARebuild`, which failed before, and `TestASecondCopyOfOneOfTheLastSlotsKeepsItsRoom`, which fails without the k other seats.
 In `shelf`: `TestAUsefulShelfOutlastsItsWeekAndIsTheLastToGiveWay`.
+
+## Attacked
+A second reader read the fix, and undid it to see its test fail. No way was found for a last copy to give up its room.

@@ -21,3 +21,4 @@ Up to 16 more files are read at each check of such a group, until its seats are 
 
 ## Attacked
 A second reader gave the file a hole and not a lost seat, with no free host, in four orders of events. Each time the hole was filled once the file had k slots again.
+With the fix undone, its test failed only one run of three there, so it does not always show the bug.

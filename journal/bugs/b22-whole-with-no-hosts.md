@@ -37,6 +37,7 @@ From a new or lost catalog until `end-wait`, each `stat` reads its file in full.
 ## Attacked
 A second reader got `whole` twice after a lost catalog: for rotten shelves that had taken vacant seats and were yet to be challenged, and for a false copy
 of a file whose hosts were among the last tenth of the seats. Both are mended.
+A third reader had rotten shelves come back to hosts that a recovery had already heard. `stat` called none of them held.
 
 ## Known issue
 An operator can store other bytes under a content ID that nobody has truly stored, and `stat` then calls that ID `whole`, with `genuine` as `null`.
