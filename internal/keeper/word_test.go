@@ -1,7 +1,6 @@
 package keeper_test
 
 import (
-	"fmt"
 	"io"
 	"slices"
 	"testing"
@@ -226,14 +225,17 @@ func TestTheWordThatIsGivenWhileAFilesHostsAreAwayLetsNoSlotOfItBePurged(t *test
 		s.loseCatalog()
 		s.awaitWarning("no packing list")
 		s.endWait()
-		var broken error
 		admin := rpctest.Client(t, s.network.Admin)
-		for end := time.Now().Add(2 * time.Duration(s.deadline)); broken == nil && time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
+		for end := time.Now().Add(2 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
 			if plan, _ := api.ListPurgeable.Do(t.Context(), admin, s.keeper.peer(), nil); len(plan.Items) > 0 {
-				broken = fmt.Errorf("a purge would take shelf %v, with a slot of the acknowledged file %v", plan.Items[0].Label.Shelf, f.cid)
+				t.Fatalf("a purge would take shelf %v, with a slot of the acknowledged file %v", plan.Items[0].Label.Shelf, f.cid)
 			}
 		}
-		knownbug.Shows(t, "B12", broken)
+		s.putAgain(f)
+		s.await("the old slot to be purgeable, now that the file has another copy", func() bool {
+			plan, _ := api.ListPurgeable.Do(t.Context(), admin, s.keeper.peer(), nil)
+			return len(plan.Items) > 0
+		})
 	})
 }
 

@@ -97,12 +97,13 @@ func (s *Service) purgeableOn(ctx context.Context, h catalog.Host, shelf group.S
 	return p, s.checkUnlisted(ctx, p)
 }
 
-// isOnlyCopy reports whether k hosts keep an unlisted file that no list has anywhere. It can be read,
-// and may have been acknowledged.
+// isOnlyCopy reports whether an unlisted file may have been acknowledged, and no list has it anywhere.
+// Either k hosts keep it, or it is from lost history, and hosts that are away may have its other slots.
 func (s *Service) isOnlyCopy(id group.ID, p group.Place) bool {
 	sameFile := func(f catalog.Found) bool { return f.Place.Entry == p.Entry }
-	return slices.Contains(s.Catalog.FindUnlisted(p.Entry.CID, p.Entry.Code.K), catalog.Found{Group: id, Place: p}) &&
-		!slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), sameFile)
+	forgotten := slices.ContainsFunc(s.Catalog.UnlistedIn(id), func(u catalog.Unlisted) bool { return u.Forgotten && u.Places.Has(p) })
+	readable := slices.Contains(s.Catalog.FindUnlisted(p.Entry.CID, p.Entry.Code.K), catalog.Found{Group: id, Place: p})
+	return (forgotten || readable) && !slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), sameFile)
 }
 
 // checkWholeOrBlocked has a stray shelf wait for a whole group, unless that waits for it.
@@ -142,7 +143,7 @@ func (s *Service) checkUnlisted(ctx context.Context, p api.Purge) error {
 	case slices.ContainsFunc(p.Slots, isListed):
 		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that its group lists")
 	case slices.ContainsFunc(p.Slots, func(place group.Place) bool { return s.isOnlyCopy(id, place) }):
-		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that can be read, and has no other copy")
+		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that may have been acknowledged, and has no other copy")
 	}
 	return nil
 }
