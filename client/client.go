@@ -68,6 +68,7 @@ type Client struct {
 	rpc        *rpc.Client
 	keepers    *api.Keepers
 	directory  *directory // nil without a config file
+	roots      trueRoots
 	gatherer   *gather.Gatherer
 	throttle   throttle
 	memory     *semaphore.Weighted // bytes that stores may hold; see memoryBudget
@@ -111,7 +112,8 @@ func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.rate = 
 //
 // Keepers that join later, and the newest set that the network's key has signed,
 // are remembered beside the config, in a file of the same name
-// with ".keepers" added, if that can be written.
+// with ".keepers" added, if that can be written. The roots that [Client.Stat]
+// need not read again go in one with ".roots" added.
 func Open(configPath string, opts ...Option) (*Client, error) {
 	cfg, err := config.LoadClient(configPath)
 	if err != nil {
@@ -120,6 +122,7 @@ func Open(configPath string, opts ...Option) (*Client, error) {
 	c := newClient(cfg.Self, cfg.Keepers, opts...)
 	var working []rpc.Peer
 	c.directory, working = openDirectory(configPath, cfg.Invitation)
+	c.roots.path = configPath + ".roots"
 	c.keepers.Learn(working)
 	return c, nil
 }

@@ -14,13 +14,15 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// Stat reports on the slots of a file. If its content ID has several roots, or may have,
-// it is [Client.ReadAndStat]. Otherwise it reads nothing, and cannot say that the one root is
-// the file's. It is if a store of the file was acknowledged, since no keeper forgets a root.
+// Stat reports on the slots of a file. It is [Client.ReadAndStat] if the content ID has several roots, or
+// may have, or if the file seems whole by a root that this client has neither stored nor read. Any
+// operator can store other bytes under a content ID.
 func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 	report, err := ask(ctx, c, api.Stat, cid)
-	if report.Genuine = nil; err != nil || len(report.Roots) == 0 {
+	if report.Genuine = nil; err != nil {
 		return report, err
+	} else if len(report.Roots) == 0 && (report.State != api.FileWhole || c.roots.has(digestOf(cid, report.Root, report.Size))) {
+		return report, nil
 	}
 	return c.authenticateReport(ctx, cid, report)
 }
@@ -31,14 +33,15 @@ func (c *Client) ReadAndStat(ctx context.Context, cid ContentID) (FileReport, er
 	report, err := ask(ctx, c, api.Stat, cid)
 	if err != nil {
 		return FileReport{}, err
-	} else if len(report.Roots) == 0 {
-		report.Roots = []RootReport{{Root: report.Root, Size: report.Size, State: report.State}}
 	}
 	return c.authenticateReport(ctx, cid, report)
 }
 
 // authenticateReport turns a keeper's report on some roots into one on the file.
 func (c *Client) authenticateReport(ctx context.Context, cid ContentID, report FileReport) (_ FileReport, err error) {
+	if len(report.Roots) == 0 {
+		report.Roots = []RootReport{{Root: report.Root, Size: report.Size, State: report.State}}
+	}
 	genuine, found := c.authenticateRoots(ctx, cid)
 	if found != (Root{}) {
 		if report, err = ask(ctx, c, api.StatRoot, api.RootRequest{CID: cid, Root: found}); err != nil {
@@ -90,6 +93,7 @@ func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine 
 		}
 		if err := c.authenticate(ctx, loc); err == nil {
 			genuine[rootAndSize{entry.Root, entry.Size}] = true
+			c.roots.add(digestOf(cid, entry.Root, entry.Size))
 			return genuine, entry.Root
 		} else if errors.Is(err, gather.ErrFalse) {
 			genuine[rootAndSize{entry.Root, entry.Size}], refuted[entry] = false, true

@@ -80,6 +80,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 	case err == nil:
 		s.options.progress(size, size)
 		*s.options.root = file.entry.Root
+		s.client.roots.add(digestOf(file.entry.CID, file.entry.Root, size))
 		*s.options.acked = s.confirmed[file.entry].acked()
 		return file.entry.CID, nil
 	case ctx.Err() != nil:

@@ -25,8 +25,8 @@ different positions.
 `verify` of a plain list, or of a bare ID, now downloads each file, where it read 256 KiB. `verify --json` prints a list that has the roots,
 so that is paid once. `--proofs-only` refuses to run without roots, since it could pass a false copy.
 
-`stat` reads nothing unless an ID has several roots. Then it reads them, the healthiest first, until one is genuine. A keeper cannot tell,
+`stat` reads nothing unless an ID has several roots, or one that it does not know ([B22](bugs/b22-whole-with-no-hosts.md)). Then it reads them, the healthiest first, until one is genuine. A keeper cannot tell,
 so it lists the roots and reports on the one that is worst off, and the dashboard says that it does not know.
 
 ## Not covered
-`stat` of an ID whose only root is false reports that root's health, unless the catalog may lack a root. `verify` does not pass it.
+`stat` of an ID whose only root is false reports that root's health if it is less than whole. `verify` does not pass it.

@@ -2,14 +2,12 @@ package keeper_test
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/rogue"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -86,8 +84,9 @@ func TestStatVouchesForTheContentOfAnOnlyRootOnlyIfItHasReadIt(t *testing.T) {
 			state   string
 			genuine bool
 		}{{honest, api.FileWhole, true}, {forged, api.FileLost, false}} {
-			if report, err := s.client.Stat(t.Context(), c.f.cid); err != nil || report.Genuine != nil {
-				t.Errorf("with nothing read, genuine is %v: %v", report.Genuine, err)
+			// It reads only the file that it did not store.
+			if report, err := s.client.Stat(t.Context(), c.f.cid); err != nil || (report.Genuine == nil) != c.genuine || report.Genuine != nil && *report.Genuine {
+				t.Errorf("of a file that is %s, genuine is %v: %v", c.state, report.Genuine, err)
 			}
 			report, err := s.client.ReadAndStat(t.Context(), c.f.cid)
 			if err != nil || report.State != c.state || report.Genuine == nil || *report.Genuine != c.genuine {
@@ -103,10 +102,9 @@ func TestPlainStatDoesNotCallAnOnlyRootWholeThatIsFalse(t *testing.T) {
 		forged := s.newFile(8 * erasure.StripeSize)
 		s.storeFalseCopy(forged)
 		report, err := s.client.Stat(t.Context(), forged.cid)
-		if s.must(err); report.State == api.FileWhole {
-			err = errors.New("stat says whole of a content ID that no stored bytes have")
+		if s.must(err); report.State != api.FileLost {
+			t.Errorf("stat says %s of a content ID that no stored bytes have", report.State)
 		}
-		knownbug.Shows(t, "B22", err)
 	})
 }
 

@@ -25,7 +25,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
 | [B21](b21-second-catalog.md) | a keeper that missed a change of members ran a second catalog, and denied acknowledged files | fixed |
-| [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | **partly fixed** |
+| [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
 | [B25](b25-read-failed-with-k-good-hosts.md) | a read failed with k good hosts running | **partly fixed** |
