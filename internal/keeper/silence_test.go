@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync/atomic"
@@ -70,6 +71,41 @@ func TestASlowHostIsNotGoneWhenItsKeeperIsCutOffFromIt(t *testing.T) {
 			}
 		}
 	})
+}
+
+// A ping that fails makes the wait for an earlier one count as downtime. And only
+// the oldest ping is given a whole grace, so its loss looks like a grace of silence.
+func TestASlowHostIsNotGoneWhenAFewOfItsPingsFail(t *testing.T) {
+	for name, fail := range map[string]func(context.Context){
+		"they are refused": func(context.Context) {},
+		"they are lost":    func(ctx context.Context) { <-ctx.Done() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				s := newSwarmWith(t, settings.DefaultDeadline)
+				slow, delay := s.awaitWhole(s.put(1000))[0], s.deadline.Grace()*7/10
+				time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+				front := s.putFrontOn(slow)
+				front.proxy.Behave(liar.Conduct{Delay: delay})
+				var pings atomic.Int64
+				front.onPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error {
+					if pings.Add(1)%7 == 0 {
+						fail(ctx)
+						return context.Canceled
+					}
+					pause.For(ctx, delay)
+					return ctx.Err()
+				})
+				var robbed error
+				for began := time.Now(); robbed == nil && time.Since(began) < 100*s.deadline.Grace(); time.Sleep(s.deadline.Beat()) {
+					if s.standing(slow) == api.Gone {
+						robbed = fmt.Errorf("the host is gone after %v", time.Since(began))
+					}
+				}
+				knownbug.Shows(t, "B124", robbed)
+			})
+		})
+	}
 }
 
 func TestHostsThatAreMostlyDownLoseTheirSeats(t *testing.T) {

@@ -18,6 +18,7 @@ ping failed, or if the host then answered promptly, as a process does after a pa
 
 ## Cost
 A host that is down for much more than half the time now loses its seats, though it is always back within the grace. One that is up for half the time loses nothing.
+It also caused half of [B124](b124-slow-host-gone-for-a-failed-ping.md): a slow host can be declared gone for a few failed pings.
 
 ## Tests
 `TestHostsThatAreMostlyDownLoseTheirSeats` in `internal/keeper`. `TestAHostThatIsMostlyDownIsGoneUntilItStays`, `TestASlowHostIsNeverDown` and
