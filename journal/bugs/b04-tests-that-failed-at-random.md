@@ -1,0 +1,53 @@
+# B4: tests failed at random
+
+Status: partly fixed.
+
+## How it showed
+CI failed now and then with nothing wrong in the change. At f0f747d one of the keeper's tests failed once in 23 runs, tests on real etcd timed out under
+the race detector on starved cores, and the drill's flood starved the drill's own readers. Running the tests many times on an overloaded machine found more.
+
+## Cause and fix
+| test | cause | fix |
+|---|---|---|
+| `make promises`, seed 4 | The flood shared a process with the readers, the ledger and the liars | The same flood runs in its own process ("promises: date faults from their effect, and run the flood in its own process") |
+| `TestAKeeperThatIsCutOffAndHasNoHostsGivesUpItsGroups` | It was only likely that the stopped hosts held a shelf of that keeper | It picks them from that keeper's groups |
+| `TestNewDamageBesideTheHoleOfALostFileIsALoss` | It demands a move. If the other three shelves had moved first, every free host kept a damaged slot of another index, and could take none | It adds a host |
+| `TestTheRunbook` | It waited for `gone`, which every report has in `gone_share`, so `stat` raced the loss | It waits for a host that is gone, and then for the repair |
+| `TestAFolderHasOneProcessWhateverBecomesOfItsData` | `RemoveAll` raced the running host's writes | It renames the folder |
+| `TestAStrayShelfThatARepairWaitsForCanBePurged` | It took the holders from one `stat`, in which a slot was not held | Tests wait until every slot is held |
+| `TestLoweringTheSpaceShedsJustEnough` | The product: [B111](b111-over-a-lowered-space.md) | See there |
+| `TestAskStopsAtAnAnswer` | A starved handshake took over 750 ms, so a second keeper was asked | It runs on fake time |
+| `TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed` | A starved keeper lost its session, and at the quota gets no other: [B110](b110-no-new-session-at-the-quota.md) | It runs on fake time. The cure is still tested on real etcd |
+| `TestFindNeverMissesAFileThatIsBeingIndexed` | Its reader loops for ever once its writer has failed. It hung in a run where other tests' writes timed out | The loop ends with the failure |
+| `TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas` | It was committed before the fix that it tests | That fix |
+| `quorum` and `catalog` | Real etcd with the shortest timers elects no leader, or commits too late, on starved cores | `make race` runs them after the other packages |
+
+No limit, timing or seed was changed.
+
+## Cost
+`make race` takes about a minute longer.
+
+## Tests
+These runs were spread over five commits, on overloaded cores. Each failure is in the table above, and came before its fix.
+
+| package | runs | failures |
+|---|---|---|
+| `keeper`, on fake time | 3 whole, and 12,710 of single tests: 26 for the median test, and at least 4 of each | 1 |
+| `keeper`, in real time | 21 of each test, and 3 under the race detector | 0 |
+| `e2e` | 26, and 20 more of the runbook's test | 3 |
+| `catalog` | 8, and 3 under the race detector | 0 |
+| `quorum` | 8 | 0 |
+| `quorum`, under the race detector | 3 on four cores that `e2e` was also using, and 3 without it | 2, and 0 |
+| `api` | 130 | 1 |
+| `client`, `host`, `shelf`, `gather`, `judge` | 16, 14, 8, 6 and 29 | 0 |
+| `drill/model` | 1 | 0 |
+| each of the others | 7 to 113 | 0 |
+
+Outside `keeper`, most of the newest tests also ran about 180 times each, with no failure. One run of `gather` under the race detector was given up after eight minutes, in which it had had 85 s of processor.
+
+Not traced: `TestAKeeperWithAnOldDiskCatchesUpFromTheShelves` once waited in vain for the wait for hosts to end, on a starved machine. It passed the 24 runs above, and 30 on fake time with random pauses.
+`TestEachHostGetsOneNumber` was also seen to fail once under load, and did not fail here.
+
+## Known issue
+The tests that use real etcd or real processes can still time out on a machine that is starved of processor time, above all under the race detector. Run CI on an
+otherwise idle machine. Most tests on fake time draw their keys at random, so one that fails in under one run of twenty may not have been found.
