@@ -73,7 +73,7 @@ func TestASlowHostIsNotGoneWhenItsKeeperIsCutOffFromIt(t *testing.T) {
 	})
 }
 
-// A ping that fails makes the wait for an earlier one count as downtime. And only
+// A ping that is refused must not make the wait for another count as downtime. But only
 // the oldest ping is given a whole grace, so its loss looks like a grace of silence.
 func TestASlowHostIsNotGoneWhenAFewOfItsPingsFail(t *testing.T) {
 	for name, fail := range map[string]func(context.Context){
@@ -102,7 +102,11 @@ func TestASlowHostIsNotGoneWhenAFewOfItsPingsFail(t *testing.T) {
 						robbed = fmt.Errorf("the host is gone after %v", time.Since(began))
 					}
 				}
-				knownbug.Shows(t, "B124", robbed)
+				if name == "they are lost" {
+					knownbug.Shows(t, "B124", robbed)
+				} else if robbed != nil {
+					t.Error(robbed)
+				}
 			})
 		})
 	}

@@ -7,8 +7,8 @@ import "time"
 // The balance finds a host that returns for a moment in each grace, and, since the catalog saves
 // it, one whose keepers never run for a whole grace.
 //
-// A slow host is silent for most of the time too, and is not down. So a silence counts only if
-// probers missed the host, and either a ping failed or the host then answered promptly.
+// A slow host is silent for most of the time too, and is not down. So a silence stays in the balance
+// only if probers missed the host, and it then answered promptly. While it lasts, it counts once a ping has failed.
 type downtime struct {
 	balance    time.Duration // without the present silence
 	missedFor  time.Duration // how much of the present silence probers have confirmed, up to a grace
@@ -58,7 +58,7 @@ func (h *Host) settleDowntime(now Time, prompt bool) {
 	if h.pingFailed || h.missedFor > h.deadline.Unobserved() {
 		h.unsure = h.missedFor
 	}
-	if h.pingFailed || prompt {
+	if prompt {
 		h.balance, h.unsure = h.capped(h.balance+h.unsure), 0
 	}
 	h.missedFor, h.pingFailed, h.heardAt = 0, false, now.Fair
