@@ -8,6 +8,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B1](b01-the-judge-blames-the-wrong-copy.md) | the drill's judge raised false alarms | fixed |
 | [B2](b02-one-shelf-three-lies.md) | lies about one shelf were counted three times, and banned its host | fixed |
 | [B3](b03-queued-store-said-unavailable.md) | a store that timed out in its own client's queue said `unavailable` | fixed |
+| [B4](b04-tests-that-failed-at-random.md) | tests failed at random | **partly fixed** |
+| [B5](b05-seeds-that-did-not-replay.md) | simulator seeds did not replay, and fresh ones failed | fixed |
 | [B6](b06-only-copy-retired.md) | a file's only copy was retired, and then rotted under a green status | fixed |
 | [B7](b07-damaged-duplicate-acknowledged.md) | a duplicate was acknowledged on a copy that could not be read | fixed |
 | [B8](b08-a-message-ends-a-node.md) | one line of an inventory crashed the keepers, again at every restart | fixed |
@@ -24,7 +26,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B18](b18-small-damage-goes-unseen.md) | small damage to a slot goes unrepaired, while `stat` says `whole` | **partly fixed** |
 | [B19](b19-purge-destroyed-a-proved-slot.md) | a purge destroyed a proved slot that overlapped a forged one | fixed |
 | [B20](b20-not-found-after-a-lost-catalog.md) | an acknowledged file was `not_found` after a lost or old catalog | fixed |
-| [B21](b21-second-catalog.md) | a keeper that missed a change of members ran a second catalog, and denied acknowledged files | fixed |
+| [B21](b21-second-catalog.md) | a keeper that missed a change of members ran a second catalog, and denied acknowledged files | **partly fixed** |
 | [B22](b22-whole-with-no-hosts.md) | `stat` said `whole`, and HEAD 200, of a file whose hosts were all dead | fixed |
 | [B23](b23-exit-code-of-first-failure.md) | `verify --list` exited 1, "can be read", for a list with a lost file | fixed |
 | [B24](b24-success-for-what-was-not-done.md) | exit 0, or 200, for what was not done | fixed |
@@ -67,6 +69,10 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgets the losses that a full catalog had refused | **open** |
 | [B92](b92-lost-catalog-reseats-a-liar.md) | a lost catalog gives a seat back to a host that had lost it | fixed |
 | [B93](b93-judge-excuses-a-lost-revocation.md) | the drill's judge excused a revoked key too widely | fixed |
-| [B105](b105-trash-holds-up-a-rebuild.md) | a host's trash waited for a rebuild, which waited for the room that it took | **open** |
+| [B105](b105-trash-holds-up-a-rebuild.md) | a host's trash waited for a rebuild, which waited for the room that it took | fixed |
+| [B110](b110-no-new-session-at-the-quota.md) | a keeper that loses its session at etcd's quota stops counting losses | **open** |
+| [B111](b111-over-a-lowered-space.md) | a host stayed a few KiB over a lowered `--space` | fixed |
 | [B115](b115-judge-of-copies-and-trash.md) | the drill's judge blamed a crowd for a later store's copy, and did not know that trash can be needed | fixed |
 | [B116](b116-repair-waited-for-another-file.md) | a file that had k slots again was not rebuilt, while another of its group stayed lost | fixed |
+| [B124](b124-slow-host-gone-for-a-failed-ping.md) | a slow, honest host is declared gone when a few of its pings fail | **partly fixed** |
+| [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stays empty while the only free hosts have strays for a slow holder | **open** |

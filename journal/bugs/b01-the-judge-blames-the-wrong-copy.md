@@ -25,7 +25,7 @@ that became 045acc2. The record of that last run was not kept, so its cause is i
 A seed that fails now prints its violations, so that they outlast the machine.
 
 Two more changes were proposed, and not made. One would date a second loss of a seat to a trickling host afresh. That would let a host that fails
-its readers have the same seat again and again, so `repaired` stays strict. The other would let a seat pass through any twin between two reports,
+its readers have the same seat again and again, so `repaired` stays strict, unless the catalog was lost in between ([B5](b05-seeds-that-did-not-replay.md)). The other would let a seat pass through any twin between two reports,
 and no run has needed it since.
 
 ## Cost
