@@ -44,6 +44,8 @@ A second reader ran both first cases on real processes, with `end-wait` before t
 was lost once its host had left, which is now mended.
 A third reader found that `untrash` failed on a host at its limit, and after a day destroyed one purged slot to make room for another. It now reserves no room
 (`TestAHostAtItsLimitBringsBackEveryPurgedSlot`).
+The last stray was spared in six more orders of events, with a late host, a restart or a second loss. A host that shows more unlisted slots than the catalog has room for was not tried;
+the rule covers only those that are recorded.
 
 ## Known issue
 After a lost or restored catalog, an acknowledged file whose place another file has taken can be read, but is not repaired. `status` names it: store it again. Do the same for a file whose hosts came back after `end-wait`, if `status` keeps warning of a lost slot.
