@@ -45,6 +45,9 @@ These runs were spread over five commits, on overloaded cores. Each failure is i
 
 Outside `keeper`, most of the newest tests also ran about 180 times each, with no failure. One run of `gather` under the race detector was given up after eight minutes, in which it had had 85 s of processor.
 
+Seed 4 of `make promises` ran eight times with the flood apart, before the product's fixes, on two cores that other work was also using. Six kept every promise. Two broke `not-robbed`,
+and one of those `kept` too, with the drill's own timers 1.1 and 1.7 s late. Both took seats from the slow host, and neither was traced. It passed at 3778bfe.
+
 Not traced: `TestAKeeperWithAnOldDiskCatchesUpFromTheShelves` once waited in vain for the wait for hosts to end, on a starved machine. It passed the 24 runs above, and 30 on fake time with random pauses.
 `TestEachHostGetsOneNumber` was also seen to fail once under load, and did not fail here.
 
