@@ -27,6 +27,7 @@ const (
 	Forgets   Effect = "forgets"   // its disk is emptied, or goes back in time
 	Isolated  Effect = "isolated"  // a keeper that cannot reach other keepers
 	Blind     Effect = "blind"     // a keeper that cannot reach most hosts
+	Restarts  Effect = "restarts"  // keepers that keep restarting, each time within seconds, which excuses no delay
 	Slow      Effect = "slow"      // answers so late that a store may not wait for it
 	Full      Effect = "full"      // cannot write to its disk
 	Erased    Effect = "erased"    // so much is destroyed that the next challenge must find it

@@ -28,7 +28,8 @@ type history struct {
 
 	noQuorum  record.Spans // no majority of etcd's members could act, or it had only just become able
 	unwatched record.Spans // that, or every keeper was blind
-	stopped   record.Spans // the repair clock stands still
+	unordered record.Spans // that, or the catalog refused writes: no keeper could order a move
+	stopped   record.Spans // that, or fewer than n hosts were fit: no group could be made whole
 
 	placings map[string][]*placing // by root
 	acks     []ack                 // earliest first
@@ -154,7 +155,8 @@ func (h *history) setClock() {
 	allBlind := record.AtLeast(max(len(h.keepers), 1), useless...)
 	tooFewHosts := record.AtLeast(max(len(h.hosts)-h.run.N+1, 1), unfit...)
 	h.unwatched = h.noQuorum.Plus(allBlind.Prolong(h.grace))
-	h.stopped = h.unwatched.Plus(tooFewHosts.Plus(noWrites).Prolong(h.grace))
+	h.unordered = h.unwatched.Plus(noWrites.Prolong(h.grace))
+	h.stopped = h.unordered.Plus(tooFewHosts.Prolong(h.grace))
 }
 
 // unfit returns when a host could not have been given a shelf.
@@ -174,7 +176,7 @@ func (h *history) clock(s record.Span) time.Duration { return s.Minus(h.stopped)
 // keepersCalm reports whether no keeper was at fault during s, or just before.
 func (h *history) keepersCalm(s record.Span) bool {
 	return !slices.ContainsFunc(h.keepers, func(k string) bool {
-		return h.absent(k).Plus(h.under(k, record.Blind, record.NoWrites)).Prolong(h.grace).Touches(s)
+		return h.absent(k).Plus(h.under(k, record.Blind, record.NoWrites, record.Restarts)).Prolong(h.grace).Touches(s)
 	})
 }
 

@@ -90,7 +90,7 @@ func (h *history) silentIndexAt(d drop) int {
 		if i == d.index || len(holders) == 0 || slices.ContainsFunc(holders, heard) {
 			continue
 		}
-		if h.undisturbed(lately) && !h.stoppedFor(d.placing).Touches(lately) && h.orderedDuring(d, lately) && !h.mayMakeWay(d, lately) {
+		if h.undisturbed(lately) && !h.stoppedFor(d.placing, i).Touches(lately) && h.orderedDuring(d, lately) && !h.mayMakeWay(d, lately) {
 			return i
 		}
 	}

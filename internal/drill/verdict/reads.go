@@ -167,14 +167,9 @@ func (h *history) soundSlots(acks []ack, s record.Span) (most int) {
 	return most
 }
 
-// sound reports whether a slot's newest holder is settled and served it well
-// throughout s. Older copies do not count: the catalog may have let them go.
+// sound reports whether some holder of a slot, with its seat or without, was settled and served it well throughout s.
 func (h *history) sound(p *placing, holdings []*holding, s record.Span) bool {
-	for _, c := range slices.Backward(holdings) {
-		if c.came.From > s.To {
-			continue
-		}
-		return h.settled(p, c, s.From) && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
-	}
-	return false
+	return slices.ContainsFunc(holdings, func(c *holding) bool {
+		return c.came.From <= s.To && h.settled(p, c, s.From) && c.went.From > s.To && !h.outagesOf(c.shelf).unread.Touches(s)
+	})
 }

@@ -2,6 +2,7 @@ package verdict
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -18,7 +19,9 @@ type gap struct {
 }
 
 func checkRepaired(h *history, f *Finding) {
-	h.wantClosed(f, h.gaps())
+	gaps := h.gaps()
+	h.wantClosed(f, gaps)
+	h.wantSurvival(f, gaps)
 	h.wantSeated(f)
 	end := record.Span{From: h.run.To, To: h.run.To}
 	for _, p := range h.ackedPlacings() {
@@ -55,7 +58,6 @@ func (h *history) wantClosed(f *Finding, gaps []gap) {
 // gaps returns every gap of every acknowledged file.
 func (h *history) gaps() (gaps []gap) {
 	for _, p := range h.ackedPlacings() {
-		stopped := h.stoppedFor(p)
 		for i, holdings := range p.holdings {
 			var had record.Spans
 			for _, c := range holdings {
@@ -66,7 +68,7 @@ func (h *history) gaps() (gaps []gap) {
 					s.From = s.From.Add(h.run.Deadline * 2 / 3)
 				}
 				if s.From <= s.To {
-					gaps = append(gaps, gap{s, p, i, s.Minus(stopped).Length()})
+					gaps = append(gaps, gap{s, p, i, s.Minus(h.stoppedFor(p, i)).Length()})
 				}
 			}
 		}
@@ -74,10 +76,45 @@ func (h *history) gaps() (gaps []gap) {
 	return gaps
 }
 
-// stoppedFor returns when the repair clock stood still for one file: with the
-// swarm's, and while fewer than k of its slots could be read.
-func (h *history) stoppedFor(p *placing) record.Spans {
-	return h.stopped.Plus(h.tooFewSlots(p).Prolong(h.grace))
+// stoppedFor returns when the repair clock stood still for one slot: while no keeper could order a
+// move, while fewer than k slots of its file could be read, and while the swarm was short of hosts
+// and had none for this one.
+func (h *history) stoppedFor(p *placing, index int) record.Spans {
+	homeless := record.AtLeast(2, h.stopped, h.noHostFor(p, index).Prolong(h.grace))
+	return h.unordered.Plus(homeless).Plus(h.tooFewSlots(p).Prolong(h.grace))
+}
+
+// noHostFor returns when every host was unfit, or had another of the file's slots.
+func (h *history) noHostFor(p *placing, index int) record.Spans {
+	taken := map[string]record.Spans{}
+	for _, host := range h.hosts {
+		taken[host] = h.unfit(host)
+	}
+	for _, c := range slices.Concat(p.holdings...) {
+		if c.slot.Index != index {
+			taken[c.host] = taken[c.host].Plus(record.Spans{c.perhaps()})
+		}
+	}
+	return record.AtLeast(len(taken), slices.Collect(maps.Values(taken))...)
+}
+
+// wantSurvival demands that a file ends with k slots, unless the faults took more than n-k of them
+// faster than they could be found and rebuilt. The deadline is no excuse for a file that is lost.
+func (h *history) wantSurvival(f *Finding, gaps []gap) {
+	for _, p := range h.ackedPlacings() {
+		tooFew := h.tooFewSlots(p)
+		if len(tooFew) == 0 || tooFew[len(tooFew)-1].To < h.end {
+			continue
+		}
+		fell := tooFew[len(tooFew)-1].From
+		neglected := slices.DeleteFunc(slices.Clone(gaps), func(g gap) bool {
+			return g.placing != p || g.From > fell || g.To < fell || !h.noticeable(g, fell) ||
+				record.Span{From: g.From, To: fell}.Minus(h.stoppedFor(p, g.index)).Length() <= 2*h.grace
+		})
+		if left := h.readableSlots(p, record.Span{From: fell, To: h.end}); len(neglected) > 0 && left+len(neglected) >= h.run.K {
+			f.violate(record.Span{From: fell, To: h.end}, "%v ended with %d slots, and there had been time to rebuild %d more, such as %s", p, left, len(neglected), h.tell(neglected[0]))
+		}
+	}
 }
 
 func (h *history) tooFewSlots(p *placing) record.Spans {
@@ -128,8 +165,8 @@ func (h *history) forgedBy(cid string, t record.Time) bool {
 // within the deadline: a rebuilt slot that nobody knows of repairs nothing.
 func (h *history) wantSeated(f *Finding) {
 	for p, seats := range h.seatsOf() {
-		stopped := h.stoppedFor(p)
 		for i := range p.holdings {
+			stopped := h.stoppedFor(p, i)
 			lost, served := record.Span{From: record.Forever}, record.Time(0)
 			for _, s := range seats {
 				if h.serves(p, i, s.Hosts[i], s.Span) {

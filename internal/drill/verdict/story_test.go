@@ -268,3 +268,17 @@ func (s *story) halfStoredThenMoved(freedOnA, rebuilt bool) {
 	}
 	s.moved(21)
 }
+
+// lostAmongLiars has a die at 20 s, and never be replaced. Some other hosts cannot be trusted with a rebuild.
+func (s *story) lostAmongLiars(liars ...string) {
+	s.fault("a", 20, forGood, down)
+	for _, host := range liars {
+		s.fault(host, 15, forGood, dishonest)
+	}
+}
+
+// lostInTurn has a die at 20 s, and b later.
+func (s *story) lostInTurn(second float64) {
+	s.fault("a", 20, forGood, down)
+	s.fault("b", second, forGood, down)
+}

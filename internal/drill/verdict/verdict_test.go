@@ -559,8 +559,18 @@ var cases = []struct {
 		s.gain("d", 0, 20)
 		s.settle(160)
 	}},
-	{"k slots are left, one of them on an old shelf, and the file is not read back", "settled", func(s *story) { s.onlyByStray(); s.fetch(161, failed(record.Unavailable)) }},
+	{"k slots are left, one of them on an old shelf, and the file is not read back", "readable settled", func(s *story) { s.onlyByStray(); s.fetch(161, failed(record.Unavailable)) }},
 	{"or it is", "", func(s *story) { s.onlyByStray(); s.fetch(161, ok) }},
+
+	{"under n hosts are honest, and a lost slot has none to go to", "", func(s *story) { s.lostAmongLiars("b", "d", "e", "x", "y", "z") }},
+	{"or it has one", "repaired", func(s *story) { s.lostAmongLiars("b", "e", "x", "y", "z") }},
+	{"a slot waits for keepers that keep restarting", "repaired", func(s *story) {
+		s.fault("k", 15, 100, record.Restarts)
+		s.fault("a", 20, forGood, down)
+		s.gain("d", 0, 55)
+	}},
+	{"a file is lost to two deaths within two graces", "", func(s *story) { s.lostInTurn(29) }},
+	{"or further apart, though inside the deadline", "repaired", func(s *story) { s.lostInTurn(31) }},
 
 	{"banned for silence", "not-banned", func(s *story) {
 		s.fault("d", 20, 60, down)
