@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -41,6 +42,33 @@ func hostReturn(s *strike) error {
 		})
 		return errors.Join(s.silence(first, pause, length{2.05, 2.1}), absence.Wait())
 	})
+}
+
+// hostsMostlyDown is one fault from the first silence to the end of the last. Only the first is firm.
+func hostsMostlyDown(s *strike) error {
+	hosts := s.free.take(pick(s.rng, []int{1, 1 + s.rng.IntN(s.mostLiars())}), nil)
+	defer s.free.giveBack(s.deadline(), hosts...)
+	if len(hosts) == 0 {
+		return errNoTarget
+	}
+	f, how := s.fault(hosts, record.Down), pick(s.rng, []outage{pause, kill})
+	began, lasts := record.Now(), s.draw(pastDeadline)
+	for s.ctx.Err() == nil && record.Since(began).Length() < lasts {
+		begin, end := how(s, hosts)
+		if err := begin(); err != nil {
+			return err
+		}
+		silent := record.Now()
+		s.sleep(s.draw(length{0.7, 0.95}))
+		f.Firm = cmp.Or(f.Firm, record.Since(silent))
+		if err := end(); err != nil {
+			return err
+		}
+		s.sleep(s.draw(length{0.02, 0.1}))
+	}
+	f.Span = record.Since(began)
+	s.Record.Write(record.Record{Faults: []record.Fault{f}})
+	return nil
 }
 
 func hostRestart(s *strike) error { return hostOut(kill, moment)(s) }

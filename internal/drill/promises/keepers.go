@@ -107,3 +107,18 @@ func keeperRestartLoop(s *strike) error {
 		}
 	})
 }
+
+// keepersRestartInTurn lets no keeper run for a whole grace. It takes one at a time, so three keep their quorum.
+func keepersRestartInTurn(s *strike) error {
+	turn := s.draw(length{0.5, 0.9}) / time.Duration(len(s.keepers))
+	return s.during(s.fault(s.keepers, record.Restarts), func() error {
+		for i, until := 0, time.Now().Add(s.draw(pastDeadline)); time.Now().Before(until) && s.ctx.Err() == nil; i++ {
+			stop, start := kill(s, []*node{s.keepers[i%len(s.keepers)]})
+			if err := errors.Join(stop(), s.wait(length{0, 0.01})(), start()); err != nil {
+				return err
+			}
+			s.sleep(turn)
+		}
+		return nil
+	})
+}

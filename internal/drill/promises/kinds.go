@@ -21,6 +21,8 @@ type Kind struct {
 	extra bool
 	// undrawn kinds are not among those that a seed draws at random.
 	undrawn bool
+	// harsh kinds are drawn apart from the others, by [Simulation.harshen].
+	harsh bool
 }
 
 // need is what a kind of fault takes beyond processes and files.
@@ -51,6 +53,7 @@ var Kinds = []Kind{
 	{Name: "host-mid-repair", Text: "a host loses power while it repairs a damaged slot", inject: hostMidRepair, lasts: 0.5, needs: simulator},
 	{Name: "host-return", Text: "a host is back with stray shelves while another is silent", inject: hostReturn, lasts: 0.5, extra: true},
 	{Name: "host-slow", Text: "an honest host answers everything late, but inside the grace", inject: hostSlow, lasts: 1.2},
+	{Name: "host-mostly-down", Text: "some hosts answer for only a moment in each grace", inject: hostsMostlyDown, lasts: 1.5, extra: true, harsh: true},
 	{Name: "region", Text: "a whole region is frozen for longer than the deadline", inject: regionOut, lasts: 1.2},
 	{Name: "blackout", Text: "over half of the hosts are frozen for less than the grace", inject: tooFewHosts(short), lasts: 0.2},
 	{Name: "brink", Text: "all but k slots of a file are erased", inject: brink, lasts: 0.5},
@@ -83,6 +86,7 @@ var Kinds = []Kind{
 	{Name: "league-source", Text: "they spoil reads and proofs, some or all of the time", inject: inLeague(liar.AsSource, hostKill), lasts: 0.3, extra: true},
 	{Name: "league-successor", Text: "they lie on both sides of a handover", inject: inLeague(liar.AsSuccessor, hostOut(pause, long)), lasts: 1, extra: true},
 	{Name: "league-receiver", Text: "they lie to uploads, and to the client's challenge", inject: inLeague(liar.AsReceiver, nil), extra: true},
+	{Name: "league-no-spare", Text: "n-k of them spoil or sit on rebuilds, though that leaves no host to spare", inject: leagueOfMost, lasts: 0.5, extra: true, harsh: true},
 	{Name: "league-complainer", Text: "they and an operator complain of honest hosts", inject: complain, lasts: 1, extra: true},
 
 	{Name: "client-kill", Text: "a holdfast put is killed mid-store", inject: clientKill, lasts: 2},
@@ -122,6 +126,7 @@ var Kinds = []Kind{
 	{Name: "keeper-all-old", Text: "every keeper comes back with an old disk", inject: keeperOldDisk(all), wide: true},
 	{Name: "shortage", Text: "fewer than n hosts are awake, for longer than the grace", inject: tooFewHosts(long), wide: true},
 	{Name: "keeper-restart-loop", Text: "a keeper keeps restarting, and a host dies", inject: withHostLoss(keeperRestartLoop), wide: true, extra: true},
+	{Name: "keeper-restart-turns", Text: "all keepers keep restarting, in turn, and a host dies", inject: withHostLoss(keepersRestartInTurn), wide: true, extra: true, harsh: true},
 	{Name: "keeper-disk-full", Text: "a keeper's disk has no room left, and a host dies", inject: withHostLoss(keeperDiskFull), wide: true, needs: mounts, extra: true},
 	{Name: "keeper-disk-failing", Text: "a keeper's reads, writes or syncs fail, and a host dies", inject: withHostLoss(keeperDiskFailing), wide: true, needs: simulator},
 	{Name: "keeper-copy", Text: "a second copy of the keepers runs from a snapshot, at other addresses", inject: keeperCopy, wide: true, needs: cuts, extra: true},

@@ -50,6 +50,31 @@ func dawdle(s *strike) error {
 	return hostKill(s)
 }
 
+// leagueOfMost has n-k hosts fail the rebuilds that they are given, however few honest
+// ones that leaves, and then an honest one loses its shelves.
+func leagueOfMost(s *strike) error {
+	var hosts []*node
+	var masks []*liar.Host
+	var members []identity.ID
+	for range s.mostLiars() {
+		host, mask, err := s.possess()
+		if errors.Is(err, errNoTarget) && len(hosts) > 0 {
+			break
+		} else if err != nil {
+			return err
+		}
+		hosts, masks, members = append(hosts, host...), append(masks, mask), append(members, host[0].self.ID())
+	}
+	f, conduct := s.fault(hosts, record.Dishonest), liar.Conduct{Vice: liar.Dawdle}
+	if s.rng.IntN(2) == 0 {
+		f.Effects, conduct = append(f.Effects, record.NoReads), liar.Conduct{League: liar.NewLeague(s.rng.Uint64(), members, liar.AsRebuilder...)}
+	}
+	if err := s.forGood(f, behave(conduct, masks...)); err != nil {
+		return err
+	}
+	return pick(s.rng, []func(*strike) error{hostKill, hostEmptyDisk})(s)
+}
+
 // forgeTogether has more hosts give wrong proofs than may be banned without the admin.
 func forgeTogether(s *strike) error {
 	hosts, masks, err := s.recruit(min(s.mostLiars(), 4))

@@ -50,7 +50,7 @@ func Draw(seed uint64) Simulation {
 	if seed%weekEvery == 0 {
 		return s.forAWeek()
 	}
-	drawn := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.undrawn })
+	drawn := slices.DeleteFunc(slices.Clone(Kinds), func(k Kind) bool { return k.undrawn || k.harsh })
 	for _, kind := range shuffled(rng, drawn) {
 		if kind.wide && rng.IntN(4) == 0 || !kind.wide && rng.IntN(len(drawn)) < 9 { // so a new kind makes no seed longer
 			s.Faults = append(s.Faults, kind)
@@ -59,7 +59,30 @@ func Draw(seed uint64) Simulation {
 	if len(s.Faults) == 0 {
 		s.Faults = []Kind{pick(rng, drawn)}
 	}
+	if seed > lastMildSeed {
+		s.harshen(rng)
+	}
 	return s
+}
+
+// lastMildSeed ends the seeds that CI ran before there were harsh kinds. They keep their faults.
+const lastMildSeed = 500
+
+// harshen gives each harsh kind to a quarter of the seeds, and leaves an eighth with few hosts to spare.
+func (s *Simulation) harshen(rng *rand.Rand) {
+	for _, kind := range Kinds {
+		switch {
+		case !kind.harsh || rng.IntN(4) > 0:
+		case kind.wide: // A plan has room for two, and would seldom come to it.
+			s.Faults = append(slices.DeleteFunc(s.Faults, func(k Kind) bool { return k.wide }), kind)
+		default:
+			s.Faults = append(s.Faults, kind)
+		}
+	}
+	if rng.IntN(8) == 0 {
+		s.Shape.Hosts = s.Shape.Settings.Code.N + 1 + rng.IntN(3)
+		s.Shape.Regions = min(s.Shape.Regions, s.Shape.Hosts)
+	}
 }
 
 // weekEvery is how often a seed runs for over a week.
