@@ -277,9 +277,10 @@ func TestAFileThatIsStoredDuringAWaitIsNotDeniedAfterASecondLoss(t *testing.T) {
 		s := newStored(t)
 		s.addHost()
 		s.addHost() // so that one has no seat, and is there to bring the news
-		stop(s.holders...)
+		stop(s.most...)
 		s.loseCatalog()
-		s.awaitWarning("0 of 4 seats")
+		s.awaitWarning("2 of 4 seats") // With fewer, no store is taken.
+		stop(s.holders...)
 		second := s.put(ownGroup)
 		away := s.awaitWhole(second)
 		time.Sleep(s.deadline.Grace()) // for the hosts to be told

@@ -1,6 +1,8 @@
 package keeper_test
 
 import (
+	"bytes"
+	"context"
 	"io"
 	"net/netip"
 	"slices"
@@ -182,23 +184,132 @@ func TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile(t *testing.T) {
 	})
 }
 
-// The admin, on the far side of a partition, replaces the keeper.
+// replaceKeeper is an admin on the far side of a partition, which has left some hosts with the keeper.
+// It returns the swarm as the first keeper's clients see it.
+func (s *swarm) replaceKeeper(near ...*node) *swarm {
+	s.moveApart(near...)()
+	first := *s
+	s.set = s.network.Set(2, s.code, s.deadline, first.keeper.self.ID())
+	s.keeper, _ = s.newKeeper(s.network.Keeper())
+	s.start(s.keeper)
+	s.hosts, s.client = s.hostsBut(near...), s.clientOf(s.operator)
+	for _, h := range s.hosts {
+		s.tell(h, api.News{Set: s.set, Keepers: []rpc.Peer{s.keeper.peer()}})
+	}
+	return &first
+}
+
 func TestAKeeperThatIsCutOffTogetherWithKHostsDeniesNoFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
-		near := s.hosts[:s.code.K]
-		s.moveApart(near...)()
-		first := *s
-		s.set = s.network.Set(2, s.code, s.deadline, first.keeper.self.ID())
-		s.keeper, _ = s.newKeeper(s.network.Keeper())
-		s.start(s.keeper)
-		s.hosts, s.client = s.hostsBut(near...), s.clientOf(s.operator)
-		for _, h := range s.hosts {
-			s.tell(h, api.News{Set: s.set, Keepers: []rpc.Peer{s.keeper.peer()}})
-		}
+		first := s.replaceKeeper(s.hosts[:s.code.K]...)
 		s.endWait()
 		s.awaitGoodHosts()
+		s.must(first.denial(s.put(1000)))
+	})
+}
+
+// All the seats that it knows of are then on its own side, and it is even restarted.
+func TestAKeeperThatIsCutOffDeniesNoFileOnceItHasRepairedItsSide(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHost()
+		first := s.replaceKeeper(s.holders[0], s.holders[1], s.spare[0], s.spare[1])
+		s.endWait()
+		s.awaitGoodHosts()
+		f := s.put(1000)
+		first.awaitWhole(s.f, s.holders[2:]...)
+		s.must(first.denial(f))
+		first.keeper.stop()
+		s.set = first.set
+		first.start(first.keeper)
+		s.must(first.denial(f))
+		if r := first.awaitWarning("end-wait"); !r.AwaitsAdmin {
+			t.Errorf("status does not ask for the admin: %q", r.Warnings)
+		}
+	})
+}
+
+// replaceKeeperOfMostSeats leaves the first keeper with all of a file's hosts.
+func replaceKeeperOfMostSeats(t *testing.T) (s, first *swarm) {
+	stored := newStored(t)
+	stored.addHost()
+	first = stored.replaceKeeper(stored.holders...)
+	stored.awaitWarning("end-wait")
+	return stored.swarm, first
+}
+
+func TestABackupStoresNothingUntilHalfOfTheSeatsHaveAnswered(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHost()
+		stop(s.holders[1:]...)
+		s.keeper.stop()
+		s.keeper.restored = true
+		s.start(s.keeper)
+		s.awaitWarning("1 of 4 seats")
+		s.wantNoStore()
+		s.start(s.holders[1])
+		s.put(10)
+	})
+}
+
+func (s *swarm) wantNoStore() {
+	s.Helper()
+	ctx, cancel := context.WithTimeout(s.Context(), time.Duration(s.deadline))
+	defer cancel()
+	if _, err := s.client.Put(ctx, bytes.NewReader(random(10)), 10); client.CodeOf(err) != client.Unavailable {
+		s.Fatalf("put: %v", err)
+	}
+	if r := s.awaitWarning("old keepers"); r.Storing {
+		s.Error("status says that stores are taken")
+	}
+}
+
+func TestNewKeepersStoreNothingWhileTheOldMayHaveMostSeats(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, _ := replaceKeeperOfMostSeats(t)
+		s.wantNoStore()
+		s.endWait()
+		s.put(10)
+	})
+}
+
+// The admin says that the old keeper is stopped, and is wrong.
+func TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, first := replaceKeeperOfMostSeats(t)
+		s.endWait()
 		knownbug.Shows(t, "B21", first.denial(s.put(1000)))
+	})
+}
+
+func TestAMissIsNotFoundAgainAfterAThirdOfTheSeatsWereAway(t *testing.T) {
+	for name, back := range map[string]bool{"once they are back": true, "on the admin's word": false} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			stop(s.most...)
+			s.awaitWhole(s.f, s.most...)
+			s.wantNoDenial()
+			if back {
+				s.start(s.most[0])
+			} else if !s.endWait().Waiting {
+				t.Error("the keeper says that it was not waiting")
+			}
+			s.awaitNotFound()
+		})
+	}
+}
+
+func TestHostsThatLeaveOneByOneNeedNoWord(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		for _, h := range s.holders[:3] {
+			h.stop()
+			s.awaitWhole(s.f, h)
+			time.Sleep(s.deadline.Beat())
+		}
+		s.awaitNotFound()
 	})
 }
 

@@ -38,6 +38,8 @@ type Generation struct {
 	LossMS      int64 `cbor:"10,keyasint"`
 	FirstLossMS int64 `cbor:"11,keyasint"`
 	BehindMS    int64 `cbor:"12,keyasint"` // when the catalog last found that it had gone back, and so may have forgotten the dates of losses
+	// Witnesses are the hosts, by seats, of which two thirds must answer a keeper that denies a file.
+	Witnesses group.Holders `cbor:"13,keyasint"`
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with
@@ -46,6 +48,9 @@ type Wait struct {
 	Over  bool        `cbor:"1,keyasint"`
 	Tally group.Tally `cbor:"2,keyasint"` // the newest from before the wait, by the catalog's own count or from a host
 	Began int64       `cbor:"3,keyasint"` // the catalog's revision at the time
+	// MayHaveRival means that this catalog has gone back, or has started under another set. The one that it
+	// replaces may then still be running, where it cannot be reached.
+	MayHaveRival bool `cbor:"4,keyasint"`
 }
 
 // Memory is what a host remembers of the catalog. Each part may be zero.
@@ -185,6 +190,7 @@ func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation 
 	} else if g.Wait.Over {
 		g.Wait = Wait{Tally: c.Tally(), Began: g.Revision}
 	}
+	g.Wait.MayHaveRival = g.Wait.MayHaveRival || behind || c.Outdated(g) && g.Number != 0
 	return c.next(g, m)
 }
 

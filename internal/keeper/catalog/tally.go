@@ -9,7 +9,7 @@ import (
 // a wait those include all that it is waiting for, and if it has yet to learn who they
 // are, the tally is zero.
 func (c *Catalog) Tally() group.Tally {
-	now, g, seats := c.Mark(), c.Generation(), c.seatsByHost()
+	now, g, seats := c.Mark(), c.Generation(), c.SeatsByHost()
 	tally := g.Wait.Tally
 	switch {
 	case g.Complete():
@@ -30,8 +30,8 @@ func (c *Catalog) Tally() group.Tally {
 	return tally
 }
 
-// seatsByHost leaves out the groups that have no files, which any offer can open.
-func (c *Catalog) seatsByHost() map[identity.ID]int64 {
+// SeatsByHost leaves out the groups that have no files, which any offer can open.
+func (c *Catalog) SeatsByHost() map[identity.ID]int64 {
 	return read(c, func(s *state) map[identity.ID]int64 {
 		seats := make(map[identity.ID]int64, len(s.hosts))
 		for num, h := range s.hosts {

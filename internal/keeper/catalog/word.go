@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
@@ -49,5 +50,15 @@ func (c *Catalog) GiveWord(ctx context.Context, number uint64) error {
 		news := g.Word.State != Given
 		g.WentBack, g.Wait.Over, g.Word = false, true, Word{State: Given}
 		return news
+	})
+}
+
+// SetWitnesses replaces a generation's witnesses, unless they are no longer the old ones.
+// It is an [ErrConflict] if another generation has begun since.
+func (c *Catalog) SetWitnesses(ctx context.Context, number uint64, old, next group.Holders) error {
+	return c.amend(ctx, number, func(g *Generation) bool {
+		stands := slices.Equal(g.Witnesses, old)
+		g.Witnesses = next
+		return stands
 	})
 }

@@ -77,6 +77,10 @@ func (s *Service) checkOffer(v *view.View, req api.OfferRequest) error {
 	return nil
 }
 
+// ErrRival is why no new file is stored while [view.View.RivalMayDeny].
+var ErrRival = rpc.Errorf(rpc.Unavailable, "the keepers have been restored or replaced, and cannot tell that hosts with half of the seats have answered them. "+
+	"The old keepers may be running with the rest, so stores wait until those answer, or the admin makes sure that the old keepers are stopped and runs `holdfast end-wait`")
+
 var errRevoked = rpc.Errorf(rpc.Denied, "this key has been revoked; ask the network's admin for another")
 
 // offeredFile is one file of an offer, and the answer for it so far.
@@ -98,7 +102,7 @@ func (s *Service) lookUpOffered(operator identity.ID, entries []slot.Entry) []*o
 // sent. If there are none, it returns why: a channel that closes when another sender has
 // finished or given up, or an error.
 func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile) (_ *ticket, otherSender <-chan struct{}, err error) {
-	d, now := &s.table, time.Now()
+	d, now, rival := &s.table, time.Now(), v.RivalMayDeny()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := &ticket{operator: from.ID, done: make(chan struct{}), claimed: now, expires: now.Add(s.Deadline.CommitLease())}
@@ -107,6 +111,8 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile) (_ 
 			continue
 		} else if full := s.Catalog.WriteError(); errors.Is(full, catalog.ErrFull) {
 			err = full // Hosts would keep the slots of every try.
+		} else if rival {
+			err = ErrRival
 		} else if failing := s.Catalog.DiskError(); failing != nil {
 			// etcd may still take the commit, but it would not start again, and no saved copy would have the file.
 			err = rpc.Errorf(rpc.Unavailable, "this keeper's disk is full or failing: %v", failing)

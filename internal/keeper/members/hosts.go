@@ -84,7 +84,8 @@ func (s *Service) Look() *view.View {
 
 	now := s.AdvanceClock(s.SteadyTime(), v.Session != 0 && s.Health.CallError() == nil)
 	stale := now.Real-last.Counted >= s.load.UpkeepInterval(min(time.Duration(len(last.Hosts))*countCost, s.Deadline.IdleTick()))
-	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) {
+	if stale || v.Session != last.Session || v.Generation.Number != last.Generation.Number || !slices.Equal(v.Working, last.Working) ||
+		!slices.Equal(v.Generation.Witnesses, last.Generation.Witnesses) {
 		s.Count(&v)
 	}
 	v.Holdings = s.holdings(&v)
@@ -136,6 +137,7 @@ func (s *Service) Count(v *view.View) {
 	if v.Heard = v.HeardSince(s.Settings.Code.K); blind {
 		v.Heard = time.Time{}
 	}
+	v.Witnessed = v.WitnessedSince(v.Generation.Witnesses)
 	v.Capacity = v.Measure(s.Settings.Code)
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
 	v.ScanAge = s.scan.Age(now.Fair)

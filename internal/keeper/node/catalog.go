@@ -29,9 +29,12 @@ func (n *Node) KnowsAll(ctx context.Context) bool {
 }
 
 // MayDeny reports whether the catalog, as this keeper has it now, holds every file that was
-// acknowledged before the call, in a list or among the unlisted files. That takes the admin's word.
+// acknowledged before the call, in a list or among the unlisted files. That takes the admin's word,
+// and enough of the witnesses, or other keepers may have taken over.
 func (n *Node) MayDeny(ctx context.Context) bool {
-	return n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given && !n.Catalog.Damaged() && n.Catalog.HasListsBut(nil)
+	v := n.View()
+	witnessed := len(v.Generation.Witnesses) == 0 || n.isRecent(v.Witnessed)
+	return witnessed && n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given && !n.Catalog.Damaged() && n.Catalog.HasListsBut(nil)
 }
 
 // RepairsWait is [view.View.RepairsWait] at this moment.

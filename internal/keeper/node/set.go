@@ -25,8 +25,9 @@ func (c *Config) CheckSet() error {
 
 // isCurrent reports whether hosts have lately taken this keeper's pings, and shown no set that
 // it conflicts with. A session does not show that, since a lone member is its own quorum.
-func (n *Node) isCurrent(v *view.View) bool {
-	// By the wall clock too, as the other stands still while a machine is suspended.
-	age := max(time.Since(v.Heard), time.Since(v.Heard.Round(0)))
-	return age <= n.Deadline.HeardLately() && n.CheckSet() == nil
+func (n *Node) isCurrent(v *view.View) bool { return n.isRecent(v.Heard) && n.CheckSet() == nil }
+
+// isRecent goes by the wall clock too, as the other stands still while a machine is suspended.
+func (n *Node) isRecent(answer time.Time) bool {
+	return max(time.Since(answer), time.Since(answer.Round(0))) <= n.Deadline.HeardLately()
 }

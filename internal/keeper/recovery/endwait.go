@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -23,11 +24,11 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 	case v.Phase == view.Scanning:
 		return api.WaitEnded{}, rpc.Errorf(rpc.Unavailable,
 			"the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
-	case s.Catalog.Sync(ctx) != nil || s.Catalog.GiveWord(ctx, v.Generation.Number) != nil:
+	case s.Catalog.Sync(ctx) != nil || s.dropSilentWitnesses(ctx, v) != nil || s.Catalog.GiveWord(ctx, v.Generation.Number) != nil:
 		return api.WaitEnded{}, node.ErrNoQuorum
 	}
 	ended := api.WaitEnded{}
-	if v.Generation.Word.State != catalog.Given {
+	if v.Generation.Word.State != catalog.Given || v.LostWitnesses() {
 		ended = api.WaitEnded{Waiting: true, SeatsUnheard: v.Progress().Unheard(), HostsUnheard: len(v.Unheard())}
 	}
 	for _, id := range s.groups.LostLists(v) {
@@ -43,6 +44,15 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 			"hosts_unheard", ended.HostsUnheard, "seats_unheard", ended.SeatsUnheard, "groups_given_up", ended.GroupsGivenUp)
 	}
 	return ended, nil
+}
+
+// dropSilentWitnesses acts on the admin's word that the hosts which do not answer are with no other keepers.
+func (s *Service) dropSilentWitnesses(ctx context.Context, v *view.View) error {
+	lately, old := time.Now().Add(-s.Deadline.HeardLately()), s.Catalog.Generation().Witnesses
+	if v.WitnessedSince(old).After(lately) {
+		return nil
+	}
+	return s.Catalog.SetWitnesses(ctx, v.Generation.Number, old, v.Witnesses(s.Catalog.SeatsByHost(), lately))
 }
 
 func (s *Service) setGivenUp(ctx context.Context, id group.ID, givenUp bool) error {

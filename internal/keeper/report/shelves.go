@@ -52,6 +52,10 @@ func (s *Service) reportTrash(v *view.View, r *api.SwarmReport) {
 // and the admin's word. Each has its own warning, since unheard seats may be a loss.
 func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 	g := v.Generation
+	if r.AwaitsAdmin = v.LostWitnesses(); r.AwaitsAdmin {
+		r.Warnings = append(r.Warnings, "hosts with a third of the seats or more have gone at once. They may be with other keepers, so an unknown file is unavailable, "+
+			"and never not_found. Bring them back, or run `holdfast end-wait` if these keepers have not been replaced")
+	}
 	if g.Number == 0 || g.Word.State == catalog.Given {
 		return
 	}

@@ -94,6 +94,9 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 			"it would take %.1f times the deadline", r.StormHeal/r.Deadline))
 	}
 
+	if v.RivalMayDeny() {
+		r.Storing, r.Warnings = false, append(r.Warnings, intake.ErrRival.Error())
+	}
 	r.Storing = r.Storing && s.CanWrite(v)
 	s.reportAges(v, &r)
 	s.reportWait(v, &r)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
-	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 )
 
@@ -132,17 +131,8 @@ func (v *View) Progress() (worst Progress) {
 	return worst
 }
 
-func (v *View) heardOf(holders group.Holders) (p Progress) {
-	seats := make(map[identity.ID]int64, len(holders))
-	for _, h := range holders {
-		seats[h.Host], p.Awaited = h.Seats, p.Awaited+h.Seats
-	}
-	for h := range v.All() {
-		if h.Status.Heard == v.Generation.Number {
-			p.Heard += seats[h.Record.Peer.ID]
-		}
-	}
-	return p
+func (v *View) heardOf(holders group.Holders) Progress {
+	return v.shareOf(holders, func(h *Host) bool { return h.Status.Heard == v.Generation.Number })
 }
 
 // CatchingUp reports whether the catalog has gone back in time, and hosts may yet

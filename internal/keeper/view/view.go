@@ -51,6 +51,8 @@ type View struct {
 	Reach    judge.Reach // how many seats the keepers miss, all together
 	Heard    time.Time   // see [View.HeardSince]; zero while the keeper suspects its own network
 	Swarm    planner.Swarm
+	// Witnessed is [View.WitnessedSince] for the generation's witnesses.
+	Witnessed time.Time
 	// Rebuilding has the groups that some host has a checked order to rebuild a shelf of.
 	Rebuilding map[group.ID]bool
 }

@@ -37,7 +37,7 @@ func (v *View) Unheard() (unheard group.Holders) {
 // A file that is still promised is on k honest hosts, so with fewer unheard one of them has shown it.
 func (v *View) WantsWord(k int) bool {
 	state := v.Generation.Word.State
-	return state == catalog.Wanted || state == catalog.Suspended && len(v.Unheard()) >= k
+	return state == catalog.Wanted || state == catalog.Suspended && len(v.Unheard()) >= k || v.LostWitnesses()
 }
 
 // WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in

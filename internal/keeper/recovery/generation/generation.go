@@ -24,7 +24,7 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, s.HasRun) })
 	case alive && s.Catalog.Damaged() && s.Catalog.Generation().Word.State != catalog.Wanted: // A record is as good as lost.
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.NewGeneration(ctx, true) })
-	case alive && s.Catalog.Outdated(v.Generation):
+	case alive && s.Catalog.Outdated(v.Generation) && s.CheckSet() == nil: // Else the new members follow it, and so know that they are new.
 		s.Tasks.Start(generationTask, nil, s.Catalog.FollowSet)
 	case v.Phase == view.Complete && !v.Generation.Wait.Over:
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, v.Generation.Number, v.Unheard()...) })

@@ -8,6 +8,7 @@ package generation
 
 import (
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -27,6 +28,8 @@ type Service struct {
 	tallier  tallier
 	checking pause.Mutex // many hosts bring the same unknown mark at once
 	restored atomic.Bool // see [restoredFile]
+
+	witnessesDrawn time.Duration // a steady time; only the tick uses it
 }
 
 // New returns the service. It starts nothing.
@@ -34,10 +37,11 @@ func New(n *node.Node, load *load.Service, trust *trust.Service) *Service {
 	return &Service{Node: n, load: load, trust: trust}
 }
 
-// Tick begins a generation or ends its wait, if either is due, and renews the tally.
+// Tick begins a generation or ends its wait, if either is due, and renews the tally and the witnesses.
 func (s *Service) Tick(v *view.View) {
 	if s.beginOrEnd(v); v.Session != 0 {
 		s.signTally(v)
+		s.renewWitnesses(v)
 	}
 }
 

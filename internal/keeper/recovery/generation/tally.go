@@ -27,6 +27,11 @@ const (
 	smallChange = 1.0 / 64
 )
 
+// drawInterval is the least time between two draws of the hosts that hold seats.
+func (s *Service) drawInterval(v *view.View) time.Duration {
+	return s.load.UpkeepInterval(0) + s.Deadline.Beat()*time.Duration(len(v.Hosts)/hostsPerBeat)
+}
+
 // signTally signs a new tally when the hosts to be named have changed.
 func (s *Service) signTally(v *view.View) {
 	t, g := &s.tallier, v.Generation
@@ -34,7 +39,7 @@ func (s *Service) signTally(v *view.View) {
 		return
 	}
 	current := t.tally.Signed.Generation == g.Number && t.waiting != g.Complete()
-	if current && s.SteadyTime()-t.counted < s.load.UpkeepInterval(0)+s.Deadline.Beat()*time.Duration(len(v.Hosts)/hostsPerBeat) {
+	if current && s.SteadyTime()-t.counted < s.drawInterval(v) {
 		return
 	}
 	tally := s.Catalog.Tally()
