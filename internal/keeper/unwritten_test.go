@@ -1,12 +1,10 @@
 package keeper_test
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -27,13 +25,11 @@ func TestALossThatAFullCatalogRefusedOutlivesItsOnlyKeeper(t *testing.T) {
 		s.standIn.SetFull(false)
 		s.start(s.keeper)
 		s.awaitComplete()
-		var forgotten error
 		for end := time.Now().Add(s.deadline.Grace()); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
 			if r := s.awaitStatus("a status", anyReport); r.SlotsLost+int64(r.ComplaintsOverdue) == 0 && s.holders(f)[0] == cheat {
-				forgotten = fmt.Errorf("the host still has its seat, and status counts no loss and warns of %q", r.Warnings)
+				t.Fatalf("the host still has its seat, and status counts no loss and warns of %q", r.Warnings)
 			}
 		}
-		knownbug.Shows(t, "B90", forgotten)
 		s.awaitWhole(f, cheat)
 	})
 }

@@ -77,6 +77,9 @@ func (s *Service) Look() *view.View {
 	if session, ok := s.Catalog.Session(); ok && v.Generation.Number != 0 {
 		v.Session = session
 	}
+	if v.Session != 0 && !s.complaints.taken {
+		s.resumeComplaints()
+	}
 	v.Working, v.ProofLag = working(v.Keepers), s.ProofLag(&v)
 	if s.load.Behind(v.ProofLag) && !s.load.Behind(last.ProofLag) {
 		s.Log.Warn("a keeper is behind on proofs; delaying stores", "lag", v.ProofLag, "ours", s.load.Lag())

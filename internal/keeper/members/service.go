@@ -36,6 +36,8 @@ type Service struct {
 	silences silences
 	joins    *joinMeter
 	gossiped sync.Map // by keeper; see [Service.LastGossip]
+
+	complaints savedComplaints
 }
 
 // Deps are the services that this one calls.
@@ -54,6 +56,7 @@ func New(n *node.Node, deps Deps) *Service {
 		joins: newJoinMeter(n.Deadline),
 	}
 	s.table.init(n.Deadline, n.SteadyTime())
+	s.loadComplaints()
 	return s
 }
 
@@ -70,6 +73,9 @@ func (s *Service) Note(record catalog.Host) { s.table.note(record) }
 
 // Tick listens to the other keepers, pings this keeper's hosts, and judges silences.
 func (s *Service) Tick(v *view.View) {
+	if s.complaints.taken {
+		s.saveComplaints(v)
+	}
 	if s.listenToKeepers(v); v.Session != 0 {
 		s.pingHosts(v)
 		s.timeSilences(v)

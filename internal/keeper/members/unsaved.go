@@ -1,0 +1,85 @@
+package members
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/system/disk"
+)
+
+// Every keeper keeps on its own disk the complaints that the catalog has refused. Their hosts pass their
+// challenges, so a restart of all keepers, which is the cure for a full catalog, would else hide those losses.
+const (
+	complaintsFile    = "complaints"
+	maxComplaintsFile = 32 << 20 // 40,000 hosts, each with the most complaints, take half of this
+)
+
+var complaintsTask = &task.Kind{Name: "save the complaints that the catalog refused", Limit: 1}
+
+// hostComplaints is one entry of the file. It names the host by its key, as a new catalog numbers hosts anew.
+type hostComplaints struct {
+	Host       identity.ID         `cbor:"1,keyasint"`
+	Complaints []catalog.Complaint `cbor:"2,keyasint"`
+}
+
+// savedComplaints is what the file holds.
+type savedComplaints struct {
+	onDisk atomic.Pointer[[]hostComplaints]
+	taken  bool // into the host table; only the tick uses it
+}
+
+func (s *Service) files() disk.FS { return cmp.Or(s.FS, disk.Dir(s.DataDir)) }
+
+func (s *Service) loadComplaints() {
+	var list []hostComplaints
+	data, err := disk.ReadFile(s.files(), complaintsFile, maxComplaintsFile)
+	if err == nil {
+		err = codec.Unmarshal(data, &list)
+	}
+	if err != nil && !disk.IsMissing(err) {
+		s.Log.Warn("ignoring the saved complaints", "error", err)
+		list = nil
+	}
+	s.complaints.onDisk.Store(&list)
+}
+
+// resumeComplaints gives the saved complaints back to their hosts, once the catalog has been loaded.
+func (s *Service) resumeComplaints() {
+	unsaved := map[group.HostNum][]catalog.Complaint{}
+	for _, entry := range *s.complaints.onDisk.Load() {
+		if h, ok := s.Catalog.HostByID(entry.Host); ok {
+			unsaved[h.Num] = entry.Complaints
+		}
+	}
+	s.table.hearUnsaved(unsaved)
+	s.complaints.taken = true
+}
+
+// saveComplaints rewrites the file if a view has other complaints.
+func (s *Service) saveComplaints(v *view.View) {
+	var list []hostComplaints
+	for h := range v.All() {
+		if complaints := h.Status.Unrecorded.Complaints; len(complaints) > 0 {
+			list = append(list, hostComplaints{h.Record.Peer.ID, complaints})
+		}
+	}
+	same := func(a, b hostComplaints) bool { return a.Host == b.Host && slices.Equal(a.Complaints, b.Complaints) }
+	if slices.EqualFunc(list, *s.complaints.onDisk.Load(), same) {
+		return
+	}
+	s.Tasks.Start(complaintsTask, nil, func(context.Context) error {
+		err := disk.WriteFile(s.files(), complaintsFile, codec.MustMarshal(list))
+		if err == nil {
+			s.complaints.onDisk.Store(&list)
+		}
+		return err
+	})
+}
