@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"fmt"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -105,7 +103,7 @@ func TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed(t *testing.T) {
 	})
 }
 
-// A session begins with a write, so a keeper that is held up at the quota gets no other.
+// A session begins with a write, so a keeper that is held up at the quota gets only a read-only one.
 func TestAtTheQuotaOfEtcdAKeeperThatLostItsSessionCountsLosses(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
@@ -119,13 +117,37 @@ func TestAtTheQuotaOfEtcdAKeeperThatLostItsSessionCountsLosses(t *testing.T) {
 		holders[0].stop()
 		time.Sleep(time.Duration(s.deadline))
 
-		var uncounted error
-		if status := s.awaitWarning("quota"); status.SlotsLost == 0 {
-			uncounted = fmt.Errorf("a deadline after a host went, status counts no loss, and warns of %q", status.Warnings)
+		if status := s.awaitWarning("quota"); status.SlotsLost == 0 || status.Storing {
+			t.Errorf("a deadline after a host went, status is %+v", status)
 		}
-		knownbug.Shows(t, "B110", uncounted)
 		s.standIn.SetFull(false)
 		s.awaitWhole(f, holders[0])
+	})
+}
+
+// Each then looks after all hosts, and they must share the work again afterwards.
+func TestAtTheQuotaOfEtcdEveryKeeperThatLostItsSessionCountsLosses(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		second := s.addKeeper()
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		s.standIn.SetFull(true)
+		s.awaitWarning("quota")
+		s.keeper.etcd.SetRunning(false)
+		s.awaitWarning("has no session")
+		s.keeper.etcd.SetRunning(true)
+		holders[0].stop()
+		s.deleteShelves(holders[1])
+		for _, k := range []*node{s.keeper, second} {
+			s.await("both losses to be counted", func() bool {
+				status, _ := api.Status.Do(t.Context(), rpctest.Client(t, s.operator), k.peer(), rpc.None{})
+				return status.SlotsLost == 2 && warns(status, "quota")
+			})
+		}
+		s.standIn.SetFull(false)
+		s.awaitWhole(f, holders[0])
+		s.await("both to work", func() bool { return s.isWorking(second) })
 	})
 }
 

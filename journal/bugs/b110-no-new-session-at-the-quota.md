@@ -1,26 +1,24 @@
-# B110: a keeper that loses its session at etcd's quota stops counting losses
+# B110: a keeper that lost its session at etcd's quota stopped counting losses
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 `TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed` failed twice on a starved machine. The one log that was kept has `lost the session`, then
 `cannot begin a session` for the quota, and no session for the two minutes that the test waited.
 
 ## Cause
-A session begins with a new lease and a write, and at its quota etcd refuses both. Sessions that exist are renewed, but one that lapses is not replaced.
-A keeper without a session challenges nobody. Its `status` says so, and blames the quota.
+A session begins with a new lease and a write, and at its quota etcd refuses both. A keeper without a session challenges nobody.
+A restart lifted the alarm, but if the packed database was still too large, the first write raised it again, and then no keeper could begin.
 
-## What was tried
-No fix. A session that has been reported dead must not come back, since others may have taken its work.
-
-*Left to try:* let a keeper that can read etcd, but is refused a session for the quota, challenge hosts and count losses without one.
+## Fix
+- A keeper that can read etcd, is refused a session for the quota, and sees no other keeper with one, has a *read-only session* (`catalog/session.go`).
+  It looks after all hosts and counts their losses, and its writes fail with the quota's error. That ends when it, or any other keeper, gets a real session.
+- Each run of etcd has at least 1 GiB to spare, however large its database is, up to 16 GiB (`quorum/server.go`). So a restart always gives sessions, and room for repairs.
 
 ## Cost
-None.
+While several keepers have read-only sessions, each challenges every host. A database can grow past the 8 GiB that etcd advises, by 1 GiB for each restart.
+Nothing is stored or repaired at the quota, as before: `status` says so, and the admin restarts the members.
 
 ## Tests
-Expected failure: `TestAtTheQuotaOfEtcdAKeeperThatLostItsSessionCountsLosses`, in `internal/keeper`.
-
-## Known issue
-While the keepers' catalog is at etcd's quota, a keeper that restarts, or is paused or cut off for longer than its session lasts, cannot get a new session. If that happens to all
-keepers, new losses are not counted. `status` then warns that its figures are old, and names the quota. Restart all members, as the runbook says.
+`TestAtTheQuotaOfEtcdAKeeperThatLostItsSessionCountsLosses` and `TestAtTheQuotaOfEtcdEveryKeeperThatLostItsSessionCountsLosses` in `internal/keeper`.
+`TestACatalogThatIsTrulyFullGivesSessionsAfterARestart` in `keeper/catalog/quorum` fills a real etcd.

@@ -88,6 +88,7 @@ type Catalog struct {
 	state    *state
 	shown    progress
 	session  session
+	readOnly session // see [Catalog.readOnlySession]
 
 	reload     chan struct{} // asks the mirror to start afresh
 	syncs      chan chan<- error

@@ -54,7 +54,7 @@ func (c *Catalog) report(task *outcome, what string, err error) error {
 
 // WriteError returns why a write would fail now, or nil if none is known to.
 func (c *Catalog) WriteError() error {
-	if _, alive := c.Session(); !alive {
+	if _, alive := c.leasedSession(); !alive {
 		return cmp.Or(c.health.session.get(), errNoSession)
 	}
 	return c.health.write.get()

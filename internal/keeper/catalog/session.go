@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -30,6 +31,9 @@ type Keeper struct {
 
 // Keepers returns the keepers with a session, in the order of their IDs.
 func (c *Catalog) Keepers() []Keeper {
+	if id, ok := c.readOnlySession(); ok {
+		return []Keeper{c.self(id)}
+	}
 	keepers := read(c, func(s *state) []Keeper { return slices.Collect(maps.Values(s.keepers)) })
 	slices.SortFunc(keepers, func(a, b Keeper) int { return bytes.Compare(a.Peer.ID[:], b.Peer.ID[:]) })
 	return keepers
@@ -45,12 +49,44 @@ func (c *Catalog) KnownKeepers() []identity.ID {
 // is false from the first instant after a long pause. A session that has once
 // been reported dead never comes back.
 func (c *Catalog) Session() (uint64, bool) {
+	if id, ok := c.leasedSession(); ok {
+		return id, true
+	}
+	return c.readOnlySession()
+}
+
+func (c *Catalog) leasedSession() (uint64, bool) {
 	id, left := c.session.left()
 	present := read(c, func(s *state) bool { return s.keepers[c.opts.Self.ID].Session == id && !s.inherited() })
 	if left <= 0 || !present {
 		return 0, false
 	}
 	return id, true
+}
+
+// readOnlySession is what a keeper has while etcd is at its quota, which refuses new leases, and no other
+// keeper has a session. It looks after all hosts, so that losses are still counted. Its writes are [ErrFull].
+func (c *Catalog) readOnlySession() (uint64, bool) {
+	id, left := c.readOnly.left()
+	if left <= 0 || !read(c, c.isAlone) {
+		return 0, false
+	}
+	return id, true
+}
+
+func (c *Catalog) isAlone(s *state) bool {
+	_, listed := s.keepers[c.opts.Self.ID] // by a lease that has yet to run out
+	return !s.inherited() && (len(s.keepers) == 0 || listed && len(s.keepers) == 1)
+}
+
+// keepReadOnly begins or extends the read-only session, after etcd has answered and refused a real one.
+func (c *Catalog) keepReadOnly(until time.Time) {
+	if id, ok := c.readOnlySession(); ok {
+		c.readOnly.extend(id, until)
+	} else if read(c, c.isAlone) {
+		c.log.Warn("etcd is at its quota and gives no session; counting losses without one")
+		c.readOnly.begin(rand.Uint64()|1, until)
+	}
 }
 
 // EndSession ends another keeper's session, whatever is left of its lease.
@@ -65,7 +101,8 @@ func (c *Catalog) EndSession(ctx context.Context, keeper identity.ID) error {
 // tenth should. That is so too when there is no session.
 func (c *Catalog) RenewalLate() bool {
 	_, left := c.session.left()
-	return left < c.opts.Deadline.Session()*3/4
+	_, readOnly := c.readOnly.left()
+	return max(left, readOnly) < c.opts.Deadline.Session()*3/4
 }
 
 // SetResting tells the other keepers why they should do our share of the work, or
@@ -154,9 +191,15 @@ func (s *session) end() {
 func (c *Catalog) keepSession(ctx context.Context) {
 	defer c.leave(ctx)
 	for pause.For(ctx, retryPause) {
-		if err := c.beginSession(ctx); ctx.Err() != nil || c.report(&c.health.session, "begin a session", noQuorum(err)) != nil {
+		until := c.vouchUntil()
+		err := noQuorum(c.beginSession(ctx))
+		if ctx.Err() != nil || c.report(&c.health.session, "begin a session", err) != nil {
+			if err == ErrFull {
+				c.keepReadOnly(until)
+			}
 			continue
 		}
+		c.readOnly.end()
 		c.report(&c.health.write, "write to etcd", nil)
 		c.log.Info("began a session")
 		if c.holdSession(ctx); ctx.Err() == nil {
@@ -214,7 +257,7 @@ func (c *Catalog) holdSession(ctx context.Context) {
 	defer cancel()
 	defer c.session.end()
 	renewals.Go(func() { c.keepWriting(ctx) })
-	for id, alive := c.Session(); alive; id, alive = c.Session() {
+	for id, alive := c.leasedSession(); alive; id, alive = c.leasedSession() {
 		renewals.Go(func() {
 			if err := c.renew(ctx, id); err != nil {
 				c.log.Debug("could not renew the session", "err", err) // If that lasts, the session ends.

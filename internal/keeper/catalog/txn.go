@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -37,6 +38,8 @@ func (c *Catalog) transact(ctx context.Context, plan func(t *txn, session uint64
 		var t txn
 		if err := plan(&t, session); err != nil || len(t.writes) == 0 {
 			return err
+		} else if leased, _ := c.leasedSession(); leased != session {
+			return cmp.Or(c.health.session.get(), errNoSession)
 		}
 		t.require(clientv3.Compare(clientv3.LeaseValue(keeperKey(c.opts.Self.ID)), "=", int64(session)))
 		if done, err := c.send(ctx, t); err != nil || done {

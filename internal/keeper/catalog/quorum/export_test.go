@@ -15,6 +15,9 @@ func (n *Node) GiveCopy(ctx context.Context) error {
 	return n.serveCopy(ctx, rpc.Caller{}, copyRequest{Cluster: n.report().Cluster}, io.Discard)
 }
 
+// SetQuota gives a member a quota that a test can fill.
+func (c *Config) SetQuota(bytes int64) { c.quota = bytes }
+
 // RaiseNoSpace is what etcd does on meeting its quota.
 func (n *Node) RaiseNoSpace(ctx context.Context) error {
 	n.mu.Lock()

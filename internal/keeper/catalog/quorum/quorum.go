@@ -57,6 +57,8 @@ type Config struct {
 	// Intact, if set, reports whether a key and its value are as they were written. A disk with
 	// any that are not is damaged: it founds nothing, and is not copied.
 	Intact func(key, value []byte) bool
+
+	quota int64 // in bytes; zero for the usual one
 }
 
 func (c Config) logger() *slog.Logger { return cmp.Or(c.Log, slog.New(slog.DiscardHandler)) }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,6 +124,38 @@ func TestRestartingEveryMemberLiftsTheAlarmOfAFullCatalog(t *testing.T) {
 	c.Start(0)
 	l.write(1)
 	l.check(0)
+}
+
+// Packing frees nothing here, as every key is live.
+func TestACatalogThatIsTrulyFullGivesSessionsAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.New(t, 1)
+	c.Configs[0].SetQuota(4 << 20)
+	c.Start(0)
+	client, value, count := c.Dial(c.NewKeeper()), strings.Repeat("x", 1<<20), 0
+	put := func(value string) (full bool) {
+		retry(t, "write", func(ctx context.Context) error {
+			count++
+			_, err := client.Put(ctx, fmt.Sprint("key ", count), value)
+			if full = errors.Is(err, rpctypes.ErrNoSpace); full {
+				return nil
+			}
+			return err
+		})
+		return full
+	}
+	for !put(value) {
+	}
+	c.Stop(0)
+	c.Configs[0].SetQuota(2 << 20) // How far etcd overshoots depends on when it commits. This makes sure of it.
+	c.Start(0)
+	retry(t, "get a lease", func(ctx context.Context) error {
+		_, err := client.Grant(ctx, 10)
+		return err
+	})
+	if put("small") {
+		t.Error("the catalog is still full")
+	}
 }
 
 func TestAMemberWithAnOldOrEmptyDiskJoinsARunningQuorum(t *testing.T) {

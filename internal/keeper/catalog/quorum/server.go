@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,6 +25,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3compactor"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
 	"go.etcd.io/etcd/server/v3/features"
+	"go.etcd.io/etcd/server/v3/storage/datadir"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 	"google.golang.org/grpc"
@@ -33,6 +36,20 @@ import (
 
 // quota is the most that etcd advises. A million groups take a twentieth of it.
 const quota = 8 << 30
+
+// quotaFor returns the quota of a run of etcd. It leaves an eighth of the usual one free, however large the
+// database is, or after a restart at the quota no keeper could write what its session begins with.
+func quotaFor(cfg Config, d disk) int64 {
+	usual := cmp.Or(cfg.quota, quota)
+	info, err := os.Stat(datadir.ToBackendFileName(d.current()))
+	if err != nil {
+		return usual
+	}
+	return min(max(usual, info.Size()+usual/8), maxDatabase)
+}
+
+// maxDatabase is the largest database that members copy from each other.
+const maxDatabase = 2 * quota
 
 // server is one run of etcd. It is put together here rather than by etcd's
 // embed package so that the listeners are ours, and can refuse revoked keys.
@@ -106,7 +123,7 @@ func etcdConfig(cfg Config, d disk, last *fatalErrors) config.ServerConfig {
 		SnapshotCatchUpEntries:  etcdserver.DefaultSnapshotCatchUpEntries,
 		MaxSnapFiles:            1,
 		MaxWALFiles:             2,
-		QuotaBackendBytes:       quota,
+		QuotaBackendBytes:       quotaFor(cfg, d),
 		BackendFreelistType:     bolt.FreelistMapType,
 		AutoCompactionMode:      v3compactor.ModePeriodic,
 		AutoCompactionRetention: max(cfg.Deadline.Grace(), time.Minute), // A mirror further behind loads afresh.

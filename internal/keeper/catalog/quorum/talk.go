@@ -162,7 +162,7 @@ func (n *Node) download(ctx context.Context, from rpc.Peer, req copyRequest) err
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(f, io.LimitReader(r, 2*quota))
+		_, err = io.Copy(f, io.LimitReader(r, maxDatabase))
 		return errors.Join(err, f.Sync(), f.Close())
 	})
 }
