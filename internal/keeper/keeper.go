@@ -44,6 +44,10 @@ const maxCallers = 6_000
 // Config is what a keeper needs to start.
 type Config = node.Config
 
+// ErrRestart is how [Keeper.Run] ends when its etcd has failed. That keeps its files locked, so the
+// caller must replace the process.
+var ErrRestart = fitness.ErrRestart
+
 // Readings is what a keeper shows to monitoring.
 type Readings = report.Readings
 

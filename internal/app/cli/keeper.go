@@ -8,6 +8,8 @@ import (
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -42,9 +44,29 @@ func newKeeper() *cobra.Command {
 			return usagef("%v", err)
 		}
 		settings.Listen = cmp.Or(*listenAddr, settings.Listen, listenAddrFor(settings.Addr))
-		return runKeeper(cmd.Context(), *dir, settings, *restored, metricsAddr, newLog(cmd))
+		log := newLog(cmd)
+		err = runKeeper(cmd.Context(), *dir, settings, *restored, metricsAddr, log)
+		if errors.Is(err, keeper.ErrRestart) && cmd.Context().Err() == nil {
+			log.Error("starting again", "err", err)
+			return errors.Join(err, restartKeeper(*restored))
+		}
+		return err
 	}
 	return cmd
+}
+
+// restartKeeper replaces this process with a new run of its command, and returns only if it
+// cannot, as on Windows. A restore has been noted on the keeper's disk, and counts once.
+func restartKeeper(restored bool) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	args := os.Args
+	if restored {
+		args = slices.Concat(args, []string{"--restored=false"})
+	}
+	return syscall.Exec(program, args, os.Environ())
 }
 
 func runKeeper(ctx context.Context, dir string, settings config.Keeper, restored bool, metricsAddr string, log *slog.Logger) (err error) {

@@ -2,11 +2,15 @@ package fitness
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
+
+// ErrRestart ends a keeper that only a new process can bring back into the quorum.
+var ErrRestart = errors.New("etcd has stopped, so this keeper must be started again")
 
 // memberFailure returns why this keeper's own etcd has stopped for good, if it has.
 func (s *Service) memberFailure() error {
@@ -28,5 +32,5 @@ func (s *Service) AwaitRestart(ctx context.Context) error {
 			sound = -1
 		}
 	}
-	return fmt.Errorf("etcd has stopped, so this keeper must be started again: %w", s.memberFailure())
+	return fmt.Errorf("%w: %w", ErrRestart, s.memberFailure())
 }

@@ -26,11 +26,16 @@ var errPanicked = errors.New("etcd cannot make sense of its data")
 // bbolt report most damage.
 func recoverPanic(err *error) {
 	r := recover()
-	if cause, ok := r.(error); ok && errors.Is(cause, syscall.ENOSPC) {
+	if cause, ok := r.(error); ok && (errors.Is(cause, syscall.ENOSPC) || isShortage(cause)) {
 		*err = cause // The data is sound, and must not be set aside.
 	} else if r != nil {
 		*err = fmt.Errorf("%w: %v", errPanicked, r)
 	}
+}
+
+// isShortage reports whether a file could not be read for lack of descriptors or memory, and so may be sound.
+func isShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
 // readDatabase opens a database that may be damaged.
@@ -126,8 +131,7 @@ func copyKeys(path, old string) error {
 	return errors.Join(err, db.Update(dropAlarms), db.Sync(), db.Close())
 }
 
-// dropAlarms lets a catalog that once met its quota be written to again. If it is
-// still too large, the first write raises the alarm anew.
+// dropAlarms lets a catalog that once met its quota be written to again. See [quotaFor].
 func dropAlarms(tx *bolt.Tx) error {
 	if tx.Bucket(schema.Alarm.Name()) == nil {
 		return nil

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 
 	"go.etcd.io/etcd/server/v3/storage/datadir"
 
@@ -69,10 +70,15 @@ func (d disk) read() (img image, err error) {
 		err = os.Rename(d.replaced(), d.current())
 	}
 	// A snapshot from the leader lies beside the database until it is applied.
-	paths, _ := fs.Glob(os.DirFS(datadir.ToSnapDir(d.current())), "*db")
-	for _, name := range paths {
-		path := filepath.Join(datadir.ToSnapDir(d.current()), name)
-		if applied, readErr := checkDatabase(path, d.intact); readErr != nil {
+	files, listErr := os.ReadDir(datadir.ToSnapDir(d.current()))
+	if !errors.Is(listErr, fs.ErrNotExist) {
+		err = errors.Join(err, listErr)
+	}
+	for _, file := range files {
+		path := filepath.Join(datadir.ToSnapDir(d.current()), file.Name())
+		if !strings.HasSuffix(path, "db") {
+			continue
+		} else if applied, readErr := checkDatabase(path, d.intact); readErr != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", path, readErr))
 		} else if applied.compare(img.applied) > 0 {
 			img.database, img.applied = path, applied

@@ -156,7 +156,10 @@ func (n *Node) becomeIdle() {
 		return // The disk is still etcd's, and would read as damaged.
 	}
 	var err error
-	if n.image, err = n.disk.read(); err != nil {
+	if n.image, err = n.disk.read(); isShortage(err) {
+		n.fatal.say(err) // To go on would found a cluster without what could not be read.
+		return
+	} else if err != nil {
 		n.log.Error("etcd's data is damaged; going on with what could be read", "err", err)
 	}
 	n.publish(status{Phase: idle, Nonce: newNonce(), Log: n.image.end(), Term: n.image.Term}, nil, nil)

@@ -2,16 +2,15 @@ package quorum_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -102,25 +101,26 @@ func TestAMembersOldMachineIsKeptOutBesideItsReplacement(t *testing.T) {
 	l.check(c.All()...)
 }
 
-// etcd gives up at the first file that it cannot open, and keeps its locks.
-func TestAMemberIsBackInTheQuorumOnceItHasDescriptorsAgain(t *testing.T) {
+// It would take its disk for damaged, and found an empty catalog in its place.
+func TestAMemberThatCannotOpenItsDiskKeepsIt(t *testing.T) {
 	t.Parallel()
-	knownbug.Shows(t, "B43", failureAfter(t, syscall.EMFILE))
-}
-
-// It does the same at the first write that the disk refuses.
-func TestAMemberIsBackInTheQuorumOnceItsDiskHasRoomAgain(t *testing.T) {
-	t.Parallel()
-	knownbug.Shows(t, "B43", failureAfter(t, syscall.ENOSPC))
-}
-
-// failureAfter returns why a member has stopped for good after one failed write, if it has.
-func failureAfter(t *testing.T, cause error) (broken error) {
 	c := quorumtest.Start(t, 1)
-	newLedger(t, c).write(1)
-	c.Nodes[0].FailToWrite(cause)
-	for end := time.Now().Add(eventually); broken == nil && time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
-		broken = c.Nodes[0].Failure() // which lasts until the process is started again
+	l := newLedger(t, c)
+	l.write(3)
+	l.check(0)
+	c.Stop(0)
+
+	short := c.Configs[0]
+	short.Client, short.Intact = rpctest.Client(t, short.Self), func(_, _ []byte) bool { panic(syscall.EMFILE) }
+	node, err := quorum.New(short)
+	if err != nil {
+		t.Fatal(err)
 	}
-	return broken
+	ctx, cancel := context.WithTimeout(t.Context(), eventually)
+	defer cancel()
+	if err := node.Run(ctx); err != nil || !errors.Is(node.Failure(), syscall.EMFILE) {
+		t.Errorf("it ends with %v, and its etcd with %v", err, node.Failure())
+	}
+	c.Start(0)
+	l.check(0)
 }

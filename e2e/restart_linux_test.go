@@ -1,0 +1,73 @@
+package e2e
+
+import (
+	"errors"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A limit on the size of files makes every write fail, as a full disk would. Nothing supervises this keeper.
+func TestAMemberIsBackInTheQuorumOnceItsDiskHasRoomAgain(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(7)
+	admin := filepath.Join(root, "network")
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port))
+	log, keeper := new(lockedText), exec.CommandContext(t.Context(), holdfast, "keeper", "--dir", filepath.Join(admin, "keeper-1"))
+	keeper.Stderr = log
+	check(t, keeper.Start())
+	t.Cleanup(func() {
+		if keeper.Wait(); t.Failed() {
+			t.Log(log)
+		}
+	})
+	start(t, "host", filepath.Join(root, "hosts"), "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "4")
+	alice, files := operator{t, filepath.Join(admin, "operator.toml")}, someFiles(25, 1000, 1000)
+	alice.awaitStoring(1, 4)
+	alice.put(files[0])
+
+	var usual unix.Rlimit
+	check(t, unix.Prlimit(keeper.Process.Pid, unix.RLIMIT_FSIZE, nil, &usual))
+	check(t, unix.Prlimit(keeper.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Max: usual.Max}, nil))
+	log.await(t, "etcd cannot go on")
+	log.await(t, "cannot write to the index's disk")
+	check(t, unix.Prlimit(keeper.Process.Pid, unix.RLIMIT_FSIZE, &usual, nil))
+
+	log.await(t, "starting again")
+	alice.awaitStoring(1, 4)
+	alice.put(files[1])
+	alice.get(files...)
+}
+
+// lockedText is a process's log, which may be read while it is written.
+type lockedText struct {
+	mu   sync.Mutex
+	text strings.Builder
+}
+
+func (l *lockedText) Write(p []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.Write(p)
+}
+
+func (l *lockedText) String() string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.text.String()
+}
+
+func (l *lockedText) await(t *testing.T, words string) {
+	t.Helper()
+	before(t, time.Now().Add(waitLimit), func() error {
+		if !strings.Contains(l.String(), words) {
+			return errors.New("the log lacks " + words)
+		}
+		return nil
+	})
+}
