@@ -6,6 +6,7 @@ Status: partly fixed.
 Two members of three were down, and the admin went to one member; or the lone member was down, and the admin went to three. Those that had
 been away started again with their old `keeper.toml`. Both groups took stores, and about one fetch in six exited 3, "never acknowledged".
 A lone member that was frozen, removed and thawed said `not_found` for ever to any client whose config still named it.
+A keeper that was replaced while it was only cut off, together with k hosts, went on denying the files of the new one.
 
 ## Cause
 Who is a member was only in each `keeper.toml`, so hosts and clients obeyed both groups. A removed lone member is its own quorum, so it
@@ -20,20 +21,31 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
 - Where there are several keepers, `get`, `stat`, `verify`, the gateway and the dashboard say `not_found` only on the word of two. A keeper that is known at two addresses counts once.
 - A keeper's own backup, started elsewhere, is a second catalog under the same set. So a keeper that may deny files puts its generation in every ping,
   and a host that has seen a later one returns its mark. That withdraws the admin's word. Before, a keeper asked for marks only once a period.
+- Keepers on either side of a partition cannot both have the seats that they need (`view/witnesses.go`). To deny a file, hosts with over two thirds of the seats must have answered
+  within four beats. Those hosts, the *witnesses*, are listed in the catalog. The list follows the seats only while two thirds of both the old list and the new one answer,
+  so neither repairs nor restarts give a keeper that is cut off its share back. A catalog that has gone back, or starts under another set, takes no new file
+  until hosts with half of the tally's seats have answered it. If it has no tally, as when a removed keeper signed it, it waits for the admin. `end-wait` lifts both conditions.
 
 ## What is left
-A lone member, or a majority of the members, may be cut off from the admin together with k hosts. It cannot learn of a change. It sees just what it would if
-the rest had died, and a keeper must go on when they do, so it is sure again once it has given them up. A client that asks only such keepers is told `not_found`
-of the other side's new files. To want the admin's word after every loss of hosts would end this, but at the target a tenth of the hosts leave each day.
+The admin may run `end-wait` at the new keepers while the old ones run with over two thirds of the seats, or run it on both sides. And new keepers that have an empty catalog, and that
+meet no host of the old ones in their first scan, are a new network for all that they can tell, so they take stores.
+
+No rule can mend that. Let the new keepers store only on hosts that the old ones never knew. Then the old keepers and all their hosts see exactly what they would if nothing had happened,
+and must say `not_found`, or never say it. So only the new side can hold back. But it sees exactly what it would if those hosts were dead, and it must store again
+some day, or a network could not outlive them. Only the admin can tell the two apart, as in [B55](b55-the-admins-word.md).
 
 ## Cost
 The set has a new field and the ping two, and a network that was made before has no members in its set, so its keepers will not start.
 Stores and repairs now wait from the command that changes the members, and not only from the restart. A miss takes a second round of look-ups.
 It is `unavailable` while only one keeper of several runs, or no host answers.
 
+It is also `unavailable` while hosts with a third of the seats are silent, and if they never return, until the admin runs `end-wait`, which `status` asks for. Hosts that leave
+a few at a time cost nothing, nor does a storm of 5%. In a swarm with no file, hosts count once each, so free keys can bring that about. After a restore or a change of members, stores wait while over half of the
+seats are unheard. After a catalog is lost together with its keepers' keys, they wait for `end-wait`. The generation's record grows by up to 20 KiB, and is written when seats move.
+
 ## Tests
 `internal/keeper/onecatalog_test.go`, `TestAChangeOfMembersSignsTheNextSet` in `app/admin`, and in `client` `TestNotFoundTakesTwoKeepersThatAreSure` and
-`TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failure: `TestAKeeperThatIsCutOffTogetherWithKHostsDeniesNoFile`.
+`TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failure: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile`.
 
 ## Attacked
 A second reader changed and replaced members on real processes, with a host and a keeper down or paused, and got no wrong answer. On fake time a keeper denied
@@ -42,5 +54,6 @@ A third reader found that a lying keeper which named five addresses of its own w
 The five are now counted by key (`TestAKeeperWithManyAddressesHidesNoFile`).
 
 ## Known issue
-If you replace keepers that are only cut off, and k hosts are cut off with them, the old keepers run on. Until the network heals, a client that asks only
-those is told `not_found` of files that the new keepers have acknowledged. Nothing is deleted. Make sure that a keeper is stopped before you replace it or start its backup.
+If you replace keepers that are only cut off, with over two thirds of the seats on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones
+run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files until the network heals. Nothing is deleted.
+Make sure that a keeper is stopped before you replace it or start its backup.

@@ -14,7 +14,9 @@ func newEndWait() *cobra.Command {
 		Short: "Let the keepers say not_found, in a new network or after a restore",
 		Long: `Give the keepers your word that their catalog knows of every file. Until then an unknown
 file is unavailable, and never not_found. They need it once in a new network, after their
-catalog was lost or restored, and after all have restarted while k or more hosts were away.
+catalog was lost or restored, after all have restarted while k or more hosts were away,
+and after hosts with a third of the seats have gone at once. If these keepers replace others,
+make sure that those are stopped: they would deny the files that these acknowledge.
 
 Look at ` + "`holdfast status`" + ` first, and start every host that can be started. A file that only
 unheard hosts have will be not_found, until one of them comes back. Nothing is deleted,
