@@ -19,7 +19,6 @@ A keeper that cannot renew its session must stop, since the others then take ove
   The old machine is refused before it has a vote, and exits with a message that says what to do.
 - A keeper whose etcd has failed replaces its own process, under the same process ID, once its disk works (`app/cli/keeper.go`). It needs no supervisor.
   Windows cannot do that, so there it still exits, and says that it must be started again.
-- A member that cannot read its database for lack of descriptors or memory does the same. It used to take its disk for damaged, and a lone one then founded an empty catalog.
 
 A keeper that gets no processor can do no work, so what it owes is to do no harm, and a test now shows that. The session is 90 s by default, and it took 3% of a core
 to lose that. While no keeper has a session, this is [B51](b51-nothing-without-keepers.md).
@@ -30,7 +29,7 @@ Members' messages have a new field each. A keeper that starts itself again drops
 
 ## Tests
 `TestCallersCannotUseUpAKeepersDescriptors` in `internal/keeper`, and `TestAMembersOldMachineIsKeptOutBesideItsReplacement` in `keeper/catalog/quorum`.
-`TestAMemberThatCannotOpenItsDiskKeepsIt` is there too. `TestAMemberIsBackInTheQuorumOnceItsDiskHasRoomAgain` in `e2e` makes a real keeper's writes fail.
+`TestAMemberIsBackInTheQuorumOnceItsDiskHasRoomAgain` in `e2e` makes a real keeper's writes fail.
 A failed open takes the same path, and has no test on real processes. `TestAStarvedKeeperDoesNoHarm` in `internal/keeper` delays all of a keeper's messages; it needed no fix.
 
 ## Attacked

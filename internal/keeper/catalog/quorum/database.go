@@ -5,12 +5,15 @@ import (
 	"errors"
 	"fmt"
 	"runtime/debug"
+	"slices"
 	"syscall"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/version"
+	"go.etcd.io/etcd/client/pkg/v3/fileutil"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
@@ -26,23 +29,25 @@ var errPanicked = errors.New("etcd cannot make sense of its data")
 // bbolt report most damage.
 func recoverPanic(err *error) {
 	r := recover()
-	if cause, ok := r.(error); ok && (errors.Is(cause, syscall.ENOSPC) || isShortage(cause)) {
+	if cause, ok := r.(error); ok && (errors.Is(cause, syscall.ENOSPC) || mayBeSound(cause)) {
 		*err = cause // The data is sound, and must not be set aside.
 	} else if r != nil {
 		*err = fmt.Errorf("%w: %v", errPanicked, r)
 	}
 }
 
-// isShortage reports whether a file could not be read for lack of descriptors or memory, and so may be sound.
-func isShortage(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
+// mayBeSound reports whether a file could not be opened for lack of descriptors or memory, or because
+// it is locked, as it stays by an etcd that failed as it started. None of those is damage.
+func mayBeSound(err error) bool {
+	return slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, bolterrors.ErrTimeout, fileutil.ErrLocked},
+		func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // readDatabase opens a database that may be damaged.
 func readDatabase(path string, use func(*bolt.DB) error) (err error) {
 	defer recoverPanic(&err)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true)) // The file is mapped, and may be cut short.
-	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: time.Second})
+	db, err := bolt.Open(path, 0o600, &bolt.Options{ReadOnly: true, Timeout: 5 * time.Second})
 	if err != nil {
 		return err
 	}

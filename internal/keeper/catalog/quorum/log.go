@@ -3,6 +3,7 @@ package quorum
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
@@ -70,6 +71,9 @@ func writeLog(dir string, img image, self Member) (err error) {
 	for i, e := range tail {
 		entries[i] = &raftpb.Entry{Term: &e.Term, Index: &e.Index, Data: e.Data}
 	}
+	// A child process would hold the log's lock from its fork to its exec, and etcd does not wait for that lock.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	w, err := wal.Create(quiet, dir, pbutil.MustMarshalMessage(&etcdserverpb.Metadata{NodeID: new(self.raftID()), ClusterID: &img.Cluster}))
 	if err != nil {
 		return err

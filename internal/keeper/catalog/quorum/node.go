@@ -156,7 +156,7 @@ func (n *Node) becomeIdle() {
 		return // The disk is still etcd's, and would read as damaged.
 	}
 	var err error
-	if n.image, err = n.disk.read(); isShortage(err) {
+	if n.image, err = n.disk.read(); mayBeSound(err) {
 		n.fatal.say(err) // To go on would found a cluster without what could not be read.
 		return
 	} else if err != nil {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	bolt "go.etcd.io/bbolt"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
@@ -104,23 +106,45 @@ func TestAMembersOldMachineIsKeptOutBesideItsReplacement(t *testing.T) {
 // It would take its disk for damaged, and found an empty catalog in its place.
 func TestAMemberThatCannotOpenItsDiskKeepsIt(t *testing.T) {
 	t.Parallel()
-	c := quorumtest.Start(t, 1)
-	l := newLedger(t, c)
-	l.write(3)
-	l.check(0)
-	c.Stop(0)
+	for name, obstruct := range map[string]func(*quorum.Config) (undo func() error, _ error){
+		"no descriptors": func(cfg *quorum.Config) (func() error, error) {
+			cfg.Intact = func(_, _ []byte) bool { panic(syscall.EMFILE) }
+			return func() error { return nil }, nil
+		},
+		"a lock": func(cfg *quorum.Config) (func() error, error) {
+			db, err := bolt.Open(filepath.Join(cfg.Dir, "current", "member", "snap", "db"), 0o600, nil)
+			return db.Close, err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := quorumtest.Start(t, 1)
+			l := newLedger(t, c)
+			l.write(3)
+			l.check(0)
+			c.Stop(0)
 
-	short := c.Configs[0]
-	short.Client, short.Intact = rpctest.Client(t, short.Self), func(_, _ []byte) bool { panic(syscall.EMFILE) }
-	node, err := quorum.New(short)
-	if err != nil {
-		t.Fatal(err)
+			cfg := c.Configs[0]
+			undo, err := obstruct(&cfg)
+			if err != nil {
+				t.Fatal(err)
+			}
+			node, stop, err := quorumtest.Serve(cfg)
+			if err != nil {
+				t.Fatal(err)
+			}
+			retry(t, "the member to give up", func(context.Context) error {
+				if node.Failure() == nil {
+					return errors.New("it runs on")
+				}
+				return nil
+			})
+			if err := errors.Join(stop(), undo()); err != nil {
+				t.Fatal(err)
+			}
+			c.AwaitPorts(0)
+			c.Start(0)
+			l.check(0)
+		})
 	}
-	ctx, cancel := context.WithTimeout(t.Context(), eventually)
-	defer cancel()
-	if err := node.Run(ctx); err != nil || !errors.Is(node.Failure(), syscall.EMFILE) {
-		t.Errorf("it ends with %v, and its etcd with %v", err, node.Failure())
-	}
-	c.Start(0)
-	l.check(0)
 }

@@ -96,21 +96,20 @@ func (c *Cluster) Start(indexes ...int) {
 			c.t.Fatal(err)
 		}
 		c.Nodes[i] = node
-		member := memberOf(c.Configs[i])
 		c.stops[i] = func() {
 			if err := stop(); err != nil {
 				c.t.Errorf("member %d: %v", i, err)
 			}
-			c.awaitPorts(member)
+			c.AwaitPorts(i)
 		}
 	}
 }
 
-// awaitPorts waits until a stopped member's ports are free. It has closed them,
+// AwaitPorts waits until a stopped member's ports are free. It has closed them,
 // but a process that another test is starting holds a copy of every socket of
 // ours from its fork to its exec.
-func (c *Cluster) awaitPorts(m quorum.Member) {
-	end := time.Now().Add(10 * time.Second)
+func (c *Cluster) AwaitPorts(i int) {
+	m, end := memberOf(c.Configs[i]), time.Now().Add(10*time.Second)
 	for slices.ContainsFunc([]string{m.Peer.Addr, m.PeerAddr, m.ClientAddr}, listening) {
 		if time.Now().After(end) {
 			c.t.Errorf("the member at %s has stopped, and still listens", m.Peer.Addr)

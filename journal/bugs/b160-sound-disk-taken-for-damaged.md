@@ -1,0 +1,20 @@
+# B160: a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog
+
+Status: fixed.
+
+## How it showed
+On a starved machine `TestALoneMemberStartsWhateverIsLeftOfItsDisk` failed once: etcd found its log locked, the member set its disk aside, and it founded an empty catalog.
+By reading, a lack of descriptors did the same, and so would the lock that etcd keeps on its database when it fails as it starts. The shelves can rebuild a catalog, but not its bans or usage.
+
+## Cause
+Every error in opening the disk counted as damage, but for a full disk. The lock in the test was, we infer, held by a child process of another test, between its fork and its exec.
+
+## Fix
+A lack of descriptors or memory, and a lock, are no damage (`quorum/database.go`). The member leaves its disk as it is, and the keeper starts itself again, as in [B43](b43-keeper-short-of-resources.md).
+No child process is started while a new log is open.
+
+## Cost
+A member waits five seconds for a locked database, where it waited one.
+
+## Tests
+`TestAMemberThatCannotOpenItsDiskKeepsIt`, in `keeper/catalog/quorum`. No test forces the fork.
