@@ -48,7 +48,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B40](b40-endless-wait.md) | the wait for hosts never ended | fixed |
 | [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
 | [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **partly fixed** |
-| [B43](b43-keeper-short-of-resources.md) | a keeper ended when it had few descriptors or its old machine returned, and stops work when it is short of processor | **partly fixed** |
+| [B43](b43-keeper-short-of-resources.md) | a keeper ended when it had few descriptors, after a full disk, or when its old machine returned | fixed |
 | [B44](b44-free-keys-take-new-files.md) | new keys on one machine took over n−k slots of new files, and left | **partly fixed** |
 | [B45](b45-spreading-moves-files-to-one-machine.md) | spreading moved over n−k slots of every old file to one stranger's machine | fixed |
 | [B46](b46-keys-stop-stores-and-repair.md) | keys with no disk stopped all stores, all repair, or a recovery | fixed |
@@ -66,13 +66,14 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | **partly fixed** |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
 | [B89](b89-false-records-outlast-a-key.md) | what a stolen keeper's key has signed stops repair or stores, even after its removal | **open** |
-| [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgets the losses that a full catalog had refused | **open** |
+| [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgot the losses that a full catalog had refused | fixed |
 | [B92](b92-lost-catalog-reseats-a-liar.md) | a lost catalog gives a seat back to a host that had lost it | fixed |
 | [B93](b93-judge-excuses-a-lost-revocation.md) | the drill's judge excused a revoked key too widely | fixed |
 | [B105](b105-trash-holds-up-a-rebuild.md) | a host's trash waited for a rebuild, which waited for the room that it took | fixed |
-| [B110](b110-no-new-session-at-the-quota.md) | a keeper that loses its session at etcd's quota stops counting losses | **open** |
+| [B110](b110-no-new-session-at-the-quota.md) | a keeper that lost its session at etcd's quota stopped counting losses | fixed |
 | [B111](b111-over-a-lowered-space.md) | a host stayed a few KiB over a lowered `--space` | fixed |
 | [B115](b115-judge-of-copies-and-trash.md) | the drill's judge blamed a crowd for a later store's copy, and did not know that trash can be needed | fixed |
 | [B116](b116-repair-waited-for-another-file.md) | a file that had k slots again was not rebuilt, while another of its group stayed lost | fixed |
 | [B124](b124-slow-host-gone-for-a-failed-ping.md) | a slow, honest host is declared gone when a few of its pings fail | **partly fixed** |
 | [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stays empty while the only free hosts have strays for a slow holder | **open** |
+| [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
