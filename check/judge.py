@@ -91,6 +91,7 @@ class Copy:
     def __init__(self):
         self.surely = self.maybe = self.speck = 0
         self.state, self.first, self.removals = "gone", None, []
+        self.twice = []  # if the host has had it in several groups at once: (time, the groups that it then had it in)
 
 
 class World:
@@ -192,6 +193,8 @@ class World:
                 if copy.state != "ok":
                     copy.speck &= span(0, look["t"])
                 copy.state = state
+            for cid, index, groups in look.get("twice", []):
+                self.copies[cid][index][host].twice.append((look["t"], {(group,) for group in groups}))
             last[host] = look
             self.looked[host] |= span(look["t"], look["t"])
         self.enough, self.readable, self.lost, self.rotten = {}, {}, {}, {}
@@ -512,6 +515,8 @@ class Judge:
         moved = host != old and host in copies and copies[host].first
         if moved and copies[host].group != copies[old].group and not any(t < call["t1"] for _, t, *_ in copies[old].removals):
             return  # stat shows another try of the store, which a recovery has made whole, and the first host still has its slot.
+        if moved and self.keeps_other_try(call, cid, index, old, host):
+            return
         if moved:
             dropped = min([call["t1"]] + [t for _, t, *_ in copies[old].removals if t > w.acked[cid]])
             before = span(min(copies[host].first[0], dropped) - 1.5 * w.deadline, dropped)
@@ -522,6 +527,13 @@ class Judge:
         promises = [33] + [8] * bool(w.may[old, "slow"] & when) + [6] * bool(w.may["any", "storm"] & when)
         self.hold(promises, cause, f"{old} lost a seat", lambda: f"slot {index} went to {host} by {copies[host].first[1]:.0f}: {self.tell(call, cid)} "
                   + w.story(copies[host].first[0] - w.deadline, copies[host].first[1], [old, host] + w.keepers))
+
+    def keeps_other_try(self, call, cid, index, old, host):
+        """The first host had this slot of two tries. It still has it in one that reached all n hosts, where nobody else was given it."""
+        copies = self.w.copies[cid][index]
+        seen = [groups for t, groups in copies[old].twice if t < call["t1"]]
+        kept = set.intersection(*seen) - {c.group for h, c in copies.items() if h != old and c.first} if seen else ()
+        return any(len(self.w.placings[cid, group] | {index}) == self.w.n for group in kept)
 
     def stored_twice(self, cid):
         if not hasattr(self, "stores"):
