@@ -36,7 +36,7 @@ promises: build
 FIRST_SEED = $(shell date +%s)
 AT_ONCE = 2
 check: build
-	@for need in python3:python3 b3sum:b3sum nft:nftables ip:iproute2 unshare:util-linux; do \
+	@for need in python3:python3 b3sum:b3sum nft:nftables ip:iproute2 tc:iproute2 unshare:util-linux; do \
 		command -v $${need%:*} >/dev/null || missing="$$missing $${need#*:}"; \
 	done; test -z "$$missing" || { echo "the check needs: apt-get install$$missing"; exit 1; }
 	check/all bin/holdfast $(FIRST_SEED) $(AT_ONCE)

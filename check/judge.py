@@ -15,8 +15,10 @@ TITLES = {
     17: "unknown IDs are not_found", 18: "--timeout is kept, and used", 19: "only whole files get a name", 21: "the gateway's replies",
     22: "--remove loses nothing", 24: "verify is true", 25: "stat is true", 27: "a lost file can be stored again",
     28: "stores are taken", 29: "reads need no quorum", 30: "hosts keep their slots", 33: "no seat is taken without cause",
-    34: "no honest host is banned", 35: "a lost catalog loses no file", 46: "status is not green while slots are lost",
+    34: "no honest host is banned", 35: "a lost catalog loses no file", 42: "a host that leaves takes nothing with it",
+    43: "purge takes no acknowledged slot", 46: "status is not green while slots are lost",
     47: "status warns of an old loss", 48: "the swarm settles", 49: "an absent keeper is warned of", 52: "memory is bounded",
+    53: "--space is kept", 78: "the admin's steps work",
 }
 CODES = {1: "failed", 2: "usage", 3: "not_found", 4: "unavailable", 5: "busy", 6: "denied"}
 
@@ -239,6 +241,7 @@ class Judge:
             self.check_ending(call)
             getattr(self, "check_" + call["op"].replace("-", "_"))(call)
         self.check_disks()
+        self.check_steps()
         self.check_proofs()
         self.check_nodes()
 
@@ -498,7 +501,7 @@ class Judge:
             self.hold(promises, False, "held, by a host that has not had it for a deadline" + (f" ({excuse})" if excuse else ""), tell, excuse)
         elif not copy.maybe & span(call["t0"] - w.grace, call["t1"]) and copy.removals and not copy.removals[-1][3]:
             self.hold(promises, False, "held, by a host that handed it over a grace ago", tell)
-        if proof and not proof.startswith("0001"):
+        if proof and not proof.startswith("0001") and not w.setup.get("wrong_clocks"):
             t = datetime.datetime.fromisoformat(proof.replace("Z", "+00:00")).timestamp() - w.setup["wall"]
             if t > w.acked[cid] + 1:
                 self.hold(promises, there & span(t - w.grace, call["t1"]), "a last proof from after the host had gone, or lost the slot", lambda: f"at {t:.1f}: {tell()}")
@@ -521,7 +524,7 @@ class Judge:
             dropped = min([call["t1"]] + [t for _, t, *_ in copies[old].removals if t > w.acked[cid]])
             before = span(min(copies[host].first[0], dropped) - 1.5 * w.deadline, dropped)
             silences = lingering(w.always & ~w.up[old], 2)
-            cause = (w.during(old, "full", "damaged", "forgot", "speck") & span(0, dropped) or
+            cause = (w.during(old, "full", "damaged", "forgot", "speck", "leaving") & span(0, dropped) or
                      any(b - a - 2 > .8 * w.grace and span(a, b) & before for a, b in runs(silences)))
         when = span(w.acked[cid], call["t1"])
         promises = [33] + [8] * bool(w.may[old, "slow"] & when) + [6] * bool(w.may["any", "storm"] & when)
@@ -582,11 +585,30 @@ class Judge:
                         # What is left of a try that never reached all n hosts was not acknowledged.
                         if not fault and a > ack and len(w.placings[cid, copy.group]) == w.n:
                             elsewhere = any((c.maybe | c.speck) & span(a, b) for h, c in copies.items() if h != host)
-                            self.hold([30, 11], elsewhere and state == "gone", f"{host} at {b // 5 * 5:.0f}: a slot is {state}",
+                            asked = [42] * bool(w.may[host, "leaving"] & span(a, b)) + [43] * bool(w.may["any", "purge"] & span(a, b))
+                            self.hold([30, 11] + asked, elsewhere and state == "gone", f"{host} at {b // 5 * 5:.0f}: a slot is {state}",
                                       lambda: f"slot {index} of {short(cid)}, acknowledged at {ack:.1f}, between {a:.1f} and {b:.1f}, "
                                       f"{'' if elsewhere else 'and no other host has it; '}{self.census(cid, b + .2)} {w.story(a - w.deadline, b, [host] + w.keepers)}")
         for event in w.by["stored-again"]:
             self.hold([27], event["acked"], "a lost file was refused three times", lambda: short(event["cid"]))
+
+    def check_steps(self):
+        """What the admin and the volunteers did by the guides."""
+        w = self.w
+        for step in w.by["step"]:
+            tell = lambda: f"{step['t0']:.1f}-{step['t']:.1f} exit {step['exit']}: {step['output']!r}"
+            self.hold([9], step["exit"] is not None, f"{step['name']} hung", tell)
+            if step["owed"]:
+                self.hold([78], step["exit"] == 0, f"{step['name']} failed", tell)
+            if step["name"] == "host leave" and step["exit"] == 0:
+                now = span(step["t"], step["t"])
+                for cid in (cid for cid, ack in w.acked.items() if ack < step["t"]):
+                    for index, copies in w.copies[cid].items():
+                        if step["host"] in copies and len(w.placings[cid, getattr(copies[step["host"]], "group", None)]) == w.n:
+                            self.hold([42], any(c.maybe & now for h, c in copies.items() if h != step["host"]), "safe to switch off, with a slot that no other host has",
+                                      lambda: f"slot {index} of {short(cid)} on {step['host']}: {tell()}")
+        for event in w.by["space"]:
+            self.hold([53], event["used"] <= event["limit"], "over a lowered --space at the end", lambda: f"{event['host']}: {event['used']} of {event['limit']} bytes")
 
     def check_proofs(self):
         """With all keepers well, the count of proofs rises in every two graces."""
