@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -125,6 +126,35 @@ func TestAWaitEndsThoughTheKeeperRestartsDuringIt(t *testing.T) {
 			s.start(s.keeper)
 			s.start(s.most[1])
 			s.awaitAllWell(s.f, second)
+		})
+	}
+}
+
+func TestAScanEndsThoughNoKeeperRunsForTheWholeOfIt(t *testing.T) {
+	for name, c := range map[string]struct {
+		life      time.Duration
+		strangers int
+	}{
+		"restarts inside the grace":       {4 * time.Minute, 0},
+		"rarer ones, and a mute stranger": {14 * time.Minute, 1},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f := s.put(ownGroup)
+			dead := s.awaitWhole(f)[0]
+			s.awaitTallies(int64(s.code.N))
+			dead.stop()
+			s.loseCatalog()
+			for range c.strangers {
+				s.joinAndShowNothing()
+			}
+			for began := time.Now(); time.Since(began)+c.life <= trueDeadline; s.start(s.keeper) {
+				if time.Sleep(c.life); s.isWholeWithout(f, dead) {
+					return
+				}
+				s.keeper.stop()
+			}
+			t.Fatal("the seat is vacant after a deadline")
 		})
 	}
 }

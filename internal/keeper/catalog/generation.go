@@ -172,8 +172,11 @@ func (c *Catalog) next(g Generation, m Memory) Generation {
 
 // nextAfterLoss is [Catalog.next] for when writes may have been lost.
 func (c *Catalog) nextAfterLoss(g Generation, behind bool, m Memory) Generation {
-	now := time.Now()
-	if now.Sub(time.UnixMilli(g.LossMS)).Abs() > 2*c.opts.Deadline.Grace() {
+	now, closely := time.Now(), 2*c.opts.Deadline.Grace()
+	if !g.Wait.Over { // The last scan may have been cut short.
+		closely = time.Duration(c.opts.Deadline)
+	}
+	if now.Sub(time.UnixMilli(g.LossMS)).Abs() > closely {
 		g.FirstLossMS = now.UnixMilli()
 	}
 	if behind {

@@ -7,6 +7,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
 // Phase is how much the catalog is known to have of what the hosts hold.
@@ -43,6 +44,14 @@ type Scan struct {
 // Each of a scan's four steps may take them nearly a grace.
 const maxScanGraces = 4
 
+// scanLimit returns how long a generation's scan may last. Those that follow each other closely share their
+// time, from when the catalog last found that it was behind, or keepers that kept restarting would never end one.
+// Each still gives the hosts in reach a fifth of a grace.
+func scanLimit(g catalog.Generation, grace time.Duration) time.Duration {
+	used := time.Duration(max(0, g.LossMS-max(g.FirstLossMS, g.BehindMS))) * time.Millisecond
+	return max(maxScanGraces*grace-used, grace/5)
+}
+
 // Update takes in a new view, and returns its phase.
 func (s *Scan) Update(v *View, now time.Duration, network settings.Network) Phase {
 	switch s.advance(v, now, network); {
@@ -68,7 +77,7 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 		}
 		*s = Scan{generation: first, session: v.Session, began: began, rush: now}
 	}
-	s.wentBack, s.over = g.WentBack, s.over || now-s.began > maxScanGraces*grace
+	s.wentBack, s.over = g.WentBack, s.over || now-s.began > scanLimit(g, grace)
 	s.complete = s.complete || s.over && g.Wait.Over // by another keeper's scan, or the admin's word
 	if s.complete || v.Session == 0 {
 		return
