@@ -2,7 +2,6 @@ package gather
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -53,7 +52,7 @@ func (g *Gatherer) CheckEncodings(ctx context.Context, check EncodingCheck) (map
 			if w.number == 0 {
 				encoders[w.file] = newEncoder(w.file)
 			}
-			if e := encoders[w.file]; !unread[w.file] && e.verifier != nil && q.satisfies(w) && e.content(r, w, slices.Clone(w.pieces)) == nil {
+			if e := encoders[w.file]; !unread[w.file] && e.verifier != nil && q.satisfies(w) && r.content(e.verifier, w, slices.Clone(w.pieces)) == nil {
 				spoiled = append(spoiled, w)
 			}
 		}
@@ -77,25 +76,6 @@ func (g *Gatherer) CheckEncodings(ctx context.Context, check EncodingCheck) (map
 	return wrong, nil
 }
 
-// readAllBlocks adds to some rows the proved block of every index that a source will give.
-func (r *run) readAllBlocks(ctx context.Context, rows []*row) {
-	stripes := make([]stripe, len(rows))
-	for i, w := range rows {
-		stripes[i] = w.stripe
-	}
-	for index := 0; index < r.code.N && len(rows) > 0; index++ {
-		if !slices.ContainsFunc(rows, func(w *row) bool { return !w.has.has(index) }) {
-			continue
-		}
-		q := query{form: api.ProvedBlocks, need: 1, target: noTarget, admits: func(s api.Source) bool { return s.Index == index }}
-		for i, got := range r.race(ctx, q, stripes) {
-			if got.has.has(index) {
-				rows[i].put(got.from[index], got.pieces[index])
-			}
-		}
-	}
-}
-
 // encoder hashes all n slots of a file as its stripes come, in order.
 type encoder struct {
 	file     *file
@@ -112,54 +92,6 @@ func newEncoder(f *file) *encoder {
 	return e
 }
 
-// content decodes some blocks of a row in place, and returns them if they are the file's. Otherwise it returns nil.
-func (e *encoder) content(r *run, w *row, blocks [][]byte) [][]byte {
-	if r.coder.Decode(blocks) != nil {
-		return nil
-	}
-	_, length, _, _ := e.file.layout.Stripe(w.number)
-	// A wrong slot may spoil only the padding, which the content ID does not cover.
-	data := slices.Concat(blocks[:r.code.K]...)
-	if e.verifier.Check(w.number, data[:length]) != nil || slices.ContainsFunc(data[length:], func(b byte) bool { return b != 0 }) {
-		return nil
-	}
-	return blocks
-}
-
-// randomChoices is how many choices of k blocks are drawn for a stripe. Under the default code they
-// miss the content once in 30,000 times if four slots are wrong, and once in 200 million if three are.
-const randomChoices = 64
-
-// findContent returns the decoded blocks of the first choice of k in a row that gives the file's content, or nil.
-// It tries each run of k indexes, beginning with the data blocks, and then random choices.
-func (e *encoder) findContent(r *run, w *row) [][]byte {
-	var have []int
-	for index := range r.code.N {
-		if w.has.has(index) {
-			have = append(have, index)
-		}
-	}
-	k, tried := r.code.K, map[indexes]bool{}
-	runs := (len(have) + k - 1) / k
-	rng := rand.New(rand.NewChaCha8(e.file.Entry.Root)) // so that all keepers come to one verdict
-	for try := range runs + randomChoices {
-		if try >= runs {
-			rng.Shuffle(len(have), func(i, j int) { have[i], have[j] = have[j], have[i] })
-		}
-		var choice indexes
-		blocks := make([][]byte, r.code.N)
-		for _, index := range have[min(try*k, len(have)-k):][:k] {
-			choice.add(index)
-			blocks[index] = w.pieces[index]
-		}
-		if !tried[choice] && e.content(r, w, blocks) != nil {
-			return blocks
-		}
-		tried[choice] = true
-	}
-	return nil
-}
-
 // add takes the next stripe. It fails if the row has too few blocks to tell what it should be.
 func (e *encoder) add(r *run, w *row) error {
 	if w.has.count() < r.code.K {
@@ -167,7 +99,7 @@ func (e *encoder) add(r *run, w *row) error {
 	}
 	var blocks [][]byte
 	if e.verifier != nil {
-		if blocks = e.findContent(r, w); blocks == nil && 2*(r.code.N-w.has.count()) > r.code.N-r.code.K {
+		if blocks = r.findContent(e.verifier, w); blocks == nil && 2*(r.code.N-w.has.count()) > r.code.N-r.code.K {
 			return ErrTooFew
 		}
 	}

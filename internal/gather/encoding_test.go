@@ -3,6 +3,7 @@ package gather
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -134,6 +135,25 @@ func TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile(t *testing.T) {
 			s.rot(h.shelf, file, 0)
 		}
 		s.wantWrong(nil)
+	})
+}
+
+// No run of k slots is right, and k that are drawn at random are right once in 81,719 times.
+func TestAFileWithOneRightSlotToSpareIsReadAndKeepsItsRightSlots(t *testing.T) {
+	simulate(t, nil, func(t *testing.T, s *swarm) {
+		var wrong []int
+		for i := range s.code.N {
+			if i%3 != 0 && i != 1 {
+				wrong = append(wrong, i)
+			}
+		}
+		file := s.store(600*kib, func(_ *slot.Head, bodies [][]byte) {
+			for _, i := range wrong {
+				rand.NewChaCha8([32]byte{byte(i)}).Read(bodies[i])
+			}
+		})
+		s.wantWrong(map[int]group.Indexes{file: setOf(wrong...)})
+		s.fetch(file)
 	})
 }
 

@@ -152,8 +152,8 @@ type fetched struct {
 var stripeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // readBatch reads a batch, and reads again any stripes that do not match the content ID: first from any k
-// proved blocks, and then from the proved data blocks alone, in case the parity was wrongly encoded. If
-// even those do not match, the stored file is false.
+// proved blocks, then from the proved data blocks alone, in case the parity was wrongly encoded, and
+// last from all that there are.
 func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 	first := batch[0].number
 	good := make([]*[]byte, len(batch))
@@ -167,15 +167,16 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 		return fetched{good, nil}
 	}
 
-	for _, q := range []query{blocks(f.code), proved(f.code, noTarget), provedData(f.code, noTarget)} {
+	var failed []*row
+	for try, q := range []query{blocks(f.code), proved(f.code, noTarget), provedData(f.code, noTarget)} {
 		if q.checked() && f.file.head() == nil {
 			return result(errNoHead)
 		}
 		rows := f.race(ctx, q, batch)
-		batch = nil
+		batch, failed = nil, nil
 		for _, w := range rows {
 			i := w.number - first
-			if !q.satisfies(w) && (q.checked() || f.liarsCaught() == 0) {
+			if !q.satisfies(w) && (try == 1 || try == 0 && f.liarsCaught() == 0) {
 				return result(fmt.Errorf("%w: %d of the %d blocks needed for stripe %d", ErrTooFew, w.has.count(), q.need, w.number))
 			}
 			data, err := f.decode(w)
@@ -190,14 +191,41 @@ func (f *fetch) readBatch(ctx context.Context, batch []stripe) fetched {
 				unproved[i] = claimsIn(w)
 				fallthrough
 			default:
-				batch = append(batch, w.stripe)
+				batch, failed = append(batch, w.stripe), append(failed, w)
 			}
 		}
 		if len(batch) == 0 {
 			return result(nil)
 		}
 	}
-	return result(fmt.Errorf("%w: stripe %d", ErrFalse, batch[0].number))
+	// The first is searched alone, as one stripe is enough to show that a file is false.
+	for _, rows := range [][]*row{failed[:1], failed[1:]} {
+		f.readAllBlocks(ctx, rows)
+		for _, w := range rows {
+			var err error
+			if good[w.number-first], err = f.decodeMiscoded(w); err != nil {
+				return result(err)
+			}
+		}
+	}
+	return result(nil)
+}
+
+// decodeMiscoded returns the stripe that some k of a row's proved blocks give. If it finds
+// none, and the data blocks were all there, the stored file is false.
+func (f *fetch) decodeMiscoded(w *row) (*[]byte, error) {
+	verifier, err := f.verifier()
+	if err != nil {
+		return nil, err
+	}
+	if blocks := f.findContent(verifier, w); blocks != nil {
+		_, length, _, _ := f.file.layout.Stripe(w.number)
+		return new(slices.Concat(blocks[:f.code.K]...)[:length]), nil
+	}
+	if slices.Contains(w.from[:f.code.K], nil) {
+		return nil, fmt.Errorf("%w: the %d blocks at hand do not give stripe %d", ErrTooFew, w.has.count(), w.number)
+	}
+	return nil, fmt.Errorf("%w: stripe %d", ErrFalse, w.number)
 }
 
 // decode returns the stripe that a row gives, or nil if that is not the content.

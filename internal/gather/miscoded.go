@@ -1,0 +1,108 @@
+package gather
+
+import (
+	"context"
+	"iter"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/system/guard"
+)
+
+// Readers and keepers search a wrongly encoded stripe in the same way, so they find the same files.
+
+// readAllBlocks adds to some rows the proved block of every index that a source will give.
+func (r *run) readAllBlocks(ctx context.Context, rows []*row) {
+	stripes := make([]stripe, len(rows))
+	for i, w := range rows {
+		stripes[i] = w.stripe
+	}
+	got := make([][]*row, r.code.N)
+	var reading guard.Group
+	for index := range got {
+		if slices.ContainsFunc(rows, func(w *row) bool { return !w.has.has(index) }) {
+			q := query{form: api.ProvedBlocks, need: 1, target: noTarget, admits: func(s api.Source) bool { return s.Index == index }}
+			reading.Go(func() { got[index] = r.race(ctx, q, stripes) })
+		}
+	}
+	reading.Wait()
+	for index := range got {
+		for i, w := range got[index] {
+			if w.has.has(index) {
+				rows[i].put(w.from[index], w.pieces[index])
+			}
+		}
+	}
+}
+
+// content decodes some blocks of a row in place, and returns them if they are the file's. Otherwise it returns nil.
+func (r *run) content(v *slot.Verifier, w *row, blocks [][]byte) [][]byte {
+	if r.coder.Decode(blocks) != nil {
+		return nil
+	}
+	_, length, _, _ := w.file.layout.Stripe(w.number)
+	// A wrong slot may spoil only the padding, which the content ID does not cover.
+	data := slices.Concat(blocks[:r.code.K]...)
+	if v.Check(w.number, data[:length]) != nil || slices.ContainsFunc(data[length:], func(b byte) bool { return b != 0 }) {
+		return nil
+	}
+	return blocks
+}
+
+// findContent returns the decoded blocks of the first choice of k in a row that gives the file's content, or nil.
+func (r *run) findContent(v *slot.Verifier, w *row) [][]byte {
+	tried := map[indexes]bool{}
+	for choice := range r.choices(w) {
+		var chosen indexes
+		blocks := make([][]byte, r.code.N)
+		for _, index := range choice {
+			chosen.add(index)
+			blocks[index] = w.pieces[index]
+		}
+		if !tried[chosen] && r.content(v, w, blocks) != nil {
+			return blocks
+		}
+		tried[chosen] = true
+	}
+	return nil
+}
+
+// randomChoices is how many choices of k blocks are drawn for a stripe with too many wrong ones to locate.
+// The default code has 735,471 in all, which take minutes, and an operator can store thousands of such files.
+const randomChoices = 64
+
+// choices yields sets of k of a row's indexes: each run of k, beginning with the data blocks, then
+// those that the code's own decoder finds to agree, and then random ones.
+func (r *run) choices(w *row) iter.Seq[[]int] {
+	return func(yield func([]int) bool) {
+		var have []int
+		for index := range r.code.N {
+			if w.has.has(index) {
+				have = append(have, index)
+			}
+		}
+		k := r.code.K
+		if len(have) < k {
+			return
+		}
+		for from := 0; from < len(have); from += k {
+			if !yield(have[min(from, len(have)-k):][:k]) {
+				return
+			}
+		}
+		for choice := range r.code.Choices(w.pieces) {
+			if !yield(choice) {
+				return
+			}
+		}
+		rng := rand.New(rand.NewChaCha8(w.file.Entry.Root)) // so that all come to one verdict
+		for range randomChoices {
+			rng.Shuffle(len(have), func(i, j int) { have[i], have[j] = have[j], have[i] })
+			if !yield(have[:k]) {
+				return
+			}
+		}
+	}
+}
