@@ -10,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 const (
@@ -66,31 +67,61 @@ func memoryFor(e slot.Entry) int64 {
 	return min(int64(e.Code.N)*perSlot+3*layout.Head(), memoryBudget)
 }
 
+// An encoder is [slot.Encode].
+type encoder func(code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byte) error) (slot.Head, error)
+
 // encodeFile reads a file for the first time, to find its content ID and root.
 func encodeFile(ctx context.Context, code erasure.Code, file io.ReaderAt, size int64) (*encodedFile, error) {
+	return encodeWith(ctx, slot.Encode, code, file, size)
+}
+
+// encodeWith checks what the encoder makes. Hosts check each slot against the root, but nobody else checks
+// that the slots give the file. A machine with bad memory would be acknowledged for a file that cannot be read.
+func encodeWith(ctx context.Context, encode encoder, code erasure.Code, file io.ReaderAt, size int64) (*encodedFile, error) {
 	c := &encodedFile{entry: slot.Entry{Size: size, Code: code}, file: file}
-	var keep func([][]byte) error
 	if isSmall(c.entry) {
 		body := int(c.entry.Layout().Body())
 		c.bodies, c.buffer = make([][]byte, code.N), borrow(code.N*body)
 		for i := range c.bodies {
 			c.bodies[i] = (*c.buffer)[i*body : i*body : (i+1)*body]
 		}
-		keep = func(blocks [][]byte) error {
-			for i, block := range blocks {
-				c.bodies[i] = append(c.bodies[i], block...)
-			}
-			return nil
-		}
 	}
-	head, err := slot.Encode(code, c.reader(ctx), size, keep)
+	var stripe int64
+	head, err := encode(code, c.reader(ctx), size, func(blocks [][]byte) error {
+		for i := range c.bodies {
+			c.bodies[i] = append(c.bodies[i], blocks[i]...)
+		}
+		stripe++
+		return c.entry.Layout().CheckBlocks(stripe-1, blocks)
+	})
 	if err != nil {
 		return nil, readFailure(err)
 	}
 	c.entry, c.head = head.Entry, head.Encode()
 	c.tree = c.head[len(c.head)-len(head.Tree):]
+	if c.bodies != nil && !c.bodiesAreContent() {
+		return nil, errMiscoded
+	}
 	return c, nil
 }
+
+// bodiesAreContent checks a small file's data blocks against its content ID, as a replay does for a large one.
+func (c *encodedFile) bodiesAreContent() bool {
+	verifier, err := slot.NewVerifier(c.entry.CID, c.entry.Size, c.tree)
+	layout, k := c.entry.Layout(), c.entry.Code.K
+	data := borrow(int(min(c.entry.Size, erasure.StripeSize)))
+	defer giveBack(data)
+	for i := int64(0); i < layout.Stripes() && err == nil; i++ {
+		_, length, at, size := layout.Stripe(i)
+		for j, body := range c.bodies[:k] {
+			copy((*data)[min(j*size, length):length], body[at:][:size])
+		}
+		err = verifier.Check(i, (*data)[:length])
+	}
+	return err == nil
+}
+
+var errMiscoded = rpc.Errorf(Failed, "this machine encoded the file wrongly, so it is not stored: keep it, and test this machine's memory")
 
 // replay encodes a large file again, and checks that it is the same file.
 func (c *encodedFile) replay(ctx context.Context, emit func(blocks [][]byte) error) error {
@@ -104,6 +135,8 @@ func (c *encodedFile) reader(ctx context.Context) io.Reader {
 func readFailure(err error) error {
 	if shrank(err) || errors.Is(err, slot.ErrNotContent) {
 		return ErrChanged
+	} else if errors.Is(err, slot.ErrMiscoded) {
+		return errMiscoded
 	} else if err != nil {
 		return fmt.Errorf("read the file: %w", err)
 	}

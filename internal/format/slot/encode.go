@@ -75,7 +75,7 @@ func encodeStripes(e Entry, r io.Reader, use func(i int64, data []byte, blocks [
 	return nil
 }
 
-var stripeBuffers sync.Pool
+var stripeBuffers, checkBuffers sync.Pool
 
 // borrow returns a buffer of at least size bytes, to be put back in pool.
 func borrow(pool *sync.Pool, size int) *[]byte {

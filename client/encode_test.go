@@ -1,0 +1,54 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"testing"
+
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+)
+
+// flipping returns an encoder that gets one bit of one block of the last stripe wrong.
+func flipping(index int) encoder {
+	return func(code erasure.Code, r io.Reader, size int64, emit func([][]byte) error) (slot.Head, error) {
+		left := slot.Entry{Size: size, Code: code}.Layout().Stripes()
+		return slot.Encode(code, r, size, func(blocks [][]byte) error {
+			if left--; left == 0 {
+				blocks[index][len(blocks[index])-1] ^= 1
+			}
+			return emit(blocks)
+		})
+	}
+}
+
+func TestAFileThatWasWronglyEncodedIsNotOffered(t *testing.T) {
+	wrongPadding := func(code erasure.Code, r io.Reader, size int64, emit func([][]byte) error) (slot.Head, error) {
+		coder, _ := erasure.For(code)
+		return flipping(code.K-1)(code, r, size, func(blocks [][]byte) error { return errors.Join(coder.Encode(blocks), emit(blocks)) })
+	}
+	wrongID := func(code erasure.Code, r io.Reader, size int64, emit func([][]byte) error) (slot.Head, error) {
+		head, err := slot.Encode(code, r, size, emit)
+		head.CID[0] ^= 1
+		return head, err
+	}
+	for _, shape := range []erasure.Code{{Kind: erasure.Regenerating, K: 8, N: 24, D: 16}, {Kind: erasure.ReedSolomon, K: 4, N: 11, D: 4}, {Kind: erasure.ReedSolomon, K: 4, N: 6, D: 4}} {
+		code, _ := shape.WithHelpers(shape.D)
+		faults := []encoder{wrongPadding, wrongID}
+		for index := range code.N {
+			faults = append(faults, flipping(index))
+		}
+		for _, size := range []int{1, erasure.StripeSize + 1000} {
+			file := bytes.NewReader(randomFile(size))
+			if _, err := encodeFile(t.Context(), code, file, file.Size()); err != nil {
+				t.Errorf("%v, %d bytes: %v", code, size, err)
+			}
+			for i, fault := range faults {
+				if _, err := encodeWith(t.Context(), fault, code, file, file.Size()); !errors.Is(err, errMiscoded) {
+					t.Errorf("%v, %d bytes, fault %d: %v", code, size, i, err)
+				}
+			}
+		}
+	}
+}
