@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -18,6 +19,9 @@ const (
 	// scrubRate is a tenth of what a hard disk reads, and 10 TB a week. A host
 	// that needs more to finish in time reads at twice what it needs.
 	scrubRate = 16 << 20
+	// steadyRate is the least that a host reads on average, in bytes a second, until a pass is as short as
+	// is useful. It is 150 GB a day, or the 55 TB a year that a desktop's hard disk is rated for.
+	steadyRate = 150e9 / (24 * 60 * 60)
 	// recheckOdds has one damaged shelf read again in six rounds: a deadline.
 	recheckOdds = 6
 
@@ -49,6 +53,13 @@ func (h *Host) checkSuspects(ctx context.Context) {
 
 func (h *Host) isDamaged(id group.ShelfID) bool { return slices.Contains(h.store.Damaged(), id) }
 
+// scrubPass is how long a host that holds so many bytes takes to read them all. Challenges
+// miss small damage, so this is how long that can last.
+func scrubPass(d settings.Deadline, used int64) time.Duration {
+	seconds := min(float64(used)/steadyRate, d.Scrub().Seconds())
+	return max(time.Duration(seconds*float64(time.Second)), d.QuickScrub())
+}
+
 // scrub reads every shelf once in a pass, spread evenly over it. Now and then
 // it goes back to a damaged one, in case the disk's error was a passing one.
 func (h *Host) scrub(ctx context.Context) {
@@ -68,7 +79,7 @@ func (h *Host) scrub(ctx context.Context) {
 			last = time.Now()
 			continue
 		}
-		owed += float64(len(ids)) * time.Since(last).Seconds() / h.deadline().Scrub().Seconds()
+		owed += float64(len(ids)) * time.Since(last).Seconds() / scrubPass(h.deadline(), h.store.Used()).Seconds()
 		last = time.Now()
 		for owed = min(owed, float64(len(ids))); owed >= 1 && ctx.Err() == nil; owed-- {
 			h.scrubNext(ctx, ids)

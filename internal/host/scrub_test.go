@@ -30,23 +30,44 @@ func TestAKeeperCanHaveAShelfScrubbedAtOnce(t *testing.T) {
 	})
 }
 
-// A lost slot must be rebuilt within a deadline. This one loses a byte just after its scrub, and nobody reads it.
+// rotUnread has a slot lose a byte just after its scrub, and nobody reads it. It fails if a deadline passes before that is found.
+func rotUnread(t *testing.T, deadline settings.Deadline, size int64, after time.Duration) error {
+	r := newRig(t, time.Duration(deadline))
+	s := r.stock(size)
+	time.Sleep(deadline.Grace() + after)
+	r.rot(s, 0)
+
+	missed := errors.New("a deadline of challenges has passed, and the host reports no damage")
+	for seed := range byte(2) { // A period is two thirds of a deadline.
+		answer := must(order(r, api.Prove, api.Challenge{Shelf: s.ID, Seed: slot.Seed{seed}, Offsets: []int64{0}}))
+		time.Sleep(time.Duration(deadline) / 2)
+		if len(answer.Proofs[0]) == 0 || slices.Contains(r.reply().Damaged, s.ID) {
+			missed = nil
+		}
+	}
+	return missed
+}
+
 func TestOneRottenByteIsFoundWithinADeadline(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
-		const deadline = settings.Deadline(time.Minute)
-		r := newRig(t, time.Duration(deadline))
-		s := r.stock(8 << 20)
-		time.Sleep(deadline.Grace() * 3 / 2)
-		r.rot(s, 0)
-
-		missed := errors.New("a deadline of challenges has passed, and the host reports no damage")
-		for seed := range byte(2) { // A period is two thirds of a deadline.
-			answer := must(order(r, api.Prove, api.Challenge{Shelf: s.ID, Seed: slot.Seed{seed}, Offsets: []int64{0}}))
-			time.Sleep(time.Duration(deadline) / 2)
-			if len(answer.Proofs[0]) == 0 || slices.Contains(r.reply().Damaged, s.ID) {
-				missed = nil
-			}
+		if err := rotUnread(t, settings.Deadline(time.Minute), 8<<20, 5*time.Second); err != nil {
+			t.Error(err)
 		}
-		knownbug.Shows(t, "B18", missed)
 	})
+}
+
+// This host holds more than it can read in a deadline, as one with over 3 GB does by default.
+func TestOneRottenByteOnALargeHostIsFoundWithinADeadline(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		knownbug.Shows(t, "B18", rotUnread(t, settings.Deadline(3*time.Second), 24<<20, time.Second))
+	})
+}
+
+func TestAHostAtTheTargetScrubsDailyAndAnyHostWeekly(t *testing.T) {
+	const d, day = settings.Deadline(30 * time.Minute), 24 * time.Hour
+	for used, want := range map[int64]time.Duration{0: 15 * time.Minute, 1.5e9: 15 * time.Minute, 150e9: day, 1e18: 7 * day} {
+		if got := scrubPass(d, used).Round(time.Second); got != want {
+			t.Errorf("%d bytes take %v, want %v", used, got, want)
+		}
+	}
 }

@@ -18,8 +18,11 @@ func (d Deadline) Move() time.Duration { return time.Duration(d) / 20 }
 // Day is a day at the default deadline: the time for which conduct is remembered.
 func (d Deadline) Day() time.Duration { return 48 * time.Duration(d) }
 
-// Scrub is how long a host takes to read all of its disk: a week, by default.
+// Scrub is the longest that a host takes to read all of its disk: a week, by default.
 func (d Deadline) Scrub() time.Duration { return 336 * time.Duration(d) }
+
+// QuickScrub is the shortest. It leaves time to repair what is found within the deadline.
+func (d Deadline) QuickScrub() time.Duration { return time.Duration(d) / 2 }
 
 // Calls and ticks.
 
