@@ -14,7 +14,7 @@ import (
 )
 
 // findBehindFalseEntries looks for a file for a minute. Before it come a hundred pages of entries whose hosts stall.
-func findBehindFalseEntries(t *testing.T, knowsRoot bool) error {
+func findBehindFalseEntries(t *testing.T, knowsRoot, keeperKnows bool) error {
 	s := newSwarm(t, 1, testN)
 	c := s.client(patient)
 	loc := s.location(s.mustPut(c, randomFile(small)))
@@ -37,7 +37,11 @@ func findBehindFalseEntries(t *testing.T, knowsRoot bool) error {
 		}
 		forged := loc
 		forged.Group, forged.Place.Entry.Root = group.NewID(), Root{1}
-		return []api.Whereabouts{{Locations: []api.Location{forged}, Next: &next}}, nil
+		page := api.Whereabouts{Locations: []api.Location{forged}, Next: &next}
+		if keeperKnows && next.Offset > 3 { // It finds out during the read.
+			page.Genuine = []Root{loc.Place.Entry.Root}
+		}
+		return []api.Whereabouts{page}, nil
 	})
 	file := Stored{CID: loc.Place.Entry.CID}
 	if knowsRoot {
@@ -50,11 +54,16 @@ func findBehindFalseEntries(t *testing.T, knowsRoot bool) error {
 }
 
 func TestFalseEntriesDoNotDelayAReaderThatKnowsTheRoot(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { wantCode(t, findBehindFalseEntries(t, true), "") })
+	simtest.Run(t, func(t *testing.T) { wantCode(t, findBehindFalseEntries(t, true, false), "") })
 }
 
+func TestFalseEntriesDoNotDelayAReaderOnceAKeeperKnowsTheRoot(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { wantCode(t, findBehindFalseEntries(t, false, true), "") })
+}
+
+// No keeper knows the root just after the catalog has been lost.
 func TestFalseEntriesDoNotDelayAReaderThatKnowsOnlyTheID(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B25", findBehindFalseEntries(t, false)) })
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B25", findBehindFalseEntries(t, false, false)) })
 }
 
 func TestAFileIsFoundUnderAnotherRootThanTheOneKnown(t *testing.T) {

@@ -129,6 +129,19 @@ func (c *Client) underRoot(ctx context.Context, cid ContentID, root Root) answer
 	return a
 }
 
+// maxGenuine is how many of a keeper's genuine roots are tried. A file has one for each code that it was stored under.
+const maxGenuine = 4
+
+func (a answer) genuine() []Root { return a.Genuine[:min(len(a.Genuine), maxGenuine)] }
+
+// genuineFirst puts the copies under a page's genuine roots ahead of its own.
+func (c *Client) genuineFirst(ctx context.Context, cid ContentID, page answer) answer {
+	for _, root := range page.genuine() {
+		page.Locations = append(c.underRoot(ctx, cid, root).Locations, page.Locations...)
+	}
+	return page
+}
+
 // firstKeepers returns the first few keepers of a ranking, counted by key, or one with many addresses could
 // crowd the others out. Of each it keeps the first address, which is some keeper's word, and the last, which may be the config's.
 func firstKeepers(ranked []rpc.Peer) (keepers []rpc.Peer) {

@@ -107,11 +107,6 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 		first = s.client.lookUp(ctx, s.cid)
 		first.Never = false // One keeper's word may not be enough; see askSeveralKeepers.
 	}
-	if s.root != (Root{}) && (len(first.Locations) > 1 || first.Next != nil) {
-		if done, _ := s.try(ctx, s.client.underRoot(ctx, s.cid, s.root), read); done {
-			return nil
-		}
-	}
 	if done, _ := s.try(ctx, first, read); done {
 		return nil
 	}
@@ -147,8 +142,29 @@ func (s *search) runOnce(ctx context.Context, read reader) error {
 	return interrupted(ctx, s.failure())
 }
 
+// tryKnownRoots tries the copies under the root that the caller knows, and those under the roots
+// that a keeper has found genuine. It comes before each page, so no number of false entries delays them.
+func (s *search) tryKnownRoots(ctx context.Context, a answer, read reader) (done bool) {
+	if len(a.Locations) <= 1 && a.Next == nil {
+		return false
+	}
+	for _, root := range slices.Compact(append([]Root{s.root}, a.genuine()...)) {
+		if root != (Root{}) && !done {
+			done, _ = s.tryPages(ctx, s.client.underRoot(ctx, s.cid, root), read)
+		}
+	}
+	return done
+}
+
 // try reads from those locations in an answer that have not failed already.
 func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew bool) {
+	if s.tryKnownRoots(ctx, a, read) {
+		return true, true
+	}
+	return s.tryPages(ctx, a, read)
+}
+
+func (s *search) tryPages(ctx context.Context, a answer, read reader) (done, anyNew bool) {
 	if a.err != nil {
 		s.lookErr = a.err
 		return false, false
@@ -165,7 +181,9 @@ func (s *search) try(ctx context.Context, a answer, read reader) (done, anyNew b
 			doublings++
 			continue
 		}
-		a = s.client.nextPage(ctx, s.cid, a.Next)
+		if a = s.client.nextPage(ctx, s.cid, a.Next); s.tryKnownRoots(ctx, a, read) {
+			return true, true
+		}
 		more := s.untried(a)
 		// A page that did not come is a reason to ask again, as a new location is.
 		queue, anyNew = append(more, queue...), anyNew || len(more) > 0 || a.err != nil

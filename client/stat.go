@@ -1,10 +1,8 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 
@@ -82,7 +80,7 @@ type rootAndSize struct {
 func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine map[rootAndSize]bool, found Root) {
 	genuine = map[rootAndSize]bool{}
 	refuted := map[slot.Entry]bool{}
-	for page := c.nextPage(ctx, cid, nil); ; {
+	for page := c.genuineFirst(ctx, cid, c.nextPage(ctx, cid, nil)); ; {
 		loc, ok := c.takeLocation(ctx, cid, &page)
 		if !ok {
 			return genuine, Root{}
@@ -91,7 +89,7 @@ func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine 
 		if refuted[entry] {
 			continue
 		}
-		if err := c.authenticate(ctx, loc); err == nil {
+		if err := c.gatherer.Authenticate(ctx, loc, io.Discard); err == nil {
 			genuine[rootAndSize{entry.Root, entry.Size}] = true
 			c.roots.add(digestOf(cid, entry.Root, entry.Size))
 			return genuine, entry.Root
@@ -99,26 +97,4 @@ func (c *Client) authenticateRoots(ctx context.Context, cid ContentID) (genuine 
 			genuine[rootAndSize{entry.Root, entry.Size}], refuted[entry] = false, true
 		}
 	}
-}
-
-// authenticate reads all of a copy, and encodes it again. The error is
-// [gather.ErrFalse] if it is not the content, or if its root is not that content's.
-// No sample can show this, since a false copy may differ in one byte.
-func (c *Client) authenticate(ctx context.Context, loc api.Location) error {
-	entry := loc.Place.Entry
-	r, w := io.Pipe()
-	var head slot.Head
-	encoded := make(chan error)
-	go func() {
-		var err error
-		head, err = slot.Encode(entry.Code, r, entry.Size, nil)
-		r.CloseWithError(err)
-		encoded <- err
-	}()
-	_, err := c.gatherer.Fetch(ctx, loc, w, 0, entry.Size)
-	w.CloseWithError(err)
-	if err = cmp.Or(err, <-encoded); err == nil && head.Entry != entry {
-		return fmt.Errorf("%w: its slots are wrongly encoded", gather.ErrFalse)
-	}
-	return err
 }

@@ -151,7 +151,7 @@ func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Ve
 			}
 			s := search{cid: cid, never: a.Never, answered: true}
 			verdicts = append(verdicts, Verdict{CID: cid, Err: cmp.Or(a.err, s.failure())})
-			pages = append(pages, a)
+			pages = append(pages, c.genuineFirst(ctx, cid, a))
 		}
 	}
 	return verdicts, pages
@@ -188,7 +188,7 @@ func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, dept
 	}
 	var err error
 	if entry.Root != known {
-		err = c.authenticate(ctx, stored.Location)
+		err = c.gatherer.Authenticate(ctx, stored.Location, io.Discard)
 	} else if depth == ProofsAndSample {
 		err = c.sample(ctx, stored.Location)
 	}

@@ -198,6 +198,7 @@ type Whereabouts struct {
 	Never      bool        `cbor:"2,keyasint,omitempty"` // there are none, and the swarm is sure that there never were
 	Next       *group.Spot `cbor:"3,keyasint,omitempty"` // where the next page begins, if there is one
 	Incomplete bool        `cbor:"4,keyasint,omitempty"` // hosts have yet to show their shelves, so more sources may come
+	Genuine    []slot.Hash `cbor:"5,keyasint,omitempty"` // roots to try first, one for each code: a keeper has read a copy under each
 }
 
 // Location is one stored copy of a file.

@@ -31,11 +31,11 @@ type front struct {
 	client *rpc.Client // with the keeper's key
 }
 
-func (s *swarm) putFrontOn(h *node) front {
+func (s *swarm) putFrontOn(h *node, operators ...*identity.Self) front {
 	h.stop()
 	ip, _, _ := net.SplitHostPort(h.addr)
 	real := s.start(&node{self: h.self, addr: net.JoinHostPort(ip, "0"), run: h.run})
-	proxy := liar.New(liar.Config{Self: h.self, Real: real.addr, Dial: rpctest.Dial(s.T), Callers: []*identity.Self{s.keeper.self, s.operator}})
+	proxy := liar.New(liar.Config{Self: h.self, Real: real.addr, Dial: rpctest.Dial(s.T), Callers: append(operators, s.keeper.self, s.operator)})
 	s.start(&node{addr: h.addr, run: proxy.Serve})
 	return front{proxy.Server(), proxy, real.peer(), rpctest.Client(s.T, s.keeper.self)}
 }

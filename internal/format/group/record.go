@@ -57,6 +57,9 @@ type Record struct {
 	RecoveredMS int64 `cbor:"13,keyasint,omitempty"`
 	// GivenUp means that nobody has the group's packing list, and the admin has said that keepers may deny files without it.
 	GivenUp bool `cbor:"20,keyasint,omitempty"`
+	// Genuine has the offsets of files that a keeper has read in full, because their content
+	// IDs have many entries, and has found to have the right root. It is only a hint to readers.
+	Genuine []int64 `cbor:"23,keyasint,omitempty"`
 }
 
 // Seat says who holds one of a group's shelves.
@@ -101,6 +104,7 @@ func (r *Record) Clone() *Record {
 		t.Holes, t.ExtraSources = slices.Clone(t.Holes), slices.Clone(t.ExtraSources)
 	}
 	c.WriteOffs, c.Partial = slices.Clone(r.WriteOffs), slices.Clone(r.Partial)
+	c.Genuine = slices.Clone(r.Genuine)
 	for i := range c.WriteOffs {
 		c.WriteOffs[i].Slots = slices.Clone(c.WriteOffs[i].Slots)
 	}

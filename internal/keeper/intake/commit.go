@@ -55,6 +55,9 @@ func (s *Service) commit(ctx context.Context, from rpc.Caller, id api.TicketID) 
 		if errs[i] = s.enter(ctx, from, proved, places[i]); errs[i] != errGroupChanged && !errors.Is(errs[i], catalog.ErrOverQuota) {
 			s.table.charged(t.group, places[i])
 		}
+		if errs[i] == nil {
+			s.noteStored(from.ID, places[i].Entry)
+		}
 	})
 	if err = cmp.Or(errs...); err == nil {
 		s.table.committed(t, proved.ChosenBy == nil)

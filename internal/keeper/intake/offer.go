@@ -34,6 +34,11 @@ func (s *Service) offer(ctx context.Context, from rpc.Caller, req api.OfferReque
 		return api.OfferReply{}, errRevoked
 	}
 
+	for _, entry := range req.Files {
+		s.GenuineRoots(s.Catalog.Find(entry.CID)) // A store that is never committed may be listed too.
+		s.noteStored(from.ID, entry)
+	}
+
 	for giveUp := time.After(s.Deadline.Retry()); ; {
 		files := s.lookUpOffered(from.ID, req.Files)
 		reply := api.OfferReply{Copies: s.findDuplicates(ctx, req, files)}

@@ -15,7 +15,10 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -34,6 +37,7 @@ type Service struct {
 
 	table       ticketTable
 	hostChecks  hostChecks
+	rivals      rivals
 	firstProofs recent.Times[api.TicketID] // when each lately stored file was proved
 }
 
@@ -52,6 +56,7 @@ func New(n *node.Node, deps Deps) *Service {
 		load: deps.Load, trust: deps.Trust, groups: deps.Groups, audit: deps.Audit,
 	}
 	s.table.init(n.Deadline)
+	s.rivals.gatherer, s.rivals.queues = gather.New(n.Client, gather.Options{}), map[identity.ID][]catalog.Found{}
 	return s
 }
 

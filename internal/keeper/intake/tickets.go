@@ -226,6 +226,7 @@ func (tt *ticketTable) has(id group.ID) bool {
 // Tick ends lapsed tickets, and seals the groups that are full, idle or old.
 // Sealing also frees the slots of stores that never ended, or has them charged for.
 func (s *Service) Tick(v *view.View) {
+	s.startReadingRivals()
 	d, now := &s.table, time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -34,7 +34,9 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 	found, reply := make([][]catalog.Found, len(req.CIDs)), make([]api.Whereabouts, len(req.CIDs))
 	missed := false
 	for i, cid := range req.CIDs {
-		found[i], reply[i].Next = page(s.Catalog.Find(cid), req)
+		listed := s.Catalog.Find(cid)
+		found[i], reply[i].Next = page(listed, req)
+		reply[i].Genuine = s.intake.GenuineRoots(listed)
 		missed = missed || len(found[i]) == 0
 	}
 	indexed := s.Catalog.StaysIndexed()

@@ -19,7 +19,7 @@ type rig struct {
 func serviceOn(s *keepertest.Swarm) *Service {
 	return New(s.Base, Deps{
 		Groups: s.Groups, Members: s.Members,
-		Intake: intake.New(s.Base, intake.Deps{}), Repair: repair.New(s.Base, repair.Deps{}), // only asked when they last saw a proof
+		Intake: intake.New(s.Base, intake.Deps{Groups: s.Groups}), Repair: repair.New(s.Base, repair.Deps{}), // only asked when they last saw a proof
 	})
 }
 

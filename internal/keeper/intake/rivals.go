@@ -1,0 +1,197 @@
+package intake
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/gather"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/recent"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// Any operator can store other bytes under a content ID, and only reading an entry shows whether it is
+// false. So once an ID is contested, a keeper reads its copies until it finds the genuine root, and writes
+// that in the group's record. Readers are then sent to that root, however many false entries there are.
+//
+//   - A file that is stored under a contested ID is read at once, in a queue for its operator alone.
+//   - The other copies are read oldest first, when an offer or a look-up meets the ID. So a file that
+//     came before its rivals is among the first few.
+//
+// Nothing is refused or removed, and a root that is wrongly called genuine costs a reader only time.
+
+const (
+	// maxUncontested is how many copies of a file a reader may have to try for itself.
+	maxUncontested = 8
+	// rivalReadRate is the bytes a second of one read: the largest file in twelve minutes.
+	rivalReadRate = 50e6 / 8
+	// maxQueued copies wait for each operator. More are left to the search.
+	maxQueued = 1 << 12
+)
+
+var (
+	storedRivalTask = &task.Kind{Name: "read an operator's contested files", Limit: 8}
+	rivalSearchTask = &task.Kind{Name: "search a contested ID", Limit: 4}
+)
+
+// rivals is what a keeper remembers of contested IDs.
+type rivals struct {
+	gatherer *gather.Gatherer
+	refuted  recent.Times[slot.Entry]
+	searched recent.Times[group.Spot]
+
+	mu     sync.Mutex
+	queues map[identity.ID][]catalog.Found // by operator; none is empty
+}
+
+func contested(copies []catalog.Found) bool {
+	return len(copies) > maxUncontested && slices.ContainsFunc(copies, func(c catalog.Found) bool { return c.Place.Entry != copies[0].Place.Entry })
+}
+
+// genuineAmong returns the entries that a keeper has found genuine.
+func (s *Service) genuineAmong(copies []catalog.Found) (entries []slot.Entry) {
+	for _, c := range copies {
+		if rec, ok := s.Catalog.Group(c.Group); ok && slices.Contains(rec.Genuine, c.Place.Offset) && !slices.Contains(entries, c.Place.Entry) {
+			entries = append(entries, c.Place.Entry)
+		}
+	}
+	return entries
+}
+
+// settled reports whether an entry is known to be genuine or false. A file has one root under each code.
+func (s *Service) settled(e slot.Entry, genuine []slot.Entry) bool {
+	return slices.ContainsFunc(genuine, func(g slot.Entry) bool { return g.Code == e.Code }) || !s.rivals.refuted.Get(e).IsZero()
+}
+
+// GenuineRoots returns the roots that readers should try first, given all the listed copies
+// under a content ID, oldest first. If the ID is contested, it has the unsettled copies read.
+func (s *Service) GenuineRoots(copies []catalog.Found) (roots []slot.Hash) {
+	if !contested(copies) {
+		return nil
+	}
+	genuine := s.genuineAmong(copies)
+	for _, e := range genuine {
+		roots = append(roots, e.Root)
+	}
+	unread := slices.DeleteFunc(slices.Clone(copies), func(c catalog.Found) bool {
+		return s.settled(c.Place.Entry, genuine) || time.Since(s.rivals.searched.Get(c.Spot())) < s.Deadline.FileCheckLife()
+	})
+	if len(unread) > 0 {
+		s.Tasks.Start(rivalSearchTask, unread[0].Place.Entry.CID, func(ctx context.Context) error {
+			for _, c := range unread {
+				if found, err := s.readRival(ctx, c); found || err != nil {
+					return err
+				}
+				s.rivals.searched.Set(c.Spot())
+			}
+			return nil
+		})
+	}
+	return roots
+}
+
+// noteStored queues a file that an operator has stored, or stored again, if its content ID is contested.
+func (s *Service) noteStored(operator identity.ID, entry slot.Entry) {
+	copies := s.Catalog.Find(entry.CID)
+	if !contested(copies) || s.settled(entry, s.genuineAmong(copies)) {
+		return
+	}
+	r := &s.rivals
+	r.mu.Lock()
+	for _, c := range s.CopiesOf(entry, operator) {
+		if queue := r.queues[operator]; len(queue) < maxQueued && !slices.Contains(queue, c) {
+			r.queues[operator] = append(queue, c)
+		}
+	}
+	r.mu.Unlock()
+	s.startReadingRivals()
+}
+
+// startReadingRivals works off the operators' queues.
+func (s *Service) startReadingRivals() {
+	s.rivals.mu.Lock()
+	defer s.rivals.mu.Unlock()
+	for operator := range s.rivals.queues {
+		s.Tasks.Start(storedRivalTask, operator, func(ctx context.Context) error {
+			for c, ok := s.rivals.first(operator); ok; c, ok = s.rivals.first(operator) {
+				if !s.settled(c.Place.Entry, s.genuineAmong(s.Catalog.Find(c.Place.Entry.CID))) {
+					if _, err := s.readRival(ctx, c); err != nil {
+						return err
+					}
+				}
+				s.rivals.dropFirst(operator)
+			}
+			return nil
+		})
+	}
+}
+
+func (r *rivals) first(operator identity.ID) (_ catalog.Found, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if queue := r.queues[operator]; len(queue) > 0 {
+		return queue[0], true
+	}
+	return catalog.Found{}, false
+}
+
+func (r *rivals) dropFirst(operator identity.ID) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.queues[operator] = r.queues[operator][1:]; len(r.queues[operator]) == 0 {
+		delete(r.queues, operator)
+	}
+}
+
+// readRival reads a copy, and records it if it is genuine. An error is the keeper's own, so the copy is worth another try.
+func (s *Service) readRival(ctx context.Context, c catalog.Found) (genuine bool, _ error) {
+	rec, ok := s.Catalog.Group(c.Group)
+	if !ok {
+		return false, nil
+	}
+	// Half a deadline at most, so that a task's first read ends before the task does.
+	limit := min(s.Deadline.CallTimeout()+2*readingTime(c.Place.Entry.Size), time.Duration(s.Deadline)/2)
+	reading, cancel := context.WithTimeout(rpc.WithClass(ctx, rpc.Repair), limit)
+	defer cancel()
+	loc := api.Location{Group: c.Group, Place: c.Place, Sources: s.groups.RepairSources(s.View(), rec)}
+	if err := s.rivals.gatherer.Authenticate(reading, loc, &pacer{reading, time.Now()}); err != nil {
+		if errors.Is(err, gather.ErrFalse) {
+			s.rivals.refuted.Set(c.Place.Entry)
+		}
+		return false, ctx.Err()
+	}
+	ctx, cancel = context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	_, err := s.Catalog.UpdateGroup(ctx, c.Group, func(rec *group.Record) error {
+		if !slices.Contains(rec.Genuine, c.Place.Offset) {
+			rec.Genuine = append(rec.Genuine, c.Place.Offset)
+		}
+		return nil
+	})
+	return true, err
+}
+
+func readingTime(bytes int64) time.Duration {
+	return time.Duration(float64(bytes) / rivalReadRate * float64(time.Second))
+}
+
+// pacer discards what it is given, at [rivalReadRate].
+type pacer struct {
+	ctx context.Context
+	due time.Time
+}
+
+func (p *pacer) Write(b []byte) (int, error) {
+	pause.For(p.ctx, time.Until(p.due))
+	p.due = p.due.Add(readingTime(int64(len(b))))
+	return len(b), p.ctx.Err()
+}
