@@ -11,15 +11,23 @@ This breaks P4, P24, P25 and P55. P3 holds as worded, since it counts such hosts
 A slot is a public function of a public file. A proof shows that its host could get the cell within the grace, and not where the cell lay.
 
 ## What was tried
-No fix was attempted. The keeper sees only the answer and its time, and the answer is byte for byte an honest host's. That leaves three ways, and each breaks another promise.
+The answer is byte for byte an honest host's, so a keeper can only time it, or take its sources away. Both were built in front of real hosts and run on fake time, under 2-of-4 at the default deadline,
+with 80 ms between hosts (`internal/keeper/hollow_attempts_test.go`). Neither is in the product.
 
-| way | why not |
-|---|---|
-| deny it the other slots | It reads as any anonymous reader does. If readers needed a key, it would take one operator's. If a group's other hosts held back during a challenge, reads would stop too (P3), and k hosts of one owner would still pass from one copy |
-| time the answer | Fetching a stripe costs a few round trips. Slow honest hosts take longer than that, and must keep their slots (P8) |
-| make a slot slow to derive, as sealed replicas do | Deriving one would have to take longer than the grace, for each cell and on the attacker's best machine. Every repair would pay that for every cell, on a volunteer's, within 30 minutes (P4) |
+| check | the hollow host | honest hosts and readers |
+|---|---|---|
+| challenge all seats at once, with a time limit | answered in 80 ms | one that was 300 ms away answered later, so any limit would take its shelf first (P8) |
+| the others hold the file back for 5 s, which readers wait out | waited too, and passed after 5.1 s. It could always wait so long, and look merely slow | no harm |
+| they hold it back until the answer comes, or the grace ends | **failed**, after 5 minutes | a host that took 150 s passed, but a read meanwhile failed after 49 s, with no host gone (P3) |
+| the same, and k hosts serve all the same | passed after 1.5 s | |
 
-*Left to try:* now and then have a group's other hosts hold back one stripe while one of them is challenged for it. That catches a cheat that acts alone, delays some reads, and does nothing against k hosts of one owner.
+So holding back catches a cheat, but only if it lasts as long as a slow host may take. Any host could then make a stripe unreadable, and unrepairable, for five minutes by being slow, and a keeper's key could do that to
+any stripe. Readers cannot be spared, since the cheat is one. A cheat with k friends in the group, or any other copy of the file, would still pass.
+
+Masking each host's slot with its key was not built. A reader must be able to take the mask off, so the host can put it on, unless that takes longer than the grace on the attacker's best machine.
+Every repair would then pay that for every cell, on a volunteer's machine, within 30 minutes (P4).
+
+*Left to try:* keepers could store decoy files in every group, and have only those held back. That fails no reader, but is of use only if no host can tell a decoy's store from an operator's.
 
 **The price.** At the target a host has 36,000 slots, each challenged every 20 minutes. To save 150 GB of disk it must fetch a stripe of 256 KiB for
 each: 63 Mbit/s for ever, or about 16 with helpers' shares (arithmetic). So it does not pay a volunteer. An attacker gains only disk over keeping the bytes and
@@ -29,10 +37,11 @@ deleting them at a moment of its choosing, which no proof can prevent. The defen
 None.
 
 ## Tests
-Expected failure: `TestAHostThatWorksItsCellsOutFromOtherHostsLosesItsSeat`, in `internal/keeper`.
+Expected failure: `TestAHostThatWorksItsCellsOutFromOtherHostsLosesItsSeat`, in `internal/keeper`. The attempts are
+`TestNoTimeLimitTellsAHollowHostFromADistantOne` and `TestHoldingBackCatchesAHollowHostOnlyByFailingReaders`.
 
 ## Attacked
-A second reader went through the three ways, and found no fix. The arithmetic is right for one cell a challenge; since B18 there are at least two, which doubles the price.
+A second reader went through these ways before they were built, and found no fix. The arithmetic is right for one cell a challenge; since B18 there are at least two, which doubles the price.
 
 ## Known issue
 A hostile host can delete its slots, and answer each challenge by reading the file from the other hosts. `stat`, `status` and `verify` then count slots that
