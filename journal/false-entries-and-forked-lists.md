@@ -22,8 +22,8 @@ A group's ID now ends with the second in which it was made. That gives an order 
 catalog, and the next page is named by a place in that order. A reader tries each location of a page before it asks for the next.
 
 An ordinary look-up costs what it did: 2.1 to 2.3 µs a file before and after, for the handler and its encoding, with one host to a
-group. A file behind 11,000 *older* false entries took 9.9 s to fetch from the client's fake keeper, on loopback. That delay is
-not defended, and would be minutes on real links.
+group. A file behind 11,000 *older* false entries took 9.9 s to fetch from the client's fake keeper, on loopback. That would
+be minutes on real links, so a keeper now [finds the true root and names it](bugs/b25-read-failed-with-k-good-hosts.md).
 
 ## Lists of revocations that differ
 A node kept the longest signed list. If the keepers went back to an old disk and the admin then signed another, as long or longer, a host

@@ -4,28 +4,42 @@ Status: partly fixed.
 
 ## How it showed
 With slots 9 and 13 of 24 wrongly encoded, a reader got the file 30 times of 30. The keeper's check found all 24 wrong about 8 times of 30, and a written-off slot is never proved or rebuilt.
+A first fix tried 64 random choices of k slots. With six wrong, that missed once in 25 times, and readers never looked past the data slots.
 
 ## Cause
-The check tried any k slots, and then each half of the indexes. If none of those three gave the content, all n counted as wrong, however many hosts had answered.
+Hosts check a slot only against the root, so nobody checked that the slots give the file. And nothing could tell which of them were wrong, except by trial.
 
 ## Fix
-Where a stripe does not give the content, the keeper reads every block of it that any host has. It tries the data blocks, each further run of k, and 64 random choices, stripe by stripe.
-Only the slots that differ from the decoded content's are written off. If it finds no content and over half of the n−k spare slots are missing, it writes off nothing.
+- **The client checks its encoding before it offers a file** (`client/encode.go`). It decodes each run of k parity blocks, compares that with the data, and checks the padding
+  and the content ID. A machine with bad memory gets an error, and its operator keeps the file.
+- **Wrong blocks are located by their syndromes** (`erasure/locate.go`), under both kinds of code. Among m blocks that finds (m−k)/2 wrong ones in any pattern that the tests try, and m−k−1 if their
+  errors are independent, as noise and scattered bit flips are. Under the default code that is 8 and 15 of 24. Runs of k and 64 random choices are tried too.
+- **Readers and keepers make the same search** (`gather/miscoded.go`), stripe by stripe. Only the slots that differ from the decoded content's are written off. If no content is found
+  and over half of the n−k spare slots are missing, nothing is.
 
-## What is left
-If no choice gives the content although nearly all slots are there, all are still written off. To write off nothing would let any operator's junk keep a group from ever being whole, and
-move its shelves for ever. To find k right slots among any n takes up to 735,471 decodings under the default code, or a decoder that corrects errors, which the regenerating code lacks.
+## What is left, and what was tried
+If no content is found although most slots are there, all are written off. That frees nothing. To write off nothing would let any operator's junk keep a group from ever being whole.
+
+With exactly k right blocks no decoder can help: any k blocks are some stripe's, so only the content ID tells which, and each choice must be decoded and hashed. Timed over 2,000 choices,
+the default code's 735,471 take 43 s for a file of 1,000 bytes, and 5 min 43 s for each full stripe. A group may have 4,096 junk files, which would cost a keeper two days for 4 MB of an operator's.
+A 16-of-48 code has 2 × 10¹² choices. So that search is not made, and such a file is kept out by the client's check.
 
 ## Cost
-A stripe that does not give its content costs the keeper three times the bytes, and up to 67 decodings. A file whose content cannot be found costs those decodings once.
+Measured on one core of a busy machine, under the default code:
+
+| file | to hash and encode | with the parity checked | to find that noise cannot be located |
+|---|---|---|---|
+| 1,000 bytes | 73 µs | 152 µs | 0.6 ms |
+| 64 KiB | 157 µs | 266 µs | 2.1 ms |
+| 32 MiB | 39 ms | 53 ms | 4 ms, once |
+
+A file of up to 2 MiB is also hashed once more. A stripe that does not give its content costs a keeper or a reader all n blocks and up to 91 decodings, and a reader waits for silent hosts before it calls a file false.
 
 ## Tests
-`TestAFewWrongSlotsDoNotCostTheOthers` and `TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile` failed before the fix.
-Expected failure: `TestAFileWithJustKRightSlotsIsNotFoundAllWrong`. All are in `internal/gather`.
-
-## Attacked
-A second reader undid each half of the fix and saw its test fail. The figures below are for one spoiled stripe with all slots there: by calculation, with four wrong and eight missing the search fails once in 13.
+`client`: `TestAFileThatWasWronglyEncodedIsNotOffered`. `erasure`: `TestRightBlocksAreFoundAmongWrongOnes`. `gather`: `TestAFileWithOneRightSlotToSpareIsReadAndKeepsItsRightSlots`,
+`TestAFewWrongSlotsDoNotCostTheOthers`, `TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile`, and `TestAFileWithJustKRightSlotsIsNotFoundAllWrong`, which is expected to fail.
 
 ## Known issue
-If a client with bad memory encodes many slots of one file wrongly, data slots among them, the keeper may not find k right ones, and then stops repairing the whole file. Under the default code that
-happens once in 30,000 times with four wrong slots of 24, and once in 25 with six; most reads of such a file fail too. `status` warns of the write-off. Store the file again from a sound machine.
+A file that was stored with only k rightly encoded slots, or with over half of its spare slots wrong in the same bytes, may be unreadable and no longer repaired. The same goes for
+one with fewer wrong slots if hosts of its right ones are away when it is checked. `holdfast` refuses to store a file that it has encoded wrongly, so this takes a client that skips that check.
+`status` warns of the write-off; store the file again with `holdfast put`.

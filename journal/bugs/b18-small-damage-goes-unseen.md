@@ -14,6 +14,8 @@ A challenge drew one cell of a slot under 16 MiB, and the cells of a larger one 
   one more cell for each 16 MiB past 16, up to 16 cells, and then a contiguous sixteenth is.
 - When a shelf is lost by damage or a lie, its keeper has the group's other hosts read their shelves in full (`audit/scrub.go`). Open shelves are scrubbed too.
 - A duplicate and `verify` check every byte, and a host never proves a slot that has failed a check ([B7](b07-damaged-duplicate-acknowledged.md)).
+- A host scrubs at 150 GB a day or more, up to a pass every 15 minutes (`host/scrub.go`). It used to take a week, however little it held. Its place in the pass is saved, and so outlives a restart.
+- A host checks each block that it serves to a reader or a rebuilder, and reports what fails. So each rebuild also checks 16 of the group's other 23 shelves in full.
 
 ## What can still go unseen
 With m cells, a contiguous share p of a slot, under 1/m, is found with a chance of p × m in each period. An honest host does a little better, as it reads
@@ -26,12 +28,19 @@ all of a leaf of 16 KiB to prove a cell.
 | a hundredth | after 17 hours on average |
 | one sector in 4 MiB, at an honest host | after 2 days on average |
 
-Scattered damage to a share p is found with a chance of at least p in each period, and never for certain. The weekly scrub bounds all of this at an honest host.
-A host that deletes on purpose skips the scrub, and only the chances hold.
+Scattered damage to a share p is found with a chance of at least p in each period, and never for certain. The scrub bounds all of this at an honest host,
+as far as its reads reach the disk and not the system's cache. A host that deletes on purpose skips the scrub, and only the chances hold.
+
+| an honest host holds | any damage is found within |
+|---|---|
+| up to 1.5 GB | 20 minutes |
+| 150 GB, as at the target | a day |
+| 1 TB or more | a week |
 
 ## What was tried
 Finding one sector within a period means reading every byte in each period. A host at the target holds 150 GB, which is 125 MB a second: all that a hard disk gives.
-To catch a liar too, the keepers would have to receive those bytes. More cells do not get far either. A host proves 30 slots a second, and a large one now takes about
+To catch a liar too, somebody would have to receive those bytes, which is ten times the host's link: a hash of them can be checked only by one who has them, and a proof that needs no copy
+still has the host read them all. More cells do not get far either. A host proves 30 slots a second, and a large one now takes about
 three seeks, so 90 a second at worst. A third cell would take all of a hard disk's time, to find a third of a slot in place of a half.
 
 ## Cost
@@ -43,16 +52,18 @@ The proof's format changed, and its vectors with it. `ScrubShelf` is a new call.
 | 32 MiB | 3,296 → 4,704 | 8.4 → 12.2 | 39 → 61 |
 
 So `holdfast plan` allows a keeper 27,000 proofs a second in place of 40,000, and the target takes 46 keepers in place of 31. The seeks are arithmetic, and were not measured.
+A host with 1.5 GB or more reads at least 55 TB a year, which is what a desktop's hard disk is rated for, and seven times what one at the target did.
 Each damaged shelf costs n − 1 shelves' reading, at 16 MiB a second for each host.
 
 ## Tests
 `slot`: `TestEveryChallengeFindsTheLossOfHalfASlot`, `TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough`. `keeper`: `TestDamageToOneSlotHasTheOtherHostsCheckTheirs`.
-`host`: `TestAKeeperCanHaveAShelfScrubbedAtOnce`, and `TestOneRottenByteIsFoundWithinADeadline`, which is expected to fail.
+`host`: `TestAKeeperCanHaveAShelfScrubbedAtOnce`, `TestOneRottenByteIsFoundWithinADeadline`, `TestAHostAtTheTargetScrubsDailyAndAnyHostWeekly`, and
+`TestOneRottenByteOnALargeHostIsFoundWithinADeadline`, which is expected to fail.
 
 ## Attacked
-A second reader rotted one byte on an open shelf, and `verify` found it; it was repaired within seconds, also when its host was killed just after. The tests fail with one cell, or without the scrub of the other hosts. The first case still shows, as the known issue says.
+A second reader rotted one byte on an open shelf, and `verify` found it; it was repaired within seconds, also when its host was killed just after. The tests fail with one cell, or without the scrub of the other hosts. That was before the scrub was made quicker.
 
 ## Known issue
-Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. An honest host finds it within a week, and a host that
-hides it is found only by chance. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` has honest hosts
+Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. An honest host finds it within 20 minutes if it holds up to 1.5 GB,
+a day at 150 GB, and a week at most, and a host that hides it is found only by chance. A file is lost if the same stripe is damaged in more than n−k of its slots before any of them is found. `holdfast verify` has honest hosts
 check every byte of a file now, and what they find is repaired.

@@ -16,25 +16,28 @@ Status: partly fixed.
 1. A search that found too few hosts is repeated for three seconds, or for half a minute if the caller has a deadline (`client/search.go`).
 2. With a deadline, a restore goes through the list in rounds, in which no file waits for keepers, until all are done or the time is up (`bulk/restore.go`).
 3. A look-up can name a root, and `get --list` asks by the root in its list, as does `Client.FindStored`. No false entry can have the true root.
+4. Once an ID has more than eight copies, under several roots, a keeper reads them until one is genuine, and marks that in its group's record (`intake/rivals.go`). Look-ups name that root, and
+   `get`, `stat` and `verify` try it first. A file that is stored after its rivals is read at once, in a queue for its operator alone. One that came before them is among the first nine, which are read when the next is offered.
 
 ## What is left
-A reader that has only the content ID can tell a false entry from the true one only by reading it. So the delay can be bounded only by bounding the entries.
-A limit for each ID would let whoever comes first block the true store. A limit for each operator needs the shelves to record who stored what, since the catalog is
-rebuilt from them. That is [not built](../false-entries-and-forked-lists.md).
+Until a keeper has read the true copy, readers try the entries in turn. That is a moment after a store, but the marks are lost with the catalog, and the queues with a keeper. The next look-up then starts a search from the
+oldest entry, which false ones can delay. They can also keep a keeper's four searches busy. A limit on entries would not help: one for each ID lets whoever comes first block the true store, and any k hosts of a group
+can add entries with no operator. A read of a file whose true copy cannot be had still tries every entry before it fails.
 
 ## Cost
 - A read of a lost file fails after 3 s, or 30 s with a timeout, where it failed at once. If its hosts are silent, it waits for them twice.
 - `get --list --timeout` of a list with a lost file takes the whole timeout.
-- A look-up has a new field.
+- A look-up, its answer and a group's record each have a new field. An offer looks each file up twice more, and a commit once.
+- A keeper reads each root of a contested ID up to once, until it finds the true one: twelve at a time at most, at 50 Mbit/s each. A read of such a file takes one more look-up.
 
 ## Tests
 `TestAReadWithOnlyKHostsOutlastsAFewFailuresOfOne`, `TestFilesThatCannotBeHadKeepNoOtherFromItsRestore`, `TestARestoreTriesAgainUntilItsDeadline`,
-`TestFalseEntriesDoNotDelayAReaderThatKnowsTheRoot` and `TestALookUpByRootNamesNoOtherAndDeniesNothing`.
+`TestFalseEntriesDoNotDelayAReaderThatKnowsTheRoot`, `TestFalseEntriesDoNotDelayAReaderOnceAKeeperKnowsTheRoot`, `TestAReaderWithOnlyTheIDTriesNoFalseEntry` and `TestALookUpByRootNamesNoOtherAndDeniesNothing`.
 `TestFalseEntriesDoNotDelayAReaderThatKnowsOnlyTheID` is expected to fail.
 
 ## Attacked
-A second reader began a restore with a timeout while the only keeper was down, and it ended well once that was back; the tests fail without each of the three fixes. Reads on a very slow link still fail: see [B76](b76-reads-gave-up-on-a-slow-link.md).
+A second reader began a restore with a timeout while the only keeper was down, and it ended well once that was back; the tests fail without each of the first three fixes. Reads on a very slow link still fail: see [B76](b76-reads-gave-up-on-a-slow-link.md).
 
 ## Known issue
-An operator who stores many false entries under a file's content ID can delay those who fetch it by that ID alone, by up to a second or more for each entry, and
-without limit. No wrong byte is returned. `get --list` with a list from `put --json` asks by the file's root, and is not delayed. Revoking the operator's key stops more entries, but removes none.
+Many false entries under a file's content ID delay those who fetch it by that ID alone, by up to a second or more each, until a keeper has read the true copy. It does that when the file or its rivals are stored, so the
+delay shows mainly after the catalog has been lost. No wrong byte is returned. Storing the file again has it read at once, and `get --list` with a list from `put --json` is never delayed.
