@@ -6,6 +6,7 @@
 - **Choice.** Ignore the claims. A rebuild has a *turn*, a time that follows from the shelf's size, and the number of hosts tried doubles
   with each turn.
 - **Figure.** In the planner's tests, 30 liars delay a seat by at most seven turns, or 10½ minutes for a small shelf.
+- **Since then.** [One clock for a seat](bugs/b31-seat-stays-empty.md) decides when more hosts begin. A turn now decides only blame.
 
 ## How we knew
 | seed | what happened |

@@ -345,6 +345,8 @@ type RebuildOrder struct {
 	WriteOffs group.WriteOffs `cbor:"5,keyasint,omitempty"`
 	// Copies are further sources, for files that have too few slots in this group.
 	Copies []OtherCopies `cbor:"6,keyasint,omitempty"`
+	// Extra means that the rebuild yields to those that are not, on its host's link and on its helpers'.
+	Extra bool `cbor:"7,keyasint,omitempty"`
 }
 
 // RebuildWait asks how a rebuild is going.

@@ -44,6 +44,8 @@ type Job struct {
 	// Grace, if not zero, is how long the caller can bear to see no progress.
 	// Silent sources are given up on well within it.
 	Grace time.Duration
+	// Extra makes its reads yield to those of other repairs.
+	Extra bool
 }
 
 // Gaps lists the slots that could not be made, by offset.
@@ -69,7 +71,9 @@ func (g *Gatherer) Rebuild(ctx context.Context, job Job) (Gaps, error) {
 	if r.worthPolling(job.Places) {
 		r.pollLoad(ctx)
 	}
-	ctx = rpc.WithClass(ctx, rpc.Repair)
+	if ctx = rpc.WithClass(ctx, rpc.Repair); job.Extra {
+		ctx = rpc.WithClass(ctx, rpc.ExtraRepair)
+	}
 	m := &rebuild{run: r, Job: job}
 	files := r.files(ctx, job.Places)
 	for _, f := range files {

@@ -39,13 +39,15 @@ func (h *Host) readShelf(_ context.Context, from rpc.Caller, req api.ReadRequest
 	}
 	reply.Load = h.load(from.Class)
 	serving := &h.reads
-	if from.Class == rpc.Repair {
+	if isRepair(from.Class) {
 		serving = &h.helps
 	}
 	serving.Add(1)
 	defer serving.Add(-1)
 	return reply.Send(w, req)
 }
+
+func isRepair(class rpc.Class) bool { return class == rpc.Repair || class == rpc.ExtraRepair }
 
 func (h *Host) askLoad(context.Context, rpc.Caller, rpc.None) (api.Load, error) {
 	return h.load(rpc.Repair), nil
@@ -57,7 +59,7 @@ func (h *Host) askLoad(context.Context, rpc.Caller, rpc.None) (api.Load, error) 
 func (h *Host) load(class rpc.Class) api.Load {
 	up, _ := h.link.Rates()
 	others := h.reads.Load()
-	if class == rpc.Repair {
+	if isRepair(class) {
 		others += h.helps.Load()
 	}
 	load := api.NewLoad(int(others), up)

@@ -13,6 +13,7 @@ const (
 	Control Class = iota // heartbeats, proofs and orders
 	Read
 	Repair
+	ExtraRepair // by a second host, beside the first
 	Store
 )
 

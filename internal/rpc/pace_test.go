@@ -11,7 +11,7 @@ import (
 // tally is a pacer that counts bytes by class.
 type tally struct {
 	t              *testing.T
-	sent, received [4]atomic.Int64
+	sent, received [rpc.Store + 1]atomic.Int64
 }
 
 func (p *tally) Send(_ context.Context, c rpc.Class, n int) error { return p.add(&p.sent[c], n) }
@@ -35,7 +35,7 @@ func TestPacersSeeEveryByteInItsClass(t *testing.T) {
 
 	const size = 1 << 20
 	f.wantDigest(t, size)
-	for _, class := range []rpc.Class{rpc.Read, rpc.Repair, rpc.Control} {
+	for _, class := range []rpc.Class{rpc.Read, rpc.Repair, rpc.ExtraRepair, rpc.Control} {
 		if _, err := f.download(rpc.WithClass(t.Context(), class), size); err != nil {
 			t.Fatal(err)
 		}
@@ -47,6 +47,7 @@ func TestPacersSeeEveryByteInItsClass(t *testing.T) {
 		"stores sent":     {&client.sent[rpc.Store], size},
 		"stores received": {&server.received[rpc.Store], size},
 		"reads sent":      {&server.sent[rpc.Read], 2 * size}, // A caller cannot jump the queue.
+		"extras sent":     {&server.sent[rpc.ExtraRepair], size},
 		"reads received":  {&client.received[rpc.Read], size},
 		"repair sent":     {&server.sent[rpc.Repair], size},
 		"repair received": {&client.received[rpc.Repair], size},

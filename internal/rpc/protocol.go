@@ -18,6 +18,7 @@ import (
 const (
 	headerMessage = "Message-Length" // bytes of the body that are the message
 	headerRepair  = "Repair"         // present on a Read that is made for a repair
+	extraRepair   = "extra"          // its value for an [ExtraRepair]
 	statusRefused = http.StatusUnprocessableEntity
 )
 

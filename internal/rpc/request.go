@@ -42,6 +42,8 @@ func (r *request) prepare(message any, body io.Reader, size int64) error {
 		r.path, length, headerMessage, len(encoded))
 	if r.meter.class == Repair {
 		head = append(head, headerRepair+": 1\r\n"...)
+	} else if r.meter.class == ExtraRepair {
+		head = append(head, headerRepair+": "+extraRepair+"\r\n"...)
 	}
 	if length > maxOpening {
 		r.opening = append(head, "Expect: 100-continue\r\n\r\n"...)

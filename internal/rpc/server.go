@@ -153,7 +153,9 @@ func (s *Server) dispatch(x *exchange) error {
 		return Errorf(Denied, "%s takes the key of a certified %v", h.path, h.from)
 	}
 	caller.Class = h.class
-	if h.class == Read && x.request.Header.Get(headerRepair) != "" {
+	if repair := x.request.Header.Get(headerRepair); h.class == Read && repair == extraRepair {
+		caller.Class = ExtraRepair
+	} else if h.class == Read && repair != "" {
 		caller.Class = Repair
 	}
 	x.caller, x.route, x.meter.class = caller, h.route, caller.Class

@@ -1,32 +1,37 @@
 # B31: a seat stayed empty for hours, with honest hosts free
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 At f0f747d one bad spare host, a best-placed host that said that it was busy, a holder that repaired its shelf for ever, or a rebuilder that reported a link of a
-byte a second each kept a slot lost for as long as anyone watched. Two rebuilders that never finished held a file at its last k slots for 31 minutes.
+byte a second each kept a slot lost for as long as anyone watched. [A turn for each shelf](../a-turn-for-each-shelf.md) ended those cases, but at 6f841ff four
+liars in a row still kept a large shelf past the deadline. A storm, or a holder that went silent now and then, stopped the clock of a seat with holes.
 
 ## Cause
 Each timer had its own exceptions, and hosts' own figures set their lengths.
 
 ## Fix
-[A turn for each shelf](../a-turn-for-each-shelf.md). All those cases now end within about ten minutes of the loss.
+A seat has one clock (`planner/clock.go`). Its steps start one more host, then four, then n−k, beside whatever is running. A step is 3 minutes, or half that for a small
+shelf, so n−k liars in a row cost 9 minutes at most. No storm stops the clock, and a new keeper gives a rebuild that it takes over no new step. A holder first has two graces to fill holes.
 
-In a storm liars cost a turn each, so 30 held a seat for 48 minutes. The hosts that are tried now double there too, once four have failed.
-A rebuild that reports a slow pace [loses its turn early](b34-slow-rebuilders.md).
+- These *extra* moves take any idle host, in any region, and the holder too. The limits on machines and newcomers hold while an older, untried host with room is
+  at work on one of the keeper's moves. Its own word that it is busy is not enough, or one old liar could hold the seat.
+- They get only the hosts that first moves have left idle, one each, and about a quarter of the hosts in all. They have a ninth of a link that first moves want, at
+  helpers too. One that ends with holes tries those again at the usual priority, since it may only have been starved.
+- A rebuild whose pace will miss the deadline gets a second host after 90 s. Its own host is passed over, as is one that a later host overtakes.
+- On a group's last k sources two seats are rebuilt at a time, and each has these steps. After the third a step starts one host, so that a slow source can finish the first rebuild.
 
-What is left is that a large shelf's turn is long. Nothing short of a proof tells a liar that reports good progress from an honest host, and shorter turns would start second hosts beside most honest rebuilds.
+A turn now decides only when a host is backed off and when its move is given up. The exceptions for storms and for a holder out of reach are gone.
 
 ## Cost
-A seat that has waited for its turn may go to a worse place, until its group is spread again.
+In an overloaded storm of 40 hosts, whose honest rebuilds took nearly two steps, heal time went from 1.07 deadlines to 1.17, and wire bytes for each lost byte from 2.24 to 2.47 (one run each, on a busy machine).
+
+A rebuild order has a new field, and a read a new class. A holder that a storm keeps from filling its holes for two graces can now lose its seat. A slow last source that
+was told too fast a link cannot make extra moves yield, and carries up to n−k of them for each of two seats, for a turn. A loss that is found late, or a storm that leaves no host idle, leaves less time than three steps may need.
+
+In seed 420 at 6f841ff single liars were given hundreds of rebuilds. Fewer than n hosts were honest, the forgers' bans were waiting for the admin, and so each of 200 shelves
+tried them again about once a grace. No honest host was kept waiting, so that stays; a step starts only one host that has failed the seat before.
 
 ## Tests
-`seat_clock_test.go` in `internal/keeper` has the cases above, with real nodes, and `planner/liars_test.go` has many liars.
-There, `TestNMinusKLiarsDoNotKeepALargeShelfPastTheDeadline` is an expected failure.
-
-## Attacked
-A second reader undid the doubling in a storm and saw its test fail. Former holders that trickled, garbled or delayed as sources did not slow a rebuild; no new kind of lying rebuilder was run.
-
-## Known issue
-Hostile hosts that take a rebuild, report good progress and never finish can keep a large shelf's seat empty past the deadline, if several are drawn in a row: four, for the largest shelves. It takes fewer when the file has only k quick
-sources left, or its loss was found late. `status` warns of the old loss, and the keepers' logs name the hosts, which the admin can revoke.
+`seat_clock_test.go` in `internal/keeper` has the first cases, with real nodes. In `planner`, `TestNMinusKLiarsCostASeatThreeSteps` has many liars, in a storm and on the last
+sources too, and `clock_test.go` has the rules above. `TestManyExtraRepairsLeaveFirstOnesMostOfTheLink` in `link` and `TestAnExtraRebuildKeepsNoFirstOneAway` in `rebuild` have the hosts' part.

@@ -9,7 +9,7 @@ In a swarm of 24 hosts, three had a quarter of the link that they were told. One
 A shelf's turn is its traffic at a twelfth of a typical link. For a large shelf that can be longer than the deadline, and no second host began before it was over.
 
 ## Fix
-After two moves' time, a rebuild that at its reported pace needs longer than a new host would from the start has had its turn, in a storm too (`planner/turn.go`).
+After one move's time, a rebuild that at its reported pace will miss the deadline, and needs longer than a new host would, has had its turn, in a storm too (`planner/clock.go`).
 A second host begins beside it, and its own host is a last resort for a deadline. A host's word can only shorten its turn. With only k quick sources the rule
 does not apply, since the sources then set the pace.
 

@@ -120,6 +120,16 @@ func TestInAStormProofsAndShortReadsHardlyWait(t *testing.T) {
 	})
 }
 
+func TestManyExtraRepairsLeaveFirstOnesMostOfTheLink(t *testing.T) {
+	simulate(t, mbit, mbit, func(t *testing.T, tr *sender) {
+		tr.send(rpc.ExtraRepair, 16)
+		tr.send(rpc.Repair, 2)
+		parts := sharesOf(&tr.up, mbit, time.Minute)
+		within(t, "first", parts[rpc.Repair], 0.75, 0.9)
+		within(t, "extra", parts[rpc.ExtraRepair], 0.05, 0.15)
+	})
+}
+
 func TestABacklogOfProofsStarvesNobody(t *testing.T) {
 	simulate(t, mbit/4, mbit/4, func(t *testing.T, tr *sender) {
 		tr.send(rpc.Control, 8)

@@ -14,6 +14,7 @@ const (
 	shortRead
 	longRead
 	repair
+	extraRepair
 	store
 	lanes
 )
@@ -31,6 +32,8 @@ func laneOf(class rpc.Class, moved int) lane {
 		return longRead
 	case class == rpc.Repair:
 		return repair
+	case class == rpc.ExtraRepair:
+		return extraRepair
 	}
 	return store
 }
@@ -38,8 +41,8 @@ func laneOf(class rpc.Class, moved int) lane {
 // weights divide the link among the lanes that want it. With all but control
 // at their busiest, reads get 34%, repair 59% and stores 7%. Control gets four
 // fifths against repair, and not all: a slow host that is catching up on its
-// proofs would seem to be holding back from its readers.
-var weights = [lanes]float64{control: 260, shortRead: 20, longRead: 17, repair: 65, store: 8}
+// proofs would seem to be holding back from its readers. Extra repairs get a ninth against first ones.
+var weights = [lanes]float64{control: 260, shortRead: 20, longRead: 17, repair: 65, extraRepair: 8, store: 8}
 
 // A person waits for a read, while a repair loses nothing by a delay that is made up later. So reads may
 // borrow: their weight is multiplied by readBoost while they have credit, which they earn at readFloor of

@@ -26,6 +26,7 @@ type job struct {
 	code   erasure.Code
 	span   int64 // bytes of all its slots
 	memory int64 // the most that its batches take
+	extra  bool  // as in api.RebuildOrder
 	cancel context.CancelFunc
 	bytes  atomic.Int64 // as in api.Progress
 
@@ -43,7 +44,7 @@ type job struct {
 func startJob(cfg Config, o *order) *job {
 	ctx, cancel := context.WithCancel(context.Background())
 	j := &job{
-		shelf: o.shelf, code: o.code, span: spanOf(o.places), cancel: cancel, done: make(chan struct{}),
+		shelf: o.shelf, code: o.code, span: spanOf(o.places), extra: o.Extra, cancel: cancel, done: make(chan struct{}),
 		order: o, label: o.Label, polledAt: time.Now(), spoiled: map[int64]bool{},
 	}
 	j.memory = min(j.traffic(j.span), gather.MaxMemory)
@@ -71,7 +72,8 @@ func startJob(cfg Config, o *order) *job {
 }
 
 // run makes the missing slots, and then seals the shelf. An order that arrives meanwhile may have better
-// sources and a later seal, so any holes are tried again under it.
+// sources and a later seal, so any holes are tried again under it. So are those of an extra rebuild, which
+// may have given up on helpers that were serving others.
 func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 	sh, err := cfg.Store.Get(j.shelf)
 	if err != nil {
@@ -88,18 +90,19 @@ func (j *job) run(ctx context.Context, cfg Config) (gather.Gaps, error) {
 		return gather.Gaps{}, err
 	}
 	taken -= len(missing)
-	for ; ; o = j.latest() {
+	for yield := j.extra; ; o, yield = j.latest(), false {
 		gaps, err := cfg.Gatherer.Rebuild(ctx, gather.Job{
 			ID: j.shelf, Shelf: sh, Places: missing, WriteOffs: o.WriteOffs,
 			Sources:  func() []api.Source { return j.latest().Sources },
 			Progress: func(bytes int) { j.bytes.Add(int64(bytes)) },
 			Spoiled:  j.noteSpoiled,
 			Grace:    cfg.Deadline().Grace(),
+			Extra:    yield,
 		})
 		if err != nil {
 			return gather.Gaps{}, err
 		}
-		if j.close(o) {
+		if starved := yield && len(gaps.Holes) > len(gaps.Miscoded); !starved && j.close(o) {
 			if err := sh.Seal(o.Seal, o.List); err != nil || taken == 0 {
 				return gaps, err
 			}

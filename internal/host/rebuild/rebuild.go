@@ -227,6 +227,8 @@ func (r *Rebuilder) load(down int64) load {
 	for _, j := range r.jobs {
 		if j.ended() {
 			l.uncollected++
+		} else if j.extra { // It must not keep a first rebuild away.
+			l.memory += j.memory
 		} else {
 			l.running++
 			l.memory += j.memory

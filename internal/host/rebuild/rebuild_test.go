@@ -93,6 +93,15 @@ func TestASlowHostRefusesTheSecondKeeperThatTakesUpItsOffer(t *testing.T) {
 	r.want(rpc.Busy, r.Start(r.order(1, 1)))
 }
 
+func TestAnExtraRebuildKeepsNoFirstOneAway(t *testing.T) {
+	r := newRig(t, sizes...)
+	r.down.Store(10)
+	extra := r.order(0, 1)
+	extra.Extra = true
+	r.want("", r.Start(extra))
+	r.want("", r.Start(r.order(1, 1)))
+}
+
 func TestRoomIsCountedOverAllRebuilds(t *testing.T) {
 	r := newRig(t, sizes...)
 	r.disk.SetCapacity(1 << 30)

@@ -162,6 +162,7 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))),
+		Extra: mv.Extra,
 	})
 	if err != nil {
 		return s.orderFailed(ctx, mv, err)

@@ -91,27 +91,27 @@ func (l *strays) blocks(host group.HostNum, shelf group.ShelfID) bool {
 // afterHandover looks for a host that is ruled out only by its stray shelf, and returns a move that begins
 // with that shelf's handover. exists reports whether there is such a host to wait for. It is a last resort,
 // since a handover otherwise waits until the group is whole.
-func (r *round) afterHandover(need seats.Need, limits placement.Limits, seated []placement.Host, hasRoom func(placement.Host) bool) (mv *Move, exists bool) {
-	known := r.strays.of[need.Shelf.Group]
+func (s *search) afterHandover(limits placement.Limits) (mv *Move, exists bool) {
+	need := s.need
+	known := s.strays.of[need.Shelf.Group]
 	if len(known) == 0 {
 		return nil, false
 	}
-	blocked := func(h placement.Host) bool { return r.strays.blocks(h.Num, need.Shelf) && hasRoom(h) }
-	if _, ok := r.Pool.Draw(r.rng, limits, seated, blocked); !ok {
+	blocked := func(h placement.Host) bool { return s.strays.blocks(h.Num, need.Shelf) && s.hasRoom(h) }
+	if !s.exists(limits, blocked) {
 		return nil, false
 	} else if need.Reason == seats.AtRisk || need.Reason == seats.Misplaced {
 		return nil, true // nothing is lost yet, so the handover can wait its turn
 	} else if need.Reason != seats.Departing {
-		r.strays.waiting[need.Shelf] = true
+		s.strays.waiting[need.Shelf] = true
 	}
 	worthTrying := func(h placement.Host) bool {
 		old := known[h.Num]
-		return blocked(h) && (!old.stuck || r.now.Sub(old.seen) > r.deadline.Grace())
+		return blocked(h) && (!old.stuck || s.now.Sub(old.seen) > s.deadline.Grace())
 	}
-	if h, ok := r.drawIdle(limits, seated, worthTrying); ok {
+	if h, ok := s.drawIdle(limits, worthTrying); ok {
 		other := &group.ShelfID{Group: need.Shelf.Group, Index: known[h.Num].index}
 		return &Move{Need: need, To: h.Num, Limits: limits, Stray: other}, true
 	}
-	_, exists = r.Pool.Draw(r.rng, limits, seated, worthTrying)
-	return nil, exists
+	return nil, s.exists(limits, worthTrying)
 }

@@ -10,12 +10,12 @@ import (
 
 // history is what has been done about a shelf's need.
 type history struct {
-	need       seats.Need
-	seen       time.Time // the last round that considered the need
-	holderAway bool      // the holder was out of reach in that round
-	since      time.Time // the start of the need's turn
-	moves      []*Move   // under way, oldest first
+	clock
+	need  seats.Need
+	seen  time.Time // the last round that considered the need
+	moves []*Move   // under way, oldest first
 
+	holderAsked  bool
 	triedHosts   []group.HostNum // the last maxTried hosts that failed or were late
 	failures     int             // moves that have failed in a row
 	falseHoles   bool            // a host left a hole that the keeper could have filled
@@ -34,6 +34,14 @@ func (h *history) addTried(num group.HostNum) {
 	}
 }
 
+// firstMove returns the move that is neither extra nor late, if there is one.
+func (h *history) firstMove(now time.Time) *Move {
+	if i := slices.IndexFunc(h.moves, func(mv *Move) bool { return !mv.Extra && !mv.late(now) }); i >= 0 {
+		return h.moves[i]
+	}
+	return nil
+}
+
 // historyOf returns the history of a need, brought up to date. A new loss starts with an empty history:
 // that a hole could not be filled says nothing of the slots around it, and failures to spread a group out
 // must not delay a real repair.
@@ -46,17 +54,17 @@ func (r *round) historyOf(need seats.Need) *history {
 	was := h.need
 	newLoss := need.Reason != seats.Holed && (was.Reason == seats.Holed || was.Holder != need.Holder)
 	switch {
+	case newLoss && need.Reason == seats.AtRisk && need.SinceMS == was.SinceMS: // A silence does not stop the clock of older holes.
+		*h = history{moves: h.moves, clock: h.clock}
 	case newLoss || was.Reason == seats.Misplaced && need.Reason != seats.Misplaced:
-		*h = history{moves: h.moves, since: r.now}
+		*h = history{moves: h.moves, clock: startClock(r.now)}
+	case need.SinceMS != was.SinceMS && need.Reason != seats.Lost:
+		h.clock, h.retryTriedAt, h.falseHoles, h.holderAsked = startClock(r.now), time.Time{}, false, false
 	case need.SinceMS != was.SinceMS:
-		h.since, h.retryTriedAt, h.falseHoles = r.now, time.Time{}, false
-	case need.Reason != was.Reason, need.Reason == seats.Holed && was.Margin < 0: // Nobody could have filled the holes until now.
-		h.since = r.now
-	case need.Reason == seats.Holed && h.holderAway && r.now.After(h.since):
-		// Stop the holder's clock while it is out of reach, since it cannot be ordered to repair. The keeper's
-		// network may be at fault, and the members service deals with silence.
-		h.since = h.since.Add(r.now.Sub(h.seen))
+		h.retryTriedAt = time.Time{}
+	case need.Reason == seats.Holed && was.Margin < 0: // Nobody could have filled the holes until now.
+		h.clock = startClock(r.now)
 	}
-	h.need, h.seen, h.holderAway = need, r.now, !r.host(need.Holder).Reachable
+	h.need, h.seen = need, r.now
 	return h
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -116,27 +115,6 @@ func TestAHolderThatNeverFinishesAPartialFileIsLeftAloneForHours(t *testing.T) {
 	w.wantOneMoveTo(t, 1)
 }
 
-// There the hosts are tried one at a time, since a slow source may be the cause.
-func TestLiarsCostATurnEachInAStormAndOnTheLastSources(t *testing.T) {
-	const liars = 6
-	for name, crowd := range map[string]func(*world){
-		"a storm": func(w *world) { w.storm = true },
-		"k quick sources": func(w *world) {
-			for num := 2 + seatstest.Code.K; num <= seatstest.Code.N; num++ {
-				w.hosts[num].Slow = true
-			}
-		},
-	} {
-		w := newWorld(25+liars, 1)
-		w.hosts[25].Slow = true
-		crowd(w)
-		took, most := w.timeToHeal(25, lie{ending: Abandoned})
-		if took > liars*(w.deadline.Move()+w.deadline.Beat()) || !w.storm && most > maxOnLastSources {
-			t.Errorf("with %s the seat waited %v, and had %d moves at once", name, took, most)
-		}
-	}
-}
-
 func TestAStormDoesNotGiveManyLiarsATurnEach(t *testing.T) {
 	w := newWorld(25+30, 1)
 	w.hosts[25].Slow, w.storm = true, true
@@ -146,14 +124,25 @@ func TestAStormDoesNotGiveManyLiarsATurnEach(t *testing.T) {
 }
 
 // The liars report good progress, so none is seen to lag.
-func TestNMinusKLiarsDoNotKeepALargeShelfPastTheDeadline(t *testing.T) {
-	w := newWorld(25+seatstest.Code.N-seatstest.Code.K, 1)
-	w.hosts[25].Slow, w.groups[group.ID{}].Contents.Span = true, 64<<20
-	var late error
-	if took, _ := w.timeToHeal(25, lie{ending: Abandoned}); w.deadline.Grace()+took > time.Duration(w.deadline) {
-		late = fmt.Errorf("the honest host was asked %v after the grace", took)
+func TestNMinusKLiarsCostASeatThreeSteps(t *testing.T) {
+	for name, crowd := range map[string]func(*world){
+		"a calm swarm": func(*world) {},
+		"a storm":      func(w *world) { w.storm = true },
+		"k quick sources": func(w *world) {
+			for num := 2 + seatstest.Code.K; num <= seatstest.Code.N; num++ {
+				w.hosts[num].Slow = true
+			}
+		},
+	} {
+		for span, movesInStep := range map[int64]time.Duration{1000: 1, 64 << 20: 2, 1 << 30: 2} {
+			w := newWorld(25+seatstest.Code.N-seatstest.Code.K, 1)
+			w.hosts[25].Slow, w.groups[group.ID{}].Contents.Span = true, span
+			crowd(w)
+			if took, _ := w.timeToHeal(25, lie{ending: Abandoned}); took > 3*(movesInStep*w.deadline.Move()+w.deadline.Beat()) {
+				t.Errorf("with %s and a shelf of %d bytes, the honest host was asked after %v", name, span, took)
+			}
+		}
 	}
-	knownbug.Shows(t, "B31", late)
 }
 
 func TestARepairTakesAWorsePlaceBeforeOneMoreNewcomer(t *testing.T) {

@@ -3,7 +3,7 @@
 //
 // [Planner.Queue] sorts the needs. [Planner.Dispatch] makes one round over them (round.go), and searches
 // for a host for each (search.go). [Planner.End] records how a move went, and backs off the host or the
-// shelf. turn.go has the time limits that keep a slow or lying host from holding a repair up.
+// shelf. clock.go keeps a slow or lying host from holding a repair up.
 //
 // A storm is a loss so large that rebuilds start before the grace is over ([Early]). A shelf is extant if
 // it is still on its holder's disk, so that moving it is less urgent.
@@ -38,8 +38,7 @@ type Planner struct {
 	strays     strays
 	rebuilders []rebuilder // by host number
 	storm      bool        // as of the last call of Queue
-	stormAt    time.Time   // when storm was last true
-	lostMoves  int         // moves under way of shelves that are not extant
+	lostMoves  int         // first moves under way of shelves that are not extant
 }
 
 // Move is one shelf on its way to one host, which may be its holder.
@@ -52,12 +51,13 @@ type Move struct {
 	Resumed bool
 	// Stray is another shelf of the group, which the host must hand over first.
 	Stray *group.ShelfID
+	// Extra means that a step of the seat's clock began the move, which yields to those that are not.
+	Extra bool
 	// Limit is how long the host may take, whatever progress it reports.
 	Limit time.Duration
 
 	released bool      // the host has finished its part
 	lowRisk  bool      // no acknowledged slot depends on the move
-	overdue  bool      // the need was overdue when the move began
 	due      time.Time // the end of the move's turn
 	began    time.Time
 	made     int64     // bytes, by the host's own word
@@ -79,6 +79,7 @@ type rebuilder struct {
 	asOf       time.Time // a status from before this is out of date
 	spareSince time.Time // since when the host has reported spare capacity
 	moves      int       // under way, from this planner
+	extra      *Move     // the one of those that is extra
 
 	failures        int       // in a row
 	pausedUntil     time.Time // until then the host gets no new shelf
@@ -132,9 +133,7 @@ func (p *Planner) Queue(now time.Time, needs []seats.Need, early bool) []seats.N
 	needs = slices.DeleteFunc(needs, func(n seats.Need) bool { return n.Reason == seats.AtRisk && !early && !n.Endangered })
 	p.strays.prune(now.Add(-time.Duration(p.deadline)), needs)
 	seats.Sort(needs, p.deadline.Grace())
-	if p.storm = early; early {
-		p.stormAt = now
-	}
+	p.storm = early
 	return needs
 }
 
@@ -146,36 +145,43 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 	}
 	r := p.newRound(now, s)
 	rest = queue[:0]
+	var overdue []*history
 	for i, need := range queue {
 		if r.exhausted() && len(r.inherited) == 0 {
-			return moves, append(rest, queue[i:]...)
+			rest = append(rest, queue[i:]...)
+			break
 		}
 		h, begun := r.historyOf(need), r.inherited[need.Shelf]
 		delete(r.inherited, need.Shelf)
-		for r.wantsMove(h) {
-			mv := r.plan(h, begun)
-			if mv == nil {
-				rest = append(rest, need)
-				break
-			}
-			if mv.Stray == nil {
-				delete(p.strays.waiting, need.Shelf)
-			}
-			r.assign(mv.To, mv.To == begun)
-			if !mv.Extant {
-				p.lostMoves++
-			}
-			h.moves, moves, begun = append(h.moves, mv), append(moves, mv), group.Vacant
+		rec, ok := r.Group(need.Shelf.Group)
+		if index := need.Shelf.Index; !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) {
+			h.clock, rest = startClock(now), append(rest, need) // This keeper's own network may be at fault.
+			continue
+		}
+		r.tick(h, rec)
+		if r.wantsFirst(h) && !r.tryMove(h, rec, begun, false) {
+			rest = append(rest, need)
+		}
+		if h.owed > 0 {
+			overdue = append(overdue, h)
 		}
 	}
-	return moves, rest
+	r.searched = 0 // or seats that wait for busy hosts would leave no search for the rest
+	for _, h := range overdue {
+		rec, ok := r.Group(h.need.Shelf.Group)
+		for ok && h.owed > 0 && r.mayAddExtra(rec) && r.tryMove(h, rec, group.Vacant, true) {
+		}
+	}
+	return r.started, rest
 }
 
 // Release records that a move's host has finished rebuilding, and says that it can take spare more.
 func (p *Planner) Release(now time.Time, mv *Move, spare int) {
 	if b := &p.rebuilders[mv.To]; !mv.released {
 		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, now, true
-		b.spareSince = time.Time{}
+		if b.spareSince = (time.Time{}); b.extra == mv {
+			b.extra = nil
+		}
 	}
 }
 
@@ -202,16 +208,17 @@ func (e Ending) BlamesHost() bool { return e == Abandoned || e == FalseHoles }
 // End records how a move went, and returns how many moves of its shelf have now failed in a row.
 //
 // If the host is to blame it is backed off, and the shelf goes straight to another host. Otherwise the
-// shelf waits, and its turn then begins again.
+// shelf waits for a while.
 func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	p.Release(now, mv, 0) // The host's next status will give the true number.
-	if !mv.Extant {
+	if !mv.Extant && !mv.Extra {
 		p.lostMoves--
 	}
 	h, b := p.histories[mv.Shelf], &p.rebuilders[mv.To]
 	h.moves = slices.DeleteFunc(h.moves, func(other *Move) bool { return other == mv })
 	switch {
 	case how == Healed:
+		p.noteOvertaken(now, h, mv)
 		if *h = (history{moves: h.moves}); len(h.moves) == 0 {
 			delete(p.histories, mv.Shelf)
 		}
@@ -220,7 +227,10 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 	case how == Cancelled || !mv.Meets(h.need) && mv.To != h.need.Holder: // Another host has taken the seat since.
 		return h.failures
 	case how == Refused:
-		if mv.overdue { // Before that, a busy host is probably honest, and worth waiting for.
+		if mv.Extra && !h.tried(mv.To) {
+			h.owed++
+		}
+		if h.steps > 0 { // Before that, a busy host is probably honest, and worth waiting for.
 			h.addTried(mv.To)
 		}
 		return h.failures
@@ -259,12 +269,10 @@ func (p *Planner) backOffShelf(now time.Time, mv *Move, h *history, how Ending) 
 		// A repair of holes that had every source and still failed will not succeed soon.
 		wait = max(wait, min(p.deadline.Grace()*time.Duration(h.failures)/4, p.deadline.Grace()))
 	}
-	// A holder that left holes does not restart the turn, since another host might fill them.
-	if h.retryAt = now.Add(wait); how == Interrupted || mv.To != mv.Holder {
-		h.since = h.retryAt
-	}
+	h.retryAt = now.Add(wait)
+	// If another host could not fill the holes either, the holder has its time again.
 	if how == LeftHoles && mv.To != mv.Holder {
-		h.triedHosts, h.falseHoles = []group.HostNum{mv.To}, false
+		h.clock, h.triedHosts, h.falseHoles = startClock(h.retryAt), []group.HostNum{mv.To}, false
 	}
 }
 

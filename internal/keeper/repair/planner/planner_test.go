@@ -343,16 +343,19 @@ func TestAHolderThatIsAlwaysBusyDoesNotKeepItsHoles(t *testing.T) {
 	}
 }
 
-func TestAHolderThatAStormKeepsBusyKeepsItsSeat(t *testing.T) {
+func TestAHolderThatAStormKeepsBusyHasTwoGracesAndIsThenAskedToo(t *testing.T) {
 	w := newWorld(25, 1)
 	w.hosts[1].Member, w.hosts[1].Reachable, w.hosts[1].Spare = true, true, 0
 	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, 1)
-	for w.storm = true; w.now.Before(time.Unix(1e9, 0).Add(time.Hour)); w.wait(time.Minute) {
+	w.storm = true
+	for end := w.now.Add(2 * w.deadline.Grace()); w.now.Before(end); w.wait(time.Minute) {
 		if moves := w.dispatch(); len(moves) != 0 {
 			t.Fatalf("its shelf goes to host %d", moves[0].To)
 		}
 	}
-	w.storm, w.hosts[1].Spare = false, 1
+	w.wantOneMoveTo(t, 25)
+	w.hosts[1].Spare = 1
+	w.wait(2 * w.deadline.Move())
 	w.wantOneMoveTo(t, 1)
 }
 
@@ -421,16 +424,30 @@ func TestAHostIsUsedOutOfTurnOnlyOnceItHasBeenLeftIdle(t *testing.T) {
 	w.wantOneMoveTo(t, 25)
 }
 
-// As when the keeper is cut off from it, and so no prober has confirmed a silence.
-func TestAHolderThatIsOutOfReachKeepsItsHoles(t *testing.T) {
+// No prober has confirmed a silence.
+func TestAKeeperThatIsCutOffLeavesAHolderItsTimeToFillHoles(t *testing.T) {
 	w := newWorld(25, 1)
-	w.hosts[1].Member, w.hosts[1].Reachable = true, false
+	w.hosts[1].Member = true
+	reach := func(reachable bool) {
+		for num := 1; num <= seatstest.Code.N; num++ {
+			w.hosts[num].Reachable = reachable
+		}
+	}
 	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, 1)
-	for ; w.now.Before(time.Unix(1e9, 0).Add(time.Hour)); w.wait(time.Minute) {
+	for reach(false); w.now.Before(time.Unix(1e9, 0).Add(time.Hour)); w.wait(time.Minute) {
 		if moves := w.dispatch(); len(moves) != 0 {
 			t.Fatalf("its shelf goes to host %d", moves[0].To)
 		}
 	}
-	w.hosts[1].Reachable = true
+	reach(true)
 	w.wantOneMoveTo(t, 1)
+}
+
+func TestAHolderThatAloneIsOutOfReachDoesNotKeepItsHoles(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member = true
+	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, 1)
+	if took, _ := w.timeToHeal(25, lie{}); took != 2*w.deadline.Grace() {
+		t.Errorf("another host was asked after %v", took)
+	}
 }

@@ -26,6 +26,8 @@ type round struct {
 	candidates *placement.Pool // the idle hosts, and some others
 	searched   int             // the cost of failed searches; see maxSearch
 	regions    map[string]int  // answering hosts by region; counted only in a storm
+	extras     int             // extra moves that are not late
+	started    []*Move
 	// inherited holds the rebuilds that hosts are running on an earlier keeper's order.
 	inherited map[group.ShelfID]group.HostNum
 }
@@ -35,6 +37,9 @@ func (p *Planner) newRound(now time.Time, s Swarm) *round {
 	p.rebuilders = append(p.rebuilders, make([]rebuilder, max(0, len(s.Hosts)-len(p.rebuilders)))...)
 	for num := range s.Hosts {
 		h, b := &s.Hosts[num], &p.rebuilders[num]
+		if b.extra != nil && !b.extra.late(now) {
+			r.extras++
+		}
 		if !h.answering() {
 			continue
 		}
@@ -64,12 +69,13 @@ func (r *round) isIdle(h placement.Host) bool {
 
 // drawIdle draws an idle host that ok accepts. It drops the busy hosts from the candidates whenever they
 // have most of the weight, so that draws stay cheap as a storm uses the hosts up.
-func (r *round) drawIdle(limits placement.Limits, seated []placement.Host, ok func(placement.Host) bool) (placement.Host, bool) {
+func (s *search) drawIdle(limits placement.Limits, ok func(placement.Host) bool) (placement.Host, bool) {
+	r := s.round
 	if r.candidates.Weight() > 2*r.idle {
 		r.candidates = r.candidates.Only(r.isIdle)
 		r.idle = r.candidates.Weight()
 	}
-	h, found := r.candidates.Draw(r.rng, limits, seated, func(h placement.Host) bool { return r.isIdle(h) && ok(h) })
+	h, found := r.candidates.Draw(r.rng, limits, s.seated, func(h placement.Host) bool { return r.isIdle(h) && ok(h) && s.mayAsk(h.Num) })
 	if !found {
 		r.searched += searchCost + r.candidates.Len()
 	}
@@ -78,25 +84,47 @@ func (r *round) drawIdle(limits placement.Limits, seated []placement.Host, ok fu
 
 // assign counts a move against its host. A rebuild that the host has already begun takes no more of its
 // spare capacity.
-func (r *round) assign(to group.HostNum, begun bool) {
-	b := &r.rebuilders[to]
+func (r *round) assign(mv *Move, begun bool) {
+	b := &r.rebuilders[mv.To]
+	if mv.Extra {
+		b.extra = mv
+		r.extras++
+	}
 	wasIdle := b.ready(r.now)
 	if b.moves++; !begun {
 		b.spare, b.asOf = b.spare-1, r.now
 		r.capacity--
 	}
 	if wasIdle && !b.ready(r.now) {
-		r.idle = max(0, r.idle-r.Hosts[to].Weight)
+		r.idle = max(0, r.idle-r.Hosts[mv.To].Weight)
 	}
 }
 
 // exhausted reports whether the round can draw no more hosts. It can still resume inherited rebuilds.
 func (r *round) exhausted() bool { return r.capacity <= 0 || r.searched > maxSearch }
 
+// tryMove starts a move that meets a need, and reports false if the need must wait.
+func (r *round) tryMove(h *history, rec *group.Record, begun group.HostNum, extra bool) bool {
+	mv := r.plan(h, rec, begun, extra)
+	if mv == nil {
+		return false
+	}
+	if mv.Stray == nil {
+		delete(r.strays.waiting, mv.Shelf)
+	}
+	if !mv.Extant && !extra {
+		r.lostMoves++
+	}
+	r.assign(mv, mv.To == begun)
+	r.start(h, mv)
+	r.started = append(r.started, mv)
+	return true
+}
+
 // plan returns a move that meets a need, or nil if the need must wait. begun
 // is a host that has begun on the shelf by an earlier order, if there is one.
-func (r *round) plan(h *history, begun group.HostNum) *Move {
-	need, index := h.need, h.need.Shelf.Index
+func (r *round) plan(h *history, rec *group.Record, begun group.HostNum, extra bool) *Move {
+	need := h.need
 	// Once any host has failed the shelf, draw the next at random. Otherwise hosts that had saved up old
 	// orders could take turns to stall the repair.
 	if begun != group.Vacant && (!r.rebuilders[begun].eligible(r.now) || len(h.triedHosts) > 0) {
@@ -105,24 +133,19 @@ func (r *round) plan(h *history, begun group.HostNum) *Move {
 	if r.now.Before(h.retryAt) || r.exhausted() && begun == group.Vacant {
 		return nil
 	}
-	rec, ok := r.Group(need.Shelf.Group)
-	if !ok || index >= len(rec.Seats) || rec.Seats[index].Host != need.Holder || !r.canRebuild(rec, index) {
-		h.since = r.now
+	lastSources, beside := r.onLastSources(need, rec), extra && len(h.moves) > 0
+	if !beside && (r.storm && (r.yieldsToLost(h) || r.awaitsHelpers(need, rec)) ||
+		lastSources && begun == group.Vacant && r.readers(rec) >= maxOnLastSources) {
 		return nil
 	}
-	readers := r.lastSourceReaders(need, rec)
-	if r.storm && (r.yieldsToLost(need) || r.awaitsHelpers(need, rec)) || begun == group.Vacant && readers >= maxOnLastSources {
-		return nil
-	}
-	s := r.newSearch(h, rec, begun)
-	mv := s.choose()
+	mv := r.newSearch(h, rec, begun, extra).choose()
 	if mv == nil {
 		return nil
 	}
 	turn := r.turn(need, rec)
-	mv.Limit, mv.began, mv.due, mv.overdue = maxTurns*turn, r.now, r.now.Add(turn), s.overdue
-	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, index)
-	if readers > 0 && need.Reason != seats.Holed {
+	mv.Extra, mv.Limit, mv.began, mv.due = extra, maxTurns*turn, r.now, r.now.Add(turn)
+	mv.lowRisk = need.Reason == seats.Departing || need.Reason == seats.Holed && seats.OnlyPartialHoles(rec, need.Shelf.Index)
+	if lastSources && beside {
 		mv.Limit = turn
 	}
 	if need.Reason == seats.AtRisk { // It cannot take the seat before the grace is over.
@@ -140,9 +163,10 @@ func later(a, b time.Time) time.Time {
 
 // yieldsToLost reports whether an extant shelf should wait, and leave the links to lost shelves. Those fill
 // the links for a while even after the last has begun. Daily churn keeps far fewer than half the hosts
-// busy, so it never makes an extant shelf wait.
-func (r *round) yieldsToLost(need seats.Need) bool {
-	return need.Extant && !need.Endangered && 2*r.lostMoves*max(r.Planners, 1) > r.Pool.Len()
+// busy, so it never makes an extant shelf wait. If its holder fails its readers, it waits two graces at most.
+func (r *round) yieldsToLost(h *history) bool {
+	mayWait := h.need.Reason != seats.Lost || r.now.Sub(h.since) < r.deadline.InPlaceLimit()
+	return h.need.Extant && mayWait && !h.need.Endangered && 2*r.lostMoves*max(r.Planners, 1) > r.Pool.Len()
 }
 
 // awaitsHelpers reports whether a need should wait for others of its group. With

@@ -12,15 +12,15 @@ import (
 type search struct {
 	*round
 	*history
-	rec     *group.Record
-	begun   group.HostNum // has begun by an earlier order; or Vacant
-	overdue bool
-	others  []*Move          // under way in the group
-	seated  []placement.Host // in the group's other seats, or on their way to them
+	rec    *group.Record
+	begun  group.HostNum    // has begun by an earlier order; or Vacant
+	extra  bool             // any idle host will do
+	others []*Move          // under way in the group
+	seated []placement.Host // in the group's other seats, or on their way to them
 }
 
-func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum) *search {
-	s := &search{round: r, history: h, rec: rec, begun: begun, overdue: r.overdue(h, rec), others: r.movesIn(rec)}
+func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum, extra bool) *search {
+	s := &search{round: r, history: h, rec: rec, begun: begun, extra: extra, others: r.movesIn(rec)}
 	s.seated = r.Seated(rec, h.need.Shelf.Index)
 	for i, seat := range rec.Seats {
 		if other, ok := r.onTimeMove(rec, i); ok && other.To != seat.Host && i != h.need.Shelf.Index {
@@ -37,10 +37,12 @@ func (r *round) newSearch(h *history, rec *group.Record, begun group.HostNum) *s
 // not been tried to one that has: if only liars are well placed, a worse place is better than none.
 func (s *search) choose() *Move {
 	need := s.need
-	// The holder fills its own holes. Another host is asked only once the need is overdue, and not if too few
-	// slots are left. Nor for holes in partial files, which other hosts may have added to make the holder
-	// fail.
-	mayMove := need.Reason != seats.Holed || s.overdue && need.Margin >= 0 && !seats.OnlyPartialHoles(s.rec, need.Shelf.Index)
+	// The holder fills its own holes. Another host is asked only after a step, and not if too few slots are left.
+	// Nor for holes in partial files, which other hosts may have added to make the holder fail.
+	if need.Reason == seats.Holed && !s.holderAsked && s.holderCanRepair() {
+		return &Move{Need: need, To: need.Holder}
+	}
+	mayMove := need.Reason != seats.Holed || s.steps > 0 && need.Margin >= 0 && !seats.OnlyPartialHoles(s.rec, need.Shelf.Index)
 	for _, tried := range []bool{false, true} {
 		if tried && (s.now.Before(s.retryTriedAt) || need.Reason == seats.Misplaced) {
 			break
@@ -59,11 +61,15 @@ func (s *search) choose() *Move {
 
 func (s *search) holderCanRepair() bool {
 	holder, reason := s.host(s.need.Holder), s.need.Reason
-	return (reason == seats.Lost || reason == seats.Holed) && holder.answering() && !s.rebuildsInGroup(holder.Num) &&
+	return (reason == seats.Lost || reason == seats.Holed) && holder.answering() && s.mayAsk(holder.Num) &&
 		(s.begun == holder.Num || s.rebuilders[holder.Num].free())
 }
 
-// rebuildsInGroup reports whether a host is rebuilding some shelf of the group. A host may hold only one.
+// mayAsk reports false if a host is rebuilding some shelf of the group, or would get a second extra move.
+func (s *search) mayAsk(num group.HostNum) bool {
+	return !s.rebuildsInGroup(num) && (!s.extra || s.rebuilders[num].extra == nil)
+}
+
 func (s *search) rebuildsInGroup(num group.HostNum) bool {
 	return slices.ContainsFunc(s.others, func(mv *Move) bool { return mv.To == num })
 }
@@ -79,8 +85,8 @@ func (s *search) preferred(h placement.Host) bool {
 
 // drawNewHost draws a host from those that have been tried, or from the rest. It takes a preferred host,
 // then any that fits, then one that must first hand a stray over, and loosens the placement limits until it
-// finds one. If the best kind of host exists but is busy, it says to wait, unless the need is overdue. So
-// load alone does not worsen a group's placement.
+// finds one. If the best kind of host exists but is busy, a first move waits, so that load alone does not
+// worsen a group's placement. An extra move takes a worse kind of host, in any region.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	need, limits := s.need, s.Limits
 	if need.Reason == seats.Misplaced {
@@ -94,21 +100,34 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 		return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false
 	}
 	n := s.rec.Code.N
-	for range n {
+	for range n + 1 {
 		for _, kind := range []func(placement.Host) bool{best, fits} {
-			if h, ok := s.drawIdle(limits, s.seated, kind); ok {
+			if h, ok := s.drawIdle(limits, kind); ok {
 				return &Move{Need: need, To: h.Num, Limits: limits}, false
-			} else if !s.overdue && s.exists(limits, kind) {
+			} else if !s.extra && s.exists(limits, kind) {
 				return nil, true
 			}
 		}
-		if mv, exists := s.afterHandover(need, limits, s.seated, s.hasRoom); mv != nil || exists && !s.overdue {
+		if mv, exists := s.afterHandover(limits); mv != nil || exists && !s.extra {
 			return mv, true
+		}
+		if s.extra && limits.PerRegion < n {
+			limits.PerRegion = n
+			continue
+		}
+		// Free keys are always idle. So the limits on machines and newcomers hold while an older host has room.
+		// That it is busy must be more than its own word.
+		working := func(h placement.Host) bool {
+			b := s.rebuilders[h.Num]
+			return best(h) && !h.Newcomer && b.moves > 0 && b.failures == 0
+		}
+		if s.extra && !tried && s.exists(limits, working) {
+			return nil, true
 		}
 		// Looser limits are no use to a misplaced shelf. Nor loosen them if no host would fit under any limits,
 		// or a few such needs would use up every round.
 		candidate := func(h placement.Host) bool {
-			return fits(h) && (!s.overdue || s.isIdle(h)) || s.hasRoom(h) && s.strays.blocks(h.Num, need.Shelf)
+			return fits(h) && (!s.extra || s.isIdle(h)) || s.hasRoom(h) && s.strays.blocks(h.Num, need.Shelf)
 		}
 		if need.Reason == seats.Misplaced || !s.exists(placement.Limits{PerMachine: n, PerRegion: n, Newcomers: n}, candidate) {
 			break
@@ -121,10 +140,10 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 }
 
 // mayAddNewcomer reports whether the limit on newcomers may be loosened. They may all have one owner, so an
-// older host that fits is waited for. An overdue need waits only if newcomers could else take the file away.
+// older host that fits is waited for. An extra move waits only if newcomers could else take the file away.
 func (s *search) mayAddNewcomer(limits placement.Limits, fits func(placement.Host) bool) bool {
 	n := s.rec.Code.N
-	if limits.Newcomers >= n || s.overdue && limits.Newcomers < n-s.rec.Code.K {
+	if limits.Newcomers >= n || s.extra && limits.Newcomers < n-s.rec.Code.K {
 		return true
 	}
 	return !s.exists(placement.Limits{PerMachine: max(s.Limits.PerMachine, placement.OneOwner(s.rec.Code)), PerRegion: n}, fits)

@@ -1,0 +1,195 @@
+package planner
+
+import (
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+)
+
+// A host can lie about being busy, and about its progress. So a seat that needs a shelf has one clock, and
+// each step of it starts more hosts beside whatever is running: one, then four, then n−k. No storm stops
+// the clock, and no host's word makes a step longer than two moves. So n−k liars that are drawn in a row
+// cost a seat three steps. The first host to pass its proof takes the seat, and the others are stopped.
+//
+// Most rebuilds that outlast a step are honest, so those further moves are extra. They get only the hosts
+// that first moves have left idle, and only a small part of a link that a first move wants.
+//
+// Blame is a separate matter, and delays no step. A move is late once it has had its turn, the time in which
+// an honest host would have finished. Its host is then backed off, and the seat may have another first move.
+
+const (
+	// linkSharing is how many times slower than its link an honest rebuild may be: it shares
+	// with its host's other rebuilds, with readers, and with its helpers' other work.
+	linkSharing = 12
+	// usualSharing is how many times slower than its link a rebuild usually is, in a storm.
+	usualSharing = 4
+	// maxTurns is when a move is given up. For a small shelf it is half the deadline.
+	maxTurns = 10
+	// maxOnLastSources is how many first moves may read from a group's last k sources at once.
+	maxOnLastSources = 2
+)
+
+// clock counts the steps for which a seat has needed a shelf.
+type clock struct {
+	since  time.Time // when the need was first seen, or could first be met
+	stepAt time.Time // the start of the present step
+	steps  int       // that have ended since a host was first asked, or one if none has been
+	asked  bool      // some host has been given a move
+	owed   int       // hosts that this step has yet to start
+}
+
+func startClock(at time.Time) clock { return clock{since: at, stepAt: at} }
+
+// tick begins the seat's next step, if that is due. A shelf that is still on its holder's disk first
+// leaves the holder time to fill its holes, unless the keeper has found that the holes were false.
+func (r *round) tick(h *history, rec *group.Record) {
+	lagged := r.noteLate(h, rec)
+	step := min(r.turn(h.need, rec), 2*r.deadline.Move())
+	switch reason := h.need.Reason; {
+	case reason == seats.AtRisk || reason == seats.Misplaced: // No seat may change hands yet, or none need.
+		h.stepAt, h.owed = r.now, 0
+		return
+	case reason != seats.Lost && !h.falseHoles && r.now.Sub(h.since) < r.deadline.InPlaceLimit():
+		return
+	case r.now.Sub(h.stepAt) <= step && !lagged:
+		return
+	}
+	if h.stepAt = r.now; h.steps == 0 || len(h.moves)+len(h.triedHosts) > 0 {
+		h.steps++
+	}
+	switch spare := rec.Code.N - rec.Code.K; {
+	case h.steps == 1, h.steps > 3 && r.onLastSources(h.need, rec):
+		h.owed = 1
+	case h.steps == 2:
+		h.owed = min(4, spare)
+	default:
+		h.owed = spare
+	}
+}
+
+// start counts a new move of the seat. The first host to be asked has a whole step to itself, however long
+// the seat was in the queue. But a change of keeper must not give a rebuild that again.
+func (r *round) start(h *history, mv *Move) {
+	if h.owed = max(h.owed-1, 0); !h.asked && !mv.Extra && mv.Reason != seats.Holed {
+		h.stepAt, h.steps, h.owed = r.now, 0, 0
+		if ordered := time.UnixMilli(mv.SinceMS).Add(r.deadline.Grace()); mv.Resumed && ordered.Before(r.now) {
+			h.stepAt = ordered
+		}
+	}
+	if mv.Extra && h.tried(mv.To) { // A second try is worth one host in a step.
+		h.owed = 0
+	}
+	h.moves, h.asked = append(h.moves, mv), true
+	h.holderAsked = h.holderAsked || mv.To == mv.Holder
+}
+
+// turn returns the time in which an honest host would meet a need.
+func (r *round) turn(need seats.Need, rec *group.Record) time.Duration {
+	code := rec.Code
+	if r.QuickSources(rec) < code.D+2 {
+		code.D = code.K // With a slow helper or two, the host reads k whole blocks instead of d shares.
+	}
+	return max(r.deadline.Move(), Floor(code, need.Bytes, r.Link/linkSharing))
+}
+
+func (mv *Move) late(now time.Time) bool { return now.After(mv.due) }
+
+// noteLate backs off the hosts of a seat's late moves, as if they had failed. A move that lags is late at
+// once, and noteLate then reports true.
+func (r *round) noteLate(h *history, rec *group.Record) (lagged bool) {
+	for _, mv := range h.moves {
+		b := &r.rebuilders[mv.To]
+		lags := !mv.late(r.now) && r.lags(mv, h.need, rec)
+		if lags {
+			mv.due, lagged = mv.began, true
+		}
+		if mv.late(r.now) && !h.tried(mv.To) && h.need.Reason != seats.AtRisk {
+			h.addTried(mv.To)
+			b.fail(r.now, r.deadline)
+		}
+		if lags { // or it would be free again in time for a storm's last shelves
+			b.lastResortUntil = later(b.lastResortUntil, r.now.Add(time.Duration(r.deadline)))
+		}
+	}
+	return lagged
+}
+
+// noteOvertaken backs off the hosts of first moves that a later one has beaten. They may still have been within
+// their turns, and a liar would otherwise cost seat after seat a step.
+func (p *Planner) noteOvertaken(now time.Time, h *history, winner *Move) {
+	for _, mv := range h.moves {
+		if !mv.Extra && !mv.released && mv.began.Before(winner.began) && !h.tried(mv.To) {
+			p.rebuilders[mv.To].fail(now, p.deadline)
+		}
+	}
+}
+
+// NoteProgress records how many bytes of its shelf a move's host says that it has made.
+func (p *Planner) NoteProgress(now time.Time, mv *Move, made int64) {
+	mv.made, mv.madeAt = min(max(made, 0), mv.Bytes), now
+}
+
+// lags reports whether a rebuild of a lost shelf will miss the deadline at its pace so far, where a new host
+// might be quicker. The host does not set the pace of an extra move, or of one from the last k sources.
+func (r *round) lags(mv *Move, need seats.Need, rec *group.Record) bool {
+	took := mv.madeAt.Sub(mv.began)
+	if took < r.deadline.Move() || mv.released || mv.Extra || need.Reason != seats.Lost || need.Extant || r.onLastSources(need, rec) {
+		return false
+	}
+	left := seconds(float64(mv.Bytes-mv.made), float64(mv.made)/took.Seconds())
+	fresh := max(2*r.deadline.Move(), r.turn(need, rec)*usualSharing/linkSharing)
+	return left > fresh && mv.madeAt.Add(left).After(time.UnixMilli(need.SinceMS).Add(time.Duration(r.deadline)))
+}
+
+// wantsFirst reports whether a seat should have another first move: it has no move, or its shelf is lost and
+// every first move is late.
+func (r *round) wantsFirst(h *history) bool {
+	return len(h.moves) == 0 || h.need.Reason == seats.Lost && h.firstMove(r.now) == nil
+}
+
+// mayAddExtra reports whether there is room for one more extra move. Liars cannot take all the room, since a
+// host has one at a time, and a late one does not count.
+func (r *round) mayAddExtra(rec *group.Record) bool {
+	return r.extras < max(2*(rec.Code.N-rec.Code.K), r.Pool.Len()/4/max(r.Planners, 1))
+}
+
+// onLastSources reports whether a need's group has only k quick sources left. Every rebuild then reads a
+// whole shelf from each source, and the slowest source sets the pace. Many rebuilds together would fill its
+// link, shut out its readers and proofs, and all finish late. Once one has finished, the others can do
+// without that source.
+//
+// So two first moves get all the time that they need, and other seats wait for them. Their hosts may be lying,
+// so those two seats have their steps. But an extra move is given up after its turn, and once n−k hosts have
+// been tried, a step starts only one.
+func (r *round) onLastSources(need seats.Need, rec *group.Record) bool {
+	return !need.Extant && need.Reason != seats.Holed && r.QuickSources(rec) <= rec.Code.K
+}
+
+// readers returns how many moves are rebuilding lost shelves of a group.
+func (r *round) readers(rec *group.Record) (n int) {
+	for _, mv := range r.movesIn(rec) {
+		if !mv.released && !mv.Extant && mv.Reason != seats.Holed {
+			n++
+		}
+	}
+	return n
+}
+
+// movesIn returns the moves under way in a group.
+func (r *round) movesIn(rec *group.Record) (moves []*Move) {
+	for i := range rec.Seats {
+		if h := r.histories[group.ShelfID{Group: rec.ID, Index: i}]; h != nil {
+			moves = append(moves, h.moves...)
+		}
+	}
+	return moves
+}
+
+// onTimeMove returns a seat's first move, unless it is late.
+func (r *round) onTimeMove(rec *group.Record, index int) (mv *Move, ok bool) {
+	if h := r.histories[group.ShelfID{Group: rec.ID, Index: index}]; h != nil {
+		mv = h.firstMove(r.now)
+	}
+	return mv, mv != nil
+}
