@@ -18,9 +18,9 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
-// The only free host has a stray shelf that no successor can take. So the group
-// cannot be whole until that is purged.
-func TestAStrayShelfThatARepairWaitsForCanBePurged(t *testing.T) {
+// The only free host has a stray shelf that no successor can take. The repair does not wait for it,
+// and it can then be purged.
+func TestAStrayShelfThatNoSuccessorCanTakeHoldsUpNoRepairAndCanBePurged(t *testing.T) {
 	t.Parallel()
 	d := startDev(t, swarm.Options{Hosts: 5, K: 2, N: 4, Keepers: 3, Code: "rs", Deadline: deadline})
 	f := someFiles(34, 3<<20)[0]
@@ -52,7 +52,9 @@ func TestAStrayShelfThatARepairWaitsForCanBePurged(t *testing.T) {
 	})
 
 	d.kill(holders[3])
-	d.awaitStatus("a repair that waits", func(r api.SwarmReport) bool { return r.AwaitingHandover == 1 })
+	d.awaitStatus("the repair", func(r api.SwarmReport) bool {
+		return r.SlotsLost == 0 && r.AwaitingHandover == 0 && r.StuckStrays == 1
+	})
 	before(t, time.Now().Add(waitLimit), func() error {
 		if got := want(t, done, "purge", "--dir", d.networkDir()); !strings.Contains(got.stdout.String(), sl.Entry.CID.String()) {
 			return fmt.Errorf("the stray shelf is not shown: %v", got)
@@ -60,6 +62,6 @@ func TestAStrayShelfThatARepairWaitsForCanBePurged(t *testing.T) {
 		return nil
 	})
 	want(t, done, "purge", "--dir", d.networkDir(), "--yes")
-	d.awaitStatus("the repair", func(r api.SwarmReport) bool { return r.SlotsLost == 0 && r.AwaitingHandover == 0 })
+	d.awaitStatus("the stray to go", func(r api.SwarmReport) bool { return r.SlotsLost == 0 && r.Strays == 0 })
 	want(t, done, "verify", "--config", d.Config, f.CID)
 }

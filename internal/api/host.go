@@ -347,6 +347,8 @@ type RebuildOrder struct {
 	Copies []OtherCopies `cbor:"6,keyasint,omitempty"`
 	// Extra means that the rebuild yields to those that are not, on its host's link and on its helpers'.
 	Extra bool `cbor:"7,keyasint,omitempty"`
+	// Beside lets the host keep another shelf of the group. Until that has gone, nothing is handed over to the new one.
+	Beside bool `cbor:"8,keyasint,omitempty"`
 }
 
 // RebuildWait asks how a rebuild is going.

@@ -246,6 +246,28 @@ func TestAHostHoldsOneShelfOfAGroup(t *testing.T) {
 	r.want("", errOf(order(r, api.OpenShelf, second.SignedLabel(3))))
 }
 
+// Otherwise a stolen key could have all of a group's shelves handed over to one host.
+func TestAShelfThatIsRebuiltBesideAnotherIsNoSuccessorUntilThatHasGone(t *testing.T) {
+	old := newRig(t, time.Hour)
+	s := old.stock(1000, 5000)
+	stray := *s
+	stray.ID.Index++
+	next := old.successorOf(&stray)
+	o := next.rebuildOrder(*s, old.peer)
+	if _, ok := api.OtherShelf(errOf(order(next, api.Rebuild, o))); !ok {
+		t.Fatal("it took a second shelf without being asked to")
+	}
+	o.Beside = true
+	next.want("", errOf(order(next, api.Rebuild, o)))
+	if p := must(order(next, api.AwaitRebuild, api.RebuildWait{Shelf: s.ID, Wait: time.Minute})); !p.Done || len(p.Holes) > 0 {
+		t.Fatalf("the rebuild ended with %+v", p)
+	}
+	next.restart()
+	old.want(rpc.Unavailable, errOf(old.drop(s, next.peer)))
+	next.want("", errOf(order(next, api.DropShelf, identity.Sign(next.keeper, api.Drop{Label: next.own(&stray).Label(1)}))))
+	old.wantDropped(s, next.peer)
+}
+
 // Its group may gain files after all, and give it its seat back.
 func TestAShelfIsStuckOnlyUntilAKeeperChallengesItAgain(t *testing.T) {
 	r := newRig(t, time.Hour)

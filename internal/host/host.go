@@ -91,6 +91,8 @@ type Host struct {
 	helps      atomic.Int32 // reads being served to rebuilders
 	complaints chan api.Complaint
 
+	besideMu sync.Mutex // held from the note of a shelf in state.Beside until it exists
+
 	uploads    *uploadLimiter
 	verifies   verifyQueue
 	confirms   *confirmQueue

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -21,7 +22,26 @@ func (h *Host) startRebuild(_ context.Context, _ rpc.Caller, order api.RebuildOr
 	if _, err := h.openSeal(order.Seal); err != nil {
 		return rpc.None{}, err
 	}
+	if order.Beside {
+		h.besideMu.Lock()
+		defer h.besideMu.Unlock()
+		label, _ := order.Label.Peek()
+		if err := h.noteBeside(label.Shelf); err != nil {
+			return rpc.None{}, refusal(err)
+		}
+	}
 	return rpc.None{}, refusal(h.rebuilder.Start(order))
+}
+
+// noteBeside records on disk that a new shelf may not be the host's only one of its group. Such a shelf is no
+// successor while there is another. Otherwise a stolen keeper's key could have every index handed over to one host.
+func (h *Host) noteBeside(id group.ShelfID) error {
+	if h.store.Has(id) {
+		return nil
+	}
+	stale := func(old group.ShelfID) bool { return !h.store.Has(old) || !h.store.HasOther(old) }
+	h.state.update(func(s *state) { s.Beside = append(slices.DeleteFunc(slices.Clone(s.Beside), stale), id) })
+	return h.state.save()
 }
 
 func (h *Host) awaitRebuild(ctx context.Context, _ rpc.Caller, req api.RebuildWait) (api.Progress, error) {

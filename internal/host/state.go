@@ -37,6 +37,8 @@ type state struct {
 
 	Untrashed uint64 `cbor:"8,keyasint"` // the admin's last order that was obeyed
 	Limit     int64  `cbor:"9,keyasint"` // on its space, to tell when the volunteer has lowered it
+
+	Beside []group.ShelfID `cbor:"12,keyasint,omitempty"` // made while the host had another shelf of their group
 }
 
 // savedState guards the state, and writes it to disk when asked.

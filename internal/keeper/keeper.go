@@ -100,7 +100,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 		Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Handover: k.handover,
 	})
 	k.recovery = recovery.New(n, recovery.Deps{Load: k.load, Groups: k.groups, Members: k.members, Audit: k.audit, Handover: k.handover})
-	k.trash = trash.New(n, trash.Deps{Groups: k.groups, Members: k.members, Handover: k.handover, Repair: k.repair, Recovery: k.recovery})
+	k.trash = trash.New(n, trash.Deps{Groups: k.groups, Members: k.members, Handover: k.handover, Recovery: k.recovery})
 	k.lookup = lookup.New(n, lookup.Deps{Groups: k.groups, Members: k.members, Intake: k.intake, Repair: k.repair})
 	k.report = report.New(n, report.Deps{Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair})
 

@@ -1,29 +1,25 @@
-# B130: a lost seat stays empty while the only free hosts have strays for a slow holder
+# B130: a lost seat stayed empty while the only free hosts had strays for a slow holder
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 In the simulator, a swarm of 16 hosts had churn, slow hosts and a restored catalog. Every host that could have taken a lost seat kept a stray shelf of the
-same group, and the seats of those strays were on slow hosts. The seat stayed empty for over 20 minutes after the recovery scan, until one of those hosts was quick again, and the run broke `repaired`.
-That was seed 147 with the faults that [B11](b11-repairs-waited-for-the-scan.md) names, at the commit that added this file. The test below shows it with no recovery.
+same group, and the seats of those strays were on slow hosts. The seat stayed empty for over 20 minutes, until one of those hosts was quick again.
 
 ## Cause
-A host keeps one shelf of a group, so it must hand its stray over first. For that the seat's holder must prove its shelf to the keeper, and then to the stray's host.
-Both wait far less than the grace that a slow holder is otherwise allowed.
-Slow holders also seem to bring such strays about: in an endangered group a silent holder's shelf is rebuilt at once, and is left over when the holder answers. That run had five, for two seats.
+A host kept one shelf of a group, so it had to hand its stray over first. That needs a prompt proof from the stray's successor, so a slow or lying successor held the repair up.
+A longer wait is no cure: it does nothing against a liar, and the stray is `busy` to its readers meanwhile.
 
-## What was tried
-We gave the keeper's proof the whole grace. The handover then failed at the host's own limit. That limit stays, since the stray is `busy` during a handover, and it
-bounds how long a stolen keeper's key can keep a shelf from its readers.
+## Fix
+The handover gets half a move. Whether or not it succeeds, the order then lets the host keep both shelves (`repair/move.go`). The stray is handed over later, as any other is.
 
-*Left to try:* rebuild a silent holder's shelf early only if no host already has a stray for that seat.
+The limit of one shelf kept a stolen keeper's key from having every index handed over to one host. That still holds: the host notes the second shelf on disk, and is no successor for
+it until the first has gone (`host/rebuild.go`). A host still has only one seat in a group. `purge` has lost its exception for a stray that a repair waits for.
 
 ## Cost
-None.
+A rebuild order and a host's saved state each have a new field. Such a host needs room for both shelves. If two such hosts each keep a stray of the other's seat, neither can be handed
+over until one of those seats moves. A host that loses its saved state forgets which shelf came second.
 
 ## Tests
-Expected failure: `TestASlowSuccessorHoldsUpNoRepair` in `internal/keeper`.
-
-## Known issue
-In a small swarm, a lost seat can stay empty past the deadline if every host that could take it still keeps an old shelf of that group, whose new holder is slow.
-`status` warns of the old loss, and the alert RepairAwaitsHandover fires. Add a host.
+`TestASlowSuccessorHoldsUpNoRepair` in `internal/keeper`, `TestAShelfThatIsRebuiltBesideAnotherIsNoSuccessorUntilThatHasGone` in `internal/host`, and
+`TestAStrayShelfThatNoSuccessorCanTakeHoldsUpNoRepairAndCanBePurged` in `e2e`.

@@ -102,7 +102,7 @@ func (r *Rebuilder) Start(signed api.RebuildOrder) error {
 			return err
 		}
 	}
-	if err := r.cfg.Store.Create(o.Label); err != nil {
+	if err := r.cfg.Store.CreateBeside(o.Label, o.Beside); err != nil {
 		return err
 	}
 	if old != nil {

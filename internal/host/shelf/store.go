@@ -217,6 +217,11 @@ func (s *Store) keyOf(id group.ShelfID) slot.Key {
 // A shelf that is in the trash comes back, so that a new, empty one of that name cannot
 // block [Store.Untrash]. A second shelf of a group is an [OtherShelfError].
 func (s *Store) Create(signed identity.Signed[group.Label]) error {
+	return s.CreateBeside(signed, false)
+}
+
+// CreateBeside is [Store.Create], but if beside is set it allows other shelves of the group.
+func (s *Store) CreateBeside(signed identity.Signed[group.Label], beside bool) error {
 	label, err := signed.Peek()
 	if err != nil || label.Validate() != nil {
 		return fmt.Errorf("the label %w", ErrInvalid)
@@ -231,7 +236,7 @@ func (s *Store) Create(signed identity.Signed[group.Label]) error {
 	// No shelf has this index, so its lock can stand for the group.
 	_, unlockGroup := s.lock(group.ShelfID{Group: label.Shelf.Group, Index: -1})
 	defer unlockGroup()
-	if err := s.checkOnlyShelf(label.Shelf); err != nil {
+	if err := s.checkOnlyShelf(label.Shelf); err != nil && !beside {
 		return explain(label.Shelf, err)
 	}
 	if err := s.copyIfUnsynced(label.Shelf); err != nil {
@@ -259,6 +264,11 @@ type OtherShelfError struct{ Index int }
 
 func (e OtherShelfError) Error() string {
 	return fmt.Sprintf("the host has shelf %d of its group", e.Index)
+}
+
+// HasOther reports whether the store has another shelf of a shelf's group.
+func (s *Store) HasOther(id group.ShelfID) bool {
+	return slices.ContainsFunc(s.space.shelvesOf(id.Group), func(held group.ShelfID) bool { return held != id })
 }
 
 func (s *Store) checkOnlyShelf(id group.ShelfID) error {

@@ -140,9 +140,8 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 		return err
 	}
 	if mv.Stray != nil {
-		if err := s.makeRoom(ctx, mv, rec); err != nil {
-			return err
-		} else if rec, _, err = s.currentNeed(mv); err != nil {
+		s.makeRoom(ctx, mv, rec)
+		if rec, _, err = s.currentNeed(mv); err != nil {
 			return err
 		}
 	}
@@ -162,10 +161,12 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
 		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))),
-		Extra: mv.Extra,
+		Extra: mv.Extra, Beside: mv.Stray != nil,
 	})
 	if err != nil {
 		return s.orderFailed(ctx, mv, err)
+	} else if mv.Stray != nil {
+		s.scheduler.noteHandover(mv)
 	}
 	return nil
 }
@@ -345,23 +346,17 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 	return nil
 }
 
-// makeRoom has the move's host hand over its stray shelf of the same group, since a host may keep only one.
-// Handovers usually wait until the group is whole, but here no other host is free to make it whole.
-func (s *Service) makeRoom(ctx context.Context, mv *move, rec *group.Record) error {
+// makeRoom asks the move's host to hand over its stray shelf of the same group. Handovers usually wait until
+// the group is whole, but here no other host is free to make it whole. The repair must not depend on the
+// stray's successor, which may be slow or lying. So the wait is short, and the host can keep both shelves.
+func (s *Service) makeRoom(ctx context.Context, mv *move, rec *group.Record) {
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Move()/2)
+	defer cancel()
 	l, err := s.handover.StrayOn(ctx, mv.to, rec, *mv.Stray)
-	var reply api.DropReply
 	if err == nil {
-		reply, err = s.handover.HandOverShelf(ctx, l, rec)
-	}
-	if err == nil && len(reply.Lacking) > 0 {
-		err = fmt.Errorf("no successor can take %d of its slots", len(reply.Lacking))
+		_, err = s.handover.HandOverShelf(ctx, l, rec)
 	}
 	if err != nil {
-		s.Log.Warn("a repair waits for a handover", "group", rec.ID, "index", mv.Stray.Index, "host", mv.to.Peer.ID.Short(), "error", err)
-		return api.HoldsOtherShelf(mv.Stray.Index)
+		s.Log.Info("a host keeps its stray shelf beside the one that it rebuilds", "group", rec.ID, "index", mv.Stray.Index, "host", mv.to.Peer.ID.Short(), "error", err)
 	}
-	s.scheduler.mu.Lock()
-	defer s.scheduler.mu.Unlock()
-	s.scheduler.planner.NoteHandover(mv.Move)
-	return nil
 }

@@ -175,10 +175,10 @@ func (sch *scheduler) end(mv *move, how planner.Ending, err error) int {
 	return sch.planner.End(time.Now(), mv.Move, how)
 }
 
-func (sch *scheduler) blocking() []planner.Stray {
+func (sch *scheduler) noteHandover(mv *move) {
 	sch.mu.Lock()
 	defer sch.mu.Unlock()
-	return sch.planner.Blocking()
+	sch.planner.NoteHandover(mv.Move)
 }
 
 // endMove tells the planner how a move ended, so that it can back off the host or the shelf.

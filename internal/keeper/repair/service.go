@@ -14,7 +14,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
@@ -79,9 +78,6 @@ func (s *Service) UnderWay() int64 { return s.scheduler.underWay.Load() }
 
 // AwaitingHandover returns how many of this keeper's repairs wait for a handover.
 func (s *Service) AwaitingHandover() int64 { return s.scheduler.awaitingHandover.Load() }
-
-// Blocking returns the stray shelves whose handover has failed, and holds up a repair.
-func (s *Service) Blocking() []planner.Stray { return s.scheduler.blocking() }
 
 // MoveProof returns when a shelf that this keeper lately moved was proved, or the zero time.
 func (s *Service) MoveProof(id group.ID, host group.HostNum) time.Time {

@@ -22,7 +22,7 @@ func (s *Service) reportStrays(v *view.View, r *api.SwarmReport) {
 	r.SlotsUnlisted, r.Strays, r.StuckStrays, r.AwaitingHandover = c.UnlistedSlots, c.Shelves, c.Stuck, c.AwaitingHandover
 	if r.AwaitingHandover > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("the repair of %d shelves waits for a handover: "+
-			"every host that could take them still has an old shelf of the same group. Add hosts, or see what `holdfast purge` would free",
+			"every host that could take them still has an old shelf of the same group. Add hosts if this lasts",
 			r.AwaitingHandover))
 	}
 }

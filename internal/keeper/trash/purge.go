@@ -12,7 +12,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery"
-	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -34,20 +33,21 @@ func (s *Service) checkComplete(ctx context.Context) error {
 }
 
 // listPurgeable asks this keeper's hosts afresh about the shelves that had something
-// to purge at their last inventory, and any host about a shelf that one of this keeper's
-// repairs waits for. It tries each handover once more.
+// to purge at their last inventory. It tries each handover once more.
 func (s *Service) listPurgeable(ctx context.Context, _ rpc.Caller, groups []group.ID) (found api.Purgeable, _ error) {
 	if err := s.checkComplete(ctx); err != nil {
 		return found, err
 	}
-	blocking := s.repair.Blocking()
-	candidates := slices.Clone(blocking)
+	type candidate struct {
+		Host  group.HostNum
+		Shelf group.ShelfID
+	}
+	var candidates []candidate
 	s.handover.EachStray(func(h catalog.Host, shelf group.ShelfID, note handover.StrayNote) {
-		if c := (planner.Stray{Host: h.Num, Shelf: shelf}); (note.Stuck || !note.Seatless) && !slices.Contains(blocking, c) {
-			candidates = append(candidates, c)
+		if (note.Stuck || !note.Seatless) && (len(groups) == 0 || slices.Contains(groups, shelf.Group)) {
+			candidates = append(candidates, candidate{h.Num, shelf})
 		}
 	})
-	candidates = slices.DeleteFunc(candidates, func(c planner.Stray) bool { return len(groups) > 0 && !slices.Contains(groups, c.Shelf.Group) })
 	// At random, so that shelves that cannot be asked do not keep the others out.
 	node.Rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	asked, slots := candidates[:min(len(candidates), api.MaxPurgeShelves)], 0
@@ -55,7 +55,7 @@ func (s *Service) listPurgeable(ctx context.Context, _ rpc.Caller, groups []grou
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
 	var mu sync.Mutex
-	return found, task.EachOf(asked, recovery.ShelvesAtOnce, func(c planner.Stray) error {
+	return found, task.EachOf(asked, recovery.ShelvesAtOnce, func(c candidate) error {
 		h, _ := s.Catalog.Host(c.Host)
 		item, err := s.purgeableOn(ctx, h, c.Shelf)
 		mu.Lock()
@@ -80,7 +80,7 @@ func (s *Service) purgeableOn(ctx context.Context, h catalog.Host, shelf group.S
 		return p, err
 	}
 	if p.Label, p.Stray = stray.Label, rec.IndexOf(h.Num) != shelf.Index; p.Stray {
-		if err = s.checkWholeOrBlocked(rec, h, shelf); err == nil {
+		if err = s.handover.CheckWhole(rec); err == nil {
 			var reply api.DropReply
 			reply, err = s.handover.HandOverShelf(ctx, stray, rec)
 			p.Slots, p.Nonce = reply.Lacking, reply.PurgeNonce
@@ -104,16 +104,6 @@ func (s *Service) isOnlyCopy(id group.ID, p group.Place) bool {
 	forgotten := slices.ContainsFunc(s.Catalog.UnlistedIn(id), func(u catalog.Unlisted) bool { return u.Forgotten && u.Places.Has(p) })
 	readable := slices.Contains(s.Catalog.FindUnlisted(p.Entry.CID, p.Entry.Code.K), catalog.Found{Group: id, Place: p})
 	return (forgotten || readable) && !slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), sameFile)
-}
-
-// checkWholeOrBlocked has a stray shelf wait for a whole group, unless that waits for it.
-// Only the group's keeper knows of such a wait, so the admin asks each keeper in turn.
-func (s *Service) checkWholeOrBlocked(rec *group.Record, h catalog.Host, shelf group.ShelfID) error {
-	err := s.handover.CheckWhole(rec)
-	if err != nil && slices.Contains(s.repair.Blocking(), planner.Stray{Host: h.Num, Shelf: shelf}) {
-		return nil
-	}
-	return err
 }
 
 // checkUnlisted fails if a purge names a slot of a file that its group lists. A stray
@@ -178,7 +168,7 @@ func (s *Service) purge(ctx context.Context, _ rpc.Caller, signed identity.Signe
 }
 
 func (s *Service) purgeStray(ctx context.Context, h catalog.Host, rec *group.Record, shelf group.ShelfID, purge identity.Signed[api.Purge]) error {
-	if err := s.checkWholeOrBlocked(rec, h, shelf); err != nil {
+	if err := s.handover.CheckWhole(rec); err != nil {
 		return err
 	}
 	stray, err := s.handover.StrayOn(ctx, h, rec, shelf)

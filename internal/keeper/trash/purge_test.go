@@ -14,7 +14,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
-	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -31,7 +30,7 @@ func newStray(t *testing.T) claim {
 	c := keepertest.NewStray(t)
 	auditing := audit.New(c.Base, c.Load, c.Groups, c.Members)
 	return claim{New(c.Base, Deps{
-		Groups: c.Groups, Members: c.Members, Handover: handover.New(c.Base, c.Groups, auditing, nil), Repair: repair.New(c.Base, repair.Deps{}),
+		Groups: c.Groups, Members: c.Members, Handover: handover.New(c.Base, c.Groups, auditing, nil),
 	}), c}
 }
 

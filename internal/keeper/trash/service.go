@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery"
-	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -19,7 +18,6 @@ type Service struct {
 	groups   *groups.Service
 	members  *members.Service
 	handover *handover.Service
-	repair   *repair.Service
 	recovery *recovery.Service
 }
 
@@ -28,7 +26,6 @@ type Deps struct {
 	Groups   *groups.Service
 	Members  *members.Service
 	Handover *handover.Service
-	Repair   *repair.Service
 	Recovery *recovery.Service
 }
 
@@ -36,7 +33,7 @@ type Deps struct {
 func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node:   n,
-		groups: deps.Groups, members: deps.Members, handover: deps.Handover, repair: deps.Repair, recovery: deps.Recovery,
+		groups: deps.Groups, members: deps.Members, handover: deps.Handover, recovery: deps.Recovery,
 	}
 }
 

@@ -2,7 +2,6 @@ package planner
 
 import (
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -11,8 +10,8 @@ import (
 )
 
 // strays is what a planner has learned from hosts that refused a shelf, because
-// they still have another of its group. Such a host is drawn last, and must then
-// hand that shelf over first.
+// they still have another of its group. Such a host is drawn last. It is asked to
+// hand that shelf over first, and if it cannot, to keep both.
 type strays struct {
 	of      map[group.ID]map[group.HostNum]stray
 	waiting map[group.ShelfID]bool // lost shelves that can go only to such a host
@@ -21,7 +20,7 @@ type strays struct {
 type stray struct {
 	index int
 	seen  time.Time
-	stuck bool // its handover failed when it was last seen
+	stuck bool // the host refused even to keep both shelves
 }
 
 // NoteStray records that a move's host has another shelf of the group. If the
@@ -34,7 +33,7 @@ func (p *Planner) NoteStray(now time.Time, mv *Move, index int) {
 	p.strays.of[id][mv.To] = stray{index: index, seen: now, stuck: mv.Stray != nil}
 }
 
-// NoteHandover records that a move's host has handed its other shelf over.
+// NoteHandover records that a move's host has taken its order, whatever became of its other shelf.
 func (p *Planner) NoteHandover(mv *Move) {
 	delete(p.strays.of[mv.Shelf.Group], mv.To)
 	delete(p.strays.waiting, mv.Shelf)
@@ -43,26 +42,6 @@ func (p *Planner) NoteHandover(mv *Move) {
 // AwaitingHandover returns how many lost shelves can go only to a host that has yet
 // to hand over another.
 func (p *Planner) AwaitingHandover() int { return len(p.strays.waiting) }
-
-// Stray names a shelf that has no seat, and its host.
-type Stray struct {
-	Host  group.HostNum
-	Shelf group.ShelfID
-}
-
-// Blocking returns the stray shelves that a lost shelf waits for, and whose handover has failed. Their
-// groups cannot be whole until those strays have gone.
-func (p *Planner) Blocking() (blocking []Stray) {
-	for lost := range p.strays.waiting {
-		for host, old := range p.strays.of[lost.Group] {
-			l := Stray{host, group.ShelfID{Group: lost.Group, Index: old.index}}
-			if old.stuck && !slices.Contains(blocking, l) {
-				blocking = append(blocking, l)
-			}
-		}
-	}
-	return blocking
-}
 
 // prune forgets what was seen before a time, and the waits of needs that were met.
 func (l *strays) prune(before time.Time, needs []seats.Need) {
