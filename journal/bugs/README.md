@@ -36,7 +36,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B28](b28-refusals-stopped-other-files.md) | eight refused files stopped all the rest, and `put --rate` failed on a healthy swarm | fixed |
 | [B29](b29-admin-folder-unguarded.md) | one of two admin commands was undone, and `dev` took over a real network | fixed |
 | [B30](b30-false-statements.md) | twenty statements in the documents were false or stale | fixed |
-| [B31](b31-seat-stays-empty.md) | a seat stayed empty for hours, with honest hosts free | **partly fixed** |
+| [B31](b31-seat-stays-empty.md) | a seat stayed empty for hours, with honest hosts free | fixed |
 | [B32](b32-mostly-down.md) | a host that answered once in each grace kept its seats for ever | **partly fixed** |
 | [B33](b33-one-sick-member.md) | one sick member of three stopped all stores and repairs | fixed |
 | [B34](b34-slow-rebuilders.md) | slow, honest hosts kept their rebuilds past the deadline | fixed |
@@ -75,7 +75,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B115](b115-judge-of-copies-and-trash.md) | the drill's judge blamed a crowd for a later store's copy, and did not know that trash can be needed | fixed |
 | [B116](b116-repair-waited-for-another-file.md) | a file that had k slots again was not rebuilt, while another of its group stayed lost | fixed |
 | [B124](b124-slow-host-gone-for-a-failed-ping.md) | a slow, honest host is declared gone when a few of its pings fail | **partly fixed** |
-| [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stays empty while the only free hosts have strays for a slow holder | **open** |
+| [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stayed empty while the only free hosts had strays for a slow holder | fixed |
 | [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **open** |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
