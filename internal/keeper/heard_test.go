@@ -281,6 +281,7 @@ func TestAFileThatIsStoredDuringAWaitIsNotDeniedAfterASecondLoss(t *testing.T) {
 		s.loseCatalog()
 		s.awaitWarning("2 of 4 seats") // With fewer, no store is taken.
 		stop(s.holders...)
+		time.Sleep(s.deadline.Day()) // The hosts that are left have no shelf to show their age.
 		second := s.put(ownGroup)
 		away := s.awaitWhole(second)
 		time.Sleep(s.deadline.Grace()) // for the hosts to be told

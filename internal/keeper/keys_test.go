@@ -85,7 +85,7 @@ func twiceAsManyNewKeys(t *testing.T, honestMachines int) {
 	}
 }
 
-// Every host is a newcomer here, as after a lost catalog, so the limit on newcomers is no help.
+// The boasters come so soon after the first store that they are founders, and the limit on newcomers is no help.
 func TestSpreadingMovesNoGoodShelfToANewcomer(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.Deadline(3*time.Second))

@@ -12,28 +12,34 @@ a majority of boasting keys took the honest hosts' weight away. Each key on a ma
 
 ## Fix
 - A host's machine is where the keeper reached it: its /24 or IPv6 /32 in public, and its address on a private network. A host that goes by a name is looked at again each period.
-- Hosts are weighed against the lower of two medians: by proved shelves, and by machines (older ones, if there are any). A figure
-  that under two fifths of those give is unknown. The fair load is that of the hosts that hold shelves.
-- All the keys of a machine share one host's weight.
-- Newcomers have at most (n−k)/2 seats of a new group, if there are half again as many older hosts with room as the other seats need. Up to
-  (n−k)/2 of those count on each machine. With n such hosts, newcomers' addresses and labels do not move the other limits either.
-- Older hosts that are too few for that, or on too few machines, are still owed k seats: if there are n, or half again k, and up to n−k for each machine.
-- A repair takes an older host in a worse place before one more newcomer. Once it is overdue it takes newcomers too, up to n−k.
+- Hosts are weighed against the lower of two medians: by proved shelves, and by machines (older ones, if there are any). A figure that under two fifths of those give is unknown.
+  While no shelf has been proved, all machines weigh the same and the link is a fixed figure. All the keys of a machine share one host's weight.
+- A *newcomer* is a host in its first day. A *founder* is not one: it joined by a grace after the swarm's first store. So a network has older hosts from its first file on.
+- A host keeps its age through an absence. Keepers sign the age into every label, and a catalog that was lost takes it back from the shelves.
+- Newcomers have at most (n−k)/2 seats of a new group if the older hosts can fill the rest, with up to (n−k)/2 on each machine. With n such hosts, newcomers' addresses and labels do not move the other limits either.
+- **Once k older hosts hold files, newcomers never have over n−k seats of a new group.** If the older hosts are full or away, the store is refused as `busy`, and the error and `status` say why.
+  The same holds while a catalog that was lost waits for its hosts. Older hosts on very few machines get their k seats all the same, as they had all n before the newcomers came.
+- A repair takes an older host in a worse place before one more newcomer. Once it is overdue it takes newcomers too, up to n−k, and beyond that only if no older host has room.
 
-In a swarm that holds nothing the medians are by machines, and not fixed figures: a new network on slow links would else be given shelves that are too large.
+Two cases give newcomers more than (n−k)/2 seats though older hosts have room, and neither lets them take a file. A repair that is overdue does not wait for a busy older host, since a vacant seat
+is worth less than a newcomer's. And older hosts on one machine are owed only k seats, since their keys may be a stranger's too.
+
+**What is left** is a stranger who comes before the first store. No host has then proved anything, so nothing sets its keys apart from the honest hosts of a new network, which must be able to start.
+Keepers that have lost their folders as well as their data look just like a new network's, until one host that has a shelf joins again.
 
 ## Cost
-An honest farm on one /24, or one provider's customers in one IPv6 /32, fill like one host. For a day after a doubling, the older hosts take two thirds of new shelves,
-and stores wait if over a third of a small number of them are silent or busy. Stores can be refused for that day, though the newcomers have room, if the older hosts that have room
-are on a few large machines, or have room for a shelf and not for the file. In a storm, idle newcomers beyond the limit are used only for overdue repairs.
+An honest farm on one /24, or one provider's customers in one IPv6 /32, fill like one host. For a day after a doubling, the older hosts take two thirds of new shelves, and that now includes a network's first day.
+**Hosts that are added to a full swarm take no store for a day.** After a lost catalog, stores wait until k hosts have shown their shelves. A host that held none is a newcomer again.
+In a storm, idle newcomers beyond the limit are used only for overdue repairs. A swarm's first groups are placed and sized without regard to its links.
+A label and a host's record each have one more field. Ages go by the keepers' wall clocks, so on the first day one that is over a grace wrong can take founders for newcomers, or the reverse.
 One run of `drill model` (seed 1, 1,000 hosts, 25,000 groups, a storm on day 2) showed no cost: the longest heal was 22m20s for 31,132 shelves, where it had been 27m35s for 37,083.
-That model has no farms, and a storm among large farms has not been measured.
+That model has no farms and no founders, and a storm among large farms has not been measured.
 
 ## Tests
-`TestKeysMoveNoFigureOfTheHonestHosts`, `TestWhatAStrangersKeysGetOfAGroup`, `TestAllTheKeysOfAMachineWeighAsOneHost`, `TestAHostsMachineIsWhereItIsReached`,
-`TestAHostsMachineFollowsItsName`, `TestARepairTakesAWorsePlaceBeforeOneMoreNewcomer` and `TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm`.
-`TestNewcomersLeaveKSeatsToTheOlderHosts` tries other codes. `TestWithNoOlderHostsAStrangersSubnetsGetAtMostTheSpareSeats` and
-`TestNewcomersLeaveKSeatsToOneOlderMachineUnderAThinCode` are the expected failures.
+On whole swarms: `TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm`, `TestNewKeysTakeNoFileOnANetworksFirstDay`, `TestNewKeysTakeNoFileAfterALostCatalog`, `TestAStoreIsRefusedIfOnlyNewKeysHaveRoomForIt`,
+`TestAHostsMachineIsWhereItIsReached` and `TestAHostsMachineFollowsItsName`. On the rules: `TestKeysMoveNoFigureOfTheHonestHosts`, `TestWhatAStrangersKeysGetOfAGroup`, `TestAllTheKeysOfAMachineWeighAsOneHost`,
+`TestARepairTakesAWorsePlaceBeforeOneMoreNewcomer`, `TestNewcomersLeaveKSeatsToTheOlderHosts` and `TestNewcomersLeaveKSeatsToOneOlderMachineUnderAThinCode`.
+`TestKeysThatComeBeforeTheFirstStoreTakeNoFile` is the expected failure.
 
 ## Attacked
 A second reader ran twice as many boasting keys as honest hosts, each on its own address, against a day-old swarm of real processes at 3 of 9. With an address for each honest host no file was lost;
@@ -42,7 +48,6 @@ A third reader tried 1,200 random swarms. At 12 of 16, newcomers' labels could r
 if a group can be filled so (`TestNewcomersLabelsGiveNoMachineMoreSeatsThanAFileCanSpare`). A repair that finds no host still loosens it.
 
 ## Known issue
-On a network's first day, and for a day after its catalog is lost, every host is a newcomer, so the limit on newcomers protects nothing. A stranger who then
-listens on about as many subnets as the honest hosts have, or more, can get over n−k slots of some of the files that are stored or repaired that day. The same holds on any day on which the older hosts are full,
-or are on so few subnets that n−k slots on each do not make k. Keep your own copy of what you
-store on such a day, and look in `status` for a rush of new hosts.
+Hosts that join before a network's first store, or within five minutes of it, are not treated as newcomers. A stranger who by then listens on about as many subnets as the honest hosts have
+can get over n−k slots of some files. The same holds if the keepers have lost their folders with their data, until the first host with a shelf has joined again.
+Start a network with hosts that you know, and store a file before you publish its invitation.

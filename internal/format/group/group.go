@@ -29,8 +29,8 @@ type ID [16]byte
 // UnmarshalCBOR refuses bytes of another length.
 func (id *ID) UnmarshalCBOR(item []byte) error { return codec.UnmarshalFixed(item, id[:]) }
 
-// madeAt is where an ID has its seconds since 1970. They only order look-ups and
-// date a report, so a wrong clock costs nothing but time.
+// madeAt is where an ID has its seconds since 1970. They order look-ups, and date a report
+// and the swarm's first store. No file that is stored depends on them.
 const madeAt = 12
 
 // NewID returns a name that no group has had.
@@ -134,6 +134,8 @@ type Label struct {
 	// Assigned makes the label an assignment: the host had the seat in that version of the
 	// record. Without it, the label only orders a shelf that may never get the seat.
 	Assigned bool `cbor:"7,keyasint,omitempty"`
+	// JoinedMS is when the host joined, in Unix time, so that a catalog that is lost can tell it from a newcomer.
+	JoinedMS int64 `cbor:"8,keyasint,omitempty"`
 }
 
 // Layout numbers the ways to arrange a shelf's file.

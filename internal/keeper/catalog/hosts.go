@@ -31,6 +31,7 @@ type Host struct {
 	Complaints []Complaint    `cbor:"10,keyasint"`           // against it, and still without a verdict
 	LiedAbout  []group.ID     `cbor:"11,keyasint,omitempty"` // the shelves behind its count of lies
 	Downtime   time.Duration  `cbor:"12,keyasint,omitempty"` // see [judge.Host.Downtime]; saved only now and then
+	JoinedMS   int64          `cbor:"13,keyasint,omitempty"` // when it last joined with no seat, in Unix time; an absence does not change it
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
 	judged   int64 // the revision at which its standing or failed reads last changed

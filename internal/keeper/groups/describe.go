@@ -65,7 +65,7 @@ func validPlaces(places group.List) group.List {
 func (s *Service) Label(rec *group.Record, index int, h catalog.Host) identity.Signed[group.Label] {
 	return identity.Sign(s.Self, group.Label{
 		Mark: s.Catalog.Mark(), Shelf: group.ShelfID{Group: rec.ID, Index: index}, Code: rec.Code, Host: h.Peer.ID, Order: rec.Version,
-		Assigned: rec.Seats[index].Host == h.Num,
+		Assigned: rec.Seats[index].Host == h.Num, JoinedMS: h.JoinedMS,
 	})
 }
 

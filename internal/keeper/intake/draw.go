@@ -148,10 +148,13 @@ func (s *Service) worstSeat(v *view.View, rec *group.Record, w constraints) (wor
 // for: unusableHost if there are too few.
 func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated []placement.Host, count int, except []group.HostNum) ([]placement.Host, grade) {
 	for worst := range unusableHost {
-		if hosts, ok := v.Pool.Choose(key, v.Limits, seated, count, func(h placement.Host) bool {
+		ok := func(h placement.Host) bool {
 			return s.gradeOf(v.Host(h.Num), w) <= worst && !slices.Contains(except, h.Num)
-		}); ok {
-			return hosts, worst
+		}
+		for _, limits := range v.Limits.StrictFirst(s.Settings.Code) {
+			if hosts, filled := v.Pool.Choose(key, limits, seated, count, ok); filled {
+				return hosts, worst
+			}
 		}
 	}
 	return nil, unusableHost

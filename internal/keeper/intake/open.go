@@ -3,6 +3,7 @@ package intake
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -152,7 +153,14 @@ func (s *Service) TooFewHosts(v *view.View) error {
 	if have, n := len(v.Shape()), s.Settings.Code.N; have < n {
 		return rpc.Errorf(rpc.Busy, "a store needs %d hosts and the swarm has %d; add hosts", n, have)
 	}
-	return s.busy("too few hosts are answering and have room and link to spare")
+	why, lax := "too few hosts are answering and have room and link to spare", *v
+	if lax.Limits.Newcomers = s.Settings.Code.N; s.EnoughHosts(&lax) && !s.EnoughHosts(v) {
+		why += fmt.Sprintf(": new hosts may all have one owner, so together they take at most %d slots of a file until they have been here for %v", v.Limits.Newcomers, s.Deadline.Day())
+		if v.Generation.WentBack && v.Phase != view.Complete {
+			why += ", and a catalog that was lost takes every host for new until it has shown its shelves"
+		}
+	}
+	return s.busy(why)
 }
 
 // ShelfSize returns the size at which a new group will be full.

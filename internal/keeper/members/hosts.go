@@ -121,8 +121,10 @@ func (s *Service) Count(v *view.View) {
 	now, blind := s.table.now()
 	v.Recount(now.Real)
 	// Newcomers come of age without any record changing.
-	if changed := s.shareOut(v); changed || now.Real-v.Limited > s.Deadline.Grace() {
-		v.Limits, v.Limited = placement.Tightest(s.Settings.Code, v.Shape()), now.Real
+	changed := s.shareOut(v)
+	v.Guarded = v.HasOlderHolders(s.Settings.Code.K)
+	if changed || v.Guarded != last.Guarded || now.Real-v.Limited > s.Deadline.Grace() {
+		v.Limits, v.Limited = v.Tightest(s.Settings.Code), now.Real
 		if v.Limits.PerMachine != last.Limits.PerMachine {
 			v.Shaped = now.Real
 		}
@@ -154,6 +156,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 	if through, known := s.Catalog.Proved(); known {
 		proved -= max(0, time.Since(through))
 	}
+	founded := s.founded(v)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	reshare, wall := !slices.Equal(t.working, v.Working), time.Now()
@@ -183,23 +186,36 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)
 		}
-		v.Add(s.stateOf(h, wall))
+		v.Add(s.stateOf(h, founded, wall))
 	}
 	slices.SortFunc(t.monitors, func(a, b *Monitor) int { return cmp.Compare(a.num, b.num) })
 	return changed
 }
 
+// founded returns the time by which a host must have joined to be a founder: a grace after the first store.
+// Without founders a network's first day would have no older hosts. Hosts that join a catalog that was lost get
+// no such grace, as the oldest group that it knows of yet may be a recent one.
+func (s *Service) founded(v *view.View) time.Time {
+	first := s.Catalog.FirstStore().Add(time.Second) // which is rounded down
+	if v.Generation.WentBack {
+		return first
+	}
+	return first.Add(s.Deadline.Grace())
+}
+
 // stateOf returns a host as a view shows it. A host that has a penalty in force counts as slow,
 // which makes it the last choice for new shelves.
-func (s *Service) stateOf(h *host, now time.Time) view.Host {
+func (s *Service) stateOf(h *host, founded, now time.Time) view.Host {
 	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt}
 	state.Stale = h.status.Replies > 0 && now.Sub(h.statusAt) > s.Deadline.GoneAfter()
 	if state.Status.Standing == api.Good && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
 		state.Status.Standing = api.Slow
 	}
+	joined := time.UnixMilli(h.record.JoinedMS)
+	young, late := now.Sub(joined) < s.Deadline.Day(), joined.After(founded)
 	state.Host = placement.Host{
 		Num: h.record.Num, Machine: h.record.Machine, Region: h.record.Region,
-		Newcomer: now.Sub(time.UnixMilli(h.record.SinceMS)) < s.Deadline.Day(),
+		Newcomer: young && late, Founder: young && !late,
 	}
 	state.Shelves = s.Catalog.ShelfCount(state.Num)
 	return state

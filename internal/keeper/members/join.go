@@ -42,9 +42,10 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	if s.View().Session == 0 {
 		return api.Welcome{}, s.Unavailable()
 	}
+	now := time.Now().UnixMilli()
 	applicant := catalog.Host{
 		Peer: rpc.Peer{ID: from.ID, Addr: req.Addr}, Region: req.Region,
-		Standing: api.Good, SinceMS: time.Now().UnixMilli(),
+		Standing: api.Good, SinceMS: now, JoinedMS: now,
 	}
 	known, enrolled := s.Catalog.HostByID(from.ID)
 	// A host that is gone and still has shelves must prove them to be good again.
@@ -123,7 +124,7 @@ func (s *Service) enrol(ctx context.Context, applicant catalog.Host, starting bo
 		}
 		h.Peer, h.Region, h.Machine = applicant.Peer, applicant.Region, applicant.Machine
 		if starting && h.Standing == api.Gone {
-			h.Standing, h.SinceMS, h.Keeper = api.Good, applicant.SinceMS, identity.ID{}
+			h.Standing, h.SinceMS, h.JoinedMS, h.Keeper = api.Good, applicant.SinceMS, applicant.JoinedMS, identity.ID{}
 		}
 		return nil
 	})

@@ -15,9 +15,10 @@ import (
 // Host is what placement knows of a host.
 type Host struct {
 	Num      group.HostNum
-	Machine  string // the address, or public subnet, at which it was reached
-	Region   string // its own word
-	Newcomer bool
+	Machine  string  // the address, or public subnet, at which it was reached
+	Region   string  // its own word
+	Newcomer bool    // it is in its first day, and is no founder
+	Founder  bool    // it is in its first day, but was there when the swarm began to store
 	Full     bool    // it has no room for a new shelf
 	Weight   float64 // see [Weigh]
 }
@@ -55,7 +56,18 @@ func OneOwner(code erasure.Code) int { return max(1, (code.N-code.K)/2) }
 //
 // The limit on newcomers comes first, as they may all have one owner. And if the older hosts
 // could fill a group alone, newcomers' addresses and labels have no say in the other limits.
-func Tightest(code erasure.Code, hosts []Host) Limits {
+func Tightest(code erasure.Code, hosts []Host) Limits { return tightest(code, hosts, 0) }
+
+// Guarded is [Tightest], but newcomers never have more seats than a file can spare, even if
+// no group can then be filled.
+func Guarded(code erasure.Code, hosts []Host) Limits {
+	l := tightest(code, hosts, code.K)
+	l.Newcomers = min(l.Newcomers, code.N-code.K)
+	return l
+}
+
+// tightest leaves some seats at least to the older hosts, if they are so many.
+func tightest(code erasure.Code, hosts []Host, least int) Limits {
 	older := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return h.Newcomer })
 	// Old keys on one machine must not be owed most of a group either.
 	spare, keys, withRoom, atMost := code.N-code.K, 0, 0, 0
@@ -65,6 +77,9 @@ func Tightest(code erasure.Code, hosts []Host) Limits {
 	// A third of the older hosts may be silent or busy, and a store still find enough. But the k seats
 	// that keep a file are owed to as few as n, and on few machines, up to n−k for each.
 	owed := max(withRoom*2/3, min(code.K, atMost, max(keys*2/3, keys-spare)))
+	if len(older) >= least {
+		owed = max(owed, least)
+	}
 	ideal, unfilled := Ideal(code), code.N-owed
 	newcomers := max(ideal.Newcomers, min(newcomersShare(hosts, code.N), OneOwner(code)), unfilled)
 	if withRoom >= code.N {
@@ -92,6 +107,15 @@ func Tightest(code erasure.Code, hosts []Host) Limits {
 		}
 	}
 	return l
+}
+
+// StrictFirst returns the limits to try for a new group, in order. The limit on newcomers allows for older hosts
+// that are silent or busy. While they are not, newcomers need no more than one owner's seats.
+func (l Limits) StrictFirst(code erasure.Code) []Limits {
+	if l.Newcomers <= OneOwner(code) || l.Newcomers >= code.N {
+		return []Limits{l}
+	}
+	return []Limits{{l.PerMachine, l.PerRegion, OneOwner(code), l.Extra}, l}
 }
 
 // Loosen returns limits that are one step laxer for machines and regions.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -45,7 +46,7 @@ func TestOneOwnerOnManySubnetsHoldsAtMostNMinusKSeatsOfAGroup(t *testing.T) {
 
 // newcomersTake returns an error if twice as many newcomers, each on its own machine, may have
 // more seats than a file can spare, beside n older hosts on so many machines.
-func newcomersTake(code erasure.Code, machines int) error {
+func newcomersTake(limits func(erasure.Code, []Host) Limits, code erasure.Code, machines int) error {
 	var hosts []Host
 	for i := range 3 * code.N {
 		h := Host{Num: group.HostNum(1 + i), Machine: fmt.Sprint(i), Newcomer: i >= code.N}
@@ -54,23 +55,42 @@ func newcomersTake(code erasure.Code, machines int) error {
 		}
 		hosts = append(hosts, h)
 	}
-	if seats := Tightest(code, hosts).Newcomers; seats > code.N-code.K {
-		return fmt.Errorf("at %d of %d, beside %d machines, newcomers may have %d seats", code.K, code.N, machines, seats)
+	l := limits(code, hosts)
+	if l.Newcomers > code.N-code.K {
+		return fmt.Errorf("at %d of %d, beside %d machines, newcomers may have %d seats", code.K, code.N, machines, l.Newcomers)
+	} else if _, ok := NewPool(evenly(hosts)).Fill(rand.New(rand.NewPCG(1, 1)), l, nil, code.N, nil); !ok {
+		return fmt.Errorf("at %d of %d, beside %d machines, newcomers stop all stores", code.K, code.N, machines)
 	}
 	return nil
 }
 
 func TestNewcomersLeaveKSeatsToTheOlderHosts(t *testing.T) {
 	for _, c := range []struct{ k, n, machines int }{{8, 24, 1}, {3, 9, 1}, {2, 4, 2}, {12, 16, 3}, {12, 16, 16}} {
-		if err := newcomersTake(erasure.Code{K: c.k, N: c.n}, c.machines); err != nil {
+		code := erasure.Code{K: c.k, N: c.n}
+		if err := errors.Join(newcomersTake(Tightest, code, c.machines), newcomersTake(Guarded, code, c.machines)); err != nil {
 			t.Error(err)
 		}
 	}
 }
 
-// Here k seats would be more than a file can spare for the one older machine, whose keys may be a stranger's too.
+// Here k seats are more than a file can spare. But the one older machine had all n before the newcomers came.
 func TestNewcomersLeaveKSeatsToOneOlderMachineUnderAThinCode(t *testing.T) {
-	knownbug.Shows(t, "B44", newcomersTake(erasure.Code{K: 12, N: 16}, 1))
+	if err := newcomersTake(Guarded, erasure.Code{K: 12, N: 16}, 1); err != nil {
+		t.Error(err)
+	}
+}
+
+// Eighteen older hosts could not spare a third of their number, so the limit on newcomers is 12.
+func TestNewcomersGetOneOwnersSeatsWhileTheOlderHostsCanFillTheRest(t *testing.T) {
+	code := erasure.Code{K: 8, N: 24}
+	var hosts []Host
+	for i := range 100 {
+		hosts = append(hosts, Host{Num: group.HostNum(1 + i), Machine: fmt.Sprint(i), Newcomer: i >= 18, Weight: 1})
+	}
+	first := Guarded(code, hosts).StrictFirst(code)[0]
+	if _, ok := NewPool(hosts).Choose(Key{}, first, nil, code.N, func(Host) bool { return true }); !ok || first.Newcomers != OneOwner(code) {
+		t.Errorf("newcomers may have %d seats (filled: %v)", first.Newcomers, ok)
+	}
 }
 
 // The labels make the older hosts' region look small, and the limits are loosened until it has its seats.

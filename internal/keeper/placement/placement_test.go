@@ -153,7 +153,7 @@ func TestAKeyChoosesByWeightAndAHostThatGoesChangesOneSeat(t *testing.T) {
 }
 
 func TestTheScarcerOfDiskAndLinkSetsTheWeight(t *testing.T) {
-	typical := Typical([]Means{{Free: 100, Up: 10}, {Free: 100, Up: 0}, {Free: 0, Up: 10}, {Free: 1 << 60, Up: 1 << 60}})
+	typical := Typical([]Means{{Free: 100, Up: 10, Shelves: 1}, {Free: 100, Up: 0, Shelves: 1}, {Free: 0, Up: 10, Shelves: 1}, {Free: 1 << 60, Up: 1 << 60, Shelves: 1}})
 	for m, want := range map[Means]float64{
 		{Free: 100, Up: 10}: 1, {Free: 100, Up: 2}: 0.2, {Free: 50, Up: 100}: 0.5, {Free: 100, Up: 0}: 1, {Free: 0, Up: 10}: 0, {Free: 1 << 60, Up: 1 << 60}: 2,
 	} {
@@ -175,7 +175,7 @@ func TestAHostStopsFillingSoonAfterItsLinksPartOfTheShelves(t *testing.T) {
 }
 
 func TestOnlyAKnownLinkFarBelowTheMedianIsSlow(t *testing.T) {
-	typical := Typical([]Means{{Up: 20}, {Up: 100}, {Up: 10_000}})
+	typical := Typical([]Means{{Up: 20, Shelves: 1}, {Up: 100, Shelves: 1}, {Up: 10_000, Shelves: 1}})
 	for up, want := range map[int64]bool{0: false, 20: true, 50: false, 100: false} {
 		if got := (Means{Up: up}).SlowLink(typical); got != want {
 			t.Errorf("a link of %d beside %d: slow link is %v", up, typical.Up, got)

@@ -34,14 +34,6 @@ func byMachines(all []Means) voice {
 	}
 }
 
-// byProof is [byShelves], or [byMachines] in a swarm that holds nothing yet.
-func byProof(all []Means) voice {
-	if slices.ContainsFunc(all, func(m Means) bool { return m.Shelves > 0 }) {
-		return byShelves
-	}
-	return byMachines(all)
-}
-
 // median is over the hosts that give the figure. But over two fifths of all voices must be at or below it,
 // which is more than newcomers can have, or a few could set it while the rest give none. Else it is zero, for unknown.
 func median(all []Means, voice voice, figure func(Means) int64) int64 {
@@ -69,19 +61,20 @@ func median(all []Means, voice voice, figure func(Means) int64) int64 {
 func free(m Means) int64 { return m.Free }
 func up(m Means) int64   { return m.Up }
 
-// Link returns the link of the host of a typical shelf, or zero if that is unknown.
-func Link(all []Means) int64 { return median(all, byProof(all), up) }
+// Link returns the link of the host of a typical shelf, or zero if that is unknown, as in a swarm that holds nothing.
+func Link(all []Means) int64 { return median(all, byShelves, up) }
 
 // Typical returns the disk and link against which hosts are weighed, and the shelves that a
 // machine with such a link would bear if all that hold any bore the same load.
 //
 // A boast that became typical would take every honest host's weight away. So each figure is
 // the lower of two medians, and to raise it takes most of the shelves and most of the machines.
+// While no shelf has been proved both are unknown, and all machines weigh the same.
 func Typical(all []Means) Means {
-	proof, machines := byProof(all), byMachines(all)
+	machines := byMachines(all)
 	typical := Means{
-		Free: min(median(all, proof, free), median(all, machines, free)),
-		Up:   min(median(all, proof, up), median(all, machines, up)),
+		Free: min(median(all, byShelves, free), median(all, machines, free)),
+		Up:   min(median(all, byShelves, up), median(all, machines, up)),
 	}
 	var shelves, links float64
 	for _, m := range all {
@@ -102,8 +95,11 @@ func Weigh(m, typical Means) float64 {
 	if m.Free <= 0 {
 		return 0
 	}
-	weight := min(2, float64(m.Free)/float64(typical.Free))
-	if m.Up > 0 {
+	weight := 1.0
+	if typical.Free > 0 {
+		weight = min(2, float64(m.Free)/float64(typical.Free))
+	}
+	if m.Up > 0 && typical.Up > 0 {
 		weight = min(weight, float64(m.Up)/float64(typical.Up))
 	}
 	return weight * m.part() * m.room(typical)

@@ -67,6 +67,9 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding) 
 		e.Shelf = &shown
 		s.unproven.remove(h.Num)
 	}
+	if err := s.restoreAge(ctx, h, *e.Shelf); err != nil {
+		return finding{}, err
+	}
 	rec, err := s.recoverGroup(ctx, *e.Shelf)
 	if err != nil {
 		return finding{}, err
@@ -82,6 +85,27 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding) 
 	}
 	return finding{Evidence: e, seen: rec}, nil
 }
+
+// restoreAge gives a host the age that a current keeper has signed on its shelf, if the catalog has forgotten it.
+func (s *Service) restoreAge(ctx context.Context, h catalog.Host, shelf seats.Shown) error {
+	joined := shelf.Label.JoinedMS
+	if known, _ := s.Catalog.Host(h.Num); shelf.SignerRemoved || joined == 0 || known.JoinedMS <= joined {
+		return nil
+	}
+	_, err := s.Catalog.UpdateHost(ctx, h.Num, func(known *catalog.Host) error {
+		if known.Peer.ID != h.Peer.ID || known.JoinedMS <= joined {
+			return errAgeKnown
+		}
+		known.JoinedMS = joined
+		return nil
+	})
+	if errors.Is(err, errAgeKnown) {
+		return nil
+	}
+	return err
+}
+
+var errAgeKnown = errors.New("another of the host's shelves has given its age")
 
 // seatOf returns a vacant seat for an index that the record lacks.
 func seatOf(rec *group.Record, index int) group.Seat {

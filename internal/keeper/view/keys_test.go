@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -37,7 +36,8 @@ func viewWith(honest, keys crowd) *View {
 			v.Add(h)
 		}
 	}
-	v.Limits = placement.Tightest(eightOf24, v.Shape())
+	v.Guarded = v.HasOlderHolders(eightOf24.K)
+	v.Limits = v.Tightest(eightOf24)
 	v.Weigh()
 	v.Capacity = v.Measure(eightOf24)
 	return v
@@ -48,9 +48,11 @@ const disk, link, boast = 1e10, 12_500_000, 1_250_000_000
 func TestKeysMoveNoFigureOfTheHonestHosts(t *testing.T) {
 	old, young := crowd{48, 48, 100, disk, link, false}, crowd{48, 48, 100, disk, link, true}
 	for name, c := range map[string]struct{ honest, keys crowd }{
-		"boasts":                                     {old, crowd{500, 500, 0, 1e15, boast, true}},
-		"boasts on the first day":                    {young, crowd{500, 500, 0, 1e15, boast, true}},
-		"boasts in an empty swarm":                   {crowd{48, 48, 0, disk, link, true}, crowd{500, 20, 0, 1e15, boast, true}},
+		"boasts":                   {old, crowd{500, 500, 0, 1e15, boast, true}},
+		"boasts on the first day":  {young, crowd{500, 500, 0, 1e15, boast, true}},
+		"boasts in an empty swarm": {crowd{48, 48, 0, disk, link, true}, crowd{500, 20, 0, 1e15, boast, true}},
+		"boasts from most machines of an empty swarm":     {crowd{48, 48, 0, disk, link, true}, crowd{500, 500, 0, 1e15, boast, true}},
+		"slow links from most machines of an empty swarm": {crowd{48, 48, 0, disk, link, true}, crowd{500, 500, 0, disk, 1, true}},
 		"slow links":                                 {old, crowd{500, 500, 0, disk, 1, true}},
 		"slow links on the first day":                {young, crowd{500, 1, 0, disk, 1, true}},
 		"old keys with nothing":                      {old, crowd{500, 1, 0, 0, 1, false}},
@@ -79,7 +81,6 @@ func TestWhatAStrangersKeysGetOfAGroup(t *testing.T) {
 		"on 17 addresses, in a new network": {empty, crowd{490, 17, 0, 1e15, boast, true}, 1, 16},
 		"old, on one machine":               {empty, crowd{500, 1, 0, 1e15, boast, false}, 0, 8},
 		"an honest doubling":                {old, crowd{48, 48, 0, disk, link, true}, 4, 8},
-		"when the older hosts are full":     {crowd{48, 48, 100, 0, link, false}, crowd{48, 48, 0, disk, link, true}, 24, 24},
 	} {
 		v, rng := viewWith(c.honest, c.keys), rand.New(rand.NewPCG(1, 2))
 		for range 200 {
@@ -100,16 +101,12 @@ func TestAllTheKeysOfAMachineWeighAsOneHost(t *testing.T) {
 	}
 }
 
-// Hosts are all newcomers on a network's first day, and again after its catalog is lost.
-func TestWithNoOlderHostsAStrangersSubnetsGetAtMostTheSpareSeats(t *testing.T) {
-	v := viewWith(crowd{48, 48, 100, disk, link, true}, crowd{200, 200, 0, disk, link, true})
-	hosts, ok := v.Pool.Fill(rand.New(rand.NewPCG(1, 2)), v.Limits, nil, eightOf24.N, nil)
-	if !ok {
-		t.Fatal("no group can be filled")
+// Free keys must not be able to stop all stores either, so older ones count only if they hold files.
+func TestNewcomersFillAGroupAloneOnlyIfNoOlderHostsHoldFiles(t *testing.T) {
+	for shelves, want := range map[int]bool{0: true, 100: false} {
+		v := viewWith(crowd{48, 48, shelves, 0, link, false}, crowd{48, 48, 0, disk, link, true})
+		if _, filled := v.Pool.Fill(rand.New(rand.NewPCG(1, 2)), v.Limits, nil, eightOf24.N, nil); filled != want {
+			t.Errorf("beside full hosts with %d shelves each, filled is %v", shelves, filled)
+		}
 	}
-	var broken error
-	if seats := len(slices.DeleteFunc(hosts, func(h placement.Host) bool { return h.Region == "" })); seats > eightOf24.N-eightOf24.K {
-		broken = fmt.Errorf("one owner has %d of 24 seats", seats)
-	}
-	knownbug.Shows(t, "B44", broken)
 }

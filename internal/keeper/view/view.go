@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -42,6 +43,7 @@ type View struct {
 	sources  []api.Source    // by number; so do look-ups
 	Own      []group.HostNum // the hosts that this keeper looks after
 	Limits   placement.Limits
+	Guarded  bool            // see [View.HasOlderHolders]
 	Limited  time.Duration   // when the limits were worked out
 	Shaped   time.Duration   // when that of machines last changed
 	Pool     *placement.Pool // the hosts that are answering and have room
@@ -105,6 +107,27 @@ func (v *View) Shape() []placement.Host {
 		}
 	}
 	return hosts
+}
+
+// HasOlderHolders reports whether k hosts that are not newcomers hold files, or may do so and have yet to be heard.
+// Such a swarm has stored without its newcomers, and would rather refuse a store than depend on them.
+// Keys that hold nothing do not count, or a few old ones with no disk could stop all stores.
+func (v *View) HasOlderHolders(k int) bool {
+	for h := range v.All() {
+		if !h.Newcomer && h.Shelves > 0 {
+			k--
+		}
+	}
+	g := v.Generation
+	return k <= 0 || v.CatchingUp() || g.WentBack && v.Phase == Waiting && len(g.Wait.Tally.Holders) > 0
+}
+
+// Tightest returns the limits for new groups.
+func (v *View) Tightest(code erasure.Code) placement.Limits {
+	if v.Guarded {
+		return placement.Guarded(code, v.Shape())
+	}
+	return placement.Tightest(code, v.Shape())
 }
 
 // HeldByEach returns the mean bytes of the hosts that hold any.

@@ -75,6 +75,9 @@ func (s *search) rebuildsInGroup(num group.HostNum) bool {
 }
 
 func (s *search) hasRoom(h placement.Host) bool {
+	if s.need.Reason == seats.Misplaced && (h.Newcomer || h.Founder) {
+		return false // A good shelf can wait until the host has been here for a day.
+	}
 	return s.rec.IndexOf(h.Num) < 0 && s.host(h.Num).Free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
 }
 
@@ -89,9 +92,6 @@ func (s *search) preferred(h placement.Host) bool {
 // worsen a group's placement. An extra move takes a worse kind of host, in any region.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	need, limits := s.need, s.Limits
-	if need.Reason == seats.Misplaced {
-		limits.Newcomers = 0 // A good shelf can wait until they have been here for a day.
-	}
 	fits := func(h placement.Host) bool {
 		return s.hasRoom(h) && s.tried(h.Num) == tried && !s.strays.blocks(h.Num, need.Shelf)
 	}

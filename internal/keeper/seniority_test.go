@@ -1,0 +1,96 @@
+package keeper_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// newFoundedSwarm returns a swarm whose hosts each have an address, and that has had a file for a deadline.
+func newFoundedSwarm(t *testing.T) *swarm {
+	s := newSwarmWith(t, settings.Deadline(3*time.Second))
+	for i, h := range s.hosts {
+		s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)}))
+	}
+	s.put(ownGroup)
+	time.Sleep(time.Duration(s.deadline))
+	return s
+}
+
+// fileTaken stores so many files, and returns an error at the first that depends on the strangers.
+func (s *swarm) fileTaken(files int, strangers []*node) error {
+	for range files {
+		theirs := slices.DeleteFunc(s.awaitWhole(s.put(ownGroup)), func(h *node) bool { return !slices.Contains(strangers, h) })
+		if len(theirs) > s.code.N-s.code.K {
+			return fmt.Errorf("new keys hold %d of a file's %d slots", len(theirs), s.code.N)
+		}
+	}
+	return nil
+}
+
+func TestKeysThatComeBeforeTheFirstStoreTakeNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		knownbug.Shows(t, "B44", s.fileTaken(40, s.addBoasters()))
+	})
+}
+
+func TestNewKeysTakeNoFileOnANetworksFirstDay(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newFoundedSwarm(t)
+		s.must(s.fileTaken(8, s.addBoasters()))
+	})
+}
+
+// At first only one honest host is there beside the strangers, to say that it is not a new network's.
+func TestNewKeysTakeNoFileAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newFoundedSwarm(t)
+		honest := slices.Clone(s.hosts)
+		for !slices.Contains(s.awaitWhole(s.put(ownGroup)), honest[0]) {
+		}
+		strangers := s.addBoasters()
+		time.Sleep(time.Duration(s.deadline))
+		stop(honest[1:]...)
+		s.loseCatalog()
+		time.Sleep(time.Duration(s.deadline))
+		if _, err := s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000); err == nil {
+			t.Fatal("a store was taken that only new keys could hold")
+		}
+		for _, h := range honest[1:] {
+			s.start(h)
+		}
+		s.awaitGoodHosts()
+		s.must(s.fileTaken(8, strangers))
+	})
+}
+
+func TestAStoreIsRefusedIfOnlyNewKeysHaveRoomForIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newFoundedSwarm(t)
+		for i := range s.code.N {
+			s.addHost()
+			s.moveTo(s.hosts[7+i], netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+		}
+		for _, h := range s.hosts[:7] {
+			h.stop()
+			h.memory.files.SetCapacity(1)
+			s.start(h)
+		}
+		time.Sleep(3 * s.deadline.Grace())
+		_, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
+		if client.CodeOf(err) != client.Busy || !strings.Contains(err.Error(), "new hosts") {
+			t.Fatalf("a store that only new keys could take: %v", err)
+		}
+		s.awaitWarning("until they have been here for")
+	})
+}
