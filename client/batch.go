@@ -60,6 +60,7 @@ func (s *store) storeInBatch(ctx context.Context) error {
 	}
 	if t := b.tried; t != nil {
 		s.heard, s.challengeFailed, s.avoided, s.stalls = t.heard, t.challengeFailed, slices.Clone(t.avoided), t.stalls
+		s.copiesLeft = t.copiesLeft
 		if acked, ok := t.confirmed[file.entry]; ok {
 			s.confirmed[file.entry] = acked
 			if s.lastErr = s.readBack(ctx); s.lastErr == nil {

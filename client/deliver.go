@@ -13,7 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// maxAttempts is how often slots are sent under one ticket.
+// maxAttempts is how often slots are sent under one ticket, unless hosts are spoiling it: see [delivery.mostAttempts].
 const maxAttempts = 4
 
 var errUnproved = errors.New("it failed its first proof")
@@ -27,6 +27,7 @@ type delivery struct {
 	watch  *stallWatch
 
 	challenged bool // its hosts have been asked for proofs, and keep what they proved
+	spoiled    bool // the latest attempt failed at our own challenge, and was not committed
 }
 
 // deliver sends the slots and has them committed. Nil is the acknowledgement.
@@ -45,6 +46,8 @@ func (s *store) deliver(ctx context.Context, keeper rpc.Peer, offer api.OfferRep
 	d.abandon(ctx, err, blamed)
 	if err != nil {
 		return err
+	} else if d.spoiled {
+		return d.unconfirmed(keeper, d.offer.Hosts, failed)
 	}
 	return d.blame(failed, blamed)
 }
@@ -64,6 +67,7 @@ func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
 		indexes[i] = i
 	}
 	for attempts := 1; ; attempts++ {
+		d.spoiled = false
 		failed, err = d.send(ticket, indexes)
 		if ticket.Err() != nil {
 			return nil, context.Cause(ticket)
@@ -75,11 +79,20 @@ func (d *delivery) run(ctx context.Context) (failed map[int]error, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if len(failed) == 0 || attempts == maxAttempts || !d.prepareRetry(ticket, failed, attempts) {
+		if len(failed) == 0 || attempts >= d.mostAttempts() || !d.prepareRetry(ticket, failed, attempts) {
 			return failed, nil
 		}
 		indexes = slices.Sorted(maps.Keys(failed))
 	}
+}
+
+// mostAttempts is higher once the hosts of a group of one file keep their slots, as another ticket would make
+// another copy. Each of n−k hostile hosts can then cost two attempts.
+func (d *delivery) mostAttempts() int {
+	if code := d.files[0].entry.Code; d.offer.Alone && d.challenged {
+		return maxAttempts + 2*(code.N-code.K)
+	}
+	return maxAttempts
 }
 
 // renew keeps the ticket alive until ctx ends, which a stalled send soon brings
@@ -105,7 +118,8 @@ func (d *delivery) renew(ctx context.Context, lapse context.CancelCauseFunc) {
 }
 
 // commit challenges the hosts while the keeper does, so that it adds no round trip.
-// It is no part of the upload, since a host keeps for good what it has proved.
+// It is no part of the upload, since a host keeps for good what it has proved. In a group of one
+// file the client's challenge comes first, as a host can be replaced only before the commit.
 func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	if err := d.options.unchanged(); err != nil {
 		return nil, err
@@ -118,7 +132,14 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 	confirming, cancel := context.WithCancel(ctx)
 	defer cancel()
 	unconfirmed := make(chan map[int]error, 1)
-	go func() { unconfirmed <- d.confirm(confirming, sent, true) }()
+	if !d.offer.Alone {
+		go func() { unconfirmed <- d.confirm(confirming, sent, true) }()
+	} else if failed := d.confirm(ctx, sent, true); len(failed) > 0 {
+		d.spoiled = true
+		return failed, ctx.Err()
+	} else {
+		unconfirmed <- nil
+	}
 	reply, err := callKeeper(ctx, d.store, d.keeper, api.Commit, d.offer.ID)
 	if err != nil {
 		return nil, err

@@ -8,13 +8,17 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-// maxTickets is how many tickets a store without a deadline may fail to use.
+// maxTickets is how many tickets a store without a deadline may fail to use, besides those that [maxCopiesLeft] counts.
 const maxTickets = 8
 
 // maxCopiesLeft ends even a store with a deadline. Hosts keep what they have proved, so each
 // ticket that fails after that may leave a copy, which the swarm then repairs for good. But n−k
 // hostile hosts must not outlast a store: each can spoil one try, and one a second, before all are avoided.
 func maxCopiesLeft(code erasure.Code) int { return max(maxTickets, code.N-code.K+2) }
+
+// aloneAfter is how many copies a small file leaves before it asks for a group of its own, where a host that
+// spoils a try is replaced and the other slots stay. One such host must not cost a group for every file.
+const aloneAfter = 2
 
 // retryPolicy decides what a store does after a failure. It does no I/O.
 type retryPolicy struct {
@@ -26,6 +30,7 @@ type retryPolicy struct {
 	hopelessFor time.Duration // the part of that in which waiting was said to be pointless
 	avoidingFor time.Duration // the part in which our own avoiding of hosts may be why
 	failures    int
+	spoiled     int // those of them that left a copy
 	wasted      int // those of them for which busy hosts are not to blame
 }
 
@@ -78,7 +83,7 @@ func (r *retryPolicy) failed(err error, took time.Duration) step {
 	// Refusals between tickets still add up: a ticket alone is no progress.
 	r.refusals, r.hopelessFor, r.avoidingFor = 0, 0, 0
 	r.failures++
-	spent := r.failures >= maxTickets || r.refusedFor >= r.timing.limit
+	spent := r.failures-r.spoiled >= maxTickets || r.refusedFor >= r.timing.limit
 	if !curable(err) || spent && !r.bounded {
 		return step{giveUp: true}
 	}

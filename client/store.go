@@ -144,6 +144,7 @@ func (s *store) try(ctx context.Context, policy *retryPolicy) (step, error) {
 		err = s.readBack(ctx)
 	}
 	if err != nil {
+		policy.spoiled = s.copiesLeft
 		return policy.failed(err, time.Since(asked)), err
 	}
 	return step{}, nil
@@ -188,7 +189,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	if _, err := s.client.welcome(ctx); err != nil { // It also renews the list of keepers.
 		return keeper, reply, err
 	}
-	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed}
+	req := api.OfferRequest{Avoid: s.avoided, Insist: s.insists, SkipProof: !s.challengeFailed, Alone: s.copiesLeft >= aloneAfter}
 	for _, file := range s.files {
 		req.Files = append(req.Files, file.entry)
 	}

@@ -104,6 +104,8 @@ type OfferRequest struct {
 	// Refer lets the keeper answer that the first file is another's to take. Only
 	// clients that meet at one keeper learn that they are storing the same file.
 	Refer bool `cbor:"5,keyasint,omitempty"`
+	// Alone asks for a group of its own for one small file, whose stores hosts keep spoiling. A keeper need not grant it.
+	Alone bool `cbor:"6,keyasint,omitempty"`
 }
 
 // MaxBatch is the most files in an offer, and so on a ticket.

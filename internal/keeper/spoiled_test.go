@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -18,17 +20,26 @@ import (
 )
 
 // spoilStores has some hosts pass the keeper's first proof, and fail the client's.
-// Just one of them does so for each copy, so the client learns of only one in each try.
+// Just one of them does so each time, so the client learns of only one. When it is replaced, the next takes over.
 func (s *swarm) spoilStores(hostile []*node) {
-	var spoilers sync.Map // by group
+	const conferring = time.Second
+	var asked sync.Map // when each was last challenged, by its rank and the group
+	type seat struct {
+		rank  int
+		group group.ID
+	}
 	asOperator := rpctest.Client(s.T, s.operator)
-	for _, h := range hostile {
+	for rank, h := range hostile {
 		front := s.putFrontOn(h)
 		api.Confirm.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Confirmation) (api.Answer, error) {
-			if spoiler, _ := spoilers.LoadOrStore(c.Shelf.Group, h); spoiler == h {
-				return api.Answer{}, errors.New("no")
+			asked.Store(seat{rank, c.Shelf.Group}, time.Now())
+			time.Sleep(conferring)
+			for other := range rank {
+				if at, ok := asked.Load(seat{other, c.Shelf.Group}); ok && time.Since(at.(time.Time)) < conferring*3/2 {
+					return api.Confirm.Do(ctx, asOperator, front.real, c)
+				}
 			}
-			return api.Confirm.Do(ctx, asOperator, front.real, c)
+			return api.Answer{}, errors.New("no")
 		})
 	}
 }
@@ -68,8 +79,27 @@ func TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout(t *testing.T) {
 		s := startSwarmOf(t, 12, 22, settings.DefaultDeadline, false)
 		s.spoilStores(s.hosts[:s.code.N-s.code.K])
 		_, err := s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
-		knownbug.Shows(t, "B42", err)
+		s.must(err)
 	})
+}
+
+func TestHostsThatSpoilAStoreInTurnAreReplacedInOneCopy(t *testing.T) {
+	for size, most := range map[int]int64{ownGroup: 1, 1000: 3} {
+		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				s := startSwarmOf(t, 12, 22, settings.DefaultDeadline, false)
+				s.spoilStores(s.hosts[:s.code.N-s.code.K])
+				data := random(size)
+				cid, err := s.client.Put(t.Context(), bytes.NewReader(data), int64(size))
+				s.must(err)
+				s.awaitFile(file{cid, data})
+				time.Sleep(2 * s.deadline.Grace()) // Copies that were never committed are listed after the seal.
+				if status, err := s.client.Status(t.Context()); err != nil || status.Files > most {
+					t.Fatalf("the store left %d copies (%v)", status.Files, err)
+				}
+			})
+		})
+	}
 }
 
 func TestASpoiledStoreLeavesOneCopy(t *testing.T) {

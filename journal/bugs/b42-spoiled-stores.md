@@ -9,21 +9,26 @@ In a simulator seed with eight hostile hosts of 33, 87 stores left 1,852 copies,
 Hosts keep what they have proved, so a try that fails at its last step leaves a copy. A store with a timeout went on trying until the timeout.
 
 ## Fix
-A store with a timeout gives up after n−k+2 tries, and at least eight, that failed once hosts had been asked for proofs (`client/retry.go`). A small file may have one more, in a batch. In the test that is
-8 copies where there were 55. A try does not yet reuse the slots of the one before, so each spoiled try is still a copy.
+- In a group of one file the client challenges the hosts before the commit. A host that fails is replaced, and the other slots stay (`client/deliver.go`). So n−k hostile hosts leave one copy of a large file.
+- A small file asks for a group of its own once it has left two copies, and so leaves three at most. A keeper grants an operator about 128 such groups a day, beyond what its other stores earn.
+- A store gives up after n−k+2 tries that left a copy, and at least eight (`client/retry.go`). Those do not count among the eight tries of a store with no timeout.
+
+A small file cannot be held to one copy while it shares a group. A hostile host can always be the last to answer, when the others have kept their slots. To replace it on the client's word would let an
+operator choose the hosts of other operators' files. And a group for every file that one host has spoiled would let that host multiply the swarm's shelves.
 
 ## Cost
-Such a store now ends as `busy`, though a later try within its timeout might have succeeded. That takes more than n−k hostile hosts, or accidents beside them.
+A large store takes one more round trip. Its copy is its operator's alone if a host was replaced on the client's word. A store that more than n−k hostile hosts keep spoiling ends as `busy`,
+though a later try within its timeout might have succeeded. An offer has one more field.
 
 ## Tests
-`TestAStoreThatHostsKeepSpoilingLeavesFewCopies` and `TestHostsThatSpoilAStoreInTurnDoNotOutlastIt` in `internal/keeper`. `TestASpoiledStoreLeavesOneCopy` and `TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` are expected failures.
+`TestHostsThatSpoilAStoreInTurnAreReplacedInOneCopy`, `TestAStoreThatHostsKeepSpoilingLeavesFewCopies`, `TestHostsThatSpoilAStoreInTurnDoNotOutlastIt` and
+`TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout` in `internal/keeper`. `TestASpoiledStoreLeavesOneCopy` is an expected failure.
 
 ## Attacked
 The bound was eight under any code. A second reader had ten hostile hosts, within n−k, spoil one try each, and a store that used to succeed failed every time; so the bound now follows n−k.
 The first test also passed half the time without the fix, and now fails every time.
-A third reader found that the bound holds against n−k such hosts at n of 12, 18 and 20. But a store with no timeout has only eight tries of any kind, as it always had, and those hosts outlast it.
+A third reader found that the bound holds against n−k such hosts at n of 12, 18 and 20. But they outlasted a store with no timeout, which has since been mended.
 
 ## Known issue
-Hosts that pass a keeper's first proof and fail the client's can make one store leave up to 19 copies of its file, under the default code. The copies take space and are repaired like any other; no data is at risk.
-Eight or more of them can also make a `put` that has no `--timeout` end as `busy`, so give it one.
-If `put` keeps ending as `busy` and names the same hosts, have the admin revoke those before storing the file again.
+Hosts that pass a keeper's first proof and fail the client's can make one store of a small file leave three copies. More than n−k such hosts can make any store leave up to 18, under the default code.
+The copies take space and are repaired like any other; no data is at risk. If `put` keeps ending as `busy` and names the same hosts, have the admin revoke those before storing the file again.

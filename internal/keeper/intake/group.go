@@ -19,7 +19,7 @@ type openGroup struct {
 	key     placement.Key // that draws its hosts
 	keyNum  int           // which of the shared keys that was, if it is for anyone
 
-	alone    bool        // it is for one large file
+	alone    bool        // it is for one file, which is large or has asked for that
 	file     slot.Entry  // that file
 	chosen   bool        // it was opened without hosts that an operator would not have
 	operator identity.ID // whose it is, in either case
@@ -41,7 +41,7 @@ func (g *openGroup) forAnyone() bool { return !g.alone && !g.chosen }
 
 // part returns how much of the group some places take.
 func (g *openGroup) part(places group.List) float64 {
-	if g.alone {
+	if g.alone && 2*places.Span() >= g.size {
 		return 1
 	}
 	return max(float64(places.Span())/float64(g.size), float64(len(places))/group.MaxFiles)

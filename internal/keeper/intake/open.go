@@ -42,13 +42,13 @@ func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*
 			return nil, err
 		}
 	}
-	if 2*w.room >= s.ShelfSize(v) && len(t.places) == 1 {
+	if len(t.places) == 1 && (2*w.room >= s.ShelfSize(v) || req.Alone && s.table.mayWaste(t.operator)) {
 		return s.placeAlone(ctx, v, t, w)
 	}
 	return s.placeShared(ctx, t, w)
 }
 
-// placeAlone gives a large file a group of its own.
+// placeAlone gives a file a group of its own.
 func (s *Service) placeAlone(ctx context.Context, v *view.View, t *ticket, w constraints) (*group.Record, error) {
 	if !w.insist {
 		w = w.withoutAvoid()

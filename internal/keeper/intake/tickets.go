@@ -132,6 +132,14 @@ func (tt *ticketTable) add(g *openGroup) {
 	tt.groups[g.id] = g
 }
 
+// mayWaste reports whether an operator may have a group for one small file. That never uses up
+// more than half of its allowance, so hosts that spoil its stores cannot have the rest refused.
+func (tt *ticketTable) mayWaste(operator identity.ID) bool {
+	tt.mu.Lock()
+	defer tt.mu.Unlock()
+	return !tt.waste.exceeded(operator, time.Now().Add(-tt.waste.day/2))
+}
+
 func (tt *ticketTable) close(g *openGroup) {
 	tt.mu.Lock()
 	defer tt.mu.Unlock()
