@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -107,7 +108,7 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 	var err error
 	for i, c := range copies {
 		if len(failed[i]) == 0 {
-			s.confirmed.add(c, false)
+			err = cmp.Or(err, s.accept(ctx, keeper, c, false))
 		} else if err == nil {
 			err = s.unconfirmed(keeper, c.Hosts, failed[i])
 		}
@@ -116,6 +117,18 @@ func (s *store) confirmDuplicates(ctx context.Context, keeper rpc.Peer, copies [
 		err = s.doubt(keeper, rpc.Errorf(Unavailable, "keeper %s says that the file is stored, but not where", keeper.Addr))
 	}
 	return err
+}
+
+// accept counts a copy whose hosts have passed the challenge, once a second keeper has it in its catalog.
+// The hosts may all belong to whoever has the first keeper's key.
+func (s *store) accept(ctx context.Context, keeper rpc.Peer, c api.Copy, sent bool) error {
+	ctx, cancel := context.WithTimeout(ctx, s.timing.call)
+	defer cancel()
+	if err := api.AskWitness(ctx, s.client.keepers, keeper.ID, c); err != nil {
+		return s.doubt(keeper, because(err, Unavailable, "keeper %s says that the file is stored, but no other keeper has confirmed that", keeper.Addr))
+	}
+	s.confirmed.add(c, sent)
+	return nil
 }
 
 // confirmEach is [store.confirm] for several copies at once.

@@ -145,7 +145,7 @@ func (d *delivery) commit(ctx context.Context) (map[int]error, error) {
 		return nil, err
 	} else if reply.Stored {
 		if err = d.unconfirmed(d.keeper, sent.Hosts, <-unconfirmed); err == nil {
-			d.confirmed.add(sent, true)
+			err = d.accept(ctx, d.keeper, sent, true)
 		}
 		return nil, err
 	}

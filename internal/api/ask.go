@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,13 +24,13 @@ const (
 // the next when one cannot be reached, is slow, or says [rpc.Unavailable]. If none
 // answers, or ctx ends, the error's code is Unavailable.
 func Ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req) (Reply, error) {
-	return ask(ctx, k, call, req, 1)
+	return ask(ctx, k, k.Ranked(k.rankKey), call, req, 1)
 }
 
 // AskOfFile is [Ask] for a question about a file, to which [rpc.NotFound] is the answer only
 // once [Keepers.DenialsNeeded] have given it.
 func AskOfFile[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req) (Reply, error) {
-	return ask(ctx, k, call, req, k.DenialsNeeded())
+	return ask(ctx, k, k.Ranked(k.rankKey), call, req, k.DenialsNeeded())
 }
 
 // DenialsNeeded returns how many keepers must say that a file was never stored, or that trash may go: two where
@@ -45,13 +46,26 @@ func (k *Keepers) DenialsNeeded() int {
 // ErrOneDenial is the answer about a file that too few keepers have denied.
 var ErrOneDenial = rpc.Errorf(rpc.Unavailable, "one keeper knows of no such file, but no second keeper has confirmed that; try again later")
 
-func ask[Req, Reply any](ctx context.Context, k *Keepers, call rpc.Call[Req, Reply], req Req, denials int) (Reply, error) {
+// AskWitness returns nil once a member other than the given keeper has the copy in its catalog, or if the signed
+// set has no such member. A commit needs most members, so one of them is running. They are asked in a new order
+// each time, or one that refuses could stop a caller for good.
+func AskWitness(ctx context.Context, k *Keepers, keeper identity.ID, c Copy) error {
+	set := k.client.Self().Trust().Set()
+	witnesses := slices.DeleteFunc(slices.Clone(set.Keepers[:set.Members]), func(id identity.ID) bool { return id == keeper })
+	if len(witnesses) == 0 {
+		return nil
+	}
+	peers := slices.DeleteFunc(k.Ranked([]byte(rand.Text())), func(p rpc.Peer) bool { return !slices.Contains(witnesses, p.ID) })
+	_, err := ask(ctx, k, peers, Witness, c, 1)
+	return err
+}
+
+func ask[Req, Reply any](ctx context.Context, k *Keepers, keepers []rpc.Peer, call rpc.Call[Req, Reply], req Req, denials int) (Reply, error) {
 	type answer struct {
 		from  int
 		reply Reply
 		err   error
 	}
-	keepers := k.Ranked(k.rankKey)
 	answers := make(chan answer, len(keepers))
 	asking, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -35,7 +35,7 @@ func (c Confirmation) Proved() group.List {
 	return c.Places[i : i+1]
 }
 
-// Copy says where the swarm has some files that were offered again.
+// Copy says where the swarm has some files of one store.
 type Copy struct {
 	Group  group.ID   `cbor:"1,keyasint"`
 	Hosts  []rpc.Peer `cbor:"2,keyasint"` // by index

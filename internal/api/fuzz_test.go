@@ -31,7 +31,7 @@ var calls = []any{
 	Ping, PingForMark, LinkTest, PingProbe, Echo, Prove, Verify, Confirm, OpenShelf, PutSlot, SealShelf, Inventory, Describe, ListDamage, ScrubShelf,
 	DropShelf, CopySlots, AskSuccessor, ProveSuccessor, RestoreTrash, PurgeShelf, DescribeTrashed, AskNeeded,
 	Rebuild, AwaitRebuild, ShowOrders, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet,
-	Hello, Join, Clock, Offer, Renew, Replace, Commit, Abandon, Lookup, Complain,
+	Hello, Join, Clock, Offer, Renew, Replace, Commit, Witness, Abandon, Lookup, Complain,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
 	AnnounceSet, Revoke, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge,
 }

@@ -36,6 +36,9 @@ var (
 	Replace = rpc.Call[ReplaceRequest, rpc.Peer]{Path: "/v1/replace", From: identity.Operator, Class: rpc.Control}
 	// Commit has all n slots proved and the entry committed.
 	Commit = rpc.Call[TicketID, CommitReply]{Path: "/v1/commit", From: identity.Operator, Class: rpc.Control}
+	// Witness succeeds if this keeper's catalog has those files at those places, on those hosts. Otherwise it
+	// is Unavailable. See [AskWitness].
+	Witness = rpc.Call[Copy, rpc.None]{Path: "/v1/witness", From: identity.Operator, Class: rpc.Control}
 	// Abandon gives a ticket back.
 	Abandon = rpc.Call[AbandonRequest, rpc.None]{Path: "/v1/abandon", From: identity.Operator, Class: rpc.Control}
 

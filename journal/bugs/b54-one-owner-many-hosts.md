@@ -1,6 +1,6 @@
 # B54: one owner of enough hosts can hold more than n−k slots of a file, and leave
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 In two ways. Each meets P1's words, as the hosts are distinct and have proved their slots, and each then loses an acknowledged file (P11).
@@ -11,8 +11,15 @@ In two ways. Each meets P1's words, as the hosts are distinct and have proved th
 ## Cause
 Joining is free, and a node can tell keys and addresses apart, but not owners.
 
+## Fix
+**A keeper's key.** A store is acknowledged only once a member other than the keeper that took it has that copy, on those hosts, in its own catalog (`intake/witness.go`).
+The client knows the members from the signed set. So a key that answers clients from a catalog of its own gets nothing acknowledged.
+
+That leaves two cases. The only member of a network has nobody to check it. And any keeper's key can write to etcd, so it can enter its hosts, their ages and the copy, and the witness then
+finds them. No check that reads the catalog can stop that. Keepers would have to outvote each other on every write, which is a new design.
+
 ## What was tried
-B44 and B45 deal with many keys on few machines. For what remains no fix was attempted.
+B44 and B45 deal with many keys on few machines.
 
 **Many subnets.** Until they leave, these hosts do all that honest ones do. So any rule that is open to strangers gives them what it gives as many honest hosts, and can only raise
 the price. This is the Sybil attack, which Douceur showed to have no general defence without an authority that vouches for identities. Here that means inviting each volunteer.
@@ -28,19 +35,26 @@ Waiting is far cheaper, since honest hosts leave and the owner's keep each seat 
 took a chosen group in about 170 days, and 1,000 in 55. A cloud address costs $1 to 4 a month, so that is **$250 to 1,000 a month for half a year,** and the hosts' disks and traffic besides.
 A network of a few dozen hosts falls to a few dozen subnets, and in a day, which is all that a key needs to count as older. It keeps its age when it moves, so it can spend that day on one machine.
 
-*Left to try:* a term for each seat, after which it is drawn again. In a model that cost 7% more traffic, and it then took about 470 subnets to lose some file within three years, and 1,100 for a chosen one.
+Four rules were then run in a throwaway model that drew with package `placement`: 1,000 honest hosts, 300 groups at 8 of 24, one year, one seed. The owner's hosts join over ten days and never leave.
+A tenth of the honest hosts leave each day. Each figure is the number of groups in which the owner ever had 17 seats.
 
-**A keeper's key.** The client has nobody but keepers to tell it which hosts were fairly drawn. The price is the key, and n processes on one machine.
+| rule | the owner has 30 hosts | 100 | 300 | 300, and a fifth of the honest hosts never leave | moves, with no attacker |
+|---|---|---|---|---|---|
+| as built | 11 | 300 | 300 | 0 | |
+| k seats are owed to the older half of the hosts | 15 | 300 | 300 | not run | |
+| at most 8 seats for the hosts that joined on one day | 15 | 300 | 300 | not run | |
+| each seat is drawn again after 30 days | 0 | 0 | 191 | **27** | 5% more |
+| the oldest seat is drawn again after every fifth repair | 0 | 0 | 300 | **50** | 21% more |
 
-*Left to try:* have a second keeper confirm each store from its own catalog. That stops a key that cannot write to the catalog, and costs a call for each store. It does nothing with one keeper,
-and any keeper's key can write to etcd. To close that, keepers would have to outvote each other, which is a new design.
+The first two fail, as a patient owner soon has the oldest hosts. Drawing seats again does raise the price, at least threefold, if all honest hosts come and go. But it also takes seats from honest hosts that stay,
+and nothing tells those from the owner's. Beside such hosts both forms lost groups that are safe today. So neither was built: each trades one way to lose a file for another.
 
 ## Cost
-None.
+One more call for each store, or batch of small files, and mostly a read from etcd's quorum. An operator that can reach only one keeper cannot store, unless that is the only member.
 
 ## Tests
-Expected failures: `TestOneOwnerOnManySubnetsHoldsAtMostNMinusKSeatsOfAGroup` in `internal/keeper/placement`, and
-`TestAKeepersKeyWithNHostsOfItsOwnCannotHaveAStoreAcknowledged` in `internal/keeper`.
+`TestAKeepersKeyWithNHostsOfItsOwnCannotHaveAStoreAcknowledged` and `TestAKeeperIsWitnessOnlyToTheCopyThatItsCatalogHas` in `internal/keeper`.
+Expected failures: `TestTheOnlyMembersKeyCannotHaveAStoreAcknowledgedOnItsOwnHosts` there, and `TestOneOwnerOnManySubnetsHoldsAtMostNMinusKSeatsOfAGroup` in `internal/keeper/placement`.
 
 ## Attacked
 A second reader found the argument sound, and the price too high for a small network: the months are for old files in a large one. New files are at risk after a day, and so are old ones
@@ -48,5 +62,5 @@ in a swarm on fewer than k subnets, since spreading moves their shelves to whoev
 
 ## Known issue
 Anyone may volunteer, so an attacker who runs honest-looking hosts on hundreds of rented subnets for months can come to hold more than n−k slots of some files, and then
-delete them; in a small network, about as many subnets as it has and one day are enough. Whoever has a keeper's key and n hosts can have a new store acknowledged on those hosts alone. Nothing warns of either. Guard the keepers' keys, and keep a
+delete them; in a small network, about as many subnets as it has and one day are enough. Whoever has a keeper's key and n hosts can have a new store acknowledged on those hosts alone, by writing it to the catalog, or at once if the network has one member. Nothing warns of either. Guard the keepers' keys, and keep a
 second copy elsewhere of anything that an attacker would pay a few thousand dollars to destroy.

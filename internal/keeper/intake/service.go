@@ -66,6 +66,7 @@ func (s *Service) Register(server *rpc.Server) {
 	api.Renew.Handle(server, s.renew)
 	api.Replace.Handle(server, s.replace)
 	api.Commit.Handle(server, s.commit)
+	api.Witness.Handle(server, s.witness)
 	api.Abandon.Handle(server, s.abandon)
 }
 
