@@ -1,6 +1,6 @@
 # B39: an old swarm had more shelves than it could prove, and more host numbers than gossip could carry
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 A host with 26,000 shelves had each challenged only every 34 minutes, however quickly it answered. A file every ten minutes gets a swarm of 48 hosts there within a year.
@@ -13,18 +13,16 @@ A host was sent at most 64 challenges a beat. The first gossip to a keeper had a
 The bound on open challenges grows with the host's shelves (`judge/schedule.go`). If the keeper cannot keep up with those, they wait in its queue, and it refuses stores.
 The times in the first gossip are sent as bytes.
 
-A shared group is still sealed after one idle grace, and groups are never merged.
+A shared group was sealed after one idle grace, so each file of a trickle made a group, and groups are never merged. A keeper now seals its last shared group for being idle only four times a day
+(`intake/tickets.go`), and otherwise leaves it open. At one file in ten minutes that is four groups a day for each keeper, besides those that a repair seals, where all keepers made 144.
 
 ## Cost
 The gossip message has changed, so old and new keepers do not understand each other's first one.
+The files of a trickle can be in an open group for six hours, where it was five minutes. Their packing list is not on the shelves meanwhile, so a catalog that is lost then must list them from k shelves' proofs.
 
 ## Tests
 `TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas` in `judge`, and `TestTheFirstGossipDecodesHoweverHighTheHostNumbers` in `members`.
-`TestATrickleOfSmallFilesSharesAGroup` in `internal/keeper` is an expected failure.
+`TestATrickleOfSmallFilesSharesAGroup` in `internal/keeper`.
 
 ## Attacked
 A second reader undid the bound on challenges and saw its test fail, and ran nothing else against it.
-
-## Known issue
-Small files that reach a keeper over five minutes apart get a group each, and groups are never merged. At one file in ten minutes, each of 48 hosts gains 72 shelves a day, and after five years
-has more than its inventory can name (from reading the code). Store small files together, or add hosts as the shelves grow.

@@ -53,10 +53,14 @@ func (g *openGroup) overdue(now time.Time, d settings.Deadline) bool {
 	return !g.alone && now.Sub(g.opened) > d.MaxOpen()
 }
 
-// finished reports whether a group should give out no more places. Hosts scrub only
-// sealed shelves, so not even a steady trickle of stores keeps one open for long.
+// finished reports whether a group should give out no more places. Only sealed shelves
+// have their packing list, so not even a steady trickle of stores keeps one open for long.
 func (g *openGroup) finished(now time.Time, d settings.Deadline) bool {
-	return g.closed || now.Sub(g.opened) > d.Day() || g.tickets == 0 && now.Sub(g.lastUsed) > d.Grace()
+	return g.closed || now.Sub(g.opened) > d.Day()
+}
+
+func (g *openGroup) idle(now time.Time, d settings.Deadline) bool {
+	return g.tickets == 0 && now.Sub(g.lastUsed) > d.Grace()
 }
 
 // assign moves a place to the group's end.

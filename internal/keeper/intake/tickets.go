@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -32,6 +33,8 @@ type ticketTable struct {
 	keys    [maxShared]sharedKey
 	senders senders
 	waste   waste
+
+	idleSeals *recent.Limiter[struct{}]
 
 	unbilled map[group.ID]uncommitted // groups that have left it
 
@@ -64,6 +67,7 @@ func (tt *ticketTable) init(deadline settings.Deadline) {
 	tt.tickets, tt.placed, tt.senders.tickets = map[*ticket]bool{}, map[api.TicketID]*ticket{}, map[slot.Entry][]*ticket{}
 	tt.loads, tt.groups, tt.opening = map[identity.ID]operatorLoad{}, map[group.ID]*openGroup{}, make(chan struct{}, 1)
 	tt.waste = waste{day: deadline.Day(), clearAt: map[identity.ID]time.Time{}}
+	tt.idleSeals = recent.NewLimiter[struct{}](idleSeals, deadline.Day())
 	tt.unbilled = map[group.ID]uncommitted{}
 	for i := range tt.keys {
 		tt.keys[i] = newSharedKey()
@@ -231,6 +235,20 @@ func (tt *ticketTable) has(id group.ID) bool {
 	return tt.groups[id] != nil
 }
 
+// idleSeals is how often a keeper seals its last shared group for being idle, at once and again each
+// day. Groups are never merged, and one for each file of a trickle would be 144 a day at one in ten minutes.
+const idleSeals = 4
+
+// mayCloseIdle reports whether an idle group is to be closed, and counts it if so. The caller holds the lock.
+func (tt *ticketTable) mayCloseIdle(g *openGroup, now time.Time) bool {
+	for _, other := range tt.groups {
+		if other != g && other.forAnyone() && !other.closed {
+			return true
+		}
+	}
+	return !g.forAnyone() || tt.idleSeals.Take(struct{}{}, now)
+}
+
 // Tick ends lapsed tickets, and seals the groups that are full, idle or old.
 // Sealing also frees the slots of stores that never ended, or has them charged for.
 func (s *Service) Tick(v *view.View) {
@@ -251,7 +269,8 @@ func (s *Service) Tick(v *view.View) {
 			if len(g.uncommitted.operators) > 0 {
 				d.unbilled[id] = g.uncommitted
 			}
-		case g.finished(now, s.Deadline) || !g.alone && g.uncommitted.countKeeping(s.Catalog.UnlistedIn(id)) >= rec.Code.K:
+		case g.finished(now, s.Deadline) || g.idle(now, s.Deadline) && d.mayCloseIdle(g, now) ||
+			!g.alone && g.uncommitted.countKeeping(s.Catalog.UnlistedIn(id)) >= rec.Code.K:
 			// A file that k shelves keep may have been acknowledged, and is listed only after the seal.
 			g.closed = true
 			if g.tickets == 0 || g.overdue(now, s.Deadline) {
