@@ -44,7 +44,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B36](b36-stallers.md) | a host that stalls, or starves its readers, can keep its seats past the deadline | **partly fixed** |
 | [B37](b37-restarting-keepers.md) | while keepers kept restarting, no dead host was declared gone | fixed |
 | [B38](b38-first-keepers-replaced.md) | once the first keepers were replaced, old hosts could not join again, and `stat`, `status` and `/readyz` failed | fixed |
-| [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | **partly fixed** |
+| [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | fixed |
 | [B40](b40-endless-wait.md) | the wait for hosts never ended | fixed |
 | [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
 | [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **partly fixed** |
@@ -60,7 +60,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B51](b51-nothing-without-keepers.md) | with every keeper down no file can be read, and with no quorum nothing is repaired | **open** |
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **open** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **open** |
-| [B54](b54-one-owner-many-hosts.md) | one owner of enough hosts can hold more than n−k slots of a file, and leave | **open** |
+| [B54](b54-one-owner-many-hosts.md) | one owner of enough hosts can hold more than n−k slots of a file, and leave | **partly fixed** |
 | [B55](b55-the-admins-word.md) | `not_found` rests on the admin's word, which can be wrong or late | **open** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | **partly fixed** |
