@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,11 +19,14 @@ func findBehindFalseEntries(t *testing.T, knowsRoot, keeperKnows bool) error {
 	s := newSwarm(t, 1, testN)
 	c := s.client(patient)
 	loc := s.location(s.mustPut(c, randomFile(small)))
+	var paged atomic.Bool // If the keeper finds the root, hosts refuse the true copy for a few pages more.
 	for _, host := range s.hosts {
 		serve := s.readShelf(host, nil)
 		api.ReadShelf.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
 			if req.Shelf.Group != loc.Group {
 				return sleep(ctx, time.Hour)
+			} else if keeperKnows && !paged.Load() {
+				return rpc.Errorf(rpc.Unavailable, "not now")
 			}
 			return serve(ctx, from, req, w)
 		})
@@ -35,6 +39,7 @@ func findBehindFalseEntries(t *testing.T, knowsRoot, keeperKnows bool) error {
 		if next.Offset > 100 || req.Root != nil && *req.Root == loc.Place.Entry.Root {
 			return []api.Whereabouts{at(loc)}, nil
 		}
+		paged.Store(next.Offset > 6)
 		forged := loc
 		forged.Group, forged.Place.Entry.Root = group.NewID(), Root{1}
 		page := api.Whereabouts{Locations: []api.Location{forged}, Next: &next}

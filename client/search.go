@@ -148,12 +148,14 @@ func (s *search) tryKnownRoots(ctx context.Context, a answer, read reader) (done
 	if len(a.Locations) <= 1 && a.Next == nil {
 		return false
 	}
-	for _, root := range slices.Compact(append([]Root{s.root}, a.genuine()...)) {
-		if root != (Root{}) && !done {
-			done, _ = s.tryPages(ctx, s.client.underRoot(ctx, s.cid, root), read)
-		}
-	}
-	return done
+	return slices.ContainsFunc(s.knownRoots(a), func(root Root) bool {
+		done, _ := s.tryPages(ctx, s.client.underRoot(ctx, s.cid, root), read)
+		return done
+	})
+}
+
+func (s *search) knownRoots(a answer) []Root {
+	return slices.DeleteFunc(slices.Compact(append([]Root{s.root}, a.genuine()...)), func(root Root) bool { return root == Root{} })
 }
 
 // try reads from those locations in an answer that have not failed already.
@@ -181,7 +183,12 @@ func (s *search) tryPages(ctx context.Context, a answer, read reader) (done, any
 			doublings++
 			continue
 		}
-		if a = s.client.nextPage(ctx, s.cid, a.Next); s.tryKnownRoots(ctx, a, read) {
+		a = s.client.nextPage(ctx, s.cid, a.Next)
+		// A true copy that has failed once must not have to wait for all the false ones.
+		if a.Next != nil {
+			s.tried = slices.DeleteFunc(s.tried, func(loc api.Location) bool { return slices.Contains(s.knownRoots(a), loc.Place.Entry.Root) })
+		}
+		if s.tryKnownRoots(ctx, a, read) {
 			return true, true
 		}
 		more := s.untried(a)

@@ -22,7 +22,7 @@ Status: partly fixed.
 ## What is left
 Until a keeper has read the true copy, readers try the entries in turn. That is a moment after a store, but the marks are lost with the catalog, and the queues with a keeper. The next look-up then starts a search from the
 oldest entry, which false ones can delay. They can also keep a keeper's four searches busy. A limit on entries would not help: one for each ID lets whoever comes first block the true store, and any k hosts of a group
-can add entries with no operator. A read of a file whose true copy cannot be had still tries every entry before it fails.
+can add entries with no operator. If the true copy fails a reader, it is tried again after each page of 128 entries, and the read fails only after the last.
 
 ## Cost
 - A read of a lost file fails after 3 s, or 30 s with a timeout, where it failed at once. If its hosts are silent, it waits for them twice.
