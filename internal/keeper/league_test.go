@@ -2,7 +2,6 @@ package keeper_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -262,17 +260,20 @@ func TestALeagueCannotKeepASealedFileOutOfALostCatalog(t *testing.T) {
 	})
 }
 
-// This is not defended: the junk is listed, and nothing repairs the file until it is stored again.
-func TestAFileThatALeagueKeptOutAfterTheScanIsServedAndWarnedOf(t *testing.T) {
+// A file is rescued only on its hosts' proofs.
+func TestAFileThatALeagueKeptOutIsServedAndWarnedOfUntilItCanBeRescued(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		honest := s.loseCatalogToLeague()
 		s.awaitStatus("the junk to be listed", func(r api.SwarmReport) bool { return r.Files == 1 })
 		for _, h := range honest {
-			s.start(h)
+			api.Prove.Handle(s.putFrontOn(h).Server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) {
+				return api.Answer{}, rpc.Errorf(rpc.Unavailable, "not now")
+			})
 		}
 		s.awaitFile(s.f)
 		s.awaitWarning(s.f.cid.String())
+		s.addHosts(len(honest))
 		s.putAgain(s.f)
 		s.awaitWhole(s.f)
 	})
@@ -288,11 +289,8 @@ func TestAFileThatALeagueKeptOutOfItsListIsRepaired(t *testing.T) {
 		}
 		s.awaitFile(s.f)
 		time.Sleep(2 * time.Duration(s.deadline))
-		var unlisted, unrepaired error
-		if _, unlisted = s.client.Stat(t.Context(), s.f.cid); slices.Contains(s.swarm.holders(s.f), nil) {
-			unrepaired = errors.New("a file with k good slots has not been made whole")
+		if _, err := s.client.Stat(t.Context(), s.f.cid); err != nil || slices.Contains(s.swarm.holders(s.f), nil) {
+			t.Fatalf("a file with k good slots has not been made whole (%v)", err)
 		}
-		knownbug.Shows(t, "B49", unlisted)
-		knownbug.Shows(t, "B12", unrepaired)
 	})
 }

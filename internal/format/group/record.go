@@ -55,6 +55,10 @@ type Record struct {
 	// RecoveredMS is when the seats were made anew from the shelves, in Unix time, if they were.
 	// It dates the loss of a seat that has been vacant since, as no host's record can.
 	RecoveredMS int64 `cbor:"13,keyasint,omitempty"`
+	// Rescue means that the group was made for files that another's shelves keep, and that that one cannot repair in full.
+	Rescue bool `cbor:"14,keyasint,omitempty"`
+	// RescuedFrom has the hosts for whose shelves of this group such a group has been made. Each has one at most.
+	RescuedFrom []HostNum `cbor:"15,keyasint,omitempty"`
 	// GivenUp means that nobody has the group's packing list, and the admin has said that keepers may deny files without it.
 	GivenUp bool `cbor:"20,keyasint,omitempty"`
 	// Genuine has the offsets of files that a keeper has read in full, because their content
@@ -103,7 +107,7 @@ func (r *Record) Clone() *Record {
 		t := &c.Faults[i]
 		t.Holes, t.ExtraSources = slices.Clone(t.Holes), slices.Clone(t.ExtraSources)
 	}
-	c.WriteOffs, c.Partial = slices.Clone(r.WriteOffs), slices.Clone(r.Partial)
+	c.WriteOffs, c.Partial, c.RescuedFrom = slices.Clone(r.WriteOffs), slices.Clone(r.Partial), slices.Clone(r.RescuedFrom)
 	c.Genuine = slices.Clone(r.Genuine)
 	for i := range c.WriteOffs {
 		c.WriteOffs[i].Slots = slices.Clone(c.WriteOffs[i].Slots)

@@ -102,6 +102,31 @@ func (c *Catalog) CreateGroup(ctx context.Context, rec *group.Record, list group
 	return err
 }
 
+// Rescue records a new sealed group, and returns it. plan is given a copy of another group's record, which it
+// may edit, and is called again if the write loses a race. It returns the new group and its list, or nil.
+// Both records are written together, so keepers that have found the same files make one group.
+func (c *Catalog) Rescue(ctx context.Context, from group.ID, plan func(*group.Record) (*group.Record, group.List)) (made *group.Record, err error) {
+	err = c.transact(ctx, func(t *txn, _ uint64) error {
+		old := c.group(from)
+		if old.value == nil {
+			return fmt.Errorf("there is no group %v: %w", from, ErrConflict)
+		}
+		rec := old.value.Clone()
+		rec.Version++
+		var list group.List
+		if made, list = plan(rec); made == nil {
+			return nil
+		} else if made.Stage != group.Sealed || !matches(list, made) {
+			return fmt.Errorf("create group %v: the packing list does not match the record", made.ID)
+		}
+		t.require(stillAt(groupKey(from), old.revision))
+		t.putEntries(made.ID, list)
+		t.do(put(groupKey(made.ID), made), put(groupKey(from), rec))
+		return nil
+	})
+	return made, err
+}
+
 func matches(list group.List, rec *group.Record) bool {
 	return list.Validate() == nil && list.Contents() == rec.Contents
 }

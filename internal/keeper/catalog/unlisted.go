@@ -110,6 +110,11 @@ func (c *Catalog) UnlistedHosts() (nums []group.HostNum) {
 	return nums
 }
 
+// IsCut reports whether a host showed more unlisted files than there was room for.
+func (c *Catalog) IsCut(host group.HostNum) bool {
+	return read(c, func(s *state) bool { return s.unlisted.byHost[host].value.Cut })
+}
+
 // FindUnlisted returns the places where at least so many hosts are recorded to keep
 // a file, oldest first. A file leaves these records only after it has been listed, so
 // a caller that must not miss it calls this before [Catalog.Find].

@@ -46,6 +46,17 @@ func (s *Service) WithSpares(v *view.View, rec *group.Record, sources []api.Sour
 	return sources
 }
 
+// WithUnlisted adds to some of a group's sources the wanted ones of its shelves that keep files beyond the list.
+func (s *Service) WithUnlisted(v *view.View, id group.ID, sources []api.Source, fresh bool, wanted func(catalog.Unlisted) bool) []api.Source {
+	for _, u := range s.Catalog.UnlistedIn(id) {
+		if source, ok := s.Source(v, u.Host, fresh); ok && wanted(u) {
+			source.Index = u.Shelf.Index
+			sources = AddSource(sources, source)
+		}
+	}
+	return sources
+}
+
 // NoteSpare records a shelf that has just lost its seat or must wait for one, since its host's next inventory may be a period away.
 // That inventory makes up for a failure.
 func (s *Service) NoteSpare(ctx context.Context, host group.HostNum, shelf group.ShelfID) {

@@ -127,15 +127,8 @@ func (s *Service) healthiestFirst(v *view.View, found []catalog.Found) []copyOf 
 // sourcesOf adds to a group's sources the shelves without a seat that keep one of its
 // files beyond the list.
 func (s *Service) sourcesOf(v *view.View, c copyOf, fresh bool) []api.Source {
-	sources := s.groups.Sources(v, c.record, fresh)
-	for _, u := range s.Catalog.UnlistedIn(c.record.ID) {
-		s, ok := s.groups.Source(v, u.Host, fresh)
-		s.Index = u.Shelf.Index
-		if ok && u.Places.Has(c.place) {
-			sources = groups.AddSource(sources, s)
-		}
-	}
-	return sources
+	keeps := func(u catalog.Unlisted) bool { return u.Places.Has(c.place) }
+	return s.groups.WithUnlisted(v, c.record.ID, s.groups.Sources(v, c.record, fresh), fresh, keeps)
 }
 
 // withRebuilds adds to the sources of a copy that is short of slots the shelves that are being rebuilt for it.

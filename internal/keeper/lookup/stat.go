@@ -58,6 +58,10 @@ func (s *Service) statRoot(ctx context.Context, _ rpc.Caller, req api.RootReques
 	code := c.record.Code
 	report := api.FileReport{CID: cid, Size: c.place.Entry.Size, K: code.K, N: code.N, Root: c.place.Entry.Root}
 	report.Slots, report.State = s.slotsOf(ctx, v, c)
+	sameRoot := func(f catalog.Found) bool { return f.Group != c.record.ID && f.Place.Entry == c.place.Entry }
+	if report.State == api.FileLost && slices.ContainsFunc(s.Catalog.FindUnlisted(cid, code.K), sameRoot) {
+		report.State = api.FileUnavailable // as when it is being rescued from those hosts
+	}
 	report.MayLackRoots = v.Phase != view.Complete || s.Catalog.Generation().Word.State == catalog.Wanted ||
 		slices.ContainsFunc(unlisted, func(f catalog.Found) bool { return f.Place.Entry.Root != report.Root })
 	if len(copies) > 1 || report.MayLackRoots {

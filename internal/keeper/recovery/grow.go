@@ -27,20 +27,21 @@ type extras struct {
 	// Recovered means that the catalog may not know of every file yet, and the shelf
 	// is from that time. Its files may have been acknowledged, however few shelves show them.
 	Recovered bool
+	// Forgotten is [catalog.Unlisted.Forgotten], whether or not the admin has given the word.
+	Forgotten bool
 }
 
-// candidatesFor returns the files that may join a list, the best supported first: those
-// that a keeper has signed for, and those that the needed number of hosts keep, at as many
-// indexes. Each fits the list, but they may overlap each other.
-//
-// Unless it is a group's only one, a file that no keeper signed for must end by limit.
-// Otherwise k liars could make the shelves too long for any host to rebuild.
-func candidatesFor(rec *group.Record, list group.List, shelves []extras, needed int, limit int64) group.List {
-	type support struct {
-		signed  bool
-		indexes []int
-		hosts   []group.HostNum
-	}
+// support is who names a file.
+type support struct {
+	signed  bool
+	indexes []int
+	hosts   []group.HostNum
+}
+
+// shelves counts no host or index twice.
+func (s support) shelves() int { return min(len(s.indexes), len(s.hosts)) }
+
+func supportsOf(shelves []extras) map[group.Place]support {
 	supports := map[group.Place]support{}
 	for _, shelf := range shelves {
 		for _, p := range shelf.Kept {
@@ -54,10 +55,20 @@ func candidatesFor(rec *group.Record, list group.List, shelves []extras, needed 
 			supports[p] = s
 		}
 	}
+	return supports
+}
+
+// candidatesFor returns the files that may join a list, the best supported first: those
+// that a keeper has signed for, and those that the needed number of hosts keep, at as many
+// indexes. Each fits the list, but they may overlap each other.
+//
+// Unless it is a group's only one, a file that no keeper signed for must end by limit.
+// Otherwise k liars could make the shelves too long for any host to rebuild.
+func candidatesFor(rec *group.Record, list group.List, shelves []extras, needed int, limit int64) group.List {
 	weights := map[group.Place]int{}
 	var candidates group.List
-	for p, s := range supports {
-		weight := min(len(s.indexes), len(s.hosts))
+	for p, s := range supportsOf(shelves) {
+		weight := s.shelves()
 		if s.signed {
 			weight += rec.Code.N + 1
 		}

@@ -15,7 +15,8 @@
 //     a source for its seat while that needs one, and then handed over. A shelf takes a seat
 //     from another only after a proof (actions.go).
 //  5. What a shelf keeps beyond its group's packing list is recorded, so that no keeper denies
-//     those files (unlisted.go). A file that k shelves prove joins the list (grow.go).
+//     those files (unlisted.go). A file that k shelves prove joins the list (grow.go),
+//     or gets a group of its own if that one cannot repair it in full (rescue.go).
 //  6. The keepers wait until hosts with nine tenths of the seats in the last signed tally have been
 //     heard. [view.Phase] says how far this has come. Hosts out of reach may hold anything, so no
 //     keeper says not_found until the admin gives the word (endwait.go).

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -26,7 +27,7 @@ import (
 // Packing lists follow the shelves, in two steps. An inventory records in the catalog
 // what a host says that it keeps beyond the lists, and from then on no keeper denies
 // those files. Once k shelves are recorded to keep one, they are challenged for it,
-// and it joins its group's list. grow.go has the rule.
+// and it joins its group's list. grow.go has the rule, and rescue.go that for a file which its group cannot repair.
 
 var (
 	growTask   = &task.Kind{Name: "add to a packing list", Limit: 32}
@@ -160,6 +161,7 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	}
 	// A host may have thousands of shelves, so nothing here refers to a whole list.
 	shelf := extras{Host: h.Num, Shown: d, Kept: d.Kept().Without(list)}
+	shelf.Forgotten = s.isForgotten(d.Label, shelf.Kept)
 	// After the word, k hosts could so have honest ones lose their seats. But an empty group has none to lose.
 	if g := s.Catalog.Generation(); g.Word.State != catalog.Given || len(list) == 0 {
 		shelf.Recovered = g.Forgot(d.Label.Mark)
@@ -171,18 +173,22 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	return shelf, nil
 }
 
+// isForgotten reports whether some unlisted slots of a shelf may be from lost history. A move or a repair
+// in place gives the same slots a new label, so it also goes by what is recorded of them.
+func (s *Service) isForgotten(label group.Label, places group.List) bool {
+	return s.Catalog.Generation().Forgot(label.Mark) || slices.ContainsFunc(s.Catalog.UnlistedIn(label.Shelf.Group), func(u catalog.Unlisted) bool {
+		return u.Forgotten && slices.ContainsFunc(places, u.Places.Has)
+	})
+}
+
 // recordExtras reports whether the catalog had room for all that is still unlisted.
 func (s *Service) recordExtras(ctx context.Context, h catalog.Host, c *comparison) (all bool, err error) {
-	generation, unlisted := s.Catalog.Generation(), slices.Clone(c.unread)
+	unlisted := slices.Clone(c.unread)
 	for _, shelf := range c.extras {
 		label := shelf.Shown.Label
 		list, _ := s.Catalog.Places(label.Shelf.Group)
 		places := shelf.Kept.Without(list)
-		// A move or a repair in place gives the same slots a new label.
-		forgotten := generation.Forgot(label.Mark) || slices.ContainsFunc(s.Catalog.UnlistedIn(label.Shelf.Group), func(u catalog.Unlisted) bool {
-			return u.Forgotten && slices.ContainsFunc(places, u.Places.Has)
-		})
-		unlisted = append(unlisted, catalog.Unlisted{Shelf: label.Shelf, Host: h.Num, Places: places, Forgotten: forgotten})
+		unlisted = append(unlisted, catalog.Unlisted{Shelf: label.Shelf, Host: h.Num, Places: places, Forgotten: s.isForgotten(label, places)})
 	}
 	// What may have been acknowledged goes first, in case not all of it fits.
 	slices.SortFunc(unlisted, func(a, b catalog.Unlisted) int {
@@ -196,18 +202,24 @@ func (s *Service) recordExtras(ctx context.Context, h catalog.Host, c *compariso
 	return s.Catalog.SetUnlisted(ctx, h.Num, unlisted)
 }
 
-// mayGrow reports whether a shelf's list would grow, if the hosts in reach were to
+// mayGrow reports whether a shelf's list would grow, or files be rescued from it, if the hosts in reach were to
 // prove what they are recorded to keep.
 func (s *Service) mayGrow(shelf extras) bool {
 	v, id, shelves := s.View(), shelf.Shown.Label.Shelf.Group, []extras{shelf}
 	for _, u := range s.Catalog.UnlistedIn(id) {
 		if v.Host(u.Host).Status.Standing != api.Silent {
-			shelves = append(shelves, extras{Host: u.Host, Shown: seats.Shown{Label: group.Label{Shelf: u.Shelf}}, Kept: u.Places})
+			shelves = append(shelves, extras{Host: u.Host, Shown: seats.Shown{Label: group.Label{Shelf: u.Shelf}}, Kept: u.Places, Forgotten: u.Forgotten})
 		}
 	}
 	rec, known := s.Catalog.Group(id)
 	list, listed := s.Catalog.Places(id)
-	return known && listed && len(candidatesFor(rec, list, shelves, rec.Code.K, s.farthestEnd())) > 0
+	if !known || !listed {
+		return false
+	}
+	for i := range shelves { // The records may be older than the list.
+		shelves[i].Kept = shelves[i].Kept.Without(list)
+	}
+	return len(candidatesFor(rec, list, shelves, rec.Code.K, s.farthestEnd())) > 0 || len(s.dueForRescue(rec, shelves)) > 0
 }
 
 // farthestEnd is beyond the last slot of any group that has several files. A group
@@ -215,7 +227,7 @@ func (s *Service) mayGrow(shelf extras) bool {
 func (s *Service) farthestEnd() int64 { return 2 * max(placement.MaxShelf, s.Settings.ShelfSize) }
 
 // grow has the shelves of one shelf's group prove what they keep beyond its list, and
-// lists what it can. A failure counts against no host: none was held to these slots.
+// lists or rescues what it can. A failure counts against no host: none was held to these slots.
 func (s *Service) grow(ctx context.Context, first extras) error {
 	id := first.Shown.Label.Shelf.Group
 	rec, known := s.Catalog.Group(id)
@@ -241,13 +253,16 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	})
 
 	// A shelf of another code has no seat here. A removed keeper's key could label k hosts of its
-	// own, and add junk to any group.
-	shelves = slices.DeleteFunc(shelves, func(s extras) bool {
-		return s.Shown.Label.Code != rec.Code || s.Shown.SignerRemoved && len(list) > 0 && rec.IndexOf(s.Host) < 0
-	})
+	// own, and add junk to any group. The files of such shelves can only be rescued.
+	belonging := func() []extras {
+		return slices.DeleteFunc(slices.Clone(shelves), func(s extras) bool {
+			return s.Shown.Label.Code != rec.Code || s.Shown.SignerRemoved && len(list) > 0 && rec.IndexOf(s.Host) < 0
+		})
+	}
 
-	candidates := map[group.Place]bool{}
-	for _, p := range candidatesFor(rec, list, shelves, shelvesNeeded(rec.Code, s.RepairsWait(v)), s.farthestEnd()) {
+	candidates, rescuing := map[group.Place]bool{}, s.dueForRescue(rec, shelves)
+	maps.Copy(candidates, rescuing)
+	for _, p := range candidatesFor(rec, list, belonging(), shelvesNeeded(rec.Code, s.RepairsWait(v)), s.farthestEnd()) {
 		candidates[p] = true
 	}
 	proving, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
@@ -259,9 +274,17 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 		shelf.Kept, shelf.Unanswered = s.Challenger.Passed(proving, s.Client, challenge.NewQuestion(h.Peer, shelf.Shown.Label.Shelf, asked))
 	})
 
-	added, err := s.Catalog.Extend(ctx, id, func(rec *group.Record, list group.List) group.List {
-		return growList(rec, list, shelves, s.farthestEnd(), time.Now().UnixMilli())
-	})
+	extend := func(rec *group.Record, list group.List) group.List {
+		return growList(rec, list, belonging(), s.farthestEnd(), time.Now().UnixMilli())
+	}
+	if len(rescuing) > 0 { // First, since no inventory looks at a partial file again once it is listed.
+		trial := rec.Clone()
+		staying := slices.DeleteFunc(extend(trial, list), func(p group.Place) bool { return trial.IsPartial(p.Offset) })
+		if err := s.rescue(ctx, id, shelves, staying); err != nil {
+			return err
+		}
+	}
+	added, err := s.Catalog.Extend(ctx, id, extend)
 	if err == nil && len(added) > 0 {
 		for _, shelf := range shelves {
 			if len(shelf.Unanswered) > 0 { // or its first challenge for them could be a period away

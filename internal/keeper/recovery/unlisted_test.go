@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -318,6 +317,60 @@ func TestAFileWhoseWholeGroupComesAfterTheWordIsRepairedInFull(t *testing.T) {
 	})
 }
 
+// Its own group moves no seat for it, or k hosts could have that group's honest holders replaced.
 func TestAFileThatComesAfterTheWordToAGroupWithOthersIsRepairedInFull(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B12", newGrowing(t).partialAfterTheWord()) })
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		if g.partialAfterTheWord() == nil {
+			t.Error("seats of its own group may move for it")
+		}
+		if rescues := g.rescues(); len(rescues) != 1 || rescues[0].Contents != g.extra.Contents() || len(rescues[0].Partial) > 0 || rescues[0].ChosenBy == nil {
+			t.Errorf("it is rescued to %+v", rescues)
+		}
+	})
+}
+
+func (g *growing) rescues() []*group.Record {
+	return slices.DeleteFunc(slices.Collect(g.Catalog.Groups()), func(rec *group.Record) bool { return !rec.Rescue })
+}
+
+// The catalog would know if it had been acknowledged.
+func TestAFileThatIsNotFromLostHistoryIsNotRescued(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		check(t, r.Catalog.AddList(r.Rec.ID, keepertest.OneFile))
+		check(t, r.Catalog.NewGeneration(t.Context(), false))
+		g := growingOn(t, r)
+		if list := g.inventory(); len(list) != 3 || len(g.rescues()) > 0 {
+			t.Errorf("%d files are listed, and there are %d rescues", len(list), len(g.rescues()))
+		}
+	})
+}
+
+func TestHostsThatShowNewJunkAgainAndAgainHaveOneRescueEachAndUseUpNoOthers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		show := func(name byte, hosts ...group.HostNum) {
+			place := keepertest.OneFile[0]
+			place.Entry.CID[0] = name
+			var proved []extras
+			for index, host := range hosts {
+				shown := seats.Shown{Label: group.Label{Shelf: group.ShelfID{Group: g.Rec.ID, Index: index}}}
+				proved = append(proved, extras{Host: host, Shown: shown, Kept: group.List{place}, Forgotten: true})
+			}
+			check(t, g.rescue(t.Context(), g.Rec.ID, proved, nil))
+		}
+		for name := range byte(5) {
+			show(100+name, 11, 12)
+		}
+		if got := len(g.rescues()); got != 2 {
+			t.Errorf("two hosts have had %d rescues", got)
+		}
+		show(200, 13)
+		show(201, 12, 13, 14)
+		show(201, 12, 13, 14)
+		if got := len(g.rescues()); got != 3 {
+			t.Errorf("with one file that enough others prove, there are %d", got)
+		}
+	})
 }

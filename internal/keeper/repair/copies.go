@@ -58,8 +58,8 @@ const (
 	maxCopyOffsets = 2 * group.MaxFiles
 )
 
-// otherCopies returns where some of a group's lost files have copies of the same root in other groups.
-// If there are too many for one order it returns some at random, and later orders name the rest.
+// otherCopies returns where some of a group's lost files have copies of the same root in other groups,
+// listed or not. If there are too many for one order it returns some at random, and later orders name the rest.
 func (s *Service) otherCopies(v *view.View, rec *group.Record, lost group.List) (others []api.OtherCopies) {
 	lost = slices.Clone(lost)
 	node.Rand.Shuffle(len(lost), func(i, j int) { lost[i], lost[j] = lost[j], lost[i] })
@@ -68,15 +68,18 @@ func (s *Service) otherCopies(v *view.View, rec *group.Record, lost group.List) 
 		if rows >= maxRowsRead {
 			break
 		}
-		found := s.Catalog.Find(p.Entry.CID)
+		// Any one host can claim a copy, so those come last.
+		found := slices.Concat(s.Catalog.Find(p.Entry.CID), s.Catalog.FindUnlisted(p.Entry.CID, p.Entry.Code.K), s.Catalog.FindUnlisted(p.Entry.CID, 1))
 		rows += len(found)
-		for _, c := range slices.CompactFunc(found, func(a, b catalog.Found) bool { return a.Group == b.Group && a.Place.Entry == b.Place.Entry }) {
+		seen := map[group.ID]bool{rec.ID: true}
+		for _, c := range found {
 			other, known := s.Catalog.Group(c.Group)
-			if !known || c.Group == rec.ID || c.Place.Entry != p.Entry || offsets == maxCopyOffsets {
+			if !known || seen[c.Group] || c.Place.Entry != p.Entry || offsets == maxCopyOffsets {
 				continue
 			}
+			seen[c.Group] = true
 			if _, named := at[c.Group]; !named {
-				theirs := s.groups.RepairSources(v, other)
+				theirs := s.groups.WithUnlisted(v, other.ID, s.groups.RepairSources(v, other), true, func(catalog.Unlisted) bool { return true })
 				if sources+len(theirs) > maxCopySources {
 					continue
 				}

@@ -158,9 +158,13 @@ func (s *Service) order(ctx context.Context, mv *move) error {
 	ownShelf := func(s api.Source) bool { return s.Peer.ID == mv.to.Peer.ID && s.Index == mv.Shelf.Index }
 	v := s.View()
 	sources := slices.DeleteFunc(s.groups.RepairSources(v, rec), ownShelf)
+	elsewhere := mv.list // The old shelves of a rescue are sources even once k of its seats are held, in case one of those lies.
+	if !rec.Rescue {
+		elsewhere = seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))
+	}
 	_, err = node.Ask(ctx, s.Node, s.Deadline.Grace(), api.Rebuild, mv.to.Peer, api.RebuildOrder{
 		Label: s.groups.Label(rec, mv.Shelf.Index, mv.to), Seal: sealed.Seal, List: sealed.List, Sources: sources,
-		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, seats.LostFiles(rec, mv.list, seats.Needs(rec, v.Holder))),
+		WriteOffs: rec.WriteOffs, Copies: s.otherCopies(v, rec, elsewhere),
 		Extra: mv.Extra, Beside: mv.Stray != nil,
 	})
 	if err != nil {

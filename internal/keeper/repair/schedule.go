@@ -137,7 +137,8 @@ func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 		return rec, ok && !groups.Orphaned(rec, v.Keepers)
 	}
 	swarm.OtherSource = func(rec *group.Record, index int) bool {
-		return s.groups.HasOtherSource(v, rec, index) || s.readsFromCopies(rec.ID)
+		// A rescue does not wait for the keeper to read a sample, since most of its files may be junk that is withheld.
+		return rec.Rescue || s.groups.HasOtherSource(v, rec, index) || s.readsFromCopies(rec.ID)
 	}
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()

@@ -8,6 +8,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -93,17 +94,37 @@ func (s *Service) purgeableOn(ctx context.Context, h catalog.Host, shelf group.S
 	if err != nil {
 		return p, err
 	}
-	p.Slots = slices.DeleteFunc(p.Slots, func(place group.Place) bool { return s.isOnlyCopy(rec.ID, place) })
+	p.Slots = slices.DeleteFunc(p.Slots, func(place group.Place) bool { return s.isOnlyCopy(p.Label, place) })
 	return p, s.checkUnlisted(ctx, p)
 }
 
-// isOnlyCopy reports whether an unlisted file may have been acknowledged, and no list has it anywhere.
+// isOnlyCopy reports whether an unlisted file on a shelf may have been acknowledged, and has no whole copy.
 // Either k hosts keep it, or it is from lost history, and hosts that are away may have its other slots.
-func (s *Service) isOnlyCopy(id group.ID, p group.Place) bool {
-	sameFile := func(f catalog.Found) bool { return f.Place.Entry == p.Entry }
-	forgotten := slices.ContainsFunc(s.Catalog.UnlistedIn(id), func(u catalog.Unlisted) bool { return u.Forgotten && u.Places.Has(p) })
-	readable := slices.Contains(s.Catalog.FindUnlisted(p.Entry.CID, p.Entry.Code.K), catalog.Found{Group: id, Place: p})
-	return (forgotten || readable) && !slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), sameFile)
+// Or the catalog had no room to record it, and cannot tell. A purge of the others makes that room.
+func (s *Service) isOnlyCopy(shelf group.Label, p group.Place) bool {
+	id := shelf.Shelf.Group
+	h, _ := s.Catalog.HostByID(shelf.Host)
+	keeping := slices.DeleteFunc(s.Catalog.UnlistedIn(id), func(u catalog.Unlisted) bool { return !u.Places.Has(p) })
+	forgotten := slices.ContainsFunc(keeping, func(u catalog.Unlisted) bool { return u.Forgotten })
+	unrecorded := s.Catalog.IsCut(h.Num) && !slices.ContainsFunc(keeping, func(u catalog.Unlisted) bool { return u.Host == h.Num })
+	return (forgotten || unrecorded || len(keeping) >= p.Entry.Code.K) && !s.hasWholeCopy(p.Entry)
+}
+
+// hasWholeCopy reports whether some group lists a file, and all its seats hold it.
+func (s *Service) hasWholeCopy(e slot.Entry) bool {
+	v := s.View()
+	return slices.ContainsFunc(s.Catalog.Find(e.CID), func(f catalog.Found) bool {
+		rec, ok := s.Catalog.Group(f.Group)
+		if !ok || f.Place.Entry != e {
+			return false
+		}
+		for index := range rec.Seats {
+			if v.SlotState(rec, index, f.Place.Offset) != view.Held {
+				return false
+			}
+		}
+		return true
+	})
 }
 
 // checkUnlisted fails if a purge names a slot of a file that its group lists. A stray
@@ -132,8 +153,8 @@ func (s *Service) checkUnlisted(ctx context.Context, p api.Purge) error {
 		return node.ErrNoList
 	case slices.ContainsFunc(p.Slots, isListed):
 		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that its group lists")
-	case slices.ContainsFunc(p.Slots, func(place group.Place) bool { return s.isOnlyCopy(id, place) }):
-		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that may have been acknowledged, and has no other copy")
+	case slices.ContainsFunc(p.Slots, func(place group.Place) bool { return s.isOnlyCopy(p.Label, place) }):
+		return rpc.Errorf(rpc.Conflict, "one of the slots is of a file that may have been acknowledged, and has no whole copy")
 	}
 	return nil
 }

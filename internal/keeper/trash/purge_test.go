@@ -2,6 +2,7 @@ package trash
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -61,10 +62,19 @@ func TestAPurgeThatHasBecomeUnsafeIsNotPassedOn(t *testing.T) {
 				c.Catalog.SetUnlisted(context.Background(), h.Num, []catalog.Unlisted{{Shelf: c.Shelf.ID, Host: h.Num, Places: p.Slots}})
 			}
 		}, false},
-		"it is of a lost file":               {func(c claim, p *api.Purge) { p.Slots = c.loseFile(); c.admitsDamage() }, false},
-		"it is of a lost file, and damaged":  {func(c claim, p *api.Purge) { p.Slots = c.loseFile(); c.admitsDamage(0) }, true},
-		"it is damaged, and its seat has it": {func(c claim, p *api.Purge) { p.Slots = c.Shelf.List(0); c.admitsDamage(0) }, false},
-		"the catalog may lack files":         {func(c claim, _ *api.Purge) { c.setPhase(view.Waiting) }, false},
+		"it is from lost history, and its rescue has only begun": {func(c claim, p *api.Purge) {
+			p.Slots[0].Entry.CID[0]++
+			c.Catalog.SetUnlisted(context.Background(), c.Stray.Num, []catalog.Unlisted{{Shelf: c.Shelf.ID, Host: c.Stray.Num, Places: p.Slots, Forgotten: true}})
+			code := p.Slots[0].Entry.Code
+			rescue := &group.Record{ID: group.NewID(), Code: code, Stage: group.Sealed, Contents: p.Slots.Contents(), Seats: make([]group.Seat, code.N)}
+			c.Catalog.CreateGroup(context.Background(), rescue, p.Slots)
+		}, false},
+		"the catalog had no room to record it": {func(c claim, p *api.Purge) { c.overflow(p, 2*group.MaxFiles) }, false},
+		"it is the last that had room":         {func(c claim, p *api.Purge) { c.overflow(p, 2*group.MaxFiles-1) }, true},
+		"it is of a lost file":                 {func(c claim, p *api.Purge) { p.Slots = c.loseFile(); c.admitsDamage() }, false},
+		"it is of a lost file, and damaged":    {func(c claim, p *api.Purge) { p.Slots = c.loseFile(); c.admitsDamage(0) }, true},
+		"it is damaged, and its seat has it":   {func(c claim, p *api.Purge) { p.Slots = c.Shelf.List(0); c.admitsDamage(0) }, false},
+		"the catalog may lack files":           {func(c claim, _ *api.Purge) { c.setPhase(view.Waiting) }, false},
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			k := newStray(t)
@@ -112,4 +122,11 @@ func (c claim) loseFile() group.List {
 
 func (c claim) admitsDamage(offsets ...int64) {
 	api.ListDamage.Handle(c.StrayServer, func(context.Context, rpc.Caller, group.ShelfID) ([]int64, error) { return offsets, nil })
+}
+
+// overflow has the stray's host show more unlisted files than are recorded, with so many before the one to be purged.
+func (c claim) overflow(p *api.Purge, before int) {
+	junk := catalog.Unlisted{Shelf: group.ShelfID{Group: group.NewID()}, Host: c.Stray.Num, Places: slices.Repeat(keepertest.OneFile, before)}
+	p.Slots[0].Entry.CID[0]++
+	c.Catalog.SetUnlisted(context.Background(), c.Stray.Num, []catalog.Unlisted{junk, {Shelf: c.Shelf.ID, Host: c.Stray.Num, Places: p.Slots}, junk})
 }
