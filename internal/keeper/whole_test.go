@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,22 +61,21 @@ func TestAKeeperWithoutASessionCallsNoFileWhole(t *testing.T) {
 	})
 }
 
-// Such a shelf takes its vacant seat before it is challenged.
+// Such a shelf takes its vacant seat on a sample, before it is challenged for every slot. These lose their slots in between.
 func TestAShelfThatALostCatalogHasSeatedIsNotHeldUntilItIsProved(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		s.awaitIndexed(s.f)
 		stop(s.holders...)
 		entry, _ := s.encode(s.f.data)
-		for _, h := range s.holders {
-			name, stored := s.slotOn(h, entry)
-			s.overwrite(h, name, stored.BodyAt(), make([]byte, entry.Layout().Body()))
-		}
 		s.loseCatalog()
 		time.Sleep(2 * time.Duration(s.deadline))
 		for _, h := range s.holders {
+			name, stored := s.slotOn(h, entry)
+			lose := sync.OnceFunc(func() { s.overwrite(h, name, stored.BodyAt(), make([]byte, entry.Layout().Body())) })
 			f := s.putFrontOn(h)
 			api.Prove.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+				defer lose()
 				pause.For(ctx, s.deadline.Grace()/4)
 				return api.Prove.Do(ctx, f.client, f.real, c)
 			})

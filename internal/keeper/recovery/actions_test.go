@@ -70,6 +70,26 @@ func TestAStrayIsASourceOnItsWordButTakesASeatOnlyOnAProof(t *testing.T) {
 	}
 }
 
+func TestAShelfTakesAVacantSeatOnlyOnceItHasProvedASlot(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := newClaim(t)
+		c.Edit(func(rec *group.Record) { rec.Seats[shelftest.Index] = group.Seat{} })
+		for _, spoil := range []func([][]byte) error{
+			func([][]byte) error { return rpc.Errorf(rpc.Unavailable, "not now") },
+			func(proofs [][]byte) error { clear(proofs); return nil },
+		} {
+			c.Proves(c.StrayServer, spoil)
+			c.find(view.Scanning)
+			if rec, _ := c.Catalog.Group(c.Rec.ID); !slices.Equal(seats.Holders(rec, shelftest.Index), []group.HostNum{group.Vacant, c.Stray.Num}) {
+				t.Fatalf("the seat's holder and sources are %v", seats.Holders(rec, shelftest.Index))
+			}
+		}
+		c.Proves(c.StrayServer, func(proofs [][]byte) error { proofs[0] = nil; return nil })
+		c.find(view.Scanning)
+		c.Want(0, c.Stray)
+	})
+}
+
 // The stray's higher assignment can only be from a copy of the keepers, which knew less.
 func TestAShelfThatTheCatalogHasOrderedSinceItStartedYieldsToNoAssignment(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

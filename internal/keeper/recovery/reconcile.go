@@ -18,6 +18,8 @@ type Evidence struct {
 	Building bool         // the host says that it is rebuilding the shelf
 	Proved   bool         // the shelf has just proved every file of the list
 	Unproved group.List   // but for these
+	// FailedSample means that its seat is vacant, and it has just proved none of a few listed slots that it names.
+	FailedSample bool
 
 	// The host that has the shelf's seat in the record.
 	Holder     *seats.Shown // its shelf; nil if it has not shown one
@@ -62,7 +64,7 @@ func Reconcile(rec *group.Record, e Evidence) (*group.Record, Action) {
 
 	switch wins := e.winsSeat(rec); {
 	case wins && (e.Proved || rec.Seats[index].Host == group.Vacant || rec.Stage == group.Open):
-		// No proof is needed where nobody is displaced, and an open group has no list to prove.
+		// A sample is enough where nobody is displaced, and an open group has no list to prove.
 		old := rec.Seats[index].Host
 		rec = rec.Clone()
 		seats.Restore(rec, e.Host.Num, *e.Shelf, slices.Concat(e.Shelf.Lacking(e.List), e.Unproved).Offsets(), e.UnixMS)
@@ -110,7 +112,7 @@ func (e Evidence) winsSeat(rec *group.Record) bool {
 	case !label.Assigned || e.Host.Standing == api.Banned || rec.IndexOf(e.Host.Num) >= 0:
 		return false // It never had the seat, or its host may not take one.
 	case rec.Seats[label.Shelf.Index].Host == group.Vacant:
-		return !fenced && !e.contradictsList() // Nobody is displaced.
+		return !fenced && !e.FailedSample && !e.contradictsList() // Nobody is displaced.
 	case e.Shelf.SignerRemoved && !e.Scanning:
 		return false // Otherwise a removed key could sign every lost seat over to hosts of its own.
 	case e.HolderGone || seats.FaultOf(rec, label.Shelf.Index).Kind == group.Lost:

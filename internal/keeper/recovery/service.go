@@ -13,7 +13,7 @@
 //     each shelf that it seats, and during the scan the highest by a current keeper has the seat.
 //     Afterwards only a seat that is vacant or lost changes hands. Every other shelf is a stray:
 //     a source for its seat while that needs one, and then handed over. A shelf takes a seat
-//     from another only after a proof (actions.go).
+//     from another only after a proof (actions.go), and a vacant one after a sample.
 //  5. What a shelf keeps beyond its group's packing list is recorded, so that no keeper denies
 //     those files (unlisted.go). A file that k shelves prove joins the list (grow.go),
 //     or gets a group of its own if that one cannot repair it in full (rescue.go).

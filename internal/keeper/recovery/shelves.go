@@ -9,8 +9,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -83,6 +85,9 @@ func (s *Service) gather(ctx context.Context, h catalog.Host, held api.Holding) 
 			e.Holder = &shown
 		}
 	}
+	if holder == group.Vacant && e.Shelf.Label.Assigned {
+		e.FailedSample = s.failsSample(ctx, h, rec, *e.Shelf)
+	}
 	return finding{Evidence: e, seen: rec}, nil
 }
 
@@ -106,6 +111,24 @@ func (s *Service) restoreAge(ctx context.Context, h catalog.Host, shelf seats.Sh
 }
 
 var errAgeKnown = errors.New("another of the host's shelves has given its age")
+
+// sampleSize is how many slots a shelf is challenged for before it takes a vacant seat. After a lost catalog every
+// seat is vacant. To challenge every slot takes the keepers a period, and repairs wait for only a grace.
+const sampleSize = 2
+
+// failsSample reports whether a shelf proves none of a few of the listed slots that it names. One that
+// names none has nothing to prove: its seat would be all holes, and be repaired at once.
+func (s *Service) failsSample(ctx context.Context, h catalog.Host, rec *group.Record, shelf seats.Shown) bool {
+	id := shelf.Label.Shelf
+	list, _ := s.Catalog.Places(rec.ID)
+	named := slices.DeleteFunc(list.Without(shelf.Lacking(list)), func(p group.Place) bool { return seats.WrittenOff(rec, id.Index, p.Offset) })
+	node.Rand.Shuffle(len(named), func(i, j int) { named[i], named[j] = named[j], named[i] })
+	sample := slices.SortedFunc(slices.Values(named[:min(len(named), sampleSize)]), group.ByOffset)
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.SlowCallTimeout())
+	defer cancel()
+	passed, _ := s.Challenger.Passed(ctx, s.Client, challenge.NewQuestion(h.Peer, id, sample))
+	return len(passed) == 0 && len(sample) > 0
+}
 
 // seatOf returns a vacant seat for an index that the record lacks.
 func seatOf(rec *group.Record, index int) group.Seat {
