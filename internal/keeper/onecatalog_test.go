@@ -180,7 +180,7 @@ func TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, f := storeThroughBackup(t, false)
 		s.endWait()
-		knownbug.Shows(t, "B55", s.denial(f))
+		s.must(s.denial(f))
 	})
 }
 

@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"context"
 	"io"
 	"slices"
 	"testing"
@@ -86,6 +87,45 @@ func TestALostCatalogThatMeetsOnlyNewHostsDeniesNoFile(t *testing.T) {
 		s.awaitSure()
 		s.must(s.denial(s.f))
 		s.awaitWarning("end-wait")
+	})
+}
+
+// The keeper sees all that it would see if nothing were missing. So no count of hosts can stand in for the word.
+func TestALostCatalogThatHasHeardEveryHostOfItsTallyDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		older := slices.Clone(s.hosts)
+		stop(older...)
+		s.addHosts(s.code.N)
+		s.await("them to be gone", func() bool { return s.standing(older[len(older)-1]) == api.Gone })
+		f := s.put(1000)
+		stop(s.hostsBut(older...)...)
+		s.loseCatalog()
+		for _, h := range older {
+			s.start(h)
+		}
+		s.awaitAllWell(s.f)
+		if r := s.awaitSure(); r.HostsUnheard != 0 || r.SeatsHeard != r.SeatsAwaited {
+			t.Fatalf("%d hosts are unheard, and %d of %d seats are heard", r.HostsUnheard, r.SeatsHeard, r.SeatsAwaited)
+		}
+		s.must(s.denial(f))
+	})
+}
+
+func TestTheWordWaitsForNoHostThatHasBegunToStallAndCountsItAsUnheard(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		staller := s.putFrontOn(s.spare[0])
+		s.loseCatalog()
+		s.awaitSure()
+		api.Inventory.Handle(staller.Server, func(ctx context.Context, _ rpc.Caller, _ api.InventoryRequest) ([]api.Holding, error) {
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		ended, err := api.EndWait.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), rpc.None{})
+		if err != nil || ended.HostsUnheard != 1 {
+			t.Errorf("ending the wait gives %+v, %v", ended, err)
+		}
 	})
 }
 

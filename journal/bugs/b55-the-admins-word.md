@@ -1,14 +1,14 @@
 # B55: `not_found` rests on the admin's word, which can be wrong or late
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
-These four cases remain after [B20](b20-not-found-after-a-lost-catalog.md).
+These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). The last is fixed, and the others have no fix.
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
 3. After a lost catalog an ID that was never stored is `unavailable` until the admin acts, though every host has been heard.
 4. A copy of the keepers reaches the hosts, takes a store, and is stopped. The admin runs `end-wait` before the hosts' next inventories, which are up to a proof
-   period away. The file is `not_found` until then.
+   period away. The file was `not_found` until then.
 
 ## Cause
 Take two histories. In one, a file was stored on some hosts, those are off, and every other disk went back to before they joined. In the other, that
@@ -16,16 +16,26 @@ file and those hosts never existed. Every running machine has the same bytes in 
 wrong in the first (cases 1 and 2), and `unavailable` for ever breaks the promise of `not_found` in the second (case 3). A clean shutdown proves
 nothing, since a copy of that disk is clean too. Only someone outside the disks can tell the histories apart.
 
+Case 3 needs no old disks and no mistake. Let every host go off, new ones join and take a file and go off in turn, the catalog be lost, and the old hosts come back. The keeper then hears
+every host and seat that anyone in reach has heard of. So a rule that ends case 3 denies that file.
+
+In case 4 the word rested on inventories from before the store.
+
+## Fix
+`end-wait` first takes one more inventory of every host in reach (`recovery/endwait.go`). To ask only for their marks would not do: a copy can go on storing under a generation
+that this catalog has already passed. A host that does not finish in time is counted among the unheard.
+
 ## What was tried
 Counts of hosts, of groups and of seats, and a signed list of hosts: see [the earlier rule](../waiting-for-hosts-by-seats.md). Each denied some file.
 To want the word after every restart would end case 2, but a lone keeper would then need the admin at each start.
-Case 4 would nearly go if keepers asked for later marks at every ping while the word is wanted, but two catalogs would then each begin a scan at every beat.
 
 ## Cost
 We give up the promise that a miss becomes `not_found` by itself, to keep the promise that `not_found` is true.
+`end-wait` costs one keeper an inventory of the whole swarm. A host that stalls can add 15 s to it, and in a large swarm it can take a third of the deadline, and need a longer `--timeout`.
 
 ## Tests
-The three that name B55 at the end of `keeper/word_test.go`, and `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` in `keeper`, are expected to fail.
+For case 4, `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` in `keeper`. The three that name B55 at the end of `keeper/word_test.go` are expected to fail.
+`TestALostCatalogThatHasHeardEveryHostOfItsTallyDeniesNoFile` there is the history that a fix of case 3 would get wrong.
 
 ## Attacked
 A second reader found no flaw in the argument for cases 1 and 3, and found case 4. Case 2 is a choice and no impossibility: it could be traded for the admin's
@@ -34,4 +44,4 @@ word at every restart, as said above.
 ## Known issue
 After the catalog has been lost or restored, an unknown ID is `unavailable` until the admin runs `holdfast end-wait`. If the admin does that while all of a
 file's hosts are off, or restores keepers without `--restored` while every host that knows better is off, the file is `not_found` until one of those hosts
-is back. Nothing is deleted. Start every host that you can, and read `holdfast status`, before you give the word; if a copy of the keepers has reached the hosts, stop it and wait a deadline first.
+is back. Nothing is deleted. Start every host that you can, and read `holdfast status`, before you give the word; if a copy of the keepers has reached the hosts, stop it first.

@@ -19,8 +19,9 @@ and after hosts with a third of the seats have gone at once. If these keepers re
 make sure that those are stopped: they would deny the files that these acknowledge.
 
 Look at ` + "`holdfast status`" + ` first, and start every host that can be started. A file that only
-unheard hosts have will be not_found, until one of them comes back. Nothing is deleted,
-but purge will then take what is left of such a file for an abandoned store.`,
+unheard hosts have will be not_found, until one of them comes back. Nothing is deleted.
+
+The keepers first hear every host in reach once more, so a large swarm needs a longer --timeout.`,
 		Example: "  holdfast end-wait --dir network",
 		Args:    cobra.NoArgs,
 	}

@@ -1,19 +1,25 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // endWait takes the admin's word that the catalog knows of every file, whatever hosts are unheard.
-// Those that are in reach are heard first, which takes a bounded time.
+// Those that are in reach are heard first, and again now, which takes a bounded time.
 func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.WaitEnded, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
@@ -24,13 +30,26 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 	case v.Phase == view.Scanning:
 		return api.WaitEnded{}, rpc.Errorf(rpc.Unavailable,
 			"the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
-	case s.Catalog.Sync(ctx) != nil || s.dropSilentWitnesses(ctx, v) != nil || s.Catalog.GiveWord(ctx, v.Generation.Number) != nil:
-		return api.WaitEnded{}, node.ErrNoQuorum
 	}
 	ended := api.WaitEnded{}
 	if v.Generation.Word.State != catalog.Given || v.LostWitnesses() {
-		ended = api.WaitEnded{Waiting: true, SeatsUnheard: v.Progress().Unheard(), HostsUnheard: len(v.Unheard())}
+		round := s.inventoryRound(v)
+		select {
+		case <-round.done:
+		case <-ctx.Done():
+			return ended, rpc.Errorf(rpc.Unavailable, "the keepers are hearing the hosts that are in reach once more, which takes at most a third of the deadline")
+		}
+		unheard := maps.Clone(round.failed)
+		for _, h := range v.Unheard() {
+			unheard[h.Host] = true
+		}
+		ended = api.WaitEnded{Waiting: true, SeatsUnheard: v.Progress().Unheard(), HostsUnheard: len(unheard)}
 	}
+	number := v.Generation.Number
+	if v = s.View(); v.Generation.Number != number || s.Catalog.Sync(ctx) != nil || s.dropSilentWitnesses(ctx, v) != nil || s.Catalog.GiveWord(ctx, number) != nil {
+		return api.WaitEnded{}, node.ErrNoQuorum
+	}
+	s.round.Store(nil) // The next word needs its own.
 	for _, id := range s.groups.LostLists(v) {
 		if s.groups.FetchList(ctx, id) {
 			continue
@@ -53,6 +72,62 @@ func (s *Service) dropSilentWitnesses(ctx context.Context, v *view.View) error {
 		return nil
 	}
 	return s.Catalog.SetWitnesses(ctx, v.Generation.Number, old, v.Witnesses(s.Catalog.SeatsByHost(), lately))
+}
+
+// inventoryRound is one more inventory of every host in reach. A host's last may be a period old, and a copy
+// of the keepers may have stored files on it since. Its mark need not show that.
+type inventoryRound struct {
+	generation uint64
+	done       chan struct{} // closed once the rest is set
+	ended      time.Time
+	failed     map[identity.ID]bool
+}
+
+// hostsAtOnce lets a round hear 40,000 hosts in its two graces, at 3 s each.
+const hostsAtOnce = 256
+
+// inventoryRound begins a round, unless the admin is trying again for one that is under way or has lately ended.
+func (s *Service) inventoryRound(v *view.View) *inventoryRound {
+	last := s.round.Load()
+	if last != nil && last.generation == v.Generation.Number && !last.isStale(s.Deadline.Grace()) {
+		return last
+	}
+	r := &inventoryRound{generation: v.Generation.Number, done: make(chan struct{}), failed: map[identity.ID]bool{}}
+	s.round.Store(r)
+	s.Tasks.Go(func(ctx context.Context) {
+		defer func() { r.ended = time.Now(); close(r.done) }()
+		s.runRound(ctx, v, r)
+	})
+	return r
+}
+
+func (r *inventoryRound) isStale(life time.Duration) bool {
+	select {
+	case <-r.done:
+		return time.Since(r.ended) > life
+	default:
+		return false
+	}
+}
+
+// runRound gives each host a short time, and begins with those that have most seats, since keys that stall are free.
+// Any one of a file's hosts is enough to keep it from being denied.
+func (s *Service) runRound(ctx context.Context, v *view.View, r *inventoryRound) {
+	ctx, cancel := context.WithTimeout(ctx, 2*s.Deadline.Grace())
+	defer cancel()
+	hosts := slices.DeleteFunc(slices.Collect(v.All()), func(h *view.Host) bool { return !h.Reachable() })
+	slices.SortStableFunc(hosts, func(a, b *view.Host) int { return cmp.Compare(b.Shelves, a.Shelves) })
+	var mu sync.Mutex
+	_ = task.EachOf(hosts, hostsAtOnce, func(h *view.Host) error {
+		ctx, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
+		defer cancel()
+		if _, compared, err := s.takeInventory(ctx, h.Record); err != nil || !compared.onRecord {
+			mu.Lock()
+			defer mu.Unlock()
+			r.failed[h.Record.Peer.ID] = true
+		}
+		return nil
+	})
 }
 
 func (s *Service) setGivenUp(ctx context.Context, id group.ID, givenUp bool) error {

@@ -26,6 +26,7 @@ package recovery
 
 import (
 	"context"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -54,6 +55,8 @@ type Service struct {
 	unproven    unprovenHosts
 	cleared     recent.Times[group.HostNum] // when each banned or dismissed host was last cleared out
 	revoked     recent.Times[group.HostNum] // when each revoked host was last asked for its shelves
+
+	round atomic.Pointer[inventoryRound] // the last that the admin asked for
 }
 
 // Deps are the services that this one calls.
