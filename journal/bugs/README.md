@@ -16,7 +16,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B9](b09-replayed-ticket-crashed-hosts.md) | a replayed ticket crashed the hosts that rebuilt its group | fixed |
 | [B10](b10-a-slot-that-exists.md) | good slots in the trash, or on a shelf with no seat, were neither read nor rebuilt from | fixed |
 | [B11](b11-repairs-waited-for-the-scan.md) | after a lost catalog, hosts that joined held up all repair for 20 minutes | fixed |
-| [B12](b12-purge-of-an-acknowledged-file.md) | `purge` freed a slot of an acknowledged file, and unlisted files were never repaired | **partly fixed** |
+| [B12](b12-purge-of-an-acknowledged-file.md) | `purge` freed a slot of an acknowledged file, and unlisted files were never repaired | fixed |
 | [B13](b13-revoked-hosts.md) | the runbook had the admin revoke honest hosts, which were then never read again | fixed |
 | [B13](b13b-revoking-a-current-keeper.md) | second half: `revoke` took a current keeper's key, and the steps for a stolen key failed with three keepers | fixed |
 | [B14](b14-wrong-record.md) | one wrong record made a group unreadable for good, with all its hosts sound | fixed |
@@ -54,14 +54,14 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B46](b46-keys-stop-stores-and-repair.md) | keys with no disk stopped all stores, all repair, or a recovery | fixed |
 | [B47](b47-strangers-hold-memory.md) | idle connections made a node refuse every large reply, and joins filled a keeper's memory | fixed |
 | [B48](b48-stolen-key.md) | one keeper's key, with no hosts, sent every file to the trash | **partly fixed** |
-| [B49](b49-old-labels-in-a-recovery.md) | in a recovery, old labels let hosts list junk, or take a seat unproved | **open** |
+| [B49](b49-old-labels-in-a-recovery.md) | in a recovery, old labels let hosts list junk, or take a seat unproved | fixed |
 | [B50](b50-cross-site-stores-and-an-advisory.md) | any web page could store through an open gateway, and a library had an advisory | fixed |
 | [B50](b50-space-overrun-without-holes.md) | a host overran `--space` on a file system without holes | fixed |
 | [B51](b51-nothing-without-keepers.md) | with every keeper down no file can be read, and with no quorum nothing is repaired | **open** |
 | [B52](b52-host-that-keeps-nothing.md) | a host that keeps nothing, and works each cell out from the others, passes every proof | **open** |
 | [B53](b53-loss-beyond-the-links.md) | a loss that is larger than the links can carry is not healed in 30 minutes | **open** |
 | [B54](b54-one-owner-many-hosts.md) | one owner of enough hosts can hold more than n−k slots of a file, and leave | **partly fixed** |
-| [B55](b55-the-admins-word.md) | `not_found` rests on the admin's word, which can be wrong or late | **open** |
+| [B55](b55-the-admins-word.md) | `not_found` rests on the admin's word, which can be wrong or late | **partly fixed** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
 | [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | **partly fixed** |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
