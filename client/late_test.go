@@ -13,7 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-func TestAReaderWithADeadlineWaitsForALateHostThatItCannotDoWithout(t *testing.T) {
+func TestAReaderWaitsForALateHostThatItCannotDoWithout(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := startSwarm(t, 1, testN)
 		c := s.client(patient, WithDialer(rpctest.Dial(t)))
@@ -28,7 +28,8 @@ func TestAReaderWithADeadlineWaitsForALateHostThatItCannotDoWithout(t *testing.T
 			}
 			return serve(ctx, from, req, w)
 		})
-		wantCode(t, c.Get(t.Context(), cid, io.Discard), Unavailable)
+		wantCode(t, c.Get(WithoutRetries(t.Context()), cid, io.Discard), Unavailable)
+		wantCode(t, c.Get(t.Context(), cid, io.Discard), "")
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		wantCode(t, c.Get(ctx, cid, io.Discard), "")

@@ -76,11 +76,12 @@ func unlessHurried(ctx context.Context, retry func(context.Context) bool) func(c
 }
 
 // run gives locations to read until it returns nil. With no host to spare, one dropped connection
-// fails a location, so the search is repeated for a while. And a host may answer as late as the grace,
-// so a caller that has said how long it will wait gets a patient search if one gave up on a host.
+// fails a location, so the search is repeated for a while. And a host keeps its seats if it answers
+// within the grace, so a search that gave up on a host is followed by one that waits as long as a keeper does.
 func (s *search) run(ctx context.Context, read reader) error {
 	*s = search{client: s.client, cid: s.cid, root: s.root, served: s.served}
 	_, mayWait := ctx.Deadline()
+	mayWait = mayWait || ctx.Value(noRetriesKey{}) == nil
 	var retry func(context.Context) bool
 	for {
 		err := s.runOnce(ctx, read)
@@ -90,7 +91,7 @@ func (s *search) run(ctx context.Context, read reader) error {
 			retry = unlessHurried(ctx, s.client.timing().forHosts(ctx))
 		}
 		if s.late && mayWait {
-			ctx, mayWait = gather.WithSilenceTimeout(ctx, s.client.timing().call), false
+			ctx, mayWait = gather.WithSilenceTimeout(ctx, s.client.timing().lateHost), false
 		} else if !s.tooFew || !retry(ctx) {
 			return interrupted(ctx, err)
 		}

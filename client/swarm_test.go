@@ -127,7 +127,7 @@ func (s *swarm) clientAs(self *identity.Self, stallTimeout time.Duration, opts .
 	c.timingOf = func(settings.Deadline) timing {
 		return timing{
 			pause: 2 * time.Millisecond, brief: 100 * time.Millisecond, limit: time.Second,
-			slowHost: stallTimeout, silence: s.silence, answer: time.Minute, call: time.Minute,
+			slowHost: stallTimeout, silence: s.silence, answer: time.Minute, call: time.Minute, lateHost: time.Minute,
 		}
 	}
 	s.t.Cleanup(func() { c.Close() })

@@ -20,6 +20,7 @@ type timing struct {
 	answer   time.Duration // for any keeper at all to answer a question
 	limit    time.Duration // for a busy swarm, when the caller set no deadline
 	call     time.Duration // for a keeper that is alive, and waiting on hosts
+	lateHost time.Duration // for a host that a read cannot do without
 }
 
 func timingOf(d settings.Deadline) timing {
@@ -32,6 +33,7 @@ func timingOf(d settings.Deadline) timing {
 		answer:   max(2*d.Beat(), 5*time.Second),
 		limit:    min(max(d.Grace(), 5*time.Second), 30*time.Second),
 		call:     max(d.Grace(), 30*time.Second),
+		lateHost: max(d.AnswerLimit(), 30*time.Second),
 	}
 }
 

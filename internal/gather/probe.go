@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -34,6 +35,9 @@ func (g *Gatherer) Probe(ctx context.Context, req api.ReadProbeRequest) api.Find
 		return api.Unreachable
 	}
 	t := &prober{run: r, ReadProbeRequest: req, file: newFile(req.Place)}
+	if t.headway, _ = ctx.Value(headwayKey{}).(*Headway); t.headway == nil {
+		t.headway = new(Headway)
+	}
 	t.readAll(ctx)
 	switch {
 	case t.wrong || t.isLiar(t.Source.Peer.ID):
@@ -48,11 +52,31 @@ func (g *Gatherer) Probe(ctx context.Context, req api.ReadProbeRequest) api.Find
 	return api.Served
 }
 
+// Headway follows a probe, for a caller that may not be there when it ends.
+type Headway struct {
+	served  atomic.Bool
+	current atomic.Pointer[delivery]
+}
+
+type headwayKey struct{}
+
+// Follow returns a context whose probes h follows.
+func (h *Headway) Follow(ctx context.Context) context.Context {
+	return context.WithValue(ctx, headwayKey{}, h)
+}
+
+// Made reports whether a read has been served since the last call, or one is bringing more than a trickle.
+func (h *Headway) Made() bool {
+	d := h.current.Load()
+	return h.served.Swap(false) || d != nil && d.got.Load() > 0 && !trickle(d.got.Load(), time.Since(d.begun))
+}
+
 // prober is a probe under way.
 type prober struct {
 	*run
 	api.ReadProbeRequest
-	file *file
+	file    *file
+	headway *Headway
 
 	wrong, withheld bool
 	silent          bool // a read failed, and it may be our own doing or the network's
@@ -137,8 +161,10 @@ func (t *prober) ask(ctx context.Context, q query, stripes []stripe) (rows []*ro
 	// A handover ends within a move, which is well inside the time allowed.
 	for again := true; again; again = errors.Is(err, api.ErrHandingOver) && pause.For(ctx, t.Within/handoverPolls) {
 		d = t.begin(t.Source, q)
+		t.headway.current.Store(d)
 		err = t.read(ctx, d, stripes, take)
 	}
+	t.headway.current.Store(nil)
 	_, refused := errors.AsType[*rpc.Error](err)
 	switch {
 	case errors.Is(err, errWrong):
@@ -147,6 +173,8 @@ func (t *prober) ask(ctx context.Context, q query, stripes []stripe) (rows []*ro
 		t.withheld = true
 	case err != nil && (ctx.Err() == nil || !steady(d, t.Within)), err == nil && trickled(d):
 		t.silent = true
+	case !t.withheld:
+		t.headway.served.Store(true)
 	}
 	return rows
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 const within = 30 * time.Second
@@ -145,12 +144,5 @@ func TestATrickleThatPassesItsProbeServesAReaderWithNoTimeout(t *testing.T) {
 				}
 			}
 		}
-	})
-}
-
-func TestALateHostThatPassesItsProbeServesAReaderWithNoTimeout(t *testing.T) {
-	simulate(t, []int{mib}, func(t *testing.T, s *swarm) {
-		s.hosts[s.code.K-1].lag = 4 * time.Minute
-		knownbug.Shows(t, "B36", s.failsAfterProbe(0, 100*mbit))
 	})
 }

@@ -67,7 +67,7 @@ func TestAFullCatalogForgetsNoHostThatFailedItsReaders(t *testing.T) {
 	})
 }
 
-// The host's next keeper needs a grace to reach a verdict, and status must not be silent meanwhile.
+// The host's next keeper needs up to a grace to reach a verdict, and status must not be silent meanwhile.
 func TestAComplaintThatAFullCatalogRefusedOutlivesItsKeeper(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
@@ -95,7 +95,7 @@ func TestAComplaintThatAFullCatalogRefusedOutlivesItsKeeper(t *testing.T) {
 					s.start(owner)
 				}
 				for end := time.Now().Add(s.deadline.Grace()); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
-					if r := status(); r.SlotsLost == 0 && r.ComplaintsOverdue == 0 {
+					if r := status(); r.SlotsLost == 0 && r.ComplaintsOverdue == 0 && !s.isWholeWithout(f, cheat) {
 						t.Fatalf("status counts no loss, and warns of %q", r.Warnings)
 					}
 				}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -252,7 +251,7 @@ func TestAStallerThatIsMostlySilentIsReplacedInTime(t *testing.T) {
 		front.onPing(func(context.Context, rpc.Caller, *api.PingReply) error { return asleep() })
 		api.Echo.Handle(front.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, asleep() })
 		s.must(inTime(time.Now(), func() bool { return deleted.Load() != nil }))
-		knownbug.Shows(t, "B36", s.refilledInTime(f, *deleted.Load(), holder))
+		s.must(s.refilledInTime(f, *deleted.Load(), holder))
 	})
 }
 
@@ -287,11 +286,7 @@ func TestAStallerThatSeemsSlowInAStormIsReplacedInTime(t *testing.T) {
 			})
 			deleted := staller.stallAfterNextProof(s.shelfOf(f, 0))
 			s.must(inTime(time.Now(), func() bool { return deleted.Load() != nil }))
-			if err := s.refilledInTime(f, *deleted.Load(), holders[0]); storm {
-				knownbug.Shows(t, "B36", err)
-			} else {
-				s.must(err)
-			}
+			s.must(s.refilledInTime(f, *deleted.Load(), holders[0]))
 		})
 	}
 }

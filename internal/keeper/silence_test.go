@@ -1,17 +1,19 @@
 package keeper_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
@@ -73,8 +75,8 @@ func TestASlowHostIsNotGoneWhenItsKeeperIsCutOffFromIt(t *testing.T) {
 	})
 }
 
-// A ping that is refused must not make the wait for another count as downtime. But only
-// the oldest ping is given a whole grace, so its loss looks like a grace of silence.
+// A ping that is refused must not make the wait for another count as downtime, nor one that is
+// lost look like a grace of silence.
 func TestASlowHostIsNotGoneWhenAFewOfItsPingsFail(t *testing.T) {
 	for name, fail := range map[string]func(context.Context){
 		"they are refused": func(context.Context) {},
@@ -102,9 +104,7 @@ func TestASlowHostIsNotGoneWhenAFewOfItsPingsFail(t *testing.T) {
 						robbed = fmt.Errorf("the host is gone after %v", time.Since(began))
 					}
 				}
-				if name == "they are lost" {
-					knownbug.Shows(t, "B124", robbed)
-				} else if robbed != nil {
+				if robbed != nil {
 					t.Error(robbed)
 				}
 			})
@@ -162,40 +162,113 @@ func TestADeadHostLosesItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
 	}
 }
 
-// The host serves readers and its keeper for 15 s in each 285. Neither way of hiding that counts as downtime.
+// The host serves readers and its keeper for 15 s in each 285, and answers probers all the time.
 func TestAHostileHostThatIsMostlySilentLosesItsSeat(t *testing.T) {
 	const down, up = 270 * time.Second, 15 * time.Second
-	for name, late := range map[string]bool{"it answers probers": false, "it answers every ping late": true} {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		began := time.Now()
+		asleep := func() error {
+			if time.Since(began)%(down+up) < down {
+				return errors.New("asleep")
+			}
+			return nil
+		}
+		front.onPing(func(context.Context, rpc.Caller, *api.PingReply) error { return asleep() })
+		front.onRead(func(context.Context, rpc.Caller) error { return asleep() })
+		s.must(s.refilledInTime(f, began, host))
+	})
+}
+
+// onRead has f called before each read is served, which it may delay or refuse.
+func (f front) onRead(allow func(context.Context, rpc.Caller) error) {
+	api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+		if err := allow(ctx, from); err != nil {
+			return err
+		}
+		return f.read(ctx, from, req, w)
+	})
+}
+
+// The host turns readers away until one has been trying for 270 s, and then serves for 15 s. So it
+// serves the last read of every check. It proves its shelf, and answers every ping.
+func TestAHostThatServesOnlyTheLastReadOfEachCheckLosesItsSeat(t *testing.T) {
+	const down, up = 270 * time.Second, 15 * time.Second
+	for name, c := range map[string]struct {
+		pingDelay time.Duration
+		hangsUp   bool
+	}{
+		"it refuses":                          {},
+		"it refuses, and answers pings late":  {pingDelay: down},
+		"it hangs up":                         {hangsUp: true},
+		"it hangs up, and answers pings late": {down, true},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, host, front := s.sealedFile()
+			var mu sync.Mutex
+			var asked, served time.Time
+			turnAway := func(_ context.Context, from rpc.Caller) error {
+				mu.Lock()
+				defer mu.Unlock()
+				switch {
+				case time.Since(served) < up:
+					return nil
+				case from.Class == rpc.Repair: // Or a rebuild that began early could open the 15 s just as a check begins.
+				case !asked.After(served):
+					asked = time.Now()
+				case time.Since(asked) >= down:
+					served = time.Now()
+					return nil
+				}
+				if c.hangsUp {
+					panic(http.ErrAbortHandler)
+				}
+				return errors.New("asleep")
+			}
+			front.onRead(turnAway)
+			api.Echo.Handle(front.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, errors.New("asleep") })
+			front.onPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error {
+				pause.For(ctx, c.pingDelay)
+				return ctx.Err()
+			})
+			s.must(s.refilledInTime(f, time.Now(), host))
+		})
+	}
+}
+
+// A host that holds each call until it is next awake is never later than an honest host that takes 270 s
+// over everything. So both keep their seats, and a reader that needs one must wait for it.
+func TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout(t *testing.T) {
+	const down, up = 270 * time.Second, 15 * time.Second
+	for name, delay := range map[string]func(age time.Duration) time.Duration{
+		"it is always late":    func(time.Duration) time.Duration { return down },
+		"it is seldom on time": func(age time.Duration) time.Duration { return max(0, down-age%(down+up)) },
+	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)
 			f := s.put(1000)
-			host := s.awaitWhole(f)[0]
+			holders := s.awaitWhole(f)
 			time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
-			front := s.putFrontOn(host)
+			front := s.putFrontOn(holders[0])
 			time.Sleep(time.Minute)
 			began := time.Now()
-			untilUp := func() time.Duration { return max(0, down-time.Since(began)%(down+up)) }
-			asleep := func(ctx context.Context) error {
-				if late {
-					pause.For(ctx, untilUp())
-				} else if untilUp() > 0 {
-					return errors.New("asleep")
-				}
+			hold := func(ctx context.Context, _ rpc.Caller) error {
+				pause.For(ctx, delay(time.Since(began)))
 				return ctx.Err()
 			}
-			front.onPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error {
-				if late {
-					pause.For(ctx, 3*s.deadline.Beat())
-				}
-				return asleep(ctx)
+			front.onRead(hold)
+			front.onPing(func(ctx context.Context, from rpc.Caller, _ *api.PingReply) error {
+				pause.For(ctx, 3*s.deadline.Beat())
+				return hold(ctx, from)
 			})
-			api.ReadShelf.Handle(front.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
-				if err := asleep(ctx); err != nil {
-					return err
-				}
-				return front.read(ctx, from, req, w)
-			})
-			knownbug.Shows(t, "B32", s.refilledInTime(f, began, host))
+			time.Sleep(7 * (down + up))
+			stop(s.hostsBut(holders[:s.code.K]...)...)
+			var got bytes.Buffer
+			if err := s.client.Get(t.Context(), f.cid, &got); err != nil || !bytes.Equal(got.Bytes(), f.data) {
+				t.Errorf("the reader got %d bytes: %v", got.Len(), err)
+			}
 		})
 	}
 }

@@ -338,12 +338,16 @@ func (s *swarm) awaitWhole(f file, without ...*node) (holders []*node) {
 	return holders
 }
 
-func (s *swarm) standing(n *node) api.Standing {
-	var status api.SwarmReport
+func (s *swarm) anyStatus() (status api.SwarmReport) {
 	s.await("a status", func() bool {
 		var err error
 		status, err = s.client.Status(s.Context())
 		return err == nil
 	})
+	return status
+}
+
+func (s *swarm) standing(n *node) api.Standing {
+	status := s.anyStatus()
 	return status.Hosts[slices.IndexFunc(status.Hosts, func(h api.HostReport) bool { return h.ID == n.self.ID() })].Standing
 }

@@ -1,6 +1,6 @@
-# B124: a slow, honest host is declared gone when a few of its pings fail
+# B124: a slow, honest host was declared gone when a few of its pings failed
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 Seed 41005 of `drill promises` broke `not-robbed` (P8, P33) at 7465592, on an overloaded machine: a host that had answered late for half a minute was declared gone.
@@ -10,19 +10,15 @@ the hour if one ping in 50 is refused, or lost. With none failing it keeps its s
 ## Cause
 1. *Refused.* Once any ping has failed, the whole wait counted as downtime, even if an earlier ping was then answered (`judge/downtime.go`). This came with the fix of
    [B32](b32-mostly-down.md): without that rule the host stays.
-2. *Lost.* Only the oldest open ping is given a whole grace. Later ones are given up long before a slow host answers them (`members/pings.go`), so we infer that the loss of the
-   oldest leaves a grace with no answer. This shows without B32's rule too.
+2. *Lost.* Only the oldest open ping was given a whole grace. Later ones were given up long before a slow host answered them, so the loss of the oldest left a grace with no answer.
 
 ## Fix
 For 1, a silence stays in a host's balance only if the host then answers promptly, as one that has restarted or been woken does. A late answer shows a slow host, whatever became of other pings.
-For 2 nothing was tried. A second ping could be kept for the whole grace.
+For 2, one ping in each eighth of a grace stays open for the whole grace (`members/pings.go`). A slow host is then heard about every 40 seconds, and is silent for a grace only if seven of those pings in a row fail.
+When it first turns slow, it has only those that are sent early enough to be answered within the grace: three, at 3½ minutes.
 
 ## Cost
-A host that is mostly down, and also answers every ping late when it is up, is not found by its balance. That was already [open](b32-mostly-down.md) for one that refuses no ping.
+A host that accepts pings and answers none has up to 11 open, not 4.
 
 ## Tests
-`TestASlowHostIsNotGoneWhenAFewOfItsPingsFail` in `internal/keeper`. Its refused pings failed before the fix, and its lost ones are an expected failure.
-
-## Known issue
-An honest host that takes minutes to answer can be declared gone if a few of its keeper's pings are also lost. Its shelves are then rebuilt elsewhere.
-No file is harmed, and the host is not banned. If `status` keeps showing a running host as slow and then gone, have its volunteer look at the link.
+`TestASlowHostIsNotGoneWhenAFewOfItsPingsFail` in `internal/keeper`. Both of its cases failed before their fixes.

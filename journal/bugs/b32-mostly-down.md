@@ -1,34 +1,31 @@
 # B32: a host that answered once in each grace kept its seats for ever
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 A host that was down for 270 s and up for 15 s, as in a crash loop, still had its seats after two hours, and `status` did not warn. Five such
-hosts of a file's six made every read fail for an hour, with six good hosts free.
+hosts of a file's six made every read fail for an hour, with six good hosts free. After a first fix a hostile host could still do so, if it answered probers all the time, or answered every ping late.
 
 ## Cause
-Any answer ended a silence, and only the present silence could make a host gone.
+Any answer ended a silence, and only the present silence could make a host gone. Read probes waited until the host answered, and one read that was served closed a complaint.
 
 ## Fix
 A host has a balance of *downtime*: the time for which it was down, less the time for which it has answered since (`judge/downtime.go`). At 2½ graces it is gone,
-and it stays so until the balance is below that again. From 1½ graces on it is the last choice for new shelves. One silence adds a grace at most.
+and it stays so until the balance is below that again. From 1½ graces on it is the last choice for new shelves. One silence adds a grace at most. It counts whether or not probers reach the host,
+and goes on counting once the host is gone. The loss is dated from the first silence in the balance.
 
-Adding up all silences would rob slow hosts, which are silent while each answer is on its way. So a silence counts only as far as probers confirmed it, and only if a
-ping failed, or if the host then answered promptly, as a process does after a pause.
+Adding up all silences would rob slow hosts, which are silent while each answer is on its way. So a silence counts only if the host then answers promptly. A host that answers late is
+judged by its reads instead. It is probed while it is silent, at times that it cannot foretell. A complaint stays open until the host serves the first read of a check, and the time for which it
+refuses or hides from reads adds up until then. At a grace and a half it loses the shelf (`audit/check.go`). That replaces the rule that excused one failed read.
+
+A host that refuses nothing, and holds each call until it is next awake, keeps its seats. It is never later than an honest host that takes 270 s over everything, so any rule that evicted
+it could be dodged by answering later still, or would evict slow hosts. Instead, [readers now wait for it](b36-stallers.md).
 
 ## Cost
-A host that is down for much more than half the time now loses its seats, though it is always back within the grace. One that is up for half the time loses nothing.
-It also caused half of [B124](b124-slow-host-gone-for-a-failed-ping.md): a slow host can be declared gone for a few failed pings.
+A host that is down for much more than half the time loses its seats, though it is always back within the grace. So does one that only its keeper keeps missing. One that is up for half the time loses nothing.
+Routine probes come every 5 to 10 minutes, not every 10, which is a third more of them. A host's record has a new field, and a complaint a changed one.
 
 ## Tests
-`TestHostsThatAreMostlyDownLoseTheirSeats` in `internal/keeper`. `TestAHostThatIsMostlyDownIsGoneUntilItStays`, `TestASlowHostIsNeverDown` and
-`TestShortSilencesDoNotAddUpForAHostThatAnswersHalfTheTime` in `judge`.
-
-## Attacked
-A second reader had a hostile host serve for 15 s in each 285, and either answer probers all the time or answer every ping late. Neither counts as downtime, and challenges and read probes
-wait until it answers, so it still had its seat after three deadlines (`TestAHostileHostThatIsMostlySilentLosesItsSeat`, an expected failure). Its keeper sees the same of an honest host
-that is slow, or that it alone cannot reach, so no fix was tried; the rule that [B36](b36-stallers.md) wants, extended to reads, would be one.
-
-## Known issue
-A hostile host can keep its seats while it serves readers for only a few seconds in every five minutes, if it answers other nodes' probes meanwhile, or answers every ping late.
-It must still keep its slots and prove them. A file stays readable at all times while at most n−k of its hosts do so, and the admin can revoke a host that `status` keeps showing as silent or slow.
+In `internal/keeper`: `TestHostsThatAreMostlyDownLoseTheirSeats`, `TestAHostileHostThatIsMostlySilentLosesItsSeat`, `TestAHostThatServesOnlyTheLastReadOfEachCheckLosesItsSeat`,
+`TestAHostThatIsMostlyDownStaysGoneAndItsLossKeepsItsDate` and `TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout`. In `judge`: `TestAHostThatIsMostlyDownIsGoneUntilItStays`,
+`TestASlowHostIsNeverDown` and `TestShortSilencesDoNotAddUpForAHostThatAnswersHalfTheTime`.

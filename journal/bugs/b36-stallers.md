@@ -1,33 +1,36 @@
-# B36: a host that stalls, or starves its readers, can keep its seats past the deadline
+# B36: a host that stalled, or starved its readers, could keep its seats past the deadline
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 - A host served small files and withheld large ones. It kept its large slots for up to three deadlines, and `status` did not warn.
 - A host deleted its shelf just after a proof, and from its next challenge on answered pings for only 15 s in each 285. The slot was lost for 34 to 39 minutes.
-- A staller that seems slow has 20 minutes to answer a challenge in a storm.
+- A staller that seemed slow had 20 minutes to answer a challenge in a storm.
+- A host that waited four minutes before each reply passed the keeper's probe, and failed every reader that had no timeout.
 
 ## Cause
-Routine probes drew a shelf and a file evenly, and most files are small. A challenge neither starts nor expires while its host is silent, up to a grace of silence is forgiven besides,
-and load excuses a slow host. Those excuses delay the rebuild as well as the blame.
+Routine probes drew a shelf and a file evenly, and most files are small. A challenge neither started nor expired while its host was silent, up to a grace of silence was forgiven besides,
+and load began the grace again. Those excuses delayed the rebuild as well as the blame. And a keeper waited a grace for a read, but a plain `get` only 20 seconds.
 
 ## Fix
-Each routine probe now reads a stripe that is drawn by bytes, and one that is drawn by files. The further reads after a failed one are drawn by bytes (`audit/routine.go`).
+Each routine probe reads a stripe that is drawn by bytes, and one that is drawn by files (`audit/routine.go`).
 
-The rest is open. A host that is mostly silent is now [gone in the end](b32-mostly-down.md), but that takes too long after a loss that is already a period old.
-The rule that is wanted is to rebuild a shelf whose challenge has been due for a grace, whatever the excuse, and to let its holder keep the seat if it answers before that ends. It has not been built.
+A silent host is challenged like any other, and one timer says what becomes of the seat: the time for which the challenge has gone unanswered (`Unanswered` in `judge/schedule.go`).
+After a grace the shelf is rebuilt. After a grace and a half the new shelf takes the seat. An answer before the swap ends both, and the holder keeps the seat.
+The half is for a host that comes back at the end of its grace: a small shelf is rebuilt in a second, and would win that race. Silence and load now only decide whether the host is blamed for a stall.
+A finding also stands if the seat's record has changed meanwhile, as it does whenever a stray is dropped.
+One excuse is left. If rebuilds cannot do without slow hosts, which takes more than n−k of a group failed or slow, those hosts keep their seats for three graces, though their shelves are rebuilt after one.
+The timer stands still for the keeper's own trouble alone, and [outlives the keeper](b170-restarts-shield-stallers.md).
+
+A reader that cannot do without a late host waits as long as the keeper's probe does, with or without a timeout (`client/search.go`).
 
 ## Cost
-Routine probes read up to twice as many stripes, and one of them is usually a full one.
+- Routine probes read up to twice as many stripes, and one of them is usually a full one.
+- A slow honest host whose proof waits for over 7½ minutes in a storm can lose that shelf. It had 20. It is not blamed.
+- A dead host is sent up to 64 challenges in its grace. A late challenge is written to the catalog up to nine times, not once, but not while its host is silent within the grace.
+- A fetch that needs a host which accepts calls and never answers takes five minutes to fail, not 20 seconds. A timeout still ends it sooner.
+- A seat's fault has two new fields in the catalog.
 
 ## Tests
-`TestRoutineProbesReadBothLargeAndSmallFiles` in `audit`. Expected failures: `TestAStallerThatIsMostlySilentIsReplacedInTime` and `TestAStallerThatSeemsSlowInAStormIsReplacedInTime`
-in `internal/keeper`, and `TestALateHostThatPassesItsProbeServesAReaderWithNoTimeout` in `gather`.
-
-## Attacked
-A second reader found that a steady trickle no longer passes a probe and fails a reader (`TestATrickleThatPassesItsProbeServesAReaderWithNoTimeout`). A host that waits minutes before each reply
-still does both, and the excuse of a storm still puts a rebuild past the deadline.
-
-## Known issue
-A hostile host that has deleted a shelf can put off its rebuild to about 35 minutes after the loss by going silent between pings, and longer by seeming slow during a storm. One that waits up to five minutes
-before each reply passes the keeper's probe and keeps its seats, though only a reader with a timeout waits for it. A file stays readable while at most n−k of its hosts do so, and the admin can revoke a host that `status` keeps warning of.
+`TestRoutineProbesReadBothLargeAndSmallFiles` in `audit`. In `internal/keeper`, `TestAStallerThatIsMostlySilentIsReplacedInTime`, `TestAStallerThatSeemsSlowInAStormIsReplacedInTime`,
+`TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat` and `TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout`. `TestOnlyTheKeepersOwnTroubleStopsTheWaitForAnAnswer` in `judge`.

@@ -2,6 +2,7 @@ package group
 
 import (
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -87,6 +88,17 @@ const (
 	Holed
 )
 
+// Overdue is what follows from the time for which a seat's holder has left a challenge
+// unanswered. It blames nobody, and an answer ends it.
+type Overdue uint8
+
+const (
+	// Rebuild means that another host is to make the shelf, and may not take the seat yet.
+	Rebuild Overdue = iota + 1
+	// Replace means that it takes the seat as soon as it has.
+	Replace
+)
+
 // Fault is written down for one seat so that it outlives the keeper that saw
 // it. The seats of a host that is gone need none: its standing says it all.
 type Fault struct {
@@ -96,6 +108,9 @@ type Fault struct {
 	Seed         slot.Seed `cbor:"4,keyasint"`           // of a challenge that is still owed, or zero
 	Holes        []int64   `cbor:"5,keyasint,omitempty"` // offsets of the slots that the holder is known to lack
 	ExtraSources []HostNum `cbor:"6,keyasint,omitempty"` // earlier holders, whose shelves may have what the holes lack
+	// Unanswered is for how long keepers have waited for the answer to Seed.
+	Unanswered time.Duration `cbor:"7,keyasint,omitempty"`
+	Overdue    Overdue       `cbor:"8,keyasint,omitempty"`
 }
 
 // Clone returns a copy that shares nothing with r.

@@ -75,6 +75,9 @@ func (d Deadline) DowntimeLimit() time.Duration { return d.Grace() * 5 / 2 }
 // GonePingInterval is the time between pings to a host whose grace is over.
 func (d Deadline) GonePingInterval() time.Duration { return d.Grace() / 10 }
 
+// KeptPingInterval is the time between those unanswered pings that stay open for a whole grace.
+func (d Deadline) KeptPingInterval() time.Duration { return d.Grace() / 8 }
+
 // PassOnAfter is the silence after which a host goes to a keeper that can reach it.
 func (d Deadline) PassOnAfter() time.Duration { return d.Grace() / 2 }
 
@@ -103,7 +106,15 @@ func (d Deadline) ChallengeRepeat() time.Duration { return d.Grace() * 2 / 3 }
 // AnswerLimit is how long a host has to answer a challenge, or to serve a probe.
 func (d Deadline) AnswerLimit() time.Duration { return d.Grace() + 3*d.Beat() }
 
-// AttemptTimeout bounds one call of a challenge. It outlasts every excuse that a host has for being late.
+// UnansweredStep is how often the wait for a late answer is written down, for the next keeper.
+func (d Deadline) UnansweredStep() time.Duration { return d.Grace() / 6 }
+
+// ReplaceAfter is the wait for an answer after which a rebuilt shelf takes the seat, whatever the
+// holder's excuse. The rebuild begins after a grace. The rest is for a holder that has just come back to
+// answer, and with the default period it comes to [Deadline.LossLimit] after the slot's last proof.
+func (d Deadline) ReplaceAfter() time.Duration { return d.Grace() * 3 / 2 }
+
+// AttemptTimeout bounds one call of a challenge. An answer is of use until the shelf has been replaced.
 func (d Deadline) AttemptTimeout() time.Duration { return 3 * d.Grace() }
 
 // Recheck is the least time between two looks at one shelf, host or complaint, when there is a reason to look again.
@@ -115,7 +126,7 @@ func (d Deadline) ProofBacklog() time.Duration { return 2 * d.Grace() }
 // ReportDamageWithin is how long an honest host takes to report damage that a read has run into.
 func (d Deadline) ReportDamageWithin() time.Duration { return 3 * d.Beat() }
 
-// ProbeInterval is how often another host is sent to read from each host.
+// ProbeInterval is the longest between two hosts that are sent to read from a host.
 func (d Deadline) ProbeInterval() time.Duration { return time.Duration(d) / 3 }
 
 // ProbeLate is when a probe that has not ended is written down, so that it outlives the keeper.

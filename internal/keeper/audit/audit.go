@@ -13,6 +13,7 @@ import (
 type hostAudit struct {
 	lastRound  time.Duration                // when its due challenges were last queued
 	lastProbe  time.Duration                // when its last routine probe began
+	lastSource time.Duration                // see [Service.wasLastSource]
 	probeSoon  bool                         // it is to have an extra one
 	unanswered map[groups.Holding]slot.Seed // the seed that each shelf has yet to answer, if any
 	unrecorded map[groups.Holding]int64     // the losses that the catalog refused, with their dates in Unix milliseconds
@@ -24,10 +25,14 @@ func (s *Service) Tick(v *view.View) {
 		s.hosts.With(h.Monitor, func(a *hostAudit) {
 			h.Record = h.Status.Unrecorded.With(h.Record)
 			s.countUnrecorded(h, a)
-			if v.Session == 0 || !h.Ready {
+			// A silent host is asked too. If it were not, it could choose when it is asked, and put that off.
+			if v.Session == 0 || !h.Ready && !h.Missed {
 				return
 			}
 			s.startChallenges(h, a)
+			if !h.Ready && !h.Status.OnlySlow {
+				return // Package members judges the time for which it is down.
+			}
 			s.startChecks(h.Record)
 			if s.load.HasRoomFor(routineProbeTask) {
 				s.startRoutineProbe(h, a)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
@@ -28,6 +29,9 @@ func (s *Service) startChallenges(h members.OwnHost, a *hostAudit) {
 		return
 	}
 	a.lastRound = h.Now.Real
+	if s.rebuildsLack(h.Record.Num, func(c erasure.Code) int { return c.K }) {
+		a.lastSource = h.Now.Real
+	}
 	w, record, held := h.Monitor, h.Record, s.Catalog.GroupsOf(h.Record.Num)
 	var due []load.Challenge
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
@@ -86,17 +90,15 @@ func (s *Service) challenge(ctx context.Context, permit *load.Permit, host catal
 	} else if len(q.Places) == 0 {
 		return judge.Excused
 	}
-	// written says that the catalog has the seed. A late challenge puts it there, and a pass
-	// clears it.
-	written := seats.FaultOf(rec, held.Shelf.Index).Seed != slot.Seed{}
-	outcome := s.awaitAnswer(ctx, permit, w, held, q, func() {
-		written = written || s.groups.Amend(ctx, held, func(rec *group.Record) { seats.MarkLate(rec, held.Shelf.Index, q.Seed) }) == nil
-	})
+	outcome := s.awaitAnswer(ctx, permit, w, held, q)
 	var err error
-	if outcome.Loss() {
+	switch now, fault, _ := s.latest(held); {
+	case outcome == judge.Stalled:
+		err = s.RecordLoss(ctx, now, outcome)
+	case outcome.Loss():
 		err = s.RecordLoss(ctx, held, outcome)
-	} else if outcome == judge.Passed && written {
-		err = s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Answered(rec, held.Shelf.Index) })
+	case outcome == judge.Passed && fault.Seed != slot.Seed{}:
+		err = s.groups.Amend(ctx, now, func(rec *group.Record) { seats.Answered(rec, held.Shelf.Index) })
 	}
 	if s.Health.NoteWork(err); err != nil {
 		return judge.Void
@@ -104,18 +106,32 @@ func (s *Service) challenge(ctx context.Context, permit *load.Permit, host catal
 	return outcome
 }
 
-// awaitAnswer repeats a challenge until the host answers or its grace is over. It calls late at
-// each beat in which the answer is late.
+// latest returns a holding as it is now, and what the catalog has against it. It reports false if the host
+// no longer holds the shelf. A seat changes whenever a stray is dropped, which a holder can bring about
+// by going silent, and that must not void the finding that it does not answer.
+func (s *Service) latest(held groups.Holding) (_ groups.Holding, _ group.Fault, holds bool) {
+	if rec, ok := s.Catalog.Group(held.Shelf.Group); ok {
+		if now, ok := groups.HoldingOf(rec, held.Seat.Host); ok && now.Shelf == held.Shelf {
+			return now, seats.FaultOf(rec, held.Shelf.Index), true
+		}
+	}
+	return held, group.Fault{}, false
+}
+
+// awaitAnswer repeats a challenge until the host answers, has stalled with no excuse, or has lost
+// the seat. Meanwhile it keeps the wait in the catalog, where it has the shelf rebuilt.
 //
 // An attempt that hangs is left open, since the host may only be slow. Another is sent beside
 // it, since the connection may be dead.
-func (s *Service) awaitAnswer(
-	ctx context.Context, permit *load.Permit, w *members.Monitor, held groups.Holding, q challenge.Question, late func(),
-) judge.Outcome {
+func (s *Service) awaitAnswer(ctx context.Context, permit *load.Permit, w *members.Monitor, held groups.Holding, q challenge.Question) judge.Outcome {
 	num := held.Seat.Host
-	var timer, grace judge.Challenge // the grace begins again while repairs load the host
-	if !w.WithHistory(func(history *judge.Host, now judge.Time) { timer, grace = history.Open(now), history.Open(now) }) {
+	_, before, _ := s.latest(held)
+	var timer judge.Challenge
+	var silent, excused bool
+	if !w.WithHistory(func(history *judge.Host, now judge.Time) { timer, silent = history.Open(now), history.Silent(now) }) {
 		return judge.Void
+	} else if silent {
+		permit.Leave()
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -146,10 +162,16 @@ func (s *Service) awaitAnswer(
 			continue
 		case <-beat.C:
 		}
-		var isLate, excusable, expired, again, silent, pingsLate bool
+		var isLate, expired, again, pingsLate bool
+		var wait time.Duration
+		var overdue group.Overdue
+		wasSilent := silent
 		ours := w.WithHistory(func(history *judge.Host, now judge.Time) {
-			isLate, expired, silent = history.Late(now, timer), history.Expired(now, grace), history.Silent(now)
-			again, pingsLate, excusable = history.Again(now, timer, began), history.PingsLate(now), history.Excusable(now, timer)
+			isLate, expired, silent = history.Late(now, timer), history.Expired(now, timer), history.Silent(now)
+			again, pingsLate = history.Again(now, timer, began), history.PingsLate(now)
+			if wait, overdue = history.Unanswered(now, timer, before.Unanswered); isLate {
+				history.Owes(now)
+			}
 		})
 		if !ours {
 			return judge.Void
@@ -160,8 +182,9 @@ func (s *Service) awaitAnswer(
 		}
 		// Every host that owes an answer counts as slow, so an excuse needs a further sign of
 		// load.
-		if excusable && (pingsLate || s.View().Host(num).SlowLink) && s.loadedByRepair(num) {
-			w.WithHistory(func(history *judge.Host, now judge.Time) { grace, expired = history.Open(now), false })
+		excused = excused || isLate && (pingsLate || s.View().Host(num).SlowLink) && s.loadedByRepair(num)
+		if limit := 2 * s.Deadline.ReplaceAfter(); excused && wait < limit && s.wasLastSource(num, limit) {
+			overdue = min(overdue, group.Rebuild)
 		}
 		// A host that keeps us waiting must not hold a permit that other challenges need. But
 		// while the processor is overloaded, the answer may be waiting for this keeper.
@@ -169,21 +192,32 @@ func (s *Service) awaitAnswer(
 		if silent || (overtaken || isLate) && !cpu.Overloaded() {
 			permit.Leave()
 		}
-		switch {
+		switch now, saved, holds := s.latest(held); {
 		case silent && record.Standing == api.Gone:
 			return judge.Void
 		case !overtaken && s.load.Behind(s.load.Lag()):
 			// The delay may be this keeper's own, so it counts against nobody.
-		case expired:
+		case !holds && (isLate || overdue != 0):
+			return judge.Void
+		case expired && !excused:
 			return judge.Stalled
-		case isLate:
-			w.WithHistory(func(history *judge.Host, now judge.Time) { history.Owes(now) })
-			late()
+		case wasSilent && !silent && overdue == 0:
+			// It has just come back, and will most likely answer now.
+		case isLate && saved.Seed == slot.Seed{}, wait > saved.Unanswered && saved.Overdue != group.Replace:
+			s.recordWait(ctx, now, q.Seed, wait, overdue)
 		}
 		if !silent && (open == 0 || again) {
 			attempt()
 		}
 	}
+}
+
+// wasLastSource reports whether, within some time, rebuilds of one of a host's groups could not do without
+// slow hosts. Over n−k of that group have then failed or are slow, and the few others bear all the load. Their
+// shelves are rebuilt as soon as any, but they have twice as long to keep their seats.
+func (s *Service) wasLastSource(num group.HostNum, within time.Duration) (was bool) {
+	s.withAudit(num, func(a *hostAudit) { was = a.lastSource != 0 && s.SteadyTime()-a.lastSource < within })
+	return was
 }
 
 // Attempt sends a challenge once. The outcome for the slots is Void if no answer came.

@@ -44,6 +44,7 @@ func TestASeedIsAskedAgainOnlyUntilItIsAnswered(t *testing.T) {
 	})
 }
 
+// Load that keepers have ordered spares a slow host the blame. Its shelf is due to be replaced all the same.
 func TestAChallengeDoesNotExpireUnderLoadThatKeepersOrdered(t *testing.T) {
 	for name, c := range map[string]struct {
 		slow, rebuilding bool
@@ -51,7 +52,7 @@ func TestAChallengeDoesNotExpireUnderLoadThatKeepersOrdered(t *testing.T) {
 		want             judge.Outcome
 	}{
 		"a slow host among the last k of a rebuild": {true, true, 3, judge.Passed},
-		"one that is never done with that load":     {true, true, 6, judge.Stalled},
+		"one that bears that load for longer":       {true, true, 6, judge.Passed},
 		"a slow host that no rebuild reads":         {true, false, 3, judge.Stalled},
 		"a quick host that stalls in a rebuild":     {false, true, 3, judge.Stalled},
 	} {
@@ -72,8 +73,9 @@ func TestAChallengeDoesNotExpireUnderLoadThatKeepersOrdered(t *testing.T) {
 				*history = *judge.NewHost(k.Host.Num, settings.Network{Deadline: k.Deadline})
 			})
 
-			// The host answers once it has been late for some graces, by the keeper's clock.
-			answer, lates := make(chan struct{}), 0
+			// The host answers pings, and the challenge once it has been late for some graces.
+			answer := make(chan struct{})
+			defer time.AfterFunc(k.Deadline.ChallengeLate()+c.graces*k.Deadline.Grace(), func() { close(answer) }).Stop()
 			api.Prove.Handle(k.Server, func(ctx context.Context, _ rpc.Caller, _ api.Challenge) (api.Answer, error) {
 				select {
 				case <-answer:
@@ -86,16 +88,16 @@ func TestAChallengeDoesNotExpireUnderLoadThatKeepersOrdered(t *testing.T) {
 			k.Tasks.Go(func(context.Context) {
 				for pause.For(ticking, time.Millisecond) {
 					k.Members.AdvanceClock(k.SteadyTime(), true)
+					w.WithHistory(func(history *judge.Host, now judge.Time) { history.Heard(now, now) })
 				}
 			})
 			held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
-			got := k.awaitAnswer(t.Context(), &load.Permit{Leave: func() {}}, w, held, challenge.NewQuestion(k.Host.Peer, held.Shelf, nil), func() {
-				if lates++; lates == int(c.graces*k.Deadline.Grace()/k.Deadline.Beat()) {
-					close(answer)
-				}
-			})
+			got := k.awaitAnswer(t.Context(), &load.Permit{Leave: func() {}}, w, held, challenge.NewQuestion(k.Host.Peer, held.Shelf, nil))
 			if got != c.want {
 				t.Errorf("the challenge was %v", got)
+			}
+			if _, fault, _ := k.latest(held); got == judge.Passed && fault.Overdue != group.Replace {
+				t.Errorf("until the answer, the seat's fault was %+v", fault)
 			}
 		})
 	}

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
@@ -16,6 +18,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/probe"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/system/guard"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -84,10 +88,14 @@ var errInconclusive = errors.New("the probe was inconclusive")
 // the host fails. A complaint that takes long, or cannot be judged now, is saved, so that it
 // outlives this keeper and the host's absence.
 //
-// Load or absence excuses a host from one failed read, and not from the next. A host can feign
-// both, and would otherwise keep its seats for as long as a storm lasts.
+// The complaint stays open until the host serves the first read of a check. Until then the time for
+// which it has not served adds up, and it loses the shelf at the limit. Load and absence stop
+// neither: a host can feign both, or serve for a moment in each check.
 func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catalog.Complaint, evidence *api.Evidence) error {
-	if !s.groups.FetchList(ctx, c.Group) { // or the complaint would seem to name no file
+	newHere := s.newToKeeper(host.Num)
+	if c.Unserved > 0 && !newHere && !pause.For(ctx, s.recheckDelay()) {
+		return ctx.Err()
+	} else if !s.groups.FetchList(ctx, c.Group) { // or the complaint would seem to name no file
 		return node.ErrNoList
 	}
 	before, known := s.Catalog.Group(c.Group)
@@ -97,16 +105,30 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	}
 	req.Evidence = evidence // checked against the host's own proved block
 	late := time.AfterFunc(s.Deadline.ProbeLate(), func() { s.saveComplaint(ctx, host, c) })
-	outcome, excusable := s.judgeRead(ctx, host, req)
+	var found finding
+	if newHere {
+		found = s.judgeReadSaving(ctx, host, c, req)
+	} else {
+		found = s.judgeRead(ctx, host, req)
+	}
 	late.Stop()
-	if excuse := excusable && !s.excuseUsed(host); excuse || outcome == judge.Void {
-		open := c
-		open.Excused = excuse
+	outcome, open := found.outcome, c
+	if found.unserved > 0 {
+		open.Unserved = unservedBy(host) + found.unserved
+	}
+	switch {
+	case outcome == judge.Lied || outcome == judge.Admitted || outcome == judge.Excused:
+	case open.Unserved >= s.Deadline.ReplaceAfter() && found.unserved > 0:
+		outcome = judge.Stalled
+	case outcome == judge.Stalled && (!found.excusable || s.failedReadLately(host)):
+	case outcome == judge.Void || found.unserved > 0:
 		return errors.Join(errInconclusive, s.saveComplaint(ctx, host, open))
 	}
 	s.checked.Set(hostComplaint{host.Num, c.Subject()})
-	if outcome == judge.Stalled && s.awaitAdmission(ctx, host, c.Group) {
-		outcome = judge.Admitted
+	if outcome == judge.Stalled {
+		if held, _, _ = s.latest(held); s.awaitAdmission(ctx, host, c.Group) {
+			outcome = judge.Admitted
+		}
 	}
 	// A shelf with a hole that cannot be filled is repaired in place more often than a check can
 	// end. Each repair changes its seat, and that must not void the verdict.
@@ -117,36 +139,103 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 		s.members.MonitorOf(host.Num).NoteLoss()
 		if err := s.RecordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
 			return s.RecordOffence(ctx, host, judge.FailedRead, held.Shelf.Group)
-		} else if err != nil && !errors.Is(err, catalog.ErrConflict) {
+		} else if _, _, holds := s.latest(held); err != nil && (!errors.Is(err, catalog.ErrConflict) || holds && outcome == judge.Stalled) {
 			return errors.Join(err, s.saveComplaint(ctx, host, c))
 		}
 	}
 	return s.dropComplaint(ctx, host.Num, c)
 }
 
-// excuseUsed reports whether a host has lately failed a read, whether or not that was excused.
-func (s *Service) excuseUsed(h catalog.Host) bool {
-	return s.failedReadLately(h) || slices.ContainsFunc(h.Complaints, func(c catalog.Complaint) bool { return c.Excused })
+// unservedBy returns for how long a host has failed the reads of its open complaints.
+func unservedBy(h catalog.Host) (longest time.Duration) {
+	for _, c := range h.Complaints {
+		longest = max(longest, c.Unserved)
+	}
+	return longest
+}
+
+// recheckDelay is drawn at random, so that a host cannot serve only when it knows that a check begins.
+func (s *Service) recheckDelay() time.Duration {
+	return s.Deadline.Recheck() - time.Duration(node.Rand.Int64N(int64(s.Deadline.Recheck()*2/3)))
+}
+
+// finding is how one check has ended.
+type finding struct {
+	outcome  judge.Outcome
+	unserved time.Duration // for how long the host failed its reads, up to the time that it had
+	// excusable means that a stall alone is no verdict: repairs were loading the host, or it was
+	// away or out of reach for so long that it had little time to answer.
+	excusable bool
 }
 
 // judgeRead goes by what this keeper reads, and by no other host's word. Wrong bytes always
-// count, and withheld ones only if the keeper was fit to judge. A stall is excusable if repairs
-// were loading the host, or it was away for so long that it had little time to answer.
-func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) (_ judge.Outcome, excusable bool) {
+// count, and withheld ones only if the keeper was fit to judge.
+func (s *Service) judgeRead(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) finding {
 	loaded := s.loadedByRepair(host.Num)
 	before := s.uptimeOf(host.Num)
-	if !before.answering {
-		return judge.Void, false // Package members judges silence.
+	if !before.answering && !before.present {
+		return finding{outcome: judge.Void} // Package members judges silence.
 	}
-	if outcome := s.readUntilServed(ctx, host, req); outcome != judge.Stalled {
-		return outcome, false
-	}
+	found := s.readUntilServed(ctx, host, req)
 	after := s.uptimeOf(host.Num)
 	unfit, absent, slack := after.unfit-before.unfit, after.absent-before.absent, s.Deadline.ProbeSlack()
-	if after.monitor != before.monitor || unfit > slack {
-		return judge.Void, false
+	if after.monitor != before.monitor || unfit > slack || ctx.Err() != nil {
+		if found.unserved = 0; found.outcome == judge.Stalled {
+			return finding{outcome: judge.Void}
+		}
 	}
-	return judge.Stalled, !after.answering || unfit+absent > slack || loaded || s.loadedByRepair(host.Num)
+	found.excusable = found.excusable || !after.answering || unfit+absent > slack || loaded || s.loadedByRepair(host.Num)
+	return found
+}
+
+func (s *Service) newToKeeper(num group.HostNum) (is bool) {
+	s.members.MonitorOf(num).WithHistory(func(history *judge.Host, now judge.Time) { is = history.NewToKeeper(now) })
+	return is
+}
+
+// judgeReadSaving is [Service.judgeRead] for a keeper that may not stay until the check ends. It times a
+// read that makes no headway as it would a challenge, saves that time in the complaint, and stops at the limit.
+func (s *Service) judgeReadSaving(ctx context.Context, host catalog.Host, c catalog.Complaint, req api.ReadProbeRequest) finding {
+	reading, stop := context.WithCancel(ctx)
+	defer stop()
+	var headway gather.Headway
+	ended := make(chan finding, 1)
+	s.Tasks.Go(func(context.Context) {
+		var found finding
+		guard.Run(func() { found = s.judgeRead(headway.Follow(reading), host, req) })
+		ended <- found
+	})
+	w, before := s.members.MonitorOf(host.Num), unservedBy(host)
+	var timer judge.Challenge
+	w.WithHistory(func(history *judge.Host, now judge.Time) { timer = history.Open(now) })
+	beat := time.NewTicker(s.Deadline.Beat())
+	defer beat.Stop()
+	for {
+		select {
+		case found := <-ended:
+			return found
+		case <-ctx.Done():
+			return finding{outcome: judge.Void}
+		case <-beat.C:
+		}
+		wait, overdue := before, group.Overdue(0)
+		ours := w.WithHistory(func(history *judge.Host, now judge.Time) {
+			if headway.Made() {
+				timer = history.Open(now)
+			}
+			wait, overdue = history.Unanswered(now, timer, before)
+		})
+		switch {
+		case !ours:
+			return finding{outcome: judge.Void}
+		case wait <= max(before, c.Unserved):
+		case overdue == group.Replace:
+			return finding{outcome: judge.Stalled, unserved: wait - before}
+		default:
+			c.Unserved = wait
+			_ = s.saveComplaint(ctx, host, c) // If this fails, the next step will do.
+		}
+	}
 }
 
 // readsPerCheck is the most reads that a check makes of a host that refuses each at once.
@@ -154,32 +243,37 @@ const readsPerCheck = 4
 
 // readUntilServed gives a host as long to serve as a challenge does, so that one broken
 // connection or a brief refusal costs it nothing.
-func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) judge.Outcome {
-	for began := time.Now(); ; {
+func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) (found finding) {
+	end := func(outcome judge.Outcome) finding { found.outcome = outcome; return found }
+	for began := time.Now(); ; found.unserved = min(time.Since(began), req.Within) {
 		next := time.Now().Add(req.Within / (readsPerCheck - 1))
 		switch probe.Read.Run(ctx, s.Node, req) {
 		case api.Served:
-			return judge.Passed
+			return end(judge.Passed)
 		case api.Wrong:
-			return judge.Lied
+			return end(judge.Lied)
 		case api.Unreachable:
-			return judge.Void
+			if !s.uptimeOf(host.Num).present {
+				return end(judge.Void)
+			}
+			found.excusable = true // It may be hiding from readers, or have only just gone down.
 		case api.SharesLate:
 			if s.loadedByRepair(host.Num) {
-				return judge.Void // A link keeps a part for readers, but all rebuilders share one queue.
+				return end(judge.Void) // A link keeps a part for readers, but all rebuilders share one queue.
 			}
 		}
 		if time.Since(began) >= req.Within {
-			return judge.Stalled
+			found.unserved = req.Within
+			return end(judge.Stalled)
 		}
 		if s.admitsLoss(ctx, host, req.Group) {
-			return judge.Admitted
+			return end(judge.Admitted)
 		}
 		if _, _, owed := s.probeFor(host, catalog.Complaint{Group: req.Group, Offset: req.Place.Offset, Stripe: req.Stripe}); !owed {
-			return judge.Excused // The loss has been recorded meanwhile.
+			return end(judge.Excused) // The loss has been recorded meanwhile.
 		}
 		if !pause.For(ctx, time.Until(next)) {
-			return judge.Void
+			return end(judge.Void)
 		}
 	}
 }
@@ -188,12 +282,17 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 // in a storm, or because some rebuild has too few quicker sources. Such a host may be late with
 // any answer, and to move its shelves would add to the load.
 func (s *Service) loadedByRepair(num group.HostNum) bool {
+	return isSlow(s.View().Host(num)) && s.load.InStorm() || s.rebuildsLack(num, func(c erasure.Code) int { return c.D })
+}
+
+func isSlow(h *view.Host) bool { return h.SlowLink || h.Standing() == api.Slow }
+
+// rebuildsLack reports whether a host is slow, and one of its groups is being rebuilt with fewer quick
+// sources than some number.
+func (s *Service) rebuildsLack(num group.HostNum, sources func(erasure.Code) int) bool {
 	v := s.View()
-	if h := v.Host(num); !h.SlowLink && h.Standing() != api.Slow {
-		return false
-	}
-	return s.load.InStorm() || len(v.Rebuilding) > 0 && slices.ContainsFunc(s.Catalog.RecordsOf(num), func(rec *group.Record) bool {
-		return v.Rebuilding[rec.ID] && v.Swarm.QuickSources(rec) < rec.Code.D
+	return isSlow(v.Host(num)) && len(v.Rebuilding) > 0 && slices.ContainsFunc(s.Catalog.RecordsOf(num), func(rec *group.Record) bool {
+		return v.Rebuilding[rec.ID] && v.Swarm.QuickSources(rec) < sources(rec.Code)
 	})
 }
 
@@ -202,6 +301,7 @@ func (s *Service) loadedByRepair(num group.HostNum) bool {
 type uptime struct {
 	monitor   *members.Monitor // nil unless the host is this keeper's
 	answering bool             // the host is answering pings now
+	present   bool             // see [judge.Host.Present]
 	absent    time.Duration    // time in which the host was silent
 	unfit     time.Duration    // time in which this keeper was unfit to judge
 }
@@ -210,7 +310,7 @@ func (s *Service) uptimeOf(num group.HostNum) (a uptime) {
 	w := s.members.MonitorOf(num)
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		unfit := max(now.Real, s.SteadyTime()) - now.Fair // just after a pause, the clock has yet to tick
-		a = uptime{w, !history.Silent(now), history.Absence(now), unfit}
+		a = uptime{w, !history.Silent(now), history.Present(now), history.Absence(now), unfit}
 	})
 	return a
 }

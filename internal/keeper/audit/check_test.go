@@ -68,7 +68,8 @@ func (k rig) verdict(t *testing.T, within time.Duration) (_ judge.Outcome, excus
 	check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
 	req, _, _ := k.probeFor(k.Host, catalog.Complaint{Group: k.Rec.ID})
 	req.Within = within
-	return k.judgeRead(t.Context(), k.Host, req)
+	found := k.judgeRead(t.Context(), k.Host, req)
+	return found.outcome, found.excusable
 }
 
 func TestACheckReadsUnderNewAnonymousKeysUntilItsTimeIsUp(t *testing.T) {

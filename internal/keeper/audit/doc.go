@@ -17,6 +17,8 @@
 //  4. Package challenge hashes each proof up to the root. The keeper needs no copy of the file.
 //  5. Until the host answers, the keeper repeats the same seed, or a host could wait for
 //     cells that it still has. A late seed goes into the catalog, for any later keeper (awaitAnswer).
+//  6. So does the wait. After a grace the shelf is rebuilt, and half a grace later replaced, whatever
+//     excuse the host has ([judge.Host.Unanswered]). An answer before that ends the matter.
 //
 // The outcome is one of these:
 //
@@ -28,7 +30,7 @@
 //	Void      there is no verdict     the challenge is put again
 //
 // [Service.RecordLoss] marks a lost shelf in the catalog, where package repair finds it. A
-// host that does not answer pings either has not stalled: package members judges silence.
+// host that is silent, or slow under the load of repairs, is not blamed for a stall.
 //
 // # Reads
 //

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
@@ -24,10 +25,7 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 			return err
 		}
 	}
-	since := s.SteadyTime() - s.Settings.ProofPeriod()
-	s.members.MonitorOf(held.Seat.Host).WithHistory(func(history *judge.Host, _ judge.Time) {
-		since = cmp.Or(history.LastSound(held.Shelf.Group), since)
-	})
+	since := s.lastSound(held)
 	s.withAudit(held.Seat.Host, func(a *hostAudit) {
 		if firstMS, again := a.unrecorded[held]; again { // An earlier try keeps its date.
 			since = min(since, time.Duration(firstMS)*time.Millisecond)
@@ -59,6 +57,32 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 		return s.RecordOffence(ctx, holder, judge.Lie, held.Shelf.Group)
 	}
 	return nil
+}
+
+// lastSound returns the earliest steady time at which a shelf can have been lost.
+func (s *Service) lastSound(held groups.Holding) time.Duration {
+	since := s.SteadyTime() - s.Settings.ProofPeriod()
+	s.members.MonitorOf(held.Seat.Host).WithHistory(func(history *judge.Host, _ judge.Time) {
+		since = cmp.Or(history.LastSound(held.Shelf.Group), since)
+	})
+	return since
+}
+
+// recordWait writes down a late challenge: its seed, for how long it has been waited for, and
+// what follows. If that fails, the next beat tries again.
+func (s *Service) recordWait(ctx context.Context, held groups.Holding, seed slot.Seed, wait time.Duration, overdue group.Overdue) {
+	if overdue != 0 && (s.Health.LinkSuspect() || s.checkOwnLink(ctx) != nil) {
+		return
+	}
+	since := s.lastSound(held)
+	err := s.groups.Amend(ctx, held, func(rec *group.Record) {
+		seats.MarkLate(rec, held.Shelf.Index, seed)
+		seats.MarkUnanswered(rec, held.Shelf.Index, wait, overdue, since.Milliseconds())
+	})
+	if err == nil && overdue != 0 {
+		s.Log.Info("proof overdue", "group", held.Shelf.Group, "index", held.Shelf.Index, "host", s.HostName(held.Seat.Host), "for", wait)
+		s.RepairDue.Raise()
+	}
 }
 
 // countUnrecorded publishes, in a host's status, the losses that the catalog refused. It forgets

@@ -37,8 +37,9 @@ func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
 	}
 	if s.Tasks.Start(routineProbeTask, record.Num, func(ctx context.Context) error { s.routineProbe(ctx, record); return nil }) {
 		// An extra probe leaves the schedule alone, or all hosts would fall due together ever after.
+		// The next is early by a random time, or a host could serve only when it knew that one was due.
 		if a.probeSoon = false; due {
-			a.lastProbe = now.Real
+			a.lastProbe = now.Real - time.Duration(node.Rand.Int64N(int64(s.Deadline.ProbeInterval()/2)))
 		}
 	}
 }
@@ -92,7 +93,7 @@ func (s *Service) routineProbeTimeout(host catalog.Host) time.Duration {
 }
 
 // disputedAt is how many routine probes in a row must fail for a warning: those of two
-// deadlines. Liars with a tenth of the seats could fake that once in a million times.
+// deadlines at most. Liars with a tenth of the seats could fake that once in a million times.
 const disputedAt = 6
 
 // ReportDisputed warns of hosts that fail other hosts' reads, and keep their seats because they

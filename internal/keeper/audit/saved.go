@@ -21,7 +21,7 @@ import (
 const maxComplaints = 2 * judge.DismissAt
 
 // saveComplaint adds a complaint to a host's record, unless that has too many, or has one for
-// the same shelf. An excused complaint replaces that one, and keeps its date.
+// the same shelf. One that has gone unserved for longer replaces that one, and keeps its date.
 func (s *Service) saveComplaint(ctx context.Context, host catalog.Host, c catalog.Complaint) error {
 	if _, _, ok := s.probeFor(host, c); !ok {
 		return nil
@@ -30,7 +30,7 @@ func (s *Service) saveComplaint(ctx context.Context, host catalog.Host, c catalo
 		switch at := slices.IndexFunc(complaints, func(old catalog.Complaint) bool { return old.Group == c.Group }); {
 		case at < 0 && len(complaints) < maxComplaints:
 			return append(complaints, c)
-		case at >= 0 && c.Excused:
+		case at >= 0 && c.Unserved > complaints[at].Unserved:
 			c.MadeMS = complaints[at].MadeMS
 			complaints[at] = c
 		}

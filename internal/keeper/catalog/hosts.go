@@ -32,6 +32,8 @@ type Host struct {
 	LiedAbout  []group.ID     `cbor:"11,keyasint,omitempty"` // the shelves behind its count of lies
 	Downtime   time.Duration  `cbor:"12,keyasint,omitempty"` // see [judge.Host.Downtime]; saved only now and then
 	JoinedMS   int64          `cbor:"13,keyasint,omitempty"` // when it last joined with no seat, in Unix time; an absence does not change it
+	// DownSinceMS is the date of Downtime, in Unix time. It dates losses, and judges nobody.
+	DownSinceMS int64 `cbor:"20,keyasint,omitempty"`
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
 	judged   int64 // the revision at which its standing or failed reads last changed
@@ -51,8 +53,8 @@ type Complaint struct {
 	Offset int64    `cbor:"2,keyasint"`
 	Stripe int64    `cbor:"3,keyasint"`
 	MadeMS int64    `cbor:"4,keyasint"` // when it was first made, in Unix time
-	// Excused means that the host has failed one read of it while overloaded or partly absent.
-	Excused bool `cbor:"5,keyasint"`
+	// Unserved is for how long the host has failed the keeper's reads, in checks that ended with no verdict.
+	Unserved time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // Subject returns what two complaints of the same stripe have in common.

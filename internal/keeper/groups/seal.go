@@ -185,7 +185,7 @@ func (s *Service) putList(ctx context.Context, signed func() (api.SealOrder, err
 	return err
 }
 
-// Damaged reports whether any of a group's shelves is known to lack a slot.
+// Damaged reports whether any of a group's shelves is known to lack a slot, or is overdue with its proof.
 func Damaged(rec *group.Record) bool {
-	return slices.ContainsFunc(rec.Faults, func(t group.Fault) bool { return t.Kind != group.Late })
+	return slices.ContainsFunc(rec.Faults, func(t group.Fault) bool { return t.Kind != group.Late || t.Overdue != 0 })
 }

@@ -8,12 +8,14 @@ import "time"
 // it, one whose keepers never run for a whole grace.
 //
 // A slow host is silent for most of the time too, and is not down. So a silence stays in the balance
-// only if probers missed the host, and it then answered promptly. While it lasts, it counts once a ping has failed.
+// only if the host then answered promptly. While it lasts, it counts once a ping has failed. Probers must
+// have answered, so that the keeper is not the one cut off, but need not have missed the host: it could answer them alone.
 type downtime struct {
 	balance    time.Duration // without the present silence
-	missedFor  time.Duration // how much of the present silence probers have confirmed, up to a grace
+	missedFor  time.Duration // for how much of the present silence probers have answered, up to a grace
 	pingFailed bool          // in the present silence
 	unsure     time.Duration // the last missedFor, if a late answer ended it
+	downSince  time.Duration // real; when the first silence in the balance began
 	heardAt    time.Duration // fair
 	metAt      time.Duration // real; of the first ping
 }
@@ -26,22 +28,32 @@ func (h *Host) Downtime() time.Duration {
 	return h.balance
 }
 
+// DownSince returns the real time at which the first silence in the host's balance began, or else its latest.
+func (h *Host) DownSince() time.Duration {
+	if h.balance > 0 && h.downSince != 0 {
+		return h.downSince
+	}
+	return h.since.Real
+}
+
 // capped leaves a host that is mostly down half a grace to answer for, before it is good again.
 func (h *Host) capped(balance time.Duration) time.Duration {
 	return min(balance, h.deadline.DowntimeLimit()+h.deadline.Recheck())
 }
 
-// ResumeDowntime carries on from a saved balance. That may be stale, so it is never enough alone
-// to make the host gone.
-func (h *Host) ResumeDowntime(saved time.Duration) {
-	h.balance = min(saved, h.deadline.DowntimeLimit()-h.deadline.Prompt())
+// ResumeDowntime carries on from a saved balance and its date. They may be stale, so they are never
+// enough alone to make a host gone, but they keep one gone that is.
+func (h *Host) ResumeDowntime(saved, since time.Duration, gone bool) {
+	if h.balance, h.downSince = saved, since; !gone {
+		h.balance = min(saved, h.deadline.DowntimeLimit()-h.deadline.Prompt())
+	}
 }
 
 // DowntimeUnsaved reports whether the balance is far enough from a saved one to be worth a write.
 // A keeper that has only just met the host may be one that keeps restarting, and writes more often.
 func (h *Host) DowntimeUnsaved(now Time, saved time.Duration) bool {
 	step := min(max((now.Real-h.metAt)/8, h.deadline.Prompt()), h.deadline.Recheck())
-	return (h.Downtime() - saved).Abs() > step
+	return (h.Downtime()-saved).Abs() > step || h.Downtime() == 0 && saved > 0 // or its date would be taken for a later silence's
 }
 
 // PingFailed records that a ping that was sent at asked has been refused, or has run out of time.
@@ -49,10 +61,22 @@ func (h *Host) PingFailed(asked Time) {
 	h.pingFailed = h.pingFailed || h.waiting && asked.Real >= h.since.Real
 }
 
+// StillGone counts the silence of a host that is gone, which nobody is asked to probe. Otherwise one
+// that is mostly down would be good again at its next answer.
+func (h *Host) StillGone(now Time) { h.countSilence(now) }
+
+// countSilence takes the present silence for downtime, as far as a time.
+func (h *Host) countSilence(until Time) {
+	h.missedFor = max(h.missedFor, min(until.Fair-max(h.since.Fair, h.excused, h.lateAnswer), h.deadline.Grace()))
+}
+
 // settleDowntime brings the balance up to date when an answer comes.
 func (h *Host) settleDowntime(now Time, prompt bool) {
 	if h.met && !h.Silent(now) {
 		h.balance = max(0, h.balance-(now.Fair-h.heardAt))
+	}
+	if h.balance == 0 && h.unsure == 0 {
+		h.downSince = h.since.Real
 	}
 	// A process that was paused answers its oldest ping first, and the latest a moment later.
 	if h.pingFailed || h.missedFor > h.deadline.Unobserved() {

@@ -355,3 +355,29 @@ func TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas(t *testing.T) {
 		t.Errorf("%d of %d shelves were asked", len(last), len(held))
 	}
 }
+
+func TestOnlyTheKeepersOwnTroubleStopsTheWaitForAnAnswer(t *testing.T) {
+	for name, c := range map[string]struct {
+		scene scene
+		want  group.Overdue
+	}{
+		"the host answers pings":   {calm, group.Replace},
+		"it is silent":             {silent, group.Replace},
+		"it answers only probers":  {scene{probers: Reached}, group.Replace},
+		"no prober answers":        {scene{probers: NoProber}, 0},
+		"the keeper has no quorum": {scene{probers: Missed, unfit: true}, 0},
+	} {
+		s := newStory()
+		timer := s.host.Open(s.now())
+		overdue := func() group.Overdue { _, o := s.host.Unanswered(s.now(), timer, 0); return o }
+		if s.play(grace-beat, c.scene, nil); overdue() != 0 {
+			t.Errorf("%s: it is overdue inside the grace", name)
+		}
+		if s.play(5*beat, c.scene, nil); overdue() != min(c.want, group.Rebuild) {
+			t.Errorf("%s: after the grace, overdue is %d", name, overdue())
+		}
+		if s.play(grace/2, c.scene, nil); overdue() != c.want {
+			t.Errorf("%s: in the end, overdue is %d", name, overdue())
+		}
+	}
+}

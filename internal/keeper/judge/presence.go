@@ -39,6 +39,7 @@ type presence struct {
 	probedAt    time.Duration // fair time at which that probe began
 	reachedAt   time.Duration // and the last probe that reached the host
 	lateAnswer  time.Duration // fair time of the last late answer, to any keeper
+	answered    time.Duration // fair time at which the latest ping that it has answered was sent
 	absent      time.Duration // fair length of its past silences
 	excused     time.Duration // fair time before which nothing counts
 	lateUntil   time.Duration // real
@@ -81,7 +82,7 @@ func (h *Host) Ping(now Time) bool {
 func (h *Host) Heard(now, asked Time) {
 	prompt := now.Fair-asked.Fair <= h.deadline.Prompt()
 	h.settleDowntime(now, prompt)
-	h.absent = h.Absence(now)
+	h.absent, h.answered = h.Absence(now), max(h.answered, asked.Fair)
 	h.met, h.waiting, h.probeResult = true, false, NotAsked
 	if !prompt {
 		h.lateUntil = now.Real + h.deadline.SlowFor()
@@ -98,8 +99,17 @@ func (h *Host) OnlySlow(now Time) bool {
 	return h.lateAnswer != 0 && now.Fair-h.lateAnswer < h.deadline.Grace()
 }
 
+// Present reports whether the host is answering this keeper, even if late.
+func (h *Host) Present(now Time) bool { return h.met && (!h.Silent(now) || h.OnlySlow(now)) }
+
 // PingsLate reports whether the host has lately taken over two beats to answer a ping.
 func (h *Host) PingsLate(now Time) bool { return now.Real < h.lateUntil }
+
+// NewToKeeper reports whether this keeper has had the host for less than a grace. It may then be one
+// of many that each leave before anything has run out of time, and must write down what it sees.
+func (h *Host) NewToKeeper(now Time) bool {
+	return h.metAt != 0 && now.Real-h.metAt < h.deadline.AnswerLimit()
+}
 
 // Met reports whether the host has ever answered this keeper.
 func (h *Host) Met() bool { return h.met }
@@ -107,8 +117,13 @@ func (h *Host) Met() bool { return h.met }
 // Silent reports whether the host has left a ping unanswered for two beats.
 func (h *Host) Silent(now Time) bool { return h.silence(now) > h.deadline.Prompt() }
 
-// SilentSince returns the real time at which the present silence began.
-func (h *Host) SilentSince() time.Duration { return h.since.Real }
+// SilentSince returns the real time at which the present silence began, perhaps under an earlier keeper.
+func (h *Host) SilentSince() time.Duration {
+	if !h.met {
+		return h.DownSince()
+	}
+	return h.since.Real
+}
 
 // Absence returns the fair length of all the host's silences so far.
 func (h *Host) Absence(now Time) time.Duration {
@@ -130,8 +145,9 @@ func (h *Host) NoteProbe(asked Time, t ProbeResult) {
 	if h.waiting && asked.Real >= h.since.Real {
 		if h.probeResult, h.probedAt = t, asked.Fair; t == Reached {
 			h.reachedAt = max(h.reachedAt, asked.Fair)
-		} else if t == Missed {
-			h.missedFor = max(h.missedFor, min(asked.Fair-max(h.since.Fair, h.excused, h.reachedAt), h.deadline.Grace()))
+		}
+		if t == Missed || t == Reached {
+			h.countSilence(asked)
 		}
 	}
 }

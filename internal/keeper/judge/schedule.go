@@ -221,13 +221,38 @@ func (h *Host) Again(now Time, c Challenge, since time.Duration) bool {
 // catalog, so that another keeper would use the same seed.
 func (h *Host) Late(now Time, c Challenge) bool { return h.overdue(now, c, h.deadline.ChallengeLate()) }
 
-// Excusable reports whether a challenge is late, and load may still be taken for the cause. The
-// excuse has an end, since a host can feign the signs of load.
-func (h *Host) Excusable(now Time, c Challenge) bool {
-	return h.Late(now, c) && !h.overdue(now, c, h.deadline.ComplaintLimit())
+// Unanswered returns for how long a challenge has been waited for, in whole steps, and what follows for
+// its seat. Earlier keepers had waited for some time before. Nothing that a host does or says
+// stops this timer: its excuses bear only on [Host.Expired].
+//
+// Until it is past the grace, one keeper's wait counts only as far as the host has answered pings that were sent
+// later. The next keeper must ask again, so keepers that never stay for a slow host's
+// answer would otherwise add their waits up to its loss.
+func (h *Host) Unanswered(now Time, c Challenge, before time.Duration) (time.Duration, group.Overdue) {
+	opened := max(c.opened.Fair, h.excused)
+	until := max(opened, h.answered)
+	// A silence that no prober could test may be the keeper's own.
+	tested := !h.Silent(now) || h.probeResult == Missed || h.probeResult == Reached
+	if tested && now.Fair-opened >= h.deadline.AnswerLimit() {
+		until = now.Fair
+	}
+	step := h.deadline.UnansweredStep()
+	if before > 0 {
+		step /= 3 // Keepers have changed, and each change loses what is left over.
+	}
+	switch wait := before + (until - opened).Truncate(step); {
+	case wait+step/2 < h.deadline.ChallengeLate() && !h.NewToKeeper(now):
+		return before, 0 // It is not worth a write yet.
+	case wait+step/2 >= h.deadline.ReplaceAfter(): // A step may not divide it exactly.
+		return wait, group.Replace
+	case wait+step/2 >= h.deadline.Grace():
+		return wait, group.Rebuild
+	default:
+		return wait, 0
+	}
 }
 
-// Expired reports whether the host has had its grace to answer a challenge.
+// Expired reports whether the host has had its grace to answer a challenge, and so is to blame.
 func (h *Host) Expired(now Time, c Challenge) bool {
 	return h.overdue(now, c, h.deadline.AnswerLimit())
 }

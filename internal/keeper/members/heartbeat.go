@@ -134,6 +134,8 @@ func (s *Service) pingHosts(v *view.View) {
 			if !retired {
 				silent = append(silent, h.record)
 				s.startPatientProbe(v, w, h.record)
+			} else {
+				w.history.StillGone(now)
 			}
 		}
 		if !t.blind {
@@ -172,7 +174,7 @@ func (s *Service) startPing(v *view.View, h *host, now judge.Time) {
 	if req.AskMark {
 		call = api.PingForMark
 	}
-	pinging, cancel := w.pings.add(s.Tasks.Context())
+	pinging, cancel := w.pings.add(s.Tasks.Context(), now.Real, s.Deadline.KeptPingInterval())
 	s.Tasks.Go(func(ctx context.Context) {
 		defer cancel()
 		if tell {

@@ -181,7 +181,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		} else if h.monitor == nil {
 			h.monitor = &Monitor{table: t, num: num, history: judge.NewHost(num, s.Settings)}
 			h.monitor.history.Resume(h.status.Proved)
-			h.monitor.history.ResumeDowntime(h.record.Downtime)
+			h.monitor.history.ResumeDowntime(h.record.Downtime, time.Duration(h.record.DownSinceMS)*time.Millisecond, h.retired())
 		}
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)

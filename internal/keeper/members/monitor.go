@@ -21,6 +21,7 @@ type OwnHost struct {
 	Now     judge.Time
 
 	Ready           bool   // the host answers this keeper, and is not banned
+	Missed          bool   // it does not, though other hosts do, and it still has its seats
 	CheckedIn       uint64 // the generation in which its mark was last checked
 	HasTally        bool
 	HasNews         bool // this keeper has sent the host the set and the revocations
@@ -72,6 +73,7 @@ func (m *Monitor) Snapshot() (own OwnHost, ok bool) {
 		own = OwnHost{
 			Monitor: m, Record: h.record, Status: h.status, Now: now,
 			Ready:     m.history.Met() && !m.history.Silent(now) && h.record.Standing != api.Banned,
+			Missed:    m.history.Silent(now) && !h.retired() && !m.table.blind,
 			CheckedIn: m.checked, HasTally: m.tally != nil, HasNews: m.toldAt != 0, InventoryWanted: m.inventoryWanted,
 		}
 	})

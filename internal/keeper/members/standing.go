@@ -32,13 +32,14 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 			if !w.history.Silent(now) {
 				since = now.Real.Milliseconds() - s.Deadline.Grace().Milliseconds()
 			}
-			s.setStanding(record, api.Gone, since)
-		} else if w.history.DowntimeUnsaved(now, record.Downtime) {
-			s.saveDowntime(record, w.history.Downtime())
+			s.setStanding(record, api.Gone, min(since, w.history.DownSince().Milliseconds()))
+		} else {
+			s.saveDowntime(record, w.history, now)
 		}
 	case api.Banned:
 		w.returning = false // if it is unbanned, it must prove its shelves afresh
 	case api.Gone:
+		s.saveDowntime(record, w.history, now)
 		// Proofs cannot restore a host that was dismissed for failing its readers.
 		if !w.history.Met() || w.history.Silent(now) || record.Dismissed() {
 			return
@@ -66,10 +67,14 @@ func (m *Monitor) betterKeeper(now judge.Time) identity.ID {
 
 var downtimeTask = &task.Kind{Name: "save a host's downtime", Limit: 16}
 
-// saveDowntime writes down a host's balance of downtime, for its next keeper.
-func (s *Service) saveDowntime(seen catalog.Host, downtime time.Duration) {
+// saveDowntime writes down a host's balance of downtime for its next keeper, if that has changed enough.
+func (s *Service) saveDowntime(seen catalog.Host, history *judge.Host, now judge.Time) {
+	if !history.DowntimeUnsaved(now, seen.Downtime) {
+		return
+	}
+	downtime, sinceMS := history.Downtime(), history.DownSince().Milliseconds()
 	s.Tasks.Start(downtimeTask, seen.Num, func(ctx context.Context) error {
-		return s.updateSeen(ctx, seen, func(h *catalog.Host) { h.Downtime = downtime })
+		return s.updateSeen(ctx, seen, func(h *catalog.Host) { h.Downtime, h.DownSinceMS = downtime, sinceMS })
 	})
 }
 

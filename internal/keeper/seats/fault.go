@@ -1,8 +1,10 @@
 package seats
 
 import (
+	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -36,10 +38,21 @@ func MarkLate(rec *group.Record, index int, seed slot.Seed) {
 	setFault(rec, t)
 }
 
+// MarkUnanswered records for how long a late challenge has been waited for, and what follows from
+// that. The shelf was last known to be sound at soundMS.
+func MarkUnanswered(rec *group.Record, index int, wait time.Duration, overdue group.Overdue, soundMS int64) {
+	t := FaultOf(rec, index)
+	t.Unanswered, t.Overdue = max(t.Unanswered, wait), max(t.Overdue, overdue)
+	if t.Kind == group.Late && t.Overdue != 0 {
+		t.UnixMS = cmp.Or(t.UnixMS, soundMS)
+	}
+	setFault(rec, t)
+}
+
 // Answered records that the seat's holder owes no challenge.
 func Answered(rec *group.Record, index int) {
 	t := FaultOf(rec, index)
-	if t.Seed = (slot.Seed{}); t.Kind == group.Late {
+	if t.Seed, t.Unanswered, t.Overdue = (slot.Seed{}), 0, 0; t.Kind == group.Late {
 		t.Kind = 0
 	}
 	setFault(rec, t)
@@ -51,7 +64,7 @@ func Lose(rec *group.Record, index int, unixMS int64) {
 	if t.Kind < group.Lost {
 		t.UnixMS = unixMS
 	}
-	t.Kind, t.Seed = group.Lost, slot.Seed{}
+	t.Kind, t.Seed, t.Unanswered, t.Overdue = group.Lost, slot.Seed{}, 0, 0
 	setFault(rec, t)
 }
 

@@ -44,7 +44,7 @@ const (
 	Lost      Reason = iota + 1 // it is gone or damaged
 	Departing                   // it is good, and its host wants to leave, or has no room for it
 	Holed                       // it is good, but for some slots
-	AtRisk                      // its host is silent. It may be rebuilt, but not yet change hands
+	AtRisk                      // its host is silent, or its answer is overdue. It may be rebuilt, but not yet change hands
 	Misplaced                   // it is good, but shares a machine or a region with too many of its group
 )
 
@@ -63,20 +63,22 @@ type Need struct {
 	Endangered bool
 	// Extant shelves are still on their holders' disks, and go after those that are not.
 	Extant bool
+	// Unanswered shelves have owed a proof for a grace, and are rebuilt at once though only at risk.
+	Unanswered bool
 }
 
 // Needs returns the work that a group needs.
 func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 	var needs []Need
 	for i, seat := range rec.Seats {
-		h := holder(seat.Host)
-		reason, since := reasonFor(rec.ID, FaultOf(rec, i), h)
+		h, fault := holder(seat.Host), FaultOf(rec, i)
+		reason, since := reasonFor(rec.ID, fault, h)
 		if reason == 0 || !OwesAny(rec, i) {
 			continue
 		}
 		needs = append(needs, Need{
 			Shelf: group.ShelfID{Group: rec.ID, Index: i}, Holder: seat.Host, Reason: reason, SinceMS: since, Bytes: rec.Contents.Span,
-			Extant: reason == Departing || h.Dismissed,
+			Extant: reason == Departing || h.Dismissed, Unanswered: fault.Overdue != 0,
 		})
 	}
 	setMargins(rec, needs)
@@ -134,6 +136,10 @@ func reasonFor(id group.ID, t group.Fault, h Holder) (Reason, int64) {
 		return Lost, t.UnixMS
 	case h.Presence == Gone:
 		return Lost, withHoles(t, h.SinceMS)
+	case t.Overdue == group.Replace:
+		return Lost, t.UnixMS
+	case t.Overdue == group.Rebuild:
+		return AtRisk, t.UnixMS
 	case h.Presence == Silent:
 		return AtRisk, withHoles(t, h.SinceMS)
 	case h.Presence == Leaving:
@@ -211,7 +217,7 @@ func Whole(rec *group.Record, holder func(group.HostNum) Holder) bool {
 // InDoubt reports whether a seat has any fault other than holes that are known.
 func InDoubt(rec *group.Record, index int) bool {
 	t := FaultOf(rec, index)
-	return t.Kind != 0 && (t.Kind != group.Holed || len(t.Holes) == 0)
+	return t.Kind != 0 && (t.Kind != group.Holed || len(t.Holes) == 0 || t.Overdue != 0)
 }
 
 func seatsWith(rec *group.Record, offset int64) (n int) {

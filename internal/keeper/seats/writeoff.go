@@ -21,7 +21,7 @@ func WriteOff(rec *group.Record, offs ...group.WriteOff) {
 			t, rec.Seats[index].Host = group.Fault{Index: index}, group.Vacant
 			Fence(rec, index, 0)
 		} else if t.Kind == group.Holed && had > 0 && len(t.Holes) == 0 {
-			t = group.Fault{Index: index, Seed: t.Seed}
+			t = group.Fault{Index: index, UnixMS: t.UnixMS, Seed: t.Seed, Unanswered: t.Unanswered, Overdue: t.Overdue}
 			if t.Seed != (group.Fault{}).Seed {
 				t.Kind = group.Late
 			}

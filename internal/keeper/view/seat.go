@@ -73,7 +73,7 @@ const (
 func (v *View) SlotState(rec *group.Record, index int, offset int64) string {
 	fault, holder := seats.FaultOf(rec, index), rec.Seats[index].Host
 	switch {
-	case fault.Kind == group.Lost || seats.Lacks(rec, index, offset) || v.Holder(holder).Presence == seats.Gone:
+	case fault.Kind == group.Lost || fault.Overdue == group.Replace || seats.Lacks(rec, index, offset) || v.Holder(holder).Presence == seats.Gone:
 		return Lost
 	case fault.Seed != slot.Seed{} || !v.Host(holder).Reachable() || v.Host(holder).Stale:
 		return Suspect

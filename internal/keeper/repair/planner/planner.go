@@ -125,12 +125,12 @@ func New(d settings.Deadline, rng *rand.Rand) *Planner {
 }
 
 // Queue returns the needs to meet, the most urgent first. Shelves that are only at risk are left out,
-// unless early is set or their group is endangered.
+// unless early is set, their group is endangered, or their proof is overdue.
 func (p *Planner) Queue(now time.Time, needs []seats.Need, early bool) []seats.Need {
 	maps.DeleteFunc(p.histories, func(_ group.ShelfID, h *history) bool {
 		return len(h.moves) == 0 && now.Sub(h.seen) > time.Duration(p.deadline)
 	})
-	needs = slices.DeleteFunc(needs, func(n seats.Need) bool { return n.Reason == seats.AtRisk && !early && !n.Endangered })
+	needs = slices.DeleteFunc(needs, func(n seats.Need) bool { return n.Reason == seats.AtRisk && !early && !n.Endangered && !n.Unanswered })
 	p.strays.prune(now.Add(-time.Duration(p.deadline)), needs)
 	seats.Sort(needs, p.deadline.Grace())
 	p.storm = early

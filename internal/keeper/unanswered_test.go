@@ -1,0 +1,151 @@
+package keeper_test
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// sealedFile returns a file whose group is sealed, and a front on its first holder.
+func (s *swarm) sealedFile() (file, *node, front) {
+	f := s.put(1000)
+	holder := s.awaitWhole(f)[0]
+	time.Sleep(2 * s.deadline.Grace())
+	front := s.putFrontOn(holder)
+	time.Sleep(time.Minute)
+	return f, holder, front
+}
+
+// restartKeeperUntil never lets the keeper run for a grace. It reports whether something happens within a time.
+func (s *swarm) restartKeeperUntil(limit time.Duration, happened func() bool) bool {
+	life := s.deadline.Grace() * 6 / 10
+	for began := time.Now(); time.Since(began)+life <= limit; {
+		s.keeper.stop()
+		s.start(s.keeper)
+		if time.Sleep(life); happened() {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAHostThatStallsLosesItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
+	for name, stall := range map[string]func(front){
+		"proofs": func(f front) { f.proxy.Behave(liar.Conduct{Vice: liar.Stall}) },
+		"reads": func(f front) {
+			api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+				<-ctx.Done()
+				return ctx.Err()
+			})
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, holder, front := s.sealedFile()
+			stall(front)
+			if !s.restartKeeperUntil(trueDeadline, func() bool { return s.isWholeWithout(f, holder) }) {
+				t.Error("the host has its seat after a deadline")
+			}
+		})
+	}
+}
+
+// The keeper never stays for the end of a check, nor for any answer of the slower host.
+func TestASlowHostKeepsItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
+	for _, delay := range []time.Duration{time.Minute, 210 * time.Second} {
+		simtest.RunNamed(t, delay.String(), func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, holder, front := s.sealedFile()
+			front.proxy.Behave(liar.Conduct{Delay: delay})
+			if s.restartKeeperUntil(trueDeadline, func() bool { return s.isWholeWithout(f, holder) }) {
+				t.Error("the host has lost its seat")
+			}
+		})
+	}
+}
+
+func TestADeadHostsSilenceKeepsItsDateWhileTheKeeperKeepsRestarting(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		s.awaitWhole(s.put(1000))[0].stop()
+		warned := func() bool {
+			return slices.ContainsFunc(s.anyStatus().Warnings, func(w string) bool { return strings.Contains(w, "have not been declared gone") })
+		}
+		if !s.restartKeeperUntil(2*s.deadline.Grace(), warned) {
+			t.Errorf("after two graces the warnings are %q", s.anyStatus().Warnings)
+		}
+	})
+}
+
+// No other host could take the seat, so the loss grows old.
+func TestAHostThatIsMostlyDownStaysGoneAndItsLossKeepsItsDate(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const down, up = 270 * time.Second, 15 * time.Second
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		holders := s.awaitWhole(s.put(1000))
+		for _, h := range s.spareHosts(holders) {
+			s.corrupt(h, liar.Conduct{Vice: liar.Dawdle})
+		}
+		host, wasGone, began := holders[0], false, time.Now()
+		for time.Since(began) < trueDeadline {
+			host.stop()
+			time.Sleep(down)
+			s.start(host)
+			time.Sleep(up)
+			gone := s.standing(host) == api.Gone
+			if wasGone && !gone {
+				t.Fatalf("it is %v again after %v", s.standing(host), time.Since(began))
+			}
+			wasGone = gone
+		}
+		if age := s.anyStatus().OldestLoss; !wasGone || age < trueDeadline.Seconds() {
+			t.Errorf("it is %v, and the oldest loss is %v s old", s.standing(host), age)
+		}
+	})
+}
+
+// The holder goes silent as it is challenged, and then takes some time over the answer. Its shelf
+// is rebuilt once the grace is over, and it keeps the seat if it answers soon enough after that.
+func TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat(t *testing.T) {
+	const away = 280 * time.Second
+	for answerAfter, keeps := range map[time.Duration]bool{away + 2*time.Minute: true, away + 4*time.Minute: false} {
+		simtest.RunNamed(t, answerAfter.String(), func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, holder, front := s.sealedFile()
+			spares := s.spareHosts(s.awaitWhole(f))
+			var asked atomic.Pointer[time.Time]
+			front.onPing(func(context.Context, rpc.Caller, *api.PingReply) error {
+				if at := asked.Load(); at != nil && time.Since(*at) < away {
+					return errors.New("away")
+				}
+				return nil
+			})
+			api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+				asked.CompareAndSwap(nil, new(time.Now()))
+				pause.For(ctx, time.Until(asked.Load().Add(answerAfter)))
+				return api.Prove.Do(ctx, front.client, front.real, c)
+			})
+			s.must(inTime(time.Now(), func() bool { return asked.Load() != nil }))
+			time.Sleep(time.Until(asked.Load().Add(s.deadline.Grace() + time.Minute)))
+			if !slices.ContainsFunc(spares, func(h *node) bool { return len(s.shelvesOn(h)) > 0 }) {
+				t.Error("the shelf has not been rebuilt")
+			}
+			time.Sleep(2 * s.deadline.Grace())
+			if got := s.awaitWhole(f)[0] == holder; got != keeps {
+				t.Errorf("that it has its seat is %v", got)
+			}
+		})
+	}
+}
