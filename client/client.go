@@ -78,6 +78,7 @@ type Client struct {
 	replies    replies
 	background backgroundCalls
 
+	searches atomic.Int64 // under way
 	compared atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds
 	timingOf func(settings.Deadline) timing
 

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -70,6 +69,8 @@ func TestAReadWaitsForConnectionsThatOurOtherReadsCrowdOut(t *testing.T) {
 		if err := c.Get(t.Context(), second, io.Discard); err != nil {
 			t.Fatalf("with the link free: %v", err)
 		}
-		knownbug.Shows(t, "B76", err)
+		if err != nil {
+			t.Errorf("with the link full: %v", err)
+		}
 	})
 }

@@ -23,6 +23,10 @@ const maxFailedRounds = 4
 // from us. One that loses a packet or two on a full link takes many seconds.
 const busyLinkBytes = 64 << 10
 
+// maxCrowdedOut is how often a search is repeated because our other reads may have kept it from its
+// hosts. Each takes about as long as a handshake may, so they come to five minutes.
+const maxCrowdedOut = 10
+
 // firstTurn is how long one of several locations is read before the next has a
 // go, besides the round trips. Turns double each round, once the last page has come.
 // A false one, on hosts that trickle, could otherwise keep a reader from the true one for ever.
@@ -81,22 +85,45 @@ func unlessHurried(ctx context.Context, retry func(context.Context) bool) func(c
 func (s *search) run(ctx context.Context, read reader) error {
 	*s = search{client: s.client, cid: s.cid, root: s.root, served: s.served}
 	_, mayWait := ctx.Deadline()
-	mayWait = mayWait || ctx.Value(noRetriesKey{}) == nil
+	hurried := ctx.Value(noRetriesKey{}) != nil
+	mayWait = mayWait || !hurried
 	var retry func(context.Context) bool
-	for {
+	s.client.searches.Add(1)
+	defer s.client.searches.Add(-1)
+	for repeats := 0; ; {
+		crowded := s.client.watchLink()
 		err := s.runOnce(ctx, read)
 		if err == nil || ctx.Err() != nil {
 			return err
 		} else if retry == nil || s.advanced {
-			retry = unlessHurried(ctx, s.client.timing().forHosts(ctx))
+			retry, repeats = unlessHurried(ctx, s.client.timing().forHosts(ctx)), 0
 		}
-		if s.late && mayWait {
+		switch {
+		case s.late && mayWait:
 			ctx, mayWait = gather.WithSilenceTimeout(ctx, s.client.timing().lateHost), false
-		} else if !s.tooFew || !retry(ctx) {
+		case s.tooFew && !hurried && repeats < maxCrowdedOut && crowded() && slices.ContainsFunc(s.tried, hostsAnswer):
+			repeats++
+		case !s.tooFew || !retry(ctx):
 			return interrupted(ctx, err)
 		}
 		s.tried, s.pooled, s.failedRounds, s.late, s.tooFew, s.advanced = nil, 0, 0, false, false, false
 	}
+}
+
+// watchLink returns a function that reports whether our other reads may since have filled the link for
+// long enough to fail a search. A full link drops packets, and a new connection backs off further than they do.
+func (c *Client) watchLink() (crowded func() bool) {
+	const longWait = 10 * time.Second // Refusals take less.
+	began, received, others := time.Now(), c.gatherer.Received(), c.searches.Load() > 1
+	return func() bool {
+		return (others || c.searches.Load() > 1) && time.Since(began) > longWait && c.gatherer.Received()-received > busyLinkBytes
+	}
+}
+
+// hostsAnswer reports whether enough of a location's hosts answer their keepers for it to be read.
+func hostsAnswer(loc api.Location) bool {
+	answering := slices.DeleteFunc(slices.Clone(loc.Sources), func(s api.Source) bool { return s.Silent })
+	return len(answering) >= loc.Place.Entry.Code.K
 }
 
 func (s *search) runOnce(ctx context.Context, read reader) error {
