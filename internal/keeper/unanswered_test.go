@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net/netip"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -148,4 +150,29 @@ func TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, holder, front := s.sealedFile()
+		for i, h := range s.hostsBut(holder) {
+			h.stop()
+			h.source = netip.AddrFrom4([4]byte{127, 0, byte(i + 1), 1})
+			s.start(h)
+		}
+		var refused atomic.Bool
+		front.onRead(func(_ context.Context, from rpc.Caller) error {
+			if from.IP == simtest.Loopback {
+				return nil
+			}
+			refused.Store(true)
+			return errors.New("no")
+		})
+		err := s.refilledInTime(f, time.Now(), holder)
+		if !refused.Load() {
+			t.Fatal("no other host tried to read from it")
+		}
+		knownbug.Shows(t, "B172", err)
+	})
 }

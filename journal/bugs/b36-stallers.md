@@ -24,6 +24,8 @@ The timer stands still for the keeper's own trouble alone, and [outlives the kee
 
 A reader that cannot do without a late host waits as long as the keeper's probe does, with or without a timeout (`client/search.go`).
 
+Two other ways to the same end are open: [B171](b171-late-answers-put-off-challenges.md) and [B172](b172-a-host-serves-only-keepers.md).
+
 ## Cost
 - Routine probes read up to twice as many stripes, and one of them is usually a full one.
 - A slow honest host whose proof waits for over 7½ minutes in a storm can lose that shelf. It had 20. It is not blamed.

@@ -1,0 +1,21 @@
+# B171: a host that answers each challenge late puts off its other challenges
+
+Status: open.
+
+## How it showed
+On fake time, a host with 600 shelves took two minutes over each challenge. Its shelves were then challenged every 104 minutes, not every 20. It was found by reading, while mending [B36](b36-stallers.md).
+
+## Cause
+A host that answers late is sent only a few challenges at a time, since more would make an honest slow link later still (`window` in `judge/schedule.go`). A challenge that has not been sent counts against no seat.
+
+## What was tried
+Challenges that had been due for half a grace were sent whatever the window. That mended this case, and failed `TestALinkThatCannotKeepUpStillAnswersForItsFullestShelves`: a link that is a tenth
+too slow for its proofs then gets later with every answer, on its way to stalls. The keeper sees the same late answers from both hosts. A fix must take shelves from any host that cannot prove them
+in a period, a few at a time and without blame, and be tried in a storm. That is not built.
+
+## Tests
+`TestAHostThatAnswersLateCannotPutOffItsOtherChallenges` in `judge` is an expected failure.
+
+## Known issue
+A host with dozens of shelves or more that takes minutes over every challenge falls behind on them, so a shelf that it has lost or deleted can go unnoticed for several deadlines.
+`status` warns that its proofs are overdue, and names it. Have its volunteer give less space, or revoke it. A file stays readable while at most n−k of its hosts fail.
