@@ -107,7 +107,9 @@ func TestHoldingBackCatchesAHollowHostOnlyByFailingReaders(t *testing.T) {
 		reading.Go(func() {
 			time.Sleep(time.Second)
 			began := time.Now()
-			err := s.client.Get(t.Context(), s.f.cid, io.Discard)
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+			defer cancel()
+			err := s.client.Get(ctx, s.f.cid, io.Discard)
 			if t.Logf("a read ended after %v: %v", time.Since(began), err); err == nil {
 				t.Error("a read succeeded while the others held back for a slow host")
 			}

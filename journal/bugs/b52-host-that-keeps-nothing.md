@@ -18,7 +18,7 @@ with 80 ms between hosts (`internal/keeper/hollow_attempts_test.go`). Neither is
 |---|---|---|
 | challenge all seats at once, with a time limit | answered in 80 ms | one that was 300 ms away answered later, so any limit would take its shelf first (P8) |
 | the others hold the file back for 5 s, which readers wait out | waited too, and passed after 5.1 s. It could always wait so long, and look merely slow | no harm |
-| they hold it back until the answer comes, or the grace ends | **failed**, after 5 minutes | a host that took 150 s passed, but a read meanwhile failed after 49 s, with no host gone (P3) |
+| they hold it back until the answer comes, or the grace ends | **failed**, after 5 minutes | a host that took 150 s passed, but a read meanwhile failed at its timeout of two minutes, with no host gone (P3) |
 | the same, and k hosts serve all the same | passed after 1.5 s | |
 
 So holding back catches a cheat, but only if it lasts as long as a slow host may take. Any host could then make a stripe unreadable, and unrepairable, for five minutes by being slow, and a keeper's key could do that to

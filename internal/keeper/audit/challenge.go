@@ -127,7 +127,7 @@ func (s *Service) awaitAnswer(ctx context.Context, permit *load.Permit, w *membe
 	num := held.Seat.Host
 	_, before, _ := s.latest(held)
 	var timer judge.Challenge
-	var silent, excused bool
+	var silent, everSilent, excused bool
 	if !w.WithHistory(func(history *judge.Host, now judge.Time) { timer, silent = history.Open(now), history.Silent(now) }) {
 		return judge.Void
 	} else if silent {
@@ -182,7 +182,10 @@ func (s *Service) awaitAnswer(ctx context.Context, permit *load.Permit, w *membe
 		}
 		// Every host that owes an answer counts as slow, so an excuse needs a further sign of
 		// load.
-		excused = excused || isLate && (pingsLate || s.View().Host(num).SlowLink) && s.loadedByRepair(num)
+		// Under several keepers, no one timer need run out. A host that has had no excuse with this one has stalled.
+		everSilent = everSilent || silent || wasSilent
+		expired = expired || overdue == group.Replace && wait > before.Unanswered && !everSilent
+		excused = excused || (isLate || expired) && (pingsLate || s.View().Host(num).SlowLink) && s.loadedByRepair(num)
 		if limit := 2 * s.Deadline.ReplaceAfter(); excused && wait < limit && s.wasLastSource(num, limit) {
 			overdue = min(overdue, group.Rebuild)
 		}
