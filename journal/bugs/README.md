@@ -37,11 +37,11 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B29](b29-admin-folder-unguarded.md) | one of two admin commands was undone, and `dev` took over a real network | fixed |
 | [B30](b30-false-statements.md) | twenty statements in the documents were false or stale | fixed |
 | [B31](b31-seat-stays-empty.md) | a seat stayed empty for hours, with honest hosts free | fixed |
-| [B32](b32-mostly-down.md) | a host that answered once in each grace kept its seats for ever | **partly fixed** |
+| [B32](b32-mostly-down.md) | a host that answered once in each grace kept its seats for ever | fixed |
 | [B33](b33-one-sick-member.md) | one sick member of three stopped all stores and repairs | fixed |
 | [B34](b34-slow-rebuilders.md) | slow, honest hosts kept their rebuilds past the deadline | fixed |
 | [B35](b35-admission-too-generous.md) | admission took more than heals in time after a sudden loss | fixed |
-| [B36](b36-stallers.md) | a host that stalls, or starves its readers, can keep its seats past the deadline | **partly fixed** |
+| [B36](b36-stallers.md) | a host that stalled, or starved its readers, could keep its seats past the deadline | fixed |
 | [B37](b37-restarting-keepers.md) | while keepers kept restarting, no dead host was declared gone | fixed |
 | [B38](b38-first-keepers-replaced.md) | once the first keepers were replaced, old hosts could not join again, and `stat`, `status` and `/readyz` failed | fixed |
 | [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | fixed |
@@ -63,7 +63,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B54](b54-one-owner-many-hosts.md) | one owner of enough hosts can hold more than n−k slots of a file, and leave | **partly fixed** |
 | [B55](b55-the-admins-word.md) | `not_found` rests on the admin's word, which can be wrong or late | **partly fixed** |
 | [B56](b56-the-race-detector-crashes.md) | Go's race detector crashed in tests on fake time | fixed |
-| [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | **partly fixed** |
+| [B76](b76-reads-gave-up-on-a-slow-link.md) | reads that shared a slow link gave up on honest hosts | fixed |
 | [B80](b80-slow-host-gone-when-its-keeper-is-cut-off.md) | a keeper that was cut off declared a slow, honest host gone | fixed |
 | [B89](b89-false-records-outlast-a-key.md) | what a stolen keeper's key has signed stops repair or stores, even after its removal | **open** |
 | [B90](b90-restart-forgets-unwritten-losses.md) | a restart of all keepers forgot the losses that a full catalog had refused | fixed |
@@ -74,9 +74,12 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B111](b111-over-a-lowered-space.md) | a host stayed a few KiB over a lowered `--space` | fixed |
 | [B115](b115-judge-of-copies-and-trash.md) | the drill's judge blamed a crowd for a later store's copy, and did not know that trash can be needed | fixed |
 | [B116](b116-repair-waited-for-another-file.md) | a file that had k slots again was not rebuilt, while another of its group stayed lost | fixed |
-| [B124](b124-slow-host-gone-for-a-failed-ping.md) | a slow, honest host is declared gone when a few of its pings fail | **partly fixed** |
+| [B124](b124-slow-host-gone-for-a-failed-ping.md) | a slow, honest host was declared gone when a few of its pings failed | fixed |
 | [B130](b130-a-slow-successor-holds-up-a-repair.md) | a lost seat stayed empty while the only free hosts had strays for a slow holder | fixed |
 | [B160](b160-sound-disk-taken-for-damaged.md) | a member took a disk that it could not open for a damaged one, and a lone member then lost its catalog | fixed |
+| [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
+| [B171](b171-late-answers-put-off-challenges.md) | a host that answers each challenge late puts off its other challenges | **open** |
+| [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats | **open** |
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **open** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | **open** |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
