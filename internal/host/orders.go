@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -42,10 +43,26 @@ func (h *Host) openSeal(signed identity.Signed[group.Seal]) (group.Seal, error) 
 }
 
 func (h *Host) openShelf(_ context.Context, _ rpc.Caller, signed identity.Signed[group.Label]) (rpc.None, error) {
-	if err := h.acceptLabel(signed); err != nil {
+	if err := h.acceptLabel(signed); err != nil && !(signed.Void(h.cfg.Self.Trust()) && h.trashedUnder(signed)) {
 		return rpc.None{}, err
 	}
 	return rpc.None{}, refusal(h.store.Create(signed))
+}
+
+// trashedUnder reports whether a shelf in the trash has that very label. It may come back under it,
+// though the signer has been removed: a lost catalog lists its files only once they are proved.
+func (h *Host) trashedUnder(signed identity.Signed[group.Label]) bool {
+	label, err := signed.Peek()
+	if err != nil || h.store.Has(label.Shelf) {
+		return false
+	}
+	sh, err := h.store.GetTrashed(label.Shelf)
+	if err != nil {
+		return false
+	}
+	defer sh.Close()
+	head, _, _ := sh.Describe()
+	return head.Label == label && bytes.Equal(head.SignedLabel.Sig, signed.Sig) && bytes.Equal(head.SignedLabel.Cert, signed.Cert)
 }
 
 func (h *Host) sealShelf(_ context.Context, _ rpc.Caller, order api.SealOrder) (rpc.None, error) {

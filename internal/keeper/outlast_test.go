@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -198,7 +197,7 @@ func (s stored) stillLost() error {
 	return nil
 }
 
-// No shelf has proved the files of the list, and yet they count towards what the swarm would have to heal.
+// No shelf has proved the files of the list, so they must not count towards what the swarm would have to heal.
 func TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
@@ -221,8 +220,8 @@ func TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(s.deadline))
 		defer cancel()
-		_, refusal := s.client.Put(ctx, bytes.NewReader(random(1000)), 1000)
-		knownbug.Shows(t, "B89", refusal)
+		_, err := s.client.Put(ctx, bytes.NewReader(random(1000)), 1000)
+		s.must(err)
 	})
 }
 
@@ -238,10 +237,73 @@ func TestARemovedKeyAddsNoGroupToTheCatalog(t *testing.T) {
 			Places: list,
 		}})
 		time.Sleep(2 * time.Duration(s.deadline))
-		var broken error
-		if r := s.awaitStatus("a status", anyReport); r.Files != 1 {
-			broken = fmt.Errorf("the catalog has %d files, and one was stored", r.Files)
+		if r := s.awaitStatus("a status", anyReport); r.Files != 1 || r.Groups != 1 {
+			t.Errorf("the catalog has %d files in %d groups, and one was stored", r.Files, r.Groups)
 		}
-		knownbug.Shows(t, "B48", broken)
+	})
+}
+
+// signAgain has a key put its own label and seal on every shelf of the stored file, as if it had stored that
+// file itself. The keeper is stopped.
+func (s stored) signAgain(key *identity.Self) {
+	for i, h := range s.holders {
+		s.awaitSealed(h, s.shelfOf(s.f, i))
+	}
+	id := s.shelfOf(s.f, 0)
+	s.keeper.stop()
+	for i, h := range s.holders {
+		id.Index = i
+		d := s.describe(h, id)
+		label, err := d.Label.Peek()
+		s.must(err)
+		label.Mark, label.Order = s.markOf(h), label.Order+1
+		label.Mark.Revision++
+		_, err = askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(key, label))
+		s.must(err)
+		seal := identity.Sign(key, group.Seal{Mark: label.Mark, Group: id.Group, Contents: d.Places.Contents()})
+		_, err = askAsKeeper(s.swarm, api.SealShelf, h, api.SealOrder{Index: i, Seal: seal, List: d.Places.Encode()})
+		s.must(err)
+	}
+}
+
+// The key stored the true file before it was stolen, so no shelf has any other signature. Its own host is heard first.
+func TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair(t *testing.T) {
+	for name, k := range map[string]int{"a list": 2, "a list of another code": 1} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			liar, id, thief := s.spare[0], s.shelfOf(s.f, 0), s.network.Keeper()
+			s.signAgain(thief)
+			code, err := erasure.NewCode(erasure.ReedSolomon, k, 2*k)
+			s.must(err)
+			mark, list := s.markOf(liar), group.List{{Entry: slot.Entry{Size: 1000, Code: code}}}
+			s.removeKey(thief)
+			stop(s.holders...)
+			s.showOnly(liar, map[group.ShelfID]api.Description{id: {
+				Label:  identity.Sign(thief, group.Label{Mark: mark, Shelf: id, Code: code, Host: liar.self.ID()}),
+				Seal:   new(identity.Sign(thief, group.Seal{Mark: mark, Group: id.Group, Contents: list.Contents()})),
+				Places: list,
+			}})
+			s.loseCatalog()
+			time.Sleep(s.deadline.Grace() / 2)
+			liar.stop()
+			for _, h := range s.holders[1:] {
+				s.start(h)
+			}
+			s.awaitWhole(s.f, s.holders[0])
+			s.awaitFile(s.f)
+		})
+	}
+}
+
+// Its lists count only once they are proved, and nothing in the trash is.
+func TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		id, thief := s.shelfOf(s.f, 0).Group, s.network.Keeper()
+		s.signAgain(thief)
+		s.steal(thief, id)
+		s.removeKey(thief)
+		s.loseCatalog()
+		s.awaitAllWell(s.f)
 	})
 }

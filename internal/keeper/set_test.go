@@ -20,7 +20,11 @@ import (
 
 // remove announces a second set, without one keeper, to the first keeper alone.
 func (s *swarm) remove(keeper *identity.Self) {
-	set, admin := s.network.Set(2, s.code, quorumtest.Deadline, keeper.ID()), rpctest.Client(s.T, s.network.Admin)
+	s.announce(s.network.Set(2, s.code, quorumtest.Deadline, keeper.ID()))
+}
+
+func (s *swarm) announce(set identity.SignedSet) {
+	admin := rpctest.Client(s.T, s.network.Admin)
 	s.await("the set to be confirmed", func() bool {
 		_, err := api.AnnounceSet.Do(s.Context(), admin, s.keeper.peer(), set)
 		return err == nil

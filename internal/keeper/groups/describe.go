@@ -40,6 +40,9 @@ func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api
 	if d.Label, d.SignerRemoved, err = reply.Label.OpenPast(trust); err != nil || d.Label.Shelf != shelf || d.Label.Host != host.ID {
 		return seats.Shown{Places: d.Places}, ErrUnsound // as when its signer has been revoked
 	}
+	if set := trust.Set(); d.SignerRemoved && d.Label.Code != set.Code && !slices.Contains(set.EarlierCodes, d.Label.Code) {
+		return seats.Shown{Places: d.Places}, ErrUnsound // No file was stored so, and with a k of 1 its host alone could list junk.
+	}
 	// Otherwise a stolen key's label could give a group's true list a record with too few seats.
 	otherCode := func(p group.Place) bool { return p.Entry.Code != d.Label.Code }
 	d.Places, d.Unlisted = slices.DeleteFunc(d.Places, otherCode), slices.DeleteFunc(d.Unlisted, otherCode)

@@ -151,9 +151,7 @@ func (s *Service) recoverGroup(ctx context.Context, shelf seats.Shown) (*group.R
 	rec := &group.Record{ID: shelf.Label.Shelf.Group, Code: shelf.Label.Code, Seats: make([]group.Seat, shelf.Label.Code.N)}
 	rec.RecoveredMS = time.Now().UnixMilli()
 	var list group.List
-	// Lists only grow, so a removed key's that is too long for any host would stop the group's repair for good.
-	tooFar := func(p group.Place) bool { return !isWithin(p, s.farthestEnd()) }
-	if shelf.ListStands() && !(shelf.SealerRemoved && slices.ContainsFunc(shelf.Places, tooFar)) {
+	if shelf.ListStands() {
 		rec.Stage, rec.Contents, list = group.Indexed, shelf.Places.Contents(), shelf.Places
 	}
 	if err := s.Catalog.CreateGroup(ctx, rec, list); err != nil {
@@ -191,7 +189,7 @@ func (s *Service) learnList(ctx context.Context, shelf seats.Shown) {
 	if !known || !s.Catalog.Lacks(id) || s.Catalog.AddList(id, shelf.Places) == nil || s.groups.FetchList(ctx, id) {
 		return
 	}
-	if shelf.ListStands() && !shelf.SealerRemoved && shelf.Places.Contents() != rec.Contents && s.Catalog.ReplaceList(ctx, id, rec.Contents, shelf.Places) == nil {
+	if shelf.ListStands() && shelf.Places.Contents() != rec.Contents && s.Catalog.ReplaceList(ctx, id, rec.Contents, shelf.Places) == nil {
 		s.Log.Warn("nobody has the packing list that the catalog named; took a shelf's", "group", id, "files", len(shelf.Places))
 	}
 }

@@ -70,13 +70,13 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		}
 	}
 	s.learnList(ctx, shown)
-	if held.Trashed && !recorded && !shown.Sealed && (!known || rec.Contents.Files == 0 && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
+	if held.Trashed && !recorded && (!shown.Sealed || shown.SealerRemoved) && (!known || rec.Contents.Files == 0 && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
 		return true, s.bringBack(ctx, h, held.Shelf)
 	}
 	return true, nil
 }
 
-// bringBack takes a shelf with no packing list out of the trash, as its files can be listed only from its proofs. Any
+// bringBack takes a shelf with no current keeper's list out of the trash, as its files can be listed only from its proofs. Any
 // label does that, so it sends the shelf's own. It fails if the shelf is back, since the inventory must then be taken again.
 func (s *Service) bringBack(ctx context.Context, h catalog.Host, shelf group.ShelfID) error {
 	d, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.DescribeTrashed, h.Peer, shelf)

@@ -24,10 +24,11 @@ func (s Shown) Kept() group.List {
 	return slices.Compact(slices.SortedStableFunc(slices.Values(slices.Concat(s.Places, s.Unlisted)), group.ByOffset))
 }
 
-// ListStands reports whether a shelf has a signed list that no slot of its own contradicts. Only
-// such a list is recovered: a stolen key's would keep out the true files that it overlaps.
+// ListStands reports whether a shelf has a list that a current keeper signed, and no slot of its own contradicts.
+// Only such a list is recovered without proofs. A stolen key's could name files of any size that nobody
+// has, and would keep out the true files that they overlap.
 func (s Shown) ListStands() bool {
-	return s.Sealed && !slices.ContainsFunc(s.Unlisted, func(p group.Place) bool {
+	return s.Sealed && !s.SealerRemoved && !slices.ContainsFunc(s.Unlisted, func(p group.Place) bool {
 		i, _ := s.Places.Fit(p) // which also refuses a list that is only full
 		return i > 0 && s.Places[i-1].End() > p.Offset || i < len(s.Places) && p.End() > s.Places[i].Offset
 	})
