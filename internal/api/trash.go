@@ -18,6 +18,10 @@ var (
 	ListPurgeable = rpc.Call[[]group.ID, Purgeable]{Path: "/v1/purgeable", From: identity.Admin, Class: rpc.Control, Limit: 16 << 20}
 	// OrderPurge returns once the host has obeyed.
 	OrderPurge = rpc.Call[identity.Signed[Purge], rpc.None]{Path: "/v1/purge", From: identity.Admin, Class: rpc.Control, Limit: 1 << 20}
+	// ListAbsent returns the listed files that the hosts do not have, in the groups named or else in all.
+	ListAbsent = rpc.Call[[]group.ID, Absent]{Path: "/v1/absent", From: identity.Admin, Class: rpc.Control, Limit: 16 << 20}
+	// OrderStrike is a Conflict if the hosts may have one of the files after all.
+	OrderStrike = rpc.Call[identity.Signed[Strike], rpc.None]{Path: "/v1/strike", From: identity.Admin, Class: rpc.Control, Limit: 1 << 20}
 )
 
 // And the keeper's calls to a host.
@@ -88,7 +92,28 @@ type Purgeable struct {
 	Omitted int     `cbor:"2,keyasint"` // shelves that could not be asked now, or did not fit
 }
 
-// The most in a [Purgeable].
+// Strike is the network key's word that some files, which the hosts do not have, may leave their group's
+// packing list. It frees nothing, and a file that k shelves prove later is listed again.
+type Strike struct {
+	Group group.ID   `cbor:"1,keyasint"`
+	Files group.List `cbor:"2,keyasint"`
+}
+
+// Purpose implements [identity.Statement].
+func (Strike) Purpose() string { return "holdfast strike v1" }
+
+// ByAdmin implements [identity.AdminStatement].
+func (Strike) ByAdmin() {}
+
+// Absent is what the admin could strike out.
+type Absent struct {
+	Items   []Strike `cbor:"1,keyasint"`
+	Omitted int      `cbor:"2,keyasint"` // groups that could not be looked at now, or did not fit
+	// Unheard are hosts that did not answer, and but for which more files would be absent.
+	Unheard []identity.ID `cbor:"3,keyasint"`
+}
+
+// The most in a [Purgeable] or an [Absent].
 const (
 	MaxPurgeShelves = 1024
 	MaxPurgeSlots   = 1 << 16

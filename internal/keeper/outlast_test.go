@@ -177,14 +177,20 @@ func TestAListThatNamesOneFileManyTimesDoesNotStopRepair(t *testing.T) {
 	})
 }
 
-// The threat model admits this: the junk makes the shelf too large for any host, and lists only grow.
-func TestAFileIsServedAndStatusWarnsIfJunkStopsItsRepair(t *testing.T) {
+// The junk makes the shelf too large for any host. The host that was away comes back with a seal that still names it.
+func TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
 		s.addJunk(slot.MaxFileSize)
 		s.awaitWarning("not yet repaired")
-		knownbug.Shows(t, "B89", s.stillLost())
 		s.awaitFile(s.f)
+		s.awaitComplete()
+		s.strikeAbsent(255)
+		s.awaitWhole(s.f, s.holders[0])
+
+		s.start(s.holders[0])
+		time.Sleep(time.Duration(s.deadline))
+		s.wantOnlyTheFile()
 	})
 }
 

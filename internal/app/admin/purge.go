@@ -25,7 +25,7 @@ const purgesAtOnce = 16
 // PlanPurge asks every working keeper what only a purge can free, in some groups or
 // else in all. It saves the answer for [Network.Purge], and frees nothing.
 func (n *Network) PlanPurge(ctx context.Context, groups []group.ID) (plan api.Purgeable, _ error) {
-	if err := os.Remove(n.planFile()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := n.forgetPlan(); err != nil {
 		return plan, err
 	}
 	client := rpc.NewClient(n.self, rpc.ClientOptions{})
@@ -54,20 +54,17 @@ func (n *Network) PlanPurge(ctx context.Context, groups []group.ID) (plan api.Pu
 		return plan, errors.New("a keeper named slots that could not be on one shelf")
 	}
 	slices.SortFunc(plan.Items, func(a, b api.Purge) int { return a.Label.Shelf.Compare(b.Label.Shelf) })
-	return plan, config.WriteFile(n.planFile(), codec.MustMarshal(plan.Items))
+	return plan, config.WriteFile(n.planFile(), codec.MustMarshal(savedPlan{Purges: plan.Items}))
 }
 
 // Purge signs and sends exactly what [Network.PlanPurge] last returned, so that no
 // keeper can add to what the admin has seen. It returns each item with its error.
 func (n *Network) Purge(ctx context.Context) (items []api.Purge, errs []error, _ error) {
-	saved, err := os.ReadFile(n.planFile())
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, usagef("nothing has been shown yet: run this without --yes first")
-	} else if err != nil {
+	saved, err := n.loadPlan(false)
+	if err != nil {
 		return nil, nil, err
-	} else if err := codec.Unmarshal(saved, &items); err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", n.planFile(), err)
 	}
+	items = saved.Purges
 	client := rpc.NewClient(n.self, rpc.ClientOptions{})
 	defer client.Close()
 	keepers, errs := api.NewKeepers(client, n.Invitation().Keepers), make([]error, len(items))
@@ -92,6 +89,65 @@ func (n *Network) sendPurge(ctx context.Context, client *rpc.Client, keepers *ap
 		}
 	}
 	return err
+}
+
+// PlanStrike asks a keeper which listed files the hosts do not have, in some groups or else in
+// all. It saves the answer for [Network.Strike], and changes nothing.
+func (n *Network) PlanStrike(ctx context.Context, groups []group.ID) (plan api.Absent, _ error) {
+	if err := n.forgetPlan(); err != nil {
+		return plan, err
+	}
+	err := n.retryOrder(ctx, "the keepers cannot say which files are absent", func(keepers *api.Keepers) (err error) {
+		plan, err = api.Ask(ctx, keepers, api.ListAbsent, groups)
+		return err
+	})
+	if err != nil {
+		return plan, err
+	}
+	return plan, config.WriteFile(n.planFile(), codec.MustMarshal(savedPlan{Absent: true, Strikes: plan.Items}))
+}
+
+// Strike signs and sends exactly what [Network.PlanStrike] last returned. It returns each item with its error.
+func (n *Network) Strike(ctx context.Context) (items []api.Strike, errs []error, _ error) {
+	saved, err := n.loadPlan(true)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, item := range saved.Strikes {
+		errs = append(errs, n.retryOrder(ctx, "the files may still be listed", func(keepers *api.Keepers) error {
+			_, err := api.Ask(ctx, keepers, api.OrderStrike, identity.Sign(n.self, item))
+			return err
+		}))
+	}
+	return saved.Strikes, errs, n.forgetPlan()
+}
+
+// savedPlan is what the admin was last shown.
+type savedPlan struct {
+	Absent  bool         `cbor:"1,keyasint"`
+	Purges  []api.Purge  `cbor:"2,keyasint"`
+	Strikes []api.Strike `cbor:"3,keyasint"`
+}
+
+func (n *Network) loadPlan(absent bool) (plan savedPlan, _ error) {
+	saved, err := os.ReadFile(n.planFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return plan, usagef("nothing has been shown yet: run this without --yes first")
+	} else if err != nil {
+		return plan, err
+	} else if err := codec.Unmarshal(saved, &plan); err != nil {
+		return plan, fmt.Errorf("%s: %w", n.planFile(), err)
+	} else if plan.Absent != absent {
+		return plan, usagef("that is not what was last shown: give --absent in both runs, or in neither")
+	}
+	return plan, nil
+}
+
+func (n *Network) forgetPlan() error {
+	if err := os.Remove(n.planFile()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (n *Network) planFile() string { return filepath.Join(n.dir, "purge-plan") }

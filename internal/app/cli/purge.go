@@ -17,7 +17,7 @@ import (
 
 func newPurge() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "purge --dir DIR [GROUP... | --yes]",
+		Use:   "purge --dir DIR [--absent] [GROUP... | --yes]",
 		Short: "Free the slots that no handover can",
 		Long: `Free the slots that hosts have proved and no packing list names, in some groups or in
 all. Most are of stores that were abandoned. Without --yes this only shows them, and
@@ -25,17 +25,24 @@ with it, it frees exactly what it last showed.
 
 They go to their hosts' trash for a day to a week, and ` + "`untrash`" + ` brings them back.
 Check that no operator needs the content IDs shown, and never purge while you suspect
-a keeper: the list is the keepers' word.`,
+a keeper: the list is the keepers' word.
+
+With --absent it frees nothing, and instead strikes out of the packing lists the files
+that the hosts do not have, such as those that a stolen key made up. A file that was
+truly lost looks the same, and is not_found from then on.`,
 		Example: `  holdfast purge --dir network
   holdfast purge --dir network --yes`,
 	}
 	yes := cmd.Flags().Bool("yes", false, "free what the last run showed")
+	absent := cmd.Flags().Bool("absent", false, "strike out the listed files that the hosts do not have")
 	withTimeout := addTimeoutFlag(cmd, 5*time.Minute, "how long to try for")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) (err error) {
 		ctx, cancel := withTimeout()
 		defer cancel()
 		if *yes && len(args) > 0 {
 			return usagef("--yes frees what was last shown: name the groups in that run")
+		} else if *yes && *absent {
+			return carryOutStrike(ctx, cmd, network)
 		} else if *yes {
 			return carryOutPurge(ctx, cmd, network)
 		}
@@ -44,6 +51,9 @@ a keeper: the list is the keepers' word.`,
 			if groups[i], err = group.ParseID(arg); err != nil {
 				return usagef("%v", err)
 			}
+		}
+		if *absent {
+			return showStrike(ctx, cmd, network, groups)
 		}
 		return showPurge(ctx, cmd, network, groups)
 	})

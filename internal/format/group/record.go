@@ -65,6 +65,9 @@ type Record struct {
 	// Genuine has the offsets of files that a keeper has read in full, because their content
 	// IDs have many entries, and has found to have the right root. It is only a hint to readers.
 	Genuine []int64 `cbor:"23,keyasint,omitempty"`
+	// Struck means that the admin has taken files out of the list. Older seals still name them, so from
+	// then on only proofs can add a file.
+	Struck bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Seat says who holds one of a group's shelves.

@@ -137,7 +137,7 @@ func matches(list group.List, rec *group.Record) bool {
 // standing or failed read since the caller read it, it is an [ErrConflict]. The rest
 // of a host's record has no say, since the host can change that at will.
 //
-// Only [Catalog.Seal] and [Catalog.Extend] can end a group's open stage or set its contents.
+// Only [Catalog.Seal], [Catalog.Extend] and [Catalog.Strike] can end a group's open stage or set its contents.
 func (c *Catalog) UpdateGroup(ctx context.Context, id group.ID, change func(*group.Record) error, unchanged ...Host) (*group.Record, error) {
 	return c.rewrite(ctx, id, func(t *txn, old, rec *group.Record) error {
 		for _, h := range unchanged {

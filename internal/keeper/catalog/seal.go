@@ -68,6 +68,28 @@ func (c *Catalog) Extend(ctx context.Context, id group.ID, plan func(*group.Reco
 	return added, err
 }
 
+// Strike takes files out of a sealed group's packing list. edit brings the rest of the record into line. It is
+// an [ErrConflict] unless the list is still the one that contents sums up.
+//
+// The group is then indexed, since entries leave etcd only all together. Other keepers fetch the list
+// from this one, or from the shelves once they have it.
+func (c *Catalog) Strike(ctx context.Context, id group.ID, contents group.Contents, files group.List, edit func(*group.Record)) error {
+	list, listed := c.Places(id)
+	rest := list.Without(files)
+	_, err := c.rewrite(ctx, id, func(_ *txn, old, rec *group.Record) error {
+		if !listed || old.Stage == group.Open || old.Contents != contents || !matches(list, old) {
+			return fmt.Errorf("the packing list of group %v has changed: %w", id, ErrConflict)
+		}
+		rec.Stage, rec.Contents, rec.Struck = group.Indexed, rest.Contents(), true
+		edit(rec)
+		return nil
+	})
+	if err != nil || len(rest) == 0 {
+		return err
+	}
+	return c.AddList(id, rest)
+}
+
 // noEntriesSince holds if no file has been committed to a group after a revision.
 func noEntriesSince(id group.ID, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(entriesPrefix(id)), "<", revision+1).WithPrefix()

@@ -140,6 +140,10 @@ func (s *state) applyOne(ch change, n *news) error {
 		return err
 	case kind == kindGroup:
 		return decode(ch, func(v versioned[group.Record]) {
+			// Struck files must not wait for the index, since the list may grow again within the same batch of events.
+			if rec := &v.value; rec.Stage == group.Indexed && len(s.entries.lists[rec.ID]) > rec.Contents.Files {
+				s.entries.drop(rec.ID)
+			}
 			n.groups = append(n.groups, s.setGroup(versioned[*group.Record]{&v.value, v.revision}))
 		})
 	case kind == kindHost:

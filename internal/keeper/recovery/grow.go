@@ -11,7 +11,7 @@ import (
 
 // A packing list follows its shelves. A catalog cannot know that it has all its last
 // writes, so any file that k shelves can prove may have been acknowledged, and joins
-// the list. To keep one that never was costs only space. No file ever leaves a list.
+// the list. To keep one that never was costs only space. Only the admin takes a file out of a list.
 
 // extras is what one shelf has beyond its group's packing list.
 type extras struct {

@@ -166,7 +166,7 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	if g := s.Catalog.Generation(); g.Word.State != catalog.Given || len(list) == 0 {
 		shelf.Recovered = g.Forgot(d.Label.Mark)
 	}
-	if d.ListStands() {
+	if rec, _ := s.Catalog.Group(id.Group); d.ListStands() && rec != nil && !rec.Struck {
 		shelf.Signed = d.Places.Without(list)
 	}
 	shelf.Shown.Places, shelf.Shown.Unlisted = nil, nil

@@ -13,10 +13,26 @@ func WriteOff(rec *group.Record, offs ...group.WriteOff) {
 	for _, w := range offs {
 		rec.WriteOffs.Set(w)
 	}
+	forgiveHoles(rec, nil)
+}
+
+// Strike takes all mention of some files out of a record whose contents no longer count them. A group
+// with no file left gives up its seats.
+func Strike(rec *group.Record, files group.List) {
+	struck := setOf(files.Offsets())
+	rec.WriteOffs = slices.DeleteFunc(rec.WriteOffs, func(w group.WriteOff) bool { return struck[w.Offset] })
+	rec.Partial = slices.DeleteFunc(rec.Partial, func(offset int64) bool { return struck[offset] })
+	if forgiveHoles(rec, struck); rec.Contents.Files == 0 {
+		rec.Seats, rec.Faults = nil, nil
+	}
+}
+
+// forgiveHoles removes the holes that are written off or struck out.
+func forgiveHoles(rec *group.Record, struck map[int64]bool) {
 	for index := range rec.Seats {
 		t := FaultOf(rec, index)
 		had := len(t.Holes)
-		t.Holes = owedAmong(rec, index, t.Holes)
+		t.Holes = slices.DeleteFunc(owedAmong(rec, index, t.Holes), func(offset int64) bool { return struck[offset] })
 		if !OwesAny(rec, index) {
 			t, rec.Seats[index].Host = group.Fault{Index: index}, group.Vacant
 			Fence(rec, index, 0)

@@ -1,9 +1,10 @@
 // Package trash takes the admin's orders about dropped shelves to the hosts: untrash,
-// which brings them back, and purge, which frees what no handover can.
+// which brings them back, and purge, which frees what no handover can, or strikes out files that no host has.
 package trash
 
 import (
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -19,6 +20,7 @@ type Service struct {
 	members  *members.Service
 	handover *handover.Service
 	recovery *recovery.Service
+	gatherer *gather.Gatherer
 }
 
 // Deps are the services that this one calls.
@@ -34,6 +36,7 @@ func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node:   n,
 		groups: deps.Groups, members: deps.Members, handover: deps.Handover, recovery: deps.Recovery,
+		gatherer: gather.New(n.Client, gather.Options{}),
 	}
 }
 
@@ -44,4 +47,6 @@ func (s *Service) Register(server *rpc.Server) {
 	api.LastUntrash.Handle(server, s.lastUntrash)
 	api.ListPurgeable.Handle(server, s.listPurgeable)
 	api.OrderPurge.Handle(server, s.purge)
+	api.ListAbsent.Handle(server, s.listAbsent)
+	api.OrderStrike.Handle(server, s.strike)
 }

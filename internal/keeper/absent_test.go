@@ -1,0 +1,201 @@
+package keeper_test
+
+import (
+	"context"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/codec"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of what a stolen key puts in the catalog before it is removed.
+
+func (s *swarm) listAbsent() (plan api.Absent, err error) {
+	return api.ListAbsent.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), nil)
+}
+
+func (s *swarm) tryToStrike(order api.Strike) error {
+	_, err := api.OrderStrike.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), identity.Sign(s.network.Admin, order))
+	return err
+}
+
+// strikeAbsent waits until so many files are absent, and strikes them out.
+func (s *swarm) strikeAbsent(want int) {
+	s.Helper()
+	var plan api.Absent
+	s.await("the junk to be found absent", func() bool {
+		time.Sleep(s.deadline.Beat())
+		plan, _ = s.listAbsent()
+		files := 0
+		for _, item := range plan.Items {
+			files += len(item.Files)
+		}
+		return files == want
+	})
+	for _, item := range plan.Items {
+		s.must(s.tryToStrike(item))
+	}
+}
+
+func (s stored) wantOnlyTheFile() {
+	s.Helper()
+	s.awaitAllWell(s.f)
+	if r := s.awaitStatus("a status", anyReport); r.Files != 1 || r.Groups != 1 {
+		s.Errorf("the catalog has %d files in %d groups, and one was stored", r.Files, r.Groups)
+	}
+}
+
+// putRecord writes a group's record to etcd, as any keeper's key can.
+func (s *swarm) putRecord(rec group.Record) {
+	key := "g" + string(rec.ID[:])
+	etcd := s.standIn.Client(simtest.Sockets(s.T, simtest.Loopback))
+	_, err := etcd.Txn(s.Context()).Then(clientv3.OpPut(key, catalog.WithChecksum(key, codec.MustMarshal(rec)))).Commit()
+	s.must(err)
+}
+
+// The key's host is heard first by a lost catalog. It goes on naming the junk, and has none of it.
+func TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		liar, thief, mark := s.spare[0], s.network.Keeper(), s.markOf(s.spare[0])
+		list, shown := group.List{{Entry: slot.Entry{Size: slot.MaxFileSize, Code: s.code}}}, map[group.ShelfID]api.Description{}
+		ids := []group.ShelfID{s.shelfOf(s.f, 0)} // where the junk lies across the true file
+		for range 7 {
+			ids = append(ids, group.ShelfID{Group: group.NewID()})
+		}
+		for _, id := range ids {
+			shown[id] = api.Description{
+				Label:  identity.Sign(thief, group.Label{Mark: mark, Shelf: id, Code: s.code, Host: liar.self.ID()}),
+				Seal:   new(identity.Sign(thief, group.Seal{Mark: mark, Group: id.Group, Contents: list.Contents()})),
+				Places: list,
+			}
+		}
+		s.awaitSealed(s.holders[0], ids[0])
+		stop(s.keeper)
+		stop(s.holders...)
+		s.showOnly(liar, shown)
+		s.loseCatalog()
+		s.awaitStatus("the junk to be listed", func(r api.SwarmReport) bool { return r.Files == int64(len(ids)) })
+		for _, h := range s.holders {
+			s.start(h)
+		}
+		s.remove(thief)
+		s.awaitComplete()
+
+		s.strikeAbsent(len(ids))
+		time.Sleep(time.Duration(s.deadline))
+		s.revoke(liar.self.ID()) // or status would warn of the unlisted files that it names
+		s.wantOnlyTheFile()
+		s.awaitWhole(s.f)
+		s.put(1000)
+	})
+}
+
+func TestAFileThatMayExistIsNotStruckOut(t *testing.T) {
+	for name, hide := range map[string]func(stored, group.ID){
+		"its hosts are away": func(s stored, _ group.ID) { stop(s.holders...) },
+		"it is in the trash": func(s stored, id group.ID) {
+			stop(s.spare...) // and no host has room to rebuild it
+			stop(s.keeper)
+			s.steal(s.network.Keeper(), id)
+			for _, h := range s.holders {
+				f := s.putFrontOn(h)
+				api.Rebuild.Handle(f.Server, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) {
+					return rpc.None{}, rpc.Errorf(rpc.Busy, "no room")
+				})
+			}
+			s.start(s.keeper)
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			id := s.shelfOf(s.f, 0)
+			for i, h := range s.holders {
+				s.awaitSealed(h, group.ShelfID{Group: id.Group, Index: i})
+			}
+			order := api.Strike{Group: id.Group, Files: s.describe(s.holders[0], id).Places}
+			hide(s, id.Group)
+			time.Sleep(time.Duration(s.deadline))
+			s.awaitStatus("the file to seem lost", func(r api.SwarmReport) bool { return r.SlotsLost == int64(s.code.N) })
+			s.awaitComplete()
+
+			if plan, err := s.listAbsent(); err != nil || len(plan.Items)+plan.Omitted > 0 {
+				t.Errorf("absent: %+v, %v", plan, err)
+			}
+			if err := s.tryToStrike(order); rpc.CodeOf(err) != rpc.Conflict {
+				t.Errorf("an order to strike the file out gives %v", err)
+			}
+		})
+	}
+}
+
+// The catalog was lost, and the admin ended the wait too soon. So no keeper knows of the hosts that are away.
+func TestAFileThatWasStruckOutIsListedAgainOnceItIsProved(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.awaitSealed(s.holders[0], s.shelfOf(s.f, 0))
+		stop(s.keeper)
+		stop(s.holders[1:]...)
+		s.loseCatalog()
+		s.awaitWarning("have been heard")
+		s.endWait()
+		s.strikeAbsent(1)
+		for _, h := range s.holders[1:] {
+			s.start(h)
+		}
+		s.awaitWhole(s.f)
+		s.wantOnlyTheFile()
+	})
+}
+
+func TestAFileThatAKeyTookOutOfTheCatalogIsNotDeniedAfterItsRemoval(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		id := s.shelfOf(s.f, 0)
+		s.awaitSealed(s.holders[0], id)
+		time.Sleep(s.deadline.Grace()) // for the group to be indexed
+		stop(s.holders...)
+		s.putRecord(group.Record{ID: id.Group, Code: s.code, Stage: group.Indexed, Contents: group.List{}.Contents()})
+		s.remove(s.network.Keeper())
+		for range 12 {
+			time.Sleep(s.deadline.Grace())
+			s.wantUnavailable(s.f)
+		}
+
+		for _, h := range s.holders {
+			s.start(h)
+		}
+		s.awaitAllWell(s.f)
+		s.awaitNotFound() // with no admin
+	})
+}
+
+// No rule can foresee all that a key may write to etcd, so the runbook's last resort is to erase it.
+func TestACatalogThatAKeyHasSpoiledIsRebuiltAfterItsRemoval(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		id := s.shelfOf(s.f, 0)
+		s.awaitSealed(s.holders[0], id)
+		time.Sleep(s.deadline.Grace())
+		s.putRecord(group.Record{
+			ID: id.Group, Code: s.code, Version: math.MaxUint32 - 1, Stage: group.Indexed, Contents: group.Contents{Files: group.MaxFiles, Span: 1 << 40},
+			Seats: slices.Repeat([]group.Seat{{Since: math.MaxUint32}}, s.code.N),
+		})
+		time.Sleep(time.Duration(s.deadline))
+		s.remove(s.network.Keeper())
+		s.loseCatalogAndRebuild(s.holders[0])
+		s.wantOnlyTheFile()
+	})
+}

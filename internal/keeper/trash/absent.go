@@ -1,0 +1,183 @@
+package trash
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/recovery"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// A keeper's key can list files that nobody has. They count as lost for ever, fill the swarm, and can make
+// their group's shelves too large to rebuild. No keeper can tell them from files that were stored and are
+// truly lost, so only the admin strikes them out, and only those that are absent.
+//
+// A file is absent if it would lack k slots even if every host that does not answer had its own.
+
+// groupsAtOnce is how many groups are searched together. Each takes a call to every one of its shelves.
+const groupsAtOnce = 8
+
+// listAbsent searches the groups that seem to have lost a file.
+func (s *Service) listAbsent(ctx context.Context, _ rpc.Caller, groups []group.ID) (found api.Absent, _ error) {
+	if err := s.checkComplete(ctx); err != nil {
+		return found, err
+	}
+	var ids []group.ID
+	v := s.View()
+	for rec := range s.Catalog.Groups() {
+		if (len(groups) == 0 || slices.Contains(groups, rec.ID)) && len(seats.Needs(rec, v.Holder)) > 0 {
+			ids = append(ids, rec.ID)
+		}
+	}
+	// At random, so that groups that cannot be searched do not keep the others out.
+	node.Rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	searching, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	defer cancel()
+	var mu sync.Mutex
+	files := 0
+	return found, task.EachOf(ids, groupsAtOnce, func(id group.ID) error {
+		rec, list, err := s.sealedList(searching, id)
+		var absent group.List
+		var unheard []identity.ID
+		if err == nil {
+			absent, unheard = s.absentAmong(searching, rec, seats.LostFiles(rec, list, seats.Needs(rec, v.Holder)))
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil || searching.Err() != nil || files+len(absent) > api.MaxPurgeSlots {
+			found.Omitted++
+			return nil
+		} else if len(absent) > 0 {
+			found.Items, files = append(found.Items, api.Strike{Group: id, Files: absent}), files+len(absent)
+		}
+		for _, host := range unheard {
+			if len(found.Unheard) < api.MaxPurgeShelves && !slices.Contains(found.Unheard, host) {
+				found.Unheard = append(found.Unheard, host)
+			}
+		}
+		return nil
+	})
+}
+
+func (s *Service) sealedList(ctx context.Context, id group.ID) (*group.Record, group.List, error) {
+	s.groups.FetchList(ctx, id)
+	if rec, known := s.Catalog.Group(id); known && rec.Stage != group.Open {
+		if list, listed := s.Catalog.ListOf(rec); listed {
+			return rec, list, nil
+		}
+	}
+	return nil, nil, node.ErrNoList
+}
+
+// absentAmong asks every shelf that the catalog knows of about some of a group's files, and returns those
+// that are absent. If the silence of some hosts is all that saves another file, it returns those hosts too.
+func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files group.List) (absent group.List, unheard []identity.ID) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	v := s.View()
+	sources, spares := s.groups.WithSpares(v, rec, s.groups.Sources(v, rec, true)), s.Catalog.SparesIn(rec.ID)
+	held, unanswered := make([]group.List, len(sources)), make([]group.List, len(sources))
+	task.Each(len(sources), func(i int) {
+		asking, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
+		defer cancel()
+		source := sources[i]
+		held[i], unanswered[i] = s.Challenger.Passed(asking, s.Client, challenge.NewQuestion(source.Peer, group.ShelfID{Group: rec.ID, Index: source.Index}, files))
+		host, _ := s.Catalog.HostByID(source.Peer.ID)
+		if len(held[i])+len(unanswered[i]) == 0 && slices.Contains(spares, catalog.Spare{Index: source.Index, Host: host.Num}) {
+			held[i], unanswered[i] = s.readSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
+		}
+		if s.Self.Trust().Revoked(source.Peer.ID) {
+			unanswered[i] = nil // Otherwise a thief's hosts could keep its junk listed by leaving.
+		}
+	})
+	for _, p := range files {
+		var exist, mayExist group.Indexes
+		var silent []identity.ID
+		for i, source := range sources {
+			if held[i].Has(p) {
+				exist.Add(source.Index)
+				mayExist.Add(source.Index)
+			} else if unanswered[i].Has(p) {
+				mayExist.Add(source.Index)
+				silent = append(silent, source.Peer.ID)
+			}
+		}
+		if mayExist.Count() < rec.Code.K {
+			absent = append(absent, p)
+		} else if exist.Count() < rec.Code.K {
+			unheard = silent
+		}
+	}
+	return absent, unheard
+}
+
+// readSpare returns the files of which a shelf serves a stripe, and those for which it gave no answer.
+func (s *Service) readSpare(ctx context.Context, id group.ID, source api.Source, files group.List) (served, unanswered group.List) {
+	var mu sync.Mutex
+	_ = task.EachOf(files, recovery.ShelvesAtOnce, func(p group.Place) error {
+		finding := s.gatherer.Probe(ctx, api.ReadProbeRequest{Source: source, Group: id, Place: p, Within: s.Deadline.CallTimeout()})
+		mu.Lock()
+		defer mu.Unlock()
+		if finding == api.Unreachable {
+			unanswered = append(unanswered, p)
+		} else if finding < api.Withheld {
+			served = append(served, p)
+		}
+		return nil
+	})
+	slices.SortFunc(served, group.ByOffset)
+	slices.SortFunc(unanswered, group.ByOffset)
+	return served, unanswered
+}
+
+// strike carries out the admin's order, if all of its files are still absent.
+func (s *Service) strike(ctx context.Context, _ rpc.Caller, signed identity.Signed[api.Strike]) (rpc.None, error) {
+	order, err := signed.Open(s.Self.Trust())
+	if err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Denied, "%v", err)
+	} else if order.Files.Validate() != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Usage, "those files could not be in one packing list")
+	} else if err := s.checkComplete(ctx); err != nil {
+		return rpc.None{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*s.Deadline.CallTimeout())
+	defer cancel()
+	rec, list, err := s.sealedList(ctx, order.Group)
+	if err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "%v", err)
+	}
+	files := slices.DeleteFunc(order.Files, func(p group.Place) bool { return !list.Has(p) })
+	if len(files) == 0 {
+		return rpc.None{}, nil // An earlier try has done it.
+	} else if absent, _ := s.absentAmong(ctx, rec, files); len(absent) < len(files) {
+		return rpc.None{}, rpc.Errorf(rpc.Conflict, "the hosts may have %d of those files", len(files)-len(absent))
+	} else if err := s.Catalog.Strike(ctx, rec.ID, rec.Contents, files, func(rec *group.Record) { seats.Strike(rec, files) }); err != nil {
+		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "cannot record the order: %v", err)
+	}
+	s.Log.Warn("the admin has struck out files that the hosts do not have", "group", rec.ID, "files", len(files))
+	s.RepairDue.Raise()
+	s.sendList(ctx, rec.ID)
+	return rpc.None{}, nil
+}
+
+// sendList gives a group's shelves its new list, which only this keeper has so far. Any that miss it get it after a challenge.
+func (s *Service) sendList(ctx context.Context, id group.ID) {
+	if rec, known := s.Catalog.Group(id); known {
+		holders := s.PeersOf(rec)
+		task.Each(len(holders), func(index int) {
+			if s.View().Host(rec.Seats[index].Host).Reachable() {
+				_ = s.groups.SealShelf(ctx, rec, index, holders[index])
+			}
+		})
+	}
+}
