@@ -262,12 +262,27 @@ func (c *Catalog) Outdated(g Generation) bool {
 }
 
 // FollowSet replaces a generation that is [Catalog.Outdated]. No write has been lost, so no wait begins.
+// But a key that the set removes may have taken files out of the catalog, so the admin's word is
+// suspended until the hosts have shown their shelves again.
 func (c *Catalog) FollowSet(ctx context.Context) error {
 	return c.succeed(ctx, func(g Generation) (Generation, bool) {
 		next := c.next(g, Memory{})
-		next.Continues = cmp.Or(g.Continues, g.Number)
+		if next.Continues = cmp.Or(g.Continues, g.Number); g.Word.State == Given && c.mayHaveRemoved(g.Set, next.Set) {
+			next.Word, next.Wait.Tally = g.Word.afterLoss(false, g.Revision), c.Tally()
+		}
 		return next, c.Outdated(g)
 	})
+}
+
+// mayHaveRemoved is false only if one set directly follows another, and has all its keepers.
+func (c *Catalog) mayHaveRemoved(before, after identity.SignedSet) bool {
+	if c.opts.Trust == nil {
+		return false
+	}
+	old, err := before.Open(c.opts.Trust.Network())
+	set, _ := after.Open(c.opts.Trust.Network())
+	removed := func(keeper identity.ID) bool { return !slices.Contains(set.Keepers, keeper) }
+	return err != nil || set.Number != old.Number+1 || slices.ContainsFunc(old.Keepers, removed)
 }
 
 // succeed ends the present generation, if next has another.
