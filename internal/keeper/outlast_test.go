@@ -86,34 +86,52 @@ func TestARemovedKeysLongListDoesNotStopAGroupsRepair(t *testing.T) {
 	}
 }
 
-// A host keeps one shelf of a group, and hands a stray over only to a sound holder of its seat. So
-// a stray that a rebuild cannot use keeps the host from taking a lost seat, as the threat model admits.
-func TestStraysThatAStolenKeyLeftOnEveryFreeHostHoldUpRepairUntilAHostJoins(t *testing.T) {
-	for name, withJunk := range map[string]bool{"of another code": false, "with junk at the file's offset": true} {
+// leaveStrays has a key leave a shelf of the file's group on every free host. The key is then removed, and the first seat is lost.
+func (s stored) leaveStrays(index int, code erasure.Code, withJunk bool) {
+	id, thief := s.shelfOf(s.f, 0), s.network.Keeper()
+	s.awaitSealed(s.holders[0], id)
+	stop(s.keeper, s.holders[0])
+	id.Index = index
+	for _, h := range s.spare {
+		_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(thief, group.Label{Shelf: id, Code: code, Host: h.self.ID()}))
+		s.must(err)
+		if withJunk {
+			s.plantOn(h, id, thief)
+		}
+	}
+	s.removeKey(thief, s.holders[0])
+	s.start(s.keeper)
+}
+
+// No handover can take such a stray away: it has no sound successor, or none that could keep its slot.
+func TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair(t *testing.T) {
+	for name, leave := range map[string]func(stored){
+		"of another code": func(s stored) {
+			code, _ := erasure.NewCode(erasure.ReedSolomon, 1, 2)
+			s.leaveStrays(0, code, false)
+		},
+		"of another seat, with junk": func(s stored) { s.leaveStrays(1, s.code, true) },
+	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)
-			id, thief, code := s.shelfOf(s.f, 0), s.network.Keeper(), s.code
-			s.awaitSealed(s.holders[0], id)
-			stop(s.keeper, s.holders[0])
-			if !withJunk {
-				code, _ = erasure.NewCode(erasure.ReedSolomon, 1, 2)
-			}
-			for _, h := range s.spare {
-				_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(thief, group.Label{Shelf: id, Code: code, Host: h.self.ID()}))
-				s.must(err)
-				if withJunk {
-					s.plantOn(h, id, thief)
-				}
-			}
-			s.removeKey(thief, s.holders[0])
-			s.start(s.keeper)
-			s.awaitWarning("not yet repaired")
-			knownbug.Shows(t, "B89", s.stillLost())
-			s.awaitFile(s.f)
-			s.addHost()
-			s.awaitWhole(s.f, s.holders[0])
+			leave(s)
+			s.must(s.stillLost())
+			s.awaitAllWell(s.f)
 		})
 	}
+}
+
+// A host never frees a slot that it has proved, and the junk lies where the file's slot must go.
+func TestJunkInTheLostSlotsPlaceOnEveryFreeHostHoldsUpRepairUntilAHostJoins(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.leaveStrays(0, s.code, true)
+		s.awaitWarning("not yet repaired")
+		knownbug.Shows(t, "B89", s.stillLost())
+		s.awaitFile(s.f)
+		s.addHost()
+		s.awaitWhole(s.f, s.holders[0])
+	})
 }
 
 // plantOn has a host keep a slot of junk at the start of a shelf, on a ticket that a key signs.

@@ -215,7 +215,8 @@ func (s *Store) keyOf(id group.ShelfID) slot.Key {
 // one is void. The shelf is on disk when Create returns, even if a sync of it had failed.
 //
 // A shelf that is in the trash comes back, so that a new, empty one of that name cannot
-// block [Store.Untrash]. A second shelf of a group is an [OtherShelfError].
+// block [Store.Untrash]. A second shelf of a group is an [OtherShelfError], unless the first one's label
+// is void: a stolen key could leave such a shelf on every free host.
 func (s *Store) Create(signed identity.Signed[group.Label]) error {
 	return s.CreateBeside(signed, false)
 }
@@ -227,6 +228,9 @@ func (s *Store) CreateBeside(signed identity.Signed[group.Label], beside bool) e
 		return fmt.Errorf("the label %w", ErrInvalid)
 	} else if label.Layout != group.SlotsInOrder {
 		return fmt.Errorf("a label of layout %d, which needs a later version of holdfast, %w", label.Layout, ErrInvalid)
+	}
+	if old, void := s.voidLabel(label.Shelf); void && old.Code != label.Code {
+		s.dropIfEmpty(old)
 	}
 	if !s.Has(label.Shelf) && !s.HasTrashed(label.Shelf) {
 		if release, err := s.space.reserveAfresh(headSize, forSlots); err == nil {
@@ -275,10 +279,43 @@ func (s *Store) checkOnlyShelf(id group.ShelfID) error {
 	for _, held := range s.space.shelvesOf(id.Group) {
 		s.forgetIfGone(held)
 	}
-	if held := s.space.shelvesOf(id.Group); len(held) > 0 && !slices.Contains(held, id) {
-		return OtherShelfError{held[0].Index}
+	held := s.space.shelvesOf(id.Group)
+	if slices.Contains(held, id) {
+		return nil
+	}
+	for _, other := range held {
+		if _, void := s.voidLabel(other); !void {
+			return OtherShelfError{other.Index}
+		}
 	}
 	return nil
+}
+
+// voidLabel returns a shelf's label, if there is such a shelf and the label's signer has been removed or revoked.
+func (s *Store) voidLabel(id group.ShelfID) (_ group.Label, void bool) {
+	if !s.Has(id) {
+		return group.Label{}, false
+	}
+	sh, err := s.Examine(id)
+	if err != nil {
+		return group.Label{}, false
+	}
+	defer sh.Close()
+	head, err := sh.Head()
+	return head.Label, err == nil && head.SignedLabel.Void(s.trust)
+}
+
+// dropIfEmpty drops a shelf that keeps no slot, and so needs no successor.
+func (s *Store) dropIfEmpty(label group.Label) {
+	if kept, err := s.KeptUnder(label); err != nil || len(kept) > 0 {
+		return // without making the shelf busy
+	}
+	_, _ = s.Drop(label, func(kept group.List) error {
+		if len(kept) > 0 {
+			return ErrTaken
+		}
+		return nil
+	})
 }
 
 // lock takes a shelf's order lock, whether or not there is such a shelf.
