@@ -33,7 +33,7 @@ var calls = []any{
 	Rebuild, AwaitRebuild, ShowOrders, EndRebuild, ReadProbe, ReadShelf, AskLoad, Distrust, AdoptSet,
 	Hello, Join, Clock, Offer, Renew, Replace, Commit, Witness, Abandon, Lookup, Complain,
 	Stat, StatRoot, Status, LastStatus, AccountOf, Overview, LastOverview, ListHosts, StatHost,
-	AnnounceSet, Revoke, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
+	AnnounceSet, Revoke, CheckRevocable, Revoked, EndWait, Unban, ConfirmBans, Untrash, LastUntrash, ListPurgeable, OrderPurge, ListAbsent, OrderStrike,
 }
 
 func TestNoCallIsLeftOut(t *testing.T) {

@@ -299,6 +299,8 @@ const InventoryPage = 4096
 type InventoryRequest struct {
 	After     *group.ShelfID `cbor:"1,keyasint,omitempty"` // the last shelf of the page before; nil for the first page
 	WithTrash bool           `cbor:"2,keyasint,omitempty"`
+	// Set is the keeper's, by which the host is to tell what is void. It may not have had the news yet.
+	Set identity.SignedSet `cbor:"3,keyasint,omitempty"`
 }
 
 // Includes reports whether a shelf belongs on the page that r asks for, or on a later one.

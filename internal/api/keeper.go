@@ -65,6 +65,8 @@ var (
 	// EndWait is the admin's word that the catalog knows of every file. The keepers stop waiting
 	// for hosts, and may say not_found.
 	EndWait = rpc.Call[rpc.None, WaitEnded]{Path: "/v1/end-wait", From: identity.Admin, Class: rpc.Control}
+	// CheckRevocable is a Conflict while a lost catalog could need what some removed keeper has signed.
+	CheckRevocable = rpc.Call[identity.ID, rpc.None]{Path: "/v1/revocable", From: identity.Admin, Class: rpc.Control}
 	// Revoked returns the lists so far.
 	Revoked = rpc.Call[rpc.None, identity.Revoked]{Path: "/v1/revoked", Class: rpc.Control, Limit: withRevoked, RequestLimit: rpc.SmallMessage}
 )

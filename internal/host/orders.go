@@ -82,6 +82,9 @@ func (h *Host) sealShelf(_ context.Context, _ rpc.Caller, order api.SealOrder) (
 // reported as damaged instead, and one that the disk keeps refusing, which must not hide the others.
 // It fails rather than leave out a shelf that may be fine.
 func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryRequest) ([]api.Holding, error) {
+	if err := h.state.adopt(req.Set); err != nil {
+		return nil, rpc.Errorf(rpc.Denied, "%v", err)
+	}
 	ids, err := h.store.Shelves()
 	if err != nil {
 		return nil, refusal(err)

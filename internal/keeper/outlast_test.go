@@ -331,3 +331,32 @@ func TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog(t *testing.T
 		s.awaitAllWell(s.f)
 	})
 }
+
+func TestARemovedKeyMayBeRevokedOnlyOnceItsShelvesAreSignedAgain(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		thief, admin := s.network.Keeper(), rpctest.Client(t, s.network.Admin)
+		s.signAgain(thief)
+		s.start(s.keeper)
+		s.awaitComplete()
+		s.holders[0].stop()
+		s.remove(thief)
+		s.await("the key to be revocable", func() bool {
+			_, err := api.CheckRevocable.Do(t.Context(), admin, s.keeper.peer(), thief.ID())
+			return err == nil
+		})
+		s.revoke(thief.ID())
+		s.keeper.stop()
+
+		void := func(h *node) bool {
+			shelves, err := askAsKeeper(s.swarm, api.Inventory, h, api.InventoryRequest{})
+			s.must(err)
+			return len(shelves) == 0 || shelves[0].Void
+		}
+		if signed := slices.DeleteFunc(s.hostsBut(s.holders[0]), void); len(signed) < s.code.N {
+			t.Errorf("only %d shelves have a current keeper's signatures", len(signed))
+		}
+		s.loseCatalog()
+		s.awaitWhole(s.f, s.holders[0])
+	})
+}

@@ -38,7 +38,23 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	if at := slices.IndexFunc(ids, func(id identity.ID) bool { return slices.Contains(current, id) }); at >= 0 {
 		return usagef("%v is one of the network's keepers, and revoking it would void all that it has signed: first run `holdfast keeper remove`, and see the runbook", ids[at])
 	}
-	return n.retryOrder(ctx, "the keys may not be revoked yet", func(keepers *api.Keepers) error { return n.extendRevocations(ctx, keepers, ids) })
+	return n.retryOrder(ctx, "the keys may not be revoked yet", func(keepers *api.Keepers) error {
+		for _, id := range ids {
+			if !n.wasKeeper(id) {
+				continue
+			} else if _, err := api.Ask(ctx, keepers, api.CheckRevocable, id); err != nil {
+				return err
+			}
+		}
+		return n.extendRevocations(ctx, keepers, ids)
+	})
+}
+
+func (n *Network) wasKeeper(id identity.ID) bool {
+	return slices.ContainsFunc(n.record.Sets, func(signed identity.SignedSet) bool {
+		set, _ := signed.Open(n.self.Network())
+		return slices.Contains(set.Keepers, id)
+	})
 }
 
 // retryOrder gives the keepers an order in the network's name, again while they are

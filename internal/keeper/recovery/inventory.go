@@ -126,7 +126,9 @@ func (s *Service) runInventory(ctx context.Context, v *view.View, h members.OwnH
 		s.audit.ProbeSoon(h.Monitor)
 		h.Monitor.ProveSoon()
 	}
+	void := slices.ContainsFunc(findings, func(f finding) bool { return f.Held.Void && f.seen.IndexOf(h.Record.Num) == f.Held.Shelf.Index })
 	h.Monitor.Publish(func(p *view.Status) {
+		p.Void = void
 		if p.Scanned = number; heard {
 			p.Heard = number
 		}
@@ -182,7 +184,7 @@ var errEndless = errors.New("the host's inventory does not end")
 // twice, since that would cost its seat's holder as many proofs. A host has a day for all its pages.
 func (s *Service) pagesOf(ctx context.Context, h catalog.Host) iter.Seq2[[]api.Holding, error] {
 	return func(yield func([]api.Holding, error) bool) {
-		req := api.InventoryRequest{WithTrash: true}
+		req := api.InventoryRequest{WithTrash: true, Set: s.Self.Trust().SignedSet()}
 		for began := time.Now(); time.Since(began) < s.Deadline.Day(); {
 			page, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.Inventory, h.Peer, req)
 			if err == nil {

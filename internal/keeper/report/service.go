@@ -59,4 +59,5 @@ func (s *Service) Register(server *rpc.Server) {
 	api.ListHosts.Handle(server, s.listHosts)
 	api.StatHost.Handle(server, s.statHost)
 	api.AccountOf.Handle(server, s.account)
+	api.CheckRevocable.Handle(server, s.checkRevocable)
 }

@@ -25,8 +25,9 @@ type Status struct {
 	OnlyByHosts  bool            `cbor:"23,keyasint,omitempty"` // hosts did, and no keeper
 	OnlySlow     bool            `cbor:"30,keyasint,omitempty"` // it has lately answered some keeper late
 	SilentMS     int64           `cbor:"5,keyasint,omitempty"`
-	Scanned      uint64          `cbor:"6,keyasint"` // the generation in which its inventory was last taken
-	Heard        uint64          `cbor:"7,keyasint"` // the same, unless it had lost its disk
+	Scanned      uint64          `cbor:"6,keyasint"`            // the generation in which its inventory was last taken
+	Heard        uint64          `cbor:"7,keyasint"`            // the same, unless it had lost its disk
+	Void         bool            `cbor:"37,keyasint,omitempty"` // at that inventory, a removed key had signed a shelf that has a seat
 	Free         int64           `cbor:"8,keyasint"`
 	Up           int64           `cbor:"9,keyasint"`
 	Down         int64           `cbor:"10,keyasint"`

@@ -1,0 +1,40 @@
+package report
+
+import (
+	"context"
+	"slices"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+// checkRevocable fails until the removed keepers' shelves have been signed again. A revocation voids their
+// labels for good, and a lost catalog would then pass those shelves over.
+func (s *Service) checkRevocable(ctx context.Context, _ rpc.Caller, keeper identity.ID) (rpc.None, error) {
+	trust, complete, v := s.Self.Trust(), s.KnowsAll(ctx), s.View()
+	refuse := func(format string, args ...any) (rpc.None, error) {
+		return rpc.None{}, rpc.Errorf(rpc.Conflict, "a lost catalog could still need what that keeper signed, since "+format+
+			". Its key is refused already, so try again in a deadline", args...)
+	}
+	switch {
+	case trust.Revoked(keeper):
+		return rpc.None{}, nil
+	case v.Session == 0:
+		return rpc.None{}, node.ErrNoQuorum
+	case !trust.Omits(keeper) || s.Catalog.Outdated(v.Generation):
+		return rpc.None{}, rpc.Errorf(rpc.Unavailable, "this keeper has yet to take in the removal: see `holdfast keeper announce`")
+	case !complete || v.WantsWord(s.Settings.Code.K):
+		return refuse("the keepers are waiting for hosts")
+	case slices.ContainsFunc(s.repair.Needs(v), func(need seats.Need) bool { return need.Endangered }):
+		return refuse("a group is short of slots, and may need its old shelves")
+	}
+	for h := range v.All() {
+		id := h.Record.Peer.ID
+		if s.Catalog.ShelfCount(h.Num) > 0 && !trust.Revoked(id) && (h.Status.Scanned != v.Generation.Number || h.Status.Void) {
+			return refuse("host %v has not shown that all its shelves are signed again", id)
+		}
+	}
+	return rpc.None{}, nil
+}
