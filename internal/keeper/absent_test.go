@@ -61,8 +61,10 @@ func (s stored) wantOnlyTheFile() {
 func (s *swarm) putRecord(rec group.Record) {
 	key := "g" + string(rec.ID[:])
 	etcd := s.standIn.Client(simtest.Sockets(s.T, simtest.Loopback))
-	_, err := etcd.Txn(s.Context()).Then(clientv3.OpPut(key, catalog.WithChecksum(key, codec.MustMarshal(rec)))).Commit()
-	s.must(err)
+	s.await("etcd to take the record", func() bool {
+		_, err := etcd.Txn(s.Context()).Then(clientv3.OpPut(key, catalog.WithChecksum(key, codec.MustMarshal(rec)))).Commit()
+		return err == nil
+	})
 }
 
 // The key's host is heard first by a lost catalog. It goes on naming the junk, and has none of it.

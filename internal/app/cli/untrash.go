@@ -14,7 +14,8 @@ func newUntrash() *cobra.Command {
 		Short: "Have every host bring back the shelves in its trash",
 		Long: `Have every host bring back the shelves in its trash, where they lie for a day at
 least and a week at most. A host that is away does so when it returns. Keepers read
-and repair from the shelves that they need, and have the others handed over again.
+and repair from the shelves that they need. The seats of the others may be a thief's,
+so each is moved to a host that is drawn anew, and its old shelf handed over again.
 
 If a keeper's key was stolen, remove it first, or it can undo this.`,
 		Example: "  holdfast untrash --dir network",

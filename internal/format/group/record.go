@@ -68,6 +68,15 @@ type Record struct {
 	// Struck means that the admin has taken files out of the list. Older seals still name them, so from
 	// then on only proofs can add a file.
 	Struck bool `cbor:"21,keyasint,omitempty"`
+	// Redraw has the seats that are to have new hosts, because the admin suspects a stolen key.
+	Redraw Redraw `cbor:"22,keyasint,omitzero"`
+}
+
+// Redraw is what one order to untrash has asked of a group's seats.
+type Redraw struct {
+	Order uint64  `cbor:"1,keyasint"` // the start of the order's signature, which no keeper can foresee
+	Asked Indexes `cbor:"2,keyasint"` // under that order, which moves no seat twice
+	Due   Indexes `cbor:"3,keyasint"` // that have yet to move
 }
 
 // Seat says who holds one of a group's shelves.
@@ -127,6 +136,7 @@ func (r *Record) Clone() *Record {
 	}
 	c.WriteOffs, c.Partial, c.RescuedFrom = slices.Clone(r.WriteOffs), slices.Clone(r.Partial), slices.Clone(r.RescuedFrom)
 	c.Genuine = slices.Clone(r.Genuine)
+	c.Redraw.Asked, c.Redraw.Due = slices.Clone(r.Redraw.Asked), slices.Clone(r.Redraw.Due)
 	for i := range c.WriteOffs {
 		c.WriteOffs[i].Slots = slices.Clone(c.WriteOffs[i].Slots)
 	}

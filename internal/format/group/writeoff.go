@@ -73,6 +73,13 @@ func (s *Indexes) Add(i int) {
 	(*s)[i/8] |= 1 << (i % 8)
 }
 
+// Remove takes an index out of the set.
+func (s Indexes) Remove(i int) {
+	if s.Has(i) {
+		s[i/8] &^= 1 << (i % 8)
+	}
+}
+
 // Has reports whether an index is in the set.
 func (s Indexes) Has(i int) bool { return i >= 0 && i/8 < len(s) && s[i/8]&(1<<(i%8)) != 0 }
 

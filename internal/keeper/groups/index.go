@@ -16,7 +16,7 @@ type index struct {
 	mu        sync.Mutex
 	unindexed map[group.ID]*progress // open or sealed
 	open      map[group.ID]bool
-	faulty    map[group.ID]bool // with a fault or a vacant seat
+	faulty    map[group.ID]bool // with a fault, a vacant seat, or one that is to be drawn anew
 }
 
 // progress is how far this keeper has come in indexing a group, with one packing list.
@@ -42,7 +42,7 @@ func (x *index) note(rec *group.Record) {
 		x.unindexed[rec.ID] = &progress{contents: rec.Contents, listed: map[Holding]bool{}, failing: map[Holding]time.Time{}}
 	}
 	include(x.open, rec.ID, rec.Stage == group.Open)
-	include(x.faulty, rec.ID, Damaged(rec) || rec.IndexOf(group.Vacant) >= 0)
+	include(x.faulty, rec.ID, Damaged(rec) || rec.IndexOf(group.Vacant) >= 0 || rec.Redraw.Due.Count() > 0)
 }
 
 func include(set map[group.ID]bool, id group.ID, in bool) {

@@ -76,12 +76,12 @@ func AddSource(sources []api.Source, source api.Source) []api.Source {
 // maxRepairSources keeps a rebuild order well within its limit.
 const maxRepairSources = 512
 
-// RepairSources returns the sources for a rebuild. It names the spares only if the group is endangered or
-// has holes. Otherwise the seats are enough, and many a spare's host lost its seat for lying or stalling.
+// RepairSources returns the sources for a rebuild. It names the spares only if the group is endangered, has
+// holes, or may be on a thief's hosts. Otherwise the seats are enough, and many a spare's host lost its seat for lying or stalling.
 func (s *Service) RepairSources(v *view.View, rec *group.Record) []api.Source {
 	sources := s.Sources(v, rec, true)
 	short := func(n seats.Need) bool { return n.Endangered || len(seats.FaultOf(rec, n.Shelf.Index).Holes) > 0 }
-	if slices.ContainsFunc(seats.Needs(rec, v.Holder), short) {
+	if slices.ContainsFunc(seats.Needs(rec, v.Holder), short) || rec.Redraw.Due.Count() > 0 {
 		sources = s.WithSpares(v, rec, sources)
 	}
 	return sources[:min(len(sources), maxRepairSources)]

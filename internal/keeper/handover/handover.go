@@ -165,7 +165,7 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 	}
 	seat := rec.Seats[index]
 	successor, ok := s.Catalog.Host(seat.Host)
-	if !ok || seat.Host == stray.Host.Num || seat.Since <= stray.order() || seats.InDoubt(rec, index) {
+	if !ok || seat.Host == stray.Host.Num || seat.Since <= stray.order() || seats.InDoubt(rec, index) || rec.Redraw.Due.Has(index) {
 		return api.Drop{}, fmt.Errorf("shelf %v may still be needed", stray.Label.Shelf)
 	}
 	return api.Drop{Label: stray.Label, Successor: &successor.Peer}, nil

@@ -145,6 +145,9 @@ func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 		}
 	}
 	setFault(rec, t)
+	if r.Host != seat.Host {
+		rec.Redraw.Due.Remove(r.Index)
+	}
 	seat.Host = r.Host
 	Fence(rec, r.Index, r.Order)
 	return true, nil

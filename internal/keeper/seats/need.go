@@ -42,7 +42,7 @@ type Reason uint8
 // The reasons.
 const (
 	Lost      Reason = iota + 1 // it is gone or damaged
-	Departing                   // it is good, and its host wants to leave, or has no room for it
+	Departing                   // it is good, and its host wants to leave, has no room for it, or may be a thief's
 	Holed                       // it is good, but for some slots
 	AtRisk                      // its host is silent, or its answer is overdue. It may be rebuilt, but not yet change hands
 	Misplaced                   // it is good, but shares a machine or a region with too many of its group
@@ -73,6 +73,9 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 	for i, seat := range rec.Seats {
 		h, fault := holder(seat.Host), FaultOf(rec, i)
 		reason, since := reasonFor(rec.ID, fault, h)
+		if reason == 0 && rec.Redraw.Due.Has(i) {
+			reason, since = Departing, h.SinceMS
+		}
 		if reason == 0 || !OwesAny(rec, i) {
 			continue
 		}

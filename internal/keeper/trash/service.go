@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -21,6 +22,8 @@ type Service struct {
 	handover *handover.Service
 	recovery *recovery.Service
 	gatherer *gather.Gatherer
+
+	awaited recent.Times[awaitedInventory] // since when
 }
 
 // Deps are the services that this one calls.
