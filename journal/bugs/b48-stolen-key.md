@@ -4,27 +4,39 @@ Status: partly fixed.
 
 ## How it showed
 A thief with a keeper's key and one socket named itself as the successor of every shelf. Six deadlines later 113 of 120 files could not be read, and without `untrash` all would have gone within a week.
+Several harms of such a key also outlasted its removal.
 
 ## Cause
-Any successor that passes the challenge will do, and the trash was neither read nor kept for a group that needed it.
+Any successor that passes the challenge will do, and the trash was neither read nor kept for a group that needed it. And a removal changed nothing that the key had written to the catalog.
 
 ## Fix
-The theft now heals by itself, since [the trash is a source](b10-a-slot-that-exists.md). Reads never stop. The next challenges find the seats lost, and they are copied from the trash. A host asks every keeper before it
-removes a shelf, and keeps it if any needs it, or if fewer than two answer where it knows of several. So the thief's word is not enough, and no week's absence of the keepers loses a file.
-That does not help where the stolen key is the only keeper that the host has heard of, and the catalog has one member.
-A shelf that repair takes out of the trash still counts towards the surge of drops for its day, so that the admin hears of the theft.
+The theft now heals by itself, since [the trash is a source](b10-a-slot-that-exists.md). A host asks every keeper before it removes a shelf, and keeps it if any needs it, or if fewer than two answer
+where it knows of several. That does not help where the stolen key is the only keeper that the host has heard of, and the catalog has one member.
+A shelf that repair takes out of the trash still counts towards the surge of drops, so that the admin hears of the theft.
 
-Two more harms of such a key are mended elsewhere: a purge cannot be repeated after `untrash`, and a client takes `not_found` only from two keepers where it knows of several.
+| after the key's removal | now |
+|---|---|
+| honest shelves were handed over again to hosts that it had seated | `untrash` has each seat with an old shelf drawn anew, once, and that shelf stays until then |
+| a file that it had taken out of the catalog was `not_found` | a removal suspends the admin's word until fewer than k hosts have yet to show their shelves |
+| its labels and seals added files to the catalog | its lists count for nothing, and k shelves must prove each file |
+| revoking it too soon voided what a lost catalog needs | `operator revoke` refuses until every shelf with a seat is signed again, and no group is endangered |
+| it had written nonsense to etcd | the runbook has the admin erase the catalog, which the shelves then rebuild |
+
+[B89](b89-false-records-outlast-a-key.md) has the junk that it leaves in lists and on hosts.
 
 ## What is left
-Removing a key does not undo what it wrote to the catalog, and its labels still count in a recovery, as they must for a keeper that was removed in good faith: nothing shows when a label was signed.
-Only a revocation voids them. B54 has the key with n hosts of its own, and B89 the rows that no command takes out of the catalog.
+Seats that the key took so long ago that no old shelf is left. While it was in the set it could write any record, relabel any shelf, and have honest keepers sign for its hosts, as the test does.
+So no record or signature tells its seats from others, and the only remedy would be to move the whole archive. B54 has the key with n hosts of its own.
 
 ## Cost
-As for B10.
+As for B10. Every `untrash` now moves each seat that has an old shelf, theft or none, and a host obeys it only after its inventory, or a grace. After any keeper's removal a miss is
+`unavailable` until the hosts are heard, and if k are away, until `end-wait`. Group records, inventory requests and gossip each have a new field.
 
 ## Tests
-`TestATheftHealsByItself` and `TestATheftThatHasHealedStillCountsTowardsTheAlarm` in `internal/keeper`, and `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash` in `e2e`. Expected failure: `TestARemovedKeyAddsNoGroupToTheCatalog`.
+In `internal/keeper`: `TestATheftHealsByItself`, `TestATheftThatHasHealedStillCountsTowardsTheAlarm`, `TestSeatsThatAKeyGaveToItsOwnHostsAreDrawnAnewAfterUntrash`,
+`TestAFileThatAKeyTookOutOfTheCatalogIsNotDeniedAfterItsRemoval`, `TestARemovedKeyAddsNoGroupToTheCatalog`, `TestARemovedKeyMayBeRevokedOnlyOnceItsShelvesAreSignedAgain` and
+`TestACatalogThatAKeyHasSpoiledIsRebuiltAfterItsRemoval`. In `e2e`: `TestEveryFileComesBackAfterAStolenKeySendsItToTheTrash`.
+Expected failure: `TestSeatsThatAKeyTookLongBeforeItsRemovalStayWithItsHosts`.
 
 ## Attacked
 A second reader had the thief answer hosts while the honest keeper was away or had no quorum, and the last copies of slots left the trash, since one answer was enough.
@@ -33,5 +45,5 @@ A third reader had the thief name itself 256 times as the working keepers, after
 Each keeper is now remembered once (`TestAKeeperCannotHaveAnotherForgotten` in `api`, which failed before), and two answers are also needed whenever the signed set has several members.
 
 ## Known issue
-Removing a stolen keeper's key does not undo all that it did. Seats that it gave to its own hosts stay theirs, and until the key is also revoked, a host can use its labels to add groups of junk to the catalog.
-Remove the key at once, revoke it a deadline later, and revoke the hosts that it seated, as the runbook says.
+A stolen keeper's key can give seats to its own hosts, and they can then take files away. Removing the key and running `untrash` moves those seats only while the honest shelves are still in the trash,
+which is for a day to a week. So follow the runbook at once, and if the theft is older, revoke the hosts that took seats for which no keeper logged a move.

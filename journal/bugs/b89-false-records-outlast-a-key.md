@@ -1,33 +1,40 @@
 # B89: what a stolen keeper's key has signed stops repair or stores, even after its removal
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 An attack on the guards against a stolen key found these. None destroys a byte, and `status` warns of each, but each breaks P4 or P28, and a file that is not repaired is lost in time.
 
 | the key | and then |
 |---|---|
-| leaves a stray shelf of a group on every free host, of another code or with junk at a file's offset | no host can take a lost seat of that group, until a new one joins |
-| seals one honest shelf with a list that adds huge files | the group's shelves are too large for any host, so its true files are never repaired |
-| has one host show a lost catalog groups that it has invented | the swarm seems full, and refuses every store |
-| has one host show a lost catalog a false list or code for a true group, before any honest host | the files that it overlaps are served, and not repaired |
+| leaves a stray shelf of a group on every free host, of another code or with junk at a file's offset | no host could take a lost seat of that group, until a new one joined |
+| seals one honest shelf with a list that adds huge files | the group's shelves were too large for any host, so its true files were never repaired |
+| has one host show a lost catalog groups that it has invented | the swarm seemed full, and refused every store |
+| has one host show a lost catalog a false list or code for a true group, before any honest host | the files that it overlaps were served, and not repaired |
 
 ## Cause
-A signed list counts at the size that it claims, whether or not any shelf has proved it. Lists only grow, and no command takes a row out of the catalog.
-A host keeps one shelf of a group, and hands a stray over only to a sound holder of its seat.
+A signed list counted whether or not any shelf had proved it, and nothing took a row out of the catalog. A host kept one shelf of a group, whoever had ordered it.
 
-## What was tried
-Lists of a removed key that end beyond twice the longest shelf are refused. There was no time for more.
+## Fix
+- **A removed key's lists count for nothing.** Their files are listed as k shelves prove them, so those that it stored honestly are, from the trash too. Its labels count only under a code that the signed set names.
+- **`purge --absent` strikes out what it listed before its removal.** A file is absent if it would lack k slots even if every silent host had its own. Nothing is freed, no older seal lists the file
+  again, and k proofs do. This takes the admin, as no keeper can tell junk from a file that is truly lost, which must stay counted and never be denied.
+- **A shelf with a void label keeps its host from no other seat,** and gives way to one of its own seat if it is empty.
 
-*Left to try:* count a file's size only once k shelves have proved it. Let `purge` strike out a listed file that no shelf has. Let a host keep a stray beside a new shelf of the same group.
+## What is left
+Junk in the very place of the lost slot, on every free host. The host would have to free a slot that it has proved, with no successor. That slot may be of a file that the key stored honestly in
+a history that the catalog has lost, so neither the host nor `purge` frees it.
+From reading the code: huge files that k of the key's hosts do prove are not absent, and can still make a group too large to repair.
 
 ## Cost
-None.
+A catalog that is lost before a removed keeper's shelves are signed again must have their files proved, which is slower, and no store counts on those groups again unless all n shelves prove them.
+A host can have a stray beside its shelf of a group. There is a new signed statement, and a new field in a group's record.
 
 ## Tests
-Expected failures, in `internal/keeper`: `TestStraysThatAStolenKeyLeftOnEveryFreeHostHoldUpRepairUntilAHostJoins`, `TestAFileIsServedAndStatusWarnsIfJunkStopsItsRepair` and
-`TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`. The last row of the table has no test.
+In `internal/keeper`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair`, `TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog`,
+`TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `absent_test.go`.
+Expected failure: `TestJunkInTheLostSlotsPlaceOnEveryFreeHostHoldsUpRepairUntilAHostJoins`.
 
 ## Known issue
-Whoever has had a keeper's key can leave signed records that stop the repair of some groups, or make the swarm seem full so that it refuses every store. Removing the key does not
-undo them. Files stay readable, and `status` warns. Add hosts if a repair waits for one, and fetch the files of a group that is not repaired while k of their slots remain.
+Whoever has had a keeper's key can leave junk on every free host in the place of one of a group's slots. If that slot is lost, it is not rebuilt until a new host joins, even after the key's removal.
+The files stay readable, and `status` warns. Add a host if a repair waits for one.
