@@ -105,19 +105,22 @@ func TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval(t *testing.T) {
 	})
 }
 
+func (s *swarm) refuseRebuilds(hosts ...*node) {
+	for _, h := range hosts {
+		api.Rebuild.Handle(s.putFrontOn(h).Server, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) {
+			return rpc.None{}, rpc.Errorf(rpc.Busy, "no room")
+		})
+	}
+}
+
 func TestAFileThatMayExistIsNotStruckOut(t *testing.T) {
 	for name, hide := range map[string]func(stored, group.ID){
 		"its hosts are away": func(s stored, _ group.ID) { stop(s.holders...) },
 		"it is in the trash": func(s stored, id group.ID) {
-			stop(s.spare...) // and no host has room to rebuild it
+			stop(s.spare...)
 			stop(s.keeper)
 			s.steal(s.network.Keeper(), id)
-			for _, h := range s.holders {
-				f := s.putFrontOn(h)
-				api.Rebuild.Handle(f.Server, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) {
-					return rpc.None{}, rpc.Errorf(rpc.Busy, "no room")
-				})
-			}
+			s.refuseRebuilds(s.holders...)
 			s.start(s.keeper)
 		},
 	} {
@@ -199,5 +202,29 @@ func TestACatalogThatAKeyHasSpoiledIsRebuiltAfterItsRemoval(t *testing.T) {
 		s.remove(s.network.Keeper())
 		s.loseCatalogAndRebuild(s.holders[0])
 		s.wantOnlyTheFile()
+	})
+}
+
+// The hosts that are away have been revoked, so each copy by itself has one slot at most.
+func TestCopiesThatMakeUpAFileTogetherAreNotStruckOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, f, stopped := splitCopies(t)
+		s.refuseRebuilds(s.hostsBut(stopped...)...)
+		var keys []identity.ID
+		for _, h := range stopped {
+			keys = append(keys, h.self.ID())
+		}
+		s.revoke(keys...)
+		time.Sleep(s.deadline.Grace())
+		s.endWait()
+		s.awaitNotFound()
+		plan, err := s.listAbsent()
+		s.must(err)
+		for _, item := range plan.Items {
+			if slices.ContainsFunc(item.Files, func(p group.Place) bool { return p.Entry.CID == slot.ContentID(f.cid) }) {
+				t.Errorf("the copy in group %v is called absent", item.Group)
+			}
+		}
+		s.awaitFile(f)
 	})
 }

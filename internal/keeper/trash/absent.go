@@ -112,13 +112,21 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 				silent = append(silent, source.Peer.ID)
 			}
 		}
-		if mayExist.Count() < rec.Code.K {
+		if n := mayExist.Count(); n < rec.Code.K && !s.servesOtherCopies(rec.ID, p, n) {
 			absent = append(absent, p)
 		} else if exist.Count() < rec.Code.K {
 			unheard = silent
 		}
 	}
 	return absent, unheard
+}
+
+// servesOtherCopies reports whether a copy that has only so many slots must stay listed. Those slots may make up k
+// with those of a copy in another group, or repair may be about to fill it from a copy that is in no list.
+func (s *Service) servesOtherCopies(id group.ID, p group.Place, slots int) bool {
+	other := func(f catalog.Found) bool { return f.Place.Entry == p.Entry && f.Group != id }
+	return slices.ContainsFunc(s.Catalog.FindUnlisted(p.Entry.CID, p.Entry.Code.K), other) ||
+		slots > 0 && slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), other)
 }
 
 // readSpare returns the files of which a shelf serves a stripe, and those for which it gave no answer.
