@@ -172,6 +172,8 @@ func TestAFileThatAKeyTookOutOfTheCatalogIsNotDeniedAfterItsRemoval(t *testing.T
 		s.awaitSealed(s.holders[0], id)
 		time.Sleep(s.deadline.Grace()) // for the group to be indexed
 		stop(s.holders...)
+		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
+		s.endWait() // which is right, as the catalog has the file. Their silence now holds back no denial.
 		s.putRecord(group.Record{ID: id.Group, Code: s.code, Stage: group.Indexed, Contents: group.List{}.Contents()})
 		s.remove(s.network.Keeper())
 		for range 12 {
