@@ -21,7 +21,8 @@ func WriteOff(rec *group.Record, offs ...group.WriteOff) {
 func Strike(rec *group.Record, files group.List) {
 	struck := setOf(files.Offsets())
 	rec.WriteOffs = slices.DeleteFunc(rec.WriteOffs, func(w group.WriteOff) bool { return struck[w.Offset] })
-	rec.Partial = slices.DeleteFunc(rec.Partial, func(offset int64) bool { return struck[offset] })
+	isStruck := func(offset int64) bool { return struck[offset] }
+	rec.Partial, rec.Genuine = slices.DeleteFunc(rec.Partial, isStruck), slices.DeleteFunc(rec.Genuine, isStruck)
 	if forgiveHoles(rec, struck); rec.Contents.Files == 0 {
 		rec.Seats, rec.Faults = nil, nil
 	}
