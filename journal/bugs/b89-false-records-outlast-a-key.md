@@ -19,7 +19,7 @@ A signed list counted whether or not any shelf had proved it, and nothing took a
 - **A removed key's lists count for nothing.** Their files are listed as k shelves prove them, so those that it stored honestly are, from the trash too. Its labels count only under a code that the signed set names.
 - **`purge --absent` strikes out what it listed before its removal.** A file is absent if it would lack k slots even if every silent host had its own. Nothing is freed, no older seal lists the file
   again, and k proofs do. This takes the admin, as no keeper can tell junk from a file that is truly lost, which must stay counted and never be denied.
-- **A shelf with a void label keeps its host from no other seat,** and gives way to one of its own seat if it is empty.
+- **An empty shelf with a void label gives way** to one of its own seat. A stray of another seat holds up no repair since B130.
 
 ## What is left
 Junk in the very place of the lost slot, on every free host. The host would have to free a slot that it has proved, with no successor. That slot may be of a file that the key stored honestly in
@@ -28,7 +28,7 @@ From reading the code: huge files that k of the key's hosts do prove are not abs
 
 ## Cost
 A catalog that is lost before a removed keeper's shelves are signed again must have their files proved, which is slower, and no store counts on those groups again unless all n shelves prove them.
-A host can have a stray beside its shelf of a group. There is a new signed statement, and a new field in a group's record.
+There is a new signed statement, and a new field in a group's record.
 
 ## Tests
 In `internal/keeper`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair`, `TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog`,

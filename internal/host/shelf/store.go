@@ -215,8 +215,8 @@ func (s *Store) keyOf(id group.ShelfID) slot.Key {
 // one is void. The shelf is on disk when Create returns, even if a sync of it had failed.
 //
 // A shelf that is in the trash comes back, so that a new, empty one of that name cannot
-// block [Store.Untrash]. A second shelf of a group is an [OtherShelfError], unless the first one's label
-// is void: a stolen key could leave such a shelf on every free host.
+// block [Store.Untrash]. A second shelf of a group is an [OtherShelfError]. An empty shelf of another
+// code gives way if its label is void, as a stolen key could leave one on every free host.
 func (s *Store) Create(signed identity.Signed[group.Label]) error {
 	return s.CreateBeside(signed, false)
 }
@@ -279,14 +279,8 @@ func (s *Store) checkOnlyShelf(id group.ShelfID) error {
 	for _, held := range s.space.shelvesOf(id.Group) {
 		s.forgetIfGone(held)
 	}
-	held := s.space.shelvesOf(id.Group)
-	if slices.Contains(held, id) {
-		return nil
-	}
-	for _, other := range held {
-		if _, void := s.voidLabel(other); !void {
-			return OtherShelfError{other.Index}
-		}
+	if held := s.space.shelvesOf(id.Group); len(held) > 0 && !slices.Contains(held, id) {
+		return OtherShelfError{held[0].Index}
 	}
 	return nil
 }
