@@ -49,11 +49,12 @@ func (s *swarm) strikeAbsent(want int) {
 	}
 }
 
+// wantOnlyTheFile allows for a second copy, as a file is rescued to a new group while junk has its place.
 func (s stored) wantOnlyTheFile() {
 	s.Helper()
 	s.awaitAllWell(s.f)
-	if r := s.awaitStatus("a status", anyReport); r.Files != 1 || r.Groups != 1 {
-		s.Errorf("the catalog has %d files in %d groups, and one was stored", r.Files, r.Groups)
+	if r := s.awaitStatus("a status", anyReport); r.Bytes != r.Files*int64(len(s.f.data)) || r.Groups != r.Files {
+		s.Errorf("the catalog has %d files of %d bytes in %d groups, and one file was stored", r.Files, r.Bytes, r.Groups)
 	}
 }
 
