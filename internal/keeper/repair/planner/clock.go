@@ -45,14 +45,13 @@ func startClock(at time.Time) clock { return clock{since: at, stepAt: at} }
 // leaves the holder time to fill its holes, unless the keeper has found that the holes were false.
 func (r *round) tick(h *history, rec *group.Record) {
 	lagged := r.noteLate(h, rec)
-	step := min(r.turn(h.need, rec), 2*r.deadline.Move())
 	switch reason := h.need.Reason; {
 	case reason == seats.AtRisk || reason == seats.Misplaced: // No seat may change hands yet, or none need.
 		h.stepAt, h.owed = r.now, 0
 		return
 	case reason != seats.Lost && !h.falseHoles && r.now.Sub(h.since) < r.deadline.InPlaceLimit():
 		return
-	case r.now.Sub(h.stepAt) <= step && !lagged:
+	case r.now.Sub(h.stepAt) <= r.step(h, rec) && !lagged:
 		return
 	}
 	if h.stepAt = r.now; h.steps == 0 || len(h.moves)+len(h.triedHosts) > 0 {
@@ -66,6 +65,22 @@ func (r *round) tick(h *history, rec *group.Record) {
 	default:
 		h.owed = spare
 	}
+}
+
+// step returns the length of a seat's present step. It is shorter as the deadline nears, so that three steps
+// leave a loss that was found late 0.4 of its time. Once the deadline has passed, as after an outage, every seat
+// would be in that haste, and none would gain by it.
+func (r *round) step(h *history, rec *group.Record) time.Duration {
+	step := min(r.turn(h.need, rec), 2*r.deadline.Move())
+	if left := r.deadlineOf(h.need).Sub(h.stepAt); left > 0 {
+		return min(step, max(left/4, r.deadline.Prompt()))
+	}
+	return step
+}
+
+// deadlineOf may go by another keeper's clock, so it must only ever hasten a repair.
+func (r *round) deadlineOf(need seats.Need) time.Time {
+	return time.UnixMilli(need.SinceMS).Add(time.Duration(r.deadline))
 }
 
 // start counts a new move of the seat. The first host to be asked has a whole step to itself, however long
@@ -139,7 +154,7 @@ func (r *round) lags(mv *Move, need seats.Need, rec *group.Record) bool {
 	}
 	left := seconds(float64(mv.Bytes-mv.made), float64(mv.made)/took.Seconds())
 	fresh := max(2*r.deadline.Move(), r.turn(need, rec)*usualSharing/linkSharing)
-	return left > fresh && mv.madeAt.Add(left).After(time.UnixMilli(need.SinceMS).Add(time.Duration(r.deadline)))
+	return left > fresh && mv.madeAt.Add(left).After(r.deadlineOf(need))
 }
 
 // wantsFirst reports whether a seat should have another first move: it has no move, or its shelf is lost and

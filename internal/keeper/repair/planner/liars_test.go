@@ -145,6 +145,18 @@ func TestNMinusKLiarsCostASeatThreeSteps(t *testing.T) {
 	}
 }
 
+// A lost shelf can pass for good until its next proof, and a host that stalls that gains more time.
+func TestNMinusKLiarsLeaveTimeForALossThatWasFoundLate(t *testing.T) {
+	for _, left := range []time.Duration{10 * time.Minute, 150 * time.Second} {
+		w := newWorld(25+seatstest.Code.N-seatstest.Code.K, 1).largeShelves()
+		w.hosts[25].Slow = true
+		seats.Lose(w.groups[group.ID{}], 0, w.now.Add(left-time.Duration(w.deadline)).UnixMilli())
+		if took, _ := w.timeToHeal(25, lie{ending: Abandoned}); took > left*2/3 {
+			t.Errorf("with %v left, the honest host was asked after %v", left, took)
+		}
+	}
+}
+
 func TestARepairTakesAWorsePlaceBeforeOneMoreNewcomer(t *testing.T) {
 	w := newWorld(60, 1)
 	for num := range w.hosts {
