@@ -12,7 +12,7 @@ Each timer had its own exceptions, and hosts' own figures set their lengths.
 
 ## Fix
 A seat has one clock (`planner/clock.go`). Its steps start one more host, then four, then n−k, beside whatever is running. A step is 3 minutes, or half that for a small
-shelf, so n−k liars in a row cost 9 minutes at most. No storm stops the clock, and a new keeper gives a rebuild that it takes over no new step. A holder first has two graces to fill holes.
+shelf, and never over a quarter of the time that is left. So n−k liars in a row cost 9 minutes at most, and leave a loss that was found late 0.4 of its time. No storm stops the clock, and a new keeper gives a rebuild that it takes over no new step. A holder first has two graces to fill holes.
 
 - These *extra* moves take any idle host, in any region, and the holder too. The limits on machines and newcomers hold while an older, untried host with room is
   at work on one of the keeper's moves. Its own word that it is busy is not enough, or one old liar could hold the seat.
@@ -24,10 +24,18 @@ shelf, so n−k liars in a row cost 9 minutes at most. No storm stops the clock,
 A turn now decides only when a host is backed off and when its move is given up. The exceptions for storms and for a holder out of reach are gone.
 
 ## Cost
-In an overloaded storm of 40 hosts, whose honest rebuilds took nearly two steps, heal time went from 1.07 deadlines to 1.17, and wire bytes for each lost byte from 2.24 to 2.47 (one run each, on a busy machine).
+One run each, on three cores of a busy machine. The storms have 40 hosts at 4 of 12, and an honest rebuild in them outlasts a step. The second and third were run before steps shortened near the deadline.
+
+| | 6f841ff | with the clock |
+|---|---|---|
+| `drill storm`, 5% lost: heal time in deadlines; wire bytes for each lost byte | 0.80; 2.40 | 0.80; 2.58 |
+| the same with 7.5% lost, which is too much | 1.07; 2.24 | 1.17 and 1.19; 2.47 and 2.52 |
+| `drill promises`, seed 3: the slowest slot | 6.9 s | 10.7 s |
+
+In the first storm 72 shelves were begun and thrown away, where none had been.
 
 A rebuild order has a new field, and a read a new class. A holder that a storm keeps from filling its holes for two graces can now lose its seat. A slow last source that
-was told too fast a link cannot make extra moves yield, and carries up to n−k of them for each of two seats, for a turn. A loss that is found late, or a storm that leaves no host idle, leaves less time than three steps may need.
+was told too fast a link cannot make extra moves yield, and carries up to n−k of them for each of two seats, for a turn. In a storm that leaves no host idle, extra moves wait until one is.
 
 In seed 420 at 6f841ff single liars were given hundreds of rebuilds. Fewer than n hosts were honest, the forgers' bans were waiting for the admin, and so each of 200 shelves
 tried them again about once a grace. No honest host was kept waiting, so that stays; a step starts only one host that has failed the seat before.
