@@ -2,7 +2,10 @@ package keeper_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"slices"
 	"strings"
@@ -10,8 +13,10 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -92,5 +97,27 @@ func TestAStoreIsRefusedIfOnlyNewKeysHaveRoomForIt(t *testing.T) {
 			t.Fatalf("a store that only new keys could take: %v", err)
 		}
 		s.awaitWarning("until they have been here for")
+	})
+}
+
+// Of the seven older hosts, n−k fail every store. The honest ones are too few for a group with only (n−k)/2 newcomers.
+func TestOlderHostsThatFailStoresDoNotStopThemBesideNewcomers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 6, 7, settings.Deadline(time.Minute), false)
+		for i, h := range s.hosts {
+			s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)}))
+		}
+		s.put(ownGroup)
+		time.Sleep(2 * s.deadline.Grace())
+		for i, h := range slices.Clone(s.hosts[:4]) {
+			s.addHost()
+			s.moveTo(s.hosts[7+i], netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+			api.PutSlot.Handle(s.putFrontOn(h).Server, func(context.Context, rpc.Caller, api.SlotUpload, io.Reader) (rpc.None, error) {
+				return rpc.None{}, errors.New("no")
+			})
+		}
+		s.awaitGoodHosts()
+		s.put(ownGroup)
+		s.put(1000)
 	})
 }

@@ -21,7 +21,8 @@ a majority of boasting keys took the honest hosts' weight away. Each key on a ma
   The same holds while a catalog that was lost waits for its hosts. Older hosts on very few machines get their k seats all the same, as they had all n before the newcomers came.
 - A repair takes an older host in a worse place before one more newcomer. Once it is overdue it takes newcomers too, up to n−k, and beyond that only if no older host has room.
 
-Two cases give newcomers more than (n−k)/2 seats though older hosts have room, and neither lets them take a file. A repair that is overdue does not wait for a busy older host, since a vacant seat
+Three cases give newcomers more than (n−k)/2 seats though older hosts have room, and none lets them take a file. Newcomers stand in, up to n−k, for older hosts that fail stores:
+in a simulator seed, six of those had else stopped every store (`TestOlderHostsThatFailStoresDoNotStopThemBesideNewcomers`). A repair that is overdue does not wait for a busy older host, since a vacant seat
 is worth less than a newcomer's. And older hosts on one machine are owed only k seats, since their keys may be a stranger's too.
 
 **What is left** is a stranger who comes before the first store. No host has then proved anything, so nothing sets its keys apart from the honest hosts of a new network, which must be able to start.

@@ -147,15 +147,32 @@ func (s *Service) worstSeat(v *view.View, rec *group.Record, w constraints) (wor
 // choose returns count hosts to join those seated, and how little it had to settle
 // for: unusableHost if there are too few.
 func (s *Service) choose(v *view.View, key placement.Key, w constraints, seated []placement.Host, count int, except []group.HostNum) ([]placement.Host, grade) {
-	for worst := range unusableHost {
-		ok := func(h placement.Host) bool {
-			return s.gradeOf(v.Host(h.Num), w) <= worst && !slices.Contains(except, h.Num)
-		}
-		for _, limits := range v.Limits.StrictFirst(s.Settings.Code) {
-			if hosts, filled := v.Pool.Choose(key, limits, seated, count, ok); filled {
-				return hosts, worst
+	fill := func(worst grade, limits ...placement.Limits) []placement.Host {
+		for _, l := range limits {
+			if hosts, ok := v.Pool.Choose(key, l, seated, count, func(h placement.Host) bool {
+				return s.gradeOf(v.Host(h.Num), w) <= worst && !slices.Contains(except, h.Num)
+			}); ok {
+				return hosts
 			}
 		}
+		return nil
+	}
+	code := s.Settings.Code
+	for worst := range failingHost {
+		if hosts := fill(worst, v.Limits.StrictFirst(code)...); hosts != nil {
+			return hosts, worst
+		}
+	}
+	// Older hosts that fail stores must not stop them. Newcomers may stand in for those, with as many seats as a file can spare.
+	failing := fill(failingHost, v.Limits.StrictFirst(code)...)
+	if lax := v.Limits; lax.Newcomers < code.N-code.K && (failing != nil || len(w.avoid)+len(except) > 0) {
+		lax.Newcomers = code.N - code.K
+		if hosts := fill(slowHost, lax); hosts != nil {
+			return hosts, slowHost
+		}
+	}
+	if failing != nil {
+		return failing, failingHost
 	}
 	return nil, unusableHost
 }
