@@ -662,6 +662,8 @@ def judge(path, strict=False, everything=False):
 
 
 if __name__ == "__main__":
+    # --strict is explained in check/run. --all prints every violation. It is off because one fault can cause a great many.
+    # Turn it on to trace one. The gain was not measured. No journal entry covers it.
     text, status = judge(sys.argv[1], "--strict" in sys.argv, "--all" in sys.argv)
     print(text, end="")
     sys.exit(status)

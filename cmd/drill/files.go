@@ -60,6 +60,8 @@ every byte. CPU is that of all the product's processes together.`,
 	f.IntVar(&d.small.AtOnce, "at-once", 32, "small files in flight")
 	f.IntVar(&d.large.Count, "large", 4, "number of large files, sent one at a time")
 	f.Var(&d.large.Size, "large-size", "of each")
+	// --huge shows that memory does not grow with the file: 4 GiB peaked at 64 MiB in and 82 MiB out. It is off because it
+	// needs 17 GB of disk. Turn it on after a change to how the client buffers. See journal/when-a-client-stops-waiting.md.
 	f.BoolVar(&d.huge, "huge", false, "instead, put and get one file, and show the client's peak memory (takes four times its size on disk)")
 	f.Var(&d.hugeSize, "huge-size", "of that file")
 	return cmd

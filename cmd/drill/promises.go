@@ -61,10 +61,16 @@ Without root or user namespaces it leaves out the faults that need them, and say
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
+	// --list shows what --faults takes. It is off because it runs nothing. Turn it on to choose faults. The gain was not
+	// measured. See journal/promise-check.md.
 	f.BoolVar(&list, "list", false, "print the promises and the faults")
+	// --short ends in a minute on two cores. It is off because it leaves out most faults. Turn it on for a quick check, as make
+	// test does. See journal/promise-check.md.
 	f.BoolVar(&short, "short", false, "start from a small swarm and a few faults, for a minute, instead of the defaults shown")
 	f.StringVar(&seeds, "seeds", "", "run these `seeds`, such as 1-50,77, instead of --seed")
 	f.IntVar(&batch.Parallel, "parallel", batch.Parallel, "seeds at once; each takes about two cores and 1 GB of disk")
+	// --keep lets a seed that passed be studied. It is off because the records fill the disk. Turn it on to compare a pass with
+	// a failure. The gain was not measured. No journal entry covers it.
 	f.BoolVar(&batch.Keep, "keep", false, "keep the records of seeds that pass, too")
 	f.StringVar(&faults, "faults", "", "inject only these `kinds`, or families such as liar (default: the usual ones; see --list)")
 	f.IntVar(&o.Swarm.Hosts, "hosts", o.Swarm.Hosts, "number of hosts")
@@ -74,6 +80,8 @@ Without root or user namespaces it leaves out the faults that need them, and say
 	f.IntVar(&o.Swarm.K, "k", o.Swarm.K, "slots that give a file back")
 	f.IntVar(&o.Swarm.N, "n", o.Swarm.N, "slots of a file")
 	addLoadFlags(cmd, &o)
+	// These two are not for users: the drill sets them on its own child, to say which namespaces it has. They gain nothing by
+	// themselves, and no journal entry covers them.
 	f.BoolVar(&inside, promises.InsideFlag, false, "")
 	f.BoolVar(&o.OwnMounts, promises.MountsFlag, false, "")
 	f.MarkHidden(promises.InsideFlag)

@@ -49,8 +49,12 @@ shape, its code and its faults. It needs Go, and must be run in the repository.`
 	f.IntVar(&batch.Parallel, "parallel", batch.Parallel, "seeds at once")
 	f.IntVar(&batch.Replays, "replays", 0, "run the first `N` seeds twice, and fail any that ends differently")
 	f.StringVar(&known, "known", "", "a `file` of the seeds that are expected to fail, and how")
+	// --keep lets a seed that passed be studied. It is off because the traces fill the disk, and a seed can be replayed. Turn
+	// it on to compare two runs. The gain was not measured. See journal/a-simulator-that-replays.md.
 	f.BoolVar(&batch.Keep, "keep", false, "keep the traces of seeds that pass, too")
 	f.StringVar(&faults, "faults", "", "inject these `kinds` instead of those that each seed draws")
+	// --profile shows where a seed's processor time goes. It is off because it writes a profile for each seed. Turn it on when
+	// the simulator has become slow. The gain was not measured. See journal/a-faster-simulator.md.
 	f.BoolVar(&profile, "profile", false, "profile each seed's use of the processor")
 	return cmd
 }

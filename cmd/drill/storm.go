@@ -47,7 +47,12 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	}
 	f := cmd.Flags()
 	f.SortFlags = false
+	// --true-weight loads the links as the target's storm would. It is off because it takes several deadlines and over 20 GB of
+	// disk. Turn it on to measure heal time after a change to repair. See journal/healing-a-region.md. That has its figures.
 	f.BoolVar(&trueWeight, "true-weight", false, "start from the target's storm instead of the defaults shown: 100 hosts, 3m, 1500kbit, weight 6.7, mean 2MiB (23 GB of disk)")
+	// --sim gives the same figures for a seed however busy the machine is, in about a minute of one core and 2.4 GB. It is off
+	// because it is no guide to hosts that must find their own limits. Turn it on to compare two rules. See
+	// journal/one-drill.md.
 	f.BoolVar(&simulated, "sim", false, "play it in the simulator, with the disks in memory. That needs only Go, and must be run in the repository")
 
 	f.IntVar(&p.Hosts, "hosts", p.Hosts, "number of hosts")
@@ -66,10 +71,15 @@ The commands below are the same storm in pieces, for a swarm on many machines.`,
 	f.Var(&p.Link, "link", "of each host and each restore, up and down")
 	f.DurationVar(&p.RoundTrip, "round-trip", 0, "to add between any two machines")
 	f.Var(&p.Queue, "queue", "that a link buffers before it drops")
+	// --unconfigured tests hosts that must find their own limits. It is off so that a storm measures repair alone. Turn it on
+	// after a change to how links are shared, and not with --sim, which gave 6.74 wire bytes a lost byte where processes gave
+	// 2.56. See journal/one-drill.md and journal/sharing-a-link.md.
 	f.BoolVar(&p.Unconfigured, "unconfigured", p.Unconfigured, "do not tell the hosts their limits")
 	f.Float64Var(&p.SlowShare, "slow-share", p.SlowShare, "`share` of the hosts that are slow")
 	f.Float64Var(&p.SlowSpeed, "slow-speed", p.SlowSpeed, "their `share` of the usual link")
 
+	// --liar shows that a storm heals though a helper lies. It is off because it leaves a banned host, so that the swarm cannot
+	// be used again. Turn it on for the figures of record. The gain was not measured. See journal/one-drill.md.
 	f.BoolVar(&p.Liar, "liar", p.Liar, "one host sends rebuilders wrong shares (needs a holdfast that speaks this drill's protocol)")
 
 	f.Float64Var(&p.Calm, "calm", p.Calm, "`deadlines` of calm before the first loss")

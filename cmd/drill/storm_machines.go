@@ -80,6 +80,8 @@ func newStormPlay(c *common) *cobra.Command {
 	cmd.Flags().Float64Var(&t.Fetches, "fetches", 0, "a second, of the archive's files by Zipf's law")
 	cmd.Flags().Float64Var(&t.Stores, "stores", 0, "a second, of new files")
 	cmd.Flags().Var(&largest, "max-size", "of a file that those fetch or store")
+	// --restore measures a restore during the storm: the slowest had 0.82 and 0.87 of its link. It is off because it fills this
+	// machine's link. Turn it on for machines whose link is like a host's. See journal/storm-on-real-machines.md.
 	restore := cmd.Flags().Bool("restore", false, "also fetch files of any size, as fast as the link allows")
 	cmd.Flags().DurationVar(&t.FetchTimeout, "fetch-timeout", 5*time.Minute, "after which a fetch has failed")
 	path := addRecordFlag(cmd)

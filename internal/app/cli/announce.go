@@ -19,6 +19,8 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 		Example: "  holdfast keeper announce --dir network",
 		Args:    cobra.NoArgs,
 	}
+	// --overrule lets a stale copy of the network's folder sign again. It is off because it undoes the other copy's changes of
+	// keepers. Turn it on only if that copy is lost. The gain was not measured. See journal/the-network-signs-a-set.md.
 	overrule := cmd.Flags().Bool("overrule", false, "replace a set that another copy of the folder signed, and undo its changes")
 	withTimeout := addAnnounceTimeout(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, _ []string) error {

@@ -22,7 +22,11 @@ type transferFlags struct {
 func addTransferFlags(cmd *cobra.Command) *transferFlags {
 	f := &transferFlags{config: addConfigFlag(cmd)}
 	cmd.Flags().Var(&f.timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
+	// --rate leaves part of the link to other programs. It is off because only the user knows the link, and it slows transfers.
+	// Turn it on beside a running chain node. The gain was not measured. See journal/when-a-client-stops-waiting.md.
 	cmd.Flags().Var(&f.rate, "rate", "use no more of the link than this, such as 20mbit")
+	// --quiet keeps progress off the terminal. It is off because a long transfer would seem to hang. Turn it on where the
+	// terminal is recorded. The gain was not measured. No journal entry covers it.
 	cmd.Flags().BoolVarP(&f.quiet, "quiet", "q", false, "show no progress")
 	return f
 }

@@ -43,6 +43,9 @@ put a proxy in front.`,
 	)
 	listen := cmd.Flags().String("listen", "127.0.0.1:8080", "the `address` to serve HTTP on")
 	tokenFile := cmd.Flags().String("token-file", "", "a `file` with the bearer token that stores must send")
+	// --open spares clients the token. It is off because whoever reaches the gateway could then spend its operator's quota.
+	// Turn it on where only trusted clients can reach it. The gain was not measured. See
+	// journal/bugs/b50-cross-site-stores-and-an-advisory.md.
 	cmd.Flags().BoolVar(&settings.Open, "open", false, "let anyone store, without a token")
 	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 4 GiB of TMPDIR")
 	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 6 MiB of memory")

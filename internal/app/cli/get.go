@@ -36,7 +36,13 @@ that records a failure.`,
 	output := cmd.Flags().StringP("output", "o", "", "write to this `file` instead of standard output")
 	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
 	into := cmd.Flags().String("into", "", "the `folder` to restore the list's files under")
+	// --latest lets a list that gives one path to several files be restored with no error. It is off because two folders stored
+	// into one list look the same, and there neither may be dropped. Turn it on for files that change, such as a file of
+	// checksums. The gain was not measured. See journal/removing-a-stored-file.md.
 	latest := cmd.Flags().Bool("latest", false, "pass over lines whose path a later line gives to another file")
+	// --replace lets a restore mend local files. It is off because the file that differs may be the only copy of something
+	// newer. Turn it on when the folder's files are known to be damaged. The gain was not measured. See
+	// journal/bugs/b17-commands-destroyed-files.md.
 	replace := cmd.Flags().Bool("replace", false, "with --list, replace files in the folder that differ from the list's")
 	cmd.MarkFlagsMutuallyExclusive("list", "output")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {

@@ -44,6 +44,9 @@ A host behind a router asks it to forward the port, by UPnP, unless it is given
 	invitation := flags.String("join", "", "the network's `invitation`, or a file that holds it")
 	flags.StringVar(&settings.Listen, "listen", settings.Listen, "the `address` to listen on")
 	flags.StringVar(&settings.Advertise, "advertise", "", "the `address` at which others reach it (default: found, and followed as it changes)")
+	// --no-upnp keeps the host from changing the router. It is off because many volunteers could not be reached without a
+	// forwarded port. Turn it on if the port is forwarded by hand, or the router is not yours. The gain was not measured: UPnP
+	// has met only a fake router. See journal/a-volunteers-host.md.
 	flags.BoolVar(&settings.NoUPnP, "no-upnp", false, "never ask a router to forward the port")
 	flags.StringVar(&settings.Region, "region", "", "a `label` for the machines that may fail together with this one")
 	flags.Var(&settings.Space, "space", "the most disk to take (default no limit)")

@@ -16,6 +16,9 @@ import (
 )
 
 func addMetricsFlag(cmd *cobra.Command, addr *string) {
+	// --metrics gives a monitor the node's figures and health. It is off because the port has no TLS or login, and it took an
+	// idle host from 6.1 to 9.8 MiB. Turn it on for keepers, and wherever alerts are wanted. The gain was not measured. See
+	// journal/a-dashboard-that-costs-little.md.
 	cmd.Flags().StringVar(addr, "metrics", "", "an `address` to serve /metrics, /healthz and /readyz on, without TLS (default none)")
 }
 

@@ -33,7 +33,12 @@ truly lost looks the same, and is not_found from then on.`,
 		Example: `  holdfast purge --dir network
   holdfast purge --dir network --yes`,
 	}
+	// --yes frees the space that the last run showed. It is off so that the admin sees what would go before it does. Turn it on
+	// after reading that run. The gain was not measured. See journal/the-trash-and-the-ways-out.md.
 	yes := cmd.Flags().Bool("yes", false, "free what the last run showed")
+	// --absent ends the stalled repairs and refused stores that made-up files cause. It is off because a file that was truly
+	// lost looks the same, and would be not_found. Turn it on after a stolen key's removal, as the runbook says. The gain was
+	// not measured. See journal/bugs/b89-false-records-outlast-a-key.md.
 	absent := cmd.Flags().Bool("absent", false, "strike out the listed files that the hosts do not have")
 	withTimeout := addTimeoutFlag(cmd, 5*time.Minute, "how long to try for")
 	return changeNetwork(cmd, func(network *admin.Network, args []string) (err error) {

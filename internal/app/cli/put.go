@@ -42,6 +42,9 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 	}
 	flags := addTransferFlags(cmd)
 	listPath := cmd.Flags().String("list", "", "also append each stored file's line to this `file`")
+	// --remove frees the operator's disk as files are stored. It is off because it deletes the only local copy, and downloads
+	// each duplicate once to be sure of it. Turn it on to prune files that no longer change. The gain was not measured. See
+	// journal/removing-a-stored-file.md.
 	remove := cmd.Flags().Bool("remove", false, "delete each file once it is acknowledged and listed; needs --list")
 	minAge := unit.Duration(time.Minute)
 	cmd.Flags().Var(&minAge, "min-age", "with --remove, leave alone a file that has changed within this long")

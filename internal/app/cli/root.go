@@ -73,6 +73,9 @@ Exit status: 0 done, 1 failed, 2 usage, 3 not_found, 4 unavailable, 5 busy, 6 de
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
+	// --json gives output that a program can read, and lists with roots, which let verify read 256 KiB of a file and not all of
+	// it. It is off because the plain line is fixed, and scripts parse it. Turn it on for lists that will be verified. See
+	// journal/health-belongs-to-a-root.md.
 	root.PersistentFlags().Bool("json", false, "print one JSON object a line")
 	addLogFlag(root)
 	addGroup(root, filesGroup, "Files:", newPut(), newGet(), newVerify(), newStat(), newStatus(), newGateway())

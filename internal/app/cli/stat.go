@@ -31,6 +31,8 @@ Such roots are remembered beside the config, in a file that ends in ".roots".`,
 		Args:    cobra.MinimumNArgs(1),
 	}
 	config := addConfigFlag(cmd)
+	// --read shows that the file can be read and is genuine, whatever roots are remembered. It is off because it downloads the
+	// whole file. Turn it on when a root is in doubt. The gain was not measured. See journal/health-belongs-to-a-root.md.
 	read := cmd.Flags().Bool("read", false, "read each file in full, to check that it is what its ID names")
 	cmd.RunE = func(cmd *cobra.Command, ids []string) error {
 		c, err := openClient(config)

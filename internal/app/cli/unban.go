@@ -42,6 +42,8 @@ banned here. To shut out any other key, use holdfast operator revoke.`,
 // runOnBans has cmd apply change to the hosts that are named, or to all under
 // allFlag, and print each one that it changed.
 func runOnBans(cmd *cobra.Command, allFlag, allUsage, done string, change func(*admin.Network, context.Context, api.HostChoice) ([]identity.ID, error)) *cobra.Command {
+	// The flag spares the admin naming each host. It is off because it would also free liars, or ban honest hosts. Turn it on
+	// when one cause explains all the bans. The gain was not measured. See journal/a-pause-in-bans.md.
 	all, timeout := cmd.Flags().Bool(allFlag, false, allUsage), unit.Duration(time.Minute)
 	cmd.Flags().Var(&timeout, "timeout", "how long to try for")
 	return runOnNetwork(cmd, func(network *admin.Network, args []string) error {

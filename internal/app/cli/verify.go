@@ -36,6 +36,9 @@ worst failure.`,
 	}
 	config := addConfigFlag(cmd)
 	list := cmd.Flags().String("list", "", "the `file` that put printed, in either form, or - for standard input")
+	// --proofs-only saves reading up to 256 KiB of each file. It is off because proofs do not show that the slots decode, and
+	// it needs a list with roots. Turn it on for frequent checks of a long list on a slow link. The time saved was not
+	// measured. See journal/health-belongs-to-a-root.md.
 	proofsOnly := cmd.Flags().Bool("proofs-only", false, "read no stripe; needs a list with roots")
 	var timeout unit.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up on whatever is not done after this long, such as 10m")

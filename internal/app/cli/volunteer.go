@@ -60,7 +60,12 @@ nothing has changed for --timeout, and the host then goes on leaving.`,
 		Args: cobra.NoArgs,
 	}
 	dir := addDirFlag(cmd, "the host's `folder`")
+	// --cancel keeps the shelves that have not moved yet. It is off because it undoes the command. Turn it on to stay after
+	// all. The gain was not measured. See journal/bugs/b41-host-leave-never-ended.md. That covers leaving, but not this switch.
 	stay := cmd.Flags().Bool("cancel", false, "stay after all, with whatever has not moved")
+	// --no-wait frees the terminal while the shelves move. It is off because exit 0 then no longer means that the disk is safe
+	// to erase. Turn it on in a script that watches host status. The gain was not measured. See
+	// journal/bugs/b41-host-leave-never-ended.md. That covers leaving, but not this switch.
 	noWait := cmd.Flags().Bool("no-wait", false, "return at once; \"holdfast host status\" says how far it has come")
 	timeout := cmd.Flags().Duration("timeout", 6*time.Hour, "fail after this long with no progress")
 	cmd.MarkFlagsMutuallyExclusive("cancel", "no-wait")
