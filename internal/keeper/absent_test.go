@@ -147,7 +147,7 @@ func TestAFileThatMayExistIsNotStruckOut(t *testing.T) {
 	}
 }
 
-// The catalog was lost, and the admin ended the wait too soon. So no keeper knows of the hosts that are away.
+// The catalog was lost, and the admin ended the wait too soon. After one more restart no keeper knows of the hosts that are away.
 func TestAFileThatWasStruckOutIsListedAgainOnceItIsProved(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
@@ -157,6 +157,8 @@ func TestAFileThatWasStruckOutIsListedAgainOnceItIsProved(t *testing.T) {
 		s.loseCatalog()
 		s.awaitWarning("have been heard")
 		s.endWait()
+		s.keeper.stop()
+		s.start(s.keeper)
 		s.strikeAbsent(1)
 		for _, h := range s.holders[1:] {
 			s.start(h)
@@ -230,4 +232,32 @@ func TestCopiesThatMakeUpAFileTogetherAreNotStruckOut(t *testing.T) {
 		}
 		s.awaitFile(f)
 	})
+}
+
+// Their seats are vacant, but the tally that the other hosts have saved names them.
+func TestAFileIsNotStruckOutWhileHostsOfALostCatalogAreAway(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		id := s.shelfOf(s.f, 0)
+		s.awaitSealed(s.holders[0], id)
+		order := api.Strike{Group: id.Group, Files: s.describe(s.holders[0], id).Places}
+		s.loseCatalogWithout(s.holders[1:]...)
+
+		if plan, err := s.listAbsent(); err != nil || len(plan.Items)+plan.Omitted > 0 || len(plan.Unheard) != s.code.N-1 {
+			t.Errorf("absent: %+v, %v", plan, err)
+		}
+		if err := s.tryToStrike(order); rpc.CodeOf(err) != rpc.Conflict {
+			t.Errorf("an order to strike the file out gives %v", err)
+		}
+	})
+}
+
+// loseCatalogWithout returns once the admin's word holds, though some hosts are off.
+func (s *swarm) loseCatalogWithout(away ...*node) {
+	stop(s.keeper)
+	stop(away...)
+	s.loseCatalog()
+	time.Sleep(2 * s.deadline.Grace())
+	s.endWait()
+	s.awaitNotFound()
 }

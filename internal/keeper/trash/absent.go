@@ -21,7 +21,8 @@ import (
 // their group's shelves too large to rebuild. No keeper can tell them from files that were stored and are
 // truly lost, so only the admin strikes them out, and only those that are absent.
 //
-// A file is absent if it would lack k slots even if every host that does not answer had its own.
+// A file is absent if it would lack k slots even if every host that does not answer had its own. After a lost catalog
+// a seat may be vacant only because its host is away, so it then counts as one that does not answer.
 
 // groupsAtOnce is how many groups are searched together. Each takes a call to every one of its shelves.
 const groupsAtOnce = 8
@@ -100,9 +101,16 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 			unanswered[i] = nil // Otherwise a thief's hosts could keep its junk listed by leaving.
 		}
 	})
+	forgotten := v.Forgotten(s.Self.Trust())
 	for _, p := range files {
 		var exist, mayExist group.Indexes
 		var silent []identity.ID
+		for index, seat := range rec.Seats {
+			if seat.Host == group.Vacant && len(forgotten) > 0 {
+				mayExist.Add(index)
+				silent = slices.Clip(forgotten)
+			}
+		}
 		for i, source := range sources {
 			if held[i].Has(p) {
 				exist.Add(source.Index)

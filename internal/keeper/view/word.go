@@ -2,6 +2,7 @@ package view
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -31,6 +32,26 @@ func (v *View) Unheard() (unheard group.Holders) {
 	}
 	slices.SortFunc(unheard, func(a, b group.Holder) int { return bytes.Compare(a.Host[:], b.Host[:]) })
 	return unheard
+}
+
+// Forgotten returns the hosts that held seats in lost history, and have neither shown their shelves since nor been revoked.
+// The admin's word does not make them any fewer. They may have any vacant seat, and groups that the catalog has never heard of.
+func (v *View) Forgotten(trust *identity.Trust) (hosts []identity.ID) {
+	g, away := v.Generation, map[identity.ID]bool{}
+	if !g.Forgot(g.Wait.Tally.Signed) {
+		return nil
+	}
+	for _, h := range slices.Concat(g.Wait.Tally.Holders, g.Wait.Tally.Later) {
+		if !trust.Revoked(h.Host) {
+			away[h.Host] = true
+		}
+	}
+	for h := range v.All() {
+		if h.Status.Scanned == g.Number {
+			delete(away, h.Record.Peer.ID)
+		}
+	}
+	return slices.SortedFunc(maps.Keys(away), func(a, b identity.ID) int { return bytes.Compare(a[:], b[:]) })
 }
 
 // WantsWord reports whether only the admin, or the return of hosts, can let keepers say not_found.
