@@ -261,3 +261,53 @@ func (s *swarm) loseCatalogWithout(away ...*node) {
 	s.endWait()
 	s.awaitNotFound()
 }
+
+// The runbook has the admin revoke hosts whose silence keeps a file listed. They were only off.
+func TestAFileThatWasStruckOutIsRepairedWhenItsRevokedHostsReturn(t *testing.T) {
+	for name, c := range map[string]struct{ away, back int }{"one helps the slot that is left": {3, 1}, "no slot is left": {4, 2}} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			s.addHosts(3)
+			s.awaitSealed(s.holders[0], s.shelfOf(s.f, 0))
+			away := s.holders[:c.away]
+			stop(away...)
+			for _, h := range away {
+				s.revoke(h.self.ID())
+			}
+			time.Sleep(s.deadline.Grace())
+			s.endWait()
+			s.strikeAbsent(1)
+			time.Sleep(time.Duration(s.deadline))
+			if plan, err := api.ListPurgeable.Do(t.Context(), rpctest.Client(t, s.network.Admin), s.keeper.peer(), nil); err != nil || len(plan.Items) > 0 {
+				t.Errorf("purgeable: %+v, %v", plan, err)
+			}
+
+			for _, h := range away[:c.back] {
+				s.start(h)
+			}
+			time.Sleep(time.Duration(s.deadline))
+			s.awaitWhole(s.f, away...)
+			stop(away...)
+			s.wantOnlyTheFile()
+		})
+	}
+}
+
+// No other host will take the seats, so the file is still read from the revoked ones.
+func TestAFileThatRevokedHostsProveIsNotStruckOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.awaitSealed(s.holders[0], s.shelfOf(s.f, 0))
+		s.refuseRebuilds(s.spare...)
+		for _, h := range s.holders {
+			s.revoke(h.self.ID())
+		}
+		time.Sleep(s.deadline.Grace())
+		s.endWait()
+		s.awaitNotFound()
+		s.wantReadNow(s.f)
+		if plan, err := s.listAbsent(); err != nil || len(plan.Items)+plan.Omitted > 0 {
+			t.Errorf("absent: %+v, %v", plan, err)
+		}
+	})
+}

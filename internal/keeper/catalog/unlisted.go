@@ -20,7 +20,7 @@ type Unlisted struct {
 	Host   group.HostNum `cbor:"2,keyasint"`
 	Places group.List    `cbor:"3,keyasint"`
 	// Forgotten means that some of the slots are from a time whose writes the catalog has lost,
-	// so that their files may have been acknowledged.
+	// or in a group from which files were struck out, so that their files may have been acknowledged.
 	Forgotten bool `cbor:"4,keyasint"`
 }
 

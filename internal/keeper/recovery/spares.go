@@ -101,7 +101,7 @@ func (s *Service) recordSpares(ctx context.Context, h catalog.Host, spares []gro
 var revokedTask = &task.Kind{Name: "record the shelves of a revoked host", Limit: 8}
 
 // startRevoked has the spares of this keeper's revoked hosts recorded, once a period. Such a host can
-// neither join nor be pinged, and so has no inventory. It is only ever read from.
+// neither join nor be pinged, and so has no inventory. It is read from, and never given a slot.
 func (s *Service) startRevoked(v *view.View) {
 	if len(s.Self.Trust().Revocations()) == 0 {
 		return
@@ -122,7 +122,20 @@ func (s *Service) startRevoked(v *view.View) {
 				}
 			}
 			s.recordSpares(ctx, record, spares)
-			return nil
+			return task.EachOf(spares, ShelvesAtOnce, func(shelf group.ShelfID) error { return s.relistStruck(ctx, record, shelf) })
 		})
 	}
+}
+
+// relistStruck lists again what a revoked host helps to prove of a group from which files were struck out. Its
+// silence does not save a file from that, so its return must undo it. Nothing is recorded on its word.
+func (s *Service) relistStruck(ctx context.Context, h catalog.Host, id group.ShelfID) error {
+	if !s.isStruck(id.Group) {
+		return nil
+	}
+	shelf, err := s.extrasOf(ctx, h, id)
+	if err == nil && len(shelf.Kept) > 0 {
+		s.Tasks.Start(growTask, id.Group, func(ctx context.Context) error { return s.grow(ctx, shelf) })
+	}
+	return err
 }

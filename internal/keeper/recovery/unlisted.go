@@ -163,20 +163,31 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	shelf := extras{Host: h.Num, Shown: d, Kept: d.Kept().Without(list)}
 	shelf.Forgotten = s.isForgotten(d.Label, shelf.Kept)
 	// After the word, k hosts could so have honest ones lose their seats. But an empty group has none to lose.
-	if g := s.Catalog.Generation(); g.Word.State != catalog.Given || len(list) == 0 {
-		shelf.Recovered = g.Forgot(d.Label.Mark)
+	if s.Catalog.Generation().Word.State != catalog.Given || len(list) == 0 {
+		shelf.Recovered = s.mayHaveForgotten(d.Label)
 	}
-	if rec, _ := s.Catalog.Group(id.Group); d.ListStands() && rec != nil && !rec.Struck {
+	if d.ListStands() && !s.isStruck(id.Group) {
 		shelf.Signed = d.Places.Without(list)
 	}
 	shelf.Shown.Places, shelf.Shown.Unlisted = nil, nil
 	return shelf, nil
 }
 
+// mayHaveForgotten reports whether the catalog may once have listed more of a shelf's files than it does.
+// To strike files out is to forget them on purpose.
+func (s *Service) mayHaveForgotten(label group.Label) bool {
+	return s.Catalog.Generation().Forgot(label.Mark) || s.isStruck(label.Shelf.Group)
+}
+
+func (s *Service) isStruck(id group.ID) bool {
+	rec, known := s.Catalog.Group(id)
+	return known && rec.Struck
+}
+
 // isForgotten reports whether some unlisted slots of a shelf may be from lost history. A move or a repair
 // in place gives the same slots a new label, so it also goes by what is recorded of them.
 func (s *Service) isForgotten(label group.Label, places group.List) bool {
-	return s.Catalog.Generation().Forgot(label.Mark) || slices.ContainsFunc(s.Catalog.UnlistedIn(label.Shelf.Group), func(u catalog.Unlisted) bool {
+	return s.mayHaveForgotten(label) || slices.ContainsFunc(s.Catalog.UnlistedIn(label.Shelf.Group), func(u catalog.Unlisted) bool {
 		return u.Forgotten && slices.ContainsFunc(places, u.Places.Has)
 	})
 }
@@ -239,8 +250,9 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	}
 	v, shelves := s.View(), []extras{first}
 	var mu sync.Mutex
-	others := slices.DeleteFunc(s.shelvesOf(rec), func(s hostShelf) bool {
-		return s.host == first.Host || v.Host(s.host).Status.Standing == api.Silent
+	others := slices.DeleteFunc(s.shelvesOf(rec), func(other hostShelf) bool {
+		h := v.Host(other.host) // A revoked one is not pinged, so its silence means nothing.
+		return other.host == first.Host || h.Status.Standing == api.Silent && !s.Self.Trust().Revoked(h.Record.Peer.ID)
 	})
 	task.Each(len(others), func(i int) {
 		if h, ok := s.Catalog.Host(others[i].host); ok && h.Standing != api.Banned {
@@ -304,6 +316,7 @@ type hostShelf struct {
 }
 
 // shelvesOf returns every shelf of a group that the catalog knows of, with a seat or without.
+// Only spares tell of those on revoked hosts, which may have files that were struck out while they were off.
 func (s *Service) shelvesOf(rec *group.Record) (shelves []hostShelf) {
 	for index := range rec.Seats {
 		for _, num := range seats.Holders(rec, index) {
@@ -313,8 +326,11 @@ func (s *Service) shelvesOf(rec *group.Record) (shelves []hostShelf) {
 		}
 	}
 	for _, u := range s.Catalog.UnlistedIn(rec.ID) {
-		if s := (hostShelf{u.Shelf.Index, u.Host}); !slices.Contains(shelves, s) {
-			shelves = append(shelves, s)
+		shelves = with(shelves, hostShelf{u.Shelf.Index, u.Host})
+	}
+	if rec.Struck {
+		for _, spare := range s.Catalog.SparesIn(rec.ID) {
+			shelves = with(shelves, hostShelf{spare.Index, spare.Host})
 		}
 	}
 	return shelves

@@ -29,6 +29,8 @@ type Question struct {
 	List   *group.Contents // if the packing list must be proved too
 	// Routine challenges are repeated every period, so their proofs may be abridged.
 	Routine bool
+
+	toRevoked bool // it goes even to a host that has been revoked
 }
 
 // NewQuestion returns a challenge with a fresh seed, which picks the cells to prove.
@@ -131,7 +133,7 @@ type borrowedAnswer struct {
 func (c *Challenger) call(ctx context.Context, client *rpc.Client, q Question, abridged bool) (a Answer, _ error) {
 	challenge := api.Challenge{Shelf: q.Shelf, Seed: q.Seed, List: q.List != nil, Abridged: abridged, Offsets: make([]int64, len(q.Places))}
 	call := rpc.Call[api.Challenge, borrowedAnswer](api.Prove)
-	call.Limit = answerSlack
+	call.Limit, call.ToRevoked = answerSlack, q.toRevoked
 	for i, p := range q.Places {
 		challenge.Offsets[i] = p.Offset
 		call.Limit += int64(slot.ProofSize(p.Entry))

@@ -11,9 +11,9 @@ import (
 
 // Passed puts a question once, and returns those of its places that the host proved, and
 // those that it gave no answer for. It is for slots that nobody is held to yet, where one
-// that fails must not hide the rest.
+// that fails must not hide the rest. It only asks what exists, so it asks a revoked host too.
 func (c *Challenger) Passed(ctx context.Context, client *rpc.Client, q Question) (passed, unanswered group.List) {
-	unanswered = q.Places
+	unanswered, q.toRevoked = q.Places, true
 	for q.Places = range slices.Chunk(q.Places, api.MaxChallenge) {
 		a, err := c.call(ctx, client, q, false)
 		if err != nil {
