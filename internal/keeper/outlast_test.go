@@ -360,3 +360,22 @@ func TestARemovedKeyMayBeRevokedOnlyOnceItsShelvesAreSignedAgain(t *testing.T) {
 		s.awaitWhole(s.f, s.holders[0])
 	})
 }
+
+// With a k of 1, the key's own host would be enough to keep a file.
+func TestARemovedKeysLabelCountsOnlyUnderACodeOfTheSignedSet(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		liar, id, thief := s.spare[0], group.ShelfID{Group: group.NewID()}, s.network.Keeper()
+		s.remove(thief)
+		code, err := erasure.NewCode(erasure.ReedSolomon, 1, 2)
+		s.must(err)
+		s.showOnly(liar, map[group.ShelfID]api.Description{id: {
+			Label:  identity.Sign(thief, group.Label{Mark: s.markOf(liar), Shelf: id, Code: code, Host: liar.self.ID()}),
+			Places: group.List{{Entry: slot.Entry{Size: 1000, Code: code}}},
+		}})
+		time.Sleep(2 * time.Duration(s.deadline))
+		if r := s.awaitStatus("a status", anyReport); r.FilesUnprotected > 0 {
+			t.Errorf("the label counts: %v", r.Warnings)
+		}
+	})
+}
