@@ -100,10 +100,10 @@ func (s Signed[T]) verify(trust *Trust, want Role) (Holder, error) {
 	case err != nil:
 	case signer.Role != want:
 		err = fmt.Errorf("signer %s is no %v", signer.ID.Short(), want)
-	case trust.Revoked(signer.ID):
-		err = fmt.Errorf("signer %s: %w", signer.ID.Short(), ErrRevoked)
 	case !ed25519.Verify(signer.ID[:], s.message(trust.network), s.Sig):
 		err = fmt.Errorf("signature is not that of %s", signer.ID.Short())
+	case trust.Revoked(signer.ID): // Last, so that this error shows that the key did sign.
+		err = fmt.Errorf("signer %s: %w", signer.ID.Short(), ErrRevoked)
 	}
 	return signer, err
 }

@@ -1,8 +1,10 @@
 package groups
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -16,6 +18,10 @@ import (
 
 // ErrUnsound means that a shelf's label is forged, impossible or another's, or was signed by a revoked key.
 var ErrUnsound = errors.New("the shelf is not one that a keeper ordered")
+
+// ErrRevoked is the [ErrUnsound] of a label that is sound but for its signer's revocation. The label and the
+// host's word on its slots come with it, and the seal does not.
+var ErrRevoked = fmt.Errorf("%w: its signer has been revoked", ErrUnsound)
 
 // Describe asks a host about one shelf, and checks the signatures in the answer.
 func (s *Service) Describe(ctx context.Context, host rpc.Peer, shelf group.ShelfID) (seats.Shown, error) {
@@ -37,8 +43,14 @@ func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api
 	}
 	d := seats.Shown{Places: validPlaces(reply.Places), Unlisted: validPlaces(reply.Unlisted)}
 	trust := s.Self.Trust()
-	if d.Label, d.SignerRemoved, err = reply.Label.OpenPast(trust); err != nil || d.Label.Shelf != shelf || d.Label.Host != host.ID {
-		return seats.Shown{Places: d.Places}, ErrUnsound // as when its signer has been revoked
+	d.Label, d.SignerRemoved, err = reply.Label.OpenPast(trust)
+	revoked := errors.Is(err, identity.ErrRevoked)
+	if revoked {
+		d.Label, err = reply.Label.Peek()
+		d.SignerRemoved, err = true, cmp.Or(err, d.Label.Validate())
+	}
+	if err != nil || d.Label.Shelf != shelf || d.Label.Host != host.ID {
+		return seats.Shown{Places: d.Places}, ErrUnsound
 	}
 	if set := trust.Set(); d.SignerRemoved && d.Label.Code != set.Code && !slices.Contains(set.EarlierCodes, d.Label.Code) {
 		return seats.Shown{Places: d.Places}, ErrUnsound // No file was stored so, and with a k of 1 its host alone could list junk.
@@ -46,7 +58,9 @@ func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api
 	// Otherwise a stolen key's label could give a group's true list a record with too few seats.
 	otherCode := func(p group.Place) bool { return p.Entry.Code != d.Label.Code }
 	d.Places, d.Unlisted = slices.DeleteFunc(d.Places, otherCode), slices.DeleteFunc(d.Unlisted, otherCode)
-	if reply.Seal != nil && len(d.Places) > 0 {
+	if revoked {
+		return d, ErrRevoked
+	} else if reply.Seal != nil && len(d.Places) > 0 {
 		seal, removed, err := reply.Seal.OpenPast(trust)
 		// A working keeper's open group has never been sealed, whatever a removed key says.
 		rec, known := s.Catalog.Group(shelf.Group)

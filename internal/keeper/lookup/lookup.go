@@ -116,9 +116,11 @@ func (c copyOf) count(v *view.View, state string) int {
 func (s *Service) healthiestFirst(v *view.View, found []catalog.Found) []copyOf {
 	var copies []copyOf
 	for _, f := range found {
-		if rec, ok := s.Catalog.Group(f.Group); ok {
-			copies = append(copies, copyOf{rec, f.Place})
+		rec, ok := s.Catalog.Group(f.Group)
+		if !ok { // A revoked key's labels make no record, and their shelves' files are only unlisted.
+			rec = &group.Record{ID: f.Group, Code: f.Place.Entry.Code}
 		}
+		copies = append(copies, copyOf{rec, f.Place})
 	}
 	slices.SortStableFunc(copies, func(a, b copyOf) int { return cmp.Compare(b.count(v, view.Held), a.count(v, view.Held)) })
 	return copies

@@ -29,6 +29,9 @@ type extras struct {
 	Recovered bool
 	// Forgotten is [catalog.Unlisted.Forgotten], whether or not the admin has given the word.
 	Forgotten bool
+	// Revoked means that the label's signer has been revoked, and a thief may have signed it since. Or its host was away,
+	// and the catalog lost. So its files are recorded, which has them read and warned of, but it helps to list none.
+	Revoked bool
 }
 
 // support is who names a file.

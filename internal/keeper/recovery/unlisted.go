@@ -103,17 +103,17 @@ func (s *Service) recordComparison(ctx context.Context, c *comparison, h catalog
 // keep nothing else, and need not be described.
 func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, held api.Holding) (err error) {
 	rec, known := s.Catalog.Group(held.Shelf.Group)
-	if !known {
+	if !known && !held.Void {
 		return nil
 	}
-	if rec.GivenUp && !s.Catalog.Lacks(rec.ID) { // Its list is back, and any keeper that lacks it must wait for it again.
+	if known && rec.GivenUp && !s.Catalog.Lacks(rec.ID) { // Its list is back, and any keeper that lacks it must wait for it again.
 		if err := s.setGivenUp(ctx, rec.ID, false); err != nil {
 			return err
 		}
 	}
 	var shelf extras
-	seated := held.Shelf.Index >= 0 && rec.IndexOf(h.Num) == held.Shelf.Index
-	owned := s.isOwned(rec)
+	seated := known && held.Shelf.Index >= 0 && rec.IndexOf(h.Num) == held.Shelf.Index
+	owned := known && s.isOwned(rec)
 	switch {
 	case owned && !seated:
 		return nil
@@ -149,9 +149,13 @@ func (s *Service) isOwned(rec *group.Record) bool {
 
 // extrasOf asks a host what one shelf keeps beyond its group's list. The shelf may have another
 // code than the group's record, and be the true one: a stolen key's label may have been shown first.
+// If its label's signer has been revoked, the group may have no record.
 func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID) (extras, error) {
 	d, err := s.groups.Describe(ctx, h.Peer, id)
-	if err != nil {
+	if errors.Is(err, groups.ErrRevoked) {
+		list, _ := s.Catalog.Places(id.Group)
+		return extras{Host: h.Num, Shown: seats.Shown{Label: d.Label}, Kept: d.Kept().Without(list), Revoked: true}, nil
+	} else if err != nil {
 		return extras{}, err
 	}
 	s.learnList(ctx, d)
@@ -224,7 +228,7 @@ func (s *Service) mayGrow(shelf extras) bool {
 	}
 	rec, known := s.Catalog.Group(id)
 	list, listed := s.Catalog.Places(id)
-	if !known || !listed {
+	if !known || !listed || shelf.Revoked {
 		return false
 	}
 	for i := range shelves { // The records may be older than the list.
@@ -243,7 +247,9 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	id := first.Shown.Label.Shelf.Group
 	rec, known := s.Catalog.Group(id)
 	list, listed := s.Catalog.Places(id)
-	if !known || !listed {
+	if first.Revoked {
+		return nil
+	} else if !known || !listed {
 		return node.ErrNoList
 	} else if s.isOwned(rec) {
 		return nil // To list a file seals its group, which would break the stores under way. The owner seals it instead.
@@ -256,7 +262,7 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	})
 	task.Each(len(others), func(i int) {
 		if h, ok := s.Catalog.Host(others[i].host); ok && h.Standing != api.Banned {
-			if shelf, err := s.extrasOf(ctx, h, group.ShelfID{Group: id, Index: others[i].index}); err == nil {
+			if shelf, err := s.extrasOf(ctx, h, group.ShelfID{Group: id, Index: others[i].index}); err == nil && !shelf.Revoked {
 				mu.Lock()
 				defer mu.Unlock()
 				shelves = append(shelves, shelf)

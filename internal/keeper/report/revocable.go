@@ -30,6 +30,11 @@ func (s *Service) checkRevocable(ctx context.Context, _ rpc.Caller, keeper ident
 	case slices.ContainsFunc(s.repair.Needs(v), func(need seats.Need) bool { return need.Endangered }):
 		return refuse("a group is short of slots, and may need its old shelves")
 	}
+	if away := v.Forgotten(trust); len(away) > 0 {
+		return refuse("%d hosts that had seats before the catalog was lost have not been heard, such as %v", len(away), away[0])
+	} else if host, found := s.hostOfUnprotected(); found {
+		return refuse("host %v keeps a slot of a file that is in no packing list, and hosts that are away may have the rest", host)
+	}
 	for h := range v.All() {
 		id := h.Record.Peer.ID
 		if s.Catalog.ShelfCount(h.Num) > 0 && !trust.Revoked(id) && (h.Status.Scanned != v.Generation.Number || h.Status.Void) {
@@ -37,4 +42,21 @@ func (s *Service) checkRevocable(ctx context.Context, _ rpc.Caller, keeper ident
 		}
 	}
 	return rpc.None{}, nil
+}
+
+// hostOfUnprotected returns a host that keeps an unprotected file of a group that has had too few shelves in reach to list any.
+func (s *Service) hostOfUnprotected() (_ identity.ID, found bool) {
+	ids, _ := s.Catalog.UnlistedGroups()
+	for _, id := range ids {
+		if rec, known := s.Catalog.Group(id); !known || rec.Contents.Files > 0 || rec.Struck {
+			continue
+		}
+		for _, u := range s.Catalog.UnlistedIn(id) {
+			if u.Forgotten && slices.ContainsFunc(u.Places, s.isListedNowhere) {
+				h, _ := s.Catalog.Host(u.Host)
+				return h.Peer.ID, true
+			}
+		}
+	}
+	return identity.ID{}, false
 }

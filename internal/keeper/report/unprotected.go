@@ -32,8 +32,7 @@ func (s *Service) ReportUnprotected(r *api.SwarmReport) {
 			}
 		}
 		for p, host := range hosts {
-			same := func(f catalog.Found) bool { return f.Place.Entry == p.Entry }
-			if !slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), same) {
+			if s.isListedNowhere(p) {
 				files[p.Entry.CID] = max(files[p.Entry.CID], host)
 			}
 		}
@@ -51,4 +50,8 @@ func (s *Service) ReportUnprotected(r *api.SwarmReport) {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts say that they keep more unlisted files than the catalog has room for, "+
 			"so a look-up may miss some of those", cut))
 	}
+}
+
+func (s *Service) isListedNowhere(p group.Place) bool {
+	return !slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), func(f catalog.Found) bool { return f.Place.Entry == p.Entry })
 }

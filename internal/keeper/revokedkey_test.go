@@ -1,0 +1,90 @@
+package keeper_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of a keeper's key that is revoked while a lost catalog has yet to hear the shelves that it signed.
+
+// awayFromRemoval has a key sign the file's shelves. Some of their hosts are then off while it is
+// removed and the catalog is lost. If no tally names them, the keeper is restarted, which forgets it.
+func (s stored) awayFromRemoval(away []*node, tallied bool) (key identity.ID) {
+	thief := s.network.Keeper()
+	s.signAgain(thief)
+	stop(away...)
+	s.removeKey(thief, away...)
+	s.loseCatalogWithout(away...)
+	if !tallied {
+		s.keeper.stop()
+		s.start(s.keeper)
+	}
+	time.Sleep(time.Duration(s.deadline))
+	return thief.ID()
+}
+
+func (s *swarm) checkRevocable(key identity.ID) error {
+	_, err := api.CheckRevocable.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), key)
+	return err
+}
+
+func TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway(t *testing.T) {
+	for name, c := range map[string]struct {
+		present int
+		tallied bool
+	}{"a tally names them": {0, true}, "one shelf of their file is in reach": {1, false}} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			away := s.holders[c.present:]
+			key := s.awayFromRemoval(away, c.tallied)
+			if err := s.checkRevocable(key); rpc.CodeOf(err) != rpc.Conflict {
+				t.Errorf("the check gives %v", err)
+			}
+
+			for _, h := range away {
+				s.start(h)
+			}
+			s.await("the key to be revocable", func() bool { return s.checkRevocable(key) == nil })
+			s.revoke(key)
+			s.awaitAllWell(s.f)
+		})
+	}
+}
+
+// Nothing tells such shelves from those that a thief labels after the revocation, so their files are not listed.
+func TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		key := s.awayFromRemoval(s.holders, false)
+		s.must(s.checkRevocable(key))
+		s.revoke(key)
+		for _, h := range s.holders {
+			s.start(h)
+		}
+		s.awaitWarning(s.f.cid.String())
+		s.awaitFile(s.f)
+
+		time.Sleep(time.Duration(s.deadline))
+		var unrepaired error
+		if slices.Contains(s.swarm.holders(s.f), nil) {
+			unrepaired = errors.New("all the file's hosts are back, and it is neither proved nor repaired")
+		}
+		knownbug.Shows(t, "B250", unrepaired)
+		if r := s.awaitStatus("a status", anyReport); r.Files > 0 {
+			t.Errorf("the revoked key's labels have listed %d files", r.Files)
+		}
+		_, err := s.client.Put(t.Context(), bytes.NewReader(s.f.data), int64(len(s.f.data)))
+		s.must(err)
+		s.awaitAllWell(s.f)
+	})
+}
