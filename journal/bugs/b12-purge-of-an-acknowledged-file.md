@@ -3,6 +3,7 @@
 Status: fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 A file was acknowledged, the keeper was restored or lost its disk, and three of the file's four hosts were off. `purge --yes` freed the fourth slot, and
 `host leave` then called that host's folder safe to delete. When one host came back, the file had one slot where it would have had the two that it needed.
 
@@ -45,3 +46,6 @@ was lost once its host had left, which is now mended.
 A third reader found that `untrash` failed on a host at its limit, and after a day destroyed one purged slot to make room for another. It now reserves no room
 (`TestAHostAtItsLimitBringsBackEveryPurgedSlot`).
 The last stray was spared in six more orders of events, with a late host, a restart or a second loss.
+A tester of recovery, who wrote none of this, reran both first cases on real processes. As written they stop at `purge`, which now wants the word. With `end-wait` first, nothing was purged, `host leave`
+refused, and the file was whole once one host was back. The tests failed with the rescue, the demand for a whole copy, or the sparing of unrecorded slots taken out.
+`purge` did take the last slot of a file that had been struck out: [B251](b251-struck-file-never-listed-again.md).

@@ -3,6 +3,7 @@
 Status: partly fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 A thief with a keeper's key and one socket named itself as the successor of every shelf. Six deadlines later 113 of 120 files could not be read, and without `untrash` all would have gone within a week.
 Several harms of such a key also outlasted its removal.
 
@@ -43,6 +44,9 @@ A second reader had the thief answer hosts while the honest keeper was away or h
 It now takes two (`TestAThiefsWordDoesNotEmptyTheTrash`, which failed before).
 A third reader had the thief name itself 256 times as the working keepers, after which a host had forgotten every keeper that its invitation did not name, and one answer was enough again.
 Each keeper is now remembered once (`TestAKeeperCannotHaveAnotherForgotten` in `api`, which failed before), and two answers are also needed whenever the signed set has several members.
+A tester of recovery, who wrote none of this, took the runbook's steps on real processes with hosts away, and with no thief. Step 4 lost files: [B250](b250-revoked-while-hosts-were-away.md).
+In a swarm with no free host, `untrash` gave a host that had left its shelf back, and its `host leave` then waited for a new draw; the runbook now says so.
+The tests failed with the new draw, the suspended word, or the check before a revocation taken out.
 
 ## Known issue
 A stolen keeper's key can give seats to its own hosts, and they can then take files away. Removing the key and running `untrash` moves those seats only while the honest shelves are still in the trash,

@@ -3,6 +3,7 @@
 Status: fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 The keepers lose their catalog. k hosts of a group hide their seals, and keep junk at the offset of a true file. If the group's honest hosts are not heard within a grace, the
 junk is listed, and the true file could not be. It was served and warned of, but not repaired.
 
@@ -31,3 +32,5 @@ A host that takes over four fifths of a grace for each call may now miss the end
 
 ## Attacked
 A second reader found that a shelf which had taken a vacant seat unproved made `stat` say `whole`. That is mended under [B22](b22-whole-with-no-hosts.md).
+A tester of recovery, who wrote none of this, saw the tests fail with the sample or the rescue taken out. On real processes, with five of nine hosts off through a lost catalog and the word, all files were whole after their return.
+No hostile host was run there, so no junk had a true file's place.

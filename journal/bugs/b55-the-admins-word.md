@@ -3,6 +3,7 @@
 Status: partly fixed.
 
 ## How it showed
+Cases 1 to 3 were foreseen by readers of the code at f0f747d.
 These four cases were left by [B20](b20-not-found-after-a-lost-catalog.md). The last is fixed, and the others have no fix.
 1. The admin runs `end-wait` while all of a file's hosts are away from a catalog that has forgotten it. The file is `not_found`.
 2. Keepers are restored from a backup without `--restored`, and no host in reach has heard of anything later. The newer files are `not_found`.
@@ -40,6 +41,9 @@ For case 4, `TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile` in `keepe
 ## Attacked
 A second reader found no flaw in the argument for cases 1 and 3, and found case 4. Case 2 is a choice and no impossibility: it could be traded for the admin's
 word at every restart, as said above.
+A tester of recovery, who wrote none of this, reran B20's three cases of a denied file on real processes, and they held. The test of case 4 failed with the last inventory taken out; that case was not run on real processes.
+With 24,000 small files, a removed keeper and a lost catalog, none of 200 files drawn after the word was denied. But after the word a file could stay denied though its hosts came back, if a keeper's key
+had been revoked meanwhile: [B250](b250-revoked-while-hosts-were-away.md). `purge` that is run at once after `end-wait` may still ask for the word, and passes when it is run again a few seconds later.
 
 ## Known issue
 After the catalog has been lost or restored, an unknown ID is `unavailable` until the admin runs `holdfast end-wait`. If the admin does that while all of a

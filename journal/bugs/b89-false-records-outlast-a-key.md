@@ -35,6 +35,11 @@ In `internal/keeper`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `Test
 `TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `absent_test.go`.
 Expected failure: `TestJunkInTheLostSlotsPlaceOnEveryFreeHostHoldsUpRepairUntilAHostJoins`.
 
+## Attacked
+A tester of recovery, who wrote none of this, ran `purge --absent` on real processes while hosts were off or revoked. It struck out acknowledged files in two ways ([B252](b252-readable-file-struck-out.md),
+[B253](b253-vacant-seats-counted-as-empty.md)), and did not list one again ([B251](b251-struck-file-never-listed-again.md)). It spared a file with small damage to three of its four slots, and files whose hosts were silent in a sound catalog.
+The tests failed with each part of the fix taken out, but for the rule on codes, which now has `TestARemovedKeysLabelCountsOnlyUnderACodeOfTheSignedSet`.
+
 ## Known issue
 Whoever has had a keeper's key can leave junk on every free host in the place of one of a group's slots. If that slot is lost, it is not rebuilt until a new host joins, even after the key's removal.
 The files stay readable, and `status` warns. Add a host if a repair waits for one.

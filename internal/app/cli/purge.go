@@ -29,7 +29,7 @@ a keeper: the list is the keepers' word.
 
 With --absent it frees nothing, and instead strikes out of the packing lists the files
 that the hosts do not have, such as those that a stolen key made up. A file that was
-truly lost looks the same, and is not_found from then on.`,
+truly lost looks the same, and is not_found once no host has a slot of it.`,
 		Example: `  holdfast purge --dir network
   holdfast purge --dir network --yes`,
 	}

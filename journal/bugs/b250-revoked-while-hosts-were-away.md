@@ -1,0 +1,30 @@
+# B250: revoking a keeper's key lost the files of hosts that were away
+
+Status: partly fixed.
+
+## How it showed
+Found by a tester of recovery and the trash, who wrote none of that code. On real processes, five of nine hosts were off while the admin took the runbook's steps for a stolen key: remove it, erase the catalog,
+`end-wait`, and revoke it. The hosts then came back. In two runs, four files and one of twelve could never be read again, with all their slots on running hosts. Without the revocation all were whole.
+With every host of the files away, six of twelve were `not_found` after their return.
+
+## Cause
+`revoke` waited only for shelves that had seats, and for groups that were short. A lost catalog has neither for a group whose hosts are away. And a shelf with a revoked label was passed over altogether.
+
+## Fix
+- `revoke` refuses while a host that the lost catalog's tally names is unheard, or a host keeps a slot from lost history of a group that has no listed file (`report/revocable.go`).
+- What a host keeps under a revoked label is recorded as unlisted. So it is read, never denied, spared by `purge`, and named by `status`.
+
+## What is left
+The catalog may have no sign of those hosts: a tally names at most some hundreds, one that the removed key signed does not count, and a restart of all keepers after `end-wait` forgets it.
+Their shelves then have the same bytes as shelves that a thief labels after the revocation. To list the one is to let the thief fill the swarm for ever, with free hosts' keys and no quota.
+
+## Cost
+A host that is gone for good must be revoked before the key can be, if the catalog was lost. So must one with the last slots of a file that is truly lost, unless that is stored again.
+A revoked key keeps the power to have unlisted files recorded, and junk that it left on honest hosts stays beyond `purge`, as it was before the revocation.
+
+## Tests
+`TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway` in `keeper`. `TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf` has the expected failure.
+
+## Known issue
+If a keeper's key is revoked after a lost catalog, while hosts that the keepers know nothing of are away, files that only that key signed for are not repaired when those hosts return.
+They can be read, and `status` names them: fetch them and store them again. Bring every host back before you revoke a keeper's key.
