@@ -29,6 +29,11 @@ A shelf that repair takes out of the trash still counts towards the surge of dro
 Seats that the key took so long ago that no old shelf is left. While it was in the set it could write any record, relabel any shelf, and have honest keepers sign for its hosts, as the test does.
 So no record or signature tells its seats from others, and the only remedy would be to move the whole archive. B54 has the key with n hosts of its own.
 
+## What was tried
+We had `untrash` draw every seat anew, with an old shelf or without. The expected failure then passed, in 20 runs of 20. It was not kept: `untrash` is also for false alarms and for undoing a purge, and it would move the whole archive.
+From reading the code, the old shelves would then fill the free room, which the trash does not give up for a day, and true losses would wait for it. A draw that is paced, leaves room for repairs,
+and begins only when a keeper's key is revoked, has not been tried.
+
 ## Cost
 As for B10. Every `untrash` now moves each seat that has an old shelf, theft or none, and a host obeys it only after its inventory, or a grace. After any keeper's removal a miss is
 `unavailable` until the hosts are heard, and if k are away, until `end-wait`. Group records, inventory requests and gossip each have a new field.

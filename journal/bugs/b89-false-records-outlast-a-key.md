@@ -26,6 +26,11 @@ Junk in the very place of the lost slot, on every free host. The host would have
 a history that the catalog has lost, so neither the host nor `purge` frees it.
 From reading the code: huge files that k of the key's hosts do prove are not absent, and can still make a group too large to repair.
 
+## What was tried
+We had the keeper list the group's files in a new group, as a rescue does, once every free host had said that the place was taken. In the test the file was then whole within the deadline, in three runs of three.
+But one free host that only answered `busy` kept that from happening, in three of three, and the old seat still counted as lost. To ask fewer hosts would let free keys have any group in repair copied in full,
+since their word cannot be checked. It was not kept.
+
 ## Cost
 A catalog that is lost before a removed keeper's shelves are signed again must have their files proved, which is slower, and no store counts on those groups again unless all n shelves prove them.
 There is a new signed statement, and a new field in a group's record.
