@@ -83,3 +83,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **open** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | **open** |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
+| [B250](b250-revoked-while-hosts-were-away.md) | revoking a keeper's key lost the files of hosts that were away | **partly fixed** |
+| [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
+| [B252](b252-readable-file-struck-out.md) | `purge --absent` struck out a file that was being read from revoked hosts | fixed |
+| [B253](b253-vacant-seats-counted-as-empty.md) | after a lost catalog, `purge --absent` struck out files whose hosts were only off | fixed |
