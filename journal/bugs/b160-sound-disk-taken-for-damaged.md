@@ -10,7 +10,7 @@ By reading, a lack of descriptors did the same, and so would the lock that etcd 
 Every error in opening the disk counted as damage, but for a full disk. The lock in the test was, we infer, held by a child process of another test, between its fork and its exec.
 
 ## Fix
-A lack of descriptors or memory, and a lock, are no damage (`quorum/database.go`). The member leaves its disk as it is, and the keeper starts itself again, as in [B43](b43-keeper-short-of-resources.md).
+A lack of descriptors, memory or permission, and a lock, are no damage (`quorum/database.go`). The member leaves its disk as it is, and the keeper starts itself again, as in [B43](b43-keeper-short-of-resources.md).
 No child process is started while a new log is open.
 
 ## Cost
@@ -18,3 +18,7 @@ A member waits five seconds for a locked database, where it waited one.
 
 ## Tests
 `TestAMemberThatCannotOpenItsDiskKeepsIt`, in `keeper/catalog/quorum`. No test forces the fork.
+
+## Attacked
+A second reader, who wrote none of the fix, made the database's check fail with "permission denied", as it would if the files had been restored under another owner. The member went on
+without its data. That is mended, and is a case of the test. It was not tried with real file modes.

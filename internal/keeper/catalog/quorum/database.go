@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"runtime/debug"
 	"slices"
 	"syscall"
@@ -36,10 +37,10 @@ func recoverPanic(err *error) {
 	}
 }
 
-// mayBeSound reports whether a file could not be opened for lack of descriptors or memory, or because
+// mayBeSound reports whether a file could not be opened for lack of descriptors, memory or permission, or because
 // it is locked, as it stays by an etcd that failed as it started. None of those is damage.
 func mayBeSound(err error) bool {
-	return slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, bolterrors.ErrTimeout, fileutil.ErrLocked},
+	return slices.ContainsFunc([]error{syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, fs.ErrPermission, bolterrors.ErrTimeout, fileutil.ErrLocked},
 		func(cause error) bool { return errors.Is(err, cause) })
 }
 

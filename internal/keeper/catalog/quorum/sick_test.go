@@ -111,6 +111,10 @@ func TestAMemberThatCannotOpenItsDiskKeepsIt(t *testing.T) {
 			cfg.Intact = func(_, _ []byte) bool { panic(syscall.EMFILE) }
 			return func() error { return nil }, nil
 		},
+		"no permission": func(cfg *quorum.Config) (func() error, error) { // A file's mode would not stop root.
+			cfg.Intact = func(_, _ []byte) bool { panic(syscall.EACCES) }
+			return func() error { return nil }, nil
+		},
 		"a lock": func(cfg *quorum.Config) (func() error, error) {
 			db, err := bolt.Open(filepath.Join(cfg.Dir, "current", "member", "snap", "db"), 0o600, nil)
 			return db.Close, err
