@@ -175,6 +175,55 @@ func TestAKeeperDeniesNoFileThatItsBackupHasTaken(t *testing.T) {
 	}
 }
 
+// startBackup starts a copy of the keeper on a machine. It returns the swarm as the first keeper's clients see it.
+func (s *swarm) startBackup(ip string) *swarm {
+	first, at := *s, netip.MustParseAddr(ip)
+	s.keeper, _ = s.newKeeper(first.keeper.self)
+	s.snapshot(first.keeper)(s.keeper)
+	s.keeper.restored, s.keeper.addr, s.keeper.dial = true, netip.AddrPortFrom(at, 0).String(), s.dialFrom(at)
+	s.start(s.keeper)
+	s.client = s.clientOf(s.operator)
+	return &first
+}
+
+// The first keeper goes by answers that are up to four beats old.
+func TestAKeeperDeniesNoFileThatItsBackupTakesAtOnce(t *testing.T) {
+	for name, cutOff := range map[string]bool{"it has just been cut off": true, "it runs on": false} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newPatientSwarm(t)
+			s.awaitWhole(s.put(ownGroup))
+			if cut := s.moveApart(); cutOff {
+				cut()
+			}
+			first := s.startBackup("127.0.2.1")
+			s.must(first.denial(s.put(1000)))
+		})
+	}
+}
+
+// The tally names no host, and the first keeper has enough of them to deny a file.
+func TestTheBackupOfAKeeperWithNoFilesStoresNothingUntilHalfOfTheHostsHaveAnswered(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addHosts(6)
+		cut := s.moveApart(s.hosts[s.code.N:]...)
+		time.Sleep(s.deadline.Grace()) // for every host to be a witness
+		cut()
+		first := s.startBackup("127.0.2.1")
+		first.awaitNotFound()
+		// By hand, since a client may learn the first keeper's address from the backup, and store there.
+		entry, _ := s.encode(random(1000))
+		for end := time.Now().Add(time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+			if _, err := s.byHand(s.operator).tryOffer(api.OfferRequest{Files: []slot.Entry{entry}}); err == nil {
+				t.Fatal("the backup takes an offer")
+			}
+		}
+		s.awaitWarning("old keepers")
+		s.endWait()
+		s.put(10)
+	})
+}
+
 // The first keeper has heard every host, but before the store.
 func TestTheWordThatIsGivenJustAfterABackupHasRunDeniesNoFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
@@ -281,6 +330,33 @@ func TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile(t *testing.T
 		s, first := replaceKeeperOfMostSeats(t)
 		s.endWait()
 		knownbug.Shows(t, "B21", first.denial(s.put(1000)))
+	})
+}
+
+// The old keeper has no seat on its side, and goes on taking files there.
+func TestTheWordThatIsGivenWhileOldKeepersStillStoreDeniesNoFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHost()
+		first := s.replaceKeeper(s.hostsBut(s.holders...)...)
+		s.endWait()
+		knownbug.Shows(t, "B21", s.denial(first.put(1000)))
+	})
+}
+
+// They are silent, and have yet to be given up.
+func TestEndWaitSaysSoWhenItDropsWitnesses(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newPatientSwarm(t)
+		holders := s.awaitWhole(s.put(ownGroup))
+		time.Sleep(s.deadline.NewsInterval())
+		stop(holders[:2]...)
+		time.Sleep(s.deadline.HeardLately() + s.deadline.Beat())
+		s.wantNoDenial()
+		if ended := s.endWait(); !ended.Waiting || ended.HostsUnheard != 2 {
+			t.Errorf("end-wait says %+v", ended)
+		}
+		s.awaitNotFound()
 	})
 }
 

@@ -25,6 +25,7 @@ kept its session. Hosts refuse its key, so it never heard of the set, and nothin
   within four beats. Those hosts, the *witnesses*, are listed in the catalog. The list follows the seats only while two thirds of both the old list and the new one answer,
   so neither repairs nor restarts give a keeper that is cut off its share back. A catalog that has gone back, or starts under another set, takes no new file
   until hosts with half of the tally's seats have answered it. If it has no tally, as when a removed keeper signed it, it waits for the admin. `end-wait` lifts both conditions.
+- The old keepers go by answers that are up to four beats old, so the new ones wait for seven beats more. If the tally names no host, as in a swarm with no file, they wait for half of the witnesses.
 
 ## What is left
 The admin may run `end-wait` at the new keepers while the old ones run with over two thirds of the seats, or run it on both sides. And new keepers that have an empty catalog, and that
@@ -42,18 +43,23 @@ It is `unavailable` while only one keeper of several runs, or no host answers.
 It is also `unavailable` while hosts with a third of the seats are silent, and if they never return, until the admin runs `end-wait`, which `status` asks for. Hosts that leave
 a few at a time cost nothing, nor does a storm of 5%. In a swarm with no file, hosts count once each, so free keys can bring that about. After a restore or a change of members, stores wait while over half of the
 seats are unheard. After a catalog is lost together with its keepers' keys, they wait for `end-wait`. The generation's record grows by up to 20 KiB, and is written when seats move.
+Even with every host in reach, stores are refused for the first 35 s after a restore, a change of members, or the news that the catalog has gone back, unless the admin runs `end-wait`.
 
 ## Tests
 `internal/keeper/onecatalog_test.go`, `TestAChangeOfMembersSignsTheNextSet` in `app/admin`, and in `client` `TestNotFoundTakesTwoKeepersThatAreSure` and
-`TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failure: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile`.
+`TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failures: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile` and
+`TestTheWordThatIsGivenWhileOldKeepersStillStoreDeniesNoFile`.
 
 ## Attacked
 A second reader changed and replaced members on real processes, with a host and a keeper down or paused, and got no wrong answer. On fake time a keeper denied
 a file that its backup had taken, and one keeper with two addresses counted as two: both are mended, and the partition is now a test.
 A third reader found that a lying keeper which named five addresses of its own was the only one that a reader in trouble asked, so a stored file was `unavailable`.
 The five are now counted by key (`TestAKeeperWithManyAddressesHidesNoFile`).
+A fourth, who wrote none of the witnesses' code, found four cases on fake time. A keeper denied a file that its backup took within seconds of starting, and one that its backup took in a swarm with no file.
+`end-wait` said that nothing was waiting while it dropped silent witnesses. Those three are mended. The fourth is the old keepers that go on storing, above.
 
 ## Known issue
 If you replace keepers that are only cut off, with over two thirds of the seats on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones
-run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files until the network heals. Nothing is deleted.
+run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files until the network heals.
+Whatever their share of the seats, old keepers that reach n hosts go on taking files, which the new ones deny after `end-wait`, until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.

@@ -31,8 +31,8 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 		return api.WaitEnded{}, rpc.Errorf(rpc.Unavailable,
 			"the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
 	}
-	ended := api.WaitEnded{}
-	if v.Generation.Word.State != catalog.Given || v.LostWitnesses() {
+	ended, missed := api.WaitEnded{}, v.MissedWitnesses(time.Now().Add(-s.Deadline.HeardLately()))
+	if v.Generation.Word.State != catalog.Given || len(missed) > 0 {
 		round := s.inventoryRound(v)
 		select {
 		case <-round.done:
@@ -43,7 +43,11 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 		for _, h := range v.Unheard() {
 			unheard[h.Host] = true
 		}
-		ended = api.WaitEnded{Waiting: true, SeatsUnheard: v.Progress().Unheard(), HostsUnheard: len(unheard)}
+		var seats int64
+		for _, h := range missed {
+			unheard[h.Host], seats = true, seats+h.Seats
+		}
+		ended = api.WaitEnded{Waiting: true, SeatsUnheard: max(seats, v.Progress().Unheard()), HostsUnheard: len(unheard)}
 	}
 	number := v.Generation.Number
 	if v = s.View(); v.Generation.Number != number || s.Catalog.Sync(ctx) != nil || s.dropSilentWitnesses(ctx, v) != nil || s.Catalog.GiveWord(ctx, number) != nil {

@@ -114,6 +114,7 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 		s.over = s.over || unheard < k
 		s.complete = unheard+gone < k || s.over && (g.Wait.Over || nearlyAll && len(tally.Holders) > 0)
 	}
+	s.complete = s.complete && !v.awaitsWitnesses()
 }
 
 // Progress is how far a wait has come, in seats.

@@ -55,6 +55,7 @@ type View struct {
 	Swarm    planner.Swarm
 	// Witnessed is [View.WitnessedSince] for the generation's witnesses.
 	Witnessed time.Time
+	rival     rivalTimer
 	// Rebuilding has the groups that some host has a checked order to rebuild a shelf of.
 	Rebuilding map[group.ID]bool
 }

@@ -7,13 +7,16 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
 // Keepers that are cut off may be replaced, and cannot learn of it. So that they deny no file that the new
 // ones have acknowledged, each side needs a share of the same seats, and the two shares overlap:
 //
 //   - to deny a file, hosts with over two thirds of the witnesses' seats must have answered lately;
-//   - to acknowledge one, a catalog that may have a rival must have been answered for half of the tally's.
+//   - to acknowledge one, a catalog that may have a rival must have been answered for half of the tally's,
+//     and so long ago that the rival's last answers from those hosts no longer count.
 //
 // A host that the new keepers reach refuses the old ones, or tells them. The sixth that is to spare is for
 // hosts that lie, and for the two lists being drawn at different times.
@@ -36,6 +39,18 @@ func (v *View) WitnessedSince(list group.Holders) time.Time {
 		}
 	}
 	return time.Time{}
+}
+
+// MissedWitnesses returns those that have not answered since a time, if they have a third of the seats or more.
+func (v *View) MissedWitnesses(since time.Time) group.Holders {
+	list, answered := v.Generation.Witnesses, map[identity.ID]bool{}
+	if v.WitnessedSince(list).After(since) {
+		return nil
+	}
+	for h := range v.All() {
+		answered[h.Record.Peer.ID] = h.StatusAt.After(since)
+	}
+	return slices.DeleteFunc(slices.Clone(list), func(h group.Holder) bool { return answered[h.Host] })
 }
 
 // LostWitnesses reports whether hosts with a third of the witnesses' seats have been given up.
@@ -64,12 +79,42 @@ func (v *View) Witnesses(seats map[identity.ID]int64, since time.Time) group.Hol
 // RivalMayDeny reports whether other keepers may be running with enough hosts to deny a file that these acknowledge.
 // So they may if there is no tally to count by, as when a removed keeper signed it.
 func (v *View) RivalMayDeny() bool {
-	wait := v.Generation.Wait
-	if !wait.MayHaveRival || wait.Over {
-		return false
+	return v.rivalMayHaveSeats() || v.Counted < v.rival.until && v.Generation.Word.State != catalog.Given
+}
+
+// rivalTimer is for the time in which other keepers have lost their hosts to these, and still go by earlier answers.
+type rivalTimer struct {
+	possible bool          // at the last count
+	until    time.Duration // a steady time
+}
+
+// TimeRival must follow each count of the hosts. restoring means that this keeper is from a backup, which the catalog has yet to record.
+func (v *View) TimeRival(d settings.Deadline, restoring bool) {
+	// A host is given our mark with the ping after the first that it answers, or after the next if a generation has begun.
+	const beatsToTell = 3
+	possible := v.mayHaveRival()
+	if restoring || possible && !v.rival.possible || v.rivalMayHaveSeats() {
+		v.rival.until = v.Counted + beatsToTell*d.Beat() + d.HeardLately()
 	}
-	p := v.shareOf(wait.Tally.Holders, func(h *Host) bool { return !h.StatusAt.IsZero() })
-	return p.Awaited == 0 || 2*p.Heard < p.Awaited
+	v.rival.possible = possible
+}
+
+func (v *View) mayHaveRival() bool { return v.Generation.Wait.MayHaveRival && !v.Generation.Wait.Over }
+
+func (v *View) rivalMayHaveSeats() bool {
+	holders := v.Generation.Wait.Tally.Holders
+	return v.mayHaveRival() && (len(holders) == 0 || v.missesHalfOf(holders))
+}
+
+// awaitsWitnesses reports whether a wait must go on although its tally names no host, as in a swarm that has no file.
+func (v *View) awaitsWitnesses() bool {
+	return v.mayHaveRival() && len(v.Generation.Wait.Tally.Holders) == 0 && v.missesHalfOf(v.Generation.Witnesses)
+}
+
+// missesHalfOf reports whether hosts with over half of a list's seats have never answered.
+func (v *View) missesHalfOf(list group.Holders) bool {
+	p := v.shareOf(list, func(h *Host) bool { return !h.StatusAt.IsZero() })
+	return 2*p.Heard < p.Awaited
 }
 
 // shareOf counts a list's seats, and as heard those of the hosts that are ok.

@@ -24,6 +24,9 @@ func (s *Service) NoteRestore() error {
 	return nil
 }
 
+// Restoring reports whether the keeper has been restored from a backup, and the catalog does not say so yet.
+func (s *Service) Restoring() bool { return s.restored.Load() }
+
 // declareRestore begins a generation that has gone back in time. No host may be able to show
 // that, if the hosts in reach were restored too.
 func (s *Service) declareRestore(ctx context.Context) error {
