@@ -1,6 +1,6 @@
 # B39: an old swarm had more shelves than it could prove, and more host numbers than gossip could carry
 
-Status: fixed.
+Status: partly fixed.
 
 ## How it showed
 A host with 26,000 shelves had each challenged only every 34 minutes, however quickly it answered. A file every ten minutes gets a swarm of 48 hosts there within a year.
@@ -16,13 +16,20 @@ The times in the first gossip are sent as bytes.
 A shared group was sealed after one idle grace, so each file of a trickle made a group, and groups are never merged. A keeper now seals its last shared group for being idle only four times a day
 (`intake/tickets.go`), and otherwise leaves it open. At one file in ten minutes that is four groups a day for each keeper, besides those that a repair seals, where all keepers made 144.
 
+## What is left
+A keeper's first four idle groups of a day are still sealed, however small. That is on purpose: sealing puts the packing list on the shelves, which protects the files from a lost catalog.
+
 ## Cost
 The gossip message has changed, so old and new keepers do not understand each other's first one.
 The files of a trickle can be in an open group for six hours, where it was five minutes. Their packing list is not on the shelves meanwhile, so a catalog that is lost then must list them from k shelves' proofs.
 
 ## Tests
 `TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas` in `judge`, and `TestTheFirstGossipDecodesHoweverHighTheHostNumbers` in `members`.
-`TestATrickleOfSmallFilesSharesAGroup` in `internal/keeper`.
+`TestATrickleOfSmallFilesSharesAGroup` in `internal/keeper`. It passes over the first four files, so its earlier form is kept as an expected failure, `TestTheFirstFilesOfATrickleShareAGroup`.
 
 ## Attacked
 A second reader undid the bound on challenges and saw its test fail, and ran nothing else against it.
+
+## Known issue
+Small files that are stored minutes apart still make about four groups a day for each keeper, and groups are never merged. So the number of shelves grows with a swarm's age, and not only with its bytes.
+Nothing is lost. Store small files in batches.
