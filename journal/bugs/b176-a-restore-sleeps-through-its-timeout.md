@@ -1,6 +1,6 @@
 # B176: `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 In `check/run --scenario rebuild-hit --seed 51032` at 6f841ff, the only keeper was paused for 27 seconds. Every waiting `get` of one file succeeded within two seconds of its return.
@@ -11,16 +11,11 @@ The check let it pass as `no-keeper`. In a calm swarm, lists ended 10 and 9 seco
 Between rounds a restore pauses for as long as the round took, up to ten seconds (`Restore.Run` in `bulk/restore.go`). A round against a silent keeper takes ten. If the timeout ends in
 the pause, the errors of the last round are reported.
 
-## What was tried
-No fix. With a pause of one second the test passes, but a long list of misses would then keep the keepers busy.
-
-*Left to try:* pause for at most half of the time that is left, or for only a second after a round in which no keeper answered.
+## Fix
+The pause is at most half of the time that is left, and at least a second. A pause of one second throughout would have let a long list of misses keep the keepers busy.
 
 ## Cost
-None.
+Up to four more rounds in the last twenty seconds of a timeout.
 
 ## Tests
-Expected failure: `TestARestoreUsesTheLastSecondsOfItsTimeout`, in `internal/app/bulk`.
-
-## Known issue
-`get --list --timeout` can make no try in its last ten seconds, so it can say `unavailable` of files that could be read by then. Nothing is lost. Run it again, or give it a longer timeout.
+`TestARestoreUsesTheLastSecondsOfItsTimeout`, in `internal/app/bulk`.

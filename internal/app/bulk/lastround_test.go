@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/client"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 )
 
 // A look-up takes ten seconds to fail. The keeper is back a second later, with eight to spare.
@@ -27,6 +26,6 @@ func TestARestoreUsesTheLastSecondsOfItsTimeout(t *testing.T) {
 		items := []Item{{Path: "a", CID: m.add("a")}}
 		var failed error
 		check(t, (&Restore{Source: pausedKeeper, Report: func(r Result) { failed = r.Err }}).Run(ctx, items, t.TempDir()))
-		knownbug.Shows(t, "B176", failed)
+		check(t, failed)
 	})
 }

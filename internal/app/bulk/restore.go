@@ -67,7 +67,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 		defer reporting.Unlock()
 		r.Report(Result{Path: d.Path, CID: d.CID, Size: d.size, Had: d.had, Err: d.err})
 	}
-	_, waits := ctx.Deadline()
+	deadline, waits := ctx.Deadline()
 	trying := ctx
 	if waits {
 		trying = client.WithoutRetries(noDeadline{ctx})
@@ -89,7 +89,9 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 			return true
 		})
 		// The pause grows with the round, so that a long list of misses does not keep the keepers busy.
-		if len(left) > 0 && !pause.For(ctx, min(time.Second+time.Since(began), maxRoundPause)) {
+		// It shrinks towards the deadline, so that the last try is not made long before that.
+		rest := min(time.Second+time.Since(began), maxRoundPause, max(time.Until(deadline)/2, time.Second))
+		if len(left) > 0 && !pause.For(ctx, rest) {
 			each(left, 1, finish)
 			break
 		}
