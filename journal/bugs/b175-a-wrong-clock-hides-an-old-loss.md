@@ -1,6 +1,6 @@
 # B175: a keeper's wrong clock hides the age of a loss, so `status` does not warn
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 The documents say that no clock need be right (P74), and that `status` warns of an old loss whatever the cause (P47). With real processes at 6f841ff, a keeper's clock was an hour ahead
@@ -14,17 +14,23 @@ The time through which hosts have been proved has no such fault: gossip corrects
 From reading, and not run: other dates in the catalog are compared in the same way. They decide the order of repairs (`seats.Sort`), whether a host is a day old (`members/hosts.go`),
 which offences and bans fall within one day, and when a gone host's unlisted files are forgotten (`givenUp` in `recovery/unlisted.go`).
 
-## What was tried
-No fix.
+## Fix
+Each keeper notes, by its steady clock, when it first saw a date (`KnownFor` in `keeper/node`). A loss or a complaint is as old as the greater of that and what the date says.
+`status` warns at once of a loss whose date is still to come. A gone host's unlisted files are forgotten only once the keeper has itself known for a day that it is gone.
 
-*Left to try:* have each keeper note when it first saw a loss, by its steady clock, and report the greater age. Gossip could also warn of a keeper whose clock differs by over a grace.
+## What is left, and what was tried
+A keeper first sees a date when it makes a report, and forgets it when it restarts. If the date has passed by then, nothing shows that it was wrong: the record is the same as that of a later loss.
+The order of repairs, a host's age and the day of an offence still go by the wall clock.
+
+*Left to try:* have gossip warn of a keeper whose clock differs by over a grace. That would not help a lone keeper.
 
 ## Cost
-None.
+Up to 131,072 dates in a keeper's memory. A keeper that never runs for a day keeps the unlisted files of gone hosts.
 
 ## Tests
-Expected failure: `TestALossAgesThoughTheClockThatDatedItWasAhead`, in `internal/keeper/report`.
+In `internal/keeper/report`, `TestALossAgesThoughTheClockThatDatedItWasAhead` and `TestALossThatIsDatedInTheFutureIsWarnedOfAtOnce`. In `recovery`, `TestAHostsWordOutlastsItByAWeek`.
+Expected failure: `TestALossHasItsAgeAtAKeeperThatSeesItLate`.
 
 ## Known issue
-If a keeper's clock is ahead when it finds a loss, `status` shows that loss as younger by as much, and its warning of a late repair comes late or never. A clock that is behind raises
-that warning falsely. The count of lost slots stays right. Keep the keepers' clocks set, for example with NTP.
+If a keeper's clock is ahead when it finds a loss, and a keeper first reports on that loss after its date has passed, as after a restart, `status` shows it as younger than it is. The warning of a late repair
+then comes late. A clock that is behind raises that warning falsely. The count of lost slots stays right. Keep the keepers' clocks set, for example with NTP.

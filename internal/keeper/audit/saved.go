@@ -138,7 +138,7 @@ func (s *Service) ReportComplaints(v *view.View, r *api.SwarmReport) {
 			continue
 		}
 		for _, c := range h.Status.Unrecorded.With(h.Record).Complaints {
-			if age := time.Since(time.UnixMilli(c.MadeMS)); age > s.Deadline.ComplaintLimit() {
+			if age := s.Age(c.MadeMS); age > s.Deadline.ComplaintLimit() {
 				r.ComplaintsOverdue++
 				if age > oldest {
 					oldest, example = age, h

@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
+	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -65,6 +66,7 @@ type Node struct {
 
 	view   atomic.Pointer[view.View]
 	budget callBudget
+	dates  recent.Times[int64] // when [Node.KnownFor] was first given each
 }
 
 // maxIdle connections must outnumber a keeper's hosts. It pings them in turn, so
@@ -103,6 +105,20 @@ func (n *Node) ReuseTime(took time.Duration) time.Duration { return min(10*took,
 // SteadyTime returns the time since 1970, unmoved by later changes to the clock.
 func (n *Node) SteadyTime() time.Duration {
 	return time.Duration(n.Started.UnixNano()) + time.Since(n.Started)
+}
+
+// KnownFor returns the time since this keeper first asked about a date in the catalog. No clock need be right for that.
+func (n *Node) KnownFor(unixMS int64) time.Duration {
+	if first := n.dates.Get(unixMS); !first.IsZero() {
+		return time.Since(first)
+	}
+	n.dates.Set(unixMS)
+	return 0
+}
+
+// Age returns the time since a date that any keeper may have written. It grows even if that keeper's clock was ahead.
+func (n *Node) Age(unixMS int64) time.Duration {
+	return max(time.Since(time.UnixMilli(unixMS)), n.KnownFor(unixMS))
 }
 
 // ID returns this keeper's key.

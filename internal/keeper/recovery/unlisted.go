@@ -345,10 +345,12 @@ func (s *Service) shelvesOf(rec *group.Record) (shelves []hostShelf) {
 // unlistedDays is how long the unlisted files of a host that is gone or banned stay on record.
 const unlistedDays = 7
 
-// givenUp reports whether what a host has said of unlisted files no longer counts.
+// givenUp reports whether what a host has said of unlisted files no longer counts. A wrong clock can make a
+// host seem long gone, so this keeper must also have known it to be gone for a day.
 func (s *Service) givenUp(h catalog.Host) bool {
 	retired := h.Standing == api.Gone || h.Standing == api.Banned
-	return s.Self.Trust().Revoked(h.Peer.ID) || retired && time.Since(time.UnixMilli(h.SinceMS)) > unlistedDays*s.Deadline.Day()
+	return s.Self.Trust().Revoked(h.Peer.ID) ||
+		retired && s.KnownFor(h.SinceMS) > s.Deadline.Day() && time.Since(time.UnixMilli(h.SinceMS)) > unlistedDays*s.Deadline.Day()
 }
 
 // expireUnlisted forgets the unlisted files of those of our hosts that no inventory will reach again.

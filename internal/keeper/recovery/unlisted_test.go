@@ -8,11 +8,13 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
@@ -202,12 +204,20 @@ func TestAHostsWordOutlastsItByAWeek(t *testing.T) {
 		g := newGrowing(t)
 		g.holders = g.holders[:1]
 		g.inventory()
+		synctest.Wait()
+		g.Deadline = settings.Deadline(time.Second / 2) // so that two days pass while the rig's catalog runs
 		for _, days := range []time.Duration{6, 8} {
 			_, err := g.Catalog.UpdateHost(t.Context(), g.Host.Num, func(h *catalog.Host) error {
-				h.Standing, h.SinceMS = api.Gone, time.Now().Add(-days*g.Deadline.Day()).UnixMilli()
+				h.Standing, h.SinceMS = api.Gone, time.Now().Add(-days*g.Deadline.Day()+g.Deadline.Day()).UnixMilli()
 				return nil
 			})
+			time.Sleep(time.Second)
 			check(t, errors.Join(err, g.expireUnlisted(t.Context())))
+			if len(g.lookUp(g.extra[0].Entry.CID)[0].Locations) == 0 {
+				t.Error("a date that a wrong clock may have given has ended the host's word at once")
+			}
+			time.Sleep(g.Deadline.Day() + time.Second)
+			check(t, g.expireUnlisted(t.Context()))
 			if found := g.lookUp(g.extra[0].Entry.CID)[0].Locations; (len(found) > 0) != (days < 7) {
 				t.Errorf("after %d days, its unlisted file is found at %v", days, found)
 			}

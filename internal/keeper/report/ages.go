@@ -63,9 +63,11 @@ func addrOfKeeper(v *view.View, h *view.Host) string {
 
 // isUndated reports whether a loss may be older than its date. A catalog that has gone back finds
 // old losses anew: at once if a seat has no holder, and else by the first round of challenges.
+// And a date that is yet to come says nothing of a loss's age.
 func (s *Service) isUndated(v *view.View, need seats.Need) bool {
 	behind := v.Generation.BehindMS
-	return need.SinceMS == 0 || behind != 0 && need.SinceMS < behind+time.Duration(s.Deadline).Milliseconds()
+	future := time.Until(time.UnixMilli(need.SinceMS)) > s.Deadline.Move()
+	return need.SinceMS == 0 || future || behind != 0 && need.SinceMS < behind+time.Duration(s.Deadline).Milliseconds()
 }
 
 // warnOfLosses warns of the losses that cannot wait to grow old.
@@ -76,14 +78,14 @@ func warnOfLosses(r *api.SwarmReport, unreadableGroups, undatedShelves int) {
 	}
 	if undatedShelves > 0 {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d shelves lack slots, perhaps since before the catalog was lost or restored, "+
-			"so their repair may be past the deadline", undatedShelves))
+			"or dated by a keeper's wrong clock, so their repair may be past the deadline", undatedShelves))
 	}
 }
 
 // noteLoss takes in the date of a loss, if it has one.
-func noteLoss(r *api.SwarmReport, sinceMS int64) {
+func (s *Service) noteLoss(r *api.SwarmReport, sinceMS int64) {
 	if sinceMS > 0 {
-		r.OldestLoss = max(r.OldestLoss, time.Since(time.UnixMilli(sinceMS)).Seconds())
+		r.OldestLoss = max(r.OldestLoss, s.Age(sinceMS).Seconds())
 	}
 }
 
@@ -95,9 +97,9 @@ func (s *Service) countUnwritten(h *view.Host, r *api.SwarmReport) {
 		return
 	}
 	if h.Status.Standing == api.Silent {
-		noteLoss(r, h.Status.SilentMS)
+		s.noteLoss(r, h.Status.SilentMS)
 	}
-	noteLoss(r, h.Status.Unrecorded.SinceMS)
+	s.noteLoss(r, h.Status.Unrecorded.SinceMS)
 	if !h.Status.Unrecorded.Gone {
 		r.SlotsLost += h.Status.Unrecorded.Slots
 		return

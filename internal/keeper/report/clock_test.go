@@ -2,43 +2,73 @@ package report
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
-	"github.com/ferrowood/holdfast/internal/keeper/node/nodetest"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// The loss is written by another keeper, or by this one before its clock is put right.
-func TestALossAgesThoughTheClockThatDatedItWasAhead(t *testing.T) {
-	checkAge := func(t *testing.T, ahead time.Duration) error {
-		s := keepertest.OneGroup(t)
-		k := serviceOn(s)
-		_, err := k.Catalog.UpdateGroup(t.Context(), s.Rec.ID, func(rec *group.Record) error {
-			rec.Faults = []group.Fault{{Index: 0, Kind: group.Lost, UnixMS: time.Now().Add(ahead).UnixMilli()}}
-			return nil
-		})
-		nodetest.Check(t, err)
-		var r api.SwarmReport
-		for end := time.Now().Add(time.Duration(k.Deadline)); time.Now().Before(end); time.Sleep(k.Deadline.Beat()) {
-			v := *k.View()
-			v.Phase, r = view.Complete, api.SwarmReport{}
-			k.countLosses(&v, &r)
-		}
-		if r.OldestLoss <= k.Deadline.LossLimit().Seconds() {
-			return fmt.Errorf("after a deadline the oldest loss is %v s old, so nothing warns of it", r.OldestLoss)
-		}
-		return nil
-	}
-	t.Run("right", func(t *testing.T) {
-		simtest.Run(t, func(t *testing.T) { nodetest.Check(t, checkAge(t, 0)) })
+// datedLoss returns a swarm with a loss that is dated some time from now. That was
+// done by another keeper, or by this one before its clock was put right.
+func datedLoss(t *testing.T, ahead time.Duration) *keepertest.Swarm {
+	s := keepertest.OneGroup(t)
+	s.FillSeats()
+	s.Edit(func(rec *group.Record) {
+		rec.Faults = []group.Fault{{Index: 0, Kind: group.Lost, UnixMS: time.Now().Add(ahead).UnixMilli()}}
 	})
-	t.Run("ahead", func(t *testing.T) {
-		simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B175", checkAge(t, time.Hour)) })
+	return s
+}
+
+func (s *Service) losses() (r api.SwarmReport) {
+	v := *s.View()
+	v.Phase = view.Complete
+	s.countLosses(&v, &r)
+	return r
+}
+
+func TestALossAgesThoughTheClockThatDatedItWasAhead(t *testing.T) {
+	for name, ahead := range map[string]time.Duration{"right": 0, "ahead": time.Hour} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			k := serviceOn(datedLoss(t, ahead))
+			var r api.SwarmReport
+			for end := time.Now().Add(time.Duration(k.Deadline)); time.Now().Before(end); time.Sleep(k.Deadline.Beat()) {
+				r = k.losses()
+			}
+			if r.OldestLoss <= k.Deadline.LossLimit().Seconds() {
+				t.Errorf("after a deadline the oldest loss is %v s old, so nothing warns of it", r.OldestLoss)
+			}
+		})
+	}
+}
+
+// A keeper that has just started cannot tell its age.
+func TestALossThatIsDatedInTheFutureIsWarnedOfAtOnce(t *testing.T) {
+	for name, ahead := range map[string]time.Duration{"right": 0, "ahead": time.Hour} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			r := serviceOn(datedLoss(t, ahead)).losses()
+			if strings.Contains(strings.Join(r.Warnings, ""), "wrong clock") != (ahead > 0) {
+				t.Errorf("the warnings are %q", r.Warnings)
+			}
+		})
+	}
+}
+
+// The keeper first sees the loss a deadline after it happened, as when it has restarted. Its date has passed by then.
+func TestALossHasItsAgeAtAKeeperThatSeesItLate(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := serviceOn(datedLoss(t, time.Duration(settings.DefaultDeadline)/2))
+		time.Sleep(time.Duration(k.Deadline))
+		var err error
+		if r := k.losses(); r.OldestLoss <= k.Deadline.LossLimit().Seconds() && len(r.Warnings) == 0 {
+			err = fmt.Errorf("after a deadline the oldest loss is %v s old, so nothing warns of it", r.OldestLoss)
+		}
+		knownbug.Shows(t, "B175", err)
 	})
 }

@@ -141,9 +141,9 @@ func (s *Service) countLosses(v *view.View, r *api.SwarmReport) {
 			if s.isUndated(v, need) {
 				undated++
 			}
-			noteLoss(r, need.SinceMS)
+			s.noteLoss(r, need.SinceMS)
 			if need.SinceMS == 0 && v.Phase != view.Scanning { // Until then its holder may be heard.
-				noteLoss(r, rec.RecoveredMS)
+				s.noteLoss(r, rec.RecoveredMS)
 			}
 		}
 	}
