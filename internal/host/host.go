@@ -101,7 +101,7 @@ type Host struct {
 	suspects   chan slotAt
 	trashNeeds trashNeeds
 	trashDue   chan struct{}
-	scrubs     scrubQueue
+	scrubDue   chan struct{}
 	pinged     chan struct{}
 	marksRead  chan struct{} // closed once state has taken in the marks on the shelves
 
@@ -128,7 +128,7 @@ func newOn(fsys disk.FS, cfg Config) (*Host, error) {
 		handovers: newHandovers(),
 		suspects:  make(chan slotAt, maxSuspects),
 		trashDue:  make(chan struct{}, 1),
-		scrubs:    scrubQueue{added: make(chan struct{}, 1)},
+		scrubDue:  make(chan struct{}, 1),
 		pinged:    make(chan struct{}, 1),
 		marksRead: make(chan struct{}),
 

@@ -112,21 +112,24 @@ func TestTheScrubFindsOneRottenByteOnEveryShelf(t *testing.T) {
 }
 
 func TestTheScrubAndItsFindingsOutliveARestart(t *testing.T) {
-	r := newRig(t, time.Hour) // The host's own scrub is ten minutes off.
-	shelves := []*shelftest.Shelf{r.stock(5000), r.stock(5000), r.stock(5000)}
-	slices.SortFunc(shelves, func(a, b *shelftest.Shelf) int { return a.ID.Compare(b.ID) })
-	for _, s := range shelves {
-		at := r.locate(s, 0)
-		if err := overwrite(at.File, at.Offset, 1); err != nil {
-			t.Fatal(err)
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, time.Hour)
+		var all []group.ShelfID
+		for range 5 {
+			s := r.stock(5000)
+			at := r.locate(s, 0)
+			if err := overwrite(at.File, at.Offset, 1); err != nil {
+				t.Fatal(err)
+			}
+			all = append(all, s.ID)
 		}
-	}
-	var want []group.ShelfID
-	for _, s := range shelves {
-		r.await("the scrub to begin", r.host.damageLoaded.Load)
-		r.host.scrubNext(t.Context(), must(r.host.store.Shelves()))
-		r.restart()
-		want = append(want, s.ID)
-		r.await("the same findings", func() bool { return slices.Equal(r.reply().Damaged, want) })
-	}
+		slices.SortFunc(all, group.ShelfID.Compare)
+		for _, scrubbed := range []int{2, 4, 5} { // A host that starts reads one shelf, and a third of them all.
+			r.restart()
+			time.Sleep(time.Second)
+			if got := r.reply().Damaged; !slices.Equal(got, all[:scrubbed]) {
+				t.Fatalf("the host reports %v, want %v", got, all[:scrubbed])
+			}
+		}
+	})
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -27,6 +26,8 @@ const (
 
 	// maxSuspects may wait to be checked. More are left to the scrub.
 	maxSuspects = 64
+	// maxOrdered shelves may wait for a scrub that a keeper has ordered, which keeps the host's state small.
+	maxOrdered = 1 << 14
 	// noSlot is the offset to suspect for a shelf's head or packing list alone.
 	noSlot = -1
 )
@@ -68,9 +69,9 @@ func (h *Host) scrub(ctx context.Context) {
 	}
 	h.damageLoaded.Store(ctx.Err() == nil)
 
-	// Start with one shelf due, or a host that restarts often would scrub none.
-	owed := 1.0
-	for last := time.Now(); pause.For(ctx, h.deadline().Grace()); {
+	// Each round reads its share before it pauses, or a host that never runs for a grace would scrub nothing.
+	owed, grace := 1.0, h.deadline().Grace
+	for last := time.Now().Add(-grace()); ctx.Err() == nil; pause.For(ctx, grace()) {
 		ids, err := h.store.Shelves()
 		if err != nil {
 			h.log.Warn("cannot list the shelves to check them", "error", err)
@@ -81,8 +82,13 @@ func (h *Host) scrub(ctx context.Context) {
 		}
 		owed += float64(len(ids)) * time.Since(last).Seconds() / scrubPass(h.deadline(), h.store.Used()).Seconds()
 		last = time.Now()
+		saved := last
 		for owed = min(owed, float64(len(ids))); owed >= 1 && ctx.Err() == nil; owed-- {
-			h.scrubNext(ctx, ids)
+			// Save the place, or a host that is often killed would read the same shelves each time.
+			if h.scrubNext(ctx, ids); owed < 2 || time.Since(saved) > h.deadline().Beat() {
+				saved = time.Now()
+				signal(h.state.urgent)
+			}
 		}
 		if damaged := h.store.Damaged(); len(damaged) > 0 && rand.N(recheckOdds) == 0 {
 			h.scrubShelf(ctx, sample(damaged, 1)[0])
@@ -90,50 +96,34 @@ func (h *Host) scrub(ctx context.Context) {
 	}
 }
 
-// scrubQueue has the shelves that keepers want scrubbed, each once.
-type scrubQueue struct {
-	added chan struct{}
-
-	mu      sync.Mutex
-	shelves []group.ShelfID
-}
-
-func (q *scrubQueue) add(id group.ShelfID) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if !slices.Contains(q.shelves, id) {
-		q.shelves = append(q.shelves, id)
-	}
-	signal(q.added)
-}
-
-func (q *scrubQueue) take() (id group.ShelfID, ok bool) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	if ok = len(q.shelves) > 0; ok {
-		id, q.shelves = q.shelves[0], q.shelves[1:]
-	}
-	return id, ok
-}
-
+// orderScrub saves the order with the host's state, since a keeper gives it only once.
 func (h *Host) orderScrub(_ context.Context, _ rpc.Caller, id group.ShelfID) (rpc.None, error) {
-	if !h.store.Has(id) { // which bounds the queue
+	if !h.store.Has(id) {
 		return rpc.None{}, refusal(shelf.ErrMissing)
 	}
-	h.scrubs.add(id)
+	h.state.update(func(r *state) {
+		// The first may be half read, so it can be ordered again.
+		if slices.Contains(r.Ordered[min(1, len(r.Ordered)):], id) || len(r.Ordered) >= maxOrdered {
+			return
+		}
+		r.Ordered = append(r.Ordered, id)
+		signal(h.state.urgent)
+		signal(h.scrubDue)
+	})
 	return rpc.None{}, nil
 }
 
 // scrubAsOrdered reads one shelf at a time, at the pace of the scrub.
 func (h *Host) scrubAsOrdered(ctx context.Context) {
 	for ctx.Err() == nil {
-		if id, ok := h.scrubs.take(); ok {
-			h.scrubShelf(ctx, id)
-			continue
-		}
-		select {
-		case <-ctx.Done():
-		case <-h.scrubs.added:
+		if ordered := h.state.get().Ordered; len(ordered) == 0 {
+			select {
+			case <-ctx.Done():
+			case <-h.scrubDue:
+			}
+		} else if h.scrubShelf(ctx, ordered[0]); ctx.Err() == nil {
+			h.state.update(func(r *state) { r.Ordered = r.Ordered[1:] })
+			signal(h.state.urgent)
 		}
 	}
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 func TestAKeeperCanHaveAShelfScrubbedAtOnce(t *testing.T) {
@@ -70,4 +72,53 @@ func TestAHostAtTheTargetScrubsDailyAndAnyHostWeekly(t *testing.T) {
 			t.Errorf("%d bytes take %v, want %v", used, got, want)
 		}
 	}
+}
+
+// crash is [rig.restart] without the state that a host saves as it stops.
+func (r *rig) crash() {
+	fsys := disk.Dir(r.cfg.DataDir)
+	saved, _ := disk.ReadFile(fsys, stateFile, maxStateSize)
+	r.stop()
+	r.want("", disk.WriteFile(fsys, stateFile, saved))
+	r.start(fsys)
+}
+
+// lastOf stocks some shelves, and returns the one that a scrub reads last.
+func (r *rig) lastOf(shelves int, size int64) *shelftest.Shelf {
+	var all []*shelftest.Shelf
+	for range shelves {
+		all = append(all, r.stock(size))
+	}
+	return slices.MaxFunc(all, func(a, b *shelftest.Shelf) int { return a.ID.Compare(b.ID) })
+}
+
+func TestAHostThatNeverRunsForAGraceStillScrubsEveryShelf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, time.Hour)
+		s := r.lastOf(12, 5000)
+		r.rot(s, 0)
+		for range 3 { // which is less than a pass
+			r.crash()
+			time.Sleep(9 * time.Minute)
+		}
+		if !slices.Contains(r.reply().Damaged, s.ID) {
+			t.Error("the host reports no damage")
+		}
+	})
+}
+
+func TestAnOrderedScrubOutlastsARestart(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, time.Hour)
+		s := r.lastOf(4, 4<<20) // It takes an eighth of a second to scrub, and is not due as the host starts.
+		r.rot(s, 0)
+		must(order(r, api.ScrubShelf, s.ID))
+		time.Sleep(time.Millisecond)
+		r.crash()
+		r.awaitDamage(s)
+		time.Sleep(time.Second)
+		if left := r.host.state.get().Ordered; len(left) > 0 {
+			t.Errorf("%v are still to be scrubbed", left)
+		}
+	})
 }

@@ -39,6 +39,8 @@ type state struct {
 	Limit     int64  `cbor:"9,keyasint"` // on its space, to tell when the volunteer has lowered it
 
 	Beside []group.ShelfID `cbor:"12,keyasint,omitempty"` // made while the host had another shelf of their group
+
+	Ordered []group.ShelfID `cbor:"14,keyasint,omitempty"` // that keepers want scrubbed, in turn; the first is being read
 }
 
 // savedState guards the state, and writes it to disk when asked.

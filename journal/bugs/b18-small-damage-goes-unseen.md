@@ -15,6 +15,7 @@ A challenge drew one cell of a slot under 16 MiB, and the cells of a larger one 
 - When a shelf is lost by damage or a lie, its keeper has the group's other hosts read their shelves in full (`audit/scrub.go`). Open shelves are scrubbed too.
 - A duplicate and `verify` check every byte, and a host never proves a slot that has failed a check ([B7](b07-damaged-duplicate-acknowledged.md)).
 - A host scrubs at 150 GB a day or more, up to a pass every 15 minutes (`host/scrub.go`). It used to take a week, however little it held. Its place in the pass is saved, and so outlives a restart.
+  So do the scrubs that keepers have ordered. A host reads a grace's share as soon as it starts.
 - A host checks each block that it serves to a reader or a rebuilder, and reports what fails. So each rebuild also checks 16 of the group's other 23 shelves in full.
 
 ## What can still go unseen
@@ -54,6 +55,7 @@ The proof's format changed, and its vectors with it. `ScrubShelf` is a new call.
 So `holdfast plan` allows a keeper 27,000 proofs a second in place of 40,000, and the target takes 46 keepers in place of 31. The seeks are arithmetic, and were not measured.
 A host with 1.5 GB or more reads at least 55 TB a year, which is what a desktop's hard disk is rated for, and seven times what one at the target did.
 Each damaged shelf costs n − 1 shelves' reading, at 16 MiB a second for each host.
+A host's saved state has a new field, and is written after each round of the scrub, and once a beat during one. A host that keeps restarting scrubs more often than it need.
 
 ## Tests
 `slot`: `TestEveryChallengeFindsTheLossOfHalfASlot`, `TestEveryChallengeDrawsACellOfAnyRunThatIsLongEnough`. `keeper`: `TestDamageToOneSlotHasTheOtherHostsCheckTheirs`.
@@ -62,6 +64,8 @@ Each damaged shelf costs n − 1 shelves' reading, at 16 MiB a second for each h
 
 ## Attacked
 A second reader rotted one byte on an open shelf, and `verify` found it; it was repaired within seconds, also when its host was killed just after. The tests fail with one cell, or without the scrub of the other hosts. That was before the scrub was made quicker.
+A third reader, who wrote none of the scrub, found on fake time that a host which never ran for a grace scrubbed nothing, and that a restart lost the scrubs that keepers had ordered. Both are mended
+(`TestAHostThatNeverRunsForAGraceStillScrubsEveryShelf`, `TestAnOrderedScrubOutlastsARestart`).
 
 ## Known issue
 Damage to less than a contiguous half of a slot can go unseen for longer than 30 minutes, while `stat` says `whole`. An honest host finds it within 20 minutes if it holds up to 1.5 GB,
