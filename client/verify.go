@@ -14,6 +14,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -99,13 +100,20 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 			slices.DeleteFunc(slices.Clone(all), func(loc api.Location) bool { return !known(loc) }),
 			slices.DeleteFunc(all, known))
 	}
+	readable := make([]*slot.Entry, len(files)) // the entry of each file's best copy, if that can be read
 	for {
 		var copies []*storedCopy
 		for i := range verdicts {
-			if verdicts[i].Err == nil {
-				continue
-			} else if loc, ok := c.takeLocation(ctx, cids[i], &pages[i]); ok {
-				copies = append(copies, newStoredCopy(i, loc))
+			for verdicts[i].Err != nil {
+				loc, ok := c.takeLocation(ctx, cids[i], &pages[i])
+				if !ok {
+					break
+				}
+				// A file has one root under each code, so the others need not be tried.
+				if own, entry := readable[i], loc.Place.Entry; own == nil || own.Code != entry.Code || own.Root == entry.Root {
+					copies = append(copies, newStoredCopy(i, loc))
+					break
+				}
 			}
 		}
 		if len(copies) == 0 {
@@ -118,7 +126,9 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 			sampling.Go(func() error {
 				best := &verdicts[stored.file]
 				if v := c.judge(ctx, stored, best.Root, depth); best.N == 0 || v.compare(*best) > 0 {
-					*best = v
+					if *best = v; CodeOf(v.Err) == Failed {
+						readable[stored.file] = &stored.Place.Entry
+					}
 				}
 				return nil
 			})

@@ -23,7 +23,8 @@ import (
 // false. So once an ID is contested, a keeper reads its copies until it finds the genuine root, and writes
 // that in the group's record. Readers are then sent to that root, however many false entries there are.
 //
-//   - A file that is stored under a contested ID is read at once, in a queue for its operator alone.
+//   - A file that is stored under a contested ID is read at once, in a queue for its operator alone. That is so even
+//     if another root is marked, since a stolen key can mark any.
 //   - The other copies are read oldest first, when an offer or a look-up meets the ID. So a file that
 //     came before its rivals is among the first few.
 //
@@ -47,6 +48,7 @@ var (
 type rivals struct {
 	gatherer *gather.Gatherer
 	refuted  recent.Times[slot.Entry]
+	verified recent.Times[slot.Entry] // so that a mark that the catalog refuses costs no second read
 	searched recent.Times[group.Spot]
 
 	mu     sync.Mutex
@@ -60,7 +62,7 @@ func contested(copies []catalog.Found) bool {
 // genuineAmong returns the entries that a keeper has found genuine.
 func (s *Service) genuineAmong(copies []catalog.Found) (entries []slot.Entry) {
 	for _, c := range copies {
-		if rec, ok := s.Catalog.Group(c.Group); ok && slices.Contains(rec.Genuine, c.Place.Offset) && !slices.Contains(entries, c.Place.Entry) {
+		if s.isMarked(c) && !slices.Contains(entries, c.Place.Entry) {
 			entries = append(entries, c.Place.Entry)
 		}
 	}
@@ -70,6 +72,11 @@ func (s *Service) genuineAmong(copies []catalog.Found) (entries []slot.Entry) {
 // settled reports whether an entry is known to be genuine or false. A file has one root under each code.
 func (s *Service) settled(e slot.Entry, genuine []slot.Entry) bool {
 	return slices.ContainsFunc(genuine, func(g slot.Entry) bool { return g.Code == e.Code }) || !s.rivals.refuted.Get(e).IsZero()
+}
+
+// wasRead reports whether an entry itself is marked as genuine, or has been found false.
+func (s *Service) wasRead(e slot.Entry) bool {
+	return !s.rivals.refuted.Get(e).IsZero() || slices.Contains(s.genuineAmong(s.Catalog.Find(e.CID)), e)
 }
 
 // GenuineRoots returns the roots that readers should try first, given all the listed copies
@@ -101,8 +108,7 @@ func (s *Service) GenuineRoots(copies []catalog.Found) (roots []slot.Hash) {
 
 // noteStored queues a file that an operator has stored, or stored again, if its content ID is contested.
 func (s *Service) noteStored(operator identity.ID, entry slot.Entry) {
-	copies := s.Catalog.Find(entry.CID)
-	if !contested(copies) || s.settled(entry, s.genuineAmong(copies)) {
+	if !contested(s.Catalog.Find(entry.CID)) || s.wasRead(entry) {
 		return
 	}
 	r := &s.rivals
@@ -123,7 +129,7 @@ func (s *Service) startReadingRivals() {
 	for operator := range s.rivals.queues {
 		s.Tasks.Start(storedRivalTask, operator, func(ctx context.Context) error {
 			for c, ok := s.rivals.first(operator); ok; c, ok = s.rivals.first(operator) {
-				if !s.settled(c.Place.Entry, s.genuineAmong(s.Catalog.Find(c.Place.Entry.CID))) {
+				if !s.wasRead(c.Place.Entry) {
 					if _, err := s.readRival(ctx, c); err != nil {
 						return err
 					}
@@ -152,32 +158,56 @@ func (r *rivals) dropFirst(operator identity.ID) {
 	}
 }
 
-// readRival reads a copy, and records it if it is genuine. An error is the keeper's own, so the copy is worth another try.
+// readRival reads a copy, and marks it if it is genuine. An error is the keeper's own, so the copy is worth another try.
 func (s *Service) readRival(ctx context.Context, c catalog.Found) (genuine bool, _ error) {
+	entry := c.Place.Entry
 	rec, ok := s.Catalog.Group(c.Group)
-	if !ok {
-		return false, nil
-	}
-	// Half a deadline at most, so that a task's first read ends before the task does.
-	limit := min(s.Deadline.CallTimeout()+2*readingTime(c.Place.Entry.Size), time.Duration(s.Deadline)/2)
-	reading, cancel := context.WithTimeout(rpc.WithClass(ctx, rpc.Repair), limit)
-	defer cancel()
-	loc := api.Location{Group: c.Group, Place: c.Place, Sources: s.groups.RepairSources(s.View(), rec)}
-	if err := s.rivals.gatherer.Authenticate(reading, loc, &pacer{reading, time.Now()}); err != nil {
-		if errors.Is(err, gather.ErrFalse) {
-			s.rivals.refuted.Set(c.Place.Entry)
-		}
+	if !ok || s.rivals.verified.Get(entry).IsZero() && !s.authenticate(ctx, rec, c) {
 		return false, ctx.Err()
 	}
-	ctx, cancel = context.WithTimeout(ctx, s.Deadline.CallTimeout())
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.CallTimeout())
 	defer cancel()
+	// False marks go first: once the true one is written, nothing brings a keeper back to them.
+	for _, other := range s.Catalog.Find(entry.CID) {
+		if e := other.Place.Entry; e.Code == entry.Code && e != entry && s.isMarked(other) {
+			if err := s.mark(ctx, other, false); err != nil {
+				return true, err
+			}
+		}
+	}
+	return true, s.mark(ctx, c, true)
+}
+
+// authenticate reads a copy in full, and reports whether it is genuine.
+func (s *Service) authenticate(ctx context.Context, rec *group.Record, c catalog.Found) bool {
+	// Half a deadline at most, so that a task's first read ends before the task does.
+	limit := min(s.Deadline.CallTimeout()+2*readingTime(c.Place.Entry.Size), time.Duration(s.Deadline)/2)
+	ctx, cancel := context.WithTimeout(rpc.WithClass(ctx, rpc.Repair), limit)
+	defer cancel()
+	loc := api.Location{Group: c.Group, Place: c.Place, Sources: s.groups.RepairSources(s.View(), rec)}
+	err := s.rivals.gatherer.Authenticate(ctx, loc, &pacer{ctx, time.Now()})
+	if err == nil {
+		s.rivals.verified.Set(c.Place.Entry)
+	} else if errors.Is(err, gather.ErrFalse) {
+		s.rivals.refuted.Set(c.Place.Entry)
+	}
+	return err == nil
+}
+
+func (s *Service) isMarked(c catalog.Found) bool {
+	rec, ok := s.Catalog.Group(c.Group)
+	return ok && slices.Contains(rec.Genuine, c.Place.Offset)
+}
+
+// mark writes in a copy's group's record whether it is genuine.
+func (s *Service) mark(ctx context.Context, c catalog.Found, genuine bool) error {
 	_, err := s.Catalog.UpdateGroup(ctx, c.Group, func(rec *group.Record) error {
-		if !slices.Contains(rec.Genuine, c.Place.Offset) {
+		if rec.Genuine = slices.DeleteFunc(rec.Genuine, func(offset int64) bool { return offset == c.Place.Offset }); genuine {
 			rec.Genuine = append(rec.Genuine, c.Place.Offset)
 		}
 		return nil
 	})
-	return true, err
+	return err
 }
 
 func readingTime(bytes int64) time.Duration {
