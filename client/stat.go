@@ -13,13 +13,15 @@ import (
 )
 
 // Stat reports on the slots of a file. It is [Client.ReadAndStat] if the content ID has several roots, or
-// may have, or if the file seems whole by a root that this client has neither stored nor read. Any
+// may have, or if the file seems readable by a root that this client has neither stored nor read. Any
 // operator can store other bytes under a content ID.
 func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 	report, err := ask(ctx, c, api.Stat, cid)
 	if report.Genuine = nil; err != nil {
 		return report, err
-	} else if len(report.Roots) == 0 && (report.State != api.FileWhole || c.roots.has(digestOf(cid, report.Root, report.Size))) {
+	}
+	readable := report.State == api.FileWhole || report.State == api.FileRepairing
+	if len(report.Roots) == 0 && (!readable || c.roots.has(digestOf(cid, report.Root, report.Size))) {
 		return report, nil
 	}
 	return c.authenticateReport(ctx, cid, report)

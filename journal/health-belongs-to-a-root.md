@@ -29,4 +29,4 @@ so that is paid once. `--proofs-only` refuses to run without roots, since it cou
 so it lists the roots and reports on the one that is worst off, and the dashboard says that it does not know.
 
 ## Not covered
-`stat` of an ID whose only root is false reports that root's health if it is less than whole. `verify` does not pass it.
+`stat` of an ID whose only root is false reports that root's health if it has fewer than k slots held. `verify` does not pass it.

@@ -146,3 +146,19 @@ func TestAFalseCopyIsNotWholeWhileTheAdminsWordIsWanted(t *testing.T) {
 		}
 	})
 }
+
+// Its forger needs only one of the hosts to be away.
+func TestPlainStatDoesNotSayThatAFalseCopyIsBeingRepaired(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		forged := s.newFile(2 * erasure.StripeSize)
+		s.storeFalseCopy(forged)
+		holders := s.awaitWhole(forged)
+		stop(append(s.hostsBut(holders...), holders[s.code.N-1])...)
+		time.Sleep(2 * s.deadline.Grace())
+		report, err := s.client.Stat(t.Context(), forged.cid)
+		if s.must(err); report.State != api.FileLost {
+			t.Errorf("stat says %s of a content ID that no stored bytes have", report.State)
+		}
+	})
+}

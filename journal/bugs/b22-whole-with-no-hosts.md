@@ -19,7 +19,7 @@ stops. A file is `whole` with n slots held, `repairing` with k or more, `lost` w
 `status` and the dashboard show a host that has not answered for a grace as `silent`. This is for reports only, and moves no seat.
 A keeper without a live session refuses `stat`, so the client asks another or exits 4. HEAD goes past the cache, and reads the file's end from the hosts.
 
-Only reading all of a copy ties its root to the content ID ([why](../health-belongs-to-a-root.md)). So `stat` reads a file that seems whole, unless it knows
+Only reading all of a copy ties its root to the content ID ([why](../health-belongs-to-a-root.md)). So `stat` reads a file that seems whole or under repair, unless it knows
 the root to be true. `put`, and a `stat` that has read a file, write its root down beside the config. The dashboard reads no files, and speaks of the slots alone.
 A shelf that a recovery has seated is not `held` until it has passed a proof. And while the admin's word is wanted `stat` reads the file, as its true root may be unheard.
 
@@ -38,3 +38,5 @@ So is `TestPlainStatDoesNotCallAnOnlyRootWholeThatIsFalse`. The file of roots is
 A second reader got `whole` twice after a lost catalog: for rotten shelves that had taken vacant seats and were yet to be challenged, and for a false copy
 of a file whose hosts were among the last tenth of the seats. Both are mended.
 A third reader had rotten shelves come back to hosts that a recovery had already heard. `stat` called none of them held.
+A fourth got `repairing`, on fake time, for an ID whose only copy was false and had one host away. `stat` now reads such a file too, at the same cost as a whole one
+(`TestPlainStatDoesNotSayThatAFalseCopyIsBeingRepaired`).

@@ -25,7 +25,7 @@ if over n-k of its slots are.
 
 Anyone who may store can claim a content ID for other bytes. If an ID has several
 roots, each is listed, and they are read in full until the file's own is found.
-So is an only root that seems whole, unless it was stored or read with this config.
+So is an only root that seems readable, unless it was stored or read with this config.
 Such roots are remembered beside the config, in a file that ends in ".roots".`,
 		Example: `  holdfast stat bafkr4if...`,
 		Args:    cobra.MinimumNArgs(1),
