@@ -39,6 +39,10 @@ A file of up to 2 MiB is also hashed once more. A stripe that does not give its 
 `client`: `TestAFileThatWasWronglyEncodedIsNotOffered`. `erasure`: `TestRightBlocksAreFoundAmongWrongOnes`. `gather`: `TestAFileWithOneRightSlotToSpareIsReadAndKeepsItsRightSlots`,
 `TestAFewWrongSlotsDoNotCostTheOthers`, `TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile`, and `TestAFileWithJustKRightSlotsIsNotFoundAllWrong`, which is expected to fail.
 
+## Attacked
+A second reader's test tried 37,351 random stripes, under both kinds of code, with missing blocks and seven kinds of wrong ones. Whenever at most (m−k)/2 were wrong, a right choice was found.
+With slots 9 and 13 wrong, no right slot was written off in 30 checks under each of three codes.
+
 ## Known issue
 A file that was stored with only k rightly encoded slots, or with over half of its spare slots wrong in the same bytes, may be unreadable and no longer repaired. The same goes for
 one with fewer wrong slots if hosts of its right ones are away when it is checked. `holdfast` refuses to store a file that it has encoded wrongly, so this takes a client that skips that check.
