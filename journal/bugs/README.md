@@ -44,7 +44,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B36](b36-stallers.md) | a host that stalled, or starved its readers, could keep its seats past the deadline | fixed |
 | [B37](b37-restarting-keepers.md) | while keepers kept restarting, no dead host was declared gone | fixed |
 | [B38](b38-first-keepers-replaced.md) | once the first keepers were replaced, old hosts could not join again, and `stat`, `status` and `/readyz` failed | fixed |
-| [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | fixed |
+| [B39](b39-many-shelves-and-host-numbers.md) | an old swarm had more shelves than it could prove, and more host numbers than gossip could carry | **partly fixed** |
 | [B40](b40-endless-wait.md) | the wait for hosts never ended | fixed |
 | [B41](b41-host-leave-never-ended.md) | `host leave` never ended, and said nothing | fixed |
 | [B42](b42-spoiled-stores.md) | a store that hosts kept spoiling left dozens of copies | **partly fixed** |
@@ -80,8 +80,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B170](b170-restarts-shield-stallers.md) | while all keepers kept restarting, a host that stalled kept its seats | fixed |
 | [B171](b171-late-answers-put-off-challenges.md) | a host that answers each challenge late puts off its other challenges | **open** |
 | [B172](b172-a-host-serves-only-keepers.md) | a host that serves only the keepers' addresses keeps its seats | **open** |
-| [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **open** |
-| [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | **open** |
+| [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **partly fixed** |
+| [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
 | [B250](b250-revoked-while-hosts-were-away.md) | revoking a keeper's key lost the files of hosts that were away | **partly fixed** |
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
