@@ -11,10 +11,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/drill/swarm"
 )
 
@@ -164,4 +166,39 @@ func TestEveryRoleSaysWhetherItIsReady(t *testing.T) {
 			t.Errorf("a host logged %q", line)
 		}
 	}
+}
+
+// A member keeps its session through the others' etcd. Whoever stops the next member must know that it has no vote.
+func TestAMemberWithNoVoteIsNotReadyAndIsWarnedOf(t *testing.T) {
+	t.Parallel()
+	admin, port := t.TempDir(), freePorts(13)
+	want(t, done, "init", "--dir", admin, "--k", "2", "--n", "4", "--deadline", "30s", loopback(port), loopback(port+3), loopback(port+6))
+	folder := func(i int) string { return filepath.Join(admin, fmt.Sprint("keeper-", i)) }
+	page := func(i int, path string) string { return "http://" + loopback(port+8+i) + path }
+	right, err := config.LoadKeeper(folder(3))
+	check(t, err)
+	wrong := right
+	wrong.Members = slices.Clone(right.Members)
+	wrong.Members[0].PeerAddr = loopback(port + 12)
+	check(t, wrong.Save(folder(3)))
+	var stopLast func()
+	for i := 1; i <= 3; i++ {
+		stopLast = start(t, "keeper", folder(i), "--metrics", loopback(port+8+i))
+	}
+
+	awaitPage(t, page(3, "/metrics"), 200, "holdfast_swarm_keepers 3", `holdfast_ready{role="keeper"} 0`)
+	awaitPage(t, page(3, "/readyz"), 503, "no vote")
+	awaitPage(t, page(1, "/metrics"), 200, "holdfast_swarm_keepers 3", "holdfast_swarm_members_down 1", `holdfast_ready{role="keeper"} 1`)
+	before(t, time.Now().Add(waitLimit), func() error {
+		if got := fmt.Sprint(run(t, "status", "--config", filepath.Join(admin, "reader.toml"))); !strings.Contains(got, loopback(port+6)+" has had no vote") {
+			return fmt.Errorf("no warning of the vote: %s", got)
+		}
+		return nil
+	})
+
+	stopLast()
+	check(t, right.Save(folder(3)))
+	start(t, "keeper", folder(3), "--metrics", loopback(port+11))
+	awaitPage(t, page(3, "/readyz"), 200, "ok")
+	awaitPage(t, page(1, "/metrics"), 200, "holdfast_swarm_members_down 0", "holdfast_swarm_keepers_absent 0")
 }

@@ -377,7 +377,7 @@ type SwarmReport struct {
 	Trashed          int64 `json:"shelves_trashed" cbor:"30,keyasint"`           // within a day, as the hosts that answer say
 	DropSurge        bool  `json:"drop_surge" cbor:"31,keyasint"`                // that is more than churn explains
 
-	KeepersAbsent  int  `json:"keepers_absent" cbor:"32,keyasint"`  // that have had no session for a grace
+	KeepersAbsent  int  `json:"keepers_absent" cbor:"32,keyasint"`  // that have had no session, or as members no vote, for a grace
 	KeepersFailing bool `json:"keepers_failing" cbor:"33,keyasint"` // some work has no keeper that can do it. The first warnings say why
 
 	OldestUnproved float64 `json:"oldest_unproved_seconds" cbor:"34,keyasint"` // since the oldest proof that is still owed fell due

@@ -90,8 +90,8 @@ func (r report) nodes(o *api.SwarmOverview) {
 	}
 	r.gauge("swarm_keepers", "Keepers that are running.", float64(o.Report.Keepers))
 	r.gauge("swarm_keepers_resting", "Keepers that cannot do their work, and have asked the others to.", resting)
-	r.gauge("swarm_keepers_absent", "Keepers, members or not, that have had no session for a grace.", float64(o.Report.KeepersAbsent))
-	r.gauge("swarm_members_down", "Members that are not running.", down)
+	r.gauge("swarm_keepers_absent", "Keepers, members or not, that have had no session, or as members no vote, for a grace.", float64(o.Report.KeepersAbsent))
+	r.gauge("swarm_members_down", "Members that are not running, or have had no vote for a grace.", down)
 }
 
 func (r report) verdicts(o *api.SwarmOverview) {

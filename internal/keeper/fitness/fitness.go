@@ -120,4 +120,5 @@ func (s *Service) ReportKeepers(v *view.View, r *api.SwarmReport) {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s %s: %s", keeper.Peer.Addr, outcome, why))
 	}
 	s.reportAbsent(r)
+	s.reportVotes(v, r)
 }

@@ -4,8 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -18,6 +22,30 @@ func (s *Service) memberFailure() error {
 		return nil
 	}
 	return s.Member.Failure()
+}
+
+// LacksVote reports whether this keeper is a member that is not part of a quorum. It can still do its
+// work, through the other members, but the quorum would not survive the loss of as many of those.
+func (s *Service) LacksVote() bool { return s.Member != nil && !s.Member.Votes() }
+
+// VoteOverdue returns for how long a keeper that has a session has lacked its vote, and whether that is over a grace.
+func (s *Service) VoteOverdue(keeper identity.ID) (time.Duration, bool) {
+	lacked := s.Health.WithoutVote()
+	if keeper != s.ID() {
+		gossip, _ := s.members.LastGossip(keeper)
+		lacked = gossip.WithoutVote
+	}
+	return lacked, lacked > s.Deadline.Grace()
+}
+
+func (s *Service) reportVotes(v *view.View, r *api.SwarmReport) {
+	for _, keeper := range v.Keepers {
+		if lacked, overdue := s.VoteOverdue(keeper.Peer.ID); overdue {
+			r.KeepersAbsent++
+			r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s has had no vote for %v, so the quorum counts it as down: "+
+				"check its log, its keeper.toml, and the members' ports", keeper.Peer.Addr, lacked.Round(time.Second)))
+		}
+	}
 }
 
 // AwaitRestart ends a keeper whose etcd has failed, so that it is started again. While

@@ -36,6 +36,7 @@ func (s *Service) Register(server *rpc.Server) {
 // Tick gives up or takes back this keeper's share of the work, and asks absent keepers why they
 // have no session.
 func (s *Service) Tick(v *view.View) {
+	s.Health.NoteVote(!s.LacksVote())
 	s.review(v)
 	s.followAbsences(v)
 }

@@ -35,8 +35,9 @@ type gossip struct {
 	Strays        StrayCounts        `cbor:"9,keyasint"`
 	Set           identity.SignedSet `cbor:"10,keyasint"`
 	// Unsaved has every host's complaints that the catalog refused, for a listener that has just started.
-	Unsaved    map[group.HostNum][]catalog.Complaint `cbor:"11,keyasint,omitempty"`
-	FailedMove node.FailedMove                       `cbor:"12,keyasint"`
+	Unsaved     map[group.HostNum][]catalog.Complaint `cbor:"11,keyasint,omitempty"`
+	FailedMove  node.FailedMove                       `cbor:"12,keyasint"`
+	WithoutVote time.Duration                         `cbor:"22,keyasint,omitempty"`
 
 	heard time.Duration // when it came, by the receiver's clock
 }
@@ -47,7 +48,7 @@ func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (
 	v := s.View()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: s.SteadyTime(), ProofsChecked: s.Challenger.Checked(), ProofLag: s.load.Lag()}
 	g.Moves, g.Strays, g.FailedMove = s.Hooks.Moves(), s.Hooks.Strays(), s.Health.FailedMove()
-	g.Set = s.Self.Trust().SignedSet()
+	g.Set, g.WithoutVote = s.Self.Trust().SignedSet(), s.Health.WithoutVote()
 	if since == 0 {
 		g.Unsaved = map[group.HostNum][]catalog.Complaint{}
 		for i := range v.Hosts {

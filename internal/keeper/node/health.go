@@ -34,6 +34,7 @@ type Health struct {
 	linkFailedAt time.Time
 
 	failedMove FailedMove
+	voteLostAt time.Time // zero unless this keeper is a member that has no vote
 
 	done, failed int // challenges and moves, since windowAt
 	lastFailure  error
@@ -115,6 +116,27 @@ func (h *Health) FailedMove() FailedMove {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.failedMove
+}
+
+// NoteVote records whether this keeper, if it is a member, is part of a quorum.
+func (h *Health) NoteVote(votes bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if votes {
+		h.voteLostAt = time.Time{}
+	} else if h.voteLostAt.IsZero() {
+		h.voteLostAt = time.Now()
+	}
+}
+
+// WithoutVote returns for how long this keeper has been a member that has no vote.
+func (h *Health) WithoutVote() time.Duration {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.voteLostAt.IsZero() {
+		return 0
+	}
+	return time.Since(h.voteLostAt)
 }
 
 // WorkError returns why most challenges and moves have lately failed, if they have.

@@ -141,7 +141,8 @@ func (s *Service) keeperReports(v *view.View) []api.KeeperReport {
 	}
 	for _, keeper := range v.Keepers {
 		id := keeper.Peer.ID
-		reports[id] = api.KeeperReport{Peer: keeper.Peer, Member: reports[id].Member, Resting: fitness.RestingReason(keeper), Hosts: shares[id]}
+		_, down := s.fitness.VoteOverdue(id)
+		reports[id] = api.KeeperReport{Peer: keeper.Peer, Member: reports[id].Member, Down: down, Resting: fitness.RestingReason(keeper), Hosts: shares[id]}
 	}
 	return slices.SortedFunc(maps.Values(reports), func(a, b api.KeeperReport) int { return cmp.Compare(a.Peer.Addr, b.Peer.Addr) })
 }

@@ -25,12 +25,17 @@ func (s *Service) Readings(ctx context.Context) Readings {
 	return r
 }
 
-// Ready returns why the keeper cannot take its share of the work now, or nil.
+var errNoVote = rpc.Errorf(rpc.Unavailable, "this member has no vote yet: it is copying the catalog, or its etcd cannot reach the other members'")
+
+// Ready returns why the keeper cannot take its share of the work now, or nil. A member's share includes
+// its vote, since the admin stops the next member once this one is ready.
 func (s *Service) Ready(context.Context) error {
 	if s.View().Session == 0 {
 		return node.ErrNoQuorum
 	} else if s.Health.UnfitReason() != "" || errors.Is(s.Catalog.WriteError(), catalog.ErrFull) {
 		return s.Unavailable()
+	} else if s.fitness.LacksVote() {
+		return errNoVote
 	}
 	return nil
 }

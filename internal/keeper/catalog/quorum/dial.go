@@ -75,7 +75,7 @@ func (c *watchedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (l *clientConn) homeIsLed() bool { return l.node != nil && l.node.report().Phase == led }
+func (l *clientConn) homeIsLed() bool { return l.node != nil && l.node.Votes() }
 
 // dial prefers our own member, which no partition can take from us.
 func (l *clientConn) dial(ctx context.Context, _ string) (conn net.Conn, err error) {

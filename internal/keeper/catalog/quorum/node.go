@@ -96,7 +96,7 @@ func (n *Node) step(ctx context.Context, last *lastVerdict) error {
 	if n.server != nil {
 		n.maintain()
 	}
-	if n.report().Phase == led || n.Failure() != nil {
+	if n.Votes() || n.Failure() != nil {
 		*last, n.stalls = lastVerdict{}, stalls{}
 		return nil
 	}
@@ -203,6 +203,9 @@ func (n *Node) publish(s status, server *server, inv *invitation) {
 	defer n.mu.Unlock()
 	n.status, n.server, n.invitation = s, server, inv
 }
+
+// Votes reports whether this member is part of a quorum now. Its keeper can have a session without that, through the other members.
+func (n *Node) Votes() bool { return n.report().Phase == led }
 
 // report returns our status as it is this instant.
 func (n *Node) report() status {
