@@ -265,8 +265,8 @@ func (s *swarm) loseCatalog() {
 	s.start(s.keeper)
 }
 
-// joinAndShowNothing adds a stranger that answers pings, and nothing else.
-func (s *swarm) joinAndShowNothing() {
+// joinAndShowNothing adds a stranger that answers pings, and nothing else. It returns the stranger's client.
+func (s *swarm) joinAndShowNothing() *rpc.Client {
 	self := s.network.Anyone()
 	c, stranger := rpctest.Client(s.T, self), rpctest.Start(s.T, self)
 	api.Ping.Handle(stranger.Server, func(context.Context, rpc.Caller, api.PingRequest) (api.PingReply, error) {
@@ -276,6 +276,7 @@ func (s *swarm) joinAndShowNothing() {
 		_, err := api.Join.Do(s.Context(), c, s.keeper.peer(), api.JoinRequest{Addr: stranger.Peer.Addr})
 		return err == nil
 	})
+	return c
 }
 
 func (s *swarm) hostsBut(some ...*node) []*node {

@@ -337,6 +337,18 @@ func TestAHostIsToldWhenTheSwarmCountsOnItsTrash(t *testing.T) {
 	})
 }
 
+// A catalog that was lost knows of a group that lies only in the trash once it has that host's inventory.
+func TestAHostsTrashIsNeededUntilItHasBeenShown(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		c := s.joinAndShowNothing()
+		account, err := api.AccountOf.Do(t.Context(), c, s.keeper.peer(), api.AccountRequest{Trashed: []group.ShelfID{{Group: group.NewID()}}})
+		if err != nil || account.Needed != 1 {
+			t.Errorf("got %+v, %v", account, err)
+		}
+	})
+}
+
 func TestABannedHostsLeftoverShelfIsRead(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)

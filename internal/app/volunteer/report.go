@@ -121,8 +121,8 @@ func (r *Report) conclude(account api.Account, err error) {
 			r.Why = "but a keeper has just reached it, and the others should hear of that in a moment"
 		}
 		r.Safe = r.Leaving && account.Complete && account.Seats == 0 && account.Needed == 0 && r.Shelves == 0
-	case rpc.CodeOf(err) == rpc.NotFound:
-		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0
+	case rpc.CodeOf(err) == rpc.NotFound: // Keepers that have lost their catalog say so too, and may need its trash.
+		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0 && r.Trash == 0
 	default:
 		r.Why = err.Error()
 	}

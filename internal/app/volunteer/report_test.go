@@ -34,6 +34,8 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 		"Keep it running: no keeper":                   {leaving, api.Account{}, errors.New("no keeper")},
 		// Keepers that have lost their disks do not know it either.
 		"Keep it running: it has not joined":                      {leaving, api.Account{}, rpc.Errorf(rpc.NotFound, "")},
+		"Keep it running: it has not joined the swarm":            {Report{Leaving: true, Trash: 4096}, api.Account{}, rpc.Errorf(rpc.NotFound, "")},
+		"It is safe to switch off: the swarm":                     {Report{Leaving: true}, api.Account{}, rpc.Errorf(rpc.NotFound, "")},
 		"2 shelves have yet to be handed over":                    {leaving, api.Account{Complete: true}, nil},
 		"1 shelf cannot be handed over: abc-3":                    {Report{Running: &host.Status{Stuck: 1}, Leaving: true, Shelves: 1, NotHandedOver: []string{"abc-3"}}, api.Account{Complete: true}, nil},
 		"1 shelf cannot be opened, and so not handed over: abc-3": {Report{Running: new(host.Status), Leaving: true, Shelves: 1, Unreadable: []string{"abc-3"}}, api.Account{Complete: true}, nil},

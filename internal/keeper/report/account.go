@@ -33,8 +33,9 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 			a.Stranded++
 		}
 	}
+	shown := v.Host(h.Num).Status.Scanned == v.Generation.Number // Until then its trash may have a group that the catalog has lost.
 	for _, shelf := range req.Trashed {
-		if rec, ok := s.Catalog.Group(shelf.Group); ok && s.ContentsOf(rec).Files > 0 && v.CountsOnTrashed(h.Num, rec, shelf.Index) {
+		if rec, ok := s.Catalog.Group(shelf.Group); !ok && !shown || ok && s.ContentsOf(rec).Files > 0 && v.CountsOnTrashed(h.Num, rec, shelf.Index) {
 			a.Needed++
 		}
 	}
