@@ -17,6 +17,8 @@ import (
 const (
 	// helloTimeout is how long a keeper has to say which set it obeys.
 	helloTimeout = 3 * time.Second
+	// slowHelloTimeout is how long they have when it matters that one answers, and none has.
+	slowHelloTimeout = 20 * time.Second
 	// announceTimeout is longer than a keeper waits for its hosts to save a set.
 	announceTimeout = 20 * time.Second
 	// retryInterval is the pause before an order that no keeper took is sent again.
@@ -71,7 +73,22 @@ func (n *Network) describeSet() identity.Set {
 // signed. The next set from this copy would undo that one's change, and could
 // bring back a keeper that it removed. Keepers that do not answer are no error.
 func (n *Network) CheckCurrent(ctx context.Context) error {
-	if set, ok := n.foreignSet(ctx); ok {
+	return n.checkOwn(n.askForSet(ctx, helloTimeout))
+}
+
+// ConfirmCurrent is [Network.CheckCurrent], but it also fails if no keeper answers.
+func (n *Network) ConfirmCurrent(ctx context.Context) error {
+	for _, timeout := range []time.Duration{helloTimeout, slowHelloTimeout} {
+		if newest := n.askForSet(ctx, timeout); newest.Set().Number > 0 {
+			return n.checkOwn(newest)
+		}
+	}
+	return rpc.Errorf(rpc.Unavailable, "no keeper answers, so nothing shows that %s is the newest copy of the network's folder, and an older one could bring "+
+		"a removed keeper back. Nothing has changed: start a keeper, or give --offline if you are sure of this copy", n.dir)
+}
+
+func (n *Network) checkOwn(newest *identity.Trust) error {
+	if set := newest.Set(); n.isForeign(newest) {
 		return usagef("the swarm obeys set %d, which another copy of %s signed: use that copy. If it is lost, `holdfast keeper announce --overrule` makes this one's keepers the network's", set.Number, n.dir)
 	}
 	return nil
@@ -79,16 +96,25 @@ func (n *Network) CheckCurrent(ctx context.Context) error {
 
 // foreignSet returns the newest set that the keepers know of, if this folder did not sign it.
 func (n *Network) foreignSet(ctx context.Context) (_ identity.Set, ok bool) {
+	newest := n.askForSet(ctx, helloTimeout)
+	return newest.Set(), n.isForeign(newest)
+}
+
+func (n *Network) isForeign(newest *identity.Trust) bool {
+	return newest.Set().Number > n.record.Overruled && !slices.ContainsFunc(n.record.Sets, newest.SignedSet().Equal)
+}
+
+// askForSet returns a trust that holds the newest set of the keepers that answer, if any do.
+func (n *Network) askForSet(ctx context.Context, timeout time.Duration) *identity.Trust {
 	newest := identity.NewTrust(n.self.Network())
-	n.callEach(ctx, helloTimeout, n.Invitation().Keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
+	n.callEach(ctx, timeout, n.Invitation().Keepers, func(ctx context.Context, c *rpc.Client, keeper rpc.Peer) error {
 		welcome, err := api.Hello.Do(ctx, c, keeper, rpc.None{})
 		if err == nil {
 			_, err = newest.Adopt(welcome.Set)
 		}
 		return err
 	})
-	set := newest.Set()
-	return set, set.Number > n.record.Overruled && !slices.ContainsFunc(n.record.Sets, newest.SignedSet().Equal)
+	return newest
 }
 
 // Overrule signs this folder's keepers and settings again, under a higher number

@@ -53,6 +53,17 @@ func addTimeoutFlag(cmd *cobra.Command, usual time.Duration, usage string) func(
 	}
 }
 
+// addOfflineFlag adds --offline to a command that signs a set, and returns the check that must pass first.
+func addOfflineFlag(cmd *cobra.Command) func(*admin.Network) error {
+	offline := cmd.Flags().Bool("offline", false, "go on if no keeper answers; an older copy of the folder can then bring a removed keeper back")
+	return func(network *admin.Network) error {
+		if *offline {
+			return network.CheckCurrent(cmd.Context())
+		}
+		return network.ConfirmCurrent(cmd.Context())
+	}
+}
+
 func newKeeperAdd() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add --dir DIR ADDRESS",
@@ -62,8 +73,9 @@ repairs as soon as it runs, but is no member: it has no vote on the catalog.`,
 		Example: "  holdfast keeper add --dir network k4.example.org",
 		Args:    cobra.ExactArgs(1),
 	}
+	checkCurrent := addOfflineFlag(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
-		if err := network.CheckCurrent(cmd.Context()); err != nil {
+		if err := checkCurrent(network); err != nil {
 			return err
 		}
 		i, err := network.AddKeeper(args[0])

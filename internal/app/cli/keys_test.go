@@ -4,11 +4,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 func TestCommandsThatChangeANetworksFolderLockIt(t *testing.T) {
@@ -31,6 +33,36 @@ func TestCommandsThatChangeANetworksFolderLockIt(t *testing.T) {
 			err = root.ExecuteContext(t.Context())
 			if after, _ := os.ReadFile(filepath.Join(dir, "network.toml")); err == nil || !strings.Contains(err.Error(), "another holdfast process") || string(after) != string(before) {
 				t.Errorf("beside another command, it gave %v", err)
+			}
+		})
+	}
+}
+
+// The folder may be an older copy, and two sets from that would outrank a removal.
+func TestNoSetIsSignedWhileNoKeeperAnswers(t *testing.T) {
+	for _, line := range []string{"keeper add 127.0.0.1:10", "keeper remove --timeout 1ms keeper-2", "keeper members 3"} {
+		t.Run(line, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			if _, err := admin.Init(dir, config.DefaultSettings, []string{"127.0.0.1:1", "127.0.0.1:4", "127.0.0.1:7"}, 1); err != nil {
+				t.Fatal(err)
+			}
+			signs := func(more ...string) (bool, error) {
+				root := newRoot()
+				root.SetOut(io.Discard)
+				root.SetArgs(slices.Concat(strings.Fields(line), more, []string{"--dir", dir}))
+				failure := root.ExecuteContext(t.Context())
+				network, err := admin.Open(dir)
+				if err != nil {
+					t.Fatal(err)
+				}
+				return network.SetNumber() > 1, failure
+			}
+			if signed, err := signs(); signed || rpc.CodeOf(err) != rpc.Unavailable {
+				t.Fatalf("signed is %v, and it gave %v", signed, err)
+			}
+			if signed, err := signs("--offline"); !signed {
+				t.Errorf("with --offline it signed nothing, and gave %v", err)
 			}
 		})
 	}

@@ -24,13 +24,13 @@ to do on the keepers' machines. If its key may have been stolen, see the runbook
 		Example: "  holdfast keeper remove --dir network k2.example.org",
 		Args:    cobra.ExactArgs(1),
 	}
-	withTimeout := addAnnounceTimeout(cmd)
+	withTimeout, checkCurrent := addAnnounceTimeout(cmd), addOfflineFlag(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		i, err := network.FindKeeper(args[0])
 		if err != nil {
 			return err
 		}
-		if err := network.CheckCurrent(cmd.Context()); err != nil {
+		if err := checkCurrent(network); err != nil {
 			return err
 		}
 		removed := keeperLineOf(network, i)
@@ -64,13 +64,14 @@ always the earliest made. Three members survive the loss of one, and five of two
 		Example: "  holdfast keeper members --dir network 3",
 		Args:    cobra.MaximumNArgs(1),
 	}
+	checkCurrent := addOfflineFlag(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, args []string) error {
 		before := network.Members()
 		if len(args) > 0 {
 			count, err := strconv.Atoi(args[0])
 			if err != nil {
 				return usagef("%q is no count of members: choose 1, 3 or 5", args[0])
-			} else if err := network.CheckCurrent(cmd.Context()); err != nil {
+			} else if err := checkCurrent(network); err != nil {
 				return err
 			} else if err := network.SetMembers(count); err != nil {
 				return err
