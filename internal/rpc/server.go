@@ -146,7 +146,7 @@ func (s *Server) dispatch(x *exchange) error {
 	}
 	found, ok := s.handlers.Load(x.request.URL.Path)
 	if !ok {
-		return Errorf(Failed, "this node does not answer %.80q", x.request.URL.Path)
+		return Errorf(Failed, "%s %.80q", unknownCall, x.request.URL.Path)
 	}
 	h := found.(*handler)
 	if h.from != identity.Anyone && h.from != caller.Role {

@@ -10,8 +10,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
-var errNoSuchCopy = rpc.Errorf(rpc.Unavailable, "this keeper's catalog does not have the file on those hosts")
-
 // witness tells a client whether the copy that another keeper has named is in the catalog. A keeper's
 // key could otherwise name hosts of its own, of which no other keeper has heard.
 func (s *Service) witness(ctx context.Context, _ rpc.Caller, c api.Copy) (rpc.None, error) {
@@ -27,7 +25,7 @@ func (s *Service) witness(ctx context.Context, _ rpc.Caller, c api.Copy) (rpc.No
 	case s.hasCopy(c):
 		return rpc.None{}, nil
 	}
-	return rpc.None{}, errNoSuchCopy
+	return rpc.None{}, api.ErrNoSuchCopy
 }
 
 func (s *Service) hasCopy(c api.Copy) bool {
