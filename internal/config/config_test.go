@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -119,4 +120,13 @@ func FuzzSettingsFiles(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestANetworkOfTheFirstVersionCanBeJoined(t *testing.T) {
+	text, err := os.ReadFile("testdata/invitation-f0f747d.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, err = LoadInvitation(string(text))
+	knownbug.Shows(t, "B224", err)
 }
