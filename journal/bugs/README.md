@@ -83,6 +83,11 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **partly fixed** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
+| [B220](b220-ready-without-a-vote.md) | a member was ready before it had its vote, so a rolling restart lost the quorum | fixed |
+| [B221](b221-safe-to-delete-the-trash.md) | after a lost catalog, `host leave` called a host safe to delete whose trash had a file's last slots | fixed |
+| [B222](b222-old-folder-brings-a-keeper-back.md) | while no keeper answered, an older copy of the network's folder brought a removed keeper back | fixed |
+| [B223](b223-no-witness-among-older-members.md) | a new client could store nothing while the members ran an earlier version | fixed |
+| [B224](b224-no-upgrade-from-the-first-version.md) | a network that was made by the version at f0f747d cannot be upgraded | **open** |
 | [B250](b250-revoked-while-hosts-were-away.md) | revoking a keeper's key lost the files of hosts that were away | **partly fixed** |
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
 | [B252](b252-readable-file-struck-out.md) | `purge --absent` struck out a file that was being read from revoked hosts | fixed |
