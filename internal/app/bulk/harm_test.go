@@ -175,3 +175,34 @@ func TestARestoreTakesUpThePartsOfOneThatWasKilled(t *testing.T) {
 	restore(t, m, dir, item)
 	wantTree(t, dir, tree{"small": "small"})
 }
+
+// sinkFunc does something else before it stores a file.
+type sinkFunc struct {
+	*memory
+	before func(path string)
+}
+
+func (s sinkFunc) PutFile(ctx context.Context, path string, opts ...client.PutOption) (client.ContentID, int64, error) {
+	s.before(path)
+	return s.memory.PutFile(ctx, path, opts...)
+}
+
+func TestAFileThatChangesWhileItWaitsForItsTurnIsNotRemoved(t *testing.T) {
+	dir := tree{"block": "old"}.write(t)
+	check(t, os.Chtimes(filepath.Join(dir, "block"), time.Time{}, time.Unix(1e9, 0)))
+	writer := sinkFunc{&memory{}, func(path string) { _ = os.WriteFile(path, []byte("old, and half of the new"), 0o600) }}
+	if _, failed := store(t, &Store{Sink: writer, Remove: true, MinAge: time.Hour}, dir); len(failed) != 1 {
+		t.Errorf("failed %v", failed)
+	}
+	wantTree(t, dir, tree{"block": "old, and half of the new"})
+}
+
+func TestEachHardLinkIsRemovedOnce(t *testing.T) {
+	dir := tree{"a/x": "one", "b/y": "two"}.write(t)
+	t.Chdir(dir)
+	check(t, os.Link("a/x", "b/x"))
+	if items, failed := store(t, &Store{Sink: &memory{}, Remove: true}, "a", "b", "./b/"); len(items) != 3 || len(failed) != 0 {
+		t.Errorf("stored %v, and failed %v", items, failed)
+	}
+	wantTree(t, dir, tree{})
+}

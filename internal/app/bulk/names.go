@@ -1,9 +1,11 @@
 package bulk
 
 import (
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -23,7 +25,7 @@ func listName(arg string) string {
 // or its folder has the path of a file. It may have that of a file that was listed before.
 func restorable(uploads []upload, listed []Item) []upload {
 	var kept []upload
-	names, taken := names{}, make(map[string]upload, len(uploads))
+	names, taken := names{}, make(map[string][]upload, len(uploads))
 	for _, item := range listed {
 		if name, err := localName(item.Path); err == nil {
 			names.add(name)
@@ -31,23 +33,34 @@ func restorable(uploads []upload, listed []Item) []upload {
 	}
 	for _, u := range uploads {
 		name, err := localName(u.name)
-		switch first, clash := taken[name]; {
+		switch others := taken[name]; {
 		case u.err != nil:
 		case err != nil:
 			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since no restore could give it this path: rename it", u.path)
-		case clash && os.SameFile(u.info, first.info):
+		case slices.ContainsFunc(others, u.repeats):
 			u.tally.finish()
 			continue
-		case clash:
-			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since this path already stands for %s: give each folder a list of its own, or store a folder that has both", u.path, first.path)
+		case len(others) > 0 && !os.SameFile(u.info, others[0].info):
+			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since this path already stands for %s: give each folder a list of its own, or store a folder that has both", u.path, others[0].path)
 		case !names.add(name):
 			u.err = rpc.Errorf(rpc.Usage, "%s is not stored, since the list would have a file and a folder of one name: give it a list of its own", u.path)
 		default:
-			taken[name] = u
+			taken[name] = append(others, u)
 		}
 		kept = append(kept, u)
 	}
 	return kept
+}
+
+// repeats reports whether two uploads of one name are one entry of one folder. Hard links
+// in two folders are not, and each has to be removed.
+func (u upload) repeats(other upload) bool {
+	folder := func(u upload) fs.FileInfo {
+		path, _ := filepath.Split(u.path)
+		info, _ := os.Stat(path + ".") // If it has gone, the upload fails too.
+		return info
+	}
+	return os.SameFile(u.info, other.info) && os.SameFile(folder(u), folder(other))
 }
 
 // names tells, for each name that a restore would make, whether it is a folder's.

@@ -85,11 +85,15 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 		if mayPutOff {
 			trying = noDeadline{ctx}
 		}
-		if result.Err == nil && removing {
-			result.Err = s.checkAtRest(u.path)
-		}
 		if result.Err == nil {
-			result.Err = window.through(u.size(), func() error { return s.put(trying, u, &result) })
+			result.Err = window.through(u.size(), func() error {
+				if removing {
+					if err := s.checkAtRest(u.path); err != nil {
+						return err
+					}
+				}
+				return s.put(trying, u, &result)
+			})
 		}
 		if mayPutOff && ctx.Err() == nil && mayPassLater(result.Err) {
 			return false
@@ -98,7 +102,11 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 		if s.report(result) != nil || result.Err != nil || !removing {
 			return true
 		}
-		if err := remove(ctx, u.path, result.CID); err != nil {
+		err := s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
+		if err == nil {
+			err = remove(ctx, u.path, result.CID)
+		}
+		if err != nil {
 			result.Err = fmt.Errorf("stored, but not removed: %w", err)
 			_ = s.report(result) // The file is still there, so nothing hangs on it.
 		}
