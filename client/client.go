@@ -123,7 +123,7 @@ func Open(configPath string, opts ...Option) (*Client, error) {
 	c := newClient(cfg.Self, cfg.Keepers, opts...)
 	var working []rpc.Peer
 	c.directory, working = openDirectory(configPath, cfg.Invitation)
-	c.roots.path = configPath + ".roots"
+	c.roots.path = config.RootsFile(configPath)
 	c.keepers.Learn(working)
 	return c, nil
 }

@@ -45,6 +45,14 @@ func LoadClient(path string) (Client, error) {
 // learnedFile holds what a client has learned since its config was made.
 func learnedFile(configPath string) string { return configPath + ".keepers" }
 
+// RootsFile holds the roots that a client knows to be their files' own.
+func RootsFile(configPath string) string { return configPath + ".roots" }
+
+// ClientFiles returns a config and the files that a client keeps beside it.
+func ClientFiles(configPath string) []string {
+	return []string{configPath, learnedFile(configPath), RootsFile(configPath)}
+}
+
 // LoadLearned returns what [SaveLearned] saved, if that is sound.
 func LoadLearned(configPath string, network identity.Network) (learned Invitation, ok bool) {
 	ok = Load(learnedFile(configPath), &learned) == nil && learned.Network == network && learned.validate() == nil

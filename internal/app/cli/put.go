@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/app/bulk"
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -56,10 +57,12 @@ A busy swarm is waited for until --timeout, or else for half a minute at most.`,
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			job := &bulk.Store{Sink: c, Stdin: cmd.InOrStdin(), Remove: *remove, MinAge: time.Duration(minAge), MustSeeWriters: !cmd.Flags().Changed("min-age")}
-			// The config has the operator's key, and may be the only way to the swarm.
+			// The config has the operator's key, and with the keepers remembered beside it may be the only way to the swarm.
 			path, _ := flags.config.path() // The client has just been opened from it.
-			if config, err := os.Stat(path); err == nil {
-				job.Except = append(job.Except, config)
+			for _, own := range config.ClientFiles(path) {
+				if info, err := os.Stat(own); err == nil {
+					job.Except = append(job.Except, info)
+				}
 			}
 			return put(ctx, cmd, job, paths, *listPath, flags.quiet)
 		})
@@ -90,7 +93,7 @@ func put(ctx context.Context, cmd *cobra.Command, job *bulk.Store, paths []strin
 	defer bar.close()
 	var failed failures
 	job.Skipped = func(path string) {
-		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: pipes, sockets, the config and the list itself are not stored\n", path)
+		fmt.Fprintf(cmd.ErrOrStderr(), "holdfast: skipping %s: pipes, sockets, the config's files and the list itself are not stored\n", path)
 	}
 	job.Report = func(r bulk.Result) error {
 		err := printFile(cmd, r)
