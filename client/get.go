@@ -147,7 +147,7 @@ func (c *Client) sink(ctx context.Context, w io.Writer) *sink {
 func (s *sink) Write(p []byte) (written int, _ error) {
 	for written < len(p) && s.err == nil {
 		n, err := admit(s.ctx, s.client.throttle.down, len(p)-written)
-		if err != nil {
+		if err != nil || s.ctx.Err() != nil { // A slow writer could take long over what has been read ahead.
 			s.err = interrupted(s.ctx, errUnfinished)
 			break
 		}

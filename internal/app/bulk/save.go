@@ -42,11 +42,11 @@ func Save(ctx context.Context, source Source, cid client.ContentID, path string,
 		if old.Mode().IsRegular() {
 			flag |= os.O_APPEND
 		}
-		f, err := os.OpenFile(path, flag, 0)
+		f, err := Await(ctx, func() (*os.File, error) { return os.OpenFile(path, flag, 0) })
 		if err != nil {
 			return 0, err
 		}
-		size, err := Copy(ctx, source, cid, f, progress)
+		size, err := Copy(ctx, source, cid, Output(ctx, 0, f), progress)
 		return size, errors.Join(err, f.Close())
 	}
 	if target, err := filepath.EvalSymlinks(path); err == nil {

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/app/bulk"
 	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
@@ -38,13 +39,25 @@ func (f *transferFlags) run(cmd *cobra.Command, transfer func(context.Context, *
 		return err
 	}
 	defer c.Close()
+	return transfer(limitTime(cmd, f.timeout), c)
+}
+
+// outputGrace is how long a command that has been ended waits for a pipe to take a line.
+const outputGrace = 2 * time.Second
+
+// limitTime returns a context that ends with the timeout, if there is one, and keeps the
+// command's output from holding it up after that. The context lasts beyond the command's
+// work, as its error is still to be printed.
+func limitTime(cmd *cobra.Command, timeout unit.Duration) context.Context {
 	ctx := cmd.Context()
-	if f.timeout > 0 {
+	if timeout > 0 {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(f.timeout))
-		defer cancel()
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(timeout))
+		context.AfterFunc(cmd.Context(), cancel)
 	}
-	return transfer(ctx, c)
+	cmd.SetOut(bulk.Output(ctx, outputGrace, cmd.OutOrStdout()))
+	cmd.SetErr(bulk.Output(ctx, outputGrace, cmd.ErrOrStderr()))
+	return ctx
 }
 
 func openClient(config *configFlag, opts ...client.Option) (*client.Client, error) {

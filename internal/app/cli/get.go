@@ -83,7 +83,7 @@ func getOne(ctx context.Context, cmd *cobra.Command, source bulk.Source, id, pat
 }
 
 func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, into string, quiet bool) error {
-	list, err := readList(cmd, path)
+	list, err := readList(ctx, cmd, path)
 	if err != nil {
 		return err
 	}
@@ -114,17 +114,18 @@ func parseContentID(arg string) (client.ContentID, error) {
 	return cid, err
 }
 
-func readList(cmd *cobra.Command, path string) (bulk.List, error) {
-	r := cmd.InOrStdin()
-	if path != bulk.Stdin {
+func readList(ctx context.Context, cmd *cobra.Command, path string) (bulk.List, error) {
+	list, err := bulk.Await(ctx, func() (bulk.List, error) {
+		if path == bulk.Stdin {
+			return bulk.ReadList(cmd.InOrStdin())
+		}
 		f, err := os.Open(path)
 		if err != nil {
 			return bulk.List{}, usagef("%v; give --list the file that `holdfast put` printed", err)
 		}
 		defer f.Close()
-		r = f
-	}
-	list, err := bulk.ReadList(r)
+		return bulk.ReadList(f)
+	})
 	switch {
 	case err != nil || len(list.Items) > 0:
 		return list, err

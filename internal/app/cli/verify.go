@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -43,7 +42,8 @@ worst failure.`,
 	var timeout unit.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up on whatever is not done after this long, such as 10m")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		files, err := namedFiles(cmd, *list, args)
+		ctx := limitTime(cmd, timeout)
+		files, err := namedFiles(ctx, cmd, *list, args)
 		if err != nil {
 			return err
 		}
@@ -55,12 +55,7 @@ worst failure.`,
 			return err
 		}
 		defer c.Close()
-		ctx, depth := cmd.Context(), client.ProofsAndSample
-		if timeout > 0 {
-			var cancel context.CancelFunc
-			ctx, cancel = context.WithTimeout(ctx, time.Duration(timeout))
-			defer cancel()
-		}
+		depth := client.ProofsAndSample
 		if *proofsOnly {
 			depth = client.ProofsOnly
 		}
@@ -70,12 +65,12 @@ worst failure.`,
 }
 
 // namedFiles returns the files of a list, or those of some content IDs.
-func namedFiles(cmd *cobra.Command, list string, ids []string) (files bulk.List, err error) {
+func namedFiles(ctx context.Context, cmd *cobra.Command, list string, ids []string) (files bulk.List, err error) {
 	if (len(ids) > 0) == (list != "") {
 		return files, usagef("give either --list or some content IDs; see `%s --help`", cmd.CommandPath())
 	}
 	if list != "" {
-		return readList(cmd, list)
+		return readList(ctx, cmd, list)
 	}
 	for _, id := range ids {
 		cid, err := parseContentID(id)
