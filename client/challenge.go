@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -117,9 +118,7 @@ func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) b
 		q.Offsets = append(q.Offsets, claim.place.Offset)
 		within += checkTime(claim.place.Entry.Layout().Span())
 	}
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
-	answer, err := callWhileBusy(ctx, c, api.Verify, host, q)
+	answer, err := c.askForProofs(ctx, host, q, within)
 	for i, claim := range claims {
 		reason := ""
 		switch {
@@ -136,6 +135,23 @@ func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) b
 		claim.outcome.Reason = reason
 	}
 	return answered(err) && CodeOf(err) != Busy
+}
+
+// askForProofs asks a second time unless the host has answered, or has had its time and no more. A connection
+// may break, and a call that ends long after its time shows that this process was paused. The seed is
+// the same, so a host gains no second draw by hanging up.
+func (c *Client) askForProofs(ctx context.Context, host rpc.Peer, q api.Challenge, within time.Duration) (answer api.Answer, err error) {
+	const paused = time.Second
+	for range 2 {
+		deadline := time.Now().Add(within)
+		call, cancel := context.WithDeadline(ctx, deadline)
+		answer, err = callWhileBusy(call, c, api.Verify, host, q)
+		cancel()
+		if late := time.Since(deadline); answered(err) || 0 <= late && late < paused {
+			break
+		}
+	}
+	return answer, err
 }
 
 // callWhileBusy repeats a challenge until ctx ends, for as long as the host is busy

@@ -4,8 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"io"
+	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -163,4 +167,26 @@ func rootOf(h slot.Head) slot.Hash {
 	claim, roots := encoded[:slot.EntrySize-merkle.HashSize], encoded[slot.EntrySize:][:len(h.Roots)*merkle.HashSize]
 	rootsHash, treeHash := merkle.Sum(roots), merkle.Sum(h.Tree)
 	return merkle.Sum(slices.Concat([]byte("holdfast root v1"), claim, rootsHash[:], treeHash[:]))
+}
+
+// A dialer that sleeps through its context stands for a client that is paused.
+func TestVerifyRepeatsAChallengeThatItsHostHadNoChanceToAnswer(t *testing.T) {
+	for _, pause := range []time.Duration{0, 10 * time.Minute} {
+		simtest.RunNamed(t, pause.String(), func(t *testing.T) {
+			s, storer := newProvingSwarm(t)
+			cid, dial := s.mustPut(storer, randomFile(small)), rpctest.Dial(t)
+			var broken atomic.Bool
+			c := newClient(s.network.Operator(), peers(s.keepers), WithDialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if addr == s.hosts[0].Peer.Addr && !broken.Swap(true) {
+					time.Sleep(pause)
+					return nil, io.ErrUnexpectedEOF
+				}
+				return dial(ctx, network, addr)
+			}))
+			defer c.Close()
+			if v := verifyOne(t, c, cid, ProofsAndSample); v.Err != nil {
+				t.Errorf("%+v", v)
+			}
+		})
+	}
 }
