@@ -95,7 +95,8 @@ func New(swarm Swarm, config Config) *Gateway {
 		downloads: make(chan struct{}, cmp.Or(config.MaxDownloads, DefaultMaxDownloads)),
 	}
 	g.mux.Handle("POST /files", g.counted("store", g.store))
-	g.mux.Handle("GET /ipfs/{cid}", g.counted("fetch", g.fetch)) // and HEAD
+	// This takes HEAD too, and any path under /ipfs/, since the router's 404 would say that a file was never stored.
+	g.mux.Handle("GET /ipfs/{cid...}", g.counted("fetch", g.fetch))
 	g.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) {
 		_, _ = io.WriteString(w, "ok\n")
 	})

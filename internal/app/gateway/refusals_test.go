@@ -39,6 +39,8 @@ func TestOnlyAWholeFileIsStoredOrServed(t *testing.T) {
 		postHello + "Content-Encoding: gzip\n\nhello":                                415,
 		postHello + "Content-Type: application/x-www-form-urlencoded\n\nhello":       200, // curl --data-binary
 		get + "?format=car HTTP/1.0\n\n":                                             400,
+		get + "/ HTTP/1.0\n\n":                                                       400,
+		get + "/name HTTP/1.0\n\n":                                                   400,
 		get + "?format=raw HTTP/1.0\n\n":                                             200,
 	} {
 		if got := status(t, url, request); got != want {
