@@ -88,6 +88,9 @@ type List struct {
 	Bad      []BadLine // lines that cannot be trusted
 }
 
+// Failed returns how many of a list's lines are failures before anything is tried.
+func (l List) Failed() int64 { return int64(len(l.Unstored) + len(l.Bad)) }
+
 // BadLine is a line that names no file, or may name one wrongly.
 type BadLine struct {
 	Number int

@@ -88,7 +88,7 @@ func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, i
 		return err
 	}
 	var failed failures
-	bad := tellFailedLines(cmd, list, &failed)
+	tellBadLines(cmd, list, &failed)
 	bar := showProgress(cmd, &job.Progress, quiet)
 	defer bar.close()
 	job.Report = func(r bulk.Result) {
@@ -96,13 +96,14 @@ func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, i
 			r.Err = err
 		}
 		if r.Err != nil {
-			failed.tell(cmd.ErrOrStderr(), r.Path, r.Err, bad+job.Progress.Files.Load())
+			failed.tell(cmd.ErrOrStderr(), r.Path, r.Err, list.Failed()+job.Progress.Files.Load())
 		}
 	}
 	if err := job.Run(ctx, list.Items, into); err != nil {
 		return fmt.Errorf("%w; give --into a folder that you can write to", err)
 	}
-	return failed.err(bad + job.Progress.Files.Load())
+	tellUnstored(cmd, list, &failed)
+	return failed.err(list.Failed() + job.Progress.Files.Load())
 }
 
 // parseContentID knows the commonest slip, which is to name a file.
@@ -137,24 +138,27 @@ func readList(ctx context.Context, cmd *cobra.Command, path string) (bulk.List, 
 
 var errStoreFailed = errors.New("the list says that its store failed: store it again, or delete that line")
 
-// tellFailedLines counts as a failure each line of a list that is bad, or records a
-// store that failed, and returns how many there are. They are printed in JSON too,
-// so that a list that is made from this one is no better.
-func tellFailedLines(cmd *cobra.Command, list bulk.List, failed *failures) int64 {
-	count := int64(len(list.Bad) + len(list.Unstored))
-	tell := func(name string, err error, line any) {
-		if failed.tell(cmd.ErrOrStderr(), name, err, count+int64(len(list.Items))); wantsJSON(cmd) {
-			_ = printJSON(cmd, line) // The command fails in any case.
-		}
-	}
+// tellBadLines counts as a failure each line of a list that is bad. It is printed in JSON
+// too, so that a list that is made from this one is no better.
+func tellBadLines(cmd *cobra.Command, list bulk.List, failed *failures) {
 	for _, line := range list.Bad {
-		tell(fmt.Sprintf("line %d of the list", line.Number), line.Err, struct {
+		tellLine(cmd, list, failed, fmt.Sprintf("line %d of the list", line.Number), line.Err, struct {
 			Line int `json:"line"`
 			failure
 		}{line.Number, failureOf(line.Err)})
 	}
+}
+
+// tellUnstored does the same for the paths whose store failed. It comes after the list's
+// files, since a later line for such a path would say that it was stored after all.
+func tellUnstored(cmd *cobra.Command, list bulk.List, failed *failures) {
 	for _, path := range list.Unstored {
-		tell(path, errStoreFailed, bulk.Result{Path: path, Err: errStoreFailed})
+		tellLine(cmd, list, failed, path, errStoreFailed, bulk.Result{Path: path, Err: errStoreFailed})
 	}
-	return count
+}
+
+func tellLine(cmd *cobra.Command, list bulk.List, failed *failures, name string, err error, line any) {
+	if failed.tell(cmd.ErrOrStderr(), name, err, list.Failed()+int64(len(list.Items))); wantsJSON(cmd) {
+		_ = printJSON(cmd, line) // The command fails in any case.
+	}
 }

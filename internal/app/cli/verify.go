@@ -89,7 +89,8 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 		stored[i] = client.Stored{CID: item.CID, Root: item.Root}
 	}
 	var failed failures
-	total, slots := int64(len(items))+tellFailedLines(cmd, files, &failed), 0
+	tellBadLines(cmd, files, &failed)
+	total, slots := int64(len(items))+files.Failed(), 0
 	for verdict := range c.Verify(ctx, stored, depth) {
 		path := items[0].Path
 		if client.CodeOf(verdict.Err) == client.Denied {
@@ -105,7 +106,7 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 			failed.tell(cmd.ErrOrStderr(), path, verdict.Err, total)
 		}
 	}
-	if failed.count == 0 {
+	if tellUnstored(cmd, files, &failed); failed.count == 0 {
 		fmt.Fprintf(cmd.ErrOrStderr(), "All %d slots were proved.\n", slots)
 	}
 	return failed.err(total)
