@@ -93,6 +93,8 @@ type options struct {
 	source netip.Addr
 	rate   int64
 	dial   rpc.Dial
+
+	maxReadAhead int
 }
 
 // WithSource makes every connection from the given local address.
@@ -107,6 +109,12 @@ func WithDialer(dial func(ctx context.Context, network, addr string) (net.Conn, 
 // three times the files' size by default), and that all fetches together
 // deliver. Zero is no limit.
 func WithRate(bytesPerSecond int64) Option { return func(o *options) { o.rate = bytesPerSecond } }
+
+// WithMaxReadAhead lets only so many fetches at once read ahead of their writers, which takes 6 MiB
+// each. The others are slower, and take a tenth of that. Zero is no limit.
+func WithMaxReadAhead(fetches int) Option {
+	return func(o *options) { o.maxReadAhead = max(fetches, 0) }
+}
 
 // Open returns a client for the swarm that a config file describes. It makes
 // no connection yet. A config without an operator's key can only read.
@@ -142,7 +150,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 	}
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial})
 	c.keepers = api.NewKeepers(c.rpc, keepers)
-	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain})
+	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
 	c.life, c.end = context.WithCancel(context.Background())
 	return c
 }

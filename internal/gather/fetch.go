@@ -95,6 +95,14 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 	}
 
 	defer f.fastFetch.CompareAndSwap(f, nil)
+	if f.narrow = f.options.MaxReadAhead > 0; f.narrow {
+		f.widen()
+		defer func() {
+			if !f.narrow {
+				<-f.readAheads
+			}
+		}()
+	}
 	stripes := f.file.stripes(from/erasure.StripeSize, (to-1)/erasure.StripeSize+1)
 	for batch := range readAhead(ctx, f.batches(blocks(f.code), stripes), f.width, f.readBatch) {
 		for _, data := range batch.stripes {
@@ -114,8 +122,21 @@ func (f *fetch) copy(ctx context.Context, w io.Writer, from, to int64) (written 
 	return written, nil
 }
 
+// widen lets a narrow fetch read ahead, if few enough others do.
+func (f *fetch) widen() {
+	select {
+	case f.readAheads <- struct{}{}:
+		f.narrow = false
+	default:
+	}
+}
+
 // width returns how many batches to have under way.
 func (f *fetch) width() int {
+	if f.narrow {
+		f.widen() // for the next batch
+		return 1
+	}
 	if f.file.Entry.Size > MaxMemory && f.inflow.rate() > fastRate && (f.fastFetch.CompareAndSwap(nil, f) || f.fastFetch.Load() == f) {
 		return fastLookahead
 	}

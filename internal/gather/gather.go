@@ -42,6 +42,9 @@ type Options struct {
 	// Complain, if not nil, is told of hosts that lie, or that withhold what others serve,
 	// at most once in five seconds for each. It must not block.
 	Complain func(api.Complaint)
+	// MaxReadAhead, unless zero, is how many fetches may hold [MaxMemory] at once. The others do
+	// not wait for them: they read a stripe at a time, and hold two.
+	MaxReadAhead int
 }
 
 // Gatherer reads from hosts, and remembers how they did. It is safe for
@@ -51,6 +54,8 @@ type Gatherer struct {
 	options Options
 	scores  scores
 	inflow  *inflow
+
+	readAheads chan struct{} // has an element for each fetch that counts against MaxReadAhead
 
 	fastFetch atomic.Pointer[fetch] // the fetch that may read further ahead; see fastLookahead
 }
@@ -66,6 +71,8 @@ func over(n network, options Options) *Gatherer {
 		options: options,
 		scores:  scores{hosts: map[identity.ID]*hostScore{}},
 		inflow:  newInflow(),
+
+		readAheads: make(chan struct{}, options.MaxReadAhead),
 	}
 }
 

@@ -64,7 +64,9 @@ const batchBytes = 2 << 20
 
 // batchSize is larger on a very fast link, where the processor is the limit.
 func (r *run) batchSize() int {
-	if f := r.fastFetch.Load(); f != nil && f.run == r && r.inflow.rate() > fastRate {
+	if r.narrow {
+		return 0
+	} else if f := r.fastFetch.Load(); f != nil && f.run == r && r.inflow.rate() > fastRate {
 		return 2 * batchBytes
 	}
 	return batchBytes

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -48,7 +49,7 @@ put a proxy in front.`,
 	// journal/bugs/b50-cross-site-stores-and-an-advisory.md.
 	cmd.Flags().BoolVar(&settings.Open, "open", false, "let anyone store, without a token")
 	cmd.Flags().IntVar(&settings.MaxUploads, "max-uploads", gateway.DefaultMaxUploads, "uploads at once; each may take 4 GiB of TMPDIR")
-	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 6 MiB of memory")
+	cmd.Flags().IntVar(&settings.MaxDownloads, "max-downloads", gateway.DefaultMaxDownloads, "downloads at once; each may take 2 MiB of memory")
 	cmd.Flags().Var(&cache, "cache", "memory for what was read last, which many readers then share; 0 for none (also $"+cacheVar+")")
 	cmd.Flags().TextVar(&source, "source", netip.Addr{}, "the local `IP` address that calls to the swarm come from")
 	cmd.Flags().BoolVar(&watching.dashboard, "dashboard", true, "show the swarm's health, with its hosts' addresses, at /")
@@ -66,11 +67,14 @@ put a proxy in front.`,
 		if settings.Token, err = readToken(*tokenFile); err != nil {
 			return err
 		}
-		c, err := openClient(config, client.WithSource(source))
+		c, err := openClient(config, client.WithSource(source), client.WithMaxReadAhead(gateway.MaxReadAhead))
 		if err != nil {
 			return err
 		}
 		defer c.Close()
+		if os.Getenv("GOMEMLIMIT") == "" {
+			debug.SetMemoryLimit(settings.Memory() + int64(cache)) // or garbage would double it
+		}
 		listener, err := net.Listen("tcp", *listen)
 		if err != nil {
 			return fmt.Errorf("%w; choose another address with --listen", err)

@@ -54,8 +54,11 @@ func (t through) Find(ctx context.Context, cid client.ContentID) (File, error) {
 // The default bounds on transfers at once.
 const (
 	DefaultMaxUploads   = 64  // each spools up to 4 GiB to disk
-	DefaultMaxDownloads = 256 // each holds up to 6 MiB of memory
+	DefaultMaxDownloads = 128 // each holds up to 2 MiB of memory, unless it reads ahead
 )
+
+// MaxReadAhead is how many downloads of a gateway's client should read ahead at once.
+const MaxReadAhead = 8
 
 // Config says who may store, and how much goes on at once. With neither a token
 // nor Open, the gateway only reads.
@@ -71,6 +74,13 @@ type Config struct {
 
 	// Count, if set, wraps the handlers of the routes "store" and "fetch".
 	Count func(route string, next http.Handler) http.Handler
+}
+
+// Memory returns the bytes, besides a cache's, that the transfers need, with some room for garbage. With the
+// default cache and the program itself that stays under the 512 MiB that docs/promises.md allows.
+func (c Config) Memory() int64 {
+	more := max(c.MaxDownloads-DefaultMaxDownloads, 0) + max(c.MaxUploads-DefaultMaxUploads, 0)
+	return 352<<20 + int64(more)*(2<<20)
 }
 
 // Gateway is an [http.Handler].
