@@ -1,0 +1,20 @@
+# B213: `put --remove` deleted the client's record of the keepers
+
+Status: fixed.
+
+## How it showed
+`put --remove` of the folder that held the config stored and deleted `CONFIG.keepers`, and exited 0. The config named one keeper of three. Once that one was stopped, the config and the list
+could get nothing back, though the other two ran. That breaks P22. And `CONFIG.roots`, to which every store appends, made the command fail each time.
+Found by a tester of the clients, who wrote none of the code.
+
+## Cause
+Only the config itself was passed over.
+
+## Fix
+The files that a client keeps beside its config are passed over too (`config.ClientFiles`). The guide now says to keep the `.keepers` file.
+
+## Cost
+None.
+
+## Tests
+`e2e/testdata/files.txtar`.

@@ -1,0 +1,19 @@
+# B214: `put --remove` left a hard link, and exited 0
+
+Status: fixed.
+
+## How it showed
+`put --remove a b`, where `a/x` and `b/x` were hard links to one file, exited 0 and left `b/x`, so no space was freed. That breaks P15.
+Found by a tester of the clients, who wrote none of the code.
+
+## Cause
+The second link was taken for the same argument given twice, and dropped.
+
+## Fix
+A file is dropped as a repeat only if its folder is the same too.
+
+## Cost
+Such a file has two equal lines in the list.
+
+## Tests
+`TestEachHardLinkIsRemovedOnce`, in `internal/app/bulk`.

@@ -1,0 +1,19 @@
+# B217: a `verify` that was paused reported sound slots as unproved
+
+Status: fixed.
+
+## How it showed
+`verify --list` was stopped for 135 seconds in a healthy swarm. In two runs it then reported 121 and 120 of 201 files as short of slots. `put`, `get` and `stat` went on unharmed. That breaks P9.
+Found by a tester of the clients, who wrote none of the code.
+
+## Cause
+One challenge without an answer ended all of a host's challenges in that batch, whether the host had been silent, the connection had broken, or the time had run out during a pause.
+
+## Fix
+A challenge is made a second time unless the host answered, or had its time and no more. The seed is the same, so a host gains no second draw by hanging up.
+
+## Cost
+A host that cannot be dialled is tried twice in each batch. A pause that ends within a second after a challenge's time has run out is still taken for the host's silence.
+
+## Tests
+`TestVerifyRepeatsAChallengeThatItsHostHadNoChanceToAnswer`, in `client`.
