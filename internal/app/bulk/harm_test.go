@@ -206,3 +206,11 @@ func TestEachHardLinkIsRemovedOnce(t *testing.T) {
 	}
 	wantTree(t, dir, tree{})
 }
+
+func TestARestoreClearsThePartOfAFileThatItHasAlready(t *testing.T) {
+	dir, m := tree{"block": "whole"}.write(t), &memory{}
+	hidden := part{name: "block", cid: cidOf("whole"), resumable: true}.hiddenName()
+	check(t, os.Link(filepath.Join(dir, "block"), filepath.Join(dir, hidden)))
+	restore(t, m, dir, Item{Path: "block", CID: cidOf("whole")})
+	wantTree(t, dir, tree{"block": "whole"})
+}

@@ -143,7 +143,9 @@ func localName(path string) (string, error) {
 }
 
 func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size int64, had bool, err error) {
+	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, replace: r.Replace, resumable: true}
 	if size, had = has(ctx, root, d.name, d.CID); had {
+		_ = root.Remove(p.hiddenName()) // Mostly there is none, but a run that was killed may have left one.
 		d.tally.setSize(size)
 		return size, true, nil
 	} else if ctx.Err() == nil && !r.Replace { // An interrupted look proves no difference.
@@ -158,7 +160,6 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 	if err := root.MkdirAll(filepath.Dir(d.name), 0o777); err != nil {
 		return 0, false, fmt.Errorf("make its folder: %w", err)
 	}
-	p := part{root: root, name: d.name, cid: d.CID, tally: d.tally, replace: r.Replace, resumable: true}
 	return file.Size(), false, p.fetch(ctx, file)
 }
 

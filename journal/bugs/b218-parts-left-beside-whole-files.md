@@ -1,0 +1,19 @@
+# B218: a killed restore could leave a hidden part for good
+
+Status: fixed.
+
+## How it showed
+Restores were killed at random moments, at times two at once, and then run to the end. In 8 of 136 rounds the files were all right, but `.holdfast-*.part` files lay beside them.
+Found by a tester of the clients, who wrote none of the code.
+
+## Cause
+A part was taken up only by a fetch. It stayed if its file was already whole, as when a run was killed between giving the file its name and removing the hidden one.
+
+## Fix
+A restore that finds a file right removes that file's part.
+
+## Cost
+One more system call for each file that is there already.
+
+## Tests
+`TestARestoreClearsThePartOfAFileThatItHasAlready`, in `internal/app/bulk`.
