@@ -83,6 +83,15 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **partly fixed** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
+| [B210](b210-remove-deleted-a-young-file.md) | `put --remove` deleted files that had just been written to | fixed |
+| [B211](b211-a-full-pipe-outlasts-the-timeout.md) | a pipe that did not move outlasted `--timeout` and an interrupt | fixed |
+| [B212](b212-slow-downloads-fill-a-gateway.md) | slow downloads took a gateway to three times its bound on memory | fixed |
+| [B213](b213-remove-deleted-the-keepers-file.md) | `put --remove` deleted the client's record of the keepers | fixed |
+| [B214](b214-remove-left-a-hard-link.md) | `put --remove` left a hard link, and exited 0 | fixed |
+| [B215](b215-a-failed-store-left-the-list.md) | the list that `verify --json` printed forgot a failed store | fixed |
+| [B216](b216-404-for-a-stored-file.md) | the gateway answered 404 to a stored file's ID with a slash after it | fixed |
+| [B217](b217-a-paused-verify-blames-the-hosts.md) | a `verify` that was paused reported sound slots as unproved | fixed |
+| [B218](b218-parts-left-beside-whole-files.md) | a killed restore could leave a hidden part for good | fixed |
 | [B220](b220-ready-without-a-vote.md) | a member was ready before it had its vote, so a rolling restart lost the quorum | fixed |
 | [B221](b221-safe-to-delete-the-trash.md) | after a lost catalog, `host leave` called a host safe to delete whose trash had a file's last slots | fixed |
 | [B222](b222-old-folder-brings-a-keeper-back.md) | while no keeper answered, an older copy of the network's folder brought a removed keeper back | fixed |
