@@ -6,8 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -38,4 +41,31 @@ func TestTheFirstFilesOfATrickleShareAGroup(t *testing.T) {
 		}
 		knownbug.Shows(t, "B39", err)
 	})
+}
+
+// Only a seal frees what was sent and never proved, and a trickle keeps a group open.
+func TestTheSlotsOfAVanishedClientAreFreedBesideATrickle(t *testing.T) {
+	for name, graces := range map[string]float64{"with pauses": 2, "steady": 0.5} {
+		t.Run(name, func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				s := newSwarmWith(t, settings.Deadline(time.Minute))
+				trickle := func() {
+					for end := time.Now().Add(2 * time.Duration(s.deadline)); time.Now().Before(end); {
+						s.put(1000)
+						time.Sleep(time.Duration(graces * float64(s.deadline.Grace())))
+					}
+				}
+				trickle()
+				op := s.byHand(s.operator)
+				entry, slots := s.encode(random(1000))
+				offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+				op.send(offer, slots, 0)
+				trickle()
+				host := s.hosts[slices.IndexFunc(s.hosts, func(h *node) bool { return h.peer() == offer.Hosts[0] })]
+				if d, err := askAsKeeper(s, api.Describe, host, group.ShelfID{Group: offer.ID.Group}); err == nil && d.Seal == nil {
+					t.Error("two deadlines after its client vanished, a slot is still on an open shelf")
+				}
+			})
+		})
+	}
 }

@@ -146,6 +146,9 @@ func (d Deadline) OpenTimeout() time.Duration { return 2 * d.CallTimeout() }
 // CommitLease is how long a ticket lasts while the keeper itself is working on it.
 func (d Deadline) CommitLease() time.Duration { return 3 * d.CallTimeout() }
 
+// KeepAbandoned is how long a shared group goes on taking files after a store in it was abandoned.
+func (d Deadline) KeepAbandoned() time.Duration { return time.Duration(d) / 2 }
+
 // MaxOpen is when a shared group is sealed although tickets are out.
 func (d Deadline) MaxOpen() time.Duration { return 2 * d.Day() }
 

@@ -24,12 +24,13 @@ type openGroup struct {
 	chosen   bool        // it was opened without hosts that an operator would not have
 	operator identity.ID // whose it is, in either case
 
-	next     int64 // offset of the next place
-	places   int
-	tickets  int
-	closed   bool // it gives out no more places
-	opened   time.Time
-	lastUsed time.Time
+	next      int64 // offset of the next place
+	places    int
+	tickets   int
+	closed    bool // it gives out no more places
+	opened    time.Time
+	lastUsed  time.Time
+	abandoned time.Time // when a ticket first ended without its commit
 
 	uncommitted uncommitted
 
@@ -53,10 +54,10 @@ func (g *openGroup) overdue(now time.Time, d settings.Deadline) bool {
 	return !g.alone && now.Sub(g.opened) > d.MaxOpen()
 }
 
-// finished reports whether a group should give out no more places. Only sealed shelves
-// have their packing list, so not even a steady trickle of stores keeps one open for long.
+// finished reports whether a group should give out no more places. Only a seal gives shelves their packing list,
+// and frees the slots of an abandoned store, so not even a steady trickle of stores keeps one open for long.
 func (g *openGroup) finished(now time.Time, d settings.Deadline) bool {
-	return g.closed || now.Sub(g.opened) > d.Day()
+	return g.closed || now.Sub(g.opened) > d.Day() || !g.alone && !g.abandoned.IsZero() && now.Sub(g.abandoned) > d.KeepAbandoned()
 }
 
 func (g *openGroup) idle(now time.Time, d settings.Deadline) bool {

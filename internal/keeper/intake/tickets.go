@@ -225,6 +225,9 @@ func (tt *ticketTable) releaseLocked(t *ticket) {
 	if g := t.group; g != nil {
 		delete(tt.placed, t.id())
 		g.tickets, g.lastUsed, g.closed = g.tickets-1, time.Now(), g.closed || g.alone
+		if g.abandoned.IsZero() && slices.ContainsFunc(t.places, g.uncommitted.has) {
+			g.abandoned = g.lastUsed
+		}
 	}
 }
 

@@ -28,6 +28,11 @@ type uncommitted struct {
 	operators map[group.Place]identity.ID
 }
 
+func (u uncommitted) has(p group.Place) bool {
+	_, ok := u.operators[p]
+	return ok
+}
+
 // charged records that a commit has, or may have, charged for a place.
 func (tt *ticketTable) charged(g *openGroup, place group.Place) {
 	tt.mu.Lock()
@@ -62,7 +67,7 @@ func (u uncommitted) due(proved []group.List) (costs map[identity.ID]int64, unli
 // among returns those of a shelf's places that are u's, in order and once each.
 func (u uncommitted) among(reported group.List) (places group.List) {
 	for _, p := range slices.SortedFunc(slices.Values(reported), func(a, b group.Place) int { return cmp.Compare(a.Offset, b.Offset) }) {
-		if _, ok := u.operators[p]; ok && (len(places) == 0 || p.Offset > places[len(places)-1].Offset) {
+		if u.has(p) && (len(places) == 0 || p.Offset > places[len(places)-1].Offset) {
 			places = append(places, p)
 		}
 	}
@@ -72,7 +77,7 @@ func (u uncommitted) among(reported group.List) (places group.List) {
 // countKeeping returns how many of a group's shelves are recorded to keep one of u's places.
 func (u uncommitted) countKeeping(shelves []catalog.Unlisted) (count int) {
 	for _, shelf := range shelves {
-		if slices.ContainsFunc(shelf.Places, func(p group.Place) bool { _, ok := u.operators[p]; return ok }) {
+		if slices.ContainsFunc(shelf.Places, u.has) {
 			count++
 		}
 	}
