@@ -85,6 +85,8 @@ type Welcome struct {
 	Settings settings.Network   `cbor:"2,keyasint"` // the keeper's own, for people to read; nodes go by Set
 	Keepers  []rpc.Peer         `cbor:"3,keyasint"`
 	Seen     string             `cbor:"4,keyasint,omitempty"` // the IP address that a Hello came from
+	// Resting has the keepers that have given their work to those in Keepers. They still answer from the catalog.
+	Resting []rpc.Peer `cbor:"5,keyasint,omitempty"`
 }
 
 // JoinRequest is a host's request to join. Its ID is the connection's.

@@ -31,7 +31,7 @@ type Keepers struct {
 
 	mu           sync.Mutex
 	live         []rpc.Peer // as last heard
-	idle         []rpc.Peer // those that were, and are not now
+	idle         []rpc.Peer // those that were or that rest, and are not working now
 	seeds        []rpc.Peer
 	failed       map[identity.ID]time.Time
 	badReferrals map[identity.ID]time.Time // when a referral to each keeper last failed
@@ -88,7 +88,7 @@ func (k *Keepers) refresh(ctx context.Context) (Welcome, error) {
 		return Welcome{}, err
 	}
 	k.adopt(welcome.Set)
-	k.Learn(welcome.Keepers)
+	k.Learn(welcome.Keepers, welcome.Resting...)
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.welcome = &welcome
@@ -111,9 +111,9 @@ func (k *Keepers) AskAnother(ctx context.Context) {
 	}
 }
 
-// Learn takes a keeper's word for which keepers are working. It returns those, and then the
-// others of the signed set that it was told of before: they may be all that is left later.
-func (k *Keepers) Learn(live []rpc.Peer) (learned []rpc.Peer) {
+// Learn takes a keeper's word for which keepers are working, and which rest. It returns the first, and then the
+// others of the signed set that it has been told of: they may be the only witnesses, or all that is left later.
+func (k *Keepers) Learn(live []rpc.Peer, resting ...rpc.Peer) (learned []rpc.Peer) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if len(live) > 0 {
@@ -121,7 +121,7 @@ func (k *Keepers) Learn(live []rpc.Peer) (learned []rpc.Peer) {
 		for _, p := range live {
 			known[p.ID] = true
 		}
-		k.idle = slices.DeleteFunc(slices.Concat(k.live, k.idle), func(old rpc.Peer) bool {
+		k.idle = slices.DeleteFunc(slices.Concat(resting, k.live, k.idle), func(old rpc.Peer) bool {
 			drop := k.omitted(old) || known[old.ID]
 			known[old.ID] = true
 			return drop

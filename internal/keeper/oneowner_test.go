@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"os"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -105,5 +106,22 @@ func TestAKeeperIsWitnessOnlyToTheCopyThatItsCatalogHas(t *testing.T) {
 				t.Errorf("with %q: %v", name, err)
 			}
 		}
+	})
+}
+
+// The operator's config names one keeper. The only witness has given up its work, and still has the catalog.
+func TestAKeeperThatRestsIsStillAWitness(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmInFolders(t)
+		second := s.addKeeper()
+		lists := filepath.Join(second.dir, "index")
+		s.must(os.Rename(lists, lists+".away"))
+		s.must(os.WriteFile(lists, nil, 0o600))
+		s.await("it to give up its work", func() bool { return !s.isWorking(second) })
+
+		keepers := []identity.ID{s.keeper.self.ID(), second.self.ID()}
+		s.set = identity.SignSet(s.network.Admin, identity.Set{Number: 2, Keepers: keepers, Members: 2, Code: s.code, Deadline: s.deadline})
+		_, err := s.clientOf(s.operator).Put(t.Context(), bytes.NewReader(random(1000)), 1000)
+		s.must(err)
 	})
 }

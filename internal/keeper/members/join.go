@@ -26,6 +26,8 @@ func (s *Service) welcome() api.Welcome {
 	for _, keeper := range v.Keepers {
 		if slices.Contains(v.Working, keeper.Peer.ID) {
 			w.Keepers = append(w.Keepers, keeper.Peer)
+		} else {
+			w.Resting = append(w.Resting, keeper.Peer)
 		}
 	}
 	return w
