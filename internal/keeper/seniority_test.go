@@ -121,3 +121,34 @@ func TestOlderHostsThatFailStoresDoNotStopThemBesideNewcomers(t *testing.T) {
 		s.put(1000)
 	})
 }
+
+// storeAfterLosingTheOlderHosts replaces all hosts but k−1 with new ones, and stores a file two deadlines later.
+func storeAfterLosingTheOlderHosts(t *testing.T, meanwhile func(*swarm)) error {
+	s := newFoundedSwarm(t)
+	older := s.awaitWhole(s.put(ownGroup))
+	stop(slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return h == older[0] })...)
+	for i := range s.code.N {
+		s.addHost()
+		s.moveTo(s.hosts[7+i], netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+	}
+	time.Sleep(2 * time.Duration(s.deadline))
+	meanwhile(s)
+	_, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup)
+	return err
+}
+
+func TestTheAdminsWordLetsNewHostsReplaceOlderOnesThatAreGone(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		err := storeAfterLosingTheOlderHosts(t, func(s *swarm) {
+			s.awaitWarning("If the older hosts are gone for good")
+			s.endWait()
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	})
+}
+
+func TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B262", storeAfterLosingTheOlderHosts(t, func(*swarm) {})) })
+}

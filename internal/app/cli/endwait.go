@@ -20,6 +20,7 @@ make sure that those are stopped: they would deny the files that these acknowled
 
 Look at ` + "`holdfast status`" + ` first, and start every host that can be started. A file that only
 unheard hosts have will be not_found, until one of them comes back. Nothing is deleted.
+Stores stop waiting for the absent hosts too, and may then go to hosts that have only just joined.
 
 The keepers first hear every host in reach once more, so a large swarm needs a longer --timeout.`,
 		Example: "  holdfast end-wait --dir network",

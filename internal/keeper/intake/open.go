@@ -158,6 +158,8 @@ func (s *Service) TooFewHosts(v *view.View) error {
 		why += fmt.Sprintf(": new hosts may all have one owner, so together they take at most %d slots of a file until they have been here for %v", v.Limits.Newcomers, s.Deadline.Day())
 		if v.Generation.WentBack && v.Phase != view.Complete {
 			why += ", and a catalog that was lost takes every host for new until it has shown its shelves"
+		} else if older := slices.DeleteFunc(v.Shape(), func(h placement.Host) bool { return h.Newcomer }); len(older) < s.Settings.Code.K {
+			why += ". If the older hosts are gone for good, and the new ones are to be trusted, the admin can say so with `holdfast end-wait`"
 		}
 	}
 	return s.busy(why)

@@ -50,7 +50,8 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 		ended = api.WaitEnded{Waiting: true, SeatsUnheard: max(seats, v.Progress().Unheard()), HostsUnheard: len(unheard)}
 	}
 	number := v.Generation.Number
-	if v = s.View(); v.Generation.Number != number || s.Catalog.Sync(ctx) != nil || s.dropSilentWitnesses(ctx, v) != nil || s.Catalog.GiveWord(ctx, number) != nil {
+	if v = s.View(); v.Generation.Number != number || s.Catalog.Sync(ctx) != nil || s.dropSilentWitnesses(ctx, v) != nil ||
+		s.Catalog.GiveUpAbsent(ctx, number) != nil || s.Catalog.GiveWord(ctx, number) != nil {
 		return api.WaitEnded{}, node.ErrNoQuorum
 	}
 	s.round.Store(nil) // The next word needs its own.

@@ -112,14 +112,14 @@ func (v *View) Shape() []placement.Host {
 
 // HasOlderHolders reports whether k hosts that are not newcomers hold files, or may do so and have yet to be heard.
 // Such a swarm has stored without its newcomers, and would rather refuse a store than depend on them.
-// Keys that hold nothing do not count, or a few old ones with no disk could stop all stores.
+// Keys that hold nothing do not count, or a few old ones with no disk could stop all stores. Nor do hosts that the admin has given up.
 func (v *View) HasOlderHolders(k int) bool {
+	g := v.Generation
 	for h := range v.All() {
-		if !h.Newcomer && h.Shelves > 0 {
+		if givenUp := h.Retired() && h.Record.SinceMS < g.GivenUpMS; !h.Newcomer && h.Shelves > 0 && !givenUp {
 			k--
 		}
 	}
-	g := v.Generation
 	return k <= 0 || v.CatchingUp() || g.WentBack && v.Phase == Waiting && len(g.Wait.Tally.Holders) > 0
 }
 

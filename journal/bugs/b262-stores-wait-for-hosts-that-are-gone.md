@@ -1,0 +1,27 @@
+# B262: stores waited a day for older hosts that were gone for good
+
+Status: partly fixed.
+
+## How it showed
+Found by a tester of the stores, who wrote none of the code, on real processes. At 3 of 9, seven of nine hosts died and seven new ones joined. The file that was lost could not be stored again (P27, P28):
+`put` ended as `busy`, and would have for a day. Nothing that the admin could do changed that. It showed in three runs of three. With three older hosts left, the file was stored.
+
+## Cause
+Since B44's fix, newcomers get at most n−k seats once k older hosts hold files. A host that is gone keeps its seats in a group that cannot be repaired, and so went on counting.
+
+## Fix
+`end-wait` now also gives up the hosts that are away at the time, and those do not count (`view/view.go`). Stores then go to the new hosts at once. The refusal and `status` say so.
+
+## What was tried
+To leave out every host that is gone, with no word from the admin, would end the wait by itself. It was not built. Keepers cannot tell hosts that are dead from hosts that are cut off or flooded, nor new honest hosts
+from one stranger's keys. So an outage of five minutes would let those keys take whole files, which is B44 again. A store that waits loses nothing.
+
+## Cost
+A generation's record has one more field. After `end-wait`, a swarm that has fewer than k older holders left is as open to new keys as a new network.
+
+## Tests
+`TestTheAdminsWordLetsNewHostsReplaceOlderOnesThatAreGone` in `internal/keeper`. `TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin` is the expected failure.
+
+## Known issue
+If fewer than k of a swarm's older hosts are left, and files were lost with the rest, stores are refused as `busy` until enough of the new hosts are a day old. That includes storing a lost file again.
+Operators keep their files, and `status` says why. If the older hosts will not be back and you know whose the new ones are, run `holdfast end-wait`.
