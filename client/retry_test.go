@@ -29,3 +29,12 @@ func TestAStoreThatHostsKeepSpoilingSlowsDown(t *testing.T) {
 		t.Errorf("it took only %d from hosts that were merely busy", n)
 	}
 }
+
+func TestTriesThatLeftACopyDoNotUseUpThoseOfAStoreWithNoDeadline(t *testing.T) {
+	r := retryPolicy{timing: timingOf(settings.DefaultDeadline)}
+	for r.spoiled = 1; r.spoiled <= 2*maxTickets; r.spoiled++ {
+		if r.failed(rpc.Errorf(Busy, "a host did not prove its slot"), 0).giveUp {
+			t.Fatalf("it gave up after %d spoiled tries", r.spoiled)
+		}
+	}
+}

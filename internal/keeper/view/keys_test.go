@@ -110,3 +110,13 @@ func TestNewcomersFillAGroupAloneOnlyIfNoOlderHostsHoldFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestALostCatalogTakesItsUnheardHostsForOlderHolders(t *testing.T) {
+	v := viewWith(crowd{}, crowd{48, 48, 0, disk, link, true})
+	v.Generation.WentBack, v.Generation.Wait.Tally.Holders = true, group.Holders{{Seats: 1}}
+	for phase, want := range map[Phase]bool{Scanning: true, Waiting: true, Complete: false} {
+		if v.Phase = phase; v.HasOlderHolders(eightOf24.K) != want {
+			t.Errorf("in phase %d, got %v", phase, !want)
+		}
+	}
+}
