@@ -3,6 +3,7 @@
 Status: partly fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 A host with 26,000 shelves had each challenged only every 34 minutes, however quickly it answered. A file every ten minutes gets a swarm of 48 hosts there within a year.
 And once a host had a number above 131,071, a keeper that restarted never heard the other keepers again, so repairs stopped.
 
@@ -29,6 +30,9 @@ The files of a trickle can be in an open group for six hours, where it was five 
 
 ## Attacked
 A second reader undid the bound on challenges and saw its test fail, and ran nothing else against it.
+
+A tester of the stores, who wrote none of the code, lost the catalog and five hosts of a file in a group that had stayed open, on real processes at 3 of 9. Every file was read and repaired.
+But such a group kept the slots of a vanished client: see [B260](b260-abandoned-slots-in-an-open-group.md). The trickle's test fails without the limit on idle seals.
 
 ## Known issue
 Small files that are stored minutes apart still make about four groups a day for each keeper, and groups are never merged. So the number of shelves grows with a swarm's age, and not only with its bytes.

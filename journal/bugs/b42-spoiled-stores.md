@@ -3,6 +3,7 @@
 Status: partly fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 In a simulator seed with eight hostile hosts of 33, 87 stores left 1,852 copies, up to 42 of one file. The swarm repaired them all.
 
 ## Cause
@@ -28,6 +29,10 @@ though a later try within its timeout might have succeeded. An offer has one mor
 The bound was eight under any code. A second reader had ten hostile hosts, within n−k, spoil one try each, and a store that used to succeed failed every time; so the bound now follows n−k.
 The first test also passed half the time without the fix, and now fails every time.
 A third reader found that the bound holds against n−k such hosts at n of 12, 18 and 20. But they outlasted a store with no timeout, which has since been mended.
+
+A tester of the stores, who wrote none of the code, had three real hosts of ten lose what was written to their shelves during uploads, at 3 of 6. Eight large files were acknowledged, each in one copy with six sound slots.
+With hosts and keepers killed and paused at random, 455 stores of 455 were acknowledged, left 460 copies, and each had n sound slots on distinct hosts when the load ended. No host there told keepers and clients apart.
+Four parts of the fix were taken out in turn, and a test failed for three. That spoiled tries do not use up the eight had none, and now has `TestTriesThatLeftACopyDoNotUseUpThoseOfAStoreWithNoDeadline`.
 
 ## Known issue
 Hosts that pass a keeper's first proof and fail the client's can make one store of a small file leave three copies. More than n−k such hosts can make any store leave up to 18, under the default code.

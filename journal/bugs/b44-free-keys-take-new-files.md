@@ -3,6 +3,7 @@
 Status: partly fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 Thirteen keys on seven addresses claimed fast links beside twelve honest hosts, at 3 of 9. `status` was green. They left, and 20 of 20
 acknowledged files could not be read.
 
@@ -47,6 +48,12 @@ A second reader ran twice as many boasting keys as honest hosts, each on its own
 with all twelve on one address the keys took 7 seats, and 20 of 25 files were lost, which is why older hosts are now owed k seats (the keys then took 6, and none was lost).
 A third reader tried 1,200 random swarms. At 12 of 16, newcomers' labels could raise the limit for one older machine over n−k, and more often since those k seats were owed. It now stays at n−k
 if a group can be filled so (`TestNewcomersLabelsGiveNoMachineMoreSeatsThanAFileCanSpare`). A repair that finds no host still loosens it.
+
+A tester of the stores, who wrote none of the code, ran the first case again on real processes (0 of 20 files lost). Then twice as many boasting keys as honest hosts, each on its own address, joined a swarm that had stored files, at 3 of 9, and were all killed at once.
+**No file was lost in any of eight variants,** with 21 to 40 files each. The keys had at most 3 seats beside twelve honest hosts, beside nine, after all keepers restarted, after a lost catalog, when some keys left in waves,
+and after the honest hosts had been away in turn (in two ways). They had up to 6 when eight of the twelve were paused for longer than a grace. All these keys came after the first store, and left within their first day.
+An honest network that had lost nearly all its older hosts could not store for a day: see [B262](b262-stores-wait-for-hosts-that-are-gone.md).
+Six parts of the fix were taken out in turn, and a test failed for five. The guard while a lost catalog waits had none, and now has `TestALostCatalogTakesItsUnheardHostsForOlderHolders`.
 
 ## Known issue
 Hosts that join before a network's first store, or within five minutes of it, are not treated as newcomers. A stranger who by then listens on about as many subnets as the honest hosts have

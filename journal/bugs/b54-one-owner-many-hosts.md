@@ -3,6 +3,7 @@
 Status: partly fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 In two ways. Each meets P1's words, as the hosts are distinct and have proved their slots, and each then loses an acknowledged file (P11).
 - **Many subnets, and time.** An owner whose hosts each have a subnet, tell the truth and are no longer new is drawn like anyone else.
 - **A keeper's key and n hosts.** That keeper names its own hosts to a client. They pass the client's challenge, and `put --remove` deletes the file.
@@ -59,6 +60,9 @@ Expected failures: `TestTheOnlyMembersKeyCannotHaveAStoreAcknowledgedOnItsOwnHos
 ## Attacked
 A second reader found the argument sound, and the price too high for a small network: the months are for old files in a large one. New files are at risk after a day, and so are old ones
 in a swarm on fewer than k subnets, since spreading moves their shelves to whoever brings more.
+
+A tester of the stores, who wrote none of the code, ran the witness on real processes: through 1, 3, 5, 3, 1 and 3 members, and through the replacement of all three, with no store failing in 232.
+A client with an old config could not store while the only witness rested: see [B261](b261-a-resting-witness-was-unknown.md). The test fails without the witness, for new files and for duplicates. No stolen key was run on real processes.
 
 ## Known issue
 Anyone may volunteer, so an attacker who runs honest-looking hosts on hundreds of rented subnets for months can come to hold more than n−k slots of some files, and then
