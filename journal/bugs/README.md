@@ -101,3 +101,6 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
 | [B252](b252-readable-file-struck-out.md) | `purge --absent` struck out a file that was being read from revoked hosts | fixed |
 | [B253](b253-vacant-seats-counted-as-empty.md) | after a lost catalog, `purge --absent` struck out files whose hosts were only off | fixed |
+| [B260](b260-abandoned-slots-in-an-open-group.md) | the slots of a vanished client stayed for hours beside a trickle of stores | fixed |
+| [B261](b261-a-resting-witness-was-unknown.md) | a client with an old config found no witness while a member rested | fixed |
+| [B262](b262-stores-wait-for-hosts-that-are-gone.md) | stores waited a day for older hosts that were gone for good | **partly fixed** |
