@@ -35,6 +35,10 @@ No rule can mend that. Let the new keepers store only on hosts that the old ones
 and must say `not_found`, or never say it. So only the new side can hold back. But it sees exactly what it would if those hosts were dead, and it must store again
 some day, or a network could not outlive them. Only the admin can tell the two apart, as in [B55](b55-the-admins-word.md).
 
+Old keepers that still reach n hosts also go on storing, whatever their share, and after `end-wait` the new ones deny those files. We tried refusing stores unless hosts with a third of the
+witnesses' seats had answered lately. That stopped the old keeper in the test. But it also failed seven other tests by refusing their stores, among them those of a file whose hosts were lost,
+which P27 promises to take. And it does nothing where the old keepers have a third. So it was not kept.
+
 ## Cost
 The set has a new field and the ping two, and a network that was made before has no members in its set, so its keepers will not start.
 Stores and repairs now wait from the command that changes the members, and not only from the restart. A miss takes a second round of look-ups.
