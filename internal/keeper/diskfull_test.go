@@ -3,12 +3,15 @@ package keeper_test
 import (
 	"io"
 	"strings"
+	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // etcd's files are allocated ahead, so it goes on taking writes for a while.
@@ -56,5 +59,40 @@ func TestAKeeperWithAFullDiskGivesNoTicket(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), "disk") {
 			t.Errorf("the offer of a new file: %v", err)
 		}
+	})
+}
+
+// cannotGrow is a full disk on which only one file needs a new block.
+type cannotGrow struct {
+	disk.FS
+	name string
+}
+
+type fullFile struct{ disk.File }
+
+func (fullFile) WriteAt([]byte, int64) (int, error) { return 0, syscall.ENOSPC }
+
+func (d cannotGrow) Open(name string) (disk.File, error) {
+	f, err := d.FS.Open(name)
+	if err == nil && name == d.name {
+		f = fullFile{f}
+	}
+	return f, err
+}
+
+func TestAKeeperWhoseDiskFillsForgetsNoFileAtARestart(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.keeper.stop()
+		s.keeper.index = cannotGrow{s.keeper.memory.index, "headers"}
+		s.start(s.keeper)
+		f := s.put(1000)
+		time.Sleep(time.Duration(s.deadline)) // Its group is sealed, and its entry leaves etcd.
+		s.keeper.stop()
+		s.start(s.keeper)
+		synctest.Wait()
+		s.keeper.etcd.SetRunning(false) // before it has a leader, as it does not start on a full disk
+		time.Sleep(s.deadline.Grace())
+		s.must(s.client.Get(t.Context(), f.cid, io.Discard))
 	})
 }

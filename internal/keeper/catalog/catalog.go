@@ -147,9 +147,15 @@ func (c *Catalog) Run(ctx context.Context) error {
 // quorum, has forgotten.
 func (c *Catalog) keepFlushing(ctx context.Context) {
 	for pause.For(ctx, c.opts.Deadline.Retry()) {
-		c.report(&c.health.flush, "sync the index", c.index.Flush())
-		c.report(&c.health.save, "sync the saved catalog", c.saved.flush())
+		c.flush()
 	}
+}
+
+// flush syncs the index, and only then the saved catalog, which drops a group's entries once the index has its list.
+func (c *Catalog) flush() {
+	c.report(&c.health.save, "sync the saved catalog", c.saved.flush(func() error {
+		return c.report(&c.health.flush, "sync the index", c.index.Flush())
+	}))
 }
 
 func (c *Catalog) tendIndex(ctx context.Context) {
@@ -167,7 +173,7 @@ func (c *Catalog) tendIndex(ctx context.Context) {
 
 // Close releases the index. Call it once Run has returned.
 func (c *Catalog) Close() error {
-	c.report(&c.health.save, "sync the saved catalog", c.saved.flush())
+	c.flush()
 	return c.index.Close()
 }
 

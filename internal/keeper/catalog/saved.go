@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"io"
+	"iter"
 	"log/slog"
 	"maps"
 	"slices"
@@ -85,7 +86,7 @@ func openSaved(fs disk.FS, log *slog.Logger) (*saved, *state) {
 func (s *saved) save(changes []change) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pending.add(changes)
+	s.pending.add(false, slices.Values(changes))
 }
 
 // replace starts the copy afresh, but for its groups. Those are too many to
@@ -93,16 +94,18 @@ func (s *saved) save(changes []change) {
 func (s *saved) replace(changes []change) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pending.reset = true
-	keepOnlyGroups(s.pending.changes)
-	s.pending.add(changes)
+	s.pending.add(true, slices.Values(changes))
 }
 
-func (b *batch) add(changes []change) {
+func (b *batch) add(reset bool, changes iter.Seq[change]) {
+	if reset {
+		b.reset = true
+		keepOnlyGroups(b.changes)
+	}
 	if b.changes == nil {
 		b.changes = map[string]change{}
 	}
-	for _, ch := range changes {
+	for ch := range changes {
 		if kind, _ := ch.split(); kind != kindKeeper && kind != "" {
 			b.changes[ch.key] = ch
 		}
@@ -113,14 +116,17 @@ func keepOnlyGroups[V any](byKey map[string]V) {
 	maps.DeleteFunc(byKey, func(key string, _ V) bool { return !strings.HasPrefix(key, kindGroup) })
 }
 
-// flush writes and syncs the changes so far. If it fails, the next call writes them again.
-func (s *saved) flush() error {
-	if err := s.writeBatch(); err != nil {
+// flush writes and syncs the changes so far, once syncFirst has made what they rest on outlast a crash.
+// If either fails, the next call writes them again.
+func (s *saved) flush(syncFirst func() error) error {
+	s.mu.Lock()
+	taken := s.pending
+	s.pending = batch{}
+	s.mu.Unlock()
+	s.unwritten.add(taken.reset, maps.Values(taken.changes))
+	if err := syncFirst(); err != nil {
 		return err
 	}
-	s.mu.Lock()
-	s.unwritten, s.pending = s.pending, batch{}
-	s.mu.Unlock()
 	if err := s.writeBatch(); err != nil || s.end < max(2*s.live, minRewrite) {
 		return err
 	}

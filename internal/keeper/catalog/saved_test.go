@@ -15,6 +15,8 @@ import (
 
 var quiet = slog.New(slog.DiscardHandler)
 
+func nothingFirst() error { return nil }
+
 // valuesIn returns what a keeper that started now would read from a folder.
 func valuesIn(t testing.TB, fs disk.FS) map[string]string {
 	values := map[string]string{}
@@ -52,7 +54,7 @@ func TestWhatWasFlushedSurvivesFailedWritesRewritesAndPowerCuts(t *testing.T) {
 			return nil
 		})
 		before := s.end
-		err := s.flush()
+		err := s.flush(nothingFirst)
 		if s.end < before {
 			rewrites++
 		}
@@ -81,7 +83,7 @@ func TestRecordsBeyondADamagedOneNeverComeBack(t *testing.T) {
 	s, _ := openSaved(fs, quiet)
 	before := valuesIn(t, fs)[kindHost+"a"]
 	s.save(set("4"))
-	if err := s.flush(); err != nil || before != "1" || valuesIn(t, fs)[kindHost+"a"] != "4" {
+	if err := s.flush(nothingFirst); err != nil || before != "1" || valuesIn(t, fs)[kindHost+"a"] != "4" {
 		t.Errorf("read %q, and after a change %q (%v)", before, valuesIn(t, fs), err)
 	}
 }
