@@ -112,6 +112,19 @@ func TestStatusWarnsOfAKeeperWithoutASessionWhileOthersWork(t *testing.T) {
 	})
 }
 
+func TestStatusWarnsOfAKeeperThatALostCatalogHasForgotten(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		second := s.addKeeper()
+		name := second.self.ID().Short()
+		second.stop()
+		s.loseCatalog()
+		s.awaitWarning(name)
+		s.start(second)
+		s.awaitStatus("the warning to end", func(status api.SwarmReport) bool { return status.Keepers == 2 && !warns(status, name) })
+	})
+}
+
 func TestWithoutAQuorumTheDashboardShowsTheAgesAndTheCauseComesFirst(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -86,14 +87,13 @@ func (a *absences) longerThan(d time.Duration) []absence {
 // Name returns the keeper's address or, failing that, its ID.
 func (a absence) Name() string { return cmp.Or(a.Keeper.Addr, a.Keeper.ID.Short()) }
 
-// expectedKeepers returns the members, and all others that have ever had a session,
-// less those that the admin has removed.
+// expectedKeepers returns those of the signed set, which outlasts a lost catalog. The members have their addresses.
 func (s *Service) expectedKeepers() []rpc.Peer {
 	var keepers []rpc.Peer
 	for _, m := range s.Members {
 		keepers = append(keepers, m.Peer)
 	}
-	for _, id := range s.Catalog.KnownKeepers() {
+	for _, id := range s.Self.Trust().Set().Keepers {
 		keepers = append(keepers, rpc.Peer{ID: id})
 	}
 	slices.SortStableFunc(keepers, func(a, b rpc.Peer) int { return slices.Compare(a.ID[:], b.ID[:]) })
@@ -151,9 +151,18 @@ func (s *Service) WhyNoSession() string {
 func (s *Service) AbsentKeepers() []absence { return s.absences.longerThan(s.Deadline.Grace()) }
 
 func (s *Service) reportAbsent(r *api.SwarmReport) {
+	var unseen []string
+	seen := s.Catalog.KnownKeepers()
 	for _, a := range s.AbsentKeepers() {
-		r.KeepersAbsent++
+		if r.KeepersAbsent++; a.Keeper.Addr == "" && !slices.Contains(seen, a.Keeper.ID) {
+			unseen = append(unseen, a.Name())
+			continue
+		}
 		r.Warnings = append(r.Warnings, fmt.Sprintf("keeper %s has had no session for %v, and the others do its work: %s",
 			a.Name(), time.Since(a.since).Round(time.Second), cmp.Or(a.why, "it is down, or out of reach")))
+	}
+	if len(unseen) > 0 {
+		r.Warnings = append(r.Warnings, fmt.Sprintf("these keepers have not worked since they were added, or since the catalog was lost: %s. "+
+			"Start or remove them; `holdfast keeper members` has their addresses", strings.Join(unseen, ", ")))
 	}
 }

@@ -1,0 +1,19 @@
+# B225: after a lost catalog, nothing warned of a plain keeper that did not come back
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the admin's tools, who wrote none of the code. A member and a plain keeper were lost, and only the member was restored, with an empty disk. After `end-wait` unknown files stayed
+`unavailable`, since that takes two keepers' word, and the client pointed to `status`, which had no warning. With the member's disk kept, it warned. That breaks P49.
+
+## Cause
+The keepers that should have a session were the members, and those that the catalog had seen.
+
+## Fix
+They are those of the signed set (`fitness/absent.go`). One warning names all that the catalog has never seen, and they count for `KeeperAbsent`.
+
+## Cost
+A keeper that is added, and not started within a grace, is warned of too.
+
+## Tests
+`TestStatusWarnsOfAKeeperThatALostCatalogHasForgotten`, in `internal/keeper`.
