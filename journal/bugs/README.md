@@ -97,6 +97,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B222](b222-old-folder-brings-a-keeper-back.md) | while no keeper answered, an older copy of the network's folder brought a removed keeper back | fixed |
 | [B223](b223-no-witness-among-older-members.md) | a new client could store nothing while the members ran an earlier version | fixed |
 | [B224](b224-no-upgrade-from-the-first-version.md) | a network that was made by the version at f0f747d cannot be upgraded | **open** |
+| [B225](b225-forgotten-keeper-not-warned-of.md) | after a lost catalog, nothing warned of a plain keeper that did not come back | fixed |
 | [B230](b230-a-full-disk-forgets-a-saved-file.md) | a keeper whose disk filled forgot a file that it had saved, once it was restarted | fixed |
 | [B250](b250-revoked-while-hosts-were-away.md) | revoking a keeper's key lost the files of hosts that were away | **partly fixed** |
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
