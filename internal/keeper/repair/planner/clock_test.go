@@ -229,3 +229,22 @@ func TestAMisplacedShelfDoesNotGoBackToAHostThatHasFailedIt(t *testing.T) {
 		t.Errorf("it was tried %d times", tries)
 	}
 }
+
+// A refusal uses up the host's turn until its next ping, and the same shelf is first in the queue each time.
+func TestAShelfThatTheOnlyFreeHostKeepsRefusingHoldsUpNoOther(t *testing.T) {
+	w := newWorld(25, 2)
+	w.hosts[25].Spare = 1
+	refused := w.wantOneMoveTo(t, 25)
+	w.End(w.now, refused, Refused)
+	for end := w.now.Add(w.deadline.Grace()); w.now.Before(end); {
+		w.wait(w.deadline.Beat())
+		w.hosts[25].Spare = 1
+		for _, mv := range w.dispatch() {
+			if mv.Shelf != refused.Shelf {
+				return
+			}
+			w.End(w.now, mv, Refused)
+		}
+	}
+	t.Error("the other shelf was not offered for a grace")
+}

@@ -230,6 +230,9 @@ func (p *Planner) End(now time.Time, mv *Move, how Ending) int {
 		if mv.Extra && !h.tried(mv.To) {
 			h.owed++
 		}
+		if h.tried(mv.To) { // Leave the host's next turn to another shelf, which it may take.
+			h.retryTriedAt = later(h.retryTriedAt, now.Add(2*p.deadline.Beat()))
+		}
 		if h.steps > 0 { // Before that, a busy host is probably honest, and worth waiting for.
 			h.addTried(mv.To)
 		}
