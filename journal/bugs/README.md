@@ -83,6 +83,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B175](b175-a-wrong-clock-hides-an-old-loss.md) | a keeper's wrong clock hides the age of a loss, so `status` does not warn | **partly fixed** |
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
+| [B186](b186-a-refused-shelf-held-up-another.md) | a shelf that the free hosts kept refusing held up the repair of another | fixed |
 | [B210](b210-remove-deleted-a-young-file.md) | `put --remove` deleted files that had just been written to | fixed |
 | [B211](b211-a-full-pipe-outlasts-the-timeout.md) | a pipe that did not move outlasted `--timeout` and an interrupt | fixed |
 | [B212](b212-slow-downloads-fill-a-gateway.md) | slow downloads took a gateway to three times its bound on memory | fixed |
