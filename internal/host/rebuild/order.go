@@ -41,6 +41,12 @@ func openOrder(signed api.RebuildOrder) (*order, error) {
 	return &order{RebuildOrder: signed, shelf: label.Shelf, code: label.Code, contents: seal.Contents, places: places}, nil
 }
 
+// roomNeeded returns the bytes that the rebuild will add to the disk. An unfinished slot has taken some of
+// its room already, and so has a shelf in the trash, which the order brings back.
+func (o *order) roomNeeded(store *shelf.Store) int64 {
+	return min(o.lacking(store), spanOf(o.places)-store.SizeOf(o.shelf))
+}
+
 // lacking returns the bytes of the slots that the store has no trace of.
 func (o *order) lacking(store *shelf.Store) int64 {
 	sh, err := store.Get(o.shelf)

@@ -131,7 +131,7 @@ func (r *Rebuilder) admit(o *order, finished bool) error {
 	if r.Spare() == 0 && !finished {
 		return &rpc.Error{Code: rpc.Busy, Message: "the host has all the rebuilds that it can take", RetryAfter: r.cfg.Deadline().Beat()}
 	}
-	need := o.lacking(r.cfg.Store)
+	need := o.roomNeeded(r.cfg.Store)
 	if free := r.cfg.Store.Free() - r.Owed(); need > 0 && need > free {
 		return rpc.Errorf(rpc.Busy, "the shelf needs %d bytes, and the host has room for %d", need, max(free, 0))
 	}

@@ -113,6 +113,36 @@ func TestRoomIsCountedOverAllRebuilds(t *testing.T) {
 	r.wantWhole(r.rebuild()) // It needs no room for what it has.
 }
 
+// B200: a host with room for a shelf once must be able to finish it.
+func TestWhatThereIsOfAShelfCountsAsRoomForIt(t *testing.T) {
+	for name, leave := range map[string]func(*rig){
+		"an unfinished slot": func(r *rig) {
+			var killed *disktest.FS
+			r.disk.SetHook(func(disktest.Op) error {
+				if killed == nil && r.disk.Used() > spanOf(r.places)*3/4 {
+					killed = r.disk.Clone()
+				}
+				return nil
+			})
+			r.wantWhole(r.rebuild())
+			r.startOn(killed)
+		},
+		"a shelf in the trash": func(r *rig) {
+			r.wantWhole(r.rebuild())
+			r.End(shelfOf(0))
+			must(r.store.Drop(must(r.order(0, 1).Label.Peek()), func(group.List) error { return nil }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, 8<<20)
+			leave(r)
+			r.disk.SetCapacity(1 << 30)
+			r.disk.SetCapacity(1<<30 - r.store.Free() + spanOf(r.places)/2)
+			r.wantWhole(r.rebuild())
+		})
+	}
+}
+
 func TestOrdersWhosePartsDisagreeAreRefused(t *testing.T) {
 	r := newRig(t, sizes...)
 	otherSeal, shortList := r.order(0, 1), r.order(0, 1)

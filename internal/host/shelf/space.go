@@ -64,6 +64,19 @@ func (s *Store) Used() int64 {
 	return s.space.used
 }
 
+// SizeOf returns the bytes of disk that a shelf takes, in the trash if it is nowhere else.
+func (s *Store) SizeOf(id group.ShelfID) int64 {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	size, held := s.space.sizes[id]
+	for _, f := range s.space.trash.oldestFirst() {
+		if !held && f.isShelf(id) {
+			size = f.size
+		}
+	}
+	return size
+}
+
 // Surplus returns the shelves that must go for the rest, and the slack, to fit a
 // lowered limit. The answer stays the same as they go, in whatever order.
 func (s *Store) Surplus() (cut group.Cut) {

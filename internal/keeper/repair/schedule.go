@@ -140,6 +140,14 @@ func (s *Service) dispatch(v *view.View, queue []seats.Need) []seats.Need {
 		// A rescue does not wait for the keeper to read a sample, since most of its files may be junk that is withheld.
 		return rec.Rescue || s.groups.HasOtherSource(v, rec, index) || s.readsFromCopies(rec.ID)
 	}
+	swarm.Spares = func(shelf group.ShelfID) (hosts []group.HostNum) {
+		for _, spare := range s.Catalog.SparesIn(shelf.Group) {
+			if spare.Index == shelf.Index {
+				hosts = append(hosts, spare.Host)
+			}
+		}
+		return hosts
+	}
 	s.scheduler.mu.Lock()
 	defer s.scheduler.mu.Unlock()
 	moves, rest := s.scheduler.planner.Dispatch(time.Now(), swarm, queue)

@@ -172,7 +172,8 @@ func (v *View) Weigh() {
 		v.sources[h.Num] = h.Source(h.Record)
 		v.Swarm.Hosts[h.Num] = planner.Host{
 			Host: h.Host, Member: h.Record.Standing == api.Good, Reachable: h.Reachable(), Slow: h.Status.Standing == api.Slow || h.SlowLink,
-			Free: h.Status.Free, Spare: h.Status.Spare, Orders: h.Status.Orders, AsOf: h.StatusAt, StatusCount: h.Status.Replies,
+			Free: h.Status.Free, Shedding: h.Status.Shed != 0, Spare: h.Status.Spare, Orders: h.Status.Orders,
+			AsOf: h.StatusAt, StatusCount: h.Status.Replies,
 		}
 	}
 }

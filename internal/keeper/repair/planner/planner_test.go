@@ -24,6 +24,7 @@ type world struct {
 	number int // of the planner, among so many
 	among  int
 	groups map[group.ID]*group.Record
+	spares []group.HostNum // have an old shelf for every seat
 	storm  bool
 	looks  int // at a record, by the planner
 }
@@ -51,6 +52,7 @@ func (w *world) swarm() Swarm {
 		w.looks++
 		return w.groups[id], w.groups[id] != nil
 	}
+	s.Spares = func(group.ShelfID) []group.HostNum { return w.spares }
 	var answering []placement.Host
 	for _, h := range w.hosts {
 		if h.answering() {
@@ -450,4 +452,49 @@ func TestAHolderThatAloneIsOutOfReachDoesNotKeepItsHoles(t *testing.T) {
 	if took, _ := w.timeToHeal(25, lie{}); took != 2*w.deadline.Grace() {
 		t.Errorf("another host was asked after %v", took)
 	}
+}
+
+// B200: what a host has made of a shelf takes up its room, and must not keep it from making the rest.
+func TestAHostNeedsNoRoomForWhatItHasOfAShelf(t *testing.T) {
+	for name, begin := range map[string]func(*world){
+		"an earlier keeper's order": func(w *world) { w.hosts[25].Spare, w.hosts[25].Orders = 0, []Order{{}} },
+		"a stray or the trash":      func(w *world) { w.spares = []group.HostNum{25} },
+		"a move that failed": func(w *world) {
+			w.End(w.now, w.wantOneMoveTo(t, 25), Abandoned)
+			w.wait(w.deadline.Grace())
+		},
+	} {
+		for _, machine := range []string{"25", "2"} { // The second needs looser limits.
+			w := newWorld(25, 1)
+			w.hosts[25].Machine = machine
+			begin(w)
+			w.hosts[25].Free, w.hosts[25].Weight = 0, 0
+			if moves := w.dispatch(); len(moves) != 1 || moves[0].To != 25 {
+				t.Errorf("after %s, on machine %s, the moves are %+v", name, machine, moves)
+			}
+		}
+	}
+}
+
+func TestAnOldShelfWinsItsHostNoSeatWhileAnotherHasRoom(t *testing.T) {
+	w := newWorld(26, 1)
+	w.spares, w.hosts[25].Free, w.hosts[25].Weight = []group.HostNum{25}, 0, 0
+	w.wantOneMoveTo(t, 26)
+}
+
+func TestAHostThatShedsShelvesIsNotGivenOneBack(t *testing.T) {
+	w := newWorld(25, 1)
+	w.spares, w.hosts[25].Free, w.hosts[25].Weight, w.hosts[25].Shedding = []group.HostNum{25}, 0, 0, true
+	if moves := w.dispatch(); len(moves) > 0 {
+		t.Errorf("the moves are %+v", moves)
+	}
+}
+
+func TestAFullHostThatRefusesDoesNotKeepAHolderFromItsRepair(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Member, w.hosts[1].Reachable = true, true
+	seats.Lose(w.groups[group.ID{}], 0, 0)
+	w.spares, w.hosts[25].Free, w.hosts[25].Weight = []group.HostNum{25}, 0, 0
+	w.End(w.now, w.wantOneMoveTo(t, 25), Refused)
+	w.wantOneMoveTo(t, 1)
 }

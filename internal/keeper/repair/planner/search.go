@@ -81,15 +81,36 @@ func (s *search) hasRoom(h placement.Host) bool {
 	return s.rec.IndexOf(h.Num) < 0 && s.host(h.Num).Free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
 }
 
+// shortOfRoom returns the hosts that have no room for a whole shelf, but may have some of this one already: from
+// a rebuild that was interrupted, as a stray, or in the trash. Only such a host can tell whether the rest fits.
+func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
+	if s.need.Reason == seats.Misplaced {
+		return nil
+	}
+	nums := append([]group.HostNum{s.begun}, s.triedHosts...)
+	if s.Spares != nil {
+		nums = append(nums, s.Spares(s.need.Shelf)...)
+	}
+	for _, num := range nums {
+		h := s.host(num)
+		short := h.Free < s.need.Bytes && !h.Shedding && s.rec.IndexOf(num) < 0 && !s.strays.blocks(num, s.need.Shelf)
+		if short && s.tried(num) == tried && s.mayAsk(num) && h.answering() && (num == s.begun || s.isIdle(h.Host)) {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	s.rng.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+	return hosts
+}
+
 // preferred reports whether a host is not slow, not in a failing region and not backed off.
 func (s *search) preferred(h placement.Host) bool {
 	return !s.host(h.Num).Slow && !s.inFailingRegion(h, s.need) && !s.now.Before(s.rebuilders[h.Num].lastResortUntil)
 }
 
 // drawNewHost draws a host from those that have been tried, or from the rest. It takes a preferred host,
-// then any that fits, then one that must first hand a stray over, and loosens the placement limits until it
-// finds one. If the best kind of host exists but is busy, a first move waits, so that load alone does not
-// worsen a group's placement. An extra move takes a worse kind of host, in any region.
+// then any that fits, then one that may have some of the shelf, then one that must first hand a stray over, and
+// loosens the placement limits until it finds one. If the best kind of host exists but is busy, a first move
+// waits, so that load alone does not worsen a group's placement. An extra move takes a worse kind of host, in any region.
 func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	need, limits := s.need, s.Limits
 	fits := func(h placement.Host) bool {
@@ -99,13 +120,18 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 	if h := s.host(s.begun).Host; s.begun != group.Vacant && best(h) && limits.Admits(s.seated, h) {
 		return &Move{Need: need, To: s.begun, Limits: limits, Resumed: true}, false
 	}
-	n := s.rec.Code.N
+	n, short := s.rec.Code.N, s.shortOfRoom(tried)
 	for range n + 1 {
 		for _, kind := range []func(placement.Host) bool{best, fits} {
 			if h, ok := s.drawIdle(limits, kind); ok {
 				return &Move{Need: need, To: h.Num, Limits: limits}, false
 			} else if !s.extra && s.exists(limits, kind) {
 				return nil, true
+			}
+		}
+		for _, h := range short {
+			if limits.Admits(s.seated, h) {
+				return &Move{Need: need, To: h.Num, Limits: limits, Resumed: h.Num == s.begun}, false
 			}
 		}
 		if mv, exists := s.afterHandover(limits); mv != nil || exists && !s.extra {
@@ -129,7 +155,7 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 		candidate := func(h placement.Host) bool {
 			return fits(h) && (!s.extra || s.isIdle(h)) || s.hasRoom(h) && s.strays.blocks(h.Num, need.Shelf)
 		}
-		if need.Reason == seats.Misplaced || !s.exists(placement.Limits{PerMachine: n, PerRegion: n, Newcomers: n}, candidate) {
+		if need.Reason == seats.Misplaced || len(short) == 0 && !s.exists(placement.Limits{PerMachine: n, PerRegion: n, Newcomers: n}, candidate) {
 			break
 		}
 		if limits = limits.Loosen(); s.mayAddNewcomer(limits, fits) {

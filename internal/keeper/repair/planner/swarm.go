@@ -22,6 +22,8 @@ type Swarm struct {
 	Group func(group.ID) (*group.Record, bool)
 	// OtherSource, if not nil, reports whether a seat's slots may be had from any but a holder that answers pings.
 	OtherSource func(rec *group.Record, index int) bool
+	// Spares, if not nil, returns the hosts that have a shelf without its seat, or in their trash.
+	Spares func(group.ShelfID) []group.HostNum
 }
 
 // Host is what a [Planner] knows of a host.
@@ -34,7 +36,8 @@ type Host struct {
 
 	// The host's own report, as of a time.
 	Free        int64
-	Spare       int // more rebuilds that it would take
+	Shedding    bool // it wants some of its shelves moved
+	Spare       int  // more rebuilds that it would take
 	AsOf        time.Time
 	StatusCount uint32 // how many statuses the host has sent
 }
