@@ -44,6 +44,11 @@ func (g *Gatherer) CheckEncodings(ctx context.Context, check EncodingCheck) (map
 	ctx = rpc.WithClass(ctx, rpc.Repair)
 	files := slices.DeleteFunc(r.files(ctx, check.Places), func(f *file) bool { return f.head() == nil })
 
+	for _, f := range files {
+		if f.layout.Stripes() == 0 { // Its head is all that there is to read.
+			wrong[f.Offset] = newEncoder(f).wrongSlots()
+		}
+	}
 	q, unread, encoders := proved(r.code, noTarget), map[*file]bool{}, map[*file]*encoder{}
 	for batch := range r.batches(q, stripesOf(files, unread)) {
 		began, rows := time.Now(), r.race(ctx, q, batch)

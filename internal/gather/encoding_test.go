@@ -173,3 +173,10 @@ func TestAFileWithJustKRightSlotsIsNotFoundAllWrong(t *testing.T) {
 		knownbug.Shows(t, "B16", err)
 	})
 }
+
+// B202: repair waits until a lost file has been read, and an empty one has no stripe to read.
+func TestACheckOfEncodingsReadsAnEmptyFile(t *testing.T) {
+	simulate(t, []int{0}, func(t *testing.T, s *swarm) {
+		s.wantWrong(map[int]group.Indexes{0: nil})
+	})
+}
