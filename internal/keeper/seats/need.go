@@ -72,7 +72,7 @@ func Needs(rec *group.Record, holder func(group.HostNum) Holder) []Need {
 	var needs []Need
 	for i, seat := range rec.Seats {
 		h, fault := holder(seat.Host), FaultOf(rec, i)
-		reason, since := reasonFor(rec.ID, fault, h)
+		reason, since := reasonFor(rec, fault, h)
 		if reason == 0 && rec.Redraw.Due.Has(i) {
 			reason, since = Departing, h.SinceMS
 		}
@@ -125,15 +125,15 @@ func setMargins(rec *group.Record, needs []Need) {
 	}
 }
 
-// knownHoles returns the slots that a need is for, unless it may be for all of them.
+// knownHoles returns the slots that a need's shelf lacks, unless it may lack all of them.
 func knownHoles(rec *group.Record, need Need) []int64 {
-	if need.Reason != Holed {
+	if need.Reason != Holed && need.Reason != Departing {
 		return nil
 	}
 	return FaultOf(rec, need.Shelf.Index).Holes
 }
 
-func reasonFor(id group.ID, t group.Fault, h Holder) (Reason, int64) {
+func reasonFor(rec *group.Record, t group.Fault, h Holder) (Reason, int64) {
 	switch {
 	case t.Kind == group.Lost:
 		return Lost, t.UnixMS
@@ -147,12 +147,18 @@ func reasonFor(id group.ID, t group.Fault, h Holder) (Reason, int64) {
 		return AtRisk, withHoles(t, h.SinceMS)
 	case h.Presence == Leaving:
 		return Departing, h.SinceMS
+	case h.Shed.Takes(rec.ID) && !awaitsRepair(rec, t):
+		return Departing, h.SinceMS
 	case t.Kind == group.Holed:
 		return Holed, t.UnixMS
-	case h.Shed.Takes(id):
-		return Departing, h.SinceMS
 	}
 	return 0, 0
+}
+
+// awaitsRepair reports whether a seat has holes that a repair should fill. Those of a lost or partial file may stay for ever.
+func awaitsRepair(rec *group.Record, t group.Fault) bool {
+	fillable := func(offset int64) bool { return seatsWith(rec, offset) >= rec.Code.K && !rec.IsPartial(offset) }
+	return t.Kind == group.Holed && (len(t.Holes) == 0 || slices.ContainsFunc(t.Holes, fillable))
 }
 
 // withHoles returns the date of a silence, or of the seat's holes if they are older.

@@ -247,3 +247,29 @@ func TestANewFaultDoesNotHideTheAgeOfAHole(t *testing.T) {
 		}
 	}
 }
+
+// B203: the holes of a lost file are never filled, so a shelf that waited for that would never move.
+func TestAShelfIsShedThoughItHasHolesThatNobodyCanFill(t *testing.T) {
+	rec := seatstest.Sealed(1)
+	firstSheds := func(num group.HostNum) Holder {
+		if num == rec.Seats[0].Host {
+			return Holder{Shed: group.CutAfter(rec.ID)}
+		}
+		return Holder{}
+	}
+	spare := rec.Code.N - rec.Code.K
+	for index := range spare {
+		AddHoles(rec, index, []int64{0}, 1)
+	}
+	if need := Needs(rec, firstSheds)[0]; need.Reason != Holed {
+		t.Errorf("with a hole that can be filled, the need is %+v", need)
+	}
+	AddHoles(rec, spare, []int64{0}, 1)
+	needs := Needs(rec, firstSheds)
+	if needs[0].Reason != Departing {
+		t.Errorf("with the hole of a lost file, the need is %+v", needs[0])
+	}
+	if needs[1].Margin != -1 {
+		t.Errorf("the lost file has a margin of %d", needs[1].Margin)
+	}
+}

@@ -55,7 +55,7 @@ func countGroup(o *api.SwarmOverview, rec *group.Record, files int64, needs []se
 			spare, o.Now.Lost = spare-1, o.Now.Lost+files
 		case seats.AtRisk:
 			spare, o.Now.AtRisk = spare-1, o.Now.AtRisk+files
-		case seats.Holed:
+		case seats.Holed, seats.Departing:
 			for _, offset := range seats.FaultOf(rec, need.Shelf.Index).Holes {
 				holes[offset]++
 				o.Now.Lost++
