@@ -91,3 +91,27 @@ func TestAShelfThatALostCatalogHasSeatedIsNotHeldUntilItIsProved(t *testing.T) {
 		})
 	})
 }
+
+// B201: a shelf fails as a whole, but its other files are still on it.
+func TestAFileIsNotLostForTheDamageOfAnotherOnItsShelves(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		spoiled, sound := s.put(1000), s.put(2000)
+		holders, id, _ := s.awaitIndexed(spoiled)
+		if _, other, _ := s.awaitIndexed(sound); other != id {
+			t.Fatal("the files are in different groups")
+		}
+		s.refuseRebuilds(s.hosts...)
+		entry, _ := s.encode(spoiled.data)
+		for _, h := range holders {
+			s.rotByteAt(h, entry, 0)
+		}
+		s.await("the damaged file to be lost", func() bool {
+			report, _ := s.client.Stat(t.Context(), spoiled.cid)
+			return report.State == api.FileLost
+		})
+		if report, err := s.client.Stat(t.Context(), sound.cid); err != nil || report.State != api.FileUnavailable {
+			t.Errorf("stat says %q of the other, %v", report.State, err)
+		}
+	})
+}

@@ -11,9 +11,12 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -80,8 +83,9 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 	code, counts := c.record.Code, map[string]int{}
 	overdue := time.Now().Add(-s.Settings.ProofPeriod() - s.Deadline.ProofLimit())
 	proved := s.gatherLastProofs(ctx, v, api.TicketID{Group: c.record.ID, Offset: c.place.Offset}, code.N)
+	states := s.slotStates(ctx, v, c)
 	for i, peer := range s.PeersOf(c.record) {
-		state := v.SlotState(c.record, i, c.place.Offset)
+		state := states[i]
 		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record)
 		if proved[i].IsZero() && state != view.Lost {
 			proved[i] = since
@@ -96,6 +100,31 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 		})
 	}
 	return slots, fileState(code, counts[view.Held], counts[view.Lost])
+}
+
+// slotStates returns the states of a copy's slots. A shelf is lost as a whole when any of its slots fails, so
+// before a file is called lost its slots on such shelves are challenged. One that passes is only suspect.
+func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []string {
+	states := make([]string, len(c.record.Seats))
+	for i := range states {
+		states[i] = v.SlotState(c.record, i, c.place.Offset)
+	}
+	if c.state(v) != api.FileLost {
+		return states
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
+	defer cancel()
+	task.Each(len(states), func(i int) {
+		holder := v.Host(c.record.Seats[i].Host)
+		if states[i] != view.Lost || !holder.Reachable() || seats.Lacks(c.record, i, c.place.Offset) {
+			return
+		}
+		q := challenge.NewQuestion(holder.Record.Peer, group.ShelfID{Group: c.record.ID, Index: i}, group.List{c.place})
+		if a, err := s.Challenger.Ask(ctx, s.Client, q); err == nil && a.Slots == judge.Passed {
+			states[i] = view.Suspect
+		}
+	})
+	return states
 }
 
 // provedSince returns the earliest that a slot's last proof can have been, for when
