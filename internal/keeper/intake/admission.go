@@ -19,6 +19,9 @@ func (s *Service) Admit(v *view.View, span int64) error {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: with this file, losing a region would take " +
 			planner.Forecast(network, after).Round(time.Second).String() + " to heal, which is too near the deadline or past it; it needs more hosts or faster links"}
 	}
+	if !v.Room.Admits(span * int64(network.Code.N)) {
+		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: the room that its hosts have left is kept for repairs; it needs more hosts or space"}
+	}
 	return nil
 }
 

@@ -126,7 +126,7 @@ func (w constraints) withoutAvoid() constraints { return constraints{room: w.roo
 // gradeOf returns how well a host meets some constraints.
 func (s *Service) gradeOf(h *view.Host, w constraints) grade {
 	switch {
-	case !h.Answering() || h.Status.Crowded || h.Status.Free < w.room || w.avoids(h):
+	case !h.Answering() || h.Status.Crowded || h.Status.Free < w.room+s.View().Room.KeptOn(h) || w.avoids(h):
 		return unusableHost
 	case s.hostChecks.failing(h.Num, s.Deadline):
 		return failingHost

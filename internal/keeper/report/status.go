@@ -86,7 +86,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	if r.ProofLag = v.ProofLag.Seconds(); s.load.Behind(v.ProofLag) {
 		r.Storing, r.Warnings = false, append(r.Warnings, intake.LagWarning(v.ProofLag))
 	} else if err := s.intake.Admit(v, slot.Align); err != nil && r.Storing {
-		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts or faster links")
+		r.Storing, r.Warnings = false, append(r.Warnings, "the swarm holds all that it could heal in time; it needs more hosts, room or faster links")
 	}
 
 	if r.StormHeal > r.Deadline && s.intake.EnoughHosts(v) {

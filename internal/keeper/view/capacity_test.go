@@ -1,7 +1,9 @@
 package view
 
 import (
+	"math"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
@@ -26,5 +28,47 @@ func TestEmptyHostsAddLittleToWhatCanBeHealed(t *testing.T) {
 	// With no gain at all, a full swarm would have nothing to give them.
 	if before != 100e6 || after <= before || after > before*102/100 {
 		t.Errorf("the links went from %d to %d", before, after)
+	}
+}
+
+// roomOf measures a swarm of 2 of 4 whose shelves have 100 bytes, after edit has changed each host.
+func roomOf(hosts int, edit func(*Host)) (*View, Room) {
+	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, 4)
+	v := new(View)
+	for num := range hosts {
+		h := Host{Host: placement.Host{Num: group.HostNum(num + 1)}, Record: catalog.Host{Standing: api.Good}, Shelves: 100, StatusAt: time.Now()}
+		edit(&h)
+		v.Add(h)
+		v.Holdings.Bytes += 100 * int64(h.Shelves)
+	}
+	return v, v.MeasureRoom(code)
+}
+
+func TestStoresLeaveRoomForRepairs(t *testing.T) {
+	free := func(bytes int64) func(*Host) { return func(h *Host) { h.Status.Free = bytes } }
+	for name, c := range map[string]struct {
+		hosts  int
+		edit   func(*Host)
+		admits bool
+	}{
+		"over a tenth is free":            {100, free(1100), true},
+		"under a tenth is":                {100, free(900), false},
+		"what is over fits no shelf":      {100, free(1099), false},
+		"one host has more than a storm":  {10, free(1900), false},
+		"no shelf has anywhere to go":     {4, free(0), true},
+		"hosts claim all that there is":   {100, free(math.MaxInt64), true},
+		"hosts have yet to be heard from": {100, func(h *Host) { h.StatusAt = time.Time{} }, true},
+		"lost shelves are waiting for it": {100, func(h *Host) {
+			if h.Status.Free = 1100; h.Num <= 2 {
+				h.Record.Standing = api.Gone
+			}
+		}, false},
+	} {
+		if _, room := roomOf(c.hosts, c.edit); room.Admits(400) != c.admits {
+			t.Errorf("%s: %+v admits a file: %v", name, room, !c.admits)
+		}
+	}
+	if v, room := roomOf(100, func(h *Host) { h.Shelves = 15 }); room.KeptOn(v.Host(1)) != 200 {
+		t.Errorf("a host with 15 shelves keeps %d bytes, and not room for two", room.KeptOn(v.Host(1)))
 	}
 }

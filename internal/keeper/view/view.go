@@ -50,6 +50,7 @@ type View struct {
 	Link     int64           // of the host of a typical shelf, in bytes a second; zero if unknown
 	Holders  int             // hosts that are answering, and have shelves
 	Capacity Capacity
+	Room     Room
 	Reach    judge.Reach // how many seats the keepers miss, all together
 	Heard    time.Time   // see [View.HeardSince]; zero while the keeper suspects its own network
 	Swarm    planner.Swarm

@@ -16,8 +16,8 @@ type Holdings struct {
 }
 
 const (
-	// stormShare of the hosts, lost all at once, is the storm that a swarm must heal in time.
-	stormShare = 0.05
+	// StormShare of the hosts, lost all at once, is the storm that a swarm must heal in time.
+	StormShare = 0.05
 	// AdmitShare of the deadline is the longest forecast at which stores are taken. Storms have
 	// taken up to 0.06 longer than their forecasts, and hosts leave after stores have stopped.
 	AdmitShare = 0.85
@@ -39,9 +39,9 @@ const (
 // twentieth of the hosts left now, all at once.
 func Forecast(network settings.Network, h Holdings) time.Duration {
 	d, code := network.Deadline, network.Code
-	lost, surviving := stormShare*float64(h.Bytes), 1-stormShare
+	lost, surviving := StormShare*float64(h.Bytes), 1-StormShare
 	proofs := float64(h.Slots) * proofBytes / network.ProofPeriod().Seconds()
-	byLinks := seconds(lost*Cost(code)+stormShare*float64(h.Slots)*slotBytes, surviving*(float64(h.Links)-proofs))
+	byLinks := seconds(lost*Cost(code)+StormShare*float64(h.Slots)*slotBytes, surviving*(float64(h.Links)-proofs))
 	byDisks := seconds(lost*float64(code.D), surviving*float64(h.Disks)) // a helper reads a whole block for each share
 
 	noticed := d.NoticeLoss()

@@ -1,0 +1,79 @@
+package keeper_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// limitSpace restarts some hosts with a limit.
+func (s *swarm) limitSpace(space int64, hosts ...*node) {
+	stop(hosts...)
+	for _, h := range hosts {
+		h.space = space
+		s.start(h)
+	}
+	time.Sleep(s.deadline.Grace())
+}
+
+// B204: stores took all the room that there was, and left none for repairs.
+func TestASwarmThatIsFullCanStillReplaceAHost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.limitSpace(14<<20, s.hosts...)
+		for err := error(nil); err == nil; time.Sleep(s.deadline.Prompt()) {
+			ctx, cancel := context.WithTimeout(t.Context(), s.deadline.Grace())
+			data := random(ownGroup)
+			if _, err = s.client.Put(ctx, bytes.NewReader(data), int64(len(data))); err != nil && client.CodeOf(err) != client.Busy {
+				t.Fatal(err)
+			}
+			cancel()
+		}
+		if files := s.anyStatus().Files; files < 7 { // of the 14 that would fit
+			t.Errorf("the swarm took only %d files", files)
+		}
+		s.hosts[0].stop()
+		time.Sleep(time.Duration(s.deadline))
+		status := s.anyStatus()
+		if status.SlotsLost > 0 {
+			t.Errorf("a deadline after a host has left, %d slots are lost", status.SlotsLost)
+		}
+		if status.Storing || !slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "room") }) {
+			t.Errorf("status does not say that the swarm is full: %q", status.Warnings)
+		}
+	})
+}
+
+func TestALoweredSpaceFreesAShelfOfAGroupWithALostFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addHosts(4)
+		lost, sound := s.put(1000), s.put(400<<10)
+		old, _, _ := s.awaitIndexed(lost)
+		entry, _ := s.encode(lost.data)
+		for _, h := range old {
+			s.rotByteAt(h, entry, 0)
+		}
+		s.awaitStatus("the holes", func(r api.SwarmReport) bool { return r.Holes == int64(s.code.N) })
+
+		holder := slices.DeleteFunc(s.awaitWhole(sound), func(h *node) bool { return slices.Contains(old, h) })[0]
+		s.limitSpace(64<<10, holder)
+		s.awaitWhole(sound, holder)
+		s.await("the handover", func() bool { return len(s.shelvesOn(holder)) == 0 })
+		time.Sleep(time.Duration(s.deadline))
+		var err error
+		if len(s.filesOn(holder, ".trash")) > 0 {
+			err = errors.New("the host is still over its limit")
+		}
+		knownbug.Shows(t, "B203", err)
+	})
+}

@@ -1,0 +1,64 @@
+package view
+
+import (
+	"math"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
+)
+
+// roomMargin is how many times a loss the room that is kept for it must be. The lost hosts' own room
+// goes with them, and a host can take no shelf of a group in which it has a seat.
+const roomMargin = 2
+
+// Room is the disk space that stores must leave for repairs.
+type Room struct {
+	// Short is by how many bytes the swarm's free space is below what repairs may need. It is
+	// negative if some is left for stores.
+	Short int64
+	// Reserve is the bytes that must stay free in the swarm for each byte that it holds. It is
+	// zero with n hosts or fewer, as a shelf then has nowhere to go.
+	Reserve float64
+	// Shelf is the bytes of a mean shelf.
+	Shelf int64
+}
+
+// MeasureRoom works out the room that it takes to rebuild the shelves that have to move already, and
+// then those of a storm, or of the fullest host if that is more. Hosts that have yet to answer are left out.
+func (v *View) MeasureRoom(code erasure.Code) (r Room) {
+	var seats, held, owed, free, most int64
+	for h := range v.All() {
+		seats += int64(h.Shelves)
+	}
+	r.Shelf = v.Holdings.Bytes / max(1, seats)
+	members := 0
+	for h := range v.All() {
+		switch shelves := int64(h.Shelves); {
+		case h.Record.Standing != api.Good:
+			owed += shelves * r.Shelf
+		case !h.StatusAt.IsZero():
+			members, held, most = members+1, held+shelves*r.Shelf, max(most, shelves)
+			free += min(h.Status.Free-h.Status.Free%max(1, r.Shelf), maxFree) // Only whole shelves count.
+		}
+	}
+	if members > code.N {
+		r.Reserve = roomMargin * max(planner.StormShare, float64(most)/float64(max(1, seats)))
+		r.Short = owed + int64(r.Reserve*float64(held+owed)) - free
+	}
+	return r
+}
+
+// maxFree keeps the sum of what hosts claim from overflowing.
+const maxFree = 1 << 44
+
+// Admits reports whether repairs would still have their room if the swarm held so many more bytes.
+func (r Room) Admits(bytes int64) bool {
+	return r.Reserve == 0 || float64(r.Short)+(1+r.Reserve)*float64(bytes) <= 0
+}
+
+// KeptOn returns the bytes of a host's own room that stores must leave. Otherwise all the room that is left
+// could be on a few large hosts, which have seats in the very groups that need it.
+func (r Room) KeptOn(h *Host) int64 {
+	return int64(math.Ceil(r.Reserve*float64(h.Shelves-h.Unfilled))) * r.Shelf
+}

@@ -1,0 +1,24 @@
+# B204: stores filled every host, and left no room for repairs
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, 24 hosts with a `--space` were given files until `put` said `busy`.
+`status` said that stores were taken, and had no warning. One host was then killed, and its slots were still lost after two deadlines (P54, P4). With the swarm four fifths full they healed in 15 s.
+
+## Cause
+Admission weighed the hosts' links and the speed of their disks, and never their room. A store could take a host's last byte.
+
+## Fix
+Stores leave room for repairs (`view/room.go`). The loss that is allowed for is a twentieth of the bytes, or the fullest host's if that is more, and twice that is kept.
+- The swarm refuses stores unless it has that much free, in whole shelves, besides the room for shelves that have to move already. `status` then warns.
+- Each host takes no store in its own part of that room. Otherwise all of it could be on a few large hosts, which have seats in the very groups that need it.
+
+A swarm of n hosts or fewer keeps nothing, as a shelf has nowhere to go there.
+
+## Cost
+A swarm of twenty like hosts or more holds about 9% less in the same space, and each host keeps room for one shelf at least. A smaller swarm gives up more: 29% with five hosts.
+Stores also wait while the trash or lost shelves take up that room. The rule goes by the mean shelf and by the hosts' own word, so a shelf that is far larger than the rest can still find no host.
+
+## Tests
+`TestASwarmThatIsFullCanStillReplaceAHost` in `internal/keeper`, and `TestStoresLeaveRoomForRepairs` in `internal/keeper/view`.
