@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, 24 hosts with a `--space` were given files until `put` said `busy`.
+Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, 24 hosts with a `--space` were given files until `put` took no more.
 `status` said that stores were taken, and had no warning. One host was then killed, and its slots were still lost after two deadlines (P54, P4). With the swarm four fifths full they healed in 15 s.
 
 ## Cause
@@ -17,7 +17,7 @@ Stores leave room for repairs (`view/room.go`). The loss that is allowed for is 
 A swarm of n hosts or fewer keeps nothing, as a shelf has nowhere to go there.
 
 ## Cost
-A swarm of twenty like hosts or more holds about 9% less in the same space, and each host keeps room for one shelf at least. A smaller swarm gives up more: 29% with five hosts.
+A swarm of twenty like hosts or more holds about 9% less in the same space (380 files for 415 in that run), and each host keeps room for one shelf at least. A smaller swarm gives up more: 29% with five hosts.
 Stores also wait while the trash or lost shelves take up that room. The rule goes by the mean shelf and by the hosts' own word, so a shelf that is far larger than the rest can still find no host.
 
 ## Tests
