@@ -84,6 +84,11 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B176](b176-a-restore-sleeps-through-its-timeout.md) | `get --list` sleeps through the last seconds of its `--timeout`, and fails files that can be read | fixed |
 | [B185](b185-restarts-prolong-a-scan.md) | keepers that kept restarting never ended a recovery scan | fixed |
 | [B186](b186-a-refused-shelf-held-up-another.md) | a shelf that the free hosts kept refusing held up the repair of another | fixed |
+| [B200](b200-a-half-made-shelf-took-its-own-room.md) | an interrupted rebuild took up the room that it needed to go on | fixed |
+| [B201](b201-lost-for-a-neighbours-damage.md) | `stat` called a whole file lost, because another on its shelves was damaged | fixed |
+| [B202](b202-an-empty-file-stayed-lost.md) | an empty file stayed lost after its hosts had their slots back | fixed |
+| [B203](b203-a-lost-file-pinned-its-shelves.md) | a lowered `--space` never freed a shelf whose group had a lost file | **partly fixed** |
+| [B204](b204-stores-left-no-room-for-repairs.md) | stores filled every host, and left no room for repairs | fixed |
 | [B210](b210-remove-deleted-a-young-file.md) | `put --remove` deleted files that had just been written to | fixed |
 | [B211](b211-a-full-pipe-outlasts-the-timeout.md) | a pipe that did not move outlasted `--timeout` and an interrupt | fixed |
 | [B212](b212-slow-downloads-fill-a-gateway.md) | slow downloads took a gateway to three times its bound on memory | fixed |
