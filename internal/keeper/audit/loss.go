@@ -34,7 +34,7 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 	holder, _ := s.Catalog.Host(held.Seat.Host)
 	for _, c := range holder.Complaints {
 		if c.Group == held.Shelf.Group {
-			since = min(since, time.Duration(c.MadeMS)*time.Millisecond)
+			since = min(since, time.Duration(c.MadeMS)*time.Millisecond-s.ClockSetBy())
 		}
 	}
 	// The stall is written first: if this keeper died after writing the loss, no other would
@@ -43,7 +43,7 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 	if rec, ok := s.Catalog.Group(held.Shelf.Group); ok && why == judge.Stalled && held.StandsIn(rec) {
 		_ = s.RecordOffence(ctx, holder, judge.Stall, held.Shelf.Group) // If this fails, the next stall will do.
 	}
-	if err := s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Lose(rec, held.Shelf.Index, since.Milliseconds()) }); err != nil {
+	if err := s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Lose(rec, held.Shelf.Index, s.DateMS(since)) }); err != nil {
 		s.withAudit(held.Seat.Host, func(a *hostAudit) { set(&a.unrecorded, held, since.Milliseconds()) })
 		return err
 	}
@@ -77,7 +77,7 @@ func (s *Service) recordWait(ctx context.Context, held groups.Holding, seed slot
 	since := s.lastSound(held)
 	err := s.groups.Amend(ctx, held, func(rec *group.Record) {
 		seats.MarkLate(rec, held.Shelf.Index, seed)
-		seats.MarkUnanswered(rec, held.Shelf.Index, wait, overdue, since.Milliseconds())
+		seats.MarkUnanswered(rec, held.Shelf.Index, wait, overdue, s.DateMS(since))
 	})
 	if err == nil && overdue != 0 {
 		s.Log.Info("proof overdue", "group", held.Shelf.Group, "index", held.Shelf.Index, "host", s.HostName(held.Seat.Host), "for", wait)
@@ -97,7 +97,8 @@ func (s *Service) countUnrecorded(h members.OwnHost, a *hostAudit) {
 			delete(a.unrecorded, held)
 			continue
 		}
-		sum.Slots, sum.SinceMS = sum.Slots+int64(s.ContentsOf(rec).Files), min(cmp.Or(sum.SinceMS, sinceMS), sinceMS)
+		date := s.DateMS(time.Duration(sinceMS) * time.Millisecond)
+		sum.Slots, sum.SinceMS = sum.Slots+int64(s.ContentsOf(rec).Files), min(cmp.Or(sum.SinceMS, date), date)
 	}
 	if was := h.Status.Unrecorded; sum.Slots != was.Slots || sum.SinceMS != was.SinceMS {
 		h.Monitor.Publish(func(p *view.Status) { p.Unrecorded.Slots, p.Unrecorded.SinceMS = sum.Slots, sum.SinceMS })

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -38,6 +39,19 @@ func TestAStallIsWrittenDownBeforeTheLoss(t *testing.T) {
 		check(t, k.RecordLoss(t.Context(), held, judge.Stalled))
 		if h, _ := k.Catalog.Host(k.Host.Num); h.Offences[judge.Stall].LastMS == 0 || h.Revision >= k.Catalog.Mark().Revision {
 			t.Errorf("stalled at %d, in write %d of %d", h.Offences[judge.Stall].LastMS, h.Revision, k.Catalog.Mark().Revision)
+		}
+	})
+}
+
+func TestALossIsDatedByTheClockAsItIsNow(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		k.Origin += 24 * time.Hour // The clock was ahead when the keeper started.
+		held, _ := groups.HoldingOf(k.Rec, k.Host.Num)
+		check(t, k.RecordLoss(t.Context(), held, judge.Admitted))
+		rec, _ := k.Catalog.Group(k.Rec.ID)
+		if age := time.Since(time.UnixMilli(rec.Faults[0].UnixMS)); age.Round(time.Second) != k.Settings.ProofPeriod() {
+			t.Errorf("the loss of a shelf that this keeper never proved is %v old", age)
 		}
 	})
 }

@@ -114,7 +114,7 @@ func TestASlowHostThatServesItsReadersKeepsItsSeatThroughAStormAndStatusWarns(t 
 func countRoutineProbes(t *testing.T, deadline, uptime, during time.Duration, storm bool) int {
 	k := newRig(t)
 	check(t, k.Catalog.AddList(k.Rec.ID, keepertest.OneFile))
-	k.Deadline, k.Started = settings.Deadline(deadline), time.Now().Add(-uptime)
+	k.Deadline, k.Started, k.Origin = settings.Deadline(deadline), k.Started.Add(-uptime), k.Origin-uptime
 	_, prober := k.AddHost()
 	probes := make(chan struct{}, 100)
 	api.ReadProbe.Handle(prober, func(context.Context, rpc.Caller, api.ReadProbeRequest) (api.Finding, error) {

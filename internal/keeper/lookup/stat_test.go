@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -79,4 +81,26 @@ func TestASlotWhoseProofIsOverdueIsNotHeld(t *testing.T) {
 			t.Errorf("a deadline later, with no proof, it is %s", state)
 		}
 	})
+}
+
+func TestAProofIsDatedByTheClockAsItIsNow(t *testing.T) {
+	for name, wrongBy := range map[string]time.Duration{"it was ahead": time.Hour, "it was behind": -time.Hour} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			k := newRig(t)
+			k.Origin += wrongBy // when the keeper started
+			k.FillSeats()
+			k.Members.AdvanceClock(k.SteadyTime(), true)
+			k.Members.MonitorOf(k.Rec.Seats[0].Host).WithHistory(func(history *judge.Host, now judge.Time) {
+				history.Hurry()
+				for _, id := range history.Due(now, []group.ID{k.Rec.ID}) {
+					history.Close(now, id, judge.Passed)
+				}
+			})
+			proved, err := k.lastProofs(t.Context(), rpc.Caller{}, api.TicketID{Group: k.Rec.ID})
+			check(t, err)
+			if age := time.Since(time.UnixMilli(proved[0])); age.Abs() > time.Millisecond {
+				t.Errorf("a proof that has just passed is %v old", age)
+			}
+		})
+	}
 }

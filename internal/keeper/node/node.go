@@ -60,6 +60,7 @@ type Node struct {
 	Challenger *challenge.Challenger
 	Health     Health
 	Started    time.Time
+	Origin     time.Duration // the steady time at Started, which is the date that the clock then gave
 
 	News      task.Signal // brings the next tick forward
 	RepairDue task.Signal // has the repairs that are waiting looked at again
@@ -78,7 +79,7 @@ const maxIdle = 10_000
 func New(cfg Config) *Node {
 	d := cfg.Settings.Deadline
 	n := &Node{
-		Config: cfg, Deadline: d, Challenger: challenge.New(cfg.Settings.ProofPeriod()), Started: time.Now(),
+		Config: cfg, Deadline: d, Challenger: challenge.New(cfg.Settings.ProofPeriod()), Started: time.Now(), Origin: time.Duration(time.Now().UnixNano()),
 		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(&cfg),
 	}
 	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: cfg.Connections(maxIdle), Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf})
@@ -103,8 +104,19 @@ func (n *Node) Starting() bool { return time.Since(n.Started) < n.Deadline.Start
 func (n *Node) ReuseTime(took time.Duration) time.Duration { return min(10*took, n.Deadline.Move()) }
 
 // SteadyTime returns the time since 1970, unmoved by later changes to the clock.
-func (n *Node) SteadyTime() time.Duration {
-	return time.Duration(n.Started.UnixNano()) + time.Since(n.Started)
+func (n *Node) SteadyTime() time.Duration { return n.Origin + time.Since(n.Started) }
+
+// ClockSetBy returns how far the clock has been put forward since this keeper started.
+func (n *Node) ClockSetBy() time.Duration {
+	return (time.Duration(time.Now().UnixNano()) - n.SteadyTime()).Round(time.Second)
+}
+
+// DateMS returns a steady time as a date by the clock as it is now, in milliseconds since 1970. Zero stays zero.
+func (n *Node) DateMS(steady time.Duration) int64 {
+	if steady == 0 {
+		return 0
+	}
+	return (steady + n.ClockSetBy()).Milliseconds()
 }
 
 // KnownFor returns the time since this keeper first asked about a date in the catalog. No clock need be right for that.

@@ -98,6 +98,6 @@ func (s *Service) listShelves(v *view.View, num group.HostNum, detail *api.HostD
 	for i := range detail.Shelves {
 		shelf := &detail.Shelves[i]
 		shelf.ProofMS = max(0, s.repair.MoveProof(shelf.ID.Group, num).UnixMilli())
-		shelf.ProofMS = max(shelf.ProofMS, s.members.MonitorOf(num).LastProof(shelf.ID.Group).Milliseconds())
+		shelf.ProofMS = max(shelf.ProofMS, s.DateMS(s.members.MonitorOf(num).LastProof(shelf.ID.Group)))
 	}
 }
