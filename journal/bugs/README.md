@@ -105,6 +105,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B224](b224-no-upgrade-from-the-first-version.md) | a network that was made by the version at f0f747d cannot be upgraded | **open** |
 | [B225](b225-forgotten-keeper-not-warned-of.md) | after a lost catalog, nothing warned of a plain keeper that did not come back | fixed |
 | [B230](b230-a-full-disk-forgets-a-saved-file.md) | a keeper whose disk filled forgot a file that it had saved, once it was restarted | fixed |
+| [B232](b232-proofs-dated-by-an-old-clock.md) | after a keeper's clock was set, it went on dating proofs and losses by the old one | fixed |
 | [B250](b250-revoked-while-hosts-were-away.md) | revoking a keeper's key lost the files of hosts that were away | **partly fixed** |
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
 | [B252](b252-readable-file-struck-out.md) | `purge --absent` struck out a file that was being read from revoked hosts | fixed |
