@@ -12,6 +12,8 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
@@ -75,5 +77,21 @@ func TestALoweredSpaceFreesAShelfOfAGroupWithALostFile(t *testing.T) {
 			err = errors.New("the host is still over its limit")
 		}
 		knownbug.Shows(t, "B203", err)
+	})
+}
+
+func TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.spare...)
+		s.awaitIndexed(s.f)
+		s.overwrite(s.holders[0], s.shelvesOn(s.holders[0])[0], 0, make([]byte, shelf.SlotsAt+slot.Align))
+		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
+		time.Sleep(time.Duration(s.deadline))
+		var err error
+		if s.anyStatus().SlotsLost > 0 {
+			err = errors.New("the slot is still lost after a deadline")
+		}
+		knownbug.Shows(t, "B205", err)
 	})
 }
