@@ -96,8 +96,8 @@ func (s *Service) countUnwritten(h *view.Host, r *api.SwarmReport) {
 	if h.Retired() || h.Shelves == 0 {
 		return
 	}
-	if h.Status.Standing == api.Silent {
-		s.noteLoss(r, h.Status.SilentMS)
+	if since, silent := h.Silence(); silent {
+		s.noteLoss(r, since)
 	}
 	s.noteLoss(r, h.Status.Unrecorded.SinceMS)
 	if !h.Status.Unrecorded.Gone {

@@ -107,12 +107,21 @@ func (h *Host) Standing() api.Standing {
 	return h.Status.Standing
 }
 
+// Silence reports whether the host's keeper finds it silent, and since when. Until a keeper that has
+// just started has pinged the host, the downtime that the catalog has saved stands for that.
+func (h *Host) Silence() (sinceMS int64, silent bool) {
+	if h.Status.Standing == "" && h.Record.Downtime > 0 {
+		return h.Record.DownSinceMS, h.Record.DownSinceMS != 0
+	}
+	return h.Status.SilentMS, h.Status.Standing == api.Silent
+}
+
 // ApparentSilence reports whether the host is to be shown as silent, and since when. A status
 // stands still while the host's keeper is out of reach, or has stopped its clock, so an old
 // one says nothing in the host's favour. That is no evidence against it, and moves no seat.
 func (h *Host) ApparentSilence() (sinceMS int64, silent bool) {
-	if h.Status.Standing == api.Silent {
-		return h.Status.SilentMS, true
+	if since, silent := h.Silence(); silent {
+		return since, true
 	}
 	return h.StatusAt.UnixMilli(), h.Stale
 }
