@@ -167,16 +167,16 @@ func (h *history) wantSeated(f *Finding) {
 	for p, seats := range h.seatsOf() {
 		for i := range p.holdings {
 			stopped := h.stoppedFor(p, i)
-			lost, served := record.Span{From: record.Forever}, record.Time(0)
+			lost, served := record.Span{From: record.Forever}, record.Seats{}
 			for _, s := range seats {
 				if h.serves(p, i, s.Hosts[i], s.Span) {
-					lost.From, served = record.Forever, s.From
+					lost.From, served = record.Forever, s
 					continue
 				}
 				if sweep, ok := arriving(p.holdings[i], s.Hosts[i], s.Span); !ok {
 					since := h.lostSince(p, i, s)
-					if h.rebuiltAfterLostCatalog(p, i, s, since) {
-						since = max(since, served)
+					if h.rebuiltAfterLostCatalog(p, i, s, since) || h.backAfterLostCatalog(i, served, s) {
+						since = max(since, served.From)
 					}
 					lost = record.Span{From: min(lost.From, since), To: s.From}
 				} else if lost.From != record.Forever {
@@ -198,6 +198,18 @@ func (h *history) wantSeated(f *Finding) {
 func (h *history) rebuiltAfterLostCatalog(p *placing, index int, s record.Seats, lost record.Time) bool {
 	i := newestOn(p.holdings[index], s.Hosts[index], s.To)
 	return i >= 0 && p.holdings[index][i].came.From > lost && h.catalogLost(record.Span{From: lost, To: p.holdings[index][i].came.From})
+}
+
+// backAfterLostCatalog reports whether a catalog that was lost between two reports may have had no better
+// holder than the host that the second names: that host, though mostly down, has been back, and the one that
+// served in the first has been unfit. That too is a second loss.
+func (h *history) backAfterLostCatalog(index int, served, s record.Seats) bool {
+	host := s.Hosts[index]
+	return served.Hosts != nil && slices.ContainsFunc(h.catalogLosses(), func(loss record.Span) bool {
+		since := record.Span{From: loss.To, To: s.From}
+		return served.To <= loss.To && loss.To < s.From && h.unfit(served.Hosts[index]).Touches(since) &&
+			h.under(host, record.Down).Touches(s.Span) && since.Minus(h.surelyDown(host)).Length() > 0
+	})
 }
 
 func (h *history) serves(p *placing, index int, host string, when record.Span) bool {

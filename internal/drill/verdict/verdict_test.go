@@ -468,6 +468,11 @@ var cases = []struct {
 		s.reseatsTrickler().fault("k", 40, 41, down, record.Forgets)
 		s.seats(120, "a", "b", "c")
 	}},
+	{"a host that is mostly down is given its old seat again", "repaired", func(s *story) { s.reseatsAbsentee(dishonest) }},
+	{"by a lost catalog, in which its successor lies", "", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70) }},
+	{"but not if its successor is sound", "repaired", func(s *story) { s.reseatsAbsentee().loseCatalog(70) }},
+	{"nor if it has never been back", "repaired", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70).fault("a", 60, forGood, down) }},
+	{"and the seat must move again in time", "repaired", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70).seats(112, "a", "b", "c") }},
 	{"a lost catalog need not count a dead copy, if an earlier try of its file is sound", "", func(s *story) { s.deadBesideATry("x", "y", "z") }},
 	{"but must if that has too few slots as well", "counted warned", func(s *story) { s.deadBesideATry("x", "", "") }},
 	{"an erased slot is not counted yet", "", func(s *story) { s.erased(49).status(47.4) }},
@@ -885,6 +890,10 @@ var cases = []struct {
 		s.fault("k", 22, 23, down)
 	}},
 	{"too little is done", "progress", func(s *story) { s.Runs[0].Least.Fetches = 2 }},
+	{"too few stores are made", "progress", func(s *story) { s.refusedWhileShort() }},
+	{"the rest are refused for want of hosts", "", func(s *story) { s.refusedWhileShort(60) }},
+	{"or one is refused with hosts enough", "progress", func(s *story) { s.refusedWhileShort(60, 90) }},
+	{"or the hosts come back while it waits", "progress", func(s *story) { s.refusedWhileShort(70.5) }},
 	{"stores never resume", "progress", func(s *story) {
 		s.store("new", "", 141, failed(record.Busy))
 		s.store("new", "", 142, failed(record.Busy))
@@ -1060,6 +1069,33 @@ func (s *story) reseatsTrickler() *story {
 	s.seats(86, "a", "b", "c")
 	s.gain("e", 0, 90)
 	return s
+}
+
+// reseatsAbsentee has a be mostly down from 20 s on, and lose its seat to d. It has it again at 86 s.
+func (s *story) reseatsAbsentee(ofSuccessor ...record.Effect) *story {
+	s.fault("a", 20, forGood, down)
+	s.Faults[len(s.Faults)-1].Firm = span(20, 24)
+	s.gain("d", 0, 35)
+	s.fault("d", 65, forGood, ofSuccessor...)
+	s.seats(69, "d", "b", "c")
+	s.seats(86, "a", "b", "c")
+	return s
+}
+
+func (s *story) loseCatalog(t float64) *story {
+	s.fault("k", t, t+1, down, record.Forgets)
+	return s
+}
+
+// refusedWhileShort has too few hosts from 50 s to 70 s, and a store refused at each of some times. The run needs three stores.
+func (s *story) refusedWhileShort(times ...float64) {
+	s.Runs[0].Least.Stores = 3
+	for _, host := range []string{"d", "e", "x", "y", "z", "c"} {
+		s.fault(host, 50, 70, record.Full)
+	}
+	for _, t := range times {
+		s.store("new", "", t, failed(record.Busy))
+	}
 }
 
 // deadBesideATry loses the catalog and all but one slot of the file, which had been tried on some other hosts first.

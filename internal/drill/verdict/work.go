@@ -67,8 +67,27 @@ func (h *history) served() (stores, fetches int) {
 	return stores, fetches
 }
 
+// leastStores returns how many stores had to be acknowledged. That is the run's floor, unless so many were
+// made with fewer than n hosts fit, from start to end, that no swarm could reach it. Then it is nine in ten of the others.
+func (h *history) leastStores() int {
+	var tried, possible int
+	for _, s := range h.Stores {
+		if s.Manner != "" {
+			continue
+		}
+		if tried++; s.OK() || s.Minus(h.tooFewHosts).Length() > 0 {
+			possible++
+		}
+	}
+	if floor := h.run.Least.Stores; tried < floor || possible >= floor {
+		return floor
+	}
+	return possible - possible/10
+}
+
 func checkProgress(h *history, f *Finding) {
 	least := h.run.Least
+	least.Stores = h.leastStores()
 	stores, fetches := h.served()
 	f.Checked++
 	if stores < least.Stores || fetches < least.Fetches || h.run.Length() < time.Duration(least.Deadlines)*h.run.Deadline {
