@@ -34,8 +34,9 @@ type gossip struct {
 	Moves         int64              `cbor:"8,keyasint"`
 	Strays        StrayCounts        `cbor:"9,keyasint"`
 	Set           identity.SignedSet `cbor:"10,keyasint"`
-	// Unsaved has every host's complaints that the catalog refused, for a listener that has just started.
+	// Unsaved and DownSinceMS have what the catalog refused of every host, for a listener that has just started.
 	Unsaved     map[group.HostNum][]catalog.Complaint `cbor:"11,keyasint,omitempty"`
+	DownSinceMS map[group.HostNum]int64               `cbor:"27,keyasint,omitempty"`
 	FailedMove  node.FailedMove                       `cbor:"12,keyasint"`
 	WithoutVote time.Duration                         `cbor:"22,keyasint,omitempty"`
 
@@ -50,12 +51,15 @@ func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (
 	g.Moves, g.Strays, g.FailedMove = s.Hooks.Moves(), s.Hooks.Strays(), s.Health.FailedMove()
 	g.Set, g.WithoutVote = s.Self.Trust().SignedSet(), s.Health.WithoutVote()
 	if since == 0 {
-		g.Unsaved = map[group.HostNum][]catalog.Complaint{}
+		g.Unsaved, g.DownSinceMS = map[group.HostNum][]catalog.Complaint{}, map[group.HostNum]int64{}
 		for i := range v.Hosts {
 			status := &v.Hosts[i].Status
 			g.Proved = binary.AppendVarint(g.Proved, int64(status.Proved))
 			if len(status.Unrecorded.Complaints) > 0 {
 				g.Unsaved[group.HostNum(i)] = status.Unrecorded.Complaints
+			}
+			if status.Unrecorded.DownSinceMS != 0 {
+				g.DownSinceMS[group.HostNum(i)] = status.Unrecorded.DownSinceMS
 			}
 		}
 	}
@@ -86,7 +90,7 @@ func (s *Service) listenToKeepers(v *view.View) {
 			current, skew := g.Generation == s.View().Generation.Number, asked-g.Now
 			if current {
 				s.table.hearProved(g.Proved, skew)
-				s.table.hearUnsaved(g.Unsaved)
+				s.table.hearUnsaved(g.Unsaved, g.DownSinceMS)
 			}
 			if !current || !s.table.hear(keeper.ID, g.Statuses, skew, g.Generation) {
 				g.AsOf = last.AsOf
@@ -162,13 +166,18 @@ func (t *hostTable) hearProved(proved []byte, skew time.Duration) {
 	}
 }
 
-// hearUnsaved gives back to a keeper that has restarted the complaints that it could not write down.
-func (r *hostTable) hearUnsaved(unsaved map[group.HostNum][]catalog.Complaint) {
+// hearUnsaved gives back to a keeper that has restarted the complaints and downtimes that it could not write down.
+func (r *hostTable) hearUnsaved(unsaved map[group.HostNum][]catalog.Complaint, downSinceMS map[group.HostNum]int64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for num, complaints := range unsaved {
 		if h := r.hosts[num]; h != nil && len(h.status.Unrecorded.Complaints) == 0 {
 			h.status.Unrecorded.Complaints = complaints
+		}
+	}
+	for num, since := range downSinceMS {
+		if h := r.hosts[num]; h != nil && since != 0 && !h.judgedAfter(since) {
+			h.status.Unrecorded.Gone, h.status.Unrecorded.DownSinceMS = true, since
 		}
 	}
 }

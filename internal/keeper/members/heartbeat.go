@@ -47,6 +47,7 @@ type Monitor struct {
 	reachedBy       identity.ID // a keeper that reached the host when this one could not
 	reachedLateBy   identity.ID // the same, by a patient probe
 	returning       bool        // the host was gone, and is proving what it still has
+	mostlyDown      bool        // the history has the downtime that the status calls unrecorded
 }
 
 var standingTask = &task.Kind{Name: "record a standing", Limit: 64}
@@ -81,7 +82,7 @@ type Hooks struct {
 
 // updateStatus copies what the keeper has seen of a host into the status that it publishes.
 func (m *Monitor) updateStatus(now judge.Time, blind bool, p *view.Status) {
-	p.Proved, p.Unrecorded.Gone = max(p.Proved, m.history.ProvedThrough()), m.history.Gone(now)
+	p.Proved, p.Unrecorded.Gone = max(p.Proved, m.history.ProvedThrough()), m.history.Gone(now) || p.Unrecorded.DownSinceMS != 0
 	p.Reached = m.history.ProbeResult() == judge.Reached
 	p.OnlyByHosts, p.OnlySlow = p.Reached && m.reachedBy == identity.ID{}, m.history.OnlySlow(now)
 	switch silent := m.history.Silent(now); {

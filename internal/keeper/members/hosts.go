@@ -109,6 +109,7 @@ func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
 			w.history.Excuse(now)
 		}
 		if h := t.hosts[w.num]; h.monitor == w {
+			w.carryDowntime(h, s.Deadline.DowntimeLimit())
 			w.updateStatus(now, t.blind, &h.status)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/codec"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -15,7 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// Every keeper keeps on its own disk the complaints that the catalog has refused. Their hosts pass their
+// Every keeper keeps on its own disk the complaints and downtimes that the catalog has refused. Their hosts pass their
 // challenges, so a restart of all keepers, which is the cure for a full catalog, would else hide those losses.
 const (
 	complaintsFile    = "complaints"
@@ -26,8 +27,9 @@ var complaintsTask = &task.Kind{Name: "save the complaints that the catalog refu
 
 // hostComplaints is one entry of the file. It names the host by its key, as a new catalog numbers hosts anew.
 type hostComplaints struct {
-	Host       identity.ID         `cbor:"1,keyasint"`
-	Complaints []catalog.Complaint `cbor:"2,keyasint"`
+	Host        identity.ID         `cbor:"1,keyasint"`
+	Complaints  []catalog.Complaint `cbor:"2,keyasint"`
+	DownSinceMS int64               `cbor:"3,keyasint,omitempty"`
 }
 
 // savedComplaints is what the file holds.
@@ -53,13 +55,13 @@ func (s *Service) loadComplaints() {
 
 // resumeComplaints gives the saved complaints back to their hosts, once the catalog has been loaded.
 func (s *Service) resumeComplaints() {
-	unsaved := map[group.HostNum][]catalog.Complaint{}
+	unsaved, downSinceMS := map[group.HostNum][]catalog.Complaint{}, map[group.HostNum]int64{}
 	for _, entry := range *s.complaints.onDisk.Load() {
 		if h, ok := s.Catalog.HostByID(entry.Host); ok {
-			unsaved[h.Num] = entry.Complaints
+			unsaved[h.Num], downSinceMS[h.Num] = entry.Complaints, entry.DownSinceMS
 		}
 	}
-	s.table.hearUnsaved(unsaved)
+	s.table.hearUnsaved(unsaved, downSinceMS)
 	s.complaints.taken = true
 }
 
@@ -67,11 +69,13 @@ func (s *Service) resumeComplaints() {
 func (s *Service) saveComplaints(v *view.View) {
 	var list []hostComplaints
 	for h := range v.All() {
-		if complaints := h.Status.Unrecorded.Complaints; len(complaints) > 0 {
-			list = append(list, hostComplaints{h.Record.Peer.ID, complaints})
+		if u := h.Status.Unrecorded; len(u.Complaints) > 0 || u.DownSinceMS != 0 {
+			list = append(list, hostComplaints{h.Record.Peer.ID, u.Complaints, u.DownSinceMS})
 		}
 	}
-	same := func(a, b hostComplaints) bool { return a.Host == b.Host && slices.Equal(a.Complaints, b.Complaints) }
+	same := func(a, b hostComplaints) bool {
+		return a.Host == b.Host && a.DownSinceMS == b.DownSinceMS && slices.Equal(a.Complaints, b.Complaints)
+	}
 	if slices.EqualFunc(list, *s.complaints.onDisk.Load(), same) {
 		return
 	}
@@ -83,3 +87,22 @@ func (s *Service) saveComplaints(v *view.View) {
 		return err
 	})
 }
+
+// carryDowntime puts a downtime that has reached the limit in the host's status until the catalog has the
+// verdict, and takes up one that an earlier keeper left there.
+func (m *Monitor) carryDowntime(h *host, limit time.Duration) {
+	switch sinceMS := &h.status.Unrecorded.DownSinceMS; {
+	case h.retired() || *sinceMS != 0 && h.judgedAfter(*sinceMS):
+		*sinceMS = 0
+	case m.history.Downtime() >= limit:
+		*sinceMS = cmp.Or(*sinceMS, max(m.history.DownSince().Milliseconds(), h.record.SinceMS))
+	case *sinceMS != 0 && !m.mostlyDown:
+		m.history.ResumeDowntime(limit, time.Duration(*sinceMS)*time.Millisecond, false)
+	case m.history.Downtime() < limit/2:
+		*sinceMS = 0
+	}
+	m.mostlyDown = h.status.Unrecorded.DownSinceMS != 0
+}
+
+// judgedAfter reports whether the catalog has a verdict on the host that replaces a downtime of some date.
+func (h *host) judgedAfter(unixMS int64) bool { return h.retired() || h.record.SinceMS > unixMS }

@@ -100,6 +100,7 @@ func (s *Service) countUnwritten(h *view.Host, r *api.SwarmReport) {
 		s.noteLoss(r, since)
 	}
 	s.noteLoss(r, h.Status.Unrecorded.SinceMS)
+	s.noteLoss(r, h.Status.Unrecorded.DownSinceMS)
 	if !h.Status.Unrecorded.Gone {
 		r.SlotsLost += h.Status.Unrecorded.Slots
 		return

@@ -57,6 +57,8 @@ type Unrecorded struct {
 	// Complaints are those that the catalog refused. They pass to the host's next keeper, since
 	// readers avoid a host that they have caught, and may not complain again.
 	Complaints []catalog.Complaint `cbor:"4,keyasint,omitempty"`
+	// DownSinceMS dates a downtime that has reached its limit. It passes on too, since the host proves its shelves.
+	DownSinceMS int64 `cbor:"5,keyasint,omitempty"`
 }
 
 // With returns a host's record with the complaints that could not be written to it.
