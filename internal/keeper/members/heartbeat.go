@@ -1,6 +1,7 @@
 package members
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"net/netip"
@@ -31,6 +32,7 @@ type Monitor struct {
 	boot      uint64
 	checked   uint64 // the generation in which the host's mark was checked
 	checkedAt time.Duration
+	heardAt   time.Time     // when the host last answered a ping
 	paddedAt  time.Duration // when the host last answered a padded ping
 
 	// What the host was last told, so that news goes only when something has changed.
@@ -233,6 +235,9 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 		s.News.Raise()
 	}
 	w.history.Heard(now, asked)
+	last := cmp.Or(w.heardAt, h.statusAt) // or as its last keeper said
+	w.heardAt = time.Now()
+	p.Spell.Heard(s.Deadline, last, w.heardAt)
 	if sent.Before(h.statusAt) {
 		return false
 	}

@@ -96,8 +96,12 @@ func (s *Service) countUnwritten(h *view.Host, r *api.SwarmReport) {
 	if h.Retired() || h.Shelves == 0 {
 		return
 	}
-	if since, silent := h.Silence(); silent {
+	since, silent := h.Silence()
+	if silent {
 		s.noteLoss(r, since)
+	}
+	if spell := h.Status.Spell; silent || spell.Again {
+		s.noteLoss(r, spell.SinceMS)
 	}
 	s.noteLoss(r, h.Status.Unrecorded.SinceMS)
 	s.noteLoss(r, h.Status.Unrecorded.DownSinceMS)

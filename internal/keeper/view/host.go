@@ -25,6 +25,7 @@ type Status struct {
 	OnlyByHosts  bool            `cbor:"23,keyasint,omitempty"` // hosts did, and no keeper
 	OnlySlow     bool            `cbor:"30,keyasint,omitempty"` // it has lately answered some keeper late
 	SilentMS     int64           `cbor:"5,keyasint,omitempty"`
+	Spell        Spell           `cbor:"41,keyasint"`
 	Scanned      uint64          `cbor:"6,keyasint"`            // the generation in which its inventory was last taken
 	Heard        uint64          `cbor:"7,keyasint"`            // the same, unless it had lost its disk
 	Void         bool            `cbor:"37,keyasint,omitempty"` // at that inventory, a removed key had signed a shelf that has a seat

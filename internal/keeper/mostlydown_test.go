@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,10 +42,8 @@ func TestAMostlyDownHostThatAFullCatalogCouldNotRecordOutlivesItsKeeper(t *testi
 			host := holders[index]
 			time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
 			s.standIn.SetFull(true)
-			for began := time.Now(); time.Since(began) < trueDeadline; time.Sleep(up) {
-				host.stop()
-				time.Sleep(down)
-				s.start(host)
+			for began := time.Now(); time.Since(began) < trueDeadline; {
+				s.goAndCome(host)
 			}
 			owner.stop()
 			if emptyDisk {
@@ -62,4 +61,60 @@ func TestAMostlyDownHostThatAFullCatalogCouldNotRecordOutlivesItsKeeper(t *testi
 			}
 		})
 	}
+}
+
+// With every other host away, nobody can confirm its silences, so they add nothing to its downtime.
+func TestTheLossOfAMostlyDownHostIsDatedFromItsFirstSilence(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		host := s.awaitWhole(s.put(1000))[0]
+		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+		others := s.hostsBut(host)
+		stop(others...)
+		for began := time.Now(); time.Since(began) < s.deadline.LossLimit(); {
+			s.goAndCome(host)
+		}
+		for _, h := range others {
+			s.start(h)
+		}
+		s.goAndCome(host)
+		if r := s.anyStatus(); !warns(r, "oldest loss") {
+			t.Errorf("the oldest loss is %.0f s old, and status warns of %q", r.OldestLoss, r.Warnings)
+		}
+		time.Sleep(s.deadline.Recheck())
+		if r := s.anyStatus(); r.OldestLoss != 0 {
+			t.Errorf("the host has stayed, and the oldest loss is %.0f s old", r.OldestLoss)
+		}
+	})
+}
+
+// Once it has lost its seats, such a host is good again as soon as it joins.
+func TestALostSlotIsNotRebuiltOnAHostThatIsMostlyDown(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f := s.put(1000)
+		flaky := s.awaitWhole(f)[0]
+		for !s.isWholeWithout(f, flaky) {
+			s.goAndCome(flaky)
+		}
+		holders := s.holders(f)
+		stop(s.hostsBut(append(holders[1:], flaky)...)...)
+		for range 6 {
+			if s.goAndCome(flaky); slices.Contains(s.holders(f), flaky) {
+				t.Fatal("the host has a seat again")
+			}
+		}
+		time.Sleep(2 * s.deadline.Grace())
+		if !slices.Contains(s.holders(f), flaky) {
+			t.Error("the host has stayed for two graces, and has no seat")
+		}
+	})
+}
+
+// goAndCome has a host be down for most of a grace, and then up for a moment.
+func (s *swarm) goAndCome(h *node) {
+	h.stop()
+	time.Sleep(s.deadline.Grace() * 9 / 10)
+	s.start(h)
+	time.Sleep(s.deadline.Grace() / 12)
 }
