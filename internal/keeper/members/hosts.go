@@ -213,6 +213,7 @@ func (s *Service) stateOf(h *host, founded, now time.Time) view.Host {
 	if state.Status.Standing == api.Good && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
 		state.Status.Standing = api.Slow
 	}
+	state.MostlyDown = h.record.Downtime > s.Deadline.DowntimeLimit()-s.Deadline.Grace()
 	joined := time.UnixMilli(h.record.JoinedMS)
 	young, late := now.Sub(joined) < s.Deadline.Day(), joined.After(founded)
 	state.Host = placement.Host{

@@ -76,15 +76,16 @@ func (u Unrecorded) With(record catalog.Host) catalog.Host {
 // Host is one host, as a view has it.
 type Host struct {
 	placement.Host
-	Record   catalog.Host
-	Shelves  int
-	Unfilled int  // those of them that are open or empty, which any offer can add to
-	SlowLink bool // its link is far below the typical one
-	Keeper   identity.ID
-	Status   Status
-	StatusAt time.Time
-	Stale    bool          // no ping has been answered for a grace, whatever Status says
-	Dated    time.Duration // if it is ours, the first count that had this status
+	Record     catalog.Host
+	Shelves    int
+	Unfilled   int  // those of them that are open or empty, which any offer can add to
+	MostlyDown bool // its saved downtime is within a grace of the limit
+	SlowLink   bool // its link is far below the typical one
+	Keeper     identity.ID
+	Status     Status
+	StatusAt   time.Time
+	Stale      bool          // no ping has been answered for a grace, whatever Status says
+	Dated      time.Duration // if it is ours, the first count that had this status
 }
 
 // Date notes whether there is news of the host since the last count.

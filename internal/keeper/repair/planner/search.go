@@ -78,6 +78,9 @@ func (s *search) hasRoom(h placement.Host) bool {
 	if s.need.Reason == seats.Misplaced && (h.Newcomer || h.Founder) {
 		return false // A good shelf can wait until the host has been here for a day.
 	}
+	if s.host(h.Num).MostlyDown && s.need.Margin > 0 {
+		return false // The loss would only be hidden. But at k slots, any disk is better than none.
+	}
 	return s.rec.IndexOf(h.Num) < 0 && s.host(h.Num).Free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
 }
 

@@ -29,10 +29,11 @@ type Swarm struct {
 // Host is what a [Planner] knows of a host.
 type Host struct {
 	placement.Host
-	Member    bool    // neither gone, banned nor leaving
-	Reachable bool    // whatever its standing, its shelves can be read
-	Slow      bool    // in its answers or its link; it rebuilds only what nobody else can
-	Orders    []Order // of the rebuilds that it has under way
+	Member     bool    // neither gone, banned nor leaving
+	Reachable  bool    // whatever its standing, its shelves can be read
+	Slow       bool    // in its answers or its link; it rebuilds only what nobody else can
+	MostlyDown bool    // it may answer now, but will soon be gone again
+	Orders     []Order // of the rebuilds that it has under way
 
 	// The host's own report, as of a time.
 	Free        int64
