@@ -65,27 +65,36 @@ func TestAMostlyDownHostThatAFullCatalogCouldNotRecordOutlivesItsKeeper(t *testi
 
 // With every other host away, nobody can confirm its silences, so they add nothing to its downtime.
 func TestTheLossOfAMostlyDownHostIsDatedFromItsFirstSilence(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarmWith(t, settings.DefaultDeadline)
-		host := s.awaitWhole(s.put(1000))[0]
-		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
-		others := s.hostsBut(host)
-		stop(others...)
-		for began := time.Now(); time.Since(began) < s.deadline.LossLimit(); {
+	for _, restarts := range []bool{false, true} {
+		simtest.RunNamed(t, fmt.Sprint("restarts=", restarts), func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			host := s.awaitWhole(s.put(1000))[0]
+			time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+			if restarts {
+				s.goAndCome(host) // so that the catalog has a date
+			}
+			others := s.hostsBut(host)
+			stop(others...)
+			for began := time.Now(); time.Since(began) < s.deadline.LossLimit(); {
+				s.goAndCome(host)
+			}
+			for _, h := range others {
+				s.start(h)
+			}
+			if restarts {
+				stop(host, s.keeper)
+				s.start(s.keeper)
+			}
 			s.goAndCome(host)
-		}
-		for _, h := range others {
-			s.start(h)
-		}
-		s.goAndCome(host)
-		if r := s.anyStatus(); !warns(r, "oldest loss") {
-			t.Errorf("the oldest loss is %.0f s old, and status warns of %q", r.OldestLoss, r.Warnings)
-		}
-		time.Sleep(s.deadline.Recheck())
-		if r := s.anyStatus(); r.OldestLoss != 0 {
-			t.Errorf("the host has stayed, and the oldest loss is %.0f s old", r.OldestLoss)
-		}
-	})
+			if r := s.anyStatus(); !warns(r, "oldest loss") {
+				t.Errorf("the oldest loss is %.0f s old, and status warns of %q", r.OldestLoss, r.Warnings)
+			}
+			time.Sleep(s.deadline.Recheck())
+			if r := s.anyStatus(); r.OldestLoss != 0 {
+				t.Errorf("the host has stayed, and the oldest loss is %.0f s old", r.OldestLoss)
+			}
+		})
+	}
 }
 
 // Once it has lost its seats, such a host is good again as soon as it joins.

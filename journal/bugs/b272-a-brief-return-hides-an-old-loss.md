@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Found by the simulator: seeds 71197 and 71253 at 1f399a5, traced by a developer who wrote none of that code. Nearly all hosts were away for over a quarter of an hour, while another was down but for a few seconds
+Found by the simulator: seeds 71197, 71253 and 71488 at 1f399a5, traced by a developer who wrote none of that code. Nearly all hosts were away for over a quarter of an hour, while another was down but for a few seconds
 in each grace. When the rest came back, `status` dropped its warnings, though that host's slots had been lost for 28 minutes or more (P46, P47). They were repaired in time by the repair clock.
 
 ## Cause
@@ -14,7 +14,8 @@ A host's status has the date of its *spell*: silences of over half a grace, with
 From the second silence on, `status` dates the loss from the first (`view/spell.go`).
 
 ## Cost
-One more field in gossip. The warning lasts for a quarter of a grace after such a host has come to stay. A spell is not saved, so a restart of the host's keeper leaves only the date of its downtime.
+One more field in gossip. The warning lasts for a quarter of a grace after such a host has come to stay. A spell is not saved. A keeper that restarts takes it up from the host's saved downtime,
+if that is over half a grace, so it forgets a spell of which no silence was ever confirmed.
 
 ## Tests
 `TestTheLossOfAMostlyDownHostIsDatedFromItsFirstSilence` in `keeper`.

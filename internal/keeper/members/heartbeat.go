@@ -238,6 +238,9 @@ func (s *Service) heard(h *host, now, asked judge.Time, sent time.Time, reply ap
 	last := cmp.Or(w.heardAt, h.statusAt) // or as its last keeper said
 	w.heardAt = time.Now()
 	p.Spell.Heard(s.Deadline, last, w.heardAt)
+	if saved := h.record; last.IsZero() && saved.Downtime > s.Deadline.Recheck() && saved.DownSinceMS != 0 { // A restart has lost its spell.
+		p.Spell = view.Spell{SinceMS: max(saved.DownSinceMS, saved.SinceMS), BackMS: w.heardAt.UnixMilli(), Again: true}
+	}
 	if sent.Before(h.statusAt) {
 		return false
 	}
