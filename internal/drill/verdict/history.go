@@ -31,8 +31,6 @@ type history struct {
 	unordered record.Spans // that, or the catalog refused writes: no keeper could order a move
 	stopped   record.Spans // that, or fewer than n hosts were fit: no group could be made whole
 
-	tooFewHosts record.Spans // fewer than n were fit
-
 	placings map[string][]*placing // by root
 	acks     []ack                 // earliest first
 	acksOf   map[string][]ack      // by content ID
@@ -155,10 +153,10 @@ func (h *history) setClock() {
 	majority := len(h.members)/2 + 1
 	h.noQuorum = record.AtLeast(len(h.members)-majority+1, absent...).Prolong(h.grace)
 	allBlind := record.AtLeast(max(len(h.keepers), 1), useless...)
-	h.tooFewHosts = record.AtLeast(max(len(h.hosts)-h.run.N+1, 1), unfit...)
+	tooFewHosts := record.AtLeast(max(len(h.hosts)-h.run.N+1, 1), unfit...)
 	h.unwatched = h.noQuorum.Plus(allBlind.Prolong(h.grace))
 	h.unordered = h.unwatched.Plus(noWrites.Prolong(h.grace))
-	h.stopped = h.unordered.Plus(h.tooFewHosts.Prolong(h.grace))
+	h.stopped = h.unordered.Plus(tooFewHosts.Prolong(h.grace))
 }
 
 // unfit returns when a host could not have been given a shelf.

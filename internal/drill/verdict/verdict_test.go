@@ -893,7 +893,7 @@ var cases = []struct {
 	{"too few stores are made", "progress", func(s *story) { s.refusedWhileShort() }},
 	{"the rest are refused for want of hosts", "", func(s *story) { s.refusedWhileShort(60) }},
 	{"or one is refused with hosts enough", "progress", func(s *story) { s.refusedWhileShort(60, 90) }},
-	{"or the hosts come back while it waits", "progress", func(s *story) { s.refusedWhileShort(70.5) }},
+	{"or a grace after they came back", "progress", func(s *story) { s.refusedWhileShort(75.5) }},
 	{"stores never resume", "progress", func(s *story) {
 		s.store("new", "", 141, failed(record.Busy))
 		s.store("new", "", 142, failed(record.Busy))

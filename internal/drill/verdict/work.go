@@ -68,14 +68,15 @@ func (h *history) served() (stores, fetches int) {
 }
 
 // leastStores returns how many stores had to be acknowledged. That is the run's floor, unless so many were
-// made with fewer than n hosts fit, from start to end, that no swarm could reach it. Then it is nine in ten of the others.
+// made while the repair clock stood still, from start to end, that no swarm could reach it.
+// Then it is nine in ten of the others.
 func (h *history) leastStores() int {
 	var tried, possible int
 	for _, s := range h.Stores {
 		if s.Manner != "" {
 			continue
 		}
-		if tried++; s.OK() || s.Minus(h.tooFewHosts).Length() > 0 {
+		if tried++; s.OK() || h.clock(s.Span) > 0 {
 			possible++
 		}
 	}
