@@ -114,3 +114,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B260](b260-abandoned-slots-in-an-open-group.md) | the slots of a vanished client stayed for hours beside a trickle of stores | fixed |
 | [B261](b261-a-resting-witness-was-unknown.md) | a client with an old config found no witness while a member rested | fixed |
 | [B262](b262-stores-wait-for-hosts-that-are-gone.md) | stores waited a day for older hosts that were gone for good | **partly fixed** |
+| [B270](b270-status-forgets-a-silence-at-a-restart.md) | for ten seconds after a keeper started, `status` showed no trace of a host that had long been silent | fixed |
+| [B271](b271-a-refused-downtime-is-forgotten.md) | a mostly-down host that a full catalog could not record was forgotten when its keeper restarted | fixed |
+| [B272](b272-a-brief-return-hides-an-old-loss.md) | after a wide outage, `status` did not warn of a host that had been mostly down for over a deadline | fixed |
+| [B273](b273-repair-onto-a-host-that-is-mostly-down.md) | lost slots were rebuilt onto hosts that were known to be mostly down | fixed |
