@@ -34,6 +34,7 @@ type Host struct {
 	JoinedMS   int64          `cbor:"13,keyasint,omitempty"` // when it last joined with no seat, in Unix time; an absence does not change it
 	// DownSinceMS is the date of Downtime, in Unix time. It dates losses, and judges nobody.
 	DownSinceMS int64 `cbor:"20,keyasint,omitempty"`
+	PassedMS    int64 `cbor:"24,keyasint,omitempty"` // when Keeper was set, in Unix time
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
 	judged   int64 // the revision at which its standing or failed reads last changed

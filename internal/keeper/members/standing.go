@@ -25,8 +25,8 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 	switch record.Standing {
 	case api.Good, api.Leaving:
 		w.returning = false
-		if to := w.betterKeeper(now); to != (identity.ID{}) && record.Keeper != s.ID() {
-			s.passToKeeper(record, to) // once only, or a host could pass itself round for ever
+		if to := w.betterKeeper(now); to != (identity.ID{}) && !s.passedHereLately(record) {
+			s.passToKeeper(record, to, w.history)
 		} else if w.history.Gone(now) {
 			since := h.status.SilentMS
 			if !w.history.Silent(now) {
@@ -83,8 +83,18 @@ func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 	s.changeHost(h, change, "host changed standing", "standing", to)
 }
 
-func (s *Service) passToKeeper(h catalog.Host, to identity.ID) {
-	s.changeHost(h, func(h *catalog.Host) { h.Keeper = to }, "host handed to a keeper that can reach it", "keeper", to.Short())
+// passedHereLately limits a host to one change of keeper in a deadline, or it could pass itself round for ever.
+func (s *Service) passedHereLately(h catalog.Host) bool {
+	return h.Keeper == s.ID() && time.Since(time.UnixMilli(h.PassedMS)).Abs() < time.Duration(s.Deadline)
+}
+
+// passToKeeper gives a host to another keeper, with its downtime.
+func (s *Service) passToKeeper(h catalog.Host, to identity.ID, history *judge.Host) {
+	downtime, sinceMS := history.Downtime(), history.DownSince().Milliseconds()
+	change := func(h *catalog.Host) {
+		h.Keeper, h.PassedMS, h.Downtime, h.DownSinceMS = to, time.Now().UnixMilli(), downtime, sinceMS
+	}
+	s.changeHost(h, change, "host handed to a keeper that can reach it", "keeper", to.Short())
 }
 
 // changeHost writes a change that was decided from the record seen, unless the record has
