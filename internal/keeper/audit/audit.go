@@ -30,11 +30,11 @@ func (s *Service) Tick(v *view.View) {
 				return
 			}
 			s.startChallenges(h, a)
-			if !h.Ready && !h.Status.OnlySlow {
-				return // Package members judges the time for which it is down.
+			present := h.Ready || h.Status.OnlySlow // Otherwise package members judges the time for which it is down.
+			if present {
+				s.startChecks(h.Record)
 			}
-			s.startChecks(h.Record)
-			if s.load.HasRoomFor(routineProbeTask) {
+			if (present || h.Status.Reached) && s.load.HasRoomFor(routineProbeTask) {
 				s.startRoutineProbe(h, a)
 			}
 		})

@@ -89,8 +89,8 @@ var errInconclusive = errors.New("the probe was inconclusive")
 // outlives this keeper and the host's absence.
 //
 // The complaint stays open until the host serves the first read of a check. Until then the time for
-// which it has not served adds up, and it loses the shelf at the limit. Load and absence stop
-// neither: a host can feign both, or serve for a moment in each check.
+// which it has not served adds up, and it loses the shelf at the limit. Load stops neither, and
+// a silence excuses one read at a time: a host can feign both, or serve for a moment in each check.
 func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catalog.Complaint, evidence *api.Evidence) error {
 	newHere := s.newToKeeper(host.Num)
 	if c.Unserved > 0 && !newHere && !pause.For(ctx, s.recheckDelay()) {
@@ -246,14 +246,17 @@ const readsPerCheck = 4
 func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) (found finding) {
 	end := func(outcome judge.Outcome) finding { found.outcome = outcome; return found }
 	for began := time.Now(); ; found.unserved = min(time.Since(began), req.Within) {
-		next := time.Now().Add(req.Within / (readsPerCheck - 1))
-		switch probe.Read.Run(ctx, s.Node, req) {
+		asked := time.Now()
+		result, away := s.readWhileUp(ctx, host.Num, req)
+		began = began.Add(away)
+		next := asked.Add(away + req.Within/(readsPerCheck-1))
+		switch result {
 		case api.Served:
 			return end(judge.Passed)
 		case api.Wrong:
 			return end(judge.Lied)
 		case api.Unreachable:
-			if !s.uptimeOf(host.Num).present {
+			if away == 0 && !s.uptimeOf(host.Num).present {
 				return end(judge.Void)
 			}
 			found.excusable = true // It may be hiding from readers, or have only just gone down.
@@ -274,6 +277,29 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 		}
 		if !pause.For(ctx, time.Until(next)) {
 			return end(judge.Void)
+		}
+	}
+}
+
+// readWhileUp makes one read of a check. If that fails during a silence, it is made once more as soon as
+// the host answers, and away is the time until then. Package members counts that time, and it must not count twice.
+// A host that is mostly silent gets no second read, or it could serve only when it answered a ping.
+func (s *Service) readWhileUp(ctx context.Context, num group.HostNum, req api.ReadProbeRequest) (result api.Finding, away time.Duration) {
+	began, before := time.Now(), s.uptimeOf(num)
+	if result = probe.Read.Run(ctx, s.Node, req); result == api.Served || result == api.Wrong {
+		return result, 0
+	} else if up := s.uptimeOf(num); result == api.Unreachable && up.answering && up.present {
+		pause.For(ctx, 2*s.Deadline.Prompt()) // for its pings to show whether it has just gone down
+	}
+	for {
+		switch up := s.uptimeOf(num); {
+		case up.monitor != before.monitor || up.absent == before.absent || up.mostlySilent:
+			return result, 0
+		case up.answering:
+			away = time.Since(began)
+			return probe.Read.Run(ctx, s.Node, req), away
+		case !pause.For(ctx, s.Deadline.BusyTick()):
+			return result, 0
 		}
 	}
 }
@@ -299,18 +325,19 @@ func (s *Service) rebuildsLack(num group.HostNum, sources func(erasure.Code) int
 // uptime is how much of the time so far cannot be held against a host. The difference of two is
 // meaningful only if they have the same monitor.
 type uptime struct {
-	monitor   *members.Monitor // nil unless the host is this keeper's
-	answering bool             // the host is answering pings now
-	present   bool             // see [judge.Host.Present]
-	absent    time.Duration    // time in which the host was silent
-	unfit     time.Duration    // time in which this keeper was unfit to judge
+	monitor      *members.Monitor // nil unless the host is this keeper's
+	answering    bool             // the host is answering pings now
+	present      bool             // see [judge.Host.Present]
+	mostlySilent bool             // see [judge.Host.MostlySilent]
+	absent       time.Duration    // time in which the host was silent
+	unfit        time.Duration    // time in which this keeper was unfit to judge
 }
 
 func (s *Service) uptimeOf(num group.HostNum) (a uptime) {
 	w := s.members.MonitorOf(num)
 	w.WithHistory(func(history *judge.Host, now judge.Time) {
 		unfit := max(now.Real, s.SteadyTime()) - now.Fair // just after a pause, the clock has yet to tick
-		a = uptime{w, !history.Silent(now), history.Present(now), history.Absence(now), unfit}
+		a = uptime{w, !history.Silent(now), history.Present(now), history.MostlySilent(now), history.Absence(now), unfit}
 	})
 	return a
 }

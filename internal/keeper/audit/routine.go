@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/probe"
@@ -28,7 +29,9 @@ func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
 		// A keeper that has restarted has forgotten any complaints that the catalog refused.
 		a.probeSoon = a.probeSoon || time.Since(s.Started) < s.Deadline.Grace()
 	}
-	if s.load.InStorm() {
+	if h.Status.Reached { // Whether its silence is downtime depends on these reads.
+		period = s.Deadline.Unobserved()
+	} else if s.load.InStorm() {
 		period *= 2
 	}
 	due := now.Real-a.lastProbe >= period
@@ -39,7 +42,7 @@ func (s *Service) startRoutineProbe(h members.OwnHost, a *hostAudit) {
 		// An extra probe leaves the schedule alone, or all hosts would fall due together ever after.
 		// The next is early by a random time, or a host could serve only when it knew that one was due.
 		if a.probeSoon = false; due {
-			a.lastProbe = now.Real - time.Duration(node.Rand.Int64N(int64(s.Deadline.ProbeInterval()/2)))
+			a.lastProbe = now.Real - time.Duration(node.Rand.Int64N(int64(min(period, s.Deadline.ProbeInterval())/2)))
 		}
 	}
 }
@@ -71,7 +74,9 @@ func (s *Service) routineProbe(ctx context.Context, host catalog.Host) {
 	if last == (catalog.Complaint{}) {
 		return // It owes no slot.
 	}
-	s.members.MonitorOf(host.Num).Publish(func(p *view.Status) {
+	w := s.members.MonitorOf(host.Num)
+	w.WithHistory(func(history *judge.Host, _ judge.Time) { history.NoteRead(served) })
+	w.Publish(func(p *view.Status) {
 		if p.FailedProbes++; served {
 			p.FailedProbes = 0
 		}

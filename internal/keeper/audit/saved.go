@@ -26,6 +26,11 @@ func (s *Service) saveComplaint(ctx context.Context, host catalog.Host, c catalo
 	if _, _, ok := s.probeFor(host, c); !ok {
 		return nil
 	}
+	for _, old := range host.Complaints { // One that the catalog refused keeps its date too.
+		if old.Group == c.Group {
+			c.MadeMS = min(c.MadeMS, old.MadeMS)
+		}
+	}
 	return s.editComplaints(ctx, host.Num, func(complaints []catalog.Complaint) []catalog.Complaint {
 		switch at := slices.IndexFunc(complaints, func(old catalog.Complaint) bool { return old.Group == c.Group }); {
 		case at < 0 && len(complaints) < maxComplaints:

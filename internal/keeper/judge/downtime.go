@@ -9,11 +9,13 @@ import "time"
 //
 // A slow host is silent for most of the time too, and is not down. So a silence stays in the balance
 // only if the host then answered promptly. While it lasts, it counts once a ping has failed. Probers must
-// have answered, so that the keeper is not the one cut off, but need not have missed the host: it could answer them alone.
+// have answered, so that the keeper is not the one cut off. If they reach the host, the fault may be in the keeper's
+// path to it. But it could be answering them alone, so that excuses it only while it serves other hosts' reads.
 type downtime struct {
 	balance    time.Duration // without the present silence
 	missedFor  time.Duration // for how much of the present silence probers have answered, up to a grace
 	pingFailed bool          // in the present silence
+	readFailed bool          // the last host that was sent to read from it was not served
 	unsure     time.Duration // the last missedFor, if a late answer ended it
 	downSince  time.Duration // real; when the first silence in the balance began
 	heardAt    time.Duration // fair
@@ -61,13 +63,20 @@ func (h *Host) PingFailed(asked Time) {
 	h.pingFailed = h.pingFailed || h.waiting && asked.Real >= h.since.Real
 }
 
+// NoteRead records whether the host has served another that was sent to read from it.
+func (h *Host) NoteRead(served bool) { h.readFailed = !served }
+
 // StillGone counts the silence of a host that is gone, which nobody is asked to probe. Otherwise one
 // that is mostly down would be good again at its next answer.
 func (h *Host) StillGone(now Time) { h.countSilence(now) }
 
 // countSilence takes the present silence for downtime, as far as a time.
 func (h *Host) countSilence(until Time) {
-	h.missedFor = max(h.missedFor, min(until.Fair-max(h.since.Fair, h.excused, h.lateAnswer), h.deadline.Grace()))
+	from := max(h.since.Fair, h.excused, h.lateAnswer)
+	if !h.readFailed {
+		from = max(from, h.reachedAt)
+	}
+	h.missedFor = max(h.missedFor, min(until.Fair-from, h.deadline.Grace()))
 }
 
 // settleDowntime brings the balance up to date when an answer comes.

@@ -103,6 +103,18 @@ func TestAHostThatIsMostlyDownIsGoneUntilItStays(t *testing.T) {
 	between(t, "good again", s.play(time.Hour, calm, func() bool { return !s.gone() }), grace/4, grace)
 }
 
+// Nobody probes a host that is gone.
+func TestAHostThatIsGoneCannotWorkOffItsDowntimeInBriefReturns(t *testing.T) {
+	s := newStory()
+	s.host.ResumeDowntime(deadline.DowntimeLimit(), 0, true)
+	for range 20 {
+		s.play(grace-time.Minute, scene{}, func() bool { s.host.StillGone(s.now()); return false })
+		if s.play(time.Minute, calm, nil); !s.gone() {
+			t.Fatalf("it is good again, with a downtime of %v", s.host.Downtime())
+		}
+	}
+}
+
 func TestASlowHostIsNeverDown(t *testing.T) {
 	s := newStory()
 	for range 100 {

@@ -41,6 +41,7 @@ type presence struct {
 	lateAnswer  time.Duration // fair time of the last late answer, to any keeper
 	answered    time.Duration // fair time at which the latest ping that it has answered was sent
 	absent      time.Duration // fair length of its past silences
+	silentLead  time.Duration // see [Host.MostlySilent]; without the present silence
 	excused     time.Duration // fair time before which nothing counts
 	lateUntil   time.Duration // real
 }
@@ -81,6 +82,11 @@ func (h *Host) Ping(now Time) bool {
 // Heard records the answer to a ping that was sent at asked.
 func (h *Host) Heard(now, asked Time) {
 	prompt := now.Fair-asked.Fair <= h.deadline.Prompt()
+	if h.Silent(now) {
+		h.silentLead = min(h.silentLead+h.silence(now), 2*h.deadline.Grace())
+	} else {
+		h.silentLead = max(h.silentLead-2*(now.Fair-h.heardAt), 0)
+	}
 	h.settleDowntime(now, prompt)
 	h.absent, h.answered = h.Absence(now), max(h.answered, asked.Fair)
 	h.met, h.waiting, h.probeResult = true, false, NotAsked
@@ -101,6 +107,10 @@ func (h *Host) OnlySlow(now Time) bool {
 
 // Present reports whether the host is answering this keeper, even if late.
 func (h *Host) Present(now Time) bool { return h.met && (!h.Silent(now) || h.OnlySlow(now)) }
+
+// MostlySilent reports whether the host's silences, whatever their cause, have lately come to a grace more
+// than twice the time for which it has answered.
+func (h *Host) MostlySilent(now Time) bool { return h.silentLead+h.silence(now) > h.deadline.Grace() }
 
 // PingsLate reports whether the host has lately taken over two beats to answer a ping.
 func (h *Host) PingsLate(now Time) bool { return now.Real < h.lateUntil }

@@ -1,0 +1,168 @@
+package keeper_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// breakLink has a host act as if its link were down while downFor returns some time: pings wait
+// until it is back, as on an open connection, and reads and probes fail at once.
+func (f front) breakLink(downFor func() time.Duration) {
+	f.onPing(func(ctx context.Context, _ rpc.Caller, _ *api.PingReply) error {
+		pause.For(ctx, downFor())
+		return ctx.Err()
+	})
+	fail := func(context.Context, rpc.Caller) error {
+		if downFor() > 0 {
+			panic(http.ErrAbortHandler)
+		}
+		return nil
+	}
+	f.onRead(fail)
+	api.Echo.Handle(f.Server, func(ctx context.Context, from rpc.Caller, _ rpc.None) (rpc.None, error) {
+		return rpc.None{}, fail(ctx, from)
+	})
+}
+
+// outages returns for how much longer something is down that fails now, and at intervals.
+func outages(down, up time.Duration) func() time.Duration {
+	began := time.Now()
+	return func() time.Duration { return max(0, down-time.Since(began)%(down+up)) }
+}
+
+// keepsSeat fails if a host is gone or has lost its seat at any time in a span.
+func (s *swarm) keepsSeat(f file, h *node, span time.Duration) error {
+	for began := time.Now(); time.Since(began) < span; {
+		if time.Sleep(time.Minute); s.isWholeWithout(f, h) || s.standing(h) == api.Gone {
+			return errors.New("the host has lost its seat")
+		}
+	}
+	return nil
+}
+
+func TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat(t *testing.T) {
+	for _, down := range []time.Duration{time.Minute, 2 * time.Minute} {
+		simtest.RunNamed(t, down.String(), func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, host, front := s.sealedFile()
+			front.breakLink(outages(down, down+10*time.Second))
+			complain := s.complainOf(f, 0, host)
+			for range 30 {
+				complain(0)
+				s.must(s.keepsSeat(f, host, 3*time.Minute))
+			}
+		})
+	}
+}
+
+func TestAHostCannotHideFromReadsInShortSilences(t *testing.T) {
+	for name, hide := range map[string]func(front){
+		"it is up for a moment in each minute": func(f front) { f.breakLink(outages(time.Minute, 5*time.Second)) },
+		"it goes silent at each read": func(f front) {
+			var until atomic.Int64
+			asleep := func() error {
+				if time.Now().UnixNano() < until.Load() {
+					return errors.New("asleep")
+				}
+				return nil
+			}
+			f.onPing(func(context.Context, rpc.Caller, *api.PingReply) error { return asleep() })
+			api.Echo.Handle(f.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, asleep() })
+			f.onRead(func(ctx context.Context, from rpc.Caller) error {
+				if from.Class == rpc.Repair {
+					return errors.New("no")
+				}
+				until.Store(time.Now().Add(25 * time.Second).UnixNano())
+				pause.For(ctx, 20*time.Second)
+				panic(http.ErrAbortHandler)
+			})
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, host, front := s.sealedFile()
+			hide(front)
+			s.complainOf(f, 0, host)(0)
+			s.must(s.refilledInTime(f, time.Now(), host))
+		})
+	}
+}
+
+// refusePingsOf has a host fail the pings of each keeper for which cut reports true.
+func (f front) refusePingsOf(cut func(identity.ID) bool) {
+	api.Prove.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+		return api.Prove.Do(ctx, f.client, f.real, c) // The front lacks a second keeper's key.
+	})
+	f.onPing(func(_ context.Context, from rpc.Caller, _ *api.PingReply) error {
+		if cut(from.ID) {
+			return errors.New("cut")
+		}
+		return nil
+	})
+}
+
+// keepersOf adds a second keeper, and returns both: first the one that looks after a host.
+func (s *swarm) keepersOf(h *node) []identity.ID {
+	id := h.self.ID()
+	return identity.Rank(id[:], []identity.ID{s.keeper.self.ID(), s.addKeeper().self.ID()})
+}
+
+func TestAHostKeepsItsSeatWhenItsKeepersPathToItKeepsBreaking(t *testing.T) {
+	const down, up = 2 * time.Minute, 20 * time.Second
+	simtest.RunNamed(t, "another keeper reaches it", func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		keepers, downFor := s.keepersOf(host), outages(down, up)
+		front.refusePingsOf(func(id identity.ID) bool { return id == keepers[0] && downFor() > 0 })
+		s.must(s.keepsSeat(f, host, 2*trueDeadline))
+	})
+	simtest.RunNamed(t, "only hosts reach it", func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		downFor := outages(down, up)
+		front.refusePingsOf(func(id identity.ID) bool { return id == s.keeper.self.ID() && downFor() > 0 })
+		s.must(s.keepsSeat(f, host, 2*trueDeadline))
+	})
+}
+
+func TestAHostIsPassedOnEachTimeThatItsKeeperIsCutOffFromIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		var cut atomic.Value
+		front.refusePingsOf(func(id identity.ID) bool { return id == cut.Load() })
+		for _, keeper := range s.keepersOf(host) {
+			cut.Store(keeper)
+			s.must(s.keepsSeat(f, host, trueDeadline+s.deadline.Grace()))
+		}
+	})
+}
+
+// No one keeper's timer runs out before the shelf is replaced.
+func TestAHostThatStallsThroughAChangeOfKeeperIsBlamed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		api.Prove.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
+			<-ctx.Done()
+			return api.Answer{}, ctx.Err()
+		})
+		if !s.restartKeeperUntil(trueDeadline, func() bool { return s.isWholeWithout(f, host) }) {
+			t.Fatal("the host has its seat after a deadline")
+		}
+		if got := s.standing(host); got != api.Slow {
+			t.Errorf("it is %v, and so a first choice for new shelves", got)
+		}
+	})
+}
