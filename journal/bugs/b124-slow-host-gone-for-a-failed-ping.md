@@ -3,6 +3,7 @@
 Status: fixed.
 
 ## How it showed
+Found while a failed seed of `drill promises` was being traced.
 Seed 41005 of `drill promises` broke `not-robbed` (P8, P33) at 7465592, on an overloaded machine: a host that had answered late for half a minute was declared gone.
 The logs do not say by which rule, so it is not known that this bug was the cause. The search found it on fake time. A host that answers each ping 3½ minutes late is gone within
 the hour if one ping in 50 is refused, or lost. With none failing it keeps its seats.
@@ -22,3 +23,7 @@ A host that accepts pings and answers none has up to 11 open, not 4.
 
 ## Tests
 `TestASlowHostIsNotGoneWhenAFewOfItsPingsFail` in `internal/keeper`. Both of its cases failed before their fixes.
+
+## Attacked
+A tester of repair, who wrote none of the code, saw the test fail with each half of the fix taken out. Hosts whose links came and went, and so answered late, were not declared gone for silence, but see [B241](b241-outages-count-as-failed-reads.md).
+Seed 41005 was not run again, and no host that is always late was run as a process.

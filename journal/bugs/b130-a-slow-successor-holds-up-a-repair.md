@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-In the simulator, a swarm of 16 hosts had churn, slow hosts and a restored catalog. Every host that could have taken a lost seat kept a stray shelf of the
+Found by the simulator: a swarm of 16 hosts had churn, slow hosts and a restored catalog. Every host that could have taken a lost seat kept a stray shelf of the
 same group, and the seats of those strays were on slow hosts. The seat stayed empty for over 20 minutes, until one of those hosts was quick again.
 
 ## Cause
@@ -23,3 +23,8 @@ over until one of those seats moves. A host that loses its saved state forgets w
 ## Tests
 `TestASlowSuccessorHoldsUpNoRepair` in `internal/keeper`, `TestAShelfThatIsRebuiltBesideAnotherIsNoSuccessorUntilThatHasGone` in `internal/host`, and
 `TestAStrayShelfThatNoSuccessorCanTakeHoldsUpNoRepairAndCanBePurged` in `e2e`.
+
+## Attacked
+A tester of repair, who wrote none of the code, ran 8 hosts as processes at 2 of 6, and three times killed two hosts just as two others came back with strays. A host kept both shelves ten times.
+Every round healed within the deadline, no slot beyond n was left on any disk, and `verify` passed. Reading found no order of a stolen key's calls that makes one host the successor for two indexes.
+The tests fail without `Beside` in the order, and without the successor's check. Two hosts that each wait for the other did not come about.

@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-The simulator let no keeper run for a whole grace (`keeper-restart-turns`). A host that stalled its proofs, or trickled its reads, kept its seats for as long as that lasted: up to 89 minutes,
+Found by the simulator, which let no keeper run for a whole grace (`keeper-restart-turns`). A host that stalled its proofs, or trickled its reads, kept its seats for as long as that lasted: up to 89 minutes,
 in seeds 529, 573, 574, 575, 589, 642 and 651. A dead host was found, but its loss was dated from the last restart, so `status` warned late (626, 645).
 
 ## Cause
@@ -22,3 +22,7 @@ The other way round, a staller that also answers no ping within a keeper's life 
 ## Tests
 `TestAHostThatStallsLosesItsSeatWhileTheKeeperKeepsRestarting` and `TestADeadHostsSilenceKeepsItsDateWhileTheKeeperKeepsRestarting` in `internal/keeper`.
 `TestASlowHostKeepsItsSeatWhileTheKeeperKeepsRestarting` guards the other side.
+
+## Attacked
+A tester of repair, who wrote none of the code, killed a lone keeper in every grace for 16 graces, with processes, and no seat moved. The tests fail with the saved wait for a challenge, the saved time of a read, or the date of a silence taken out.
+Nothing tested that a host which stalls through a change of keeper is blamed. `TestAHostThatStallsThroughAChangeOfKeeperIsBlamed` now does, and fails without that rule. The seeds were not run again.

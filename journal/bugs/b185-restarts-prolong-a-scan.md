@@ -3,7 +3,7 @@
 Status: fixed.
 
 ## How it showed
-Simulator seed 656 at e5fe1d7 broke `repaired`. The catalog had found that it was behind, and its only etcd member then restarted every 200 seconds.
+Found by the simulator: seed 656 at e5fe1d7 broke `repaired`. The catalog had found that it was behind, and its only etcd member then restarted every 200 seconds.
 Shelves were rebuilt, but none got its seat for 38 minutes, until the restarts stopped. Nothing was dropped either, and `end-wait` is refused during a scan.
 
 ## Cause
@@ -21,3 +21,7 @@ Its shelf is then handed over as usual. A second loss of the catalog within a de
 
 ## Tests
 `TestAScanEndsThoughNoKeeperRunsForTheWholeOfIt` in `keeper/scan_test.go`. Both cases fail without the fix. Seed 656 passed with it.
+
+## Attacked
+A tester of repair, who wrote none of the code, used processes: a lone keeper's disk was put back to an older copy, a host was killed, and the keeper was then killed every two thirds of a grace. Every file was whole again after 4.3 graces,
+and no look-up said `not_found`. The test fails with either half of the fix taken out. Seed 656 was not run again.

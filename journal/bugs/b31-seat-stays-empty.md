@@ -3,6 +3,7 @@
 Status: fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 At f0f747d one bad spare host, a best-placed host that said that it was busy, a holder that repaired its shelf for ever, or a rebuilder that reported a link of a
 byte a second each kept a slot lost for as long as anyone watched. [A turn for each shelf](../a-turn-for-each-shelf.md) ended those cases, but at 6f841ff four
 liars in a row still kept a large shelf past the deadline. A storm, or a holder that went silent now and then, stopped the clock of a seat with holes.
@@ -43,3 +44,8 @@ tried them again about once a grace. No honest host was kept waiting, so that st
 ## Tests
 `seat_clock_test.go` in `internal/keeper` has the first cases, with real nodes. In `planner`, `TestNMinusKLiarsCostASeatThreeSteps` has many liars, in a storm and on the last
 sources too, and `clock_test.go` has the rules above. `TestManyExtraRepairsLeaveFirstOnesMostOfTheLink` in `link` and `TestAnExtraRebuildKeepsNoFirstOneAway` in `rebuild` have the hosts' part.
+
+## Attacked
+A tester of repair, who wrote none of the code, read the planner and ran swarms of processes in which hosts were killed, paused and cut off in rounds, with two to ten hosts free. No seat was seen to stay empty.
+Tests in `planner` fail with the third step cut to one host, with steps as long as a turn, and with steps that do not shorten. The case of slow rebuilders passes with processes: the last slot took 0.59 deadlines.
+No lying rebuilder was run as a process, and no large storm.

@@ -3,6 +3,7 @@
 Status: fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 A host that was down for 270 s and up for 15 s, as in a crash loop, still had its seats after two hours, and `status` did not warn. Five such
 hosts of a file's six made every read fail for an hour, with six good hosts free. After a first fix a hostile host could still do so, if it answered probers all the time, or answered every ping late.
 
@@ -11,7 +12,7 @@ Any answer ended a silence, and only the present silence could make a host gone.
 
 ## Fix
 A host has a balance of *downtime*: the time for which it was down, less the time for which it has answered since (`judge/downtime.go`). At 2½ graces it is gone,
-and it stays so until the balance is below that again. From 1½ graces on it is the last choice for new shelves. One silence adds a grace at most. It counts whether or not probers reach the host,
+and it stays so until the balance is below that again. From 1½ graces on it is the last choice for new shelves. One silence adds a grace at most. It counts though probers reach the host, unless that serves other hosts' reads,
 and goes on counting once the host is gone. The loss is dated from the first silence in the balance.
 
 Adding up all silences would rob slow hosts, which are silent while each answer is on its way. So a silence counts only if the host then answers promptly. A host that answers late is
@@ -22,10 +23,16 @@ A host that refuses nothing, and holds each call until it is next awake, keeps i
 it could be dodged by answering later still, or would evict slow hosts. Instead, [readers now wait for it](b36-stallers.md).
 
 ## Cost
-A host that is down for much more than half the time loses its seats, though it is always back within the grace. So does one that only its keeper keeps missing. One that is up for half the time loses nothing.
+A host that is down for much more than half the time loses its seats, though it is always back within the grace. One that is up for half the time loses nothing.
 Routine probes come every 5 to 10 minutes, not every 10, which is a third more of them. A host's record has a new field, and a complaint a changed one.
 
 ## Tests
 In `internal/keeper`: `TestHostsThatAreMostlyDownLoseTheirSeats`, `TestAHostileHostThatIsMostlySilentLosesItsSeat`, `TestAHostThatServesOnlyTheLastReadOfEachCheckLosesItsSeat`,
 `TestAHostThatIsMostlyDownStaysGoneAndItsLossKeepsItsDate` and `TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout`. In `judge`: `TestAHostThatIsMostlyDownIsGoneUntilItStays`,
 `TestASlowHostIsNeverDown` and `TestShortSilencesDoNotAddUpForAHostThatAnswersHalfTheTime`.
+
+## Attacked
+A tester of repair, who wrote none of the code, found that the second fix took seats from honest hosts in two ways: [B240](b240-a-broken-path-counts-as-downtime.md) and [B241](b241-outages-count-as-failed-reads.md).
+With processes, no seat moved when hosts were killed for 0.8 of a grace in each 1.7, or had their packets dropped for 0.4 in each 0.85. Nor did one when a lone keeper was paused, or cut off from all hosts, for most of the time.
+The first case passes: a host that was frozen for 15 s in each 17 lost its seat after 100 and 118 s, at a deadline of 120.
+The tests fail if silences that probers reach never count, or if failed reads do not add up. None failed when a gone host's silence stopped counting, so `TestAHostThatIsGoneCannotWorkOffItsDowntimeInBriefReturns` was added.

@@ -3,6 +3,7 @@
 Status: fixed.
 
 ## How it showed
+Found by readers of the code at f0f747d.
 - A host served small files and withheld large ones. It kept its large slots for up to three deadlines, and `status` did not warn.
 - A host deleted its shelf just after a proof, and from its next challenge on answered pings for only 15 s in each 285. The slot was lost for 34 to 39 minutes.
 - A staller that seemed slow had 20 minutes to answer a challenge in a storm.
@@ -36,3 +37,9 @@ Two other ways to the same end are open: [B171](b171-late-answers-put-off-challe
 ## Tests
 `TestRoutineProbesReadBothLargeAndSmallFiles` in `audit`. In `internal/keeper`, `TestAStallerThatIsMostlySilentIsReplacedInTime`, `TestAStallerThatSeemsSlowInAStormIsReplacedInTime`,
 `TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat` and `TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout`. `TestOnlyTheKeepersOwnTroubleStopsTheWaitForAnAnswer` in `judge`.
+
+## Attacked
+A tester of repair, who wrote none of the code, looked with processes for needless rebuilds after a keeper's outage. No seat moved when three keepers were cut off from all hosts for four graces, or when the whole swarm was killed for three, each several times over.
+One cost was not listed above. A lone keeper that is cut off from under a third of its hosts for between 1½ and 2 graces replaces the shelves whose challenges fell early in the cut: 8 of 144 seats in three cuts of 1.7 graces, where none moved before.
+A longer cut always cost those hosts all their seats. The keeper cannot tell them from stallers that answer probers, and a longer wait would miss the deadline.
+The case of the host that withholds large files passes. The tests fail if a silent host is not challenged, if the wait rebuilds nothing, and if a reader does not wait.

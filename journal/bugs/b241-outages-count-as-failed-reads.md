@@ -1,0 +1,22 @@
+# B241: a host whose link was up for half the time was dismissed for failing its readers
+
+Status: fixed.
+
+## How it showed
+Found by a tester of repair, who wrote none of the code. With processes, three hosts' links were down for 0.4 of a grace and up for 0.45, again and again, and packets to them got "host unreachable".
+In four deadlines 16 and 8 of 144 seats changed hands, in two runs. In the first, two of those hosts were blamed for three failed reads each, and dismissed for a day (P8, P33).
+No seat moved with the program from before the second fix of [B32](b32-mostly-down.md).
+
+## Cause
+A ping on an open connection is answered when the link is back. That is a late answer, so the host was taken for a slow one, and was judged by its reads during its next outage.
+Each read that failed added over a third of a grace to the complaint, and nothing was taken off for the time in which the host was up.
+
+## Fix
+A read that fails during a silence is made again as soon as the host answers, and only that one counts (`readWhileUp` in `audit/check.go`). The silence is left to the balance of downtime.
+A host that is silent for over two thirds of the time gets no second read, or it could serve only at the moments when it answers a ping (`MostlySilent` in `judge/presence.go`).
+
+## Cost
+A check of a host that hangs up can take four beats longer. A hostile host that answers pings and reads for a third of the time keeps its seats, if its silences are too short to be downtime: under 75 s, with no ping refused.
+
+## Tests
+`TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat` in `internal/keeper` fails without the fix. `TestAHostCannotHideFromReadsInShortSilences` guards the other side. With processes, no seat moved in three runs.
