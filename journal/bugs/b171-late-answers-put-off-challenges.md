@@ -13,6 +13,9 @@ Challenges that had been due for half a grace were sent whatever the window. Tha
 too slow for its proofs then gets later with every answer, on its way to stalls. The keeper sees the same late answers from both hosts. A fix must take shelves from any host that cannot prove them
 in a period, a few at a time and without blame, and be tried in a storm. That is not built.
 
+A second attempt sent such challenges only while the host's latest answer took at most a quarter longer than its quickest, so that more at once did not seem to slow it. On fake time the longest gap
+between challenges fell to 22½ minutes for the host above. But it stayed at 105 minutes for a host that chose its delays to look like a full link, and the slow link's test failed as before. It was not kept.
+
 ## Tests
 `TestAHostThatAnswersLateCannotPutOffItsOtherChallenges` in `judge` is an expected failure.
 

@@ -12,11 +12,11 @@ A ping on an open connection is answered when the link is back. That is a late a
 Each read that failed added over a third of a grace to the complaint, and nothing was taken off for the time in which the host was up.
 
 ## Fix
-A read that fails during a silence is made again as soon as the host answers, and only that one counts (`readWhileUp` in `audit/check.go`). The silence is left to the balance of downtime.
-A host that is silent for over two thirds of the time gets no second read, or it could serve only at the moments when it answers a ping (`MostlySilent` in `judge/presence.go`).
+If a check's first read fails during a silence, it is made again as soon as the host answers, up to three times, and the silence is not counted against it (`readWhileUp` in `audit/check.go`). That is left to the balance of downtime.
+A host that is silent for over two thirds of the time gets no further read, or it could serve only at the moments when it answers a ping (`MostlySilent` in `judge/presence.go`).
 
 ## Cost
-A check of a host that hangs up can take four beats longer. A hostile host that answers pings and reads for a third of the time keeps its seats, if its silences are too short to be downtime: under 75 s, with no ping refused.
+A check of a host that hangs up can take six beats longer. One that goes silent whenever it is read from makes each check longer by up to four of those silences. A hostile host that answers pings and reads for a third of the time keeps its seats, if its silences are too short to be downtime: under 75 s, with no ping refused.
 
 ## Tests
-`TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat` in `internal/keeper` fails without the fix. `TestAHostCannotHideFromReadsInShortSilences` guards the other side. With processes, no seat moved in three runs.
+`TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat` in `internal/keeper` fails without the fix. `TestAHostCannotHideFromReadsInShortSilences` guards the other side. With processes, a first version that repeated the read once still cost one seat in one run of four. RESULT

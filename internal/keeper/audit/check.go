@@ -90,7 +90,7 @@ var errInconclusive = errors.New("the probe was inconclusive")
 //
 // The complaint stays open until the host serves the first read of a check. Until then the time for
 // which it has not served adds up, and it loses the shelf at the limit. Load stops neither, and
-// a silence excuses one read at a time: a host can feign both, or serve for a moment in each check.
+// a silence excuses only a check's first read: a host can feign both, or serve for a moment in each check.
 func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catalog.Complaint, evidence *api.Evidence) error {
 	newHere := s.newToKeeper(host.Num)
 	if c.Unserved > 0 && !newHere && !pause.For(ctx, s.recheckDelay()) {
@@ -245,11 +245,10 @@ const readsPerCheck = 4
 // connection or a brief refusal costs it nothing.
 func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req api.ReadProbeRequest) (found finding) {
 	end := func(outcome judge.Outcome) finding { found.outcome = outcome; return found }
-	for began := time.Now(); ; found.unserved = min(time.Since(began), req.Within) {
-		asked := time.Now()
-		result, away := s.readWhileUp(ctx, host.Num, req)
-		began = began.Add(away)
-		next := asked.Add(away + req.Within/(readsPerCheck-1))
+	began := time.Now()
+	result, away := s.readWhileUp(ctx, host.Num, req)
+	began = began.Add(away)
+	for asked := began; ; result = probe.Read.Run(ctx, s.Node, req) {
 		switch result {
 		case api.Served:
 			return end(judge.Passed)
@@ -275,31 +274,35 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 		if _, _, owed := s.probeFor(host, catalog.Complaint{Group: req.Group, Offset: req.Place.Offset, Stripe: req.Stripe}); !owed {
 			return end(judge.Excused) // The loss has been recorded meanwhile.
 		}
-		if !pause.For(ctx, time.Until(next)) {
+		if !pause.For(ctx, req.Within/(readsPerCheck-1)-time.Since(asked)) {
 			return end(judge.Void)
 		}
+		asked, found.unserved = time.Now(), min(time.Since(began), req.Within)
 	}
 }
 
-// readWhileUp makes one read of a check. If that fails during a silence, it is made once more as soon as
-// the host answers, and away is the time until then. Package members counts that time, and it must not count twice.
-// A host that is mostly silent gets no second read, or it could serve only when it answered a ping.
+// readWhileUp makes the first read of a check. If that fails during a silence, it is made again as soon as the host
+// answers, a few times, and away is the length of those silences. Package members counts them, and they must not count twice.
+// A host that is mostly silent gets no further read, or it could serve only when it answered a ping.
 func (s *Service) readWhileUp(ctx context.Context, num group.HostNum, req api.ReadProbeRequest) (result api.Finding, away time.Duration) {
-	began, before := time.Now(), s.uptimeOf(num)
-	if result = probe.Read.Run(ctx, s.Node, req); result == api.Served || result == api.Wrong {
-		return result, 0
-	} else if up := s.uptimeOf(num); result == api.Unreachable && up.answering && up.present {
-		pause.For(ctx, 2*s.Deadline.Prompt()) // for its pings to show whether it has just gone down
-	}
-	for {
-		switch up := s.uptimeOf(num); {
-		case up.monitor != before.monitor || up.absent == before.absent || up.mostlySilent:
-			return result, 0
-		case up.answering:
-			away = time.Since(began)
-			return probe.Read.Run(ctx, s.Node, req), away
-		case !pause.For(ctx, s.Deadline.BusyTick()):
-			return result, 0
+	for began, reads := time.Now(), 1; ; reads++ {
+		before := s.uptimeOf(num)
+		if result = probe.Read.Run(ctx, s.Node, req); result == api.Served || result == api.Wrong {
+			return result, away
+		}
+		up := s.uptimeOf(num)
+		if result == api.Unreachable && up.answering && up.present {
+			pause.For(ctx, 3*s.Deadline.Prompt()) // for its pings to show whether it has just gone down
+			up = s.uptimeOf(num)
+		}
+		for up.monitor == before.monitor && up.monitor != nil && !up.answering && !up.mostlySilent && pause.For(ctx, s.Deadline.BusyTick()) {
+			up = s.uptimeOf(num)
+		}
+		silence := up.absent - before.absent
+		if !up.answering || up.monitor != before.monitor || up.mostlySilent || silence == 0 {
+			return result, away
+		} else if away += silence; reads == readsPerCheck || time.Since(began)-away >= req.Within {
+			return result, away
 		}
 	}
 }
