@@ -19,4 +19,4 @@ A host that is silent for over two thirds of the time gets no further read, or i
 A check of a host that hangs up can take six beats longer. One that goes silent whenever it is read from makes each check longer by up to four of those silences. A hostile host that answers pings and reads for a third of the time keeps its seats, if its silences are too short to be downtime: under 75 s, with no ping refused.
 
 ## Tests
-`TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat` in `internal/keeper` fails without the fix. `TestAHostCannotHideFromReadsInShortSilences` guards the other side. With processes, a first version that repeated the read once still cost one seat in one run of four. RESULT
+`TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat` in `internal/keeper` fails without the fix. `TestAHostCannotHideFromReadsInShortSilences` guards the other side. With processes, a first version that repeated the read once still cost one seat in one run of four. With the fix no seat moved in four runs.
