@@ -133,7 +133,7 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	}
 	if err != nil {
 		ofAnother := func(u catalog.Unlisted) bool { return u.Host != h.Num || u.Shelf != held.Shelf }
-		c.unread = append(c.unread, slices.DeleteFunc(s.Catalog.UnlistedIn(rec.ID), ofAnother)...)
+		c.unread = append(c.unread, slices.DeleteFunc(s.Catalog.UnlistedIn(held.Shelf.Group), ofAnother)...)
 		return fmt.Errorf("shelf %v: %w", held.Shelf, err)
 	}
 	if c.places += len(shelf.Kept); len(shelf.Kept) > 0 {

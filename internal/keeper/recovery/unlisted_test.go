@@ -384,3 +384,17 @@ func TestHostsThatShowNewJunkAgainAndAgainHaveOneRescueEachAndUseUpNoOthers(t *t
 		}
 	})
 }
+
+// A revoked key's labels make no record, and the host does not answer when it is asked about one.
+func TestAShelfOfAGroupWithNoRecordThatIsNotDescribedFailsTheInventory(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		api.Describe.Handle(r.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
+			return api.Description{}, rpc.Errorf(rpc.Unavailable, "shutting down")
+		})
+		err := r.compareOne(t.Context(), r.Host, api.Holding{Shelf: group.ShelfID{Group: group.NewID()}, Void: true})
+		if rpc.CodeOf(err) != rpc.Unavailable {
+			t.Errorf("got %v", err)
+		}
+	})
+}
