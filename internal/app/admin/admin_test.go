@@ -28,6 +28,9 @@ func TestConcurrentRevocationsAllHold(t *testing.T) {
 	// This keeper holds its first answers back until all have asked, so that
 	// the rivals are sure to extend the same list.
 	keeper := rpctest.StartOn(t, self, listener, rpc.ServerOptions{}).Server
+	api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		return api.Welcome{Set: network.signedSet()}, nil
+	})
 	var mu sync.Mutex
 	asked, allAsked := 0, make(chan struct{})
 	api.Revoked.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (identity.Revoked, error) {

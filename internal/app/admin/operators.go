@@ -29,16 +29,16 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 	if slices.Contains(ids, n.self.ID()) {
 		return usagef("the network's own key cannot be revoked")
 	}
-	// Another copy of the folder may have added a keeper.
-	foreign, _ := n.foreignSet(ctx)
-	current := n.currentSet().Keepers
-	if foreign.Number > n.SetNumber() {
-		current = slices.Concat(current, foreign.Keepers)
-	}
-	if at := slices.IndexFunc(ids, func(id identity.ID) bool { return slices.Contains(current, id) }); at >= 0 {
-		return usagef("%v is one of the network's keepers, and revoking it would void all that it has signed: first run `holdfast keeper remove`, and see the runbook", ids[at])
+	if err := checkNoKeepers(ids, n.currentSet()); err != nil {
+		return err
 	}
 	return n.retryOrder(ctx, "the keys may not be revoked yet", func(keepers *api.Keepers) error {
+		// Another copy of the folder may have added a keeper.
+		if newest, answered := n.awaitSet(ctx); !answered {
+			return api.ErrNoKeeper
+		} else if err := checkNoKeepers(ids, newest.Set()); err != nil && newest.Set().Number > n.SetNumber() {
+			return err
+		}
 		for _, id := range ids {
 			if !n.wasKeeper(id) {
 				continue
@@ -48,6 +48,13 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 		}
 		return n.extendRevocations(ctx, keepers, ids)
 	})
+}
+
+func checkNoKeepers(ids []identity.ID, set identity.Set) error {
+	if at := slices.IndexFunc(ids, func(id identity.ID) bool { return slices.Contains(set.Keepers, id) }); at >= 0 {
+		return usagef("%v is one of the network's keepers, and revoking it would void all that it has signed: first run `holdfast keeper remove`, and see the runbook", ids[at])
+	}
+	return nil
 }
 
 func (n *Network) wasKeeper(id identity.ID) bool {

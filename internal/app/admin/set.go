@@ -78,10 +78,8 @@ func (n *Network) CheckCurrent(ctx context.Context) error {
 
 // ConfirmCurrent is [Network.CheckCurrent], but it also fails if no keeper answers.
 func (n *Network) ConfirmCurrent(ctx context.Context) error {
-	for _, timeout := range []time.Duration{helloTimeout, slowHelloTimeout} {
-		if newest := n.askForSet(ctx, timeout); newest.Set().Number > 0 {
-			return n.checkOwn(newest)
-		}
+	if newest, answered := n.awaitSet(ctx); answered {
+		return n.checkOwn(newest)
 	}
 	return rpc.Errorf(rpc.Unavailable, "no keeper answers, so nothing shows that %s is the newest copy of the network's folder, and an older one could bring "+
 		"a removed keeper back. Nothing has changed: start a keeper, or give --offline if you are sure of this copy", n.dir)
@@ -102,6 +100,16 @@ func (n *Network) foreignSet(ctx context.Context) (_ identity.Set, ok bool) {
 
 func (n *Network) isForeign(newest *identity.Trust) bool {
 	return newest.Set().Number > n.record.Overruled && !slices.ContainsFunc(n.record.Sets, newest.SignedSet().Equal)
+}
+
+// awaitSet is [Network.askForSet] for a caller that cannot go on unless some keeper answers.
+func (n *Network) awaitSet(ctx context.Context) (_ *identity.Trust, answered bool) {
+	for _, timeout := range []time.Duration{helloTimeout, slowHelloTimeout} {
+		if newest := n.askForSet(ctx, timeout); newest.Set().Number > 0 {
+			return newest, true
+		}
+	}
+	return nil, false
 }
 
 // askForSet returns a trust that holds the newest set of the keepers that answer, if any do.

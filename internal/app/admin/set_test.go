@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -76,5 +77,30 @@ func TestAnOldCopyOfTheFolderUndoesNoRemovalUnlessItOverrules(t *testing.T) {
 	}
 	if err := n.CheckCurrent(t.Context()); rpc.CodeOf(err) != rpc.Usage {
 		t.Errorf("the overruled copy passes for current: %v", err)
+	}
+}
+
+// The keeper is back just after it has missed the question about its set.
+func TestAnOldCopyOfTheFolderRevokesNoKeeperThatWasAddedSince(t *testing.T) {
+	dir, copied, listener := t.TempDir(), t.TempDir(), rpctest.Listen(t)
+	n := must(Init(dir, config.DefaultSettings, []string{listener.Addr().String()}, 1))
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	added := must(n.AddKeeper("127.0.0.1:1"))
+	keeper := rpctest.StartOn(t, must(config.LoadKey(n.KeeperDir(0))), listener, rpc.ServerOptions{}).Server
+	var asked atomic.Int32
+	api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		if asked.Add(1) <= 2 {
+			return api.Welcome{}, rpc.Errorf(rpc.Unavailable, "starting")
+		}
+		return api.Welcome{Set: n.signedSet()}, nil
+	})
+	api.Revoked.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (identity.Revoked, error) {
+		return nil, nil
+	})
+	api.Revoke.Handle(keeper, func(context.Context, rpc.Caller, identity.Signed[identity.Revocations]) (rpc.None, error) {
+		return rpc.None{}, nil
+	})
+	if err := must(Open(copied)).Revoke(t.Context(), n.Invitation().Keepers[added].ID); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("got %v", err)
 	}
 }
