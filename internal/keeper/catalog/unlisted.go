@@ -86,6 +86,18 @@ func (c *Catalog) UnlistedIn(id group.ID) []Unlisted {
 	return read(c, func(s *state) []Unlisted { return slices.Clone(s.unlisted.byGroup[id]) })
 }
 
+// KeepsUnprotected reports whether a host's shelf is recorded to keep a file that may have been acknowledged, and that no group lists.
+func (c *Catalog) KeepsUnprotected(host group.HostNum, shelf group.ShelfID) bool {
+	return slices.ContainsFunc(c.UnlistedIn(shelf.Group), func(u Unlisted) bool {
+		return u.Host == host && u.Shelf == shelf && u.Forgotten && slices.ContainsFunc(u.Places, c.IsListedNowhere)
+	})
+}
+
+// IsListedNowhere reports whether no group lists the file of a place.
+func (c *Catalog) IsListedNowhere(p group.Place) bool {
+	return !slices.ContainsFunc(c.Find(p.Entry.CID), func(f Found) bool { return f.Place.Entry == p.Entry })
+}
+
 // UnlistedGroups returns the groups of which anything is recorded, and the number of
 // hosts that showed more than there was room for.
 func (c *Catalog) UnlistedGroups() (ids []group.ID, cut int) {

@@ -32,6 +32,8 @@ type extras struct {
 	// Revoked means that the label's signer has been revoked, and a thief may have signed it since. Or its host was away,
 	// and the catalog lost. So its files are recorded, which has them read and warned of, but it helps to list none.
 	Revoked bool
+	// Trashed means that it is in the trash. What it keeps has been read, or is signed for.
+	Trashed bool
 }
 
 // support is who names a file.
@@ -136,7 +138,7 @@ func noteHoles(rec *group.Record, added group.List, proved []extras, wasEmpty bo
 		index := shelf.Shown.Label.Shelf.Index
 		lacking := added.Without(slices.SortedFunc(slices.Values(shelf.Kept), group.ByOffset))
 		helps := len(lacking) < len(added)
-		if helps && wasEmpty && rec.Seats[index].Host == group.Vacant && shelf.Shown.Label.Assigned && rec.IndexOf(shelf.Host) < 0 {
+		if helps && wasEmpty && !shelf.Trashed && rec.Seats[index].Host == group.Vacant && shelf.Shown.Label.Assigned && rec.IndexOf(shelf.Host) < 0 {
 			seats.Restore(rec, shelf.Host, shelf.Shown, nil, unixMS)
 		}
 		if rec.Seats[index].Host == shelf.Host {

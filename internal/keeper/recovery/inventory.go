@@ -163,9 +163,8 @@ func (s *Service) takeInventory(ctx context.Context, h catalog.Host) (findings [
 		}
 		found, reconcileErr := s.reconcilePage(ctx, h, withoutTrash(page))
 		reconcileErr = cmp.Or(reconcileErr, s.findSpares(ctx, h, page, &spares))
-		page = withoutTrash(page)
 		findings = append(findings, found[:min(len(found), maxFindings-len(findings))]...)
-		s.handover.NoteStrays(strays, h, page)
+		s.handover.NoteStrays(strays, h, withoutTrash(page))
 		if err = cmp.Or(err, reconcileErr); err == nil {
 			s.compareWithLists(ctx, compared, h, page)
 		}

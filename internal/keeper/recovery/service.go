@@ -30,6 +30,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
@@ -50,6 +51,7 @@ type Service struct {
 	members  *members.Service
 	audit    *audit.Service
 	handover *handover.Service
+	gatherer *gather.Gatherer
 
 	inventories members.PerHost[inventorySchedule]
 	unproven    unprovenHosts
@@ -73,6 +75,7 @@ func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node: n,
 		load: deps.Load, groups: deps.Groups, members: deps.Members, audit: deps.Audit, handover: deps.Handover,
+		gatherer: gather.New(n.Client, gather.Options{}),
 	}
 }
 

@@ -62,7 +62,7 @@ func (s *Service) compareWithLists(ctx context.Context, c *comparison, h catalog
 	if s.isIgnored(h) {
 		return
 	}
-	for _, held := range holdings {
+	for _, held := range withoutTrash(holdings) {
 		c.oldest = min(c.oldest, held.Generation)
 	}
 	err := task.EachOf(holdings, ShelvesAtOnce, func(held api.Holding) error { return s.compare(ctx, c, h, held) })
@@ -103,7 +103,7 @@ func (s *Service) recordComparison(ctx context.Context, c *comparison, h catalog
 // keep nothing else, and need not be described.
 func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, held api.Holding) (err error) {
 	rec, known := s.Catalog.Group(held.Shelf.Group)
-	if !known && !held.Void {
+	if !known && !held.Void || held.Trashed && !s.mayHaveMore(h, held.Shelf) {
 		return nil
 	}
 	if known && rec.GivenUp && !s.Catalog.Lacks(rec.ID) { // Its list is back, and any keeper that lacks it must wait for it again.
@@ -134,6 +134,9 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	if err != nil {
 		ofAnother := func(u catalog.Unlisted) bool { return u.Host != h.Num || u.Shelf != held.Shelf }
 		c.unread = append(c.unread, slices.DeleteFunc(s.Catalog.UnlistedIn(held.Shelf.Group), ofAnother)...)
+		if _, refused := errors.AsType[*rpc.Error](err); refused && held.Trashed {
+			return nil // Otherwise one bad file in the trash would fail every inventory.
+		}
 		return fmt.Errorf("shelf %v: %w", held.Shelf, err)
 	}
 	if c.places += len(shelf.Kept); len(shelf.Kept) > 0 {
@@ -155,6 +158,8 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	if errors.Is(err, groups.ErrRevoked) {
 		list, _ := s.Catalog.Places(id.Group)
 		return extras{Host: h.Num, Shown: seats.Shown{Label: d.Label}, Kept: d.Kept().Without(list), Revoked: true}, nil
+	} else if rpc.CodeOf(err) == rpc.NotFound {
+		return s.extrasInTrash(ctx, h, id)
 	} else if err != nil {
 		return extras{}, err
 	}
@@ -289,7 +294,9 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 		shelf := &shelves[i]
 		h, _ := s.Catalog.Host(shelf.Host)
 		asked := slices.DeleteFunc(slices.Clone(shelf.Kept), func(p group.Place) bool { return !candidates[p] })
-		shelf.Kept, shelf.Unanswered = s.Challenger.Passed(proving, s.Client, challenge.NewQuestion(h.Peer, shelf.Shown.Label.Shelf, asked))
+		if shelf.Kept = asked; !shelf.Trashed {
+			shelf.Kept, shelf.Unanswered = s.Challenger.Passed(proving, s.Client, challenge.NewQuestion(h.Peer, shelf.Shown.Label.Shelf, asked))
+		}
 	})
 
 	extend := func(rec *group.Record, list group.List) group.List {

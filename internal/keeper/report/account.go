@@ -4,7 +4,10 @@ import (
 	"context"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
@@ -33,9 +36,8 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 			a.Stranded++
 		}
 	}
-	shown := v.Host(h.Num).Status.Scanned == v.Generation.Number // Until then its trash may have a group that the catalog has lost.
 	for _, shelf := range req.Trashed {
-		if rec, ok := s.Catalog.Group(shelf.Group); !ok && !shown || ok && s.ContentsOf(rec).Files > 0 && v.CountsOnTrashed(h.Num, rec, shelf.Index) {
+		if s.needsTrashed(v, h, shelf) {
 			a.Needed++
 		}
 	}
@@ -49,4 +51,19 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 		a.NoSuccessors = len(v.Shape()) <= n // it is one of them
 	}
 	return a, nil
+}
+
+// needsTrashed reports whether the swarm may need a shelf in a host's trash. Until the host has shown it,
+// it may have a group that the catalog has lost, or the files of one that seems empty.
+func (s *Service) needsTrashed(v *view.View, h catalog.Host, shelf group.ShelfID) bool {
+	switch rec, known := s.Catalog.Group(shelf.Group); {
+	case !known:
+		return !v.HasShown(h.Num)
+	case s.Catalog.KeepsUnprotected(h.Num, shelf):
+		return true
+	case s.ContentsOf(rec).Files == 0:
+		return !v.HasShown(h.Num) && h.Standing != api.Banned // A banned host never will.
+	default:
+		return v.CountsOnTrashed(h.Num, rec, shelf.Index)
+	}
 }

@@ -52,7 +52,7 @@ func (s *Service) hostOfUnprotected() (_ identity.ID, found bool) {
 			continue
 		}
 		for _, u := range s.Catalog.UnlistedIn(id) {
-			if u.Forgotten && slices.ContainsFunc(u.Places, s.isListedNowhere) {
+			if u.Forgotten && slices.ContainsFunc(u.Places, s.Catalog.IsListedNowhere) {
 				h, _ := s.Catalog.Host(u.Host)
 				return h.Peer.ID, true
 			}

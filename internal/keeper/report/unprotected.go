@@ -9,7 +9,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
-	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 )
 
 // maxNamed is how many content IDs a warning gives.
@@ -32,7 +31,7 @@ func (s *Service) ReportUnprotected(r *api.SwarmReport) {
 			}
 		}
 		for p, host := range hosts {
-			if s.isListedNowhere(p) {
+			if s.Catalog.IsListedNowhere(p) {
 				files[p.Entry.CID] = max(files[p.Entry.CID], host)
 			}
 		}
@@ -50,8 +49,4 @@ func (s *Service) ReportUnprotected(r *api.SwarmReport) {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("%d hosts say that they keep more unlisted files than the catalog has room for, "+
 			"so a look-up may miss some of those", cut))
 	}
-}
-
-func (s *Service) isListedNowhere(p group.Place) bool {
-	return !slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), func(f catalog.Found) bool { return f.Place.Entry == p.Entry })
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/recovery"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -95,7 +94,7 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		held[i], unanswered[i] = s.Challenger.Passed(asking, s.Client, challenge.NewQuestion(source.Peer, group.ShelfID{Group: rec.ID, Index: source.Index}, files))
 		host, _ := s.Catalog.HostByID(source.Peer.ID)
 		if len(held[i])+len(unanswered[i]) == 0 && slices.Contains(spares, catalog.Spare{Index: source.Index, Host: host.Num}) {
-			held[i], unanswered[i] = s.readSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
+			held[i], unanswered[i] = s.recovery.ReadSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
 		}
 		if s.Self.Trust().Revoked(source.Peer.ID) {
 			unanswered[i] = nil // Otherwise a thief's hosts could keep its junk listed by leaving.
@@ -135,25 +134,6 @@ func (s *Service) servesOtherCopies(id group.ID, p group.Place, slots int) bool 
 	other := func(f catalog.Found) bool { return f.Place.Entry == p.Entry && f.Group != id }
 	return slices.ContainsFunc(s.Catalog.FindUnlisted(p.Entry.CID, p.Entry.Code.K), other) ||
 		slots > 0 && slices.ContainsFunc(s.Catalog.Find(p.Entry.CID), other)
-}
-
-// readSpare returns the files of which a shelf serves a stripe, and those for which it gave no answer.
-func (s *Service) readSpare(ctx context.Context, id group.ID, source api.Source, files group.List) (served, unanswered group.List) {
-	var mu sync.Mutex
-	_ = task.EachOf(files, recovery.ShelvesAtOnce, func(p group.Place) error {
-		finding := s.gatherer.Probe(ctx, api.ReadProbeRequest{Source: source, Group: id, Place: p, Within: s.Deadline.CallTimeout()})
-		mu.Lock()
-		defer mu.Unlock()
-		if finding == api.Unreachable {
-			unanswered = append(unanswered, p)
-		} else if finding < api.Withheld {
-			served = append(served, p)
-		}
-		return nil
-	})
-	slices.SortFunc(served, group.ByOffset)
-	slices.SortFunc(unanswered, group.ByOffset)
-	return served, unanswered
 }
 
 // strike carries out the admin's order, if all of its files are still absent.

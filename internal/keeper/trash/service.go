@@ -4,7 +4,6 @@ package trash
 
 import (
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/members"
@@ -21,7 +20,6 @@ type Service struct {
 	members  *members.Service
 	handover *handover.Service
 	recovery *recovery.Service
-	gatherer *gather.Gatherer
 
 	awaited recent.Times[awaitedInventory] // since when
 }
@@ -39,7 +37,6 @@ func New(n *node.Node, deps Deps) *Service {
 	return &Service{
 		Node:   n,
 		groups: deps.Groups, members: deps.Members, handover: deps.Handover, recovery: deps.Recovery,
-		gatherer: gather.New(n.Client, gather.Options{}),
 	}
 }
 

@@ -54,6 +54,11 @@ func (v *View) Forgotten(trust *identity.Trust) (hosts []identity.ID) {
 	return slices.SortedFunc(maps.Keys(away), func(a, b identity.ID) int { return bytes.Compare(a[:], b[:]) })
 }
 
+// HasShown reports whether a host's inventory has been taken in this generation.
+func (v *View) HasShown(num group.HostNum) bool {
+	return v.Host(num).Status.Scanned == v.Generation.Number
+}
+
 // WantsWord reports whether only the admin, or the return of hosts, can let keepers say not_found.
 // A file that is still promised is on k honest hosts, so with fewer unheard one of them has shown it.
 func (v *View) WantsWord(k int) bool {

@@ -1,0 +1,67 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/task"
+)
+
+// A shelf in the trash may have the last slots of a file that its group's list has lost, to a backup or to the
+// admin's strike. So it is compared with the list like any other shelf. But it answers no challenge, and takes no seat.
+
+// mayHaveMore reports whether a shelf in a host's trash may have files that its group does not list. A
+// list loses files only in a new generation or by a strike, so most trash is compared once in a generation.
+func (s *Service) mayHaveMore(h catalog.Host, shelf group.ShelfID) bool {
+	return !s.View().HasShown(h.Num) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
+}
+
+// extrasInTrash is [Service.extrasOf] for a shelf in the trash. It has the files that a keeper has signed for. If
+// the admin has struck files out, it has only those that it serves, since its list may name junk.
+func (s *Service) extrasInTrash(ctx context.Context, h catalog.Host, id group.ShelfID) (extras, error) {
+	d, err := s.groups.DescribeTrashed(ctx, h.Peer, id)
+	if err != nil {
+		return extras{}, err
+	}
+	shelf := extras{Host: h.Num, Shown: seats.Shown{Label: d.Label, SignerRemoved: d.SignerRemoved}, Trashed: true}
+	switch list, listed := s.Catalog.Places(id.Group); {
+	case listed && s.isStruck(id.Group):
+		ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
+		defer cancel()
+		served, unanswered := s.ReadSpare(ctx, id.Group, api.Source{Index: id.Index, Peer: h.Peer}, d.Places.Without(list))
+		if len(unanswered) > 0 {
+			return extras{}, errors.New("the host did not answer a read of its trash")
+		}
+		shelf.Kept = served
+		shelf.Forgotten, shelf.Recovered = true, len(list) == 0
+	case listed && d.ListStands():
+		shelf.Kept, shelf.Signed = d.Places.Without(list), d.Places.Without(list)
+		shelf.Forgotten = s.isForgotten(d.Label, shelf.Kept)
+	}
+	return shelf, nil
+}
+
+// ReadSpare returns the files of which a shelf serves a stripe, and those for which it gave no answer.
+func (s *Service) ReadSpare(ctx context.Context, id group.ID, source api.Source, files group.List) (served, unanswered group.List) {
+	var mu sync.Mutex
+	_ = task.EachOf(files, ShelvesAtOnce, func(p group.Place) error {
+		finding := s.gatherer.Probe(ctx, api.ReadProbeRequest{Source: source, Group: id, Place: p, Within: s.Deadline.CallTimeout()})
+		mu.Lock()
+		defer mu.Unlock()
+		if finding == api.Unreachable {
+			unanswered = append(unanswered, p)
+		} else if finding < api.Withheld {
+			served = append(served, p)
+		}
+		return nil
+	})
+	slices.SortFunc(served, group.ByOffset)
+	slices.SortFunc(unanswered, group.ByOffset)
+	return served, unanswered
+}

@@ -1,0 +1,98 @@
+package keeper_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
+	"github.com/ferrowood/holdfast/internal/sim/simtest"
+)
+
+// These tests are of files that the catalog does not list, and whose last slots are in the trash.
+
+// leaveOnlyTrash has the first k holders hand their shelves over. It then stops them and all the file's holders.
+func (s stored) leaveOnlyTrash() (old, holders []*node) {
+	s.addHosts(s.code.N)
+	old = s.holders[:s.code.K]
+	for i, h := range old {
+		s.awaitSealed(h, s.shelfOf(s.f, i))
+	}
+	holders = s.handOver(old...)
+	stop(holders...)
+	stop(old...)
+	return old, holders
+}
+
+// wantTrashNeeded asks in the host's name, as its owner's command does.
+func (s *swarm) wantTrashNeeded(h *node, shelf group.ShelfID) {
+	s.Helper()
+	s.await("the catalog to be complete", func() bool {
+		account, err := api.AccountOf.Do(s.Context(), rpctest.Client(s.T, h.self), s.keeper.peer(), api.AccountRequest{Trashed: []group.ShelfID{shelf}})
+		if err == nil && account.Complete && account.Needed != 1 {
+			s.Errorf("the host's account is %+v", account)
+		}
+		return err == nil && account.Complete
+	})
+}
+
+func TestAFileInTheTrashIsListedThoughABackupHasItsGroupEmpty(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		f, offer := s.offer(s.newFile(ownGroup).data)
+		restore := s.backup(s.keeper)
+		s.upload(f, offer.Ticket, offer.Hosts, 0, 1, 2, 3)
+		if reply, err := api.Commit.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
+			t.Fatalf("commit: %+v, %v", reply, err)
+		}
+		s.f, s.holders = f, s.awaitWhole(f)
+		shelf := s.shelfOf(f, 0)
+		old, holders := s.leaveOnlyTrash()
+		s.keeper.stop()
+		restore()
+		s.start(s.keeper)
+		time.Sleep(time.Duration(s.deadline))
+		s.endWait()
+		s.wantTrashNeeded(old[0], shelf)
+
+		for _, h := range old {
+			s.start(h)
+		}
+		s.awaitWhole(f, holders...)
+	})
+}
+
+// The first host that returns has too little for the file to be listed, and must keep it until the second has.
+func TestAFileThatWasStruckOutIsListedAgainFromTheTrash(t *testing.T) {
+	for name, revoked := range map[string]bool{"the catalog was lost": false, "the second host was revoked": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			shelf := s.shelfOf(s.f, 0)
+			old, holders := s.leaveOnlyTrash()
+			dead := holders
+			if revoked {
+				dead = append(slices.Clone(holders), old[1])
+			} else {
+				s.start(old[0])
+				s.loseCatalogWithout()
+			}
+			for _, h := range dead {
+				s.revoke(h.self.ID())
+			}
+			time.Sleep(s.deadline.Grace())
+			s.endWait()
+			s.strikeAbsent(1)
+
+			s.ageTrash(old[0])
+			s.start(old[0])
+			s.awaitWarning(s.f.cid.String())
+			time.Sleep(time.Duration(s.deadline))
+			s.wantTrashNeeded(old[0], shelf)
+			s.start(old[1])
+			time.Sleep(time.Duration(s.deadline))
+			s.awaitWhole(s.f, dead...)
+		})
+	}
+}
