@@ -20,3 +20,6 @@ A member is ready later, by the time that it takes to copy the catalog. Gossip h
 
 ## Tests
 `TestAMemberWithNoVoteIsNotReadyAndIsWarnedOf`, in `e2e`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. Three members, and then five, were restarted in turn for eight rounds under load, each as soon as the last was ready: by SIGTERM or SIGKILL, and with a whole, old or empty disk. The quorum was never founded again, and no answer was wrong.

@@ -17,3 +17,6 @@ The owner of a host that the keepers have forgotten, and that has trash, is told
 
 ## Tests
 `TestWhatTheOwnerIsTold`, in `internal/app/volunteer`, and `TestAHostsTrashIsNeededUntilItHasBeenShown`, in `internal/keeper`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. With a backup of the catalog from before the store, the hosts were told to keep running, and were safe once the file was repaired. With one from during the store, or after a strike, they were called safe too soon: [B280](b280-the-trash-and-a-backup.md) and [B281](b281-struck-out-and-in-the-trash.md).

@@ -17,3 +17,6 @@ To change the keepers while none runs takes `--offline`. The check is still only
 
 ## Tests
 `TestNoSetIsSignedWhileNoKeeperAnswers`, in `internal/app/cli`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. Of the commands that sign a set, only `keeper announce --overrule` asks no keeper to answer, and it then signs nothing (by reading). `operator revoke` had the same gap: [B283](b283-an-older-copy-revokes-a-keeper.md).

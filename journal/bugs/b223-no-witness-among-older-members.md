@@ -17,3 +17,6 @@ One more call for each store, while members are old. A look-up also names shelve
 
 ## Tests
 `TestAMemberOfAnEarlierVersionIsWitnessByALookUp`, in `internal/api`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. Against three members of 6f841ff the newest client stored 3,000 small files in one command. With one member and one host killed it stored 600 more, and three that the swarm had already. None failed.

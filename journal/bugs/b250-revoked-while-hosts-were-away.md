@@ -27,4 +27,8 @@ A revoked key keeps the power to have unlisted files recorded, and junk that it 
 
 ## Known issue
 If a keeper's key is revoked after a lost catalog, while hosts that the keepers know nothing of are away, files that only that key signed for are not repaired when those hosts return.
-They can be read, and `status` names them: fetch them and store them again. Bring every host back before you revoke a keeper's key.
+Up to 8,192 of them on each host can be read, and `status` names them: fetch them and store them again. Any more may be `not_found`, and `status` warns of that. Bring every host back before you revoke a keeper's key.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. Hosts with revoked labels were killed again and again as they showed their shelves. The files were read in the end, but the keeper panicked: [B282](b282-a-panic-under-a-revoked-label.md).
+With 34,000 small files on four hosts, 14 of a sample of 40 were `not_found` after the hosts' return, since only 8,192 are recorded for a host. That is not fixed: any stranger could use more room, or a refusal to deny, as well.

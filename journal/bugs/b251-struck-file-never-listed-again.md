@@ -19,3 +19,6 @@ k revoked hosts with old labels can still add what they prove to such a group.
 
 ## Tests
 `TestAFileThatWasStruckOutIsRepairedWhenItsRevokedHostsReturn` in `keeper`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. A file whose slots came back in the trash, of revoked hosts or others, was not listed again: [B281](b281-struck-out-and-in-the-trash.md).

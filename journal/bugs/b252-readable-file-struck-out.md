@@ -17,3 +17,6 @@ To revoke a thief's hosts no longer makes junk absent while they go on proving i
 
 ## Tests
 `TestAFileThatRevokedHostsProveIsNotStruckOut` in `keeper`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. Four hosts were killed and revoked just as they took over 30 files, while `purge --absent --yes` ran again and again. The shelves that had just gone to the trash counted, nothing was struck out, and all were repaired.

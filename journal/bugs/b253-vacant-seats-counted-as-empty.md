@@ -18,3 +18,6 @@ After a lost catalog, hosts that are gone for good must be revoked before junk w
 
 ## Tests
 `TestAFileIsNotStruckOutWhileHostsOfALostCatalogAreAway` in `keeper`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. After a lost catalog the three dead hosts of a file were named, and it stayed listed until they were revoked. Hosts that have only trash are in no tally, so it was then struck out: [B281](b281-struck-out-and-in-the-trash.md).
