@@ -11,11 +11,11 @@ With a copy from before the store, or no restore, it was repaired. That breaks P
 The signed list of a shelf in the trash counted only if the catalog lacked its group altogether. And the trash of a group with no files was needed by nobody.
 
 ## Fix
-A host's first inventory in each generation compares its trash with the lists too, and lists what a current keeper has signed for (`recovery/trashed.go`).
+A host's first inventory in each generation compares its trash with the lists too, and lists what a current keeper has signed for and the shelf serves (`recovery/trashed.go`).
 Until then, the trash of a group that seems empty is not safe to delete (`report/account.go`).
 
 ## Cost
-That inventory describes every shelf in the trash, with its list. The owner of a stopped host that has trash of an empty group may be told to start it once more.
+That inventory describes every shelf in the trash, with its list, and reads a stripe of each file that the catalog lacks. The owner of a stopped host that has trash of an empty group may be told to start it once more.
 
 ## Tests
 `TestAFileInTheTrashIsListedThoughABackupHasItsGroupEmpty` in `keeper`.

@@ -32,7 +32,7 @@ type extras struct {
 	// Revoked means that the label's signer has been revoked, and a thief may have signed it since. Or its host was away,
 	// and the catalog lost. So its files are recorded, which has them read and warned of, but it helps to list none.
 	Revoked bool
-	// Trashed means that it is in the trash. What it keeps has been read, or is signed for.
+	// Trashed means that it is in the trash. What it keeps has been read, in place of a proof.
 	Trashed bool
 }
 

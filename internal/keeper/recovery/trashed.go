@@ -22,27 +22,25 @@ func (s *Service) mayHaveMore(h catalog.Host, shelf group.ShelfID) bool {
 	return !s.View().HasShown(h.Num) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
 }
 
-// extrasInTrash is [Service.extrasOf] for a shelf in the trash. It has the files that a keeper has signed for. If
-// the admin has struck files out, it has only those that it serves, since its list may name junk.
+// extrasInTrash is [Service.extrasOf] for a shelf in the trash. It counts only the files that the shelf serves, since its list
+// may name junk. Unless files were struck out, it also takes a current keeper's list, or slots that were purged would count.
 func (s *Service) extrasInTrash(ctx context.Context, h catalog.Host, id group.ShelfID) (extras, error) {
 	d, err := s.groups.DescribeTrashed(ctx, h.Peer, id)
-	if err != nil {
-		return extras{}, err
-	}
+	list, listed := s.Catalog.Places(id.Group)
+	struck := s.isStruck(id.Group)
 	shelf := extras{Host: h.Num, Shown: seats.Shown{Label: d.Label, SignerRemoved: d.SignerRemoved}, Trashed: true}
-	switch list, listed := s.Catalog.Places(id.Group); {
-	case listed && s.isStruck(id.Group):
-		ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
-		defer cancel()
-		served, unanswered := s.ReadSpare(ctx, id.Group, api.Source{Index: id.Index, Peer: h.Peer}, d.Places.Without(list))
-		if len(unanswered) > 0 {
-			return extras{}, errors.New("the host did not answer a read of its trash")
-		}
-		shelf.Kept = served
-		shelf.Forgotten, shelf.Recovered = true, len(list) == 0
-	case listed && d.ListStands():
-		shelf.Kept, shelf.Signed = d.Places.Without(list), d.Places.Without(list)
-		shelf.Forgotten = s.isForgotten(d.Label, shelf.Kept)
+	if err != nil || !listed || !struck && !d.ListStands() {
+		return shelf, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
+	defer cancel()
+	served, unanswered := s.ReadSpare(ctx, id.Group, api.Source{Index: id.Index, Peer: h.Peer}, d.Places.Without(list))
+	if len(unanswered) > 0 {
+		return extras{}, errors.New("the host did not answer a read of its trash")
+	}
+	shelf.Kept, shelf.Forgotten, shelf.Recovered = served, s.isForgotten(d.Label, served), len(list) == 0
+	if !struck {
+		shelf.Signed = served
 	}
 	return shelf, nil
 }
