@@ -55,6 +55,9 @@ func addTimeoutFlag(cmd *cobra.Command, usual time.Duration, usage string) func(
 
 // addOfflineFlag adds --offline to a command that signs a set, and returns the check that must pass first.
 func addOfflineFlag(cmd *cobra.Command) func(*admin.Network) error {
+	// --offline gains a way to sign a set while no keeper runs. It is off because an older copy of the folder can then
+	// bring a removed keeper back. Turn it on when no keeper can be started, and this is the newest copy. The gain was
+	// not measured. See journal/bugs/b222-old-folder-brings-a-keeper-back.md.
 	offline := cmd.Flags().Bool("offline", false, "go on if no keeper answers; an older copy of the folder can then bring a removed keeper back")
 	return func(network *admin.Network) error {
 		if *offline {
