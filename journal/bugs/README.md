@@ -107,6 +107,9 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B225](b225-forgotten-keeper-not-warned-of.md) | after a lost catalog, nothing warned of a plain keeper that did not come back | fixed |
 | [B230](b230-a-full-disk-forgets-a-saved-file.md) | a keeper whose disk filled forgot a file that it had saved, once it was restarted | fixed |
 | [B232](b232-proofs-dated-by-an-old-clock.md) | after a keeper's clock was set, it went on dating proofs and losses by the old one | fixed |
+| [B240](b240-a-broken-path-counts-as-downtime.md) | a path that kept breaking between a keeper and a host cost the host its seats | fixed |
+| [B241](b241-outages-count-as-failed-reads.md) | a host whose link was up for half the time was dismissed for failing its readers | fixed |
+| [B242](b242-a-host-changes-keepers-only-once.md) | a host was passed to another keeper only once in its life | fixed |
 | [B250](b250-revoked-while-hosts-were-away.md) | revoking a keeper's key lost the files of hosts that were away | **partly fixed** |
 | [B251](b251-struck-file-never-listed-again.md) | a file that was struck out was not listed again when its revoked hosts returned | fixed |
 | [B252](b252-readable-file-struck-out.md) | `purge --absent` struck out a file that was being read from revoked hosts | fixed |
@@ -118,3 +121,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B271](b271-a-refused-downtime-is-forgotten.md) | a mostly-down host that a full catalog could not record was forgotten when its keeper restarted | fixed |
 | [B272](b272-a-brief-return-hides-an-old-loss.md) | after a wide outage, `status` did not warn of a host that had been mostly down for over a deadline | fixed |
 | [B273](b273-repair-onto-a-host-that-is-mostly-down.md) | lost slots were rebuilt onto hosts that were known to be mostly down | fixed |
+| [B280](b280-the-trash-and-a-backup.md) | a file in the trash was lost if a backup of the catalog had its group empty | fixed |
+| [B281](b281-struck-out-and-in-the-trash.md) | a file that was struck out was not listed again from the trash | fixed |
+| [B282](b282-a-panic-under-a-revoked-label.md) | an inventory panicked on a shelf with a revoked label | fixed |
+| [B283](b283-an-older-copy-revokes-a-keeper.md) | an older copy of the network's folder revoked a working keeper | fixed |
