@@ -88,10 +88,8 @@ func TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare(t *testing.T) 
 		s.overwrite(s.holders[0], s.shelvesOn(s.holders[0])[0], 0, make([]byte, shelf.SlotsAt+slot.Align))
 		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
 		time.Sleep(time.Duration(s.deadline))
-		var err error
 		if s.anyStatus().SlotsLost > 0 {
-			err = errors.New("the slot is still lost after a deadline")
+			t.Error("the slot is still lost after a deadline")
 		}
-		knownbug.Shows(t, "B205", err)
 	})
 }

@@ -1,6 +1,6 @@
-# B205: an overwritten shelf is not repaired without a spare host
+# B205: an overwritten shelf was not repaired without a spare host
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, a swarm had exactly n hosts, and the start of one shelf's file was overwritten, through its log
@@ -9,16 +9,15 @@ and its first slot's header. That slot was still lost after two and a half deadl
 ## Cause
 A host writes only over zeros, or over the same slot. With its header and its line in the log both gone, nothing says whose the bytes are, so a repair in place fails with `the place is taken`.
 
-## What was tried
-No fix. The rule keeps a false order from destroying a slot whose header is only unreadable for the moment, and one spare host is enough for the repair.
-
-*Left to try:* copy the unknown bytes to the trash, as a purge does, and then write the slot.
+## Fix
+Before a rebuild, bytes in its way that no header and no line of the log accounts for are copied to the trash, as a purge's slots are, and then freed (`setAside` in `shelf/put.go`).
+They could be neither read nor proved. An upload still leaves them alone, and so does a rebuild if a page cannot be read, or a later version has listed files on the shelf.
+Writing straight over them was tried first, and broke the rule that a host destroys nothing that it does not understand.
 
 ## Cost
-None.
+The bytes stay in the trash for up to a week, and count towards `--space`.
 
 ## Tests
-Expected failure: `TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare` in `internal/keeper`.
-
-## Known issue
-If a shelf loses both its log and a slot's header, its own host cannot repair that slot, so it stays lost while no other host is free. `status` warns. Add a host, or have the owner delete the shelf's file.
+`TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare` in `internal/keeper`, which was the expected failure. In `shelf`, `TestBytesThatNothingAccountsForGoToTheTrashBeforeARebuild`
+and `TestARebuildSetsNothingAsideThatALaterVersionMayHaveListed`.
+The first case was run again on real processes, with zeros and with random bytes: the slot was whole within 9 s in both, and without the fix it was lost for all 72 s in both.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -114,6 +116,38 @@ func TestBytesThatNothingAccountsForStay(t *testing.T) {
 	r.want(ErrTaken, r.restore(r.Slots[0]))
 	r.want(nil, r.shelf.Seal(r.Seal(2)))
 	if len(must(r.store.Shelves())) != 1 || !bytes.Equal(r.slotBytes(), before) {
+		t.Error("the bytes are gone")
+	}
+}
+
+func TestBytesThatNothingAccountsForGoToTheTrashBeforeARebuild(t *testing.T) {
+	fsys, junk := disktest.New(), []byte("of no slot")
+	r := newRig(t, fsys, Options{}, 50_000)
+	must(r.shelf.file.WriteAt(junk, SlotsAt+2*page))
+	if usable := must(r.shelf.Expect(r.List(0))); len(usable) != 1 {
+		t.Fatal("the place is still taken")
+	}
+	r.want(nil, r.restore(r.Slots[0]))
+	r.wantSlots(0)
+
+	fsys = fsys.Crash(nil)
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(must(fsys.List()))), func(name string) bool { return !strings.HasSuffix(name, purgedSuffix) })
+	if len(names) != 1 {
+		t.Fatalf("the trash has %q", names)
+	}
+	got := make([]byte, len(junk))
+	if must(must(fsys.Open(names[0])).ReadAt(got, purgedPlacesAt+group.PlaceSize+2*page)); !bytes.Equal(got, junk) {
+		t.Errorf("the trash has %q", got)
+	}
+}
+
+func TestARebuildSetsNothingAsideThatALaterVersionMayHaveListed(t *testing.T) {
+	r := newRig(t, disktest.New(), Options{}, 5000, 50_000)
+	must(r.shelf.file.WriteAt([]byte("from a later version"), SlotsAt+r.Slots[1].Offset))
+	r.want(nil, r.shelf.Seal(r.LaterSeal(2, nil, 1)))
+	before := r.slotBytes()
+	_, err := r.shelf.Expect(r.List(1))
+	if r.want(ErrTaken, err); !bytes.Equal(r.slotBytes(), before) {
 		t.Error("the bytes are gone")
 	}
 }

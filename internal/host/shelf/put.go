@@ -62,7 +62,7 @@ func (w *writer) receive(upload io.Reader) error {
 
 // Expect logs the places that a rebuild is about to fill, and syncs the log, so
 // that what a power cut leaves at them can be repaired. It returns those of them
-// that are not [ErrTaken].
+// that are not [ErrTaken], once bytes that nothing accounts for have gone to the trash.
 func (s *Shelf) Expect(places group.List) (usable group.List, err error) {
 	if len(places) == 0 {
 		return nil, nil
@@ -81,15 +81,46 @@ func (s *Shelf) expect(places group.List) (usable group.List, _ error) {
 		return nil, err
 	}
 	defer s.measure()
+	var unaccounted group.List
 	for _, place := range places {
 		s.stopWriters(func(w *writer) bool { return overlap(w.place, place) })
-		if _, err := s.makeWay(l, place, true); err == nil {
+		switch _, err := s.makeWay(l, place, true); {
+		case err == errUnaccounted:
+			unaccounted = append(unaccounted, place)
+			fallthrough
+		case err == nil:
 			usable = append(usable, place)
-		} else if !errors.Is(err, ErrTaken) {
+		case !errors.Is(err, ErrTaken):
 			return nil, err
 		}
 	}
+	if err := s.setAside(l, unaccounted); err != nil {
+		return nil, err
+	}
 	return usable, s.logPlaces(l, usable.Without(l.places()))
+}
+
+// setAside moves the bytes at some places to the trash. No header and no line of the log names them,
+// so they can be neither read nor proved. It refuses if a later version has listed files on the shelf,
+// as the bytes may be theirs. The caller holds s.order.
+func (s *Shelf) setAside(l *placeLog, places group.List) error {
+	if len(places) == 0 {
+		return nil
+	} else if err := s.checkUnderstood(); errors.Is(err, ErrUnknownVersion) {
+		return errUnaccounted
+	} else if err != nil {
+		return err
+	} else if _, err := s.trashSlots(places); err != nil {
+		return err
+	}
+	s.recent.mu.Lock()
+	defer s.recent.mu.Unlock()
+	for _, p := range places {
+		if err := s.punch(l, p); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Restore writes one slot of a rebuild, whose body comes from write. The slot is
@@ -215,8 +246,10 @@ func (s *Shelf) makeWay(l *placeLog, place group.Place, rebuild bool) (empty boo
 	if blank, err := isBlank(s.file, SlotsAt+place.Offset, spanOf(place)); blank || err != nil {
 		return blank, err
 	}
-	return false, ErrTaken
+	return false, errUnaccounted
 }
+
+var errUnaccounted = fmt.Errorf("%w by bytes that no header and no line of the log accounts for", ErrTaken)
 
 // fill finds room for the slots whose places are empty, and gives it back if
 // write fails.

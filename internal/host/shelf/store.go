@@ -10,7 +10,8 @@
 //     The log of places is checked against them before anything is written or freed.
 //   - Short of a handover or a purge, the host frees only what it has not finished
 //     writing, and its own uploads of this run that nobody has relied on ([Shelf.free]).
-//     It writes only over zeros, or over the same slot ([Shelf.makeWay]).
+//     It writes only over zeros, or over the same slot ([Shelf.makeWay]). Bytes of no
+//     slot that lie in a rebuild's way go to the trash first ([Shelf.setAside]).
 //   - Every proof comes from [Shelf.Keep], which returns a slot once it is kept, synced
 //     and known not to be torn ([wholeness]), and never one that has failed a check.
 //
