@@ -89,7 +89,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B202](b202-an-empty-file-stayed-lost.md) | an empty file stayed lost after its hosts had their slots back | fixed |
 | [B203](b203-a-lost-file-pinned-its-shelves.md) | a lowered `--space` never freed a shelf whose group had a lost file | **partly fixed** |
 | [B204](b204-stores-left-no-room-for-repairs.md) | stores filled every host, and left no room for repairs | fixed |
-| [B205](b205-an-overwritten-shelf-needs-a-spare-host.md) | an overwritten shelf is not repaired without a spare host | **open** |
+| [B205](b205-an-overwritten-shelf-needs-a-spare-host.md) | an overwritten shelf was not repaired without a spare host | fixed |
 | [B210](b210-remove-deleted-a-young-file.md) | `put --remove` deleted files that had just been written to | fixed |
 | [B211](b211-a-full-pipe-outlasts-the-timeout.md) | a pipe that did not move outlasted `--timeout` and an interrupt | fixed |
 | [B212](b212-slow-downloads-fill-a-gateway.md) | slow downloads took a gateway to three times its bound on memory | fixed |
