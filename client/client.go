@@ -13,7 +13,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -29,6 +31,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/cpu"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 // MaxFileSize is the size of the largest file, in bytes.
@@ -72,6 +75,7 @@ type Client struct {
 	gatherer   *gather.Gatherer
 	throttle   throttle
 	memory     *semaphore.Weighted // bytes that stores may hold; see memoryBudget
+	maxConns   int
 	lookups    lookups
 	batcher    batcher
 	limiter    *ticketLimiter
@@ -95,6 +99,7 @@ type options struct {
 	dial   rpc.Dial
 
 	maxReadAhead int
+	descriptors  int // that the process may have; zero if that is not known
 }
 
 // WithSource makes every connection from the given local address.
@@ -137,7 +142,7 @@ func Open(configPath string, opts ...Option) (*Client, error) {
 }
 
 func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client {
-	var o options
+	o := options{descriptors: disk.OpenFileLimit()}
 	for _, opt := range opts {
 		opt(&o)
 	}
@@ -145,10 +150,11 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		operator: self.Role() == identity.Operator,
 		throttle: newThrottle(o.rate),
 		memory:   semaphore.NewWeighted(memoryBudget),
+		maxConns: maxConns(o.descriptors),
 		limiter:  newTicketLimiter(cpu.Overloaded),
 		timingOf: timingOf,
 	}
-	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial})
+	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, MaxConns: c.maxConns})
 	c.keepers = api.NewKeepers(c.rpc, keepers)
 	c.gatherer = gather.New(c.rpc, gather.Options{Complain: c.complain, MaxReadAhead: o.maxReadAhead})
 	c.life, c.end = context.WithCancel(context.Background())
@@ -238,3 +244,11 @@ func (c *Client) compareSets() {
 func (c *Client) trust() *identity.Trust { return c.rpc.Self().Trust() }
 
 func (c *Client) timing() timing { return c.timingOf(c.trust().Set().Deadline) }
+
+// maxConns returns how many of a process's descriptors may be connections.
+// The rest are for files, and for those who call a gateway.
+func maxConns(descriptors int) int {
+	const fewestSpare = 64
+	descriptors = cmp.Or(descriptors, math.MaxInt32)
+	return max(descriptors-max(descriptors/4, fewestSpare), descriptors/2)
+}

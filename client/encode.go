@@ -67,6 +67,15 @@ func memoryFor(e slot.Entry) int64 {
 	return min(int64(e.Code.N)*perSlot+3*layout.Head(), memoryBudget)
 }
 
+// shareFor returns what a store of e takes of the memory budget. A large file needs a connection to each
+// host and a keeper at once, so it takes at least its share of those, or stores would wait for each other's.
+func (c *Client) shareFor(e slot.Entry) int64 {
+	if isSmall(e) {
+		return memoryFor(e)
+	}
+	return max(memoryFor(e), min(memoryBudget*int64(e.Code.N+1)/int64(c.maxConns), memoryBudget))
+}
+
 // An encoder is [slot.Encode].
 type encoder func(code erasure.Code, r io.Reader, size int64, emit func(blocks [][]byte) error) (slot.Head, error)
 

@@ -61,7 +61,7 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 		return ContentID{}, err
 	}
 	s.timing = s.client.timing()
-	memory := memoryFor(slot.Entry{Size: size, Code: network.Code})
+	memory := s.client.shareFor(slot.Entry{Size: size, Code: network.Code})
 	if err := s.client.memory.Acquire(ctx, memory); err != nil {
 		return ContentID{}, interrupted(ctx, errQueued)
 	}

@@ -46,7 +46,7 @@ type swarm struct {
 	mu       sync.Mutex
 	alone    bool
 	tickets  map[group.ID]*grant
-	slots    map[slotKey]disk
+	slots    map[slotKey]memoryDisk
 	stored   map[ContentID][]api.Location
 	uploads  map[identity.ID]int
 	offers   []api.OfferRequest
@@ -64,9 +64,9 @@ type slotKey struct {
 	shelf group.ShelfID
 }
 
-type disk []byte
+type memoryDisk []byte
 
-func (d disk) WriteAt(p []byte, at int64) (int, error) { return copy(d[at:], p), nil }
+func (d memoryDisk) WriteAt(p []byte, at int64) (int, error) { return copy(d[at:], p), nil }
 
 func newSwarm(t *testing.T, keepers, hosts int) *swarm {
 	simtest.Parallel(t)
@@ -80,7 +80,7 @@ func startSwarm(t testing.TB, keepers, hosts int) *swarm {
 	}
 	s := &swarm{
 		t: t, network: rpctest.NewNetwork(), code: code, lease: patient, silence: patient,
-		tickets: map[group.ID]*grant{}, slots: map[slotKey]disk{},
+		tickets: map[group.ID]*grant{}, slots: map[slotKey]memoryDisk{},
 		stored: map[ContentID][]api.Location{}, uploads: map[identity.ID]int{},
 	}
 	s.set = s.network.Set(1, code, settings.DefaultDeadline)
@@ -259,7 +259,7 @@ func (s *swarm) putSlot(host *rpctest.Node) putSlotFunc {
 		if err != nil {
 			return none, err
 		}
-		d := make(disk, head.Layout().Span())
+		d := make(memoryDisk, head.Layout().Span())
 		if err := slot.Write(d, 0, head, req.Index, body); err != nil {
 			return none, rpc.Errorf(rpc.Usage, "%v", err)
 		}

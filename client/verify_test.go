@@ -119,7 +119,7 @@ func TestVerifySeesThroughAFalseEntry(t *testing.T) {
 		head.Root = rootOf(head)
 		forged.Place.Entry = head.Entry
 		for _, source := range forged.Sources {
-			d := make(disk, head.Layout().Span())
+			d := make(memoryDisk, head.Layout().Span())
 			if err == nil {
 				err = slot.Write(d, 0, head, source.Index, &bodies[source.Index])
 			}

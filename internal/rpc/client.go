@@ -27,6 +27,8 @@ type ClientOptions struct {
 	Source  netip.Addr // the address that connections come from
 	Pacer   Pacer
 	MaxIdle int // connections kept between calls
+	// MaxConns bounds the connections in all. A call that needs one more waits for another call to end.
+	MaxConns int
 	// Dial stands in for TCP. Source and Prepare then have no effect.
 	Dial Dial
 	// Prepare sets the options of each socket before it connects.
@@ -54,6 +56,9 @@ func NewClient(self *identity.Self, opts ClientOptions) *Client {
 	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
 	if c.connect = opts.Dial; c.connect == nil {
 		c.connect = dialTCP(opts)
+	}
+	if opts.MaxConns > 0 {
+		c.connect = c.idle.limit(c.connect, opts.MaxConns)
 	}
 	if c.payer = opts.Payer; c.payer == nil {
 		c.payer = func(Peer) Payer { return Payer{} }

@@ -2,6 +2,9 @@ package rpc
 
 import (
 	"container/list"
+	"context"
+	"fmt"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -31,6 +34,7 @@ type pool struct {
 	byAge  list.List        // of *conn, oldest first
 	sweep  *time.Timer      // pending while there are any
 	closed bool
+	wanted int // dials that wait for a connection to be closed
 }
 
 // take returns the connection to a peer that was used last, or nil if none has
@@ -56,7 +60,7 @@ func (p *pool) keep(c *conn) (surplus *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch conns := p.byPeer[c.to]; {
-	case p.closed:
+	case p.closed || p.wanted > 0:
 		return c
 	case len(conns) == maxIdlePerPeer:
 		surplus = p.remove(conns[0])
@@ -93,6 +97,55 @@ func (p *pool) empty() {
 	for p.byAge.Len() > 0 {
 		p.remove(p.oldest()).close()
 	}
+}
+
+// limit returns a dial that has at most some connections open. While it waits for one to be closed, none is kept idle.
+func (p *pool) limit(dial Dial, most int) Dial {
+	open := make(chan struct{}, most)
+	return func(ctx context.Context, network, addr string) (net.Conn, error) {
+		select {
+		case open <- struct{}{}:
+		default:
+			if err := p.awaitRoom(ctx, open); err != nil {
+				return nil, err
+			}
+		}
+		release := sync.OnceFunc(func() { <-open })
+		conn, err := dial(ctx, network, addr)
+		if err != nil {
+			release()
+			return nil, err
+		}
+		return &countedConn{conn, release}, nil
+	}
+}
+
+func (p *pool) awaitRoom(ctx context.Context, open chan<- struct{}) error {
+	p.want(1)
+	defer p.want(-1)
+	p.empty()
+	select {
+	case open <- struct{}{}:
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("wait for a descriptor (raise `ulimit -n`): %w", ctx.Err())
+	}
+}
+
+func (p *pool) want(more int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wanted += more
+}
+
+type countedConn struct {
+	net.Conn
+	release func()
+}
+
+func (c *countedConn) Close() error {
+	defer c.release()
+	return c.Conn.Close()
 }
 
 func (p *pool) close() {

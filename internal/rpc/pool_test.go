@@ -1,13 +1,16 @@
 package rpc_test
 
 import (
+	"context"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
 type slowToClose struct {
@@ -69,4 +72,35 @@ func TestAClientCallsOnAfterClosingItsIdleConnections(t *testing.T) {
 			t.Errorf("in round %d, %d connections had been closed before, and %d after", round, before, closed.Load())
 		}
 	}
+}
+
+func TestAClientCallsMorePeersThanItHasDescriptors(t *testing.T) {
+	t.Parallel()
+	const descriptors = 2
+	var open atomic.Int32
+	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if open.Add(1) > descriptors {
+			open.Add(-1)
+			return nil, syscall.EMFILE
+		}
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		return slowToClose{conn, sync.OnceFunc(func() { open.Add(-1) })}, err
+	}
+	network := rpctest.NewNetwork()
+	client := rpc.NewClient(network.Anyone(), rpc.ClientOptions{Dial: dial, MaxConns: descriptors})
+	defer client.Close()
+	var calls sync.WaitGroup
+	for range 3 * descriptors {
+		peer := rpctest.Start(t, network.Anyone())
+		whoami.Handle(peer.Server, func(context.Context, rpc.Caller, rpc.None) (string, error) { return "", nil })
+		calls.Go(func() {
+			for range 10 {
+				if _, err := whoami.Do(t.Context(), client, peer.Peer, rpc.None{}); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+	calls.Wait()
 }
