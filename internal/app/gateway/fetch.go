@@ -5,7 +5,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/ferrowood/holdfast/client"
 )
@@ -54,7 +53,7 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		refuse(w, part.status, client.Usage, fmt.Sprintf("the file has only %d bytes", file.Size()))
 		return
 	}
-	g.send(&download{w: w, idle: g.config.Idle, etag: etag, part: part, size: file.Size()}, r, file)
+	g.send(&download{w: w, etag: etag, part: part, size: file.Size()}, r, file)
 }
 
 func (g *Gateway) send(d *download, r *http.Request, file File) {
@@ -88,7 +87,6 @@ func hasTag(list, etag string) bool {
 // download is a response that commits to success only with its first byte.
 type download struct {
 	w     http.ResponseWriter
-	idle  time.Duration
 	etag  string
 	part  part
 	size  int64
@@ -116,6 +114,5 @@ func (d *download) begin() {
 
 func (d *download) Write(p []byte) (int, error) {
 	d.begin()
-	_ = http.NewResponseController(d.w).SetWriteDeadline(time.Now().Add(d.idle)) // Only a test's recorder lacks deadlines.
 	return d.w.Write(p)
 }

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"errors"
+	"net"
+	"os"
+	"time"
+)
+
+// idleTries is how many tries in a row, each a share of the idle time, must send nothing before a write fails.
+const idleTries = 10
+
+// idleListener accepts connections whose writes fail once no byte has left for the idle time. One deadline
+// for each write would end slow downloads too: the kernel wakes a writer only when megabytes have left.
+type idleListener struct {
+	net.Listener
+	idle time.Duration
+}
+
+func (l idleListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &idleConn{conn, l.idle}, nil
+}
+
+type idleConn struct {
+	net.Conn
+	idle time.Duration
+}
+
+func (c *idleConn) Write(p []byte) (written int, err error) {
+	for still := 0; still < idleTries; {
+		_ = c.SetWriteDeadline(time.Now().Add(c.idle / idleTries)) // If it is closed, the write says so.
+		var n int
+		n, err = c.Conn.Write(p[written:])
+		if written += n; !errors.Is(err, os.ErrDeadlineExceeded) {
+			break
+		} else if n > 0 {
+			still = 0
+		} else {
+			still++
+		}
+	}
+	return written, err
+}
+
+// CloseWrite lets the server send a refusal to a caller whose body it has not read.
+func (c *idleConn) CloseWrite() error {
+	if tcp, ok := c.Conn.(*net.TCPConn); ok {
+		return tcp.CloseWrite()
+	}
+	return nil
+}
