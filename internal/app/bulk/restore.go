@@ -72,15 +72,22 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	if waits {
 		trying = client.WithoutRetries(noDeadline{ctx})
 	}
-	for left := r.plan(items); len(left) > 0; trying = client.WithoutRetries(ctx) {
+	// Replaced files are reported before any other, since a path's last line counts in the list that is printed too.
+	var left []*download
+	for _, d := range r.plan(items) {
+		if d.err != nil {
+			finish(d)
+		} else {
+			left = append(left, d)
+		}
+	}
+	for ; len(left) > 0; trying = client.WithoutRetries(ctx) {
 		began := time.Now()
 		r.unanswered.Store(0)
 		left = round(left, restoreWidth, func(d *download) bool {
-			if d.err == nil || mayPassLater(d.err) {
-				earlier := d.err
-				if d.size, d.had, d.err = r.restore(trying, root, d); earlier != nil && errors.Is(d.err, context.Canceled) {
-					d.err = earlier // An interruption hides no worse failure.
-				}
+			earlier := d.err
+			if d.size, d.had, d.err = r.restore(trying, root, d); earlier != nil && errors.Is(d.err, context.Canceled) {
+				d.err = earlier // An interruption hides no worse failure.
 			}
 			if waits && mayPassLater(d.err) {
 				return false

@@ -172,7 +172,7 @@ func (p part) fetch(ctx context.Context, file File) error {
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = p.rename(hidden)
 	}
-	if err != nil && !p.worthKeeping(file, err) {
+	if err != nil && !p.worthKeeping(hidden, file, err) {
 		_ = p.root.Remove(hidden) // The first error is the one to tell.
 	}
 	if err != nil {
@@ -209,10 +209,11 @@ func (p part) syncFolders() (err error) {
 var syncFolder = func(path string) error { return disk.Dir(path).Sync() }
 
 // worthKeeping reports whether a fetch that failed should leave its start for
-// the next run: it was interrupted, or it had come far when the swarm fell out of reach.
-func (p part) worthKeeping(file File, err error) bool {
-	return p.resumable && file.Size() >= worthResuming &&
-		(errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && p.tally.done >= worthResuming)
+// the next run: it was interrupted, or the part is long and the swarm or the time gave out.
+func (p part) worthKeeping(hidden string, file File, err error) bool {
+	written, missing := p.root.Lstat(hidden)
+	return p.resumable && missing == nil && file.Size() >= worthResuming &&
+		(errors.Is(err, context.Canceled) || client.CodeOf(err) == client.Unavailable && written.Size() >= worthResuming)
 }
 
 // fill makes f the whole file, going on from what an earlier run left in it.
