@@ -576,3 +576,19 @@ func TestAReaderWithADeadlineDoesNotWaitOutADenial(t *testing.T) {
 		}
 	})
 }
+
+func TestATimeoutDoesNotSayThatAFoundFileIsUnknown(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c := s.client(patient)
+		file, err := c.Find(t.Context(), s.mustPut(c, randomFile(2*shortFile)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 0)
+		defer cancel()
+		if err := file.CopyRange(ctx, io.Discard, 0, file.Size()); !errors.Is(err, errUnfinished) {
+			t.Errorf("got %v", err)
+		}
+	})
+}

@@ -203,7 +203,9 @@ func (s *search) tryPages(ctx context.Context, a answer, read reader) (done, any
 	// A location, once seen, outweighs any keeper's word that there is none.
 	s.never = a.Never && len(a.Locations) == 0 && s.readErr == nil
 	queue := s.untried(a)
-	anyNew = len(queue) > 0
+	if anyNew = len(queue) > 0; anyNew && s.readErr == nil {
+		s.readErr = ctx.Err() // The file is known, even if there is no time left to read it.
+	}
 	for doublings := 0; (len(queue) > 0 || a.Next != nil) && ctx.Err() == nil; {
 		if queue, done = s.round(ctx, queue, doublings, a.Next != nil, read); done {
 			return true, true
