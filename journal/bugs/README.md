@@ -125,3 +125,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B281](b281-struck-out-and-in-the-trash.md) | a file that was struck out was not listed again from the trash | fixed |
 | [B282](b282-a-panic-under-a-revoked-label.md) | an inventory panicked on a shelf with a revoked label | fixed |
 | [B283](b283-an-older-copy-revokes-a-keeper.md) | an older copy of the network's folder revoked a working keeper | fixed |
+| [B290](b290-client-ran-out-of-descriptors.md) | a client with few descriptors failed files, and `verify` called sound ones unavailable | fixed |
+| [B291](b291-gateway-broke-off-slow-downloads.md) | the gateway broke off a slow download that was moving | fixed |
+| [B292](b292-restores-list-ended-with-replaced-file.md) | the list that `get --json` printed could restore a replaced file | fixed |
+| [B293](b293-timeout-threw-away-a-whole-part.md) | a timeout threw away a large file that had all but arrived | fixed |
+| [B294](b294-timeout-said-no-keeper-knows.md) | a timeout said that no keeper knew of a file that had been found | fixed |
