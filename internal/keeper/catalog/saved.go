@@ -21,8 +21,8 @@ import (
 // quorum gives hints. It is a log of changes to etcd's keys, in which the last change
 // to a key wins, and it is rewritten whenever it has doubled.
 //
-// The log is read up to its first damaged record. So a crash or a bad sector leaves
-// an older copy, which the next load from etcd brings up to date.
+// The log is read up to the last whole batch before its first damaged record. So a crash,
+// a full disk or a bad sector leaves an older copy, which the next load from etcd brings up to date.
 type saved struct {
 	fs disk.FS
 
@@ -31,7 +31,7 @@ type saved struct {
 
 	// The rest is for the one goroutine that calls flush.
 	unwritten batch // what a flush that failed had taken
-	end       int64 // of the last sound record
+	end       int64 // of the last whole batch
 	named     bool  // the folder has been synced since the file got its name
 	live      int64 // the bytes that a rewrite would have kept, when last counted
 }
@@ -50,7 +50,10 @@ type savedRecord struct {
 	Key      []byte `cbor:"1,keyasint"`
 	Revision int64  `cbor:"2,keyasint"`
 	Value    []byte `cbor:"3,keyasint"`
+	More     bool   `cbor:"4,keyasint,omitempty"` // of its batch follows
 }
+
+func (r savedRecord) change() change { return change{string(r.Key), r.Value, r.Revision} }
 
 const (
 	savedFile    = "mirror"
@@ -69,9 +72,9 @@ var (
 // openSaved returns the copy in a folder, and as much of the mirror as it can read.
 func openSaved(fs disk.FS, log *slog.Logger) (*saved, *state) {
 	s, mirror := &saved{fs: fs}, newState()
-	end, err := s.eachLive(func(ch change, record []byte) error {
+	end, err := s.eachLive(func(ch change, size int64) error {
 		mirror.take(ch, &news{}, log)
-		s.live += int64(len(record))
+		s.live += size
 		return nil
 	})
 	if s.end = end; err != nil && !disk.IsMissing(err) {
@@ -153,15 +156,13 @@ func (s *saved) writeBatch() error {
 		return err
 	}
 	w, size := bufio.NewWriter(io.NewOffsetWriter(f, s.end)), 0
-	write := func(ch change) {
-		n, _ := w.Write(encodeRecord(ch)) // Flush returns any error.
-		size += n
-	}
+	keys := slices.Sorted(maps.Keys(b.changes))
 	if b.reset {
-		write(change{})
+		keys = slices.Insert(keys, 0, "")
 	}
-	for _, key := range slices.Sorted(maps.Keys(b.changes)) {
-		write(b.changes[key])
+	for i, key := range keys {
+		n, _ := w.Write(encodeInBatch(b.changes[key], i < len(keys)-1)) // Flush returns any error.
+		size += n
 	}
 	if err = errors.Join(w.Flush(), f.Sync()); err == nil && !s.named {
 		err = s.fs.Sync()
@@ -177,9 +178,9 @@ func (s *saved) rewrite() error {
 	var size int64
 	err := disk.Replace(s.fs, savedFile, func(f disk.File) error {
 		w := bufio.NewWriter(io.NewOffsetWriter(f, 0))
-		_, err := s.eachLive(func(_ change, record []byte) error {
-			size += int64(len(record))
-			_, err := w.Write(record)
+		_, err := s.eachLive(func(ch change, _ int64) error {
+			n, err := w.Write(encodeRecord(ch))
+			size += int64(n)
 			return err
 		})
 		return errors.Join(err, w.Flush())
@@ -192,36 +193,48 @@ func (s *saved) rewrite() error {
 }
 
 // eachLive visits the last record of each key that has a value, in the order of the
-// keys. It returns where the sound records end.
-func (s *saved) eachLive(visit func(ch change, record []byte) error) (end int64, _ error) {
+// keys. It returns where the whole batches end.
+func (s *saved) eachLive(visit func(ch change, size int64) error) (end int64, _ error) {
 	f, err := s.fs.Open(savedFile)
 	if err != nil {
 		return 0, err
 	}
 	defer f.Close()
-	type extent struct{ offset, size int64 } // The values of a million groups would not fit in memory twice.
+	type extent struct { // The values of a million groups would not fit in memory twice.
+		key          string
+		deleted      bool
+		offset, size int64
+	}
+	var unfinished []extent
 	last := map[string]extent{}
-	for r := bufio.NewReader(io.NewSectionReader(f, 0, 1<<62)); ; {
-		ch, record, err := readRecord(r)
+	for r, offset := bufio.NewReader(io.NewSectionReader(f, 0, 1<<62)), int64(0); ; {
+		record, size, err := readRecord(r)
 		if errors.Is(err, errDamaged) {
 			break
 		} else if err != nil {
 			return 0, err
 		}
-		switch {
-		case ch.key == "":
-			keepOnlyGroups(last)
-		case ch.deleted():
-			delete(last, ch.key)
-		default:
-			last[ch.key] = extent{end, int64(len(record))}
+		ch := record.change()
+		unfinished = append(unfinished, extent{ch.key, ch.deleted(), offset, size})
+		if offset += size; record.More {
+			continue
 		}
-		end += int64(len(record))
+		for _, e := range unfinished {
+			switch {
+			case e.key == "":
+				keepOnlyGroups(last)
+			case e.deleted:
+				delete(last, e.key)
+			default:
+				last[e.key] = e
+			}
+		}
+		unfinished, end = unfinished[:0], offset
 	}
 	for _, key := range slices.Sorted(maps.Keys(last)) {
-		ch, record, err := readRecord(io.NewSectionReader(f, last[key].offset, last[key].size))
+		record, size, err := readRecord(io.NewSectionReader(f, last[key].offset, last[key].size))
 		if err == nil {
-			err = visit(ch, record)
+			err = visit(record.change(), size)
 		}
 		if err != nil {
 			return 0, err
@@ -230,14 +243,17 @@ func (s *saved) eachLive(visit func(ch change, record []byte) error) (end int64,
 	return end, nil
 }
 
-func encodeRecord(ch change) []byte {
-	body := codec.MustMarshal(savedRecord{Key: []byte(ch.key), Revision: ch.revision, Value: ch.value})
+// encodeRecord returns a change as a batch of its own.
+func encodeRecord(ch change) []byte { return encodeInBatch(ch, false) }
+
+func encodeInBatch(ch change, more bool) []byte {
+	body := codec.MustMarshal(savedRecord{Key: []byte(ch.key), Revision: ch.revision, Value: ch.value, More: more})
 	record := binary.LittleEndian.AppendUint32(make([]byte, 0, recordHeader+len(body)), uint32(len(body)))
 	return append(binary.LittleEndian.AppendUint32(record, crc32.Checksum(body, castagnoli)), body...)
 }
 
 // readRecord returns [errDamaged] at the end of the log too.
-func readRecord(r io.Reader) (_ change, record []byte, _ error) {
+func readRecord(r io.Reader) (record savedRecord, length int64, _ error) {
 	fill := func(p []byte) error {
 		_, err := io.ReadFull(r, p)
 		if err == io.EOF || err == io.ErrUnexpectedEOF {
@@ -247,19 +263,17 @@ func readRecord(r io.Reader) (_ change, record []byte, _ error) {
 	}
 	var header [recordHeader]byte
 	if err := fill(header[:]); err != nil {
-		return change{}, nil, err
+		return record, 0, err
 	}
 	size, sum := binary.LittleEndian.Uint32(header[:]), binary.LittleEndian.Uint32(header[4:])
 	if size > maxRecord {
-		return change{}, nil, errDamaged
+		return record, 0, errDamaged
 	}
-	record = append(header[:], make([]byte, size)...)
-	body := record[recordHeader:]
-	var decoded savedRecord
+	body := make([]byte, size)
 	if err := fill(body); err != nil {
-		return change{}, nil, err
-	} else if crc32.Checksum(body, castagnoli) != sum || codec.Unmarshal(body, &decoded) != nil {
-		return change{}, nil, errDamaged
+		return record, 0, err
+	} else if crc32.Checksum(body, castagnoli) != sum || codec.Unmarshal(body, &record) != nil {
+		return record, 0, errDamaged
 	}
-	return change{string(decoded.Key), decoded.Value, decoded.Revision}, record, nil
+	return record, recordHeader + int64(size), nil
 }

@@ -20,7 +20,7 @@ func nothingFirst() error { return nil }
 // valuesIn returns what a keeper that started now would read from a folder.
 func valuesIn(t testing.TB, fs disk.FS) map[string]string {
 	values := map[string]string{}
-	_, err := (&saved{fs: fs}).eachLive(func(ch change, _ []byte) error {
+	_, err := (&saved{fs: fs}).eachLive(func(ch change, _ int64) error {
 		values[ch.key] = string(ch.value)
 		return nil
 	})
@@ -103,4 +103,27 @@ func FuzzSaved(f *testing.F) {
 			t.Errorf("%q became %q (%v)", before, valuesIn(t, fs), err)
 		}
 	})
+}
+
+// A full disk or a power cut can end the log anywhere.
+func TestAFlushThatIsCutShortChangesNothing(t *testing.T) {
+	fs := disktest.New()
+	s, _ := openSaved(fs, quiet)
+	flush := func(value string) map[string]string {
+		s.replace([]change{{key: kindEntries + value, value: []byte(value)}, {key: kindHost + "a", value: []byte(value)}})
+		if err := s.flush(nothingFirst); err != nil {
+			t.Fatal(err)
+		}
+		return valuesIn(t, fs)
+	}
+	before, begin := flush("1"), s.end
+	flush("2")
+	log, err := disk.ReadFile(fs, savedFile, minRewrite)
+	for end := begin; end < s.end; end++ {
+		if err := errors.Join(err, disk.WriteFile(fs, savedFile, log[:end])); err != nil {
+			t.Fatal(err)
+		} else if got := valuesIn(t, fs); !maps.Equal(got, before) {
+			t.Fatalf("with %d bytes of the flush, %q became %q", end-begin, before, got)
+		}
+	}
 }
