@@ -154,7 +154,7 @@ func (c *Catalog) keepFlushing(ctx context.Context) {
 // flush syncs the index, and only then the saved catalog, which drops a group's entries once the index has its list.
 func (c *Catalog) flush() {
 	c.report(&c.health.save, "sync the saved catalog", c.saved.flush(func() error {
-		return c.report(&c.health.flush, "sync the index", c.index.Flush())
+		return errors.Join(c.indexAwaiting(), c.report(&c.health.flush, "sync the index", c.index.Flush()))
 	}))
 }
 

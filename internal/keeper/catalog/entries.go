@@ -22,7 +22,7 @@ func OldestFirst(found []Found) []Found {
 	return slices.Compact(found)
 }
 
-// entries holds the files of the groups that are not yet indexed.
+// entries holds the files of the groups whose lists are not yet in the index.
 type entries struct {
 	lists  map[group.ID]group.List
 	bytes  map[group.ID]int64

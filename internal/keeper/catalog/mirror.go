@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -104,6 +105,11 @@ func (c *Catalog) install(f *freshCopy) {
 	defer c.applying.Unlock()
 	c.indexLists(f.news.groups)
 	c.wantOnlyListsOf(f.state)
+	for id, list := range f.old.entries.lists {
+		if rec := f.state.group(id).value; rec != nil && c.awaitsIndex(rec, list) {
+			f.state.entries.add(id, list)
+		}
+	}
 	c.mu.Lock()
 	c.state = f.state
 	c.mu.Unlock()
@@ -166,13 +172,7 @@ func (c *Catalog) apply(events []*clientv3.Event) int64 {
 	standing := slices.DeleteFunc(slices.Clone(n.groups), func(rec *group.Record) bool { return c.state.group(rec.ID).value != rec })
 	c.mu.Unlock()
 	c.indexLists(standing)
-	c.mu.Lock()
-	for _, rec := range standing {
-		if rec.Stage == group.Indexed {
-			c.state.entries.drop(rec.ID)
-		}
-	}
-	c.mu.Unlock()
+	c.dropEntries(standing...)
 	c.saved.save(changes)
 	c.applying.Unlock()
 
@@ -196,6 +196,45 @@ func (c *Catalog) indexLists(groups []*group.Record) {
 			c.index.Want(rec.ID, rec.Contents.List)
 		}
 	}
+}
+
+// maxEntries is how many files may be in memory, in about 100 MiB, before lists that the index cannot take are dropped.
+const maxEntries = 1 << 18
+
+// awaitsIndex reports whether list is that of an indexed group, and the index has failed to take it.
+func (c *Catalog) awaitsIndex(rec *group.Record, list group.List) bool {
+	return rec.Stage == group.Indexed && c.index.Wants(rec.ID) && matches(list, rec)
+}
+
+// dropEntries frees those of the groups that are indexed, but for lists that await the index. It needs c.applying held.
+func (c *Catalog) dropEntries(groups ...*group.Record) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	entries := c.state.entries
+	for _, rec := range groups {
+		if rec.Stage == group.Indexed && (len(entries.byFile) > maxEntries || !c.awaitsIndex(rec, entries.lists[rec.ID])) {
+			entries.drop(rec.ID)
+		}
+	}
+}
+
+// indexAwaiting gives the index the lists that it has failed to take, until it fails again.
+func (c *Catalog) indexAwaiting() error {
+	c.applying.Lock()
+	defer c.applying.Unlock()
+	lists := c.state.entries.lists
+	for _, id := range slices.SortedFunc(maps.Keys(lists), func(a, b group.ID) int { return slices.Compare(a[:], b[:]) }) {
+		rec := c.state.group(id).value
+		if rec == nil {
+			continue
+		} else if c.awaitsIndex(rec, lists[id]) {
+			if err := c.addToIndex(id, lists[id]); err != nil {
+				return err
+			}
+		}
+		c.dropEntries(rec)
+	}
+	return nil
 }
 
 func (c *Catalog) everything() news {
