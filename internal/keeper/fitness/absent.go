@@ -131,6 +131,8 @@ func (s *Service) tellProblem(context.Context, rpc.Caller, rpc.None) (string, er
 func (s *Service) WhyNoSession() string {
 	if err := s.CheckSet(); err != nil {
 		return err.Error()
+	} else if err := s.memberFailure(); err != nil && s.Health.UnfitReason() == "" {
+		return fmt.Sprintf("its etcd has stopped (%v)", err)
 	}
 	why := cmp.Or(s.Health.UnfitReason(), cmp.Or(s.Catalog.WriteError(), error(node.ErrNoQuorum)).Error())
 	if grace := s.Deadline.Grace(); s.Health.UnfitReason() == "" && (s.Health.LateWithin(grace) || s.load.OverloadedWithin(grace)) {

@@ -3,6 +3,7 @@ package fitness
 import (
 	"context"
 	"errors"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -49,6 +50,19 @@ func TestAKeeperStartsAgainOnceItsEtcdHasRunOutOfDescriptors(t *testing.T) {
 		defer cancel()
 		if err := k.AwaitRestart(ctx); !errors.Is(err, ErrRestart) {
 			t.Errorf("after a grace: %v", err)
+		}
+	})
+}
+
+// It starts itself again before it has been unfit for long enough to rest.
+func TestAKeeperWhoseEtcdHasJustFailedSaysWhy(t *testing.T) {
+	member := memberShortOfDescriptors(t)
+	simtest.Run(t, func(t *testing.T) {
+		s := keepertest.Empty(t)
+		k := New(s.Base, s.Load, s.Members)
+		k.Member = member
+		if why := k.WhyNoSession(); !strings.Contains(why, member.Failure().Error()) {
+			t.Errorf("it says: %s", why)
 		}
 	})
 }
