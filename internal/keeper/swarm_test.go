@@ -136,9 +136,11 @@ func (s *swarm) awaitGoodHosts() {
 	})
 }
 
-func (s *swarm) addHost() {
+func (s *swarm) addHost() { s.hosts = append(s.hosts, s.startHost(s.network.Anyone())) }
+
+func (s *swarm) startHost(self *identity.Self) *node {
 	ip, _, _ := net.SplitHostPort(s.keeper.addr)
-	h, keepers := s.newNode(s.network.Anyone(), net.JoinHostPort(ip, "0")), []rpc.Peer{s.keeper.peer()}
+	h, keepers := s.newNode(self, net.JoinHostPort(ip, "0")), []rpc.Peer{s.keeper.peer()}
 	h.run = func(ctx context.Context, l net.Listener) error {
 		node, err := host.New(host.Config{
 			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
@@ -149,7 +151,7 @@ func (s *swarm) addHost() {
 		}
 		return node.Run(ctx, l)
 	}
-	s.hosts = append(s.hosts, s.start(h))
+	return s.start(h)
 }
 
 // newKeeper returns a keeper that is a quorum by itself, and has yet to be started.

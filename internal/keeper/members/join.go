@@ -80,6 +80,10 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		s.Log.Debug("cannot call a host back", "host", from.ID.Short(), "addr", req.Addr, "error", err)
 		return api.Welcome{}, api.NoCallBack(req.Addr)
 	}
+	if enrolled && s.runsElsewhere(ctx, known, req.Addr, reply.Boot) {
+		return api.Welcome{}, rpc.Errorf(rpc.Denied, "another host with this key is running at %s, so one folder is a copy of the other. "+
+			"Stop one of the two; a second host needs an empty folder", known.Peer.Addr)
+	}
 	applicant.Machine = machineAt(reached)
 	if starting {
 		err = s.joins.admitSeatless(s.View(), applicant.Machine)
@@ -98,6 +102,16 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	}
 	s.Log.Info("host joined", "host", from.ID.Short(), "addr", req.Addr, "region", req.Region)
 	return s.welcome(), nil
+}
+
+// runsElsewhere reports whether another process answers with a host's key at the address that it wants to leave. Two
+// that took turns would each be given slots, and be asked for those of the other.
+func (s *Service) runsElsewhere(ctx context.Context, known catalog.Host, addr string, boot uint64) bool {
+	if known.Peer.Addr == addr || s.View().Host(known.Num).Status.Standing == api.Silent {
+		return false
+	}
+	reply, err := node.Ask(ctx, s.Node, s.Deadline.QuickCallTimeout(), api.Ping, known.Peer, api.PingRequest{})
+	return err == nil && reply.Boot != boot
 }
 
 // refusal returns the reason why a banned or dismissed host may not join, or nil.

@@ -1,0 +1,19 @@
+# B303: two copies of a host's folder took turns at being that host
+
+Status: fixed.
+
+## How it showed
+Found by a tester of B43's fix, which does the same for members, and shown on real processes. A host's folder was copied, and started at another address while the first ran.
+The keeper moved the host from one address to the other dozens of times in a minute, and marked it as slow. One acknowledged file of 40 then failed `verify`, while `status` counted no loss and had no warning (P46).
+
+## Cause
+A host was known by its key alone. The copy that got no pings joined again, and took the address. Each was given slots, and was asked for those of the other.
+
+## Fix
+Before a keeper follows a host to a new address, it pings the old one, unless that is already silent. If another process answers there, the join is refused with a message that says what to do (`members/join.go`).
+
+## Cost
+A host that has moved may wait for one more ping. If the first copy is down when the second starts, the second becomes the host, and what it lacks is rebuilt, as for any host with an old disk.
+
+## Tests
+`TestACopyOfAHostJoinsOnlyOnceTheHostHasStopped` in `internal/keeper` fails without the fix. With it, the address never changed in the first case, and all 48 files passed `verify`.
