@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 )
 
@@ -26,4 +29,23 @@ func TestAMemberOutlivesItsEtcdAndTheOthersGoOn(t *testing.T) {
 	})
 	l.write(10)
 	l.check(1, 2)
+}
+
+// Its keeper would else end, where it could answer look-ups from its saved catalog.
+func TestAMemberThatCannotWriteAsItStartsFailsWithoutEndingItsKeeper(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	c.Stop(0)
+	c.AwaitPorts(0)
+	cfg := c.Configs[0]
+	keys := filepath.Join(cfg.Dir, "keeper.pem")
+	if err := errors.Join(os.Remove(keys), os.Mkdir(keys, 0o700)); err != nil { // A file's mode would not stop root.
+		t.Fatal(err)
+	}
+	node, err := quorum.New(cfg)
+	if err != nil {
+		t.Fatal(err)
+	} else if err := node.Run(t.Context()); err != nil || node.Failure() == nil {
+		t.Errorf("it ended with %v, and its failure is %v", err, node.Failure())
+	}
 }

@@ -63,7 +63,8 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	}
 	defer n.clients.close()
 	if err := n.disk.prepare(n.cfg.Self); err != nil {
-		return fmt.Errorf("prepare etcd's folder: %w", err)
+		n.fatal.say(fmt.Errorf("prepare etcd's folder: %w", err))
+		return nil
 	}
 	defer n.leaveCluster()
 
