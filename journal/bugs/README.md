@@ -130,3 +130,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B292](b292-restores-list-ended-with-replaced-file.md) | the list that `get --json` printed could restore a replaced file | fixed |
 | [B293](b293-timeout-threw-away-a-whole-part.md) | a timeout threw away a large file that had all but arrived | fixed |
 | [B294](b294-timeout-said-no-keeper-knows.md) | a timeout said that no keeper knew of a file that had been found | fixed |
+| [B300](b300-a-full-disk-drops-a-list-that-another-keeper-indexed.md) | a keeper with a full disk forgot the files whose lists another keeper had indexed | fixed |
+| [B301](b301-half-a-flush-of-the-saved-catalog.md) | a full disk left a keeper's saved catalog with no hosts | fixed |
+| [B302](b302-no-word-of-why-etcd-stopped.md) | a keeper that could not open its catalog blamed the quorum | fixed |
+| [B303](b303-two-copies-of-a-host.md) | two copies of a host's folder took turns at being that host | fixed |
+| [B304](b304-a-member-ends-when-it-starts-on-a-full-disk.md) | a member that was started on a disk that took no writes ended at once | fixed |
