@@ -33,9 +33,9 @@ func (s *Store) checkAtRest(path string) error {
 		return err
 	}
 	defer f.Close()
-	if watchWriters(f)() {
+	if written, sure := watchWriters(f); written() {
 		return fmt.Errorf("left alone, since %w", errBeingWritten)
-	} else if s.MustSeeWriters && !seesWriters(f, os.Geteuid()) {
+	} else if s.MustSeeWriters && !sure {
 		return errors.New("left alone, since a program may have it open unseen: give a --min-age that is longer than any writer pauses")
 	}
 	return nil
@@ -64,7 +64,7 @@ func remove(ctx context.Context, path string, cid client.ContentID) error {
 		return err
 	}
 	defer f.Close()
-	written := watchWriters(f)
+	written, _ := watchWriters(f)
 	untouched := func(name string) error {
 		now, err := root.Lstat(name)
 		if err != nil || !os.SameFile(before, now) || now.Size() != before.Size() || !now.ModTime().Equal(before.ModTime()) {

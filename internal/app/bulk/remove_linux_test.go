@@ -3,7 +3,11 @@ package bulk
 import (
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestRemoveLeavesAFileThatIsOpenForWriting(t *testing.T) {
@@ -47,11 +51,23 @@ func TestAWriterIsFoundWithoutALease(t *testing.T) {
 	}
 }
 
+// Not even by root, if it gets no lease, as in a container.
 func TestAnotherUsersWritersCannotBeRuledOut(t *testing.T) {
-	f, err := os.Open(filepath.Join(tree{"file": "a"}.write(t), "file"))
-	check(t, err)
-	defer f.Close()
-	if seesWriters(f, os.Geteuid()+1) || !seesWriters(f, os.Geteuid()) {
-		t.Error("only a file's owner, and root, see its writers")
+	dir := tree{"ours": "a", "theirs": "b"}.write(t)
+	theirs := "/etc/passwd" // Only root can give a file away. This one is only opened.
+	if os.Geteuid() == 0 {
+		theirs = filepath.Join(dir, "theirs")
+		check(t, os.Chown(theirs, 1, 1))
+	}
+	runtime.LockOSThread() // For good, so that the thread ends with the test.
+	header, capabilities := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, [2]unix.CapUserData{}
+	check(t, unix.Capget(&header, &capabilities[0]))
+	capabilities[0].Effective &^= 1 << unix.CAP_LEASE
+	check(t, unix.Capset(&header, &capabilities[0]))
+
+	job := &Store{MustSeeWriters: true}
+	check(t, job.checkAtRest(filepath.Join(dir, "ours")))
+	if err := job.checkAtRest(theirs); err == nil || !strings.Contains(err.Error(), "unseen") {
+		t.Errorf("a file whose writers cannot be seen gave %v", err)
 	}
 }

@@ -4,42 +4,38 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 )
 
 // watchWriters returns a function that reports whether some program has f open
-// for writing. It lasts until f is closed.
+// for writing, and whether that sees every writer. It lasts until f is closed.
 //
 // A read lease is the sure way: the kernel grants none while there is a writer,
-// and breaks it when one comes. But only a file's owner gets one, and not on
-// every file system. Then the processes that we may look at are searched.
-func watchWriters(f *os.File) (written func() bool) {
+// and breaks it when one comes. But only a file's owner gets one, or root outside a container,
+// and not on every file system. Then the processes that we may look at are searched.
+func watchWriters(f *os.File) (written func() bool, sure bool) {
 	if _, err := unix.FcntlInt(f.Fd(), unix.F_SETLEASE, unix.F_RDLCK); err != nil {
-		refused := err == unix.EAGAIN && !onNetwork(f)
-		return func() bool { return refused || hasWriter(f) }
+		refused := err == unix.EAGAIN && !isOn(f, leasedByServer)
+		return func() bool { return refused || hasWriter(f) }, refused
 	}
 	return func() bool {
 		lease, err := unix.FcntlInt(f.Fd(), unix.F_GETLEASE, 0)
 		return err != nil || lease != unix.F_RDLCK
-	}
+	}, !isOn(f, leasedByServer) && !isOn(f, writtenElsewhere)
 }
 
-// seesWriters reports whether [watchWriters], run by a user, can rule out a writer.
-func seesWriters(f *os.File, user int) bool {
-	var stat unix.Stat_t
-	return unix.Fstat(int(f.Fd()), &stat) == nil && (user == 0 || user == int(stat.Uid)) && !onNetwork(f)
-}
+var (
+	// These file systems refuse leases as if there were a writer, whenever their server has not lent the file.
+	leasedByServer = []uint32{unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC}
+	// These may grant one while another machine, or the host of a virtual one, has the file open.
+	writtenElsewhere = []uint32{unix.FUSE_SUPER_MAGIC, unix.V9FS_MAGIC, unix.CEPH_SUPER_MAGIC, unix.OCFS2_SUPER_MAGIC}
+)
 
-// onNetwork reports whether f is on a file system that refuses leases as if
-// there were a writer, whenever its server has not lent it the file.
-func onNetwork(f *os.File) bool {
+func isOn(f *os.File, fileSystems []uint32) bool {
 	var stat unix.Statfs_t
-	if unix.Fstatfs(int(f.Fd()), &stat) != nil {
-		return false
-	}
-	kind := uint32(stat.Type)
-	return kind == unix.NFS_SUPER_MAGIC || kind == unix.CIFS_SUPER_MAGIC || kind == unix.SMB2_SUPER_MAGIC
+	return unix.Fstatfs(int(f.Fd()), &stat) == nil && slices.Contains(fileSystems, uint32(stat.Type))
 }
 
 // hasWriter searches /proc, where the link for a descriptor has the owner's

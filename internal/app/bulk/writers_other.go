@@ -9,6 +9,6 @@ import (
 
 // watchWriters cannot see writers here. Windows refuses by itself to remove a
 // file that is open. Elsewhere only [Store.MinAge] protects one.
-func watchWriters(*os.File) (written func() bool) { return func() bool { return false } }
-
-func seesWriters(*os.File, int) bool { return runtime.GOOS == "windows" }
+func watchWriters(*os.File) (written func() bool, sure bool) {
+	return func() bool { return false }, runtime.GOOS == "windows"
+}
