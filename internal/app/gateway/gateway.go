@@ -140,10 +140,12 @@ func (g *Gateway) Serve(ctx context.Context, l net.Listener) error {
 	server := &http.Server{
 		Handler:           g,
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       g.config.Idle, // for a body that only the server reads; an upload renews it
 		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    16 << 10,
+		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(g.config.Log.Handler(), slog.LevelWarn),
 	}
+	limitConnections(ctx, server, cap(g.uploads)+cap(g.downloads)+spareConnections)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(idleListener{l, g.config.Idle}) }()
 	select {

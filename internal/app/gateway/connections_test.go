@@ -1,0 +1,77 @@
+package gateway
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// caller returns a function that opens a connection to a gateway, sends something, and gives the status of the reply, or zero.
+func caller(t *testing.T, g *Gateway) func(request string) <-chan int {
+	listener := make(pipes, 10_000)
+	t.Cleanup(func() { time.Sleep(2 * drainTime) }) // until it has stopped
+	go g.Serve(t.Context(), listener)
+	return func(request string) <-chan int {
+		conn, served := net.Pipe()
+		t.Cleanup(func() { conn.Close() })
+		listener <- served
+		status := make(chan int, 1)
+		go io.WriteString(conn, request)
+		go func() {
+			defer close(status)
+			if res, err := http.ReadResponse(bufio.NewReader(conn), nil); err == nil {
+				status <- res.StatusCode
+				io.Copy(io.Discard, res.Body)
+			}
+		}()
+		return status
+	}
+}
+
+const unfinished = "GET /healthz HTTP/1.1\r\nHost: x\r\n"
+
+func TestUnfinishedRequestsAreBoundedInNumberAndSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := caller(t, New(&shelf{}, Config{}))
+		if status := <-call(unfinished + strings.Repeat("a: b\r\n", 1500) + "\r\n"); status != http.StatusRequestHeaderFieldsTooLarge {
+			t.Errorf("9 kB of headers got %d", status)
+		}
+		for range 512 {
+			call(unfinished)
+		}
+		began := time.Now()
+		if status := <-call(unfinished + "\r\n"); status != http.StatusOK || time.Since(began) != 10*time.Second {
+			t.Errorf("one more connection got %d after %v; it should wait until the others have timed out", status, time.Since(began))
+		}
+	})
+}
+
+func TestConnectionsThatRestKeepNoOtherWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call, began := caller(t, New(&shelf{}, Config{})), time.Now()
+		for i := range 600 {
+			if status := <-call(unfinished + "\r\n"); status != http.StatusOK || time.Since(began) > 0 {
+				t.Fatalf("connection %d got %d after %v", i, status, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestADownloadWhoseBodyNeverComesGivesUpItsTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &shelf{}
+		call := caller(t, New(s, Config{MaxDownloads: 1}))
+		request := fmt.Sprintf("GET /ipfs/%v HTTP/1.1\r\nHost: x\r\n", s.add(make([]byte, 100_000)))
+		call(request + "Content-Length: 1\r\n\r\n")
+		time.Sleep(2 * time.Minute)
+		if status := <-call(request + "\r\n"); status != http.StatusOK {
+			t.Errorf("a later download got %d", status)
+		}
+	})
+}

@@ -1,0 +1,21 @@
+# B351: a flood of connections took a gateway past its bound on memory
+
+Status: fixed.
+
+## How it showed
+3,000 connections, each with an unfinished request of 3,800 short header fields, took a gateway with default settings to 1,348 MiB. 19,900 that rested after one request took it to 402 MiB.
+That breaks P52 and P67. Found by a tester of the gateway, who wrote none of the code.
+
+## Cause
+Transfers were bounded, and connections were not. And 20 KiB of short fields take over 400 KiB once they are parsed.
+
+## Fix
+A gateway accepts 320 connections more than it has turns for transfers, which makes 512 by default. While one more waits, none is kept open between requests. Headers may take 8 KiB.
+The worst such flood now peaks at 117 MiB. It was not tried together with the slow downloads of B212.
+
+## Cost
+A larger crowd waits to be accepted, and has to connect again for each request. Whoever holds 512 connections open and silent keeps others waiting, for ten seconds at a time;
+128 slow downloads could do that already. A request with over 8 KiB of headers gets 431.
+
+## Tests
+`TestUnfinishedRequestsAreBoundedInNumberAndSize` and `TestConnectionsThatRestKeepNoOtherWaiting`, in `internal/app/gateway`.

@@ -1,0 +1,19 @@
+# B352: a download that announced a body kept its turn for ever
+
+Status: fixed.
+
+## How it showed
+128 downloads were sent with `Content-Length: 1`, and no body. 200 seconds later not a byte had moved, and another download still got 503. That breaks P12.
+Found by a tester of the gateway, who wrote none of the code.
+
+## Cause
+Go's server reads a request's body before it sends the reply. Only uploads gave that read a deadline.
+
+## Fix
+Every request's body has the idle time, a minute. An upload renews it as before.
+
+## Cost
+None.
+
+## Tests
+`TestADownloadWhoseBodyNeverComesGivesUpItsTurn`, in `internal/app/gateway`.
