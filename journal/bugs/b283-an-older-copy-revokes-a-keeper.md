@@ -17,3 +17,7 @@ One more call for each try. An older copy still does not know of a keeper that w
 
 ## Tests
 `TestAnOldCopyOfTheFolderRevokesNoKeeperThatWasAddedSince` in `admin`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. With the member paused and only a removed keeper answering, the command was refused. It was not if the older copy had signed a set of its own
+([B361](b361-a-forked-copy-revokes-a-keeper.md)), or had overruled the newer one ([B363](b363-an-overruled-keeper-is-revoked-unchecked.md)).

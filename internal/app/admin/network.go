@@ -31,7 +31,7 @@ type record struct {
 	Settings config.Settings `toml:"settings"`
 	Keepers  []keeper        `toml:"keepers"` // the members come first
 	Members  int             `toml:"members"`
-	// Sets are all that this folder has signed, oldest first. One that the swarm has
+	// Sets are all that this folder has signed or overruled, oldest first. One that the swarm has
 	// and this lacks is from another copy of the folder, unless it has been overruled.
 	Sets      []identity.SignedSet `toml:"sets"`
 	Overruled uint64               `toml:"overruled,omitzero"` // the number of the last such set

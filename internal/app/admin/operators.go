@@ -36,7 +36,7 @@ func (n *Network) Revoke(ctx context.Context, ids ...identity.ID) error {
 		// Another copy of the folder may have added a keeper.
 		if newest, answered := n.awaitSet(ctx); !answered {
 			return api.ErrNoKeeper
-		} else if err := checkNoKeepers(ids, newest.Set()); err != nil && newest.Set().Number > n.SetNumber() {
+		} else if err := checkNoKeepers(ids, newest.Set()); err != nil && n.isForeign(newest) {
 			return err
 		}
 		for _, id := range ids {

@@ -92,12 +92,6 @@ func (n *Network) checkOwn(newest *identity.Trust) error {
 	return nil
 }
 
-// foreignSet returns the newest set that the keepers know of, if this folder did not sign it.
-func (n *Network) foreignSet(ctx context.Context) (_ identity.Set, ok bool) {
-	newest := n.askForSet(ctx, helloTimeout)
-	return newest.Set(), n.isForeign(newest)
-}
-
 func (n *Network) isForeign(newest *identity.Trust) bool {
 	return newest.Set().Number > n.record.Overruled && !slices.ContainsFunc(n.record.Sets, newest.SignedSet().Equal)
 }
@@ -128,12 +122,13 @@ func (n *Network) askForSet(ctx context.Context, timeout time.Duration) *identit
 // Overrule signs this folder's keepers and settings again, under a higher number
 // than any that the keepers know of.
 func (n *Network) Overrule(ctx context.Context) error {
-	foreign, ok := n.foreignSet(ctx)
-	if !ok {
+	newest := n.askForSet(ctx, helloTimeout)
+	if !n.isForeign(newest) {
 		return nil
 	}
-	n.record.Overruled = foreign.Number
-	n.signAfter(max(foreign.Number, n.SetNumber()))
+	n.record.Overruled = newest.Set().Number
+	n.signAfter(max(n.record.Overruled, n.SetNumber()))
+	n.record.Sets = slices.Insert(n.record.Sets, len(n.record.Sets)-1, newest.SignedSet()) // to know its keepers' keys again
 	return n.rewrite(n.record)
 }
 

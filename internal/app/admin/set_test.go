@@ -104,3 +104,35 @@ func TestAnOldCopyOfTheFolderRevokesNoKeeperThatWasAddedSince(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// The keeper would revoke any key, and says that a lost catalog could need what the added one signed.
+func TestACopyOfTheFolderThatHasSignedItsOwnSetRevokesNoKeeperOfTheOther(t *testing.T) {
+	dir, copied, listener := t.TempDir(), t.TempDir(), rpctest.Listen(t)
+	n := must(Init(dir, config.DefaultSettings, []string{listener.Addr().String()}, 1))
+	must(0, os.CopyFS(copied, os.DirFS(dir)))
+	i := must(n.AddKeeper("127.0.0.1:1"))
+	added, self := n.Invitation().Keepers[i].ID, must(config.LoadKey(n.KeeperDir(0)))
+	keeper, trust := rpctest.StartOn(t, self, listener, rpc.ServerOptions{}).Server, self.Trust()
+	must(trust.Adopt(n.signedSet()))
+	api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+		return api.Welcome{Set: trust.SignedSet()}, nil
+	})
+	api.CheckRevocable.Handle(keeper, func(context.Context, rpc.Caller, identity.ID) (rpc.None, error) {
+		return rpc.None{}, rpc.Errorf(rpc.Conflict, "not yet")
+	})
+	api.Revoked.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (identity.Revoked, error) { return nil, nil })
+	api.Revoke.Handle(keeper, func(context.Context, rpc.Caller, identity.Signed[identity.Revocations]) (rpc.None, error) {
+		return rpc.None{}, nil
+	})
+
+	old := must(Open(copied))
+	must(old.AddKeeper("127.0.0.1:2"))
+	if err := old.Revoke(t.Context(), added); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("with a second set 2: %v", err)
+	}
+	must(0, old.Overrule(t.Context()))
+	must(trust.Adopt(old.signedSet()))
+	if err := must(Open(copied)).Revoke(t.Context(), added); rpc.CodeOf(err) != rpc.Conflict {
+		t.Errorf("once it has overruled the other: %v", err)
+	}
+}
