@@ -43,14 +43,14 @@ func (h *Host) openSeal(signed identity.Signed[group.Seal]) (group.Seal, error) 
 }
 
 func (h *Host) openShelf(_ context.Context, _ rpc.Caller, signed identity.Signed[group.Label]) (rpc.None, error) {
-	if err := h.acceptLabel(signed); err != nil && !(signed.Void(h.cfg.Self.Trust()) && h.trashedUnder(signed)) {
+	if err := h.acceptLabel(signed); err != nil && !h.trashedUnder(signed) {
 		return rpc.None{}, err
 	}
 	return rpc.None{}, refusal(h.store.Create(signed))
 }
 
-// trashedUnder reports whether a shelf in the trash has that very label. It may come back under it,
-// though the signer has been removed: a lost catalog lists its files only once they are proved.
+// trashedUnder reports whether a shelf in the trash has that very label. It may come back under it, though
+// the signer has been removed or the host is leaving: a lost catalog lists its files only once they are proved.
 func (h *Host) trashedUnder(signed identity.Signed[group.Label]) bool {
 	label, err := signed.Peek()
 	if err != nil || h.store.Has(label.Shelf) {

@@ -71,6 +71,7 @@ type node struct {
 	dial      rpc.Dial // of a keeper, if not the usual
 	index     disk.FS  // likewise
 	restored  bool     // what the admin says of a keeper's disk
+	leaving   bool     // what a host's owner wants when it starts
 	openFiles int      // its limit on descriptors, if it has one
 	run       func(context.Context, net.Listener) error
 	stop      func()
@@ -142,9 +143,10 @@ func (s *swarm) startHost(self *identity.Self) *node {
 	ip, _, _ := net.SplitHostPort(s.keeper.addr)
 	h, keepers := s.newNode(self, net.JoinHostPort(ip, "0")), []rpc.Peer{s.keeper.peer()}
 	h.run = func(ctx context.Context, l net.Listener) error {
+		leaving := h.leaving
 		node, err := host.New(host.Config{
 			Self: s.afresh(h.self), DataDir: h.dir, FS: h.files(), Addr: h.addr, Source: h.source, Dial: s.dialFrom(h.source),
-			Region: h.region, Disk: h.disk, Up: h.link, Down: h.link, Space: h.space, Keepers: keepers,
+			Region: h.region, Disk: h.disk, Up: h.link, Down: h.link, Space: h.space, Keepers: keepers, Leaving: func() bool { return leaving },
 		})
 		if err != nil {
 			return err

@@ -1,12 +1,16 @@
 package keeper_test
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -95,4 +99,70 @@ func TestAFileThatWasStruckOutIsListedAgainFromTheTrash(t *testing.T) {
 			s.awaitWhole(s.f, dead...)
 		})
 	}
+}
+
+// Its shelves have no list, so they must come out of the trash to be proved.
+func TestAnOpenGroupIsRecoveredFromTheTrashOfHostsThatAreLeaving(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		s.addHosts(1)
+		s.f = s.put(1000)
+		s.holders = s.awaitWhole(s.f)
+		shelf := s.shelfOf(s.f, 0)
+		stop(s.keeper)
+		s.steal(s.network.Keeper(), shelf.Group)
+		stop(s.holders...)
+		for _, h := range s.holders {
+			h.leaving = true
+			s.start(h)
+		}
+		s.loseCatalog()
+		s.awaitWhole(s.f, s.holders...)
+	})
+}
+
+// A host of an earlier version refuses while it is leaving.
+func TestTrashOfALostGroupIsNeededUntilItsHostBringsItBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		s.f = s.put(1000)
+		s.holders = s.awaitWhole(s.f)
+		shelf := s.shelfOf(s.f, 0)
+		stop(s.keeper)
+		s.steal(s.network.Keeper(), shelf.Group)
+		var willing atomic.Bool
+		for _, h := range s.holders {
+			front := s.putFrontOn(h)
+			api.OpenShelf.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, label identity.Signed[group.Label]) (rpc.None, error) {
+				if !willing.Load() {
+					return rpc.None{}, rpc.Errorf(rpc.Busy, "this host is leaving")
+				}
+				return api.OpenShelf.Do(ctx, front.client, front.real, label)
+			})
+		}
+		s.loseCatalog()
+		time.Sleep(time.Duration(s.deadline))
+		s.wantTrashNeeded(s.holders[0], shelf)
+
+		willing.Store(true)
+		s.awaitWhole(s.f)
+	})
+}
+
+func TestAFileInTheTrashThatOnlyARevokedKeySignedForIsReadAndWarnedOf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		key, shelf := s.network.Keeper(), s.shelfOf(s.f, 0)
+		s.signAgain(key)
+		s.steal(key, shelf.Group)
+		stop(s.holders...)
+		s.removeKey(key, s.holders...)
+		s.loseCatalogWithout()
+		s.revoke(key.ID())
+		for _, h := range s.holders {
+			s.start(h)
+		}
+		s.awaitWarning(s.f.cid.String())
+		s.awaitFile(s.f)
+	})
 }

@@ -19,3 +19,7 @@ That inventory describes every shelf in the trash, with its list, and reads a st
 
 ## Tests
 `TestAFileInTheTrashIsListedThoughABackupHasItsGroupEmpty` in `keeper`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. With a backup that listed one of the group's ten files, and the four hosts back one at a time, all ten were repaired, the empty one too.
+Files were lost if the shelves had no current keeper's list and their hosts were leaving, or if their labels were revoked: [B360](b360-trash-that-did-not-come-back.md).

@@ -58,7 +58,9 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		return false, nil // It will soon have its seat.
 	}
 	shown, err := describe(ctx, h.Peer, held.Shelf)
-	if errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound || err != nil && known {
+	if errors.Is(err, groups.ErrRevoked) && held.Trashed && !known {
+		return recorded, s.bringBack(ctx, h, held.Shelf) // Its files cannot be listed, but are then read and warned of.
+	} else if errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound || err != nil && known {
 		return recorded, nil
 	} else if err != nil {
 		return false, err
@@ -70,7 +72,7 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		}
 	}
 	s.learnList(ctx, shown)
-	if held.Trashed && !recorded && (!shown.Sealed || shown.SealerRemoved) && (!known || rec.Contents.Files == 0 && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
+	if held.Trashed && (!shown.Sealed || shown.SealerRemoved) && (!known || !recorded && rec.Contents.Files == 0 && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
 		return true, s.bringBack(ctx, h, held.Shelf)
 	}
 	return true, nil
@@ -84,7 +86,7 @@ func (s *Service) bringBack(ctx context.Context, h catalog.Host, shelf group.She
 		_, err = node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.OpenShelf, h.Peer, d.Label)
 	}
 	if err != nil {
-		return nil // It stays in the trash for as long as its group is unknown, and the admin can bring it back.
+		return nil // For as long as its group is unknown it stays in the trash, and each inventory tries again.
 	}
 	return node.ErrTooSoon
 }
