@@ -138,3 +138,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B350](b350-remove-in-a-container.md) | in a container, `put --remove` deleted a file that was open for writing | fixed |
 | [B351](b351-connections-fill-a-gateway.md) | a flood of connections took a gateway past its bound on memory | fixed |
 | [B352](b352-a-download-waits-for-a-body.md) | a download that announced a body kept its turn for ever | fixed |
+| [B360](b360-trash-that-did-not-come-back.md) | after a lost catalog, files in the trash of leaving hosts were lost | fixed |
+| [B361](b361-a-forked-copy-revokes-a-keeper.md) | a copy of the network's folder that had signed its own set revoked a working keeper | fixed |
+| [B362](b362-an-earlier-keeper-drops-no-shelf.md) | a keeper of the earlier version could not have a shelf handed over, so `host leave` never ended | fixed |
+| [B363](b363-an-overruled-keeper-is-revoked-unchecked.md) | a keeper that `--overrule` had removed was revoked before its shelves were signed again | fixed |
