@@ -212,14 +212,15 @@ class World:
         first = next(runs(copy.surely), None)
         return self.steady(copy.surely) | (span(first[0], first[1] - .15) if first and first[0] <= ack + .2 else 0)
 
-    def informed(self, cid):
-        """When some keeper has run for a grace, and has worked in a quorum for a grace since the store and since it last lost its disk."""
+    def informed(self, cid, running=None):
+        """When some keeper has run for a grace, or for `running` seconds, and has worked in a quorum for a grace since the store and since it last lost its disk."""
         mask = 0
         for x in self.keepers:
+            up = self.steady(self.up[x], running) if running else self.long_up[x]
             taught = self.long_works[x] & span(self.acked[cid] + self.grace, self.end)
             for a, b in runs(self.always & ~self.may[x, "forgot"]):
                 if first := next(runs(taught & span(a, b - .15)), None):
-                    mask |= span(first[0], b - .15) & self.long_up[x] & ~lingering(self.may[x, "full"], self.grace)
+                    mask |= span(first[0], b - .15) & up & ~lingering(self.may[x, "full"], self.grace)
             mask |= self.long_works[x]
         return mask
 
@@ -340,6 +341,8 @@ class Judge:
             return
         informed = covers(w.informed(cid), when)
         fresh = not covers(w.readable[cid], when) or call["via"] == "gateway" and not covers(w.long_up["g1"], when)
+        if call.get("timeout") and not informed and not fresh and covers(w.informed(cid, w.grace / 2), span(call["t1"], call["t1"])):
+            self.hold([18], ok, f"{call['op']} made no use of a keeper that was back for half a grace", lambda: self.tell(call, cid))
         excuse = "no-keeper" if not informed else "just-back" if fresh else None
         promises = [3] + [6] * bool(when & w.may["any", "storm"]) + [29] * (informed and not covers(w.quorum, when))
         self.hold(promises, ok, f"{call['via']} {call['op']} failed with k sound slots" + (f" ({excuse})" if excuse else ""),
@@ -624,9 +627,8 @@ class Judge:
     def check_nodes(self):
         w, limits = self.w, dict(h=256, g=512, k=1024)
         for event in w.by["exit"]:
-            full = event["node"] in w.keepers and w.may[event["node"], "full"] & span(event["t"] - 3 * w.grace, event["t"])
             self.hold([9], False, f"{event['node']} ended by itself", lambda: f"at {event['t']:.1f}, status {event['status']}: {event['log'][-300:]!r} "
-                      + w.story(event["t"] - w.deadline, event["t"], [event["node"]]), "disk-full" if full else None)
+                      + w.story(event["t"] - w.deadline, event["t"], [event["node"]]))
         for event in w.by["node"]:
             self.hold([9], not event["panic"], "a node panicked", lambda: f"{event['node']}: {event['panic']}")
             self.hold([52], event["peak_mib"] <= limits[event["node"][0]], "too much memory", lambda: f"{event['node']}: {event['peak_mib']} MiB")
