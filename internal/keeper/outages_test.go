@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -152,6 +153,74 @@ func TestAHostIsPassedOnEachTimeThatItsKeeperIsCutOffFromIt(t *testing.T) {
 			s.must(s.keepsSeat(f, host, trueDeadline+s.deadline.Grace()))
 		}
 	})
+}
+
+func TestAHostIsPassedOnAgainSoonAfterItWasPassed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		var cut atomic.Value
+		front.refusePingsOf(func(id identity.ID) bool { return id == cut.Load() })
+		keepers := s.keepersOf(host)
+		for turn, graces := range []time.Duration{1, 3, 3} {
+			cut.Store(keepers[turn%2])
+			s.must(s.keepsSeat(f, host, graces*s.deadline.Grace()))
+		}
+	})
+}
+
+func TestAHostKeepsItsSeatIfItsNewKeeperIsCutOffFromItAtOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		var cut atomic.Value
+		front.refusePingsOf(func(id identity.ID) bool { return id == cut.Load() })
+		keepers := s.keepersOf(host)
+		time.Sleep(time.Minute)
+		cut.Store(keepers[0])
+		api.Prove.Handle(front.Server, func(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
+			if from.ID == keepers[1] {
+				cut.Store(from.ID)
+				return api.Answer{}, errors.New("cut")
+			}
+			return api.Prove.Do(ctx, front.client, front.real, c)
+		})
+		knownbug.Shows(t, "B320", s.keepsSeat(f, host, 4*s.deadline.Grace()))
+	})
+}
+
+// The host ignores each keeper's pings in turn, for just long enough to be passed to the other.
+func TestAHostCannotEscapeAVerdictByChangingKeepers(t *testing.T) {
+	for name, misbehave := range map[string]func(front){
+		"it answers no challenge": func(f front) {
+			api.Prove.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, _ api.Challenge) (api.Answer, error) {
+				<-ctx.Done()
+				return api.Answer{}, ctx.Err()
+			})
+		},
+		"it serves no reader": func(f front) {
+			f.onRead(func(ctx context.Context, _ rpc.Caller) error { <-ctx.Done(); return ctx.Err() })
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarmWith(t, settings.DefaultDeadline)
+			f, host, front := s.sealedFile()
+			front.refusePingsOf(func(identity.ID) bool { return false })
+			keepers, began, turn := s.keepersOf(host), time.Now(), s.deadline.PassOnAfter()+3*s.deadline.Prompt()
+			front.onPing(func(ctx context.Context, from rpc.Caller, _ *api.PingReply) error {
+				if from.ID == keepers[time.Since(began)/turn%2] {
+					<-ctx.Done()
+				}
+				return ctx.Err()
+			})
+			misbehave(front)
+			for ; !s.isWholeWithout(f, host); time.Sleep(time.Minute) {
+				if time.Since(began) > trueDeadline {
+					t.Fatal("the host has its seat after a deadline")
+				}
+			}
+		})
+	}
 }
 
 // No one keeper's timer runs out before the shelf is replaced.

@@ -14,7 +14,7 @@ A host must not be able to pass itself from keeper to keeper for ever. So a keep
 The limit is once in a deadline (`members/standing.go`). The host's downtime is saved in the same write.
 
 ## Cost
-A host's record has a new field. A hostile host can make a change of keeper, which begins its grace again, once in each deadline. A host that is cut off from its new keeper within that deadline still loses its seats after two graces.
+A host's record has a new field. A hostile host can make a change of keeper, which begins its grace again, once in each deadline. A host that is cut off from its new keeper within that deadline still lost its seats after two graces: see [B320](b320-cut-off-from-a-new-keeper.md).
 
 ## Tests
 `TestAHostIsPassedOnEachTimeThatItsKeeperIsCutOffFromIt` in `internal/keeper` fails without the fix. With processes, the host kept its seats in two runs.

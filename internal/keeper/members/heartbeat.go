@@ -48,6 +48,7 @@ type Monitor struct {
 	seats           int         // the host's count, when it was last leaving or shedding shelves
 	reachedBy       identity.ID // a keeper that reached the host when this one could not
 	reachedLateBy   identity.ID // the same, by a patient probe
+	audited         bool        // at some time under this keeper, the host owed no proof and had no complaint open
 	returning       bool        // the host was gone, and is proving what it still has
 	mostlyDown      bool        // the history has the downtime that the status calls unrecorded
 }

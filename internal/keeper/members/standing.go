@@ -25,7 +25,8 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 	switch record.Standing {
 	case api.Good, api.Leaving:
 		w.returning = false
-		if to := w.betterKeeper(now); to != (identity.ID{}) && !s.passedHereLately(record) {
+		w.audited = w.audited || len(record.Complaints) == 0 && w.history.Settled()
+		if to := w.betterKeeper(now); to != (identity.ID{}) && (w.audited || !s.passedHereLately(record)) {
 			s.passToKeeper(record, to, w.history)
 		} else if w.history.Gone(now) {
 			since := h.status.SilentMS
@@ -83,7 +84,8 @@ func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 	s.changeHost(h, change, "host changed standing", "standing", to)
 }
 
-// passedHereLately limits a host to one change of keeper in a deadline, or it could pass itself round for ever.
+// passedHereLately reports whether the host was passed to this keeper within a deadline. It is then not passed on
+// until it has been audited here, or it could go from keeper to keeper and never be judged.
 func (s *Service) passedHereLately(h catalog.Host) bool {
 	return h.Keeper == s.ID() && time.Since(time.UnixMilli(h.PassedMS)).Abs() < time.Duration(s.Deadline)
 }

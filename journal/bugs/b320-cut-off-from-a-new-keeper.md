@@ -1,0 +1,29 @@
+# B320: a host that is cut off from its new keeper loses its seats, though other keepers reach it
+
+Status: partly fixed.
+
+## How it showed
+Found by the tester who checked the promises. `check/run --scenario laggards --seed 61023` still broke P8 and P33 at 189b823, which has the fix of [B242](b242-a-host-changes-keepers-only-once.md).
+Two slow hosts were each passed to another keeper, and were cut off from that one 24 s later, at a deadline of 60 s. Each was then declared gone, and its shelves were moved, while two keepers reached it.
+In the same run, each cut of a host that had not been passed within a deadline ended in a change of keeper, and moved no seat. No slot was lost.
+
+## Cause
+A host could change keepers only once in a deadline. The limit is there because each change begins the host's grace again, so a hostile host could otherwise go from keeper to keeper and never be judged.
+It also held for a host that its new keeper had long since found sound.
+
+## Fix
+The limit ends as soon as the new keeper has had an outcome for every shelf's challenge, at a moment when no complaint is open against the host (`audited`, in `members/standing.go`). A keeper challenges all shelves of a host that it takes over, so this is soon.
+
+What is left is a second cut that comes before then. The keepers see the same as they would of a hostile host that answers all but its own keeper. We tried the fix without each of its two conditions, and such a host
+kept its seat past the deadline both times.
+
+## Cost
+A hostile host can change keepers every half grace, if it proves every shelf each time. That is a write to the catalog and a round of challenges, which it could already cause by restarting.
+
+## Tests
+In `internal/keeper`, `TestAHostIsPassedOnAgainSoonAfterItWasPassed` fails without the fix. `TestAHostCannotEscapeAVerdictByChangingKeepers` has a case for each condition, which fails without it.
+`TestAHostKeepsItsSeatIfItsNewKeeperIsCutOffFromItAtOnce` is the expected failure. [The check's results](../../check/results.md#the-last-series) have the runs of `laggards` with the fix.
+
+## Known issue
+A host that is cut off from its keeper is passed to another. If it is cut off from that one too, before it has proved its shelves there or while a reader's complaint is still being checked, its shelves are
+moved after five to ten minutes, though other keepers reach it. That costs repair traffic. No file is lost, and the host is not banned.
