@@ -135,6 +135,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B302](b302-no-word-of-why-etcd-stopped.md) | a keeper that could not open its catalog blamed the quorum | fixed |
 | [B303](b303-two-copies-of-a-host.md) | two copies of a host's folder took turns at being that host | fixed |
 | [B304](b304-a-member-ends-when-it-starts-on-a-full-disk.md) | a member that was started on a disk that took no writes ended at once | fixed |
+| [B320](b320-cut-off-from-a-new-keeper.md) | a host that is cut off from its new keeper loses its seats, though other keepers reach it | **partly fixed** |
 | [B350](b350-remove-in-a-container.md) | in a container, `put --remove` deleted a file that was open for writing | fixed |
 | [B351](b351-connections-fill-a-gateway.md) | a flood of connections took a gateway past its bound on memory | fixed |
 | [B352](b352-a-download-waits-for-a-body.md) | a download that announced a body kept its turn for ever | fixed |
