@@ -72,3 +72,26 @@ func TestAShelfThatHasLostItsHeadIsHandedOver(t *testing.T) {
 		})
 	})
 }
+
+// The disk is from when the host had another seat of the group, and that shelf keeps out the one that it owes now.
+func TestAHolderWithAnOldDiskRebuildsItsShelfWhenNoOtherHostIsFree(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(3 << 20)
+		h := s.awaitWhole(f)[0]
+		h.stop()
+		restore := s.backup(h)
+		holders := s.awaitWhole(f, h)
+		stop(append(s.hostsBut(append(slices.Clone(holders), h)...), holders[1])...)
+		s.start(h)
+		if got := s.awaitWhole(f, holders[1]); got[1] != h {
+			t.Fatalf("the seat is %v's", got[1].peer())
+		}
+		h.stop()
+		restore()
+		old := s.shelvesOn(h)
+		s.start(h)
+		s.await("the shelf to be rebuilt", func() bool { return len(s.shelvesOn(h)) == 1 && !slices.Equal(s.shelvesOn(h), old) })
+		s.awaitWhole(f, holders[1])
+	})
+}

@@ -67,6 +67,14 @@ func (l *strays) blocks(host group.HostNum, shelf group.ShelfID) bool {
 	return ok && old.index != shelf.Index
 }
 
+// blocking returns that shelf, or nil.
+func (l *strays) blocking(host group.HostNum, shelf group.ShelfID) *group.ShelfID {
+	if !l.blocks(host, shelf) {
+		return nil
+	}
+	return &group.ShelfID{Group: shelf.Group, Index: l.of[shelf.Group][host].index}
+}
+
 // afterHandover looks for a host that is ruled out only by its stray shelf, and returns a move that begins
 // with that shelf's handover. exists reports whether there is such a host to wait for. It is a last resort,
 // since a handover otherwise waits until the group is whole.
@@ -89,8 +97,7 @@ func (s *search) afterHandover(limits placement.Limits) (mv *Move, exists bool) 
 		return blocked(h) && (!old.stuck || s.now.Sub(old.seen) > s.deadline.Grace())
 	}
 	if h, ok := s.drawIdle(limits, worthTrying); ok {
-		other := &group.ShelfID{Group: need.Shelf.Group, Index: known[h.Num].index}
-		return &Move{Need: need, To: h.Num, Limits: limits, Stray: other}, true
+		return &Move{Need: need, To: h.Num, Limits: limits, Stray: s.strays.blocking(h.Num, need.Shelf)}, true
 	}
 	return nil, s.exists(limits, worthTrying)
 }

@@ -40,7 +40,7 @@ func (s *search) choose() *Move {
 	// The holder fills its own holes. Another host is asked only after a step, and not if too few slots are left.
 	// Nor for holes in partial files, which other hosts may have added to make the holder fail.
 	if need.Reason == seats.Holed && !s.holderAsked && s.holderCanRepair() {
-		return &Move{Need: need, To: need.Holder}
+		return s.inPlace()
 	}
 	mayMove := need.Reason != seats.Holed || s.steps > 0 && need.Margin >= 0 && !seats.OnlyPartialHoles(s.rec, need.Shelf.Index)
 	for _, tried := range []bool{false, true} {
@@ -53,10 +53,15 @@ func (s *search) choose() *Move {
 			}
 		}
 		if s.tried(need.Holder) == tried && s.holderCanRepair() {
-			return &Move{Need: need, To: need.Holder}
+			return s.inPlace()
 		}
 	}
 	return nil
+}
+
+// inPlace returns the move by which the holder repairs its own shelf. An old disk may have another shelf of the group instead.
+func (s *search) inPlace() *Move {
+	return &Move{Need: s.need, To: s.need.Holder, Stray: s.strays.blocking(s.need.Holder, s.need.Shelf)}
 }
 
 func (s *search) holderCanRepair() bool {
