@@ -146,3 +146,34 @@ func TestLiesAboutOneShelfCountOnce(t *testing.T) {
 		}
 	})
 }
+
+// Its seats cannot move, so it never comes to join afresh.
+func TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.spare...)
+		for _, h := range s.spare {
+			s.await("a spare host to be gone", func() bool { return s.standing(h) == api.Gone })
+		}
+		for range judge.DismissAt {
+			s.put(ownGroup)
+		}
+		h := s.holders[0]
+		front := s.putFrontOn(h)
+		front.proxy.Behave(liar.Conduct{Vice: liar.Trickle})
+		s.await("the dismissal", func() bool { return s.standing(h) == api.Gone })
+		front.proxy.Behave(liar.Conduct{})
+		resting := append(slices.Clone(s.holders[1:]), s.keeper) // which makes the day cheap
+		stop(resting...)
+		time.Sleep(s.deadline.Day() - 2*time.Duration(s.deadline))
+		for _, n := range resting {
+			s.start(n)
+		}
+		if time.Sleep(time.Duration(s.deadline)); s.standing(h) != api.Gone {
+			t.Fatalf("it is %s before the day is out", s.standing(h))
+		}
+		s.await("the host to be back", func() bool { return s.standing(h) == api.Good })
+		s.awaitWhole(s.f)
+		s.put(ownGroup)
+	})
+}

@@ -41,8 +41,8 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 		w.returning = false // if it is unbanned, it must prove its shelves afresh
 	case api.Gone:
 		s.saveDowntime(record, w.history, now)
-		// Proofs cannot restore a host that was dismissed for failing its readers.
-		if !w.history.Met() || w.history.Silent(now) || record.Dismissed() {
+		// Proofs cannot restore a host that was dismissed for failing its readers, until it could join again.
+		if _, dismissed := record.Offences.Dismissal(s.Deadline, time.Now()); dismissed || !w.history.Met() || w.history.Silent(now) {
 			return
 		}
 		if !w.returning {
