@@ -131,3 +131,26 @@ func TestNewDamageBesideTheHoleOfALostFileIsALoss(t *testing.T) {
 		s.awaitWhole(sound, holder)
 	})
 }
+
+func TestStatDatesNoProofOfASlotThatItsShelfLacks(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		sound, lost := s.put(1000), s.put(1000)
+		s.awaitWhole(lost)
+		entry, _ := s.encode(lost.data)
+		s.spoilSlots(entry)
+		spoiled := time.Now()
+		s.awaitStatus("the holes to be counted", func(r api.SwarmReport) bool { return r.Holes == 4 })
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitWhole(sound)
+		report, err := s.client.Stat(t.Context(), lost.cid)
+		if s.must(err); len(report.Slots) != s.code.N {
+			t.Fatalf("stat gives %+v", report)
+		}
+		for _, slot := range report.Slots {
+			if slot.LastProof.After(spoiled) {
+				t.Errorf("slot %d is %s, and was proved %v after it was spoiled", slot.Index, slot.State, slot.LastProof.Sub(spoiled))
+			}
+		}
+	})
+}

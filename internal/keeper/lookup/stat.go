@@ -87,7 +87,9 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 	for i, peer := range s.PeersOf(c.record) {
 		state := states[i]
 		since := s.provedSince(v.Host(c.record.Seats[i].Host), c.record)
-		if proved[i].IsZero() && state != view.Lost {
+		if seats.Lacks(c.record, i, c.place.Offset) {
+			proved[i] = time.Time{} // The shelf's proofs leave this slot out.
+		} else if proved[i].IsZero() && state != view.Lost {
 			proved[i] = since
 		}
 		if state == view.Held && proved[i].Before(overdue) && since.Before(overdue) {
