@@ -136,6 +136,9 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B303](b303-two-copies-of-a-host.md) | two copies of a host's folder took turns at being that host | fixed |
 | [B304](b304-a-member-ends-when-it-starts-on-a-full-disk.md) | a member that was started on a disk that took no writes ended at once | fixed |
 | [B320](b320-cut-off-from-a-new-keeper.md) | a host that is cut off from its new keeper loses its seats, though other keepers reach it | **partly fixed** |
+| [B340](b340-an-old-disk-keeps-out-its-own-shelf.md) | a holder with an old disk could not rebuild its own shelf | fixed |
+| [B341](b341-a-dismissal-never-ended.md) | a dismissal never ended for a host whose seats could not move | fixed |
+| [B342](b342-a-last-proof-of-a-missing-slot.md) | `stat` gave a fresh last proof for a slot that its host did not have | fixed |
 | [B350](b350-remove-in-a-container.md) | in a container, `put --remove` deleted a file that was open for writing | fixed |
 | [B351](b351-connections-fill-a-gateway.md) | a flood of connections took a gateway past its bound on memory | fixed |
 | [B352](b352-a-download-waits-for-a-body.md) | a download that announced a body kept its turn for ever | fixed |
