@@ -98,6 +98,7 @@ func TestAnExtraRebuildKeepsNoFirstOneAway(t *testing.T) {
 	r.down.Store(10)
 	extra := r.order(0, 1)
 	extra.Extra = true
+	r.extras.Store(shelfOf(0).Group, true)
 	r.want("", r.Start(extra))
 	r.want("", r.Start(r.order(1, 1)))
 }

@@ -36,6 +36,7 @@ type rig struct {
 
 	traffic atomic.Int64  // bytes through the helpers' sockets, both ways
 	down    atomic.Int64  // the link that the host thinks it has; zero if unknown
+	extras  sync.Map      // the IDs of the groups whose rebuilds are extra ones
 	gate    chan struct{} // helpers answer only once it is closed
 	open    func()
 
@@ -93,8 +94,12 @@ func (r *rig) addFile(shelves []buffer, size int64) {
 
 func (r *rig) helper(self *identity.Self, sh buffer) func(context.Context, rpc.Caller, api.ReadRequest, io.Writer) error {
 	return func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
-		if from.Class != rpc.Repair {
-			r.t.Errorf("a rebuild read in class %d", from.Class)
+		want := rpc.Repair
+		if _, extra := r.extras.Load(req.Shelf.Group); extra {
+			want = rpc.ExtraRepair
+		}
+		if from.Class != want {
+			r.t.Errorf("a rebuild read in class %d, want %d", from.Class, want)
 		}
 		select {
 		case <-r.gate:
