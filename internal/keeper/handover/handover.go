@@ -150,7 +150,9 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 		return seats.OwesAny(rec, index) && index >= 0 && index < len(rec.Seats)
 	}
 	if hasSeat(rec) {
-		if err := s.confirmSeat(ctx, rec, index, stray.order()); err != nil {
+		if err := s.checkSecondShelves(ctx, rec, index); err != nil {
+			return api.Drop{}, err
+		} else if err := s.confirmSeat(ctx, rec, index, stray.order()); err != nil {
 			return api.Drop{}, err
 		}
 	}
@@ -171,9 +173,41 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 	return api.Drop{Label: stray.Label, Successor: &successor.Peer}, nil
 }
 
+// checkSecondShelves fails if a seat's holder also has a stray of the group, whose own seat is not proved.
+// A handover to that host would leave the group's files on one host fewer.
+func (s *Service) checkSecondShelves(ctx context.Context, rec *group.Record, index int) error {
+	holder, _ := s.Catalog.Host(rec.Seats[index].Host)
+	v, spares := s.View(), s.Catalog.SparesIn(rec.ID)
+	if !v.Host(holder.Num).Reachable() {
+		return nil // and so it is no successor
+	}
+	for i := range rec.Seats {
+		recorded := slices.Contains(spares, catalog.Spare{Index: i, Host: holder.Num})
+		if i == index || !seats.OwesAny(rec, i) || !recorded && !v.CountsOn(holder.Num, rec, i) {
+			continue
+		}
+		_, err := node.Ask(ctx, s.Node, s.Deadline.CallTimeout(), api.Describe, holder.Peer, group.ShelfID{Group: rec.ID, Index: i})
+		if rpc.CodeOf(err) == rpc.NotFound {
+			continue
+		} else if err := s.proveSeat(ctx, rec, i); err != nil {
+			return fmt.Errorf("the successor may have the last shelf of seat %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
 // confirmSeat has a seat's holder prove its shelf, and then fences the seat
 // against the given order.
 func (s *Service) confirmSeat(ctx context.Context, rec *group.Record, index int, order uint32) error {
+	holder, _ := s.Catalog.Host(rec.Seats[index].Host)
+	held, _ := groups.HoldingOf(rec, holder.Num)
+	if err := s.proveSeat(ctx, rec, index); err != nil || order < held.Seat.Since {
+		return err
+	}
+	return s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Fence(rec, index, order) }, holder)
+}
+
+func (s *Service) proveSeat(ctx context.Context, rec *group.Record, index int) error {
 	v := s.View()
 	holder, _ := s.Catalog.Host(rec.Seats[index].Host)
 	held, _ := groups.HoldingOf(rec, holder.Num)
@@ -190,8 +224,6 @@ func (s *Service) confirmSeat(ctx context.Context, rec *group.Record, index int,
 		return errors.New("the seat's own shelf did not answer")
 	case a.List.Loss():
 		return errors.New("the seat's own shelf has yet to get its packing list")
-	case order < held.Seat.Since:
-		return nil
 	}
-	return s.groups.Amend(ctx, held, func(rec *group.Record) { seats.Fence(rec, index, order) }, holder)
+	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -68,4 +69,37 @@ func TestNoDropIsOrderedDuringARecoveryScan(t *testing.T) {
 			t.Errorf("it was not dropped after the scan: %v", err)
 		}
 	})
+}
+
+// After the drop, the successor alone would have two of the file's slots.
+func TestNoShelfIsHandedOverToAHostThatStandsInForAnotherSeat(t *testing.T) {
+	for name, lose := range map[string]func(*keepertest.Claim, group.ShelfID) error{
+		"the seat is vacant": func(c *keepertest.Claim, other group.ShelfID) error {
+			c.Edit(func(rec *group.Record) { rec.Seats[other.Index] = group.Seat{} })
+			return nil
+		},
+		"the seat seems sound, and its holder proves nothing": func(c *keepertest.Claim, other group.ShelfID) error {
+			return c.Base.Catalog.AddSpare(context.Background(), c.Host.Num, other)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				c := keepertest.NewStray(t)
+				c.EndScan()
+				if err := lose(c, group.ShelfID{Group: c.Rec.ID, Index: (shelftest.Index + 1) % len(c.Rec.Seats)}); err != nil {
+					t.Fatal(err)
+				}
+				s, stray := serviceOn(c.Swarm), Stray{Host: c.Stray, Label: c.Shelf.Label(5), Ordered: true}
+				rec, _ := s.Catalog.Group(c.Rec.ID)
+				for _, described := range []error{nil, rpc.Errorf(rpc.NotFound, "no such shelf")} {
+					api.Describe.Handle(c.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
+						return api.Description{}, described
+					})
+					if _, err := s.HandOverShelf(t.Context(), stray, rec); c.Dropped.Load() != (described != nil) {
+						t.Fatalf("the successor has the other shelf: %v; dropped: %v (%v)", described == nil, c.Dropped.Load(), err)
+					}
+				}
+			})
+		})
+	}
 }

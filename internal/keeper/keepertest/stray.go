@@ -60,7 +60,12 @@ func (c *Claim) GiveAt(s *rpc.Server, h catalog.Host, order uint32, mark group.M
 	label := c.Shelf.Label(order)
 	label.Mark, label.Assigned = mark, true
 	d := api.Description{Label: identity.Sign(c.Shelf.Keeper, label), Seal: &seal, Places: c.Shelf.List(0, 1)}
-	api.Describe.Handle(s, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) { return d, nil })
+	api.Describe.Handle(s, func(_ context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
+		if id != label.Shelf {
+			return api.Description{}, rpc.Errorf(rpc.NotFound, "no such shelf")
+		}
+		return d, nil
+	})
 	api.DropShelf.Handle(s, func(context.Context, rpc.Caller, identity.Signed[api.Drop]) (api.DropReply, error) {
 		c.Dropped.Store(true)
 		return api.DropReply{}, nil

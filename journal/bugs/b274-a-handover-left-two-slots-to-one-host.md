@@ -1,0 +1,24 @@
+# B274: a handover could leave the last copies of two slots on one host
+
+Status: fixed.
+
+## How it showed
+Found by the simulator: seed 71685 at 1f399a5, traced by a developer who wrote none of that code. A swarm had one host to spare, and a second copy of the keepers had made
+two holders each rebuild the other's shelf beside its own. One of the two then deleted the shelf of its seat. Before that was noticed, it was told to hand its stray over to the other,
+which so had the only copies of two slots outside the trash. The system's own act had put the file on one host fewer, against `kept`. No file was lost, and the seat was repaired a minute later.
+Seeds 71676 and 71695 broke `kept` in the same way in a group that was not whole, where a repair began with the handover.
+
+## Cause
+A host that has two shelves of a group refuses to be a successor for the one that came second. It may be one for the first. The keeper proved only the seat that was handed over, and took
+the catalog's word for the seat of the successor's stray.
+
+## Fix
+If the successor has a stray of the group, the holder of that stray's seat must prove its shelf too before the drop is signed (`checkSecondShelves` in `keeper/handover/handover.go`).
+The keeper asks the successor about each spare that is recorded for it, and about each seat that is in trouble.
+
+## Cost
+One call to the successor for each such seat, and a proof for each stray that it has. While such a proof fails, the handover waits, and so does a purge of that shelf. No repair waits for it.
+A stray that no inventory has recorded yet, of a seat whose loss is unnoticed too, is still missed. The dropped shelf is then in the trash, and is a source for the repair.
+
+## Tests
+`TestNoShelfIsHandedOverToAHostThatStandsInForAnotherSeat` in `keeper/handover`. The three seeds pass at 1f399a5 with the fix turned on just before the drop, so that each run is the same until then.
