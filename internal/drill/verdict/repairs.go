@@ -27,11 +27,21 @@ func checkRepaired(h *history, f *Finding) {
 	for _, p := range h.ackedPlacings() {
 		hosts := h.provers(p, end)
 		for _, i := range unmatched(hosts) {
-			if len(hosts[i]) > 0 {
+			if len(hosts[i]) > 0 && !h.mayLieBeside(p, i, end) {
 				f.violate(end, "slot %d of %v is only on %v, which must keep another of its slots", i, p, hosts[i])
 			}
 		}
 	}
+}
+
+// mayLieBeside reports whether a slot may end on a host that has another of its file: there has been no
+// host for it for a deadline, so it could as well be missing, and stat has never given one host two seats.
+func (h *history) mayLieBeside(p *placing, index int, end record.Span) bool {
+	seatsTwice := func(s record.Seats) bool {
+		hosts := slices.DeleteFunc(slices.Sorted(slices.Values(s.Hosts)), func(host string) bool { return host == "" })
+		return s.CID == p.cid && len(slices.Compact(hosts)) < len(hosts)
+	}
+	return end.Widen(h.run.Deadline, 0).Minus(h.noHostFor(p, index)).Length() == 0 && !slices.ContainsFunc(h.Seats, seatsTwice)
 }
 
 // wantClosed demands that gaps close within the deadline. It gives one account

@@ -272,6 +272,9 @@ var cases = []struct {
 	}},
 	{"it stops while the other hosts are leaving, or have yet to join", "", func(s *story) { s.shortOfHosts(35).dies(69.9) }},
 	{"but not once one has joined", "repaired", func(s *story) { s.shortOfHosts(34).dies(69.9) }},
+	{"a slot's last copy lies beside another, and no host is free", "", func(s *story) { s.lastCopyBeside(119) }},
+	{"or one was, within the deadline", "repaired", func(s *story) { s.lastCopyBeside(121) }},
+	{"or stat gives that host both seats", "repaired", func(s *story) { s.lastCopyBeside(119).seats(149, "b", "b", "c") }},
 	{"fewer than k survive", "", func(s *story) {
 		s.fault("a", 20, forGood, down)
 		s.fault("b", 20, forGood, down)
@@ -904,6 +907,16 @@ var cases = []struct {
 func (s *story) dies(rebuilt float64) *story {
 	s.fault("a", 20, forGood, down)
 	s.gain("d", 0, rebuilt)
+	return s
+}
+
+// lastCopyBeside has a die while b has a stray of its slot, and the free hosts fill up at some time.
+func (s *story) lastCopyBeside(full float64) *story {
+	s.gain("b", 0, 15)
+	s.fault("a", 100, forGood, down)
+	for _, host := range []string{"d", "e", "x", "y", "z"} {
+		s.fault(host, full, forGood, record.Full)
+	}
 	return s
 }
 
