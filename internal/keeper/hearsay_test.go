@@ -107,3 +107,27 @@ func TestALiarCannotHideBehindItsOwnComplaints(t *testing.T) {
 		})
 	})
 }
+
+// With no host free, the holder is asked to repair the shelf in place, and it passes every proof.
+func TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders(t *testing.T) {
+	for name, vice := range map[string]liar.Vice{"garbles": liar.Garble, "trickles": liar.Trickle} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := startSwarmOf(t, 4, 4, quorumtest.Deadline, false)
+			f := s.put(3 << 20)
+			cheat := s.awaitWhole(f)[0]
+			complain, front := s.complainOf(f, 0, cheat), s.putFrontOn(cheat)
+			front.proxy.Behave(liar.Conduct{Vice: vice})
+			s.await("the loss to be counted", func() bool { complain(0); return s.anyStatus().SlotsLost > 0 })
+			for end := time.Now().Add(3 * time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+				if s.anyStatus().SlotsLost == 0 {
+					t.Fatal("the loss is no longer counted")
+				}
+			}
+			if status := s.anyStatus(); !warns(status, "oldest loss") {
+				t.Errorf("the warnings are %q", status.Warnings)
+			}
+			front.proxy.Behave(liar.Conduct{})
+			s.awaitWhole(f)
+		})
+	}
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/probe"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -277,12 +278,32 @@ func (s *Service) proveAndSwap(ctx context.Context, mv *move, holes []int64) err
 		}
 		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
 	}
+	if err := s.checkServes(ctx, mv, q.Places); err != nil {
+		return err
+	}
 	// A change to either host's record fails the swap, even if it does not matter to the move. So try again.
 	for tries := 1; ; tries++ {
 		if err := s.swap(ctx, mv, rec.Seats[shelf.Index], built); !errors.Is(err, catalog.ErrConflict) || tries == maxSwapTries {
 			return err
 		}
 	}
+}
+
+// checkServes reads a random stripe of the new shelf, if its host has ever failed its readers. Such a host passes
+// its proofs, so a proof alone would end the loss, and the next verdict would give it a new date.
+func (s *Service) checkServes(ctx context.Context, mv *move, places group.List) error {
+	if mv.to.Offences[judge.FailedRead].Count == 0 || len(places) == 0 {
+		return nil
+	}
+	place := places[node.Rand.IntN(len(places))]
+	finding := probe.Read.Run(ctx, s.Node, api.ReadProbeRequest{
+		Source: api.Source{Index: mv.Shelf.Index, Peer: mv.to.Peer}, Group: mv.Shelf.Group,
+		Place: place, Stripe: node.Rand.Int64N(max(1, place.Entry.Layout().Stripes())), Within: s.Deadline.AnswerLimit(),
+	})
+	if finding != api.Served {
+		return fmt.Errorf("%w: it has failed its readers before, and did not serve this shelf", errAbandoned)
+	}
+	return nil
 }
 
 // answersPing tells a host that stalls from a host that only this keeper cannot reach. The view cannot
