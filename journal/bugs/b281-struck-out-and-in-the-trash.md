@@ -19,3 +19,7 @@ Such a shelf is read once a period. If its file is truly lost it stays in the tr
 
 ## Tests
 `TestAFileThatWasStruckOutIsListedAgainFromTheTrash` in `keeper`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes with three or four keepers. Thirteen files were struck out after a lost catalog, and two leaving hosts then came back in turn with them in their trash.
+All were listed again and repaired: with a keeper removed meanwhile, with a second lost catalog after the strike, and with those hosts on 6f841ff. `purge` showed none of their slots.

@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestAShelfOfAGroupWithNoRecordThatIsNotDescribedFailsTheInventory` in `recovery`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. After a lost catalog, four hosts with revoked labels were killed and started 60 times as they showed their shelves, in two runs. No keeper panicked, and every file was read.

@@ -18,7 +18,8 @@ and called the trash of a group that it did not know unneeded once it had the ho
 
 ## Cost
 After a lost catalog, `host leave` does not end while the host has trash of an unknown group that cannot come back, as when its head is damaged, or that came back under a revoked label.
-A shelf of a group that a backup has empty is still asked for only once, so a leaving host of 6f841ff keeps that one in its trash until `untrash`.
+A leaving host that still runs 6f841ff goes on refusing. Its files are then unlisted until it is upgraded or the admin runs `untrash`, but it is not called safe while their group is unknown.
+A shelf of a group that a backup has empty is still asked for only once.
 
 ## Tests
 `TestAnOpenGroupIsRecoveredFromTheTrashOfHostsThatAreLeaving`, `TestTrashOfALostGroupIsNeededUntilItsHostBringsItBack` and `TestAFileInTheTrashThatOnlyARevokedKeySignedForIsReadAndWarnedOf` in `keeper`.

@@ -43,6 +43,13 @@ func (n *Network) currentSet() identity.Set {
 	return set
 }
 
+// MembersChanged reports whether the newest set has other members than the one that it replaced.
+func (n *Network) MembersChanged() bool {
+	last, _ := n.record.Sets[max(len(n.record.Sets)-2, 0)].Open(n.self.Network())
+	set := n.currentSet()
+	return !slices.Equal(set.Keepers[:set.Members], last.Keepers[:last.Members])
+}
+
 // signSet signs the next set, if the last no longer describes the record, which must be valid.
 func (n *Network) signSet() {
 	last, next := n.currentSet(), n.describeSet()

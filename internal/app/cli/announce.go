@@ -24,7 +24,7 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 	overrule := cmd.Flags().Bool("overrule", false, "replace a set that another copy of the folder signed, and undo its changes")
 	withTimeout := addAnnounceTimeout(cmd)
 	return changeNetwork(cmd, func(network *admin.Network, _ []string) error {
-		prepare := network.CheckCurrent
+		prepare, before := network.CheckCurrent, network.SetNumber()
 		if *overrule {
 			prepare = network.Overrule
 		}
@@ -36,8 +36,12 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 		if err := network.Announce(ctx); err != nil {
 			return err
 		}
+		text := describeKeepers(network)
+		if network.SetNumber() != before && network.MembersChanged() {
+			text += reseating
+		}
 		return printResult(cmd, map[string]any{"set": network.SetNumber(), "keepers": keeperLines(network)},
-			"The swarm has set %d, with these keepers:\n%s", network.SetNumber(), describeKeepers(network))
+			"The swarm has set %d, with these keepers:\n%s", network.SetNumber(), text)
 	})
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"io"
 	"os"
 	"path/filepath"
@@ -8,9 +9,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/app/admin"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 )
 
 func TestCommandsThatChangeANetworksFolderLockIt(t *testing.T) {
@@ -63,6 +67,42 @@ func TestNoSetIsSignedWhileNoKeeperAnswers(t *testing.T) {
 			}
 			if signed, err := signs("--offline"); !signed {
 				t.Errorf("with --offline it signed nothing, and gave %v", err)
+			}
+		})
+	}
+}
+
+// Keepers stop their work on hearing of other members, until the admin has taken those steps.
+func TestOverrulingAChangeOfMembersPrintsTheSteps(t *testing.T) {
+	for name, members := range map[string]int{"other members": 3, "the same members": 1} {
+		t.Run(name, func(t *testing.T) {
+			check := func(err error) {
+				t.Helper()
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			dir, older, listener := t.TempDir(), t.TempDir(), rpctest.Listen(t)
+			network, err := admin.Init(dir, config.DefaultSettings, []string{listener.Addr().String(), "127.0.0.1:1"}, 1)
+			check(err)
+			check(os.CopyFS(older, os.DirFS(dir)))
+			_, err = network.AddKeeper("127.0.0.1:4")
+			check(err)
+			check(network.SetMembers(members))
+			self, err := config.LoadKey(network.KeeperDir(0))
+			check(err)
+			keeper := rpctest.StartOn(t, self, listener, rpc.ServerOptions{}).Server
+			api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
+				return api.Welcome{Set: network.Invitation().Set}, nil
+			})
+			api.AnnounceSet.Handle(keeper, func(context.Context, rpc.Caller, identity.SignedSet) (rpc.None, error) { return rpc.None{}, nil })
+
+			root, out := newRoot(), new(strings.Builder)
+			root.SetOut(out)
+			root.SetArgs([]string{"keeper", "announce", "--overrule", "--dir", older})
+			check(root.ExecuteContext(t.Context()))
+			if strings.Contains(out.String(), reseating) != (members == 3) {
+				t.Errorf("it printed %s", out)
 			}
 		})
 	}
