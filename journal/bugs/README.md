@@ -148,3 +148,4 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B361](b361-a-forked-copy-revokes-a-keeper.md) | a copy of the network's folder that had signed its own set revoked a working keeper | fixed |
 | [B362](b362-an-earlier-keeper-drops-no-shelf.md) | a keeper of the earlier version could not have a shelf handed over, so `host leave` never ended | fixed |
 | [B363](b363-an-overruled-keeper-is-revoked-unchecked.md) | a keeper that `--overrule` had removed was revoked before its shelves were signed again | fixed |
+| [B364](b364-overrule-stops-the-keepers-unannounced.md) | `keeper announce --overrule` stopped all stores and repairs, and did not say so | fixed |
