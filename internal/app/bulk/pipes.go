@@ -41,7 +41,7 @@ func await[T any](ctx context.Context, grace time.Duration, call func() (T, erro
 }
 
 // Output returns w, or if that is a pipe or a socket, a writer that does not outlast ctx
-// by more than a grace for each write. After one write has failed, all do.
+// by more than a grace of waiting in all. After one write has failed, all do.
 func Output(ctx context.Context, grace time.Duration, w io.Writer) io.Writer {
 	if f, ok := w.(*os.File); ok {
 		if info, err := f.Stat(); err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 {
@@ -51,13 +51,16 @@ func Output(ctx context.Context, grace time.Duration, w io.Writer) io.Writer {
 	return w
 }
 
+// promptWrite is how long a write may take and not count as waiting, so that a pipe that keeps up gets all of a long list.
+const promptWrite = 10 * time.Millisecond
+
 type output struct {
-	ctx   context.Context
-	grace time.Duration
-	pipe  *os.File
+	ctx  context.Context
+	pipe io.Writer
 
 	mu     sync.Mutex
-	buffer []byte // A write that is left behind must not send what the caller next puts in its own.
+	grace  time.Duration // what is left of it
+	buffer []byte        // A write that is left behind must not send what the caller next puts in its own.
 	err    error
 }
 
@@ -66,7 +69,11 @@ func (o *output) Write(p []byte) (n int, _ error) {
 	defer o.mu.Unlock()
 	if o.err == nil {
 		o.buffer = append(o.buffer[:0], p...)
-		n, o.err = await(o.ctx, o.grace, func() (int, error) { return o.pipe.Write(o.buffer) })
+		began, over := time.Now(), o.ctx.Err() != nil
+		n, o.err = await(o.ctx, o.grace+promptWrite, func() (int, error) { return o.pipe.Write(o.buffer) })
+		if over {
+			o.grace -= max(time.Since(began)-promptWrite, 0)
+		}
 	}
 	return n, o.err
 }

@@ -42,7 +42,7 @@ func (f *transferFlags) run(cmd *cobra.Command, transfer func(context.Context, *
 	return transfer(limitTime(cmd, f.timeout), c)
 }
 
-// outputGrace is how long a command that has been ended waits for a pipe to take a line.
+// outputGrace is how long a command that has been ended waits for a pipe to take its last lines.
 const outputGrace = 2 * time.Second
 
 // limitTime returns a context that ends with the timeout, if there is one, and keeps the
