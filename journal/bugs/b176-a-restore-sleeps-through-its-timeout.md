@@ -19,3 +19,7 @@ Up to four more rounds in the last twenty seconds of a timeout.
 
 ## Tests
 `TestARestoreUsesTheLastSecondsOfItsTimeout`, in `internal/app/bulk`.
+
+## Attacked
+A second tester paused the only keeper for 23 seconds. Lists of 40 files with timeouts of 28, 32 and 40 seconds were all restored, at 27, 29 and 33 seconds. With 25 seconds, 36 were.
+`put --timeout 28s` stored all its files.

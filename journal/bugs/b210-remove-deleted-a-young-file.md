@@ -18,3 +18,6 @@ One more look at each file.
 
 ## Tests
 `TestAFileThatChangesWhileItWaitsForItsTurnIsNotRemoved`, in `internal/app/bulk`.
+
+## Attacked
+A second tester appended to 24 old files a second and a half into a `put --remove`, on real processes. None was deleted.

@@ -20,3 +20,7 @@ A terminal that has been stopped, or a file system that hangs, can still hold a 
 
 ## Tests
 `TestATimeoutEndsACommandWhosePipeDoesNotMove` and `TestWhatWasNotDoneIsStillPrintedAfterATimeout`, in `internal/app/cli`.
+
+## Attacked
+A second tester tried a full pipe as standard output, as both outputs and as `/dev/stdout`, and named pipes that nobody opened. Each command ended within about four seconds of its timeout.
+A pipe that moved slowly still held a command up: see [B295](b295-slow-pipe-outlasted-the-timeout.md).

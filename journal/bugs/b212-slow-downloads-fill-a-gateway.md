@@ -20,3 +20,7 @@ The client has one more option, `WithMaxReadAhead`. Files of gigabytes, whose he
 
 ## Tests
 `TestFetchesWithSlowWritersHoldLittleBeyondTheFirstFew`, in `internal/gather`. The resident size was measured by hand.
+
+## Attacked
+A second tester had 125 slow readers fetch files of 30 MB from a gateway with no cache. It peaked at 356 MiB, and all got the right bytes.
+A still slower reader was cut off: see [B291](b291-gateway-broke-off-slow-downloads.md).

@@ -18,3 +18,7 @@ None.
 
 ## Tests
 `e2e/testdata/files.txtar`.
+
+## Attacked
+A second tester named the config by a path with `..`, and put a hard link to it in the folder. The config, the link and `.roots` were left; that swarm had one keeper, and there was no `.keepers` file.
+A config that is named through a symbolic link keeps its files beside the link. A `.roots` file beside the link's target is then not in use, and was stored and removed like any other.

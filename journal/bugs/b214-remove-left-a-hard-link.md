@@ -17,3 +17,6 @@ Such a file has two equal lines in the list.
 
 ## Tests
 `TestEachHardLinkIsRemovedOnce`, in `internal/app/bulk`.
+
+## Attacked
+A second tester removed 30 files with four links each, in three folders, one of which was named three times, once through a symbolic link. None was left, and the list restored them all.

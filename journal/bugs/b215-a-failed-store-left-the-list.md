@@ -17,3 +17,6 @@ They are named at the end of a run, and not at its start.
 
 ## Tests
 `e2e/testdata/files.txtar`.
+
+## Attacked
+A second tester gave one path to two files, and restored from the lists that `verify --json` and `get --json` printed. The second gave the wrong one: see [B292](b292-restores-list-ended-with-replaced-file.md).

@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestOnlyAWholeFileIsStoredOrServed`, in `internal/app/gateway`.
+
+## Attacked
+A second tester reran the first case on real processes: `/ipfs/CID/` and `/ipfs/CID/NAME` give 400. Of 15 spellings, with GET and HEAD, only `/IPFS/CID` and `/ipfs%2FCID` gave 404, and those are not under `/ipfs/`.

@@ -17,3 +17,7 @@ A host that cannot be dialled is tried twice in each batch. A pause that ends wi
 
 ## Tests
 `TestVerifyRepeatsAChallengeThatItsHostHadNoChanceToAnswer`, in `client`.
+
+## Attacked
+A second tester stopped 42 runs of `verify`, with and without roots, `stat --read` and `get --list` for over 130 seconds, each at a different moment. All exited 0.
+With few descriptors `verify` still failed sound files: see [B290](b290-client-ran-out-of-descriptors.md).

@@ -17,3 +17,7 @@ One more system call for each file that is there already.
 
 ## Tests
 `TestARestoreClearsThePartOfAFileThatItHasAlready`, in `internal/app/bulk`.
+
+## Attacked
+A second tester found that a timeout could throw a part away: see [B293](b293-timeout-threw-away-a-whole-part.md). With that mended, restores were killed, interrupted and timed out for 50 rounds,
+at times two at once, and 52 of their parts were damaged. No named file was ever wrong, and each last run left the right files and no part.

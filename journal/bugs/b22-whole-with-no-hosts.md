@@ -40,3 +40,5 @@ of a file whose hosts were among the last tenth of the seats. Both are mended.
 A third reader had rotten shelves come back to hosts that a recovery had already heard. `stat` called none of them held.
 A fourth got `repairing`, on fake time, for an ID whose only copy was false and had one host away. `stat` now reads such a file too, at the same cost as a whole one
 (`TestPlainStatDoesNotSayThatAFalseCopyIsBeingRepaired`).
+A fifth killed every host of a real swarm, whose grace was 100 seconds. `stat` said `repairing` at once, as some hosts had been killed earlier, and `unavailable` after a minute. HEAD gave 503 for files in the gateway's cache.
+For the empty file HEAD gave 200 and `get` succeeded, as its bytes need no host; `stat` and `verify` called it unavailable.

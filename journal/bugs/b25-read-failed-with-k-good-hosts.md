@@ -43,6 +43,8 @@ A third reader, who wrote none of the fourth fix, found three gaps on fake time.
   are removed (`TestStoringAFileUndoesFalseMarksOfItsGenuineRoot`).
 - A keeper whose catalog was full read the true copy again at each search, which any look-up can start. It now remembers what it has read (`TestAKeeperThatCannotMarkAGenuineRootReadsItOnce`).
 
+A fourth tester killed 16 of a file's 24 hosts, on real processes, and paused one of the other eight for 25 seconds. `get` and `get --list --timeout 60s` both gave the file. False entries were not tried.
+
 ## Known issue
 Many false entries under a file's content ID delay those who fetch it by that ID alone, by up to a second or more each, until a keeper has read the true copy. It does that when the file or its rivals are stored, so the
 delay shows mainly after the catalog has been lost. No wrong byte is returned. Storing the file again has it read at once, and `get --list` with a list from `put --json` is never delayed.
