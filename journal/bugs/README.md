@@ -132,6 +132,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B292](b292-restores-list-ended-with-replaced-file.md) | the list that `get --json` printed could restore a replaced file | fixed |
 | [B293](b293-timeout-threw-away-a-whole-part.md) | a timeout threw away a large file that had all but arrived | fixed |
 | [B294](b294-timeout-said-no-keeper-knows.md) | a timeout said that no keeper knew of a file that had been found | fixed |
+| [B295](b295-slow-pipe-outlasted-the-timeout.md) | a slow pipe outlasted `--timeout` and SIGTERM | fixed |
 | [B300](b300-a-full-disk-drops-a-list-that-another-keeper-indexed.md) | a keeper with a full disk forgot the files whose lists another keeper had indexed | fixed |
 | [B301](b301-half-a-flush-of-the-saved-catalog.md) | a full disk left a keeper's saved catalog with no hosts | fixed |
 | [B302](b302-no-word-of-why-etcd-stopped.md) | a keeper that could not open its catalog blamed the quorum | fixed |
