@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -63,6 +64,30 @@ func TestAKeeperWithAFullDiskKeepsAListThatAnotherHasIndexed(t *testing.T) {
 
 	k.start() // It loads a catalog that no longer has the entries.
 	k.sync()
+	k.wantFiles(rec.ID, list)
+
+	fs.full.Store(false)
+	await(t, "the list to be indexed", k.HasAllLists)
+	k.wantFiles(rec.ID, list)
+}
+
+func TestAKeeperWithAFullDiskKeepsAListThatItHasFetched(t *testing.T) {
+	t.Parallel()
+	c, fs := quorumtest.Start(t, 1), &noRoomForRows{FS: disktest.New()}
+	owner, k := startKeeper(t, c), newKeeper(t, c)
+	k.opts.FS = fs
+	k.start()
+	k.stop()
+	rec, list := owner.open(), files(100)
+	owner.commit(rec, list)
+	owner.markIndexed(rec.ID)
+
+	fs.full.Store(true)
+	k.start()
+	k.sync()
+	if err := k.AddList(rec.ID, list); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("a full index took a list with %v", err)
+	}
 	k.wantFiles(rec.ID, list)
 
 	fs.full.Store(false)

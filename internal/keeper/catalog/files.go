@@ -89,7 +89,7 @@ func (c *Catalog) StaysIndexed() func() bool {
 }
 
 // AddList gives the index a sealed group's packing list, from whatever source:
-// it is checked against the group's record.
+// it is checked against the group's record. One that the index refuses is kept in memory.
 func (c *Catalog) AddList(id group.ID, list group.List) error {
 	valid := list.Validate() == nil
 	var contents group.Contents
@@ -100,10 +100,18 @@ func (c *Catalog) AddList(id group.ID, list group.List) error {
 	defer c.adding.Unlock()
 	c.applying.Lock()
 	defer c.applying.Unlock()
-	if rec, ok := c.Group(id); !ok || !valid || rec.Stage == group.Open || rec.Contents != contents {
+	rec, ok := c.Group(id)
+	if !ok || !valid || rec.Stage == group.Open || rec.Contents != contents {
 		return fmt.Errorf("group %v is not sealed with that packing list: %w", id, ErrConflict)
 	}
-	return c.addToIndex(id, list)
+	err := c.addToIndex(id, list)
+	if c.awaitsIndex(rec, list) && len(c.state.entries.byFile) <= maxEntries {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.state.entries.drop(id)
+		c.state.entries.add(id, list)
+	}
+	return err
 }
 
 func (c *Catalog) addToIndex(id group.ID, list group.List) error {
