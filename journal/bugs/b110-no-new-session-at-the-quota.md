@@ -22,3 +22,6 @@ Nothing is stored or repaired at the quota, as before: `status` says so, and the
 ## Tests
 `TestAtTheQuotaOfEtcdAKeeperThatLostItsSessionCountsLosses` and `TestAtTheQuotaOfEtcdEveryKeeperThatLostItsSessionCountsLosses` in `internal/keeper`.
 `TestACatalogThatIsTrulyFullGivesSessionsAfterARestart` in `keeper/catalog/quorum` fills a real etcd.
+
+## Attacked
+A tester who wrote none of the fix read it, and found nothing. It was not run on real processes, which have no setting for a small quota.

@@ -31,6 +31,9 @@ Up to 131,072 dates in a keeper's memory. A keeper that never runs for a day kee
 In `internal/keeper/report`, `TestALossAgesThoughTheClockThatDatedItWasAhead` and `TestALossThatIsDatedInTheFutureIsWarnedOfAtOnce`. In `recovery`, `TestAHostsWordOutlastsItByAWeek`.
 Expected failure: `TestALossHasItsAgeAtAKeeperThatSeesItLate`.
 
+## Attacked
+A tester who wrote none of the fix read `KnownFor`, and ran nothing with a wrong clock. From reading, B262's fix adds one more date that goes by the wall clock.
+
 ## Known issue
 If a keeper's clock is ahead when it finds a loss, and a keeper first reports on that loss after its date has passed, as after a restart, `status` shows it as younger than it is. The warning of a late repair
 then comes late. A clock that is behind raises that warning falsely. The count of lost slots stays right. Keep the keepers' clocks set, for example with NTP.

@@ -61,6 +61,8 @@ A third reader found that a lying keeper which named five addresses of its own w
 The five are now counted by key (`TestAKeeperWithManyAddressesHidesNoFile`).
 A fourth, who wrote none of the witnesses' code, found four cases on fake time. A keeper denied a file that its backup took within seconds of starting, and one that its backup took in a swarm with no file.
 `end-wait` said that nothing was waiting while it dropped silent witnesses. Those three are mended. The fourth is the old keepers that go on storing, above.
+A fifth went from three members to one on real processes, while the other two were cut off from it, with clients storing and reading on both sides. In three runs each side had all 14 hosts, seven, or two and twelve.
+No file was denied. After the network healed all 643 were read and verified. The word was not given in those runs.
 
 ## Known issue
 If you replace keepers that are only cut off, with over two thirds of the seats on their side, the new keepers refuse stores until you run `holdfast end-wait`. If you do that while the old ones

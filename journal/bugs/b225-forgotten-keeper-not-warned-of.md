@@ -17,3 +17,6 @@ A keeper that is added, and not started within a grace, is warned of too.
 
 ## Tests
 `TestStatusWarnsOfAKeeperThatALostCatalogHasForgotten`, in `internal/keeper`.
+
+## Attacked
+A tester who wrote none of the fix lost the catalog of a member and two plain keepers, on real processes, and started only one plain keeper again, whose disk then filled. `status` named the other, until it was started. All files were read.

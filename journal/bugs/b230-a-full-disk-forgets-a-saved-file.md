@@ -18,3 +18,6 @@ While the index cannot be synced, the saved catalog stays as it was. A keeper th
 
 ## Tests
 `TestAKeeperWhoseDiskFillsForgetsNoFileAtARestart` in `keeper/diskfull_test.go` fails without the fix. The first case, on real processes, failed in 3 runs of 3, and passed in 2 of 2 with it.
+
+## Attacked
+A tester who wrote none of the fix filled the disks of real keepers before and during stores and restarts, and found B300, B301 and B304.

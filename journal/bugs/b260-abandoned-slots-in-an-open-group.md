@@ -17,3 +17,6 @@ Where small stores are abandoned all the time, each open shared group lasts half
 
 ## Tests
 `TestTheSlotsOfAVanishedClientAreFreedBesideATrickle` in `internal/keeper`, for both kinds of trickle.
+
+## Attacked
+A tester who wrote none of the fix killed three clients with half of their slots sent, beside a trickle of stores, on real processes. A host kept restarting after one, and the keeper was restarted after another. The slots were freed within 21 s each time, at a deadline of 30 s.

@@ -18,3 +18,6 @@ The greeting has one more field.
 
 ## Tests
 `TestAKeeperThatRestsIsStillAWitness` in `internal/keeper`.
+
+## Attacked
+A tester who wrote none of the fix read it, and found nothing. On real processes a keeper that rested still gave the second word for `not_found`. A config from before a growth was not tried again.

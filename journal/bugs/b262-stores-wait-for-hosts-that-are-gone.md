@@ -22,6 +22,10 @@ A generation's record has one more field. After `end-wait`, a swarm that has few
 ## Tests
 `TestTheAdminsWordLetsNewHostsReplaceOlderOnesThatAreGone` in `internal/keeper`. `TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin` is the expected failure.
 
+## Attacked
+A tester who wrote none of the fix killed five of six hosts on real processes, started five new ones, and ran `end-wait` two seconds later. Stores were taken, also after a restart of all keepers, and every file was read once the old hosts were back.
+From reading, and not run: the word is dated by the wall clock, so if that is ahead, hosts that go later also count as given up, until the date has passed.
+
 ## Known issue
 If fewer than k of a swarm's older hosts are left, and files were lost with the rest, stores are refused as `busy` until enough of the new hosts are a day old. That includes storing a lost file again.
 Operators keep their files, and `status` says why. If the older hosts will not be back and you know whose the new ones are, run `holdfast end-wait`.

@@ -19,3 +19,6 @@ A keeper that is restarted on a full disk, and finds no quorum, still knows only
 
 ## Tests
 `TestAKeeperWithAFullDiskKeepsAListThatAnotherHasIndexed` in `keeper/catalog` fails without the fix. With it, the first case read all 40 files.
+
+## Attacked
+The tester who finished this fix then had the keeper miss the stores, and found B305. Nobody else has attacked it.

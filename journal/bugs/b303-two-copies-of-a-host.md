@@ -17,3 +17,6 @@ A host that has moved may wait for one more ping. If the first copy is down when
 
 ## Tests
 `TestACopyOfAHostJoinsOnlyOnceTheHostHasStopped` in `internal/keeper` fails without the fix. With it, the address never changed in the first case, and all 48 files passed `verify`.
+
+## Attacked
+The tester who finished this fix started copies of a paused host and of a stopped one, brought both first copies back, moved a third host, and restarted all three keepers, under stores. Each address changed once, and all 45 files passed `verify`. Nobody else has attacked it.

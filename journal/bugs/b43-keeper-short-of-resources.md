@@ -35,3 +35,5 @@ A failed open takes the same path, and has no test on real processes: `TestAKeep
 
 ## Attacked
 A second reader read the first two fixes, and undid them to see their tests fail. They do not cover the old machine of a lone member, which is now found as [B21](b21-second-catalog.md) says.
+A tester gave real keepers 12 descriptors, limits on the size of files, full disks, kills and pauses, at random and under load, in one run with one member and one with three. No keeper exited, no file was denied, and all 512 were read and verified.
+Other cases found B302, B303 and B304.

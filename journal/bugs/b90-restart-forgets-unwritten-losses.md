@@ -18,3 +18,6 @@ One small synced write at each keeper when such a complaint comes or goes. If ev
 
 ## Tests
 `TestALossThatAFullCatalogRefusedOutlivesItsOnlyKeeper`, in `internal/keeper`.
+
+## Attacked
+A tester who wrote none of the fix read it, and found nothing. It was not run on real processes, which have no setting for a small quota.
