@@ -15,6 +15,7 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -291,4 +292,27 @@ func (s *swarm) wantCalm() {
 	if status, _ := s.client.Status(s.Context()); warns(status, "overdue") || warns(status, "oldest loss") {
 		s.Fatalf("status warns: %q", status.Warnings)
 	}
+}
+
+// Every one of its shelves is given up for lost, so it is asked for no proof that could end its run of stalls.
+func TestAHostThatStalledOnEveryShelfIsGoodAgainThoughItsSeatsCannotMove(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.spare...)
+		for _, h := range s.spare {
+			s.await("a spare host to be gone", func() bool { return s.standing(h) == api.Gone })
+		}
+		const shelves = 40
+		for range shelves - 1 {
+			s.put(ownGroup)
+		}
+		front := s.putFrontOn(s.holders[0])
+		front.proxy.Behave(liar.Conduct{Vice: liar.Stall})
+		s.await("the host to be gone", func() bool { return s.standing(s.holders[0]) == api.Gone })
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitStatus("the losses", func(r api.SwarmReport) bool { return r.SlotsLost == shelves })
+		front.proxy.Behave(liar.Conduct{})
+		s.awaitStatus("the repairs", func(r api.SwarmReport) bool { return r.SlotsLost == 0 })
+		s.put(ownGroup)
+	})
 }

@@ -71,10 +71,13 @@ func (h *Host) Lost(now Time) {
 // Returned records that a host that was gone is answering again. The host keeps each shelf that
 // it proves before the shelf has moved.
 func (h *Host) Returned(now Time) {
-	h.stallsInARow = 0
+	h.ForgetStalls()
 	h.Excuse(now)
 	h.Hurry()
 }
+
+// ForgetStalls ends the host's run of stalls, as a proof would.
+func (h *Host) ForgetStalls() { h.stallsInARow = 0 }
 
 // Owes records that one of the host's challenges is [Host.Late] still.
 func (h *Host) Owes(now Time) { h.owesUntil = now.Real + h.deadline.LateTick() }

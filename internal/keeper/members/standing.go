@@ -49,8 +49,11 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 			w.returning = true
 			w.history.Returned(now)
 			w.inventoryWanted = true
-		} else if w.history.Settled() && !w.history.Gone(now) {
-			s.setStanding(record, api.Good, time.Now().UnixMilli())
+		} else if w.history.Settled() {
+			w.history.ForgetStalls() // Each has cost its shelf, and there may be none left to prove.
+			if !w.history.Gone(now) {
+				s.setStanding(record, api.Good, time.Now().UnixMilli())
+			}
 		}
 	}
 }
