@@ -2,10 +2,13 @@ package keeper_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -93,5 +96,38 @@ func TestAHolderWithAnOldDiskRebuildsItsShelfWhenNoOtherHostIsFree(t *testing.T)
 		s.start(h)
 		s.await("the shelf to be rebuilt", func() bool { return len(s.shelvesOn(h)) == 1 && !slices.Equal(s.shelvesOn(h), old) })
 		s.awaitWhole(f, holders[1])
+	})
+}
+
+func TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		x, y := s.holders[0], s.holders[1]
+		stop(x, y)
+		holders := s.awaitWhole(s.f, x, y)
+		stop(s.hostsBut(append(slices.Clone(holders), x, y)...)...)
+		// The second seat's holder takes no handover and no repair, as if it had died.
+		failing := s.putFrontOn(holders[1])
+		api.Rebuild.Handle(failing.Server, func(context.Context, rpc.Caller, api.RebuildOrder) (rpc.None, error) {
+			return rpc.None{}, rpc.Errorf(rpc.Unavailable, "not now")
+		})
+		api.AskSuccessor.Handle(failing.Server, func(context.Context, rpc.Caller, api.SuccessorRequest) ([]int64, error) {
+			return nil, rpc.Errorf(rpc.Unavailable, "not now")
+		})
+		holders[0].stop()
+		s.start(y)
+		s.awaitWhole(s.f, holders[0])
+		s.deleteShelves(holders[1])
+		s.awaitStatus("the second loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
+		s.start(x)
+		if got := s.awaitWhole(s.f, holders[:2]...); got[0] != y || got[1] != x {
+			t.Fatal("the two have not changed places")
+		}
+		time.Sleep(2 * time.Duration(s.deadline))
+		var err error
+		if shelves := append(s.shelvesOn(x), s.shelvesOn(y)...); len(shelves) > 2 {
+			err = fmt.Errorf("two deadlines later they have %v", shelves)
+		}
+		knownbug.Shows(t, "B344", err)
 	})
 }

@@ -18,7 +18,7 @@ it until the first has gone (`host/rebuild.go`). A host still has only one seat 
 
 ## Cost
 A rebuild order and a host's saved state each have a new field. Such a host needs room for both shelves. If two such hosts each keep a stray of the other's seat, neither can be handed
-over until one of those seats moves. A host that loses its saved state forgets which shelf came second.
+over until one of those seats moves ([B344](b344-two-hosts-wait-for-each-other.md)). A host that loses its saved state forgets which shelf came second.
 
 ## Tests
 `TestASlowSuccessorHoldsUpNoRepair` in `internal/keeper`, `TestAShelfThatIsRebuiltBesideAnotherIsNoSuccessorUntilThatHasGone` in `internal/host`, and

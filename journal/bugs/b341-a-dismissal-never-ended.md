@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 Found by a tester of the hosts and keepers, on real processes. In a swarm of n hosts, one host's disk could not be opened for a few graces, and it was dismissed for failing its readers. The disk came back
-whole, and `host status` said that it could start afresh in a day. Well after that day it was still `gone`, `stat` called its slots lost (P25), and every store was refused (P28). `holdfast unban` ended it at once.
+whole, and `host status` said that it could start afresh in a day. Well after that day it was still `gone`, `stat` called its slots lost (P25), and every store was refused (P28). Where a router that refused new connections had brought the dismissal about, `holdfast unban` ended it at once.
 
 ## Cause
 A dismissal ran out only when a host with no seats joined again. A host that still had seats was judged by whether it had ever been dismissed since it was last good, and with no free host its seats never move.

@@ -1,0 +1,27 @@
+# B344: two hosts that have taken each other's seats never hand their old shelves over
+
+Status: open.
+
+## How it showed
+Found by a tester of the hosts and keepers, on real processes. Under random churn with one to three hosts to spare, `status` went on counting leftover shelves two deadlines after every group was whole, up to 50 of them.
+In a directed run at 2 of 8, two hosts came back with strays just as both of their successors died, and each took the other's old seat. A third host, which had a stray for one of those seats, then ran `host leave`.
+That failed after three deadlines with no progress, and `status` gave no warning. When the second successor lived a little longer, it ended in seconds. No slot was lost.
+
+## Cause
+A shelf that was rebuilt beside another of its group is no successor until that other has gone ([B130](b130-a-slow-successor-holds-up-a-repair.md)). Each of the two hosts waits for the other,
+and so does every other stray of those two seats. A longer ring does the same.
+
+## What was tried
+No fix. To let such a shelf be a successor would end the wait, but the rule is what keeps a stolen keeper's key from having several indexes handed over to one host, and that is the worse harm.
+
+*Left to try:* have one seat of the ring drawn anew once a host is free, and have the planner give a returning host the seat that it has a stray for.
+
+## Cost
+None.
+
+## Tests
+Expected failure: `TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver` in `keeper`.
+
+## Known issue
+In a swarm with few hosts to spare, two hosts can each take the other's old seat and keep both shelves. Neither old shelf is then handed over, nor is any other host's old shelf for those seats, until one of the seats moves.
+Nothing is lost, but they take space, and `host leave` does not end for such a third host. `status` counts them as left over. Add a host, and have one of the two leave.
