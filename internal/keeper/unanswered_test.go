@@ -64,6 +64,26 @@ func TestAHostThatStallsLosesItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) 
 	}
 }
 
+// A keeper opens only a few challenges at once on a host that it does not know to stall.
+func TestAHostThatStallsOnManyShelvesLosesThemAllWhileTheKeeperKeepsRestarting(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 5, settings.DefaultDeadline, false)
+		var files []file
+		for range 40 { // A restart ends the open groups, so each file has its own.
+			files = append(files, s.put(1000))
+			s.keeper.stop()
+			s.start(s.keeper)
+		}
+		holder := s.awaitWhole(files[0])[0]
+		time.Sleep(2 * s.deadline.Grace())
+		s.corrupt(holder, liar.Conduct{Vice: liar.Stall})
+		kept := func(f file) bool { return !s.isWholeWithout(f, holder) }
+		if !s.restartKeeperUntil(trueDeadline, func() bool { return !slices.ContainsFunc(files, kept) }) {
+			t.Error("the host has seats after a deadline")
+		}
+	})
+}
+
 // The keeper never stays for the end of a check, nor for any answer of the slower host.
 func TestASlowHostKeepsItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
 	for _, delay := range []time.Duration{time.Minute, 210 * time.Second} {

@@ -59,6 +59,14 @@ func (h *Host) Close(now Time, id group.ID, o Outcome) {
 	}
 }
 
+// ResumeStalls takes up the last stall on the host's record, or keepers that keep changing would
+// each challenge only a few of a staller's shelves. Stalls within a grace of that one were not recorded.
+func (h *Host) ResumeStalls(now time.Duration, recorded Offences) {
+	if last := recorded[Stall].LastMS; last != 0 {
+		h.lastStall = min(now, time.Duration(last)*time.Millisecond+h.deadline.Grace())
+	}
+}
+
 // Lost records that one of the host's shelves has failed. Losses seldom come alone, so the
 // host's other shelves are challenged early, unless they just have been.
 func (h *Host) Lost(now Time) {

@@ -183,6 +183,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		} else if h.monitor == nil {
 			h.monitor = &Monitor{table: t, num: num, history: judge.NewHost(num, s.Settings)}
 			h.monitor.history.Resume(h.status.Proved)
+			h.monitor.history.ResumeStalls(v.Counted, h.record.Offences)
 			h.monitor.history.ResumeDowntime(h.record.Downtime, time.Duration(h.record.DownSinceMS)*time.Millisecond, h.retired())
 		}
 		if h.monitor != nil {

@@ -1,0 +1,19 @@
+# B276: while keepers kept restarting, a staller with many shelves lost only a few at a time
+
+Status: fixed.
+
+## How it showed
+Found by the simulator: seed 72112 at f2a4529 with the fixes of B274 and B275, traced by a developer who wrote none of the code at fault. A host stalled on all its proofs while its keeper restarted every
+three minutes. It lost three or four shelves in each eight minutes, and the last after 32 minutes (P4, P55).
+
+## Cause
+A keeper has only a twelfth of a host's challenges open at once, or four, unless the host has stalled within the grace. Only its memory knew of the stall, so each restart closed that window again.
+
+## Fix
+A keeper that takes a host over dates its last stall from the offence in the catalog (`ResumeStalls` in `judge/conduct.go`).
+
+## Cost
+A slow, honest host that was blamed for a stall within two graces may get up to 64 challenges at once from a new keeper, which has yet to see that it is loaded.
+
+## Tests
+`TestAHostThatStallsOnManyShelvesLosesThemAllWhileTheKeeperKeepsRestarting` in `keeper`. With the fix, the seed's slowest repair takes 15½ minutes.
