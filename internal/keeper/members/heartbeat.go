@@ -34,6 +34,7 @@ type Monitor struct {
 	checkedAt time.Duration
 	heardAt   time.Time     // when the host last answered a ping
 	paddedAt  time.Duration // when the host last answered a padded ping
+	setBy     time.Duration // see [node.Node.ClockSetBy]; as of the last tick
 
 	// What the host was last told, so that news goes only when something has changed.
 	told       api.Standing
@@ -83,6 +84,22 @@ type Hooks struct {
 	Moves     func() int64       // likewise
 }
 
+// dateMS returns one of the history's steady times as a date. Zero stays zero.
+func (m *Monitor) dateMS(steady time.Duration) int64 {
+	if steady == 0 {
+		return 0
+	}
+	return (steady + m.setBy).Milliseconds()
+}
+
+// steady is the inverse of [Monitor.dateMS].
+func (m *Monitor) steady(unixMS int64) time.Duration {
+	if unixMS == 0 {
+		return 0
+	}
+	return time.Duration(unixMS)*time.Millisecond - m.setBy
+}
+
 // updateStatus copies what the keeper has seen of a host into the status that it publishes.
 func (m *Monitor) updateStatus(now judge.Time, blind bool, p *view.Status) {
 	p.Proved, p.Unrecorded.Gone = max(p.Proved, m.history.ProvedThrough()), m.history.Gone(now) || p.Unrecorded.DownSinceMS != 0
@@ -92,7 +109,7 @@ func (m *Monitor) updateStatus(now judge.Time, blind bool, p *view.Status) {
 	case silent:
 		// A silence that the last keeper saw begin keeps its date.
 		if p.Standing != api.Silent {
-			p.Standing, p.SilentMS = api.Silent, m.history.SilentSince().Milliseconds()
+			p.Standing, p.SilentMS = api.Silent, m.dateMS(m.history.SilentSince())
 		}
 		// Other keepers act on this. So an earlier confirmation lapses when a later probe
 		// reaches the host, or when this keeper suspects its own network.

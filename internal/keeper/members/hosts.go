@@ -103,8 +103,9 @@ func (s *Service) AdvanceClock(real time.Duration, fit bool) judge.Time {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	excuse := t.clock.Tick(real, fit && !t.blind)
-	now := t.clock.Now()
+	now, setBy := t.clock.Now(), s.ClockSetBy()
 	for _, w := range t.monitors {
+		w.setBy = setBy
 		if excuse {
 			w.history.Excuse(now)
 		}
@@ -181,10 +182,10 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if ours := h.keeper == v.Self && (!h.retired() || shelves > 0); !ours {
 			h.monitor = nil
 		} else if h.monitor == nil {
-			h.monitor = &Monitor{table: t, num: num, history: judge.NewHost(num, s.Settings)}
+			h.monitor = &Monitor{table: t, num: num, history: judge.NewHost(num, s.Settings), setBy: s.ClockSetBy()}
 			h.monitor.history.Resume(h.status.Proved)
 			h.monitor.history.ResumeStalls(v.Counted, h.record.Offences)
-			h.monitor.history.ResumeDowntime(h.record.Downtime, time.Duration(h.record.DownSinceMS)*time.Millisecond, h.retired())
+			h.monitor.history.ResumeDowntime(h.record.Downtime, h.monitor.steady(h.record.DownSinceMS), h.retired())
 		}
 		if h.monitor != nil {
 			t.monitors = append(t.monitors, h.monitor)

@@ -31,9 +31,9 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 		} else if w.history.Gone(now) {
 			since := h.status.SilentMS
 			if !w.history.Silent(now) {
-				since = now.Real.Milliseconds() - s.Deadline.Grace().Milliseconds()
+				since = w.dateMS(now.Real - s.Deadline.Grace())
 			}
-			s.setStanding(record, api.Gone, min(since, w.history.DownSince().Milliseconds()))
+			s.setStanding(record, api.Gone, min(since, w.dateMS(w.history.DownSince())))
 		} else {
 			s.saveDowntime(record, w.history, now)
 		}
@@ -76,7 +76,7 @@ func (s *Service) saveDowntime(seen catalog.Host, history *judge.Host, now judge
 	if !history.DowntimeUnsaved(now, seen.Downtime) {
 		return
 	}
-	downtime, sinceMS := history.Downtime(), history.DownSince().Milliseconds()
+	downtime, sinceMS := history.Downtime(), s.DateMS(history.DownSince())
 	s.Tasks.Start(downtimeTask, seen.Num, func(ctx context.Context) error {
 		return s.updateSeen(ctx, seen, func(h *catalog.Host) { h.Downtime, h.DownSinceMS = downtime, sinceMS })
 	})
@@ -95,7 +95,7 @@ func (s *Service) passedHereLately(h catalog.Host) bool {
 
 // passToKeeper gives a host to another keeper, with its downtime.
 func (s *Service) passToKeeper(h catalog.Host, to identity.ID, history *judge.Host) {
-	downtime, sinceMS := history.Downtime(), history.DownSince().Milliseconds()
+	downtime, sinceMS := history.Downtime(), s.DateMS(history.DownSince())
 	change := func(h *catalog.Host) {
 		h.Keeper, h.PassedMS, h.Downtime, h.DownSinceMS = to, time.Now().UnixMilli(), downtime, sinceMS
 	}

@@ -95,9 +95,9 @@ func (m *Monitor) carryDowntime(h *host, limit time.Duration) {
 	case h.retired() || *sinceMS != 0 && h.judgedAfter(*sinceMS):
 		*sinceMS = 0
 	case m.history.Downtime() >= limit:
-		*sinceMS = cmp.Or(*sinceMS, max(m.history.DownSince().Milliseconds(), h.record.SinceMS))
+		*sinceMS = cmp.Or(*sinceMS, max(m.dateMS(m.history.DownSince()), h.record.SinceMS))
 	case *sinceMS != 0 && !m.mostlyDown:
-		m.history.ResumeDowntime(limit, time.Duration(*sinceMS)*time.Millisecond, false)
+		m.history.ResumeDowntime(limit, m.steady(*sinceMS), false)
 	case m.history.Downtime() < limit/2:
 		*sinceMS = 0
 	}

@@ -60,7 +60,7 @@ func (s *Service) reportGone(v *view.View, r *api.SwarmReport) {
 func (s *Service) reportWithheld(v *view.View, r *api.SwarmReport) {
 	limit, seats := s.Deadline.VerdictLimit(), 0
 	for h := range v.All() {
-		if since, silent := h.Silence(); silent && h.Shelves > 0 && !h.Retired() && s.SteadyTime()-time.Duration(since)*time.Millisecond > limit {
+		if since, silent := h.Silence(); silent && h.Shelves > 0 && !h.Retired() && s.Age(since) > limit {
 			r.VerdictsWithheld, seats = r.VerdictsWithheld+1, seats+h.Shelves
 		}
 	}
