@@ -27,19 +27,24 @@ func (s *swarm) limitSpace(space int64, hosts ...*node) {
 	time.Sleep(s.deadline.Grace())
 }
 
+// fill stores files, each in a group of its own, until one is refused.
+func (s *swarm) fill() {
+	for err := error(nil); err == nil; time.Sleep(s.deadline.Prompt()) {
+		ctx, cancel := context.WithTimeout(s.Context(), s.deadline.Grace())
+		data := random(ownGroup)
+		if _, err = s.client.Put(ctx, bytes.NewReader(data), int64(len(data))); err != nil && client.CodeOf(err) != client.Busy {
+			s.Fatal(err)
+		}
+		cancel()
+	}
+}
+
 // B204: stores took all the room that there was, and left none for repairs.
 func TestASwarmThatIsFullCanStillReplaceAHost(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		s.limitSpace(14<<20, s.hosts...)
-		for err := error(nil); err == nil; time.Sleep(s.deadline.Prompt()) {
-			ctx, cancel := context.WithTimeout(t.Context(), s.deadline.Grace())
-			data := random(ownGroup)
-			if _, err = s.client.Put(ctx, bytes.NewReader(data), int64(len(data))); err != nil && client.CodeOf(err) != client.Busy {
-				t.Fatal(err)
-			}
-			cancel()
-		}
+		s.fill()
 		if files := s.anyStatus().Files; files < 7 { // of the 14 that would fit
 			t.Errorf("the swarm took only %d files", files)
 		}
@@ -51,6 +56,23 @@ func TestASwarmThatIsFullCanStillReplaceAHost(t *testing.T) {
 		}
 		if status.Storing || !slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "room") }) {
 			t.Errorf("status does not say that the swarm is full: %q", status.Warnings)
+		}
+	})
+}
+
+// B310: the room that each host kept went by the mean shelf, so none had enough for a large one.
+func TestASwarmThatIsFullCanStillMoveItsLargestShelf(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addHosts(9)
+		s.limitSpace(20<<20, s.hosts...)
+		large := s.put(5 * ownGroup)
+		holder := s.awaitWhole(large)[0]
+		s.fill()
+		holder.stop()
+		time.Sleep(time.Duration(s.deadline))
+		if !s.isWholeWithout(large, holder) {
+			t.Error("a deadline after a host has left, the large file is not whole")
 		}
 	})
 }

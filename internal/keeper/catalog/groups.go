@@ -29,6 +29,11 @@ func (c *Catalog) FirstStore() time.Time {
 	return read(c, func(s *state) time.Time { return s.firstStore })
 }
 
+// LargestShelf returns the bytes of the largest shelf that any sealed group has had since the catalog was loaded.
+func (c *Catalog) LargestShelf() int64 {
+	return read(c, func(s *state) int64 { return s.largestShelf })
+}
+
 // Groups yields every group once. No lock is held while the loop's body runs.
 func (c *Catalog) Groups() iter.Seq[*group.Record] {
 	return func(yield func(*group.Record) bool) {

@@ -30,6 +30,7 @@ type state struct {
 	extraSources map[group.HostNum]int // holes that a host might yet fill, should it come back
 	totals       Totals                // all but the files of open groups
 	firstStore   time.Time             // when the oldest group was made
+	largestShelf int64                 // in bytes, of any group since the catalog was loaded
 	entries      entries
 	unlisted     unlistedFiles
 	spares       spares
@@ -239,6 +240,7 @@ func (s *state) setGroup(v versioned[*group.Record]) *group.Record {
 	s.countExtraSources(rec, +1)
 	s.totals.count(old, -1)
 	s.totals.count(rec, +1)
+	s.largestShelf = max(s.largestShelf, rec.Contents.Span)
 	return rec
 }
 

@@ -147,6 +147,7 @@ func (s *Service) Count(v *view.View) {
 	v.Witnessed = v.WitnessedSince(v.Generation.Witnesses)
 	v.TimeRival(s.Deadline, s.generation.Restoring())
 	v.Capacity, v.Room = v.Measure(s.Settings.Code), v.MeasureRoom(s.Settings.Code)
+	v.Room.Largest = s.Catalog.LargestShelf()
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
 	v.ScanAge = s.scan.Age(now.Fair)
 }

@@ -20,8 +20,8 @@ type Room struct {
 	// Reserve is the bytes that must stay free in the swarm for each byte that it holds. It is
 	// zero with n hosts or fewer, as a shelf then has nowhere to go.
 	Reserve float64
-	// Shelf is the bytes of a mean shelf.
-	Shelf int64
+	// Shelf is the bytes of a mean shelf, and Largest those of the largest.
+	Shelf, Largest int64
 }
 
 // MeasureRoom works out the room that it takes to rebuild the shelves that have to move already, and
@@ -58,7 +58,12 @@ func (r Room) Admits(bytes int64) bool {
 }
 
 // KeptOn returns the bytes of a host's own room that stores must leave. Otherwise all the room that is left
-// could be on a few large hosts, which have seats in the very groups that need it.
+// could be on a few large hosts, which have seats in the very groups that need it. A shelf is never
+// split, so one of those that the host has room for must be the largest.
 func (r Room) KeptOn(h *Host) int64 {
-	return int64(math.Ceil(r.Reserve*float64(h.Shelves-h.Unfilled))) * r.Shelf
+	if r.Reserve == 0 {
+		return 0
+	}
+	shelves := int64(math.Ceil(r.Reserve * float64(h.Shelves-h.Unfilled)))
+	return max(r.Shelf, r.Largest) + max(0, shelves-1)*r.Shelf
 }
