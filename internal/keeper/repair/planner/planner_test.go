@@ -498,3 +498,12 @@ func TestAFullHostThatRefusesDoesNotKeepAHolderFromItsRepair(t *testing.T) {
 	w.End(w.now, w.wantOneMoveTo(t, 25), Refused)
 	w.wantOneMoveTo(t, 1)
 }
+
+// B311: the shelf that such a host has handed over is in its trash, and may take up all its room.
+func TestAHostThatIsMostlyDownGetsNoSeatForWhatItHasOfAShelf(t *testing.T) {
+	w := newWorld(25, 1)
+	w.spares, w.hosts[25].Free, w.hosts[25].Weight, w.hosts[25].MostlyDown = []group.HostNum{25}, 0, 0, true
+	if moves := w.dispatch(); len(moves) > 0 {
+		t.Errorf("the moves are %+v", moves)
+	}
+}

@@ -83,10 +83,13 @@ func (s *search) hasRoom(h placement.Host) bool {
 	if s.need.Reason == seats.Misplaced && (h.Newcomer || h.Founder) {
 		return false // A good shelf can wait until the host has been here for a day.
 	}
-	if s.host(h.Num).MostlyDown && s.need.Margin > 0 {
-		return false // The loss would only be hidden. But at k slots, any disk is better than none.
-	}
-	return s.rec.IndexOf(h.Num) < 0 && s.host(h.Num).Free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
+	return s.maySeat(h.Num) && s.host(h.Num).Free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
+}
+
+// maySeat reports false if a host has a seat in the group, or is mostly down, so that the loss would only
+// be hidden. But at k slots, any disk is better than none.
+func (s *search) maySeat(num group.HostNum) bool {
+	return s.rec.IndexOf(num) < 0 && (!s.host(num).MostlyDown || s.need.Margin <= 0)
 }
 
 // shortOfRoom returns the hosts that have no room for a whole shelf, but may have some of this one already: from
@@ -101,7 +104,7 @@ func (s *search) shortOfRoom(tried bool) (hosts []placement.Host) {
 	}
 	for _, num := range nums {
 		h := s.host(num)
-		short := h.Free < s.need.Bytes && !h.Shedding && s.rec.IndexOf(num) < 0 && !s.strays.blocks(num, s.need.Shelf)
+		short := h.Free < s.need.Bytes && !h.Shedding && s.maySeat(num) && !s.strays.blocks(num, s.need.Shelf)
 		if short && s.tried(num) == tried && s.mayAsk(num) && h.answering() && (num == s.begun || s.isIdle(h.Host)) {
 			hosts = append(hosts, h.Host)
 		}
