@@ -2,6 +2,7 @@
 package recent
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
@@ -24,12 +25,13 @@ func (r *Times[K]) Set(key K) {
 	r.new[key] = time.Now()
 }
 
-// Get returns the zero time for what it does not remember.
+// Get returns a time that is dated by the clock as it is now, or the zero time for what it does not remember.
 func (r *Times[K]) Get(key K) time.Time {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if t, ok := r.new[key]; ok {
+	t, now := cmp.Or(r.new[key], r.old[key]), time.Now()
+	if t.IsZero() {
 		return t
 	}
-	return r.old[key]
+	return now.Add(t.Sub(now))
 }
