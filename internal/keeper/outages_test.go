@@ -69,40 +69,43 @@ func TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat(t *testing.T) {
 
 // A read that comes at one of the host's good moments ends a check, so how soon it is caught is a matter of chance.
 func TestAHostCannotHideFromReadsInShortSilences(t *testing.T) {
-	for name, hide := range map[string]func(front){
-		"it is up for a moment in each minute": func(f front) { f.breakLink(outages(time.Minute, 5*time.Second)) },
-		"it goes silent at each read": func(f front) {
-			var until atomic.Int64
-			asleep := func() error {
-				if time.Now().UnixNano() < until.Load() {
-					return errors.New("asleep")
-				}
-				return nil
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		front.breakLink(outages(time.Minute, 5*time.Second))
+		complain := s.complainOf(f, 0, host)
+		for began := time.Now(); !s.isWholeWithout(f, host); time.Sleep(time.Minute) {
+			if complain(0); time.Since(began) > 4*trueDeadline {
+				t.Fatal("the host has its seat after four deadlines")
 			}
-			f.onPing(func(context.Context, rpc.Caller, *api.PingReply) error { return asleep() })
-			api.Echo.Handle(f.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, asleep() })
-			f.onRead(func(ctx context.Context, from rpc.Caller) error {
-				if from.Class == rpc.Repair {
-					return errors.New("no")
-				}
-				until.Store(time.Now().Add(25 * time.Second).UnixNano())
-				pause.For(ctx, 20*time.Second)
-				panic(http.ErrAbortHandler)
-			})
-		},
-	} {
-		simtest.RunNamed(t, name, func(t *testing.T) {
-			s := newSwarmWith(t, settings.DefaultDeadline)
-			f, host, front := s.sealedFile()
-			hide(front)
-			complain := s.complainOf(f, 0, host)
-			for began := time.Now(); !s.isWholeWithout(f, host); time.Sleep(time.Minute) {
-				if complain(0); time.Since(began) > 4*trueDeadline {
-					t.Fatal("the host has its seat after four deadlines")
-				}
+		}
+	})
+}
+
+func TestAHostThatGoesSilentAtEachReadIsReplacedInTime(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		var until atomic.Int64
+		asleep := func() error {
+			if time.Now().UnixNano() < until.Load() {
+				return errors.New("asleep")
 			}
+			return nil
+		}
+		front.onPing(func(context.Context, rpc.Caller, *api.PingReply) error { return asleep() })
+		api.Echo.Handle(front.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, asleep() })
+		front.onRead(func(ctx context.Context, from rpc.Caller) error {
+			if from.Class == rpc.Repair {
+				return errors.New("no")
+			}
+			until.Store(time.Now().Add(25 * time.Second).UnixNano())
+			pause.For(ctx, 20*time.Second)
+			panic(http.ErrAbortHandler)
 		})
-	}
+		s.complainOf(f, 0, host)(0)
+		s.must(s.refilledInTime(f, time.Now(), host))
+	})
 }
 
 // refusePingsOf has a host fail the pings of each keeper for which cut reports true.
