@@ -102,3 +102,8 @@ A seed replays only at its own commit. At 5854a59, seeds 1 to 500 passed, and so
 | 493 at 69ae182; 726 at f715a5b | `remembered`; `not-robbed` | Probably the checker's own errors. Both had chosen faults of recovery |
 
 (A) is `--faults catalog-full,liar-trickle,keeper-kill,keeper-one-way,keeper-blind,host-slow,host-kill`.
+
+## A second reading of two changes to the judge
+`progress` asks for fewer stores if too many were made while the repair clock stood still. `repaired` dates a loss anew if a lost catalog seats a mostly-down host whose successor is unfit.
+A tester who wrote neither read both. The old rules were wrong: one asked for stores that P1 forbids, and the other for knowledge that went with the catalog. Both exceptions rest on the planted faults, so the product cannot earn them by refusing.
+The first is a little wider than its reason, since it takes in the grace after such a fault, as the rule for the last deadline does. Of seven faults planted in the two, three passed the judge's own tests. Each of those now has a case.

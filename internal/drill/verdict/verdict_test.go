@@ -475,6 +475,11 @@ var cases = []struct {
 	{"by a lost catalog, in which its successor lies", "", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70) }},
 	{"but not if its successor is sound", "repaired", func(s *story) { s.reseatsAbsentee().loseCatalog(70) }},
 	{"nor if it has never been back", "repaired", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70).fault("a", 60, forGood, down) }},
+	{"nor if the catalog was lost before its successor served", "repaired", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(50) }},
+	{"nor if it lies, and is not down", "repaired", func(s *story) {
+		s.reseatsAbsentee(dishonest).loseCatalog(70)
+		s.Faults[0].Effects, s.Faults[0].Firm = []record.Effect{dishonest, record.NoProofs}, record.Span{}
+	}},
 	{"and the seat must move again in time", "repaired", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70).seats(112, "a", "b", "c") }},
 	{"a lost catalog need not count a dead copy, if an earlier try of its file is sound", "", func(s *story) { s.deadBesideATry("x", "y", "z") }},
 	{"but must if that has too few slots as well", "counted warned", func(s *story) { s.deadBesideATry("x", "", "") }},
@@ -896,6 +901,10 @@ var cases = []struct {
 	{"too few stores are made", "progress", func(s *story) { s.refusedWhileShort() }},
 	{"the rest are refused for want of hosts", "", func(s *story) { s.refusedWhileShort(60) }},
 	{"or one is refused with hosts enough", "progress", func(s *story) { s.refusedWhileShort(60, 90) }},
+	{"even if too few could have been made", "progress", func(s *story) {
+		s.refusedWhileShort(60, 61, 90)
+		s.Runs[0].Least.Stores = 4
+	}},
 	{"or a grace after they came back", "progress", func(s *story) { s.refusedWhileShort(75.5) }},
 	{"stores never resume", "progress", func(s *story) {
 		s.store("new", "", 141, failed(record.Busy))
