@@ -17,3 +17,6 @@ A shelf that every free host has refused is offered every two or three beats, wh
 
 ## Tests
 `TestAShelfThatTheOnlyFreeHostKeepsRefusingHoldsUpNoOther`, in `keeper/repair/planner`. The test that showed it is unchanged.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. It was only read. No case was made for it on real processes.

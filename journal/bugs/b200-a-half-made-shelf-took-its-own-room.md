@@ -21,3 +21,7 @@ A full host that has too little of the shelf refuses an order once a beat, for a
 
 ## Tests
 `TestAHostNeedsNoRoomForWhatItHasOfAShelf` and the three after it in `internal/keeper/repair/planner`, and `TestWhatThereIsOfAShelfCountsAsRoomForIt` in `internal/host/rebuild`.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, the only free host and the keeper were both killed when the host had two thirds of the shelf. The file was whole 13 s after the loss, and the host kept to its limit.
+But the fix went round that of B273: [B311](b311-a-full-host-that-is-mostly-down.md).

@@ -18,3 +18,7 @@ A `stat` of such a file makes up to n calls more, and waits a quarter of a call'
 
 ## Tests
 `TestAFileIsNotLostForTheDamageOfAnotherOnItsShelves` in `internal/keeper`.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, one of three files was overwritten on three of its four hosts. In two runs it ended as `lost`, and its neighbours, one of them empty, were never called so.
+Their hosts repaired the shelves within moments, so these runs may not have reached the new challenge.

@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestACheckOfEncodingsReadsAnEmptyFile` in `internal/gather`.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, with three keepers and the regenerating code, every host started without its disk. When the disks came back, the keepers were restarted too, and one holder stayed away. The empty file was whole in 4 s.

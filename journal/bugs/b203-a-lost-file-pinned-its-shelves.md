@@ -25,6 +25,9 @@ None.
 `TestAShelfIsShedThoughItHasHolesThatNobodyCanFill` in `internal/keeper/seats`.
 Expected failure: `TestALoweredSpaceFreesAShelfOfAGroupWithALostFile` in `internal/keeper`.
 
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, all four hosts of a group with a lost file lowered `--space` at once, in two runs. Every seat moved, the sound file could be read throughout, and the lost one stayed `lost`. Its one good slot stayed on its old host, outside the trash.
+
 ## Known issue
 A host that lowers `--space` keeps its shelves of any group that has a lost file, in its trash or as strays, and can stay over the new limit by that much. `holdfast host status` shows them. Nothing is lost.
 Allow for that much more disk, or ask the admin to run `holdfast purge` for the strays.

@@ -18,7 +18,11 @@ A swarm of n hosts or fewer keeps nothing, as a shelf has nowhere to go there.
 
 ## Cost
 A swarm of twenty like hosts or more holds about 9% less in the same space (380 files for 415 in that run), and each host keeps room for one shelf at least. A smaller swarm gives up more: 29% with five hosts.
-Stores also wait while the trash or lost shelves take up that room. The rule goes by the mean shelf and by the hosts' own word, so a shelf that is far larger than the rest can still find no host.
+Stores also wait while the trash or lost shelves take up that room. The rule goes by the hosts' own word.
 
 ## Tests
 `TestASwarmThatIsFullCanStillReplaceAHost` in `internal/keeper`, and `TestStoresLeaveRoomForRepairs` in `internal/keeper/view`.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, 14 hosts of 40 MiB were filled until `put` was refused, and one was killed. After files of one size, sent one by one or by 35 clients at once, it healed in 6 s.
+With two large files among them it never did: [B310](b310-no-room-for-a-large-shelf.md). Many clients at once filled a few hosts to their limits, since a host's room is known only as of its last ping.

@@ -18,3 +18,10 @@ None. A date that was written before the step stays as it was: see [B175](b175-a
 ## Tests
 `TestAProofIsDatedByTheClockAsItIsNow` in `keeper/lookup`, and `TestALossIsDatedByTheClockAsItIsNow` in `keeper/audit`. Both fail if the step is ignored.
 The first case was not run again, as it needs the machine's clock to be set.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. The machine's clock could not be set. So the real programs were built with a `time` package that steps every clock once, as `check/wrong-clocks` does.
+After steps forward of 22 s, as in the first case, and of an hour, `stat` dated every proof rightly. But a dead host's loss was still dated by the old clock ([B312](b312-silences-dated-by-an-old-clock.md)),
+and after a step back so was a first proof ([B313](b313-a-first-proof-from-the-future.md)).
+
+The fix changed the setup of two tests in `keeper/audit`, and none of their assertions. Each still fails when the rule that it tests is taken out.

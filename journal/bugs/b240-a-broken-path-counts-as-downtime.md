@@ -20,3 +20,7 @@ More read probes of a host while its keeper alone misses it. A prober that lies 
 
 ## Tests
 `TestAHostKeepsItsSeatWhenItsKeepersPathToItKeepsBreaking` in `internal/keeper`. Both cases fail without the fix. With processes, no seat moved in two runs with one keeper and two with three.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, two of three keepers had their connections to three hosts reset for 0.4 of a grace, with 0.15 between, for three deadlines. No seat moved.
+A host that no other host could reach kept its seats in one run, with one keeper's path to it breaking, and `status` warned of it ([B172](b172-a-host-serves-only-keepers.md)). It lost them when each keeper's path broke in turn.

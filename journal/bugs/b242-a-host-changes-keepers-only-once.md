@@ -18,3 +18,6 @@ A host's record has a new field. A hostile host can make a change of keeper, whi
 
 ## Tests
 `TestAHostIsPassedOnEachTimeThatItsKeeperIsCutOffFromIt` in `internal/keeper` fails without the fix. With processes, the host kept its seats in two runs.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, a host was cut off from each of three keepers in turn, and from the first again, for three graces each and over a deadline apart. It was passed on twice, and no seat moved.

@@ -18,3 +18,7 @@ A host that was down lately, and has come back, counts as silent until it answer
 
 ## Tests
 `TestAKeeperThatHasJustRestartedWarnsOfAHostThatHasLongBeenSilent` in `keeper`.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, the only keeper was killed every 0.8 of a grace while a holder was dead and no host was free. Of 1,364 answers to `status`, each that came two graces or more after the death counted the loss or had a warning.
+A deadline after a short absence, such restarts showed no false loss.

@@ -19,3 +19,6 @@ if that is over half a grace, so it forgets a spell of which no silence was ever
 
 ## Tests
 `TestTheLossOfAMostlyDownHostIsDatedFromItsFirstSilence` in `keeper`.
+
+## Attacked
+By a tester of repair, who wrote none of the fix. On real processes, five hosts of six were away for over a deadline while the sixth was mostly down. When they were back, `status` warned of a loss as old as its first silence. A grace after it had come to stay, there was no warning.
