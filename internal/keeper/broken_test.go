@@ -53,11 +53,15 @@ func (c *narrowConn) Read(p []byte) (int, error) {
 	}
 }
 
+// firstWarning passes over the one about keepers that have never been started. A test's network has
+// such keepers in its set, and that warning begins a grace after the test does.
 func firstWarning(status client.SwarmReport) string {
-	if len(status.Warnings) == 0 {
-		return ""
+	for _, w := range status.Warnings {
+		if !strings.Contains(w, "have not worked since they were added") {
+			return w
+		}
 	}
-	return status.Warnings[0]
+	return ""
 }
 
 func TestAKeeperWhoseLinkDropsLargePacketsBlamesNoHost(t *testing.T) {
