@@ -140,6 +140,10 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B303](b303-two-copies-of-a-host.md) | two copies of a host's folder took turns at being that host | fixed |
 | [B304](b304-a-member-ends-when-it-starts-on-a-full-disk.md) | a member that was started on a disk that took no writes ended at once | fixed |
 | [B305](b305-a-full-disk-drops-a-fetched-list.md) | a keeper with a full disk threw away each list that it fetched | fixed |
+| [B310](b310-no-room-for-a-large-shelf.md) | a full swarm had no host with room for a large shelf | fixed |
+| [B311](b311-a-full-host-that-is-mostly-down.md) | a mostly-down host was given a lost seat, if it was full | fixed |
+| [B312](b312-silences-dated-by-an-old-clock.md) | after a keeper's clock was set, it went on dating silences by the old one | fixed |
+| [B313](b313-a-first-proof-from-the-future.md) | after a keeper's clock was set back, `stat` gave a last proof that was yet to come | fixed |
 | [B320](b320-cut-off-from-a-new-keeper.md) | a host that is cut off from its new keeper loses its seats, though other keepers reach it | **partly fixed** |
 | [B340](b340-an-old-disk-keeps-out-its-own-shelf.md) | a holder with an old disk could not rebuild its own shelf | fixed |
 | [B341](b341-a-dismissal-never-ended.md) | a dismissal never ended for a host whose seats could not move | fixed |
