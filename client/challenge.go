@@ -4,8 +4,9 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
-	"time"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -23,6 +24,8 @@ const (
 	// answerBytes bounds an answer to half a second of a 2 Mbit/s link, so that
 	// a slow host is not taken for a silent one.
 	answerBytes = 128 << 10
+	// repeatBytes bounds it when a host is asked again. All the answers then take half a minute at 140 kbit/s.
+	repeatBytes = 16 << 10
 	// checkBytes of slots end a challenge too. The host reads them all, and one that is silent is waited for that long.
 	checkBytes = 16 << 20
 )
@@ -57,9 +60,13 @@ type claim struct {
 	shelf   group.ShelfID
 	place   group.Place
 	outcome *UnprovedSlot
+	seed    slot.Seed // once it has been asked for. It stays, so that a host gains no second draw by not answering.
 }
 
 // challengeAll asks the present holder of every slot for a proof.
+//
+// A missing answer may be our own fault: the others filled our link, a connection broke, or this
+// process was paused. So those hosts are asked again, until a round in which none of them answers.
 func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy) {
 	claims := map[rpc.Peer][]claim{}
 	for _, stored := range copies {
@@ -72,37 +79,50 @@ func (c *Client) challengeAll(ctx context.Context, copies []*storedCopy) {
 			if outcome.Host, outcome.Reason = source.Peer.ID, heldTwice; !holders[outcome.Host] {
 				holders[outcome.Host], outcome.Reason = true, noAnswer
 				shelf := group.ShelfID{Group: stored.Group, Index: source.Index}
-				claims[source.Peer] = append(claims[source.Peer], claim{shelf, stored.Place, outcome})
+				claims[source.Peer] = append(claims[source.Peer], claim{shelf: shelf, place: stored.Place, outcome: outcome})
 			}
 		}
 	}
-	var hosts errgroup.Group
-	hosts.SetLimit(challengeWidth)
-	for host, claims := range claims {
-		hosts.Go(func() error { c.challengeHost(ctx, host, claims); return nil })
+	for _, claims := range claims { // in the order of the host's disk
+		slices.SortFunc(claims, func(a, b claim) int {
+			return cmp.Or(slices.Compare(a.shelf.Group[:], b.shelf.Group[:]), cmp.Compare(a.shelf.Index, b.shelf.Index), cmp.Compare(a.place.Offset, b.place.Offset))
+		})
 	}
-	hosts.Wait()
+	c.challengeRound(ctx, claims, answerBytes)
+	for c.challengeRound(ctx, claims, repeatBytes) {
+	}
 }
 
-// challengeHost goes through a host's claims in the order of its disk, and
-// gives up on the rest if it falls silent.
-func (c *Client) challengeHost(ctx context.Context, host rpc.Peer, claims []claim) {
-	slices.SortFunc(claims, func(a, b claim) int {
-		return cmp.Or(slices.Compare(a.shelf.Group[:], b.shelf.Group[:]), cmp.Compare(a.shelf.Index, b.shelf.Index), cmp.Compare(a.place.Offset, b.place.Offset))
-	})
-	for len(claims) > 0 {
-		n := oneChallenge(claims)
-		if !c.challenge(ctx, host, claims[:n]) {
-			return
-		}
-		claims = claims[n:]
+// challengeRound goes through each host's claims until that host fails to answer. It takes out those
+// that it has settled, and reports whether there were any.
+func (c *Client) challengeRound(ctx context.Context, claims map[rpc.Peer][]claim, maxAnswer int64) (settled bool) {
+	var mu sync.Mutex
+	var hosts errgroup.Group
+	hosts.SetLimit(challengeWidth)
+	for host, left := range maps.Clone(claims) {
+		hosts.Go(func() error {
+			for len(left) > 0 {
+				n := oneChallenge(left, maxAnswer)
+				if !c.challenge(ctx, host, left[:n]) {
+					break
+				}
+				left = left[n:]
+				mu.Lock()
+				claims[host], settled = left, true
+				mu.Unlock()
+			}
+			return nil
+		})
 	}
+	hosts.Wait()
+	return settled
 }
 
 // oneChallenge returns how many of the first claims go together.
-func oneChallenge(claims []claim) (n int) {
+func oneChallenge(claims []claim, maxAnswer int64) (n int) {
 	var answer, checked int64
-	for ; n < min(len(claims), api.MaxChallenge) && claims[n].shelf == claims[0].shelf && answer < answerBytes && checked < checkBytes; n++ {
+	alike := func(c claim) bool { return c.shelf == claims[0].shelf && c.seed == claims[0].seed }
+	for ; n < min(len(claims), api.MaxChallenge) && alike(claims[n]) && answer < maxAnswer && checked < checkBytes; n++ {
 		answer += int64(slot.ProofSize(claims[n].place.Entry))
 		checked += claims[n].place.Entry.Layout().Span()
 	}
@@ -111,14 +131,18 @@ func oneChallenge(claims []claim) (n int) {
 
 // challenge settles some claims on one shelf, and reports whether the host answered.
 func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) bool {
-	q := api.Challenge{Shelf: claims[0].shelf}
-	rand.Read(q.Seed[:])
+	q := api.Challenge{Shelf: claims[0].shelf, Seed: claims[0].seed}
+	if q.Seed == (slot.Seed{}) {
+		rand.Read(q.Seed[:])
+	}
 	within := c.timing().limit
-	for _, claim := range claims {
-		q.Offsets = append(q.Offsets, claim.place.Offset)
+	for i, claim := range claims {
+		claims[i].seed, q.Offsets = q.Seed, append(q.Offsets, claim.place.Offset)
 		within += checkTime(claim.place.Entry.Layout().Span())
 	}
-	answer, err := c.askForProofs(ctx, host, q, within)
+	ctx, cancel := context.WithTimeout(ctx, within)
+	defer cancel()
+	answer, err := callWhileBusy(ctx, c, api.Verify, host, q)
 	for i, claim := range claims {
 		reason := ""
 		switch {
@@ -135,23 +159,6 @@ func (c *Client) challenge(ctx context.Context, host rpc.Peer, claims []claim) b
 		claim.outcome.Reason = reason
 	}
 	return answered(err) && CodeOf(err) != Busy
-}
-
-// askForProofs asks a second time unless the host has answered, or has had its time and no more. A connection
-// may break, and a call that ends long after its time shows that this process was paused. The seed is
-// the same, so a host gains no second draw by hanging up.
-func (c *Client) askForProofs(ctx context.Context, host rpc.Peer, q api.Challenge, within time.Duration) (answer api.Answer, err error) {
-	const paused = time.Second
-	for range 2 {
-		deadline := time.Now().Add(within)
-		call, cancel := context.WithDeadline(ctx, deadline)
-		answer, err = callWhileBusy(call, c, api.Verify, host, q)
-		cancel()
-		if late := time.Since(deadline); answered(err) || 0 <= late && late < paused {
-			break
-		}
-	}
-	return answer, err
 }
 
 // callWhileBusy repeats a challenge until ctx ends, for as long as the host is busy

@@ -8,7 +8,10 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -71,6 +74,76 @@ func TestAReadWaitsForConnectionsThatOurOtherReadsCrowdOut(t *testing.T) {
 		}
 		if err != nil {
 			t.Errorf("with the link full: %v", err)
+		}
+	})
+}
+
+// slowLink is a link on which all connections take turns to receive.
+type slowLink struct {
+	net.Conn
+	limit *rate.Limiter
+}
+
+func (l slowLink) Read(p []byte) (int, error) {
+	n, err := l.Conn.Read(p[:min(len(p), l.limit.Burst())])
+	time.Sleep(l.limit.ReserveN(time.Now(), n).Delay())
+	return n, err
+}
+
+func TestVerifyProvesEverySlotOverASlowLink(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, storer := newProvingSwarm(t)
+		cid := s.mustPut(storer, randomFile(small))
+		limit, dial := rate.NewLimiter(8<<10, 1<<10), rpctest.Dial(t)
+		c := newClient(s.network.Operator(), peers(s.keepers), WithDialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, network, addr)
+			return slowLink{conn, limit}, err
+		}))
+		defer c.Close()
+		files := slices.Repeat([]Stored{{cid, s.location(cid).Place.Entry.Root}}, 100)
+		for v := range c.Verify(t.Context(), files, ProofsOnly) {
+			if v.Err != nil {
+				t.Fatalf("%+v", v)
+			}
+		}
+	})
+}
+
+// A host that could draw again would keep silent whenever it lacked a cell.
+func TestARepeatedChallengeAsksForTheSameCells(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, c := newProvingSwarm(t)
+		cid, seeds := s.mustPut(c, randomFile(small)), make(chan slot.Seed, 10)
+		api.Verify.Handle(s.hosts[0].Server, func(ctx context.Context, from rpc.Caller, q api.Challenge) (api.Answer, error) {
+			seeds <- q.Seed
+			return hang[api.Challenge, api.Answer](ctx, from, q)
+		})
+		if wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, Failed); len(seeds) != 2 || <-seeds != <-seeds {
+			t.Error("a silent host was not asked the same twice")
+		}
+	})
+}
+
+// The hosts of the second file serve nothing until the first has been read, which takes a minute.
+func TestVerifyRepeatsAReadThatItsOtherReadsCrowdOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, c := newProvingSwarm(t)
+		first, second := s.mustPut(c, randomFile(testK<<20)), s.mustPut(c, randomFile(small))
+		crowdedOut, free := s.location(second).Group, time.Now().Add(time.Minute)
+		for _, host := range s.hosts {
+			serve := s.readShelf(host, nil)
+			api.ReadShelf.Handle(host.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+				if req.Shelf.Group == crowdedOut && time.Now().Before(free) {
+					time.Sleep(15 * time.Second)
+					return io.ErrUnexpectedEOF
+				}
+				return serve(ctx, from, req, slowWriter{w})
+			})
+		}
+		for v := range c.Verify(t.Context(), []Stored{{CID: first}, {CID: second}}, ProofsAndSample) {
+			if v.Err != nil {
+				t.Errorf("%+v", v)
+			}
 		}
 	})
 }

@@ -21,7 +21,7 @@ import (
 
 const (
 	// verifyBatch is how many files share their challenges. A dead host costs
-	// one timeout for each batch.
+	// two timeouts for each batch.
 	verifyBatch = 4 * api.MaxLookup
 	// sampleWidth is how many stripes are read at once.
 	sampleWidth = 16
@@ -198,7 +198,7 @@ func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, dept
 	}
 	var err error
 	if entry.Root != known {
-		err = c.gatherer.Authenticate(ctx, stored.Location, io.Discard)
+		err = c.readInCrowd(func() error { return c.gatherer.Authenticate(ctx, stored.Location, io.Discard) })
 	} else if depth == ProofsAndSample {
 		err = c.sample(ctx, stored.Location)
 	}
@@ -221,8 +221,22 @@ func (c *Client) judge(ctx context.Context, stored *storedCopy, known Root, dept
 func (c *Client) sample(ctx context.Context, loc api.Location) error {
 	size := loc.Place.Entry.Size
 	from := lastStripe(1 + rand.Int64N(max(size, 1)))
-	_, err := c.gatherer.Fetch(ctx, loc, io.Discard, from, min(from+erasure.StripeSize, size))
-	return err
+	return c.readInCrowd(func() error {
+		_, err := c.gatherer.Fetch(ctx, loc, io.Discard, from, min(from+erasure.StripeSize, size))
+		return err
+	})
+}
+
+// readInCrowd repeats a read that our other reads may have kept from its hosts, as a search does.
+func (c *Client) readInCrowd(read func() error) error {
+	c.searches.Add(1)
+	defer c.searches.Add(-1)
+	for repeats := 0; ; repeats++ {
+		crowded := c.watchLink()
+		if err := read(); !errors.Is(err, gather.ErrTooFew) || repeats == maxCrowdedOut || !crowded() {
+			return err
+		}
+	}
 }
 
 // compare orders verdicts on one file from worst to best.
