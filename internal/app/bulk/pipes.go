@@ -45,7 +45,7 @@ func await[T any](ctx context.Context, grace time.Duration, call func() (T, erro
 func Output(ctx context.Context, grace time.Duration, w io.Writer) io.Writer {
 	if f, ok := w.(*os.File); ok {
 		if info, err := f.Stat(); err == nil && info.Mode()&(fs.ModeNamedPipe|fs.ModeSocket) != 0 {
-			return &output{ctx: ctx, grace: grace, pipe: f}
+			return &output{ctx: ctx, grace: grace, pipe: f, info: info}
 		}
 	}
 	return w
@@ -57,12 +57,16 @@ const promptWrite = 10 * time.Millisecond
 type output struct {
 	ctx  context.Context
 	pipe io.Writer
+	info fs.FileInfo
 
 	mu     sync.Mutex
 	grace  time.Duration // what is left of it
 	buffer []byte        // A write that is left behind must not send what the caller next puts in its own.
 	err    error
 }
+
+// Stat describes the pipe.
+func (o *output) Stat() (fs.FileInfo, error) { return o.info, nil }
 
 func (o *output) Write(p []byte) (n int, _ error) {
 	o.mu.Lock()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -64,8 +66,7 @@ func getOne(ctx context.Context, cmd *cobra.Command, source bulk.Source, id, pat
 	if err != nil {
 		return err
 	}
-	named, _ := os.Stat(path) // It may well not exist yet.
-	toStdout := path == "" || path == "-" || os.SameFile(named, regularFile(cmd.OutOrStdout()))
+	toStdout := path == "" || path == "-" || leadsTo(path, cmd.OutOrStdout())
 	var progress bulk.Progress
 	bar := showProgress(cmd, &progress, quiet || toStdout && isTerminal(cmd.OutOrStdout()))
 	defer bar.close()
@@ -80,6 +81,17 @@ func getOne(ctx context.Context, cmd *cobra.Command, source bulk.Source, id, pat
 		return err
 	}
 	return printJSON(cmd, result)
+}
+
+// leadsTo reports whether a path names the file, pipe or device that w is.
+func leadsTo(path string, w io.Writer) bool {
+	f, ok := w.(interface{ Stat() (fs.FileInfo, error) })
+	if !ok {
+		return false
+	}
+	open, _ := f.Stat()
+	named, _ := os.Stat(path) // It may well not exist yet.
+	return os.SameFile(named, open)
 }
 
 func getList(ctx context.Context, cmd *cobra.Command, job *bulk.Restore, path, into string, quiet bool) error {

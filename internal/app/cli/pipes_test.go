@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -83,5 +84,20 @@ func TestWhatWasNotDoneIsStillPrintedAfterATimeout(t *testing.T) {
 	_, _ = cmd.OutOrStdout().Write(line) // On a starved machine it may be left behind, and arrive all the same.
 	if got, _ := io.ReadAll(io.LimitReader(output, int64(len(line)))); !bytes.Equal(got, line) {
 		t.Errorf("it printed %q", got)
+	}
+}
+
+func TestNoLineOfJSONFollowsAFileIntoThePipeThatIsStandardOutput(t *testing.T) {
+	cmd, output := commandOnPipes(t)
+	cmd.PersistentFlags().Bool("json", true, "")
+	pipe, got := cmd.OutOrStdout().(*os.File), make(chan int64)
+	go func() {
+		n, _ := io.Copy(io.Discard, output)
+		got <- n
+	}()
+	err := getOne(limitTime(cmd, 0), cmd, zeros{}, client.ContentID{}.String(), fmt.Sprint("/dev/fd/", pipe.Fd()), true)
+	pipe.Close()
+	if n := <-got; err != nil || n != (zeros{}).Size() {
+		t.Errorf("%d bytes came, and the error is %v", n, err)
 	}
 }
