@@ -118,8 +118,11 @@ func TestARepeatedChallengeAsksForTheSameCells(t *testing.T) {
 			seeds <- q.Seed
 			return hang[api.Challenge, api.Answer](ctx, from, q)
 		})
-		if wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, Failed); len(seeds) != 2 || <-seeds != <-seeds {
-			t.Error("a silent host was not asked the same twice")
+		if wantCode(t, verifyOne(t, c, cid, ProofsOnly).Err, Failed); len(seeds) != 2 {
+			t.Fatalf("a silent host was asked %d times", len(seeds))
+		}
+		if first, second := <-seeds, <-seeds; first != second {
+			t.Error("it got a second draw")
 		}
 	})
 }

@@ -11,6 +11,7 @@ One challenge without an answer ended all of a host's challenges in that batch, 
 
 ## Fix
 A challenge is made a second time unless the host answered, or had its time and no more. The seed is the same, so a host gains no second draw by hanging up.
+The rounds of [B353](b353-verify-on-a-slow-link.md) have since taken the place of this rule.
 
 ## Cost
 A host that cannot be dialled is tried twice in each batch. A pause that ends within a second after a challenge's time has run out is still taken for the host's silence.

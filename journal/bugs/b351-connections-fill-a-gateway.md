@@ -11,7 +11,7 @@ Transfers were bounded, and connections were not. And 20 KiB of short fields tak
 
 ## Fix
 A gateway accepts 320 connections more than it has turns for transfers, which makes 512 by default. While one more waits, none is kept open between requests. Headers may take 8 KiB.
-The worst such flood now peaks at 117 MiB. It was not tried together with the slow downloads of B212.
+The worst such flood now peaks at 117 MiB. Together with 128 stalled downloads and 64 uploads it peaked at 417 MiB.
 
 ## Cost
 A larger crowd waits to be accepted, and has to connect again for each request. Whoever holds 512 connections open and silent keeps others waiting, for ten seconds at a time;
