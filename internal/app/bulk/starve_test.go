@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -115,4 +116,39 @@ func TestFilesThatAreRefusedStopNoSmallerOne(t *testing.T) {
 			}
 		})
 	}
+}
+
+// thinLink is a swarm behind a link on which more than two stores at once all fail, after minutes.
+type thinLink struct {
+	*memory
+	progress *Progress
+	sharing  atomic.Int64
+}
+
+func (l *thinLink) PutFile(ctx context.Context, path string, _ ...client.PutOption) (client.ContentID, int64, error) {
+	l.sharing.Add(1)
+	defer l.sharing.Add(-1)
+	time.Sleep(time.Minute)
+	l.progress.Moved.Add(1)
+	crowded := l.sharing.Load() > narrowest
+	if time.Sleep(time.Minute); crowded {
+		return client.ContentID{}, 0, rpc.Errorf(rpc.Busy, "a host did not take its slot")
+	}
+	return l.memory.PutFile(ctx, path)
+}
+
+func TestStoresThatCrowdEachOtherOutAreMadeAgainTwoAtATime(t *testing.T) {
+	files := tree{}
+	for i := range 2 * widest {
+		files[fmt.Sprint(i)] = "x"
+	}
+	dir := files.write(t)
+	synctest.Test(t, func(t *testing.T) {
+		codes := map[client.Code]int{}
+		job := &Store{Report: func(r Result) error { codes[client.CodeOf(r.Err)]++; return nil }}
+		job.Sink = &thinLink{memory: &memory{}, progress: &job.Progress}
+		if job.Run(t.Context(), []string{dir}); codes[""] != len(files) {
+			t.Errorf("reported %v", codes)
+		}
+	})
 }

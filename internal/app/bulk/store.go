@@ -78,7 +78,7 @@ func (s *Store) Run(ctx context.Context, paths []string) {
 // storeAll stores and reports files. If hurried, it waits as if ctx had no deadline, and
 // returns the files that were refused instead of reporting them.
 func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (refused []upload) {
-	window := newWindow()
+	window := newWindow(ctx, &s.Progress)
 	return round(uploads, widest, func(u upload) bool {
 		result, removing := Result{Path: u.name, Err: u.err}, s.Remove && u.path != Stdin
 		trying, mayPutOff := ctx, hurried && !u.isStream()

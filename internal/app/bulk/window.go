@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,29 +24,55 @@ const (
 
 // window keeps as many stores in flight as the link and the swarm will bear.
 type window struct {
+	ctx      context.Context // the job's
+	progress *Progress
+
 	mu       sync.Mutex
 	changed  sync.Cond
 	width    int
 	inFlight int
+	crowds   int     // how often a store has made them more than the narrowest window takes
 	refused  []int64 // the sizes of the smallest files that were refused in a row, in order; at most maxRefusals
 	refusal  error   // the latest
 }
 
-func newWindow() *window {
-	w := &window{width: firstWidth}
+func newWindow(ctx context.Context, progress *Progress) *window {
+	w := &window{ctx: ctx, progress: progress, width: firstWidth}
 	w.changed.L = &w.mu
 	return w
 }
 
 // through runs store when there is room, unless the swarm is taking nothing of that size.
+//
+// On a slow link, stores can keep each other from their hosts and keepers. So one that is slow to fail in a crowd
+// that is sending has a second try, in the narrowest window. A stream, whose size is zero, cannot be read again.
 func (w *window) through(size int64, store func() error) error {
-	if err := w.enter(size); err != nil {
-		return err
+	for mayRepeat := size > 0; ; mayRepeat = false {
+		crowds, err := w.enter(size)
+		if err != nil {
+			return err
+		}
+		began, moved := time.Now(), w.progress.Moved.Load()
+		err = store()
+		took := time.Since(began)
+		mayRepeat = mayRepeat && mayPassLater(err) && took > slow && w.progress.Moved.Load() > moved && w.ctx.Err() == nil
+		if !mayRepeat || !w.leaveCrowd(crowds) {
+			w.leave(size, took, err)
+			return err
+		}
 	}
-	began := time.Now()
-	err := store()
-	w.leave(size, time.Since(began), err)
-	return err
+}
+
+// leaveCrowd narrows the window and gives up a place in it, if there has been a crowd since a store entered.
+func (w *window) leaveCrowd(crowds int) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.crowds == crowds {
+		return false
+	}
+	w.inFlight, w.width = w.inFlight-1, narrowest
+	w.changed.Broadcast()
+	return true
 }
 
 // refusals counts the refusals that a file of some size would have met too.
@@ -54,7 +81,8 @@ func (w *window) refusals(size int64) int {
 	return n
 }
 
-func (w *window) enter(size int64) error {
+// enter waits for a place, and returns the count of crowds until then.
+func (w *window) enter(size int64) (crowds int, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	// While refusals mount, the stores in flight are enough to show whether they last.
@@ -62,10 +90,13 @@ func (w *window) enter(size int64) error {
 		w.changed.Wait()
 	}
 	if w.refusals(size) >= maxRefusals {
-		return fmt.Errorf("%w, since %d files in a row were refused: %w", ErrNotTried, maxRefusals, w.refusal)
+		return 0, fmt.Errorf("%w, since %d files in a row were refused: %w", ErrNotTried, maxRefusals, w.refusal)
 	}
-	w.inFlight++
-	return nil
+	crowds = w.crowds
+	if w.inFlight++; w.inFlight > narrowest {
+		w.crowds++
+	}
+	return crowds, nil
 }
 
 func (w *window) leave(size int64, took time.Duration, err error) {

@@ -19,7 +19,7 @@ func TestWindowFollowsTheLink(t *testing.T) {
 		"slow": {time.Second, narrowest, 5},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			w := newWindow()
+			w := newWindow(t.Context(), new(Progress))
 			var sharing atomic.Int64
 			each(make([]int, 500), widest, func(int) {
 				_ = w.through(0, func() error {
@@ -51,7 +51,7 @@ func TestWindowGivesUpOnlyOnASwarmThatTakesNothing(t *testing.T) {
 		}, 500},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			w := newWindow()
+			w := newWindow(t.Context(), new(Progress))
 			var tried atomic.Int64
 			each(make([]int, 500), widest, func(int) {
 				var n int64
