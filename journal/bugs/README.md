@@ -155,6 +155,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B352](b352-a-download-waits-for-a-body.md) | a download that announced a body kept its turn for ever | fixed |
 | [B353](b353-verify-on-a-slow-link.md) | on a slow link, `verify` reported sound files as short of slots, or unavailable | fixed |
 | [B354](b354-json-after-a-file-in-a-pipe.md) | `get --json -o /dev/stdout` added a line of JSON to the file in a pipe | fixed |
+| [B355](b355-stores-crowd-a-slow-uplink.md) | on a slow uplink, `put` of a folder failed half of its files | fixed |
 | [B360](b360-trash-that-did-not-come-back.md) | after a lost catalog, files in the trash of leaving hosts were lost | fixed |
 | [B361](b361-a-forked-copy-revokes-a-keeper.md) | a copy of the network's folder that had signed its own set revoked a working keeper | fixed |
 | [B362](b362-an-earlier-keeper-drops-no-shelf.md) | a keeper of the earlier version could not have a shelf handed over, so `host leave` never ended | fixed |
