@@ -332,6 +332,9 @@ func (s *Service) swap(ctx context.Context, mv *move, from group.Seat, built sea
 	if known && old.Num != successor.Num {
 		unchanged = append(unchanged, old)
 	}
+	if built.Host != from.Host { // Stat may see the new seat before the write returns.
+		s.movedProofs.Set(node.HostInGroup{Group: mv.Shelf.Group, Host: built.Host})
+	}
 	v, swapped, holder := s.View(), false, view.HolderOf(old)
 	holder.Shed = v.Holder(from.Host).Shed // only the holder's request to move shelves, so a stale value is harmless
 	rec, err := s.Catalog.UpdateGroup(ctx, mv.Shelf.Group, func(rec *group.Record) (err error) {

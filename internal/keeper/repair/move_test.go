@@ -82,6 +82,25 @@ func TestNoSeatChangesHandsUntilTheScanOfTheCatalogsGenerationIsOver(t *testing.
 	})
 }
 
+// Stat can read the new seat before the write returns, so the proof must not wait for that. Here the write is refused.
+func TestANewHostsProofIsKnownBeforeItsSeatIsWritten(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		to, _ := k.AddHost()
+		k.EndScan()
+		v := k.View()
+		need, _ := v.NeedOf(k.Rec, 1, v.Holder)
+		check(t, k.Catalog.NewGeneration(t.Context(), true))
+		mv := &move{Move: &planner.Move{Need: need, To: to.Num}, to: to}
+		if err := k.swap(t.Context(), mv, k.Rec.Seats[1], seats.Rebuilt{Index: 1, Host: to.Num}); !errors.Is(err, errCancelled) {
+			t.Fatalf("the swap ended with %v", err)
+		}
+		if k.MoveProof(k.Rec.ID, to.Num).IsZero() {
+			t.Error("the proof is not known")
+		}
+	})
+}
+
 func TestASlowHolderHasTheGraceToReportItsRepair(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := newRig(t)
