@@ -145,6 +145,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B312](b312-silences-dated-by-an-old-clock.md) | after a keeper's clock was set, it went on dating silences by the old one | fixed |
 | [B313](b313-a-first-proof-from-the-future.md) | after a keeper's clock was set back, `stat` gave a last proof that was yet to come | fixed |
 | [B320](b320-cut-off-from-a-new-keeper.md) | a host that is cut off from its new keeper loses its seats, though other keepers reach it | **partly fixed** |
+| [B321](b321-an-old-proof-for-a-new-seat.md) | for a moment after a move, `stat` gave the new host a last proof from before it had the slot | fixed |
 | [B340](b340-an-old-disk-keeps-out-its-own-shelf.md) | a holder with an old disk could not rebuild its own shelf | fixed |
 | [B341](b341-a-dismissal-never-ended.md) | a dismissal never ended for a host whose seats could not move | fixed |
 | [B342](b342-a-last-proof-of-a-missing-slot.md) | `stat` gave a fresh last proof for a slot that its host did not have | fixed |
