@@ -11,7 +11,7 @@ No seat changes hands during a scan. A scan after lost writes lasts a grace at l
 counted in memory, so each restart began it again. [B11](b11-repairs-waited-for-the-scan.md) had mended this only for the start of rebuilds.
 
 ## Fix
-Scans that follow each other closely share their four graces (`scanLimit` in `keeper/view`). The generation's record already had the dates. The time begins
+Scans that follow each other closely share their four graces (`Scan.limit` in `keeper/view`). The generation's record already had the dates. The time begins
 again when the catalog finds that it is behind once more, and each scan still lasts a fifth of a grace, unless its hosts are heard sooner.
 While a wait is not over, "closely" is within a deadline, and no longer within two graces.
 

@@ -34,6 +34,7 @@ type Scan struct {
 	generation     uint64
 	session        uint64 // in which it began
 	wentBack       bool
+	joinedMS       int64         // when a keeper that had just started came to it, in Unix time; or zero
 	began          time.Duration // in fair time
 	rush           time.Duration // when hosts were last coming in faster than newcomers do
 	heard          int           // hosts, at that time
@@ -44,11 +45,15 @@ type Scan struct {
 // Each of a scan's four steps may take them nearly a grace.
 const maxScanGraces = 4
 
-// scanLimit returns how long a generation's scan may last. Those that follow each other closely share their
+// limit returns how long a generation's scan may last. Those that follow each other closely share their
 // time, from when the catalog last found that it was behind, or keepers that kept restarting would never end one.
-// Each still gives the hosts in reach a fifth of a grace.
-func scanLimit(g catalog.Generation, grace time.Duration) time.Duration {
-	used := time.Duration(max(0, g.LossMS-max(g.FirstLossMS, g.BehindMS))) * time.Millisecond
+// So do keepers that restart in turn, within a generation that went back. Each still gives the hosts in reach a fifth of a grace.
+func (s *Scan) limit(g catalog.Generation, grace time.Duration) time.Duration {
+	beganMS := g.LossMS
+	if g.WentBack && beganMS != 0 {
+		beganMS = max(beganMS, s.joinedMS)
+	}
+	used := time.Duration(max(0, beganMS-max(g.FirstLossMS, g.BehindMS))) * time.Millisecond
 	return max(maxScanGraces*grace-used, grace/5)
 }
 
@@ -75,9 +80,13 @@ func (s *Scan) advance(v *View, now time.Duration, network settings.Network) {
 			// Half of the time is still free of scans. A catalog that truly goes back ends every session.
 			began = s.began
 		}
-		*s = Scan{generation: first, session: v.Session, began: began, rush: now}
+		var joinedMS int64
+		if s.generation == 0 {
+			joinedMS = v.Counted.Milliseconds()
+		}
+		*s = Scan{generation: first, session: v.Session, joinedMS: joinedMS, began: began, rush: now}
 	}
-	s.wentBack, s.over = g.WentBack, s.over || now-s.began > scanLimit(g, grace)
+	s.wentBack, s.over = g.WentBack, s.over || now-s.began > s.limit(g, grace)
 	s.complete = s.complete || s.over && g.Wait.Over // by another keeper's scan, or the admin's word
 	if s.complete || v.Session == 0 {
 		return

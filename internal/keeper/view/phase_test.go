@@ -147,3 +147,32 @@ func TestANewSetDuringAWaitBeginsNoScan(t *testing.T) {
 		t.Errorf("after a new set, the phase is %v", phase)
 	}
 }
+
+// The quorum lasts, so no new generation begins, and each keeper comes to the same one afresh.
+func TestKeepersThatRestartInTurnShareTheTimeOfAScan(t *testing.T) {
+	const wentBack = 1000 * time.Hour
+	grace := network.Deadline.Grace()
+	for _, c := range []struct {
+		name      string
+		age, runs time.Duration // of the generation when the keeper comes to it, and of the keeper since
+		restarted bool
+		want      Phase
+	}{
+		{"a young generation", grace, grace / 2, true, Scanning},
+		{"an old one", maxScanGraces * grace, grace / 2, true, Waiting},
+		{"an old one, before the hosts have had any time", maxScanGraces * grace, grace / 10, true, Scanning},
+		{"one that only seems old, by the wrong clock of a keeper that runs on", maxScanGraces * grace, grace / 2, false, Scanning},
+	} {
+		var scan Scan
+		if !c.restarted {
+			scan.Update(&View{Generation: catalog.Generation{Number: 6}}, 0, network)
+		}
+		v := viewOf(true, 1000, hosts{count: 30, seats: 10, heard: true})
+		g, ms := &v.Generation, wentBack.Milliseconds()
+		g.LossMS, g.FirstLossMS, g.BehindMS, v.Counted = ms, ms, ms, wentBack+c.age
+		scan.Update(v, 0, network)
+		if got := scan.Update(v, c.runs, network); got != c.want {
+			t.Errorf("%s: the phase is %d, want %d", c.name, got, c.want)
+		}
+	}
+}
