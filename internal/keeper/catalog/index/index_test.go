@@ -278,6 +278,30 @@ func TestRunningOutOfDescriptorsOrSpaceLosesNothing(t *testing.T) {
 	}
 }
 
+func TestAnIndexOnAReadOnlyDiskFindsFilesAndTakesListsOnceItCan(t *testing.T) {
+	dir := t.TempDir()
+	fsys := &struct{ disk.FS }{disk.Dir(dir)}
+	tr := newTrial(t, fsys, 9)
+	tr.fill()
+	tr.must(tr.Close())
+
+	fsys.FS = disk.ReadOnly(dir)
+	tr.reopen(fsys)
+	if tr.add(1) == nil || tr.Probe() == nil {
+		t.Error("it claims to take lists")
+	} else if n := tr.missing(); n > 0 {
+		t.Errorf("%d lists are missing", n)
+	}
+
+	fsys.FS = disk.Dir(dir)
+	tr.must(tr.Probe())
+	tr.fill()
+	tr.must(tr.Close())
+	tr.reopen(fsys)
+	tr.wantAll("afterwards")
+	tr.must(tr.Close())
+}
+
 func TestLookUpsMissNothingWhileRunsComeAndGo(t *testing.T) {
 	tr := newTrial(t, disk.Dir(t.TempDir()), 9)
 	defer tr.Close()

@@ -16,21 +16,32 @@ import (
 )
 
 // Open takes up as much of the index in a folder as is sound. It wants no list:
-// its owner knows which it should have.
+// its owner knows which it should have. On a disk that takes no writes it finds
+// files, and takes no list until [Index.Probe] has passed.
 func Open(fsys disk.FS, log *slog.Logger) (*Index, error) { return open(fsys, log, tailSize) }
 
 func open(fsys disk.FS, log *slog.Logger, tailSize int) (_ *Index, err error) {
 	x := &Index{fs: fsys, log: log, tailSize: tailSize, emptied: make(chan struct{}, 1), contents: noContents(), wanted: map[group.ID]slot.Hash{}}
-	if x.rows.File, err = openOrCreate(fsys, "rows"); err != nil {
+	if x.rows.File, x.headers, err = openFiles(fsys); err != nil {
 		return nil, fmt.Errorf("open the index: %w", err)
 	}
-	if x.headers, err = openOrCreate(fsys, "headers"); err != nil {
-		return nil, errors.Join(fmt.Errorf("open the index: %w", err), x.rows.Close())
-	}
-	if err := errors.Join(fsys.Sync(), x.load()); err != nil {
+	if err := x.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the index: %w", err), x.Close())
 	}
+	if x.err = x.cut(); x.err != nil {
+		log.Error("the index cannot be written; see to the keeper's disk", "err", x.err)
+	}
 	return x, nil
+}
+
+func openFiles(fsys disk.FS) (rows, headers disk.File, err error) {
+	if rows, err = openOrCreate(fsys, "rows"); err != nil {
+		return nil, nil, err
+	}
+	if headers, err = openOrCreate(fsys, "headers"); err != nil {
+		return nil, nil, errors.Join(err, rows.Close())
+	}
+	return rows, headers, nil
 }
 
 func openOrCreate(fsys disk.FS, name string) (disk.File, error) {
@@ -53,14 +64,15 @@ func (x *Index) load() (err error) {
 		if x.end.rows >= inRuns {
 			if list, err = x.rows.list(heldList{c.hash, x.end.rows, c.files}); err != nil {
 				x.log.Error("the end of the index is damaged; it will be rebuilt from the shelves", "lists", len(headers)-i, "err", err)
-				return x.cut(i)
+				return nil
 			} else if err := x.spill(); err != nil {
 				return err
 			}
 		}
 		x.enter(c, list)
+		x.flushed += int64(headerSize)
 	}
-	return x.cut(len(headers))
+	return nil
 }
 
 // readHeaders returns those before the first that is unsound, and the position after each.
@@ -96,7 +108,7 @@ func (x *Index) openRuns(history map[position]bool) error {
 				continue
 			}
 		}
-		err = errors.Join(err, x.fs.Remove(s.name()))
+		_ = x.fs.Remove(s.name()) // One that stays is passed over again.
 	}
 	return err
 }

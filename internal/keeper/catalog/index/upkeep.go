@@ -132,7 +132,7 @@ func (x *Index) check(damage error) {
 		return
 	}
 	defer x.lockAll()()
-	if x.err != nil {
+	if x.err == errClosed {
 		return
 	}
 	x.log.Error("the index is damaged; it will be rebuilt from the shelves", "err", damage)
@@ -143,8 +143,8 @@ func (x *Index) check(damage error) {
 		_ = r.remove(x.fs) // One that stays is of another history.
 	}
 	x.wipes.Add(1)
-	x.contents = noContents()
-	if x.err = x.cut(0); x.err != nil {
+	x.contents, x.flushed = noContents(), 0
+	if x.err = x.cut(); x.err != nil {
 		x.log.Error("the index cannot be made again; see to the keeper's disk", "err", x.err)
 	}
 	select {
@@ -164,18 +164,17 @@ func (x *Index) lockAll() (unlock func()) {
 	}
 }
 
-// cut leaves on disk only so many headers, and their rows. The other headers must
+// cut leaves on disk only the flushed headers, and their rows. The other headers must
 // be gone for good before other rows take the place of theirs.
-func (x *Index) cut(headers int) error {
-	x.flushed = int64(headers) * int64(headerSize)
-	if err := errors.Join(x.headers.Truncate(x.flushed), x.headers.Sync()); err != nil {
+func (x *Index) cut() error {
+	if err := errors.Join(x.fs.Sync(), x.headers.Truncate(x.flushed), x.headers.Sync()); err != nil {
 		return err
 	}
 	return x.rows.Truncate(rowAt(x.end.rows))
 }
 
 // Probe checks that the index could take a list now, by writing a file beside it.
-// If a failing disk has stopped it from being made again, it tries that once more.
+// If a failing disk has stopped it from taking lists, it lets it take them again.
 func (x *Index) Probe() error {
 	if err := disk.WriteFile(x.fs, "probe", make([]byte, blockSize)); err != nil {
 		return err
@@ -187,6 +186,12 @@ func (x *Index) Probe() error {
 		return nil
 	}
 	defer x.lockAll()()
-	x.err = x.cut(0)
+	rows, headers, err := openFiles(x.fs) // A read-only disk opened them for reading alone.
+	if err != nil {
+		return err
+	}
+	_, _ = x.rows.Close(), x.headers.Close() // Nothing has been written since it stopped.
+	x.rows.File, x.headers = rows, headers
+	x.err = x.cut()
 	return x.err
 }
