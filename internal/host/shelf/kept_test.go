@@ -141,6 +141,26 @@ func TestBytesThatNothingAccountsForGoToTheTrashBeforeARebuild(t *testing.T) {
 	}
 }
 
+func TestNothingIsSetAsideBeyondTheLimit(t *testing.T) {
+	const limit = 1 << 20
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{Space: limit}, 100_000)
+	span := spanOf(r.Slots[0].Place)
+	must(r.shelf.file.WriteAt(bytes.Repeat([]byte{1}, int(limit-span/2)), SlotsAt))
+	r.shelf.measure()
+	fsys.SetHook(func(disktest.Op) error {
+		if used := fsys.Used(); used > limit {
+			t.Errorf("%d bytes are used", used)
+		}
+		return nil
+	})
+	before := r.slotBytes()
+	_, err := r.shelf.Expect(r.List(0))
+	if r.want(ErrFull, err); !bytes.Equal(r.slotBytes(), before) {
+		t.Error("the bytes are gone")
+	}
+}
+
 func TestARebuildSetsNothingAsideThatALaterVersionMayHaveListed(t *testing.T) {
 	r := newRig(t, disktest.New(), Options{}, 5000, 50_000)
 	must(r.shelf.file.WriteAt([]byte("from a later version"), SlotsAt+r.Slots[1].Offset))

@@ -33,6 +33,15 @@ func (s *Shelf) trashSlots(places group.List) (*trashed, error) {
 	return s.store.space.trash.add(s.ID, name, size, 0), fsys.Sync()
 }
 
+// purgedSize returns the most disk that [Shelf.trashSlots] takes.
+func purgedSize(places group.List) int64 {
+	size := int64(purgedPlacesAt + page)
+	for _, p := range places {
+		size += group.PlaceSize + spanOf(p)
+	}
+	return size
+}
+
 func (s *Shelf) writePurged(f disk.File, places group.List) (size int64, _ error) {
 	head := append(binary.BigEndian.AppendUint32(nil, uint32(len(places))), places.Encode()...)
 	if _, err := f.WriteAt(head, 0); err != nil {

@@ -67,37 +67,50 @@ func (s *Shelf) Expect(places group.List) (usable group.List, err error) {
 	if len(places) == 0 {
 		return nil, nil
 	}
-	if usable, err = s.expect(places); err == nil {
+	usable, unaccounted, err := s.expect(places, nil)
+	if len(unaccounted) > 0 {
+		var release func()
+		if release, err = s.store.space.reserveAfresh(purgedSize(unaccounted), forUpkeep); err == nil {
+			defer release()
+			usable, _, err = s.expect(places, unaccounted)
+		}
+	}
+	if err == nil {
 		err = s.sync()
 	}
 	return usable, explain(s.ID, err)
 }
 
-func (s *Shelf) expect(places group.List) (usable group.List, _ error) {
+// expect sets aside unaccounted bytes at the places for which the trash has room, and returns the other places that have such.
+func (s *Shelf) expect(places, hasRoom group.List) (usable, unaccounted group.List, _ error) {
 	s.order.Lock()
 	defer s.order.Unlock()
 	l, err := s.admit(places, true)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer s.measure()
-	var unaccounted group.List
+	var aside group.List
 	for _, place := range places {
 		s.stopWriters(func(w *writer) bool { return overlap(w.place, place) })
 		switch _, err := s.makeWay(l, place, true); {
-		case err == errUnaccounted:
+		case err == errUnaccounted && !hasRoom.Has(place):
 			unaccounted = append(unaccounted, place)
+		case err == errUnaccounted:
+			aside = append(aside, place)
 			fallthrough
 		case err == nil:
 			usable = append(usable, place)
 		case !errors.Is(err, ErrTaken):
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	if err := s.setAside(l, unaccounted); err != nil {
-		return nil, err
+	if err := s.setAside(l, aside); err != nil {
+		return nil, nil, err
+	} else if err := s.logPlaces(l, usable.Without(l.places())); err != nil {
+		return nil, nil, err
 	}
-	return usable, s.logPlaces(l, usable.Without(l.places()))
+	return usable, unaccounted, nil
 }
 
 // setAside moves the bytes at some places to the trash. No header and no line of the log names them,
