@@ -54,13 +54,18 @@ func Output(ctx context.Context, grace time.Duration, w io.Writer) io.Writer {
 // promptWrite is how long a write may take and not count as waiting, so that a pipe that keeps up gets all of a long list.
 const promptWrite = 10 * time.Millisecond
 
+// mostGraces bounds the time in all writes, prompt or not, as a list may have millions of lines.
+const mostGraces = 5
+
 type output struct {
-	ctx  context.Context
-	pipe io.Writer
-	info fs.FileInfo
+	ctx   context.Context
+	grace time.Duration
+	pipe  io.Writer
+	info  fs.FileInfo
 
 	mu     sync.Mutex
-	grace  time.Duration // what is left of it
+	spent  time.Duration // in the writes since ctx ended
+	waited time.Duration // the part of that which counts as waiting
 	buffer []byte        // A write that is left behind must not send what the caller next puts in its own.
 	err    error
 }
@@ -74,9 +79,10 @@ func (o *output) Write(p []byte) (n int, _ error) {
 	if o.err == nil {
 		o.buffer = append(o.buffer[:0], p...)
 		began, over := time.Now(), o.ctx.Err() != nil
-		n, o.err = await(o.ctx, o.grace+promptWrite, func() (int, error) { return o.pipe.Write(o.buffer) })
-		if over {
-			o.grace -= max(time.Since(began)-promptWrite, 0)
+		left := min(o.grace-o.waited+promptWrite, mostGraces*o.grace-o.spent)
+		n, o.err = await(o.ctx, left, func() (int, error) { return o.pipe.Write(o.buffer) })
+		if took := time.Since(began); over {
+			o.spent, o.waited = o.spent+took, o.waited+max(took-promptWrite, 0)
 		}
 	}
 	return n, o.err

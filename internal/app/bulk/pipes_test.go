@@ -37,3 +37,20 @@ func TestASlowPipeHasOneGraceForAllThatIsLeft(t *testing.T) {
 		})
 	}
 }
+
+func TestAPipeThatTakesEachLinePromptlyIsNotWaitedForWithoutEnd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pace, grace = 7 * time.Millisecond, 2 * time.Second
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		out, began := &output{ctx: ctx, grace: grace, pipe: slowPipe(pace)}, time.Now()
+		var err error
+		for range 10_000 {
+			_, err = out.Write([]byte("\n"))
+		}
+		if took := time.Since(began); err == nil || took > 10*time.Second {
+			t.Errorf("after %v: %v", took, err)
+		}
+		time.Sleep(pace) // for the write that was left behind
+	})
+}
