@@ -36,3 +36,18 @@ func TestLargeStoresDoNotWaitForEachOthersConnections(t *testing.T) {
 		}
 	})
 }
+
+func TestALargeStoreWithTooFewDescriptorsSaysSoAtOnce(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c := s.client(patient, func(o *options) { o.descriptors = 2 * (testN - 1) })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if _, err := put(ctx, c, randomFile(large)); CodeOf(err) != Usage {
+			t.Errorf("a large file: %v", err)
+		}
+		if _, err := put(t.Context(), c, randomFile(small)); err != nil {
+			t.Errorf("a small file: %v", err)
+		}
+	})
+}

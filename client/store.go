@@ -61,7 +61,11 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 		return ContentID{}, err
 	}
 	s.timing = s.client.timing()
-	memory := s.client.shareFor(slot.Entry{Size: size, Code: network.Code})
+	entry := slot.Entry{Size: size, Code: network.Code}
+	if hosts := int(entry.Code.N); !isSmall(entry) && s.client.maxConns < hosts {
+		return ContentID{}, rpc.Errorf(Usage, "a file this large goes to %d hosts at once, and there are descriptors for only %d connections; raise `ulimit -n`", hosts, s.client.maxConns)
+	}
+	memory := s.client.shareFor(entry)
 	if err := s.client.memory.Acquire(ctx, memory); err != nil {
 		return ContentID{}, interrupted(ctx, errQueued)
 	}
