@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
 )
@@ -48,9 +49,13 @@ func learnedFile(configPath string) string { return configPath + ".keepers" }
 // RootsFile holds the roots that a client knows to be their files' own.
 func RootsFile(configPath string) string { return configPath + ".roots" }
 
-// ClientFiles returns a config and the files that a client keeps beside it.
+// ClientFiles returns a config and the files that a client keeps beside it, by the name given and by the one that links lead to.
 func ClientFiles(configPath string) []string {
-	return []string{configPath, learnedFile(configPath), RootsFile(configPath)}
+	files := []string{configPath, learnedFile(configPath), RootsFile(configPath)}
+	if target, err := filepath.EvalSymlinks(configPath); err == nil {
+		files = append(files, learnedFile(target), RootsFile(target))
+	}
+	return files
 }
 
 // LoadLearned returns what [SaveLearned] saved, if that is sound.

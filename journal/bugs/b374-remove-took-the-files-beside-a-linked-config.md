@@ -1,0 +1,22 @@
+# B374: `put --remove` took the files beside a config that was named through a link
+
+Status: fixed.
+
+## How it showed
+Shown on real processes by a tester of the clients' fixes, from another's lead. `--config` named a symbolic link to a config in the folder that was being stored. The config was passed over,
+and its `.keepers` and `.roots` files were stored and deleted (P23). The first may be the only record of where the keepers are.
+
+## Cause
+Only the files beside the name that was given were protected.
+
+## Fix
+So are those beside the file that the name leads to (`config.ClientFiles`).
+
+## Cost
+None.
+
+## Tests
+`e2e/testdata/files.txtar` fails without the fix. With it, the first case left all three files.
+
+## Attacked
+Only by its author so far.
