@@ -21,3 +21,6 @@ The bytes stay in the trash for up to a week, and count towards `--space`.
 `TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare` in `internal/keeper`, which was the expected failure. In `shelf`, `TestBytesThatNothingAccountsForGoToTheTrashBeforeARebuild`
 and `TestARebuildSetsNothingAsideThatALaterVersionMayHaveListed`.
 The first case was run again on real processes, with zeros and with random bytes: the slot was whole within 9 s in both, and without the fix it was lost for all 72 s in both.
+
+## Attacked
+A second tester overwrote the shelf of a host that was three quarters full. The copy went over `--space`: see [B371](b371-setting-bytes-aside-went-over-the-limit.md). `untrash` of such bytes was read, and not run.

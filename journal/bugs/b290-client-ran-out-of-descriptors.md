@@ -19,3 +19,6 @@ A client at its limit makes more handshakes. To store, restore and verify the 1,
 
 ## Tests
 `TestAClientCallsMorePeersThanItHasDescriptors` in `internal/rpc`, and `TestLargeStoresDoNotWaitForEachOthersConnections` in `client`.
+
+## Attacked
+A second tester paused 8 hosts of 24. Under `ulimit -n 128`, 410 files were restored, and `verify` proved the same 16 slots of each of 40 as with no such limit. Under 40, large files were fetched, but storing one hung: see [B373](b373-a-large-store-hung-with-few-descriptors.md).

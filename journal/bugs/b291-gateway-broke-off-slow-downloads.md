@@ -17,3 +17,6 @@ A blocked write is tried again every six seconds. A very slow reader keeps its t
 
 ## Tests
 `TestOnlyADownloadThatStandsStillIsBrokenOff`, in `internal/app/gateway`.
+
+## Attacked
+A second tester read 30 MB at 4 and 20 kB a second for 100 s, and then fast, while two hosts of four were killed. Both got the whole file. A reader that took nothing was cut off.

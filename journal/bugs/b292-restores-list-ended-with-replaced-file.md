@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestTheListThatARestorePrintsEndsEachPathWithTheFileRestored`, in `internal/app/bulk`.
+
+## Attacked
+A second tester restored 60 random lists with repeated paths, several spellings of one path, unknown IDs and `--latest`, and then the lists that those printed. Each pair gave the same files.

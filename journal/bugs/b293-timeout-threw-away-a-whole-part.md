@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestATimeoutWhileAPartIsCheckedKeepsThePart`, in `internal/app/bulk`.
+
+## Attacked
+A second tester ran `get --list` of 30 MB 88 times, with timeouts of 20 to 400 ms, up to three times on one part. Thirty timed out. No part of 16 MiB or more shrank or went, and no file was wrong.

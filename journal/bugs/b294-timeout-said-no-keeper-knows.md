@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestATimeoutDoesNotSayThatAFoundFileIsUnknown`, in `client`.
+
+## Attacked
+All 30 timeouts of the second tester's runs for B293 said that the file had not arrived yet.

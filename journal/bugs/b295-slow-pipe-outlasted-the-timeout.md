@@ -19,3 +19,6 @@ A slow reader misses the last lines of a command that was cut short, so a list t
 
 ## Tests
 `TestASlowPipeHasOneGraceForAllThatIsLeft`, in `internal/app/bulk`.
+
+## Attacked
+A second tester tried readers that took 4 KiB every 8, 12 and 30 ms. The first two held the command up for 71 and 14 seconds: see [B372](b372-a-steady-pipe-outlasted-the-timeout.md).

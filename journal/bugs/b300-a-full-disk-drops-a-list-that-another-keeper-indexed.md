@@ -21,4 +21,6 @@ A keeper that is restarted on a full disk, and finds no quorum, still knows only
 `TestAKeeperWithAFullDiskKeepsAListThatAnotherHasIndexed` in `keeper/catalog` fails without the fix. With it, the first case read all 40 files.
 
 ## Attacked
-The tester who finished this fix then had the keeper miss the stores, and found B305. Nobody else has attacked it.
+The tester who finished this fix then had the keeper miss the stores, and found B305.
+
+A second tester filled one member's disk of three, stored 100 files, restarted the other two in between, and then killed them. All 110 files were read from that member: while it was full, once it had room, and after it was killed and restarted alone.

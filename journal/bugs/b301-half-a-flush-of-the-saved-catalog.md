@@ -18,3 +18,6 @@ The record has one more field, which an earlier program skips. A bad sector now 
 
 ## Tests
 `TestAFlushThatIsCutShortChangesNothing` in `keeper/catalog` cuts a flush at every byte, and fails without the fix. With it, the first case read all ten files.
+
+## Attacked
+A second tester cut 1, 300, 900 and 2,500 bytes off a saved catalog, and started its member alone each time. All 110 files were read. An earlier program read them from the new format too.

@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestAKeeperWhoseEtcdHasJustFailedSaysWhy` in `keeper/fitness` fails without the fix. With it, all 16 calls named the file and the error.
+
+## Attacked
+A second tester started a member with etcd's folder read-only, beside two sound ones. `status` then said only that it kept restarting. With its whole folder read-only, and B370 fixed, `status` named the disk's error. A lone member's failed etcd was not tried again.

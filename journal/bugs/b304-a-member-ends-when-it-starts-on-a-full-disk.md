@@ -18,3 +18,7 @@ A member whose etcd folder has the wrong owner keeps starting itself again, and 
 
 ## Tests
 `TestAMemberThatCannotWriteAsItStartsFailsWithoutEndingItsKeeper` in `keeper/catalog/quorum` fails without the fix. With it, the first case read every file, and stored again once the limit was lifted.
+
+## Attacked
+A second tester started one member of three with etcd's folder read-only, under load. It kept starting itself again, no store or read failed, and `status` had no warning once the folder was writable.
+With the whole folder read-only, a keeper still exited: see [B370](b370-no-keeper-on-a-read-only-disk.md).
