@@ -163,3 +163,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B362](b362-an-earlier-keeper-drops-no-shelf.md) | a keeper of the earlier version could not have a shelf handed over, so `host leave` never ended | fixed |
 | [B363](b363-an-overruled-keeper-is-revoked-unchecked.md) | a keeper that `--overrule` had removed was revoked before its shelves were signed again | fixed |
 | [B364](b364-overrule-stops-the-keepers-unannounced.md) | `keeper announce --overrule` stopped all stores and repairs, and did not say so | fixed |
+| [B370](b370-no-keeper-on-a-read-only-disk.md) | a keeper that was started on a read-only disk ended at once | fixed |
+| [B371](b371-setting-bytes-aside-went-over-the-limit.md) | setting bytes aside took a host far over its `--space` | fixed |
+| [B372](b372-a-steady-pipe-outlasted-the-timeout.md) | a pipe that took each line within 10 ms outlasted `--timeout` and SIGTERM | fixed |
+| [B373](b373-a-large-store-hung-with-few-descriptors.md) | a large store hung if the client had fewer connections than the file has hosts | fixed |
+| [B374](b374-remove-took-the-files-beside-a-linked-config.md) | `put --remove` took the files beside a config that was named through a link | fixed |
