@@ -1,13 +1,16 @@
 package keeper_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -121,7 +124,21 @@ func TestAnOpenGroupIsRecoveredFromTheTrashOfHostsThatAreLeaving(t *testing.T) {
 	})
 }
 
-// A host of an earlier version refuses while it is leaving.
+// refuseShelves has hosts refuse labels until they are willing, as one of an earlier version does while it is leaving.
+func (s *swarm) refuseShelves(hosts ...*node) (willing *atomic.Bool) {
+	willing = new(atomic.Bool)
+	for _, h := range hosts {
+		front := s.putFrontOn(h)
+		api.OpenShelf.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, label identity.Signed[group.Label]) (rpc.None, error) {
+			if !willing.Load() {
+				return rpc.None{}, rpc.Errorf(rpc.Busy, "this host is leaving")
+			}
+			return api.OpenShelf.Do(ctx, front.client, front.real, label)
+		})
+	}
+	return willing
+}
+
 func TestTrashOfALostGroupIsNeededUntilItsHostBringsItBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := stored{swarm: newSwarm(t)}
@@ -130,16 +147,7 @@ func TestTrashOfALostGroupIsNeededUntilItsHostBringsItBack(t *testing.T) {
 		shelf := s.shelfOf(s.f, 0)
 		stop(s.keeper)
 		s.steal(s.network.Keeper(), shelf.Group)
-		var willing atomic.Bool
-		for _, h := range s.holders {
-			front := s.putFrontOn(h)
-			api.OpenShelf.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, label identity.Signed[group.Label]) (rpc.None, error) {
-				if !willing.Load() {
-					return rpc.None{}, rpc.Errorf(rpc.Busy, "this host is leaving")
-				}
-				return api.OpenShelf.Do(ctx, front.client, front.real, label)
-			})
-		}
+		willing := s.refuseShelves(s.holders...)
 		s.loseCatalog()
 		time.Sleep(time.Duration(s.deadline))
 		s.wantTrashNeeded(s.holders[0], shelf)
@@ -164,5 +172,112 @@ func TestAFileInTheTrashThatOnlyARevokedKeySignedForIsReadAndWarnedOf(t *testing
 		}
 		s.awaitWarning(s.f.cid.String())
 		s.awaitFile(s.f)
+	})
+}
+
+func TestAFileInTheTrashIsFoundThoughABackupListsOnlyOthersOfItsGroup(t *testing.T) {
+	for _, signer := range []string{"nobody", "a removed key", "a revoked key"} {
+		simtest.RunNamed(t, "sealed by "+signer, func(t *testing.T) {
+			s := stored{swarm: newSwarm(t)}
+			first, key := s.put(1000), s.network.Keeper()
+			restore := s.backup(s.keeper)
+			s.f = s.put(1000)
+			s.holders = s.awaitWhole(s.f)
+			if s.shelfOf(first, 0) != s.shelfOf(s.f, 0) {
+				t.Fatal("the files are in different groups")
+			}
+			s.addHosts(2 * s.code.N)
+			if signer != "nobody" {
+				stop(s.keeper) // which has the group sealed
+				s.start(s.keeper)
+				s.signAgain(key)
+				s.start(s.keeper)
+			}
+			old := s.holders[:s.code.K]
+			holders := s.handOver(old...)
+			off := slices.DeleteFunc(s.hostsBut(old...), func(h *node) bool { return len(s.filesOn(h, ".shelf"))+len(s.filesOn(h, ".trash")) == 0 })
+			off = append(off, old...)
+			stop(off...)
+			stop(s.keeper)
+			s.removeKey(key, off...)
+			restore()
+			s.start(s.keeper)
+			time.Sleep(time.Duration(s.deadline))
+			if s.endWait(); signer == "a revoked key" {
+				s.revoke(key.ID())
+			}
+
+			for _, h := range old {
+				s.start(h)
+			}
+			time.Sleep(time.Duration(s.deadline))
+			if s.awaitFile(s.f); signer == "a revoked key" {
+				s.awaitWarning(s.f.cid.String())
+			} else {
+				s.awaitWhole(s.f, holders...)
+			}
+		})
+	}
+}
+
+func TestAFileThatARemovedKeySealedIsReadFromTrashThatDoesNotComeBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		key, shelf := s.network.Keeper(), s.shelfOf(s.f, 0)
+		s.signAgain(key)
+		s.steal(key, shelf.Group)
+		s.removeKey(key)
+		s.refuseShelves(s.holders...)
+		s.loseCatalogWithout()
+		s.awaitFile(s.f)
+	})
+}
+
+func TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		f, offer := s.offer(s.newFile(1000).data)
+		restore := s.backup(s.keeper)
+		s.upload(f, offer.Ticket, offer.Hosts, 0, 1, 2, 3)
+		if reply, err := api.Commit.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), offer.ID); err != nil || !reply.Stored {
+			t.Fatalf("commit: %+v, %v", reply, err)
+		}
+		s.f, s.holders = f, s.awaitWhole(f)
+		shelf := s.shelfOf(f, 0)
+		stop(s.keeper)
+		s.steal(s.network.Keeper(), shelf.Group)
+		willing := s.refuseShelves(s.holders...)
+		restore()
+		s.keeper.restored = true
+		s.start(s.keeper)
+		time.Sleep(time.Duration(s.deadline))
+		s.endWait()
+		time.Sleep(s.deadline.Grace())
+		knownbug.Shows(t, "B382", s.client.Get(t.Context(), f.cid, new(bytes.Buffer)))
+
+		willing.Store(true)
+		s.awaitWhole(f)
+	})
+}
+
+func TestAShelfOfALostGroupUnderARevokedLabelGoesOnceItsFileIsStoredAgain(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.revoke(s.awayFromRemoval(s.holders, false))
+		for _, h := range s.holders {
+			h.leaving = true
+			s.start(h)
+		}
+		s.addHosts(s.code.N)
+		s.awaitWarning(s.f.cid.String())
+		_, err := s.client.Put(t.Context(), bytes.NewReader(s.f.data), int64(len(s.f.data)))
+		s.must(err)
+		s.awaitWhole(s.f, s.holders...)
+		time.Sleep(2 * time.Duration(s.deadline))
+		var stays error
+		if len(s.filesOn(s.holders[0], ".shelf")) > 0 {
+			stays = errors.New("the leaving host still has its shelf")
+		}
+		knownbug.Shows(t, "B381", stays)
 	})
 }

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -72,23 +73,26 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		}
 	}
 	s.learnList(ctx, shown)
-	if held.Trashed && (!shown.Sealed || shown.SealerRemoved) && (!known || !recorded && rec.Contents.Files == 0 && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
-		return true, s.bringBack(ctx, h, held.Shelf)
+	empty := !known || rec.Contents.Files == 0
+	if !held.Trashed || shown.Sealed && !(shown.SealerRemoved && empty) || known && (recorded || !s.Catalog.Generation().Forgot(shown.Label.Mark)) {
+		return true, nil
 	}
-	return true, nil
+	// Once it is recorded it is not asked for again. If its host refuses, that is the price of having it as a source.
+	err = s.bringBack(ctx, h, held.Shelf)
+	return errors.Is(err, node.ErrTooSoon) || err == nil && !empty, err
 }
 
-// bringBack takes a shelf with no current keeper's list out of the trash, as its files can be listed only from its proofs. Any
-// label does that, so it sends the shelf's own. It fails if the shelf is back, since the inventory must then be taken again.
+// bringBack takes a shelf with no current keeper's list out of the trash, as only its proofs show all its files. Any label does
+// that, so it sends the shelf's own. It fails unless the host refuses, since the inventory must otherwise be taken again.
 func (s *Service) bringBack(ctx context.Context, h catalog.Host, shelf group.ShelfID) error {
 	d, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.DescribeTrashed, h.Peer, shelf)
 	if err == nil {
 		_, err = node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.OpenShelf, h.Peer, d.Label)
 	}
-	if err != nil {
-		return nil // For as long as its group is unknown it stays in the trash, and each inventory tries again.
+	if _, refused := errors.AsType[*rpc.Error](err); refused {
+		return nil
 	}
-	return node.ErrTooSoon
+	return cmp.Or(err, node.ErrTooSoon)
 }
 
 // recordSpares does not fail the inventory, on which the scan waits. The next one tries again.

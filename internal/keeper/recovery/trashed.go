@@ -9,6 +9,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 )
@@ -19,18 +20,21 @@ import (
 // mayHaveMore reports whether a shelf in a host's trash may have files that its group does not list. A
 // list loses files only in a new generation or by a strike, so most trash is compared once in a generation.
 func (s *Service) mayHaveMore(h catalog.Host, shelf group.ShelfID) bool {
-	return !s.View().HasShown(h.Num) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
+	_, known := s.Catalog.Group(shelf.Group)
+	return !known || !s.View().HasShown(h.Num) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
 }
 
 // extrasInTrash is [Service.extrasOf] for a shelf in the trash. It counts only the files that the shelf serves, since its list
-// may name junk. Unless files were struck out, it also takes a current keeper's list, or slots that were purged would count.
+// may name junk. Unless the catalog may have forgotten some, it also takes a current keeper's list, or slots that were purged would count.
 func (s *Service) extrasInTrash(ctx context.Context, h catalog.Host, id group.ShelfID) (extras, error) {
 	d, err := s.groups.DescribeTrashed(ctx, h.Peer, id)
+	_, known := s.Catalog.Group(id.Group)
 	list, listed := s.Catalog.Places(id.Group)
-	struck := s.isStruck(id.Group)
-	shelf := extras{Host: h.Num, Shown: seats.Shown{Label: d.Label, SignerRemoved: d.SignerRemoved}, Trashed: true}
-	if err != nil || !listed || !struck && !d.ListStands() {
+	shelf := extras{Host: h.Num, Shown: seats.Shown{Label: d.Label, SignerRemoved: d.SignerRemoved}, Trashed: true, Revoked: errors.Is(err, groups.ErrRevoked)}
+	if err != nil && !shelf.Revoked {
 		return shelf, err
+	} else if known && !listed || !d.ListStands() && !s.mayHaveForgotten(d.Label) {
+		return shelf, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
 	defer cancel()
@@ -39,7 +43,7 @@ func (s *Service) extrasInTrash(ctx context.Context, h catalog.Host, id group.Sh
 		return extras{}, errors.New("the host did not answer a read of its trash")
 	}
 	shelf.Kept, shelf.Forgotten, shelf.Recovered = served, s.isForgotten(d.Label, served), len(list) == 0
-	if !struck {
+	if d.ListStands() && !s.isStruck(id.Group) {
 		shelf.Signed = served
 	}
 	return shelf, nil

@@ -103,7 +103,7 @@ func (s *Service) recordComparison(ctx context.Context, c *comparison, h catalog
 // keep nothing else, and need not be described.
 func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, held api.Holding) (err error) {
 	rec, known := s.Catalog.Group(held.Shelf.Group)
-	if !known && !held.Void || held.Trashed && !s.mayHaveMore(h, held.Shelf) {
+	if held.Trashed && !s.mayHaveMore(h, held.Shelf) || !held.Trashed && !known && !held.Void {
 		return nil
 	}
 	if known && rec.GivenUp && !s.Catalog.Lacks(rec.ID) { // Its list is back, and any keeper that lacks it must wait for it again.
