@@ -2,9 +2,11 @@ package admin
 
 import (
 	"context"
+	"path/filepath"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/config"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 )
@@ -17,11 +19,17 @@ func (n *Network) Untrash(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		// The number must rise. The clock sees to that if the catalog has lost the
-		// last order, and the last order does if the clock has gone back.
+		// The number must rise. The catalog may have lost the last order, the clock may have gone
+		// back, and this folder may be an older copy or read-only. Any one of the three is enough.
+		var saved struct {
+			Number uint64 `toml:"number"`
+		}
+		path := filepath.Join(n.dir, "last-untrash")
+		_ = config.Load(path, &saved)
 		last, _ := signed.Open(n.self.Trust()) // zero if there is none, or it is forged
-		order := api.UntrashOrder{Number: max(last.Number+1, uint64(time.Now().UnixMilli()))}
-		_, err = api.Ask(ctx, keepers, api.Untrash, identity.Sign(n.self, order))
+		saved.Number = max(last.Number+1, saved.Number+1, uint64(time.Now().UnixMilli()))
+		_ = config.Save(path, "The last order to bring back the trash. Hosts obey only a higher number.", saved)
+		_, err = api.Ask(ctx, keepers, api.Untrash, identity.Sign(n.self, api.UntrashOrder{Number: saved.Number}))
 		return err
 	})
 }
