@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -33,15 +34,18 @@ keeper add and keeper remove announce theirs. Run this if they could reach no ke
 		}
 		ctx, cancel := withTimeout()
 		defer cancel()
-		if err := network.Announce(ctx); err != nil {
-			return err
-		}
-		text := describeKeepers(network)
+		unheard, text := network.Announce(ctx), describeKeepers(network)
 		if network.SetNumber() != before && network.MembersChanged() {
-			text += reseating
+			text += reseating // Even if nobody has confirmed: keepers may have taken the set, and a second run signs none.
+		} else if unheard != nil {
+			return unheard
 		}
-		return printResult(cmd, map[string]any{"set": network.SetNumber(), "keepers": keeperLines(network)},
-			"The swarm has set %d, with these keepers:\n%s", network.SetNumber(), text)
+		holder := "The swarm"
+		if unheard != nil {
+			holder = "The folder"
+		}
+		return cmp.Or(printResult(cmd, map[string]any{"set": network.SetNumber(), "keepers": keeperLines(network), "announced": unheard == nil},
+			"%s has set %d, with these keepers:\n%s", holder, network.SetNumber(), text), unheard)
 	})
 }
 

@@ -74,7 +74,11 @@ func TestNoSetIsSignedWhileNoKeeperAnswers(t *testing.T) {
 
 // Keepers stop their work on hearing of other members, until the admin has taken those steps.
 func TestOverrulingAChangeOfMembersPrintsTheSteps(t *testing.T) {
-	for name, members := range map[string]int{"other members": 3, "the same members": 1} {
+	for name, c := range map[string]struct {
+		members int
+		timeout string
+		refusal error
+	}{"other members": {3, "30s", nil}, "the same members": {1, "30s", nil}, "not confirmed": {3, "1ms", rpc.Errorf(rpc.Unavailable, "no host has saved it")}} {
 		t.Run(name, func(t *testing.T) {
 			check := func(err error) {
 				t.Helper()
@@ -88,20 +92,22 @@ func TestOverrulingAChangeOfMembersPrintsTheSteps(t *testing.T) {
 			check(os.CopyFS(older, os.DirFS(dir)))
 			_, err = network.AddKeeper("127.0.0.1:4")
 			check(err)
-			check(network.SetMembers(members))
+			check(network.SetMembers(c.members))
 			self, err := config.LoadKey(network.KeeperDir(0))
 			check(err)
 			keeper := rpctest.StartOn(t, self, listener, rpc.ServerOptions{}).Server
 			api.Hello.Handle(keeper, func(context.Context, rpc.Caller, rpc.None) (api.Welcome, error) {
 				return api.Welcome{Set: network.Invitation().Set}, nil
 			})
-			api.AnnounceSet.Handle(keeper, func(context.Context, rpc.Caller, identity.SignedSet) (rpc.None, error) { return rpc.None{}, nil })
+			api.AnnounceSet.Handle(keeper, func(context.Context, rpc.Caller, identity.SignedSet) (rpc.None, error) { return rpc.None{}, c.refusal })
 
 			root, out := newRoot(), new(strings.Builder)
 			root.SetOut(out)
-			root.SetArgs([]string{"keeper", "announce", "--overrule", "--dir", older})
-			check(root.ExecuteContext(t.Context()))
-			if strings.Contains(out.String(), reseating) != (members == 3) {
+			root.SetArgs([]string{"keeper", "announce", "--overrule", "--dir", older, "--timeout", c.timeout})
+			if err := root.ExecuteContext(t.Context()); (err == nil) != (c.refusal == nil) {
+				t.Errorf("it ended with %v", err)
+			}
+			if strings.Contains(out.String(), reseating) != (c.members == 3) {
 				t.Errorf("it printed %s", out)
 			}
 		})
