@@ -19,7 +19,11 @@ and called the trash of a group that it did not know unneeded once it had the ho
 ## Cost
 After a lost catalog, `host leave` does not end while the host has trash of an unknown group that cannot come back, as when its head is damaged, or that came back under a revoked label.
 A leaving host that still runs 6f841ff goes on refusing. Its files are then unlisted until it is upgraded or the admin runs `untrash`, but it is not called safe while their group is unknown.
-A shelf of a group that a backup has empty is still asked for only once.
 
 ## Tests
 `TestAnOpenGroupIsRecoveredFromTheTrashOfHostsThatAreLeaving`, `TestTrashOfALostGroupIsNeededUntilItsHostBringsItBack` and `TestAFileInTheTrashThatOnlyARevokedKeySignedForIsReadAndWarnedOf` in `keeper`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. It held with the catalog lost, with hosts that returned ten seconds apart, and with 30 kills of the hosts and the keeper as they returned.
+It did not hold for a backup that listed some of a group's files, or for leaving hosts on 6f841ff, whose files were `not_found`: [B380](b380-trash-of-a-group-that-a-backup-lists.md), which also has an empty group's shelf asked for again.
+What is left of the costs above is [B381](b381-a-revoked-label-keeps-a-host-from-leaving.md) and [B382](b382-unsealed-trash-on-an-earlier-version.md). Trash with a damaged head was not run.

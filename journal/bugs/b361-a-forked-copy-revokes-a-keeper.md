@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestACopyOfTheFolderThatHasSignedItsOwnSetRevokesNoKeeperOfTheOther` in `admin`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. In one run under load, a copy that had signed three sets of its own, and so had the higher number, was told to revoke the other's keeper. After it had overruled the other, the other was told to announce, and to revoke the first keeper. The announcement was refused, no keeper at work was revoked, and no file was lost.

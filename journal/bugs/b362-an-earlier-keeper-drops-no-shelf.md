@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestAnEarlierVersionCanNameALabelThatHasAJoinDate` in `host`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. In one run under load, three hosts left while the keeper was killed in mid-move and came back as 6f841ff, as this version, and as 6f841ff again. Every file was whole afterwards. A purge by the earlier version was not run.

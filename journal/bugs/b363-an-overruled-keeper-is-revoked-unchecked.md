@@ -17,3 +17,6 @@ None. A keeper that the lost copy both added and removed is still unknown to the
 
 ## Tests
 `TestACopyOfTheFolderThatHasSignedItsOwnSetRevokesNoKeeperOfTheOther` in `admin`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. In one run, the overruling copy had the higher number, and two hosts were off. `revoke` was refused until they were back and `end-wait` had been run. The catalog was then lost, and all 52 files were whole. 6f841ff could still use the folder.

@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestOverrulingAChangeOfMembersPrintsTheSteps` in `cli`.
+
+## Attacked
+By a tester who wrote none of the fix, on real processes. It printed the steps when one member had been replaced by another, and they worked. It printed none if its announcement timed out: [B384](b384-overrule-unconfirmed-prints-no-steps.md).

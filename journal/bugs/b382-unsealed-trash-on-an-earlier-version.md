@@ -1,0 +1,24 @@
+# B382: a leaving host of the earlier version keeps the files of its unsealed trash out of reach
+
+Status: partly fixed.
+
+## How it showed
+Noted as a cost of [B360](b360-trash-that-did-not-come-back.md), and run by a tester of that fix. On real processes, two hosts were off while their groups were sealed and repaired, and then came back and left. All the other holders died,
+and the catalog was lost or restored. With the two running 6f841ff, 3 to 7 files were `unavailable` in three runs of three, and were repaired once the two were upgraded. In a test they are `not_found` after `end-wait`. That breaks P16 and P75.
+
+## Cause
+A host names the files of a shelf in its trash only if the shelf is sealed. Any other must come out of the trash, which that version refuses while it is leaving.
+
+## Fix
+[B380](b380-trash-of-a-group-that-a-backup-lists.md) has sealed trash read where it lies, and has unsealed trash asked for again while its group is unknown or empty.
+
+## What is left
+Only the admin's `untrash` makes that version bring the shelf back, and a keeper cannot sign one. If the catalog has a record of the group, the refusal is not remembered, so the host may be called safe to switch off.
+If the group also lists other files, the shelf is asked for only once, since it must then be recorded as a source. No change was tried for those two.
+
+## Tests
+`TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack` in `keeper` has the expected failure.
+
+## Known issue
+After a restored or lost catalog, a file whose last slots are in the trash of leaving hosts that run 6f841ff may be `unavailable` or `not_found`, and `host leave` may call such a host safe to switch off.
+Upgrade hosts before they leave. If some have not been upgraded, run `untrash` after the restore.
