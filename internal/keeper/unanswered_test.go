@@ -196,3 +196,29 @@ func TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat(t *testing.T) {
 		knownbug.Shows(t, "B172", err)
 	})
 }
+
+func TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate(t *testing.T) {
+	for name, restarts := range map[string]bool{"the keeper runs on": false, "it keeps restarting": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := startSwarmOf(t, 4, 5, settings.DefaultDeadline, false)
+			f := s.put(1000)
+			holders := s.awaitWhole(f)
+			slow := s.spareHosts(holders)[0]
+			time.Sleep(2 * s.deadline.Grace())
+			s.corrupt(slow, liar.Conduct{Delay: 2 * time.Minute})
+			holders[0].stop()
+			moved := func() bool {
+				return slices.ContainsFunc(s.anyStatus().Hosts, func(h api.HostReport) bool { return h.ID == slow.self.ID() && h.Shelves > 0 })
+			}
+			if restarts {
+				var late error
+				if !s.restartKeeperUntil(trueDeadline, moved) {
+					late = errors.New("the seat has not moved after a deadline")
+				}
+				knownbug.Shows(t, "B278", late)
+			} else if time.Sleep(trueDeadline); !moved() {
+				t.Error("the seat has not moved after a deadline")
+			}
+		})
+	}
+}

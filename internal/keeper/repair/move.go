@@ -195,8 +195,8 @@ func (s *Service) orderFailed(ctx context.Context, mv *move, err error) error {
 func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, error) {
 	wait := api.RebuildWait{Shelf: mv.Shelf, Wait: s.Deadline.Prompt()}
 	answerTime := s.Deadline.ShortCallTimeout()
-	if mv.inPlace() {
-		answerTime = s.Deadline.Grace() // Giving up on a slow holder would cost it the seat.
+	if mv.inPlace() || s.View().Host(mv.to.Num).Standing() == api.Slow {
+		answerTime = s.Deadline.Grace() // Giving up on a slow holder would cost it the seat. Another slow host is a last resort.
 	}
 	began := time.Now()
 	for {

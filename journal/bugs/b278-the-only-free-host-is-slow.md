@@ -1,0 +1,26 @@
+# B278: a lost shelf is not rebuilt if the only free host answers minutes late
+
+Status: partly fixed.
+
+## How it showed
+Found by the simulator: seed 73047 at the commit that fixed B276, traced by a developer who wrote none of the code at fault. The keepers kept restarting, and every free host sat on its moves
+but one, which was honest and very slow. A seat stayed lost for over a deadline (P4). That the slow host is the cause there is inferred: the tests below show it without the liars.
+
+## Cause
+A keeper gave a move up if its host left one poll unanswered for a short time while its pings were late too. A host that answers two minutes late never finished one.
+And such a move takes three answers, the order, a poll and the proof, so a keeper that never runs for that long begins it again each time.
+
+## Fix
+A host that counts as slow has a grace for each poll, as a holder that repairs in place already had (`awaitRebuild` in `keeper/repair/move.go`).
+
+## Cost
+If a slow host hangs in a move, that is noticed up to a grace later. The seat's steps start other hosts meanwhile, as before.
+
+## What was tried
+Nothing was built for the restarts. The next keeper would have to take a move up at its proof, with no new order.
+
+## Tests
+`TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate` in `keeper`. Its case with restarts is an expected failure.
+
+## Known issue
+If the only free host takes minutes for each answer, and the keepers restart every few minutes too, a lost shelf is not rebuilt until one of those ends. Add a host.
