@@ -53,6 +53,11 @@ func (c *Client) PutFile(ctx context.Context, path string, opts ...PutOption) (C
 		return ContentID{}, 0, err
 	}
 	defer f.Close()
+	return c.PutOpened(ctx, f, opts...)
+}
+
+// PutOpened is [Client.PutFile] for a file that the caller has just opened, and will close.
+func (c *Client) PutOpened(ctx context.Context, f *os.File, opts ...PutOption) (ContentID, int64, error) {
 	before, err := f.Stat()
 	if err != nil {
 		return ContentID{}, 0, err

@@ -36,12 +36,8 @@ func (m *memory) add(content string) client.ContentID {
 	return cidOf(content)
 }
 
-func (m *memory) PutFile(ctx context.Context, path string, _ ...client.PutOption) (client.ContentID, int64, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return client.ContentID{}, 0, err
-	}
-	return m.PutStream(ctx, bytes.NewReader(data))
+func (m *memory) PutOpened(ctx context.Context, f *os.File, _ ...client.PutOption) (client.ContentID, int64, error) {
+	return m.PutStream(ctx, f)
 }
 
 func (m *memory) PutStream(_ context.Context, r io.Reader, _ ...client.PutOption) (client.ContentID, int64, error) {

@@ -87,7 +87,7 @@ func TestRemoveLeavesAFileThatIsReplacedAtAnyStep(t *testing.T) {
 			if looks++; looks == step {
 				check(t, os.Rename(filepath.Join(dir, "next"), path))
 			}
-		}}, path, cidOf("stored"))
+		}}, upload{path: path}, cidOf("stored"))
 		if looks < step {
 			wantTree(t, dir, tree{"next": "never stored"})
 			return
@@ -182,9 +182,9 @@ type sinkFunc struct {
 	before func(path string)
 }
 
-func (s sinkFunc) PutFile(ctx context.Context, path string, opts ...client.PutOption) (client.ContentID, int64, error) {
-	s.before(path)
-	return s.memory.PutFile(ctx, path, opts...)
+func (s sinkFunc) PutOpened(ctx context.Context, f *os.File, opts ...client.PutOption) (client.ContentID, int64, error) {
+	s.before(f.Name())
+	return s.memory.PutOpened(ctx, f, opts...)
 }
 
 func TestAFileThatChangesWhileItWaitsForItsTurnIsNotRemoved(t *testing.T) {

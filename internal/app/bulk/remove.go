@@ -41,14 +41,14 @@ func (s *Store) checkAtRest(path string) error {
 	return nil
 }
 
-// remove deletes the file at path if it still is what was acknowledged, and
+// remove deletes a file if it still is what was acknowledged, and
 // nobody is writing to it. Times can be coarse or set back, so it reads the file
 // again to be sure.
 //
 // The last check comes after a rename. Until then a program can open the file by
 // its name, or give that name to another.
-func remove(ctx context.Context, path string, cid client.ContentID) error {
-	root, name, err := openFolderOf(path)
+func remove(ctx context.Context, u upload, cid client.ContentID) error {
+	root, name, err := u.openFolder()
 	if err != nil {
 		return err
 	}
@@ -93,7 +93,7 @@ func remove(ctx context.Context, path string, cid client.ContentID) error {
 		err = root.Remove(aside)
 	}
 	if err != nil && disk.RenameNew(root, aside, name) != nil {
-		return fmt.Errorf("%w. It is now %s", err, strings.TrimSuffix(path, name)+aside)
+		return fmt.Errorf("%w. It is now %s", err, strings.TrimSuffix(u.path, name)+aside)
 	}
 	return err
 }

@@ -85,15 +85,15 @@ type nearlyFull struct {
 	from time.Time
 }
 
-func (n nearlyFull) PutFile(ctx context.Context, path string, _ ...client.PutOption) (client.ContentID, int64, error) {
-	info, _ := os.Stat(path)
+func (n nearlyFull) PutOpened(ctx context.Context, f *os.File, _ ...client.PutOption) (client.ContentID, int64, error) {
+	info, _ := f.Stat()
 	if _, waits := ctx.Deadline(); waits && info.Size() <= 10 {
 		time.Sleep(time.Until(n.from))
 	}
 	if info.Size() > 10 || time.Now().Before(n.from) || ctx.Err() != nil {
 		return client.ContentID{}, 0, waitInVain(ctx, rpc.Busy)
 	}
-	return n.memory.PutFile(ctx, path)
+	return n.memory.PutOpened(ctx, f)
 }
 
 func TestFilesThatAreRefusedStopNoSmallerOne(t *testing.T) {
@@ -125,7 +125,7 @@ type thinLink struct {
 	sharing  atomic.Int64
 }
 
-func (l *thinLink) PutFile(ctx context.Context, path string, _ ...client.PutOption) (client.ContentID, int64, error) {
+func (l *thinLink) PutOpened(ctx context.Context, f *os.File, _ ...client.PutOption) (client.ContentID, int64, error) {
 	l.sharing.Add(1)
 	defer l.sharing.Add(-1)
 	time.Sleep(time.Minute)
@@ -134,7 +134,7 @@ func (l *thinLink) PutFile(ctx context.Context, path string, _ ...client.PutOpti
 	if time.Sleep(time.Minute); crowded {
 		return client.ContentID{}, 0, rpc.Errorf(rpc.Busy, "a host did not take its slot")
 	}
-	return l.memory.PutFile(ctx, path)
+	return l.memory.PutOpened(ctx, f)
 }
 
 func TestStoresThatCrowdEachOtherOutAreMadeAgainTwoAtATime(t *testing.T) {

@@ -22,7 +22,7 @@ const Stdin = "-"
 
 // Sink is what a store needs of a client.
 type Sink interface {
-	PutFile(ctx context.Context, path string, opts ...client.PutOption) (client.ContentID, int64, error)
+	PutOpened(ctx context.Context, f *os.File, opts ...client.PutOption) (client.ContentID, int64, error)
 	PutStream(ctx context.Context, r io.Reader, opts ...client.PutOption) (client.ContentID, int64, error)
 }
 
@@ -53,8 +53,9 @@ type Store struct {
 }
 
 type upload struct {
-	path  string // to open
+	path  string
 	name  string // to report
+	top   string // the folder in which a walk found it under that name, if one did
 	info  fs.FileInfo
 	err   error // that makes it pointless to try
 	tally *tally
@@ -104,7 +105,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 		}
 		err := s.checkAtRest(u.path) // Again, as what was stored may be newer than what was checked.
 		if err == nil {
-			err = remove(ctx, u.path, result.CID)
+			err = remove(ctx, u, result.CID)
 		}
 		if err != nil {
 			result.Err = fmt.Errorf("stored, but not removed: %w", err)
@@ -160,11 +161,14 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 		}
 	}
 	walk(path, "")
+	for i := range uploads {
+		uploads[i].top = path
+	}
 	return uploads
 }
 
 func (s *Store) upload(path, name string, info fs.FileInfo, err error) upload {
-	u := upload{path, name, info, err, s.Progress.add()}
+	u := upload{path: path, name: name, info: info, err: err, tally: s.Progress.add()}
 	if err == nil {
 		u.tally.setSize(info.Size())
 	}
@@ -181,10 +185,37 @@ func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
 	}
 	if u.isStream() {
 		r.CID, r.Size, err = s.Sink.PutStream(ctx, s.stream(ctx, u.path), opts...)
-	} else {
-		r.CID, r.Size, err = s.Sink.PutFile(ctx, u.path, opts...)
+		return err
 	}
+	f, err := u.open()
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	r.CID, r.Size, err = s.Sink.PutOpened(ctx, f, opts...)
 	return err
+}
+
+// open follows no link out of the folder that was walked. Whoever can write there may have made one since.
+func (u upload) open() (*os.File, error) {
+	if u.top == "" {
+		return os.Open(u.path)
+	}
+	return os.OpenInRoot(u.top, u.name)
+}
+
+// openFolder is [openFolderOf], with the care of [upload.open].
+func (u upload) openFolder() (root *os.Root, name string, err error) {
+	if u.top == "" {
+		return openFolderOf(u.path)
+	}
+	top, err := os.OpenRoot(u.top)
+	if err != nil {
+		return nil, "", err
+	}
+	defer top.Close()
+	root, err = top.OpenRoot(filepath.Dir(u.name))
+	return root, filepath.Base(u.name), err
 }
 
 // isStream reports whether the file can be read only once.

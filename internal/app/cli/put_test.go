@@ -22,8 +22,8 @@ type sink struct {
 	meanwhile func() error
 }
 
-func (s sink) PutFile(_ context.Context, path string, _ ...client.PutOption) (client.ContentID, int64, error) {
-	data, _ := os.ReadFile(path)
+func (s sink) PutOpened(_ context.Context, f *os.File, _ ...client.PutOption) (client.ContentID, int64, error) {
+	data, _ := io.ReadAll(f)
 	return merkle.Sum(data), int64(len(data)), s.meanwhile()
 }
 

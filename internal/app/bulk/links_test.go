@@ -1,0 +1,49 @@
+//go:build unix
+
+package bulk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestALinkMadeAfterTheWalkDoesNotLeadOutOfTheFolder(t *testing.T) {
+	for _, swapped := range []string{"z", "z/key"} {
+		dir := tree{"blocks/z/key": "a block", "private/z/key": "a secret", "config": ""}.write(t)
+		t.Chdir(dir)
+		config, err := os.Stat("config")
+		check(t, err)
+		sink := &memory{}
+		job := &Store{Sink: sink, Remove: true, Except: []os.FileInfo{config}, Skipped: func(string) { swapForLink(t, dir, swapped) }}
+		job.Report = func(r Result) error {
+			if r.Err == nil {
+				t.Errorf("with a link at %s, %s was acknowledged", swapped, r.Path)
+			}
+			return nil
+		}
+		job.Run(t.Context(), []string{"blocks", "config"}) // The second is passed over once the first has been walked.
+		if _, stored := sink.files.Load(cidOf("a secret")); stored {
+			t.Errorf("a link at %s had a file from outside stored", swapped)
+		}
+		wantTree(t, "private", tree{"z/key": "a secret"})
+	}
+}
+
+func TestALinkMadeAfterTheStoreDoesNotLeadTheRemovalOutOfTheFolder(t *testing.T) {
+	dir := tree{"blocks/z/key": "alike", "private/z/key": "alike"}.write(t)
+	job := &Store{Sink: sinkFunc{&memory{}, func(string) { swapForLink(t, dir, "z") }}, Remove: true}
+	if _, failed := store(t, job, filepath.Join(dir, "blocks")); len(failed) != 1 {
+		t.Errorf("these failed: %v", failed)
+	}
+	wantTree(t, filepath.Join(dir, "private"), tree{"z/key": "alike"})
+}
+
+// swapForLink has a name in dir/blocks lead to the same name in dir/private.
+func swapForLink(t *testing.T, dir, name string) {
+	path := filepath.Join(dir, "blocks", name)
+	if err := errors.Join(os.RemoveAll(path), os.Symlink(filepath.Join(dir, "private", name), path)); err != nil {
+		t.Error(err)
+	}
+}
