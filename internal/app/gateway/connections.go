@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync"
+	"time"
 )
 
 const (
@@ -11,31 +13,93 @@ const (
 	spareConnections = 320
 	// maxHeaderBytes allows a request 8 KiB of headers, as net/http adds as much again. Cut into short fields, they take 25 times that in memory.
 	maxHeaderBytes = 4 << 10
+	// patience is how long a connection that is in no transfer may keep another waiting.
+	patience = 2 * time.Second
 )
 
+// connections are those that a server has accepted.
+type connections struct {
+	open chan struct{} // a token for each
+
+	mu    sync.Mutex
+	spare map[net.Conn]time.Time // those that are in no transfer, and when each last got on
+}
+
 // limitConnections has a server accept no connection while it has the most that it may, until ctx ends.
-// While one waits, none is kept open between requests.
+// While one waits, none is kept open between requests, and one that has stalled outside a transfer makes way.
 func limitConnections(ctx context.Context, server *http.Server, most int) {
-	open := make(chan struct{}, most)
-	server.ConnState = func(_ net.Conn, state http.ConnState) {
+	c := &connections{open: make(chan struct{}, most), spare: map[net.Conn]time.Time{}}
+	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
+		return context.WithValue(ctx, spareKey{}, func(spare bool) { c.setSpare(conn, spare) })
+	}
+	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		switch state {
 		case http.StateNew: // The server accepts no other until this returns.
-			select {
-			case open <- struct{}{}:
-				return
-			default:
-			}
-			server.SetKeepAlivesEnabled(false)
-			defer server.SetKeepAlivesEnabled(true)
-			select {
-			case open <- struct{}{}:
-			case <-ctx.Done():
-			}
+			c.admit(ctx, server)
 		case http.StateClosed:
 			select {
-			case <-open:
+			case <-c.open:
 			case <-ctx.Done():
 			}
 		}
+		c.setSpare(conn, state != http.StateClosed)
 	}
+}
+
+// admit waits until there is room for one more.
+func (c *connections) admit(ctx context.Context, server *http.Server) {
+	select {
+	case c.open <- struct{}{}:
+		return
+	default:
+	}
+	server.SetKeepAlivesEnabled(false)
+	defer server.SetKeepAlivesEnabled(true)
+	for {
+		select {
+		case c.open <- struct{}{}:
+			return
+		case <-ctx.Done():
+			return
+		case <-time.After(c.closeStalled()):
+		}
+	}
+}
+
+// closeStalled closes the spare connections that have had their time, and returns how long the next has left.
+func (c *connections) closeStalled() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	next := patience
+	for conn, since := range c.spare {
+		if left := patience - time.Since(since); left > 0 {
+			next = min(next, left)
+		} else {
+			conn.Close()
+			delete(c.spare, conn)
+		}
+	}
+	return next
+}
+
+func (c *connections) setSpare(conn net.Conn, spare bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if spare {
+		c.spare[conn] = time.Now()
+	} else {
+		delete(c.spare, conn)
+	}
+}
+
+type spareKey struct{}
+
+// inTransfer keeps a request's connection from making way, until end is called. Its turn bounds it instead.
+func inTransfer(r *http.Request) (end func()) {
+	setSpare, limited := r.Context().Value(spareKey{}).(func(bool))
+	if !limited {
+		return func() {}
+	}
+	setSpare(false)
+	return func() { setSpare(true) }
 }

@@ -46,8 +46,8 @@ func TestUnfinishedRequestsAreBoundedInNumberAndSize(t *testing.T) {
 			call(unfinished)
 		}
 		began := time.Now()
-		if status := <-call(unfinished + "\r\n"); status != http.StatusOK || time.Since(began) != 10*time.Second {
-			t.Errorf("one more connection got %d after %v; it should wait until the others have timed out", status, time.Since(began))
+		if status := <-call(unfinished + "\r\n"); status != http.StatusOK || time.Since(began) != patience {
+			t.Errorf("one more connection got %d after %v; it should wait until the others have had their time", status, time.Since(began))
 		}
 	})
 }
@@ -72,6 +72,47 @@ func TestADownloadWhoseBodyNeverComesGivesUpItsTurn(t *testing.T) {
 		time.Sleep(2 * time.Minute)
 		if status := <-call(request + "\r\n"); status != http.StatusOK {
 			t.Errorf("a later download got %d", status)
+		}
+	})
+}
+
+func TestConnectionsThatStallOutsideATransferMakeWay(t *testing.T) {
+	for name, request := range map[string]string{"silent": "", "no body": unfinished + "Content-Length: 1\r\n\r\n"} {
+		synctest.Test(t, func(t *testing.T) {
+			call, began := caller(t, New(&shelf{}, Config{})), time.Now()
+			for range 1100 {
+				call(request)
+			}
+			if status := <-call(unfinished + "\r\n"); status != http.StatusOK || time.Since(began) > 4*time.Second {
+				t.Errorf("%s: a request behind them got %d after %v", name, status, time.Since(began))
+			}
+		})
+	}
+}
+
+func TestASlowTransferDoesNotMakeWay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, listener := &shelf{}, make(pipes, 10_000)
+		t.Cleanup(func() { time.Sleep(2 * drainTime) }) // until it has stopped
+		go New(s, Config{Open: true}).Serve(t.Context(), listener)
+		dial := func() net.Conn {
+			conn, served := net.Pipe()
+			t.Cleanup(func() { conn.Close() })
+			listener <- served
+			return conn
+		}
+		download, upload := dial(), dial()
+		fmt.Fprintf(download, "GET /ipfs/%v HTTP/1.1\r\nHost: x\r\n\r\n", s.add([]byte("small enough for the server's buffer")))
+		io.WriteString(upload, "POST /files HTTP/1.1\r\nHost: x\r\nContent-Length: 1\r\n\r\n")
+		for range 2000 {
+			dial()
+		}
+		time.Sleep(30 * time.Second)
+		io.WriteString(upload, "x")
+		for name, conn := range map[string]net.Conn{"download": download, "upload": upload} {
+			if res, err := http.ReadResponse(bufio.NewReader(conn), nil); err != nil || res.StatusCode != http.StatusOK {
+				t.Errorf("the %s got %v, %v", name, res, err)
+			}
 		}
 	})
 }

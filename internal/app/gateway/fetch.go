@@ -29,6 +29,7 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusNotModified)
 		return
 	}
+	defer inTransfer(r)()
 	if !g.enter(w, r, g.downloads, client.Unavailable) {
 		return
 	}
@@ -64,6 +65,7 @@ func (g *Gateway) send(d *download, r *http.Request, file File) {
 	switch {
 	case err == nil:
 		d.begin()
+		_ = http.NewResponseController(d.w).Flush() // The last bytes are part of the transfer too. If they fail, the length shows it.
 	case !d.begun:
 		g.fail(d.w, r, err)
 	default:

@@ -23,6 +23,7 @@ func (g *Gateway) store(w http.ResponseWriter, r *http.Request) {
 		g.fail(w, r, client.ErrTooLarge)
 		return
 	}
+	defer inTransfer(r)()
 	if !g.enter(w, r, g.uploads, client.Busy) {
 		return
 	}
