@@ -1,6 +1,8 @@
 package bulk
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -69,5 +71,25 @@ func TestAnotherUsersWritersCannotBeRuledOut(t *testing.T) {
 	check(t, job.checkAtRest(filepath.Join(dir, "ours")))
 	if err := job.checkAtRest(theirs); err == nil || !strings.Contains(err.Error(), "unseen") {
 		t.Errorf("a file whose writers cannot be seen gave %v", err)
+	}
+}
+
+// A container's own files are on an overlay. Only root can mount one; for others this tests the folder beneath.
+func TestAFileThatIsMappedForWritingIsNotAtRest(t *testing.T) {
+	dir := tree{"lower/mapped": "a", "lower/other": "b", "upper/x": "", "work/x": ""}.write(t)
+	runtime.LockOSThread() // For good, so that the thread and its mounts end with the test.
+	files, layers := dir+"/lower", fmt.Sprintf("lowerdir=%[1]s/lower,upperdir=%[1]s/upper,workdir=%[1]s/work", dir)
+	if unix.Unshare(unix.CLONE_NEWNS) == nil && unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "") == nil && unix.Mount("overlay", files, "overlay", 0, layers) == nil {
+		defer unix.Unmount(files, unix.MNT_DETACH)
+	}
+	writer, err := os.OpenFile(files+"/mapped", os.O_RDWR, 0)
+	check(t, err)
+	mapping, err := unix.Mmap(int(writer.Fd()), 0, 1, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	check(t, err)
+	defer unix.Munmap(mapping)
+	check(t, writer.Close())
+	check(t, new(Store).checkAtRest(files+"/other"))
+	if err := new(Store).checkAtRest(files + "/mapped"); !errors.Is(err, errBeingWritten) {
+		t.Errorf("a mapped file gave %v", err)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,9 +21,11 @@ func watchWriters(f *os.File) (written func() bool, sure bool) {
 		refused := err == unix.EAGAIN && !isOn(f, leasedByServer)
 		return func() bool { return refused || hasWriter(f) }, refused
 	}
+	// A mapping outlasts its descriptor. On an overlay it holds the file beneath, which our lease is not on.
+	mapped := isOn(f, []uint32{unix.OVERLAYFS_SUPER_MAGIC}) && isMapped(f)
 	return func() bool {
 		lease, err := unix.FcntlInt(f.Fd(), unix.F_GETLEASE, 0)
-		return err != nil || lease != unix.F_RDLCK
+		return mapped || err != nil || lease != unix.F_RDLCK
 	}, !isOn(f, leasedByServer) && !isOn(f, writtenElsewhere)
 }
 
@@ -50,6 +53,26 @@ func hasWriter(f *os.File) bool {
 		if l, err := os.Lstat(link); err == nil && l.Mode()&fs.FileMode(unix.S_IWUSR) != 0 {
 			if target, err := os.Stat(link); err == nil && os.SameFile(info, target) {
 				return true
+			}
+		}
+	}
+	return false
+}
+
+// isMapped searches /proc for a mapping through which f can be written.
+func isMapped(f *os.File) bool {
+	info, err := f.Stat()
+	if err != nil {
+		return true
+	}
+	lists, _ := filepath.Glob("/proc/[0-9]*/maps") // The pattern is valid.
+	for _, list := range lists {
+		maps, _ := os.ReadFile(list) // The process may have ended, or be another user's.
+		for line := range strings.Lines(string(maps)) {
+			if head, path, ok := strings.Cut(strings.TrimSuffix(line, "\n"), " /"); ok && strings.Contains(head, "w-s ") {
+				if target, err := os.Stat("/" + path); err == nil && os.SameFile(info, target) {
+					return true
+				}
 			}
 		}
 	}
