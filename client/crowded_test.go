@@ -8,9 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -148,5 +150,40 @@ func TestVerifyRepeatsAReadThatItsOtherReadsCrowdOut(t *testing.T) {
 				t.Errorf("%+v", v)
 			}
 		}
+	})
+}
+
+// slowUplink is a link on which all connections take turns to send.
+type slowUplink slowLink
+
+func (l slowUplink) Write(p []byte) (n int, err error) {
+	for more := 0; n < len(p) && err == nil; n += more {
+		piece := p[n:min(len(p), n+l.limit.Burst())]
+		time.Sleep(l.limit.ReserveN(time.Now(), len(piece)).Delay())
+		more, err = l.Conn.Write(piece)
+	}
+	return n, err
+}
+
+func TestStoresAtOnceAllPassOverASlowUplink(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, _ := newProvingSwarm(t)
+		limit, dial := rate.NewLimiter(16<<10, 1<<10), rpctest.Dial(t)
+		c := newClient(s.network.Operator(), peers(s.keepers), WithDialer(func(ctx context.Context, network, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, network, addr)
+			return slowUplink{conn, limit}, err
+		}))
+		defer c.Close()
+		if _, err := put(t.Context(), c, randomFile(100_000)); err != nil {
+			t.Fatalf("one store alone: %v", err)
+		}
+		var stores errgroup.Group
+		for i := range 16 {
+			stores.Go(func() error {
+				_, err := put(t.Context(), c, randomFile(100_001+i))
+				return err
+			})
+		}
+		knownbug.Shows(t, "B423", stores.Wait())
 	})
 }
