@@ -28,6 +28,8 @@ var (
 	ErrNoKeeper error = api.ErrNoKeeper
 	// ErrTooLarge is the error for a file of more than [MaxFileSize] bytes.
 	ErrTooLarge error = rpc.Errorf(Usage, "the file is larger than 4 GiB: split it, and store the parts")
+	// ErrSpoiled matches the error of a store that gave up because its tries kept leaving copies. Another would leave as many.
+	ErrSpoiled = errors.New("no more tries are made, as each leaves a copy")
 	// ErrChanged is the error for a file that was written to during its store.
 	ErrChanged error = rpc.Errorf(Failed, "the file changed while it was being stored, so it is not acknowledged: store it again once it is at rest")
 )

@@ -118,7 +118,9 @@ func (s *store) offerUntilStored(ctx context.Context) error {
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if s.lastErr = err; next.giveUp || s.copiesLeft >= maxCopiesLeft(s.files[0].entry.Code) {
+		if s.lastErr = err; s.copiesLeft >= maxCopiesLeft(s.files[0].entry.Code) {
+			return fmt.Errorf("%w; %w", s.lastError(), ErrSpoiled)
+		} else if next.giveUp {
 			return s.lastError()
 		}
 		if next.stopAvoiding {

@@ -59,7 +59,7 @@ func TestAStoreThatHostsKeepSpoilingLeavesFewCopies(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
 		copies, err := s.putWhileSpoiled(s.hosts[:4])
-		if client.CodeOf(err) != client.Busy || copies > 9 {
+		if client.CodeOf(err) != client.Busy || !errors.Is(err, client.ErrSpoiled) || copies > 9 {
 			t.Fatalf("the store left %d copies, and got %v", copies, err)
 		}
 	})

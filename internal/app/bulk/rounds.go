@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -22,6 +23,9 @@ func mayPassLater(err error) bool {
 	code := client.CodeOf(err)
 	return code == client.Busy || code == client.Unavailable
 }
+
+// mayStoreAgain reports whether a store that failed is worth another try.
+func mayStoreAgain(err error) bool { return mayPassLater(err) && !errors.Is(err, client.ErrSpoiled) }
 
 // round is [each] for jobs that may be put off. It returns those for which do reported false.
 func round[Job any](jobs []Job, width int, do func(Job) (done bool)) (later []Job) {

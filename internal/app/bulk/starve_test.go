@@ -152,3 +152,31 @@ func TestStoresThatCrowdEachOtherOutAreMadeAgainTwoAtATime(t *testing.T) {
 		}
 	})
 }
+
+// spoiler is a swarm in which every store leaves as many copies as one may.
+type spoiler struct {
+	*memory
+	progress *Progress
+	stores   atomic.Int64
+}
+
+func (s *spoiler) PutOpened(context.Context, *os.File, ...client.PutOption) (client.ContentID, int64, error) {
+	s.stores.Add(1)
+	time.Sleep(time.Minute)
+	s.progress.Moved.Add(1)
+	return client.ContentID{}, 0, fmt.Errorf("%w; %w", rpc.Errorf(rpc.Busy, "a host failed its proof"), client.ErrSpoiled)
+}
+
+func TestAStoreThatWasSpoiledIsNotMadeAgain(t *testing.T) {
+	dir := tree{"a": "x", "b": "y", "c": "z"}.write(t)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		job := &Store{Report: func(Result) error { return nil }}
+		sink := &spoiler{progress: &job.Progress}
+		job.Sink = sink
+		if job.Run(ctx, []string{dir}); sink.stores.Load() != 3 {
+			t.Errorf("3 files took %d stores", sink.stores.Load())
+		}
+	})
+}

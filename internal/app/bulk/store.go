@@ -96,7 +96,7 @@ func (s *Store) storeAll(ctx context.Context, uploads []upload, hurried bool) (r
 				return s.put(trying, u, &result)
 			})
 		}
-		if mayPutOff && ctx.Err() == nil && mayPassLater(result.Err) {
+		if mayPutOff && ctx.Err() == nil && mayStoreAgain(result.Err) {
 			return false
 		}
 		defer u.tally.finish()

@@ -55,7 +55,7 @@ func (w *window) through(size int64, store func() error) error {
 		began, moved := time.Now(), w.progress.Moved.Load()
 		err = store()
 		took := time.Since(began)
-		mayRepeat = mayRepeat && mayPassLater(err) && took > slow && w.progress.Moved.Load() > moved && w.ctx.Err() == nil
+		mayRepeat = mayRepeat && mayStoreAgain(err) && took > slow && w.progress.Moved.Load() > moved && w.ctx.Err() == nil
 		if !mayRepeat || !w.leaveCrowd(crowds) {
 			w.leave(size, took, err)
 			return err
