@@ -14,8 +14,12 @@ A gateway accepts 320 connections more than it has turns for transfers, which ma
 The worst such flood now peaks at 117 MiB. Together with 128 stalled downloads and 64 uploads it peaked at 417 MiB.
 
 ## Cost
-A larger crowd waits to be accepted, and has to connect again for each request. Whoever holds 512 connections open and silent keeps others waiting, for ten seconds at a time;
-128 slow downloads could do that already. A request with over 8 KiB of headers gets 431.
+A larger crowd waits to be accepted, and has to connect again for each request. Connections that stall keep others waiting (B421).
+A request with over 8 KiB of headers gets 431.
 
 ## Tests
 `TestUnfinishedRequestsAreBoundedInNumberAndSize` and `TestConnectionsThatRestKeepNoOtherWaiting`, in `internal/app/gateway`.
+
+## Attacked
+A second tester of the clients, who wrote none of the fix, found that 3,000 connections at rest kept nobody waiting, but that silent ones did, for far longer than this entry said (B421).
+520 that pipelined requests and read no reply kept nobody waiting. No such run took the gateway over 52 MiB. The tests pass as another user than root.

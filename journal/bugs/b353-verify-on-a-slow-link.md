@@ -24,3 +24,7 @@ A silent host costs at least two timeouts in each batch of files, where it cost 
 
 ## Tests
 `TestVerifyProvesEverySlotOverASlowLink`, `TestARepeatedChallengeAsksForTheSameCells` and `TestVerifyRepeatsAReadThatItsOtherReadsCrowdOut`, in `client`.
+
+## Attacked
+A second tester of the clients, who wrote none of the fix, verified 20 files of 256 KiB at 1 Mbit/s. All were proved, in 92 s. With two hosts paused, `verify` exited 1 after 124 s, and named those two hosts' 40 slots and no others.
+Its tests pass as another user than root. No hostile host was tried.

@@ -17,3 +17,7 @@ None.
 
 ## Tests
 `TestNoLineOfJSONFollowsAFileIntoThePipeThatIsStandardOutput`, in `internal/app/cli`.
+
+## Attacked
+A second tester of the clients, who wrote none of the fix, reran the case. With `--json`, just the file's bytes came through `/dev/fd/1`, `/proc/self/fd/1`, `/dev/stderr` and `/dev/fd/3` on the same pipe, a named pipe that was standard output too,
+and a file opened for appending. `-o /dev/null` still prints its line.

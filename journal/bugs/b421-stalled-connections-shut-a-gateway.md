@@ -1,0 +1,26 @@
+# B421: stalled connections shut everyone out of a gateway
+
+Status: fixed.
+
+## How it showed
+A stranger opened connections once, and left them. Then came an upload with the token, and a download. The fix of B351 caused this, and it breaks P12. Found by a tester of the gateway, who wrote none of the code.
+
+| connections | wait before | after |
+|---|---|---|
+| 500, silent | 0.1 s | not run |
+| 3,000, silent | 49 s | 9 s |
+| 1,100 that announced a body and sent none | no answer in 100 s | 3 s |
+| 3,000 of those | not run | 9 s |
+
+## Cause
+Each 512 kept their places until they timed out, for ten seconds or a minute, and then the next 512 in the kernel's queue had their time.
+
+## Fix
+While a connection waits to be accepted, any that has stood for two seconds outside a transfer is closed. A request that waits for a turn counts as a transfer, and a download sends its last bytes within its turn.
+
+## Cost
+At a full gateway, a caller that takes two seconds over its headers, or over the dashboard, is cut off. Each 512 stalled connections still cost those behind them two seconds,
+and requests that wait in vain for a turn keep their places for five. A public gateway needs a proxy that limits each address.
+
+## Tests
+`TestConnectionsThatStallOutsideATransferMakeWay` and `TestASlowTransferDoesNotMakeWay`, in `internal/app/gateway`.
