@@ -19,5 +19,5 @@ None.
 `TestADownloadWhoseBodyNeverComesGivesUpItsTurn`, in `internal/app/gateway`.
 
 ## Attacked
-A second tester of the clients, who wrote none of the fix, sent 20 MB slowly, in 78 s, and the new deadline did not end the upload. A slow download came whole too, but took only 41 s, which is within the deadline.
+A second tester of the clients, who wrote none of the fix, sent and fetched 60 MB slowly, in 73 and 96 s, and the new deadline ended neither.
 A request that announces a body still keeps its connection for the minute, which mattered once connections were bounded (B421).

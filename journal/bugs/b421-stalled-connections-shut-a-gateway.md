@@ -17,6 +17,7 @@ Each 512 kept their places until they timed out, for ten seconds or a minute, an
 
 ## Fix
 While a connection waits to be accepted, any that has stood for two seconds outside a transfer is closed. A request that waits for a turn counts as a transfer, and a download sends its last bytes within its turn.
+A slow upload and a slow download of 60 MB both came whole while 2,000 silent connections were opened every ten seconds.
 
 ## Cost
 At a full gateway, a caller that takes two seconds over its headers, or over the dashboard, is cut off. Each 512 stalled connections still cost those behind them two seconds,

@@ -12,7 +12,7 @@ The mapping holds the file beneath the overlay, and the lease is on the one abov
 On an overlay, `/proc` is also searched for a shared mapping of the file that can be written. The same case now leaves the file alone.
 
 ## Cost
-Three such searches for each file that is removed from an overlay. One took 0.1 to 0.8 s on a busy machine with thousands of processes.
+Three such searches for each file that is removed from an overlay. One took 0.1 to 0.8 s on a busy machine with some 750 processes.
 Only the processes that `put` may look at are searched, so another user's mapping is seen only by root; `--min-age` covers the rest.
 
 ## Tests
