@@ -174,3 +174,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B382](b382-unsealed-trash-on-an-earlier-version.md) | a leaving host of the earlier version keeps the files of its unsealed trash out of reach | **partly fixed** |
 | [B383](b383-untrash-after-a-wrong-clock.md) | after one `untrash` from a clock that was ahead, and a lost catalog, hosts ignored the next | fixed |
 | [B384](b384-overrule-unconfirmed-prints-no-steps.md) | `keeper announce --overrule` did not print the four steps if it timed out | fixed |
+| [B420](b420-put-followed-a-link-made-after-its-walk.md) | `put --remove` followed a link that was made after its walk | fixed |
+| [B421](b421-stalled-connections-shut-a-gateway.md) | stalled connections shut everyone out of a gateway | fixed |
+| [B422](b422-put-repeated-a-spoiled-store.md) | `put` repeated a store that had left all the copies that it may | fixed |
+| [B423](b423-uploads-crowd-a-gateways-slow-uplink.md) | uploads at once crowd each other out of a gateway's slow uplink | **open** |
+| [B424](b424-remove-deleted-a-mapped-file.md) | on an overlay, `put --remove` deleted a file that was mapped for writing | fixed |
