@@ -22,3 +22,4 @@ A member whose etcd folder has the wrong owner keeps starting itself again, and 
 ## Attacked
 A second tester started one member of three with etcd's folder read-only, under load. It kept starting itself again, no store or read failed, and `status` had no warning once the folder was writable.
 With the whole folder read-only, a keeper still exited: see [B370](b370-no-keeper-on-a-read-only-disk.md).
+A tester who wrote none of the fix had the calls on etcd's own files fail for the first three seconds of a lone member. The keeper crashed (B392), or lost its catalog (B390, B391).

@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -30,11 +31,22 @@ var errPanicked = errors.New("etcd cannot make sense of its data")
 // bbolt report most damage.
 func recoverPanic(err *error) {
 	r := recover()
-	if cause, ok := r.(error); ok && (errors.Is(cause, syscall.ENOSPC) || mayBeSound(cause)) {
-		*err = cause // The data is sound, and must not be set aside.
+	if cause, ok := r.(error); ok {
+		*err = blame(cause)
 	} else if r != nil {
 		*err = fmt.Errorf("%w: %v", errPanicked, r)
 	}
+}
+
+// blame makes the reason why etcd gave up an [errPanicked], unless it comes from the system and so says nothing of the data.
+func blame(cause error) error {
+	// bbolt keeps only the text of some such errors, and calls a database invalid if it cannot read the first page.
+	hidden := slices.ContainsFunc([]string{"file resize error", "file sync error", "mmap allocate error", bolterrors.ErrInvalid.Error()},
+		func(text string) bool { return strings.Contains(cause.Error(), text) })
+	if hidden || errors.As(cause, new(syscall.Errno)) || mayBeSound(cause) {
+		return cause
+	}
+	return fmt.Errorf("%w: %v", errPanicked, cause)
 }
 
 // mayBeSound reports whether a file could not be opened for lack of descriptors, memory or permission, or because

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"log/slog"
 	"os"
@@ -59,12 +60,16 @@ func TestACrashInASwapLeavesTheOldDiskOrTheNew(t *testing.T) {
 }
 
 func TestAFullDiskIsNotTakenForADamagedOne(t *testing.T) {
-	giveUp := func(cause error) (err error) {
-		defer recoverPanic(&err)
-		etcdLogger(slog.New(slog.DiscardHandler), newFatalErrors()).Fatal("failed to read WAL, cannot be repaired", zap.Error(cause))
-		return nil
+	giveUp := func(cause error) error {
+		last := newFatalErrors()
+		go etcdLogger(slog.New(slog.DiscardHandler), last).Fatal("failed to read WAL, cannot be repaired", zap.Error(cause))
+		<-last.said.Done()
+		return blame(context.Cause(last.said))
 	}
-	for cause, damaged := range map[error]bool{&os.PathError{Err: syscall.ENOSPC}: false, os.ErrInvalid: true} {
+	for cause, damaged := range map[error]bool{
+		&os.PathError{Err: syscall.ENOSPC}: false, syscall.EDQUOT: false, syscall.EIO: false,
+		errors.New("file sync error: input/output error"): false, os.ErrInvalid: true,
+	} {
 		if err := giveUp(cause); err == nil || errors.Is(err, errPanicked) != damaged {
 			t.Errorf("%v became %v", cause, err)
 		}

@@ -34,6 +34,12 @@ func (n *Node) FailToWrite(cause error) {
 	go n.server.etcd.Logger().Fatal("failed to commit tx", zap.Error(cause))
 }
 
+// StartStaged has etcd start on the folder that is staged, for a test in which that fails.
+func (n *Node) StartStaged() error {
+	_, err := n.start()
+	return err
+}
+
 // Leads reports whether this member is raft's leader.
 func (n *Node) Leads() bool {
 	n.mu.Lock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"go.uber.org/zap/zapcore"
 )
@@ -12,9 +11,8 @@ import (
 // fatalErrors receives the errors at which etcd would end the process, such as a write
 // that the disk refuses. The keeper must outlive them, to answer look-ups and to say why.
 type fatalErrors struct {
-	started atomic.Bool     // so etcd's own goroutines are the callers
-	said    context.Context // ends with the first error as its cause
-	say     context.CancelCauseFunc
+	said context.Context // ends with the first error as its cause
+	say  context.CancelCauseFunc
 }
 
 func newFatalErrors() *fatalErrors {
@@ -23,18 +21,14 @@ func newFatalErrors() *fatalErrors {
 	return w
 }
 
-// OnWrite never returns, as etcd has no code for going on. While etcd starts it
-// panics, for [recoverPanic]. Later it stops the caller for good, with whatever locks it
-// holds, so that nothing which depends on the failed write is ever acknowledged.
+// OnWrite never returns, as etcd has no code for going on. It stops the caller for good, with
+// whatever locks it holds, so that nothing which depends on the failed write is ever acknowledged.
 func (f *fatalErrors) OnWrite(entry *zapcore.CheckedEntry, fields []zapcore.Field) {
 	err := errors.New(entry.Message)
 	for _, field := range fields {
 		if cause, ok := field.Interface.(error); ok { // which tells a full disk from a damaged one
 			err = fmt.Errorf("%w: %w", err, cause)
 		}
-	}
-	if !f.started.Load() {
-		panic(err)
 	}
 	f.say(err)
 	select {}

@@ -9,6 +9,8 @@ import (
 	"syscall"
 	"testing"
 
+	bolt "go.etcd.io/bbolt"
+
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 )
@@ -47,5 +49,41 @@ func TestAMemberThatCannotWriteAsItStartsFailsWithoutEndingItsKeeper(t *testing.
 		t.Fatal(err)
 	} else if err := node.Run(t.Context()); err != nil || node.Failure() == nil {
 		t.Errorf("it ended with %v, and its failure is %v", err, node.Failure())
+	}
+}
+
+// etcd opens its database in a goroutine of its own, where a panic would end the keeper.
+func TestAnEtcdThatFailsAsItStartsLosesItsDiskOnlyIfThatIsDamaged(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		spoil  func(database string) error
+		leftIn string
+	}{
+		"the system refuses": {func(database string) error { return errors.Join(os.Remove(database), os.Mkdir(database, 0o700)) }, "current"},
+		"a member's record is noise": {func(database string) error {
+			db, err := bolt.Open(database, 0o600, nil)
+			if err != nil {
+				return err
+			}
+			return errors.Join(db.Update(func(tx *bolt.Tx) error { return tx.Bucket([]byte("members")).Put([]byte("?"), []byte("?")) }), db.Close())
+		}, "damaged"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := quorumtest.Start(t, 1)
+			newLedger(t, cluster).write(1)
+			cluster.Stop(0)
+			cfg := cluster.Configs[0]
+			staged := filepath.Join(cfg.Dir, "staged")
+			node, err := quorum.New(cfg)
+			if err := errors.Join(err, os.Rename(filepath.Join(cfg.Dir, "current"), staged), c.spoil(filepath.Join(staged, "member", "snap", "db"))); err != nil {
+				t.Fatal(err)
+			}
+			if err := node.StartStaged(); err == nil {
+				t.Error("etcd started")
+			} else if _, missing := os.Stat(filepath.Join(cfg.Dir, c.leftIn, "member")); missing != nil {
+				t.Errorf("after %v: %v", err, missing)
+			}
+		})
 	}
 }

@@ -68,7 +68,7 @@ func (n *Node) Run(ctx context.Context) (err error) {
 	}
 	defer n.leaveCluster()
 
-	n.becomeIdle()
+	n.becomeIdle(ctx)
 	for standing := new(lastVerdict); ; {
 		if err := n.step(ctx, standing); err != nil {
 			return err
@@ -95,7 +95,7 @@ func (s *lastVerdict) hasStood(v verdict, cfg Config) bool {
 
 func (n *Node) step(ctx context.Context, last *lastVerdict) error {
 	if n.server != nil {
-		n.maintain()
+		n.maintain(ctx)
 	}
 	if n.Votes() || n.Failure() != nil {
 		*last, n.stalls = lastVerdict{}, stalls{}
@@ -123,7 +123,7 @@ func (n *Node) backOff(ctx context.Context, err error) {
 	n.log.Error("cannot start etcd; will try again", "dir", n.cfg.Dir, "err", err)
 	n.leaveCluster()
 	if pause.For(ctx, 2*n.cfg.Deadline.FoundingWait()) {
-		n.becomeIdle()
+		n.becomeIdle(ctx)
 	}
 }
 
@@ -135,16 +135,16 @@ func (n *Node) act(ctx context.Context, v verdict, view view) error {
 		return n.found(view)
 	case stop:
 		n.log.Warn("no quorum; leaving this cluster to make or join another")
-		n.becomeIdle()
+		n.becomeIdle(ctx)
 	}
 	return nil
 }
 
 // maintain does the tasks of a member that is in a cluster.
-func (n *Node) maintain() {
+func (n *Node) maintain(ctx context.Context) {
 	if n.server.hasStopped() {
 		n.log.Error("etcd stopped by itself; starting over")
-		n.becomeIdle()
+		n.becomeIdle(ctx)
 		return
 	}
 	n.server.cutPeers()
@@ -152,18 +152,37 @@ func (n *Node) maintain() {
 
 // becomeIdle draws a new nonce. Invitations to the old one are void, because
 // we may have voted since, or our disk may no longer be the one they judged.
-func (n *Node) becomeIdle() {
+func (n *Node) becomeIdle(ctx context.Context) {
 	if n.leaveCluster(); n.Failure() != nil {
 		return // The disk is still etcd's, and would read as damaged.
 	}
 	var err error
-	if n.image, err = n.disk.read(); mayBeSound(err) {
+	if n.image, err = n.readDisk(ctx); ctx.Err() != nil {
+		return
+	} else if mayBeSound(err) {
 		n.fatal.say(err) // To go on would found a cluster without what could not be read.
 		return
 	} else if err != nil {
 		n.log.Error("etcd's data is damaged; going on with what could be read", "err", err)
 	}
 	n.publish(status{Phase: idle, Nonce: newNonce(), Log: n.image.end(), Term: n.image.Term}, nil, nil)
+}
+
+// readDisk believes in damage only once it has lasted, since a read error may pass, and does not always show as one.
+// A lone member has the only copy, and tries for longer. Any other must be heard before the rest go on without it.
+func (n *Node) readDisk(ctx context.Context) (image, error) {
+	patience := n.cfg.Deadline.FoundingWait() / 4
+	if len(n.cfg.Members) == 1 {
+		patience = 2 * n.cfg.Deadline.FoundingWait()
+	}
+	img, err := n.disk.read()
+	if err != nil {
+		n.log.Warn("cannot read etcd's data", "err", err)
+	}
+	for end := time.Now().Add(patience); err != nil && !mayBeSound(err) && time.Now().Before(end) && pause.For(ctx, n.cfg.Deadline.Election()/2); {
+		img, err = n.disk.read()
+	}
+	return img, err
 }
 
 func (n *Node) leaveCluster() {

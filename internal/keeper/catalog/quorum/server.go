@@ -67,15 +67,31 @@ type server struct {
 	steppingDown atomic.Bool
 }
 
+// openEtcd has etcd load its files. That gets a goroutine of its own, which a fatal error stops for good.
+func openEtcd(cfg Config, d disk, last *fatalErrors) (*etcdserver.EtcdServer, error) {
+	var etcd *etcdserver.EtcdServer
+	var err error
+	opened := make(chan struct{})
+	go func() {
+		defer close(opened)
+		defer recoverPanic(&err)
+		etcd, err = etcdserver.NewServer(etcdConfig(cfg, d, last))
+	}()
+	select {
+	case <-opened:
+		return etcd, err
+	case <-last.said.Done():
+		return nil, blame(context.Cause(last.said))
+	}
+}
+
 func startServer(cfg Config, d disk, peers, clients *port, last *fatalErrors) (_ *server, err error) {
 	defer recoverPanic(&err)
-	last.started.Store(false)
-	etcd, err := etcdserver.NewServer(etcdConfig(cfg, d, last))
+	etcd, err := openEtcd(cfg, d, last)
 	if err != nil {
 		return nil, err
 	}
 	etcd.Start()
-	last.started.Store(true)
 	s := &server{
 		cfg:  cfg,
 		etcd: etcd,

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -101,6 +102,25 @@ func TestAMembersOldMachineIsKeptOutBesideItsReplacement(t *testing.T) {
 	}
 	l.write(1)
 	l.check(c.All()...)
+}
+
+func TestALoneMemberKeepsItsDataThroughAReadErrorThatPasses(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	l := newLedger(t, c)
+	l.write(3)
+	c.Stop(0)
+
+	var reads atomic.Int64
+	c.Configs[0].Intact = func(_, _ []byte) bool {
+		if reads.Add(1) <= 2 {
+			panic(syscall.EIO)
+		}
+		return true
+	}
+	c.Start(0)
+	l.write(1)
+	l.check(0)
 }
 
 // It would take its disk for damaged, and found an empty catalog in its place.

@@ -1,0 +1,23 @@
+# B390: a read error that passed cost a lone member its catalog
+
+Status: fixed.
+
+## How it showed
+Found by a tester of B160's fix, on real processes. A lone member was restarted, and for three seconds `strace` made one kind of call on etcd's files fail with an I/O error: opening the database, reading it, or listing its folder.
+Each time the member founded an empty catalog, and deleted the sound one. The files came back from the shelves. Bans and usage cannot, and `not_found` waited for the admin. With no error it kept its catalog.
+
+## Cause
+One failed reading counted as damage. The error does not tell the two apart: a bad sector gives the same one, and bbolt reports it as an invalid database.
+
+## Fix
+A member believes in damage only once it has lasted (`readDisk` in `quorum/node.go`). A lone member reads again for two founding waits, which is at most a minute.
+One of several does so for a quarter of one, so that the others do not go on without it.
+
+## Cost
+A member whose data is damaged starts that much later. An error that lasts longer, while new files can be written, still counts as damage, since a keeper must start on a damaged disk (P76).
+
+## Tests
+`TestALoneMemberKeepsItsDataThroughAReadErrorThatPasses` in `keeper/catalog/quorum` fails without the fix. With it, the member kept its catalog in all three first cases, and when reads of its log failed.
+
+## Attacked
+By nobody but its author.
