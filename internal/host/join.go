@@ -32,12 +32,15 @@ type contact struct {
 	mu       sync.Mutex
 	address  nat.Address // the last that it joined, or tried to join, with
 	pingedAt time.Time
-	problem  *problem // nil while pings come
+	problem  *problem // nil while pings come, unless its join is refused
 	news     api.News
 }
 
 // problem is why the keepers are not in touch.
-type problem struct{ what, advice string }
+type problem struct {
+	what, advice string
+	refused      bool // which only a join ends, since a keeper may call back and then refuse
+}
 
 // stayJoined joins at the start, and again whenever the pings stop: the keepers
 // may have forgotten the host, or its address may have changed.
@@ -129,6 +132,11 @@ func (h *Host) joinOnce(ctx context.Context) error {
 	}
 	h.learn(welcome.Set, welcome.Keepers)
 	h.log.Info("joined the swarm", "addr", address.Addr)
+	h.contact.mu.Lock()
+	defer h.contact.mu.Unlock()
+	if p := h.contact.problem; p != nil && p.refused {
+		h.contact.problem = nil
+	}
 	return nil
 }
 
@@ -172,12 +180,12 @@ func (h *Host) reportProblem(err error) {
 	c := &h.contact
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t := problem{err.Error(), "if this machine is online, just wait; the host keeps trying"}
+	t := problem{what: err.Error(), advice: "if this machine is online, just wait; the host keeps trying"}
 	switch {
 	case errors.Is(err, api.ErrNoCallBack):
-		t = problem{"the keepers cannot call this host at " + c.address.Addr, c.address.Advice}
+		t = problem{what: "the keepers cannot call this host at " + c.address.Addr, advice: c.address.Advice}
 	case rpc.CodeOf(err) == rpc.Denied:
-		t.advice = "`holdfast host status` says more"
+		t.advice, t.refused = "`holdfast host status` says more", true
 	}
 	if c.problem == nil || c.problem.advice != t.advice {
 		h.log.Warn("out of touch with the swarm", "error", err, "advice", t.advice)
@@ -190,7 +198,9 @@ func (h *Host) notePing(news *api.News) {
 	c := &h.contact
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pingedAt, c.problem = time.Now(), nil
+	if c.pingedAt = time.Now(); c.problem != nil && !c.problem.refused {
+		c.problem = nil
+	}
 	signal(h.pinged)
 	if news == nil {
 		return

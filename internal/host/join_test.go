@@ -47,6 +47,26 @@ func TestAHostFollowsItsAddressAndSaysWhenItIsCutOff(t *testing.T) {
 	})
 }
 
+// The keeper calls back before it refuses.
+func TestAHostThatIsRefusedSaysSoUntilItHasJoined(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		r := newRig(t, 6*time.Second)
+		var welcome atomic.Bool
+		api.Join.Handle(r.keeperNode.Server, func(context.Context, rpc.Caller, api.JoinRequest) (api.Welcome, error) {
+			if !welcome.Load() {
+				return api.Welcome{}, rpc.Errorf(rpc.Denied, "a copy")
+			}
+			return api.Welcome{}, nil
+		})
+		r.await("a refusal", func() bool { return strings.Contains(r.host.Status().Problem, "a copy") })
+		if r.reply(); r.host.Status().Problem == "" {
+			t.Error("a ping ended the problem, so the next refusal is logged as news")
+		}
+		welcome.Store(true)
+		r.await("a join to end the problem", func() bool { return r.host.Status().Problem == "" })
+	})
+}
+
 func TestALeavingHostSaysSoAndTakesNoNewShelf(t *testing.T) {
 	r := newRig(t, time.Hour)
 	var leaving atomic.Bool

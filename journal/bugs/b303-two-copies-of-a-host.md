@@ -23,3 +23,4 @@ The tester who finished this fix started copies of a paused host and of a stoppe
 
 A second tester ran a copy beside its host under load, with three keepers, and killed and restarted one of those. The copy was refused throughout, and its `host status` said why. It logs that at every try.
 When the first was down for three seconds, the copy took over and the first was refused, as the cost says. All 85 files ended whole. A move away from an address with no route took half a second.
+Another tester ran the first case again. The copy was refused, and logged that at every try (B394).
