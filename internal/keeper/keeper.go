@@ -94,7 +94,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	k.members = members.New(n, members.Deps{Load: k.load, Trust: k.trust, Generation: k.generation, Groups: k.groups})
 	k.fitness = fitness.New(n, k.load, k.members)
 	k.audit = audit.New(n, k.load, k.groups, k.members)
-	k.intake = intake.New(n, intake.Deps{Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit})
+	k.intake = intake.New(n, intake.Deps{Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit, Fitness: k.fitness})
 	k.handover = handover.New(n, k.groups, k.audit, k.intake)
 	k.repair = repair.New(n, repair.Deps{
 		Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Handover: k.handover,

@@ -21,3 +21,5 @@ The greeting has one more field.
 
 ## Attacked
 A tester who wrote none of the fix read it, and found nothing. On real processes a keeper that rested still gave the second word for `not_found`. A config from before a growth was not tried again.
+Another grew a real network from one member to three, killed one, and cut another off from the hosts. A fresh copy of the old config stored and read every file, with either new member resting.
+With the first member cut off, that one did not rest, and stores failed for another reason (B395).

@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/fitness"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
@@ -299,6 +300,9 @@ func (s *Service) openShelves(ctx context.Context, rec *group.Record, seats []in
 		if err != nil {
 			failed = append(failed, seats[i])
 		}
+	}
+	if 3*len(failed) > len(rec.Seats) { // The fault may be this keeper's.
+		s.Tasks.Start(fitness.LinksTask, nil, s.fitness.CheckLinks)
 	}
 	return failed
 }

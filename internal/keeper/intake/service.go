@@ -19,6 +19,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
+	"github.com/ferrowood/holdfast/internal/keeper/fitness"
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -30,10 +31,11 @@ import (
 // Service is safe for concurrent use.
 type Service struct {
 	*node.Node
-	load   *load.Service
-	trust  *trust.Service
-	groups *groups.Service
-	audit  *audit.Service
+	load    *load.Service
+	trust   *trust.Service
+	groups  *groups.Service
+	audit   *audit.Service
+	fitness *fitness.Service
 
 	table       ticketTable
 	hostChecks  hostChecks
@@ -43,17 +45,18 @@ type Service struct {
 
 // Deps are the services that this one calls.
 type Deps struct {
-	Load   *load.Service
-	Trust  *trust.Service
-	Groups *groups.Service
-	Audit  *audit.Service
+	Load    *load.Service
+	Trust   *trust.Service
+	Groups  *groups.Service
+	Audit   *audit.Service
+	Fitness *fitness.Service
 }
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, deps Deps) *Service {
 	s := &Service{
 		Node: n,
-		load: deps.Load, trust: deps.Trust, groups: deps.Groups, audit: deps.Audit,
+		load: deps.Load, trust: deps.Trust, groups: deps.Groups, audit: deps.Audit, fitness: deps.Fitness,
 	}
 	s.table.init(n.Deadline)
 	s.rivals.gatherer, s.rivals.queues = gather.New(n.Client, gather.Options{}), map[identity.ID][]catalog.Found{}
