@@ -149,6 +149,32 @@ func TestTheAdminsWordLetsNewHostsReplaceOlderOnesThatAreGone(t *testing.T) {
 	})
 }
 
+func TestStoresWaitAgainForHostsThatWereGivenUpAndCameBack(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newFoundedSwarm(t)
+		survivor := s.awaitWhole(s.put(ownGroup))[0]
+		away := slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return h == survivor })
+		stop(away...)
+		time.Sleep(time.Duration(s.deadline))
+		s.endWait()
+		for _, h := range away {
+			s.start(h)
+		}
+		s.awaitGoodHosts()
+		time.Sleep(time.Duration(s.deadline))
+
+		stop(away...)
+		for i := range s.code.N {
+			s.addHost()
+			s.moveTo(s.hosts[7+i], netip.AddrFrom4([4]byte{127, 0, 2, byte(1 + i)}))
+		}
+		time.Sleep(2 * time.Duration(s.deadline))
+		if _, err := s.client.Put(t.Context(), bytes.NewReader(random(ownGroup)), ownGroup); client.CodeOf(err) != client.Busy {
+			t.Fatalf("a store that only new keys could take: %v", err)
+		}
+	})
+}
+
 func TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B262", storeAfterLosingTheOlderHosts(t, func(*swarm) {})) })
 }

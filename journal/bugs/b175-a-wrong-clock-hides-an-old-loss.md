@@ -32,7 +32,7 @@ In `internal/keeper/report`, `TestALossAgesThoughTheClockThatDatedItWasAhead` an
 Expected failure: `TestALossHasItsAgeAtAKeeperThatSeesItLate`.
 
 ## Attacked
-A tester who wrote none of the fix read `KnownFor`, and ran nothing with a wrong clock. From reading, B262's fix adds one more date that goes by the wall clock.
+A tester who wrote none of the fix read `KnownFor`, and ran nothing with a wrong clock. B262's fix added one more date that went by the wall clock, and B393's took it out.
 
 ## Known issue
 If a keeper's clock is ahead when it finds a loss, and a keeper first reports on that loss after its date has passed, as after a restart, `status` shows it as younger than it is. The warning of a late repair

@@ -17,14 +17,14 @@ To leave out every host that is gone, with no word from the admin, would end the
 from one stranger's keys. So an outage of five minutes would let those keys take whole files, which is B44 again. A store that waits loses nothing.
 
 ## Cost
-A generation's record has one more field. After `end-wait`, a swarm that has fewer than k older holders left is as open to new keys as a new network.
+A host's record has one more field (B393). After `end-wait`, a swarm that has fewer than k older holders left is as open to new keys as a new network.
 
 ## Tests
 `TestTheAdminsWordLetsNewHostsReplaceOlderOnesThatAreGone` in `internal/keeper`. `TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin` is the expected failure.
 
 ## Attacked
 A tester who wrote none of the fix killed five of six hosts on real processes, started five new ones, and ran `end-wait` two seconds later. Stores were taken, also after a restart of all keepers, and every file was read once the old hosts were back.
-From reading, and not run: the word is dated by the wall clock, so if that is ahead, hosts that go later also count as given up, until the date has passed.
+Another found that the word was dated by the wall clock, so if that was ahead, hosts that went later also counted as given up (B393).
 
 ## Known issue
 If fewer than k of a swarm's older hosts are left, and files were lost with the rest, stores are refused as `busy` until enough of the new hosts are a day old. That includes storing a lost file again.

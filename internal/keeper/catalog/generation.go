@@ -40,8 +40,6 @@ type Generation struct {
 	BehindMS    int64 `cbor:"12,keyasint"` // when the catalog last found that it had gone back, and so may have forgotten the dates of losses
 	// Witnesses are the hosts, by seats, of which two thirds must answer a keeper that denies a file.
 	Witnesses group.Holders `cbor:"13,keyasint"`
-	// GivenUpMS is when the admin last ended a wait. No store waits for a host that has been away since before then.
-	GivenUpMS int64 `cbor:"14,keyasint,omitempty"`
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with

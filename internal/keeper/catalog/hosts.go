@@ -35,6 +35,8 @@ type Host struct {
 	// DownSinceMS is the date of Downtime, in Unix time. It dates losses, and judges nobody.
 	DownSinceMS int64 `cbor:"20,keyasint,omitempty"`
 	PassedMS    int64 `cbor:"24,keyasint,omitempty"` // when Keeper was set, in Unix time
+	// GivenUp means that it was away when the admin ended a wait, and has not been back. No store waits for it once it is gone.
+	GivenUp bool `cbor:"25,keyasint,omitempty"`
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
 	judged   int64 // the revision at which its standing or failed reads last changed

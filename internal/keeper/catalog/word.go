@@ -3,7 +3,6 @@ package catalog
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
 )
@@ -51,15 +50,6 @@ func (c *Catalog) GiveWord(ctx context.Context, number uint64) error {
 		news := g.Word.State != Given
 		g.WentBack, g.Wait.Over, g.Word = false, true, Word{State: Given}
 		return news
-	})
-}
-
-// GiveUpAbsent records the admin's word that the hosts which are away now are not expected back.
-// It is an [ErrConflict] if another generation has begun since.
-func (c *Catalog) GiveUpAbsent(ctx context.Context, number uint64) error {
-	return c.amend(ctx, number, func(g *Generation) bool {
-		g.GivenUpMS = time.Now().UnixMilli()
-		return true
 	})
 }
 

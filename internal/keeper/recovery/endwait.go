@@ -51,7 +51,7 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 	}
 	number := v.Generation.Number
 	if v = s.View(); v.Generation.Number != number || s.Catalog.Sync(ctx) != nil || s.dropSilentWitnesses(ctx, v) != nil ||
-		s.Catalog.GiveUpAbsent(ctx, number) != nil || s.Catalog.GiveWord(ctx, number) != nil {
+		s.Catalog.GiveWord(ctx, number) != nil || s.giveUpAbsent(ctx, v) != nil {
 		return api.WaitEnded{}, node.ErrNoQuorum
 	}
 	s.round.Store(nil) // The next word needs its own.
@@ -77,6 +77,17 @@ func (s *Service) dropSilentWitnesses(ctx context.Context, v *view.View) error {
 		return nil
 	}
 	return s.Catalog.SetWitnesses(ctx, v.Generation.Number, old, v.Witnesses(s.Catalog.SeatsByHost(), lately))
+}
+
+// giveUpAbsent acts on the admin's word that the holders which are away now are not expected back.
+func (s *Service) giveUpAbsent(ctx context.Context, v *view.View) error {
+	absent := slices.DeleteFunc(slices.Collect(v.All()), func(h *view.Host) bool {
+		return h.Shelves == 0 || h.Record.GivenUp || !h.Retired() && h.Reachable() && !h.Stale
+	})
+	return task.EachOf(absent, hostsAtOnce, func(seen *view.Host) error {
+		_, err := s.Catalog.UpdateHost(ctx, seen.Num, func(h *catalog.Host) error { h.GivenUp = true; return nil })
+		return err
+	})
 }
 
 // inventoryRound is one more inventory of every host in reach. A host's last may be a period old, and a copy

@@ -117,7 +117,7 @@ func (v *View) Shape() []placement.Host {
 func (v *View) HasOlderHolders(k int) bool {
 	g := v.Generation
 	for h := range v.All() {
-		if givenUp := h.Retired() && h.Record.SinceMS < g.GivenUpMS; !h.Newcomer && h.Shelves > 0 && !givenUp {
+		if givenUp := h.Retired() && h.Record.GivenUp; !h.Newcomer && h.Shelves > 0 && !givenUp {
 			k--
 		}
 	}
