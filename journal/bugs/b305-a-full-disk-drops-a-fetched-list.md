@@ -17,3 +17,7 @@ The memory of B300, under the same limit.
 
 ## Tests
 `TestAKeeperWithAFullDiskKeepsAListThatItHasFetched` in `keeper/catalog` fails without the fix. With it, the first case read all 40 files.
+
+## Attacked
+A tester who wrote none of the fix brought a member back with a full disk, on real processes, after 60 small and large stores, and made 20 more. With the other two killed it served all 80 files:
+while full, once it had room, and after a restart by itself. The limit on memory was not reached.

@@ -19,3 +19,6 @@ None.
 
 ## Tests
 `TestVerdicts` in `internal/drill/verdict` has a story for each of the three, from "a revocation is lost with every disk" on, and others in which the excuse still holds.
+
+## Attacked
+A tester who wrote none of the fix read `allForgot` and `stillKnow`, and found no record that they wrongly excuse. No new record was tried. The judge is no part of the running system.
