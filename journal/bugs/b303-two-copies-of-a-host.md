@@ -21,6 +21,6 @@ A host that has moved may wait for one more ping. If the first copy is down when
 ## Attacked
 The tester who finished this fix started copies of a paused host and of a stopped one, brought both first copies back, moved a third host, and restarted all three keepers, under stores. Each address changed once, and all 45 files passed `verify`.
 
-A second tester ran a copy beside its host under load, with three keepers, and killed and restarted one of those. The copy was refused throughout, and its `host status` said why. It logs that at every try.
+A second tester ran a copy beside its host under load, with three keepers, and killed and restarted one of those. The copy was refused throughout, and its `host status` said why. It logged that at every try.
 When the first was down for three seconds, the copy took over and the first was refused, as the cost says. All 85 files ended whole. A move away from an address with no route took half a second.
 Another tester ran the first case again. The copy was refused, and logged that at every try (B394).
