@@ -174,6 +174,12 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B382](b382-unsealed-trash-on-an-earlier-version.md) | a leaving host of the earlier version keeps the files of its unsealed trash out of reach | **partly fixed** |
 | [B383](b383-untrash-after-a-wrong-clock.md) | after one `untrash` from a clock that was ahead, and a lost catalog, hosts ignored the next | fixed |
 | [B384](b384-overrule-unconfirmed-prints-no-steps.md) | `keeper announce --overrule` did not print the four steps if it timed out | fixed |
+| [B390](b390-a-passing-read-error-counted-as-damage.md) | a read error that passed cost a lone member its catalog | fixed |
+| [B391](b391-a-disk-quota-counted-as-damage.md) | a disk quota that was met as etcd started cost a lone member its catalog | fixed |
+| [B392](b392-a-failed-write-as-etcd-starts-crashed-the-keeper.md) | a write that failed as etcd started crashed the keeper | fixed |
+| [B393](b393-the-admins-word-went-by-the-wall-clock.md) | under a clock that was ahead, `end-wait` also gave up hosts that were lost later | fixed |
+| [B394](b394-a-refused-host-warned-at-every-try.md) | a refused copy of a host logged its warning at every try | fixed |
+| [B395](b395-a-cut-off-keeper-kept-its-stores.md) | a keeper that reached no host kept its share of the stores, and failed them | fixed |
 | [B420](b420-put-followed-a-link-made-after-its-walk.md) | `put --remove` followed a link that was made after its walk | fixed |
 | [B421](b421-stalled-connections-shut-a-gateway.md) | stalled connections shut everyone out of a gateway | fixed |
 | [B422](b422-put-repeated-a-spoiled-store.md) | `put` repeated a store that had left all the copies that it may | fixed |
