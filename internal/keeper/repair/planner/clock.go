@@ -41,15 +41,14 @@ type clock struct {
 
 func startClock(at time.Time) clock { return clock{since: at, stepAt: at} }
 
-// tick begins the seat's next step, if that is due. A shelf that is still on its holder's disk first
-// leaves the holder time to fill its holes, unless the keeper has found that the holes were false.
+// tick begins the seat's next step, if that is due.
 func (r *round) tick(h *history, rec *group.Record) {
 	lagged := r.noteLate(h, rec)
 	switch reason := h.need.Reason; {
 	case reason == seats.AtRisk || reason == seats.Misplaced: // No seat may change hands yet, or none need.
 		h.stepAt, h.owed = r.now, 0
 		return
-	case reason != seats.Lost && !h.falseHoles && r.now.Sub(h.since) < r.deadline.InPlaceLimit():
+	case reason != seats.Lost && r.holderHasTime(h):
 		return
 	case r.now.Sub(h.stepAt) <= r.step(h, rec) && !lagged:
 		return
@@ -65,6 +64,15 @@ func (r *round) tick(h *history, rec *group.Record) {
 	default:
 		h.owed = spare
 	}
+}
+
+// holderHasTime reports whether a shelf that is still on its holder's disk is left to the holder for now. It is
+// not if its holes were false. And since each new keeper begins the holder's time again, that also ends half
+// a deadline after the holes' date. Past the deadline, as after an outage, it does so only if the holder has failed.
+func (r *round) holderHasTime(h *history) bool {
+	left := r.deadlineOf(h.need).Sub(r.now)
+	old := h.need.Reason == seats.Holed && left < time.Duration(r.deadline)/2 && (left > 0 || h.tried(h.need.Holder))
+	return !h.falseHoles && !old && r.now.Sub(h.since) < r.deadline.InPlaceLimit()
 }
 
 // step returns the length of a seat's present step. It is shorter as the deadline nears, so that three steps

@@ -92,7 +92,7 @@ func TestLiarsCostASeatATurnForEachDoublingOfTheirNumber(t *testing.T) {
 func TestAHolderThatNeverFinishesItsRepairHasTwoGraces(t *testing.T) {
 	w := newWorld(25, 1)
 	w.hosts[1].Member, w.hosts[1].Reachable = true, true
-	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, 1)
+	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, w.now.UnixMilli())
 	if took, _ := w.timeToHeal(25, lie{ending: Abandoned}); took < 2*w.deadline.Grace() || took > 2*w.deadline.Grace()+w.deadline.Beat() {
 		t.Errorf("another host was asked after %v", took)
 	}

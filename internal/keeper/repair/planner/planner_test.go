@@ -365,7 +365,7 @@ func TestAHolderThatAStormKeepsBusyHasTwoGracesAndIsThenAskedToo(t *testing.T) {
 func TestAbandonedRepairsDoNotShortenTheHoldersTime(t *testing.T) {
 	w, repairs := newWorld(25, 1), 0
 	w.hosts[1].Member, w.hosts[1].Reachable = true, true
-	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, 1)
+	seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, w.now.UnixMilli())
 	for end := w.now.Add(2 * w.deadline.Grace()); w.now.Before(end); w.wait(time.Second) {
 		for _, mv := range w.dispatch() {
 			if repairs = w.End(w.now, mv, Abandoned); mv.To != 1 {
@@ -505,5 +505,35 @@ func TestAHostThatIsMostlyDownGetsNoSeatForWhatItHasOfAShelf(t *testing.T) {
 	w.spares, w.hosts[25].Free, w.hosts[25].Weight, w.hosts[25].MostlyDown = []group.HostNum{25}, 0, 0, true
 	if moves := w.dispatch(); len(moves) > 0 {
 		t.Errorf("the moves are %+v", moves)
+	}
+}
+
+// B411: the holder's time was counted only in memory, so each new keeper gave it all again.
+func TestAHolderDoesNotKeepItsHolesWhileTheKeeperKeepsRestarting(t *testing.T) {
+	const deadline, life = time.Duration(settings.DefaultDeadline), 3 * time.Minute
+	for name, c := range map[string]struct {
+		spare int
+		age   time.Duration // of the holes, at first
+	}{
+		"it fails every repair":       {spare: 1},
+		"it says that it is busy":     {},
+		"it fails, and holes are old": {spare: 1, age: 2 * deadline},
+	} {
+		w := newWorld(25, 1)
+		w.hosts[1].Member, w.hosts[1].Reachable, w.hosts[1].Spare = true, true, c.spare
+		began, moved := w.now, false
+		seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, began.Add(-c.age).UnixMilli())
+		for ; !moved && w.now.Sub(began) < deadline*3/4; w.wait(w.deadline.Beat()) {
+			if w.now.Sub(began)%life == 0 {
+				w.Planner = New(w.deadline, w.rng)
+			}
+			for _, mv := range w.dispatch() {
+				moved = moved || mv.To == 25
+				w.End(w.now, mv, Abandoned)
+			}
+		}
+		if !moved {
+			t.Errorf("%s: no other host was asked in %v", name, w.now.Sub(began))
+		}
 	}
 }
