@@ -149,6 +149,8 @@ type PingRequest struct {
 	SetNumber uint64 `cbor:"4,keyasint,omitempty"`
 	// Generation is that of the caller's catalog. If it is given, a host whose mark is of a later one returns the mark.
 	Generation uint64 `cbor:"5,keyasint,omitempty"`
+	// Keep is the free bytes that uploads must leave for repairs. Only the host's own keeper gives it.
+	Keep *int64 `cbor:"6,keyasint,omitempty"`
 }
 
 // PaddedPing fills a packet each way. A path that drops only large packets

@@ -23,6 +23,9 @@ func (h *Host) ping(ctx context.Context, _ rpc.Caller, req api.PingRequest) (api
 	if req.News != nil {
 		h.applyNews(*req.News)
 	}
+	if req.Keep != nil {
+		h.store.KeepForRepairs(*req.Keep)
+	}
 	h.notePing(req.News)
 	reply := h.pingReply()
 	reply.Padding = req.Padding

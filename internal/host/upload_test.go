@@ -47,6 +47,27 @@ func TestAReplayedTicketHarmsNothing(t *testing.T) {
 	}
 }
 
+// B410
+func TestUploadsLeaveTheRoomThatIsKeptForRepairs(t *testing.T) {
+	r, fsys := newRig(t, time.Hour), disktest.New()
+	r.restartOn(fsys)
+	s := r.open(300_000)
+	fsys.SetCapacity(fsys.Used() + 64<<20)
+	ping := func(keep *int64) {
+		_, err := r.host.ping(t.Context(), rpc.Caller{}, api.PingRequest{Keep: keep})
+		r.want("", err)
+	}
+	free := r.reply().Free
+	ping(&free)
+	ping(nil) // as from a prober
+	r.want(rpc.Busy, r.put(s, s.Slots[0]))
+	if left := r.reply().Free; left < free-1<<20 {
+		t.Errorf("repairs are offered %d of %d bytes", left, free)
+	}
+	ping(new(free - 1<<20))
+	r.want("", r.put(s, s.Slots[0]))
+}
+
 func TestAFullDiskIsBusy(t *testing.T) {
 	r, fsys := newRig(t, time.Hour), disktest.New()
 	r.restartOn(fsys)

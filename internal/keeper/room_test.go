@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -73,6 +74,33 @@ func TestASwarmThatIsFullCanStillMoveItsLargestShelf(t *testing.T) {
 		time.Sleep(time.Duration(s.deadline))
 		if !s.isWholeWithout(large, holder) {
 			t.Error("a deadline after a host has left, the large file is not whole")
+		}
+	})
+}
+
+// B410: stores that were placed between two pings all counted on the same room.
+func TestStoresThatComeAtOnceLeaveRoomForRepairs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		stop(s.hosts[s.code.N+1:]...)
+		s.limitSpace(14<<20, s.hosts[:s.code.N+1]...)
+		time.Sleep(s.deadline.Grace())
+		holder := s.awaitWhole(s.put(ownGroup))[0]
+		time.Sleep(s.deadline.Grace())
+		ctx, cancel := context.WithTimeout(s.Context(), s.deadline.Grace())
+		defer cancel()
+		var stores sync.WaitGroup
+		for range 20 {
+			stores.Go(func() { _, _ = s.client.Put(ctx, bytes.NewReader(random(ownGroup)), ownGroup) })
+		}
+		stores.Wait()
+		if files := s.anyStatus().Files; files < 5 {
+			t.Errorf("the swarm took only %d files", files)
+		}
+		holder.stop()
+		time.Sleep(time.Duration(s.deadline))
+		if lost := s.anyStatus().SlotsLost; lost > 0 {
+			t.Errorf("a deadline after a host has left, %d slots are lost", lost)
 		}
 	})
 }

@@ -26,7 +26,7 @@ func (s *Shelf) put(places group.List, upload io.Reader) error {
 	if err != nil {
 		return err
 	}
-	return s.fill(writers, func() error {
+	return s.fill(writers, forUploads, func() error {
 		for _, w := range writers {
 			if err := w.receive(upload); err != nil {
 				return err
@@ -157,7 +157,7 @@ func (s *Shelf) restore(place group.Place, head slot.Head, write func(io.Writer)
 	w := writers[0]
 	s.keep(place)
 	if w.empty {
-		err = s.fill(writers, func() error {
+		err = s.fill(writers, forSlots, func() error {
 			if err := w.markUnfinished(); err != nil {
 				return err
 			}
@@ -266,7 +266,7 @@ var errUnaccounted = fmt.Errorf("%w by bytes that no header and no line of the l
 
 // fill finds room for the slots whose places are empty, and gives it back if
 // write fails.
-func (s *Shelf) fill(writers []*writer, write func() error) error {
+func (s *Shelf) fill(writers []*writer, need need, write func() error) error {
 	empty := slices.DeleteFunc(slices.Clone(writers), func(w *writer) bool { return !w.empty })
 	if len(empty) == 0 {
 		return write() // even on a full disk
@@ -275,7 +275,7 @@ func (s *Shelf) fill(writers []*writer, write func() error) error {
 	for _, w := range empty {
 		room += spanOf(w.place)
 	}
-	release, err := s.store.space.reserveAfresh(room, forSlots)
+	release, err := s.store.space.reserveAfresh(room, need)
 	if err == nil {
 		defer release()
 		err = write()

@@ -34,6 +34,13 @@ func (s *Store) Free() int64 {
 	return max(0, s.space.room(onDisk, trash, forSlots)+trash.reclaimable)
 }
 
+// KeepForRepairs sets how many of the free bytes uploads must leave. Rebuilds may take them.
+func (s *Store) KeepForRepairs(bytes int64) {
+	s.space.mu.Lock()
+	defer s.space.mu.Unlock()
+	s.space.kept = bytes
+}
+
 // NoHoles reports whether the store takes no new slots because it has a limit, and its disk has
 // no sparse files. A write there also fills the gap before it, for which no room was reserved.
 func (s *Store) NoHoles() bool {
@@ -147,11 +154,12 @@ func (s *space) yieldToLoweredLimit() (removed bool) {
 }
 
 // need is what room is wanted for.
-type need bool
+type need uint8
 
 const (
-	forSlots  need = false
-	forUpkeep need = true // may use the slack
+	forSlots   need = iota
+	forUploads      // as for slots, but leaves what is kept for repairs
+	forUpkeep       // may use the slack
 )
 
 // space accounts for the disk. It counts what the file system says that each file takes, so sparse ranges
@@ -170,6 +178,7 @@ type space struct {
 	used      int64 // the sum of sizes
 	others    int64 // the host's own files, as they were at the start
 	reserved  int64 // for writes under way
+	kept      int64 // for repairs; see [Store.KeepForRepairs]
 	fullUntil time.Time
 	noHoles   bool
 	// overdraft is how far upkeep may go over a lowered limit, until the surplus
@@ -235,8 +244,9 @@ func (s *space) take(n int64, need need) (taken, hopeless bool) {
 	defer s.mu.Unlock()
 	trash := s.trash.totals()
 	room := s.room(onDisk, trash, need)
-	if room < n {
-		return false, room+trash.reclaimable < n
+	left := room + trash.reclaimable - n
+	if hopeless = left < 0 || need == forUploads && left < s.kept; hopeless || room < n {
+		return false, hopeless
 	}
 	s.reserved += n
 	return true, false
@@ -250,11 +260,11 @@ func (s *space) release(n int64) {
 
 // room returns the bytes that are free without emptying the trash.
 func (s *space) room(onDisk int64, trash trashTotals, need need) int64 {
-	if need == forSlots && s.noHoles {
+	if need != forUpkeep && s.noHoles {
 		return -trash.reclaimable // Emptying it would not help.
 	}
 	underLimit := s.limit - s.used - trash.bytes
-	if need == forSlots {
+	if need != forUpkeep {
 		underLimit -= s.slack()
 		onDisk -= maxSlack
 		if time.Now().Before(s.fullUntil) {
