@@ -105,6 +105,26 @@ func TestStoresThatComeAtOnceLeaveRoomForRepairs(t *testing.T) {
 	})
 }
 
+// B412: shelves that were rebuilt within a grace went to the trash when their holder came back, and filled every host.
+func TestShortOutagesLeaveRoomForRepairs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.limitSpace(14<<20, s.hosts...)
+		s.fill()
+		for _, h := range s.hosts[1:] {
+			h.stop()
+			time.Sleep(s.deadline.Grace() / 2)
+			s.start(h)
+			time.Sleep(s.deadline.Grace())
+		}
+		s.hosts[0].stop()
+		time.Sleep(time.Duration(s.deadline))
+		if lost := s.anyStatus().SlotsLost; lost > 0 {
+			t.Errorf("a deadline after a host has left, %d slots are lost", lost)
+		}
+	})
+}
+
 func TestALoweredSpaceFreesAShelfOfAGroupWithALostFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)

@@ -139,6 +139,8 @@ func (s *Service) Count(v *view.View) {
 		s.Catalog.SetProved(time.Now().Add(through - now.Real))
 	}
 	s.countUnfilled(v)
+	v.Room = v.MeasureRoom(s.Settings.Code)
+	v.Room.Largest = s.Catalog.LargestShelf()
 	v.Weigh()
 	v.Reach = reachInSwarm(v)
 	if v.Heard = v.HeardSince(s.Settings.Code.K); blind {
@@ -146,8 +148,7 @@ func (s *Service) Count(v *view.View) {
 	}
 	v.Witnessed = v.WitnessedSince(v.Generation.Witnesses)
 	v.TimeRival(s.Deadline, s.generation.Restoring())
-	v.Capacity, v.Room = v.Measure(s.Settings.Code), v.MeasureRoom(s.Settings.Code)
-	v.Room.Largest = s.Catalog.LargestShelf()
+	v.Capacity = v.Measure(s.Settings.Code)
 	v.Phase = s.scan.Update(v, now.Fair, s.trust.ScanSettings())
 	v.ScanAge = s.scan.Age(now.Fair)
 }

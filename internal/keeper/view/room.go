@@ -67,3 +67,10 @@ func (r Room) KeptOn(h *Host) int64 {
 	shelves := int64(math.Ceil(r.Reserve * float64(h.Shelves-h.Unfilled)))
 	return max(r.Shelf, r.Largest) + max(0, shelves-1)*r.Shelf
 }
+
+// forLosses returns the part of [Room.KeptOn] that is not for rebuilds within a grace either. If the silent host
+// comes back, those lie in the trash for a day. The rest is more than a storm rebuilds in its first grace.
+func (r Room) forLosses(h *Host) int64 {
+	kept := r.KeptOn(h)
+	return max(min(kept, r.Largest), kept-kept/4)
+}

@@ -83,7 +83,11 @@ func (s *search) hasRoom(h placement.Host) bool {
 	if s.need.Reason == seats.Misplaced && (h.Newcomer || h.Founder) {
 		return false // A good shelf can wait until the host has been here for a day.
 	}
-	return s.maySeat(h.Num) && s.host(h.Num).Free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
+	free := s.host(h.Num).Free
+	if s.need.Reason == seats.AtRisk { // Its status may not count the moves that it has just been given.
+		free -= s.host(h.Num).ForLosses + int64(s.rebuilders[h.Num].moves)*s.need.Bytes
+	}
+	return s.maySeat(h.Num) && free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
 }
 
 // maySeat reports false if a host has a seat in the group, or is mostly down, so that the loss would only

@@ -34,6 +34,7 @@ type Host struct {
 	Slow       bool    // in its answers or its link; it rebuilds only what nobody else can
 	MostlyDown bool    // it may answer now, but will soon be gone again
 	Orders     []Order // of the rebuilds that it has under way
+	ForLosses  int64   // bytes of its room that no shelf may take while that is only at risk
 
 	// The host's own report, as of a time.
 	Free        int64
