@@ -20,3 +20,5 @@ A keeper that is added, and not started within a grace, is warned of too.
 
 ## Attacked
 A tester who wrote none of the fix lost the catalog of a member and two plain keepers, on real processes, and started only one plain keeper again, whose disk then filled. `status` named the other, until it was started. All files were read.
+
+The tests' `firstWarning` now passes over this warning, since their network has keepers that never start. A second reader found its five tests as strict as before this fix: each fails if any other warning is put first.

@@ -18,3 +18,7 @@ A shelf that has been purged counts until the keeper restarts. A file that just 
 
 ## Tests
 `TestASwarmThatIsFullCanStillMoveItsLargestShelf` in `internal/keeper`.
+
+## Attacked
+By a tester of fixes, who wrote none of it. On real processes, 8 hosts of 40 MiB took three files with slots of 8 MiB, and then small ones until `put` was refused. A host with two of the large shelves was killed, and all healed in 6 s.
+The room could be taken in two other ways: [B410](b410-stores-at-once-took-the-room-for-repairs.md) and [B412](b412-short-outages-filled-the-hosts-with-trash.md).

@@ -17,3 +17,7 @@ That of B273.
 
 ## Tests
 `TestAHostThatIsMostlyDownGetsNoSeatForWhatItHasOfAShelf` in `keeper/repair/planner`.
+
+## Attacked
+A tester of fixes, who wrote none of it, repeated the first case on real processes. The host got no seat in eight brief returns, `status` counted the loss, and the file was whole 6 s after the host stayed.
+By reading, every search for a new host goes through `maySeat`, but a holder's repair in place does not. No new case was tried.

@@ -17,3 +17,6 @@ A silence that began before the step keeps its date, as other losses do: see [B1
 
 ## Tests
 `TestASilenceIsDatedByTheClockAsItIsNow` in `keeper/members`.
+
+## Attacked
+Only by reading, by a tester of fixes: no clock was set. It followed the keeper's other conversions of a steady time to milliseconds, and found none that is read as a date.

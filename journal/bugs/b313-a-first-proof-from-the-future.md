@@ -17,3 +17,6 @@ None.
 
 ## Tests
 `TestATimeIsDatedByTheClockAsItIsNow` in `keeper/recent`.
+
+## Attacked
+Only by reading, by a tester of fixes: no clock was set. A lead, not tried: the steady clock stops while a machine is suspended, so a proof from before that would be dated too late.

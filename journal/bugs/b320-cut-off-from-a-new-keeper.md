@@ -27,3 +27,7 @@ In `internal/keeper`, `TestAHostIsPassedOnAgainSoonAfterItWasPassed` fails witho
 ## Known issue
 A host that is cut off from its keeper is passed to another. If it is cut off from that one too, before it has proved its shelves there or while a reader's complaint is still being checked, its shelves are
 moved after five to ten minutes, though other keepers reach it. That costs repair traffic. No file is lost, and the host is not banned.
+
+## Attacked
+By a tester of fixes, who wrote none of it. On real processes with three keepers, a host was cut off from each new keeper a second or two after it was passed to it. It was passed 17 times in two and a half deadlines, and no seat moved.
+In another such run one of its slots was overwritten, and was repaired in 6 s. No host that lies was tried.

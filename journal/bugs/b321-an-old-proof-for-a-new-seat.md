@@ -19,4 +19,4 @@ None.
 `TestANewHostsProofIsKnownBeforeItsSeatIsWritten` in `keeper/repair` fails without the fix. The moment is so short that a run of the check which passes shows little: the same seed is in [its results](../../check/results.md#the-last-series).
 
 ## Attacked
-Not yet by anyone else.
+A tester of fixes, who wrote none of it, killed three hosts in turn on real processes, and ran `stat` without pause while their shelves moved. None of 193 answers about a new seat had a proof from before the kill. As the moment is short, that shows little.

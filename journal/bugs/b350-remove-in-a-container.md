@@ -22,3 +22,5 @@ Wherever no lease can be had, and on those file systems, `--remove` needs `--min
 ## Attacked
 A second tester of the clients, who wrote none of the fix, reran the case with and without the container, and the file was kept both times. So it was on ext4 when a writer held only a mapping.
 On an overlay that file was deleted (B424). A folder that was swapped for a link during the run led `--remove` out of its folder (B420). The tests of `bulk` pass as another user than root. FUSE and network file systems were not tried.
+
+A second reader checked the changed test. It keeps both of its old cases, and fails if writers are always, or never, taken to be ruled out, as root and as another user.

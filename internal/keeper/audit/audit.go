@@ -16,7 +16,7 @@ type hostAudit struct {
 	lastSource time.Duration                // see [Service.wasLastSource]
 	probeSoon  bool                         // it is to have an extra one
 	unanswered map[groups.Holding]slot.Seed // the seed that each shelf has yet to answer, if any
-	unrecorded map[groups.Holding]int64     // the losses that the catalog refused, with their dates in Unix milliseconds
+	unrecorded map[groups.Holding]int64     // the losses that the catalog refused, with their steady times in milliseconds
 }
 
 // Tick starts the challenges, checks of complaints and routine probes that are due.
