@@ -180,6 +180,9 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B393](b393-the-admins-word-went-by-the-wall-clock.md) | under a clock that was ahead, `end-wait` also gave up hosts that were lost later | fixed |
 | [B394](b394-a-refused-host-warned-at-every-try.md) | a refused copy of a host logged its warning at every try | fixed |
 | [B395](b395-a-cut-off-keeper-kept-its-stores.md) | a keeper that reached no host kept its share of the stores, and failed them | fixed |
+| [B410](b410-stores-at-once-took-the-room-for-repairs.md) | stores that came at once took the room that is kept for repairs | fixed |
+| [B411](b411-restarting-keepers-and-a-holder-with-holes.md) | while keepers kept restarting, a holder that could not fill its holes kept them | fixed |
+| [B412](b412-short-outages-filled-the-hosts-with-trash.md) | short outages filled every host with trash, and left no room for repairs | fixed |
 | [B420](b420-put-followed-a-link-made-after-its-walk.md) | `put --remove` followed a link that was made after its walk | fixed |
 | [B421](b421-stalled-connections-shut-a-gateway.md) | stalled connections shut everyone out of a gateway | fixed |
 | [B422](b422-put-repeated-a-spoiled-store.md) | `put` repeated a store that had left all the copies that it may | fixed |
