@@ -34,14 +34,15 @@ func checkRepaired(h *history, f *Finding) {
 	}
 }
 
-// mayLieBeside reports whether a slot may end on a host that has another of its file: there has been no
-// host for it for a deadline, so it could as well be missing, and stat has never given one host two seats.
+// mayLieBeside reports whether a slot may end on a host that has another of its file: for a deadline the swarm has been
+// short of hosts and had none for it, so it could as well be missing, and stat has never given one host two seats.
 func (h *history) mayLieBeside(p *placing, index int, end record.Span) bool {
 	seatsTwice := func(s record.Seats) bool {
 		hosts := slices.DeleteFunc(slices.Sorted(slices.Values(s.Hosts)), func(host string) bool { return host == "" })
 		return s.CID == p.cid && len(slices.Compact(hosts)) < len(hosts)
 	}
-	return end.Widen(h.run.Deadline, 0).Minus(h.noHostFor(p, index)).Length() == 0 && !slices.ContainsFunc(h.Seats, seatsTwice)
+	homeless := record.AtLeast(2, h.stopped, h.noHostFor(p, index))
+	return end.Widen(h.run.Deadline, 0).Minus(homeless).Length() == 0 && !slices.ContainsFunc(h.Seats, seatsTwice)
 }
 
 // wantClosed demands that gaps close within the deadline. It gives one account

@@ -274,6 +274,7 @@ var cases = []struct {
 	{"but not once one has joined", "repaired", func(s *story) { s.shortOfHosts(34).dies(69.9) }},
 	{"a slot's last copy lies beside another, and no host is free", "", func(s *story) { s.lastCopyBeside(119) }},
 	{"or one was, within the deadline", "repaired", func(s *story) { s.lastCopyBeside(121) }},
+	{"or n hosts are fit, and one of them has only a stray", "repaired", func(s *story) { s.lastCopyBeside(119, "d").gain("d", 2, 15) }},
 	{"or stat gives that host both seats", "repaired", func(s *story) { s.lastCopyBeside(119).seats(149, "b", "b", "c") }},
 	{"fewer than k survive", "", func(s *story) {
 		s.fault("a", 20, forGood, down)
@@ -919,12 +920,14 @@ func (s *story) dies(rebuilt float64) *story {
 	return s
 }
 
-// lastCopyBeside has a die while b has a stray of its slot, and the free hosts fill up at some time.
-func (s *story) lastCopyBeside(full float64) *story {
+// lastCopyBeside has a die while b has a stray of its slot, and the free hosts, but for some, fill up at some time.
+func (s *story) lastCopyBeside(full float64, but ...string) *story {
 	s.gain("b", 0, 15)
 	s.fault("a", 100, forGood, down)
 	for _, host := range []string{"d", "e", "x", "y", "z"} {
-		s.fault(host, full, forGood, record.Full)
+		if !slices.Contains(but, host) {
+			s.fault(host, full, forGood, record.Full)
+		}
 	}
 	return s
 }
