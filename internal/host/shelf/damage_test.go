@@ -37,6 +37,8 @@ func TestTheScrubFindsDamageAndARebuildClearsIt(t *testing.T) {
 		"a punched slot":      func(r *rig) { r.want(nil, r.shelf.file.Punch(SlotsAt, r.Slots[1].Offset)) },
 		"the list":            func(r *rig) { r.rot(r.listAt() + 9) },
 		"both heads":          func(r *rig) { r.rot(100); r.rot(page + 100) },
+		"a head, a version":   func(r *rig) { r.rot(int64(len(magicStem))); r.rot(page + 100) },
+		"both versions":       func(r *rig) { r.rot(int64(len(magicStem))); r.rot(page + int64(len(magicStem))) },
 		"the log":             func(r *rig) { r.want(nil, r.shelf.file.Punch(logAt, listsAt-logAt)); r.rot(r.bodyAt(1)) },
 		"a slot's first page": func(r *rig) { r.want(nil, r.shelf.file.Punch(SlotsAt+r.Slots[1].Offset, page)) },
 		"cut short":           func(r *rig) { r.want(nil, r.shelf.file.Truncate(r.bodyAt(1))) },

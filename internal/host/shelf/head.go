@@ -88,12 +88,8 @@ func decodeHead(p []byte) (h Head, ok bool) {
 }
 
 // ofLaterVersion reports whether a copy of a head that does not decode was written
-// by another program. If its hash is wrong too it may only have rotted, and then a
-// whole second copy is to be believed.
-func ofLaterVersion(p []byte, otherIsWhole bool) bool {
-	otherMagic := !bytes.HasPrefix(p, []byte(magic))
-	return bytes.HasPrefix(p, []byte(magicStem)) && (hasDigest(p) || otherMagic && !otherIsWhole)
-}
+// by another program. If its hash is wrong it has rotted, and its version means nothing.
+func ofLaterVersion(p []byte) bool { return bytes.HasPrefix(p, []byte(magicStem)) && hasDigest(p) }
 
 var headBuffers = sync.Pool{New: func() any { return new([headCopies][page]byte) }}
 
@@ -117,7 +113,7 @@ func readHead(r io.ReaderAt, id group.ShelfID) (Head, error) {
 			best, best.copy, found = h, i, true
 		}
 	}
-	if slices.ContainsFunc(undecoded, func(p []byte) bool { return ofLaterVersion(p, found) }) {
+	if slices.ContainsFunc(undecoded, ofLaterVersion) {
 		return Head{}, ErrUnknownVersion
 	} else if !found {
 		return Head{}, fmt.Errorf("%w: neither copy of its head is whole", ErrDamaged)
