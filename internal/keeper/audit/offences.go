@@ -75,7 +75,9 @@ func (s *Service) noteLie(h *catalog.Host, about group.ID, now time.Time) bool {
 // unban clears a host's offences, and turns a ban into being gone. Like any host that is gone,
 // it gets back the shelves that have not moved by proving them, or joins afresh if it has none.
 func (s *Service) unban(ctx context.Context, _ rpc.Caller, choice api.HostChoice) ([]identity.ID, error) {
-	punished := func(h catalog.Host) bool { return h.Standing == api.Banned || h.BanWaits() || h.Dismissed() }
+	punished := func(h catalog.Host) bool {
+		return h.Standing == api.Banned || h.Offences.Penalty(s.Deadline, time.Now()) >= judge.Dismissal
+	}
 	return s.changeChosen(ctx, choice, punished, "host unbanned by the admin", func(h *catalog.Host) {
 		if h.Standing == api.Banned {
 			h.Standing = api.Gone

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/groups"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -52,6 +53,33 @@ func TestALossIsDatedByTheClockAsItIsNow(t *testing.T) {
 		rec, _ := k.Catalog.Group(k.Rec.ID)
 		if age := time.Since(time.UnixMilli(rec.Faults[0].UnixMS)); age.Round(time.Second) != k.Settings.ProofPeriod() {
 			t.Errorf("the loss of a shelf that this keeper never proved is %v old", age)
+		}
+	})
+}
+
+// A host that is leaving is not made gone by its failed reads, but they keep it gone once it has been away.
+func TestUnbanLiftsADismissalFromBeforeTheHostWasGone(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		k := newRig(t)
+		stand := func(to api.Standing) {
+			time.Sleep(time.Second)
+			_, err := k.Catalog.UpdateHost(t.Context(), k.Host.Num, func(h *catalog.Host) error {
+				h.Standing, h.SinceMS = to, time.Now().UnixMilli()
+				return nil
+			})
+			check(t, err)
+		}
+		stand(api.Leaving)
+		for range judge.DismissAt {
+			check(t, k.RecordOffence(t.Context(), k.Host, judge.FailedRead, k.Rec.ID))
+		}
+		stand(api.Gone)
+		k.EditView(func(v *view.View) { v.Session = 1 })
+		_, err := k.unban(t.Context(), rpc.Caller{}, api.HostChoice{All: true})
+		check(t, err)
+		h, _ := k.Catalog.Host(k.Host.Num)
+		if _, dismissed := h.Offences.Dismissal(k.Deadline, time.Now()); dismissed {
+			t.Error("the host is still dismissed")
 		}
 	})
 }
