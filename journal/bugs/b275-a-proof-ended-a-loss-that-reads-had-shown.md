@@ -15,8 +15,12 @@ If the move's host has a failed read on its record, the keeper also reads a rand
 If that is not served, the move fails, and the loss keeps its date. The failure is no offence, since the keeper's own link may be the cause.
 
 ## Cost
-One read probe, of under a megabyte, for each move to such a host, until the admin unbans it. A host that trickles holds that move for a grace, as one that stalls on its first proof does.
+One read probe, of under a megabyte, for each move to such a host, unless it is dismissed or banned, and the admin unbans it. A host that trickles holds that move for a grace, as one that stalls on its first proof does.
 A host that withholds only some stripes may pass, and is then found again by its readers, as before.
 
 ## Tests
 `TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders` in `keeper`. The seed passes with the fix, and its trace shows such moves being refused.
+
+## Attacked
+By a tester who wrote none of it, on real processes. An honest host with one failed read on its record was the only free one for groups with files of 0 bytes to 3 MiB. A holder was killed, and all were whole again in 13 s, at a deadline of 60 s.
+Not tried: a host that trickles. `unban` clears only a host that is banned or dismissed, so after one or two failed reads the probe stays for good.

@@ -19,3 +19,7 @@ does not displace a sound holder. Keepers that never run for a minute still end 
 
 ## Tests
 `TestKeepersThatRestartInTurnShareTheTimeOfAScan` in `keeper/view`. With the fix, the seed's seats move twenty minutes after the scan began, and it passes.
+
+## Attacked
+By a tester who wrote none of it, on real processes. Three keepers went back to a backup and then restarted in turn, each every 7½ s, at a deadline of 60 s, and one of seven hosts was dead. All 14 files were whole after 46 s.
+In a second run three more hosts were paused until after the scan, and all were whole 10 s after they resumed. No file was denied, and each read back right. Not tried: a wrong clock.

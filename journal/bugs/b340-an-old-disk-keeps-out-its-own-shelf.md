@@ -19,4 +19,5 @@ None.
 `TestAHolderWithAnOldDiskRebuildsItsShelfWhenNoOtherHostIsFree` in `keeper`. On real processes the same case heals in 2 s.
 
 ## Attacked
-Not yet by anyone else.
+By a tester who wrote none of it, on real processes. The first case healed in 1 s. Then two runs of random churn, 48 steps in all, at 2 of 4 on five hosts: a host died, and up to two others got back a disk from any earlier step.
+Each step healed in 4 s at most, by `stat` and by the disks. Not tried: a host with no room for both shelves.

@@ -19,4 +19,5 @@ A host that starves its readers, and whose seats nobody could take, counts as go
 `TestADismissalEndsAfterADayThoughTheHostStillHasItsSeats` in `keeper`.
 
 ## Attacked
-Not yet by anyone else.
+By a tester who wrote none of it, on real processes. The first case passed: the host was good again after its day. One break: the fix also holds a host that earned its dismissal while it was leaving, and `unban` did not lift that
+([B401](b401-a-dismissal-that-unban-did-not-lift.md)). Not tried: a host that still starves its readers when the day ends.

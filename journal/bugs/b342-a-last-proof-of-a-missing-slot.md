@@ -19,4 +19,5 @@ None.
 `TestStatDatesNoProofOfASlotThatItsShelfLacks` in `keeper`.
 
 ## Attacked
-Not yet by anyone else.
+By a tester who wrote none of it, on real processes. The first case passed. Then `stat` was asked about 1,000 times in two minutes, while the holders of a lost file's three missing slots were killed, paused and had their shelves deleted,
+and the keeper restarted. It dated no proof of those slots after the damage.

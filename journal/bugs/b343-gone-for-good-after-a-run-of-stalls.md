@@ -20,4 +20,5 @@ A host that goes on stalling is good again once it has lost every shelf, where i
 `TestAHostThatStalledOnEveryShelfIsGoodAgainThoughItsSeatsCannotMove` in `keeper`.
 
 ## Attacked
-Not yet by anyone else.
+By a tester who wrote none of it, on real processes. The first case passed. Then a disk with 20 shelves stayed away for 55 deadlines in a swarm of n hosts. `status` counted and warned of all 20 slots from the third second on, and `stat` called no file whole,
+though the host's standing was `good` for most of that time. They healed once the disk was back. The host was never seen as `gone` in that run, so it tried the fix's cost more than the fix.
