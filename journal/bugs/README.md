@@ -180,6 +180,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B393](b393-the-admins-word-went-by-the-wall-clock.md) | under a clock that was ahead, `end-wait` also gave up hosts that were lost later | fixed |
 | [B394](b394-a-refused-host-warned-at-every-try.md) | a refused copy of a host logged its warning at every try | fixed |
 | [B395](b395-a-cut-off-keeper-kept-its-stores.md) | a keeper that reached no host kept its share of the stores, and failed them | fixed |
+| [B400](b400-a-rotten-version-byte.md) | a shelf with a rotten version byte was taken for a later version's | fixed |
+| [B401](b401-a-dismissal-that-unban-did-not-lift.md) | `unban` did not lift a dismissal that a host had earned while it was leaving | fixed |
 | [B410](b410-stores-at-once-took-the-room-for-repairs.md) | stores that came at once took the room that is kept for repairs | fixed |
 | [B411](b411-restarting-keepers-and-a-holder-with-holes.md) | while keepers kept restarting, a holder that could not fill its holes kept them | fixed |
 | [B412](b412-short-outages-filled-the-hosts-with-trash.md) | short outages filled every host with trash, and left no room for repairs | fixed |
