@@ -47,3 +47,21 @@ func swapForLink(t *testing.T, dir, name string) {
 		t.Error(err)
 	}
 }
+
+func TestALinkMadeAfterTheWalkDoesNotLeadToTheConfig(t *testing.T) {
+	for link, target := range map[string]string{"z": "own", "z/key": "../own/key"} {
+		dir := tree{"own/key": "a secret", "z/key": "a block"}.write(t)
+		config, err := os.Stat(filepath.Join(dir, "own/key"))
+		check(t, err)
+		sink := &memory{}
+		job := &Store{Sink: sink, Remove: true, Except: []os.FileInfo{config}, Skipped: func(string) {}, Report: func(Result) error { return nil }}
+		uploads := job.expand(t.Context(), dir)
+		check(t, os.RemoveAll(filepath.Join(dir, link)))
+		check(t, os.Symlink(target, filepath.Join(dir, link)))
+		job.storeAll(t.Context(), uploads, false)
+		if _, stored := sink.files.Load(cidOf("a secret")); stored {
+			t.Errorf("a link at %s had the config stored", link)
+		}
+		wantTree(t, filepath.Join(dir, "own"), tree{"key": "a secret"})
+	}
+}

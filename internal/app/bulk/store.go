@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -123,6 +124,8 @@ const separator = string(filepath.Separator)
 
 var errNotFollowed = errors.New("a link or a device in a folder is not stored, so a restore would lack it: store it by its own path, or move it out")
 
+var errReplaced = errors.New("it, or a folder above it, was replaced during this run: run this again")
+
 // expand returns the files that an argument stands for.
 func (s *Store) expand(ctx context.Context, path string) []upload {
 	if path == Stdin {
@@ -196,26 +199,64 @@ func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
 	return err
 }
 
-// open follows no link out of the folder that was walked. Whoever can write there may have made one since.
+// open follows no link in the folder that was walked. Whoever can write there may have made one since.
 func (u upload) open() (*os.File, error) {
 	if u.top == "" {
 		return os.Open(u.path)
 	}
-	return os.OpenInRoot(u.top, u.name)
+	folder, name, err := u.openFolder()
+	if err != nil {
+		return nil, err
+	}
+	defer folder.Close()
+	entry, err := folder.Lstat(name)
+	if err != nil {
+		return nil, err
+	} else if !entry.Mode().IsRegular() {
+		return nil, errReplaced
+	}
+	f, err := folder.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	if opened, err := f.Stat(); err != nil || !os.SameFile(entry, opened) {
+		f.Close()
+		return nil, cmp.Or(err, errReplaced)
+	}
+	return f, nil
 }
 
 // openFolder is [openFolderOf], with the care of [upload.open].
-func (u upload) openFolder() (root *os.Root, name string, err error) {
+func (u upload) openFolder() (folder *os.Root, name string, err error) {
 	if u.top == "" {
 		return openFolderOf(u.path)
 	}
-	top, err := os.OpenRoot(u.top)
-	if err != nil {
-		return nil, "", err
+	steps := strings.Split(u.name, "/")
+	folder, err = os.OpenRoot(u.top)
+	for ; err == nil && len(steps) > 1; steps = steps[1:] {
+		folder, err = descend(folder, steps[0])
 	}
-	defer top.Close()
-	root, err = top.OpenRoot(filepath.Dir(u.name))
-	return root, filepath.Base(u.name), err
+	return folder, steps[0], err
+}
+
+// descend opens a folder within another, which it closes. A root would follow a link that stays inside it.
+func descend(parent *os.Root, name string) (*os.Root, error) {
+	defer parent.Close()
+	entry, err := parent.Lstat(name)
+	if err != nil {
+		return nil, err
+	} else if !entry.IsDir() {
+		return nil, errReplaced
+	}
+	folder, err := parent.OpenRoot(name)
+	if err != nil {
+		return nil, err
+	}
+	if opened, err := folder.Stat("."); err != nil || !os.SameFile(entry, opened) {
+		folder.Close()
+		return nil, cmp.Or(err, errReplaced)
+	}
+	return folder, nil
 }
 
 // isStream reports whether the file can be read only once.
