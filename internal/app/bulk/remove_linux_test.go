@@ -93,3 +93,32 @@ func TestAFileThatIsMappedForWritingIsNotAtRest(t *testing.T) {
 		t.Errorf("a mapped file gave %v", err)
 	}
 }
+
+func TestAMappingIsFoundWhateverItsNameAndProtection(t *testing.T) {
+	for _, c := range []struct {
+		name              string
+		open, prot, flags int
+		want              bool
+	}{
+		{"a\nb", os.O_RDWR, unix.PROT_WRITE, unix.MAP_SHARED, true},
+		{"unlinked", os.O_RDWR, unix.PROT_WRITE, unix.MAP_SHARED, true},
+		{"protected for now", os.O_RDWR, unix.PROT_READ, unix.MAP_SHARED, true},
+		{"a reader's", os.O_RDONLY, unix.PROT_READ, unix.MAP_SHARED, false},
+		{"private", os.O_RDWR, unix.PROT_WRITE, unix.MAP_PRIVATE, false},
+	} {
+		dir := tree{c.name: "a"}.write(t)
+		path := filepath.Join(dir, c.name)
+		f, err := os.OpenFile(path, c.open, 0)
+		check(t, err)
+		defer f.Close()
+		mapped, err := unix.Mmap(int(f.Fd()), 0, 1, c.prot, c.flags)
+		check(t, err)
+		defer unix.Munmap(mapped)
+		if c.name == "unlinked" {
+			check(t, errors.Join(os.Link(path, path+"2"), os.Remove(path)))
+		}
+		if got := isMapped(f); got != c.want {
+			t.Errorf("%q: found %v", c.name, got)
+		}
+	}
+}

@@ -1,10 +1,12 @@
 package bulk
 
 import (
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -50,7 +52,7 @@ func hasWriter(f *os.File) bool {
 	}
 	links, _ := filepath.Glob("/proc/[0-9]*/fd/*") // The pattern is valid.
 	for _, link := range links {
-		if l, err := os.Lstat(link); err == nil && l.Mode()&fs.FileMode(unix.S_IWUSR) != 0 {
+		if canWrite(link) {
 			if target, err := os.Stat(link); err == nil && os.SameFile(info, target) {
 				return true
 			}
@@ -59,22 +61,53 @@ func hasWriter(f *os.File) bool {
 	return false
 }
 
-// isMapped searches /proc for a mapping through which f can be written.
+// isMapped searches /proc for a mapping through which f can be written. The device
+// and inode that it shows need not be those of Stat, so a mapping of our own tells them.
 func isMapped(f *os.File) bool {
-	info, err := f.Stat()
+	own, err := unix.Mmap(int(f.Fd()), 0, 1, unix.PROT_READ, unix.MAP_PRIVATE)
 	if err != nil {
-		return true
+		return err != unix.ENODEV // which says that nobody can map it
 	}
-	lists, _ := filepath.Glob("/proc/[0-9]*/maps") // The pattern is valid.
-	for _, list := range lists {
-		maps, _ := os.ReadFile(list) // The process may have ended, or be another user's.
-		for line := range strings.Lines(string(maps)) {
-			if head, path, ok := strings.Cut(strings.TrimSuffix(line, "\n"), " /"); ok && strings.Contains(head, "w-s ") {
-				if target, err := os.Stat("/" + path); err == nil && os.SameFile(info, target) {
-					return true
-				}
+	defer unix.Munmap(own)
+	var file string
+	for _, m := range mappingsOf("/proc/self") {
+		if fmt.Sprintf("%#x", m.from) == fmt.Sprintf("%p", own) {
+			file = m.file
+		}
+	}
+	processes, _ := filepath.Glob("/proc/[0-9]*") // The pattern is valid.
+	for _, process := range processes {
+		for _, m := range mappingsOf(process) {
+			// Its protection can change. Its link has the write bit if the file was opened for writing.
+			if m.file == file && m.shared && canWrite(fmt.Sprintf("%s/map_files/%x-%x", process, m.from, m.to)) {
+				return true
 			}
 		}
 	}
 	return false
+}
+
+func canWrite(link string) bool {
+	l, err := os.Lstat(link)
+	return err == nil && l.Mode()&fs.FileMode(unix.S_IWUSR) != 0
+}
+
+type mapping struct {
+	from, to uint64
+	shared   bool
+	file     string // device and inode
+}
+
+func mappingsOf(process string) (all []mapping) {
+	maps, _ := os.ReadFile(process + "/maps") // The process may have ended, or be another user's.
+	for line := range strings.Lines(string(maps)) {
+		if fields := strings.Fields(line); len(fields) > 5 {
+			from, to, _ := strings.Cut(fields[0], "-")
+			m := mapping{shared: strings.HasSuffix(fields[1], "s"), file: fields[3] + " " + fields[4]}
+			m.from, _ = strconv.ParseUint(from, 16, 64) // The kernel wrote them.
+			m.to, _ = strconv.ParseUint(to, 16, 64)
+			all = append(all, m)
+		}
+	}
+	return all
 }
