@@ -116,3 +116,27 @@ func TestASlowTransferDoesNotMakeWay(t *testing.T) {
 		}
 	})
 }
+
+func TestADownloadWaitsForNoBody(t *testing.T) {
+	for _, body := range []string{"Content-Length: 1", "Transfer-Encoding: chunked"} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &shelf{}
+			call := caller(t, New(s, Config{MaxDownloads: 1}))
+			request := fmt.Sprintf("GET /ipfs/%v HTTP/1.1\r\nHost: x\r\n", s.add([]byte("small")))
+			call(request + body + "\r\n\r\n")
+			synctest.Wait()
+			if status := <-call(request + "\r\n"); status != http.StatusOK {
+				t.Errorf("behind one with %q, a download got %d", body, status)
+			}
+		})
+	}
+}
+
+func TestHeadersHaveTenSecondsAtAGatewayThatIsNotFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call, began := caller(t, New(&shelf{}, Config{})), time.Now()
+		if status := <-call(unfinished); status == http.StatusOK || time.Since(began) != 10*time.Second {
+			t.Errorf("an unfinished request got %d after %v", status, time.Since(began))
+		}
+	})
+}

@@ -29,6 +29,9 @@ func (g *Gateway) fetch(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusNotModified)
 		return
 	}
+	if r.ContentLength != 0 {
+		w.Header().Set("Connection", "close") // Or the server would wait for the body before it answers, and hold the turn.
+	}
 	defer inTransfer(r)()
 	if !g.enter(w, r, g.downloads, client.Unavailable) {
 		return
