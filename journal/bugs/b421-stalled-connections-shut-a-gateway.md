@@ -25,3 +25,10 @@ and requests that wait in vain for a turn keep their places for five. A public g
 
 ## Tests
 `TestConnectionsThatStallOutsideATransferMakeWay` and `TestASlowTransferDoesNotMakeWay`, in `internal/app/gateway`.
+
+## Attacked
+By a tester of the fixes, who wrote none of them, on real processes.
+- Downloads of a small file that announced a body kept every turn, which this fix caused: B462.
+- Behind 1,100 uploads with no token and no body, or 1,100 callers that sent many requests and read nothing, an upload and a download took 3 s at most.
+- With B462's fix and 3,000 silent connections, a chunked upload that paused for 3 s at a time came whole. So did two downloads of 6 MB that paused for 2.5 s, and a short range.
+- The change to `TestUnfinishedRequestsAreBoundedInNumberAndSize` left no test of the ten seconds for headers. `TestHeadersHaveTenSecondsAtAGatewayThatIsNotFull` is now that test.

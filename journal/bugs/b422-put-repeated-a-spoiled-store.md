@@ -17,3 +17,7 @@ Such a file fails before its timeout, as it did when it was stored alone. A stor
 
 ## Tests
 `TestAStoreThatWasSpoiledIsNotMadeAgain` in `internal/app/bulk`, and `TestAStoreThatHostsKeepSpoilingLeavesFewCopies` in `internal/keeper`.
+
+## Attacked
+By a tester of the fixes, who wrote none of them, mostly by reading: the error reaches `put` from a store alone, from a batch and after a timeout, and keeps its code. With `ErrSpoiled` taken out, the keeper's test fails.
+No way was found to spoil a store on real processes, so the fix has still not been seen at work there.

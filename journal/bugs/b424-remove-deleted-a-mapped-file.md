@@ -17,3 +17,9 @@ Only the processes that `put` may look at are searched, so another user's mappin
 
 ## Tests
 `TestAFileThatIsMappedForWritingIsNotAtRest`, in `internal/app/bulk`. It shows this bug only where it may mount an overlay.
+
+## Attacked
+By a tester of the fixes, who wrote none of them, on a real overlay and on ext4.
+- Three kinds of mapping were still missed on the overlay: B461. A private mapping rightly does not keep a file.
+- A file was deleted while it was mapped directly in the overlay's upper folder, whose use the kernel leaves undefined.
+- Where `put` gets no lease (another user's file, and no `CAP_LEASE`), a mapping is not looked for on any file system, and with `--min-age 1m` an old mapped file was deleted. There `--remove` asks for a `--min-age`, as the operators' guide says.
