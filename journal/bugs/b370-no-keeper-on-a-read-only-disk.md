@@ -13,12 +13,12 @@ The index cuts its files to their sound length whenever it is opened, and an err
 Such an index finds the files that it has, and takes no list (`catalog/index`). A miss in it is never sure. Once a test write passes, it opens its files again and cuts them.
 
 ## Cost
-A keeper whose index has the wrong owner stays up, unfit for work, where it exited. It still exits if the index's files are missing and cannot be made, or if over 131,072 of its files
-have no run on the disk and one cannot be written. Those two were seen in the code, and not run.
+A keeper whose index has the wrong owner stays up, unfit for work, where it exited.
 
 ## Tests
 `TestAnIndexOnAReadOnlyDiskFindsFilesAndTakesListsOnceItCan` in `keeper/catalog/index` fails without the fix. With it, the keeper of the first case served reads, named the cause, and stored again once the disk was writable.
 So did one member of three, under load.
 
 ## Attacked
-Only by its author so far.
+By a tester who wrote none of the fix, on real processes. A keeper still exited if its index lacked its files, or a run: see [B440](b440-no-keeper-whose-index-lacks-a-file-on-a-read-only-disk.md).
+With that fixed too, one member of three had a read-only index while stores went on, and was then left alone. It served all 33 files, and denied none: before the disk came back, after it, and after a kill.

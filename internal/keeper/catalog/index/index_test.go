@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -301,6 +303,40 @@ func TestAnIndexOnAReadOnlyDiskFindsFilesAndTakesListsOnceItCan(t *testing.T) {
 	tr.wantAll("afterwards")
 	tr.must(tr.Close())
 }
+
+func TestAnIndexThatLacksFilesOpensOnAReadOnlyDisk(t *testing.T) {
+	for _, pattern := range []string{"*", "rows", "headers", "*.run"} {
+		t.Run(pattern, func(t *testing.T) {
+			dir := t.TempDir()
+			fsys := &struct{ disk.FS }{disk.Dir(dir)}
+			tr := newTrial(t, fsys, 9)
+			tr.fill()
+			tr.must(tr.Close())
+			paths, _ := filepath.Glob(filepath.Join(dir, pattern))
+			for _, path := range paths {
+				tr.must(os.Remove(path))
+			}
+
+			fsys.FS = noNewFiles{disk.ReadOnly(dir)}
+			tr.reopen(fsys)
+			if tr.missing() == 0 || tr.Complete() || tr.Probe() == nil {
+				t.Error("it claims to be sound")
+			}
+
+			fsys.FS = disk.Dir(dir)
+			tr.must(tr.Probe())
+			tr.addAgain()
+			tr.must(tr.Close())
+			tr.reopen(fsys)
+			tr.wantAll("afterwards")
+			tr.must(tr.Close())
+		})
+	}
+}
+
+type noNewFiles struct{ disk.FS }
+
+func (noNewFiles) Create(string) (disk.File, error) { return nil, syscall.EROFS }
 
 func TestLookUpsMissNothingWhileRunsComeAndGo(t *testing.T) {
 	tr := newTrial(t, disk.Dir(t.TempDir()), 9)

@@ -47,12 +47,26 @@ func openFiles(fsys disk.FS) (rows, headers disk.File, err error) {
 func openOrCreate(fsys disk.FS, name string) (disk.File, error) {
 	f, err := fsys.Open(name)
 	if disk.IsMissing(err) {
-		return fsys.Create(name)
+		if f, err = fsys.Create(name); err != nil {
+			return unmade{err: err}, nil
+		}
 	}
 	return f, err
 }
 
-// load makes the pointers that no run has, and stops at a list that it cannot read.
+// unmade stands for a file that could not be created, until [Index.Probe] creates it.
+// It has the methods that an index calls while it takes no lists.
+type unmade struct {
+	disk.File
+	err error
+}
+
+func (u unmade) ReadAt([]byte, int64) (int, error) { return 0, u.err }
+func (u unmade) Truncate(int64) error              { return u.err }
+func (u unmade) Sync() error                       { return u.err }
+func (u unmade) Close() error                      { return nil }
+
+// load makes the pointers that no run has, and stops at a list that it cannot read or has no room for.
 func (x *Index) load() (err error) {
 	headers, history := readHeaders(x.headers)
 	if err := x.openRuns(history); err != nil {
@@ -62,11 +76,12 @@ func (x *Index) load() (err error) {
 	for i, c := range headers {
 		var list group.List
 		if x.end.rows >= inRuns {
-			if list, err = x.rows.list(heldList{c.hash, x.end.rows, c.files}); err != nil {
+			if list, err = x.rows.list(heldList{c.hash, x.end.rows, c.files}); err == nil {
+				err = x.spill()
+			}
+			if err != nil {
 				x.log.Error("the end of the index is damaged; it will be rebuilt from the shelves", "lists", len(headers)-i, "err", err)
 				return nil
-			} else if err := x.spill(); err != nil {
-				return err
 			}
 		}
 		x.enter(c, list)
