@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -49,11 +50,19 @@ func learnedFile(configPath string) string { return configPath + ".keepers" }
 // RootsFile holds the roots that a client knows to be their files' own.
 func RootsFile(configPath string) string { return configPath + ".roots" }
 
-// ClientFiles returns a config and the files that a client keeps beside it, by the name given and by the one that links lead to.
-func ClientFiles(configPath string) []string {
-	files := []string{configPath, learnedFile(configPath), RootsFile(configPath)}
-	if target, err := filepath.EvalSymlinks(configPath); err == nil {
-		files = append(files, learnedFile(target), RootsFile(target))
+// ClientFiles returns a config and the files that a client keeps beside it, by the name given and by each that links lead to.
+func ClientFiles(configPath string) (files []string) {
+	const mostLinks = 255
+	for range mostLinks {
+		files = append(files, configPath, learnedFile(configPath), RootsFile(configPath))
+		target, err := os.Readlink(configPath)
+		if err != nil {
+			break
+		} else if !filepath.IsAbs(target) {
+			folder, _ := filepath.Split(configPath)
+			target = folder + target // Not cleaned, as the folder may be a link, and the target begin with "..".
+		}
+		configPath = target
 	}
 	return files
 }

@@ -19,4 +19,5 @@ None.
 `e2e/testdata/files.txtar` fails without the fix. With it, the first case left all three files.
 
 ## Attacked
-Only by its author so far.
+By a tester who wrote none of the fix, on real processes. The files were left with a link to a link to the config, with a link to its folder, and with the folder stored together with another.
+Those beside a link in the middle of a chain were taken: see [B443](b443-remove-took-the-files-beside-a-link-in-a-chain.md).
