@@ -125,6 +125,24 @@ func TestShortOutagesLeaveRoomForRepairs(t *testing.T) {
 	})
 }
 
+func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		stop(s.spare...)
+		s.awaitIndexed(s.f)
+		holder := s.holders[0]
+		s.limitSpace(3*ownGroup/int64(s.code.K)/2, holder) // a slot and a half
+		s.overwrite(holder, s.shelvesOn(holder)[0], shelf.SlotsAt, make([]byte, slot.Align))
+		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
+		time.Sleep(time.Duration(s.deadline))
+		var err error
+		if s.anyStatus().SlotsLost > 0 {
+			err = errors.New("the slot is still lost after a deadline")
+		}
+		knownbug.Shows(t, "B441", err)
+	})
+}
+
 func TestALoweredSpaceFreesAShelfOfAGroupWithALostFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)

@@ -19,4 +19,5 @@ None. A host without room for the copy had none for the rebuilt slot either. As 
 `TestNothingIsSetAsideBeyondTheLimit` in `host/shelf` fails without the fix. With it, the first case stayed at 22 MiB, and B205's own case still healed within 9 s.
 
 ## Attacked
-Only by its author so far.
+By a tester who wrote none of the fix, on real processes. With a spare host, the overwritten shelf of a host that had no room was healed within a deadline. Without one, a damaged slot on such a host stays lost: see [B441](b441-a-full-host-cannot-repair-its-own-slot.md).
+A purge makes the same copy, and still goes over the limit: see [B442](b442-a-purge-goes-over-the-limit-while-it-copies.md).

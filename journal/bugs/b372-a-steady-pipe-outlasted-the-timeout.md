@@ -19,4 +19,5 @@ Such a reader misses the last lines of a command that was cut short. The command
 `TestAPipeThatTakesEachLinePromptlyIsNotWaitedForWithoutEnd` in `internal/app/bulk` fails without the fix. With it, the first case ended after 11.6 s.
 
 ## Attacked
-Only by its author so far.
+By a tester who wrote none of the fix, on real processes. With `--timeout 5s` and a list of 100,000 lines, both outputs went to one pipe that took 4 KiB every 7 ms.
+`verify --json` ended after 15.7 s and `get` after 6.5 s, both with exit status 4. Nothing was found.

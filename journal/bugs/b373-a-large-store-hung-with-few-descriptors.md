@@ -18,4 +18,5 @@ With n = 48, large files need a limit of 96, even those that the swarm already h
 `TestALargeStoreWithTooFewDescriptorsSaysSoAtOnce` in `client` fails without the fix. With it, the first case ended at once with that message, and still passed under 48.
 
 ## Attacked
-Only by its author so far.
+By a tester who wrote none of the fix, on real processes with n = 24, storing five large files and fifty small ones at once. Under `ulimit -n 47` it failed with that message, and under 50 all were stored.
+Under 48 some small files failed with `too many open files`, as up to 32 files are open beside the connections. Nothing hung. The gateway was not tried.

@@ -1,10 +1,12 @@
 package shelf
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -67,6 +69,23 @@ func TestAPurgeFreesNothingIfTheDiskHasNoRoomForTheCopy(t *testing.T) {
 	r.want(ErrFull, r.shelf.Purge(r.List(1), r.shelf.PurgeNonce(r.List(1))))
 	r.wantSlots(0, 1)
 	wantFiles(t, fsys, 1)
+}
+
+func TestAPurgeStaysWithinTheLimit(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 900_000).putAll().prove(0, 1)
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+	limit := fsys.Used() * 5 / 4
+	r = r.restart(fsys, Options{Space: limit})
+	var over error
+	fsys.SetHook(func(disktest.Op) error {
+		if used := fsys.Used(); used > limit {
+			over = fmt.Errorf("%d bytes are used, of %d", used, limit)
+		}
+		return nil
+	})
+	r.want(nil, r.shelf.Purge(r.List(1), r.shelf.PurgeNonce(r.List(1))))
+	knownbug.Shows(t, "B442", over)
 }
 
 // Room for the first slot could be had only by removing a purged one.
