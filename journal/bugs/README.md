@@ -190,6 +190,10 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B422](b422-put-repeated-a-spoiled-store.md) | `put` repeated a store that had left all the copies that it may | fixed |
 | [B423](b423-uploads-crowd-a-gateways-slow-uplink.md) | uploads at once crowd each other out of a gateway's slow uplink | **open** |
 | [B424](b424-remove-deleted-a-mapped-file.md) | on an overlay, `put --remove` deleted a file that was mapped for writing | fixed |
+| [B440](b440-no-keeper-whose-index-lacks-a-file-on-a-read-only-disk.md) | a keeper whose index lacked a file ended at once on a read-only disk | fixed |
+| [B441](b441-a-full-host-cannot-repair-its-own-slot.md) | a damaged slot on a nearly full host is not repaired without a spare host | **open** |
+| [B442](b442-a-purge-goes-over-the-limit-while-it-copies.md) | a purge takes a host over its `--space` while it copies | **open** |
+| [B443](b443-remove-took-the-files-beside-a-link-in-a-chain.md) | `put --remove` took the files beside a link in the middle of a chain | fixed |
 | [B460](b460-link-inside-the-folder.md) | `put --remove` followed a link that stayed inside its folder, even to the config | fixed |
 | [B461](b461-mappings-that-were-missed.md) | on an overlay, `put --remove` still missed some writers' mappings | fixed |
 | [B462](b462-download-waits-for-a-body.md) | downloads that announced a body kept a gateway's turns | fixed |
