@@ -108,6 +108,20 @@ func TestAHostThatGoesSilentAtEachReadIsReplacedInTime(t *testing.T) {
 	})
 }
 
+// The host's silences are too short to be downtime, and too few for it to be mostly silent.
+func TestAHostThatStallsReadsAndIgnoresSomePingsIsReplacedInTime(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f, host, front := s.sealedFile()
+		time.Sleep(2 * s.deadline.Grace()) // A keeper that is new to a host times its reads in another way.
+		front.breakLink(outages(35*time.Second, 25*time.Second))
+		api.Echo.Handle(front.Server, func(context.Context, rpc.Caller, rpc.None) (rpc.None, error) { return rpc.None{}, nil })
+		front.onRead(func(ctx context.Context, _ rpc.Caller) error { <-ctx.Done(); return ctx.Err() })
+		s.complainOf(f, 0, host)(0)
+		s.must(s.refilledInTime(f, time.Now().Add(-s.deadline.ProbeInterval()), host)) // A complaint can take that long to come.
+	})
+}
+
 // refusePingsOf has a host fail the pings of each keeper for which cut reports true.
 func (f front) refusePingsOf(cut func(identity.ID) bool) {
 	api.Prove.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {

@@ -282,7 +282,8 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 }
 
 // readWhileUp makes the first read of a check. If that fails during a silence, it is made again as soon as the host
-// answers, a few times, and away is the length of those silences. Package members counts them, and they must not count twice.
+// answers, a few times, and away is the wait between those reads. Package members counts that, and it must not count twice.
+// The time for which a read is open always counts, or a host could hold each for its whole limit by ignoring a few pings.
 // A host that is mostly silent gets no further read, or it could serve only when it answered a ping.
 func (s *Service) readWhileUp(ctx context.Context, num group.HostNum, req api.ReadProbeRequest) (result api.Finding, away time.Duration) {
 	for began, reads := time.Now(), 1; ; reads++ {
@@ -290,7 +291,7 @@ func (s *Service) readWhileUp(ctx context.Context, num group.HostNum, req api.Re
 		if result = probe.Read.Run(ctx, s.Node, req); result == api.Served || result == api.Wrong {
 			return result, away
 		}
-		up := s.uptimeOf(num)
+		failed, up := time.Now(), s.uptimeOf(num)
 		if result == api.Unreachable && up.answering && up.present {
 			pause.For(ctx, 3*s.Deadline.Prompt()) // for its pings to show whether it has just gone down
 			up = s.uptimeOf(num)
@@ -301,7 +302,7 @@ func (s *Service) readWhileUp(ctx context.Context, num group.HostNum, req api.Re
 		silence := up.absent - before.absent
 		if !up.answering || up.monitor != before.monitor || up.mostlySilent || silence == 0 {
 			return result, away
-		} else if away += silence; reads == readsPerCheck || time.Since(began)-away >= req.Within {
+		} else if away += min(silence, time.Since(failed)); reads == readsPerCheck || time.Since(began)-away >= req.Within {
 			return result, away
 		}
 	}
