@@ -220,6 +220,106 @@ func TestAFileInTheTrashIsFoundThoughABackupListsOnlyOthersOfItsGroup(t *testing
 	}
 }
 
+// forgetInTrash leaves the keeper running on a backup that lists only the first of two files in a group. The last slots
+// of the second are in the trash of the hosts that it returns, which are off. Prepare is called before they hand them over.
+func forgetInTrash(t *testing.T, prepare func(s stored, key *identity.Self)) (s stored, key *identity.Self, old []*node) {
+	s.swarm = newSwarm(t)
+	first, key := s.put(1000), s.network.Keeper()
+	restore := s.backup(s.keeper)
+	s.f = s.put(1000)
+	s.holders = s.awaitWhole(s.f)
+	if s.shelfOf(first, 0) != s.shelfOf(s.f, 0) {
+		t.Fatal("the files are in different groups")
+	}
+	s.addHosts(2 * s.code.N)
+	prepare(s, key)
+	old = s.holders[:s.code.K]
+	s.handOver(old...)
+	off := slices.DeleteFunc(s.hostsBut(), func(h *node) bool { return len(s.filesOn(h, ".shelf"))+len(s.filesOn(h, ".trash")) == 0 })
+	stop(off...)
+	stop(s.keeper)
+	s.removeKey(key, off...)
+	restore()
+	s.start(s.keeper)
+	time.Sleep(time.Duration(s.deadline))
+	s.endWait()
+	return s, key, old
+}
+
+func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, _, old := forgetInTrash(t, func(s stored, _ *identity.Self) {
+			stop(s.keeper) // which has the group sealed
+			s.start(s.keeper)
+			for i, h := range s.holders {
+				s.awaitSealed(h, s.shelfOf(s.f, i))
+			}
+		})
+		var readable atomic.Bool
+		for _, h := range old {
+			h.leaving = true // or their seats in the backup would bring the shelves back
+			s.start(h)
+			front := s.putFrontOn(h)
+			api.DescribeTrashed.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
+				if !readable.Load() {
+					return api.Description{}, rpc.Errorf(rpc.Unavailable, "permission denied")
+				}
+				return api.DescribeTrashed.Do(ctx, front.client, front.real, id)
+			})
+		}
+		time.Sleep(time.Duration(s.deadline))
+		readable.Store(true)
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitFile(s.f)
+	})
+}
+
+// Repair reads the listed file from the trash and moves the seats before the hosts have shown their shelves.
+func TestUnsealedTrashComesBackThoughItsSeatsHaveMovedFirst(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, _, old := forgetInTrash(t, func(stored, *identity.Self) {})
+		var willing atomic.Bool
+		for _, h := range old {
+			h.leaving = true
+			s.start(h)
+			front := s.putFrontOn(h)
+			api.Inventory.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, req api.InventoryRequest) ([]api.Holding, error) {
+				if !willing.Load() {
+					return nil, rpc.Errorf(rpc.Busy, "not yet")
+				}
+				return api.Inventory.Do(ctx, front.client, front.real, req)
+			})
+		}
+		time.Sleep(time.Duration(s.deadline))
+		willing.Store(true)
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitFile(s.f)
+	})
+}
+
+func TestAFileInUnsealedTrashUnderARevokedLabelIsFoundThoughABackupListsOthers(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, key, old := forgetInTrash(t, func(s stored, key *identity.Self) {
+			for i, h := range s.holders[:s.code.K] {
+				label, err := s.describe(h, s.shelfOf(s.f, i)).Label.Peek()
+				s.must(err)
+				label.Mark = s.markOf(h)
+				label.Mark.Revision++
+				_, err = askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(key, label))
+				s.must(err)
+			}
+		})
+		s.revoke(key.ID())
+		for _, h := range old {
+			h.leaving = true
+			s.start(h)
+		}
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitFile(s.f)
+		s.awaitWarning(s.f.cid.String())
+	})
+}
+
 func TestAFileThatARemovedKeySealedIsReadFromTrashThatDoesNotComeBack(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)

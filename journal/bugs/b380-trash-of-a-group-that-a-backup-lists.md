@@ -23,4 +23,8 @@ Junk that a removed key sealed, and that is still in the trash, is kept again af
 `TestAFileInTheTrashIsFoundThoughABackupListsOnlyOthersOfItsGroup`, `TestAFileThatARemovedKeySealedIsReadFromTrashThatDoesNotComeBack` and `TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack` in `keeper`.
 
 ## Attacked
-Only by its author. In a rerun of each case above, and in one with 30 kills of the hosts and the keeper, every file was read. All were repaired but those under a revoked key ([B250](b250-revoked-while-hosts-were-away.md)).
+By its author: in a rerun of each case above, and in one with 30 kills of the hosts and the keeper, every file was read. All were repaired but those under a revoked key ([B250](b250-revoked-while-hosts-were-away.md)).
+
+By a tester who wrote none of it, on real processes. With both heads overwritten in the trash of two hosts of four, after a restore and after a lost catalog, every file was repaired. So it was when the shelves had moved twice since the backup.
+Trash with fewer than k sound heads was not tried. Three cases broke it: trash that was unreadable at first ([B470](b470-trash-that-was-unreadable-at-first.md)),
+unsealed trash under a revoked label ([B471](b471-unsealed-trash-under-a-revoked-label.md)), and in a test, seats that moved before the first inventory ([B472](b472-seat-moved-before-the-first-inventory.md)).

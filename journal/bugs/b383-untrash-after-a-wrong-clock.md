@@ -19,4 +19,6 @@ One more file. It does not help if the folder was read-only, is an older copy, o
 `TestOrdersToUntrashRiseThoughTheClockGoesBackAndTheCatalogIsLost` in `admin`.
 
 ## Attacked
-Only by its author, who reran the case.
+Its author reran the case.
+A tester who wrote none of it then ran, once on real processes: a number a year ahead written in the file, then random bytes in the file, then a lost catalog and four orders at once. The shelf came back each time. No clock was changed.
+A file that cannot be parsed is replaced without a word.

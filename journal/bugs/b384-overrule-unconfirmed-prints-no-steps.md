@@ -19,4 +19,6 @@ None. Its JSON has `announced`, as that of `keeper remove` has.
 `TestOverrulingAChangeOfMembersPrintsTheSteps` in `cli`.
 
 ## Attacked
-Only by its author, who reran the case.
+Its author reran the case.
+A tester who wrote none of it then ran each of these once on real processes, with the hosts paused. After SIGINT it printed the steps and exited 4. With `--json` a timeout gave `"announced":false` and the error.
+After SIGKILL neither that run nor the next printed them, but `put` and `status` said to copy `keeper.toml` and restart. That made the swarm store again in all three runs.

@@ -59,7 +59,9 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		return false, nil // It will soon have its seat.
 	}
 	shown, err := describe(ctx, h.Peer, held.Shelf)
-	if errors.Is(err, groups.ErrRevoked) && held.Trashed && !known {
+	// A revoked label makes no spare, so only the host's first inventory asks for an unsealed shelf, or it could never stay dropped.
+	if errors.Is(err, groups.ErrRevoked) && held.Trashed &&
+		(!known || len(shown.Places) == 0 && !s.View().HasShown(h.Num) && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
 		return recorded, s.bringBack(ctx, h, held.Shelf) // Its files cannot be listed, but are then read and warned of.
 	} else if errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound || err != nil && known {
 		return recorded, nil

@@ -21,7 +21,8 @@ import (
 // list loses files only in a new generation or by a strike, so most trash is compared once in a generation.
 func (s *Service) mayHaveMore(h catalog.Host, shelf group.ShelfID) bool {
 	_, known := s.Catalog.Group(shelf.Group)
-	return !known || !s.View().HasShown(h.Num) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
+	_, unread := s.unreadTrash.Load(h.Num)
+	return !known || unread || !s.View().HasShown(h.Num) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
 }
 
 // extrasInTrash is [Service.extrasOf] for a shelf in the trash. It counts only the files that the shelf serves, since its list

@@ -49,6 +49,7 @@ type comparison struct {
 	places   int                // in all of those
 	unread   []catalog.Unlisted // what is recorded of the shelves that could not be compared
 	err      error              // why the first of those could not
+	missed   bool               // some of those are in the trash
 	oldest   uint64             // the lowest generation of any shelf's label
 	growing  bool               // some places should join a list, and may not have yet
 	onRecord bool               // the catalog had room for all that is still unlisted
@@ -79,6 +80,11 @@ func (s *Service) recordComparison(ctx context.Context, c *comparison, h catalog
 		return nil
 	}
 	all, err := s.recordExtras(ctx, h, c)
+	if c.missed {
+		s.unreadTrash.Store(h.Num, nil)
+	} else if err == nil && all {
+		s.unreadTrash.Delete(h.Num)
+	}
 	if err == nil && !all {
 		// Whether a file is listed must not depend on room that strangers can fill.
 		slices.SortFunc(c.extras, func(a, b extras) int { return cmp.Compare(len(b.Kept), len(a.Kept)) })
@@ -134,6 +140,7 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	if err != nil {
 		ofAnother := func(u catalog.Unlisted) bool { return u.Host != h.Num || u.Shelf != held.Shelf }
 		c.unread = append(c.unread, slices.DeleteFunc(s.Catalog.UnlistedIn(held.Shelf.Group), ofAnother)...)
+		c.missed = c.missed || held.Trashed
 		if _, refused := errors.AsType[*rpc.Error](err); refused && held.Trashed {
 			return nil // Otherwise one bad file in the trash would fail every inventory.
 		}

@@ -95,7 +95,8 @@ func (s *Service) endRebuild(ctx context.Context, mv *move) {
 	if mv.seated != nil || s.View().Ours(mv.Shelf.Group) { // Otherwise the group's new keeper takes the rebuild over.
 		node.Ask(ctx, s.Node, s.Deadline.Grace(), api.EndRebuild, mv.to.Peer, mv.Shelf)
 	}
-	if mv.seated != nil && !mv.inPlace() && s.View().Host(mv.Holder).Reachable() {
+	// A host that has yet to show its shelves may have this one in its trash, and its inventory would pass over a recorded spare.
+	if v := s.View(); mv.seated != nil && !mv.inPlace() && v.Host(mv.Holder).Reachable() && v.HasShown(mv.Holder) {
 		s.groups.NoteSpare(ctx, mv.Holder, mv.Shelf)
 	}
 	if mv.seated != nil {
