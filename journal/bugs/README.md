@@ -199,3 +199,6 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B460](b460-link-inside-the-folder.md) | `put --remove` followed a link that stayed inside its folder, even to the config | fixed |
 | [B461](b461-mappings-that-were-missed.md) | on an overlay, `put --remove` still missed some writers' mappings | fixed |
 | [B462](b462-download-waits-for-a-body.md) | downloads that announced a body kept a gateway's turns | fixed |
+| [B470](b470-trash-that-was-unreadable-at-first.md) | trash that was unreadable at a host's first inventory was never compared again | fixed |
+| [B471](b471-unsealed-trash-under-a-revoked-label.md) | files in unsealed trash under a revoked label were denied after a restore | fixed |
+| [B472](b472-seat-moved-before-the-first-inventory.md) | unsealed trash was not brought back if repair moved its seat first | fixed |
