@@ -47,10 +47,10 @@ const maxScanGraces = 4
 
 // limit returns how long a generation's scan may last. Those that follow each other closely share their
 // time, from when the catalog last found that it was behind, or keepers that kept restarting would never end one.
-// So do keepers that restart in turn, within a generation that went back. Each still gives the hosts in reach a fifth of a grace.
+// So do keepers that restart in turn, within one generation. Each still gives the hosts in reach a fifth of a grace.
 func (s *Scan) limit(g catalog.Generation, grace time.Duration) time.Duration {
 	beganMS := g.LossMS
-	if g.WentBack && beganMS != 0 {
+	if beganMS != 0 {
 		beganMS = max(beganMS, s.joinedMS)
 	}
 	used := time.Duration(max(0, beganMS-max(g.FirstLossMS, g.BehindMS))) * time.Millisecond

@@ -176,3 +176,31 @@ func TestKeepersThatRestartInTurnShareTheTimeOfAScan(t *testing.T) {
 		}
 	}
 }
+
+// Hosts that answer pings and never show their shelves hold any scan up for its whole time.
+func TestHostsThatShowNoShelvesDoNotHoldUpEachKeeperThatRestarts(t *testing.T) {
+	const began = 1000 * time.Hour
+	grace := network.Deadline.Grace()
+	for _, c := range []struct {
+		name     string
+		age      time.Duration // of the generation when the keeper comes to it
+		seats    int           // of each such host
+		waitOver bool
+		want     Phase
+	}{
+		{"just after a start from disks", 0, 5, false, Scanning},
+		{"long after it, while those hosts may hide a group", maxScanGraces * grace, 5, false, Waiting},
+		{"long after it, if they held nothing", maxScanGraces * grace, 0, false, Complete},
+		{"long after the wait has ended", 1000 * grace, 5, true, Complete},
+	} {
+		k := network.Code.K
+		v := viewOf(false, int64(150+k*c.seats), hosts{count: 30, seats: 5, heard: true}, hosts{count: k, seats: c.seats})
+		g, ms := &v.Generation, began.Milliseconds()
+		g.LossMS, g.FirstLossMS, g.Wait.Over, v.Counted = ms, ms, c.waitOver, began+c.age
+		var scan Scan
+		scan.Update(v, 0, network)
+		if got := scan.Update(v, grace/2, network); got != c.want {
+			t.Errorf("%s: the phase is %d, want %d", c.name, got, c.want)
+		}
+	}
+}
