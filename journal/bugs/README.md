@@ -196,6 +196,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B441](b441-a-full-host-cannot-repair-its-own-slot.md) | a damaged slot on a nearly full host is not repaired without a spare host | **open** |
 | [B442](b442-a-purge-goes-over-the-limit-while-it-copies.md) | a purge takes a host over its `--space` while it copies | **open** |
 | [B443](b443-remove-took-the-files-beside-a-link-in-a-chain.md) | `put --remove` took the files beside a link in the middle of a chain | fixed |
+| [B450](b450-hosts-that-show-no-shelves-hold-up-each-restarted-keeper.md) | while keepers restarted in turn, k hosts that showed no shelves stopped all repair | fixed |
 | [B460](b460-link-inside-the-folder.md) | `put --remove` followed a link that stayed inside its folder, even to the config | fixed |
 | [B461](b461-mappings-that-were-missed.md) | on an overlay, `put --remove` still missed some writers' mappings | fixed |
 | [B462](b462-download-waits-for-a-body.md) | downloads that announced a body kept a gateway's turns | fixed |
