@@ -2,11 +2,13 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -130,4 +132,21 @@ func TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders(t *testing.T) {
 			s.awaitWhole(f)
 		})
 	}
+}
+
+func TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, quorumtest.Deadline, false)
+		cheat := s.awaitWhole(s.put(3 << 20))[0]
+		stop(cheat)
+		s.awaitWarning("oldest loss")
+		s.putFrontOn(s.start(cheat)).proxy.Behave(liar.Conduct{Vice: liar.Trickle})
+		var hidden error
+		for end := time.Now().Add(time.Duration(s.deadline)); hidden == nil && time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+			if s.anyStatus().SlotsLost == 0 {
+				hidden = errors.New("the loss is no longer counted")
+			}
+		}
+		knownbug.Shows(t, "B279", hidden)
+	})
 }

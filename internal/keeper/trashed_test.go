@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -268,6 +269,11 @@ func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
 			})
 		}
 		time.Sleep(time.Duration(s.deadline))
+		var denied error
+		if err := s.client.Get(t.Context(), s.f.cid, new(bytes.Buffer)); client.CodeOf(err) == client.NotFound {
+			denied = err
+		}
+		knownbug.Shows(t, "B470", denied)
 		readable.Store(true)
 		time.Sleep(time.Duration(s.deadline))
 		s.awaitFile(s.f)
