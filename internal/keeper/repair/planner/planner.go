@@ -79,6 +79,7 @@ type rebuilder struct {
 	asOf       time.Time // a status from before this is out of date
 	spareSince time.Time // since when the host has reported spare capacity
 	moves      int       // under way, from this planner
+	released   int       // moves that have ended since the status whose room is known
 	extra      *Move     // the one of those that is extra
 
 	failures        int       // in a row
@@ -109,7 +110,7 @@ func (b *rebuilder) noteStatus(h *Host, firstCall bool, beat time.Duration) {
 	if h.Spare <= 0 || b.spareSince.IsZero() || h.AsOf.Sub(b.asOf) > 4*beat {
 		b.spareSince = h.AsOf
 	}
-	if b.spare, b.asOf = h.Spare, h.AsOf; !firstCall && h.AsOf.Sub(b.spareSince) < 2*beat {
+	if b.spare, b.asOf, b.released = h.Spare, h.AsOf, 0; !firstCall && h.AsOf.Sub(b.spareSince) < 2*beat {
 		b.spare = 0
 	}
 }
@@ -179,6 +180,7 @@ func (p *Planner) Dispatch(now time.Time, s Swarm, queue []seats.Need) (moves []
 func (p *Planner) Release(now time.Time, mv *Move, spare int) {
 	if b := &p.rebuilders[mv.To]; !mv.released {
 		b.moves, b.spare, b.asOf, mv.released = b.moves-1, spare, now, true
+		b.released++
 		if b.spareSince = (time.Time{}); b.extra == mv {
 			b.extra = nil
 		}

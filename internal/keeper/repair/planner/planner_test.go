@@ -537,3 +537,32 @@ func TestAHolderDoesNotKeepItsHolesWhileTheKeeperKeepsRestarting(t *testing.T) {
 		}
 	}
 }
+
+// B491: shelves that were finished between two statuses all counted on the same room.
+func TestEarlyRebuildsCountUntilTheirHostHasReportedItsRoom(t *testing.T) {
+	w := newWorld(25, 10)
+	w.storm, w.hosts[25].Free, w.hosts[25].ForLosses = true, 1300, 1000
+	var queue []seats.Need
+	for id := range w.groups {
+		queue = append(queue, seats.Need{Shelf: group.ShelfID{Group: id}, Holder: 1, Reason: seats.AtRisk, Bytes: 100})
+	}
+	rebuild := func() (n int) {
+		for range 10 {
+			var moves []*Move
+			moves, queue = w.Dispatch(w.now, w.swarm(), queue)
+			for _, mv := range moves {
+				w.Release(w.now, mv, 2)
+			}
+			n += len(moves)
+		}
+		return n
+	}
+	if n := rebuild(); n != 3 {
+		t.Fatalf("a host with room for 3 was given %d", n)
+	}
+	w.wait(w.deadline.Beat())
+	w.hosts[25].Free = 1200
+	if n := rebuild(); n != 2 {
+		t.Errorf("once it had reported room for 2, it was given %d", n)
+	}
+}

@@ -84,8 +84,8 @@ func (s *search) hasRoom(h placement.Host) bool {
 		return false // A good shelf can wait until the host has been here for a day.
 	}
 	free := s.host(h.Num).Free
-	if s.need.Reason == seats.AtRisk { // Its status may not count the moves that it has just been given.
-		free -= s.host(h.Num).ForLosses + int64(s.rebuilders[h.Num].moves)*s.need.Bytes
+	if b := &s.rebuilders[h.Num]; s.need.Reason == seats.AtRisk { // Its status may not count its latest moves.
+		free -= s.host(h.Num).ForLosses + int64(b.moves+b.released)*s.need.Bytes
 	}
 	return s.maySeat(h.Num) && free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
 }
