@@ -143,6 +143,28 @@ func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
 	})
 }
 
+// A host that is away for over a grace is replaced, and its own shelves then keep their room in the trash for a day.
+func TestOutagesOfOverAGraceLeaveRoomForRepairs(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.limitSpace(14<<20, s.hosts...)
+		s.fill()
+		for _, h := range s.hosts[1:] {
+			h.stop()
+			time.Sleep(2 * s.deadline.Grace())
+			s.start(h)
+			time.Sleep(s.deadline.Grace())
+		}
+		s.hosts[0].stop()
+		time.Sleep(time.Duration(s.deadline))
+		var err error
+		if s.anyStatus().SlotsLost > 0 {
+			err = errors.New("slots are lost a deadline after a host has left")
+		}
+		knownbug.Shows(t, "B490", err)
+	})
+}
+
 func TestALoweredSpaceFreesAShelfOfAGroupWithALostFile(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)

@@ -171,3 +171,15 @@ func TestARepairTakesAWorsePlaceBeforeOneMoreNewcomer(t *testing.T) {
 	}
 	w.wantOneMoveTo(t, 25) // There is no older host.
 }
+
+// B411 shortened a holder's time for old holes. A slow one still has a turn, unless the deadline is just ahead.
+func TestASlowHolderOfOldHolesHasATurn(t *testing.T) {
+	for _, age := range []time.Duration{16 * time.Minute, 10 * time.Hour} {
+		w := newWorld(25, 1)
+		w.hosts[1].Member, w.hosts[1].Reachable = true, true
+		seats.AddHoles(w.groups[group.ID{}], 0, []int64{0}, w.now.Add(-age).UnixMilli())
+		if took, _ := w.timeToHeal(25, lie{ending: Abandoned}); took < w.deadline.Move() || took > w.deadline.Move()+w.deadline.Beat() {
+			t.Errorf("with holes %v old, another host was asked after %v", age, took)
+		}
+	}
+}
