@@ -22,4 +22,5 @@ The figure follows the shelves that the swarm has. So it is too small until the 
 `TestUploadsLeaveTheRoomThatIsKeptForRepairs` in `internal/host`. `TestStoresThatComeAtOnceLeaveRoomForRepairs` in `internal/keeper` failed in 6 runs of 10 without the fix, and in none of 20 with it.
 
 ## Attacked
-Not yet by anyone else.
+By a tester of fixes, who wrote none of this one. On real processes, the 60 clients put their files into an empty swarm, and in another run into one with three keepers. The fullest host was killed, and both healed in 6 s.
+Not tried: a crowd of files that are each larger than any shelf so far, and hosts of an earlier version.

@@ -20,4 +20,11 @@ A shelf with old holes may be moved after one step, where its holder would have 
 `TestAHolderDoesNotKeepItsHolesWhileTheKeeperKeepsRestarting` in `keeper/repair/planner`. Two tests there of the holder's two graces dated their holes in 1970. They now date them at their start, and pass with and without the fix.
 
 ## Attacked
-Not yet by anyone else. A lead, from reading: holes that could not be filled until after the deadline, a holder that always says that it is busy, and keepers that never last two graces.
+By a tester of fixes, who wrote none of this one, and was the second reader of the two changed tests. The first case was run again on real processes, and healed in 6 s. The rest was measured on the planner alone.
+
+A slow honest holder can now lose a seat that has old holes. At the default deadline, a new keeper gives it 10 minutes for holes up to 5 minutes old, 5 for those of 10 minutes, and about 95 s for those of 14 minutes or more.
+Just before the deadline that falls further, to 20 s at 29 minutes. Another host is then asked beside it, and the first to pass its proof has the seat. One abandoned repair counts as failing, whoever's link was at fault.
+So the two tests do ask less than they did. The change was kept: a steady keeper would have asked another host already for holes of that age, and a holder that is slow cannot be told from one that stalls.
+`TestASlowHolderOfOldHolesHasATurn` now holds what is left for old holes.
+
+A lead, from reading, which was not run: holes that could not be filled until after the deadline, a holder that always says that it is busy, and keepers that never last two graces.
