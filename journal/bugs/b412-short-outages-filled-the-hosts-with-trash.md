@@ -24,3 +24,4 @@ The outages still cost their traffic and their trash. Stores wait while that tra
 ## Attacked
 By a tester of fixes, who wrote none of this one, on real processes. With shelves of 1 MiB and twelve freezes it healed in 5 s. With shelves of 256 KiB the overshoot broke P4:
 [B491](b491-small-early-rebuilds-took-the-room-for-losses.md), which is fixed. Freezes of over a grace still fill every host: [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md).
+A lead, from reading: during a scan a lost shelf counts as only at risk (`duringScan`), so in a full swarm its rebuild may wait for the scan to end.

@@ -11,9 +11,10 @@ The planner took a host's room from its last ping, less the moves that were unde
 
 ## Fix
 Moves that have ended count too, until a status comes that is newer than the host's last move (`released` in `planner/planner.go`). The two cases then healed in 5 s and 13 s.
+With three keepers, the first case still left a slot lost, since each counts only its own moves. So each takes the others to have made as many. That case then healed in 5 s and 6 s, in two runs.
 
 ## Cost
-A host that is nearly full may wait a beat for its next early rebuild. Each keeper counts only its own moves, and takes each to be as large as the shelf in hand, so the rule is still not exact.
+A host that is nearly full may wait a beat for its next early rebuild. The rule is still an estimate: each keeper may give a host one shelf on the same status, and takes every move to be as large as the shelf in hand. Only the host could make it exact, as it does for uploads.
 
 ## Tests
 `TestEarlyRebuildsCountUntilTheirHostHasReportedItsRoom` in `keeper/repair/planner`.

@@ -565,4 +565,9 @@ func TestEarlyRebuildsCountUntilTheirHostHasReportedItsRoom(t *testing.T) {
 	if n := rebuild(); n != 2 {
 		t.Errorf("once it had reported room for 2, it was given %d", n)
 	}
+	w.wait(w.deadline.Beat()) // This status gives priority to the first keeper of three.
+	w.among, w.hosts[25].Free = 3, 1600
+	if n := rebuild(); n != 2 {
+		t.Errorf("one keeper of three took %d of the room for 6", n)
+	}
 }

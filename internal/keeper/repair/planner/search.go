@@ -84,8 +84,8 @@ func (s *search) hasRoom(h placement.Host) bool {
 		return false // A good shelf can wait until the host has been here for a day.
 	}
 	free := s.host(h.Num).Free
-	if b := &s.rebuilders[h.Num]; s.need.Reason == seats.AtRisk { // Its status may not count its latest moves.
-		free -= s.host(h.Num).ForLosses + int64(b.moves+b.released)*s.need.Bytes
+	if b := &s.rebuilders[h.Num]; s.need.Reason == seats.AtRisk { // Its status may not count the latest moves, of any keeper.
+		free -= s.host(h.Num).ForLosses + int64((b.moves+b.released)*max(s.Planners, 1))*s.need.Bytes
 	}
 	return s.maySeat(h.Num) && free >= s.need.Bytes && !s.rebuildsInGroup(h.Num)
 }
