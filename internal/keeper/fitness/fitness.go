@@ -78,9 +78,12 @@ func (s *Service) review(v *view.View) {
 // tryWaking takes the work back. It first pings some hosts, since a keeper that has no hosts of
 // its own would not notice that its links are still cut.
 func (s *Service) tryWaking(ctx context.Context) error {
-	hosts := s.View().SampleBySeats(node.Rand, linkSample, isGood)
-	// This is stricter than the third that made the keeper give up, so that it does not flap.
-	if missed := s.missed(ctx, hosts); 8*missed > len(hosts) {
+	v := s.View()
+	hosts := v.SampleBySeats(node.Rand, linkSample, isGood)
+	// An eighth is stricter than the third that made the keeper give up, so that it does not flap. But if all keepers
+	// rest, all have work, and a few hosts must not keep this one from taking over from those that can do nothing.
+	missed, allRest := s.missed(ctx, hosts), slices.Contains(v.Working, v.Self)
+	if 3*missed > len(hosts) || 8*missed > len(hosts) && !allRest {
 		return rpc.Errorf(rpc.Unavailable, "%d of %d hosts are still out of reach", missed, len(hosts))
 	}
 	s.Log.Info("this keeper can work again, and takes back its share")
