@@ -20,4 +20,5 @@ A member whose data is damaged starts that much later. An error that lasts longe
 `TestALoneMemberKeepsItsDataThroughAReadErrorThatPasses` in `keeper/catalog/quorum` fails without the fix. With it, the member kept its catalog in all three first cases, and when reads of its log failed.
 
 ## Attacked
-By nobody but its author.
+By another tester, on real processes. A lone member met three seconds of errors in `mmap`, locks, `stat`, and listing and opening its log, and errors in every second or third read, listing, open or `stat`.
+It was also stopped or killed while it read again. It kept its catalog each time. One of three members, with read errors that outlasted its wait, took the catalog from another. Every file was read. Errors that outlast a lone member's wait were not tried.

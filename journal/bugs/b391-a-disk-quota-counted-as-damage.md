@@ -19,4 +19,4 @@ None.
 `TestAFullDiskIsNotTakenForADamagedOne` in `keeper/catalog/quorum` has the quota as a case, which fails without the fix. With it, the first case kept its catalog.
 
 ## Attacked
-By nobody but its author.
+By another tester, on real processes, with errors in syncs and seeks and a folder that was read-only as a lone member's etcd started, and with a quota on the founder of three. No catalog was set aside, and every file was read.

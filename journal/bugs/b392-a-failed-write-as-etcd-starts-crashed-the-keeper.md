@@ -19,4 +19,4 @@ A keeper whose etcd finds damage as it starts now starts itself again, where it 
 `TestAnEtcdThatFailsAsItStartsLosesItsDiskOnlyIfThatIsDamaged` in `keeper/catalog/quorum` crashes without the fix. With it, the first cases had no panic, and stores were taken again once the error had passed.
 
 ## Attacked
-By nobody but its author.
+By another tester, on real processes, with failed syncs and seeks on a lone member, and a full disk and a quota on the founder of three. No keeper panicked. Each started itself again, and stores were taken.

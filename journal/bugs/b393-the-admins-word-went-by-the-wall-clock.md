@@ -20,4 +20,5 @@ One write for each such host. The mark replaces a field of the generation's reco
 With the fix, the first case refused the store, and took it after another `end-wait`.
 
 ## Attacked
-By nobody but its author.
+By another tester, on real processes, with right clocks. `end-wait` was run while five of six hosts were paused, while they were gone, just after one of three keepers died, and just after a lone keeper restarted.
+All hosts were then up, five died, and five new keys came. Each time the store was refused, and taken after another `end-wait`.

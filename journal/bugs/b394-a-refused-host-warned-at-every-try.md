@@ -18,4 +18,4 @@ None.
 `TestAHostThatIsRefusedSaysSoUntilItHasJoined` in `internal/host` fails without the fix. With it, the copy in the first case warned once.
 
 ## Attacked
-By nobody but its author.
+By another tester, on real processes. A copy and its original were each refused in turn, and each joined once the other was killed. Each refusal was logged once, and `host status` dropped its warning after the join.
