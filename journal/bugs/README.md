@@ -204,5 +204,6 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B470](b470-trash-that-was-unreadable-at-first.md) | trash that was unreadable at a host's first inventory was never compared again | **partly fixed** |
 | [B471](b471-unsealed-trash-under-a-revoked-label.md) | files in unsealed trash under a revoked label were denied after a restore | fixed |
 | [B472](b472-seat-moved-before-the-first-inventory.md) | unsealed trash was not brought back if repair moved its seat first | fixed |
+| [B480](b480-a-few-hosts-kept-fit-keepers-resting.md) | a few hosts kept fit keepers resting, so one with a full disk kept its work | fixed |
 | [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **open** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
