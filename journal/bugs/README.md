@@ -153,7 +153,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B341](b341-a-dismissal-never-ended.md) | a dismissal never ended for a host whose seats could not move | fixed |
 | [B342](b342-a-last-proof-of-a-missing-slot.md) | `stat` gave a fresh last proof for a slot that its host did not have | fixed |
 | [B343](b343-gone-for-good-after-a-run-of-stalls.md) | a host that had stalled on all its shelves stayed gone for good | fixed |
-| [B344](b344-two-hosts-wait-for-each-other.md) | two hosts that have taken each other's seats never hand their old shelves over | **open** |
+| [B344](b344-two-hosts-wait-for-each-other.md) | two hosts that have taken each other's seats never hand their old shelves over | **partly fixed** |
 | [B350](b350-remove-in-a-container.md) | in a container, `put --remove` deleted a file that was open for writing | fixed |
 | [B351](b351-connections-fill-a-gateway.md) | a flood of connections took a gateway past its bound on memory | fixed |
 | [B352](b352-a-download-waits-for-a-body.md) | a download that announced a body kept its turn for ever | fixed |

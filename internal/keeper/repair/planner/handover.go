@@ -2,6 +2,7 @@ package planner
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -14,7 +15,8 @@ import (
 // hand that shelf over first, and if it cannot, to keep both.
 type strays struct {
 	of      map[group.ID]map[group.HostNum]stray
-	waiting map[group.ShelfID]bool // lost shelves that can go only to such a host
+	waiting map[group.ShelfID]bool  // lost shelves that can go only to such a host
+	beside  map[group.ShelfID]stray // for a seat that was lately given to such a host, its other shelf
 }
 
 type stray struct {
@@ -49,6 +51,7 @@ func (l *strays) prune(before time.Time, needs []seats.Need) {
 		maps.DeleteFunc(hosts, func(_ group.HostNum, old stray) bool { return old.seen.Before(before) })
 		return len(hosts) == 0
 	})
+	maps.DeleteFunc(l.beside, func(_ group.ShelfID, old stray) bool { return old.seen.Before(before) })
 	if len(l.waiting) == 0 {
 		return
 	}
@@ -75,6 +78,20 @@ func (l *strays) blocking(host group.HostNum, shelf group.ShelfID) *group.ShelfI
 	return &group.ShelfID{Group: shelf.Group, Index: l.of[shelf.Group][host].index}
 }
 
+// closesRing reports whether a host's stray would come to wait for itself, if the host took a seat. A shelf
+// that is rebuilt beside a stray is no successor until that stray has gone, so none in a ring is ever handed over.
+func (l *strays) closesRing(host group.HostNum, seat group.ShelfID) bool {
+	old, ok := l.of[seat.Group][host]
+	for range len(l.beside) {
+		if !ok || old.index == seat.Index {
+			break
+		} else if old, ok = l.beside[group.ShelfID{Group: seat.Group, Index: old.index}]; ok && old.index == seat.Index {
+			return true
+		}
+	}
+	return false
+}
+
 // afterHandover looks for a host that is ruled out only by its stray shelf, and returns a move that begins
 // with that shelf's handover. exists reports whether there is such a host to wait for. It is a last resort,
 // since a handover otherwise waits until the group is whole.
@@ -96,8 +113,16 @@ func (s *search) afterHandover(limits placement.Limits) (mv *Move, exists bool) 
 		old := known[h.Num]
 		return blocked(h) && (!old.stuck || s.now.Sub(old.seen) > s.deadline.Grace())
 	}
-	if h, ok := s.drawIdle(limits, worthTrying); ok {
-		return &Move{Need: need, To: h.Num, Limits: limits, Stray: s.strays.blocking(h.Num, need.Shelf)}, true
+	closesRing := func(num group.HostNum) bool { return s.strays.closesRing(num, need.Shelf) }
+	kinds := []func(placement.Host) bool{worthTrying}
+	if slices.ContainsFunc(slices.Collect(maps.Keys(known)), closesRing) { // Such a host is drawn last.
+		kinds = slices.Insert(kinds, 0, func(h placement.Host) bool { return worthTrying(h) && !closesRing(h.Num) })
+	}
+	for _, kind := range kinds {
+		if h, ok := s.drawIdle(limits, kind); ok {
+			s.strays.beside[need.Shelf] = stray{index: known[h.Num].index, seen: s.now}
+			return &Move{Need: need, To: h.Num, Limits: limits, Stray: s.strays.blocking(h.Num, need.Shelf)}, true
+		}
 	}
 	return nil, s.exists(limits, worthTrying)
 }

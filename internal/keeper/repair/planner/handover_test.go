@@ -55,3 +55,32 @@ func TestHealingWaitsForAHandoverOnlyWhenNoOtherHostIsFree(t *testing.T) {
 		t.Errorf("after the handover, %d wait", w.AwaitingHandover())
 	}
 }
+
+// Host 25 has the first seat's old shelf, and takes the second seat. Every other free host but 40 has the second's.
+func TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree(t *testing.T) {
+	for _, otherFree := range []bool{true, false} {
+		w := newWorld(40, 1)
+		id := group.ID{0}
+		note := func(host group.HostNum, index int) {
+			mv := &Move{To: host}
+			mv.Shelf.Group = id
+			w.NoteStray(w.now, mv, index)
+		}
+		note(25, 0)
+		for i := 26; i <= 40; i++ {
+			note(group.HostNum(i), 1)
+			w.hosts[i].Reachable = false
+		}
+		note(40, 7)
+		w.hosts[1].Member, w.hosts[1].Reachable, w.hosts[2].Member, w.hosts[2].Reachable = true, true, false, false
+		w.NoteHandover(w.wantOneMoveTo(t, 25))
+
+		w.hosts[1].Member, w.hosts[1].Reachable = false, false
+		for i := 26; i <= 40; i++ {
+			w.hosts[i].Reachable = i < 40 || otherFree
+		}
+		if mv := w.next(time.Second); mv == nil || mv.Shelf.Index != 0 || (mv.To == 40) != otherFree {
+			t.Errorf("with another host free (%v), the move is %+v", otherFree, mv)
+		}
+	}
+}

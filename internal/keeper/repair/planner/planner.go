@@ -121,7 +121,7 @@ func New(d settings.Deadline, rng *rand.Rand) *Planner {
 	return &Planner{
 		deadline: d, rng: rng,
 		histories: map[group.ShelfID]*history{},
-		strays:    strays{of: map[group.ID]map[group.HostNum]stray{}, waiting: map[group.ShelfID]bool{}},
+		strays:    strays{beside: map[group.ShelfID]stray{}, of: map[group.ID]map[group.HostNum]stray{}, waiting: map[group.ShelfID]bool{}},
 	}
 }
 
