@@ -93,6 +93,7 @@ class Copy:
     def __init__(self):
         self.surely = self.maybe = self.speck = 0
         self.state, self.first, self.removals = "gone", None, []
+        self.left = {}  # the group that it was in at each removal
         self.twice = []  # if the host has had it in several groups at once: (time, the groups that it then had it in)
 
 
@@ -190,6 +191,7 @@ class World:
                     copy.surely &= ~span(before["t0"], self.end + 1)
                     copy.maybe &= span(0, look["t"])
                     copy.removals.append((before["t0"], look["t"], state, fault))
+                    copy.left[look["t"]] = copy.group
                     if fault and fault["effect"] == "speck":
                         copy.speck |= span(before["t0"], self.end)
                 if copy.state != "ok":
@@ -586,7 +588,7 @@ class Judge:
                     self.cases[30] += 1
                     for a, b, state, fault in copy.removals:
                         # What is left of a try that never reached all n hosts was not acknowledged.
-                        if not fault and a > ack and len(w.placings[cid, copy.group]) == w.n:
+                        if not fault and a > ack and len(w.placings[cid, copy.left[b]]) == w.n:
                             elsewhere = any((c.maybe | c.speck) & span(a, b) for h, c in copies.items() if h != host)
                             asked = [42] * bool(w.may[host, "leaving"] & span(a, b)) + [43] * bool(w.may["any", "purge"] & span(a, b))
                             self.hold([30, 11] + asked, elsewhere and state == "gone", f"{host} at {b // 5 * 5:.0f}: a slot is {state}",

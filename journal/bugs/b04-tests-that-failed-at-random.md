@@ -21,7 +21,7 @@ the race detector on starved cores, and the drill's flood starved the drill's ow
 | `TestFindNeverMissesAFileThatIsBeingIndexed` | Its reader loops for ever once its writer has failed. It hung in a run where other tests' writes timed out | The loop ends with the failure |
 | `TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas` | It was committed before the fix that it tests | That fix |
 | `TestAnExtraRebuildKeepsNoFirstOneAway` | Its helpers demanded the class of a first rebuild of every read, so it failed if the extra rebuild read before the test ended | They demand of each rebuild its own class |
-| `TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` | The product: [B344](b344-two-hosts-wait-for-each-other.md) | See there |
+| `TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` | The product: [B344](b344-two-hosts-wait-for-each-other.md) | Partly: see there. It still fails about once in 1,600 runs |
 | `quorum` and `catalog` | Real etcd with the shortest timers elects no leader, or commits too late, on starved cores | `make race` runs them after the other packages |
 
 No limit, timing or seed was changed.

@@ -26,7 +26,8 @@ To let such a shelf be a successor would end the wait, but the rule is what keep
 None.
 
 ## Tests
-`TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree` in `planner` fails without the fix.
+`TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree` in `planner` fails without the fix. With it, the keeper's test above failed once in 1,600 runs, by a ring in which one host had two strays.
+Nobody else has attacked the fix, and it has not been run on real processes.
 Expected failure: `TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver` in `keeper`.
 
 ## Known issue
