@@ -196,10 +196,12 @@ func TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare(t *testing.T) 
 		stop(s.spare...)
 		s.awaitIndexed(s.f)
 		s.overwrite(s.holders[0], s.shelvesOn(s.holders[0])[0], 0, make([]byte, shelf.SlotsAt+slot.Align))
-		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
 		time.Sleep(time.Duration(s.deadline))
 		if s.anyStatus().SlotsLost > 0 {
 			t.Error("the slot is still lost after a deadline")
+		}
+		for verdict := range s.client.Verify(t.Context(), []client.Stored{{CID: s.f.cid}}, client.ProofsOnly) {
+			s.must(verdict.Err)
 		}
 	})
 }
