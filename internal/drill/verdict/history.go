@@ -30,6 +30,7 @@ type history struct {
 	unwatched record.Spans // that, or every keeper was blind
 	unordered record.Spans // that, or the catalog refused writes: no keeper could order a move
 	stopped   record.Spans // that, or fewer than n hosts were fit: no group could be made whole
+	storeless record.Spans // that, or fewer than n were fit and prompt: no store could be taken
 
 	placings map[string][]*placing // by root
 	acks     []ack                 // earliest first
@@ -138,7 +139,7 @@ func (h *history) absent(keeper string) record.Spans {
 // setClock stops the repair clock while no keepers could order a move or no
 // host could take one, and for a grace afterwards.
 func (h *history) setClock() {
-	var absent, useless, unfit []record.Spans
+	var absent, useless, unfit, unfitOrSlow []record.Spans
 	var noWrites record.Spans
 	for _, k := range h.members {
 		absent = append(absent, h.absent(k))
@@ -149,14 +150,16 @@ func (h *history) setClock() {
 	}
 	for _, host := range h.hosts {
 		unfit = append(unfit, h.unfit(host))
+		unfitOrSlow = append(unfitOrSlow, h.unfit(host).Plus(h.under(host, record.Slow)))
 	}
 	majority := len(h.members)/2 + 1
 	h.noQuorum = record.AtLeast(len(h.members)-majority+1, absent...).Prolong(h.grace)
 	allBlind := record.AtLeast(max(len(h.keepers), 1), useless...)
-	tooFewHosts := record.AtLeast(max(len(h.hosts)-h.run.N+1, 1), unfit...)
+	tooMany := max(len(h.hosts)-h.run.N+1, 1)
 	h.unwatched = h.noQuorum.Plus(allBlind.Prolong(h.grace))
 	h.unordered = h.unwatched.Plus(noWrites.Prolong(h.grace))
-	h.stopped = h.unordered.Plus(tooFewHosts.Prolong(h.grace))
+	h.stopped = h.unordered.Plus(record.AtLeast(tooMany, unfit...).Prolong(h.grace))
+	h.storeless = h.unordered.Plus(record.AtLeast(tooMany, unfitOrSlow...).Prolong(h.grace))
 }
 
 // unfit returns when a host could not have been given a shelf.

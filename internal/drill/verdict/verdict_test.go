@@ -907,6 +907,9 @@ var cases = []struct {
 		s.Runs[0].Least.Stores = 4
 	}},
 	{"or a grace after they came back", "progress", func(s *story) { s.refusedWhileShort(75.5) }},
+	{"or for want of a prompt one", "", func(s *story) { s.refusedWhileSlow(60, "c") }},
+	{"but not once it has been prompt for a grace", "progress", func(s *story) { s.refusedWhileSlow(75.5, "c") }},
+	{"nor if the others are enough", "progress", func(s *story) { s.refusedWhileSlow(60, "d") }},
 	{"stores never resume", "progress", func(s *story) {
 		s.store("new", "", 141, failed(record.Busy))
 		s.store("new", "", 142, failed(record.Busy))
@@ -1121,6 +1124,13 @@ func (s *story) refusedWhileShort(times ...float64) {
 	for _, t := range times {
 		s.store("new", "", t, failed(record.Busy))
 	}
+}
+
+// refusedWhileSlow has only a, b and c fit from 50 s to 70 s, some host slow meanwhile, and a store refused at t.
+func (s *story) refusedWhileSlow(t float64, host string) {
+	s.refusedWhileShort(t)
+	s.Faults = s.Faults[:len(s.Faults)-1]
+	s.fault(host, 50, 70, record.Slow)
 }
 
 // deadBesideATry loses the catalog and all but one slot of the file, which had been tried on some other hosts first.

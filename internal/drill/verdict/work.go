@@ -68,7 +68,7 @@ func (h *history) served() (stores, fetches int) {
 }
 
 // leastStores returns how many stores had to be acknowledged. That is the run's floor, unless so many were
-// made while the repair clock stood still, from start to end, that no swarm could reach it.
+// made while none could be taken, from start to end, that no swarm could reach it.
 // Then it is nine in ten of the others.
 func (h *history) leastStores() int {
 	var tried, possible int
@@ -76,7 +76,7 @@ func (h *history) leastStores() int {
 		if s.Manner != "" {
 			continue
 		}
-		if tried++; s.OK() || h.clock(s.Span) > 0 {
+		if tried++; s.OK() || s.Minus(h.storeless).Length() > 0 {
 			possible++
 		}
 	}
