@@ -42,6 +42,30 @@ func (h *history) noticeable(g gap, t record.Time) bool {
 	return h.known(record.Span{From: silence, To: t}) > 2*h.grace
 }
 
+// datedGaps returns the gaps as status must date them. A slot that a host rebuilt in its first return was whole, on a
+// host that had had one short silence. If that host then proves to be mostly down, that is a second loss.
+func (h *history) datedGaps() (gaps []gap) {
+	for _, g := range h.gaps() {
+		for _, c := range g.placing.holdings[g.index] {
+			if g.From < c.came.To && c.came.To < g.To && h.cameInFirstReturn(c) {
+				first := g
+				first.To, g.From = c.came.To, c.came.To
+				gaps = append(gaps, first)
+			}
+		}
+		gaps = append(gaps, g)
+	}
+	return gaps
+}
+
+// cameInFirstReturn reports whether an honest host got a slot just after the first of its many silences, and that was short.
+func (h *history) cameInFirstReturn(c *holding) bool {
+	return !h.under(c.host, record.Dishonest).Touches(c.came) && slices.ContainsFunc(h.faultsOf[c.host], func(f record.Fault) bool {
+		first := f.Sure()
+		return f.Has(record.Down) && first.Length() < h.grace && first.To < c.came.To && c.came.To < min(first.To.Add(h.grace/2), f.To)
+	})
+}
+
 // openAt returns the gaps that lasted through a report.
 func openAt(gaps []gap, r record.Report) (open []gap) {
 	for _, g := range gaps {
@@ -65,7 +89,7 @@ func (h *history) tell(g gap) string {
 }
 
 func checkCounted(h *history, f *Finding) {
-	gaps, told := h.gaps(), toldGaps{}
+	gaps, told := h.datedGaps(), toldGaps{}
 	for _, r := range h.Reports {
 		due := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool {
 			return !h.noticeable(g, r.From) || h.forgotten(g.placing, r.Span) || h.awaitsProbe(r, g)
@@ -83,7 +107,7 @@ func checkCounted(h *history, f *Finding) {
 }
 
 func checkWarned(h *history, f *Finding) {
-	gaps, told := h.gaps(), toldGaps{}
+	gaps, told := h.datedGaps(), toldGaps{}
 	for _, r := range h.Reports {
 		open := slices.DeleteFunc(openAt(gaps, r), func(g gap) bool {
 			return r.Retired > 0 && h.superseded(g.placing, r.Span) || h.forgotten(g.placing, r.Span)

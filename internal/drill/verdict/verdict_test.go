@@ -482,6 +482,10 @@ var cases = []struct {
 		s.Faults[0].Effects, s.Faults[0].Firm = []record.Effect{dishonest, record.NoProofs}, record.Span{}
 	}},
 	{"and the seat must move again in time", "repaired", func(s *story) { s.reseatsAbsentee(dishonest).loseCatalog(70).seats(112, "a", "b", "c") }},
+	{"a slot that a host rebuilds in its first return is lost anew", "repaired", func(s *story) { s.rebuiltOnAbsentee(34.2).status(50) }},
+	{"and must be counted in its turn", "repaired counted", func(s *story) { s.rebuiltOnAbsentee(34.2).status(62) }},
+	{"and warned of", "repaired warned", func(s *story) { s.rebuiltOnAbsentee(34.2).status(63).Lost = 1 }},
+	{"but in a later return the first loss goes on", "repaired counted warned", func(s *story) { s.rebuiltOnAbsentee(38.5).status(50) }},
 	{"a lost catalog need not count a dead copy, if an earlier try of its file is sound", "", func(s *story) { s.deadBesideATry("x", "y", "z") }},
 	{"but must if that has too few slots as well", "counted warned", func(s *story) { s.deadBesideATry("x", "", "") }},
 	{"an erased slot is not counted yet", "", func(s *story) { s.erased(49).status(47.4) }},
@@ -1107,6 +1111,16 @@ func (s *story) reseatsAbsentee(ofSuccessor ...record.Effect) *story {
 	s.fault("d", 65, forGood, ofSuccessor...)
 	s.seats(69, "d", "b", "c")
 	s.seats(86, "a", "b", "c")
+	return s
+}
+
+// rebuiltOnAbsentee has a die at 20 s. Its slot is on d from t, and on e from 70 s. But d is mostly down from 30 s on, and first back at 34 s.
+func (s *story) rebuiltOnAbsentee(t float64) *story {
+	s.fault("a", 20, forGood, down)
+	s.fault("d", 30, forGood, down)
+	s.Faults[len(s.Faults)-1].Firm = span(30, 34)
+	s.gain("d", 0, t)
+	s.gain("e", 0, 70)
 	return s
 }
 
