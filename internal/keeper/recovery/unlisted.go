@@ -20,6 +20,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
@@ -269,8 +270,7 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	v, shelves := s.View(), []extras{first}
 	var mu sync.Mutex
 	others := slices.DeleteFunc(s.shelvesOf(rec), func(other hostShelf) bool {
-		h := v.Host(other.host) // A revoked one is not pinged, so its silence means nothing.
-		return other.host == first.Host || h.Status.Standing == api.Silent && !s.Self.Trust().Revoked(h.Record.Peer.ID)
+		return other.host == first.Host || !s.mayAnswer(v.Host(other.host))
 	})
 	task.Each(len(others), func(i int) {
 		if h, ok := s.Catalog.Host(others[i].host); ok && h.Standing != api.Banned {
@@ -327,6 +327,12 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 		s.RepairDue.Raise()
 	}
 	return err
+}
+
+// mayAnswer reports whether a host is worth waiting for. A holder that is not asked is taken to lack the files that
+// join its list. A slow one is silent between its answers, and a revoked one is not pinged.
+func (s *Service) mayAnswer(h *view.Host) bool {
+	return h.Status.Standing != api.Silent || h.Status.OnlySlow || s.Self.Trust().Revoked(h.Record.Peer.ID)
 }
 
 // hostShelf is a shelf of some group, on a host.

@@ -26,6 +26,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // growing is an indexed group of one file. The holders of its first k seats keep
@@ -195,6 +196,29 @@ func TestAHolderThatNamesFilesAndGivesNoAnswerIsHeldToThem(t *testing.T) {
 		g.inventory()
 		if rec, _ := g.Catalog.Group(g.Rec.ID); !slices.Equal(seats.FaultOf(rec, 2).Holes, g.extra[1:].Offsets()) {
 			t.Errorf("its seat has %+v", seats.FaultOf(rec, 2))
+		}
+	})
+}
+
+// Between two late answers it counts as silent. With holes that it does not have, it would lose the race to fill them, and its seat.
+func TestASlowHolderIsAskedBeforeItIsTakenToLackAFile(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		g := newGrowing(t)
+		slow, server := g.AddHost()
+		g.Edit(func(rec *group.Record) { rec.Seats[2].Host = slow.Num })
+		d := api.Description{Label: g.groups.Label(g.Rec, 2, slow), Places: g.extra}
+		api.Describe.Handle(server, func(ctx context.Context, _ rpc.Caller, _ group.ShelfID) (api.Description, error) {
+			pause.For(ctx, g.Deadline.Prompt())
+			return d, nil
+		})
+		api.Prove.Handle(server, func(context.Context, rpc.Caller, api.Challenge) (api.Answer, error) {
+			return api.Answer{}, rpc.Errorf(rpc.Unavailable, "not yet")
+		})
+		g.Members.MonitorOf(slow.Num).Publish(func(p *view.Status) { p.OnlySlow = true })
+		g.SetStanding(slow, api.Silent)
+		list := g.inventory()
+		if rec, _ := g.Catalog.Group(g.Rec.ID); len(list) != 3 || len(seats.FaultOf(rec, 2).Holes) > 0 {
+			t.Errorf("%d files are listed, and its seat has %+v", len(list), seats.FaultOf(rec, 2))
 		}
 	})
 }
