@@ -207,3 +207,4 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B480](b480-a-few-hosts-kept-fit-keepers-resting.md) | a few hosts kept fit keepers resting, so one with a full disk kept its work | fixed |
 | [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **open** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
+| [B530](b530-a-slow-holder-was-not-asked.md) | a slow holder was taken to lack a file that it had, and lost its seat | fixed |
