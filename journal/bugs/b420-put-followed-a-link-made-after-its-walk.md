@@ -24,5 +24,4 @@ By a tester of the fixes, who wrote none of them, on real processes.
 - `put --remove` and `get --list` gave back the same tree for nine spellings of one folder (`.`, a link to it, `link/../t`, doubled and trailing slashes, an absolute path).
   It had 300 levels, hard links, an empty file, and names with a newline, a backslash, bytes that are not UTF-8, and 255 bytes. That was with B460's fix. Before it, only `put`'s exit and the removals were checked.
 - Named files, links, pipes, `/dev/null`, `/proc/version` and standard input did as documented. So did 600 files under `ulimit -n 256`. The end-to-end scripts, the README's and the operators' guide pass.
-- The folder that is *named* was swapped for a link during the run. That link is followed, and a file behind it was stored and deleted. This is left as it is: a link that is named is always followed,
-  so whoever can write to the folder above could as well have made it before the run.
+- The folder that is *named* was swapped for a link during the run. That link was followed, and a file behind it was stored and deleted. That is B550.

@@ -65,3 +65,47 @@ func TestALinkMadeAfterTheWalkDoesNotLeadToTheConfig(t *testing.T) {
 		wantTree(t, filepath.Join(dir, "own"), tree{"key": "a secret"})
 	}
 }
+
+// The folder that is named, or that a named file is in, is swapped for a link once the run has begun.
+func TestALinkInPlaceOfTheNamedFolderLeadsNoRemovalElsewhere(t *testing.T) {
+	for _, named := range []string{"blocks/z", "blocks/z/key"} {
+		dir := tree{"blocks/z/key": "a block", "private/z/key": "a secret"}.write(t)
+		sink := &memory{}
+		job := &Store{Sink: sink, Remove: true, Report: func(Result) error { return nil }}
+		uploads := job.expand(t.Context(), filepath.Join(dir, named))
+		swapForLink(t, dir, "z")
+		job.storeAll(t.Context(), uploads, false)
+		if _, stored := sink.files.Load(cidOf("a secret")); stored {
+			t.Errorf("%s: a file from another folder was stored", named)
+		}
+		wantTree(t, filepath.Join(dir, "private"), tree{"z/key": "a secret"})
+	}
+}
+
+func TestTheConfigIsLeftAloneUnderANameThatItTakesAfterTheWalk(t *testing.T) {
+	for named, give := range map[string]func(from, to string) error{"blocks": os.Rename, "blocks/key": os.Symlink} {
+		dir := tree{"blocks/key": "a block", "config": "a secret"}.write(t)
+		t.Chdir(dir)
+		config, err := os.Stat("config")
+		check(t, err)
+		sink := &memory{}
+		job := &Store{Sink: sink, Remove: true, Except: []os.FileInfo{config}, Report: func(Result) error { return nil }}
+		uploads := job.expand(t.Context(), named)
+		check(t, errors.Join(os.Remove("blocks/key"), give(filepath.Join(dir, "config"), "blocks/key")))
+		job.storeAll(t.Context(), uploads, false)
+		if _, stored := sink.files.Load(cidOf("a secret")); stored {
+			t.Errorf("%s: the config was stored", named)
+		}
+		_, err = os.Stat("blocks/key")
+		check(t, err)
+	}
+}
+
+func TestALinkMadeAfterTheStoreOfANamedFileDoesNotLeadItsRemovalElsewhere(t *testing.T) {
+	dir := tree{"blocks/z/key": "alike", "private/z/key": "alike"}.write(t)
+	job := &Store{Sink: sinkFunc{&memory{}, func(string) { swapForLink(t, dir, "z") }}, Remove: true}
+	if _, failed := store(t, job, filepath.Join(dir, "blocks/z/key")); len(failed) != 1 {
+		t.Errorf("these failed: %v", failed)
+	}
+	wantTree(t, filepath.Join(dir, "private"), tree{"z/key": "alike"})
+}

@@ -58,6 +58,8 @@ func remove(ctx context.Context, u upload, cid client.ContentID) error {
 		return err
 	} else if !before.Mode().IsRegular() {
 		return errors.New("it is not a regular file")
+	} else if u.top == "" && !u.isNamed(before) {
+		return errReplaced
 	}
 	f, err := root.Open(name)
 	if err != nil {

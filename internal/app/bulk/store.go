@@ -55,8 +55,9 @@ type Store struct {
 
 type upload struct {
 	path  string
-	name  string // to report
-	top   string // the folder in which a walk found it under that name, if one did
+	name  string      // to report
+	top   string      // the folder in which a walk found it under that name, if one did
+	named fs.FileInfo // what the argument led to when the run began: that folder, or else the file
 	info  fs.FileInfo
 	err   error // that makes it pointless to try
 	tally *tally
@@ -139,7 +140,11 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 		s.Skipped(path)
 		return nil
 	} else if err != nil || !info.IsDir() {
-		return []upload{s.upload(path, listName(path), info, err)}
+		u := s.upload(path, listName(path), info, err)
+		if !isDescriptor(path) { // That cannot be replaced, and on some systems it is not the same once it is open.
+			u.named = info
+		}
+		return []upload{u}
 	}
 	var uploads []upload
 	var walk func(folder, prefix string)
@@ -165,7 +170,7 @@ func (s *Store) expand(ctx context.Context, path string) []upload {
 	}
 	walk(path, "")
 	for i := range uploads {
-		uploads[i].top = path
+		uploads[i].top, uploads[i].named = path, info
 	}
 	return uploads
 }
@@ -195,6 +200,9 @@ func (s *Store) put(ctx context.Context, u upload, r *Result) (err error) {
 		return err
 	}
 	defer f.Close()
+	if opened, err := f.Stat(); err != nil || s.excepts(opened) || u.top == "" && !u.isNamed(opened) {
+		return cmp.Or(err, errReplaced)
+	}
 	r.CID, r.Size, err = s.Sink.PutOpened(ctx, f, opts...)
 	return err
 }
@@ -232,12 +240,21 @@ func (u upload) openFolder() (folder *os.Root, name string, err error) {
 		return openFolderOf(u.path)
 	}
 	steps := strings.Split(u.name, "/")
-	folder, err = os.OpenRoot(u.top)
+	if folder, err = os.OpenRoot(u.top); err != nil {
+		return nil, "", err
+	} else if opened, err := folder.Stat("."); err != nil || !u.isNamed(opened) {
+		folder.Close()
+		return nil, "", cmp.Or(err, errReplaced)
+	}
 	for ; err == nil && len(steps) > 1; steps = steps[1:] {
 		folder, err = descend(folder, steps[0])
 	}
 	return folder, steps[0], err
 }
+
+// isNamed reports whether info is of what the argument led to when the run began. A link that
+// is named is followed, but one that has been made since may lead to anything.
+func (u upload) isNamed(info fs.FileInfo) bool { return u.named == nil || os.SameFile(u.named, info) }
 
 // descend opens a folder within another, which it closes. A root would follow a link that stays inside it.
 func descend(parent *os.Root, name string) (*os.Root, error) {
@@ -285,6 +302,10 @@ func (s *Store) stream(ctx context.Context, path string) io.Reader {
 				return
 			}
 			defer f.Close()
+			if opened, err := f.Stat(); err == nil && opened.Mode().IsRegular() { // It was no regular file at first.
+				w.CloseWithError(errReplaced)
+				return
+			}
 			r = f
 		}
 		_, err := io.Copy(w, r)

@@ -1,0 +1,26 @@
+# B550: `put --remove` followed a link that took the place of the named folder, even to the config
+
+Status: fixed.
+
+## How it showed
+A tester of [B420](b420-put-followed-a-link-made-after-its-walk.md)'s fix swapped the folder that was named for a link, during the run. A file behind the link was stored and deleted.
+A developer of the client then showed, in tests, that this could be the config, which breaks P23. So could a file that took a walked file's name, and a link in place of a named file had the config stored.
+No bytes were deleted that had not been stored, since a removal reads the file again.
+
+## Cause
+What was named was looked up by its path again for each file, and the config and the list were passed over only during the walk.
+
+## Fix
+A store remembers what each argument led to when it began. A folder or file that is another one when it is opened, or removed, fails with "was replaced during this run".
+So does a file that turns out to be the config or the list once it is open, and a named pipe that has become a file.
+
+## Cost
+One more call for each file. A file that is named by itself, and replaced by a rename before its turn, now fails, where the new one was stored. On a file system that
+renumbers files which the kernel has not used for a while, such as FAT, a long run may fail so with nothing replaced. Running it again goes on.
+
+## Tests
+`TestALinkInPlaceOfTheNamedFolderLeadsNoRemovalElsewhere`, `TestTheConfigIsLeftAloneUnderANameThatItTakesAfterTheWalk` and
+`TestALinkMadeAfterTheStoreOfANamedFileDoesNotLeadItsRemovalElsewhere`, in `internal/app/bulk`.
+
+## Attacked
+Only by its author.
