@@ -197,6 +197,9 @@ func (c *Client) Ping(ctx context.Context) error {
 // questions to. A second list would not learn what this one does.
 func (c *Client) Keepers() *api.Keepers { return c.keepers }
 
+// Received returns the bytes that hosts have sent to the client's fetches so far.
+func (c *Client) Received() int64 { return c.gatherer.Received() }
+
 // ask puts a question to any keeper, and again for a moment if none can answer.
 func ask[Req, Reply any](ctx context.Context, c *Client, call rpc.Call[Req, Reply], req Req) (Reply, error) {
 	t := c.timing()

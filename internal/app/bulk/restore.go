@@ -16,9 +16,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
-// restoreWidth is how many fetches are in flight.
-const restoreWidth = 16
-
 // maxRoundPause is the longest wait before the files that failed are tried again.
 const maxRoundPause = 10 * time.Second
 
@@ -26,7 +23,9 @@ const maxRoundPause = 10 * time.Second
 // after an interruption, it keeps the files that are right, and the start of a
 // large one.
 type Restore struct {
-	Source   Source
+	Source Source
+	// Received returns the bytes that the source has had from hosts so far. Without it, the link is taken to be idle.
+	Received func() int64
 	Report   func(Result) // is told of each file, one at a time
 	Progress Progress
 	// Latest accepts that a path's last line replaces its earlier ones. The last
@@ -35,6 +34,7 @@ type Restore struct {
 	// Replace allows a file to take the place of another. Without it, that one fails.
 	Replace bool
 
+	window     *fetchWindow
 	unanswered atomic.Int64 // look-ups in a row
 }
 
@@ -59,6 +59,11 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 		return err
 	}
 	defer root.Close()
+
+	r.window = newFetchWindow()
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	go r.window.follow(following, r.Received)
 
 	var reporting sync.Mutex
 	finish := func(d *download) {
@@ -160,18 +165,22 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 			return 0, false, errInTheWay
 		}
 	}
-	file, err := r.find(ctx, d.Item)
-	if err != nil {
-		return 0, false, err
-	}
-	if err := root.MkdirAll(filepath.Dir(d.name), 0o777); err != nil {
-		return 0, false, fmt.Errorf("make its folder: %w", err)
-	}
-	return file.Size(), false, p.fetch(ctx, file)
+	err = r.window.through(func() error {
+		file, err := r.find(ctx, d.Item)
+		if err != nil {
+			return err
+		}
+		if err := root.MkdirAll(filepath.Dir(d.name), 0o777); err != nil {
+			return fmt.Errorf("make its folder: %w", err)
+		}
+		size = file.Size()
+		return p.fetch(ctx, file)
+	})
+	return size, false, err
 }
 
-// find gives up on the rest of the list once every fetch in flight has waited
-// for a keeper in vain.
+// find gives up on the rest of the list once as many fetches as may be in flight
+// have waited for a keeper in vain.
 func (r *Restore) find(ctx context.Context, item Item) (File, error) {
 	if r.unanswered.Load() >= restoreWidth {
 		return nil, fmt.Errorf("%w, since %w", ErrNotTried, client.ErrNoKeeper)

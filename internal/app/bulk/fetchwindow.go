@@ -1,0 +1,87 @@
+package bulk
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+const (
+	// restoreWidth is the most fetches in flight.
+	restoreWidth = 16
+	// idleLink is the bytes a second under which the fetches are waiting for something other than our link.
+	idleLink = 2 << 10
+	// fetchShare is the bytes a second that each fetch should have: a few packets for each of its k or more
+	// connections. With less, they lose packets to each other, and back off until the link stands idle.
+	fetchShare = 32 << 10
+	// longestHold is how long the fetches in flight may keep all others from starting. Slow hosts look like a slow link.
+	longestHold = time.Minute
+)
+
+// fetchWindow keeps as many fetches in flight as the link will bear. It goes by the bytes that
+// arrive, since the time that a fetch takes does not tell a slow link from silent hosts.
+type fetchWindow struct {
+	mu       sync.Mutex
+	changed  sync.Cond
+	width    int
+	inFlight int
+	entered  time.Time // when a fetch last began
+	quick    bool      // one has been quick since the last look at the link
+}
+
+func newFetchWindow() *fetchWindow {
+	w := &fetchWindow{width: narrowest}
+	w.changed.L = &w.mu
+	return w
+}
+
+// follow looks at the link every second, until ctx ends.
+func (w *fetchWindow) follow(ctx context.Context, received func() int64) {
+	if received == nil {
+		received = func() int64 { return 0 }
+	}
+	for before := received(); pause.For(ctx, time.Second); {
+		now := received()
+		w.observe(now - before)
+		before = now
+	}
+}
+
+// observe sets the width by the bytes of the last second.
+func (w *fetchWindow) observe(bytes int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer w.changed.Broadcast()
+	switch borne := int(min(bytes/fetchShare, restoreWidth)); {
+	case borne >= w.width:
+		w.width = borne
+	case bytes < idleLink || time.Since(w.entered) > longestHold:
+		w.width = min(max(w.width, w.inFlight+1), restoreWidth)
+	case !w.quick:
+		w.width = max(w.width-1, narrowest)
+	}
+	w.quick = false
+}
+
+// through runs fetch when there is room.
+func (w *fetchWindow) through(fetch func() error) error {
+	w.mu.Lock()
+	for w.inFlight >= w.width {
+		w.changed.Wait()
+	}
+	began := time.Now()
+	w.inFlight, w.entered = w.inFlight+1, began
+	w.mu.Unlock()
+
+	err := fetch()
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer w.changed.Broadcast()
+	if w.inFlight--; err == nil && time.Since(began) < quick {
+		w.width, w.quick = min(w.width+1, restoreWidth), true
+	}
+	return err
+}
