@@ -7,7 +7,8 @@
 //
 // Both retry by themselves. A store that the swarm is too busy for waits until
 // its context's deadline, or for half a minute at most if there is none. It gives up
-// sooner once hosts have spoiled 18 tries (under the default code), each of which may leave a copy. A fetch
+// sooner once hosts have spoiled 18 tries (under the default code), each of which may leave a copy. Stores that
+// keep each other from the swarm, as many do on a slow uplink, go on one at a time. A fetch
 // waits for keepers that are down or unsure until that deadline, or for three seconds.
 // With a deadline, it also gives a grace to a slow host that it cannot do without.
 package client
@@ -79,6 +80,7 @@ type Client struct {
 	lookups    lookups
 	batcher    batcher
 	limiter    *ticketLimiter
+	uplink     *uplink
 	replies    replies
 	background backgroundCalls
 
@@ -152,6 +154,7 @@ func newClient(self *identity.Self, keepers []rpc.Peer, opts ...Option) *Client 
 		memory:   semaphore.NewWeighted(memoryBudget),
 		maxConns: maxConns(o.descriptors),
 		limiter:  newTicketLimiter(cpu.Overloaded),
+		uplink:   newUplink(),
 		timingOf: timingOf,
 	}
 	c.rpc = rpc.NewClient(self, rpc.ClientOptions{Source: o.source, Dial: o.dial, MaxConns: c.maxConns})

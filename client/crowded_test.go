@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -184,6 +183,8 @@ func TestStoresAtOnceAllPassOverASlowUplink(t *testing.T) {
 				return err
 			})
 		}
-		knownbug.Shows(t, "B423", stores.Wait())
+		if err := stores.Wait(); err != nil {
+			t.Error(err)
+		}
 	})
 }

@@ -37,6 +37,7 @@ type retryPolicy struct {
 // step is what to do next.
 type step struct {
 	giveUp       bool
+	outOfReach   bool // a store with no deadline gives up here, after calls that got no answer, so our own link may be why
 	stopAvoiding bool // stop avoiding hosts
 	pause        time.Duration
 }
@@ -50,10 +51,11 @@ func curable(err error) bool {
 // refused follows an offer that failed after the given time.
 func (r *retryPolicy) refused(err error, took time.Duration, avoiding bool) step {
 	spent := r.refusedFor+took >= r.timing.limit || r.hopelessFor >= r.timing.brief
+	outOfReach := spent && curable(err) && (rpc.CodeOf(err) == Unavailable || r.wasted > 0) // The hosts that we avoid may be why it refuses.
 	if !curable(err) || spent && !r.bounded {
-		return step{giveUp: true}
+		return step{giveUp: true, outOfReach: outOfReach}
 	}
-	next := step{pause: r.timing.backoff(r.refusals, RetryAfter(err))}
+	next := step{outOfReach: outOfReach, pause: r.timing.backoff(r.refusals, RetryAfter(err))}
 	r.refusals++
 	r.refusedFor += took + next.pause
 	switch busy := rpc.CodeOf(err) == Busy; {
@@ -84,13 +86,14 @@ func (r *retryPolicy) failed(err error, took time.Duration) step {
 	r.refusals, r.hopelessFor, r.avoidingFor = 0, 0, 0
 	r.failures++
 	spent := r.failures-r.spoiled >= maxTickets || r.refusedFor >= r.timing.limit
+	outOfReach := spent && curable(err) && !errors.Is(err, errHostsBusy)
 	if !curable(err) || spent && !r.bounded {
-		return step{giveUp: true}
+		return step{giveUp: true, outOfReach: outOfReach}
 	}
 	// Hosts keep what they have proved, so each spoiled ticket may leave a copy behind.
 	if !errors.Is(err, errHostsBusy) {
 		r.wasted++
 	}
 	restraint := time.Duration(max(r.wasted-maxTickets, 0)) * r.timing.brief / 2
-	return step{pause: r.timing.backoff(r.failures-1, RetryAfter(err)) + restraint}
+	return step{outOfReach: outOfReach, pause: r.timing.backoff(r.failures-1, RetryAfter(err)) + restraint}
 }

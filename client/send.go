@@ -33,6 +33,7 @@ type outcome struct {
 func (d *delivery) send(ctx context.Context, indexes []int) (map[int]error, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	d.client.uplink.noteSend()
 	v := &attempt{delivery: d, feeds: make(map[int]*feed, len(indexes)), ended: make(chan outcome, len(indexes))}
 	for _, i := range indexes {
 		v.feeds[i] = newFeed(ctx, d.files, i, d.client.throttle.up)

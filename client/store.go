@@ -32,7 +32,8 @@ type store struct {
 	timing  timing
 	files   []*encodedFile // the one that Put was given, or those of a batch
 
-	confirmed confirmedCopies
+	confirmed   confirmedCopies
+	mayTakeTurn func() bool // a crowd has shared the uplink with it; nil once it has had its turn
 
 	avoided         []identity.ID // hosts that have failed this store
 	insists         bool          // one has done so twice, and is to be avoided even if the keeper finds it sound
@@ -78,6 +79,9 @@ func (s *store) run(ctx context.Context, r io.ReaderAt, size int64) (ContentID, 
 		err = s.options.unchanged()
 	}
 	if err == nil {
+		wasCrowded, leave := s.client.uplink.join()
+		defer leave()
+		s.mayTakeTurn = wasCrowded
 		err = s.storeInBatch(ctx)
 	}
 	switch {
@@ -109,7 +113,19 @@ func (s *store) network(ctx context.Context) (identity.Set, error) {
 // offerUntilStored offers the file until it is acknowledged, or the retry policy gives up.
 func (s *store) offerUntilStored(ctx context.Context) error {
 	_, bounded := ctx.Deadline()
-	policy := retryPolicy{timing: s.timing, bounded: bounded}
+	return s.offerUnder(ctx, retryPolicy{timing: s.timing, bounded: bounded})
+}
+
+// takeTurn offers the file anew, while the rest of its crowd waits. A turn ends as a store with no deadline does, so that the next comes.
+func (s *store) takeTurn(ctx context.Context) error {
+	s.mayTakeTurn = nil
+	return s.client.uplink.inTurn(ctx, s.lastError(), func() error {
+		s.avoided, s.insists = nil, false // Those hosts may not have been at fault.
+		return s.offerUnder(ctx, retryPolicy{timing: s.timing})
+	})
+}
+
+func (s *store) offerUnder(ctx context.Context, policy retryPolicy) error {
 	for {
 		next, err := s.try(ctx, &policy)
 		if err == nil {
@@ -120,7 +136,13 @@ func (s *store) offerUntilStored(ctx context.Context) error {
 		}
 		if s.lastErr = err; s.copiesLeft >= maxCopiesLeft(s.files[0].entry.Code) {
 			return fmt.Errorf("%w; %w", s.lastError(), ErrSpoiled)
-		} else if next.giveUp {
+		}
+		if next.outOfReach && s.mayTakeTurn != nil && s.mayTakeTurn() {
+			if err = s.takeTurn(ctx); !curable(err) || errors.Is(err, ErrSpoiled) {
+				return err
+			}
+		}
+		if next.giveUp {
 			return s.lastError()
 		}
 		if next.stopAvoiding {
