@@ -9,8 +9,12 @@ On fake time, a host refused every read but those from its keeper's address, and
 Only the keeper's own read can cost a host a shelf. That read hides the keeper's key, and not its address.
 
 ## What was tried
-Nothing was built. The other evidence is the word of hosts, and up to n−k of a group's hosts may lie. If a few of them could take a seat, liars could evict honest hosts until they held the group.
-If it took all that were asked, one accomplice would shield the host. A fix needs reads from addresses that hosts do not know and keepers can trust.
+After a failed routine probe, the keeper asked six more hosts to read, drawn by seats, and took the shelf away if all six failed. The expected failure then passed.
+But with 13 hosts at 2 of 12, of which n−k only *said* that their reads failed, an honest host lost its seat within one deadline, in three runs of three. Without the change it kept the seat for five deadlines, in three of three.
+Liars could so evict honest hosts until they held the group, which loses files. The old bug loses none while at most n−k hosts are hostile. So it was not kept.
+
+No other count of hosts' reports mends it. The keeper sees the same thing whether a host refuses its honest readers or the readers lie, so a verdict needs over n−k reports, to be sure of one honest one.
+A hostile host then needs only enough accomplices to stay under that count, or to serve the hosts' addresses too, which it learns from their calls. A fix needs reads from addresses that hosts do not know and keepers can trust.
 
 ## Tests
 `TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat` in `internal/keeper` is an expected failure.

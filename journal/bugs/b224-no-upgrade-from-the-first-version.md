@@ -11,7 +11,14 @@ The fixes of that time changed the network's ID, the keys' files, the encoding o
 ([B18](b18-small-damage-goes-unseen.md)), on the ground that no archive existed yet. Nothing reads the old forms.
 
 ## What was tried
-No fix. It would take a second copy of each of those formats, and the old headers and proofs are what B18 and B19 replaced. The runbook now says which versions work together.
+No fix was built, because none is both small and safe.
+- **Reading the old invitation and keys** would pass the test below, and mend nothing. A network's ID is now the hash of two keys, and an old network has only one. Every signed statement names the network,
+  so the old certificates, sets and labels would not hold, and a new node could not talk to an old one.
+- **An upgrade of one node at a time**, which is what P75 promises, takes a second copy of every message, proof and header. A new host would have to believe headers with no tag. Those are what let a purge
+  destroy a proved slot (B19), and it cannot tell afterwards which old header was forged. So this would trade a refusal that loses nothing for a way to lose data.
+- **A converter that runs with the network stopped** would be a new tool, and would not keep P75 either. It would have to prove each slot against its root and sign everything anew, which is what copying the files does with code that is tested.
+
+The runbook says which versions work together.
 
 ## Cost
 None.

@@ -24,6 +24,10 @@ Until a keeper has read the true copy, readers try the entries in turn. That is 
 oldest entry, which false ones can delay. They can also keep a keeper's four searches busy. A limit on entries would not help: one for each ID lets whoever comes first block the true store, and any k hosts of a group
 can add entries with no operator. If the true copy fails a reader, it is tried again after each page of 128 entries, and the read fails only after the last.
 
+No rule for the reader can close this. A content ID says nothing of a root, so a false entry differs from the true one only in bytes that hosts must send, and its hosts choose how slowly.
+With no mark to go by, somebody has to try the entries, and an operator can make any number of them. Two things would shorten the delay without bounding it, and neither was built:
+trying several entries at once, which divides it and the reader's link by the same number, and keeping the marks on hosts, which changes the packing lists and gives lying hosts a say in them.
+
 ## Cost
 - A read of a lost file fails after 3 s, or 30 s with a timeout, where it failed at once. If its hosts are silent, it waits for them twice.
 - `get --list --timeout` of a list with a lost file takes the whole timeout.

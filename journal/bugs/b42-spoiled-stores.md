@@ -17,6 +17,11 @@ Hosts keep what they have proved, so a try that fails at its last step leaves a 
 A small file cannot be held to one copy while it shares a group. A hostile host can always be the last to answer, when the others have kept their slots. To replace it on the client's word would let an
 operator choose the hosts of other operators' files. And a group for every file that one host has spoiled would let that host multiply the swarm's shelves.
 
+## What was tried for the rest
+Every small file was made to ask for a group of its own from its first try. The expected failure then passed. But eight small files of a trickle made eight groups (`TestATrickleOfSmallFilesSharesAGroup` failed),
+which brings back [B39](b39-many-shelves-and-host-numbers.md): more shelves than a swarm can prove. That is worse than two spare copies, so it was not kept.
+The other way to one copy is to free the slots of a spoiled try. Hosts would then delete what they have proved on a client's word that it was never acknowledged, which puts data at risk to save space.
+
 ## Cost
 A large store takes one more round trip. Its copy is its operator's alone if a host was replaced on the client's word. A store that more than n−k hostile hosts keep spoiling ends as `busy`,
 though a later try within its timeout might have succeeded. An offer has one more field.
