@@ -23,11 +23,11 @@ Beginning with two stores passed the first two cases in 225 and 253 s. It was no
 
 ## Cost
 The first tries still waste minutes, so `--rate` is the quicker way on such a link. A file that a busy swarm refuses while it takes others may wait twice, and slows the rest meanwhile.
-A pipe gets no second try, and neither does a store through a gateway or the Go package (B423).
+A pipe got no second try, and neither did a store through a gateway or the Go package, until B423.
 
 ## Tests
 `TestStoresThatCrowdEachOtherOutAreMadeAgainTwoAtATime`, in `internal/app/bulk`.
 
 ## Attacked
-A second tester of the clients, who wrote none of the fix, stored two files at 250 kbit/s, in 59 s, with all slots proved; the cases above were not rerun. Eight at once through a gateway still fail (B423).
+A second tester of the clients, who wrote none of the fix, stored two files at 250 kbit/s, in 59 s, with all slots proved; the cases above were not rerun. Eight at once through a gateway still failed (B423).
 The second try also began B42's count of copies anew (B422). The test passes as another user than root.

@@ -24,7 +24,8 @@ A restore begins with two fetches, and follows its link by the bytes that arrive
 Those were single runs, on a machine whose cores were all busy.
 
 ## Cost
-On a fast link, a restore of large files has two in flight for its first second, and one of small files takes three more round trips to reach 16. Files that cannot be had are tried
+On a fast link, a restore of large files has two in flight for its first second, and one of small files takes three more round trips to reach 16. On loopback, with 500 small files or 16 of 8 MiB, that was lost in the noise of four runs.
+Files that cannot be had are tried
 one more each second. Two files from slow hosts can hold up the next for a minute. Files that each take minutes on a slow link still end up 16 at once, as before. The Go package has one more method, `Received`.
 
 ## Tests

@@ -4,7 +4,7 @@ Status: fixed.
 
 ## How it showed
 A tester of [B420](b420-put-followed-a-link-made-after-its-walk.md)'s fix swapped the folder that was named for a link, during the run. A file behind the link was stored and deleted.
-A developer of the client then showed, in tests, that this could be the config, which breaks P23. So could a file that took a walked file's name, and a link in place of a named file had the config stored.
+A developer of the client then showed, with real processes, that this could be the config, which breaks P23. In tests, so could a file that took a walked file's name, and a link in place of a named file had the config stored.
 No bytes were deleted that had not been stored, since a removal reads the file again.
 
 ## Cause
@@ -23,4 +23,4 @@ renumbers files which the kernel has not used for a while, such as FAT, a long r
 `TestALinkMadeAfterTheStoreOfANamedFileDoesNotLeadItsRemovalElsewhere`, in `internal/app/bulk`.
 
 ## Attacked
-Only by its author.
+Only by its author. With real processes, the same swap now leaves the config unstored and in its place.
