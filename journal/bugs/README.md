@@ -189,10 +189,10 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B420](b420-put-followed-a-link-made-after-its-walk.md) | `put --remove` followed a link that was made after its walk | fixed |
 | [B421](b421-stalled-connections-shut-a-gateway.md) | stalled connections shut everyone out of a gateway | fixed |
 | [B422](b422-put-repeated-a-spoiled-store.md) | `put` repeated a store that had left all the copies that it may | fixed |
-| [B423](b423-uploads-crowd-a-gateways-slow-uplink.md) | uploads at once crowd each other out of a gateway's slow uplink | **open** |
+| [B423](b423-uploads-crowd-a-gateways-slow-uplink.md) | uploads at once crowd each other out of a gateway's slow uplink | fixed |
 | [B424](b424-remove-deleted-a-mapped-file.md) | on an overlay, `put --remove` deleted a file that was mapped for writing | fixed |
 | [B430](b430-stalled-reads-were-repeated.md) | a host that stalled every read and ignored some pings kept its seat past the deadline | fixed |
-| [B431](b431-a-restore-crowds-a-slow-link.md) | on a very slow link, `get --list` can run out of three times the time that its bytes need | **open** |
+| [B431](b431-a-restore-crowds-a-slow-link.md) | on a very slow link, `get --list` can run out of three times the time that its bytes need | fixed |
 | [B440](b440-no-keeper-whose-index-lacks-a-file-on-a-read-only-disk.md) | a keeper whose index lacked a file ended at once on a read-only disk | fixed |
 | [B441](b441-a-full-host-cannot-repair-its-own-slot.md) | a damaged slot on a nearly full host is not repaired without a spare host | **open** |
 | [B442](b442-a-purge-goes-over-the-limit-while-it-copies.md) | a purge takes a host over its `--space` while it copies | **open** |
@@ -208,3 +208,4 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **open** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
 | [B530](b530-a-slow-holder-was-not-asked.md) | a slow holder was taken to lack a file that it had, and lost its seat | fixed |
+| [B550](b550-put-followed-a-link-in-place-of-the-named-folder.md) | `put --remove` followed a link that took the place of the named folder, even to the config | fixed |
