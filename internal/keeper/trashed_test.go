@@ -247,34 +247,86 @@ func forgetInTrash(t *testing.T, prepare func(s stored, key *identity.Self)) (s 
 	return s, key, old
 }
 
-func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s, _, old := forgetInTrash(t, func(s stored, _ *identity.Self) {
+// refuseTrash has hosts refuse to describe their trash until it is readable.
+func (s *swarm) refuseTrash(hosts ...*node) (readable *atomic.Bool) {
+	readable = new(atomic.Bool)
+	for _, h := range hosts {
+		front := s.putFrontOn(h)
+		api.DescribeTrashed.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
+			if !readable.Load() {
+				return api.Description{}, rpc.Errorf(rpc.Unavailable, "permission denied")
+			}
+			return api.DescribeTrashed.Do(ctx, front.client, front.real, id)
+		})
+	}
+	return readable
+}
+
+// returnWithBadTrash is [forgetInTrash], after which the hosts come back with a fault.
+func returnWithBadTrash(t *testing.T, sealed bool, fault func(*swarm, ...*node) *atomic.Bool) (s stored, old []*node, shelf group.ShelfID, mended *atomic.Bool) {
+	s, _, old = forgetInTrash(t, func(s stored, _ *identity.Self) {
+		if shelf = s.shelfOf(s.f, 0); sealed {
 			stop(s.keeper) // which has the group sealed
 			s.start(s.keeper)
 			for i, h := range s.holders {
 				s.awaitSealed(h, s.shelfOf(s.f, i))
 			}
+		}
+	})
+	for _, h := range old {
+		h.leaving = true // or their seats in the backup would bring the shelves back
+		s.start(h)
+	}
+	mended = fault(s.swarm, old...)
+	time.Sleep(time.Duration(s.deadline))
+	return s, old, shelf, mended
+}
+
+func (s stored) wantGet(code client.Code) {
+	s.Helper()
+	if err := s.client.Get(s.Context(), s.f.cid, new(bytes.Buffer)); client.CodeOf(err) != code {
+		s.Errorf("get: %v, want %v", err, code)
+	}
+}
+
+func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
+	for name, c := range map[string]struct {
+		sealed bool
+		fault  func(*swarm, ...*node) *atomic.Bool
+	}{
+		"sealed and unreadable":   {true, (*swarm).refuseTrash},
+		"unsealed and unreadable": {false, (*swarm).refuseTrash},
+		"unsealed and read-only":  {false, (*swarm).refuseShelves},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s, old, shelf, mended := returnWithBadTrash(t, c.sealed, c.fault)
+			s.wantGet(client.Unavailable)
+			s.wantTrashNeeded(old[0], shelf)
+			s.awaitWarning("cannot show shelves in their trash")
+			mended.Store(true)
+			time.Sleep(time.Duration(s.deadline))
+			s.awaitFile(s.f)
+			if status := s.anyStatus(); warns(status, "cannot show") {
+				t.Errorf("the warnings are %q", status.Warnings)
+			}
 		})
-		var readable atomic.Bool
-		for _, h := range old {
-			h.leaving = true // or their seats in the backup would bring the shelves back
-			s.start(h)
-			front := s.putFrontOn(h)
-			api.DescribeTrashed.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
-				if !readable.Load() {
-					return api.Description{}, rpc.Errorf(rpc.Unavailable, "permission denied")
-				}
-				return api.DescribeTrashed.Do(ctx, front.client, front.real, id)
-			})
-		}
+	}
+}
+
+func TestUnreadTrashOutlastsARestartAndTheAdminsWord(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, old, shelf, mended := returnWithBadTrash(t, true, (*swarm).refuseTrash)
+		stop(s.keeper)
+		s.start(s.keeper)
 		time.Sleep(time.Duration(s.deadline))
-		var denied error
-		if err := s.client.Get(t.Context(), s.f.cid, new(bytes.Buffer)); client.CodeOf(err) == client.NotFound {
-			denied = err
+		s.wantGet(client.Unavailable)
+		if ended := s.endWait(); ended.HostsUnheard < len(old) {
+			t.Errorf("the admin is told %+v", ended)
 		}
-		knownbug.Shows(t, "B470", denied)
-		readable.Store(true)
+		time.Sleep(s.deadline.Grace())
+		s.wantGet(client.NotFound) // or any k keys could withhold that answer for ever
+		s.wantTrashNeeded(old[0], shelf)
+		mended.Store(true)
 		time.Sleep(time.Duration(s.deadline))
 		s.awaitFile(s.f)
 	})

@@ -17,6 +17,9 @@ type Word struct {
 	Lapsed int64 `cbor:"2,keyasint"`
 	// Unheard has the hosts that an earlier wait has ended without, since then.
 	Unheard group.Holders `cbor:"3,keyasint"`
+	// CoversTrash means that it was given while k hosts had trash that they could not show. Until the catalog
+	// next goes back, no such trash withholds not_found, or new keys could ask for the word again and again.
+	CoversTrash bool `cbor:"4,keyasint,omitempty"`
 }
 
 // WordState says whether the admin's word holds.
@@ -35,10 +38,10 @@ const (
 // afterLoss returns the word in a generation that may follow lost writes, or is known to.
 func (w Word) afterLoss(behind bool, revision int64) Word {
 	if w.State == Given {
-		w = Word{State: Suspended, Lapsed: revision}
+		w = Word{State: Suspended, Lapsed: revision, CoversTrash: w.CoversTrash}
 	}
 	if behind {
-		w.State = Wanted
+		w.State, w.CoversTrash = Wanted, false
 	}
 	return w
 }
@@ -48,7 +51,16 @@ func (w Word) afterLoss(behind bool, revision int64) Word {
 func (c *Catalog) GiveWord(ctx context.Context, number uint64) error {
 	return c.amend(ctx, number, func(g *Generation) bool {
 		news := g.Word.State != Given
-		g.WentBack, g.Wait.Over, g.Word = false, true, Word{State: Given}
+		g.WentBack, g.Wait.Over, g.Word = false, true, Word{State: Given, CoversTrash: g.Word.CoversTrash}
+		return news
+	})
+}
+
+// CoverTrash sets [Word.CoversTrash]. It is an [ErrConflict] if another generation has begun since.
+func (c *Catalog) CoverTrash(ctx context.Context, number uint64) error {
+	return c.amend(ctx, number, func(g *Generation) bool {
+		news := !g.Word.CoversTrash
+		g.Word.CoversTrash = true
 		return news
 	})
 }

@@ -34,7 +34,8 @@ func (n *Node) KnowsAll(ctx context.Context) bool {
 func (n *Node) MayDeny(ctx context.Context) bool {
 	v := n.View()
 	witnessed := len(v.Generation.Witnesses) == 0 || n.isRecent(v.Witnessed)
-	return witnessed && n.KnowsAll(ctx) && n.Catalog.Generation().Word.State == catalog.Given && !n.Catalog.Damaged() && n.Catalog.HasListsBut(nil)
+	return witnessed && !v.AwaitsTrash(n.Settings.Code.K) && n.KnowsAll(ctx) &&
+		n.Catalog.Generation().Word.State == catalog.Given && !n.Catalog.Damaged() && n.Catalog.HasListsBut(nil)
 }
 
 // RepairsWait is [view.View.RepairsWait] at this moment.

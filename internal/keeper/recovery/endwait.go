@@ -32,7 +32,7 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 			"the keepers are still hearing the hosts that are in reach, which takes at most two thirds of the deadline")
 	}
 	ended, missed := api.WaitEnded{}, v.MissedWitnesses(time.Now().Add(-s.Deadline.HeardLately()))
-	if v.Generation.Word.State != catalog.Given || len(missed) > 0 {
+	if v.Generation.Word.State != catalog.Given || len(missed) > 0 || v.AwaitsTrash(s.Settings.Code.K) {
 		round := s.inventoryRound(v)
 		select {
 		case <-round.done:
@@ -51,7 +51,7 @@ func (s *Service) endWait(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.Wa
 	}
 	number := v.Generation.Number
 	if v = s.View(); v.Generation.Number != number || s.Catalog.Sync(ctx) != nil || s.dropSilentWitnesses(ctx, v) != nil ||
-		s.Catalog.GiveWord(ctx, number) != nil || s.giveUpAbsent(ctx, v) != nil {
+		s.coverTrash(ctx, v) != nil || s.Catalog.GiveWord(ctx, number) != nil || s.giveUpAbsent(ctx, v) != nil {
 		return api.WaitEnded{}, node.ErrNoQuorum
 	}
 	s.round.Store(nil) // The next word needs its own.
@@ -77,6 +77,16 @@ func (s *Service) dropSilentWitnesses(ctx context.Context, v *view.View) error {
 		return nil
 	}
 	return s.Catalog.SetWitnesses(ctx, v.Generation.Number, old, v.Witnesses(s.Catalog.SeatsByHost(), lately))
+}
+
+// coverTrash acts on the admin's word that the trash which hosts cannot show is not to be waited for.
+// It counts those hosts in the catalog, since the view may be older than the last inventories.
+func (s *Service) coverTrash(ctx context.Context, v *view.View) error {
+	unread := slices.DeleteFunc(s.Catalog.Hosts(), func(h catalog.Host) bool { return len(h.UnreadTrash) == 0 })
+	if len(unread) < s.Settings.Code.K {
+		return nil
+	}
+	return s.Catalog.CoverTrash(ctx, v.Generation.Number)
 }
 
 // giveUpAbsent acts on the admin's word that the holders which are away now are not expected back.
@@ -137,7 +147,7 @@ func (s *Service) runRound(ctx context.Context, v *view.View, r *inventoryRound)
 	_ = task.EachOf(hosts, hostsAtOnce, func(h *view.Host) error {
 		ctx, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 		defer cancel()
-		if _, compared, err := s.takeInventory(ctx, h.Record); err != nil || !compared.onRecord {
+		if _, compared, err := s.takeInventory(ctx, h.Record); err != nil || !compared.isWhole() {
 			mu.Lock()
 			defer mu.Unlock()
 			r.failed[h.Record.Peer.ID] = true

@@ -105,8 +105,8 @@ func (s *Service) runInventory(ctx context.Context, v *view.View, h members.OwnH
 	number := v.Generation.Number
 	findings, compared, err := s.takeInventory(ctx, h.Record)
 	settled := compared != nil && s.actOnAll(ctx, findings) == nil && err == nil && !compared.growing && compared.onRecord
-	// A wait that counted a host whose files found no room could end, and those files would be denied.
-	heard := err == nil && compared.onRecord && generation.KeptItsDisk(v.Generation.Wait, h.Record.Peer.ID, h.HasTally, compared.oldest)
+	// A wait that counted a host whose files found no room, or are in unread trash, could end, and those files would be denied.
+	heard := err == nil && compared.isWhole() && generation.KeptItsDisk(v.Generation.Wait, h.Record.Peer.ID, h.HasTally, compared.oldest)
 	s.inventories.With(h.Monitor, func(schedule *inventorySchedule) {
 		soon := s.SteadyTime() + s.Deadline.Recheck()
 		if compared != nil && compared.places > catalog.UnlistedAllowance {
@@ -162,7 +162,7 @@ func (s *Service) takeInventory(ctx context.Context, h catalog.Host) (findings [
 			return findings, nil, pageErr
 		}
 		found, reconcileErr := s.reconcilePage(ctx, h, withoutTrash(page))
-		reconcileErr = cmp.Or(reconcileErr, s.findSpares(ctx, h, page, &spares))
+		reconcileErr = cmp.Or(reconcileErr, s.findSpares(ctx, h, page, &spares, compared))
 		findings = append(findings, found[:min(len(found), maxFindings-len(findings))]...)
 		s.handover.NoteStrays(strays, h, withoutTrash(page))
 		if err = cmp.Or(err, reconcileErr); err == nil {

@@ -26,7 +26,6 @@ package recovery
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -58,7 +57,6 @@ type Service struct {
 	unproven    unprovenHosts
 	cleared     recent.Times[group.HostNum] // when each banned or dismissed host was last cleared out
 	revoked     recent.Times[group.HostNum] // when each revoked host was last asked for its shelves
-	unreadTrash sync.Map                    // the numbers of the hosts whose last comparison missed some of their trash
 
 	round atomic.Pointer[inventoryRound] // the last that the admin asked for
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
@@ -25,13 +24,16 @@ func withoutTrash(page []api.Holding) []api.Holding {
 	return slices.DeleteFunc(slices.Clone(page), func(held api.Holding) bool { return held.Trashed })
 }
 
-// findSpares adds to spares those on one page of a host's inventory.
-func (s *Service) findSpares(ctx context.Context, h catalog.Host, page []api.Holding, spares *[]group.ShelfID) error {
-	var mu sync.Mutex
+// findSpares adds to spares those on one page of a host's inventory, and to c the trash that must come back and does not.
+func (s *Service) findSpares(ctx context.Context, h catalog.Host, page []api.Holding, spares *[]group.ShelfID, c *comparison) error {
 	return task.EachOf(page, ShelvesAtOnce, func(held api.Holding) error {
 		spare, err := s.isSpare(ctx, h, held)
-		mu.Lock()
-		defer mu.Unlock()
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if errors.Is(err, errStaysInTrash) {
+			s.noteMissed(c, held.Shelf)
+			err = nil
+		}
 		if spare && len(*spares) < catalog.MaxSpares {
 			*spares = append(*spares, held.Shelf)
 		}
@@ -46,8 +48,9 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	id, describe := held.Shelf.Group, s.groups.Describe
 	rec, known := s.Catalog.Group(id)
 	_, recorded := slices.BinarySearchFunc(s.Catalog.SparesOn(h.Num), held.Shelf, group.ShelfID.Compare)
+	asked := recorded && !s.isUnread(h, held.Shelf) // to come back, if it had to
 	switch {
-	case held.Trashed && recorded && known && !s.Catalog.Lacks(id):
+	case held.Trashed && asked && known && !s.Catalog.Lacks(id):
 		return true, nil
 	case held.Trashed:
 		describe = s.groups.DescribeTrashed
@@ -61,7 +64,7 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	shown, err := describe(ctx, h.Peer, held.Shelf)
 	// A revoked label makes no spare, so only the host's first inventory asks for an unsealed shelf, or it could never stay dropped.
 	if errors.Is(err, groups.ErrRevoked) && held.Trashed &&
-		(!known || len(shown.Places) == 0 && !s.View().HasShown(h.Num) && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
+		(!known || len(shown.Places) == 0 && s.isUnseen(h, held.Shelf) && s.Catalog.Generation().Forgot(shown.Label.Mark)) {
 		return recorded, s.bringBack(ctx, h, held.Shelf) // Its files cannot be listed, but are then read and warned of.
 	} else if errors.Is(err, groups.ErrUnsound) || rpc.CodeOf(err) == rpc.NotFound || err != nil && known {
 		return recorded, nil
@@ -76,23 +79,28 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	}
 	s.learnList(ctx, shown)
 	empty := !known || rec.Contents.Files == 0
-	if !held.Trashed || shown.Sealed && !(shown.SealerRemoved && empty) || known && (recorded || !s.Catalog.Generation().Forgot(shown.Label.Mark)) {
+	if !held.Trashed || shown.Sealed && !(shown.SealerRemoved && empty) || known && (asked || !s.Catalog.Generation().Forgot(shown.Label.Mark)) {
 		return true, nil
 	}
-	// Once it is recorded it is not asked for again. If its host refuses, that is the price of having it as a source.
+	// Once it is recorded it is asked for again only if its host has refused.
 	err = s.bringBack(ctx, h, held.Shelf)
-	return errors.Is(err, node.ErrTooSoon) || err == nil && !empty, err
+	return errors.Is(err, node.ErrTooSoon) || (err == nil || errors.Is(err, errStaysInTrash)) && !empty, err
 }
 
+// errStaysInTrash means that a host cannot now bring back a shelf that does not name its files.
+var errStaysInTrash = errors.New("the shelf stays in the trash")
+
 // bringBack takes a shelf with no current keeper's list out of the trash, as only its proofs show all its files. Any label does
-// that, so it sends the shelf's own. It fails unless the host refuses, since the inventory must otherwise be taken again.
+// that, so it sends the shelf's own. It fails if the host obeys, since the inventory must then be taken again.
 func (s *Service) bringBack(ctx context.Context, h catalog.Host, shelf group.ShelfID) error {
 	d, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.DescribeTrashed, h.Peer, shelf)
 	if err == nil {
 		_, err = node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.OpenShelf, h.Peer, d.Label)
 	}
-	if _, refused := errors.AsType[*rpc.Error](err); refused {
-		return nil
+	if refusal, ok := errors.AsType[*rpc.Error](err); ok && len(d.Places) == 0 && (refusal.Code == rpc.Unavailable || refusal.Code == rpc.Busy) {
+		return errStaysInTrash
+	} else if ok {
+		return nil // It would refuse again, as when it holds another shelf of the group.
 	}
 	return cmp.Or(err, node.ErrTooSoon)
 }
@@ -125,7 +133,7 @@ func (s *Service) startRevoked(v *view.View) {
 			defer cancel()
 			var spares []group.ShelfID
 			for page, err := range s.pagesOf(ctx, record) {
-				if err != nil || s.findSpares(ctx, record, page, &spares) != nil {
+				if err != nil || s.findSpares(ctx, record, page, &spares, newComparison()) != nil {
 					return nil // Most such hosts have been switched off.
 				}
 			}

@@ -21,8 +21,43 @@ import (
 // list loses files only in a new generation or by a strike, so most trash is compared once in a generation.
 func (s *Service) mayHaveMore(h catalog.Host, shelf group.ShelfID) bool {
 	_, known := s.Catalog.Group(shelf.Group)
-	_, unread := s.unreadTrash.Load(h.Num)
-	return !known || unread || !s.View().HasShown(h.Num) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
+	return !known || s.isUnseen(h, shelf) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
+}
+
+// isUnseen reports whether a host has yet to show a shelf in its trash to this generation.
+func (s *Service) isUnseen(h catalog.Host, shelf group.ShelfID) bool {
+	return !s.View().HasShown(h.Num) || s.isUnread(h, shelf)
+}
+
+// isUnread goes by the latest record, since another inventory may have ended meanwhile.
+func (s *Service) isUnread(h catalog.Host, shelf group.ShelfID) bool {
+	h, _ = s.Catalog.Host(h.Num)
+	return h.HasUnread(shelf)
+}
+
+// noteMissed notes a shelf in the trash whose files are unknown, if the catalog may have forgotten any. Callers that run at once hold c.mu.
+func (s *Service) noteMissed(c *comparison, shelf group.ShelfID) {
+	if s.Catalog.Generation().BehindMS != 0 || s.isStruck(shelf.Group) {
+		c.missed = with(c.missed, shelf)
+		slices.SortFunc(c.missed, group.ShelfID.Compare)
+		c.missed = c.missed[:min(len(c.missed), catalog.MaxUnreadTrash)]
+	}
+}
+
+// recordUnreadTrash saves what an inventory has missed, for every keeper to go by. What an
+// earlier one missed stays on record until all that it keeps has found room there.
+func (s *Service) recordUnreadTrash(ctx context.Context, h catalog.Host, c *comparison) error {
+	h, _ = s.Catalog.Host(h.Num)
+	if !c.onRecord {
+		for _, shelf := range h.UnreadTrash {
+			s.noteMissed(c, shelf)
+		}
+	}
+	if slices.Equal(h.UnreadTrash, c.missed) {
+		return nil
+	}
+	_, err := s.Catalog.UpdateHost(ctx, h.Num, func(h *catalog.Host) error { h.UnreadTrash = c.missed; return nil })
+	return err
 }
 
 // extrasInTrash is [Service.extrasOf] for a shelf in the trash. It counts only the files that the shelf serves, since its list

@@ -50,13 +50,16 @@ type comparison struct {
 	places   int                // in all of those
 	unread   []catalog.Unlisted // what is recorded of the shelves that could not be compared
 	err      error              // why the first of those could not
-	missed   bool               // some of those are in the trash
+	missed   []group.ShelfID    // the shelves in the trash that could not be compared, or brought back
 	oldest   uint64             // the lowest generation of any shelf's label
 	growing  bool               // some places should join a list, and may not have yet
 	onRecord bool               // the catalog had room for all that is still unlisted
 }
 
 func newComparison() *comparison { return &comparison{oldest: math.MaxUint64} }
+
+// isWhole reports whether the catalog now knows of all that the host keeps.
+func (c *comparison) isWhole() bool { return c.onRecord && len(c.missed) == 0 }
 
 // compareWithLists adds some of a host's shelves to a comparison. A shelf that cannot be
 // compared holds up no other.
@@ -81,11 +84,6 @@ func (s *Service) recordComparison(ctx context.Context, c *comparison, h catalog
 		return nil
 	}
 	all, err := s.recordExtras(ctx, h, c)
-	if c.missed {
-		s.unreadTrash.Store(h.Num, nil)
-	} else if err == nil && all {
-		s.unreadTrash.Delete(h.Num)
-	}
 	if err == nil && !all {
 		// Whether a file is listed must not depend on room that strangers can fill.
 		slices.SortFunc(c.extras, func(a, b extras) int { return cmp.Compare(len(b.Kept), len(a.Kept)) })
@@ -95,7 +93,9 @@ func (s *Service) recordComparison(ctx context.Context, c *comparison, h catalog
 			all, err = s.recordExtras(ctx, h, c)
 		}
 	}
-	c.onRecord = all
+	if c.onRecord = all; err == nil {
+		err = s.recordUnreadTrash(ctx, h, c)
+	}
 	for _, shelf := range c.extras {
 		if s.mayGrow(shelf) {
 			// Apart from the inventory, or a host that stalls would hold up its whole group's.
@@ -141,7 +141,9 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 	if err != nil {
 		ofAnother := func(u catalog.Unlisted) bool { return u.Host != h.Num || u.Shelf != held.Shelf }
 		c.unread = append(c.unread, slices.DeleteFunc(s.Catalog.UnlistedIn(held.Shelf.Group), ofAnother)...)
-		c.missed = c.missed || held.Trashed
+		if held.Trashed {
+			s.noteMissed(c, held.Shelf)
+		}
 		if _, refused := errors.AsType[*rpc.Error](err); refused && held.Trashed {
 			return nil // Otherwise one bad file in the trash would fail every inventory.
 		}

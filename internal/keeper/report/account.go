@@ -54,10 +54,10 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 }
 
 // needsTrashed reports whether the swarm may need a shelf in a host's trash. It may have the files of a group
-// that the catalog has lost, or until the host has shown it, those of one that seems empty.
+// that the catalog has lost, or until the host has shown it, those of one that seems empty. If the host could not show it, it may have any.
 func (s *Service) needsTrashed(v *view.View, h catalog.Host, shelf group.ShelfID) bool {
 	switch rec, known := s.Catalog.Group(shelf.Group); {
-	case !known || s.Catalog.KeepsUnprotected(h.Num, shelf):
+	case !known || h.HasUnread(shelf) || s.Catalog.KeepsUnprotected(h.Num, shelf):
 		return true
 	case s.ContentsOf(rec).Files == 0:
 		return !v.HasShown(h.Num) && h.Standing != api.Banned // A banned host never will.

@@ -56,6 +56,7 @@ func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 		r.Warnings = append(r.Warnings, "hosts with a third of the seats or more have gone at once. They may be with other keepers, so an unknown file is unavailable, "+
 			"and never not_found. Bring them back, or run `holdfast end-wait` if these keepers have not been replaced")
 	}
+	s.reportUnreadTrash(v, r)
 	if g.Number == 0 || g.Word.State == catalog.Given {
 		return
 	}
@@ -77,6 +78,24 @@ func (s *Service) reportWait(v *view.View, r *api.SwarmReport) {
 	if r.AwaitsAdmin || r.AwaitsHosts {
 		r.Warnings = append(r.Warnings, fmt.Sprintf("the catalog is new or may be old, so an unknown file is unavailable, and never not_found. "+
 			"Run `holdfast end-wait` once every host that will come back has been heard; %d known hosts have not", r.HostsUnheard))
+	}
+}
+
+// reportUnreadTrash leaves out hosts that are gone, unless they keep the keepers from saying not_found.
+func (s *Service) reportUnreadTrash(v *view.View, r *api.SwarmReport) {
+	awaited := v.AwaitsTrash(s.Settings.Code.K)
+	for h := range v.All() {
+		if len(h.Record.UnreadTrash) == 0 || h.Retired() && !awaited {
+			continue
+		}
+		warning := fmt.Sprintf("%d hosts, such as %v, cannot show shelves in their trash, which may keep files that the catalog has forgotten. "+
+			"Have their disks and permissions checked", v.Unread, h.Record.Peer.ID)
+		if awaited {
+			r.AwaitsAdmin = true
+			warning += ". Until then an unknown file is unavailable, and never not_found, unless you run `holdfast end-wait`"
+		}
+		r.Warnings = append(r.Warnings, warning)
+		return
 	}
 }
 

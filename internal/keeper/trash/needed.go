@@ -12,7 +12,7 @@ import (
 )
 
 // needed tells a host which of the shelves in its trash must stay there. While some hosts have yet to be heard, all must,
-// and so must one of a group that the catalog knows nothing of, or that keeps a file which no group lists.
+// and so must one of a group that the catalog knows nothing of, that keeps a file which no group lists, or that the host could not show.
 func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.ShelfID) ([]api.Need, error) {
 	if len(shelves) > api.InventoryPage {
 		return nil, rpc.Errorf(rpc.Usage, "a question names at most %d shelves", api.InventoryPage)
@@ -24,7 +24,7 @@ func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.S
 	asker, _ := s.Catalog.HostByID(from.ID)
 	needed := make([]api.Need, len(shelves))
 	for i, shelf := range shelves {
-		if rec, known := s.Catalog.Group(shelf.Group); !complete || !known || s.Catalog.KeepsUnprotected(asker.Num, shelf) {
+		if rec, known := s.Catalog.Group(shelf.Group); !complete || !known || asker.HasUnread(shelf) || s.Catalog.KeepsUnprotected(asker.Num, shelf) {
 			needed[i] = api.Needed
 		} else if s.ContentsOf(rec).Files > 0 {
 			needed[i] = needOf(v, rec, shelf.Index, asker.Num)

@@ -59,11 +59,14 @@ func (v *View) HasShown(num group.HostNum) bool {
 	return v.Host(num).Status.Scanned == v.Generation.Number
 }
 
+// AwaitsTrash reports whether so many hosts could not show their trash that it may keep a forgotten file.
+func (v *View) AwaitsTrash(k int) bool { return v.Unread >= k && !v.Generation.Word.CoversTrash }
+
 // WantsWord reports whether only the admin, or the return of hosts, can let keepers say not_found.
 // A file that is still promised is on k honest hosts, so with fewer unheard one of them has shown it.
 func (v *View) WantsWord(k int) bool {
 	state := v.Generation.Word.State
-	return state == catalog.Wanted || state == catalog.Suspended && len(v.Unheard()) >= k || v.LostWitnesses()
+	return state == catalog.Wanted || state == catalog.Suspended && len(v.Unheard()) >= k || v.LostWitnesses() || v.AwaitsTrash(k)
 }
 
 // WordResumes reports whether the admin's word holds again after a restart. It waits for a grace, in
