@@ -2,13 +2,11 @@ package keeper_test
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
@@ -135,18 +133,22 @@ func TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders(t *testing.T) {
 }
 
 func TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := startSwarmOf(t, 4, 4, quorumtest.Deadline, false)
-		cheat := s.awaitWhole(s.put(3 << 20))[0]
-		stop(cheat)
-		s.awaitWarning("oldest loss")
-		s.putFrontOn(s.start(cheat)).proxy.Behave(liar.Conduct{Vice: liar.Trickle})
-		var hidden error
-		for end := time.Now().Add(time.Duration(s.deadline)); hidden == nil && time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
-			if s.anyStatus().SlotsLost == 0 {
-				hidden = errors.New("the loss is no longer counted")
+	for name, vice := range map[string]liar.Vice{"garbles": liar.Garble, "trickles": liar.Trickle} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := startSwarmOf(t, 4, 4, quorumtest.Deadline, false)
+			f := s.put(3 << 20)
+			cheat := s.awaitWhole(f)[0]
+			stop(cheat)
+			s.awaitWarning("oldest loss")
+			front := s.putFrontOn(s.start(cheat))
+			front.proxy.Behave(liar.Conduct{Vice: vice})
+			for end := time.Now().Add(time.Duration(s.deadline)); time.Now().Before(end); time.Sleep(s.deadline.Beat()) {
+				if status := s.anyStatus(); status.SlotsLost == 0 || !warns(status, "oldest loss") {
+					t.Fatalf("%d slots are lost, and the warnings are %q", status.SlotsLost, status.Warnings)
+				}
 			}
-		}
-		knownbug.Shows(t, "B279", hidden)
-	})
+			front.proxy.Behave(liar.Conduct{})
+			s.awaitWhole(f)
+		})
+	}
 }

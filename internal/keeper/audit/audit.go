@@ -13,6 +13,7 @@ import (
 type hostAudit struct {
 	lastRound  time.Duration                // when its due challenges were last queued
 	lastProbe  time.Duration                // when its last routine probe began
+	lastReturn time.Duration                // when it was last read from because it had come back
 	lastSource time.Duration                // see [Service.wasLastSource]
 	probeSoon  bool                         // it is to have an extra one
 	unanswered map[groups.Holding]slot.Seed // the seed that each shelf has yet to answer, if any
@@ -33,6 +34,7 @@ func (s *Service) Tick(v *view.View) {
 			present := h.Ready || h.Status.OnlySlow // Otherwise package members judges the time for which it is down.
 			if present {
 				s.startChecks(h.Record)
+				s.checkReturn(h, a)
 			}
 			if (present || h.Status.Reached) && s.load.HasRoomFor(routineProbeTask) {
 				s.startRoutineProbe(h, a)

@@ -40,6 +40,21 @@ func (s *Service) startChecks(h catalog.Host) {
 	}
 }
 
+var returnTask = &task.Kind{Name: "read from a host that was gone", Limit: 64}
+
+// checkReturn checks a random stripe of a host that was gone, as it would a complaint. If one is open, that will do.
+func (s *Service) checkReturn(h members.OwnHost, a *hostAudit) {
+	if !h.OwesRead || len(h.Record.Complaints) > 0 || h.Now.Real-a.lastReturn < s.Deadline.Recheck() || !s.load.HasRoomFor(returnTask) {
+		return
+	}
+	a.lastReturn = h.Now.Real
+	for c := range s.randomStripes(h.Record, byBytes) {
+		s.startCheck(returnTask, h.Record, c, nil)
+		return
+	}
+	h.Monitor.NoteServed()
+}
+
 // startCheck begins to check a complaint, unless its shelf is being checked or its stripe just
 // was. If the complaint has just come from a reader, received is that message, and the limits on
 // complaints apply.
@@ -115,6 +130,8 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	outcome, open := found.outcome, c
 	if found.unserved > 0 {
 		open.Unserved = unservedBy(host) + found.unserved
+	} else if found.served {
+		s.members.MonitorOf(host.Num).NoteServed()
 	}
 	switch {
 	case outcome == judge.Lied || outcome == judge.Admitted || outcome == judge.Excused:
@@ -162,6 +179,7 @@ func (s *Service) recheckDelay() time.Duration {
 // finding is how one check has ended.
 type finding struct {
 	outcome  judge.Outcome
+	served   bool          // to a reader, in the end
 	unserved time.Duration // for how long the host failed its reads, up to the time that it had
 	// excusable means that a stall alone is no verdict: repairs were loading the host, or it was
 	// away or out of reach for so long that it had little time to answer.
@@ -249,7 +267,7 @@ func (s *Service) readUntilServed(ctx context.Context, host catalog.Host, req ap
 	result, away := s.readWhileUp(ctx, host.Num, req)
 	began = began.Add(away)
 	for asked := began; ; result = probe.Read.Run(ctx, s.Node, req) {
-		switch result {
+		switch found.served = result == api.Served || result == api.SharesLate; result {
 		case api.Served:
 			return end(judge.Passed)
 		case api.Wrong:

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -17,8 +18,8 @@ import (
 )
 
 // RecordLoss marks a shelf as lost in the catalog, and records the offence if it is a stall or a
-// lie. The loss is dated from the shelf's last proof, or from a complaint against it if that is
-// earlier. A loss that the catalog refuses is kept in memory, for status to count.
+// lie. The loss is dated from the shelf's last proof, or from a complaint against it or its
+// host's absence if that is earlier. A loss that the catalog refuses is kept in memory, for status to count.
 func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge.Outcome) error {
 	if why == judge.Stalled {
 		if err := s.checkOwnLink(ctx); err != nil {
@@ -32,6 +33,9 @@ func (s *Service) RecordLoss(ctx context.Context, held groups.Holding, why judge
 		}
 	})
 	holder, _ := s.Catalog.Host(held.Seat.Host)
+	if holder.Standing == api.Gone { // It has come back, and the shelf has been of no use since it left.
+		since = min(since, time.Duration(holder.SinceMS)*time.Millisecond-s.ClockSetBy())
+	}
 	for _, c := range holder.Complaints {
 		if c.Group == held.Shelf.Group {
 			since = min(since, time.Duration(c.MadeMS)*time.Millisecond-s.ClockSetBy())

@@ -11,6 +11,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/load"
@@ -23,8 +24,9 @@ import (
 // A Monitor follows one of this keeper's own hosts, and ends when the host goes to another
 // keeper. The methods of a nil or ended Monitor do nothing, and report false.
 type Monitor struct {
-	table *hostTable // whose lock guards the rest
-	num   group.HostNum
+	table    *hostTable // whose lock guards the rest
+	num      group.HostNum
+	deadline settings.Deadline
 
 	history   *judge.Host
 	pings     openPings
@@ -46,12 +48,13 @@ type Monitor struct {
 	toldAt     time.Duration
 
 	inventoryWanted bool
-	seats           int         // the host's count, when it was last leaving or shedding shelves
-	reachedBy       identity.ID // a keeper that reached the host when this one could not
-	reachedLateBy   identity.ID // the same, by a patient probe
-	audited         bool        // at some time under this keeper, the host owed no proof and had no complaint open
-	returning       bool        // the host was gone, and is proving what it still has
-	mostlyDown      bool        // the history has the downtime that the status calls unrecorded
+	seats           int           // the host's count, when it was last leaving or shedding shelves
+	reachedBy       identity.ID   // a keeper that reached the host when this one could not
+	reachedLateBy   identity.ID   // the same, by a patient probe
+	audited         bool          // at some time under this keeper, the host owed no proof and had no complaint open
+	returning       bool          // the host was gone, and is proving what it still has
+	servedAt        time.Duration // when the host last served a read of this keeper's, or was found to owe none
+	mostlyDown      bool          // the history has the downtime that the status calls unrecorded
 }
 
 var standingTask = &task.Kind{Name: "record a standing", Limit: 64}

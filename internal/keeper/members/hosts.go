@@ -184,7 +184,7 @@ func (s *Service) shareOut(v *view.View) (changed bool) {
 		if ours := h.keeper == v.Self && (!h.retired() || shelves > 0); !ours {
 			h.monitor = nil
 		} else if h.monitor == nil {
-			h.monitor = &Monitor{table: t, num: num, history: judge.NewHost(num, s.Settings), setBy: s.ClockSetBy()}
+			h.monitor = &Monitor{table: t, num: num, deadline: s.Deadline, history: judge.NewHost(num, s.Settings), setBy: s.ClockSetBy()}
 			h.monitor.history.Resume(h.status.Proved)
 			h.monitor.history.ResumeStalls(v.Counted, h.record.Offences)
 			h.monitor.history.ResumeDowntime(h.record.Downtime, h.monitor.steady(h.record.DownSinceMS), h.retired())

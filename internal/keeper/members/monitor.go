@@ -22,6 +22,7 @@ type OwnHost struct {
 
 	Ready           bool   // the host answers this keeper, and is not banned
 	Missed          bool   // it does not, though other hosts do, and it still has its seats
+	OwesRead        bool   // it was gone, and its seats count again only after [Monitor.NoteServed]
 	CheckedIn       uint64 // the generation in which its mark was last checked
 	HasTally        bool
 	HasNews         bool // this keeper has sent the host the set and the revocations
@@ -74,6 +75,7 @@ func (m *Monitor) Snapshot() (own OwnHost, ok bool) {
 			Monitor: m, Record: h.record, Status: h.status, Now: now,
 			Ready:     m.history.Met() && !m.history.Silent(now) && h.record.Standing != api.Banned,
 			Missed:    m.history.Silent(now) && !h.retired() && !m.table.blind,
+			OwesRead:  m.owesRead(now),
 			CheckedIn: m.checked, HasTally: m.tally != nil, HasNews: m.toldAt != 0, InventoryWanted: m.inventoryWanted,
 		}
 	})
@@ -98,6 +100,9 @@ func (m *Monitor) ProveSoon() {
 
 // NoteLoss records that one of the host's shelves has failed outside a challenge.
 func (m *Monitor) NoteLoss() { m.WithHistory((*judge.Host).Lost) }
+
+// NoteServed records that the host has served a read that this keeper made, or has nothing to serve.
+func (m *Monitor) NoteServed() { m.locked(func(_ *host, now judge.Time) { m.servedAt = now.Real }) }
 
 // LastProof returns the steady time at which this keeper last saw the host's shelf
 // of a group pass a challenge, or zero.

@@ -45,19 +45,25 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 		s.saveDowntime(record, w.history, now)
 		// Proofs cannot restore a host that was dismissed for failing its readers, until it could join again.
 		if _, dismissed := record.Offences.Dismissal(s.Deadline, time.Now()); dismissed || !w.history.Met() || w.history.Silent(now) {
+			w.returning = false
 			return
 		}
 		if !w.returning {
 			w.returning = true
 			w.history.Returned(now)
 			w.inventoryWanted = true
-		} else if w.history.Settled() {
+		} else if w.history.Settled() && !w.owesRead(now) {
 			w.history.ForgetStalls() // Each has cost its shelf, and there may be none left to prove.
 			if !w.history.Gone(now) {
 				s.setStanding(record, api.Good, time.Now().UnixMilli())
 			}
 		}
 	}
+}
+
+// owesRead reports whether a host that was gone has yet to serve a read. Its proofs do not show that readers can use its seats.
+func (m *Monitor) owesRead(now judge.Time) bool {
+	return m.returning && now.Real-m.servedAt > m.deadline.Grace()
 }
 
 // betterKeeper returns the keeper to which the host should be passed, or zero.
