@@ -115,9 +115,9 @@ func (d disk) stage(img image, self Member, fill func(path string) error) error 
 	return syncDirs(datadir.ToSnapDir(d.staged()), datadir.ToMemberDir(d.staged()), d.staged())
 }
 
-// swap makes the staged folder the current one.
-func (d disk) swap() error {
-	if err := d.moveCurrent(d.replaced()); err != nil {
+// swap makes the staged folder the current one. It deletes the old one, unless that is to be kept as damaged.
+func (d disk) swap(keep bool) error {
+	if err := move(d.current(), d.replaced()); err != nil {
 		return err
 	}
 	if err := os.Rename(d.staged(), d.current()); err != nil {
@@ -126,20 +126,24 @@ func (d disk) swap() error {
 	if err := syncDirs(d.dir); err != nil {
 		return err
 	}
+	if keep {
+		return move(d.replaced(), d.damaged())
+	}
 	return os.RemoveAll(d.replaced())
 }
 
 // setAside leaves the disk empty.
-func (d disk) setAside() error { return d.moveCurrent(d.damaged()) }
+func (d disk) setAside() error { return move(d.current(), d.damaged()) }
 
-func (d disk) moveCurrent(to string) error {
-	if !exists(d.current()) {
+// move replaces one folder with another, if there is that other.
+func move(from, to string) error {
+	if !exists(from) {
 		return nil
 	}
 	if err := os.RemoveAll(to); err != nil {
 		return err
 	}
-	return os.Rename(d.current(), to)
+	return os.Rename(from, to)
 }
 
 func exists(path string) bool {

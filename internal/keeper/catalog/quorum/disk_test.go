@@ -43,7 +43,7 @@ func TestACrashInASwapLeavesTheOldDiskOrTheNew(t *testing.T) {
 	}
 	stageBlank(t, d, older)
 	want(image{})
-	must(d.swap())
+	must(d.swap(false))
 	want(older)
 
 	stageBlank(t, d, newer)
@@ -55,7 +55,7 @@ func TestACrashInASwapLeavesTheOldDiskOrTheNew(t *testing.T) {
 	want(newer)
 
 	stageBlank(t, d, older) // The replaced folder that the crash left is no hindrance.
-	must(d.swap())
+	must(d.swap(false))
 	want(older)
 }
 

@@ -25,6 +25,7 @@ type Node struct {
 	// Only Run's goroutine uses these.
 	peers, clients *port
 	image          image // what the disk holds, while we are idle
+	damaged        bool  // it holds more, which could not be read
 	stalls         stalls
 
 	// Only Run's goroutine changes these.
@@ -165,6 +166,7 @@ func (n *Node) becomeIdle(ctx context.Context) {
 	} else if err != nil {
 		n.log.Error("etcd's data is damaged; going on with what could be read", "err", err)
 	}
+	n.damaged = err != nil
 	n.publish(status{Phase: idle, Nonce: newNonce(), Log: n.image.end(), Term: n.image.Term}, nil, nil)
 }
 
@@ -207,7 +209,8 @@ func (n *Node) enterCluster(cluster uint64, inv *invitation) error {
 }
 
 func (n *Node) start() (*server, error) {
-	if err := n.disk.swap(); err != nil {
+	// A read error that has lasted may yet pass, and a lone member has the only copy.
+	if err := n.disk.swap(n.damaged && len(n.cfg.Members) == 1); err != nil {
 		return nil, err
 	}
 	server, err := startServer(n.cfg, n.disk, n.peers, n.clients, n.fatal)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -118,6 +119,29 @@ func TestALoneMemberKeepsItsDataThroughAReadErrorThatPasses(t *testing.T) {
 		}
 		return true
 	}
+	c.Start(0)
+	l.write(1)
+	l.check(0)
+}
+
+func TestALoneMemberKeepsACopyOfWhatItCouldNotRead(t *testing.T) {
+	t.Parallel()
+	c := quorumtest.Start(t, 1)
+	l := newLedger(t, c)
+	l.write(3)
+	c.Stop(0)
+
+	current, damaged := filepath.Join(c.Configs[0].Dir, "current"), filepath.Join(c.Configs[0].Dir, "damaged")
+	intact := c.Configs[0].Intact
+	c.Configs[0].Intact = func(_, _ []byte) bool { panic(syscall.EIO) }
+	c.Start(0)
+	retry(t, "the copy", func(context.Context) error { _, err := os.Stat(damaged); return err })
+	c.Stop(0)
+
+	if err := errors.Join(os.RemoveAll(current), os.Rename(damaged, current)); err != nil {
+		t.Fatal(err)
+	}
+	c.Configs[0].Intact = intact
 	c.Start(0)
 	l.write(1)
 	l.check(0)
