@@ -80,6 +80,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 		return nil, err
 	}
 	n := node.New(cfg)
+	n.LoadAges()
 	k := &Keeper{node: n, load: load.New(n)}
 	if k.trust, err = trust.New(n); err != nil {
 		n.Client.Close()

@@ -39,6 +39,7 @@ type gossip struct {
 	DownSinceMS map[group.HostNum]int64               `cbor:"27,keyasint,omitempty"`
 	FailedMove  node.FailedMove                       `cbor:"12,keyasint"`
 	WithoutVote time.Duration                         `cbor:"22,keyasint,omitempty"`
+	Ages        node.Ages                             `cbor:"28,keyasint,omitempty"` // for a listener that has just started
 
 	heard time.Duration // when it came, by the receiver's clock
 }
@@ -51,6 +52,7 @@ func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (
 	g.Moves, g.Strays, g.FailedMove = s.Hooks.Moves(), s.Hooks.Strays(), s.Health.FailedMove()
 	g.Set, g.WithoutVote = s.Self.Trust().SignedSet(), s.Health.WithoutVote()
 	if since == 0 {
+		g.Ages = s.SavedAges()
 		g.Unsaved, g.DownSinceMS = map[group.HostNum][]catalog.Complaint{}, map[group.HostNum]int64{}
 		for i := range v.Hosts {
 			status := &v.Hosts[i].Status
@@ -87,6 +89,7 @@ func (s *Service) listenToKeepers(v *view.View) {
 			} else if err != nil {
 				return err
 			}
+			s.LearnAges(g.Ages)
 			current, skew := g.Generation == s.View().Generation.Number, asked-g.Now
 			if current {
 				s.table.hearProved(g.Proved, skew)
@@ -95,7 +98,7 @@ func (s *Service) listenToKeepers(v *view.View) {
 			if !current || !s.table.hear(keeper.ID, g.Statuses, skew, g.Generation) {
 				g.AsOf = last.AsOf
 			}
-			g.Statuses, g.Proved, g.heard = nil, nil, s.SteadyTime()
+			g.Statuses, g.Proved, g.Ages, g.heard = nil, nil, nil, s.SteadyTime()
 			s.gossiped.Store(keeper.ID, g)
 			select {
 			case <-next:

@@ -38,11 +38,9 @@ type savedComplaints struct {
 	taken  bool // into the host table; only the tick uses it
 }
 
-func (s *Service) files() disk.FS { return cmp.Or(s.FS, disk.Dir(s.DataDir)) }
-
 func (s *Service) loadComplaints() {
 	var list []hostComplaints
-	data, err := disk.ReadFile(s.files(), complaintsFile, maxComplaintsFile)
+	data, err := disk.ReadFile(s.Files(), complaintsFile, maxComplaintsFile)
 	if err == nil {
 		err = codec.Unmarshal(data, &list)
 	}
@@ -80,7 +78,7 @@ func (s *Service) saveComplaints(v *view.View) {
 		return
 	}
 	s.Tasks.Start(complaintsTask, nil, func(context.Context) error {
-		err := disk.WriteFile(s.files(), complaintsFile, codec.MustMarshal(list))
+		err := disk.WriteFile(s.Files(), complaintsFile, codec.MustMarshal(list))
 		if err == nil {
 			s.complaints.onDisk.Store(&list)
 		}

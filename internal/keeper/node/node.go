@@ -3,6 +3,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -15,7 +16,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum"
-	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -67,7 +67,7 @@ type Node struct {
 
 	view   atomic.Pointer[view.View]
 	budget callBudget
-	dates  recent.Times[int64] // when [Node.KnownFor] was first given each
+	dates  knownDates
 }
 
 // maxIdle connections must outnumber a keeper's hosts. It pings them in turn, so
@@ -80,7 +80,7 @@ func New(cfg Config) *Node {
 	d := cfg.Settings.Deadline
 	n := &Node{
 		Config: cfg, Deadline: d, Challenger: challenge.New(cfg.Settings.ProofPeriod()), Started: time.Now(), Origin: time.Duration(time.Now().UnixNano()),
-		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(&cfg),
+		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(&cfg), dates: knownDates{asked: Ages{}},
 	}
 	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: cfg.Connections(maxIdle), Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf})
 	n.Tasks = task.NewRunner(d, cfg.Log, n.News)
@@ -119,19 +119,8 @@ func (n *Node) DateMS(steady time.Duration) int64 {
 	return (steady + n.ClockSetBy()).Milliseconds()
 }
 
-// KnownFor returns the time since this keeper first asked about a date in the catalog. No clock need be right for that.
-func (n *Node) KnownFor(unixMS int64) time.Duration {
-	if first := n.dates.Get(unixMS); !first.IsZero() {
-		return time.Since(first)
-	}
-	n.dates.Set(unixMS)
-	return 0
-}
-
-// Age returns the time since a date that any keeper may have written. It grows even if that keeper's clock was ahead.
-func (n *Node) Age(unixMS int64) time.Duration {
-	return max(time.Since(time.UnixMilli(unixMS)), n.KnownFor(unixMS))
-}
+// Files returns the folder of the keeper's own files.
+func (n *Node) Files() disk.FS { return cmp.Or(n.FS, disk.Dir(n.DataDir)) }
 
 // ID returns this keeper's key.
 func (n *Node) ID() identity.ID { return n.Self.ID() }

@@ -16,13 +16,16 @@ type Times[K comparable] struct {
 // maxKeys keeps a recent under about 10 MiB.
 const maxKeys = 1 << 16
 
-func (r *Times[K]) Set(key K) {
+func (r *Times[K]) Set(key K) { r.SetAt(key, time.Now()) }
+
+// SetAt is Set for something that happened earlier.
+func (r *Times[K]) SetAt(key K, t time.Time) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.new == nil || len(r.new) >= maxKeys {
 		r.new, r.old = map[K]time.Time{}, r.new
 	}
-	r.new[key] = time.Now()
+	r.new[key] = t
 }
 
 // Get returns a time that is dated by the clock as it is now, or the zero time for what it does not remember.

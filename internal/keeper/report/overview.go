@@ -48,14 +48,18 @@ func (s *Service) sampleEvery() time.Duration {
 }
 
 // Run takes samples while nobody is looking, so that whoever opens the
-// dashboard in a storm sees how it began.
+// dashboard in a storm sees how it began. Each sample asks for the age of every loss, and it saves those now and then.
 func (s *Service) Run(ctx context.Context) {
-	for {
+	for saved := time.Now(); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(s.sampleEvery()):
-			_, _ = s.overview(ctx, rpc.Caller{}, rpc.None{}) // Without a quorum there is a gap.
+		}
+		_, err := s.overview(ctx, rpc.Caller{}, rpc.None{}) // Without a quorum there is a gap.
+		if err == nil && time.Since(saved) >= s.Deadline.Grace()/8 {
+			saved = time.Now()
+			_ = s.SaveAges() // Only a wrong clock and a restart together need them.
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package generation
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/ferrowood/holdfast/internal/system/disk"
@@ -11,15 +10,13 @@ import (
 // the catalog has that on record. The keeper may be restarted in between, by someone who does not say so.
 const restoredFile = "restored"
 
-func (s *Service) files() disk.FS { return cmp.Or(s.FS, disk.Dir(s.DataDir)) }
-
 // NoteRestore finds out whether the keeper has been restored from a backup. It must be called before the first tick.
 func (s *Service) NoteRestore() error {
 	if s.Restored {
 		s.restored.Store(true)
-		return disk.WriteFile(s.files(), restoredFile, nil)
+		return disk.WriteFile(s.Files(), restoredFile, nil)
 	}
-	_, err := disk.ReadFile(s.files(), restoredFile, 0)
+	_, err := disk.ReadFile(s.Files(), restoredFile, 0)
 	s.restored.Store(err == nil)
 	return nil
 }
@@ -37,5 +34,5 @@ func (s *Service) declareRestore(ctx context.Context) error {
 	}
 	s.Log.Warn("this keeper was restored from a backup; catching up from the shelves")
 	s.restored.Store(false)
-	return s.files().Remove(restoredFile)
+	return s.Files().Remove(restoredFile)
 }
