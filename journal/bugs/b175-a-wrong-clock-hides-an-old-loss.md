@@ -16,24 +16,27 @@ which offences and bans fall within one day, and when a gone host's unlisted fil
 
 ## Fix
 Each keeper notes, by its steady clock, when it first saw a date (`KnownFor` in `keeper/node`). A loss or a complaint is as old as the greater of that and what the date says.
+It saves those times on its disk, and tells them to a keeper that has just started (`node/dates.go`).
 `status` warns at once of a loss whose date is still to come. A gone host's unlisted files are forgotten only once the keeper has itself known for a day that it is gone.
 
-## What is left, and what was tried
-A keeper first sees a date when it makes a report, and forgets it when it restarts. If the date has passed by then, nothing shows that it was wrong: the record is the same as that of a later loss.
+## What is left, and why
+Time in which no keeper runs is measured only by the wall clock. If that was ahead when a loss was dated, and is put right while every keeper is down, the age is short by the lesser of the error and that downtime.
+No fix is possible for that: a keeper that starts sees the same disks and the same clock as after a shorter downtime with a clock that was always right. Hosts' clocks are no better, and strangers set them.
+The same holds if all keepers lose their saved times. Each restart of them all also loses up to an eighth of a grace since the last save.
+
 The order of repairs, a host's age and the day of an offence still go by the wall clock.
 
-*Left to try:* have gossip warn of a keeper whose clock differs by over a grace. That would not help a lone keeper.
-
 ## Cost
-Up to 131,072 dates in a keeper's memory. A keeper that never runs for a day keeps the unlisted files of gone hosts.
+Up to 131,072 dates in a keeper's memory. While there is a loss, it writes a file of up to 20 KiB eight times in a grace. Gossip has a new field, which an earlier version ignores.
 
 ## Tests
 In `internal/keeper/report`, `TestALossAgesThoughTheClockThatDatedItWasAhead` and `TestALossThatIsDatedInTheFutureIsWarnedOfAtOnce`. In `recovery`, `TestAHostsWordOutlastsItByAWeek`.
-Expected failure: `TestALossHasItsAgeAtAKeeperThatSeesItLate`.
+In `keeper`, `TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater`. Expected failure: `TestALossHasItsAgeAtAKeeperThatSeesItLate`.
 
 ## Attacked
 A tester who wrote none of the fix read `KnownFor`, and ran nothing with a wrong clock. B262's fix added one more date that went by the wall clock, and B393's took it out.
+The author of the saved times restarted a lone keeper on real processes, with its clock put back by 45 s. A loss of 56 s showed as 54 s old, with the warning. Without the saved times it showed as 11 s old, with none.
 
 ## Known issue
-If a keeper's clock is ahead when it finds a loss, and a keeper first reports on that loss after its date has passed, as after a restart, `status` shows it as younger than it is. The warning of a late repair
-then comes late. A clock that is behind raises that warning falsely. The count of lost slots stays right. Keep the keepers' clocks set, for example with NTP.
+If a keeper's clock is ahead when it finds a loss, and is later put right, time in which every keeper was down may be missing from the age that `status` shows. The warning of a late repair
+then comes that much late. A clock that is behind raises that warning falsely. The count of lost slots stays right. Keep the keepers' clocks set, for example with NTP.

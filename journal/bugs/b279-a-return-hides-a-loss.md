@@ -1,23 +1,25 @@
 # B279: a host that comes back and fails its readers ends its loss in `status`
 
-Status: open.
+Status: fixed.
 
 ## How it showed
-Found by the simulator: seed 214 at fb1384e. It has not been shown on real processes. A host was gone, and a full catalog kept its seats from moving. It came back trickling to its readers.
+Found by the simulator: seed 214 at fb1384e. A host was gone, and a full catalog kept its seats from moving. It came back trickling to its readers.
 When the catalog had room again the host was good at once, and `status` stopped counting its slots. It lost its last seats 11 minutes later. Just before that, `status` counted no loss, though a slot had been out of reach for 28 minutes (P46).
+On real processes a host came back behind a proxy that cut every reply of over 30 kB. `status` counted no loss for 6 s, a fifth of the deadline, and then showed one of 40 s as 7 s old.
 
 ## Cause
-A host that returns keeps its seats by its pings and its proofs. Nobody reads from it first, and a complaint is not checked while its host is absent. [B275](b275-a-proof-ended-a-loss-that-reads-had-shown.md) was the same fault in a move.
+A host that returns kept its seats by its pings and its proofs. Nobody read from it first, and a complaint is not checked while its host is absent. [B275](b275-a-proof-ended-a-loss-that-reads-had-shown.md) was the same fault in a move.
 
-## What was tried
-No fix. *Left to try:* read a stripe from a host that was gone before its seats count again.
+## Fix
+A host that was gone is good again only once its keeper has also read a random stripe from it, under a new key (`checkReturn` in `audit/check.go`). The read is judged as the check of a complaint is.
+A shelf that fails a read or a proof before then is lost from the date on which its host went.
 
 ## Cost
-None.
+Each return costs one read probe, of under a megabyte. A slow host stays gone for as long as that takes, and some of its shelves may move meanwhile.
+A host that serves the stripe that is drawn, and withholds others, is found by routine probes, like one that never left.
 
 ## Tests
-Expected failure: `TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss` in `keeper`.
+`TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss` in `keeper`, for a host that trickles and one that garbles. Both fail without the fix.
 
-## Known issue
-If a host that was gone comes back before its slots are rebuilt, and passes its proofs but fails its readers, `status` stops counting those slots as lost until reads have shown that. The age of the loss
-then starts again. A file stays readable while at most n−k of its hosts fail.
+## Attacked
+Only by its author, with the case on real processes. The loss stayed counted and kept its age, and ended once the proxy let reads through. A host that was only slow was good again after its 17 s read.

@@ -13,12 +13,12 @@ A host names the files of a shelf in its trash only if the shelf is sealed. Any 
 [B380](b380-trash-of-a-group-that-a-backup-lists.md) has sealed trash read where it lies, and has unsealed trash asked for again while its group is unknown or empty.
 
 ## What is left
-Only the admin's `untrash` makes that version bring the shelf back, and a keeper cannot sign one. If the catalog has a record of the group, the refusal is not remembered, so the host may be called safe to switch off.
-If the group also lists other files, the shelf is asked for only once, since it must then be recorded as a source. No change was tried for those two.
+Only the admin's `untrash` makes that version bring the shelf back, and a keeper cannot sign one.
+Since the fix of [B470](b470-trash-that-was-unreadable-at-first.md) the refusal is remembered: the shelf is asked for again, its host is not called safe to switch off, and `status` warns.
 
 ## Tests
 `TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack` in `keeper` has the expected failure.
 
 ## Known issue
-After a restored or lost catalog, a file whose last slots are in the trash of leaving hosts that run 6f841ff may be `unavailable` or `not_found`, and `host leave` may call such a host safe to switch off.
+After a restored or lost catalog, a file whose last slots are in the trash of leaving hosts that run 6f841ff may be `unavailable`, or `not_found` after `end-wait`, and `host leave` does not end on such a host.
 Upgrade hosts before they leave. If some have not been upgraded, run `untrash` after the restore.

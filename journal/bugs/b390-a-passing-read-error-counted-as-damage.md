@@ -14,7 +14,7 @@ A member believes in damage only once it has lasted (`readDisk` in `quorum/node.
 One of several does so for a quarter of one, so that the others do not go on without it.
 
 ## Cost
-A member whose data is damaged starts that much later. An error that lasts longer, while new files can be written, still counts as damage, since a keeper must start on a damaged disk (P76).
+A member whose data is damaged starts that much later. An error that lasts longer, while new files can be written, still counts as damage, since a keeper must start on a damaged disk (P76). See [B510](b510-a-lone-member-deleted-what-it-could-not-read.md).
 
 ## Tests
 `TestALoneMemberKeepsItsDataThroughAReadErrorThatPasses` in `keeper/catalog/quorum` fails without the fix. With it, the member kept its catalog in all three first cases, and when reads of its log failed.

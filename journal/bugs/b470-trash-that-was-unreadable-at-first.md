@@ -1,6 +1,6 @@
 # B470: trash that was unreadable at a host's first inventory was never compared again
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the fix to [B380](b380-trash-of-a-group-that-a-backup-lists.md), who wrote none of it. On real processes, four hosts left, their successors died, and the catalog was restored from a backup that had 8 of 20 files.
@@ -8,25 +8,25 @@ The four came back without permission to open the files in their trash, which wa
 With readable trash, all 20 were repaired. That breaks P11, P16 and P42.
 
 ## Cause
-Most trash is compared with the lists only at a host's first inventory in a generation. A refusal does not fail that inventory, and was not remembered.
+Most trash is compared with the lists only at a host's first inventory in a generation. A refusal does not fail that inventory, and was not remembered, so the host counted as heard.
+Unsealed trash names its files only once it is brought back. A host that refused that, as one with a read-only disk does, was not asked again.
 
 ## Fix
-The keeper remembers that it missed some of a host's trash, and compares that trash at each inventory until it misses none (`recovery/trashed.go`).
+Once the catalog has gone back, an inventory saves in the host's record which shelves of its trash it could neither read nor bring back (`recovery/trashed.go`). So it outlasts a restart and a change of keeper. While a shelf is there:
+- each inventory asks for it again, and the host does not count as heard;
+- it stays in the trash, and its host is not safe to switch off;
+- `status` warns, and if k hosts have such trash, an unknown file is `unavailable`, even after an earlier `end-wait`.
+
+An `end-wait` that is run while k hosts have such trash counts them as unheard, and lifts that last condition until the catalog next goes back. Nothing shows that the trash is real, so k free keys could otherwise
+withhold `not_found` for ever. The files are then denied on the admin's word, as those of a host that is off are ([B55](b55-the-admins-word.md)), and come back when the trash can be read.
 
 ## Cost
-While one file in a host's trash cannot be opened, all its trash is described at each inventory.
-
-## What is left
-The note is in the keeper's memory, so with several keepers it is lost if that keeper restarts or the host passes to another. Until the trash can be read, its unlisted files are `not_found` after `end-wait`.
-
-*Left to try:* save the note in the host's record, and count such a host as unheard. No fix for this part has been tried.
+A host's record has a new field of up to 16 shelves, and the admin's word has one too. A keeper of an earlier version ignores both, and drops them when it writes those records.
+After a restore, a file in the trash that can never be read keeps its room, and its host from leaving, until the volunteer deletes it and restarts the host. That host has an inventory every half grace.
+Free keys can make the admin run `end-wait` once more after each restore.
 
 ## Tests
-`TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper`, which also has the expected failure.
+In `keeper`, `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan`, for sealed, unsealed and read-only trash, and `TestUnreadTrashOutlastsARestartAndTheAdminsWord`. Each case fails without the fix.
 
 ## Attacked
-Only by its author. In two reruns of the case, all 20 files were repaired.
-
-## Known issue
-After a restore and `end-wait`, a file that the catalog has forgotten, and whose last slots are in trash that its hosts cannot open, is `not_found`. It comes back once they can,
-unless a keeper has restarted meanwhile, or those hosts have passed to another keeper. Mend the hosts' disks and permissions before you run `end-wait`.
+Only by its author. On real processes two hosts came back without permission to open their trash, and the keeper was restarted. `status` warned, `end-wait` counted them as unheard, and the file was read once they could open it.

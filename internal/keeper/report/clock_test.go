@@ -60,7 +60,7 @@ func TestALossThatIsDatedInTheFutureIsWarnedOfAtOnce(t *testing.T) {
 	}
 }
 
-// The keeper first sees the loss a deadline after it happened, as when it has restarted. Its date has passed by then.
+// The keeper first sees the loss a deadline after it happened, as when every keeper has been down meanwhile. Its date has passed by then.
 func TestALossHasItsAgeAtAKeeperThatSeesItLate(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		k := serviceOn(datedLoss(t, time.Duration(settings.DefaultDeadline)/2))

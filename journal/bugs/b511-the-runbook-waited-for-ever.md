@@ -1,0 +1,21 @@
+# B511: the runbook's wait after a lost catalog never ended while a tenth of the seats were away
+
+Status: fixed.
+
+## How it showed
+Found by reading. The runbook had the admin wait in a loop for `sure`, and only then run `end-wait`. With over a tenth of the seats away for good, only `end-wait` makes the keepers sure.
+
+## Cause
+The loop had no limit, and the text did not name that case.
+
+## Fix
+The loop ends after twenty minutes, the longest that a scan takes, and the text says to go on.
+
+## Cost
+None.
+
+## Tests
+The runbook's commands are run as a test, with every host there. No test waits the twenty minutes.
+
+## Attacked
+Not yet.
