@@ -22,11 +22,11 @@ withhold `not_found` for ever. The files are then denied on the admin's word, as
 
 ## Cost
 A host's record has a new field of up to 16 shelves, and the admin's word has one too. A keeper of an earlier version ignores both, and drops them when it writes those records.
-After a restore, a file in the trash that can never be read keeps its room, and its host from leaving, until the volunteer deletes it and restarts the host. That host has an inventory every half grace.
+After a restore, a file in the trash that can never be read keeps its room, and its host from leaving, until the volunteer deletes it. That host has an inventory every half grace.
 Free keys can make the admin run `end-wait` once more after each restore.
 
 ## Tests
 In `keeper`, `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan`, for sealed, unsealed and read-only trash, and `TestUnreadTrashOutlastsARestartAndTheAdminsWord`. Each case fails without the fix.
 
 ## Attacked
-Only by its author. On real processes two hosts came back without permission to open their trash, and the keeper was restarted. `status` warned, `end-wait` counted them as unheard, and the file was read once they could open it.
+Only by its author. On real processes two hosts came back without permission to open their trash, and the keeper was restarted. The file was `unavailable`, where it had been `not_found`, and was read once they could open it.
