@@ -126,7 +126,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B276](b276-restarts-hid-a-stallers-other-shelves.md) | while keepers kept restarting, a staller with many shelves lost only a few at a time | fixed |
 | [B277](b277-keepers-that-restart-in-turn-never-end-a-scan.md) | after the catalog had gone back, keepers that restarted in turn never ended its scan | fixed |
 | [B278](b278-the-only-free-host-is-slow.md) | a lost shelf is not rebuilt if the only free host answers minutes late | **partly fixed** |
-| [B279](b279-a-return-hides-a-loss.md) | a host that comes back and fails its readers ends its loss in `status` | **open** |
+| [B279](b279-a-return-hides-a-loss.md) | a host that comes back and fails its readers ends its loss in `status` | fixed |
 | [B280](b280-the-trash-and-a-backup.md) | a file in the trash was lost if a backup of the catalog had its group empty | fixed |
 | [B281](b281-struck-out-and-in-the-trash.md) | a file that was struck out was not listed again from the trash | fixed |
 | [B282](b282-a-panic-under-a-revoked-label.md) | an inventory panicked on a shelf with a revoked label | fixed |
@@ -201,11 +201,13 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B460](b460-link-inside-the-folder.md) | `put --remove` followed a link that stayed inside its folder, even to the config | fixed |
 | [B461](b461-mappings-that-were-missed.md) | on an overlay, `put --remove` still missed some writers' mappings | fixed |
 | [B462](b462-download-waits-for-a-body.md) | downloads that announced a body kept a gateway's turns | fixed |
-| [B470](b470-trash-that-was-unreadable-at-first.md) | trash that was unreadable at a host's first inventory was never compared again | **partly fixed** |
+| [B470](b470-trash-that-was-unreadable-at-first.md) | trash that was unreadable at a host's first inventory was never compared again | fixed |
 | [B471](b471-unsealed-trash-under-a-revoked-label.md) | files in unsealed trash under a revoked label were denied after a restore | fixed |
 | [B472](b472-seat-moved-before-the-first-inventory.md) | unsealed trash was not brought back if repair moved its seat first | fixed |
 | [B480](b480-a-few-hosts-kept-fit-keepers-resting.md) | a few hosts kept fit keepers resting, so one with a full disk kept its work | fixed |
 | [B490](b490-outages-of-over-a-grace-fill-the-hosts-with-trash.md) | outages of over a grace fill the hosts with trash, and leave no room for repairs | **open** |
 | [B491](b491-small-early-rebuilds-took-the-room-for-losses.md) | early rebuilds of small shelves took the room that is kept for losses | fixed |
+| [B510](b510-a-lone-member-deleted-what-it-could-not-read.md) | a lone member deleted a catalog that it could not read for a minute | fixed |
+| [B511](b511-the-runbook-waited-for-ever.md) | the runbook's wait after a lost catalog never ended while a tenth of the seats were away | fixed |
 | [B530](b530-a-slow-holder-was-not-asked.md) | a slow holder was taken to lack a file that it had, and lost its seat | fixed |
 | [B550](b550-put-followed-a-link-in-place-of-the-named-folder.md) | `put --remove` followed a link that took the place of the named folder, even to the config | fixed |
