@@ -268,6 +268,30 @@ func TestAShelfThatIsRebuiltBesideAnotherIsNoSuccessorUntilThatHasGone(t *testin
 	old.wantDropped(s, next.peer)
 }
 
+// B344: once the first of three shelves had gone, neither of the others was a successor.
+func TestAHostIsASuccessorForTheOldestOfItsShelvesOfAGroupAndNoOther(t *testing.T) {
+	r := newRig(t, time.Hour)
+	var shelves []shelftest.Shelf
+	for s, i := *shelftest.New(r.keeper, r.peer.ID, 1000, 5000), 0; i < 3; i++ {
+		s.ID.Index = 2 - i
+		o := r.rebuildOrder(s)
+		o.Beside = true
+		r.want("", errOf(order(r, api.Rebuild, o)))
+		must(order(r, api.AwaitRebuild, api.RebuildWait{Shelf: s.ID, Wait: time.Minute}))
+		shelves = append(shelves, s)
+	}
+	for ; len(shelves) > 0; shelves = shelves[1:] {
+		r.restart()
+		for i, s := range shelves {
+			drop := identity.Sign(r.keeper, api.Drop{Label: s.Label(1), Successor: &r.peer})
+			if _, err := order(r, api.AskSuccessor, api.SuccessorRequest{Drop: drop}); (err == nil) != (i == 0) {
+				t.Errorf("shelf %d of %d: %v", i+1, len(shelves), err)
+			}
+		}
+		must(order(r, api.DropShelf, identity.Sign(r.keeper, api.Drop{Label: shelves[0].Label(3)})))
+	}
+}
+
 // Its group may gain files after all, and give it its seat back.
 func TestAShelfIsStuckOnlyUntilAKeeperChallengesItAgain(t *testing.T) {
 	r := newRig(t, time.Hour)

@@ -34,7 +34,7 @@ func (h *Host) startRebuild(_ context.Context, _ rpc.Caller, order api.RebuildOr
 }
 
 // noteBeside records on disk that a new shelf may not be the host's only one of its group. Such a shelf is no
-// successor while there is another. Otherwise a stolen keeper's key could have every index handed over to one host.
+// successor while an older one is there. Otherwise a stolen keeper's key could have every index handed over to one host.
 func (h *Host) noteBeside(id group.ShelfID) error {
 	if h.store.Has(id) {
 		return nil
@@ -42,6 +42,13 @@ func (h *Host) noteBeside(id group.ShelfID) error {
 	stale := func(old group.ShelfID) bool { return !h.store.Has(old) || !h.store.HasOther(old) }
 	h.state.update(func(s *state) { s.Beside = append(slices.DeleteFunc(slices.Clone(s.Beside), stale), id) })
 	return h.state.save()
+}
+
+// hasOlder reports whether a shelf was made beside another of its group that is still here.
+func (h *Host) hasOlder(id group.ShelfID) bool {
+	beside := h.state.get().Beside
+	at := slices.Index(beside, id)
+	return at >= 0 && h.store.HasOther(id, beside[at:]...)
 }
 
 func (h *Host) awaitRebuild(ctx context.Context, _ rpc.Caller, req api.RebuildWait) (api.Progress, error) {

@@ -38,7 +38,7 @@ type state struct {
 	Untrashed uint64 `cbor:"8,keyasint"` // the admin's last order that was obeyed
 	Limit     int64  `cbor:"9,keyasint"` // on its space, to tell when the volunteer has lowered it
 
-	Beside []group.ShelfID `cbor:"12,keyasint,omitempty"` // made while the host had another shelf of their group
+	Beside []group.ShelfID `cbor:"12,keyasint,omitempty"` // made while the host had another shelf of their group; the oldest first
 
 	Ordered []group.ShelfID `cbor:"14,keyasint,omitempty"` // that keepers want scrubbed, in turn; the first is being read
 }

@@ -32,7 +32,7 @@ func (h *Host) asSuccessor(ctx context.Context, req api.SuccessorRequest, answer
 		return refusal(err)
 	}
 	defer sh.Close()
-	if h.store.HasOther(sh.ID) && slices.Contains(h.state.get().Beside, sh.ID) {
+	if h.hasOlder(sh.ID) {
 		return rpc.Errorf(rpc.Conflict, "this host has yet to hand over another shelf of that group")
 	}
 	return refusal(answer(sh))

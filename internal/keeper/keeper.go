@@ -106,6 +106,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	k.report = report.New(n, report.Deps{Load: k.load, Groups: k.groups, Members: k.members, Fitness: k.fitness, Audit: k.audit, Intake: k.intake, Repair: k.repair})
 
 	k.handover.RecordShelves = k.recovery.RecordShelves
+	k.handover.SuccessorFailed = k.repair.CheckForRing
 	k.members.Hooks = members.Hooks{Refused: k.recovery.StartClearing, Heartbeat: k.onHeartbeat, Strays: k.countStrays, Moves: k.repair.UnderWay}
 	return k, nil
 }

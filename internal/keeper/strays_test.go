@@ -2,13 +2,11 @@ package keeper_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -124,10 +122,10 @@ func TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver(t *testing.
 			t.Fatal("the two have not changed places")
 		}
 		time.Sleep(2 * time.Duration(s.deadline))
-		var err error
 		if shelves := append(s.shelvesOn(x), s.shelvesOn(y)...); len(shelves) > 2 {
-			err = fmt.Errorf("two deadlines later they have %v", shelves)
+			t.Errorf("two deadlines later they have %v", shelves)
 		}
-		knownbug.Shows(t, "B344", err)
+		s.awaitWhole(s.f, holders[:2]...)
+		s.awaitFile(s.f)
 	})
 }

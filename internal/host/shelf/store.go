@@ -271,9 +271,9 @@ func (e OtherShelfError) Error() string {
 	return fmt.Sprintf("the host has shelf %d of its group", e.Index)
 }
 
-// HasOther reports whether the store has another shelf of a shelf's group.
-func (s *Store) HasOther(id group.ShelfID) bool {
-	return slices.ContainsFunc(s.space.shelvesOf(id.Group), func(held group.ShelfID) bool { return held != id })
+// HasOther reports whether the store has another shelf of a shelf's group, apart from some.
+func (s *Store) HasOther(id group.ShelfID, apartFrom ...group.ShelfID) bool {
+	return slices.ContainsFunc(s.space.shelvesOf(id.Group), func(held group.ShelfID) bool { return held != id && !slices.Contains(apartFrom, held) })
 }
 
 func (s *Store) checkOnlyShelf(id group.ShelfID) error {

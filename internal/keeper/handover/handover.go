@@ -114,6 +114,8 @@ func (s *Service) HandOverShelf(ctx context.Context, stray Stray, rec *group.Rec
 	}
 	if err == nil {
 		s.noteDrop(stray, reply)
+	} else if rpc.CodeOf(err) == rpc.Unavailable {
+		s.SuccessorFailed(shelf)
 	}
 	return reply, err
 }

@@ -25,6 +25,8 @@ type Service struct {
 
 	// RecordShelves tells the catalog what a host holds. It must be set before the first handover.
 	RecordShelves func(context.Context, catalog.Host) error
+	// SuccessorFailed is told of a seat whose holder a stray's host could not use as its successor. It must not block.
+	SuccessorFailed func(group.ShelfID)
 
 	strays   strayTable
 	headless recent.Times[group.HostNum] // when each host last had a shelf without a label looked into
@@ -32,5 +34,5 @@ type Service struct {
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, groups *groups.Service, audit *audit.Service, intake *intake.Service) *Service {
-	return &Service{Node: n, groups: groups, audit: audit, intake: intake}
+	return &Service{Node: n, groups: groups, audit: audit, intake: intake, SuccessorFailed: func(group.ShelfID) {}}
 }

@@ -26,6 +26,7 @@ type move struct {
 	to         catalog.Host
 	labelOrder uint32        // the version of the group's record that the new label names
 	seated     *group.Record // the group's record after the swap; nil until then
+	inRing     bool          // it is one of the moves that undo a ring, and not the planner's
 	// The packing list that was sent with the order. Files that join the list later are holes in the new
 	// shelf, so that a list that keeps growing cannot keep the other files from being repaired.
 	contents group.Contents
@@ -112,7 +113,9 @@ func (s *Service) currentNeed(mv *move) (*group.Record, seats.Need, error) {
 		return nil, seats.Need{}, err
 	}
 	rec, ok := s.Catalog.Group(mv.Shelf.Group)
-	if !ok || !v.Ours(rec.ID) {
+	if ok && mv.inRing && mv.ringStands(v, rec) {
+		return rec, mv.Need, nil
+	} else if !ok || mv.inRing || !v.Ours(rec.ID) {
 		return nil, seats.Need{}, errCancelled
 	}
 	need, ok := v.NeedOf(rec, mv.Shelf.Index, v.Holder)
@@ -213,7 +216,7 @@ func (s *Service) awaitRebuild(ctx context.Context, mv *move) (api.Progress, err
 			return p, fmt.Errorf("%w: %v", errAbandoned, err)
 		case time.Since(began) > mv.Limit:
 			return p, fmt.Errorf("%w: after %v it claimed %d of %d bytes", errAbandoned, time.Since(began).Round(time.Second), p.Bytes, mv.Bytes)
-		case err == nil:
+		case err == nil && !mv.inRing:
 			s.scheduler.noteProgress(mv, p.Bytes)
 		}
 		if _, _, err := s.currentNeed(mv); err != nil {
@@ -251,13 +254,27 @@ func (s *Service) awaitGrace(ctx context.Context, mv *move) error {
 	}
 }
 
-// proveAndSwap challenges every slot of a rebuilt shelf but for its holes, and swaps the shelf in if it passes.
+// proveAndSwap swaps a rebuilt shelf in, if it passes its first proof.
 func (s *Service) proveAndSwap(ctx context.Context, mv *move, holes []int64) error {
-	shelf := mv.Shelf
-	rec, known := s.Catalog.Group(shelf.Group)
-	if !known || shelf.Index >= len(rec.Seats) {
+	rec, known := s.Catalog.Group(mv.Shelf.Group)
+	if !known || mv.Shelf.Index >= len(rec.Seats) {
 		return node.ErrNoList
 	}
+	built, err := s.prove(ctx, mv, rec, holes)
+	if err != nil {
+		return err
+	}
+	// A change to either host's record fails the swap, even if it does not matter to the move. So try again.
+	for tries := 1; ; tries++ {
+		if err := s.swap(ctx, mv, rec.Seats[built.Index], built); !errors.Is(err, catalog.ErrConflict) || tries == maxSwapTries {
+			return err
+		}
+	}
+}
+
+// prove challenges every slot of a rebuilt shelf but for its holes.
+func (s *Service) prove(ctx context.Context, mv *move, rec *group.Record, holes []int64) (seats.Rebuilt, error) {
+	shelf := mv.Shelf
 	built := seats.Rebuilt{Index: shelf.Index, Host: mv.to.Num, Order: mv.labelOrder}
 	q := challenge.NewQuestion(mv.to.Peer, shelf, nil)
 	q.List = &mv.contents
@@ -277,17 +294,9 @@ func (s *Service) proveAndSwap(ctx context.Context, mv *move, holes []int64) err
 		} else if proving.Err() != nil && s.answersPing(ctx, mv.to) {
 			_ = s.audit.RecordOffence(ctx, mv.to, judge.Stall, shelf.Group)
 		}
-		return fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
+		return built, fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
 	}
-	if err := s.checkServes(ctx, mv, q.Places); err != nil {
-		return err
-	}
-	// A change to either host's record fails the swap, even if it does not matter to the move. So try again.
-	for tries := 1; ; tries++ {
-		if err := s.swap(ctx, mv, rec.Seats[shelf.Index], built); !errors.Is(err, catalog.ErrConflict) || tries == maxSwapTries {
-			return err
-		}
-	}
+	return built, s.checkServes(ctx, mv, q.Places)
 }
 
 // checkServes reads a random stripe of the new shelf, if its host has ever failed its readers. Such a host passes

@@ -34,7 +34,7 @@ type Service struct {
 	unmet       unmetNeeds
 	movedProofs recent.Times[node.HostInGroup] // when each lately moved shelf was proved
 	askedDamage recent.Times[node.HostInGroup] // when each shelf with known damage was last asked about it
-
+	ringChecks  recent.Times[group.ShelfID]    // when a ring was last looked for behind each seat
 }
 
 // Deps are the services that repair calls.

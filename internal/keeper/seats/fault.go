@@ -153,6 +153,21 @@ func Swap(rec *group.Record, r Rebuilt, need Need) (bool, error) {
 	return true, nil
 }
 
+// Rotate has the holders of some seats change places, each to a seat for which it has proved a shelf. It fails if any
+// of those is worse than the shelf that it would replace, and rec must then be thrown away.
+func Rotate(rec *group.Record, shelves []Rebuilt) error {
+	for _, r := range shelves {
+		rec.Seats[r.Index].Host = group.Vacant
+	}
+	for _, r := range shelves {
+		need := Need{Reason: Departing, SinceMS: FaultOf(rec, r.Index).UnixMS}
+		if swapped, err := Swap(rec, r, need); !swapped {
+			return cmp.Or(err, errors.New("a stray lacks slots that its seat has"))
+		}
+	}
+	return nil
+}
+
 // Fence keeps every shelf ordered so far out of the seat, so that a drop that is on
 // its way cannot hit the seat's holder. A catalog that went back in time may
 // meet an order from beyond its own version, so the order in hand is named.
