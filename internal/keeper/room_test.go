@@ -135,11 +135,9 @@ func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
 		s.overwrite(holder, s.shelvesOn(holder)[0], shelf.SlotsAt, make([]byte, slot.Align))
 		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
 		time.Sleep(time.Duration(s.deadline))
-		var err error
 		if s.anyStatus().SlotsLost > 0 {
-			err = errors.New("the slot is still lost after a deadline")
+			t.Error("the slot is still lost after a deadline")
 		}
-		knownbug.Shows(t, "B441", err)
 	})
 }
 

@@ -75,8 +75,10 @@ func isBlank(f disk.File, at, length int64) (bool, error) {
 		} else if err != nil && err != io.EOF {
 			return false, err
 		}
-		if bytes.Count(buf, []byte{0}) < len(buf) {
+		if !isZeros(buf) {
 			return false, nil
 		}
 	}
 }
+
+func isZeros(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }

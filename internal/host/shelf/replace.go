@@ -13,9 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// replacementSuffix ends the name of a file that holds the replacement for one damaged
-// slot. It lies at the same position as on the shelf, since a slot's header is
-// good for that one alone.
+// replacementSuffix ends the name of a file that holds the [patch] for one damaged slot.
 const replacementSuffix = ".repair"
 
 func replacementName(id group.ShelfID, offset int64) string {
@@ -29,26 +27,36 @@ func parseReplacementName(name string) (id group.ShelfID, offset int64, ok bool)
 	return id, offset, ok && err == nil && strings.HasSuffix(name, replacementSuffix)
 }
 
-// replace repairs a damaged slot. The new slot is made and checked in a file of its own, so that a lying
+// replace repairs a damaged slot. Its right pages go to a file of their own until the slot has been checked, so that a lying
 // helper cannot turn one bad cell into many. A power cut cannot either: that file is durable from before
 // the shelf is touched until after it is synced, and [Open] finishes the work.
 func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) error {
-	release, err := s.store.space.reserveAfresh(2*spanOf(w.place), forUpkeep) // The damage may be a hole.
-	if err != nil {
-		return err
-	}
-	defer release()
+	var reserved int64
+	defer func() { s.store.space.release(reserved) }()
 	defer s.measure()
 
 	fsys, name := s.store.fs, replacementName(s.ID, w.place.Offset)
-	replacement, err := fsys.Create(name)
+	file, err := fsys.Create(name)
 	if err != nil {
 		return err
 	}
+	replacement := newPatch(file, s.file, w.at(), spanOf(w.place), func(n int64) error {
+		_, err := s.store.space.reserveAfresh(n, forUpkeep)
+		if err == nil {
+			reserved += n
+		}
+		return err
+	})
 	if err = s.writeSlot(replacement, w.at(), head, write); err == nil {
+		err = replacement.finish()
+	}
+	if err == nil {
+		err = s.slotsIn(replacement).verify(w.place) // The shelf may not read as it did when it was compared.
+	}
+	if err == nil {
 		err = s.copyOver(w, replacement)
 	}
-	replacement.Close()
+	file.Close()
 	s.store.removeReplacement(name, err)
 	return err
 }
@@ -63,8 +71,8 @@ func (s *Store) removeReplacement(name string, err error) {
 
 // copyOver syncs a checked replacement, and then writes the pages of it that the
 // shelf has wrong. It syncs the shelf even if it could not write them all.
-func (s *Shelf) copyOver(w *writer, replacement disk.File) error {
-	if err := errors.Join(replacement.Sync(), s.store.fs.Sync()); err != nil {
+func (s *Shelf) copyOver(w *writer, replacement *patch) error {
+	if err := errors.Join(replacement.file.Sync(), s.store.fs.Sync()); err != nil {
 		return err
 	}
 	err := s.copyWrongPages(w, replacement)
@@ -74,10 +82,12 @@ func (s *Shelf) copyOver(w *writer, replacement disk.File) error {
 	return errors.Join(err, s.confirm([]*writer{w}))
 }
 
-func (s *Shelf) copyWrongPages(w *writer, replacement disk.File) error {
+func (s *Shelf) copyWrongPages(w *writer, replacement *patch) error {
 	want, have := make([]byte, page), make([]byte, page)
 	for at := w.at(); at < SlotsAt+w.place.End(); at += page {
-		if _, err := replacement.ReadAt(want, at); err != nil {
+		if !replacement.has(at) {
+			continue
+		} else if _, err := replacement.ReadAt(want, at); err != nil {
 			return err
 		}
 		_, err := s.file.ReadAt(have, at)
@@ -103,22 +113,26 @@ func (s *Store) resumeReplacement(name string) {
 }
 
 func (s *Store) applyReplacement(name string, id group.ShelfID, offset int64) error {
-	replacement, err := s.fs.Open(name)
+	file, err := s.fs.Open(name)
 	if err != nil {
 		return err
 	}
-	defer replacement.Close()
+	defer file.Close()
 	sh, err := s.Get(id)
 	if err != nil {
 		return err
 	}
 	defer sh.Close()
+	replacement, err := readPatch(file, sh.file, SlotsAt+offset)
+	if err != nil {
+		return err
+	}
 	stored, err := sh.slotsIn(replacement).at(offset)
 	if err == nil {
 		err = stored.Verify()
 	}
 	if err != nil {
-		return err // It was never finished, so the shelf was never touched.
+		return err // It was never finished, and the shelf never touched. Or more of the slot has been damaged since.
 	}
 	writers, err := sh.begin(group.List{{Offset: offset, Entry: stored.Entry}}, true)
 	for _, w := range writers {
