@@ -211,9 +211,11 @@ func (s *Shelf) free(p group.Place) (empty bool, _ error) {
 	return true, nil
 }
 
-// punch is the only way in which a slot's bytes leave a shelf. The caller holds s.recent.mu.
-func (s *Shelf) punch(l *placeLog, p group.Place) error {
+func (s *Shelf) punch(l *placeLog, p group.Place) error { return s.punchRange(l, p.Offset, spanOf(p)) }
+
+// punchRange is the only way in which a slot's bytes leave a shelf. The caller holds s.recent.mu.
+func (s *Shelf) punchRange(l *placeLog, offset, n int64) error {
 	defer s.recent.frees.Add(1)
 	defer l.unsynced.Store(true)
-	return s.file.Punch(SlotsAt+p.Offset, spanOf(p))
+	return s.file.Punch(SlotsAt+offset, n)
 }

@@ -14,6 +14,7 @@ const (
 	shelfSuffix    = ".shelf"
 	trashSuffix    = ".trash"
 	purgedSuffix   = ".purged"
+	transitPrefix  = ".moving-" // of a suffix that ends in a number
 	unsyncedSuffix = ".unsynced"
 )
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -36,8 +37,13 @@ func (s *Store) CheckWaiver(id group.ShelfID, slots group.List, nonce uint64) er
 
 // Purge moves slots to the trash even though they are kept, which only the network's key may ask
 // for. It passes over places that are in the packing list or not in the log, and is
-// [ErrStale] unless the nonce is still good for them all.
+// [ErrStale] unless the nonce is still good for them all. It works in batches, so a purge that fails may have done some.
 func (s *Shelf) Purge(places group.List, nonce uint64) error {
+	s.store.transit.Lock()
+	defer s.store.transit.Unlock()
+	if err := s.settleAll(); err != nil {
+		return explain(s.ID, err)
+	}
 	s.order.Lock()
 	defer s.order.Unlock()
 	return explain(s.ID, s.purge(places, nonce))
@@ -54,7 +60,6 @@ func (s *Shelf) purge(places group.List, nonce uint64) error {
 	if err != nil {
 		return err
 	}
-	defer s.measure()
 	places = slices.DeleteFunc(places.Without(listed), func(p group.Place) bool { return len(overlapping(l.places(), p)) == 0 })
 	if len(places.Without(l.places())) > 0 {
 		return ErrTaken
@@ -65,34 +70,49 @@ func (s *Shelf) purge(places group.List, nonce uint64) error {
 	} else if !s.store.nonces.isGood(nonceKey{shelf: s.ID}, nonce, places) {
 		return errOldPurge
 	}
-	var copied *trashed
-	if len(places) > 0 {
-		if copied, err = s.trashSlots(places); err != nil {
+	defer s.measure()
+	defer s.store.nonces.forget(s.ID)
+	for len(places) > 0 {
+		n := sort.Search(len(places), func(i int) bool { return purgedSize(places[:i+1]) > s.store.space.piece() })
+		if n > 0 {
+			err = s.purgeAtOnce(l, nonce, places[:n])
+		} else {
+			n, err = 1, s.purgeInPieces(l, nonce, places[0])
+		}
+		if err != nil {
 			return err
 		}
-	}
-	if err := s.punchWith(l, nonce, places); err != nil {
-		if copied != nil && errors.Is(err, errOldPurge) { // Nothing was freed.
-			_ = s.store.space.trash.remove(copied)
-		}
-		return err
+		places = places[n:]
 	}
 	return s.sync()
 }
 
-func (s *Shelf) punchWith(l *placeLog, nonce uint64, places group.List) error {
+func (s *Shelf) purgeAtOnce(l *placeLog, nonce uint64, places group.List) error {
+	copied, err := s.trashSlots(places)
+	if err != nil {
+		return err
+	}
+	err = s.ifNonceIsGood(nonce, places, func() error {
+		for _, p := range places {
+			if err := s.punch(l, p); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, errOldPurge) { // Nothing was freed.
+		_ = s.store.space.trash.remove(copied)
+	}
+	return err
+}
+
+func (s *Shelf) ifNonceIsGood(nonce uint64, places group.List, punch func() error) error {
 	s.recent.mu.Lock() // so that no proof begins between the check and the punch
 	defer s.recent.mu.Unlock()
 	if !s.store.nonces.isGood(nonceKey{shelf: s.ID}, nonce, places) {
 		return errOldPurge
 	}
-	s.store.nonces.forget(s.ID)
-	for _, p := range places {
-		if err := s.punch(l, p); err != nil {
-			return err
-		}
-	}
-	return nil
+	return punch()
 }
 
 // purgeNonces holds at most one nonce of each kind for each shelf. They are not saved, since losing one

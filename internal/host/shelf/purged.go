@@ -14,15 +14,28 @@ import (
 
 const purgedPlacesAt = 4
 
-// trashSlots copies some slots to the trash, and returns once the copy is durable. It reserves
-// no room, since the caller is about to free as much, and a host that is full must be able to.
+func purgedHead(places group.List) []byte {
+	return append(binary.BigEndian.AppendUint32(nil, uint32(len(places))), places.Encode()...)
+}
+
+// trashSlots copies some slots to the trash, and returns once the copy is durable. It reserves no room.
 func (s *Shelf) trashSlots(places group.List) (*trashed, error) {
-	fsys, name := s.store.fs, trashName(s.ID, 0, purgedSuffix)
+	return s.trashFile(purgedSuffix, func(f disk.File) error { return s.writePurged(f, places) })
+}
+
+func (s *Shelf) trashFile(suffix string, write func(disk.File) error) (*trashed, error) {
+	fsys, name := s.store.fs, trashName(s.ID, 0, suffix)
 	f, err := fsys.Create(name + disk.TempSuffix)
 	if err != nil {
 		return nil, err
 	}
-	size, err := s.writePurged(f, places)
+	var size int64
+	if err = write(f); err == nil {
+		err = f.Sync()
+	}
+	if err == nil {
+		size, err = f.Allocated()
+	}
 	if err = errors.Join(err, f.Close()); err == nil {
 		err = fsys.Rename(name+disk.TempSuffix, name)
 	}
@@ -42,22 +55,19 @@ func purgedSize(places group.List) int64 {
 	return size
 }
 
-func (s *Shelf) writePurged(f disk.File, places group.List) (size int64, _ error) {
-	head := append(binary.BigEndian.AppendUint32(nil, uint32(len(places))), places.Encode()...)
+func (s *Shelf) writePurged(f disk.File, places group.List) error {
+	head := purgedHead(places)
 	if _, err := f.WriteAt(head, 0); err != nil {
-		return 0, err
+		return err
 	}
 	at := int64(len(head))
 	for _, p := range places {
 		if err := copyReadable(f, at, s.file, SlotsAt+p.Offset, spanOf(p)); err != nil {
-			return 0, err
+			return err
 		}
 		at += spanOf(p)
 	}
-	if err := f.Sync(); err != nil {
-		return 0, err
-	}
-	return f.Allocated()
+	return nil
 }
 
 // copyReadable copies n bytes, with zeros for those that are lost.
@@ -76,7 +86,7 @@ func copyReadable(to io.WriterAt, toAt int64, from io.ReaderAt, fromAt, n int64)
 }
 
 // unpurge puts the slots of one file in the trash back on their shelf. The file stays, and that is
-// no error, if it is damaged, the shelf is gone, or another slot has taken one of the places.
+// no error, if it is damaged, the shelf is gone, or another slot has taken one of the places. The caller holds s.transit.
 func (s *Store) unpurge(purged *trashed) (restored bool, err error) {
 	defer func() {
 		if IsLoss(err) || errors.Is(err, ErrTaken) || errors.Is(err, ErrInvalid) {
@@ -106,7 +116,11 @@ func (s *Store) unpurge(purged *trashed) (restored bool, err error) {
 	at := int64(purgedPlacesAt + len(places)*group.PlaceSize)
 	for _, p := range places {
 		if usable.Has(p) {
-			if err := sh.putBack(p, f, at); err != nil {
+			write := func(w *writer) error { return w.copyIn(f, at) }
+			if len(places) == 1 && spanOf(p) > s.space.piece() {
+				write = func(w *writer) error { return w.moveIn(purged, f) }
+			}
+			if err := sh.putBack(p, write); err != nil {
 				return false, err
 			}
 		}
@@ -134,9 +148,9 @@ func readPurged(f disk.File) (group.List, error) {
 	return places, nil
 }
 
-// putBack writes a slot's bytes at its place, unless the slot is there. Its header comes last, as for any slot.
-// It reserves no room, since the copy in the trash is about to free as much, and other purged slots would give way.
-func (s *Shelf) putBack(place group.Place, from io.ReaderAt, at int64) (err error) {
+// putBack has write fill a slot's place, unless the slot is there. It reserves no room,
+// since the copy in the trash is about to free as much, and other purged slots would give way.
+func (s *Shelf) putBack(place group.Place, write func(*writer) error) error {
 	writers, err := s.begin(group.List{place}, true)
 	for _, w := range writers {
 		defer w.close()
@@ -144,17 +158,21 @@ func (s *Shelf) putBack(place group.Place, from io.ReaderAt, at int64) (err erro
 	if err != nil || !writers[0].empty {
 		return err
 	}
-	w := writers[0]
 	s.keep(place)
+	defer s.measure()
+	return write(writers[0])
+}
+
+// copyIn copies a slot to its empty place. Its header comes last, as for any slot.
+func (w *writer) copyIn(from io.ReaderAt, at int64) (err error) {
 	defer func() {
 		if err != nil {
 			w.erase()
 		}
-		s.measure()
 	}()
 	if err := w.markUnfinished(); err != nil {
 		return err
-	} else if err := copyReadable(w, w.at()+page, from, at+page, spanOf(place)-page); err != nil {
+	} else if err := copyReadable(w, w.at()+page, from, at+page, spanOf(w.place)-page); err != nil {
 		return err
 	}
 	return copyReadable(w, w.at(), from, at, page)

@@ -1,12 +1,13 @@
 package shelf
 
 import (
-	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -71,21 +72,71 @@ func TestAPurgeFreesNothingIfTheDiskHasNoRoomForTheCopy(t *testing.T) {
 	wantFiles(t, fsys, 1)
 }
 
-func TestAPurgeStaysWithinTheLimit(t *testing.T) {
-	fsys := disktest.New()
-	r := newRig(t, fsys, Options{}, 5000, 900_000).putAll().prove(0, 1)
+// newNearlyFull returns a shelf that lists the first of its slots, on a host with no room for a copy of the others.
+func newNearlyFull(t *testing.T, sizes ...int64) (r *rig, fsys *disktest.FS, opts Options, unlisted group.List) {
+	fsys = disktest.New()
+	r = newRig(t, fsys, Options{}, append([]int64{5000}, sizes...)...).putAll()
+	for i := range sizes {
+		unlisted = append(unlisted, r.prove(i + 1).Slots[i+1].Place)
+	}
 	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
-	limit := fsys.Used() * 5 / 4
-	r = r.restart(fsys, Options{Space: limit})
-	var over error
-	fsys.SetHook(func(disktest.Op) error {
-		if used := fsys.Used(); used > limit {
-			over = fmt.Errorf("%d bytes are used, of %d", used, limit)
+	opts = Options{Space: fsys.Used() * 5 / 4}
+	return r.restart(fsys, opts), fsys, opts, unlisted
+}
+
+// B442: both went over it for as long as they copied.
+func TestAPurgeAndItsUndoingStayWithinTheLimit(t *testing.T) {
+	for _, sizes := range [][]int64{{900_000}, slices.Repeat([]int64{9000}, 100), {20_000, 900_000, 1, 700_000, 30_000}} {
+		r, fsys, opts, unlisted := newNearlyFull(t, sizes...)
+		var most int64
+		fsys.SetHook(func(disktest.Op) error {
+			most = max(most, fsys.Used())
+			return nil
+		})
+		r.want(nil, r.shelf.Purge(unlisted, r.shelf.PurgeNonce(unlisted)))
+		r.wantSlots(0)
+		r.wantKept(0)
+		must(r.store.Untrash())
+		for _, p := range unlisted {
+			r.want(nil, verifySlot(r.shelf.file, r.ID, p))
 		}
-		return nil
-	})
-	r.want(nil, r.shelf.Purge(r.List(1), r.shelf.PurgeNonce(r.List(1))))
-	knownbug.Shows(t, "B442", over)
+		if wantFiles(t, fsys, 1); most > opts.Space {
+			t.Errorf("with %d slots, %d bytes were used, of %d", len(sizes), most, opts.Space)
+		}
+	}
+}
+
+func TestSlotsThatMoveInPiecesComeBackWhereverTheMoveIsCutShort(t *testing.T) {
+	for _, cut := range []string{"power", "error"} {
+		for calls, done := 0, false; !done; calls++ {
+			r, fsys, opts, unlisted := newNearlyFull(t, 400_000)
+			var crashed *disktest.FS
+			left := calls
+			fsys.SetHook(func(op disktest.Op) error {
+				if left--; left == -1 && cut == "power" {
+					crashed = fsys.Crash(rand.New(rand.NewPCG(1, uint64(calls))))
+				} else if left == -1 && op == disktest.Write {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			if r.shelf.Purge(unlisted, r.shelf.PurgeNonce(unlisted)) == nil {
+				_, _ = r.store.Untrash()
+			}
+			fsys.SetHook(nil)
+			if done = left >= 0; crashed != nil {
+				r = r.restart(crashed, opts)
+			}
+			if stored, err := r.shelf.Keep(unlisted[0].Offset); err == nil && stored.Verify() != nil {
+				t.Fatalf("%s at call %d: a slot that is half moved can be proved", cut, calls)
+			}
+			must(r.store.Untrash())
+			if err := verifySlot(r.shelf.file, r.ID, unlisted[0]); err != nil {
+				t.Fatalf("%s at call %d: %v", cut, calls, err)
+			}
+			r.want(nil, verifySlot(r.shelf.file, r.ID, r.Slots[0].Place))
+		}
+	}
 }
 
 // Room for the first slot could be had only by removing a purged one.

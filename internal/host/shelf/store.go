@@ -37,6 +37,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 var (
@@ -101,6 +102,8 @@ type Store struct {
 	secret [32]byte
 
 	nonces purgeNonces
+	// transit is held while slots move between a shelf and the trash. It is taken before any shelf's lock.
+	transit pause.Mutex
 
 	mu     sync.Mutex
 	inUse  map[group.ShelfID]*shared
@@ -108,7 +111,7 @@ type Store struct {
 }
 
 // Open opens the shelves in a folder. It reads none of them, except to finish
-// repairing a slot, so it is quick and no shelf can stop it.
+// repairing or moving a slot, so it is quick and no shelf can stop it.
 func Open(fsys disk.FS, opts Options) (*Store, error) {
 	files, err := fsys.List()
 	if err != nil {
@@ -151,6 +154,7 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 			s.resumeReplacement(name)
 		}
 	}
+	_ = s.settleAll() // The next purge or untrash tries again.
 	return s, nil
 }
 

@@ -85,8 +85,11 @@ func (s *Store) Untrash() (restored int, err error) {
 			restored++
 		}
 	}
+	s.transit.Lock()
+	defer s.transit.Unlock()
+	err = errors.Join(err, s.settleAll())
 	for _, f := range s.space.trash.oldestFirst() {
-		if f.purged {
+		if f.purged && s.space.trash.counted(f) == 0 {
 			ok, failure := s.unpurge(f)
 			if err = errors.Join(err, explain(f.id, failure)); ok {
 				restored++
@@ -146,7 +149,8 @@ func trashName(id group.ShelfID, age time.Duration, suffix string) string {
 }
 
 func isTrashName(name string) bool {
-	return strings.HasSuffix(name, trashSuffix) || strings.HasSuffix(name, purgedSuffix)
+	_, inTransit := parseTransitName(name)
+	return strings.HasSuffix(name, trashSuffix) || strings.HasSuffix(name, purgedSuffix) || inTransit
 }
 
 func (f *trashed) isShelf(id group.ShelfID) bool { return f.id == id && !f.purged }
@@ -183,7 +187,7 @@ func (t *trash) putIn(id group.ShelfID, size int64) error {
 }
 
 func (t *trash) add(id group.ShelfID, name string, size int64, age time.Duration) *trashed {
-	f := &trashed{id: id, purged: path.Ext(name) == purgedSuffix, size: size, since: time.Now().Add(-age), name: name, saved: age}
+	f := &trashed{id: id, purged: path.Ext(name) != trashSuffix, size: size, since: time.Now().Add(-age), name: name, saved: age}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.files = append(t.files, f)
