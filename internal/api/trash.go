@@ -37,6 +37,15 @@ var (
 // of at most [InventoryPage] shelves, how much its group needs it.
 var AskNeeded = rpc.Call[[]group.ShelfID, []Need]{Path: "/v1/trash/needed", Class: rpc.Control, Limit: 256 << 10}
 
+// AskHoles is a host's further question about a shelf that is [NeededForHoles].
+var AskHoles = rpc.Call[group.ShelfID, Holes]{Path: "/v1/trash/holes", Class: rpc.Control, Limit: 1 << 20, RequestLimit: rpc.SmallMessage}
+
+// Holes says which slots a shelf in the trash is needed for.
+type Holes struct {
+	Places    group.List `cbor:"1,keyasint,omitempty"` // that its seat lacks
+	Otherwise Need       `cbor:"2,keyasint"`           // its need if it has no byte of any of them
+}
+
 // Need is how much a group needs a shelf that is in the trash. A higher one keeps it longer.
 type Need uint
 
@@ -45,6 +54,8 @@ const (
 	Unneeded Need = iota // It goes once it is old, or its room is wanted.
 	Useful               // Its group is short of other slots. It goes only when its room is wanted.
 	Needed               // It may have the last copies of its slots, and stays.
+	// NeededForHoles is Needed, but perhaps only for some slots, which the shelf may not have. [AskHoles] names them.
+	NeededForHoles
 )
 
 // UntrashOrder is the network key's, and a host obeys it only if it has obeyed none

@@ -101,7 +101,7 @@ func (h *Host) askNeeds(ctx context.Context, shelves []group.ShelfID, patience t
 	answers := make([][]api.Need, len(keepers))
 	var calls sync.WaitGroup
 	for i, keeper := range keepers {
-		calls.Go(func() { answers[i], _ = api.AskNeeded.Do(ctx, h.client, keeper, shelves) })
+		calls.Go(func() { answers[i] = h.askKeeper(ctx, keeper, shelves) })
 	}
 	calls.Wait()
 	needs, answered := make([]api.Need, len(shelves)), map[identity.ID]bool{} // by key, since a keeper may have two addresses
@@ -116,6 +116,22 @@ func (h *Host) askNeeds(ctx context.Context, shelves []group.ShelfID, patience t
 	}
 	if len(answered) < h.keepers.DenialsNeeded() {
 		return nil
+	}
+	return needs
+}
+
+// askKeeper returns one keeper's need of each shelf, or nil. A shelf is not needed for slots of which it has nothing.
+func (h *Host) askKeeper(ctx context.Context, keeper rpc.Peer, shelves []group.ShelfID) []api.Need {
+	needs, err := api.AskNeeded.Do(ctx, h.client, keeper, shelves)
+	if err != nil || len(needs) != len(shelves) {
+		return nil
+	}
+	for i, id := range shelves {
+		if needs[i] != api.NeededForHoles {
+			continue
+		} else if holes, err := api.AskHoles.Do(ctx, h.client, keeper, id); err == nil && h.store.TrashLacks(id, holes.Places) {
+			needs[i] = holes.Otherwise
+		}
 	}
 	return needs
 }

@@ -180,11 +180,37 @@ func TestALoweredSpaceFreesAShelfOfAGroupWithALostFile(t *testing.T) {
 		s.awaitWhole(sound, holder)
 		s.await("the handover", func() bool { return len(s.shelvesOn(holder)) == 0 })
 		time.Sleep(time.Duration(s.deadline))
-		var err error
 		if len(s.filesOn(holder, ".trash")) > 0 {
-			err = errors.New("the host is still over its limit")
+			t.Error("the host is still over its limit")
 		}
-		knownbug.Shows(t, "B203", err)
+	})
+}
+
+// The old shelf has the last slot of a lost file, and its seat has lost that slot since the handover.
+func TestALoweredSpaceKeepsTrashThatHasASlotWhichItsSeatLacks(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addHosts(4)
+		lost, _ := s.put(1000), s.put(400<<10)
+		holders, _, _ := s.awaitIndexed(lost)
+		old := holders[0]
+		old.stop()
+		holders = s.awaitWhole(lost, old)
+		s.start(old)
+		s.await("the handover", func() bool { return len(s.filesOn(old, ".trash")) == 1 })
+		old.stop()
+		entry, _ := s.encode(lost.data)
+		for _, h := range holders {
+			s.rotByteAt(h, entry, 0)
+		}
+		s.awaitStatus("the holes", func(r api.SwarmReport) bool { return r.Holes == int64(s.code.N) })
+		s.refuseRebuilds(s.hostsBut(old)...)
+		old.space = 64 << 10
+		s.start(old)
+		time.Sleep(time.Duration(s.deadline))
+		if len(s.filesOn(old, ".trash")) == 0 {
+			t.Error("the trash is gone")
+		}
 	})
 }
 

@@ -46,6 +46,28 @@ func (s *Store) InTrash() []group.ShelfID {
 // HasTrashed reports whether a shelf is in the trash.
 func (s *Store) HasTrashed(id group.ShelfID) bool { return s.space.trash.has(id) }
 
+// TrashLacks reports whether it is certain that no copy of a shelf in the trash has a byte at any of some places.
+func (s *Store) TrashLacks(id group.ShelfID, places group.List) bool {
+	if places.Validate() != nil {
+		return false
+	}
+	mayHaveAny := func(trashed *trashed) bool {
+		if !trashed.isShelf(id) {
+			return false
+		}
+		f, err := s.space.trash.openFile(trashed)
+		if err != nil {
+			return true
+		}
+		defer f.Close()
+		return slices.ContainsFunc(places, func(p group.Place) bool {
+			blank, err := isBlank(f, SlotsAt+p.Offset, spanOf(p))
+			return !blank || err != nil
+		})
+	}
+	return !slices.ContainsFunc(s.space.trash.oldestFirst(), mayHaveAny)
+}
+
 // Overstayed returns how many shelves are past their first day in the trash, and keep their room because they are needed.
 func (s *Store) Overstayed() int { return s.space.trash.totals().overstayed }
 

@@ -2,9 +2,11 @@ package trash
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -17,28 +19,67 @@ func (s *Service) needed(ctx context.Context, from rpc.Caller, shelves []group.S
 	if len(shelves) > api.InventoryPage {
 		return nil, rpc.Errorf(rpc.Usage, "a question names at most %d shelves", api.InventoryPage)
 	}
+	needs, err := s.needsOf(ctx, from, shelves)
+	needed := make([]api.Need, len(needs))
+	for i, need := range needs {
+		if needed[i] = need.otherwise; len(need.holes) > 0 && need.otherwise < api.Needed {
+			needed[i] = api.NeededForHoles
+		}
+	}
+	return needed, err
+}
+
+// holes names the slots for which a shelf in a host's trash is needed. Only the host can tell whether it has any of them.
+func (s *Service) holes(ctx context.Context, from rpc.Caller, shelf group.ShelfID) (api.Holes, error) {
+	needs, err := s.needsOf(ctx, from, []group.ShelfID{shelf})
+	if err != nil {
+		return api.Holes{}, err
+	}
+	reply, offsets := api.Holes{Otherwise: needs[0].otherwise}, slices.Compact(slices.Sorted(slices.Values(needs[0].holes)))
+	list, _ := s.Catalog.Places(shelf.Group)
+	for _, p := range list {
+		if _, hole := slices.BinarySearch(offsets, p.Offset); hole {
+			reply.Places = append(reply.Places, p)
+		}
+	}
+	if len(reply.Places) < len(offsets) {
+		return api.Holes{}, node.ErrNoList
+	}
+	return reply, nil
+}
+
+// need is what a group wants of a shelf in the trash.
+type need struct {
+	holes     []int64  // of its seat; it must stay if it has one of those slots
+	otherwise api.Need // if it has none
+}
+
+func (s *Service) needsOf(ctx context.Context, from rpc.Caller, shelves []group.ShelfID) ([]need, error) {
 	complete, v := s.KnowsAll(ctx), s.View()
 	if v.Session == 0 {
 		return nil, node.ErrNoQuorum
 	}
 	asker, _ := s.Catalog.HostByID(from.ID)
-	needed := make([]api.Need, len(shelves))
+	needs := make([]need, len(shelves))
 	for i, shelf := range shelves {
 		if rec, known := s.Catalog.Group(shelf.Group); !complete || !known || asker.HasUnread(shelf) || s.Catalog.KeepsUnprotected(asker.Num, shelf) {
-			needed[i] = api.Needed
+			needs[i].otherwise = api.Needed
 		} else if s.ContentsOf(rec).Files > 0 {
-			needed[i] = needOf(v, rec, shelf.Index, asker.Num)
+			needs[i].otherwise = needOf(v, rec, shelf.Index, asker.Num)
+			if seats.OwesAny(rec, shelf.Index) {
+				needs[i].holes = seats.FaultOf(rec, shelf.Index).Holes
+			}
 		}
 	}
-	return needed, nil
+	return needs, nil
 }
 
-// needOf returns how much a group that has files needs the shelf that a host has for one seat. If a short group
+// needOf returns how much a group that has files needs the shelf that a host has for one seat, apart from that seat's holes. If a short group
 // kept all its trash, no host might have room to rebuild it. But a seat that seems sound may not be, so
 // its old shelf gives way only if k other seats are sound too.
 func needOf(v *view.View, rec *group.Record, index int, host group.HostNum) api.Need {
 	switch {
-	case v.CountsOn(host, rec, index) && seats.OwesAny(rec, index):
+	case v.CountsOnTrashed(host, rec, index), seats.FaultOf(rec, index).Seed != slot.Seed{}: // or its holder owes a proof
 		return api.Needed
 	case seats.Whole(rec, v.ApparentHolder):
 		return api.Unneeded

@@ -43,6 +43,7 @@ func New(n *node.Node, deps Deps) *Service {
 // Register has a server answer this service's calls.
 func (s *Service) Register(server *rpc.Server) {
 	api.AskNeeded.Handle(server, s.needed)
+	api.AskHoles.Handle(server, s.holes)
 	api.Untrash.Handle(server, s.untrash)
 	api.LastUntrash.Handle(server, s.lastUntrash)
 	api.ListPurgeable.Handle(server, s.listPurgeable)
