@@ -1,6 +1,6 @@
 # B203: a lowered `--space` never freed a shelf whose group had a lost file
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the hosts and keepers, who wrote none of the code. On real processes, one file of a group was destroyed, and the group was repaired around it.
@@ -13,21 +13,22 @@ A seat with holes was to be repaired before it was shed, and the holes of a lost
 Only holes that can be filled come first (`seats/need.go`). A shelf with any others moves as it is. The holes of a shelf that is departing now count towards their files' margins,
 and on the dashboard, so that a lost file does not seem less lost meanwhile.
 
-The shelf then goes to the trash, and stays there: the trash of a seat that has holes is needed. That was left, since a keeper cannot tell which slots a shelf in the trash has.
-If its host was away when the holes were last tried, it may have the last copy of one.
+The shelf then went to the trash, and stayed there, since all the trash of a seat with holes was needed. A keeper now names the holes (`AskHoles`), and the host keeps the shelf for them only if it
+has a byte at one of those places (`Store.TrashLacks`). Every other reason to keep trash stands.
 
-*Left to try:* have the keeper name the holes, and the host keep only trash that has one of those slots.
+## What stays, and why `purge` does not release it
+A shelf that has some of a slot which its seat lacks stays, however old and whatever the limit: it may be the last of a listed file (P11, P42). It goes by itself once the seat has that slot.
+A stray whose own slot is damaged does not reach the trash, and `purge` frees it.
+`purge` was once meant to release trash that is kept past its time. But trash is kept only while it may have slots of a listed file that are nowhere else, or of an unlisted file with no whole copy, or while the catalog
+may not know of every file. In each of those cases `purge` promises to take nothing (P43). For a file that is lost for good, `purge --absent` strikes it out of its list, which ends the need.
 
 ## Cost
-None.
+A new call, for each such shelf, to each keeper, once in a grace. A host of the previous release keeps the shelf as before, and so does any host while one keeper is of that release.
 
 ## Tests
-`TestAShelfIsShedThoughItHasHolesThatNobodyCanFill` in `internal/keeper/seats`.
-Expected failure: `TestALoweredSpaceFreesAShelfOfAGroupWithALostFile` in `internal/keeper`.
+`TestAShelfIsShedThoughItHasHolesThatNobodyCanFill` in `internal/keeper/seats`. `TestALoweredSpaceFreesAShelfOfAGroupWithALostFile` and `TestALoweredSpaceKeepsTrashThatHasASlotWhichItsSeatLacks` in `internal/keeper`.
+On real processes, a host that lowered `--space` to 1 MiB freed its shelf of such a group, and the previous release kept it.
 
 ## Attacked
 By a tester of repair, who wrote none of the fix. On real processes, all four hosts of a group with a lost file lowered `--space` at once, in two runs. Every seat moved, the sound file could be read throughout, and the lost one stayed `lost`. Its one good slot stayed on its old host, outside the trash.
-
-## Known issue
-A host that lowers `--space` keeps its shelves of any group that has a lost file, in its trash or as strays, and can stay over the new limit by that much. `holdfast host status` shows them. Nothing is lost.
-Allow for that much more disk, or ask the admin to run `holdfast purge` for the strays.
+The naming of holes came later, and has not been attacked.

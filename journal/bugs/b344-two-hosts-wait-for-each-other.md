@@ -1,6 +1,6 @@
 # B344: two hosts that have taken each other's seats never hand their old shelves over
 
-Status: partly fixed.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the hosts and keepers, on real processes. Under random churn with one to three hosts to spare, `status` went on counting leftover shelves two deadlines after every group was whole, up to 50 of them.
@@ -14,22 +14,22 @@ A shelf that was rebuilt beside another of its group is no successor until that 
 and so does every other stray of those two seats. A longer ring does the same.
 
 ## Fix
-Among the hosts that have a stray of the group, the planner draws last one that would close such a ring (`closesRing` in `planner/handover.go`).
+Among the hosts that have a stray of the group, the planner draws last one that would close such a ring (`closesRing` in `planner/handover.go`). That alone left the rings that form when no other host is idle.
 
-## What is left, and what was tried
-A ring still forms if no other host is idle, since the repair comes first, or if the planner did not give the ring's other seats, or gave them long ago. Nothing undoes a ring.
-To let such a shelf be a successor would end the wait, but the rule is what keeps a stolen keeper's key from having several indexes handed over to one host, and that is the worse harm.
+A keeper now undoes those (`repair/ring.go`). When a successor fails, it asks that host which shelf it is a successor for, and follows the answers from seat to seat. If they come round, each host of the ring completes
+and proves its stray, as in any move, and one write gives them all their old seats back (`seats.Rotate`). The later shelves are then the strays, and each has a successor. It needs no free host, and the group keeps its hosts.
 
-*Left to try:* have one seat of the ring drawn anew once a host is free, and have the planner give a returning host the seat that it has a stray for.
+A host whose shelves of a group had all been made beside others was a successor for none. It is now one for the oldest (`hasOlder` in `host/rebuild.go`).
+So a host is still the successor for only one shelf of a group at a time, whatever a keeper orders.
 
 ## Cost
-None.
+One more call after a failed handover, once in a grace for each seat, and up to n for each host of a ring. Each stray of a ring is read once. No message has changed.
+A host of the previous release that has only shelves which were made beside others is still no successor.
 
 ## Tests
-`TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree` in `planner` fails without the fix. With it, the keeper's test above failed once in 1,600 runs, by a ring in which one host had two strays.
-Nobody else has attacked the fix, and it has not been run on real processes.
-Expected failure: `TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver` in `keeper`.
+`TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver` in `keeper`, `TestAHostIsASuccessorForTheOldestOfItsShelvesOfAGroupAndNoOther` in `host`, and `TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree` in `planner`.
+On real processes, at 2 of 8, a ring of two was undone in 5 s; the previous release still had it two deadlines later. With `closesRing` switched off, so that more rings form,
+`TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` passed 1,156 runs in a row, of which three had a ring to undo.
 
-## Known issue
-In a swarm with few hosts to spare, two hosts can each take the other's old seat and keep both shelves. Neither old shelf is then handed over, nor is any other host's old shelf for those seats, until one of the seats moves.
-Nothing is lost, but they take space, and `host leave` does not end for such a third host. `status` counts them as left over. Add a host, and have one of the two leave.
+## Attacked
+Not yet, by anyone who did not write it.

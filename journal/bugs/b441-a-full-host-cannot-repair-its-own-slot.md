@@ -1,30 +1,36 @@
 # B441: a damaged slot on a nearly full host is not repaired without a spare host
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 Shown on real processes by a tester of B371's fix, from its author's lead. A swarm had exactly n hosts. One had `--space 28MiB` and a slot of 20 MiB, whose first page was overwritten.
 Every rebuild failed with `no room left`, and the slot was still lost after two and a half deadlines (P4), in two runs of two. With `--space 100MiB`, or with a fifth host, it healed within a deadline.
 
 ## Cause
-A damaged slot is made again in a file of its own, and checked, before any of it goes on the shelf (`Shelf.replace`). The host reserves twice the slot's size for that, as the damage may be a hole.
+A damaged slot was made again in a file of its own, and checked, before any of it went on the shelf (`Shelf.replace`). The host reserved twice the slot's size for that, as the damage may be a hole.
 
 ## Fix
-None. These were weighed, and not built:
-- Writing straight over the slot needs no room. But a lying helper or a power cut could then destroy its good cells, which may be needed.
-- Reserving only for the holes that there are would nearly halve the room. This host would still have too little.
+The `.repair` file has only the pages that differ from the shelf's, and a map of the others (`shelf/patch.go`). Room is reserved as such pages turn up: one page for each, or two if the shelf may have a hole there.
+The 4 MiB that a host keeps back for upkeep then cover 2 to 4 MiB of damage in a slot of any size. Wrong bytes from a helper still reach no shelf, and are not taken for a lack of room.
 
-*Left to try:* keep only the pages that differ in the `.repair` file. That changes its format, and how a repair is finished after a crash.
+## What is left
+A host still needs room for the pages that are wrong. A slot's bytes can be checked only once all of them have come, and until then nothing tells a wrong page on the shelf from a wrong one from a helper.
+To write a page before that check would let a lying helper destroy good cells, which may be the last. So the pages must wait somewhere, and `--space` leaves no other place for them.
+
+*Left to try:* write as many checked pages as there is room for, and fetch the slot again for the next. That multiplies the bytes to fetch, and a start after a crash could no longer check the file against the slot's root.
 
 ## Cost
-None.
+The file's format has changed. A file of the previous release is still finished. That release discards a new one, and the slot is then repaired again. A repair reads the slot once more.
+A host that has too little room finds that out only after it has fetched the slot.
 
 ## Tests
-Expected failure: `TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare` in `internal/keeper`.
+`TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare` in `internal/keeper`, and `patch_test.go` in `host/shelf`.
+On real processes, the case that showed the bug healed within a second of being found, and the previous release still had the slot lost after a deadline.
+Expected failure: `TestANearlyFullHostRepairsASlotThatIsWrongThroughout`.
 
 ## Attacked
-There is no fix to attack.
+Not yet, by anyone who did not write it.
 
 ## Known issue
-To repair a damaged slot in place, a host needs free room for twice that slot. If it has less, and no host outside the group can take the shelf, the slot stays lost. `holdfast status` warns of it, with `no room left`.
-Run more than n hosts, or raise that host's `--space`.
+To repair a damaged slot in place, a host needs free room for the damaged part, or twice that if the part is missing. A full host has 4 MiB for it, or an eighth of its `--space` if that is less.
+If that is too little, and no host outside the group can take the shelf, the slot stays lost. `holdfast status` warns of it, with `no room left`. Run more than n hosts, or raise that host's `--space`.

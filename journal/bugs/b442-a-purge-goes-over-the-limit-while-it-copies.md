@@ -1,30 +1,28 @@
 # B442: a purge takes a host over its `--space` while it copies
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Shown on real processes by a tester of B371's fix, from its author's lead. A host with `--space 22MiB` had an unlisted slot of 15 MiB on a shelf with a seat. During `purge --yes` its folder
 grew to 30 MiB, and was back at 15 when the command ended (P53). It went over in two runs of two, and not without `--yes`.
 
 ## Cause
-Purged slots are copied to the trash, and freed only once the copy is durable. No room is reserved for the copy (`Shelf.trashSlots`).
+Purged slots were all copied to the trash, and freed only once the copy was durable. No room was reserved for the copy, or a full host could never have been rid of them. `untrash` did the same in the other direction.
 
 ## Fix
-None. These were weighed, and not built:
-- Reserving the room, as for B371, keeps the limit. But a host that abandoned stores have filled could then never be rid of them, which is worse than going over for the time of a copy.
-- Freeing the slots without a copy would break the promise that `untrash` undoes a purge (P71).
+Both copy at most half of the room that is kept back for upkeep, which is 2 MiB, before they free the original (`shelf/transit.go`). Small slots go in batches, each to a file of its own.
+A large slot moves in pieces, and its file's name says how far it has come. It has no header on the shelf meanwhile, so it cannot be proved, and nothing frees it.
+A move that a crash or an error cuts short is finished, into the trash, by the next start, purge or `untrash`.
 
-*Left to try:* copy, sync and free a piece at a time, within the 4 MiB that are kept back for upkeep. A start after a crash must then finish the move, and a slot that is half moved must not be challenged.
+A first version kept no count, and took each page from whichever file had it. Its test failed: a power cut can garble a page that is being freed.
 
 ## Cost
-None.
+A sync of the file and one of the folder for each 2 MiB. A purge that fails may have done some of its slots. The trash has a new kind of name, which the previous release ignores:
+going back just after a crash in a purge leaves that slot half moved until the next upgrade. Slots that it purged together still come back with a whole copy of each.
 
 ## Tests
-Expected failure: `TestAPurgeStaysWithinTheLimit` in `host/shelf`.
+`TestAPurgeAndItsUndoingStayWithinTheLimit` and `TestSlotsThatMoveInPiecesComeBackWhereverTheMoveIsCutShort` in `host/shelf`. The second cuts the power, or fails a write, at every call to the disk.
+On a real file system, a slot of 15 MiB was purged and brought back under a limit of 22 MiB, and the folder never had over 17. The case was not run again on real processes.
 
 ## Attacked
-There is no fix to attack.
-
-## Known issue
-While the admin's `holdfast purge --yes` copies unlisted slots to a host's trash, that host can be over its `--space` by their size, for as long as the copy takes. If the disk itself has no room, the purge fails and frees nothing.
-Nothing is lost. Where the limit must hold at every moment, set a quota on the file system.
+Not yet, by anyone who did not write it.

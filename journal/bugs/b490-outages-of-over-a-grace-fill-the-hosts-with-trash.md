@@ -12,12 +12,20 @@ A host that is away for over a grace is replaced, and those rebuilds rightly tak
 So each such outage takes as much room as the host held, for a day.
 
 ## Fix
-None. Three were thought through, and none was built.
-- Have the trash give way to a rebuild in its first day. A stolen key can order rebuilds, and could then destroy what it has had dropped (P71). That trades late repair for lost files.
-- Give the seat back to the old holder. The new shelf then goes to the trash, and takes the same room.
-- Keep more room, or rebuild later. Either only changes how many or how long the outages must be, since a keeper cannot tell a host that will come back from one that will not.
+None, and no complete one is possible while P31 holds. A keeper cannot tell a host that will come back from one that will not, so after an outage of over a deadline P4 has made a second copy of each shelf.
+Whichever copy then goes keeps its room for a day (P31), and that day is what saves files from a stolen key, which can order both drops and rebuilds (P71). So every such outage of another host takes room for a day,
+and enough of them fill any swarm. Giving the seat back to the old holder only puts the other copy in the trash.
 
-*Left to try:* prefer a host that has the shelf in its trash, so that the same hosts' outages take no new room. It would not help when each host is away once.
+Two partial fixes were built, and neither was kept. Each ran on the expected failure's swarm of 7 hosts, six times for each kind of outage. The table counts the runs that healed a last loss within a deadline.
+
+| | six hosts away in turn, two graces each | the same, four graces or more | two hosts away three times each |
+|---|---|---|---|
+| as it is | 0 | 0 | 0 |
+| prefer a host that has the shelf in its trash | 0 | 0 | 3 |
+| rebuild after three graces, unless only k slots are left | 6 | 0 | not run |
+
+The first does not mend the case that showed the bug, and gives a host that has lost a seat the first claim on it. The second only moves the length of outage that does harm, and for that
+takes half of the deadline from the repair of every true loss.
 
 ## Cost
 None.
