@@ -133,10 +133,12 @@ func TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare(t *testing.T) {
 		holder := s.holders[0]
 		s.limitSpace(3*ownGroup/int64(s.code.K)/2, holder) // a slot and a half
 		s.overwrite(holder, s.shelvesOn(holder)[0], shelf.SlotsAt, make([]byte, slot.Align))
-		s.awaitStatus("the loss", func(r api.SwarmReport) bool { return r.SlotsLost == 1 })
 		time.Sleep(time.Duration(s.deadline))
 		if s.anyStatus().SlotsLost > 0 {
 			t.Error("the slot is still lost after a deadline")
+		}
+		for verdict := range s.client.Verify(t.Context(), []client.Stored{{CID: s.f.cid}}, client.ProofsOnly) {
+			s.must(verdict.Err)
 		}
 	})
 }
