@@ -87,7 +87,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B200](b200-a-half-made-shelf-took-its-own-room.md) | an interrupted rebuild took up the room that it needed to go on | fixed |
 | [B201](b201-lost-for-a-neighbours-damage.md) | `stat` called a whole file lost, because another on its shelves was damaged | fixed |
 | [B202](b202-an-empty-file-stayed-lost.md) | an empty file stayed lost after its hosts had their slots back | fixed |
-| [B203](b203-a-lost-file-pinned-its-shelves.md) | a lowered `--space` never freed a shelf whose group had a lost file | **partly fixed** |
+| [B203](b203-a-lost-file-pinned-its-shelves.md) | a lowered `--space` never freed a shelf whose group had a lost file | fixed |
 | [B204](b204-stores-left-no-room-for-repairs.md) | stores filled every host, and left no room for repairs | fixed |
 | [B205](b205-an-overwritten-shelf-needs-a-spare-host.md) | an overwritten shelf was not repaired without a spare host | fixed |
 | [B210](b210-remove-deleted-a-young-file.md) | `put --remove` deleted files that had just been written to | fixed |
@@ -153,7 +153,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B341](b341-a-dismissal-never-ended.md) | a dismissal never ended for a host whose seats could not move | fixed |
 | [B342](b342-a-last-proof-of-a-missing-slot.md) | `stat` gave a fresh last proof for a slot that its host did not have | fixed |
 | [B343](b343-gone-for-good-after-a-run-of-stalls.md) | a host that had stalled on all its shelves stayed gone for good | fixed |
-| [B344](b344-two-hosts-wait-for-each-other.md) | two hosts that have taken each other's seats never hand their old shelves over | **partly fixed** |
+| [B344](b344-two-hosts-wait-for-each-other.md) | two hosts that have taken each other's seats never hand their old shelves over | fixed |
 | [B350](b350-remove-in-a-container.md) | in a container, `put --remove` deleted a file that was open for writing | fixed |
 | [B351](b351-connections-fill-a-gateway.md) | a flood of connections took a gateway past its bound on memory | fixed |
 | [B352](b352-a-download-waits-for-a-body.md) | a download that announced a body kept its turn for ever | fixed |
@@ -194,8 +194,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B430](b430-stalled-reads-were-repeated.md) | a host that stalled every read and ignored some pings kept its seat past the deadline | fixed |
 | [B431](b431-a-restore-crowds-a-slow-link.md) | on a very slow link, `get --list` can run out of three times the time that its bytes need | fixed |
 | [B440](b440-no-keeper-whose-index-lacks-a-file-on-a-read-only-disk.md) | a keeper whose index lacked a file ended at once on a read-only disk | fixed |
-| [B441](b441-a-full-host-cannot-repair-its-own-slot.md) | a damaged slot on a nearly full host is not repaired without a spare host | **open** |
-| [B442](b442-a-purge-goes-over-the-limit-while-it-copies.md) | a purge takes a host over its `--space` while it copies | **open** |
+| [B441](b441-a-full-host-cannot-repair-its-own-slot.md) | a damaged slot on a nearly full host is not repaired without a spare host | **partly fixed** |
+| [B442](b442-a-purge-goes-over-the-limit-while-it-copies.md) | a purge takes a host over its `--space` while it copies | fixed |
 | [B443](b443-remove-took-the-files-beside-a-link-in-a-chain.md) | `put --remove` took the files beside a link in the middle of a chain | fixed |
 | [B450](b450-hosts-that-show-no-shelves-hold-up-each-restarted-keeper.md) | while keepers restarted in turn, k hosts that showed no shelves stopped all repair | fixed |
 | [B460](b460-link-inside-the-folder.md) | `put --remove` followed a link that stayed inside its folder, even to the config | fixed |
