@@ -147,7 +147,7 @@ func TestAFileThatMayExistIsNotStruckOut(t *testing.T) {
 	}
 }
 
-// The catalog was lost, and the admin ended the wait too soon. After one more restart no keeper knows of the hosts that are away.
+// The catalog was lost, and the admin ended the wait too soon. After one more loss no keeper knows of the hosts that are away.
 func TestAFileThatWasStruckOutIsListedAgainOnceItIsProved(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
@@ -157,8 +157,8 @@ func TestAFileThatWasStruckOutIsListedAgainOnceItIsProved(t *testing.T) {
 		s.loseCatalog()
 		s.awaitWarning("have been heard")
 		s.endWait()
-		s.keeper.stop()
-		s.start(s.keeper)
+		time.Sleep(s.deadline.Grace()) // for the hosts in reach to be given a new tally
+		s.loseCatalogWithout()
 		s.strikeAbsent(1)
 		for _, h := range s.holders[1:] {
 			s.start(h)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ import (
 // These tests are of a keeper's key that is revoked while a lost catalog has yet to hear the shelves that it signed.
 
 // awayFromRemoval has a key sign the file's shelves. Some of their hosts are then off while it is
-// removed and the catalog is lost. If no tally names them, the keeper is restarted, which forgets it.
+// removed and the catalog is lost. If no tally is to name them, the catalog is lost again.
 func (s stored) awayFromRemoval(away []*node, tallied bool) (key identity.ID) {
 	thief := s.network.Keeper()
 	s.signAgain(thief)
@@ -26,8 +27,8 @@ func (s stored) awayFromRemoval(away []*node, tallied bool) (key identity.ID) {
 	s.removeKey(thief, away...)
 	s.loseCatalogWithout(away...)
 	if !tallied {
-		s.keeper.stop()
-		s.start(s.keeper)
+		time.Sleep(s.deadline.Grace()) // for the hosts in reach to be given a new tally
+		s.loseCatalogWithout()
 	}
 	time.Sleep(time.Duration(s.deadline))
 	return thief.ID()
@@ -57,6 +58,38 @@ func TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway(t *testing.
 			s.await("the key to be revocable", func() bool { return s.checkRevocable(key) == nil })
 			s.revoke(key)
 			s.awaitAllWell(s.f)
+		})
+	}
+}
+
+// Both a restart and a removal replace the tally that the wait went by.
+func TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard(t *testing.T) {
+	for name, then := range map[string]func(s stored, key identity.ID){
+		"through a restart": func(s stored, _ identity.ID) {
+			s.keeper.stop()
+			s.start(s.keeper)
+		},
+		"through a removal": func(s stored, key identity.ID) {
+			s.announce(s.network.Set(4, s.code, s.deadline, key))
+		},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newStored(t)
+			key := s.awayFromRemoval(s.holders, true)
+			then(s, key)
+			time.Sleep(time.Duration(s.deadline))
+			if err := s.checkRevocable(key); rpc.CodeOf(err) != rpc.Conflict || !strings.Contains(err.Error(), "4 hosts that had seats") {
+				t.Errorf("the check gives %v", err)
+			}
+
+			for _, h := range s.holders {
+				s.start(h)
+			}
+			s.awaitWhole(s.f)
+			time.Sleep(time.Duration(s.deadline))
+			stop(s.holders[0], s.keeper) // That host has been heard, and need not come back again.
+			s.start(s.keeper)
+			s.await("the key to be revocable", func() bool { return s.checkRevocable(key) == nil })
 		})
 	}
 }

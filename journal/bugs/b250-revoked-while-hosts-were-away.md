@@ -12,18 +12,26 @@ With every host of the files away, six of twelve were `not_found` after their re
 
 ## Fix
 - `revoke` refuses while a host that the lost catalog's tally names is unheard, or a host keeps a slot from lost history of a group that has no listed file (`report/revocable.go`).
+- The catalog keeps the names of those hosts until each is heard or revoked (`Forgotten` in `catalog/generation.go`). At first only the wait's tally had them, and a restart of all keepers, or a keeper's removal, replaced that.
 - What a host keeps under a revoked label is recorded as unlisted. So it is read, never denied, spared by `purge`, and named by `status`.
 
 ## What is left
-The catalog may have no sign of those hosts: a tally names at most some hundreds, one that the removed key signed does not count, and a restart of all keepers after `end-wait` forgets it.
+The catalog may have no sign of those hosts: a tally names at most some hundreds, one that the removed key signed does not count, and a second loss of the catalog after `end-wait` forgets them.
 Their shelves then have the same bytes as shelves that a thief labels after the revocation. To list the one is to let the thief fill the swarm for ever, with free hosts' keys and no quota.
 
+## What was tried
+We let a revoked label count as a removed keeper's does. The expected failure then passed. But two hosts with 20 junk files under a revoked label had all 20 listed, and 40 shelves rebuilt on honest hosts, in three runs of three.
+Without the change none was. A revocation would then end none of the key's powers, so it was not kept. A limit on the bytes would be used up by the thief first.
+Only somebody who knows the files can tell the two cases apart, and that is the operator who stores them again.
+
 ## Cost
-A host that is gone for good must be revoked before the key can be, if the catalog was lost. So must one with the last slots of a file that is truly lost, unless that is stored again.
+A host that is gone for good must be revoked before the key can be, if the catalog was lost, however long ago, and the same goes for striking out junk with vacant seats ([B253](b253-vacant-seats-counted-as-empty.md)). A stolen key can add names to that list, which erasing the catalog clears.
+The generation's record has a new field, of up to 35 KiB, which a keeper of an earlier version drops when it writes that record.
+A host with the last slots of a file that is truly lost must be revoked too, unless that is stored again.
 A revoked key keeps the power to have unlisted files recorded, and junk that it left on honest hosts stays beyond `purge`, as it was before the revocation.
 
 ## Tests
-`TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway` in `keeper`. `TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf` has the expected failure.
+`TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway` and `TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard` in `keeper`. `TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf` has the expected failure.
 
 ## Known issue
 If a keeper's key is revoked after a lost catalog, while hosts that the keepers know nothing of are away, files that only that key signed for are not repaired when those hosts return.

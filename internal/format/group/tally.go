@@ -61,6 +61,19 @@ type Holder struct {
 	Seats int64
 }
 
+// Hosts returns each host that the tally names, once.
+func (t Tally) Hosts() (hosts []identity.ID) {
+	for _, h := range t.Holders {
+		hosts = append(hosts, h.Host)
+	}
+	for _, h := range t.Later {
+		if !t.Holders.Has(h.Host) {
+			hosts = append(hosts, h.Host)
+		}
+	}
+	return hosts
+}
+
 // Holders has at most [MaxHolders] hosts, in the order of their IDs.
 type Holders []Holder
 

@@ -40,6 +40,9 @@ type Generation struct {
 	BehindMS    int64 `cbor:"12,keyasint"` // when the catalog last found that it had gone back, and so may have forgotten the dates of losses
 	// Witnesses are the hosts, by seats, of which two thirds must answer a keeper that denies a file.
 	Witnesses group.Holders `cbor:"13,keyasint"`
+	// Forgotten has the hosts that the newest tally of lost history names, until each has shown its shelves. It outlasts
+	// the wait, whose tally the next restart or removal of a keeper replaces.
+	Forgotten []identity.ID `cbor:"14,keyasint,omitempty"`
 }
 
 // Wait is the time until nearly all hosts have shown their shelves. One begins with
@@ -60,7 +63,7 @@ type Memory struct {
 	Tally         group.Tally
 }
 
-// maxPast keeps the record under 200 KiB, with its lists of hosts. Hosts hear the present mark every few
+// maxPast keeps the record under 240 KiB, with its lists of hosts. Hosts hear the present mark every few
 // beats, and one that was away for this many generations costs only a search
 // of the shelves.
 const maxPast = 4096
@@ -144,9 +147,18 @@ func (g Generation) next(signed identity.SignedSet, set uint64, m Memory) Genera
 		}
 	}
 	if g.lacks(m.Tally) {
-		next.Wait.Tally = m.Tally
+		next.Wait.Tally, next.Forgotten = m.Tally, m.Tally.Hosts()
 	}
 	return next
+}
+
+// NoteShown takes hosts off a generation's [Generation.Forgotten]. It is an [ErrConflict] if another has begun since.
+func (c *Catalog) NoteShown(ctx context.Context, number uint64, hosts []identity.ID) error {
+	return c.amend(ctx, number, func(g *Generation) bool {
+		before := len(g.Forgotten)
+		g.Forgotten = slices.DeleteFunc(slices.Clone(g.Forgotten), func(id identity.ID) bool { return slices.Contains(hosts, id) })
+		return len(g.Forgotten) < before
+	})
 }
 
 // newestSet returns the newest signed set and its number. That may be the generation's,

@@ -35,17 +35,18 @@ func (v *View) Unheard() (unheard group.Holders) {
 }
 
 // Forgotten returns the hosts that held seats in lost history, and have neither shown their shelves since nor been revoked.
-// The admin's word does not make them any fewer. They may have any vacant seat, and groups that the catalog has never heard of.
+// Neither the admin's word nor a restart makes them fewer. They may have any vacant seat, and groups that the catalog has never heard of.
 func (v *View) Forgotten(trust *identity.Trust) (hosts []identity.ID) {
 	g, away := v.Generation, map[identity.ID]bool{}
-	if !g.Forgot(g.Wait.Tally.Signed) {
-		return nil
+	for _, id := range g.Forgotten {
+		away[id] = true
 	}
-	for _, h := range slices.Concat(g.Wait.Tally.Holders, g.Wait.Tally.Later) {
-		if !trust.Revoked(h.Host) {
-			away[h.Host] = true
+	if g.Forgot(g.Wait.Tally.Signed) { // A keeper of an earlier version saves no such list.
+		for _, id := range g.Wait.Tally.Hosts() {
+			away[id] = true
 		}
 	}
+	maps.DeleteFunc(away, func(id identity.ID, _ bool) bool { return trust.Revoked(id) })
 	for h := range v.All() {
 		if h.Status.Scanned == g.Number {
 			delete(away, h.Record.Peer.ID)

@@ -2,8 +2,11 @@ package generation
 
 import (
 	"context"
+	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
@@ -30,6 +33,22 @@ func (s *Service) beginOrEnd(v *view.View) {
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.EndWait(ctx, v.Generation.Number, v.Unheard()...) })
 	case v.WordResumes(s.trust.ScanSettings()):
 		s.Tasks.Start(generationTask, nil, func(ctx context.Context) error { return s.Catalog.GiveWord(ctx, v.Generation.Number) })
+	}
+}
+
+var shownTask = &task.Kind{Name: "record the forgotten hosts that have been heard", Limit: 1}
+
+// noteShown records which forgotten hosts are no longer missing, so that they do not count as such
+// again if they leave later. One keeper does this for all.
+func (s *Service) noteShown(v *view.View) {
+	if len(v.Generation.Forgotten) == 0 || !v.Ours(group.ID{}) || !s.CanWrite(v) || s.SteadyTime()-s.shownNoted < s.drawInterval(v) {
+		return
+	}
+	s.shownNoted = s.SteadyTime()
+	missing := v.Forgotten(s.Self.Trust())
+	shown := slices.DeleteFunc(slices.Clone(v.Generation.Forgotten), func(id identity.ID) bool { return slices.Contains(missing, id) })
+	if len(shown) > 0 {
+		s.Tasks.Start(shownTask, nil, func(ctx context.Context) error { return s.Catalog.NoteShown(ctx, v.Generation.Number, shown) })
 	}
 }
 

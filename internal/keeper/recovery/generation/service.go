@@ -29,7 +29,7 @@ type Service struct {
 	checking pause.Mutex // many hosts bring the same unknown mark at once
 	restored atomic.Bool // see [restoredFile]
 
-	witnessesDrawn time.Duration // a steady time; only the tick uses it
+	witnessesDrawn, shownNoted time.Duration // steady times; only the tick uses them
 }
 
 // New returns the service. It starts nothing.
@@ -37,11 +37,12 @@ func New(n *node.Node, load *load.Service, trust *trust.Service) *Service {
 	return &Service{Node: n, load: load, trust: trust}
 }
 
-// Tick begins a generation or ends its wait, if either is due, and renews the tally and the witnesses.
+// Tick begins a generation or ends its wait, if either is due, and renews the tally and the generation's lists of hosts.
 func (s *Service) Tick(v *view.View) {
 	if s.beginOrEnd(v); v.Session != 0 {
 		s.signTally(v)
 		s.renewWitnesses(v)
+		s.noteShown(v)
 	}
 }
 
