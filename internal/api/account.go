@@ -30,8 +30,11 @@ type Account struct {
 	// NoSuccessors means that too few other hosts are answering to take its shelves.
 	NoSuccessors bool `json:"no_successors,omitempty" cbor:"6,keyasint"`
 	// Stranded counts the shelves named that must stay, since too many of their groups' hosts are gone.
-	Stranded int           `json:"shelves_stranded,omitempty" cbor:"20,keyasint"`
-	Grace    time.Duration `json:"-" cbor:"7,keyasint"`
+	Stranded int `json:"shelves_stranded,omitempty" cbor:"20,keyasint"`
+	// Superseded counts the shelves named that no successor can take, as their groups are lost and their labels
+	// revoked, and whose files all have whole copies in other groups.
+	Superseded int           `json:"shelves_superseded,omitempty" cbor:"21,keyasint,omitempty"`
+	Grace      time.Duration `json:"-" cbor:"7,keyasint"`
 }
 
 // Conduct is what is held against a host now. Time wipes both counts.

@@ -3,7 +3,6 @@ package keeper_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -418,24 +417,66 @@ func TestTrashOfAGroupThatABackupHasEmptyIsAskedForUntilItComesBack(t *testing.T
 	})
 }
 
-func TestAShelfOfALostGroupUnderARevokedLabelGoesOnceItsFileIsStoredAgain(t *testing.T) {
+func TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStored(t)
+		shelf := s.shelfOf(s.f, 0)
+		stop(s.keeper)
+		s.steal(s.network.Keeper(), shelf.Group)
+		stop(s.holders[1:]...)
+		front := s.putFrontOn(s.holders[0])
+		api.DescribeTrashed.Handle(front.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
+			return api.Description{}, rpc.Errorf(rpc.NotFound, "the shelf's head is damaged")
+		})
+		s.addHosts(s.code.N)
+		s.loseCatalogWithout()
+		_, err := s.client.Put(t.Context(), bytes.NewReader(s.f.data), int64(len(s.f.data)))
+		s.must(err)
+		time.Sleep(time.Duration(s.deadline))
+		a, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, s.holders[0].self), s.keeper.peer(), api.AccountRequest{Trashed: []group.ShelfID{shelf}})
+		if s.must(err); a.Needed > 0 {
+			err = rpc.Errorf(rpc.Conflict, "the shelf is needed, though its only file has been stored again")
+		}
+		knownbug.Shows(t, "B381", err)
+	})
+}
+
+func TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		files := []file{s.put(1000), s.put(1000)}
+		s.f, s.holders = files[0], s.awaitWhole(files[0])
+		shelf := s.shelfOf(s.f, 0)
+		if other := s.shelfOf(files[1], 0); other != shelf {
+			t.Fatalf("the files are on the shelves %v and %v", shelf, other)
+		}
+		stop(s.keeper) // which has the group sealed
+		s.start(s.keeper)
+		s.awaitTallies(int64(s.code.N))
 		s.revoke(s.awayFromRemoval(s.holders, false))
 		for _, h := range s.holders {
 			h.leaving = true
 			s.start(h)
 		}
 		s.addHosts(s.code.N)
-		s.awaitWarning(s.f.cid.String())
-		_, err := s.client.Put(t.Context(), bytes.NewReader(s.f.data), int64(len(s.f.data)))
-		s.must(err)
-		s.awaitWhole(s.f, s.holders...)
-		time.Sleep(2 * time.Duration(s.deadline))
-		var stays error
-		if len(s.filesOn(s.holders[0], ".shelf")) > 0 {
-			stays = errors.New("the leaving host still has its shelf")
+		s.awaitWarning("in no packing list")
+		asHost := rpctest.Client(t, s.holders[0].self)
+		wantSuperseded := func(want int) {
+			t.Helper()
+			time.Sleep(s.deadline.Grace())
+			a, err := api.AccountOf.Do(t.Context(), asHost, s.keeper.peer(), api.AccountRequest{Shelves: []group.ShelfID{shelf}})
+			if err != nil || !a.Complete || a.Seats+a.Needed > 0 || a.Superseded != want {
+				t.Fatalf("want %d superseded, and the account is %+v, %v", want, a, err)
+			}
 		}
-		knownbug.Shows(t, "B381", stays)
+		for _, f := range files {
+			wantSuperseded(0)
+			_, err := s.client.Put(t.Context(), bytes.NewReader(f.data), int64(len(f.data)))
+			s.must(err)
+		}
+		wantSuperseded(1)
+
+		stop(s.awaitWhole(s.f, s.holders...)[1:]...)
+		wantSuperseded(0)
 	})
 }

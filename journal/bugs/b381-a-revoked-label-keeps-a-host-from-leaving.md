@@ -1,6 +1,6 @@
 # B381: a shelf of a lost group under a revoked label keeps its host from leaving
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 Noted as a cost of [B360](b360-trash-that-did-not-come-back.md), and run by a tester of that fix. On real processes, a keeper's key was revoked and the catalog lost while four leaving hosts were off. They came back, and every file was stored again.
@@ -9,13 +9,21 @@ Noted as a cost of [B360](b360-trash-that-did-not-come-back.md), and run by a te
 ## Cause
 A revoked label makes no record of its group ([B250](b250-revoked-while-hosts-were-away.md)), and a handover or a purge needs one. Trash of an unknown group also counts as needed, even if its head is damaged.
 
-## What was tried
-No change was tried. To make a record would let a revoked key fill the catalog. A purge with no record would put the shelf in the trash, from which each inventory brings it back.
-So a fix needs a purge that the keepers remember, or a rule that such a shelf is unneeded once every file on it has a whole copy.
+## Fix
+Such a shelf is *superseded* once every file that any host is recorded to keep in its group has a whole copy in another (`report/account.go`). A leaving host that has only superseded shelves is safe to switch off.
+Nothing is dropped, and no record is made, which would let a revoked key fill the catalog.
+
+## What is left
+Trash of an unknown group whose head is damaged. Nothing says which files it has, so no keeper can tell that they have other copies, and to call it safe would break P42.
+
+## Cost
+A host's account has a new field, and the volunteer's command must be of this version to use it. For these shelves the volunteer has the keeper's word, and no successor's proof, as it has for the trash.
+A host that stays keeps them, and they take its room.
 
 ## Tests
-`TestAShelfOfALostGroupUnderARevokedLabelGoesOnceItsFileIsStoredAgain` in `keeper` has the expected failure.
+`TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
+Expected failure: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` in `keeper`.
 
 ## Known issue
-After a lost catalog, `host leave` does not end on a host that has a shelf which only a revoked keeper signed for, or a damaged shelf in its trash whose group the keepers no longer know.
-Store again the files that `status` says are in no packing list. Once it names none, and `host status` shows no seats, the admin can tell the volunteer to switch off. They should keep the folder if they can.
+After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. No file is harmed.
+Once `status` names no file that is in no packing list, and `host status` shows no seats, the admin can tell the volunteer to switch off. They should keep the folder if they can.

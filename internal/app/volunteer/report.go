@@ -72,7 +72,7 @@ func (f Folder) Report(ctx context.Context) (Report, error) {
 		_, _ = self.Trust().Adopt(set) // The host ignores a false one too.
 	}
 	r.conclude(askAccount(ctx, keepers, r.Leaving, api.AccountRequest{Shelves: usage.Shelves, Trashed: usage.Trashed}))
-	if r.Leaving && r.Account != nil && r.Account.Seats == 0 {
+	if r.Leaving && !r.Safe && r.Account != nil && r.Account.Seats == 0 {
 		r.NotHandedOver = namesOf(usage.Shelves)
 	}
 	return r, nil
@@ -89,11 +89,11 @@ func namesOf(shelves []group.ShelfID) (names []string) {
 // or whose groups cannot be repaired, so that waiting will not help.
 func (r Report) Stuck() bool {
 	a := r.Account
-	if !r.Leaving || a == nil || !a.Complete || a.Seats > 0 || r.Running == nil || r.Shelves == 0 {
+	if !r.Leaving || a == nil || !a.Complete || a.Seats > 0 || r.Running == nil || r.Shelves == a.Superseded {
 		return false
 	}
 	// A stuck shelf is needed too if the slots that its successor cannot take are listed.
-	return a.Needed <= r.Running.Stuck && r.Running.Stuck+len(r.Unreadable)+a.Stranded >= r.Shelves
+	return a.Needed <= r.Running.Stuck && r.Running.Stuck+len(r.Unreadable)+a.Stranded+a.Superseded >= r.Shelves
 }
 
 // askAccount names the shelves only once they can make a difference, and are few.
@@ -120,7 +120,7 @@ func (r *Report) conclude(account api.Account, err error) {
 		if s := r.Running; account.Standing == api.Silent && s != nil && s.Problem == "" && time.Since(s.PingedAt) < newsTime {
 			r.Why = "but a keeper has just reached it, and the others should hear of that in a moment"
 		}
-		r.Safe = r.Leaving && account.Complete && account.Seats == 0 && account.Needed == 0 && r.Shelves == 0
+		r.Safe = r.Leaving && account.Complete && account.Seats == 0 && account.Needed == 0 && r.Shelves == account.Superseded
 	case rpc.CodeOf(err) == rpc.NotFound: // Keepers that have lost their catalog say so too, and may need its trash.
 		r.Why, r.Safe = "it has not joined the swarm", r.Leaving && r.Shelves == 0 && r.Trash == 0
 	default:

@@ -2,11 +2,14 @@ package groups
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
+	"github.com/ferrowood/holdfast/internal/keeper/view"
 )
 
 // Holding is a shelf in its seat, at one time. A verdict on it says nothing of
@@ -52,4 +55,21 @@ func (s *Service) Doubt(ctx context.Context, held Holding) error {
 		return nil
 	}
 	return s.Amend(ctx, held, func(rec *group.Record) { seats.AddHoles(rec, held.Shelf.Index, nil, time.Now().UnixMilli()) })
+}
+
+// HasWholeCopy reports whether some group lists a file, and all its seats hold it.
+func (s *Service) HasWholeCopy(e slot.Entry) bool {
+	v := s.View()
+	return slices.ContainsFunc(s.Catalog.Find(e.CID), func(f catalog.Found) bool {
+		rec, ok := s.Catalog.Group(f.Group)
+		if !ok || f.Place.Entry != e {
+			return false
+		}
+		for index := range rec.Seats {
+			if v.SlotState(rec, index, f.Place.Offset) != view.Held {
+				return false
+			}
+		}
+		return true
+	})
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -34,6 +35,8 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 			a.Needed++
 		} else if ok && rec.Contents.Files > 0 && v.Abandoned(rec) {
 			a.Stranded++
+		} else if !ok && s.isSuperseded(v, h.Num, shelf) {
+			a.Superseded++
 		}
 	}
 	for _, shelf := range req.Trashed {
@@ -51,6 +54,24 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 		a.NoSuccessors = len(v.Shape()) <= n // it is one of them
 	}
 	return a, nil
+}
+
+// isSuperseded reports whether all that a host keeps on a shelf of an unknown group is on record, and every file
+// that is recorded of that group has a whole copy. The other shelves count too, since this one's list may be damaged.
+func (s *Service) isSuperseded(v *view.View, host group.HostNum, shelf group.ShelfID) bool {
+	recorded, files := false, map[slot.Entry]bool{}
+	for _, u := range s.Catalog.UnlistedIn(shelf.Group) {
+		recorded = recorded || u.Host == host && u.Shelf == shelf
+		for _, p := range u.Places {
+			files[p.Entry] = true
+		}
+	}
+	for e := range files {
+		if !s.groups.HasWholeCopy(e) {
+			return false
+		}
+	}
+	return recorded && v.HasShown(host) && !s.Catalog.IsCut(host)
 }
 
 // needsTrashed reports whether the swarm may need a shelf in a host's trash. It may have the files of a group

@@ -8,7 +8,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
-	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/handover"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
@@ -107,24 +106,7 @@ func (s *Service) isOnlyCopy(shelf group.Label, p group.Place) bool {
 	keeping := slices.DeleteFunc(s.Catalog.UnlistedIn(id), func(u catalog.Unlisted) bool { return !u.Places.Has(p) })
 	forgotten := slices.ContainsFunc(keeping, func(u catalog.Unlisted) bool { return u.Forgotten })
 	unrecorded := s.Catalog.IsCut(h.Num) && !slices.ContainsFunc(keeping, func(u catalog.Unlisted) bool { return u.Host == h.Num })
-	return (forgotten || unrecorded || len(keeping) >= p.Entry.Code.K) && !s.hasWholeCopy(p.Entry)
-}
-
-// hasWholeCopy reports whether some group lists a file, and all its seats hold it.
-func (s *Service) hasWholeCopy(e slot.Entry) bool {
-	v := s.View()
-	return slices.ContainsFunc(s.Catalog.Find(e.CID), func(f catalog.Found) bool {
-		rec, ok := s.Catalog.Group(f.Group)
-		if !ok || f.Place.Entry != e {
-			return false
-		}
-		for index := range rec.Seats {
-			if v.SlotState(rec, index, f.Place.Offset) != view.Held {
-				return false
-			}
-		}
-		return true
-	})
+	return (forgotten || unrecorded || len(keeping) >= p.Entry.Code.K) && !s.groups.HasWholeCopy(p.Entry)
 }
 
 // checkUnlisted fails if a purge names a slot of a file that its group lists. A stray
