@@ -136,13 +136,17 @@ func TestJunkInTheLostSlotsPlaceOnEveryFreeHostHoldsUpRepairUntilAHostJoins(t *t
 
 // plantOn has a host keep a slot of junk at the start of a shelf, on a ticket that a key signs.
 func (s *swarm) plantOn(h *node, id group.ShelfID, key *identity.Self) {
-	junk := s.newFile(1000)
+	s.plantAt(h, id, key, s.newFile(1000), 0)
+}
+
+func (s *swarm) plantAt(h *node, id group.ShelfID, key *identity.Self, junk file, offset int64) group.Place {
 	entry, _ := s.encode(junk.data)
-	places := group.List{{Entry: entry}}
+	places := group.List{{Offset: offset, Entry: entry}}
 	ticket := identity.Sign(key, api.Ticket{Group: id.Group, Places: places, Operator: s.operator.ID()})
 	s.upload(junk, ticket, slices.Repeat([]rpc.Peer{h.peer()}, s.code.N), id.Index)
 	_, err := api.Confirm.Do(s.Context(), rpctest.Client(s.T, s.operator), h.peer(), api.Confirmation{Shelf: id, Places: places})
 	s.must(err)
+	return places[0]
 }
 
 func TestStatementsThatNoHonestKeeperSignsDoNotOpen(t *testing.T) {
@@ -168,13 +172,20 @@ func TestStatementsThatNoHonestKeeperSignsDoNotOpen(t *testing.T) {
 // addJunk has a key seal one honest shelf with 255 more rows, all of one file that nobody has. The
 // key is removed once the catalog has listed them, and a holder of the true file then leaves.
 func (s stored) addJunk(size int64) {
+	s.lengthenList(func(_ *identity.Self, list group.List) group.List {
+		for len(list) < 256 {
+			list = append(list, group.Place{Offset: list.Contents().End, Entry: slot.Entry{Size: size, Code: s.code}})
+		}
+		return list
+	})
+}
+
+// lengthenList is [stored.addJunk] for any rows.
+func (s stored) lengthenList(lengthen func(thief *identity.Self, list group.List) group.List) {
 	h, id, thief := s.holders[1], s.shelfOf(s.f, 1), s.network.Keeper()
 	s.awaitSealed(h, id)
 	time.Sleep(s.deadline.Grace()) // for the group to be indexed
-	list, mark := s.describe(h, id).Places, s.markOf(h)
-	for len(list) < 256 {
-		list = append(list, group.Place{Offset: list.Contents().End, Entry: slot.Entry{Size: size, Code: s.code}})
-	}
+	list, mark := lengthen(thief, s.describe(h, id).Places), s.markOf(h)
 	mark.Revision += 1000
 	seal := identity.Sign(thief, group.Seal{Mark: mark, Group: id.Group, Contents: list.Contents()})
 	_, err := askAsKeeper(s.swarm, api.SealShelf, h, api.SealOrder{Index: 1, Seal: seal, List: list.Encode()})
@@ -208,6 +219,39 @@ func TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt(t *testing.T) {
 
 		s.start(s.holders[0])
 		time.Sleep(time.Duration(s.deadline))
+		s.wantOnlyTheFile()
+	})
+}
+
+// The key's own hosts keep the junk, which is too large for any other host, and lies beyond the end of any shelf of several files.
+func TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHosts(2)
+		own, id, junk := s.spare[:s.code.K], s.shelfOf(s.f, 0).Group, s.newFile(3*ownGroup)
+		for _, h := range s.hostsBut(own...) {
+			h.stop()
+			h.space = ownGroup
+			s.start(h)
+		}
+		s.lengthenList(func(thief *identity.Self, list group.List) group.List {
+			var place group.Place
+			for i, h := range own {
+				shelf := group.ShelfID{Group: id, Index: i}
+				_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(thief, group.Label{Mark: s.markOf(h), Shelf: shelf, Code: s.code, Host: h.self.ID()}))
+				s.must(err)
+				place = s.plantAt(h, shelf, thief, junk, 1<<30)
+				s.revoke(h.self.ID())
+			}
+			return append(list, place)
+		})
+		if s.stillLost() == nil {
+			t.Fatal("the junk holds up no repair")
+		}
+		s.awaitComplete()
+		s.strikeAbsent(1)
+		s.awaitWhole(s.f, s.holders[0])
+		time.Sleep(2 * time.Duration(s.deadline))
 		s.wantOnlyTheFile()
 	})
 }

@@ -19,12 +19,13 @@ A signed list counted whether or not any shelf had proved it, and nothing took a
 - **A removed key's lists count for nothing.** Their files are listed as k shelves prove them, so those that it stored honestly are, from the trash too. Its labels count only under a code that the signed set names.
 - **`purge --absent` strikes out what it listed before its removal.** A file is absent if it would lack k slots even if every silent host had its own. Nothing is freed, no older seal lists the file
   again, and k proofs do. This takes the admin, as no keeper can tell junk from a file that is truly lost, which must stay counted and never be denied.
+  A revoked host's proof does not save a file that lies beyond the end of any shelf of several files, which is 512 MiB by default. The key's own hosts could else keep huge junk listed, and its group from being repaired.
 - **An empty shelf with a void label gives way** to one of its own seat. A stray of another seat holds up no repair since B130.
 
 ## What is left
 Junk in the very place of the lost slot, on every free host. The host would have to free a slot that it has proved, with no successor. That slot may be of a file that the key stored honestly in
 a history that the catalog has lost, so neither the host nor `purge` frees it.
-From reading the code: huge files that k of the key's hosts do prove are not absent, and can still make a group too large to repair.
+Junk that k of the key's hosts prove, and that ends within those 512 MiB, also stays listed. It is just what an operator could have stored, and holds up a repair only while no free host has room for such a shelf.
 
 ## What was tried
 We had the keeper list the group's files in a new group, as a rescue does, once every free host had said that the place was taken. In the test the file was then whole within the deadline, in three runs of three.
@@ -33,11 +34,12 @@ since their word cannot be checked. It was not kept.
 
 ## Cost
 A catalog that is lost before a removed keeper's shelves are signed again must have their files proved, which is slower, and no store counts on those groups again unless all n shelves prove them.
+If `--shelf-size` was once over 256 MiB and has been lowered, `purge --absent` may strike out a true file that only revoked hosts still have, and their proofs do not list it again.
 There is a new signed statement, and a new field in a group's record.
 
 ## Tests
 In `internal/keeper`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair`, `TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog`,
-`TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `absent_test.go`.
+`TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `absent_test.go`.
 Expected failure: `TestJunkInTheLostSlotsPlaceOnEveryFreeHostHoldsUpRepairUntilAHostJoins`.
 
 ## Attacked

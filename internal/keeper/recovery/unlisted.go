@@ -256,6 +256,9 @@ func (s *Service) mayGrow(shelf extras) bool {
 // takes a file while it is not full, if that file is under half of a full shelf.
 func (s *Service) farthestEnd() int64 { return 2 * max(placement.MaxShelf, s.Settings.ShelfSize) }
 
+// IsBeyondAnyShelf reports whether no store could have been given a place. No proof lists a file there.
+func (s *Service) IsBeyondAnyShelf(p group.Place) bool { return !isWithin(p, s.farthestEnd()) }
+
 // grow has the shelves of one shelf's group prove what they keep beyond its list, and
 // lists or rescues what it can. A failure counts against no host: none was held to these slots.
 func (s *Service) grow(ctx context.Context, first extras) error {

@@ -22,6 +22,7 @@ import (
 //
 // A file is absent if it would lack k slots even if every host that does not answer had its own. After a lost catalog
 // a seat may be vacant only because its host is away, so it then counts as one that does not answer.
+// A revoked host counts only if it answers, and only for a place that an honest keeper could have given.
 
 // groupsAtOnce is how many groups are searched together. Each takes a call to every one of its shelves.
 const groupsAtOnce = 8
@@ -98,6 +99,8 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		}
 		if s.Self.Trust().Revoked(source.Peer.ID) {
 			unanswered[i] = nil // Otherwise a thief's hosts could keep its junk listed by leaving.
+			// Or by keeping junk that makes the shelves too long for any other host.
+			held[i] = slices.DeleteFunc(held[i], s.recovery.IsBeyondAnyShelf)
 		}
 	})
 	forgotten := v.Forgotten(s.Self.Trust())
