@@ -6,10 +6,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 )
@@ -154,6 +156,25 @@ func TestAFileWithOneRightSlotToSpareIsReadAndKeepsItsRightSlots(t *testing.T) {
 		})
 		s.wantWrong(map[int]group.Indexes{file: setOf(wrong...)})
 		s.fetch(file)
+	})
+}
+
+// A draw of 64 choices missed the right one about half of the time at 3 of 9.
+func TestUnderASmallCodeAFileWithJustKRightSlotsIsReadAndKeepsThem(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		code, err := erasure.NewCode(erasure.ReedSolomon, 3, 9)
+		must(t, err)
+		s, wrong, want := newSwarm(t, code), []int{1, 2, 3, 5, 6, 7}, map[int]group.Indexes{}
+		s.forget()
+		for range 20 {
+			want[s.store(3*kib, spoil(wrong...))] = setOf(wrong...)
+		}
+		s.wantWrong(want)
+		for file := range want {
+			s.fetch(file)
+		}
+		s.settle()
 	})
 }
 

@@ -73,8 +73,31 @@ func (r *run) findContent(v *slot.Verifier, w *row) [][]byte {
 // The default code has 735,471 in all, which take minutes, and an operator can store thousands of such files.
 const randomChoices = 64
 
+// fewChoices is the most choices that are all tried. That covers every code of up to 11 slots, and 4 of 12.
+const fewChoices = 512
+
+// allChoices returns every set of k of some indexes, or nil if there are over [fewChoices].
+func allChoices(have []int, k int) [][]int {
+	all := [][]int{nil}
+	for at, index := range have {
+		var next [][]int
+		for _, choice := range all {
+			if len(choice) < k {
+				next = append(next, append(slices.Clip(choice), index))
+			}
+			if len(choice)+len(have)-at > k { // Enough are left to do without it.
+				next = append(next, choice)
+			}
+		}
+		if all = next; len(all) > fewChoices {
+			return nil
+		}
+	}
+	return all
+}
+
 // choices yields sets of k of a row's indexes: each run of k, beginning with the data blocks, then
-// those that the code's own decoder finds to agree, and then random ones.
+// those that the code's own decoder finds to agree, and then all the others if they are few, or else random ones.
 func (r *run) choices(w *row) iter.Seq[[]int] {
 	return func(yield func([]int) bool) {
 		var have []int
@@ -96,6 +119,10 @@ func (r *run) choices(w *row) iter.Seq[[]int] {
 			if !yield(choice) {
 				return
 			}
+		}
+		if all := allChoices(have, k); all != nil {
+			slices.Values(all)(yield)
+			return
 		}
 		rng := rand.New(rand.NewChaCha8(w.file.Entry.Root)) // so that all come to one verdict
 		for range randomChoices {

@@ -13,7 +13,8 @@ Hosts check a slot only against the root, so nobody checked that the slots give 
 - **The client checks its encoding before it offers a file** (`client/encode.go`). It decodes each run of k parity blocks, compares that with the data, and checks the padding
   and the content ID. A machine with bad memory gets an error, and its operator keeps the file.
 - **Wrong blocks are located by their syndromes** (`erasure/locate.go`), under both kinds of code. Among m blocks that finds (m−k)/2 wrong ones in any pattern that the tests try, and m−k−1 if their
-  errors are independent, as noise and scattered bit flips are. Under the default code that is 8 and 15 of 24. Runs of k and 64 random choices are tried too.
+  errors are independent, as noise and scattered bit flips are. Under the default code that is 8 and 15 of 24. Runs of k are tried too, and then every choice of k if there are at most 512, or else 64 random ones.
+  So under a code of up to 11 slots, or 4 of 12, any k right slots are found.
 - **Readers and keepers make the same search** (`gather/miscoded.go`), stripe by stripe. Only the slots that differ from the decoded content's are written off. If no content is found
   and over half of the n−k spare slots are missing, nothing is.
 
@@ -33,17 +34,17 @@ Measured on one core of a busy machine, under the default code:
 | 64 KiB | 157 µs | 266 µs | 2.1 ms |
 | 32 MiB | 39 ms | 53 ms | 4 ms, once |
 
-A file of up to 2 MiB is also hashed once more. A stripe that does not give its content costs a keeper or a reader all n blocks and up to 91 decodings, and a reader waits for silent hosts before it calls a file false.
+A file of up to 2 MiB is also hashed once more. A stripe that does not give its content costs a keeper or a reader all n blocks and up to 91 decodings under the default code, or about 530 under a small one, and a reader waits for silent hosts before it calls a file false.
 
 ## Tests
 `client`: `TestAFileThatWasWronglyEncodedIsNotOffered`. `erasure`: `TestRightBlocksAreFoundAmongWrongOnes`. `gather`: `TestAFileWithOneRightSlotToSpareIsReadAndKeepsItsRightSlots`,
-`TestAFewWrongSlotsDoNotCostTheOthers`, `TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile`, and `TestAFileWithJustKRightSlotsIsNotFoundAllWrong`, which is expected to fail.
+`TestUnderASmallCodeAFileWithJustKRightSlotsIsReadAndKeepsThem`, `TestAFewWrongSlotsDoNotCostTheOthers`, `TestNoSlotIsFoundWrongWhileTooManyAreMissingToDecodeTheFile`, and `TestAFileWithJustKRightSlotsIsNotFoundAllWrong`, which is expected to fail.
 
 ## Attacked
 A second reader's test tried 37,351 random stripes, under both kinds of code, with missing blocks and seven kinds of wrong ones. Whenever at most (m−k)/2 were wrong, a right choice was found.
 With slots 9 and 13 wrong, no right slot was written off in 30 checks under each of three codes.
 
 ## Known issue
-A file that was stored with only k rightly encoded slots, or with over half of its spare slots wrong in the same bytes, may be unreadable and no longer repaired. The same goes for
+Under a code of 12 slots or more, a file that was stored with only k rightly encoded slots, or with over half of its spare slots wrong in the same bytes, may be unreadable and no longer repaired. Under any code the same goes for
 one with fewer wrong slots if hosts of its right ones are away when it is checked. `holdfast` refuses to store a file that it has encoded wrongly, so this takes a client that skips that check.
 `status` warns of the write-off; store the file again with `holdfast put`.
