@@ -1,16 +1,20 @@
 package keeper_test
 
 import (
+	"bytes"
 	"context"
 	"io"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+	"unicode/utf8"
 
+	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/audit/challenge"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -129,4 +133,75 @@ func TestHoldingBackCatchesAHollowHostOnlyByFailingReaders(t *testing.T) {
 			t.Error("the hollow host has passed, though fewer than k hosts served it")
 		}
 	})
+}
+
+// A decoy is a file in the same group that no reader wants, so it can be held back for a whole grace. It is stored as an
+// operator's file is, which is the best that a keeper could do. The cheat has had time to read every file.
+func TestADecoyCatchesOnlyAHostThatCannotTellItFromAFile(t *testing.T) {
+	text := bytes.Repeat([]byte("a block of a public chain\n"), 4000)
+	for name, c := range map[string]struct {
+		keeps  func(data []byte) bool
+		passes bool
+	}{
+		"it keeps nothing":                        {func([]byte) bool { return false }, false},
+		"it keeps what it does not know for real": {func(data []byte) bool { return !utf8.Valid(data) }, true},
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := stored{swarm: newSwarmWith(t, settings.Deadline(30*time.Minute))}
+			cid, err := s.client.Put(t.Context(), bytes.NewReader(text), int64(len(text)))
+			s.must(err)
+			s.f = file{cid, text}
+			decoy, shelf := s.put(1000), s.shelfOf(s.f, hollowSeat)
+			s.holders = s.awaitWhole(s.f)
+			stop(s.keeper) // which has the group sealed
+			s.start(s.keeper)
+			s.awaitSealed(s.holders[hollowSeat], shelf)
+			places := s.describe(s.holders[hollowSeat], shelf).Places
+			if len(places) != 2 {
+				t.Fatalf("the group has %d files", len(places))
+			}
+			s.holders[hollowSeat].stop()
+			s.erase(s.holders[hollowSeat])
+			reader, kept := s.clientOf(s.network.Anyone()), map[client.ContentID]*slot.Stored{}
+			for _, f := range []file{s.f, decoy} {
+				if c.keeps(f.data) {
+					kept[f.cid], err = s.remakeSlot(t.Context(), reader, f.cid, hollowSeat)
+					s.must(err)
+				}
+			}
+			for i, h := range s.holders {
+				f := s.putFrontOn(h)
+				api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+					if i == hollowSeat || req.Spans[0].Offset == places[1].Offset {
+						return rpc.Errorf(rpc.Unavailable, "held back")
+					}
+					return f.read(ctx, from, req, w)
+				})
+				if i != hollowSeat {
+					continue
+				}
+				api.Prove.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, c api.Challenge) (a api.Answer, err error) {
+					for _, offset := range c.Offsets {
+						p, _ := places.At(offset)
+						made := kept[p.Entry.CID]
+						if made == nil {
+							if made, err = s.remakeSlot(ctx, reader, p.Entry.CID, hollowSeat); err != nil {
+								return a, err
+							}
+						}
+						proof, _ := made.Prove(c.Seed, offset)
+						a.Proofs = append(a.Proofs, proof)
+					}
+					return a, nil
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), s.deadline.Grace())
+			defer cancel()
+			a, err := challenge.New(time.Hour).Ask(ctx, rpctest.Client(t, s.keeper.self), challenge.NewQuestion(s.holders[hollowSeat].peer(), shelf, places))
+			if passed := err == nil && a.Slots == judge.Passed; passed != c.passes {
+				t.Errorf("with %d slots of 2 kept, the answer is %+v, %v", len(kept), a, err)
+			}
+			s.awaitFile(s.f)
+		})
+	}
 }

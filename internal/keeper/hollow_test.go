@@ -25,6 +25,24 @@ type scratch []byte
 
 func (s scratch) WriteAt(p []byte, at int64) (int, error) { return copy(s[at:], p), nil }
 
+// remakeSlot fetches a file, and encodes one of its slots again.
+func (s *swarm) remakeSlot(ctx context.Context, reader *client.Client, cid client.ContentID, index int) (*slot.Stored, error) {
+	var data bytes.Buffer
+	if err := reader.Get(ctx, cid, &data); err != nil {
+		return nil, err
+	}
+	entry, uploads := s.encode(data.Bytes())
+	upload, made := bytes.NewReader(uploads[index]), make(scratch, entry.Layout().Span())
+	head, err := slot.ReadHead(upload, entry)
+	if err == nil {
+		err = slot.Write(made, 0, head, index, upload)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return slot.Open(bytes.NewReader(made), 0)
+}
+
 // holdNothing erases the disk of a holder of a swarm's only file. The host remembers its label and
 // list. For each challenge and each read it fetches the file, as any reader may, and encodes it again.
 // holdNothing returns the count of the challenges that it has answered so.
@@ -40,22 +58,7 @@ func (s stored) holdNothing(index int) (answered *atomic.Int32) {
 
 	anonymous := s.network.Anyone()
 	reader, f := s.clientOf(anonymous), s.putFrontOn(h)
-	remake := func(ctx context.Context) (*slot.Stored, error) {
-		var data bytes.Buffer
-		if err := reader.Get(ctx, cid, &data); err != nil {
-			return nil, err
-		}
-		entry, uploads := s.encode(data.Bytes())
-		upload, made := bytes.NewReader(uploads[index]), make(scratch, entry.Layout().Span())
-		head, err := slot.ReadHead(upload, entry)
-		if err == nil {
-			err = slot.Write(made, 0, head, index, upload)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return slot.Open(bytes.NewReader(made), 0)
-	}
+	remake := func(ctx context.Context) (*slot.Stored, error) { return s.remakeSlot(ctx, reader, cid, index) }
 	answered = new(atomic.Int32)
 	prove := func(ctx context.Context, _ rpc.Caller, c api.Challenge) (api.Answer, error) {
 		made, err := remake(ctx)

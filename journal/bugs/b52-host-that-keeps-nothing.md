@@ -27,7 +27,15 @@ any stripe. Readers cannot be spared, since the cheat is one. A cheat with k fri
 Masking each host's slot with its key was not built. A reader must be able to take the mask off, so the host can put it on, unless that takes longer than the grace on the attacker's best machine.
 Every repair would then pay that for every cell, on a volunteer's machine, within 30 minutes (P4).
 
-*Left to try:* keepers could store decoy files in every group, and have only those held back. That fails no reader, but is of use only if no host can tell a decoy's store from an operator's.
+Decoys were built too, as files in the same group that no reader wants, and that alone are held back. The decoy was stored with an operator's key by an ordinary client, so nothing in its store gave it away.
+
+| the host | its challenge | readers of the true file |
+|---|---|---|
+| keeps nothing | **failed** | served |
+| keeps the decoy's 1,000 bytes of noise, and deletes its slot of a 100 kB text | passed | served |
+
+A host may read any file, so it deletes only those that it knows to be real: by their content, by a published content ID, or because somebody has fetched them. A decoy cannot be such a file, since to hold it back would then fail a reader,
+and any other copy of it would be a source. So decoys catch only a cheat that takes no care, and none that aims at a file. They would also need keepers to store files and hosts to refuse reads on a keeper's order. They are not in the product.
 
 **The price.** At the target a host has 36,000 slots, each challenged every 20 minutes. To save 150 GB of disk it must fetch a stripe of 256 KiB for
 each: 63 Mbit/s for ever, or about 16 with helpers' shares (arithmetic). So it does not pay a volunteer. An attacker gains only disk over keeping the bytes and
@@ -38,7 +46,7 @@ None.
 
 ## Tests
 Expected failure: `TestAHostThatWorksItsCellsOutFromOtherHostsLosesItsSeat`, in `internal/keeper`. The attempts are
-`TestNoTimeLimitTellsAHollowHostFromADistantOne` and `TestHoldingBackCatchesAHollowHostOnlyByFailingReaders`.
+`TestNoTimeLimitTellsAHollowHostFromADistantOne`, `TestHoldingBackCatchesAHollowHostOnlyByFailingReaders` and `TestADecoyCatchesOnlyAHostThatCannotTellItFromAFile`.
 
 ## Attacked
 A second reader went through these ways before they were built, and found no fix. The arithmetic is right for one cell a challenge; since B18 there are at least two, which doubles the price.
