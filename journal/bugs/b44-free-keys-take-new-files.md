@@ -27,6 +27,8 @@ in a simulator seed, six of those had else stopped every store (`TestOlderHostsT
 is worth less than a newcomer's. And older hosts on one machine are owed only k seats, since their keys may be a stranger's too.
 
 **What is left** is a stranger who comes before the first store. No host has then proved anything, so nothing sets its keys apart from the honest hosts of a new network, which must be able to start.
+No fix is possible while anyone may join: swap the names of the honest hosts and the stranger's, and the keepers have seen just the same. So any rule that lets one of the two have k seats of every group, whatever the other does, lets the other too.
+A longer wait before the first store only has the stranger wait as long.
 Keepers that have lost their folders as well as their data look just like a new network's, until one host that has a shelf joins again.
 
 ## Cost

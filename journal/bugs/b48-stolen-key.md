@@ -31,8 +31,22 @@ So no record or signature tells its seats from others, and the only remedy would
 
 ## What was tried
 We had `untrash` draw every seat anew, with an old shelf or without. The expected failure then passed, in 20 runs of 20. It was not kept: `untrash` is also for false alarms and for undoing a purge, and it would move the whole archive.
-From reading the code, the old shelves would then fill the free room, which the trash does not give up for a day, and true losses would wait for it. A draw that is paced, leaves room for repairs,
-and begins only when a keeper's key is revoked, has not been tried.
+From reading the code, the old shelves would then fill the free room, which the trash does not give up for a day, and true losses would wait for it.
+
+We then built a paced draw, which began only when a keeper's key was revoked. It moved one seat of a group at a time, after all other repairs, never to a newcomer, and only while the swarm had room to spare.
+It was run on fake time, with a day cut to six deadlines. The thief had n hosts, a day old, and had taken one group. Ten more files were on honest hosts alone. The table counts those that ended with over n−k slots on the thief's hosts.
+
+| code | honest hosts | runs | the stolen file was saved | safe files that the thief could now take |
+|---|---|---|---|---|
+| 2 of 4 | 7 | 10 | 10 | **21 of 100** |
+| 3 of 9 | 12 | 5 | 5 | **8 of 50** |
+| 8 of 24 | 30 | 2 | 2 | 0 of 10; the other ten shared the stolen group, and were saved |
+
+The last row has too few groups to show a rate. In a model of the same draw at 8 of 24, with 5,000 groups and 30 honest hosts, 24 hosts of the thief's took 2.9% of the safe groups, and 48 took 69%.
+Beside 100 honest hosts, 24 took none, and 100 took 4.9%. The thief's hosts cannot be left out of the draw, since nothing tells them from others.
+
+It was not kept, because it helps only against a thief who does not watch. Its hosts hear of the removal, and can delete all that they have taken before the first seat moves. No rule can prevent that, once they have over n−k slots and
+no other copy is left. So against a thief who watches, the draw saves no file, and gives it some that were safe.
 
 ## Cost
 As for B10. Every `untrash` now moves each seat that has an old shelf, theft or none, and a host obeys it only after its inventory, or a grace. After any keeper's removal a miss is

@@ -18,6 +18,7 @@ The client knows the members from the signed set. So a key that answers clients 
 
 That leaves two cases. The only member of a network has nobody to check it. And any keeper's key can write to etcd, so it can enter its hosts, their ages and the copy, and the witness then
 finds them. No check that reads the catalog can stop that. Keepers would have to outvote each other on every write, which is a new design.
+Nor would a check at the store be enough, such as a draw that the witness makes: the same key can move the seats to its hosts afterwards ([B48](b48-stolen-key.md)).
 
 ## What was tried
 B44 and B45 deal with many keys on few machines.
