@@ -40,3 +40,4 @@ Up to 8,192 of them on each host can be read, and `status` names them: fetch the
 ## Attacked
 By a tester who wrote none of the fix, on real processes. Hosts with revoked labels were killed again and again as they showed their shelves. The files were read in the end, but the keeper panicked: [B282](b282-a-panic-under-a-revoked-label.md).
 With 34,000 small files on four hosts, 14 of a sample of 40 were `not_found` after the hosts' return, since only 8,192 are recorded for a host. That is not fixed: any stranger could use more room, or a refusal to deny, as well.
+The list of hosts was run only by its author: on real processes `revoke` refused after `end-wait` and a restart of the keeper, while four hosts were away.

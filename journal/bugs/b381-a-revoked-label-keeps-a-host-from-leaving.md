@@ -24,6 +24,9 @@ A host that stays keeps them, and they take its room.
 `TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
 Expected failure: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` in `keeper`.
 
+## Attacked
+Only by its author. In a rerun on real processes, four hosts each had three such shelves. `host leave` did not end before the files had been stored again, and then did at once. All 12 files were read with those hosts off.
+
 ## Known issue
 After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. No file is harmed.
 Once `status` names no file that is in no packing list, and `host status` shows no seats, the admin can tell the volunteer to switch off. They should keep the folder if they can.
