@@ -13,7 +13,8 @@ A host names the files of a shelf in its trash only if the shelf is sealed. Any 
 [B380](b380-trash-of-a-group-that-a-backup-lists.md) has sealed trash read where it lies, and has unsealed trash asked for again while its group is unknown or empty.
 
 ## What is left
-Only the admin's `untrash` makes that version bring the shelf back, and a keeper cannot sign one.
+Only the admin's `untrash` makes that version bring the shelf back, and a keeper cannot sign one, or use an old one again (P73).
+Nor can it read the slots where they lie: a read names a file's offset and the start of its root, and those are just what the catalog has lost. So the fix can only be in the host, and every later version has it.
 Since the fix of [B470](b470-trash-that-was-unreadable-at-first.md) the refusal is remembered: the shelf is asked for again, its host is not called safe to switch off, and `status` warns.
 
 ## Tests
