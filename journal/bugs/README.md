@@ -171,7 +171,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B373](b373-a-large-store-hung-with-few-descriptors.md) | a large store hung if the client had fewer connections than the file has hosts | fixed |
 | [B374](b374-remove-took-the-files-beside-a-linked-config.md) | `put --remove` took the files beside a config that was named through a link | fixed |
 | [B380](b380-trash-of-a-group-that-a-backup-lists.md) | a backup that listed some of a group's files hid the rest in the trash | fixed |
-| [B381](b381-a-revoked-label-keeps-a-host-from-leaving.md) | a shelf of a lost group under a revoked label keeps its host from leaving | **open** |
+| [B381](b381-a-revoked-label-keeps-a-host-from-leaving.md) | a shelf of a lost group under a revoked label keeps its host from leaving | **partly fixed** |
 | [B382](b382-unsealed-trash-on-an-earlier-version.md) | a leaving host of the earlier version keeps the files of its unsealed trash out of reach | **partly fixed** |
 | [B383](b383-untrash-after-a-wrong-clock.md) | after one `untrash` from a clock that was ahead, and a lost catalog, hosts ignored the next | fixed |
 | [B384](b384-overrule-unconfirmed-prints-no-steps.md) | `keeper announce --overrule` did not print the four steps if it timed out | fixed |
