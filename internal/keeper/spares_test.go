@@ -337,6 +337,55 @@ func TestAHostIsToldWhenTheSwarmCountsOnItsTrash(t *testing.T) {
 	})
 }
 
+// The file is lost but for one slot in the trash of a host that is off, so the repair leaves a hole in that seat.
+func TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo(t *testing.T) {
+	for name, rotted := range map[string]bool{"it has the slot": false, "it has not": true} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := stored{swarm: newSwarm(t)}
+			s.f = s.put(1000)
+			neighbour := s.put(1000)
+			s.holders = s.awaitWhole(s.f)
+			entry, _ := s.encode(s.f.data)
+			old, shelf := s.holders[0], s.shelfOf(s.f, 0)
+			if s.shelfOf(neighbour, 0) != shelf {
+				t.Fatal("the files are in two groups")
+			}
+			for index, h := range s.holders {
+				s.awaitSealed(h, group.ShelfID{Group: shelf.Group, Index: index})
+			}
+			stop(old)
+			if rotted {
+				s.rotByteAt(old, entry, 0)
+			}
+			holders := s.handOver(old)
+			stop(old, holders[0])
+			for _, h := range holders[2:] {
+				s.rotByteAt(h, entry, 0)
+			}
+			s.addHosts(2)
+			s.await("the seat to move again", func() bool {
+				now := s.swarm.holders(neighbour)
+				return len(now) > 0 && now[0] != nil && now[0] != holders[0]
+			})
+			c := rpctest.Client(t, old.self)
+			needed := func() bool {
+				account, err := api.AccountOf.Do(t.Context(), c, s.keeper.peer(), api.AccountRequest{Trashed: []group.ShelfID{shelf}})
+				s.must(err)
+				return account.Needed == 1
+			}
+			if !needed() {
+				t.Fatal("the shelf is not needed, though its host has not been heard")
+			}
+			s.start(old)
+			s.await("the shelf not to be needed", func() bool { return !needed() })
+			if !rotted {
+				stop(old)
+				s.wantReadNow(s.f)
+			}
+		})
+	}
+}
+
 // A catalog that was lost knows of a group that lies only in the trash once it has that host's inventory.
 func TestAHostsTrashIsNeededUntilItHasBeenShown(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {

@@ -2,14 +2,25 @@ package report
 
 import (
 	"context"
+	"encoding/binary"
+	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
+	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
+)
+
+const (
+	// holesTime is how long a host has to show that its trash fills no hole. The volunteer's command waits twice as long.
+	holesTime = 5 * time.Second
+	// holeStripes is how many stripes of each slot it is asked for: as many as one read allows.
+	holeStripes = 16
 )
 
 // account tells a host how it stands. A volunteer may erase a disk on the
@@ -39,8 +50,10 @@ func (s *Service) account(ctx context.Context, from rpc.Caller, req api.AccountR
 			a.Superseded++
 		}
 	}
+	asking, cancel := context.WithTimeout(ctx, holesTime)
+	defer cancel()
 	for _, shelf := range req.Trashed {
-		if s.needsTrashed(v, h, shelf) {
+		if s.needsTrashed(asking, v, h, shelf) {
 			a.Needed++
 		}
 	}
@@ -76,13 +89,50 @@ func (s *Service) isSuperseded(v *view.View, host group.HostNum, shelf group.She
 
 // needsTrashed reports whether the swarm may need a shelf in a host's trash. It may have the files of a group
 // that the catalog has lost, or until the host has shown it, those of one that seems empty. If the host could not show it, it may have any.
-func (s *Service) needsTrashed(v *view.View, h catalog.Host, shelf group.ShelfID) bool {
+func (s *Service) needsTrashed(ctx context.Context, v *view.View, h catalog.Host, shelf group.ShelfID) bool {
 	switch rec, known := s.Catalog.Group(shelf.Group); {
 	case !known || h.HasUnread(shelf) || s.Catalog.KeepsUnprotected(h.Num, shelf):
 		return true
 	case s.ContentsOf(rec).Files == 0:
 		return !v.HasShown(h.Num) && h.Standing != api.Banned // A banned host never will.
+	case !v.CountsOn(h.Num, rec, shelf.Index) || !seats.OwesAny(rec, shelf.Index):
+		return false
 	default:
-		return v.CountsOnTrashed(h.Num, rec, shelf.Index)
+		return v.CountsOnTrashed(h.Num, rec, shelf.Index) || s.mayFillHoles(ctx, v, h, rec, shelf)
 	}
+}
+
+// mayFillHoles reports false only if a host says that its shelf lacks the same slots as the seat. That they have
+// outlasted a repair shows nothing, since the host may have been away.
+func (s *Service) mayFillHoles(ctx context.Context, v *view.View, h catalog.Host, rec *group.Record, shelf group.ShelfID) bool {
+	list, listed := s.Catalog.ListOf(rec)
+	if !listed || !v.Host(h.Num).Reachable() {
+		return true
+	}
+	for holes := range slices.Chunk(seats.FaultOf(rec, shelf.Index).Holes, api.MaxSpans) {
+		req, pieces := api.ReadRequest{Shelf: shelf, Form: api.Blocks}, int64(0)
+		for _, offset := range holes {
+			place, ok := list.At(offset)
+			if !ok {
+				return true
+			}
+			span := api.Span{Offset: offset, Root: [8]byte(place.Entry.Root[:]), To: max(1, min(place.Entry.Layout().Stripes(), holeStripes))}
+			req.Spans, pieces = append(req.Spans, span), pieces+span.To
+		}
+		if !s.lacksAll(ctx, h.Peer, req, pieces) {
+			return true
+		}
+	}
+	return false
+}
+
+// lacksAll reports whether a host answers a read with a length of zero for every piece.
+func (s *Service) lacksAll(ctx context.Context, host rpc.Peer, req api.ReadRequest, pieces int64) bool {
+	reply, err := api.ReadShelf.Do(ctx, s.Client, host, req)
+	if err != nil {
+		return false
+	}
+	defer reply.Close()
+	lengths := make([]uint32, pieces)
+	return binary.Read(reply, binary.BigEndian, new(api.Load)) == nil && binary.Read(reply, binary.BigEndian, lengths) == nil && slices.Max(lengths) == 0
 }

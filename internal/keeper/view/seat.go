@@ -52,8 +52,8 @@ func (v *View) CountsOn(num group.HostNum, rec *group.Record, index int) bool {
 	return holder == num || seats.FaultOf(rec, index).Kind != 0 || !v.Host(holder).Reachable() || v.Holder(holder).Presence == seats.Gone
 }
 
-// CountsOnTrashed is [View.CountsOn] for a shelf that has been handed over. It cannot fill the
-// holes that outlast a repair, since that repair was told of it.
+// CountsOnTrashed is [View.CountsOn] for a shelf that has been handed over, apart from its seat's known
+// holes. Only the host can say whether the shelf has those slots.
 func (v *View) CountsOnTrashed(num group.HostNum, rec *group.Record, index int) bool {
 	if !v.CountsOn(num, rec, index) || !seats.OwesAny(rec, index) {
 		return false
