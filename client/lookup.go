@@ -115,15 +115,27 @@ func answerAt(found []api.Whereabouts, i int, err error) answer {
 	return answer{Whereabouts: found[i]}
 }
 
+// lookUpCurrent takes the word of a keeper that cannot catch up only if no other answers.
+func (c *Client) lookUpCurrent(ctx context.Context, req api.LookupRequest) ([]api.Whereabouts, error) {
+	current := req
+	current.Current = true
+	asking, cancel := context.WithTimeout(ctx, c.lookupTime())
+	defer cancel()
+	if found, err := api.Ask(asking, c.keepers, api.Lookup, current); err == nil {
+		return found, nil
+	}
+	return ask(ctx, c, api.Lookup, req)
+}
+
 // nextPage asks for more of a file's locations.
 func (c *Client) nextPage(ctx context.Context, cid ContentID, from *group.Spot) answer {
-	found, err := ask(ctx, c, api.Lookup, api.LookupRequest{CIDs: []ContentID{cid}, Fresh: true, From: from})
+	found, err := c.lookUpCurrent(ctx, api.LookupRequest{CIDs: []ContentID{cid}, Fresh: true, From: from})
 	return answerAt(found, 0, err)
 }
 
 // underRoot asks for the first of a file's locations that have a given root.
 func (c *Client) underRoot(ctx context.Context, cid ContentID, root Root) answer {
-	found, err := ask(ctx, c, api.Lookup, api.LookupRequest{CIDs: []ContentID{cid}, Root: &root})
+	found, err := c.lookUpCurrent(ctx, api.LookupRequest{CIDs: []ContentID{cid}, Root: &root})
 	a := answerAt(found, 0, err)
 	a.Never, a.Next = false, nil
 	return a

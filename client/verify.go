@@ -175,7 +175,7 @@ func (c *Client) lookUpAfresh(ctx context.Context, cids []ContentID) ([]api.Wher
 	_, _ = c.welcome(ctx) // For its timers. If it fails, so will the look-up.
 	unsure := func(w api.Whereabouts) bool { return len(w.Locations) == 0 && !w.Never }
 	for retry := c.timing().briefly(); ; {
-		found, err := ask(ctx, c, api.Lookup, api.LookupRequest{CIDs: cids, Fresh: true})
+		found, err := c.lookUpCurrent(ctx, api.LookupRequest{CIDs: cids, Fresh: true})
 		if err != nil || !slices.ContainsFunc(found, unsure) || !retry(ctx) {
 			return found, err
 		}

@@ -198,6 +198,8 @@ type LookupRequest struct {
 	From *group.Spot `cbor:"3,keyasint,omitempty"`
 	// Root leaves out the locations under any other root, and so all that are false.
 	Root *slot.Hash `cbor:"4,keyasint,omitempty"`
+	// Current has a keeper that cannot catch up refuse as Unavailable, so that another is asked.
+	Current bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Whereabouts is where one content ID may be had. Any operator can add false

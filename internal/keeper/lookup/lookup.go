@@ -31,6 +31,9 @@ func (s *Service) Lookup(ctx context.Context, _ rpc.Caller, req api.LookupReques
 	if len(req.CIDs) > api.MaxLookup {
 		return nil, rpc.Errorf(rpc.Usage, "a look-up names at most %d files", api.MaxLookup)
 	}
+	if req.Current && !s.CatchUp(ctx) {
+		return nil, s.Unavailable()
+	}
 	found, reply := make([][]catalog.Found, len(req.CIDs)), make([]api.Whereabouts, len(req.CIDs))
 	missed := false
 	for i, cid := range req.CIDs {

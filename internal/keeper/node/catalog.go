@@ -20,12 +20,17 @@ func (n *Node) CanWrite(v *view.View) bool {
 // that the catalog had before the call.
 func (n *Node) KnowsAll(ctx context.Context) bool {
 	v := n.View()
-	if v.Session == 0 || v.Phase != view.Complete || !n.isCurrent(v) {
-		return false
-	}
+	return v.Phase == view.Complete && n.isCurrent(v) && n.catchUp(ctx, v) &&
+		n.Catalog.Generation().Number == v.Generation.Number && n.Catalog.HasListsBut(v.Abandoned)
+}
+
+// CatchUp reports whether this keeper has a session, and every record that the catalog had before the call.
+func (n *Node) CatchUp(ctx context.Context) bool { return n.catchUp(ctx, n.View()) }
+
+func (n *Node) catchUp(ctx context.Context, v *view.View) bool {
 	ctx, cancel := context.WithTimeout(ctx, n.Deadline.QuickCallTimeout())
 	defer cancel()
-	return n.Catalog.Sync(ctx) == nil && n.Catalog.Generation().Number == v.Generation.Number && n.Catalog.HasListsBut(v.Abandoned)
+	return v.Session != 0 && n.Catalog.Sync(ctx) == nil
 }
 
 // MayDeny reports whether the catalog, as this keeper has it now, holds every file that was

@@ -1,0 +1,22 @@
+# B601: `verify` called whole files `unavailable` while one keeper was cut off from the others
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the clients, on real processes. With one keeper of three cut off from the other two, about one `verify` in three exited 4, for files that were stored or repaired since the cut (P9, P28). `get` and `stat` were right.
+
+## Cause
+A keeper answers a look-up with or without a quorum. `verify` took the first answer, and judged the file by that keeper's old seats.
+
+## Fix
+A look-up can ask for a current answer, which a keeper that cannot catch up refuses, so that the next is asked. Only if no keeper gives one does the client take any answer, as it must while there is no quorum.
+
+## Cost
+One more field in the look-up; an earlier keeper ignores it, and can still mislead `verify`. With no quorum, `verify` first waits for the keepers' refusals, for up to ten seconds a batch if some are silent.
+So does a read that needs a second page of locations, or those under one root.
+
+## Tests
+`TestVerifyPassesOverAKeeperThatIsCutOffFromTheCatalog` in `keeper` fails without the fix. In the tester's case, all 24 runs of `verify` now pass.
+
+## Attacked
+Not yet.
