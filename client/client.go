@@ -86,6 +86,7 @@ type Client struct {
 
 	searches atomic.Int64 // under way
 	compared atomic.Int64 // when a second keeper was last asked for its set, in Unix nanoseconds
+	offered  atomic.Int64 // when a keeper last answered an offer, likewise
 	timingOf func(settings.Deadline) timing
 
 	life context.Context // of work that no single call owns

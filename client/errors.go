@@ -30,6 +30,8 @@ var (
 	ErrTooLarge error = rpc.Errorf(Usage, "the file is larger than 4 GiB: split it, and store the parts")
 	// ErrSpoiled matches the error of a store that gave up because its tries kept leaving copies. Another would leave as many.
 	ErrSpoiled = errors.New("no more tries are made, as each leaves a copy")
+	// ErrUnverified matches the verdict on a file that [Client.Verify] had no time for. It says nothing of the file.
+	ErrUnverified error = &rpc.Error{Code: Unavailable, Cause: "unverified", Message: "the file had not been verified yet"}
 	// ErrChanged is the error for a file that was written to during its store.
 	ErrChanged error = rpc.Errorf(Failed, "the file changed while it was being stored, so it is not acknowledged: store it again once it is at rest")
 )

@@ -303,12 +303,12 @@ func (s *search) readOrRelocate(ctx context.Context, loc api.Location, read read
 	defer stop()
 	found := make(chan api.Location, 1)
 	if code := loc.Place.Entry.Code; soundSources(loc) < code.K+(code.N-code.K)/2 {
-		go func() {
-			if better, ok := s.client.awaitBetter(reading, loc); ok {
+		go func(c *Client) { // It may outlast this run of the search.
+			if better, ok := c.awaitBetter(reading, loc); ok {
 				found <- better
 				stop()
 			}
-		}()
+		}(s.client)
 	}
 	if advanced, err = read(reading, loc); err == nil {
 		s.served = &loc

@@ -206,7 +206,7 @@ func (s *store) lastError() error {
 		return s.lastErr
 	case s.heard || s.files == nil:
 		return rpc.Errorf(Busy, "the file was still on its way")
-	case s.queued:
+	case s.queued || time.Since(time.Unix(0, s.client.offered.Load())) < s.client.timing().brief:
 		return errQueued
 	}
 	return errNoAnswer
@@ -225,6 +225,7 @@ func (s *store) offerToAny(ctx context.Context) (keeper rpc.Peer, reply api.Offe
 	for _, keeper = range s.keepersInOrder() {
 		if keeper, reply, err = s.offerTo(ctx, keeper, req); CodeOf(err) != Unavailable {
 			s.heard = true
+			s.client.offered.Store(time.Now().UnixNano())
 			return keeper, reply, err
 		}
 	}

@@ -87,6 +87,13 @@ func (c *Client) Verify(ctx context.Context, files []Stored, depth Depth) iter.S
 
 // verifyBatch tries each file's locations in turn, until one is whole.
 func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) []Verdict {
+	if ctx.Err() != nil {
+		verdicts := make([]Verdict, len(files))
+		for i, f := range files {
+			verdicts[i] = Verdict{CID: f.CID, Root: f.Root, Err: ErrUnverified}
+		}
+		return verdicts
+	}
 	cids := make([]ContentID, len(files))
 	for i, f := range files {
 		cids[i] = f.CID
@@ -125,7 +132,11 @@ func (c *Client) verifyBatch(ctx context.Context, files []Stored, depth Depth) [
 		for _, stored := range copies {
 			sampling.Go(func() error {
 				best := &verdicts[stored.file]
-				if v := c.judge(ctx, stored, best.Root, depth); best.N == 0 || v.compare(*best) > 0 {
+				v := c.judge(ctx, stored, best.Root, depth)
+				if CodeOf(v.Err) == Unavailable && ctx.Err() != nil && !errors.Is(v.Err, gather.ErrFalse) {
+					v.Err = ErrUnverified // Its hosts were not waited for.
+				}
+				if best.N == 0 || v.compare(*best) > 0 {
 					if *best = v; CodeOf(v.Err) == Failed {
 						readable[stored.file] = &stored.Place.Entry
 					}

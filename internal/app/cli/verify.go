@@ -97,7 +97,7 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 			return failed.stoppedBy(verdict.Err) // The same for every file.
 		} else if errors.Is(verdict.Err, context.Canceled) {
 			return failed.stoppedBy(fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total))
-		} else if errors.Is(verdict.Err, client.ErrNoKeeper) && !wantsJSON(cmd) {
+		} else if untried := errors.Is(verdict.Err, client.ErrUnverified) && verdict.N == 0; (untried || errors.Is(verdict.Err, client.ErrNoKeeper)) && !wantsJSON(cmd) {
 			return failed.stoppedBy(fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err))
 		} else if err := printVerdict(cmd, path, verdict); err != nil {
 			return failed.stoppedBy(err)

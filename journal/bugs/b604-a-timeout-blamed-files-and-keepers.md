@@ -1,0 +1,26 @@
+# B604: a timeout on a healthy swarm blamed the keepers, or the file
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the clients, on real processes, with no fault. `put --timeout 2s` of 20,000 files exited 4, and said that no keeper could answer (P15). `verify --timeout 5s` of a long list said the same,
+or told its user to store a whole file again.
+
+## Cause
+A call that the timeout cut short after milliseconds, or that never began, was reported as if it had failed.
+
+## Fix
+A store that runs out of time is `busy` if a keeper has answered an offer of the same client in the last three seconds. `verify` says of a file that it had no time for that it had not been verified yet.
+
+The same tester saw a data race in a build with the race detector: a search's goroutine read a field that the search's next run wrote again, with the same value. It now has its own copy. No test shows that race.
+
+## Cost
+A store whose keepers all failed in the last three seconds of its time is `busy`, not `unavailable`.
+
+`verify --json` still prints a line for every file that it had no time for, since its output serves as a list. That comes after the timeout, and took 25 s for 600,000 lines on a busy machine. The plain form stops on time.
+
+## Tests
+`TestAStoreThatRunsOutOfTimeBlamesNoKeeperThatHasJustAnswered` and `TestAVerifyThatRunsOutOfTimeBlamesNeitherFilesNorKeepers` in `client` fail without the fix. In the tester's cases, `put` now exits 5, and `verify` blames nothing.
+
+## Attacked
+Not yet.
