@@ -215,3 +215,4 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B601](b601-verify-believed-a-keeper-that-was-cut-off.md) | `verify` called whole files `unavailable` while one keeper was cut off from the others | fixed |
 | [B602](b602-a-crashed-node-stayed-down-under-systemd.md) | under its systemd unit, a node that crashed was never started again | fixed |
 | [B603](b603-a-gateway-under-systemd-forgot-the-keepers.md) | under its systemd unit, a gateway forgot the keepers at each restart | fixed |
+| [B604](b604-a-timeout-blamed-files-and-keepers.md) | a timeout on a healthy swarm blamed the keepers, or the file | fixed |
