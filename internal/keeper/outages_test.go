@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -65,6 +66,30 @@ func TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat(t *testing.T) {
 			}
 		})
 	}
+}
+
+// No other host could take its seats, so it is read from for as long as its outages last.
+func TestAHostThatWasMostlyDownIsNotDismissedForTheReadsThatItMissed(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)
+		files := []file{s.put(ownGroup), s.put(ownGroup), s.put(ownGroup), s.put(ownGroup)}
+		host := s.awaitWhole(files[0])[0]
+		var complaints []func(int64)
+		for _, f := range files {
+			index := slices.Index(s.awaitWhole(f), host)
+			complaints = append(complaints, s.complainOf(f, index, host))
+		}
+		downFor, end := outages(270*time.Second, 20*time.Second), time.Now().Add(2*trueDeadline)
+		s.putFrontOn(host).breakLink(func() time.Duration { return min(downFor(), time.Until(end)) })
+		for time.Sleep(2 * s.deadline.Grace()); time.Now().Before(end); time.Sleep(time.Minute) {
+			for _, complain := range complaints {
+				complain(0)
+			}
+		}
+		if time.Sleep(trueDeadline); s.standing(host) != api.Good || s.anyStatus().SlotsLost > 0 {
+			t.Errorf("a deadline after its last outage the host is %v, and %d slots are lost", s.standing(host), s.anyStatus().SlotsLost)
+		}
+	})
 }
 
 // A read that comes at one of the host's good moments ends a check, so how soon it is caught is a matter of chance.

@@ -121,13 +121,14 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	req.Evidence = evidence // checked against the host's own proved block
 	late := time.AfterFunc(s.Deadline.ProbeLate(), func() { s.saveComplaint(ctx, host, c) })
 	var found finding
+	began := s.uptimeOf(host.Num)
 	if newHere {
 		found = s.judgeReadSaving(ctx, host, c, req)
 	} else {
 		found = s.judgeRead(ctx, host, req)
 	}
 	late.Stop()
-	outcome, open := found.outcome, c
+	outcome, open, away := found.outcome, c, s.goneAndSilent(host.Num, began)
 	if found.unserved > 0 {
 		open.Unserved = unservedBy(host) + found.unserved
 	} else if found.served {
@@ -155,12 +156,21 @@ func (s *Service) checkComplaint(ctx context.Context, host catalog.Host, c catal
 	if outcome.Loss() {
 		s.members.MonitorOf(host.Num).NoteLoss()
 		if err := s.RecordLoss(ctx, held, outcome); err == nil && outcome != judge.Admitted {
-			return s.RecordOffence(ctx, host, judge.FailedRead, held.Shelf.Group)
+			return s.recordOffence(ctx, host, judge.FailedRead, held.Shelf.Group, away && outcome == judge.Stalled)
 		} else if _, _, holds := s.latest(held); err != nil && (!errors.Is(err, catalog.ErrConflict) || holds && outcome == judge.Stalled) {
 			return errors.Join(err, s.saveComplaint(ctx, host, c))
 		}
 	}
 	return s.dropComplaint(ctx, host.Num, c)
+}
+
+// goneAndSilent reports whether a host is gone, and has been silent again since a check began. All its seats are moving
+// already. If such failed reads added up, they would dismiss an honest host for a day after its outages have ended.
+// The first still counts, so that a host which feigns them gets no seat by a proof alone.
+func (s *Service) goneAndSilent(num group.HostNum, began uptime) bool {
+	h, _ := s.Catalog.Host(num)
+	now := s.uptimeOf(num)
+	return h.Standing == api.Gone && (!now.answering || now.absent-began.absent > s.Deadline.ProbeSlack())
 }
 
 // unservedBy returns for how long a host has failed the reads of its open complaints.

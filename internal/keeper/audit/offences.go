@@ -23,6 +23,11 @@ import (
 // The offence concerns the host's shelf of one group. Lies about one shelf count once, however
 // often it is asked for a proof.
 func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind judge.Offence, about group.ID) error {
+	return s.recordOffence(ctx, offender, kind, about, false)
+}
+
+// recordOffence is [Service.RecordOffence]. With onlyFirst, it adds nothing to a record that has an offence of that kind.
+func (s *Service) recordOffence(ctx context.Context, offender catalog.Host, kind judge.Offence, about group.ID, onlyFirst bool) error {
 	now := time.Now()
 	h, err := s.Catalog.UpdateBan(ctx, offender.Num, func(h *catalog.Host, bans func() judge.Bans) error {
 		previous := time.UnixMilli(h.Offences[kind].LastMS)
@@ -30,7 +35,7 @@ func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind
 			return catalog.ErrConflict // A new catalog has given its number to another host.
 		} else if kind == judge.Stall && now.Sub(previous) < s.Deadline.Grace() {
 			return catalog.ErrConflict // One write will do for all the shelves that stall together.
-		} else if kind == judge.Lie && !s.noteLie(h, about, now) {
+		} else if onlyFirst && h.Offences[kind].Count > 0 || kind == judge.Lie && !s.noteLie(h, about, now) {
 			return errCounted
 		}
 		switch penalty := h.Offences.Add(s.Deadline, kind, now); {
@@ -55,7 +60,7 @@ func (s *Service) RecordOffence(ctx context.Context, offender catalog.Host, kind
 	return err
 }
 
-var errCounted = errors.New("a lie about this shelf has been counted already")
+var errCounted = errors.New("the offence has been counted already")
 
 // noteLie adds a group to those about which a host has lied, and reports whether the lie counts.
 // Once a ban is earned every lie does, so that the next one brings a ban that has been waiting.

@@ -1,0 +1,26 @@
+# B531: reads that a host missed in its outages dismissed it for a day
+
+Status: fixed.
+
+## How it showed
+Found by the simulator: seed 90587 at 3a3fd73 broke `progress`, `settled` and `warned`. It was traced by a developer who wrote none of the code, and has not been shown on real processes.
+Six honest hosts of eleven were mostly down for 48 minutes, while strangers complained of hosts at random. Five of them were still `gone` 54 minutes after their last outage.
+The swarm took no store, and 84 slots stayed lost for want of hosts. No file was lost.
+
+## Cause
+A silence does not stop the clock of a complaint, since a host can feign one. A host that is gone keeps its seats while nobody can take them, so its complaints went on being checked.
+Each check that its outages spoiled counted as a failed read, and three of those dismiss a host for a day. Anyone can complain.
+
+## Fix
+A host that is gone already, and is silent again during the check, still loses that shelf. But the failed read is recorded only if it has none yet (`goneAndSilent` in `keeper/audit/check.go`).
+That one makes it a last choice, and has each new shelf of it read before it takes a seat ([B275](b275-a-proof-ended-a-loss-that-reads-had-shown.md)). Wrong bytes always count.
+
+## Cost
+A hostile host that withholds its shelves only while it is gone and silent is not dismissed for that. Its seats move all the same, and it gets none back without serving a read.
+Failed reads that end before a host is gone count as before, since it could otherwise hide from readers in short silences. Three of those still dismiss it, until a day has passed or the admin unbans it.
+
+## Tests
+`TestAHostThatWasMostlyDownIsNotDismissedForTheReadsThatItMissed` in `keeper`. With the fix added to 3a3fd73 the seed passes.
+
+## Attacked
+Not yet.
