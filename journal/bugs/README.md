@@ -210,6 +210,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B510](b510-a-lone-member-deleted-what-it-could-not-read.md) | a lone member deleted a catalog that it could not read for a minute | fixed |
 | [B511](b511-the-runbook-waited-for-ever.md) | the runbook's wait after a lost catalog never ended while a tenth of the seats were away | fixed |
 | [B530](b530-a-slow-holder-was-not-asked.md) | a slow holder was taken to lack a file that it had, and lost its seat | fixed |
+| [B531](b531-outages-dismissed-an-honest-host.md) | reads that a host missed in its outages dismissed it for a day | fixed |
 | [B550](b550-put-followed-a-link-in-place-of-the-named-folder.md) | `put --remove` followed a link that took the place of the named folder, even to the config | fixed |
 | [B600](b600-safe-to-switch-off-with-a-holes-only-slot.md) | `host leave` called a host safe to delete while its trash had one of a file's last k slots | fixed |
 | [B601](b601-verify-believed-a-keeper-that-was-cut-off.md) | `verify` called whole files `unavailable` while one keeper was cut off from the others | fixed |
