@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -32,6 +33,7 @@ func TestAGroupIsSpreadOutOnceTheSwarmHasMoreMachines(t *testing.T) {
 			}
 			return len(machines) == s.code.N
 		})
+		s.awaitStatus("no warning of it", func(r api.SwarmReport) bool { return !warns(r, "not spread out") })
 		s.awaitFile(f)
 	})
 }
@@ -71,5 +73,35 @@ func TestStatusSaysThatOneMachineHasEverySlot(t *testing.T) {
 			status, _ := s.client.Status(t.Context())
 			return slices.ContainsFunc(status.Warnings, func(w string) bool { return strings.Contains(w, "4 slots on one machine") })
 		})
+	})
+}
+
+func TestStatusWarnsOfAMachineThatCouldTakeAFileWithIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.Deadline(3*time.Second))
+		f := s.put(ownGroup)
+		first := s.awaitWhole(f)
+		for i, h := range s.hosts {
+			if !slices.Contains(first, h) {
+				s.moveTo(h, netip.AddrFrom4([4]byte{127, 0, 1, byte(1 + i)}))
+			}
+		}
+		time.Sleep(time.Duration(s.deadline))
+		if status := s.anyStatus(); !warns(status, "4 slots on one machine, and would be lost with it") {
+			t.Errorf("with every slot on one machine of four, status warns %q", status.Warnings)
+		}
+	})
+}
+
+func TestStatusWarnsOfARegionThatCouldTakeAFileWithIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		for _, h := range s.awaitWhole(s.put(ownGroup))[:3] {
+			h.stop()
+			h.region = "small"
+			s.start(h)
+		}
+		s.addHosts(9) // Three hosts of sixteen would now be given two seats.
+		s.awaitWarning("3 slots in one region, and would be lost with it")
 	})
 }

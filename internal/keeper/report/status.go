@@ -13,7 +13,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/audit"
 	"github.com/ferrowood/holdfast/internal/keeper/intake"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
-	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/seats"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
@@ -56,7 +55,6 @@ func (s *Service) lastStatus(ctx context.Context, _ rpc.Caller, _ rpc.None) (api
 }
 
 func (s *Service) reportOn(v *view.View) api.SwarmReport {
-	code := s.Settings.Code
 	r := api.SwarmReport{Keepers: len(v.Keepers), Hosts: []api.HostReport{}}
 	for _, total := range s.proofTotals(v) {
 		r.ProofsChecked += total
@@ -108,11 +106,7 @@ func (s *Service) reportOn(v *view.View) api.SwarmReport {
 	if len(r.Warnings) > aboutKeepers { // A guess at the cause is no warning by itself.
 		r.Warnings = slices.Insert(r.Warnings, aboutKeepers, suspectLinks(v)...)
 	}
-	if ideal := placement.Ideal(code); v.Limits.PerMachine > ideal.PerMachine || v.Limits.LargestRegion() > ideal.PerRegion {
-		r.Warnings = append(r.Warnings, fmt.Sprintf("too few machines or regions: "+
-			"a file may have %d slots on one machine and %d in one region, not %d and %d",
-			v.Limits.PerMachine, v.Limits.LargestRegion(), ideal.PerMachine, ideal.PerRegion))
-	}
+	s.reportPlacement(v, &r)
 	return r
 }
 
