@@ -18,6 +18,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -159,4 +160,79 @@ func TestAFileIsNotRemovedForADuplicateThatCannotBeRead(t *testing.T) {
 			}
 		})
 	}
+}
+
+// wantStored offers some files as a client does at first, and wants to be told of n hosts for each.
+func (s *swarm) wantStored(files ...file) {
+	s.Helper()
+	req := api.OfferRequest{SkipProof: true}
+	for _, f := range files {
+		entry, _ := s.encode(f.data)
+		req.Files = append(req.Files, entry)
+	}
+	reply := s.byHand(s.operator).offer(req)
+	if !reply.Stored() || slices.ContainsFunc(reply.Copies, func(c api.Copy) bool { return len(c.Hosts) != s.code.N }) {
+		s.Fatalf("an offer of whole files got %v, and the copies %+v", reply.Outcomes, reply.Copies)
+	}
+}
+
+func TestABatchIsNotStoredAgainIfALaterCopyIsWhole(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 6, 9, settings.Deadline(10*time.Minute), false) // One loss of six waits for the grace.
+		files := []file{s.put(5000), s.put(6000)}
+		h := s.awaitWhole(files[0])[0]
+		h.stop()
+		time.Sleep(s.deadline.Grace() / 2) // Probers confirm its silence.
+		for _, f := range files {
+			s.putAgain(f)
+		}
+		if got := s.anyStatus().Files; got != 4 {
+			t.Fatalf("with a host away, two files were acknowledged on %d copies", got)
+		}
+		s.wantStored(files...)
+	})
+}
+
+func TestALostFileDoesNotHaveItsNeighboursStoredAgain(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		s.addHosts(4)
+		lost, sound := s.put(1000), []file{s.put(5000), s.put(400 << 10)}
+		old, _, _ := s.awaitIndexed(lost)
+		entry, _ := s.encode(lost.data)
+		for _, h := range old {
+			s.rotByteAt(h, entry, 0)
+		}
+		s.awaitStatus("the holes", func(r api.SwarmReport) bool { return r.Holes == int64(s.code.N) })
+		s.awaitWhole(sound[0])
+		s.wantStored(sound...)
+		s.putAgain(sound[0])
+		s.putAgain(lost)
+		s.awaitFile(lost)
+		if got := s.anyStatus().Files; got != 4 {
+			t.Errorf("three files, one of them stored again, have %d copies", got)
+		}
+	})
+}
+
+func TestALeavingHolderStillCountsForADuplicate(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, settings.Deadline(time.Minute), false) // so that its shelf has nowhere to go
+		f := s.put(ownGroup)
+		h := s.awaitWhole(f)[0]
+		h.stop()
+		h.leaving = true
+		s.start(h)
+		s.await("the host to be leaving", func() bool { return s.standing(h) == api.Leaving })
+		s.awaitWhole(f)
+		s.wantStored(f)
+		s.putAgain(f)
+
+		h.stop()
+		ctx, cancel := context.WithTimeout(t.Context(), s.deadline.Grace())
+		defer cancel()
+		if _, err := s.client.Put(ctx, bytes.NewReader(f.data), ownGroup); err == nil {
+			t.Error("a duplicate was acknowledged on three slots of four")
+		}
+	})
 }

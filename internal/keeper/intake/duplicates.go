@@ -28,14 +28,15 @@ func (s *Service) CopiesOf(entry slot.Entry, operator identity.ID) []catalog.Fou
 }
 
 // findDuplicates marks the offered files that have a whole copy as stored, and says where
-// those are. A single file has each of its copies tried. A batch has only the first of each,
-// since a file that is left out will be offered again by itself.
-func (s *Service) findDuplicates(ctx context.Context, req api.OfferRequest, files []*offeredFile) []api.Copy {
+// those are. Each file has its copies tried in turn, oldest first.
+func (s *Service) findDuplicates(ctx context.Context, req api.OfferRequest, files []*offeredFile) (found []api.Copy) {
+	files = slices.Clone(files)
 	for nth := 0; ; nth++ {
-		found := s.checkCopies(ctx, req, files, nth)
-		if len(found) > 0 || len(files) > 1 || nth+1 >= len(files[0].copies) {
+		files = slices.DeleteFunc(files, func(f *offeredFile) bool { return f.outcome == api.Stored || nth >= len(f.copies) })
+		if len(files) == 0 {
 			return found
 		}
+		found = append(found, s.checkCopies(ctx, req, files, nth)...)
 	}
 }
 
@@ -46,8 +47,7 @@ func (s *Service) findDuplicates(ctx context.Context, req api.OfferRequest, file
 func (s *Service) checkCopies(ctx context.Context, req api.OfferRequest, files []*offeredFile, nth int) []api.Copy {
 	places := map[group.ID]group.List{}
 	for _, f := range files {
-		if nth < len(f.copies) {
-			c := f.copies[nth]
+		if c := f.copies[nth]; s.SeemsWhole(c) {
 			places[c.Group] = append(places[c.Group], c.Place)
 		}
 	}
@@ -57,7 +57,7 @@ func (s *Service) checkCopies(ctx context.Context, req api.OfferRequest, files [
 	avoided := func(host rpc.Peer) bool { return req.Insist && slices.Contains(req.Avoid, host.ID) }
 	copies = slices.DeleteFunc(copies, func(c api.Copy) bool { return c.Hosts == nil || slices.ContainsFunc(c.Hosts, avoided) })
 	for _, f := range files {
-		if nth < len(f.copies) && slices.ContainsFunc(copies, func(c api.Copy) bool { return c.Group == f.copies[nth].Group }) {
+		if at := f.copies[nth]; slices.ContainsFunc(copies, func(c api.Copy) bool { return c.Group == at.Group && c.Places.Has(at.Place) }) {
 			f.outcome = api.Stored
 		}
 	}
@@ -69,24 +69,27 @@ func inOrder(places group.List) group.List {
 	return slices.Compact(places)
 }
 
-// seemsWhole reports whether nothing is known to be wrong with some files of a group.
-// A write-off counts against one, whatever it proves, since it is not fully repaired.
-func (s *Service) seemsWhole(rec *group.Record, places group.List) bool {
-	writtenOff := func(p group.Place) bool { return rec.WriteOffs.Of(p.Offset) != nil }
-	return len(rec.Seats) == rec.Code.N && !slices.ContainsFunc(places, writtenOff) && len(seats.Needs(rec, s.View().Holder)) == 0
-}
-
 // SeemsWhole reports whether nothing is known to be wrong with a copy of a file.
 func (s *Service) SeemsWhole(c catalog.Found) bool {
 	rec, ok := s.Catalog.Group(c.Group)
-	return ok && s.seemsWhole(rec, group.List{c.Place})
+	return ok && s.seemsWhole(rec, c.Place)
+}
+
+func (s *Service) seemsWhole(rec *group.Record, place group.Place) bool {
+	v := s.View()
+	return seats.HoldAll(rec, place.Offset, func(num group.HostNum) seats.Holder {
+		if holder := v.Holder(num); holder.Presence != seats.Leaving {
+			return holder
+		}
+		return v.ApparentHolder(num) // which tells if it is silent too
+	})
 }
 
 // wholeCopy returns where some files of a group are, if they seem whole and, if
 // asked, prove it.
 func (s *Service) wholeCopy(ctx context.Context, id group.ID, places group.List, prove bool) (api.Copy, bool) {
 	rec, ok := s.Catalog.Group(id)
-	if !ok || !s.seemsWhole(rec, places) || prove && s.ProveFiles(ctx, rec, places) != nil {
+	if !ok || slices.ContainsFunc(places, func(p group.Place) bool { return !s.seemsWhole(rec, p) }) || prove && s.ProveFiles(ctx, rec, places) != nil {
 		return api.Copy{}, false
 	}
 	return api.Copy{Group: id, Hosts: s.PeersOf(rec), Places: places}, true

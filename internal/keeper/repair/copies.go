@@ -23,7 +23,7 @@ const maxRowsRead = 4 * group.MaxFiles
 
 // Replaced returns the offsets of the lost files, in the groups of some needs, that have a whole copy in another
 // group now. It is only for reports, and may miss some. No copy is ever given up for another: this one is
-// repaired as soon as it can be, and counts as lost again as soon as the other needs any repair.
+// repaired as soon as it can be, and counts as lost again as soon as the other is not whole.
 func (s *Service) Replaced(v *view.View, needs []seats.Need) map[group.ID]map[int64]bool {
 	replaced, rows := map[group.ID]map[int64]bool{}, 0
 	whole := map[slot.Entry]bool{}

@@ -223,6 +223,22 @@ func Whole(rec *group.Record, holder func(group.HostNum) Holder) bool {
 	return true
 }
 
+// HoldAll reports whether all n seats hold their slots of the file at an offset, as far as is known. Other files' holes
+// do not count against it, nor does a host's wish to give up a shelf that it serves until then. A seat that is to be
+// drawn anew does, since its host may be a thief's.
+func HoldAll(rec *group.Record, offset int64, holder func(group.HostNum) Holder) bool {
+	for i, seat := range rec.Seats {
+		fault := FaultOf(rec, i)
+		switch reason, _ := reasonFor(rec, fault, holder(seat.Host)); {
+		case reason == Lost, reason == AtRisk, rec.Redraw.Due.Has(i):
+			return false
+		case fault.Kind == group.Holed && len(fault.Holes) == 0, Lacks(rec, i, offset):
+			return false
+		}
+	}
+	return len(rec.Seats) == rec.Code.N && rec.WriteOffs.Of(offset) == nil
+}
+
 // InDoubt reports whether a seat has any fault other than holes that are known.
 func InDoubt(rec *group.Record, index int) bool {
 	t := FaultOf(rec, index)

@@ -273,3 +273,32 @@ func TestAShelfIsShedThoughItHasHolesThatNobodyCanFill(t *testing.T) {
 		t.Errorf("the lost file has a margin of %d", needs[1].Margin)
 	}
 }
+
+func TestAFileIsHeldInFullOnlyIfNoSeatIsInDoubtAboutIt(t *testing.T) {
+	const file, other = 0, 1 << 20
+	for name, c := range map[string]struct {
+		holder Holder // of the first seat
+		change func(*group.Record)
+		want   bool
+	}{
+		"sound":                  {want: true},
+		"leaving":                {holder: Holder{Presence: Leaving}, want: true},
+		"another file's hole":    {change: func(r *group.Record) { AddHoles(r, 0, []int64{other}, 1) }, want: true},
+		"silent":                 {holder: Holder{Presence: Silent}},
+		"gone":                   {holder: Holder{Presence: Gone}},
+		"lost":                   {change: func(r *group.Record) { Lose(r, 0, 1) }},
+		"overdue":                {change: func(r *group.Record) { MarkLate(r, 0, slot.Seed{1}); MarkUnanswered(r, 0, 1, group.Rebuild, 1) }},
+		"leaving, with its hole": {holder: Holder{Presence: Leaving}, change: func(r *group.Record) { AddHoles(r, 0, []int64{file}, 1) }},
+		"unknown holes":          {holder: Holder{Presence: Leaving}, change: func(r *group.Record) { AddHoles(r, 0, nil, 1) }},
+		"to be drawn anew":       {holder: Holder{Presence: Leaving}, change: func(r *group.Record) { Redraw(r, 1, 0) }},
+		"a seat short":           {change: func(r *group.Record) { r.Seats = r.Seats[1:] }},
+	} {
+		rec := seatstest.Sealed(1)
+		if c.change != nil {
+			c.change(rec)
+		}
+		if got := HoldAll(rec, file, func(num group.HostNum) Holder { return map[group.HostNum]Holder{1: c.holder}[num] }); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
