@@ -1,12 +1,17 @@
 package keeper_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -37,5 +42,85 @@ func TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo(t *testing.T) {
 
 		slowDisks(0)
 		s.put(1000)
+	})
+}
+
+// newSwarmOfSlowDisks returns a swarm that is full at about 2 MB of files.
+func newSwarmOfSlowDisks(t *testing.T) *swarm {
+	s := startSwarmOf(t, 4, 4, settings.Deadline(10*time.Minute), false)
+	for _, h := range s.hosts {
+		h.stop()
+		h.disk = 340
+		s.start(h)
+	}
+	time.Sleep(s.deadline.Move())
+	s.put(1)
+	return s
+}
+
+// beginStore offers a new file. It returns what ends the store, or nil if the keeper is busy.
+func (op byHand) beginStore(size int) (finish func()) {
+	entry, slots := op.s.encode(random(size))
+	offer, err := op.tryOffer(api.OfferRequest{Files: []slot.Entry{entry}})
+	if rpc.CodeOf(err) == rpc.Busy {
+		return nil
+	}
+	op.s.must(err)
+	return func() {
+		op.send(offer, slots, 0, 1, 2, 3)
+		if !op.commit(offer).Stored {
+			op.s.Error("an admitted store was not committed")
+		}
+	}
+}
+
+// lateForecast returns an error if a storm would not heal in time.
+func (s *swarm) lateForecast() error {
+	time.Sleep(2 * s.deadline.Beat())
+	if r := s.anyStatus(); r.StormHeal > planner.UnderWayShare*r.Deadline {
+		return fmt.Errorf("the swarm has taken %d bytes, and a storm would heal in %.0f s of %.0f", r.Bytes, r.StormHeal, r.Deadline)
+	}
+	return nil
+}
+
+func TestStoresUnderWayCountAgainstWhatTheSwarmCouldHeal(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmOfSlowDisks(t)
+		var stores []func()
+		beginAll := func() (begun int) {
+			for op := s.byHand(s.network.Operator()); begun < 40; begun++ {
+				finish := op.beginStore(80 << 10)
+				if finish == nil {
+					break
+				}
+				stores = append(stores, finish)
+			}
+			return begun
+		}
+		if first, second := beginAll(), beginAll(); first < 15 || second == 0 {
+			t.Errorf("one operator got %d tickets, and then another got %d", first, second)
+		}
+		for _, finish := range stores {
+			finish()
+		}
+		if s.byHand(s.operator).beginStore(80<<10) != nil { // before the keeper's next tick
+			t.Error("the swarm is full, and gave another ticket")
+		}
+		s.must(s.lateForecast())
+	})
+}
+
+func TestLargeFilesAtTwoKeepersAtOnceAreNotBothTakenIfOnlyOneFits(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmOfSlowDisks(t)
+		other := *s
+		other.keeper = s.addKeeper()
+		time.Sleep(s.deadline.Grace())
+		for _, finish := range []func(){s.byHand(s.operator).beginStore(1500 << 10), other.byHand(s.operator).beginStore(1500 << 10)} {
+			if finish != nil {
+				finish()
+			}
+		}
+		knownbug.Shows(t, "B573", s.lateForecast())
 	})
 }

@@ -3,6 +3,7 @@ package intake
 import (
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -23,6 +24,53 @@ func (s *Service) Admit(v *view.View, span int64) error {
 		return &rpc.Error{Code: rpc.Busy, RetryAfter: s.Deadline.Beat(), Message: "the swarm is full: the room that its hosts have left is kept for repairs; it needs more hosts or space"}
 	}
 	return nil
+}
+
+// admitTicket is [Service.Admit] for a ticket's files, on top of the stores that are under way. That is the
+// last chance to refuse: hosts keep what they have proved to a client, whatever becomes of the commit.
+func (s *Service) admitTicket(v *view.View, t *ticket) error {
+	span := t.places.Span()
+	if err := s.Admit(v, span); err != nil {
+		return err
+	}
+	d := &s.table
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	var own, all underWay
+	t.admitted = span
+	for other := range d.tickets {
+		if all.add(other); other.operator == t.operator {
+			own.add(other)
+		}
+	}
+	// The view may lack the latest commits. A store is committed before it leaves the table, so one of the two shows it.
+	network, held, keepers := s.Settings, v.Holdings, max(1, len(v.Working))
+	totals := s.Catalog.Totals()
+	held.Bytes, held.Slots = totals.SlotBytes, totals.Files*int64(network.Code.N)
+	if !planner.Admits(network, own.onTopOf(held, network.Code, keepers)) ||
+		!planner.HealsWithin(planner.UnderWayShare, network, all.onTopOf(held, network.Code, keepers)) {
+		t.admitted = 0
+		return s.busy("the swarm is nearly full: the stores that are under way may take all that it could heal in time")
+	}
+	return nil
+}
+
+// underWay sums some admitted tickets.
+type underWay struct{ tickets, files, span, largest int64 }
+
+func (u *underWay) add(t *ticket) {
+	if t.admitted > 0 {
+		u.tickets, u.files, u.span, u.largest = u.tickets+1, u.files+int64(len(t.places)), u.span+t.admitted, max(u.largest, t.admitted)
+	}
+}
+
+// onTopOf returns some holdings with these stores. A keeper does not know the others' tickets, so it takes
+// each to have as much under way. But its largest counts once, or a file that fits could be refused for ever.
+func (u underWay) onTopOf(h planner.Holdings, code erasure.Code, keepers int) planner.Holdings {
+	n, others := int64(code.N), int64(keepers-1)
+	h.Bytes += n * (u.span + others*(u.span-u.largest))
+	h.Slots += n * (u.files + others*(u.files-u.files/max(1, u.tickets)))
+	return h
 }
 
 // LagWarning says why stores wait while a keeper is behind on proofs.

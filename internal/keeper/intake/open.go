@@ -39,7 +39,7 @@ func (s *Service) place(ctx context.Context, t *ticket, req api.OfferRequest) (*
 	code, v := s.Settings.Code, s.View()
 	w := constraints{room: t.places.Span(), avoid: req.Avoid[max(0, len(req.Avoid)-(code.N-code.K)):], insist: req.Insist}
 	if v.Pool.Len() >= code.N { // else that is the better thing to say
-		if err := s.Admit(v, w.room); err != nil {
+		if err := s.admitTicket(v, t); err != nil {
 			return nil, err
 		}
 	}

@@ -54,8 +54,9 @@ type ticket struct {
 	group    *openGroup // nil until it has a place
 	claimed  time.Time
 	expires  time.Time
-	yields   bool // it has one file, of which the swarm had no copy, so it ends if another store makes one
-	proving  bool // its commit has begun
+	admitted int64 // the span of its files, once they count against what the swarm can take
+	yields   bool  // it has one file, of which the swarm had no copy, so it ends if another store makes one
+	proving  bool  // its commit has begun
 	done     chan struct{}
 }
 

@@ -21,6 +21,9 @@ const (
 	// AdmitShare of the deadline is the longest forecast at which stores are taken. Storms have
 	// taken up to 0.06 longer than their forecasts, and hosts leave after stores have stopped.
 	AdmitShare = 0.85
+	// UnderWayShare is the longest forecast if every store that is under way ends well. One operator's
+	// stop at AdmitShare, so tickets that it never uses leave the difference to the others.
+	UnderWayShare = 0.9
 )
 
 const (
@@ -50,8 +53,11 @@ func Forecast(network settings.Network, h Holdings) time.Duration {
 }
 
 // Admits reports whether a swarm may take more files.
-func Admits(network settings.Network, h Holdings) bool {
-	return float64(Forecast(network, h)) < AdmitShare*float64(network.Deadline)
+func Admits(network settings.Network, h Holdings) bool { return HealsWithin(AdmitShare, network, h) }
+
+// HealsWithin reports whether the forecast is under a share of the deadline.
+func HealsWithin(share float64, network settings.Network, h Holdings) bool {
+	return float64(Forecast(network, h)) < share*float64(network.Deadline)
 }
 
 // With returns the holdings with one more file, whose slots take span bytes each.
