@@ -212,6 +212,10 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B530](b530-a-slow-holder-was-not-asked.md) | a slow holder was taken to lack a file that it had, and lost its seat | fixed |
 | [B531](b531-outages-dismissed-an-honest-host.md) | reads that a host missed in its outages dismissed it for a day | fixed |
 | [B550](b550-put-followed-a-link-in-place-of-the-named-folder.md) | `put --remove` followed a link that took the place of the named folder, even to the config | fixed |
+| [B570](b570-crowded-groups-without-a-warning.md) | over n−k slots of a file were on one machine, and `status` did not warn | fixed |
+| [B571](b571-a-batch-stored-whole-files-again.md) | every `put` of a folder stored its small files again while their oldest copy was not whole | fixed |
+| [B572](b572-a-leaving-holder-made-a-second-copy.md) | a whole file was stored a second time if one of its holders was leaving | fixed |
+| [B573](b573-stores-at-once-all-passed-admission.md) | stores that came at once all passed admission | **partly fixed** |
 | [B600](b600-safe-to-switch-off-with-a-holes-only-slot.md) | `host leave` called a host safe to delete while its trash had one of a file's last k slots | fixed |
 | [B601](b601-verify-believed-a-keeper-that-was-cut-off.md) | `verify` called whole files `unavailable` while one keeper was cut off from the others | fixed |
 | [B602](b602-a-crashed-node-stayed-down-under-systemd.md) | under its systemd unit, a node that crashed was never started again | fixed |
