@@ -7,9 +7,6 @@ import (
 	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
-// roomStep is how much room a patch reserves at a time.
-const roomStep = 32 * page
-
 // patch is a slot as it should be, read through to the shelf where that has it right. Its file has only the other pages, each
 // at its position on the shelf. The file begins with a bit for each page of the slot, set if the shelf's is right.
 type patch struct {
@@ -18,15 +15,15 @@ type patch struct {
 	at    int64 // where the slot begins
 	right []byte
 
-	reserve func(n int64) error // for writing
-	room    int64               // reserved, and not yet used
-	noRoom  error
+	room   *allowance // for writing
+	noRoom error
 }
 
 // newPatch returns a patch that changes nothing yet.
-func newPatch(file disk.File, shelf io.ReaderAt, at, span int64, reserve func(int64) error) *patch {
+func newPatch(file disk.File, shelf io.ReaderAt, at, span int64, room *allowance) *patch {
 	right := bytes.Repeat([]byte{0xff}, int(span/page+7)/8)
-	return &patch{file: file, shelf: shelf, at: at, right: right, reserve: reserve, room: -int64(len(right)) - page}
+	room.wanted += int64(len(right)) + page
+	return &patch{file: file, shelf: shelf, at: at, right: right, room: room}
 }
 
 // readPatch opens a patch that may not have been finished. Only a check of the slot can tell.
@@ -93,15 +90,10 @@ func (p *patch) WriteAt(b []byte, at int64) (int, error) {
 
 // takeRoomFor counts the room that it takes to replace one page of the shelf.
 func (p *patch) takeRoomFor(old []byte) error {
-	if p.room -= page; isZeros(old) {
-		p.room -= page // It may be a hole, which the shelf must fill too.
+	if isZeros(old) {
+		return p.room.take(page, page) // It may be a hole, which the shelf must fill too.
 	}
-	for ; p.room < 0; p.room += roomStep {
-		if err := p.reserve(roomStep); err != nil {
-			return err
-		}
-	}
-	return nil
+	return p.room.take(page, 0)
 }
 
 // finish completes the file, but does not sync it.

@@ -53,3 +53,15 @@ func TestARepairIsFinishedFromAFileWithEveryPage(t *testing.T) {
 	r.restart(fsys, Options{}).wantSlots(0)
 	wantFiles(t, fsys, 1)
 }
+
+// B590: the pages of the patch counted twice against the disk, as reserved and as taken.
+func TestARepairNeedsNoMoreOfTheDiskThanItWrites(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 4<<20).putAll().prove(0)
+	s := r.Slots[0]
+	hole := spanOf(s.Place) - page
+	r.want(nil, r.shelf.file.Punch(SlotsAt+s.Offset+page, hole))
+	fsys.SetCapacity(fsys.Used() + 2*hole + 2*roomStep)
+	r.want(nil, r.restore(s))
+	r.wantSlots(0)
+}

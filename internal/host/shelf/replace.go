@@ -31,8 +31,8 @@ func parseReplacementName(name string) (id group.ShelfID, offset int64, ok bool)
 // helper cannot turn one bad cell into many. A power cut cannot either: that file is durable from before
 // the shelf is touched until after it is synced, and [Open] finishes the work.
 func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) error {
-	var reserved int64
-	defer func() { s.store.space.release(reserved) }()
+	room := &allowance{space: s.store.space}
+	defer room.release()
 	defer s.measure()
 
 	fsys, name := s.store.fs, replacementName(s.ID, w.place.Offset)
@@ -40,13 +40,7 @@ func (s *Shelf) replace(w *writer, head slot.Head, write func(io.Writer) error) 
 	if err != nil {
 		return err
 	}
-	replacement := newPatch(file, s.file, w.at(), spanOf(w.place), func(n int64) error {
-		_, err := s.store.space.reserveAfresh(n, forUpkeep)
-		if err == nil {
-			reserved += n
-		}
-		return err
-	})
+	replacement := newPatch(file, s.file, w.at(), spanOf(w.place), room)
 	if err = s.writeSlot(replacement, w.at(), head, write); err == nil {
 		err = replacement.finish()
 	}
