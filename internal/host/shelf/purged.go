@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -116,9 +117,13 @@ func (s *Store) unpurge(purged *trashed) (restored bool, err error) {
 	at := int64(purgedPlacesAt + len(places)*group.PlaceSize)
 	for _, p := range places {
 		if usable.Has(p) {
-			write := func(w *writer) error { return w.copyIn(f, at) }
-			if len(places) == 1 && spanOf(p) > s.space.piece() {
-				write = func(w *writer) error { return w.moveIn(purged, f) }
+			write := func(w *writer) error {
+				if !w.empty {
+					return w.mergeIn(f, at)
+				} else if len(places) == 1 && spanOf(p) > s.space.piece() {
+					return w.moveIn(purged, f)
+				}
+				return w.copyIn(f, at)
 			}
 			if err := sh.putBack(p, write); err != nil {
 				return false, err
@@ -148,14 +153,14 @@ func readPurged(f disk.File) (group.List, error) {
 	return places, nil
 }
 
-// putBack has write fill a slot's place, unless the slot is there. It reserves no room,
+// putBack has write fill a slot's place. It reserves no room,
 // since the copy in the trash is about to free as much, and other purged slots would give way.
 func (s *Shelf) putBack(place group.Place, write func(*writer) error) error {
 	writers, err := s.begin(group.List{place}, true)
 	for _, w := range writers {
 		defer w.close()
 	}
-	if err != nil || !writers[0].empty {
+	if err != nil {
 		return err
 	}
 	s.keep(place)
@@ -176,4 +181,46 @@ func (w *writer) copyIn(from io.ReaderAt, at int64) (err error) {
 		return err
 	}
 	return copyReadable(w, w.at(), from, at, page)
+}
+
+// mergeIn completes a damaged slot from its copy, if the two make a whole one. A purge that was cut short,
+// and done again by a release that knows no files in transit, leaves a part of the slot in each of two files.
+func (w *writer) mergeIn(from disk.File, at int64) error {
+	s := w.shelf
+	if err := s.slotsIn(s.file).verify(w.place); !IsLoss(err) {
+		return err
+	}
+	both := &patch{file: overlay{File: from, shelf: s.file, shift: at - w.at()}}
+	if err := s.slotsIn(both).verify(w.place); IsLoss(err) {
+		return nil
+	} else if err != nil {
+		return err
+	} else if err := s.copyOver(w, both); err != nil {
+		return err
+	}
+	s.order.Lock()
+	defer s.order.Unlock()
+	s.note(w.place.Offset, nil)
+	return nil
+}
+
+// overlay is a purged slot, read at its position on the shelf. Where it has zeros, the shelf's bytes show.
+type overlay struct {
+	disk.File
+	shelf io.ReaderAt
+	shift int64 // from a position on the shelf to one in the file
+}
+
+func (o overlay) ReadAt(b []byte, at int64) (int, error) {
+	over := make([]byte, len(b))
+	clear(b)
+	if _, err := o.shelf.ReadAt(b, at); err != nil && !IsLoss(err) {
+		return 0, err
+	} else if _, err := o.File.ReadAt(over, at+o.shift); err != nil && !IsLoss(err) {
+		return 0, err
+	}
+	for i := range b {
+		b[i] = cmp.Or(over[i], b[i])
+	}
+	return len(b), nil
 }

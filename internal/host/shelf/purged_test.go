@@ -160,3 +160,22 @@ func TestAHostAtItsLimitBringsBackEveryPurgedSlot(t *testing.T) {
 		})
 	}
 }
+
+// B591: the previous release ignores a slot that is half moved, and purges the rest to a second file.
+func TestASlotThatWasPurgedInTwoPartsComesBackWhole(t *testing.T) {
+	for _, age := range []time.Duration{0, day} { // of the second file, which decides the order
+		r, fsys, opts, unlisted := newNearlyFull(t, 900_000)
+		p, moved := unlisted[0], int64(20*page)
+		first := must(fsys.Create(trashName(r.ID, time.Hour, transitSuffix(moved+page))))
+		must(first.WriteAt(purgedHead(unlisted), 0))
+		r.want(nil, copyReadable(first, loneSlotAt, r.shelf.file, SlotsAt+p.Offset, moved+page-loneSlotAt))
+		r.want(nil, r.shelf.file.Punch(SlotsAt+p.Offset, moved))
+		r.want(nil, r.shelf.writePurged(must(fsys.Create(trashName(r.ID, age, purgedSuffix))), unlisted))
+		r.want(nil, r.shelf.file.Punch(SlotsAt+p.Offset, spanOf(p)))
+
+		r = r.restart(fsys, opts)
+		must(r.store.Untrash())
+		r.wantSlots(0, 1)
+		wantFiles(t, fsys, 1)
+	}
+}
