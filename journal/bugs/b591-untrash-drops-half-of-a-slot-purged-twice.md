@@ -1,0 +1,24 @@
+# B591: `untrash` deletes half of a slot whose purge the previous release finished
+
+Status: fixed.
+
+## How it showed
+Found on real processes by a tester of B442's fix, which caused it. A host was killed while it purged a slot of 15 MiB. It was started on the previous release, where the admin purged again, and then upgraded.
+After `untrash` the slot was damaged and the trash was empty, in two runs of two. The runbook says that `untrash` brings back what was purged. Without the downgrade it did.
+
+## Cause
+The previous release ignores a file in transit, and purged what was left on the shelf. So each of two files had a part of the slot, and zeros for the rest.
+`untrash` put the first back. It then took a place that was not empty for a slot that was there, and deleted the second.
+
+## Fix
+If the slot at that place is damaged, `untrash` lays the purged copy over it, apart from the copy's zeros. If the result passes the slot's check, it writes the pages that differ (`mergeIn` in `shelf/purged.go`).
+The copy stays in the trash until the shelf is synced. If the two make no whole slot, the shelf is left as it is and the copy goes, as before.
+
+## Cost
+`untrash` reads a slot that is already at its place, and a damaged one three times. A part that the previous release purged comes back with a whole copy, as all of that release's purges do.
+
+## Tests
+`TestASlotThatWasPurgedInTwoPartsComesBackWhole` in `host/shelf`, with the files in either order. On real processes, the case that showed the bug brought the slot back whole.
+
+## Attacked
+Not yet, by anyone who did not write it.
