@@ -31,4 +31,5 @@ On real processes, a host that lowered `--space` to 1 MiB freed its shelf of suc
 
 ## Attacked
 By a tester of repair, who wrote none of the fix. On real processes, all four hosts of a group with a lost file lowered `--space` at once, in two runs. Every seat moved, the sound file could be read throughout, and the lost one stayed `lost`. Its one good slot stayed on its old host, outside the trash.
-The naming of holes came later, and has not been attacked.
+The naming of holes came later. Another tester put the last good slot of a lost file in a host's trash, and lowered that host's `--space` below it, while the host and three keepers were killed in turn.
+In all four runs the trash went only with that slot back on its seat. In one the host was of the previous release, and in two a keeper was. A trashed shelf with nothing at the hole was freed.

@@ -32,4 +32,6 @@ On real processes, at 2 of 8, a ring of two was undone in 5 s; the previous rele
 `TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` passed 1,156 runs in a row, of which three had a ring to undo.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who wrote none of the fix, on real processes, with a ring of three at 2 of 8. It was undone in all five runs: with one keeper and with three, with the ring's hosts on the previous release,
+and with its hosts and the keepers killed at random. That took 2 to 3 s without kills, and every slot was whole afterwards.
+Lying hosts and a stolen key were only traced through the code, which showed no new way to make one host the successor for two shelves of a group.

@@ -29,7 +29,11 @@ On real processes, the case that showed the bug healed within a second of being 
 Expected failure: `TestANearlyFullHostRepairsASlotThatIsWrongThroughout`.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who wrote none of the fix, on real processes. A host was killed in 186 repairs of junk, zeros, a lost header or a file cut short, most of them while it wrote to the shelf.
+In about half, it ran the previous release before the kill or after it. No good page was lost, and every slot healed.
+On a nearly full disk the fix needed more room than the previous release: [B590](b590-a-repair-in-place-counts-its-pages-twice.md), now fixed.
+
+Seen in the code, and not run: a repair that will not fit now takes its room in steps, so old trash that is not needed gives way to it in vain. Lying helpers and unreadable pages were not tried on real processes.
 
 ## Known issue
 To repair a damaged slot in place, a host needs free room for the damaged part, or twice that if the part is missing. A full host has 4 MiB for it, or an eighth of its `--space` if that is less.

@@ -25,4 +25,8 @@ going back just after a crash in a purge leaves that slot half moved until the n
 On a real file system, a slot of 15 MiB was purged and brought back under a limit of 22 MiB, and the folder never had over 17. The case was not run again on real processes.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who wrote none of the fix, on real processes, with a slot of 15 MiB under `--space 24MiB`. The host was killed 91 times while the slot was in transit, in a purge or in `untrash`.
+Its disk was filled 31 times, which stopped the move in 9. The slot came back whole every time, and the folder had at most 17 MiB when it was cut short.
+A purge that was cut short and done again by the previous release could not be undone: [B591](b591-untrash-drops-half-of-a-slot-purged-twice.md), now fixed.
+
+Seen in the code, and not run: a file that is past its first day may give way to an upload while `untrash` is moving its slot, which then stays half moved.
