@@ -216,6 +216,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B571](b571-a-batch-stored-whole-files-again.md) | every `put` of a folder stored its small files again while their oldest copy was not whole | fixed |
 | [B572](b572-a-leaving-holder-made-a-second-copy.md) | a whole file was stored a second time if one of its holders was leaving | fixed |
 | [B573](b573-stores-at-once-all-passed-admission.md) | stores that came at once all passed admission | **partly fixed** |
+| [B590](b590-a-repair-in-place-counts-its-pages-twice.md) | a repair in place needs more free disk than it writes | fixed |
+| [B591](b591-untrash-drops-half-of-a-slot-purged-twice.md) | `untrash` deletes half of a slot whose purge the previous release finished | fixed |
 | [B600](b600-safe-to-switch-off-with-a-holes-only-slot.md) | `host leave` called a host safe to delete while its trash had one of a file's last k slots | fixed |
 | [B601](b601-verify-believed-a-keeper-that-was-cut-off.md) | `verify` called whole files `unavailable` while one keeper was cut off from the others | fixed |
 | [B602](b602-a-crashed-node-stayed-down-under-systemd.md) | under its systemd unit, a node that crashed was never started again | fixed |
