@@ -93,7 +93,7 @@ class Copy:
     def __init__(self):
         self.surely = self.maybe = self.speck = 0
         self.state, self.first, self.removals = "gone", None, []
-        self.left = {}  # the group that it was in at each removal
+        self.groups, self.left = set(), {}  # the groups that it is in now, and that it was in at each removal
         self.twice = []  # if the host has had it in several groups at once: (time, the groups that it then had it in)
 
 
@@ -174,6 +174,7 @@ class World:
     def read_ledger(self):
         self.copies = collections.defaultdict(lambda: collections.defaultdict(lambda: collections.defaultdict(Copy)))
         self.placings, self.looked = collections.defaultdict(set), collections.defaultdict(int)
+        self.arrivals = collections.defaultdict(list)  # by file and group: (index, the earliest that it may have come to a host)
         last = collections.defaultdict(lambda: dict(t0=0, t=0))
         for look in self.by["look"]:
             host, before, fault = look["host"], last[look["host"]], self.faults.get(look.get("by"))
@@ -181,7 +182,7 @@ class World:
                 copy = self.copies[cid][index][host]
                 if state == "ok":
                     copy.group = tuple(group)
-                    self.placings[cid, copy.group].add(index)
+                    self.place(copy, cid, index, {copy.group}, before["t0"])
                     copy.first = copy.first or (before["t0"], look["t"])
                     # A slot that came with the store is owed to readers from the acknowledgement on.
                     since = min(look["t"], self.acked[cid]) if before["t0"] < self.acked.get(cid, -1) and not copy.removals else look["t"]
@@ -191,14 +192,16 @@ class World:
                     copy.surely &= ~span(before["t0"], self.end + 1)
                     copy.maybe &= span(0, look["t"])
                     copy.removals.append((before["t0"], look["t"], state, fault))
-                    copy.left[look["t"]] = copy.group
+                    copy.left[look["t"]], copy.groups = copy.groups, set()
                     if fault and fault["effect"] == "speck":
                         copy.speck |= span(before["t0"], self.end)
                 if copy.state != "ok":
                     copy.speck &= span(0, look["t"])
                 copy.state = state
             for cid, index, groups in look.get("twice", []):
-                self.copies[cid][index][host].twice.append((look["t"], {(group,) for group in groups}))
+                copy, groups = self.copies[cid][index][host], {(group,) for group in groups}
+                copy.twice.append((look["t"], groups))
+                self.place(copy, cid, index, groups or copy.groups, before["t0"])
             last[host] = look
             self.looked[host] |= span(look["t"], look["t"])
         self.enough, self.readable, self.lost, self.rotten = {}, {}, {}, {}
@@ -208,6 +211,22 @@ class World:
             self.readable[cid] = at_least(self.k, (union(self.settled(c, ack) & self.long_up[h] for h, c in slot.items()) for slot in slots))
             self.lost[cid] = [span(ack + .1, self.end - 1) & ~union(c.maybe & ~self.useless(h, cid) for h, c in slot.items()) for slot in slots]
             self.rotten[cid] = [union(c.speck & ~self.useless(h, cid) for h, c in slot.items()) for slot in slots]
+
+    def place(self, copy, cid, index, groups, since):
+        for group in groups - copy.groups:
+            self.placings[cid, group].add(index)
+            self.arrivals[cid, group].append((index, since))
+        copy.groups = groups
+
+    def given_up(self, cid, group):
+        """A try was not the acknowledged one: it never reached all n hosts, or another had too by then, and the swarm kept that one instead.
+        That is, the other ends with all n slots, and this one was never repaired and ends with fewer than k."""
+        if len(self.placings[cid, group]) < self.n:
+            return True
+        ack, slots = self.acked[cid], self.copies[cid].values()
+        at_end = collections.Counter(g for slot in slots for g in set().union(*(copy.groups for copy in slot.values())))
+        kept = any(count == self.n == len({index for index, since in self.arrivals[cid, other] if since < ack}) for other, count in at_end.items())
+        return kept and at_end[group] < self.k and all(since < ack for _, since in self.arrivals[cid, group])
 
     def settled(self, copy, ack):
         """When a slot is surely there, and has been since the store or for a grace."""
@@ -587,8 +606,7 @@ class Judge:
                 for host, copy in copies.items():
                     self.cases[30] += 1
                     for a, b, state, fault in copy.removals:
-                        # What is left of a try that never reached all n hosts was not acknowledged.
-                        if not fault and a > ack and len(w.placings[cid, copy.left[b]]) == w.n:
+                        if not fault and a > ack and not all(w.given_up(cid, group) for group in copy.left[b]):
                             elsewhere = any((c.maybe | c.speck) & span(a, b) for h, c in copies.items() if h != host)
                             asked = [42] * bool(w.may[host, "leaving"] & span(a, b)) + [43] * bool(w.may["any", "purge"] & span(a, b))
                             self.hold([30, 11] + asked, elsewhere and state == "gone", f"{host} at {b // 5 * 5:.0f}: a slot is {state}",
