@@ -8,10 +8,12 @@ import (
 	"errors"
 	"io/fs"
 	"maps"
+	"strconv"
 	"strings"
 	"sync"
 
 	"github.com/ferrowood/holdfast/internal/drill/record"
+	"github.com/ferrowood/holdfast/internal/format/group"
 )
 
 // Disk is one host's data folder. It is safe for concurrent use.
@@ -105,6 +107,9 @@ func (d *Disk) sweep(thorough bool) error {
 		}
 		if spots, err := scan(d.folder, name, trusted); err == nil {
 			now[name] = &shelf{spots}
+			if made, ok := shelfNamed(name); ok && was == nil && !sweep.First {
+				sweep.Made = append(sweep.Made, made)
+			}
 		} else if !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -115,11 +120,19 @@ func (d *Disk) sweep(thorough bool) error {
 		sweep.Trashed, sweep.Emptied = onlyIn(after, before), onlyIn(before, after)
 	}
 	sweep.Span = record.Since(max(d.last, unchanged))
-	if sweep.First || len(sweep.Gained)+len(sweep.Lost)+len(sweep.Trashed)+len(sweep.Emptied) > 0 {
+	if sweep.First || len(sweep.Gained)+len(sweep.Lost)+len(sweep.Trashed)+len(sweep.Emptied)+len(sweep.Made) > 0 {
 		d.report(sweep)
 	}
 	d.shelves, d.trash, d.last, d.missed = shelves, trash, began, len(sweep.Emptied) > 0
 	return nil
+}
+
+// shelfNamed returns the shelf that a file's name stands for. One in the trash is none.
+func shelfNamed(name string) (record.Shelf, bool) {
+	digits, number, _ := strings.Cut(strings.TrimSuffix(name, ".shelf"), "-")
+	id, badID := group.ParseID(digits)
+	index, badIndex := strconv.Atoi(number)
+	return record.Shelf{Group: record.Name(id[:]), Index: index}, badID == nil && badIndex == nil
 }
 
 // asOne puts the slots of all files under one name, since files in the trash are

@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -48,9 +49,11 @@ func TestLedgerFollowsTheBytes(t *testing.T) {
 	path := filepath.Join(dir, group.NewID().String()+"-1.shelf")
 	held, trashed := 0, 0
 	var unrot func() error
+	var made []record.Shelf
 	disk := NewDisk("host", Dir(dir), func(s record.Sweep) {
 		held += len(s.Gained) - len(s.Lost)
 		trashed += len(s.Trashed) - len(s.Emptied)
+		made = append(made, s.Made...)
 	})
 	for _, step := range []struct {
 		name          string
@@ -71,6 +74,9 @@ func TestLedgerFollowsTheBytes(t *testing.T) {
 		} else if trashed != step.inTrash {
 			t.Fatalf("%s: reported %d slots in the trash, want %d", step.name, trashed, step.inTrash)
 		}
+	}
+	if len(made) != 1 || made[0].Index != 1 || !strings.HasPrefix(filepath.Base(path), made[0].Group) {
+		t.Errorf("reported the shelves %v, want only that of %s", made, path)
 	}
 }
 

@@ -170,6 +170,12 @@ type Slot struct {
 	Index  int
 }
 
+// Shelf is a shelf's file, by its name. It need not have a good slot.
+type Shelf struct {
+	Group string
+	Index int
+}
+
 // Sweep is what changed on one host's disk at some moment of its span.
 type Sweep struct {
 	Span
@@ -180,6 +186,8 @@ type Sweep struct {
 	// Trashed and Emptied are Gained and Lost for the host's trash.
 	Trashed []Slot `json:",omitempty"`
 	Emptied []Slot `json:",omitempty"`
+	// Made are the shelves that were not there at the last sweep. A first sweep cannot tell.
+	Made []Shelf `json:",omitempty"`
 }
 
 // Lie is one bad answer that a lying host really gave.

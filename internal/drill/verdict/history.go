@@ -33,6 +33,7 @@ type history struct {
 	storeless record.Spans // that, or fewer than n were fit and prompt: no store could be taken
 
 	placings map[string][]*placing // by root
+	made     map[shelf][]making    // earliest first
 	acks     []ack                 // earliest first
 	acksOf   map[string][]ack      // by content ID
 }

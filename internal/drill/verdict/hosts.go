@@ -60,9 +60,9 @@ func checkNotRobbed(h *history, f *Finding) {
 			holder := -1
 			for _, s := range seats {
 				// A report that names an older holder is from a keeper that is behind, unless
-				// a lost catalog had to choose between the two, or a copy of the keepers had seated that one.
+				// a lost catalog had to choose between the two, a copy of the keepers had seated that one, or a ring was undone.
 				next := newestOn(holdings, s.Hosts[i], s.To)
-				if 0 <= next && next < holder && (h.twinned(holdings[next], holdings[holder], s.To) || h.movedByCopy(holdings[holder], holdings[next:next+1])) {
+				if 0 <= next && next < holder && (h.twinned(holdings[next], holdings[holder], s.To) || h.movedByCopy(holdings[holder], holdings[next:next+1]) || h.exchanged(holdings[holder], s)) {
 					holder = next
 				}
 				if next <= holder {
@@ -71,7 +71,7 @@ func checkNotRobbed(h *history, f *Finding) {
 				if holder >= 0 && holdings[holder].host != s.Hosts[i] {
 					f.Checked++
 					c, newer := holdings[holder], holdings[holder+1:next+1]
-					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) {
+					if !h.mayLose(c, s.To) && !h.holed(c, i, s.To) && !h.twinned(c, holdings[next], s.To) && !h.movedByCopy(c, newer) && !h.relisted(p, newer) && !h.exchanged(c, s) {
 						f.violate(s.Span, "slot %d of %v was taken from %s, which had done no wrong: %s", i, p, c.host, h.story(holdings))
 					}
 				}
@@ -192,6 +192,27 @@ func (h *history) twinned(older, newer *holding, t record.Time) bool {
 func (h *history) movedByCopy(c *holding, newer []*holding) bool {
 	copied := h.under(h.keepers[0], record.Copied).Prolong(h.grace)
 	return copied.Touches(c.went) || slices.ContainsFunc(newer, func(c *holding) bool { return copied.Touches(c.came) })
+}
+
+// exchanged reports whether a host gave up a seat in the undoing of a ring, and so lost nothing. It has another seat
+// of the group instead, and both it and the new holder have gone back to shelves that they had kept beside later ones.
+func (h *history) exchanged(c *holding, s record.Seats) bool {
+	given, got := c.slot.Index, slices.Index(s.Hosts, c.host)
+	taker := shelf{s.Hosts[given], c.group}
+	return got >= 0 && slices.Contains(h.madeBeside(c.shelf, got, s.To), given) && len(h.madeBeside(taker, given, s.To)) > 0
+}
+
+// madeBeside returns the indexes of the shelves of a group that a host had made by t while it had the one of an index.
+func (h *history) madeBeside(s shelf, index int, t record.Time) (later []int) {
+	for _, m := range slices.Backward(h.made[s]) {
+		if m.at > t {
+			continue
+		} else if m.index == index {
+			return later
+		}
+		later = append(later, m.index)
+	}
+	return nil
 }
 
 // relisted reports whether one of some shelves came just as a file that a lost catalog

@@ -23,6 +23,12 @@ type holding struct {
 // perhaps returns when the slot may have been there.
 func (c *holding) perhaps() record.Span { return record.Span{From: c.came.From, To: c.went.To} }
 
+// making is when a host's file for one index of a group appeared, with or without a good slot.
+type making struct {
+	index int
+	at    record.Time
+}
+
 // placing is one place where a file's slots were put. A file has several if a
 // store was tried again, or if it was lost and stored anew.
 type placing struct {
@@ -53,7 +59,7 @@ var never = record.Span{From: record.Forever, To: record.Forever}
 
 // readLedger turns the sweeps into holdings.
 func (h *history) readLedger() {
-	h.placings = map[string][]*placing{}
+	h.placings, h.made = map[string][]*placing{}, map[shelf][]making{}
 	slices.SortStableFunc(h.Sweeps, func(a, b record.Sweep) int { return cmp.Compare(a.To, b.To) })
 	held := map[string]map[record.Slot]*holding{}
 	for _, sweep := range h.Sweeps {
@@ -68,6 +74,10 @@ func (h *history) apply(sweep record.Sweep, held map[record.Slot]*holding) {
 	when, lost := sweep.Widen(h.skew, h.skew), sweep.Lost
 	if sweep.First {
 		lost = notAmong(held, sweep.Gained)
+	}
+	for _, m := range sweep.Made {
+		s := shelf{sweep.Host, m.Group}
+		h.made[s] = append(h.made[s], making{m.Index, when.From})
 	}
 	for _, s := range lost {
 		if c := held[s]; c != nil {

@@ -692,6 +692,28 @@ var cases = []struct {
 		s.givenBack().fault("k", 24, 24.5, down, record.Forgets)
 	}},
 	{"or a keeper that is behind only says so", "not-robbed", func(s *story) { s.givenBack() }},
+	{"two hosts of a ring go back to their old shelves", "", func(s *story) { s.exchange(20, 20) }},
+	{"but not if one of those is new", "not-robbed", func(s *story) { s.exchange(20, 49) }},
+	{"or both are", "not-robbed", func(s *story) { s.exchange(49, 49) }},
+	{"or one had gone, and is made again", "not-robbed", func(s *story) { s.exchange(20, 20).makes("e", 0, 49) }},
+	{"or if a host is left without a seat", "not-robbed", func(s *story) {
+		s.exchange(20, 20).Seats[1].Hosts[1] = "b"
+	}},
+	{"or if a third host takes the seat", "not-robbed", func(s *story) {
+		s.exchange(20, 20).makes("x", 0, 49).gain("x", 0, 50)
+		s.Seats[1].Hosts[0] = "x"
+		s.fault("e", 45, forGood, record.Leaving)
+	}},
+	{"a host of that ring is robbed afterwards", "not-robbed", func(s *story) {
+		s.exchange(20, 20).gain("x", 0, 60)
+		s.seats(61, "x", "d", "c")
+	}},
+	{"one that had the slot all along loses the seat again with cause", "", func(s *story) {
+		s.gain("e", 0, 21)
+		s.exchange(20, 20).gain("x", 0, 60)
+		s.fault("e", 55, forGood, record.Leaving)
+		s.seats(61, "x", "d", "c")
+	}},
 	{"moved because its host is leaving", "", func(s *story) {
 		s.fault("a", 15, forGood, record.Leaving)
 		s.moved(21)
@@ -1175,6 +1197,24 @@ func (s *story) moved(back float64) {
 	s.gain("d", 0, 23)
 	s.seats(26, "d", "b", "c")
 	s.lose("a", 0, 30)
+}
+
+// exchange has d hold seat 0 and e seat 1, on shelves made at 25 s, and each have the other's seat at 51 s.
+// Their shelves for those, with no good slot before 50 s, were made at the given times.
+func (s *story) exchange(onD, onE float64) *story {
+	s.makes("d", 1, onD).makes("e", 0, onE).makes("d", 0, 25).makes("e", 1, 25)
+	s.gain("d", 0, 26)
+	s.gain("e", 1, 26)
+	s.seats(30, "d", "e", "c")
+	s.gain("d", 1, 50)
+	s.gain("e", 0, 50)
+	s.seats(51, "e", "d", "c")
+	return s
+}
+
+func (s *story) makes(host string, index int, t float64) *story {
+	s.Sweeps = append(s.Sweeps, record.Sweep{Span: span(t-0.2, t), Host: host, Made: []record.Shelf{{Group: "g", Index: index}}})
+	return s
 }
 
 // takenFromItsSecondHolder has stat give the slot of a liar to d, to the liar again, and to e.
