@@ -32,6 +32,7 @@ A revoked key keeps the power to have unlisted files recorded, and junk that it 
 
 ## Tests
 `TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway` and `TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard` in `keeper`. `TestAFileThatOnlyARevokedKeySignedForIsReadAndWarnedOf` has the expected failure.
+A second reader checked the tests that now lose the catalog twice. That of a file that was struck out still fails if such a file is never listed again.
 
 ## Known issue
 If a keeper's key is revoked after a lost catalog, while hosts that the keepers know nothing of are away, files that only that key signed for are not repaired when those hosts return.

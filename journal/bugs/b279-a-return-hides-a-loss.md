@@ -20,6 +20,7 @@ A host that serves the stripe that is drawn, and withholds others, is found by r
 
 ## Tests
 `TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss` in `keeper`, for a host that trickles and one that garbles. Both fail without the fix.
+A second reader checked the changed test. Both cases fail with the fix undone.
 
 ## Attacked
 Only by its author, with the case on real processes. The loss stayed counted and kept its age, and ended once the proxy let reads through. A host that was only slow was good again after its 17 s read.

@@ -30,6 +30,7 @@ A host of the previous release that has only shelves which were made beside othe
 `TestTwoHostsThatHaveTakenEachOthersSeatsHandTheirOldShelvesOver` in `keeper`, `TestAHostIsASuccessorForTheOldestOfItsShelvesOfAGroupAndNoOther` in `host`, and `TestTwoHostsTakeEachOthersSeatsOnlyIfNoOtherIsFree` in `planner`.
 On real processes, at 2 of 8, a ring of two was undone in 5 s; the previous release still had it two deadlines later. With `closesRing` switched off, so that more rings form,
 `TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` passed 1,156 runs in a row, of which three had a ring to undo.
+The simulator's judge first took an undone ring for a robbery: [B620](b620-the-judge-took-an-exchange-for-a-robbery.md).
 
 ## Attacked
 By a tester who wrote none of the fix, on real processes, with a ring of three at 2 of 8. It was undone in all five runs: with one keeper and with three, with the ring's hosts on the previous release,

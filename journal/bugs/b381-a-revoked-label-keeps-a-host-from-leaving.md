@@ -23,6 +23,7 @@ A host that stays keeps them, and they take its room.
 ## Tests
 `TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
 Expected failure: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` in `keeper`.
+A second reader checked the test that replaced the expected failure, which had asked for a drop without a successor. It fails with the fix undone, and if a shelf is superseded while a file has no other copy.
 
 ## Attacked
 Only by its author. In a rerun on real processes, four hosts each had three such shelves. `host leave` did not end before the files had been stored again, and then did at once. All 12 files were read with those hosts off.

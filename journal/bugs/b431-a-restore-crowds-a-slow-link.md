@@ -30,6 +30,7 @@ one more each second. Two files from slow hosts can hold up the next for a minut
 
 ## Tests
 `TestARestoreHasFewFetchesInFlightOnASlowLink` and `TestARestoreWidensWhenItsLinkIsNotWhatItWaitsFor`, in `internal/app/bulk`.
+A second reader checked the changed test. It fails if the window holds back no fetch.
 
 ## Attacked
 Only by its author.

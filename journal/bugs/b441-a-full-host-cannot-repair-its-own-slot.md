@@ -27,6 +27,7 @@ A host that has too little room finds that out only after it has fetched the slo
 `TestAFullHostRepairsItsDamagedSlotWithNoHostToSpare` in `internal/keeper`, and `patch_test.go` in `host/shelf`.
 On real processes, the case that showed the bug healed within a second of being found, and the previous release still had the slot lost after a deadline.
 Expected failure: `TestANearlyFullHostRepairsASlotThatIsWrongThroughout`.
+A second reader checked the test that no longer waits to see the loss. With the fix undone, both its check of `status` and its `verify` fail.
 
 ## Attacked
 By a tester who wrote none of the fix, on real processes. A host was killed in 186 repairs of junk, zeros, a lost header or a file cut short, most of them while it wrote to the shelf.

@@ -23,6 +23,7 @@ going back just after a crash in a purge leaves that slot half moved until the n
 ## Tests
 `TestAPurgeAndItsUndoingStayWithinTheLimit` and `TestSlotsThatMoveInPiecesComeBackWhereverTheMoveIsCutShort` in `host/shelf`. The second cuts the power, or fails a write, at every call to the disk.
 On a real file system, a slot of 15 MiB was purged and brought back under a limit of 22 MiB, and the folder never had over 17. The case was not run again on real processes.
+A second reader checked the test that replaced the expected failure. Its three cases fail with the fix undone.
 
 ## Attacked
 By a tester who wrote none of the fix, on real processes, with a slot of 15 MiB under `--space 24MiB`. The host was killed 91 times while the slot was in transit, in a purge or in `untrash`.

@@ -27,6 +27,7 @@ Free keys can make the admin run `end-wait` once more after each restore.
 
 ## Tests
 In `keeper`, `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan`, for sealed, unsealed and read-only trash, and `TestUnreadTrashOutlastsARestartAndTheAdminsWord`. Each case fails without the fix.
+A second reader checked the changed test. All three cases fail if a host's unread trash is ignored.
 
 ## Attacked
 Only by its author. On real processes two hosts came back without permission to open their trash, and the keeper was restarted. The file was `unavailable`, where it had been `not_found`, and was read once they could open it.

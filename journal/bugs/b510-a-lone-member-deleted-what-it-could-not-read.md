@@ -17,6 +17,7 @@ That copy takes room until the admin deletes it, or a later one replaces it. The
 
 ## Tests
 `TestALoneMemberKeepsACopyOfWhatItCouldNotRead` in `keeper/catalog/quorum` fails without the fix.
+A second reader checked the change to `disk_test.go`, which only passes the new argument.
 
 ## Attacked
 Not yet.

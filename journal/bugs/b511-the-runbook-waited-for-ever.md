@@ -16,6 +16,7 @@ None.
 
 ## Tests
 The runbook's commands are run as a test, with every host there. No test waits the twenty minutes.
+A second reader checked that the test is as strict: it gives up after four minutes, long before the loop does.
 
 ## Attacked
 Not yet.

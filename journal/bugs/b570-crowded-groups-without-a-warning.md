@@ -24,6 +24,7 @@ Nothing moves a good shelf out of a region, since a label is a host's own word, 
 
 ## Tests
 `keeper`: `TestStatusWarnsOfAMachineThatCouldTakeAFileWithIt`, `TestStatusWarnsOfARegionThatCouldTakeAFileWithIt`.
+A second reader checked that the older test of spreading only gained a check.
 
 ## Attacked
 Not yet.

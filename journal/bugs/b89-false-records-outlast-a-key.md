@@ -41,6 +41,7 @@ There is a new signed statement, and a new field in a group's record.
 In `internal/keeper`: `TestGroupsThatARemovedKeyInventsDoNotFillTheSwarm`, `TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair`, `TestWhatARemovedKeyStoredAndSentToTheTrashSurvivesALostCatalog`,
 `TestAFileIsRepairedOnceTheAdminStrikesOutTheJunkBesideIt`, `TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut`, `TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair` and those of `absent_test.go`.
 Expected failure: `TestJunkInTheLostSlotsPlaceOnEveryFreeHostHoldsUpRepairUntilAHostJoins`.
+A second reader checked that `addJunk` and `plantOn` do what they did before they were split.
 
 ## Attacked
 A tester of recovery, who wrote none of this, ran `purge --absent` on real processes while hosts were off or revoked. It struck out acknowledged files in two ways ([B252](b252-readable-file-struck-out.md),
