@@ -20,7 +20,8 @@ A record has one more field. In an older record, an undone ring still counts as 
 
 ## Tests
 Eight cases in `verdict_test.go`. The promise is still broken if either shelf is new or was made again, if a host is left without a seat, if a third host takes the seat, or if a host of the ring is robbed later.
-Seed 55 passes with the same hash, so with the same ring. It breaks `not-robbed` if the keeper is altered to exchange two seats that are in no ring.
+Seed 55 passes with the same hash, so with the same ring. With a keeper that was altered to exchange two other seats of that group as well, it breaks `not-robbed` for just those two.
+If the keeper is left to undo that exchange, it does so within two seconds, and the judge, which has one `stat` a minute, sees neither.
 
 ## Attacked
 Not yet, by anyone who did not write it.
