@@ -2,11 +2,11 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -269,8 +269,8 @@ func TestAKeeperWhoseConnectionsStopAfterAFewPacketsMovesNoSoundShelf(t *testing
 	})
 }
 
-// The keeper of the group misses too few hosts to suspect its link, and the other keeper finds that host good.
-func TestStatusNamesAKeeperThatCannotReachTheOnlyFreeHost(t *testing.T) {
+// Both keepers are fit, and find that host good.
+func TestStatusNamesAKeeperThatCannotMoveAShelfToTheOnlyFreeHost(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)
 		f := s.put(1000)
@@ -280,22 +280,15 @@ func TestStatusNamesAKeeperThatCannotReachTheOnlyFreeHost(t *testing.T) {
 		free[2].stop()
 		found, err := api.Lookup.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.LookupRequest{CIDs: []client.ContentID{f.cid}})
 		s.must(err)
-		group, cut := found[0].Locations[0].Group, s.addKeeper()
-		if identity.First(group[:], []identity.ID{s.keeper.self.ID(), cut.self.ID()}) != cut.self.ID() {
-			cut = s.keeper
+		group, owner := found[0].Locations[0].Group, s.addKeeper()
+		if identity.First(group[:], []identity.ID{s.keeper.self.ID(), owner.self.ID()}) != owner.self.ID() {
+			owner = s.keeper
 		}
-		cut.stop()
-		cut.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-			if addr == free[0].addr {
-				return nil, syscall.EHOSTUNREACH
-			}
-			return rpctest.Dial(t)(ctx, network, addr)
-		}
-		s.start(cut)
+		s.putFrontOn(free[0]).refuseRebuilds(errors.New("its disk is read-only"))
 		time.Sleep(time.Duration(s.deadline))
 
 		holders[0].stop()
-		if status := s.awaitWarning("oldest loss"); !warns(status, "keeper "+cut.addr+" last failed to move a shelf") || !warns(status, "no route to host") {
+		if status := s.awaitWarning("oldest loss"); !warns(status, "keeper "+owner.addr+" last failed to move a shelf") || !warns(status, "its disk is read-only") {
 			t.Errorf("status warns: %q", status.Warnings)
 		}
 	})

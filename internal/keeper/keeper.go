@@ -27,6 +27,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery"
 	"github.com/ferrowood/holdfast/internal/keeper/recovery/generation"
+	"github.com/ferrowood/holdfast/internal/keeper/relay"
 	"github.com/ferrowood/holdfast/internal/keeper/repair"
 	"github.com/ferrowood/holdfast/internal/keeper/report"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
@@ -56,6 +57,7 @@ type Readings = report.Readings
 type Keeper struct {
 	node       *node.Node
 	load       *load.Service
+	relay      *relay.Service
 	trust      *trust.Service
 	generation *generation.Service
 	groups     *groups.Service
@@ -81,7 +83,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	}
 	n := node.New(cfg)
 	n.LoadAges()
-	k := &Keeper{node: n, load: load.New(n)}
+	k := &Keeper{node: n, load: load.New(n), relay: relay.New(n)}
 	if k.trust, err = trust.New(n); err != nil {
 		n.Client.Close()
 		return nil, err
@@ -192,7 +194,7 @@ func (k *Keeper) connectEtcd(server *rpc.Server) (_ catalog.Store, disconnect fu
 func (k *Keeper) register(server *rpc.Server) {
 	api.Clock.Handle(server, func(context.Context, rpc.Caller, rpc.None) (int64, error) { return time.Now().UnixNano(), nil })
 	for _, service := range []interface{ Register(*rpc.Server) }{
-		k.trust, k.groups, k.members, k.fitness, k.audit, k.intake, k.recovery, k.trash, k.lookup, k.report,
+		k.relay, k.trust, k.groups, k.members, k.fitness, k.audit, k.intake, k.recovery, k.trash, k.lookup, k.report,
 	} {
 		service.Register(server)
 	}
@@ -216,6 +218,7 @@ func (k *Keeper) tick() *view.View {
 	v := k.members.Look()
 	guard.Run(k.load.Tick)
 	guard.Run(k.trust.SyncRevocations)
+	guard.Run(func() { k.relay.Tick(v) })
 	guard.Run(func() { k.generation.Tick(v) })
 	guard.Run(func() { k.members.Tick(v) })
 	guard.Run(func() { k.fitness.Tick(v) })

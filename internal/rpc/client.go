@@ -37,6 +37,8 @@ type ClientOptions struct {
 	Watch func(net.Conn) net.Conn
 	// Payer says which budget a call to a peer draws on.
 	Payer func(Peer) Payer
+	// Relays says which peers are called through a keeper.
+	Relays *Relays
 }
 
 // Client makes calls, over connections that it keeps for the next ones. It is
@@ -47,13 +49,14 @@ type Client struct {
 	connect    Dial
 	watch      func(net.Conn) net.Conn
 	payer      func(Peer) Payer
+	relays     *Relays
 	idle       pool
 	handshakes handshakes
 }
 
 // NewClient returns a client that calls as self.
 func NewClient(self *identity.Self, opts ClientOptions) *Client {
-	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
+	c := &Client{self: self, pacer: opts.Pacer, watch: opts.Watch, relays: opts.Relays, idle: pool{room: cmp.Or(opts.MaxIdle, defaultMaxIdle)}}
 	if c.connect = opts.Dial; c.connect == nil {
 		c.connect = dialTCP(opts)
 	}
@@ -121,7 +124,7 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 		reservation.close()
 		return nil, err
 	}
-	res, err := c.deliver(ctx, req)
+	res, err := c.route(ctx, req)
 	if err != nil {
 		defer reservation.close()
 		return nil, req.failure(ctx, err)
@@ -139,13 +142,22 @@ func (c *Client) call(ctx context.Context, rt route, to Peer, message any, body 
 }
 
 // deliver tries a kept connection, and then a fresh one: the peer may have
-// closed the first, or restarted, since its last use.
-func (c *Client) deliver(ctx context.Context, req *request) (*response, error) {
+// closed the first, or restarted, since its last use. If via is not
+// zero, the call has a connection of its own through that relay.
+func (c *Client) deliver(ctx context.Context, req *request, via Peer) (*response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
 	if !req.toRevoked && c.self.Trust().Revoked(req.to.ID) {
 		return nil, identity.ErrRevoked
+	}
+	if via != (Peer{}) {
+		conn, err := c.dial(ctx, req.to, via, Control)
+		if err != nil {
+			return nil, err
+		}
+		conn.pool = nil // A kept one would hold on to a part of the relay's budget.
+		return conn.roundTrip(ctx, req)
 	}
 	if conn := c.idle.take(req.to, time.Time{}); conn != nil {
 		res, err := conn.roundTrip(ctx, req)
@@ -153,7 +165,7 @@ func (c *Client) deliver(ctx context.Context, req *request) (*response, error) {
 			return res, err
 		}
 	}
-	conn, err := c.dial(ctx, req.to, req.meter.class)
+	conn, err := c.dial(ctx, req.to, Peer{}, req.meter.class)
 	if err != nil {
 		return nil, err
 	}
@@ -162,11 +174,16 @@ func (c *Client) deliver(ctx context.Context, req *request) (*response, error) {
 
 // dial returns a new connection, or one that has come free while it waited to
 // shake hands. Heartbeats, proofs and orders do not wait.
-func (c *Client) dial(ctx context.Context, to Peer, class Class) (*conn, error) {
+func (c *Client) dial(ctx context.Context, to, via Peer, class Class) (_ *conn, err error) {
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
-	tcp, err := c.connect(ctx, "tcp", to.Addr)
+	var tcp net.Conn
+	if via == (Peer{}) {
+		tcp, err = c.connect(ctx, "tcp", to.Addr)
+	} else {
+		tcp, err = c.connectVia(ctx, via, to)
+	}
 	if err != nil {
 		return nil, err
 	}

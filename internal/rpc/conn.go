@@ -16,7 +16,7 @@ import (
 // conn is a client's connection. It carries one call at a time, on the
 // caller's own goroutine, and costs no goroutine while it is idle.
 type conn struct {
-	pool   *pool
+	pool   *pool // nil if it is not to be kept
 	to     Peer
 	socket *socket
 	secure *tls.Conn

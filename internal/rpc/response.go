@@ -19,8 +19,9 @@ type response struct {
 	ctx         context.Context
 	req         *request
 	conn        *conn
-	reservation *reservation // nil if the call has no budget
-	unwatch     func() bool  // stops the end of ctx from closing conn
+	reservation *reservation            // nil if the call has no budget
+	unwatch     func() bool             // stops the end of ctx from closing conn
+	cancel      context.CancelCauseFunc // of ctx, if that is the response's own
 
 	status int
 	length int64 // -1 for a stream of unknown length
@@ -55,6 +56,9 @@ func (r *response) Read(p []byte) (int, error) {
 func (r *response) Close() error {
 	r.release(false)
 	r.reservation.close()
+	if r.cancel != nil {
+		r.cancel(nil)
+	}
 	return nil
 }
 
@@ -62,7 +66,7 @@ func (r *response) release(reusable bool) {
 	if r.released.Swap(true) {
 		return
 	}
-	if r.unwatch() && reusable {
+	if r.unwatch() && reusable && r.conn.pool != nil {
 		r.conn.pool.put(r.conn)
 	} else {
 		r.conn.close()

@@ -53,7 +53,8 @@ type Caller struct {
 type Server struct {
 	self     *identity.Self
 	opts     ServerOptions
-	handlers sync.Map // path to handler
+	handlers sync.Map       // path to handler
+	joined   sync.WaitGroup // connections that are being relayed, which net/http no longer follows
 
 	strangers, operators largeMessages
 }
@@ -85,6 +86,7 @@ func (s *Server) handle(rt route, serve func(*exchange) error) {
 // Serve answers calls until ctx ends, which is no error. It returns once the
 // listener and all connections are closed and every handler has returned.
 func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer s.joined.Wait()
 	var conns sync.WaitGroup
 	defer conns.Wait()
 	serving, stop := context.WithCancel(ctx)
@@ -104,7 +106,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 			return context.WithValue(ctx, inboundKey{}, c.(*tls.Conn).NetConn())
 		},
 		ConnState: func(_ net.Conn, state http.ConnState) {
-			if state == http.StateClosed {
+			if state == http.StateClosed || state == http.StateHijacked {
 				conns.Done()
 			}
 		},

@@ -63,6 +63,9 @@ func (d Deadline) Startup() time.Duration { return 2 * d.Beat() }
 // Prompt is how soon a host that is well answers. One that takes longer is slow, or silent.
 func (d Deadline) Prompt() time.Duration { return 2 * d.Beat() }
 
+// CallOverdue is when a call with no reply makes a keeper test its link. It is longer than any call asks its peer to wait.
+func (d Deadline) CallOverdue() time.Duration { return 2 * d.Prompt() }
+
 // SlowFor is how long a host counts as slow after a late answer.
 func (d Deadline) SlowFor() time.Duration { return d.Grace() / 2 }
 

@@ -55,6 +55,7 @@ type Node struct {
 	Config
 	Deadline   settings.Deadline
 	Client     *rpc.Client
+	Relays     *rpc.Relays      // of Client; see package relay
 	Catalog    *catalog.Catalog // nil until the keeper runs
 	Tasks      *task.Runner
 	Challenger *challenge.Challenger
@@ -82,7 +83,8 @@ func New(cfg Config) *Node {
 		Config: cfg, Deadline: d, Challenger: challenge.New(cfg.Settings.ProofPeriod()), Started: time.Now(), Origin: time.Duration(time.Now().UnixNano()),
 		News: task.NewSignal(), RepairDue: task.NewSignal(), budget: newCallBudget(&cfg), dates: knownDates{asked: Ages{}},
 	}
-	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: cfg.Connections(maxIdle), Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf})
+	n.Relays = rpc.NewRelays(d.CallOverdue())
+	n.Client = rpc.NewClient(cfg.Self, rpc.ClientOptions{MaxIdle: cfg.Connections(maxIdle), Dial: cfg.Dial, Source: cfg.Source, Payer: n.PayerOf, Relays: n.Relays})
 	n.Tasks = task.NewRunner(d, cfg.Log, n.News)
 	n.Health.init(d)
 	n.SetView(&view.View{})

@@ -1,0 +1,151 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"sync"
+
+	"github.com/ferrowood/holdfast/internal/format/identity"
+)
+
+// relayCall asks a keeper to connect to a node. After the reply, the connection carries that node's bytes.
+// The caller shakes hands with the node itself, so a relay can delay a call, but can neither read nor forge one.
+var relayCall = Call[identity.ID, None]{Path: "/v1/keepers/relay", From: identity.Keeper, Class: Control}
+
+type relayKey struct{}
+
+// WithRelay has the calls that are made in ctx go through via, or straight to their peers if it is zero,
+// whatever the client's table says. It is for testing a path.
+func WithRelay(ctx context.Context, via Peer) context.Context {
+	return context.WithValue(ctx, relayKey{}, via)
+}
+
+var errRerouted = errors.New("the peer is now called through a relay")
+
+// route delivers a request by the path that is set for its peer. If the peer gets a relay while
+// the call waits for it in vain, the request is sent again, so that the broken link fails no call.
+func (c *Client) route(ctx context.Context, req *request) (*response, error) {
+	if via, chosen := ctx.Value(relayKey{}).(Peer); chosen || req.direct || c.relays == nil {
+		return c.deliver(ctx, req, via)
+	}
+	attempt, cancel := context.WithCancelCause(ctx)
+	via, done := c.relays.begin(req.to, func() { cancel(errRerouted) })
+	res, err := c.deliver(attempt, req, via)
+	done(err != nil && !errors.Is(ctx.Err(), context.Canceled))
+	if context.Cause(attempt) == errRerouted && !req.spent {
+		if err == nil {
+			res.Close()
+		}
+		return c.deliver(ctx, req, c.relays.Of(req.to))
+	} else if err != nil {
+		cancel(nil)
+		return nil, err
+	}
+	res.cancel = cancel
+	return res, nil
+}
+
+// connectVia returns a connection that a relay has joined to a peer. Its errors wrap nothing,
+// or a relay's refusal would be taken for the peer's.
+func (c *Client) connectVia(ctx context.Context, via, to Peer) (_ net.Conn, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("relay %v: %v", via, err)
+		}
+	}()
+	req := &request{route: relayCall.route(), to: via, meter: newMeter(c.pacer, Control)}
+	defer req.release()
+	if err := req.prepare(to.ID, bytes.NewReader(nil), 0); err != nil {
+		return nil, err
+	}
+	conn, err := c.dial(ctx, via, Peer{}, Control)
+	if err != nil {
+		return nil, err
+	}
+	res, err := conn.roundTrip(ctx, req)
+	if err != nil {
+		return nil, err
+	} else if res.status == statusRefused {
+		defer res.Close()
+		return nil, res.refusal()
+	}
+	res.unwatch() // If it is too late for that, the handshake fails.
+	return relayed{conn.secure, conn}, nil
+}
+
+// relayed is a connection to a relay, as the transport of one to another peer.
+type relayed struct {
+	net.Conn
+	outer *conn
+}
+
+func (r relayed) Read(p []byte) (int, error) { return r.outer.in.Read(p) }
+
+func (r relayed) Close() error {
+	r.outer.close()
+	return nil
+}
+
+// Relay has s join keepers to the nodes that find knows of. Each such connection is made by client,
+// and counts against its budget for that node.
+func (s *Server) Relay(client *Client, find func(identity.ID) (Peer, bool)) {
+	s.handle(relayCall.route(), func(x *exchange) error {
+		var id identity.ID
+		if err := x.decode(&id); err != nil {
+			return err
+		}
+		to, ok := find(id)
+		if !ok {
+			return Errorf(NotFound, "no host or keeper has the key %s", id.Short())
+		}
+		ctx := x.ctx
+		for range 2 { // A relay needs two descriptors, where a call needs one.
+			within, reservation, err := client.payer(to).open(ctx)
+			if err != nil {
+				return err
+			}
+			defer reservation.close()
+			ctx = within
+		}
+		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
+		far, err := client.connect(dialing, "tcp", to.Addr)
+		if err != nil {
+			return Errorf(Unavailable, "%v", err)
+		}
+		defer far.Close()
+		return x.join(ctx, far)
+	})
+}
+
+// join accepts the call, and copies between its caller and far until either hangs up or ctx ends.
+// It fails only if nothing has been sent.
+func (x *exchange) join(ctx context.Context, far net.Conn) error {
+	x.server.joined.Add(1)
+	defer x.server.joined.Done()
+	near, buffered, err := http.NewResponseController(x.out).Hijack()
+	if err != nil {
+		return err
+	}
+	hangUp := sync.OnceFunc(func() {
+		x.accepted.Close()
+		far.Close()
+	})
+	defer context.AfterFunc(ctx, hangUp)()
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	defer hangUp()
+	copying.Go(func() {
+		defer hangUp()
+		_, _ = io.Copy(far, buffered) // The caller sees any failure as a broken connection.
+	})
+	if _, err := io.WriteString(near, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"); err == nil {
+		_, _ = io.Copy(near, far)
+	}
+	return nil
+}

@@ -1,0 +1,36 @@
+# B560: one broken link between a keeper and a host stopped repairs, and cost the host its seats
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the core, on real processes. One keeper of three could not reach one host, which the other keepers and all hosts could. When that was the only free host and a holder died,
+5 of 12 files were still short of a slot after three deadlines (P4). With hosts to spare, the host lost 4 of 18 new seats, though it was honest and `good` (P33).
+
+## Cause
+A host is passed to a keeper that reaches it, but a group's work stays with the group's keeper. That went by the other keeper's word that the host was there, and then called the host itself.
+Its orders and packing lists never arrived, and it blamed the host. It gives up its work only if it misses over a third of the hosts. Stores and handovers had the same gap.
+
+## Fix
+A keeper that cannot reach a node calls it through a keeper that can (`keeper/relay`): a host through the host's own keeper, and a keeper through any third one. When a call goes unanswered it tests
+both paths, and takes the one that answers first. The direct path has a head start. Calls that are still waiting are then sent again.
+
+The relay only joins two connections (`rpc/relay.go`). The caller shakes hands with the host itself, so a relay can forge nothing. Only keepers may ask, and only for a host or keeper in the catalog.
+Pings are never relayed, and a host's own keeper uses no relay for it. So who looks after a host, and whether a keeper is fit, are decided as before.
+
+Two other ways were considered. If a keeper gave up its work for one link, one hostile host could make it do so. If a group changed keepers, it could have a broken link to each of them.
+
+## Cost
+A new call between keepers, `/v1/keepers/relay`. A keeper of the previous release refuses it, and the link is then as broken as before. Each relayed call makes two handshakes, and takes two calls
+from the relay's budget for that host. A link is found broken after about seven beats, and is tested again every half grace. A call that is refused at once before then still fails.
+
+Reads that a keeper makes under a new key are not relayed. So it still gives no seat to a host that it cannot reach and that has failed its readers before.
+
+## Tests
+The four tests in `internal/keeper/relay_test.go` fail without the fix: a repair, a host that leaves, a new seat, and two keepers that cannot reach each other. `internal/rpc/relay_test.go` has relays that lie, refuse and stop.
+A test that had this fault, and asked only for a warning, now gets the warning from a host that refuses the shelf.
+
+On real processes with the same cut, all 12 files were repaired, none of 20 new seats moved, and all 12 stores that needed the host were taken.
+At first a call that was already waiting was left to fail. `host leave` then did not end in two runs of two, since a late move of a leaving host's shelf is not tried again for hours.
+
+## Attacked
+By nobody but its author.
