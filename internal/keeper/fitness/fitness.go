@@ -36,6 +36,8 @@ func (s *Service) problem(v *view.View) string {
 		return "it cannot reach many of its hosts, and no prober confirms that they are down"
 	case s.Health.LinkSuspect():
 		return "its own link seems to carry heartbeats and no proofs, as large messages to many hosts get no answer"
+	case s.uncalled(v):
+		return "no other keeper can call it, so its port may be closed or its address wrong"
 	case workErr != nil:
 		return fmt.Sprintf("most of its challenges and moves fail (%v)", workErr)
 	case s.load.Lag() > s.Deadline.Grace() && s.othersHaveRoom(v):

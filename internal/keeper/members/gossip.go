@@ -47,6 +47,7 @@ type gossip struct {
 // gossip leaves out the good hosts whose status has not changed. Each status changes every beat,
 // so a keeper that has missed some needs no other way to catch up.
 func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (gossip, error) {
+	s.askedAt.Store(int64(time.Since(s.Started)))
 	v := s.View()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: s.SteadyTime(), ProofsChecked: s.Challenger.Checked(), ProofLag: s.load.Lag()}
 	g.Moves, g.Strays, g.FailedMove = s.Hooks.Moves(), s.Hooks.Strays(), s.Health.FailedMove()
@@ -121,6 +122,17 @@ func (s *Service) LastGossip(from identity.ID) (gossip, bool) {
 	last, _ := s.gossiped.Load(from)
 	g, ok := last.(gossip)
 	return g, ok
+}
+
+// HeardWithin reports whether gossip has lately come from another keeper.
+func (s *Service) HeardWithin(from identity.ID, d time.Duration) bool {
+	g, _ := s.LastGossip(from)
+	return s.SteadyTime()-g.heard < d
+}
+
+// UnaskedFor returns the time since another keeper asked this one for gossip, or else since it started.
+func (s *Service) UnaskedFor() time.Duration {
+	return time.Since(s.Started) - time.Duration(s.askedAt.Load())
 }
 
 // hear takes in the statuses that a keeper has sent, of those hosts that are indeed that

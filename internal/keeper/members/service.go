@@ -8,6 +8,7 @@ package members
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
@@ -35,7 +36,8 @@ type Service struct {
 	scan     view.Scan
 	silences silences
 	joins    *joinMeter
-	gossiped sync.Map // by keeper; see [Service.LastGossip]
+	gossiped sync.Map     // by keeper; see [Service.LastGossip]
+	askedAt  atomic.Int64 // nanoseconds from the start; see [Service.UnaskedFor]
 
 	complaints savedComplaints
 }

@@ -77,8 +77,7 @@ func (s *Service) timeSilences(v *view.View) {
 
 // confirmedSilent reports whether a host's keeper has just said that probers miss it too.
 func (s *Service) confirmedSilent(h *view.Host) bool {
-	g, _ := s.LastGossip(h.Keeper)
-	return h.Status.Missed && (h.Keeper == s.ID() || s.SteadyTime()-g.heard < s.Deadline.Unobserved())
+	return h.Status.Missed && (h.Keeper == s.ID() || s.HeardWithin(h.Keeper, s.Deadline.Unobserved()))
 }
 
 // listenTo keeps two pings open to a silent host, and reports whether there is room for them.
