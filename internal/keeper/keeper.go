@@ -57,12 +57,12 @@ type Readings = report.Readings
 type Keeper struct {
 	node       *node.Node
 	load       *load.Service
-	relay      *relay.Service
 	trust      *trust.Service
 	generation *generation.Service
 	groups     *groups.Service
 	members    *members.Service
 	fitness    *fitness.Service
+	relay      *relay.Service
 	audit      *audit.Service
 	intake     *intake.Service
 	handover   *handover.Service
@@ -83,7 +83,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	}
 	n := node.New(cfg)
 	n.LoadAges()
-	k := &Keeper{node: n, load: load.New(n), relay: relay.New(n)}
+	k := &Keeper{node: n, load: load.New(n)}
 	if k.trust, err = trust.New(n); err != nil {
 		n.Client.Close()
 		return nil, err
@@ -96,6 +96,7 @@ func New(cfg Config) (_ *Keeper, err error) {
 	k.groups = groups.New(n, k.generation)
 	k.members = members.New(n, members.Deps{Load: k.load, Trust: k.trust, Generation: k.generation, Groups: k.groups})
 	k.fitness = fitness.New(n, k.load, k.members)
+	k.relay = relay.New(n, k.fitness)
 	k.audit = audit.New(n, k.load, k.groups, k.members)
 	k.intake = intake.New(n, intake.Deps{Load: k.load, Trust: k.trust, Groups: k.groups, Audit: k.audit, Fitness: k.fitness})
 	k.handover = handover.New(n, k.groups, k.audit, k.intake)

@@ -16,6 +16,7 @@ both paths, and takes the one that answers first. The direct path has a head sta
 
 The relay only joins two connections (`rpc/relay.go`). The caller shakes hands with the host itself, so a relay can forge nothing. Only keepers may ask, and only for a host or keeper in the catalog.
 Pings are never relayed, and a host's own keeper uses no relay for it. So who looks after a host, and whether a keeper is fit, are decided as before.
+A keeper that needs a relay for a host tests its other links, as it does after a failed move, and still gives up its work if over a third are broken.
 
 Two other ways were considered. If a keeper gave up its work for one link, one hostile host could make it do so. If a group changed keepers, it could have a broken link to each of them.
 
@@ -29,8 +30,9 @@ Reads that a keeper makes under a new key are not relayed. So it still gives no 
 The four tests in `internal/keeper/relay_test.go` fail without the fix: a repair, a host that leaves, a new seat, and two keepers that cannot reach each other. `internal/rpc/relay_test.go` has relays that lie, refuse and stop.
 A test that had this fault, and asked only for a warning, now gets the warning from a host that refuses the shelf.
 
-On real processes with the same cut, all 12 files were repaired, none of 20 new seats moved, and all 12 stores that needed the host were taken.
+On real processes with the same cut, all 12 files were repaired, none of 24 new seats moved, and all 12 stores that needed the host were taken. `host leave` ended in three runs of three.
 At first a call that was already waiting was left to fail. `host leave` then did not end in two runs of two, since a late move of a leaving host's shelf is not tried again for hours.
 
 ## Attacked
-By nobody but its author.
+Only by its author, on real processes. Three of twelve hosts kept changing which two keepers of three they dropped, while files were stored, a holder died, and then a keeper and another holder.
+Every store was taken, both losses were repaired within the deadline, and no keeper gave up its work. No host ran changed code.

@@ -30,7 +30,7 @@ func (s *Service) missed(ctx context.Context, hosts []*view.Host) int {
 	return len(hosts) - int(reached.Load())
 }
 
-// CheckLinks finds out whether this keeper is cut off, after a move or the opening of a group has failed. A keeper
+// CheckLinks finds out whether this keeper is cut off, after a move or the opening of a group has failed, or a host has needed a relay. A keeper
 // with few hosts of its own cannot tell from those, and would keep its share of the repairs and stores, and do none. It
 // counts as cut off for as long as it misses over a third of the hosts that their keepers call good.
 func (s *Service) CheckLinks(ctx context.Context) error {

@@ -4,7 +4,8 @@
 // may not. So a keeper that cannot reach a node calls it through another keeper that can. Pings are never
 // relayed: they decide who looks after a host, and whether a keeper is fit, and so must test its own links.
 //
-// A host that drops one keeper's packets changes only the path of the calls to itself.
+// Hosts that drop one keeper's packets change only the path of the calls to themselves, unless they
+// are so many that [fitness.Service.CheckLinks] finds the keeper cut off.
 package relay
 
 import (
@@ -15,6 +16,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/keeper/fitness"
 	"github.com/ferrowood/holdfast/internal/keeper/node"
 	"github.com/ferrowood/holdfast/internal/keeper/recent"
 	"github.com/ferrowood/holdfast/internal/keeper/task"
@@ -28,11 +30,13 @@ var pathTask = &task.Kind{Name: "choose the path to a node", Limit: 1024}
 // Service chooses the paths of this keeper's calls, and relays those of the others. It is safe for concurrent use.
 type Service struct {
 	*node.Node
+	fitness *fitness.Service
+
 	tested recent.Times[rpc.Peer]
 }
 
 // New returns the service. It starts nothing.
-func New(n *node.Node) *Service { return &Service{Node: n} }
+func New(n *node.Node, fitness *fitness.Service) *Service { return &Service{Node: n, fitness: fitness} }
 
 // Register has a server answer this service's calls.
 func (s *Service) Register(server *rpc.Server) { server.Relay(s.Client, s.find) }
@@ -104,6 +108,9 @@ func (s *Service) choosePath(ctx context.Context, to, relay rpc.Peer, isKeeper b
 	via := <-answered
 	if relayed := s.Relays.Of(to) != (rpc.Peer{}); via == relay && !relayed {
 		s.Log.Warn("this keeper cannot reach a node, and calls it through another keeper", "node", to, "keeper", via.Addr)
+		if !isKeeper { // Relays are for a few links, and must not hide that this keeper is cut off.
+			s.Tasks.Start(fitness.LinksTask, nil, s.fitness.CheckLinks)
+		}
 	} else if via != relay && relayed {
 		s.Log.Info("this keeper reaches a node again", "node", to)
 	}
