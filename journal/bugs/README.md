@@ -212,6 +212,8 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B530](b530-a-slow-holder-was-not-asked.md) | a slow holder was taken to lack a file that it had, and lost its seat | fixed |
 | [B531](b531-outages-dismissed-an-honest-host.md) | reads that a host missed in its outages dismissed it for a day | fixed |
 | [B550](b550-put-followed-a-link-in-place-of-the-named-folder.md) | `put --remove` followed a link that took the place of the named folder, even to the config | fixed |
+| [B560](b560-one-broken-link-stopped-a-keepers-repairs.md) | one broken link between a keeper and a host stopped repairs, and cost the host its seats | fixed |
+| [B561](b561-a-keeper-that-could-not-be-called-kept-its-hosts.md) | a keeper that could not be called kept its hosts, which the others could not use | fixed |
 | [B570](b570-crowded-groups-without-a-warning.md) | over n−k slots of a file were on one machine, and `status` did not warn | fixed |
 | [B571](b571-a-batch-stored-whole-files-again.md) | every `put` of a folder stored its small files again while their oldest copy was not whole | fixed |
 | [B572](b572-a-leaving-holder-made-a-second-copy.md) | a whole file was stored a second time if one of its holders was leaving | fixed |
