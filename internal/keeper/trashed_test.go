@@ -312,6 +312,36 @@ func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
 	}
 }
 
+// Such trash fails the whole inventory, which must still be put on record.
+func TestUnreadTrashOfAnUnknownGroupWithholdsNotFound(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		restore := s.backup(s.keeper)
+		s.f = s.put(ownGroup)
+		s.holders = s.awaitWhole(s.f)
+		old, _ := s.leaveOnlyTrash()
+		stop(s.keeper)
+		restore()
+		s.keeper.restored = true
+		s.start(s.keeper)
+		time.Sleep(time.Duration(s.deadline))
+		s.endWait()
+		for _, h := range old {
+			s.start(h)
+		}
+		readable := s.refuseTrash(old...)
+		time.Sleep(time.Duration(s.deadline))
+		s.wantGet(client.Unavailable)
+		s.awaitWarning("cannot show shelves in their trash")
+		readable.Store(true)
+		time.Sleep(time.Duration(s.deadline))
+		s.awaitFile(s.f)
+		if status := s.anyStatus(); warns(status, "cannot show") {
+			t.Errorf("the warnings are %q", status.Warnings)
+		}
+	})
+}
+
 func TestUnreadTrashOutlastsARestartAndTheAdminsWord(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s, old, shelf, mended := returnWithBadTrash(t, true, (*swarm).refuseTrash)

@@ -30,4 +30,7 @@ In `keeper`, `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan`, for sealed
 A second reader checked the changed test. All three cases fail if a host's unread trash is ignored.
 
 ## Attacked
-Only by its author. On real processes two hosts came back without permission to open their trash, and the keeper was restarted. The file was `unavailable`, where it had been `not_found`, and was read once they could open it.
+By its author. On real processes two hosts came back without permission to open their trash, and the keeper was restarted. The file was `unavailable`, where it had been `not_found`, and was read once they could open it.
+
+A tester who wrote none of it ran that case with one keeper and with three, of which each was killed in turn. The file stayed `unavailable`, no host was called safe, and the file was read once the trash could be.
+With a backup that did not know the group, the file was `not_found` ([B610](b610-unread-trash-of-an-unknown-group.md)).

@@ -172,7 +172,7 @@ func (s *Service) takeInventory(ctx context.Context, h catalog.Host) (findings [
 	s.handover.SetStrays(h, strays)
 	s.recordSpares(ctx, h, spares)
 	if err != nil {
-		return findings, nil, err
+		return findings, nil, errors.Join(err, s.recordUnreadTrash(ctx, h, compared))
 	}
 	return findings, compared, s.recordComparison(ctx, compared, h)
 }

@@ -24,14 +24,16 @@ func withoutTrash(page []api.Holding) []api.Holding {
 	return slices.DeleteFunc(slices.Clone(page), func(held api.Holding) bool { return held.Trashed })
 }
 
-// findSpares adds to spares those on one page of a host's inventory, and to c the trash that must come back and does not.
+// findSpares adds to spares those on one page of a host's inventory, and to c the trash that it could not examine or bring back.
 func (s *Service) findSpares(ctx context.Context, h catalog.Host, page []api.Holding, spares *[]group.ShelfID, c *comparison) error {
 	return task.EachOf(page, ShelvesAtOnce, func(held api.Holding) error {
 		spare, err := s.isSpare(ctx, h, held)
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		if errors.Is(err, errStaysInTrash) {
+		if held.Trashed && err != nil && !errors.Is(err, node.ErrTooSoon) {
 			s.noteMissed(c, held.Shelf)
+		}
+		if errors.Is(err, errStaysInTrash) {
 			err = nil
 		}
 		if spare && len(*spares) < catalog.MaxSpares {

@@ -1,0 +1,22 @@
+# B610: unread trash of a group that the catalog had lost did not withhold `not_found`
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the fix to [B470](b470-trash-that-was-unreadable-at-first.md), on real processes. The catalog was restored from a backup that was older than a file's group, and the admin ran `end-wait`.
+Then k hosts came back without permission to open their trash, which had the file's last slots. The file stayed `not_found`, and `status` gave no warning (P11, P16). With a backup that knew the group, it was `unavailable`.
+
+## Cause
+Trash of an unknown group that cannot be described fails the host's inventory. Only an inventory that did not fail saved its unread trash.
+
+## Fix
+Any shelf in the trash that cannot be examined is noted, and an inventory that fails saves those too (`findSpares` and `takeInventory` in `keeper/recovery`). It only adds to the record. The inventory still fails, so the host is still not heard.
+
+## Cost
+A passing error also puts a shelf on that record, until the host's next inventory that succeeds. If k hosts go for good in between, the admin must run `end-wait` once more.
+
+## Tests
+`TestUnreadTrashOfAnUnknownGroupWithholdsNotFound` in `keeper` fails without the fix. In the tester's case the file is now `unavailable`, with the warning, and is read once the hosts can open their trash.
+
+## Attacked
+Not yet.
