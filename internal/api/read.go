@@ -64,6 +64,8 @@ type ReadRequest struct {
 	Form   Form          `cbor:"2,keyasint"`
 	Target int           `cbor:"3,keyasint"` // an index; for Shares only
 	Spans  []Span        `cbor:"4,keyasint"`
+	// Strict has the reply break off at an error of the disk, which may pass, so that a length of zero is certain.
+	Strict bool `cbor:"5,keyasint,omitempty"`
 }
 
 // MaxSpans is the most spans in a read.

@@ -2,6 +2,7 @@ package gather
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 	"sync"
 
@@ -92,7 +93,9 @@ func (r *Reply) sendSpan(req api.ReadRequest, span api.Span) error {
 				r.receipt.Add(stored.Entry.Root, n, piece)
 			}
 		}
-		if err := r.sendPiece(piece); err != nil {
+		if req.Strict && mayPass(failure) {
+			return failure
+		} else if err := r.sendPiece(piece); err != nil {
 			return err
 		}
 	}
@@ -100,6 +103,11 @@ func (r *Reply) sendSpan(req api.ReadRequest, span api.Span) error {
 		r.Failed(span.Offset, failure)
 	}
 	return nil
+}
+
+// mayPass reports whether an error from reading a slot leaves open what the disk holds.
+func mayPass(err error) bool {
+	return err != nil && !errors.Is(err, slot.ErrAbsent) && !errors.Is(err, slot.ErrDamaged) && !errors.Is(err, io.ErrUnexpectedEOF)
 }
 
 func (r *Reply) sendPiece(piece []byte) error {

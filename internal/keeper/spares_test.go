@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // These tests are of good slots on shelves that have no seat, or are in the trash.
@@ -376,7 +378,17 @@ func TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo(t *testing.T
 			if !needed() {
 				t.Fatal("the shelf is not needed, though its host has not been heard")
 			}
+			old.memory.files.SetHook(func(op disktest.Op) error {
+				if op == disktest.Read {
+					return syscall.EIO
+				}
+				return nil
+			})
 			s.start(old)
+			if time.Sleep(s.deadline.Grace()); !needed() {
+				t.Fatal("the shelf is not needed, though its host cannot read it just now")
+			}
+			old.memory.files.SetHook(nil)
 			s.await("the shelf not to be needed", func() bool { return !needed() })
 			if !rotted {
 				stop(old)

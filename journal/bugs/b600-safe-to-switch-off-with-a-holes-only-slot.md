@@ -21,4 +21,5 @@ If it has a part of such a slot that repair cannot use, it is not called safe un
 `TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` fails without the fix. In the tester's case, `host leave` now exits 1 and says to keep the host running.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of the fix, on real processes. The stopped host was not called safe, and once started it was safe only after the file had healed.
+While reads of its trash failed it was called safe, and a file was lost ([B611](b611-a-read-error-made-trash-seem-needless.md)).

@@ -110,7 +110,7 @@ func (s *Service) mayFillHoles(ctx context.Context, v *view.View, h catalog.Host
 		return true
 	}
 	for holes := range slices.Chunk(seats.FaultOf(rec, shelf.Index).Holes, api.MaxSpans) {
-		req, pieces := api.ReadRequest{Shelf: shelf, Form: api.Blocks}, int64(0)
+		req, pieces := api.ReadRequest{Shelf: shelf, Form: api.Blocks, Strict: true}, int64(0)
 		for _, offset := range holes {
 			place, ok := list.At(offset)
 			if !ok {

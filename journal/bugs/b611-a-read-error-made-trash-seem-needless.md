@@ -1,0 +1,23 @@
+# B611: a passing read error made `host leave` call a needed host safe to delete
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the fix to [B600](b600-safe-to-switch-off-with-a-holes-only-slot.md), on real processes, in two runs of two. In that bug's case, the leaving host was running, and reads of its trash failed with `EIO` for some seconds.
+`host leave` said that its folder could be deleted, and deleting it lost a file (P42, P11). Where the folder was kept, the file healed as soon as the errors had passed.
+
+## Cause
+The keeper reads a seat's holes from the trash, and takes a piece of length zero for one that the host lacks. A host sent that for any error.
+
+## Fix
+The keeper's read is marked `Strict`. A host breaks off its reply to such a read at an error of the disk, so the shelf counts as needed (`sendSpan` in `gather/serve.go`). Other reads are as before.
+
+## Cost
+One more field in a read. A host of an earlier version ignores it, and can still be called safe during such errors.
+While a file is lost, a host whose trash has a lasting bad sector at that file's slot is not called safe.
+
+## Tests
+`TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` now has such errors, and fails without the fix. In the tester's case `host leave` now exits 1, and the file heals.
+
+## Attacked
+Not yet.
