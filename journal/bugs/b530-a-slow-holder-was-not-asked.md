@@ -22,4 +22,4 @@ A holder that is really away is still given the hole, and repairs it in place wh
 `TestASlowHolderIsAskedBeforeItIsTakenToLackAFile` in `recovery`. With the fix added to 1f399a5 the seed passes: the file is listed 165 s later, and the host keeps its seat.
 
 ## Attacked
-Not yet.
+Only read, by a tester who wrote none of the fix, and who saw no way to break it.

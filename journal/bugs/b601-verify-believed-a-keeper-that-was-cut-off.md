@@ -19,4 +19,6 @@ So does a read that needs a second page of locations, or those under one root.
 `TestVerifyPassesOverAKeeperThatIsCutOffFromTheCatalog` in `keeper` fails without the fix. In the tester's case, all 24 runs of `verify` now pass.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of the fix, on real processes, at deadlines of 1 and 30 minutes. Just after the cut and 15 s later, all 48 runs of `verify` passed. Against keepers of the previous release, 7 of 24 exited 4, as the cost says.
+With a second keeper paused, so that there was no quorum, every `get` passed at once. `verify` took up to 7 and 12 s, so at the longer deadline `--timeout 8s` failed.
+Half its runs then called a file `unavailable` that was stored since the cut, as they did before the fix: with no quorum it still takes the first answer.
