@@ -225,5 +225,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B602](b602-a-crashed-node-stayed-down-under-systemd.md) | under its systemd unit, a node that crashed was never started again | fixed |
 | [B603](b603-a-gateway-under-systemd-forgot-the-keepers.md) | under its systemd unit, a gateway forgot the keepers at each restart | fixed |
 | [B604](b604-a-timeout-blamed-files-and-keepers.md) | a timeout on a healthy swarm blamed the keepers, or the file | fixed |
+| [B610](b610-unread-trash-of-an-unknown-group.md) | unread trash of a group that the catalog had lost did not withhold `not_found` | fixed |
+| [B611](b611-a-read-error-made-trash-seem-needless.md) | a passing read error made `host leave` call a needed host safe to delete | fixed |
 | [B620](b620-the-judge-took-an-exchange-for-a-robbery.md) | the drill's judge took the undoing of a ring for a robbery | fixed |
 | [B621](b621-the-check-judged-the-wrong-try.md) | the check judged the wrong try of a store | fixed |
