@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"testing"
 	"time"
@@ -50,4 +51,39 @@ func TestALostSlotIsRebuiltWithoutAQuorum(t *testing.T) {
 		s.keeper.etcd.SetRunning(true)
 		s.awaitWhole(s.f, s.holders[0])
 	})
+}
+
+func TestHostsThatChangeTheirAddressesWithoutAQuorumAreReadFrom(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.keeper.etcd.SetRunning(false)
+		s.awaitWarning("no session")
+		var first []string
+		for _, h := range s.holders {
+			first = append(first, h.addr)
+			ip, _, _ := net.SplitHostPort(h.addr)
+			s.restartAt(h, net.JoinHostPort(ip, "0"))
+		}
+		s.awaitFile(s.f)
+
+		for i, h := range s.holders[:s.code.K] { // which is where the catalog has them
+			s.restartAt(h, first[i])
+		}
+		stop(s.holders[s.code.K:]...)
+		s.awaitFile(s.f)
+
+		for _, h := range s.holders[s.code.K:] {
+			s.start(h)
+		}
+		stop(s.holders[:s.code.K]...)
+		s.awaitFile(s.f)
+		s.keeper.etcd.SetRunning(true)
+		s.awaitWhole(s.f, s.holders[:s.code.K]...)
+	})
+}
+
+func (s *swarm) restartAt(h *node, addr string) {
+	h.stop()
+	h.addr = addr
+	s.start(h)
 }

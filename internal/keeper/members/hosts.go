@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/keeper/placement"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
 	"github.com/ferrowood/holdfast/internal/keeper/view"
+	"github.com/ferrowood/holdfast/internal/rpc"
 )
 
 // hostTable is what the keeper knows of every host, beyond the catalog. None of
@@ -36,6 +37,34 @@ type host struct {
 	status   view.Status // from our own pings, or from its keeper's gossip
 	statusAt time.Time   // when the ping that brought it was sent
 	monitor  *Monitor    // set while the host is this keeper's
+
+	calledAddr string // where it last answered a call back; empty once its record's address has changed
+	calledAt   time.Time
+}
+
+// readersAddr returns where the host last answered: a call back, or a ping at its record's address.
+func (h *host) readersAddr() string {
+	if h.calledAddr == "" || h.statusAt.After(h.calledAt) {
+		return h.record.Peer.Addr
+	}
+	return h.calledAddr
+}
+
+func (t *hostTable) readersAddr(record catalog.Host) string {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h := t.hosts[record.Num]; h != nil && h.record.Peer.ID == record.Peer.ID {
+		return h.readersAddr()
+	}
+	return record.Peer.Addr
+}
+
+func (t *hostTable) noteCallBack(num group.HostNum, at rpc.Peer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if h := t.hosts[num]; h != nil && h.record.Peer.ID == at.ID {
+		h.calledAddr, h.calledAt = at.Addr, time.Now()
+	}
 }
 
 func (h *host) retired() bool {
@@ -60,6 +89,9 @@ func (t *hostTable) note(record catalog.Host) {
 	}
 	if record.Keeper != h.record.Keeper {
 		h.keeper = identity.ID{}
+	}
+	if record.Peer != h.record.Peer {
+		h.calledAddr = ""
 	}
 	h.record, t.changed = record, true
 }
@@ -212,7 +244,7 @@ func (s *Service) founded(v *view.View) time.Time {
 // stateOf returns a host as a view shows it. A host that has a penalty in force counts as slow,
 // which makes it the last choice for new shelves.
 func (s *Service) stateOf(h *host, founded, now time.Time) view.Host {
-	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt}
+	state := view.Host{Record: h.record, Keeper: h.keeper, Status: h.status, StatusAt: h.statusAt, ReadersAddr: h.readersAddr()}
 	state.Stale = h.status.Replies > 0 && now.Sub(h.statusAt) > s.Deadline.GoneAfter()
 	if state.Status.Standing == api.Good && h.record.Offences.Penalty(s.Deadline, now) != judge.NoPenalty {
 		state.Status.Standing = api.Slow

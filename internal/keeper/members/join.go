@@ -42,6 +42,7 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		return api.Welcome{}, rpc.Errorf(rpc.Usage, "a host's address must be host:port, and it and the region at most %d bytes", maxLabel)
 	}
 	if s.View().Session == 0 {
+		s.followForReaders(from, req.Addr)
 		return api.Welcome{}, s.Unavailable()
 	}
 	now := time.Now().UnixMilli()
@@ -60,29 +61,14 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 		return s.welcome(), nil
 	}
 
-	caller, hasSeats := node.MachineOf(from.IP, req.Addr), enrolled && s.Catalog.ShelfCount(known.Num) > 0
-	if err := s.joins.admitCallBack(caller, time.Now()); err != nil {
-		return api.Welcome{}, err
-	} else if hasSeats {
-		caller = from.ID.String()
-	}
-	end, err := s.joins.beginJoin(caller, hasSeats)
+	end, err := s.beginJoin(from, req.Addr, known)
 	if err != nil {
 		return api.Welcome{}, err
 	}
 	defer end()
-	// A slow host has the grace to answer, though it gives up on its own call sooner.
-	ctx := s.Tasks.Context()
-	calling := rpc.WithDialCheck(ctx, func(target netip.Addr) bool { return mayCallBack(from.IP, target) })
-	var reached netip.Addr
-	reply, err := node.Ask(rpc.WithReached(calling, &reached), s.Node, s.Deadline.Grace(), api.PingForMark, applicant.Peer, api.PingRequest{AskMark: true})
+	reply, reached, err := s.callBack(from, req.Addr, known)
 	if err != nil {
-		s.Log.Debug("cannot call a host back", "host", from.ID.Short(), "addr", req.Addr, "error", err)
-		return api.Welcome{}, api.NoCallBack(req.Addr)
-	}
-	if enrolled && s.runsElsewhere(ctx, known, req.Addr, reply.Boot) {
-		return api.Welcome{}, rpc.Errorf(rpc.Denied, "another host with this key is running at %s, so one folder is a copy of the other. "+
-			"Stop one of the two; a second host needs an empty folder", known.Peer.Addr)
+		return api.Welcome{}, err
 	}
 	applicant.Machine = machineAt(reached)
 	if starting {
@@ -93,6 +79,7 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	if err != nil {
 		return api.Welcome{}, err
 	}
+	ctx := s.Tasks.Context()
 	// Before anything is written, so that a catalog that is behind knows it first.
 	if err = s.generation.CheckMark(ctx, applicant, reply); err == nil {
 		err = s.enrol(ctx, applicant, starting)
@@ -102,6 +89,49 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	}
 	s.Log.Info("host joined", "host", from.ID.Short(), "addr", req.Addr, "region", req.Region)
 	return s.welcome(), nil
+}
+
+// followForReaders calls back a host that has changed its address while this keeper cannot write, since reads go on.
+// It refuses nobody: this catalog may be old, and the host must go on to ask the other keepers.
+func (s *Service) followForReaders(from rpc.Caller, addr string) {
+	known, enrolled := s.Catalog.HostByID(from.ID)
+	if !enrolled || known.Standing == api.Banned || s.table.readersAddr(known) == addr {
+		return
+	}
+	if end, err := s.beginJoin(from, addr, known); err == nil {
+		defer end()
+		_, _, _ = s.callBack(from, addr, known)
+	}
+}
+
+// beginJoin refuses a call back that is over the limits. Otherwise end must be called. A new host has the zero record.
+func (s *Service) beginJoin(from rpc.Caller, addr string, known catalog.Host) (end func(), _ error) {
+	caller, hasSeats := node.MachineOf(from.IP, addr), known.Peer.ID == from.ID && s.Catalog.ShelfCount(known.Num) > 0
+	if err := s.joins.admitCallBack(caller, time.Now()); err != nil {
+		return nil, err
+	} else if hasSeats {
+		caller = from.ID.String()
+	}
+	return s.joins.beginJoin(caller, hasSeats)
+}
+
+// callBack pings a host at the address that it gives. If a known host answers, readers are sent
+// there from then on, whether or not the catalog can be written.
+func (s *Service) callBack(from rpc.Caller, addr string, known catalog.Host) (reply api.PingReply, reached netip.Addr, err error) {
+	// A slow host has the grace to answer, though it gives up on its own call sooner.
+	ctx, peer := s.Tasks.Context(), rpc.Peer{ID: from.ID, Addr: addr}
+	calling := rpc.WithDialCheck(ctx, func(target netip.Addr) bool { return mayCallBack(from.IP, target) })
+	reply, err = node.Ask(rpc.WithReached(calling, &reached), s.Node, s.Deadline.Grace(), api.PingForMark, peer, api.PingRequest{AskMark: true})
+	if err != nil {
+		s.Log.Debug("cannot call a host back", "host", from.ID.Short(), "addr", addr, "error", err)
+		return reply, reached, api.NoCallBack(addr)
+	}
+	if known.Peer.ID == from.ID && s.runsElsewhere(ctx, known, addr, reply.Boot) {
+		return reply, reached, rpc.Errorf(rpc.Denied, "another host with this key is running at %s, so one folder is a copy of the other. "+
+			"Stop one of the two; a second host needs an empty folder", known.Peer.Addr)
+	}
+	s.table.noteCallBack(known.Num, peer)
+	return reply, reached, nil
 }
 
 // runsElsewhere reports whether another process answers with a host's key at the address that it wants to leave. Two

@@ -1,6 +1,7 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -86,6 +87,9 @@ type Host struct {
 	StatusAt   time.Time
 	Stale      bool          // no ping has been answered for a grace, whatever Status says
 	Dated      time.Duration // if it is ours, the first count that had this status
+
+	// ReadersAddr is where it last answered, which the catalog may have been unable to record.
+	ReadersAddr string
 }
 
 // Date notes whether there is news of the host since the last count.
@@ -172,7 +176,11 @@ func (h *Host) Source(record catalog.Host) api.Source {
 	sound := h.Status.Standing == api.Good && !h.SlowLink && len(record.Complaints) == 0 &&
 		(record.Standing == api.Good || record.Standing == api.Leaving)
 	silent := h.Status.Standing == api.Silent || record.Standing == api.Gone || record.Standing == api.Banned
-	return api.Source{Peer: record.Peer, Doubtful: !sound, Silent: silent}
+	peer := record.Peer
+	if peer == h.Record.Peer {
+		peer.Addr = cmp.Or(h.ReadersAddr, peer.Addr)
+	}
+	return api.Source{Peer: peer, Doubtful: !sound, Silent: silent}
 }
 
 // Peers returns the keys and addresses of some hosts.
