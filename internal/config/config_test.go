@@ -128,5 +128,8 @@ func TestANetworkOfTheFirstVersionCanBeJoined(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, err = LoadInvitation(string(text))
+	if err != nil && !strings.Contains(err.Error(), "which version to run") {
+		t.Errorf("the refusal does not give its reason: %v", err)
+	}
 	knownbug.Shows(t, "B224", err)
 }

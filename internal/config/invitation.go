@@ -49,8 +49,10 @@ func decodeInvitation(text string) (v Invitation, err error) {
 	encoded, err := base64.RawURLEncoding.DecodeString(body)
 	if !ok {
 		return Invitation{}, fmt.Errorf("that file is no invitation, which begins with %q: ask for the network's invitation.txt", invitationPrefix)
-	} else if err != nil || text != body+checksum(body) || codec.Unmarshal(encoded, &v) != nil {
+	} else if err != nil || text != body+checksum(body) {
 		return Invitation{}, errors.New("the invitation is damaged or cut short: copy it again")
+	} else if codec.Unmarshal(encoded, &v) != nil { // The checksum shows that it is as it was written.
+		return Invitation{}, errors.New("the invitation is whole, but was made by a version of holdfast that this one cannot work with: ask the network's admin which version to run")
 	}
 	return v, v.validate()
 }

@@ -18,7 +18,7 @@ No fix was built, because none is both small and safe.
   destroy a proved slot (B19), and it cannot tell afterwards which old header was forged. So this would trade a refusal that loses nothing for a way to lose data.
 - **A converter that runs with the network stopped** would be a new tool, and would not keep P75 either. It would have to prove each slot against its root and sign everything anew, which is what copying the files does with code that is tested.
 
-The runbook says which versions work together.
+The runbook says which versions work together. An old invitation was at first called "damaged or cut short". One whose checksum is right and that cannot be decoded is now said to be of another version.
 
 ## Cost
 None.
