@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/format/unit"
 )
 
 // A limit on the size of files makes every write fail, as a full disk would. Nothing supervises this keeper.
@@ -70,4 +74,38 @@ func (l *lockedText) await(t *testing.T, words string) {
 		}
 		return nil
 	})
+}
+
+func TestAHostThatCannotSaveItsFlagsStartsWithThem(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(4)
+	admin, dir := filepath.Join(root, "network"), filepath.Join(root, "host")
+	want(t, done, "init", "--dir", admin, loopback(port))
+	stop := start(t, "host", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--space", "2GB")
+	awaitSavedSpace := func(space unit.Size) {
+		before(t, time.Now().Add(waitLimit), func() error {
+			if saved, err := config.LoadHost(dir); err != nil || saved.Space != space {
+				return fmt.Errorf("the saved limit is %v (%v)", saved.Space, err)
+			}
+			return nil
+		})
+	}
+	awaitSavedSpace(2e9)
+	stop()
+
+	log, host := new(lockedText), exec.CommandContext(t.Context(), "sh", "-c", `ulimit -S -f 0 && exec "$@"`, "sh", holdfast, "host", "--dir", dir, "--space", "1GB")
+	host.Stderr = log
+	check(t, host.Start())
+	t.Cleanup(func() {
+		if host.Wait(); t.Failed() {
+			t.Log(log)
+		}
+	})
+	log.await(t, "cannot save the flags")
+	log.await(t, "host listening")
+
+	var usual unix.Rlimit
+	check(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
+	check(t, unix.Prlimit(host.Process.Pid, unix.RLIMIT_FSIZE, &usual, nil))
+	awaitSavedSpace(1e9)
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -22,6 +23,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/host"
 	"github.com/ferrowood/holdfast/internal/host/nat"
 	"github.com/ferrowood/holdfast/internal/host/shelf"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 func newHost() *cobra.Command {
@@ -138,7 +140,8 @@ func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Lo
 	if _, err := cfg.Self.Trust().Adopt(settings.Set); err != nil {
 		return err
 	}
-	if err := settings.Save(dir); err != nil {
+	saved, err := saveHost(dir, settings, log)
+	if err != nil {
 		return err
 	}
 	listener, source, err := listen(settings.Listen)
@@ -163,11 +166,32 @@ func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Lo
 	defer stop()
 	beside.Go(func() { locator.Run(ctx) })
 	beside.Go(func() {
+		for !saved && pause.For(ctx, saveRetry) {
+			saved = settings.Save(dir) == nil
+		}
+	})
+	beside.Go(func() {
 		if err := folder.Serve(ctx, h.Status); err != nil {
 			log.Warn("this disk cannot hold a socket, so `holdfast host status` will take the host to be stopped", "error", err)
 		}
 	})
 	return monitored(ctx, settings.Metrics, metrics.OfHost(h), func(ctx context.Context) error { return h.Run(ctx, listener) })
+}
+
+// saveRetry is how often a host tries again to save its flags.
+const saveRetry = 5 * time.Second
+
+// saveHost saves a host's settings, and reports whether it could. It fails only for a folder that has none yet. A host on a full
+// or read-only disk can still serve, and would lose its seats if it did not start.
+func saveHost(dir string, settings config.Host, log *slog.Logger) (saved bool, _ error) {
+	err := settings.Save(dir)
+	if err == nil {
+		return true, nil
+	} else if _, unusable := config.LoadHost(dir); unusable != nil {
+		return false, err
+	}
+	log.Warn("cannot save the flags, so give them again at the next start", "error", err)
+	return false, nil
 }
 
 // hostKey returns the folder's key, which it makes on the first start.
@@ -198,7 +222,7 @@ func hostKey(dir string, network identity.Network) (*identity.Self, error) {
 
 // runHosts runs a process for each of a folder's hosts, for as long as any is left.
 func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
-	if err := settings.Save(dir); err != nil {
+	if _, err := saveHost(dir, settings, log); err != nil {
 		return err
 	}
 	hosts := fleet.New(log)
@@ -230,8 +254,12 @@ func startHost(hosts *fleet.Fleet, dir string, settings config.Host, log *slog.L
 	if err := config.MakeDir(dir); err != nil {
 		return nil, err
 	}
-	if err := settings.Save(dir); err != nil {
+	command := append([]string{holdfast, "host", "--dir", dir}, logFlags(log)...)
+	if saved, err := saveHost(dir, settings, log); err != nil {
 		return nil, err
+	} else if !saved {
+		log.Warn("this host starts with the flags that it had before, except for --space", "dir", dir)
+		command = append(command, "--space", settings.Space.String())
 	}
-	return hosts.Start(dir, append([]string{holdfast, "host", "--dir", dir}, logFlags(log)...), fleet.FewThreads)
+	return hosts.Start(dir, command, fleet.FewThreads)
 }
