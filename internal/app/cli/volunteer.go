@@ -12,6 +12,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/app/volunteer"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 )
 
 func newHostStatus() *cobra.Command {
@@ -80,7 +81,7 @@ nothing has changed for --timeout, and the host then goes on leaving.`,
 		}
 		for _, folder := range folders {
 			if err := decide(folder); err != nil {
-				return fmt.Errorf("%w; run this as the user who runs the host", err)
+				return adviseOnWrite(err)
 			}
 		}
 		fmt.Fprintln(cmd.ErrOrStderr(), decision)
@@ -92,6 +93,18 @@ nothing has changed for --timeout, and the host then goes on leaving.`,
 		return err
 	}
 	return cmd
+}
+
+// adviseOnWrite says what to do about a write to a host's folder that has failed.
+func adviseOnWrite(err error) error {
+	switch {
+	case disk.IsReadOnly(err):
+		return fmt.Errorf("%w. A host can give up no shelf on such a disk. Stop it, copy its folder to a disk that works, "+
+			"start it there and run this again. If the folder cannot be copied, just switch it off: other hosts rebuild its slots", err)
+	case errors.Is(err, fs.ErrPermission):
+		return fmt.Errorf("%w; run this as the user who runs the host", err)
+	}
+	return err
 }
 
 // awaitLeaving tells of each change, until the host is safe to switch off.

@@ -25,7 +25,7 @@ func (d dir) join(name string) string { return filepath.Join(d.path, name) }
 
 func (d dir) Open(name string) (File, error) {
 	f, err := d.open(name, d.mode)
-	if errors.Is(err, fs.ErrPermission) || isAny(err, readOnlyErrors) {
+	if errors.Is(err, fs.ErrPermission) || IsReadOnly(err) {
 		// A failing disk is often remounted read-only, and can still serve.
 		f, err = d.open(name, os.O_RDONLY)
 	}

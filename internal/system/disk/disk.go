@@ -122,6 +122,9 @@ func HasHoles(fsys FS) (_ bool, err error) {
 // IsFull reports whether err means that the disk, or a quota on it, is full.
 func IsFull(err error) bool { return isAny(err, fullErrors) }
 
+// IsReadOnly reports whether err means that the file system takes no writes.
+func IsReadOnly(err error) bool { return isAny(err, readOnlyErrors) }
+
 // IsBroken reports whether err means that the disk cannot give the bytes back,
 // as opposed to a passing trouble such as too many open files.
 func IsBroken(err error) bool { return isAny(err, brokenErrors) }
