@@ -26,6 +26,7 @@ func TestWhatTheOwnerIsTold(t *testing.T) {
 		"gone: it did not answer for 5m":                  {running, api.Account{Standing: api.Gone, Grace: 5 * time.Minute, Complete: true, Conduct: api.Conduct{DismissAt: 3}}, nil},
 		"a keeper has just reached it":                    {Report{Running: &host.Status{PingedAt: time.Now()}}, api.Account{Standing: api.Silent}, nil},
 		"silent: the keepers cannot reach it":             {running, api.Account{Standing: api.Silent}, nil},
+		"with its trash it takes 500MB more than --space": {Report{Used: 15e8, Trash: 1e9, Space: 1e9}, api.Account{}, nil},
 		"1.5GB used of 1GB":                               {Report{Used: 15e8, Space: 1e9}, api.Account{}, nil},
 
 		"Keep it running: 2 shelves have yet to move":  {leaving, api.Account{Seats: 2, Complete: true}, nil},

@@ -56,6 +56,7 @@ func (r *Report) warnings() (all []string) {
 	warn(len(r.Unreadable) > 0, "%s cannot be opened: %s. Check the disk, and who owns the files", count(len(r.Unreadable), "shelf", "shelves"), firstFew(r.Unreadable))
 	warn(r.Running == nil && !r.Safe, "the host is not running. Start it with `holdfast host --dir %s`", r.Dir)
 	warn(r.Space > 0 && r.Used-r.Trash > r.Space && !r.Leaving, "it holds %s more than --space, so some shelves are moving to other hosts. Keep it running until they have", bytes(r.Used-r.Trash-r.Space))
+	warn(r.Space > 0 && r.Used > r.Space && r.Used-r.Trash <= r.Space && !r.Leaving, "with its trash it takes %s more than --space, and has no room for new shelves until some of that has gone", bytes(r.Used-r.Space))
 	return all
 }
 

@@ -121,3 +121,27 @@ func TestADiskWithoutHolesTakesNothingNewUnderALimit(t *testing.T) {
 
 	r.restart(fsys, Options{Space: 16 << 20}).another(5000).putAll()
 }
+
+func TestACopyThatFilledTheHolesIsMadeSparseAgain(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 6000).putAll()
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0, 1)))
+	dropped := r.another(5000).putAll()
+	must(r.store.Drop(dropped.Label(1), succeeded))
+	sparse, contents := fsys.Used(), map[string][]byte{}
+	for name := range must(fsys.List()) {
+		contents[name] = must(disk.ReadFile(fsys, name, 2*SlotsAt))
+		r.want(nil, disk.WriteFile(fsys, name, contents[name]))
+	}
+
+	r = r.restart(fsys, Options{Space: 1 << 20, LastLimit: 1 << 20})
+	if used := fsys.Used(); used > sparse || r.store.Surplus() != 0 || r.store.Free() == 0 {
+		t.Errorf("%d bytes are used, and were %d before the copy; %d are free", used, sparse, r.store.Free())
+	}
+	for name, want := range contents {
+		if !slices.Equal(must(disk.ReadFile(fsys, name, 2*SlotsAt)), want) {
+			t.Errorf("%s has changed", name)
+		}
+	}
+	r.wantSlots(0, 1)
+}

@@ -111,7 +111,7 @@ type Store struct {
 }
 
 // Open opens the shelves in a folder. It reads none of them, except to finish
-// repairing or moving a slot, so it is quick and no shelf can stop it.
+// repairing or moving a slot or to undo a copy that filled their holes, so it is quick and no shelf can stop it.
 func Open(fsys disk.FS, opts Options) (*Store, error) {
 	files, err := fsys.List()
 	if err != nil {
@@ -129,6 +129,8 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		s.secret = opts.Host.Secret("holdfast slot tags v1")
 	}
 	s.distrustCache(files)
+	s.space.testHoles()
+	s.space.restoreHoles(files)
 	for name, size := range files {
 		if id, ok := parseName(name); ok {
 			s.space.set(id, size)
@@ -141,7 +143,6 @@ func Open(fsys disk.FS, opts Options) (*Store, error) {
 		}
 	}
 	s.space.noteExcess(opts.LastLimit)
-	s.space.testHoles()
 	for name := range files {
 		if id, ok := parseUnsyncedName(name); ok {
 			s.loadFailedSync(id)
