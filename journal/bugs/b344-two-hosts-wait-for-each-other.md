@@ -36,3 +36,7 @@ The simulator's judge first took an undone ring for a robbery: [B620](b620-the-j
 By a tester who wrote none of the fix, on real processes, with a ring of three at 2 of 8. It was undone in all five runs: with one keeper and with three, with the ring's hosts on the previous release,
 and with its hosts and the keepers killed at random. That took 2 to 3 s without kills, and every slot was whole afterwards.
 Lying hosts and a stolen key were only traced through the code, which showed no new way to make one host the successor for two shelves of a group.
+
+A tester of the operator's tools found an easier trigger in the previous release: `untrash` after five of seven hosts had been away in turn, at 2 of 5 with 30 groups. Each redrawn seat goes to a host
+that has a stray, so rings form with nothing lost. Two deadlines later 52 and 66 shelves were left over, and `host leave` never ended. That case was run once with this fix, on real processes, by someone
+who did not write it: no shelf was left over, and `host leave` ended in a second. The planner still makes such rings, and the keeper undoes them.
