@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -289,5 +291,59 @@ func TestAMissIsNotFoundWithNoAdminOnceALostCatalogHasHeardEveryHost(t *testing.
 			_, broken = s.client.Stat(t.Context(), file{}.cid)
 		}
 		knownbug.Shows(t, "B55", broken)
+	})
+}
+
+// The keepers forget whom they wait for, so "every host that we know of has been heard" does not show that a store failed.
+func TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway(t *testing.T) {
+	for name, forget := range map[string]func(*swarm){
+		"a restart":     func(s *swarm) { s.keeper.stop(); s.start(s.keeper) },
+		"a second loss": (*swarm).loseCatalog,
+	} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := newSwarm(t)
+			f := s.put(1000)
+			away := s.awaitWhole(f)[1:]
+			s.loseCatalogWithout(away...)
+			s.put(1000) // so that the hosts are given a new tally
+			time.Sleep(time.Duration(s.deadline))
+			forget(s)
+			time.Sleep(2 * s.deadline.Grace())
+			s.endWait()
+			if time.Sleep(time.Duration(s.deadline)); s.isPurgeable(f.cid) {
+				t.Error("a purge would take a slot of the acknowledged file")
+			}
+			s.start(away[0])
+			s.awaitWhole(f)
+		})
+	}
+}
+
+func TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		op := s.byHand(s.operator)
+		entry, slots := s.encode(random(1000))
+		offer := op.offer(api.OfferRequest{Files: []slot.Entry{entry}})
+		op.send(offer, slots, 0)
+		op.commit(offer) // which fails, but has the one slot proved
+		op.abandon(offer)
+		if time.Sleep(2 * time.Duration(s.deadline)); !s.isPurgeable(entry.CID) {
+			t.Fatal("it cannot be purged even before the loss")
+		}
+		s.loseCatalogWithout()
+		var kept error
+		if time.Sleep(2 * time.Duration(s.deadline)); !s.isPurgeable(entry.CID) {
+			kept = errors.New("every host has been heard, and a purge spares the slot")
+		}
+		knownbug.Shows(t, "B581", kept)
+	})
+}
+
+func (s *swarm) isPurgeable(cid slot.ContentID) bool {
+	plan, err := api.ListPurgeable.Do(s.Context(), rpctest.Client(s.T, s.network.Admin), s.keeper.peer(), nil)
+	s.must(err)
+	return slices.ContainsFunc(plan.Items, func(item api.Purge) bool {
+		return slices.ContainsFunc(item.Slots, func(p group.Place) bool { return p.Entry.CID == cid })
 	})
 }

@@ -33,7 +33,8 @@ func (s *Service) checkRevocable(ctx context.Context, _ rpc.Caller, keeper ident
 	if away := v.Forgotten(trust); len(away) > 0 {
 		return refuse("%d hosts that had seats before the catalog was lost have not been heard, such as %v", len(away), away[0])
 	} else if host, found := s.hostOfUnprotected(); found {
-		return refuse("host %v keeps a slot of a file that is in no packing list, and hosts that are away may have the rest", host)
+		return refuse("host %v keeps a slot of a file that is in no packing list, and hosts that are away may have the rest "+
+			"(if none are, see \"Files are in no packing list\" in the runbook)", host)
 	}
 	for h := range v.All() {
 		id := h.Record.Peer.ID

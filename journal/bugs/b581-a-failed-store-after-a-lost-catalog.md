@@ -1,0 +1,36 @@
+# B581: after a lost catalog, what a failed store left cannot be purged
+
+Status: open.
+
+## How it showed
+Found by a tester of the operator's tools, on real processes. A `put` was killed when one host of four had its slot, and that host restarted. The keeper was later started with empty data, heard every host,
+and was given `end-wait`. From then on `status` warned of a file in no packing list, `purge` showed nothing, `host leave` failed on that host, and `operator revoke` refused a removed keeper's key.
+That breaks P44, P48 and P78. No data is lost. Without the loss of the catalog, `purge` frees the slot.
+
+## Cause
+`purge` spares every slot from lost history whose file has no whole copy, since it once took the last slots of an acknowledged file ([B12](b12-purge-of-an-acknowledged-file.md)). That has no end.
+
+## What was tried
+**To purge such a slot once the keepers know of no unheard host**, by the tally or by the catalog. That freed the failed store's slot. It also offered a slot of an acknowledged file, whose other hosts were only off, in three cases:
+a restart of the keepers after `end-wait`, a second loss of the catalog, and B12's own test, where the catalog is lost just after the store. The keepers then know of none of those hosts.
+A later fix of [B250](b250-revoked-while-hosts-were-away.md) has them remember through a restart, which leaves the other two. In a large swarm a tally is only a sample, too. So the rule was not kept.
+
+**Other evidence** was considered, and not built.
+- The group's other shelves lack the file. But those of an empty group are dropped, and one that was rebuilt after a loss lacks an acknowledged file too.
+- The list that was sealed before the loss omits the file. But a seal does not say whether its catalog had lost anything, and is replaced by later ones.
+- The slot was never proved. But a host knows that only until it restarts.
+
+With what the disks record today, no rule can be right, for the reason in [B55](b55-the-admins-word.md). A store that failed, and an acknowledged file whose other hosts are off and unknown to the catalog, leave the same bytes on
+every running machine. A fix needs a new record on the shelf, signed before the loss, that the store failed. Or it needs a way to hand a lone unlisted slot to another host, which would end all but the warning.
+
+The runbook said that `purge` frees such a slot. It now gives the steps below. On real processes they ended the warning, and `host leave` and `operator revoke` then succeeded.
+
+## Cost
+None.
+
+## Tests
+Expected failure: `TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog`, in `internal/keeper`. `TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway` there has the histories that a fix must not get wrong.
+
+## Known issue
+If an interrupted `put` has left a slot on a host, and the catalog is lost or restored before a `purge`, that slot can no longer be purged: it looks like the last slot of an acknowledged file. `status` warns of it,
+its host cannot finish `host leave`, and a removed keeper's key may not be revocable. Store the file again. If nobody has it, the host's owner can move that shelf's file out of the folder, as the runbook says.
