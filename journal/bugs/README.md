@@ -218,6 +218,11 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B571](b571-a-batch-stored-whole-files-again.md) | every `put` of a folder stored its small files again while their oldest copy was not whole | fixed |
 | [B572](b572-a-leaving-holder-made-a-second-copy.md) | a whole file was stored a second time if one of its holders was leaving | fixed |
 | [B573](b573-stores-at-once-all-passed-admission.md) | stores that came at once all passed admission | **partly fixed** |
+| [B580](b580-a-new-address-without-a-quorum.md) | without a quorum, a host that changed its address could not be read from | fixed |
+| [B581](b581-a-failed-store-after-a-lost-catalog.md) | after a lost catalog, what a failed store left cannot be purged | **open** |
+| [B582](b582-no-start-with-new-flags-on-a-full-disk.md) | a host did not start with new flags on a full or read-only disk | fixed |
+| [B583](b583-wrong-advice-on-a-read-only-disk.md) | on a read-only disk, `host leave` told its owner to be another user | fixed |
+| [B584](b584-a-copy-that-fills-holes.md) | a folder that was moved by a copy that fills holes stayed over `--space` | fixed |
 | [B590](b590-a-repair-in-place-counts-its-pages-twice.md) | a repair in place needs more free disk than it writes | fixed |
 | [B591](b591-untrash-drops-half-of-a-slot-purged-twice.md) | `untrash` deletes half of a slot whose purge the previous release finished | fixed |
 | [B600](b600-safe-to-switch-off-with-a-holes-only-slot.md) | `host leave` called a host safe to delete while its trash had one of a file's last k slots | fixed |
