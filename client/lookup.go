@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync"
 	"time"
 
@@ -115,16 +116,45 @@ func answerAt(found []api.Whereabouts, i int, err error) answer {
 	return answer{Whereabouts: found[i]}
 }
 
-// lookUpCurrent takes the word of a keeper that cannot catch up only if no other answers.
+// lookUpCurrent takes the word of keepers that cannot catch up only if no other answers, and keeps half of its time for them.
 func (c *Client) lookUpCurrent(ctx context.Context, req api.LookupRequest) ([]api.Whereabouts, error) {
-	current := req
+	current, limit := req, c.lookupTime()
 	current.Current = true
-	asking, cancel := context.WithTimeout(ctx, c.lookupTime())
+	if end, ok := ctx.Deadline(); ok {
+		limit = min(limit, time.Until(end)/2)
+	}
+	asking, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	if found, err := api.Ask(asking, c.keepers, api.Lookup, current); err == nil {
 		return found, nil
 	}
-	return ask(ctx, c, api.Lookup, req)
+	found, err := ask(ctx, c, api.Lookup, req)
+	if err == nil {
+		c.addOtherKeepersLocations(ctx, req, found, min(limit/4, c.timing().brief))
+	}
+	return found, err
+}
+
+// addOtherKeepersLocations adds to one keeper's answer the locations that others give within a limit. Any of them may be behind.
+func (c *Client) addOtherKeepersLocations(ctx context.Context, req api.LookupRequest, found []api.Whereabouts, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	keepers := firstKeepers(c.keepers.Ranked(nil))
+	answers := make([][]api.Whereabouts, len(keepers))
+	var asking sync.WaitGroup
+	for i, keeper := range keepers {
+		asking.Go(func() { answers[i], _ = api.Lookup.Do(ctx, c.rpc, keeper, req) })
+	}
+	asking.Wait()
+	for _, other := range answers {
+		for i := range min(len(other), len(found)) {
+			for _, loc := range other[i].Locations {
+				if !slices.ContainsFunc(found[i].Locations, func(known api.Location) bool { return covers(known, loc) }) {
+					found[i].Locations, found[i].Never = append(found[i].Locations, loc), false
+				}
+			}
+		}
+	}
 }
 
 // nextPage asks for more of a file's locations.

@@ -190,3 +190,38 @@ func TestVerifyRepeatsAChallengeThatItsHostHadNoChanceToAnswer(t *testing.T) {
 		})
 	}
 }
+
+// With no quorum, no keeper can tell whether it is behind. One of these is, and one does not answer.
+func TestVerifyWithNoQuorumTriesWhatEveryKeeperKnowsWithinItsTimeout(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 3, testN)
+		for _, host := range s.hosts {
+			s.proveWith(host, func(seed slot.Seed) slot.Seed { return seed })
+		}
+		files := []Stored{{CID: s.mustPut(s.client(patient), randomFile(small))}, {CID: s.mustPut(s.client(patient), randomFile(small))}}
+		for i, k := range s.keepers[:2] {
+			api.Lookup.Handle(k.Server, func(ctx context.Context, from rpc.Caller, req api.LookupRequest) ([]api.Whereabouts, error) {
+				if req.Current {
+					return nil, rpc.Errorf(Unavailable, "no quorum")
+				}
+				found, err := s.lookup(ctx, from, req)
+				if i == 0 { // It has missed the first file's store, and the second's repair.
+					old := found[1].Locations[0]
+					old.Sources = old.Sources[:testK-1]
+					found = []api.Whereabouts{{}, {Locations: []api.Location{old}}}
+				}
+				return found, err
+			})
+		}
+		api.Lookup.Handle(s.keepers[2].Server, hang[api.LookupRequest, []api.Whereabouts])
+		for range 12 { // Each client draws its own order of keepers.
+			ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+			for v := range s.client(patient).Verify(ctx, files, ProofsOnly) {
+				if v.Err != nil {
+					t.Error(v.Err)
+				}
+			}
+			cancel()
+		}
+	})
+}

@@ -9,16 +9,17 @@ Found by a tester of the clients, on real processes. With one keeper of three cu
 A keeper answers a look-up with or without a quorum. `verify` took the first answer, and judged the file by that keeper's old seats.
 
 ## Fix
-A look-up can ask for a current answer, which a keeper that cannot catch up refuses, so that the next is asked. Only if no keeper gives one does the client take any answer, as it must while there is no quorum.
+A look-up can ask for a current answer, which a keeper that cannot catch up refuses, so that the next is asked. If no keeper gives one, the client tries the locations that any of them gives.
 
 ## Cost
-One more field in the look-up; an earlier keeper ignores it, and can still mislead `verify`. With no quorum, `verify` first waits for the keepers' refusals, for up to ten seconds a batch if some are silent.
+One more field in the look-up; an earlier keeper ignores it, and can still mislead `verify`. With no quorum, `verify` first waits for the keepers' refusals, for up to 13 seconds a batch if some are silent, and never for more than two thirds of its `--timeout`.
 So does a read that needs a second page of locations, or those under one root.
 
 ## Tests
-`TestVerifyPassesOverAKeeperThatIsCutOffFromTheCatalog` in `keeper` fails without the fix. In the tester's case, all 24 runs of `verify` now pass.
+`TestVerifyPassesOverAKeeperThatIsCutOffFromTheCatalog` in `keeper` fails without the fix, and `TestVerifyWithNoQuorumTriesWhatEveryKeeperKnowsWithinItsTimeout` in `client` without its second part. In the tester's case, all 24 runs of `verify` now pass.
 
 ## Attacked
 By a tester who wrote none of the fix, on real processes, at deadlines of 1 and 30 minutes. Just after the cut and 15 s later, all 48 runs of `verify` passed. Against keepers of the previous release, 7 of 24 exited 4, as the cost says.
 With a second keeper paused, so that there was no quorum, every `get` passed at once. `verify` took up to 7 and 12 s, so at the longer deadline `--timeout 8s` failed.
-Half its runs then called a file `unavailable` that was stored since the cut, as they did before the fix: with no quorum it still takes the first answer.
+Half its runs then called a file `unavailable` that was stored since the cut, as they did before the fix: with no quorum it still took the first answer.
+Both were then mended, by the fix's second part, which nobody else has attacked.
