@@ -15,6 +15,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -253,6 +254,64 @@ func TestJunkThatOnlyRevokedHostsKeepBeyondAnyShelfsEndIsStruckOut(t *testing.T)
 		s.awaitWhole(s.f, s.holders[0])
 		time.Sleep(2 * time.Duration(s.deadline))
 		s.wantOnlyTheFile()
+	})
+}
+
+// farOut is an offset beyond the end of any shelf.
+const farOut = 1 << 30
+
+// newStoredFarOut is [newStored] for a file that was stored under a shelf size which has since been lowered. All its
+// hosts but the first are revoked, and no host is free.
+func newStoredFarOut(t *testing.T) stored {
+	s := newStored(t)
+	s.awaitSealed(s.holders[0], s.shelfOf(s.f, 0))
+	stop(s.keeper)
+	s.f = s.newFile(1000)
+	key, id, mark := s.keeper.self, group.NewID(), s.markOf(s.holders[0])
+	for i, h := range s.holders {
+		shelf := group.ShelfID{Group: id, Index: i}
+		_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(key, group.Label{Mark: mark, Shelf: shelf, Code: s.code, Host: h.self.ID(), Assigned: true}))
+		s.must(err)
+		list := group.List{s.plantAt(h, shelf, key, s.f, farOut)}
+		seal := identity.Sign(key, group.Seal{Mark: mark, Group: id, Contents: list.Contents()})
+		_, err = askAsKeeper(s.swarm, api.SealShelf, h, api.SealOrder{Index: i, Seal: seal, List: list.Encode()})
+		s.must(err)
+	}
+	s.loseCatalog()
+	s.awaitWhole(s.f)
+	stop(s.spare...)
+	var revoked []identity.ID
+	for _, h := range s.holders[1:] {
+		revoked = append(revoked, h.self.ID())
+	}
+	s.revoke(revoked...)
+	time.Sleep(time.Duration(s.deadline))
+	s.endWait()
+	s.awaitComplete()
+	return s
+}
+
+// wouldStrike returns an error if the admin is offered any file to strike out.
+func (s stored) wouldStrike() error {
+	plan, err := s.listAbsent()
+	if s.must(err); len(plan.Items) > 0 {
+		return errors.New("a file that k running hosts prove is found absent")
+	}
+	return nil
+}
+
+func TestATrueFileBeyondAnyShelfsEndIsNotStruckOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStoredFarOut(t)
+		s.must(s.wouldStrike())
+	})
+}
+
+func TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStoredFarOut(t)
+		s.overwrite(s.holders[0], shelf.Name(s.shelfOf(s.f, 0))+".shelf", shelf.SlotsAt+farOut, make([]byte, 2*slot.Align))
+		knownbug.Shows(t, "B630", s.wouldStrike())
 	})
 }
 

@@ -471,6 +471,27 @@ func TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver(t *testing.T) {
 	})
 }
 
+func TestAnEmptyShelfOfALostGroupUnderARevokedLabelIsNeverSuperseded(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		h, key, shelf := s.spare[0], s.network.Keeper(), group.ShelfID{Group: group.NewID()}
+		_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(key, group.Label{Mark: s.markOf(h), Shelf: shelf, Code: s.code, Host: h.self.ID()}))
+		s.must(err)
+		h.stop()
+		s.removeKey(key, h)
+		s.revoke(key.ID())
+		h.leaving = true
+		s.start(h)
+		time.Sleep(time.Duration(s.deadline))
+		a, err := api.AccountOf.Do(t.Context(), rpctest.Client(t, h.self), s.keeper.peer(), api.AccountRequest{Shelves: []group.ShelfID{shelf}})
+		s.must(err)
+		if _, gone := askAsKeeper(s.swarm, api.Describe, h, shelf); gone == nil && a.Superseded == 0 {
+			err = rpc.Errorf(rpc.Conflict, "an empty shelf keeps its host from leaving")
+		}
+		knownbug.Shows(t, "B381", err)
+	})
+}
+
 func TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := stored{swarm: newSwarm(t)}

@@ -43,6 +43,7 @@ A file of up to 2 MiB is also hashed once more. A stripe that does not give its 
 ## Attacked
 A second reader's test tried 37,351 random stripes, under both kinds of code, with missing blocks and seven kinds of wrong ones. Whenever at most (m−k)/2 were wrong, a right choice was found.
 With slots 9 and 13 wrong, no right slot was written off in 30 checks under each of three codes.
+The search of every choice was only read by a tester, who found no fault: `holdfast` refuses to store such a file, so it was not run on real processes.
 
 ## Known issue
 Under a code of 12 slots or more, a file that was stored with only k rightly encoded slots, or with over half of its spare slots wrong in the same bytes, may be unreadable and no longer repaired. Under any code the same goes for

@@ -41,4 +41,7 @@ Up to 8,192 of them on each host can be read, and `status` names them: fetch the
 ## Attacked
 By a tester who wrote none of the fix, on real processes. Hosts with revoked labels were killed again and again as they showed their shelves. The files were read in the end, but the keeper panicked: [B282](b282-a-panic-under-a-revoked-label.md).
 With 34,000 small files on four hosts, 14 of a sample of 40 were `not_found` after the hosts' return, since only 8,192 are recorded for a host. That is not fixed: any stranger could use more room, or a refusal to deny, as well.
-The list of hosts was run only by its author: on real processes `revoke` refused after `end-wait` and a restart of the keeper, while four hosts were away.
+The list of hosts was run by its author, and then by another tester, on real processes with three members and five of nine hosts away. The catalog was erased or restored from a backup, the word given, a member removed,
+and all keepers killed and started again, once with `--restored`. `revoke` refused throughout, and `purge --absent` named the five and struck out nothing. `revoke` passed within ten seconds of their return, and every file was whole.
+When they stayed away, revoking them and `purge --absent` let it pass, so the steps were never blocked for good. In these runs its refusal spoke of a short group and named no host: only `purge --absent` did.
+With one member of the three on 3a3fd73 the list was lost, as "Cost" says. `purge --absent` then struck out acknowledged files and `revoke` passed while the hosts were away, in two runs of two. In one of them two files were still in no list after their return. Upgrade every keeper before these steps.

@@ -16,18 +16,24 @@ Nothing is dropped, and no record is made, which would let a revoked key fill th
 ## What is left
 Trash of an unknown group whose head is damaged. Nothing says which files it has, so no keeper can tell that they have other copies, and to call it safe would break P42.
 
+An empty shelf, and one with a slot of a store that failed. The catalog has no record of the first, just as of a shelf whose list cannot be read. The second's file can never be stored again, and no keeper can tell it from one that was acknowledged.
+
 ## Cost
 A host's account has a new field, and the volunteer's command must be of this version to use it. For these shelves the volunteer has the keeper's word, and no successor's proof, as it has for the trash.
 A host that stays keeps them, and they take its room.
 
 ## Tests
 `TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAgain` in `keeper`, and two cases in `volunteer`'s `report_test.go`.
-Expected failure: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` in `keeper`.
+Expected failures: `TestTrashOfALostGroupThatCannotBeDescribedIsNeededForEver` and `TestAnEmptyShelfOfALostGroupUnderARevokedLabelIsNeverSuperseded` in `keeper`.
 A second reader checked the test that replaced the expected failure, which had asked for a drop without a successor. It fails with the fix undone, and if a shelf is superseded while a file has no other copy.
 
 ## Attacked
-Only by its author. In a rerun on real processes, four hosts each had three such shelves. `host leave` did not end before the files had been stored again, and then did at once. All 12 files were read with those hosts off.
+In its author's rerun on real processes, four hosts each had three such shelves. `host leave` did not end before the files had been stored again, and then did at once. All 12 files were read with those hosts off.
+
+A tester who wrote none of it, also on real processes, could not have a needed host called safe: not with one file of its group still to be stored again, nor with three of the five new hosts paused.
+The command of 3a3fd73 still read the account. But if the hosts had gone off while stores were under way, `host leave` never ended, because of empty shelves or the slots of those stores.
+Without the revocation the empty shelves went by themselves. Not run: a shelf that gives read errors during its inventory, while the group's other hosts are away.
 
 ## Known issue
-After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. No file is harmed.
-Once `status` names no file that is in no packing list, and `host status` shows no seats, the admin can tell the volunteer to switch off. They should keep the folder if they can.
+After a lost catalog, `host leave` does not end on a host that has a damaged shelf in its trash whose group the keepers no longer know. Nor does it if such a group has a revoked keeper's label, and its shelf is empty or has a slot of a store that failed. No file is harmed.
+Once `status` names no acknowledged file that is in no packing list, and `host status` shows no seats, the admin can tell the volunteer to switch off. They should keep the folder if they can.

@@ -32,4 +32,4 @@ When the fault is the swarm's, stores that were under way together can take thre
 `TestStoresAtOnceAllPassOverASlowUplink` and `TestTurnsThatDoNotHelpEndTheLineAndNoLaterOne`, in `client`.
 
 ## Attacked
-Only by its author.
+Only by its author. A tester read the change and found no fault, but did not run it.

@@ -33,4 +33,6 @@ one more each second. Two files from slow hosts can hold up the next for a minut
 A second reader checked the changed test. It fails if the window holds back no fetch.
 
 ## Attacked
-Only by its author.
+By a tester who wrote none of it, on real processes, with 100 small files on healthy hosts at the end of a list. Behind 60 files whose hosts were off, all came within a timeout of 10 s, as with 3a3fd73.
+Behind ten files whose hosts were paused they took 3.2 s, and 0.2 s with 3a3fd73. Behind ten files of 1.5 MB whose hosts each sent 100 kbit/s they took 121 s, and 0.2 s with 3a3fd73: the holds under "Cost" add up.
+Behind 60 files whose hosts were paused, neither version fetched any in 30 s. Each case was run once, and none on a thin link.

@@ -23,4 +23,6 @@ renumbers files which the kernel has not used for a while, such as FAT, a long r
 `TestALinkMadeAfterTheStoreOfANamedFileDoesNotLeadItsRemovalElsewhere`, in `internal/app/bulk`.
 
 ## Attacked
-Only by its author. With real processes, the same swap now leaves the config unstored and in its place.
+In its author's rerun with real processes, the same swap now leaves the config unstored and in its place.
+A tester who wrote none of it ran 18 commands with odd names: links to files and folders, `.` and `..`, `/dev/stdin`, `/dev/fd` and `/proc/self/fd`, pipes, and a file named twice with `--remove`.
+Each ended as it does with 3a3fd73, so none was refused by mistake. That tester tried no new swap, and no file system that renumbers files.

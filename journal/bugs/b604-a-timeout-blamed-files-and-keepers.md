@@ -23,4 +23,5 @@ A store whose keepers all failed in the last three seconds of its time is `busy`
 `TestAStoreThatRunsOutOfTimeBlamesNoKeeperThatHasJustAnswered` and `TestAVerifyThatRunsOutOfTimeBlamesNeitherFilesNorKeepers` in `client` fail without the fix. In the tester's cases, `put` now exits 5, and `verify` blames nothing.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of it, on real processes. With the only keeper paused, `put` and `verify` still exit 4 and say that no keeper could answer.
+With three of a file's four hosts paused, `verify --timeout 30s` exits 4 and names those hosts, but now says that the file had not been verified yet, where it said that too few slots were proved. Nothing was called whole by mistake.

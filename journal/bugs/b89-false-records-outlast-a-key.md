@@ -19,7 +19,7 @@ A signed list counted whether or not any shelf had proved it, and nothing took a
 - **A removed key's lists count for nothing.** Their files are listed as k shelves prove them, so those that it stored honestly are, from the trash too. Its labels count only under a code that the signed set names.
 - **`purge --absent` strikes out what it listed before its removal.** A file is absent if it would lack k slots even if every silent host had its own. Nothing is freed, no older seal lists the file
   again, and k proofs do. This takes the admin, as no keeper can tell junk from a file that is truly lost, which must stay counted and never be denied.
-  A revoked host's proof does not save a file that lies beyond the end of any shelf of several files, which is 512 MiB by default. The key's own hosts could else keep huge junk listed, and its group from being repaired.
+  A revoked host's proof does not save a file that lies beyond the end of any shelf of several files, which is 512 MiB by default, and that an unrevoked host lacks. The key's own hosts could else keep huge junk listed, and its group from being repaired.
 - **An empty shelf with a void label gives way** to one of its own seat. A stray of another seat holds up no repair since B130.
 
 ## What is left
@@ -34,7 +34,7 @@ since their word cannot be checked. It was not kept.
 
 ## Cost
 A catalog that is lost before a removed keeper's shelves are signed again must have their files proved, which is slower, and no store counts on those groups again unless all n shelves prove them.
-If `--shelf-size` was once over 256 MiB and has been lowered, `purge --absent` may strike out a true file that only revoked hosts still have, and their proofs do not list it again.
+If `--shelf-size` was once over 256 MiB and has been lowered, `purge --absent` may strike out a true file that only revoked hosts still have, and their proofs do not list it again ([B630](b630-true-file-beyond-a-lowered-shelf-size.md)).
 There is a new signed statement, and a new field in a group's record.
 
 ## Tests
@@ -47,6 +47,8 @@ A second reader checked that `addJunk` and `plantOn` do what they did before the
 A tester of recovery, who wrote none of this, ran `purge --absent` on real processes while hosts were off or revoked. It struck out acknowledged files in two ways ([B252](b252-readable-file-struck-out.md),
 [B253](b253-vacant-seats-counted-as-empty.md)), and did not list one again ([B251](b251-struck-file-never-listed-again.md)). It spared a file with small damage to three of its four slots, and files whose hosts were silent in a sound catalog.
 The tests failed with each part of the fix taken out, but for the rule on codes, which now has `TestARemovedKeysLabelCountsOnlyUnderACodeOfTheSignedSet`.
+A tester of the rule for files beyond any shelf's end had two true files struck out on real processes, by lowering the shelf size (B630). With the size unchanged, none was.
+The code that gives out places showed that tester no other way for a true file to lie so far out: a file that has its own group is always at offset 0. No thief was run on real processes.
 
 ## Known issue
 Whoever has had a keeper's key can leave junk on every free host in the place of one of a group's slots. If that slot is lost, it is not rebuilt until a new host joins, even after the key's removal.

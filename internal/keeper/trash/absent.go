@@ -22,7 +22,8 @@ import (
 //
 // A file is absent if it would lack k slots even if every host that does not answer had its own. After a lost catalog
 // a seat may be vacant only because its host is away, so it then counts as one that does not answer.
-// A revoked host counts only if it answers, and only for a place that an honest keeper could have given.
+// A revoked host counts only if it answers. Nor does it count for a file that seems to have been planted: one that lies
+// beyond the end of any shelf, and that an unrevoked host lacks. The place alone is no sign, as shelves may once have been larger.
 
 // groupsAtOnce is how many groups are searched together. Each takes a call to every one of its shelves.
 const groupsAtOnce = 8
@@ -88,6 +89,7 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 	v := s.View()
 	sources, spares := s.groups.WithSpares(v, rec, s.groups.Sources(v, rec, true)), s.Catalog.SparesIn(rec.ID)
 	held, unanswered := make([]group.List, len(sources)), make([]group.List, len(sources))
+	revoked := make([]bool, len(sources))
 	task.Each(len(sources), func(i int) {
 		asking, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 		defer cancel()
@@ -97,10 +99,8 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		if len(held[i])+len(unanswered[i]) == 0 && slices.Contains(spares, catalog.Spare{Index: source.Index, Host: host.Num}) {
 			held[i], unanswered[i] = s.recovery.ReadSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
 		}
-		if s.Self.Trust().Revoked(source.Peer.ID) {
+		if revoked[i] = s.Self.Trust().Revoked(source.Peer.ID); revoked[i] {
 			unanswered[i] = nil // Otherwise a thief's hosts could keep its junk listed by leaving.
-			// Or by keeping junk that makes the shelves too long for any other host.
-			held[i] = slices.DeleteFunc(held[i], s.recovery.IsBeyondAnyShelf)
 		}
 	})
 	forgotten := v.Forgotten(s.Self.Trust())
@@ -113,8 +113,12 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 				silent = slices.Clip(forgotten)
 			}
 		}
+		planted := false // Such junk makes the shelves too long for any other host.
+		for i := range sources {
+			planted = planted || s.recovery.IsBeyondAnyShelf(p) && !revoked[i] && !held[i].Has(p) && !unanswered[i].Has(p)
+		}
 		for i, source := range sources {
-			if held[i].Has(p) {
+			if held[i].Has(p) && !(planted && revoked[i]) {
 				exist.Add(source.Index)
 				mayExist.Add(source.Index)
 			} else if unanswered[i].Has(p) {

@@ -1,0 +1,31 @@
+# B630: `purge --absent` struck out readable files after the shelf size had been lowered
+
+Status: partly fixed.
+
+## How it showed
+Noted as a cost of [B89](b89-false-records-outlast-a-key.md)'s fix, and run by a tester of that fix. On real processes, a network made with `--shelf-size 1GiB` had seven files of 90 MiB in one group.
+The setting was taken out of `keeper.toml`, and the group's hosts were revoked and kept running. All seven were read. `purge --absent --yes` then struck out the two that end beyond 512 MiB,
+and they were `not_found` (P11, P16). With the setting left alone, or with 3a3fd73, nothing was struck out.
+
+## Cause
+A revoked host's proof did not count for a file beyond the end of any shelf, and that end follows the present setting.
+
+## Fix
+Such proofs are passed over only if an unrevoked host of the group answers and lacks the file (`trash/absent.go`). A thief adds junk to a group whose honest shelves never had it, and a true file was on every shelf.
+
+## What is left
+An unrevoked host may have lost its slot of a true file. The catalog and the shelves then show just what they would if the file had been planted, since nothing that the admin signs says how large shelves once were.
+B89's fix is kept: the junk stops the repair of a whole group and takes only a stolen key, and this takes a changed setting, revocations, a loss and the admin's order.
+
+## Cost
+Such junk stays listed while no unrevoked host of its group answers, or if all that answer keep it too.
+
+## Tests
+`TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` in `keeper`. Expected failure: `TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt`.
+
+## Attacked
+Only by its author. In a rerun of the case on real processes nothing was struck out, and all seven files were read.
+
+## Known issue
+If `shelf_size` was once over 256 MiB and has been lowered, `purge --absent` may strike out a readable file that ends beyond 512 MiB of its shelves, if it needs revoked hosts and an unrevoked one has lost its slot.
+The file is then `not_found`. Put the old setting back before you run that command, or try to `get` each file that it shows.
