@@ -234,3 +234,4 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B611](b611-a-read-error-made-trash-seem-needless.md) | a passing read error made `host leave` call a needed host safe to delete | fixed |
 | [B620](b620-the-judge-took-an-exchange-for-a-robbery.md) | the drill's judge took the undoing of a ring for a robbery | fixed |
 | [B621](b621-the-check-judged-the-wrong-try.md) | the check judged the wrong try of a store | fixed |
+| [B630](b630-true-file-beyond-a-lowered-shelf-size.md) | `purge --absent` struck out readable files after the shelf size had been lowered | **partly fixed** |
