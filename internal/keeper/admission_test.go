@@ -9,6 +9,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/repair/planner"
@@ -122,5 +123,49 @@ func TestLargeFilesAtTwoKeepersAtOnceAreNotBothTakenIfOnlyOneFits(t *testing.T) 
 			}
 		}
 		knownbug.Shows(t, "B573", s.lateForecast())
+	})
+}
+
+// holdTickets has an operator take all the tickets that it can get at one keeper, and use none.
+func (op byHand) holdTickets() {
+	for range 40 {
+		op.beginStore(80 << 10)
+	}
+}
+
+// storeUpTo stores files one at a time until the keeper is busy, and returns how many it took.
+func (op byHand) storeUpTo(files int) (stored int) {
+	for ; stored < files; stored++ {
+		finish := op.beginStore(80 << 10)
+		if finish == nil {
+			break
+		}
+		finish()
+	}
+	return stored
+}
+
+func TestUnusedTicketsKeepNoMoreFromOthersThanTheirOperatorsQuota(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmOfSlowDisks(t) // which takes over 20 files of 80 KiB
+		s.addKeeper()
+		s.addKeeper()
+		time.Sleep(s.deadline.Grace())
+		s.byHand(s.network.Admin.Issue(identity.Operator, identity.Grant{Name: "idle", Quota: 10 * 80 << 10})).holdTickets()
+		if stored := s.byHand(s.operator).storeUpTo(10); stored < 10 {
+			t.Errorf("beside an operator with a quota of 10 files, another could store %d", stored)
+		}
+	})
+}
+
+func TestUnusedTicketsOfAnOperatorWithNoQuotaKeepNobodyOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmOfSlowDisks(t)
+		s.byHand(s.network.Operator()).holdTickets()
+		var err error
+		if stored := s.byHand(s.operator).storeUpTo(10); stored < 10 {
+			err = fmt.Errorf("an empty swarm took %d files of another operator's", stored)
+		}
+		knownbug.Shows(t, "B651", err)
 	})
 }

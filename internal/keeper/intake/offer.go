@@ -125,7 +125,7 @@ func (s *Service) claim(v *view.View, from rpc.Caller, files []*offeredFile) (_ 
 			otherSender = other.done
 		} else if len(s.CopiesOf(f.entry, from.ID)) > len(f.copies) {
 			otherSender = finished // A store is committed before it leaves d.senders, so one of the two shows it.
-		} else if err = s.checkLimits(from, t, f.entry); err == nil {
+		} else if err = s.checkLimits(v, from, t, f.entry); err == nil {
 			d.addFile(t, f.entry)
 			f.outcome, t.yields = api.Ticketed, len(t.places) == 1 && len(f.copies) == 0
 		}
@@ -156,13 +156,14 @@ func (s *Service) mayShare(v *view.View, t *ticket, e slot.Entry) bool {
 
 // checkLimits says why an operator may not put one more file on a ticket, if it may not.
 // The caller holds the ticket table's lock.
-func (s *Service) checkLimits(from rpc.Caller, t *ticket, e slot.Entry) error {
+func (s *Service) checkLimits(v *view.View, from rpc.Caller, t *ticket, e slot.Entry) error {
 	d, cost := &s.table, catalog.Cost(e)
 	underWay, used, quota := d.loads[from.ID], s.Catalog.Usage(from.ID), from.Grant.Quota
 	switch {
 	case quota > 0 && used+cost > quota:
 		return rpc.Errorf(rpc.Denied, "over quota: %d of %d bytes are used, and this file counts as %d with its padding; ask the network's admin for more", used, quota, cost)
-	case quota > 0 && used+underWay.bytes+cost > quota:
+	case quota > 0 && used+int64(len(v.Working))*underWay.bytes+cost > quota:
+		// As much may be under way at every keeper, and admission counts it so against the other operators.
 		return s.busy("this operator's other stores may use up its quota")
 	case len(t.places) > 0:
 		return nil
