@@ -23,4 +23,5 @@ Failed reads that end before a host is gone count as before, since it could othe
 `TestAHostThatWasMostlyDownIsNotDismissedForTheReadsThatItMissed` in `keeper`. With the fix added to 3a3fd73 the seed passes.
 
 ## Attacked
-Not yet.
+By a tester who did not write it. On real processes, a host that was paused nine tenths of the time for over two deadlines, under readers, was good again within seconds. But no failed read was recorded, so that run did not reach the fix.
+From the code alone: a host's count of failed reads is never cleared, so one of any age keeps the next from being recorded, and the host is then not made a last choice. Its new shelves are still read before they take a seat.

@@ -21,4 +21,6 @@ An offer of a batch reads the record of each copy that it passes over. Copies th
 `keeper`: `TestABatchIsNotStoredAgainIfALaterCopyIsWhole`, `TestALostFileDoesNotHaveItsNeighboursStoredAgain`. `seats`: `TestAFileIsHeldInFullOnlyIfNoSeatIsInDoubtAboutIt`.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes at 2 of 6 with one keeper and with three. A growing folder of small files was put 78 times in three runs, while holders were killed, left, had their space lowered,
+had their shelves cut short or had bytes flipped. After each `put`, `inspect` found six good slots of one copy of every file on six running hosts. A `put` that was repeated at once never added a copy.
+Lying hosts and mixed versions were not tried.

@@ -19,4 +19,5 @@ A duplicate may be acknowledged on hosts that have said that they will go. If on
 `TestALeavingHolderStillCountsForADuplicate` in `keeper`, which also stops that holder and wants no acknowledgement.
 
 ## Attacked
-Not yet.
+In the runs that [B571](b571-a-batch-stored-whole-files-again.md) describes, holders ran `host leave` just before a `put`, and some were also killed or had bytes of their slots flipped.
+No file was acknowledged without six good slots, and a holder that only left, or lowered its space, caused no second copy.

@@ -19,4 +19,4 @@ A node with a bad flag is started again every five seconds, and logs its error e
 `TestAUnitStartsItsNodeAgainWhateverItsExitStatus` in `e2e` reads the units, and fails without the fix. Nothing runs them under systemd.
 
 ## Attacked
-Not yet.
+A tester who did not write it read the units, and `systemd-analyze verify` found no fault in their settings. They were not run under systemd.

@@ -19,4 +19,4 @@ A unit that is already installed must be copied again. Any other client whose co
 `TestAUnitGivesItsNodeAFolderThatItCanWriteTo` in `e2e` reads the units, and fails without the fix. The tester's case, with the link made by hand, now serves the file after the restart. Nothing runs the units under systemd.
 
 ## Attacked
-Not yet.
+A tester who did not write it read the unit and the code: the saved keepers go beside the link, and those of another network are ignored. It was not run under systemd.
