@@ -235,3 +235,5 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B620](b620-the-judge-took-an-exchange-for-a-robbery.md) | the drill's judge took the undoing of a ring for a robbery | fixed |
 | [B621](b621-the-check-judged-the-wrong-try.md) | the check judged the wrong try of a store | fixed |
 | [B630](b630-true-file-beyond-a-lowered-shelf-size.md) | `purge --absent` struck out readable files after the shelf size had been lowered | **partly fixed** |
+| [B650](b650-a-small-quota-kept-other-operators-out.md) | an operator with a small quota could keep the others out of an empty swarm | fixed |
+| [B651](b651-unused-tickets-keep-other-operators-out.md) | an operator with no quota can keep the others out with stores that it does not finish | **open** |
