@@ -93,7 +93,8 @@ class Copy:
     def __init__(self):
         self.surely = self.maybe = self.speck = 0
         self.state, self.first, self.removals = "gone", None, []
-        self.groups, self.left = set(), {}  # the groups that it is in now, and that it was in at each removal
+        self.groups, self.left = set(), {}  # the groups that it is in now, and that it had left by each removal
+        self.shed = set()  # those that it has left with no fault, while it stayed in another
         self.twice = []  # if the host has had it in several groups at once: (time, the groups that it then had it in)
 
 
@@ -112,10 +113,13 @@ class World:
         self.calls = sorted(self.by["call"], key=lambda call: call["t1"])
         self.final = next((e["t"] for e in self.by["phase"] if e["name"] == "final"), self.end)
         self.acked, self.stored, self.size = {}, {}, {}
+        self.raced = set()  # the files of which two stores at once were acknowledged
         for call in self.calls:
             for file in call["files"] if call["op"] == "put" else []:
                 self.size[file["cid"]] = file["size"]
                 if file["acked"]:
+                    if call["t0"] < self.acked.get(file["cid"], -1):
+                        self.raced.add(file["cid"])
                     self.acked.setdefault(file["cid"], call["t1"])
                     self.stored[file["cid"]] = call["t0"]  # when the last store that was acknowledged began
         self.read_faults()
@@ -174,7 +178,7 @@ class World:
     def read_ledger(self):
         self.copies = collections.defaultdict(lambda: collections.defaultdict(lambda: collections.defaultdict(Copy)))
         self.placings, self.looked = collections.defaultdict(set), collections.defaultdict(int)
-        self.arrivals = collections.defaultdict(list)  # by file and group: (index, the earliest that it may have come to a host)
+        self.arrivals = collections.defaultdict(list)  # by file and group: (index, host, the earliest that it may have come)
         last = collections.defaultdict(lambda: dict(t0=0, t=0))
         for look in self.by["look"]:
             host, before, fault = look["host"], last[look["host"]], self.faults.get(look.get("by"))
@@ -182,7 +186,7 @@ class World:
                 copy = self.copies[cid][index][host]
                 if state == "ok":
                     copy.group = tuple(group)
-                    self.place(copy, cid, index, {copy.group}, before["t0"])
+                    self.place(cid, index, host, {copy.group}, before["t0"])
                     copy.first = copy.first or (before["t0"], look["t"])
                     # A slot that came with the store is owed to readers from the acknowledgement on.
                     since = min(look["t"], self.acked[cid]) if before["t0"] < self.acked.get(cid, -1) and not copy.removals else look["t"]
@@ -192,7 +196,7 @@ class World:
                     copy.surely &= ~span(before["t0"], self.end + 1)
                     copy.maybe &= span(0, look["t"])
                     copy.removals.append((before["t0"], look["t"], state, fault))
-                    copy.left[look["t"]], copy.groups = copy.groups, set()
+                    copy.left[look["t"]], copy.groups, copy.shed = copy.groups | copy.shed, set(), set()
                     if fault and fault["effect"] == "speck":
                         copy.speck |= span(before["t0"], self.end)
                 if copy.state != "ok":
@@ -201,7 +205,9 @@ class World:
             for cid, index, groups in look.get("twice", []):
                 copy, groups = self.copies[cid][index][host], {(group,) for group in groups}
                 copy.twice.append((look["t"], groups))
-                self.place(copy, cid, index, groups or copy.groups, before["t0"])
+                if groups and not fault:
+                    copy.shed |= copy.groups - groups
+                self.place(cid, index, host, groups or copy.groups, before["t0"])
             last[host] = look
             self.looked[host] |= span(look["t"], look["t"])
         self.enough, self.readable, self.lost, self.rotten = {}, {}, {}, {}
@@ -212,21 +218,28 @@ class World:
             self.lost[cid] = [span(ack + .1, self.end - 1) & ~union(c.maybe & ~self.useless(h, cid) for h, c in slot.items()) for slot in slots]
             self.rotten[cid] = [union(c.speck & ~self.useless(h, cid) for h, c in slot.items()) for slot in slots]
 
-    def place(self, copy, cid, index, groups, since):
+    def place(self, cid, index, host, groups, since):
+        copy = self.copies[cid][index][host]
         for group in groups - copy.groups:
             self.placings[cid, group].add(index)
-            self.arrivals[cid, group].append((index, since))
+            self.arrivals[cid, group].append((index, host, since))
         copy.groups = groups
 
     def given_up(self, cid, group):
-        """A try was not the acknowledged one: it never reached all n hosts, or another had too by then, and the swarm kept that one instead.
-        That is, the other ends with all n slots, and this one was never repaired and ends with fewer than k."""
+        """A try was not the acknowledged one: it never reached all n hosts, or the swarm kept another try of the same store instead.
+        That is, this one was never repaired and ends with fewer than k slots, and one that replaced it ends with all n."""
         if len(self.placings[cid, group]) < self.n:
             return True
         ack, slots = self.acked[cid], self.copies[cid].values()
         at_end = collections.Counter(g for slot in slots for g in set().union(*(copy.groups for copy in slot.values())))
-        kept = any(count == self.n == len({index for index, since in self.arrivals[cid, other] if since < ack}) for other, count in at_end.items())
-        return kept and at_end[group] < self.k and all(since < ack for _, since in self.arrivals[cid, group])
+        kept = any(count == self.n and self.replaced(cid, group, other) for other, count in at_end.items())
+        return kept and cid not in self.raced and at_end[group] < self.k and all(since < ack for *_, since in self.arrivals[cid, group])
+
+    def replaced(self, cid, group, other):
+        """The other try had reached all n hosts by the acknowledgement, and no host had it before this one."""
+        came = {host: since for _, host, since in self.arrivals[cid, group]}
+        in_time = [(index, host, since) for index, host, since in self.arrivals[cid, other] if since < self.acked[cid]]
+        return len({index for index, *_ in in_time}) == self.n and all(since >= came.get(host, since) for _, host, since in in_time)
 
     def settled(self, copy, ack):
         """When a slot is surely there, and has been since the store or for a grace."""

@@ -22,4 +22,9 @@ The record of 81003 now keeps every promise. Eight altered copies of it break P3
 the second had not reached all its hosts; it is never repaired; both go. The old judge missed the first two. No other record was judged again.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+A second reader, who wrote none of it, found the false alarm real, and planted three more losses in that record. The new judge passed them all, and the old one failed the first two:
+- A host that had a slot of both tries drops the acknowledged one first, and then frees the other. The judge now remembers each group that a slot has left.
+- Both tries were acknowledged, to two stores at once. Now neither may go.
+- The later try is freed, and the earlier kept with its hole. Now a try may not go if some host had the other one first.
+
+All eleven altered copies now break P30, and the record itself still keeps every promise.
