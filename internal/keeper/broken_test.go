@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -271,25 +272,47 @@ func TestAKeeperWhoseConnectionsStopAfterAFewPacketsMovesNoSoundShelf(t *testing
 
 // Both keepers are fit, and find that host good.
 func TestStatusNamesAKeeperThatCannotMoveAShelfToTheOnlyFreeHost(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newSwarm(t)
-		f := s.put(1000)
-		holders := s.awaitWhole(f)
-		free := slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return slices.Contains(holders, h) })
-		free[1].stop()
-		free[2].stop()
-		found, err := api.Lookup.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.LookupRequest{CIDs: []client.ContentID{f.cid}})
-		s.must(err)
-		group, owner := found[0].Locations[0].Group, s.addKeeper()
-		if identity.First(group[:], []identity.ID{s.keeper.self.ID(), owner.self.ID()}) != owner.self.ID() {
-			owner = s.keeper
-		}
-		s.putFrontOn(free[0]).refuseRebuilds(errors.New("its disk is read-only"))
-		time.Sleep(time.Duration(s.deadline))
+	for cause, obstruct := range map[string]func(s *swarm, owner, other, free *node){
+		"its disk is read-only": func(s *swarm, _, _, free *node) {
+			s.putFrontOn(free).refuseRebuilds(errors.New("its disk is read-only"))
+		},
+		// The other keeper still hears the host, but can open no more connections to it, so it cannot relay.
+		"no route to host": func(s *swarm, owner, other, free *node) {
+			for _, k := range []*node{other, owner} {
+				var dialled atomic.Bool
+				k.stop()
+				k.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+					if addr == free.addr && (k == owner || dialled.Swap(true)) {
+						return nil, syscall.EHOSTUNREACH
+					}
+					return rpctest.Dial(s.T)(ctx, network, addr)
+				}
+				s.start(k)
+			}
+		},
+	} {
+		t.Run(cause, func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				s := newSwarm(t)
+				f := s.put(1000)
+				holders := s.awaitWhole(f)
+				free := slices.DeleteFunc(slices.Clone(s.hosts), func(h *node) bool { return slices.Contains(holders, h) })
+				free[1].stop()
+				free[2].stop()
+				found, err := api.Lookup.Do(t.Context(), rpctest.Client(t, s.operator), s.keeper.peer(), api.LookupRequest{CIDs: []client.ContentID{f.cid}})
+				s.must(err)
+				group, owner, other := found[0].Locations[0].Group, s.addKeeper(), s.keeper
+				if identity.First(group[:], []identity.ID{other.self.ID(), owner.self.ID()}) != owner.self.ID() {
+					owner, other = other, owner
+				}
+				obstruct(s, owner, other, free[0])
+				time.Sleep(time.Duration(s.deadline))
 
-		holders[0].stop()
-		if status := s.awaitWarning("oldest loss"); !warns(status, "keeper "+owner.addr+" last failed to move a shelf") || !warns(status, "its disk is read-only") {
-			t.Errorf("status warns: %q", status.Warnings)
-		}
-	})
+				holders[0].stop()
+				if status := s.awaitWarning("oldest loss"); !warns(status, "keeper "+owner.addr+" last failed to move a shelf") || !warns(status, cause) {
+					t.Errorf("status warns: %q", status.Warnings)
+				}
+			})
+		})
+	}
 }

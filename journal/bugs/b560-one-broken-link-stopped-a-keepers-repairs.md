@@ -29,6 +29,7 @@ Reads that a keeper makes under a new key are not relayed. So it still gives no 
 ## Tests
 The four tests in `internal/keeper/relay_test.go` fail without the fix: a repair, a host that leaves, a new seat, and two keepers that cannot reach each other. `internal/rpc/relay_test.go` has relays that lie, refuse and stop.
 A test that had this fault, and asked only for a warning, now gets the warning from a host that refuses the shelf.
+A second reader saw the old test fail because the loss is now repaired, and put its broken link back as a second case, in which the other keeper cannot relay.
 
 On real processes with the same cut, all 12 files were repaired, none of 24 new seats moved, and all 12 stores that needed the host were taken. `host leave` ended in three runs of three.
 At first a call that was already waiting was left to fail. `host leave` then did not end in two runs of two, since a late move of a leaving host's shelf is not tried again for hours.

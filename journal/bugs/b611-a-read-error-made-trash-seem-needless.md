@@ -18,6 +18,7 @@ While a file is lost, a host whose trash has a lasting bad sector at that file's
 
 ## Tests
 `TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo` in `keeper` now has such errors, and fails without the fix. In the tester's case `host leave` now exits 1, and the file heals.
+A second reader checked that the test only gained a step. Both its cases fail if the read is not `Strict`.
 
 ## Attacked
 Not yet.
