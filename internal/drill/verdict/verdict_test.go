@@ -696,6 +696,10 @@ var cases = []struct {
 	{"but not if one of those is new", "not-robbed", func(s *story) { s.exchange(20, 49) }},
 	{"or both are", "not-robbed", func(s *story) { s.exchange(49, 49) }},
 	{"or one had gone, and is made again", "not-robbed", func(s *story) { s.exchange(20, 20).makes("e", 0, 49) }},
+	{"or the later shelves come only afterwards", "not-robbed", func(s *story) { s.exchange(49, 49).makes("d", 0, 70).makes("e", 1, 70) }},
+	{"or only the host that takes the seat goes back, having lost its own with cause", "not-robbed", func(s *story) {
+		s.exchange(49, 20).makes("d", 2, 49.5).fault("e", 45, forGood, record.Leaving)
+	}},
 	{"or if a host is left without a seat", "not-robbed", func(s *story) {
 		s.exchange(20, 20).Seats[1].Hosts[1] = "b"
 	}},
