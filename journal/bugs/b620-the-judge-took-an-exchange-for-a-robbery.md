@@ -19,9 +19,11 @@ The two old shelves had no good slot, so the ledger had not seen them. It now no
 A record has one more field. In an older record, an undone ring still counts as a robbery.
 
 ## Tests
-Eight cases in `verdict_test.go`. The promise is still broken if either shelf is new or was made again, if a host is left without a seat, if a third host takes the seat, or if a host of the ring is robbed later.
+Ten cases in `verdict_test.go`. The promise is still broken if either shelf is new or was made again, if a host is left without a seat, if a third host takes the seat, or if a host of the ring is robbed later.
 Seed 55 passes with the same hash, so with the same ring. With a keeper that was altered to exchange two other seats of that group as well, it breaks `not-robbed` for just those two.
 If the keeper is left to undo that exchange, it does so within two seconds, and the judge, which has one `stat` a minute, sees neither.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+A second reader, who wrote none of it, ran seed 55 at be1600a with `exchanged` switched off. It broke `not-robbed` for that exchange alone, in which both hosts kept a seat.
+Three ways of loosening the rule passed all the first eight cases, so two were added: the robbed host's new seat is on a new shelf, and the later shelves come only afterwards. The rule itself was not changed.
+At 28ba705 seed 55 passes without the rule, so only these cases are sure to exercise it.
