@@ -49,6 +49,16 @@ func (p *pool) take(to Peer, since time.Time) *conn {
 	return p.remove(conns[len(conns)-1])
 }
 
+// remoteAddr returns where the connection to a peer that was used last leads, or nil if there is none.
+func (p *pool) remoteAddr(to Peer) net.Addr {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if conns := p.byPeer[to]; len(conns) > 0 {
+		return conns[len(conns)-1].socket.RemoteAddr()
+	}
+	return nil
+}
+
 // put closes outside the lock, which every call needs.
 func (p *pool) put(c *conn) {
 	if surplus := p.keep(c); surplus != nil {

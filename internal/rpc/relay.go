@@ -8,14 +8,20 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
 // relayCall asks a keeper to connect to a node. After the reply, the connection carries that node's bytes.
 // The caller shakes hands with the node itself, so a relay can delay a call, but can neither read nor forge one.
 var relayCall = Call[identity.ID, None]{Path: "/v1/keepers/relay", From: identity.Keeper, Class: Control}
+
+// trustCheckInterval is how long a relayed connection may outlast its caller's key.
+const trustCheckInterval = time.Second
 
 type relayKey struct{}
 
@@ -112,18 +118,33 @@ func (s *Server) Relay(client *Client, find func(identity.ID) (Peer, bool)) {
 			defer reservation.close()
 			ctx = within
 		}
-		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
-		defer cancel()
-		far, err := client.connect(dialing, "tcp", to.Addr)
-		if err != nil {
-			return Errorf(Unavailable, "%v", err)
+		far, err := client.connectFor(ctx, to)
+		if err != nil { // The caller must not learn what else is at that address.
+			return Errorf(Unavailable, "%v is out of reach", to)
 		}
 		defer far.Close()
 		return x.join(ctx, far)
 	})
 }
 
-// join accepts the call, and copies between its caller and far until either hangs up or ctx ends.
+// connectFor makes a connection for another's use, at an address where the peer has shown its key to this client.
+// A peer's own address can name any service that this machine reaches, and the connection will carry any bytes.
+func (c *Client) connectFor(ctx context.Context, to Peer) (net.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	shown := c.idle.remoteAddr(to)
+	if shown == nil {
+		conn, err := c.dial(ctx, to, Peer{}, Control)
+		if err != nil {
+			return nil, err
+		}
+		shown = conn.socket.RemoteAddr()
+		c.idle.put(conn)
+	}
+	return c.connect(ctx, "tcp", shown.String())
+}
+
+// join accepts the call, and copies between its caller and far until either hangs up, ctx ends or the caller's key is removed.
 // It fails only if nothing has been sent.
 func (x *exchange) join(ctx context.Context, far net.Conn) error {
 	x.server.joined.Add(1)
@@ -132,20 +153,24 @@ func (x *exchange) join(ctx context.Context, far net.Conn) error {
 	if err != nil {
 		return err
 	}
-	hangUp := sync.OnceFunc(func() {
-		x.accepted.Close()
-		far.Close()
-	})
-	defer context.AfterFunc(ctx, hangUp)()
+	ctx, hangUp := context.WithCancel(ctx)
+	defer hangUp()
 	var copying sync.WaitGroup
 	defer copying.Wait()
-	defer hangUp()
+	defer far.Close()
+	defer x.accepted.Close()
 	copying.Go(func() {
 		defer hangUp()
 		_, _ = io.Copy(far, buffered) // The caller sees any failure as a broken connection.
 	})
-	if _, err := io.WriteString(near, "HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"); err == nil {
-		_, _ = io.Copy(near, far)
+	copying.Go(func() {
+		defer hangUp()
+		_, _ = io.Copy(near, io.MultiReader(strings.NewReader("HTTP/1.1 200 OK\r\nContent-Length: 0\r\n\r\n"), far))
+	})
+	for pause.For(ctx, trustCheckInterval) {
+		if _, err := x.accepted.identify(x.server.self.Trust(), x.request.TLS); err != nil {
+			break
+		}
 	}
 	return nil
 }

@@ -109,3 +109,29 @@ func TestARelayedCallEndsWhenEitherItsCallerOrItsRelayStops(t *testing.T) {
 		<-ended
 	}
 }
+
+func TestARelayJoinsNobodyToAnAddressWhereThePeerIsNot(t *testing.T) {
+	f := newFixture(t, rpc.ServerOptions{})
+	// This caller is content with the key that is there, and so could as well speak another protocol.
+	relay := f.startRelay(t, rpc.Peer{ID: f.network.Anyone().ID(), Addr: f.Peer.Addr})
+	if _, err := order.Do(rpc.WithRelay(t.Context(), relay.Peer), rpctest.Client(t, f.network.Keeper()), f.Peer, rpc.None{}); err == nil {
+		t.Error("the caller was joined to another service")
+	}
+}
+
+func TestARelayedConnectionEndsWhenItsCallersKeyIsRevoked(t *testing.T) {
+	f := newFixture(t, rpc.ServerOptions{})
+	self, thief := f.network.Keeper(), f.network.Keeper()
+	relay := rpctest.Start(t, self)
+	relay.Server.Relay(rpctest.Client(t, self), func(identity.ID) (rpc.Peer, bool) { return f.Peer, true })
+	order.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, _ rpc.None) (rpc.None, error) {
+		_, err := self.Trust().Revoke(identity.Sign(f.network.Admin, identity.Revocations{Keys: []identity.ID{thief.ID()}}))
+		<-ctx.Done()
+		return rpc.None{}, err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, err := order.Do(rpc.WithRelay(ctx, relay.Peer), rpctest.Client(t, thief), f.Peer, rpc.None{}); err == nil || ctx.Err() != nil {
+		t.Errorf("the call ended with %v", err)
+	}
+}
