@@ -1,8 +1,10 @@
 package keeper_test
 
 import (
+	"context"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -95,6 +97,35 @@ func TestAHostThatAGroupsKeeperCannotReachKeepsItsNewSeat(t *testing.T) {
 		time.Sleep(2 * time.Duration(s.deadline))
 		if !slices.Equal(s.holders(f), holders) {
 			t.Error("an honest host has lost its seat")
+		}
+	})
+}
+
+func TestAHostIsNotBlamedForAProofThatItsRelayHeldUp(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)
+		k := s.addKeeperAt(keeperIP)
+		holders, _, _ := s.awaitIndexed(s.putInGroupOf(k))
+		s.addHost()
+		spare := s.hosts[4]
+		s.moveTo(spare, hostIP)
+		front := s.putFrontOn(spare, k.self)
+		s.awaitGoodHosts()
+		heal := s.cutLink(keeperIP, hostIP)
+		var heldUp atomic.Bool
+		api.Prove.Handle(front.Server, func(ctx context.Context, from rpc.Caller, c api.Challenge) (api.Answer, error) {
+			if from.ID == k.self.ID() && !heldUp.Swap(true) { // To k, this is a relay that is paused as the link comes back.
+				heal()
+				<-ctx.Done()
+			}
+			return api.Prove.Do(ctx, front.client, front.real, c)
+		})
+		time.Sleep(s.deadline.Grace())
+		holders[0].stop()
+		s.must(inTime(time.Now(), heldUp.Load))
+		time.Sleep(s.deadline.Grace() * 3 / 2)
+		if got := s.standing(spare); got != api.Good {
+			t.Errorf("the host is %s", got)
 		}
 	})
 }

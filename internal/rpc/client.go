@@ -151,7 +151,7 @@ func (c *Client) deliver(ctx context.Context, req *request, via Peer) (*response
 	if !req.toRevoked && c.self.Trust().Revoked(req.to.ID) {
 		return nil, identity.ErrRevoked
 	}
-	if via != (Peer{}) {
+	if req.via = via; via != (Peer{}) {
 		conn, err := c.dial(ctx, req.to, via, Control)
 		if err != nil {
 			return nil, err

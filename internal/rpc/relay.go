@@ -31,6 +31,9 @@ func WithRelay(ctx context.Context, via Peer) context.Context {
 	return context.WithValue(ctx, relayKey{}, via)
 }
 
+// ErrRelayed marks the failure of a call that went through a relay, and for which the peer may so not be at fault.
+var ErrRelayed = errors.New("through the relay")
+
 var errRerouted = errors.New("the peer is now called through a relay")
 
 // route delivers a request by the path that is set for its peer. If the peer gets a relay while
@@ -61,7 +64,7 @@ func (c *Client) route(ctx context.Context, req *request) (*response, error) {
 func (c *Client) connectVia(ctx context.Context, via, to Peer) (_ net.Conn, err error) {
 	defer func() {
 		if err != nil {
-			err = fmt.Errorf("relay %v: %v", via, err)
+			err = fmt.Errorf("not joined: %v", err)
 		}
 	}()
 	req := &request{route: relayCall.route(), to: via, meter: newMeter(c.pacer, Control)}

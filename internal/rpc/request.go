@@ -18,6 +18,7 @@ import (
 type request struct {
 	route
 	to    Peer
+	via   Peer // the relay of the latest try, if it had one
 	meter meter
 
 	chunk   []byte
@@ -121,6 +122,9 @@ func (r *request) failure(ctx context.Context, err error) error {
 		if err = ctx.Err(); errors.Is(context.Cause(ctx), errEvicted) {
 			err = errEvicted
 		}
+	}
+	if r.via != (Peer{}) {
+		return fmt.Errorf("call %s on %v, %w %v: %w", r.path, r.to, ErrRelayed, r.via, notEOF(err))
 	}
 	return fmt.Errorf("call %s on %v: %w", r.path, r.to, notEOF(err))
 }

@@ -188,7 +188,7 @@ func (s *Service) orderFailed(ctx context.Context, mv *move, err error) error {
 	switch {
 	case (rpc.CodeOf(err) == rpc.Busy || occupied) && !mv.Resumed:
 		return err
-	case mv.inPlace() && !refused && !s.answersPing(ctx, mv.to):
+	case mv.inPlace() && !refused && !s.hostStalled(ctx, mv.to, err):
 		return errCancelled // This keeper's network may be at fault, and blame would cost the holder its seat.
 	}
 	return fmt.Errorf("%w: %v", errAbandoned, err)
@@ -291,7 +291,7 @@ func (s *Service) prove(ctx context.Context, mv *move, rec *group.Record, holes 
 	if a, err := s.Challenger.Ask(proving, s.Client, q); err != nil || a.Outcome() != judge.Passed {
 		if a.Slots == judge.Lied { // Audits reach only seated hosts, so record its offences here.
 			err = s.audit.RecordOffence(ctx, mv.to, judge.Lie, shelf.Group)
-		} else if proving.Err() != nil && s.answersPing(ctx, mv.to) {
+		} else if proving.Err() != nil && s.hostStalled(ctx, mv.to, err) {
 			_ = s.audit.RecordOffence(ctx, mv.to, judge.Stall, shelf.Group)
 		}
 		return built, fmt.Errorf("%w: its first proof was %v (%v)", errAbandoned, a.Outcome(), err)
@@ -316,10 +316,10 @@ func (s *Service) checkServes(ctx context.Context, mv *move, places group.List) 
 	return nil
 }
 
-// answersPing tells a host that stalls from a host that only this keeper cannot reach. The view cannot
-// tell, since it may come from another keeper's pings.
-func (s *Service) answersPing(ctx context.Context, h catalog.Host) bool {
-	if !s.View().Host(h.Num).Reachable() {
+// hostStalled reports whether a call failed because of its host, and not of a relay or of this keeper's link to it.
+// The view cannot tell, since it may come from another keeper's pings.
+func (s *Service) hostStalled(ctx context.Context, h catalog.Host, failure error) bool {
+	if errors.Is(failure, rpc.ErrRelayed) || !s.View().Host(h.Num).Reachable() {
 		return false
 	}
 	_, err := node.Ask(ctx, s.Node, s.Deadline.ShortCallTimeout(), api.LinkTest, h.Peer, api.LinkTestPing())
