@@ -1,0 +1,27 @@
+# B662: a keeper that could call no other kept its groups, and did not repair them
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the fix of [B561](b561-a-keeper-that-could-not-be-called-kept-its-hosts.md), on real processes. One keeper of three could not connect to the two others, but for etcd. They could call it, and it reached every host.
+A holder died. In two runs, 1 and 6 of 18 files were still short of a slot after two deadlines (P4, P50).
+
+## Cause
+It heard no gossip, so it knew of no room on the other keepers' hosts. It had no keeper to relay through. And it was still asked for gossip, so it took itself for fit.
+
+## Fix
+A keeper that hears none of two or more working keepers gives up its work, two graces after it last heard one (`fitness/uncalled.go`). `status` says why.
+If the fault is the others', they give up theirs after one grace, and this keeper goes on. With just two keepers, the other one gives up its work, as before.
+
+## Cost
+Repair of such a keeper's groups can wait for two graces.
+
+The others do not give up their work if they are of the previous release, or if this keeper has no host that answers. So if the ports of all the others are closed, the one that can be called may then be the one that rests.
+It could use none of their hosts before either. Its warning is true, and the runbook names both causes.
+
+## Tests
+`TestAKeeperThatCanCallNoOtherLeavesItsWorkToThem` in `internal/keeper` fails without the fix. `TestAKeeperDoesNotLeaveItsWorkToTwoThatCannotBeCalled` is for the opposite mistake.
+On real processes with the same cut, the loss was repaired in 12 and 15 s, of a deadline of 60.
+
+## Attacked
+By nobody but its author.
