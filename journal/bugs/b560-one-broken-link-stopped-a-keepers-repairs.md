@@ -35,5 +35,19 @@ On real processes with the same cut, all 12 files were repaired, none of 24 new 
 At first a call that was already waiting was left to fail. `host leave` then did not end in two runs of two, since a late move of a leaving host's shelf is not tried again for hours.
 
 ## Attacked
-Only by its author, on real processes. Three of twelve hosts kept changing which two keepers of three they dropped, while files were stored, a holder died, and then a keeper and another holder.
+First by its author, on real processes. Three of twelve hosts kept changing which two keepers of three they dropped, while files were stored, a holder died, and then a keeper and another holder.
 Every store was taken, both losses were repaired within the deadline, and no keeper gave up its work. No host ran changed code.
+
+Then by a tester, on real processes, who found two faults in it. Both are fixed: a stolen key could use a relay to reach any service ([B660](b660-a-relay-joined-a-stolen-key-to-any-service.md)),
+and a paused relay could earn a host a stall ([B661](b661-a-host-was-blamed-for-a-paused-relay.md)). These held:
+
+- A link that refuses at once, in place of one that drops: a repair, `host leave`, 12 stores and 25 new seats, once each.
+- A relay that is paused in the middle of repairs. Calls that are in it wait out their timeouts, and their moves are made again. In five runs the loss was repaired 8 to 24 s after the pause, of a deadline of 60.
+- Six hosts paused in turn for half a grace, under stores. None got a relay or lost a seat.
+- 460 stores in a minute with three links cut. No keeper's descriptors grew past 81, and the direct paths were taken again once mended.
+- One keeper and three hosts of the previous release. That keeper relays nothing, but can be called through a relay.
+
+By reading only: a relay can neither forge nor replay a call, and a call that is sent again was already allowed to arrive twice.
+
+The fix also cures what a tester of the core found in the previous release: with one broken link between two keepers of three, one of them tried no move at all, since it heard nothing of the other's hosts.
+That showed in 4 of 5 runs, and in 1 of 3 later ones. With the fix it showed in none of 8, four with all ports cut and four with only gossip's, and nor did the false warning of overdue proofs that went with it.

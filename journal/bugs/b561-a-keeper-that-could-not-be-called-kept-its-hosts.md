@@ -26,4 +26,11 @@ The rule cannot tell who is at fault if keepers have sessions and are split into
 `TestAKeeperDoesNotLeaveItsWorkToOneThatCanMakeNoCalls` is for the opposite mistake. On real processes, all hosts were `good` in both first cases, losses were repaired in 7 and 8 s, and `host leave` ended.
 
 ## Attacked
-By nobody but its author.
+By a tester, on real processes. The fix left out the opposite fault, a keeper that can be called and can call no other ([B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md)).
+
+One keeper's port was closed, another keeper was killed once it rested, and then a holder. The last keeper repaired the loss, and the first took its work back when its port was opened.
+
+With all three keepers cut off from each other but for etcd, one gave up its work and the other two went on, which is the limit above. They did not all rest.
+That one run repaired its loss, but two keepers that cannot hear each other need not.
+
+In a test on simulated time, two keepers with closed ports kept their work in one run of five, with four hosts. By the code, that is when the only keeper that can be called has no host, so that none is heard to reach one.
