@@ -237,3 +237,6 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B630](b630-true-file-beyond-a-lowered-shelf-size.md) | `purge --absent` struck out readable files after the shelf size had been lowered | **partly fixed** |
 | [B650](b650-a-small-quota-kept-other-operators-out.md) | an operator with a small quota could keep the others out of an empty swarm | fixed |
 | [B651](b651-unused-tickets-keep-other-operators-out.md) | an operator with no quota can keep the others out with stores that it does not finish | **open** |
+| [B660](b660-a-relay-joined-a-stolen-key-to-any-service.md) | a relay joined a stolen keeper's key to any service, and went on after the key's removal | fixed |
+| [B661](b661-a-host-was-blamed-for-a-paused-relay.md) | a host was blamed for a paused relay | fixed |
+| [B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md) | a keeper that could call no other kept its groups, and did not repair them | fixed |
