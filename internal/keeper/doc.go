@@ -17,9 +17,9 @@
 //	probe      has others ping a host, or read from it
 //	trust      the signed set of keepers, and revoked keys
 //	groups     packing lists, labels and sources
-//	relay      calls a node through another keeper, when this one cannot reach it
 //	load       how much work to start
 //	fitness    gives up the work that this keeper cannot do
+//	relay      calls a node through another keeper, when this one cannot reach it
 //
 // They share a node (settings, client, catalog, view and tasks). Their rules are in
 // packages that do no I/O: seats, judge, placement and repair/planner.
