@@ -82,19 +82,42 @@ func TestAHostThatCannotSaveItsFlagsStartsWithThem(t *testing.T) {
 	admin, dir := filepath.Join(root, "network"), filepath.Join(root, "host")
 	want(t, done, "init", "--dir", admin, loopback(port))
 	stop := start(t, "host", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--space", "2GB")
-	awaitSavedSpace := func(space unit.Size) {
-		before(t, time.Now().Add(waitLimit), func() error {
-			if saved, err := config.LoadHost(dir); err != nil || saved.Space != space {
-				return fmt.Errorf("the saved limit is %v (%v)", saved.Space, err)
-			}
-			return nil
-		})
-	}
-	awaitSavedSpace(2e9)
+	awaitSavedSpace(t, dir, 2e9)
 	stop()
+	lowerSpaceWhileWritesFail(t, dir, "host listening")
+}
 
+// The next start writes the folder's settings over those of its hosts, so it is not enough that they save their own.
+func TestAFolderOfHostsSavesItsFlagsOnceItCan(t *testing.T) {
+	t.Parallel()
+	root, port := t.TempDir(), freePorts(4)
+	admin, dir := filepath.Join(root, "network"), filepath.Join(root, "hosts")
+	want(t, done, "init", "--dir", admin, loopback(port))
+	stop := start(t, "host", dir, "--join", filepath.Join(admin, "invitation.txt"), "--listen", loopback(port+3), "--count", "1")
+	before(t, time.Now().Add(waitLimit), func() error {
+		_, err := config.LoadKey(config.NthDir(dir, 0))
+		return err
+	})
+	stop()
+	lowerSpaceWhileWritesFail(t, dir, "host started")
+}
+
+func awaitSavedSpace(t *testing.T, dir string, space unit.Size) {
+	t.Helper()
+	before(t, time.Now().Add(waitLimit), func() error {
+		if saved, err := config.LoadHost(dir); err != nil || saved.Space != space {
+			return fmt.Errorf("the saved limit is %v (%v)", saved.Space, err)
+		}
+		return nil
+	})
+}
+
+// lowerSpaceWhileWritesFail wants the command to log that it has started, and to save the new limit once it can write again.
+func lowerSpaceWhileWritesFail(t *testing.T, dir, started string) {
+	t.Helper()
 	log, host := new(lockedText), exec.CommandContext(t.Context(), "sh", "-c", `ulimit -S -f 0 && exec "$@"`, "sh", holdfast, "host", "--dir", dir, "--space", "1GB")
 	host.Stderr = log
+	host.Cancel = func() error { return host.Process.Signal(unix.SIGTERM) } // so that it waits for its own hosts
 	check(t, host.Start())
 	t.Cleanup(func() {
 		if host.Wait(); t.Failed() {
@@ -102,10 +125,10 @@ func TestAHostThatCannotSaveItsFlagsStartsWithThem(t *testing.T) {
 		}
 	})
 	log.await(t, "cannot save the flags")
-	log.await(t, "host listening")
+	log.await(t, started)
 
 	var usual unix.Rlimit
 	check(t, unix.Getrlimit(unix.RLIMIT_FSIZE, &usual))
 	check(t, unix.Prlimit(host.Process.Pid, unix.RLIMIT_FSIZE, &usual, nil))
-	awaitSavedSpace(1e9)
+	awaitSavedSpace(t, dir, 1e9)
 }

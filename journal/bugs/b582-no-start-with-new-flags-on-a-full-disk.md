@@ -19,4 +19,5 @@ Until they are saved, `host status` shows the old limit, and a start without the
 `TestAHostThatCannotSaveItsFlagsStartsWithThem` in `e2e`. On real processes a host now starts on a full tmpfs and hands over its surplus. It also starts on a read-only ext4, and with `--count` on a full disk.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who wrote none of the fix, on real processes. A single host started on a full disk with a higher `--space`, and with `--space 0`. It saved the higher one once there was room, and kept it through a restart.
+A folder with `--count` started too, but lost the flag at its next start: [B680](b680-flags-of-a-count-never-saved.md).

@@ -165,11 +165,9 @@ func runHost(ctx context.Context, dir string, settings config.Host, log *slog.Lo
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	beside.Go(func() { locator.Run(ctx) })
-	beside.Go(func() {
-		for !saved && pause.For(ctx, saveRetry) {
-			saved = settings.Save(dir) == nil
-		}
-	})
+	if !saved {
+		beside.Go(func() { saveHostLater(ctx, dir, settings) })
+	}
 	beside.Go(func() {
 		if err := folder.Serve(ctx, h.Status); err != nil {
 			log.Warn("this disk cannot hold a socket, so `holdfast host status` will take the host to be stopped", "error", err)
@@ -192,6 +190,12 @@ func saveHost(dir string, settings config.Host, log *slog.Logger) (saved bool, _
 	}
 	log.Warn("cannot save the flags, so give them again at the next start", "error", err)
 	return false, nil
+}
+
+// saveHostLater tries to save a host's settings until it can, or ctx ends.
+func saveHostLater(ctx context.Context, dir string, settings config.Host) {
+	for pause.For(ctx, saveRetry) && settings.Save(dir) != nil {
+	}
 }
 
 // hostKey returns the folder's key, which it makes on the first start.
@@ -222,8 +226,16 @@ func hostKey(dir string, network identity.Network) (*identity.Self, error) {
 
 // runHosts runs a process for each of a folder's hosts, for as long as any is left.
 func runHosts(ctx context.Context, dir string, settings config.Host, log *slog.Logger) error {
-	if _, err := saveHost(dir, settings, log); err != nil {
+	saved, err := saveHost(dir, settings, log)
+	if err != nil {
 		return err
+	}
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	if !saved { // The next start writes the folder's settings over those of its hosts.
+		beside.Go(func() { saveHostLater(ctx, dir, settings) })
 	}
 	hosts := fleet.New(log)
 	defer hosts.Stop()
