@@ -31,6 +31,11 @@ None.
 ## Tests
 Expected failure: `TestWhatAFailedStoreLeftCanBePurgedAfterALostCatalog`, in `internal/keeper`. `TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway` there has the histories that a fix must not get wrong.
 
+## Attacked
+The runbook's steps were followed by a tester who did not write them, on real processes. The host also had one of the last k slots of an acknowledged file, whose other hosts were off. `host leave` named both shelves, and the steps said to move all that it names.
+That ended the second file's warning too, `get` called it `not_found`, and the host was told that its folder could be deleted. When another of its hosts came back, the file could not be read until the shelf was moved back.
+The runbook now says to move only the shelves of the file that the operators were asked about, and out of the host's folder. With only that shelf moved, the other file kept its warning, and was read once its host was back.
+
 ## Known issue
 If an interrupted `put` has left a slot on a host, and the catalog is lost or restored before a `purge`, that slot can no longer be purged: it looks like the last slot of an acknowledged file. `status` warns of it,
 its host cannot finish `host leave`, and a removed keeper's key may not be revocable. Store the file again. If nobody has it, the host's owner can move that shelf's file out of the folder, as the runbook says.
