@@ -19,4 +19,5 @@ None.
 `TestLeavingOnAReadOnlyDiskIsNotBlamedOnTheUser` in `cli`. On real processes, with a read-only ext4, the steps that the error names ended with "safe to switch off", and every file was whole.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who wrote none of the fix, on real processes. On a read-only ext4 the advice was given whether the host was running or not, and also for `--cancel`.
+After a copy by `tar`, the host left, and every file was whole. On a full disk the request was written, and could be cancelled.

@@ -21,4 +21,7 @@ If those are still too much, the host gives up seats as before, and is over its 
 `TestACopyThatFilledTheHolesIsMadeSparseAgain` in `shelf`, and `TestWhatTheOwnerIsTold` in `volunteer`. On real processes the copied folder was back at its old size at once, and kept its seats.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who wrote none of the fix, on real processes. A filled copy of ten shelves, with files of zeros among their slots, was started over its limit on ext4 with blocks of 4 and 1 KiB, on ext2, and on a full and a read-only disk.
+It was also started with punching refused, with every second read failing or ending early, and with kills between punches. Each shelf was then compared with the original. Wherever they were compared page by page, no byte of a slot had changed, and no page had become zeros.
+The host rewrote some heads and log pages, as it does after failed reads with no limit too. In one early run, which compared only whole files, they differed with no fault at all. Repeats did not show why; a scrub's second copy of a log page would do it.
+The folder was back at its old size wherever the disk allowed, and every file was read afterwards. FAT, macOS, Windows and a true power cut were not tried.
