@@ -34,7 +34,7 @@ By a tester who wrote none of the fix, on real processes. A host was killed in 1
 In about half, it ran the previous release before the kill or after it. No good page was lost, and every slot healed.
 On a nearly full disk the fix needed more room than the previous release: [B590](b590-a-repair-in-place-counts-its-pages-twice.md), now fixed.
 
-Seen in the code, and not run: a repair that will not fit now takes its room in steps, so old trash that is not needed gives way to it in vain. Lying helpers and unreadable pages were not tried on real processes.
+A repair that will not fit now takes its room in steps, so old trash that is not needed gives way to it in vain: [B641](b641-trash-gives-way-to-a-repair-that-cannot-fit.md). Lying helpers and unreadable pages were not tried on real processes.
 
 ## Known issue
 To repair a damaged slot in place, a host needs free room for the damaged part, or twice that if the part is missing. A full host has 4 MiB for it, or an eighth of its `--space` if that is less.

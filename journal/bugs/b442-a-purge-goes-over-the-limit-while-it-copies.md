@@ -30,4 +30,4 @@ By a tester who wrote none of the fix, on real processes, with a slot of 15 MiB 
 Its disk was filled 31 times, which stopped the move in 9. The slot came back whole every time, and the folder had at most 17 MiB when it was cut short.
 A purge that was cut short and done again by the previous release could not be undone: [B591](b591-untrash-drops-half-of-a-slot-purged-twice.md), now fixed.
 
-Seen in the code, and not run: a file that is past its first day may give way to an upload while `untrash` is moving its slot, which then stays half moved.
+A file that was past its first day gave way to an upload while `untrash` was moving its slot: [B640](b640-trash-gave-way-while-untrash-moved-it.md), now fixed.

@@ -20,4 +20,5 @@ None.
 `TestARepairNeedsNoMoreOfTheDiskThanItWrites` in `host/shelf`. On real processes, the case that showed the bug healed at once.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who wrote none of the fix, on real processes, while small files were being stored. With 18 MiB of a slot overwritten, it healed with 21 and 22 MiB free, and with that part cut off, with 40.
+With 12 and 30 MiB free it did not, left no `.repair` file, and healed once there was room. The try with 12 MiB left only 8 KiB of the disk free for a moment. Two repairs at once were not tried.

@@ -21,4 +21,5 @@ The copy stays in the trash until the shelf is synced. If the two make no whole 
 `TestASlotThatWasPurgedInTwoPartsComesBackWhole` in `host/shelf`, with the files in either order. On real processes, the case that showed the bug brought the slot back whole.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who wrote none of the fix, on real processes. A whole copy completed a slot with a page of zeros, but was deleted if that page had wrong bytes: [B643](b643-untrash-deleted-a-whole-copy.md), now fixed.
+Seen in the code, and not run: of a slot in three parts, which takes two downgrades, the second part is deleted, since two parts make no whole slot.

@@ -2,8 +2,11 @@ package shelf
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -64,4 +67,22 @@ func TestARepairNeedsNoMoreOfTheDiskThanItWrites(t *testing.T) {
 	fsys.SetCapacity(fsys.Used() + 2*hole + 2*roomStep)
 	r.want(nil, r.restore(s))
 	r.wantSlots(0)
+}
+
+func TestARepairThatCannotFitLeavesTheTrash(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fsys := disktest.New()
+		r := newRig(t, fsys, Options{}, 4<<20).putAll().prove(0)
+		r.another(500_000).putAll().drop(1)
+		r = r.restart(fsys, Options{Space: fsys.Used() * 5 / 4})
+		time.Sleep(2 * day)
+		s := r.Slots[0]
+		must(r.shelf.file.WriteAt(bytes.Repeat([]byte{1}, int(spanOf(s.Place))), SlotsAt+s.Offset))
+		r.want(ErrFull, r.restore(s))
+		var err error
+		if len(r.store.InTrash()) == 0 {
+			err = errors.New("the trash gave way to a repair that failed")
+		}
+		knownbug.Shows(t, "B641", err)
+	})
 }

@@ -1,6 +1,7 @@
 package shelf
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -99,6 +100,7 @@ func (s *Store) unpurge(purged *trashed) (restored bool, err error) {
 		return false, err
 	}
 	defer sh.Close()
+	defer purged.beginMove()()
 	f, err := s.space.trash.openFile(purged)
 	if disk.IsMissing(err) {
 		return false, nil
@@ -183,38 +185,39 @@ func (w *writer) copyIn(from io.ReaderAt, at int64) (err error) {
 	return copyReadable(w, w.at(), from, at, page)
 }
 
-// mergeIn completes a damaged slot from its copy, if the two make a whole one. A purge that was cut short,
+// mergeIn repairs a damaged slot from its copy, if that is whole, or the two make a whole one. A purge that was cut short,
 // and done again by a release that knows no files in transit, leaves a part of the slot in each of two files.
 func (w *writer) mergeIn(from disk.File, at int64) error {
 	s := w.shelf
 	if err := s.slotsIn(s.file).verify(w.place); !IsLoss(err) {
 		return err
 	}
-	both := &patch{file: overlay{File: from, shelf: s.file, shift: at - w.at()}}
-	if err := s.slotsIn(both).verify(w.place); IsLoss(err) {
-		return nil
-	} else if err != nil {
-		return err
-	} else if err := s.copyOver(w, both); err != nil {
-		return err
+	for _, under := range []io.ReaderAt{bytes.NewReader(nil), s.file} {
+		merged := &patch{file: overlay{File: from, under: under, shift: at - w.at()}}
+		if err := s.slotsIn(merged).verify(w.place); IsLoss(err) {
+			continue
+		} else if err != nil {
+			return err
+		} else if err := s.copyOver(w, merged); err != nil {
+			return err
+		}
+		holding(&s.order, func() { s.note(w.place.Offset, nil) })
+		break
 	}
-	s.order.Lock()
-	defer s.order.Unlock()
-	s.note(w.place.Offset, nil)
 	return nil
 }
 
-// overlay is a purged slot, read at its position on the shelf. Where it has zeros, the shelf's bytes show.
+// overlay is a purged slot, read at its position on the shelf. Where it has zeros, the bytes under it show.
 type overlay struct {
 	disk.File
-	shelf io.ReaderAt
+	under io.ReaderAt
 	shift int64 // from a position on the shelf to one in the file
 }
 
 func (o overlay) ReadAt(b []byte, at int64) (int, error) {
 	over := make([]byte, len(b))
 	clear(b)
-	if _, err := o.shelf.ReadAt(b, at); err != nil && !IsLoss(err) {
+	if _, err := o.under.ReadAt(b, at); err != nil && !IsLoss(err) {
 		return 0, err
 	} else if _, err := o.File.ReadAt(over, at+o.shift); err != nil && !IsLoss(err) {
 		return 0, err

@@ -1,8 +1,10 @@
 package shelf
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -178,4 +180,37 @@ func TestASlotThatWasPurgedInTwoPartsComesBackWhole(t *testing.T) {
 		r.wantSlots(0, 1)
 		wantFiles(t, fsys, 1)
 	}
+}
+
+// B640: the file gave way, and left half of the slot on the shelf.
+func TestAPurgedSlotKeepsItsRoomWhileItIsMovedBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, fsys, _, unlisted := newNearlyFull(t, 900_000)
+		r.want(nil, r.shelf.Purge(unlisted, r.shelf.PurgeNonce(unlisted)))
+		time.Sleep(2 * day)
+		var upload sync.Once
+		fsys.SetHook(func(op disktest.Op) error {
+			if op == disktest.Write && len(r.store.space.trash.inTransit()) > 0 {
+				upload.Do(func() {
+					_, err := r.store.space.reserve(300_000, forUploads)
+					r.want(ErrFull, err)
+				})
+			}
+			return nil
+		})
+		must(r.store.Untrash())
+		upload.Do(func() { t.Error("the slot was never in transit") })
+		r.wantSlots(0, 1)
+	})
+}
+
+// B643: the shelf's wrong bytes showed through the copy's zeros, and the copy was deleted.
+func TestAWholePurgedCopyReplacesASlotWithWrongBytes(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 300_000).putAll().prove(0, 1)
+	must(r.shelf.trashSlots(r.List(1))) // A crash ends the purge here.
+	must(r.shelf.file.WriteAt(bytes.Repeat([]byte{1}, 8*page), r.bodyAt(1)))
+	must(r.store.Untrash())
+	r.wantSlots(0, 1)
+	wantFiles(t, fsys, 1)
 }

@@ -84,6 +84,7 @@ func (s *Store) settleAll() (err error) {
 // The caller holds s.store.transit and s.order.
 func (s *Shelf) settle(purged *trashed) error {
 	trash := s.store.space.trash
+	defer purged.beginMove()()
 	f, err := trash.openFile(purged)
 	if disk.IsMissing(err) {
 		return trash.remove(purged)

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/format/group"
@@ -164,6 +165,7 @@ type trashed struct {
 	since  time.Time // when it would have been dropped, had the host run ever since
 	name   string
 	saved  time.Duration // the age in its name
+	moving atomic.Bool   // Its slots are being copied to or from their shelf. To remove it would leave one half moved.
 }
 
 func trashName(id group.ShelfID, age time.Duration, suffix string) string {
@@ -176,6 +178,12 @@ func isTrashName(name string) bool {
 }
 
 func (f *trashed) isShelf(id group.ShelfID) bool { return f.id == id && !f.purged }
+
+// beginMove keeps a file from giving up its room until end is called. The caller holds the store's transit lock.
+func (f *trashed) beginMove() (end func()) {
+	f.moving.Store(true)
+	return func() { f.moving.Store(false) }
+}
 
 func (t *trash) isNeeded(f *trashed) bool { return !f.purged && t.needed(f.id) }
 
@@ -297,14 +305,14 @@ func (t *trash) giveWay(age time.Duration) (size int64, removed bool) {
 	return t.removeOldest(age, true)
 }
 
-// removeOldest removes the oldest file that has reached an age, is not needed, and can be removed.
+// removeOldest removes the oldest file that has reached an age, is neither needed nor moving, and can be removed.
 func (t *trash) removeOldest(age time.Duration, evenUseful bool) (size int64, removed bool) {
 	t.changing.Lock()
 	defer t.changing.Unlock()
 	for _, f := range t.oldestFirst() {
 		if time.Since(f.since) < age {
 			break
-		} else if t.isNeeded(f) || !evenUseful && !f.purged && t.useful(f.id) {
+		} else if t.isNeeded(f) || f.moving.Load() || !evenUseful && !f.purged && t.useful(f.id) {
 			continue
 		} else if err := t.fs.Remove(f.name); err == nil || disk.IsMissing(err) {
 			t.forget(f)
@@ -345,7 +353,7 @@ func (t *trash) day() time.Duration { return t.deadline().Day() }
 // trashTotals sums up the trash.
 type trashTotals struct {
 	bytes       int64
-	reclaimable int64 // those of the bytes that are past their first day, and not needed
+	reclaimable int64 // those of the bytes that are past their first day, and neither needed nor moving
 	recent      int   // the shelves that are in their first day
 	overstayed  int   // the files that are past it, and needed
 }
@@ -361,7 +369,7 @@ func (t *trash) totals() (sum trashTotals) {
 			}
 		} else if t.isNeeded(f) {
 			sum.overstayed++
-		} else {
+		} else if !f.moving.Load() {
 			sum.reclaimable += f.size
 		}
 	}

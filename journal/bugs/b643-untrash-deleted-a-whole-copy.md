@@ -1,0 +1,22 @@
+# B643: `untrash` deleted the whole copy of a damaged slot
+
+Status: fixed.
+
+## How it showed
+Found on real processes by a tester of B591's fix. A host was killed after it had copied a slot to the trash, and before it had freed the slot. One page of the slot on the shelf was then overwritten.
+After `untrash` the slot was still damaged, and the trash was empty. With the page zeroed instead, it came back whole.
+
+## Cause
+The copy was only tried laid over the shelf, whose bytes show wherever the copy has a zero. One byte in 256 of a whole copy is a zero, so wrong bytes showed through, and the copy was taken to be useless.
+
+## Fix
+The copy is first tried alone (`mergeIn` in `shelf/purged.go`).
+
+## Cost
+`untrash` may read the copy of a damaged slot once more.
+
+## Tests
+`TestAWholePurgedCopyReplacesASlotWithWrongBytes` in `host/shelf`. On real processes, the case that showed the bug brought the slot back whole.
+
+## Attacked
+Not yet, by anyone who did not write it.
