@@ -55,7 +55,7 @@ func newHostLeave() *cobra.Command {
 Keep the host running meanwhile. It goes on leaving if this command is interrupted
 or the machine restarts, until --cancel. For a reboot, there is no need to leave.
 If some shelves cannot be handed over, it names them and fails. It also fails once
-nothing has changed for --timeout, and the host then goes on leaving.`,
+there has been no progress for --timeout, and the host then goes on leaving.`,
 		Example: `  holdfast host leave --dir holdfast
   holdfast host leave --dir holdfast --cancel`,
 		Args: cobra.NoArgs,
@@ -110,7 +110,7 @@ func adviseOnWrite(err error) error {
 // awaitLeaving tells of each change, until the host is safe to switch off.
 func awaitLeaving(cmd *cobra.Command, folder volunteer.Folder, timeout time.Duration) error {
 	var told []string
-	changed := time.Now()
+	var watch volunteer.Watch
 	for pause := 250 * time.Millisecond; ; pause = min(pause*5/4, 10*time.Second) {
 		report, err := folder.Report(cmd.Context())
 		switch {
@@ -124,9 +124,7 @@ func awaitLeaving(cmd *cobra.Command, folder volunteer.Folder, timeout time.Dura
 			return errors.New(report.Progress())
 		case !report.Leaving:
 			return errors.New("the leaving was cancelled, so keep the host running")
-		case !slices.Contains(told, report.Progress()):
-			changed = time.Now()
-		case time.Since(changed) > timeout:
+		case watch.Stalled(time.Now(), report) > timeout:
 			return fmt.Errorf("no progress for %v, so ask the network's admin. The host is still leaving. %s", timeout, report.Progress())
 		}
 		lines := []string{report.Progress()}

@@ -1,0 +1,22 @@
+# B642: `host leave` outlasted its `--timeout` while keepers came and went
+
+Status: fixed.
+
+## How it showed
+A tester saw `host leave --timeout 40s` run for over 200 s, once, at a deadline of 5 s. Another found a way to repeat that on real processes: no host could take the shelf, and the only keeper was stopped for 11 s in every 22.
+`--timeout 25s` was still waiting after 97 s. With the keeper left running, it failed after 28. Whether the first sighting had this cause is not known.
+
+## Cause
+Any change in the line that the command prints counted as progress. That line also changes when no keeper answers, or the keepers are unsure, and again when they are back.
+
+## Fix
+Progress is a count of seats, needed shelves and shelves held that has not been seen before (`volunteer.Watch`).
+
+## Cost
+None. The command still notices its timeout only at its next look, which can be 10 s later, or 20 if no keeper answers.
+
+## Tests
+`TestKeepersThatComeAndGoAreNoProgress` in `app/volunteer`, which tests the new rule alone. On real processes, the case that showed the bug failed after 28 s.
+
+## Attacked
+Not yet, by anyone who did not write it.
