@@ -104,29 +104,43 @@ func (s *Service) slotsOf(ctx context.Context, v *view.View, c copyOf) (slots []
 	return slots, fileState(code, counts[view.Held], counts[view.Lost])
 }
 
-// slotStates returns the states of a copy's slots. A shelf is lost as a whole when any of its slots fails, so
-// before a file is called lost its slots on such shelves are challenged. One that passes is only suspect.
+// slotStates returns the states of a copy's slots. Before a file is called lost or unavailable, the slots
+// that may be better than they seem are challenged.
 func (s *Service) slotStates(ctx context.Context, v *view.View, c copyOf) []string {
 	states := make([]string, len(c.record.Seats))
 	for i := range states {
 		states[i] = v.SlotState(c.record, i, c.place.Offset)
 	}
-	if c.state(v) != api.FileLost {
+	file := c.state(v)
+	if file != api.FileLost && file != api.FileUnavailable {
 		return states
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.QuickCallTimeout())
 	defer cancel()
 	task.Each(len(states), func(i int) {
-		holder := v.Host(c.record.Seats[i].Host)
-		if states[i] != view.Lost || !holder.Reachable() || seats.Lacks(c.record, i, c.place.Offset) {
+		better := c.stateIfProved(v, i, file)
+		if better == states[i] {
 			return
 		}
-		q := challenge.NewQuestion(holder.Record.Peer, group.ShelfID{Group: c.record.ID, Index: i}, group.List{c.place})
+		q := challenge.NewQuestion(v.Host(c.record.Seats[i].Host).Record.Peer, group.ShelfID{Group: c.record.ID, Index: i}, group.List{c.place})
 		if a, err := s.Challenger.Ask(ctx, s.Client, q); err == nil && a.Slots == judge.Passed {
-			states[i] = view.Suspect
+			states[i] = better
 		}
 	})
 	return states
+}
+
+// stateIfProved returns the state that a slot would have if it passed a challenge now. A shelf is lost as a whole when any of its
+// slots fails, so a slot there is then only suspect. A silence that no prober has confirmed may be the fault of the host's keeper.
+func (c copyOf) stateIfProved(v *view.View, index int, file string) string {
+	state, holder := v.SlotState(c.record, index, c.place.Offset), v.Host(c.record.Seats[index].Host)
+	switch {
+	case file == api.FileLost && state == view.Lost && holder.Reachable() && !seats.Lacks(c.record, index, c.place.Offset):
+		return view.Suspect
+	case file == api.FileUnavailable && state == view.Suspect && !holder.Status.Missed && !seats.InDoubt(c.record, index):
+		return view.Held
+	}
+	return state
 }
 
 // provedSince returns the earliest that a slot's last proof can have been, for when

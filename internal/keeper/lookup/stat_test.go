@@ -2,12 +2,16 @@ package lookup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/settings"
+	"github.com/ferrowood/holdfast/internal/host/shelf/shelftest"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -81,6 +85,44 @@ func TestASlotWhoseProofIsOverdueIsNotHeld(t *testing.T) {
 			t.Errorf("a deadline later, with no proof, it is %s", state)
 		}
 	})
+}
+
+// B645: a host that only its keeper could not reach made its slot suspect, and so the file unavailable.
+func TestAFileIsNotUnavailableForSilencesThatNobodyConfirms(t *testing.T) {
+	for _, confirmed := range []bool{false, true} {
+		simtest.RunNamed(t, fmt.Sprint("confirmed: ", confirmed), func(t *testing.T) {
+			c := keepertest.NewStray(t)
+			if report := statWhileSilent(t, c, confirmed); (report.Slots[shelftest.Index].State == view.Held) == confirmed {
+				t.Errorf("a slot that can be proved is %s", report.Slots[shelftest.Index].State)
+			}
+		})
+	}
+}
+
+// It should leave the answer to a keeper that can reach the hosts.
+func TestAKeeperThatIsCutOffCallsNoFileUnavailable(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		c := keepertest.NewStray(t)
+		c.Proves(c.Server, func([][]byte) error { return rpc.Errorf(rpc.Unavailable, "no route to the host") })
+		var err error
+		if statWhileSilent(t, c, false).State == api.FileUnavailable {
+			err = errors.New("it took its own word for the hosts' silence")
+		}
+		knownbug.Shows(t, "B645", err)
+	})
+}
+
+// statWhileSilent reports on a file of which no holder answers its keeper's pings.
+func statWhileSilent(t *testing.T, c *keepertest.Claim, confirmed bool) api.FileReport {
+	k := serviceOn(c.Swarm)
+	rec, _ := k.Catalog.Group(c.Rec.ID)
+	for _, seat := range rec.Seats {
+		c.Members.MonitorOf(seat.Host).Publish(func(p *view.Status) { p.Standing, p.Missed = api.Silent, confirmed })
+	}
+	c.Recount()
+	var report api.FileReport
+	report.Slots, report.State = k.slotsOf(t.Context(), k.View(), copyOf{rec, c.Shelf.Slots[0].Place})
+	return report
 }
 
 func TestAProofIsDatedByTheClockAsItIsNow(t *testing.T) {
