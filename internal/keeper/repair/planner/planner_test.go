@@ -182,6 +182,26 @@ func TestAStormPaysForKBlocksOnlyUntilThereAreDHelpers(t *testing.T) {
 	}
 }
 
+// B644: a shelf that waited for the grace counted as a helper to come, so the group's other seats waited too.
+func TestAGroupAtKSlotsWaitsForNoHelpers(t *testing.T) {
+	w := newWorld(100, 1)
+	w.groups[group.ID{}].Code, _ = erasure.NewCode(erasure.Regenerating, 8, 24)
+	w.storm = true
+	for num := 1; num <= 16; num++ {
+		w.hosts[num].Member, w.hosts[num].Reachable = false, false
+	}
+	built := 0
+	for moves := w.dispatch(); len(moves) > 0; moves = w.dispatch() {
+		for _, mv := range moves {
+			w.Release(w.now, mv, 0) // It waits for its seat.
+			built++
+		}
+	}
+	if built != 16 {
+		t.Errorf("%d shelves of 16 were rebuilt", built)
+	}
+}
+
 func TestAGroupsLastKSourcesServeTwoRebuildsAtATime(t *testing.T) {
 	w := newWorld(100, 1)
 	rec := w.groups[group.ID{}]

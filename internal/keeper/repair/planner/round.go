@@ -171,9 +171,10 @@ func (r *round) yieldsToLost(h *history) bool {
 
 // awaitsHelpers reports whether a need should wait for others of its group. With
 // fewer than d helpers a shelf costs k blocks, over four times the bytes. In a storm
-// only as many are rebuilt that way as it takes to have d again.
+// only as many are rebuilt that way as it takes to have d again. A group that is down to k slots
+// does not wait, as a rebuilt shelf is no helper until it has its seat, which may take a grace.
 func (r *round) awaitsHelpers(need seats.Need, rec *group.Record) bool {
-	if rec.Code.D == rec.Code.K || need.Reason == seats.Departing {
+	if rec.Code.D == rec.Code.K || need.Reason == seats.Departing || need.Margin <= 0 {
 		return false
 	}
 	helpers, coming := 0, 0
