@@ -235,6 +235,12 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B620](b620-the-judge-took-an-exchange-for-a-robbery.md) | the drill's judge took the undoing of a ring for a robbery | fixed |
 | [B621](b621-the-check-judged-the-wrong-try.md) | the check judged the wrong try of a store | fixed |
 | [B630](b630-true-file-beyond-a-lowered-shelf-size.md) | `purge --absent` struck out readable files after the shelf size had been lowered | **partly fixed** |
+| [B640](b640-trash-gave-way-while-untrash-moved-it.md) | a purged file gave up its room while `untrash` was moving its slot | fixed |
+| [B641](b641-trash-gives-way-to-a-repair-that-cannot-fit.md) | old trash gives way to a repair that cannot fit | **open** |
+| [B642](b642-host-leave-outlasted-its-timeout.md) | `host leave` outlasted its `--timeout` while keepers came and went | fixed |
+| [B643](b643-untrash-deleted-a-whole-copy.md) | `untrash` deleted the whole copy of a damaged slot | fixed |
+| [B644](b644-a-group-at-k-slots-waited-for-the-grace.md) | in a storm, a group that was down to k slots got only one rebuild within the grace | fixed |
+| [B645](b645-stat-said-unavailable-for-a-keepers-link.md) | `stat` calls a readable file unavailable while a keeper is cut off from its hosts | **partly fixed** |
 | [B650](b650-a-small-quota-kept-other-operators-out.md) | an operator with a small quota could keep the others out of an empty swarm | fixed |
 | [B651](b651-unused-tickets-keep-other-operators-out.md) | an operator with no quota can keep the others out with stores that it does not finish | **open** |
 | [B660](b660-a-relay-joined-a-stolen-key-to-any-service.md) | a relay joined a stolen keeper's key to any service, and went on after the key's removal | fixed |
