@@ -79,9 +79,15 @@ func (h *Host) Lost(now Time) {
 // Returned records that a host that was gone is answering again. The host keeps each shelf that
 // it proves before the shelf has moved.
 func (h *Host) Returned(now Time) {
+	h.Continued(now)
+	h.Hurry()
+}
+
+// Continued is [Host.Returned] for a host that has been silent since it returned, but not [Host.GoneAgain].
+// The proofs that it has given stand, or one with many shelves might never get through them between two silences.
+func (h *Host) Continued(now Time) {
 	h.ForgetStalls()
 	h.Excuse(now)
-	h.Hurry()
 }
 
 // ForgetStalls ends the host's run of stalls, as a proof would.

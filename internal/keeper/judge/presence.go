@@ -182,6 +182,11 @@ func (h *Host) Gone(now Time) bool {
 	return (h.probeResult == Missed || h.probeResult == Reached) && (unreached >= grace || silentWhenAsked >= 2*grace)
 }
 
+// GoneAgain reports whether a host that is gone, and that nobody probes, has been silent for so long or so often that a good one would go.
+func (h *Host) GoneAgain(now Time) bool {
+	return h.silence(now) > h.deadline.Grace() || h.Downtime() >= h.deadline.DowntimeLimit()
+}
+
 // OutOfReach reports whether the host would be better off with a keeper that
 // has reached it. A slow host has the whole grace to answer this one.
 func (h *Host) OutOfReach(now Time) bool {

@@ -53,6 +53,7 @@ type Monitor struct {
 	reachedLateBy   identity.ID   // the same, by a patient probe
 	audited         bool          // at some time under this keeper, the host owed no proof and had no complaint open
 	returning       bool          // the host was gone, and is proving what it still has
+	interrupted     bool          // it was returning, and has been silent since, but only for a short time
 	servedAt        time.Duration // when the host last served a read of this keeper's, or was found to owe none
 	mostlyDown      bool          // the history has the downtime that the status calls unrecorded
 }
@@ -154,7 +155,7 @@ func (s *Service) pingHosts(v *view.View) {
 			reach.Count(v.Host(h.record.Num).Shelves, w.history.Silent(now), w.history.ProbeResult())
 		}
 		if w.history.Silent(now) {
-			w.returning = false
+			w.returning, w.interrupted = false, (w.returning || w.interrupted) && !w.history.GoneAgain(now)
 			if !retired {
 				silent = append(silent, h.record)
 				s.startPatientProbe(v, w, h.record)

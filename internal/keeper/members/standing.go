@@ -24,7 +24,7 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 	}
 	switch record.Standing {
 	case api.Good, api.Leaving:
-		w.returning = false
+		w.returning, w.interrupted = false, false
 		w.audited = w.audited || len(record.Complaints) == 0 && w.history.Settled()
 		if to := w.betterKeeper(now); to != (identity.ID{}) && (w.audited || !s.passedHereLately(record)) {
 			s.passToKeeper(record, to, w.history)
@@ -40,18 +40,23 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 			s.saveDowntime(record, w.history, now)
 		}
 	case api.Banned:
-		w.returning = false // if it is unbanned, it must prove its shelves afresh
+		w.returning, w.interrupted = false, false // if it is unbanned, it must prove its shelves afresh
 	case api.Gone:
 		s.saveDowntime(record, w.history, now)
 		// Proofs cannot restore a host that was dismissed for failing its readers, until it could join again.
-		if _, dismissed := record.Offences.Dismissal(s.Deadline, time.Now()); dismissed || !w.history.Met() || w.history.Silent(now) {
-			w.returning = false
+		if _, dismissed := record.Offences.Dismissal(s.Deadline, time.Now()); dismissed {
+			w.returning, w.interrupted = false, false
+			return
+		} else if !w.history.Met() || w.history.Silent(now) {
 			return
 		}
 		if !w.returning {
-			w.returning = true
-			w.history.Returned(now)
-			w.inventoryWanted = true
+			if w.interrupted {
+				w.history.Continued(now)
+			} else {
+				w.history.Returned(now)
+			}
+			w.returning, w.interrupted, w.inventoryWanted = true, false, true
 		} else if w.history.Settled() && !w.owesRead(now) {
 			w.history.ForgetStalls() // Each has cost its shelf, and there may be none left to prove.
 			if !w.history.Gone(now) {
