@@ -10,6 +10,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/disk"
 	"github.com/ferrowood/holdfast/internal/system/pause"
 )
 
@@ -139,14 +140,23 @@ func (h *Host) askKeeper(ctx context.Context, keeper rpc.Peer, shelves []group.S
 func (h *Host) describeTrashed(_ context.Context, _ rpc.Caller, id group.ShelfID) (api.Description, error) {
 	sh, err := h.store.GetTrashed(id)
 	if err != nil {
-		return api.Description{}, refusal(err)
+		return api.Description{}, trashRefusal(err)
 	}
 	defer sh.Close()
 	head, places, err := sh.Describe()
 	if err != nil && !head.Sealed() { // else only the list is unreadable, and other shelves have it
-		return api.Description{}, refusal(err)
+		return api.Description{}, trashRefusal(err)
 	}
 	return api.Description{Label: head.SignedLabel, Seal: head.SignedSeal, Places: places}, nil
+}
+
+// trashRefusal is [refusal] for a shelf in the trash, which may have the last copies of files that the catalog
+// has lost. An error of the disk may pass, so the keeper must not take it for the loss of that shelf.
+func trashRefusal(err error) error {
+	if disk.IsBroken(err) {
+		return rpc.Errorf(rpc.Unavailable, "%v", err)
+	}
+	return refusal(err)
 }
 
 // restoreTrash remembers the order only once all of it is done, so that a keeper

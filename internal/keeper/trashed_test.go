@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
+	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
 
 // These tests are of files that the catalog does not list, and whose last slots are in the trash.
@@ -261,6 +263,20 @@ func (s *swarm) refuseTrash(hosts ...*node) (readable *atomic.Bool) {
 	return readable
 }
 
+// failReads has every read of some hosts' disks fail until they are readable.
+func (s *swarm) failReads(hosts ...*node) (readable *atomic.Bool) {
+	readable = new(atomic.Bool)
+	for _, h := range hosts {
+		h.memory.files.SetHook(func(op disktest.Op) error {
+			if op == disktest.Read && !readable.Load() {
+				return syscall.EIO
+			}
+			return nil
+		})
+	}
+	return readable
+}
+
 // returnWithBadTrash is [forgetInTrash], after which the hosts come back with a fault.
 func returnWithBadTrash(t *testing.T, sealed bool, fault func(*swarm, ...*node) *atomic.Bool) (s stored, old []*node, shelf group.ShelfID, mended *atomic.Bool) {
 	s, _, old = forgetInTrash(t, func(s stored, _ *identity.Self) {
@@ -296,6 +312,8 @@ func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
 		"sealed and unreadable":   {true, (*swarm).refuseTrash},
 		"unsealed and unreadable": {false, (*swarm).refuseTrash},
 		"unsealed and read-only":  {false, (*swarm).refuseShelves},
+		"sealed and I/O errors":   {true, (*swarm).failReads},
+		"unsealed and I/O errors": {false, (*swarm).failReads},
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, old, shelf, mended := returnWithBadTrash(t, c.sealed, c.fault)

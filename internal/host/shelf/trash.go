@@ -92,7 +92,29 @@ func (s *Store) GetTrashed(id group.ShelfID) (*TrashedShelf, error) {
 func (s *TrashedShelf) Slot(offset int64) (*slot.Stored, error) { return s.slots.at(offset) }
 
 // Describe returns the shelf's head and its packing list, or the head alone with [ErrDamaged].
-func (s *TrashedShelf) Describe() (Head, group.List, error) { return readPlaces(s.file, s.id) }
+// If it fails after an error of the disk, it returns that error too, since the shelf may yet be whole.
+func (s *TrashedShelf) Describe() (Head, group.List, error) {
+	r := &errorRecorder{file: s.file}
+	head, places, err := readPlaces(r, s.id)
+	if errors.Is(err, ErrDamaged) {
+		err = errors.Join(err, r.broken)
+	}
+	return head, places, err
+}
+
+// errorRecorder keeps the last error of the disk, which the readers of a shelf take for damage.
+type errorRecorder struct {
+	file   disk.File
+	broken error
+}
+
+func (r *errorRecorder) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := r.file.ReadAt(p, offset)
+	if disk.IsBroken(err) {
+		r.broken = err
+	}
+	return n, err
+}
 
 // Close releases the shelf.
 func (s *TrashedShelf) Close() error { return s.file.Close() }
