@@ -309,11 +309,11 @@ func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
 		sealed bool
 		fault  func(*swarm, ...*node) *atomic.Bool
 	}{
-		"sealed and unreadable":   {true, (*swarm).refuseTrash},
-		"unsealed and unreadable": {false, (*swarm).refuseTrash},
-		"unsealed and read-only":  {false, (*swarm).refuseShelves},
-		"sealed and I/O errors":   {true, (*swarm).failReads},
-		"unsealed and I/O errors": {false, (*swarm).failReads},
+		"sealed and unreadable":    {true, (*swarm).refuseTrash},
+		"unsealed and unreadable":  {false, (*swarm).refuseTrash},
+		"unsealed and read-only":   {false, (*swarm).refuseShelves},
+		"sealed and disk errors":   {true, (*swarm).failReads},
+		"unsealed and disk errors": {false, (*swarm).failReads},
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, old, shelf, mended := returnWithBadTrash(t, c.sealed, c.fault)

@@ -23,3 +23,7 @@ A holder that is really away is still given the hole, and repairs it in place wh
 
 ## Attacked
 Only read, by a tester who wrote none of the fix, and who saw no way to break it.
+
+Another ran it on real processes, at a deadline of 30 s. A restored catalog lacked a file, and one holder's replies were 0.7, 1.5 or 3 s late. The file was listed each time, and every `get` succeeded meanwhile.
+The holder kept its seat at 0.7 and 1.5 s, once by a repair in place. At 3 s it was gone, as under the previous release, and the file was listed about 5 s later than there.
+The previous release kept the seat at 1.5 s too, so these runs look for harm from the fix, and do not show the bug.

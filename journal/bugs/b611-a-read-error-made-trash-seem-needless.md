@@ -21,4 +21,5 @@ While a file is lost, a host whose trash has a lasting bad sector at that file's
 A second reader checked that the test only gained a step. Both its cases fail if the read is not `Strict`.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of it, on real processes, who did not break it. The host was not called safe while all reads but each thread's first failed with `EIO`, or while opening the trash failed with `EMFILE`, and the file healed afterwards.
+With errors from `stat`, and with a slot of which the first 60% had rotted, the file healed before the host was called safe. A host whose slot had rotted altogether was called safe, as it should be, and so was one of the previous release.

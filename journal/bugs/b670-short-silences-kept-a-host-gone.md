@@ -23,4 +23,4 @@ A shelf that is proved during a return, and destroyed in a short silence before 
 In the tester's case the host is now good within three pauses, and no slot counts as lost.
 
 ## Attacked
-Not yet.
+By its author, on real processes. A host that came back and was then paused for 4 s in every 5 stayed gone, with all its slots counted as lost. It was good 3 s after the pauses ended.
