@@ -246,4 +246,6 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B660](b660-a-relay-joined-a-stolen-key-to-any-service.md) | a relay joined a stolen keeper's key to any service, and went on after the key's removal | fixed |
 | [B661](b661-a-host-was-blamed-for-a-paused-relay.md) | a host was blamed for a paused relay | fixed |
 | [B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md) | a keeper that could call no other kept its groups, and did not repair them | fixed |
+| [B670](b670-short-silences-kept-a-host-gone.md) | short silences kept a host that had come back gone | fixed |
+| [B671](b671-read-errors-made-trash-count-as-lost.md) | read errors made a host report its trash as lost | fixed |
 | [B680](b680-flags-of-a-count-never-saved.md) | with `--count`, flags that were given on a full disk were lost at the next start | fixed |
