@@ -109,3 +109,17 @@ func TestALinkMadeAfterTheStoreOfANamedFileDoesNotLeadItsRemovalElsewhere(t *tes
 	}
 	wantTree(t, filepath.Join(dir, "private"), tree{"z/key": "alike"})
 }
+
+func TestTheConfigIsNotStoredFromStandardInput(t *testing.T) {
+	t.Chdir(tree{"block": "a block", "config": "a secret"}.write(t))
+	config, err := os.Stat("config")
+	check(t, err)
+	for name, refused := range map[string]bool{"block": false, "config": true} {
+		stdin, err := os.Open(name)
+		check(t, err)
+		defer stdin.Close()
+		if _, failed := store(t, &Store{Sink: &memory{}, Stdin: stdin, Except: []os.FileInfo{config}}, Stdin); len(failed) > 0 != refused {
+			t.Errorf("%s: these failed: %v", name, failed)
+		}
+	}
+}

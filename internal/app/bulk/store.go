@@ -121,6 +121,16 @@ func (s *Store) excepts(info fs.FileInfo) bool {
 	return slices.ContainsFunc(s.Except, func(other fs.FileInfo) bool { return os.SameFile(info, other) })
 }
 
+// checkStdin refuses standard input that is redirected from one of Except.
+func (s *Store) checkStdin() error {
+	if f, ok := s.Stdin.(*os.File); ok {
+		if info, err := f.Stat(); err == nil && info.Mode().IsRegular() && s.excepts(info) {
+			return rpc.Errorf(rpc.Usage, "standard input is one of the config's files or the list itself, which are not stored")
+		}
+	}
+	return nil
+}
+
 const separator = string(filepath.Separator)
 
 var errNotFollowed = errors.New("a link or a device in a folder is not stored, so a restore would lack it: store it by its own path, or move it out")
@@ -130,7 +140,7 @@ var errReplaced = errors.New("it, or a folder above it, was replaced during this
 // expand returns the files that an argument stands for.
 func (s *Store) expand(ctx context.Context, path string) []upload {
 	if path == Stdin {
-		return []upload{{path: path, name: path, tally: s.Progress.add()}}
+		return []upload{{path: path, name: path, err: s.checkStdin(), tally: s.Progress.add()}}
 	}
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
