@@ -81,6 +81,14 @@ func (l *lookups) next() []question {
 	return batch
 }
 
+// Echo waits for a keeper to answer a look-up of no files. The answer queues behind whatever fills the client's link.
+func (c *Client) Echo(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
+	defer cancel()
+	_, err := api.Ask(ctx, c.keepers, api.Lookup, api.LookupRequest{})
+	return err
+}
+
 // lookupTime is how long keepers have for a look-up. Their answer queues behind
 // our own reads, and on a link that those have filled it loses packets too.
 func (c *Client) lookupTime() time.Duration { return c.timing().answer + c.roundTrips() }

@@ -16,12 +16,16 @@ const (
 	// fetchShare is the bytes a second that each fetch should have: a few packets for each of its k or more
 	// connections. With less, they lose packets to each other, and back off until the link stands idle.
 	fetchShare = 32 << 10
-	// longestHold is how long the fetches in flight may keep all others from starting. Slow hosts look like a slow link.
+	// promptAnswer is the time within which a keeper's answer cannot have queued on a slow link that is full.
+	promptAnswer = 250 * time.Millisecond
+	// longestHold is how long the fetches in flight may keep all others from starting.
+	// Slow hosts look like a slow link if the keepers are slow too.
 	longestHold = time.Minute
 )
 
 // fetchWindow keeps as many fetches in flight as the link will bear. It goes by the bytes that
-// arrive, since the time that a fetch takes does not tell a slow link from silent hosts.
+// arrive, since the time that a fetch takes does not tell a slow link from silent hosts,
+// and by how soon a keeper answers, since the bytes do not tell it from slow ones.
 type fetchWindow struct {
 	mu       sync.Mutex
 	changed  sync.Cond
@@ -29,10 +33,17 @@ type fetchWindow struct {
 	inFlight int
 	entered  time.Time // when a fetch last began
 	quick    bool      // one has been quick since the last look at the link
+	prompt   bool      // a keeper has answered promptly since then
+	holdEnds time.Time // from when it holds back no fetch; zero for never
 }
 
-func newFetchWindow() *fetchWindow {
+// newFetchWindow returns a window that is fully open for the second half of ctx's time,
+// so that a wrong guess about the link keeps no file from being tried.
+func newFetchWindow(ctx context.Context) *fetchWindow {
 	w := &fetchWindow{width: narrowest}
+	if deadline, ok := ctx.Deadline(); ok {
+		w.holdEnds = deadline.Add(-time.Until(deadline) / 2)
+	}
 	w.changed.L = &w.mu
 	return w
 }
@@ -49,20 +60,39 @@ func (w *fetchWindow) follow(ctx context.Context, received func() int64) {
 	}
 }
 
+// probe times a keeper's answer every second while the window holds fetches back, until ctx ends.
+func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) error) {
+	for echo != nil && pause.For(ctx, time.Second) {
+		if began := time.Now(); w.holdsBack() && echo(ctx) == nil && time.Since(began) < promptAnswer {
+			w.mu.Lock()
+			w.prompt = true
+			w.mu.Unlock()
+		}
+	}
+}
+
+func (w *fetchWindow) holdsBack() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.width <= w.inFlight && w.inFlight < restoreWidth
+}
+
 // observe sets the width by the bytes of the last second.
 func (w *fetchWindow) observe(bytes int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
 	switch borne := int(min(bytes/fetchShare, restoreWidth)); {
-	case borne >= w.width:
+	case !w.holdEnds.IsZero() && !time.Now().Before(w.holdEnds):
+		w.width = restoreWidth
+	case borne > w.width:
 		w.width = borne
-	case bytes < idleLink || time.Since(w.entered) > longestHold:
+	case bytes < idleLink || w.prompt || time.Since(w.entered) > longestHold:
 		w.width = min(max(w.width, w.inFlight+1), restoreWidth)
-	case !w.quick:
+	case borne < w.width && !w.quick:
 		w.width = max(w.width-1, narrowest)
 	}
-	w.quick = false
+	w.quick, w.prompt = false, false
 }
 
 // through runs fetch when there is room.

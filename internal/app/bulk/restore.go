@@ -26,6 +26,8 @@ type Restore struct {
 	Source Source
 	// Received returns the bytes that the source has had from hosts so far. Without it, the link is taken to be idle.
 	Received func() int64
+	// Echo waits for a keeper's answer. Without it, slow hosts are taken for a slow link.
+	Echo     func(context.Context) error
 	Report   func(Result) // is told of each file, one at a time
 	Progress Progress
 	// Latest accepts that a path's last line replaces its earlier ones. The last
@@ -60,10 +62,11 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	}
 	defer root.Close()
 
-	r.window = newFetchWindow()
+	r.window = newFetchWindow(ctx)
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	go r.window.follow(following, r.Received)
+	go r.window.probe(following, r.Echo)
 
 	var reporting sync.Mutex
 	finish := func(d *download) {

@@ -53,7 +53,7 @@ that records a failure.`,
 		}
 		return flags.run(cmd, func(ctx context.Context, c *client.Client) error {
 			if *list != "" {
-				return getList(ctx, cmd, &bulk.Restore{Source: bulk.From(c), Received: c.Received, Latest: *latest, Replace: *replace}, *list, *into, flags.quiet)
+				return getList(ctx, cmd, &bulk.Restore{Source: bulk.From(c), Received: c.Received, Echo: c.Echo, Latest: *latest, Replace: *replace}, *list, *into, flags.quiet)
 			}
 			return getOne(ctx, cmd, bulk.From(c), args[0], *output, flags.quiet)
 		})

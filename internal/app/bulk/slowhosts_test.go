@@ -1,0 +1,82 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/ferrowood/holdfast/client"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/rpc"
+	"github.com/ferrowood/holdfast/internal/system/pause"
+)
+
+// stuckList is a list whose first files do not come within its timeout, and whose last is on healthy hosts.
+type stuckList struct {
+	stuck   int64
+	link    int64 // the bytes a second that arrive
+	echo    time.Duration
+	timeout time.Duration
+}
+
+// restore returns an error unless the healthy file comes within a limit.
+func (l stuckList) restore(t *testing.T, limit time.Duration) error {
+	m := &memory{}
+	var items []Item
+	for i := range l.stuck + 1 {
+		items = append(items, Item{Path: fmt.Sprint(i), CID: m.add("content")})
+	}
+	var tried atomic.Int64 // Files are first in the order of their fetches, which need not be the list's.
+	ctx, cancel := context.WithTimeout(t.Context(), l.timeout)
+	defer cancel()
+	began, late := time.Now(), fmt.Errorf("%+v: the healthy file was not restored within %v", l, limit)
+	job := &Restore{
+		Source: sourceFunc(func(ctx context.Context, file client.Stored) (File, error) {
+			if tried.Add(1) > l.stuck && ctx.Err() == nil {
+				return m.Find(ctx, file)
+			}
+			<-ctx.Done()
+			return nil, rpc.Errorf(rpc.Unavailable, "its hosts were too slow")
+		}),
+		Received: func() int64 { return int64(time.Since(began).Seconds()) * l.link },
+		Echo:     func(ctx context.Context) error { pause.For(ctx, l.echo); return ctx.Err() },
+		Report: func(r Result) {
+			if r.Err == nil && time.Since(began) <= limit {
+				late = nil
+			}
+		},
+	}
+	check(t, job.Run(ctx, items, t.TempDir()))
+	return late
+}
+
+func TestFilesOnSlowHostsHoldUpOthersForSecondsAtMost(t *testing.T) {
+	for _, link := range []int64{thinLinkRate, narrowest * fetchShare} {
+		synctest.Test(t, func(t *testing.T) {
+			check(t, stuckList{stuck: 10, link: link, echo: promptAnswer / 5, timeout: time.Hour}.restore(t, 12*time.Second))
+		})
+	}
+}
+
+func TestFilesOnSlowHostsStopNoOtherWhenTheKeepersAreSlowToo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		check(t, stuckList{stuck: restoreWidth - 1, link: thinLinkRate, echo: time.Second, timeout: time.Minute}.restore(t, 31*time.Second))
+	})
+}
+
+func TestARestoreStaysNarrowWhileTheKeepersAnswersQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if (stuckList{stuck: narrowest, link: thinLinkRate, echo: 2 * promptAnswer, timeout: time.Hour}).restore(t, longestHold) == nil {
+			t.Error("a third fetch began on a link that was full")
+		}
+	})
+}
+
+func TestManyFilesOnSilentHostsStopNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Shows(t, "B696", stuckList{stuck: 60, timeout: 30 * time.Second}.restore(t, 30*time.Second))
+	})
+}
