@@ -249,3 +249,6 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B670](b670-short-silences-kept-a-host-gone.md) | short silences kept a host that had come back gone | fixed |
 | [B671](b671-read-errors-made-trash-count-as-lost.md) | read errors made a host report its trash as lost | fixed |
 | [B680](b680-flags-of-a-count-never-saved.md) | with `--count`, flags that were given on a full disk were lost at the next start | fixed |
+| [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
+| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **open** |
+| [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
