@@ -93,6 +93,9 @@ func TestAKeeperThatIsCutOffFromTwoOthersLeavesItsHostsToThem(t *testing.T) {
 		s.startWithClosedPort(s.newThirdKeeper(new(atomic.Bool)), new(atomic.Bool))
 		time.Sleep(2 * s.deadline.Grace())
 		s.wantAllHostsGood()
+		if status := s.anyStatus(); !warns(status, "no other keeper can call it") {
+			t.Errorf("status warns: %q", status.Warnings)
+		}
 	})
 }
 
