@@ -48,6 +48,7 @@ It is also `unavailable` while hosts with a third of the seats are silent, and i
 a few at a time cost nothing, nor does a storm of 5%. In a swarm with no file, hosts count once each, so free keys can bring that about. After a restore or a change of members, stores wait while over half of the
 seats are unheard. After a catalog is lost together with its keepers' keys, they wait for `end-wait`. The generation's record grows by up to 20 KiB, and is written when seats move.
 Even with every host in reach, stores are refused for the first 35 s after a restore, a change of members, or the news that the catalog has gone back, unless the admin runs `end-wait`.
+The same wait follows a catalog that is lost under the same keys. The check's `catalog-twice` 82009 broke P28 by it, with 39 of 60 seats on paused hosts.
 
 ## Tests
 `internal/keeper/onecatalog_test.go`, `TestAChangeOfMembersSignsTheNextSet` in `app/admin`, and in `client` `TestNotFoundTakesTwoKeepersThatAreSure` and
@@ -69,3 +70,4 @@ If you replace keepers that are only cut off, with over two thirds of the seats 
 run, or the new ones start empty and meet only new hosts, a client that asks only the old keepers is told `not_found` of the new files until the network heals.
 Whatever their share of the seats, old keepers that reach n hosts go on taking files, which the new ones deny after `end-wait`, until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.
+After a lost catalog too, stores are refused while hosts with over half of the seats are away, until they return or you run `end-wait`.

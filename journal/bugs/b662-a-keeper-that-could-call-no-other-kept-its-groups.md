@@ -22,6 +22,7 @@ It could use none of their hosts before either. Its warning is true, and the run
 ## Tests
 `TestAKeeperThatCanCallNoOtherLeavesItsWorkToThem` in `internal/keeper` fails without the fix. `TestAKeeperDoesNotLeaveItsWorkToTwoThatCannotBeCalled` is for the opposite mistake.
 On real processes with the same cut, the loss was repaired in 12 and 15 s, of a deadline of 60.
+A second reader found that this fix let one of B561's tests pass with that rule switched off. That test now also wants B561's warning, and fails without the rule.
 
 ## Attacked
 By nobody but its author.

@@ -19,6 +19,7 @@ After a restore, trash with lasting bad sectors under both copies of its head ke
 ## Tests
 `TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper` has two cases with such errors, which fail without the fix.
 In the tester's cases the file is now `unavailable`, and is read once the errors have passed.
+A second reader read the changed test. It only gained two cases.
 
 ## Attacked
 Not yet. Errors that spare the head, and hit only the packing list or the slots, have not been tried.

@@ -17,6 +17,7 @@ None.
 
 ## Tests
 `TestAFolderOfHostsSavesItsFlagsOnceItCan` in `e2e` fails without the fix. In the case above the new limit now outlasts the restart.
+A second reader read the older test that now shares its helpers. It has the same checks.
 
 ## Attacked
 Not yet, by anyone who did not write it.
