@@ -178,8 +178,8 @@ func (d Deadline) FileCheckLife() time.Duration { return time.Duration(d) / 2 }
 // SpreadAfter is how long the swarm's shape must hold before groups are spread more widely.
 func (d Deadline) SpreadAfter() time.Duration { return d.Day() / 4 }
 
-// SpreadRetry is the pause after such a move has failed.
-func (d Deadline) SpreadRetry() time.Duration { return d.Day() / 6 }
+// LowRiskRetry is the longest pause after a host has been late with a move on which no acknowledged slot depends, and has failed it.
+func (d Deadline) LowRiskRetry() time.Duration { return d.Day() / 6 }
 
 // Keepers.
 

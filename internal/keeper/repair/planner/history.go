@@ -18,6 +18,7 @@ type history struct {
 	holderAsked  bool
 	triedHosts   []group.HostNum // the last maxTried hosts that failed or were late
 	failures     int             // moves that have failed in a row
+	lateFailures int             // those of them that were late, and of low risk
 	falseHoles   bool            // a host left a hole that the keeper could have filled
 	retryAt      time.Time       // no host is asked before this
 	retryTriedAt time.Time       // none of triedHosts is asked before this

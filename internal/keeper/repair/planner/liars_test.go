@@ -183,3 +183,22 @@ func TestASlowHolderOfOldHolesHasATurn(t *testing.T) {
 		}
 	}
 }
+
+// B690: one late failure of the only free host kept a leaving host waiting for four hours.
+func TestALeavingHostsShelfIsSoonTriedAgainAndThenEverLessOften(t *testing.T) {
+	w := newWorld(25, 1)
+	w.hosts[1].Reachable = true
+	var waits []time.Duration
+	for endedAt := w.now; len(waits) < 12; w.wait(w.deadline.Move()) {
+		moves, _ := w.Dispatch(w.now, w.swarm(), []seats.Need{{Holder: 1, Reason: seats.Departing, Extant: true}})
+		if len(moves) > 0 {
+			waits = append(waits, w.now.Sub(endedAt))
+			w.wait(moves[0].Limit)
+			w.End(w.now, moves[0], Abandoned)
+			endedAt = w.now
+		}
+	}
+	if waits[1] > w.deadline.Grace() || waits[11] != w.deadline.Day()/6 {
+		t.Errorf("the only free host was asked after %v", waits)
+	}
+}

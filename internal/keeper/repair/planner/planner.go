@@ -258,8 +258,12 @@ func (p *Planner) backOffHost(now time.Time, mv *Move, h *history) {
 	} else {
 		b.fail(now, p.deadline)
 	}
-	if mv.lowRisk && mv.late(now) {
-		h.retryTriedAt = now.Add(p.deadline.SpreadRetry()) // or a host that never finishes would be asked again and again
+	if mv.lowRisk && mv.late(now) { // A host that never finishes must not be asked again and again.
+		wait := p.deadline.LowRiskRetry()
+		if mv.Reason == seats.Departing { // Its owner is waiting, and the fault may soon pass.
+			wait = min(wait, p.deadline.Move()<<min(h.lateFailures, 16))
+		}
+		h.retryTriedAt, h.lateFailures = later(h.retryTriedAt, now.Add(wait)), h.lateFailures+1
 	}
 	if h.failures >= immediateRetries {
 		h.retryAt = now.Add(p.deadline.Beat())
