@@ -1,27 +1,75 @@
 package keeper_test
 
 import (
+	"context"
+	"fmt"
+	"net"
+	"net/netip"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
-	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
 
-// A store that is tried twice leaves two copies with one root, so their slots are the same.
-func TestKSlotsThatAreSplitBetweenTwoCopiesGiveTheFileBack(t *testing.T) {
-	simtest.Run(t, func(t *testing.T) {
-		s := newStored(t)
-		first := s.holders
-		stop(first[1:]...)
-		s.awaitStatus("the file to be lost", func(r api.SwarmReport) bool { return r.SlotsLost == 3 })
-		s.putAgain(s.f)
-		second := s.awaitWhole(s.f, first[1:]...)
+func TestOnlyOnePartOfSplitKeepersKeepsItsWork(t *testing.T) {
+	for _, size := range []int{1, 2} {
+		t.Run(fmt.Sprint("parts of ", size), func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				s, mended := newSwarmWith(t, settings.DefaultDeadline), new(atomic.Bool)
+				near, far := []*node{s.keeper}, []*node{}
+				for len(near) < size {
+					near = append(near, s.addKeeperAt(keeperIP.Next()))
+				}
+				for range size {
+					far = append(far, s.newNode(s.network.Keeper(), netip.AddrPortFrom(keeperIP, 0).String()))
+				}
+				for _, k := range far {
+					k.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+						if !mended.Load() && slices.ContainsFunc(near, func(other *node) bool { return other.addr == addr }) {
+							return nil, syscall.EHOSTUNREACH
+						}
+						return s.dialFrom(keeperIP)(ctx, network, addr)
+					}
+					run := s.runKeeper(k, s.cluster)
+					k.run = func(ctx context.Context, l net.Listener) error { return run(ctx, farSidePort{l, mended}) }
+					s.start(k)
+				}
+				working := func(part []*node) int {
+					return len(slices.DeleteFunc(slices.Clone(part), func(k *node) bool { return !s.isWorking(k) }))
+				}
+				time.Sleep(3 * s.deadline.Grace())
+				for range 4 {
+					if a, b := working(near), working(far); min(a, b) != 0 || max(a, b) != size {
+						t.Fatalf("%d keepers of one part work, and %d of the other", a, b)
+					}
+					time.Sleep(s.deadline.Grace() / 2)
+				}
+				mended.Store(true)
+				time.Sleep(s.deadline.Grace())
+				if working(near)+working(far) != 2*size {
+					t.Error("the keepers have not taken their work back")
+				}
+			})
+		})
+	}
+}
 
-		other := second[slices.IndexFunc(second, func(h *node) bool { return h != first[0] && h != second[1] })]
-		stop(s.hostsBut(other)...)
-		s.start(first[1])
-		s.await("the host to be back", func() bool { return s.standing(first[1]) == api.Good })
-		s.wantReadNow(s.f)
-	})
+// farSidePort hangs up on every caller that is not at keeperIP, until it is opened.
+type farSidePort struct {
+	net.Listener
+	open *atomic.Bool
+}
+
+func (p farSidePort) Accept() (net.Conn, error) {
+	for {
+		conn, err := p.Listener.Accept()
+		if err != nil || p.open.Load() || netip.MustParseAddrPort(conn.RemoteAddr().String()).Addr() == keeperIP {
+			return conn, err
+		}
+		conn.Close()
+	}
 }

@@ -20,7 +20,7 @@ var restTask = &task.Kind{Name: "give up or take back the work", Limit: 1}
 // problem says what keeps the keeper from its work just now, if anything does.
 // Writes to etcd are not here: a session that cannot make them ends.
 func (s *Service) problem(v *view.View) string {
-	blind, callsNoKeeper := s.members.Blind(), s.callsNoKeeper(v)
+	blind, callsNoKeeper, splitOff := s.members.Blind(), s.callsNoKeeper(v), s.splitOff(v)
 	diskErr, workErr := s.Catalog.DiskError(), s.Health.WorkError()
 	s.Health.NoteCall(diskErr)
 	switch callErr := s.Health.CallError(); {
@@ -40,6 +40,8 @@ func (s *Service) problem(v *view.View) string {
 		return "no other keeper can call it, so its port may be closed or its address wrong"
 	case callsNoKeeper:
 		return "it can call no other keeper, and so knows nothing of their hosts"
+	case splitOff:
+		return "the keepers are split into parts that cannot call each other"
 	case workErr != nil:
 		return fmt.Sprintf("most of its challenges and moves fail (%v)", workErr)
 	case s.load.Lag() > s.Deadline.Grace() && s.othersHaveRoom(v):

@@ -24,11 +24,12 @@ type Service struct {
 
 	absences   absences
 	heardAnyAt time.Time // see [Service.callsNoKeeper]; only ticks use it
+	unsplitAt  time.Time // likewise, for [Service.splitOff]
 }
 
 // New returns the service. It starts nothing.
 func New(n *node.Node, load *load.Service, members *members.Service) *Service {
-	return &Service{Node: n, load: load, members: members, heardAnyAt: n.Started}
+	return &Service{Node: n, load: load, members: members, heardAnyAt: n.Started, unsplitAt: n.Started}
 }
 
 // Register has a server answer this service's calls.
