@@ -77,9 +77,22 @@ func ping(ctx context.Context, n *node.Node, req api.PingProbeRequest) []bool {
 	return reached
 }
 
-// read uses a key that has never been seen, since a liar may serve keepers' keys alone.
 func read(ctx context.Context, n *node.Node, req api.ReadProbeRequest) api.Finding {
-	client := rpc.NewClient(identity.NewAnyone(n.Self.Trust().Network()), rpc.ClientOptions{Dial: n.Dial, Source: n.Source, Payer: n.PayerOf})
+	return readOver(ctx, n, n.Dial, req)
+}
+
+// ReadByAnyPath is the Run of [Read], through this keeper's relay for the host if it has one.
+// No offence may rest on it, since a relay can hold a read up.
+func ReadByAnyPath(ctx context.Context, n *node.Node, req api.ReadProbeRequest) api.Finding {
+	if dial, relayed := n.Client.PathTo(req.Source.Peer); relayed {
+		return readOver(ctx, n, dial, req)
+	}
+	return read(ctx, n, req)
+}
+
+// readOver uses a key that has never been seen, since a liar may serve keepers' keys alone.
+func readOver(ctx context.Context, n *node.Node, dial rpc.Dial, req api.ReadProbeRequest) api.Finding {
+	client := rpc.NewClient(identity.NewAnyone(n.Self.Trust().Network()), rpc.ClientOptions{Dial: dial, Source: n.Source, Payer: n.PayerOf})
 	defer client.Close()
 	return gather.New(client, gather.Options{}).Probe(ctx, req)
 }

@@ -306,7 +306,7 @@ func (s *Service) checkServes(ctx context.Context, mv *move, places group.List) 
 		return nil
 	}
 	place := places[node.Rand.IntN(len(places))]
-	finding := probe.Read.Run(ctx, s.Node, api.ReadProbeRequest{
+	finding := probe.ReadByAnyPath(ctx, s.Node, api.ReadProbeRequest{
 		Source: api.Source{Index: mv.Shelf.Index, Peer: mv.to.Peer}, Group: mv.Shelf.Group,
 		Place: place, Stripe: node.Rand.Int64N(max(1, place.Entry.Layout().Stripes())), Within: s.Deadline.AnswerLimit(),
 	})
