@@ -24,7 +24,7 @@ Two other ways were considered. If a keeper gave up its work for one link, one h
 A new call between keepers, `/v1/keepers/relay`. A keeper of the previous release refuses it, and the link is then as broken as before. Each relayed call makes two handshakes, and takes two calls
 from the relay's budget for that host. A link is found broken after about seven beats, and is tested again every half grace. A call that is refused at once before then still fails.
 
-Reads that a keeper makes under a new key are not relayed. So it still gives no seat to a host that it cannot reach and that has failed its readers before.
+Reads that a keeper makes under a new key were not relayed, which was [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md).
 
 ## Tests
 The four tests in `internal/keeper/relay_test.go` fail without the fix: a repair, a host that leaves, a new seat, and two keepers that cannot reach each other. `internal/rpc/relay_test.go` has relays that lie, refuse and stop.
@@ -32,7 +32,7 @@ A test that had this fault, and asked only for a warning, now gets the warning f
 A second reader saw the old test fail because the loss is now repaired, and put its broken link back as a second case, in which the other keeper cannot relay.
 
 On real processes with the same cut, all 12 files were repaired, none of 24 new seats moved, and all 12 stores that needed the host were taken. `host leave` ended in three runs of three.
-At first a call that was already waiting was left to fail. `host leave` then did not end in two runs of two, since a late move of a leaving host's shelf is not tried again for hours.
+At first a call that was already waiting was left to fail. `host leave` then did not end in two runs of two, since a late move of a leaving host's shelf was not tried again for hours ([B690](b690-a-leaving-host-waited-hours-after-one-late-move.md)).
 
 ## Attacked
 First by its author, on real processes. Three of twelve hosts kept changing which two keepers of three they dropped, while files were stored, a holder died, and then a keeper and another holder.

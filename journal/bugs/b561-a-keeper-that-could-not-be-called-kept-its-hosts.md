@@ -18,8 +18,9 @@ The fault could also be the callers'. So it takes a working keeper that is heard
 ## Cost
 Repair on such a keeper's hosts waits for a grace. No message has changed, but a keeper of the previous release does not give up its work in this way.
 If there are just two keepers and one cannot call the other, though it reaches its hosts, the other gives up its work and the warning names the wrong one. A stolen keeper's key can bring that about too.
+With such a cut on real processes, the keeper that was left repaired a loss in time, and stores and reads went on.
 
-The rule cannot tell who is at fault if keepers have sessions and are split into parts that each hear only themselves: two keepers cut off both ways, or two pairs. Those all keep their work, as before.
+The rule cannot tell who is at fault if keepers have sessions and are split into parts that each hear only themselves: two keepers cut off both ways, or two pairs. That was [B691](b691-split-keepers-all-kept-their-work.md).
 
 ## Tests
 `TestAKeeperThatCannotBeCalledLeavesItsHostsToTheOthers` and `TestAKeeperThatIsCutOffFromTwoOthersLeavesItsHostsToThem` in `internal/keeper` fail without the fix.
