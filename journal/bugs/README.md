@@ -249,6 +249,9 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B670](b670-short-silences-kept-a-host-gone.md) | short silences kept a host that had come back gone | fixed |
 | [B671](b671-read-errors-made-trash-count-as-lost.md) | read errors made a host report its trash as lost | fixed |
 | [B680](b680-flags-of-a-count-never-saved.md) | with `--count`, flags that were given on a full disk were lost at the next start | fixed |
+| [B690](b690-a-leaving-host-waited-hours-after-one-late-move.md) | a leaving host waited for hours after one late move | fixed |
+| [B691](b691-split-keepers-all-kept-their-work.md) | keepers that were split into parts all kept their work, and repair stopped | fixed |
+| [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md) | a host that had once failed readers got no seat from a keeper that could not reach it | fixed |
 | [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
 | [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **open** |
 | [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
