@@ -19,4 +19,5 @@ A store that needs that room is refused, as it would be once the slot is back. A
 `TestAPurgedSlotKeepsItsRoomWhileItIsMovedBack` in `host/shelf`. On real processes, the case that showed the bug refused the store and brought the slot back.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who did not write it, on real processes, with a purged slot past its first day. The slot came back whole with four stores at once during the move (the two that fitted were taken),
+after a kill in the move with stores waiting, and after six seconds of a full disk with a store waiting. It was lost when renames failed while the disk had room for a store: [B705](b705-old-trash-gives-way-after-a-failed-untrash.md).

@@ -19,4 +19,5 @@ None. The command still notices its timeout only at its next look, which can be 
 `TestKeepersThatComeAndGoAreNoProgress` in `app/volunteer`, which tests the new rule alone. On real processes, the case that showed the bug failed after 28 s.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who did not write it, once, on real processes. A host left with 17 shelves over links of 4 Mbit/s, under stores and reads, while one keeper of three was killed and restarted.
+That took 28 s, and `--timeout 15s` did not end it falsely. Every file was whole afterwards.

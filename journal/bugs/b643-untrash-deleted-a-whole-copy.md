@@ -19,4 +19,5 @@ The copy is first tried alone (`mergeIn` in `shelf/purged.go`).
 `TestAWholePurgedCopyReplacesASlotWithWrongBytes` in `host/shelf`. On real processes, the case that showed the bug brought the slot back whole.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who did not write it, on real processes. A whole copy replaced a slot with wrong bytes in its body, at its start, at its end or throughout, with zeros at its start, or on a shelf that was cut short. A damaged copy did not harm a whole slot.
+With the slot and its copy each damaged in a different page (four ways), the slot stayed damaged and the copy was deleted, though the two had every page between them. That takes a crash in a purge and two faults of the disk, and was left alone.

@@ -22,4 +22,5 @@ A group with a slot to spare still waits. Each keeper orders only its own groups
 They still got their last shelves among the last, since their two sources serve two rebuilds at a time, and those took 6 to 12 s where most others took 3 to 7.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who did not write it, on real processes, with four hosts of 14 killed at 2 of 6. In one run they came back once two rebuilds of the worst group had begun. In another, those two rebuilders were killed too, and a keeper was restarted.
+All files were whole on disk after 6 and 36 s, of a deadline of 60, and no shelf was left over. The default code, and the cost in bytes, were not tried.

@@ -26,7 +26,8 @@ so every keeper would refuse, and `stat` would name no slot just when that is mo
 Expected failure: `TestAKeeperThatIsCutOffCallsNoFileUnavailable`.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who did not write it, on real processes at 4 of 6, with each keeper cut off in turn: with a host dead, with one killed and one paused at the cut, and with three slots overwritten at the cut.
+No slot went back to `held` while it was dead or overwritten. `whole` was said only in the first second after a fault, as it is with no cut. With three hosts paused or killed, `stat` answered within two seconds. The false `unavailable` that is left showed for up to 3 s in a cut.
 
 ## Known issue
 A keeper that has just been cut off from its hosts may tell `stat` that a readable file is `unavailable`, until it gives those hosts up, after about an eighth of the deadline. It takes a narrow code, such as 4 of 6.

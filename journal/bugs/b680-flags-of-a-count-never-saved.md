@@ -20,4 +20,5 @@ None.
 A second reader read the older test that now shares its helpers. It has the same checks.
 
 ## Attacked
-Not yet, by anyone who did not write it.
+By a tester who did not write it, on real processes. The flags were saved once there was room, and a stop on a full disk did not hang. They were not saved if the stop came while the disk was full, or a second after it had room, as the log warns.
+A higher `--count` on a full disk fails with a clear error, and then none of the folder's hosts runs.

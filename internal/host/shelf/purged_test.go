@@ -2,6 +2,7 @@ package shelf
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -10,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -201,6 +203,29 @@ func TestAPurgedSlotKeepsItsRoomWhileItIsMovedBack(t *testing.T) {
 		must(r.store.Untrash())
 		upload.Do(func() { t.Error("the slot was never in transit") })
 		r.wantSlots(0, 1)
+	})
+}
+
+func TestAPurgedSlotKeepsItsRoomAfterItsMoveHasFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, fsys, _, unlisted := newNearlyFull(t, 900_000)
+		r.want(nil, r.shelf.Purge(unlisted, r.shelf.PurgeNonce(unlisted)))
+		time.Sleep(2 * day)
+		trash := r.store.space.trash
+		fsys.SetHook(func(op disktest.Op) error {
+			if op == disktest.Write && len(trash.inTransit()) > 0 {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		_, err := r.store.Untrash()
+		r.want(ErrFull, err)
+		_, _ = r.store.space.reserve(300_000, forUploads) // With a fix, it is refused.
+		var lost error
+		if len(trash.inTransit()) == 0 {
+			lost = errors.New("a half-moved slot gave way to an upload")
+		}
+		knownbug.Shows(t, "B705", lost)
 	})
 }
 
