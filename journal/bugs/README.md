@@ -255,3 +255,4 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
 | [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **open** |
 | [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
+| [B705](b705-old-trash-gives-way-after-a-failed-untrash.md) | old trash can give way while `untrash` waits to try again | **open** |
