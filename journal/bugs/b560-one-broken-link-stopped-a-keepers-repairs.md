@@ -30,6 +30,7 @@ Reads that a keeper makes under a new key were not relayed, which was [B692](b69
 The four tests in `internal/keeper/relay_test.go` fail without the fix: a repair, a host that leaves, a new seat, and two keepers that cannot reach each other. `internal/rpc/relay_test.go` has relays that lie, refuse and stop.
 A test that had this fault, and asked only for a warning, now gets the warning from a host that refuses the shelf.
 A second reader saw the old test fail because the loss is now repaired, and put its broken link back as a second case, in which the other keeper cannot relay.
+A third reader found that this second case has the broken link and both assertions of the test at 3a3fd73, and that the first case is kept. Both fail if the warning is altered.
 
 On real processes with the same cut, all 12 files were repaired, none of 24 new seats moved, and all 12 stores that needed the host were taken. `host leave` ended in three runs of three.
 At first a call that was already waiting was left to fail. `host leave` then did not end in two runs of two, since a late move of a leaving host's shelf was not tried again for hours ([B690](b690-a-leaving-host-waited-hours-after-one-late-move.md)).

@@ -24,6 +24,7 @@ The rule cannot tell who is at fault if keepers have sessions and are split into
 
 ## Tests
 `TestAKeeperThatCannotBeCalledLeavesItsHostsToTheOthers` and `TestAKeeperThatIsCutOffFromTwoOthersLeavesItsHostsToThem` in `internal/keeper` fail without the fix.
+A third reader checked the warning that the second of these now also wants. Only that check was added, and the test fails without the rule. It did not exist at 3a3fd73.
 `TestAKeeperDoesNotLeaveItsWorkToOneThatCanMakeNoCalls` is for the opposite mistake. On real processes, all hosts were `good` in both first cases, losses were repaired in 7 and 8 s, and `host leave` ended.
 
 ## Attacked
