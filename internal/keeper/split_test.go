@@ -58,6 +58,34 @@ func TestOnlyOnePartOfSplitKeepersKeepsItsWork(t *testing.T) {
 	}
 }
 
+// The first keeper rests, as nobody calls it, and goes on calling the two others.
+func TestOnlyOneOfTwoKeepersThatCanCallNoOtherKeepsItsWork(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		second, third := s.network.Keeper(), s.network.Keeper()
+		s.addHostsForEach(s.keeper.self.ID(), second.ID(), third.ID())
+		addr := netip.AddrPortFrom(keeperIP, 0).String()
+		a, b := s.newNode(second, addr), s.newNode(third, addr)
+		for _, k := range []*node{a, b} {
+			k.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+				if addr == s.keeper.addr || addr == a.addr || addr == b.addr {
+					return nil, syscall.EHOSTUNREACH
+				}
+				return s.dialFrom(keeperIP)(ctx, network, addr)
+			}
+			k.run = s.runKeeper(k, s.cluster)
+			s.start(k)
+		}
+		time.Sleep(4 * s.deadline.Grace())
+		for range 4 {
+			if s.isWorking(a) && s.isWorking(b) {
+				t.Fatal("both keepers work, and neither knows of the other's hosts")
+			}
+			time.Sleep(s.deadline.Grace() / 2)
+		}
+	})
+}
+
 // farSidePort hangs up on every caller that is not at keeperIP, until it is opened.
 type farSidePort struct {
 	net.Listener

@@ -15,8 +15,9 @@ import (
 // knows itself to be at fault give up its work first.
 func (s *Service) splitOff(v *view.View) bool {
 	heard, unheard := s.othersAtWork(v)
-	// One keeper of two that is still called is not split off: the other's port may be closed.
-	called := len(heard) == 0 && unheard == 1 && s.members.UnaskedFor() < s.Deadline.UnfitAfter()
+	// One keeper of two that is still called is not split off: the other's port may be closed. If there are more,
+	// the caller may be one that rests.
+	called := len(v.Keepers) == 2 && s.members.UnaskedFor() < s.Deadline.UnfitAfter()
 	if called || keepsWork(v, append(heard, v.Self), unheard) {
 		s.unsplitAt = time.Now()
 	}
