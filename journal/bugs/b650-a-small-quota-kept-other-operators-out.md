@@ -21,4 +21,6 @@ A folder of 513 files that filled 97% of a quota took about 4 s and not 2, in on
 `TestUnusedTicketsKeepNoMoreFromOthersThanTheirOperatorsQuota` in `keeper`.
 
 ## Attacked
-Not yet.
+By a tester, on real processes. Beside twelve slow `put`s of 13, 17 or 20 MB under a quota of 26 MB, the other operator stored its 24 MB each time.
+The cost showed: beside one slow `put` of 10 MB, 5 of that operator's 12 small stores were `busy` for the 4 s that they were given. Some 15 s after it was killed, none was.
+Not tried: tickets that are taken while fewer keepers work, and held once more do.

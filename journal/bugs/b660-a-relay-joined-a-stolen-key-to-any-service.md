@@ -22,4 +22,5 @@ One more handshake, if the relay has no idle connection to the node. It mostly h
 On real processes neither keeper gave a connection to the service, and the removal closed all 400.
 
 ## Attacked
-By nobody but its author.
+A tester asked two keepers for 928 relays with a keeper's key, on real processes. The host's name changed between its own address, loopback and both, and then the host was killed.
+None reached the service on loopback. The error was the same whether or not a service listened. Not tried: another service that takes over the very address at which the host showed its key.

@@ -19,4 +19,5 @@ None. A host that drops a keeper's packets could already get no stall from it, a
 `TestAHostIsNotBlamedForAProofThatItsRelayHeldUp` in `internal/keeper` fails without the fix. On real processes the host stayed `good` in three runs, but in none did the pause catch a proof, which takes milliseconds.
 
 ## Attacked
-By nobody but its author.
+A tester paused the relay and mended the direct link, once, on real processes. Three orders to rebuild failed with errors that named the relay. The host stayed `good`, and the loss was repaired in 14 s.
+This pause caught no first proof either.

@@ -25,4 +25,5 @@ On real processes with the same cut, the loss was repaired in 12 and 15 s, of a 
 A second reader found that this fix let one of B561's tests pass with that rule switched off. That test now also wants B561's warning, and fails without the rule.
 
 ## Attacked
-By nobody but its author.
+By a tester, on real processes. The keeper that had given up its work was restarted; the cut was mended; another keeper was killed; and one, two and then all three keepers were paused for 22 s.
+Each loss was repaired in 8 to 12 s, and no paused keeper gave this reason for resting. But with two such keepers of three, repair stopped: [B700](b700-two-keepers-that-could-call-no-other-both-worked.md).
