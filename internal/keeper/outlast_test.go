@@ -307,6 +307,33 @@ func TestATrueFileBeyondAnyShelfsEndIsNotStruckOut(t *testing.T) {
 	})
 }
 
+// Such is a shelf that a repair has not finished.
+func TestAShelfWithNoSeatIsNoSignThatAFileBeyondAnyShelfsEndWasPlanted(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStoredFarOut(t)
+		h, key, unfinished := s.startHost(s.network.Anyone()), s.keeper.self, s.shelfOf(s.f, 1)
+		restartWith := func(space int64) {
+			stop(h)
+			h.space = space
+			s.start(h)
+			time.Sleep(s.deadline.Grace())
+		}
+		restartWith(1) // so that no repair comes to it
+		stop(s.keeper)
+		restartWith(0)
+		_, err := askAsKeeper(s.swarm, api.OpenShelf, h, identity.Sign(key, group.Label{Mark: s.markOf(h), Shelf: unfinished, Code: s.code, Host: h.self.ID(), Assigned: true}))
+		s.must(err)
+		s.plantAt(h, unfinished, key, s.newFile(1000), 0)
+		restartWith(1)
+		s.start(s.keeper)
+		s.awaitComplete()
+		for range 8 {
+			time.Sleep(s.deadline.Grace() / 4)
+			s.must(s.wouldStrike())
+		}
+	})
+}
+
 func TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStoredFarOut(t)

@@ -24,7 +24,8 @@ Such junk stays listed while no unrevoked host of its group answers, or if all t
 `TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` in `keeper`. Expected failure: `TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt`.
 
 ## Attacked
-Only by its author. In a rerun of the case on real processes nothing was struck out, and all seven files were read.
+In a rerun of the case on real processes nothing was struck out, and all seven files were read. A tester then ran the command while a new host was rebuilt into the group,
+and two files were struck out: [B701](b701-an-unfinished-repair-had-true-files-struck-out.md), which is fixed.
 
 ## Known issue
 If `shelf_size` was once over 256 MiB and has been lowered, `purge --absent` may strike out a readable file that ends beyond 512 MiB of its shelves, if it needs revoked hosts and an unrevoked one has lost its slot.

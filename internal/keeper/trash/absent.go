@@ -23,7 +23,8 @@ import (
 // A file is absent if it would lack k slots even if every host that does not answer had its own. After a lost catalog
 // a seat may be vacant only because its host is away, so it then counts as one that does not answer.
 // A revoked host counts only if it answers. Nor does it count for a file that seems to have been planted: one that lies
-// beyond the end of any shelf, and that an unrevoked host lacks. The place alone is no sign, as shelves may once have been larger.
+// beyond the end of any shelf, and that the unrevoked holder of a seat lacks. The place alone is no sign, as shelves may once have been larger.
+// Nor is a shelf with no seat, which a repair may not have finished.
 
 // groupsAtOnce is how many groups are searched together. Each takes a call to every one of its shelves.
 const groupsAtOnce = 8
@@ -89,13 +90,14 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 	v := s.View()
 	sources, spares := s.groups.WithSpares(v, rec, s.groups.Sources(v, rec, true)), s.Catalog.SparesIn(rec.ID)
 	held, unanswered := make([]group.List, len(sources)), make([]group.List, len(sources))
-	revoked := make([]bool, len(sources))
+	revoked, seated := make([]bool, len(sources)), make([]bool, len(sources))
 	task.Each(len(sources), func(i int) {
 		asking, cancel := context.WithTimeout(ctx, s.Deadline.ShortCallTimeout())
 		defer cancel()
 		source := sources[i]
 		held[i], unanswered[i] = s.Challenger.Passed(asking, s.Client, challenge.NewQuestion(source.Peer, group.ShelfID{Group: rec.ID, Index: source.Index}, files))
 		host, _ := s.Catalog.HostByID(source.Peer.ID)
+		seated[i] = source.Index < len(rec.Seats) && rec.Seats[source.Index].Host == host.Num
 		if len(held[i])+len(unanswered[i]) == 0 && slices.Contains(spares, catalog.Spare{Index: source.Index, Host: host.Num}) {
 			held[i], unanswered[i] = s.recovery.ReadSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
 		}
@@ -115,7 +117,7 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		}
 		planted := false // Such junk makes the shelves too long for any other host.
 		for i := range sources {
-			planted = planted || s.recovery.IsBeyondAnyShelf(p) && !revoked[i] && !held[i].Has(p) && !unanswered[i].Has(p)
+			planted = planted || s.recovery.IsBeyondAnyShelf(p) && seated[i] && !revoked[i] && !held[i].Has(p) && !unanswered[i].Has(p)
 		}
 		for i, source := range sources {
 			if held[i].Has(p) && !(planted && revoked[i]) {

@@ -1,0 +1,23 @@
+# B701: `purge --absent` struck out true files that a repair had yet to copy
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the fix of [B630](b630-true-file-beyond-a-lowered-shelf-size.md), on real processes. As there, the shelf size was lowered, and a group's hosts were revoked and kept running.
+A new host joined, and `purge --absent --yes` was run again and again while a shelf was rebuilt on it. In three runs of three, two of seven files were struck out, once with no other fault.
+In one run they were then `not_found` (P11, P16). With the setting left alone, nothing was struck out.
+
+## Cause
+A file beyond the end of any shelf was taken for planted if any unrevoked source lacked it. A shelf with no seat is a source too, and one that is still being rebuilt lacks its last files.
+
+## Fix
+Only the holder of a seat counts for that (`trash/absent.go`).
+
+## Cost
+Such junk stays listed until an unrevoked holder of one of its group's seats answers.
+
+## Tests
+`TestAShelfWithNoSeatIsNoSignThatAFileBeyondAnyShelfsEndWasPlanted` in `keeper` fails without the fix. On real processes nothing was struck out, and all seven files were read.
+
+## Attacked
+By nobody but its author.
