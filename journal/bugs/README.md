@@ -255,4 +255,6 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
 | [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **open** |
 | [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
+| [B700](b700-two-keepers-that-could-call-no-other-both-worked.md) | two keepers that could call no other both kept their work, and repair stopped | fixed |
+| [B701](b701-an-unfinished-repair-had-true-files-struck-out.md) | `purge --absent` struck out true files that a repair had yet to copy | fixed |
 | [B705](b705-old-trash-gives-way-after-a-failed-untrash.md) | old trash can give way while `untrash` waits to try again | **open** |
