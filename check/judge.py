@@ -236,10 +236,11 @@ class World:
         return kept and cid not in self.raced and at_end[group] < self.k and all(since < ack for *_, since in self.arrivals[cid, group])
 
     def replaced(self, cid, group, other):
-        """The other try had reached all n hosts by the acknowledgement, and no host had it before this one."""
+        """The other try had reached all n hosts by the acknowledgement, began after this one, and was on no host before it."""
         came = {host: since for _, host, since in self.arrivals[cid, group]}
         in_time = [(index, host, since) for index, host, since in self.arrivals[cid, other] if since < self.acked[cid]]
-        return len({index for index, *_ in in_time}) == self.n and all(since >= came.get(host, since) for _, host, since in in_time)
+        later = all(since >= came.get(host, since) and since > min(came.values()) for _, host, since in in_time)
+        return len({index for index, *_ in in_time}) == self.n and later
 
     def settled(self, copy, ack):
         """When a slot is surely there, and has been since the store or for a grace."""

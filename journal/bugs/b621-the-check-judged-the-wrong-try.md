@@ -30,6 +30,5 @@ A second reader, who wrote none of it, found the false alarm real, and planted t
 All eleven altered copies now break P30, and the record itself still keeps every promise.
 
 A third reader checked that tightening. It only adds conditions, so it is at least as strict as the first fix, and the eleven copies still fail. Five more altered copies fail too, two of them for losses that the judge at 3a3fd73 missed.
-**In one case the judge is still less strict than at 3a3fd73.** The two tries share no host, the earlier loses a slot by a fault, the later is freed whole, and the hole is rebuilt 13 s afterwards.
-The judge at 3a3fd73 fails that copy, and this one passes it: with no shared host, nothing in `replaced` says which try came first, and the record does not say which was acknowledged.
-So the freeing of an acknowledged try can go unseen if another try of the same store ends whole. This was planted, and not seen in a run. It has not been mended.
+That reader found one case in which the judge was less strict than at 3a3fd73: the two tries share no host, the earlier loses a slot by a fault, and the later is freed whole.
+Now the try that stays must also have begun after the one that goes. That only adds a condition. All seventeen altered copies fail, and the record itself passes.
