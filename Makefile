@@ -58,10 +58,10 @@ fuzz:
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes. Left to itself, it maps its records afresh for
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
-# On two cores the keeper's tests take half of go's own timeout, even by themselves.
+# The keeper's tests take 24 minutes under it, even on 32 cores.
 # The catalog's tests run real etcd, whose elections fail on a starved machine, so they come after the rest.
 RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e /keeper/catalog)
-RACE_TEST = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -overlay $< -tags raceoverlay -timeout 30m
+RACE_TEST = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -overlay $< -tags raceoverlay -timeout 45m
 race: bin/race/overlay.json
 	$(RACE_TEST) $(RACE)
 ifeq ($(origin RACE),file)

@@ -97,8 +97,8 @@ func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm
 }
 
 // startSwarmOf starts a swarm that stores 2 of n.
+// startSwarmOf leaves a test on real time to run by itself. Beside those on fake time, which take every core, its keeper would starve.
 func startSwarmOf(t *testing.T, n, hosts int, deadline settings.Deadline, inFolders bool) *swarm {
-	simtest.Parallel(t)
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, n)
 	s := &swarm{T: t, network: rpctest.NewNetwork(), code: code, inFolders: inFolders}
 	if !s.simulated() {

@@ -22,6 +22,7 @@ the race detector on starved cores, and the drill's flood starved the drill's ow
 | `TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas` | It was committed before the fix that it tests | That fix |
 | `TestAnExtraRebuildKeepsNoFirstOneAway` | Its helpers demanded the class of a first rebuild of every read, so it failed if the extra rebuild read before the test ended | They demand of each rebuild its own class |
 | `TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` | The product: [B344](b344-two-hosts-wait-for-each-other.md) | Partly: see there. It still fails about once in 1,600 runs |
+| `TestARestartLiftsTheAlarmThatEtcdRaisesAtItsQuota` | It ran on real time beside hundreds of tests on fake time. Under the race detector its keeper said three times that it was paused, and one move did not end in two minutes. Starvation is inferred from that log | The package's four swarm tests on real time run by themselves, with the same limits. So it passed 36 runs of 36 under the race detector |
 | `TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare` | It polled `status` for a loss that, since B205 was fixed, lasts for under a tenth of a second | It counts the deadline from the damage, and then has every slot proved |
 | `quorum` and `catalog` | Real etcd with the shortest timers elects no leader, or commits too late, on starved cores | `make race` runs them after the other packages |
 
