@@ -58,14 +58,15 @@ fuzz:
 # The race detector needs a C compiler. It is of no use on the packages whose
 # tests are about other processes. Left to itself, it maps its records afresh for
 # each buffer over 64 KiB, and the page faults stall a swarm's test for seconds.
-# The keeper's tests take 24 minutes under it, even on 32 cores.
-# The catalog's tests run real etcd, whose elections fail on a starved machine, so they come after the rest.
-RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e /keeper/catalog)
-RACE_TEST = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -overlay $< -tags raceoverlay -timeout 45m
+# The catalog's tests and a few of the keeper's run real etcd, which fails on a starved machine,
+# so each of the two comes after the rest.
+RACE = $$(go list ./... | grep -v -e /e2e -e /cmd/ -e /drill -e '/keeper$$' -e /keeper/catalog)
+RACE_TEST = CGO_ENABLED=1 GORACE=clear_shadow_mmap_threshold=67108864 go test -race -overlay $< -tags raceoverlay -timeout 30m
 race: bin/race/overlay.json
 	$(RACE_TEST) $(RACE)
 ifeq ($(origin RACE),file)
 	$(RACE_TEST) ./internal/keeper/catalog/...
+	$(RACE_TEST) ./internal/keeper
 endif
 
 # On fake time, Go 1.26 lets two threads fire timers under one race detector context, which

@@ -115,6 +115,7 @@ func (s *swarm) refuseRebuilds(hosts ...*node) {
 }
 
 func TestAFileThatMayExistIsNotStruckOut(t *testing.T) {
+	t.Parallel()
 	for name, hide := range map[string]func(stored, group.ID){
 		"its hosts are away": func(s stored, _ group.ID) { stop(s.holders...) },
 		"it is in the trash": func(s stored, id group.ID) {
@@ -264,6 +265,7 @@ func (s *swarm) loseCatalogWithout(away ...*node) {
 
 // The runbook has the admin revoke hosts whose silence keeps a file listed. They were only off.
 func TestAFileThatWasStruckOutIsRepairedWhenItsRevokedHostsReturn(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct{ away, back int }{"one helps the slot that is left": {3, 1}, "no slot is left": {4, 2}} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)

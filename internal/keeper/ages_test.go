@@ -34,6 +34,7 @@ func (s *swarm) redateGoneHosts(ahead time.Duration) {
 }
 
 func TestALossThatAWrongClockDatedKeepsItsAgeAtAKeeperThatStartsLater(t *testing.T) {
+	t.Parallel()
 	for name, start := range map[string]func(*swarm) *node{
 		"the same": func(s *swarm) *node { stop(s.keeper); return s.start(s.keeper) },
 		"another":  (*swarm).addKeeper,

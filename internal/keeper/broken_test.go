@@ -272,6 +272,7 @@ func TestAKeeperWhoseConnectionsStopAfterAFewPacketsMovesNoSoundShelf(t *testing
 
 // Both keepers are fit, and find that host good.
 func TestStatusNamesAKeeperThatCannotMoveAShelfToTheOnlyFreeHost(t *testing.T) {
+	t.Parallel()
 	for cause, obstruct := range map[string]func(s *swarm, owner, other, free *node){
 		"its disk is read-only": func(s *swarm, _, _, free *node) {
 			s.putFrontOn(free).refuseRebuilds(errors.New("its disk is read-only"))

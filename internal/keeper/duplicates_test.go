@@ -103,6 +103,7 @@ func (s *swarm) rotByteAt(h *node, e slot.Entry, at int64) {
 
 // One byte is spoiled in the same stripe of n-k+1 slots, which nearly every challenge misses.
 func TestAFileThatHasRottedUnseenIsStoredAgainAndDoesNotVerify(t *testing.T) {
+	t.Parallel()
 	for name, size := range map[string]int{"in an open group": 400 << 10, "in a sealed one": ownGroup} {
 		rotted := func(t *testing.T) (*swarm, file, slot.Entry) {
 			s := newPatientSwarm(t)
@@ -135,6 +136,7 @@ func TestAFileThatHasRottedUnseenIsStoredAgainAndDoesNotVerify(t *testing.T) {
 
 // n-k+1 hosts of a copy pass every proof, and spoil every read of it.
 func TestAFileIsNotRemovedForADuplicateThatCannotBeRead(t *testing.T) {
+	t.Parallel()
 	for name, sizes := range map[string][]int{"alone": {ownGroup}, "in a batch": {5000, 6000, 7000}} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, folder := newPatientSwarm(t), t.TempDir()

@@ -69,6 +69,7 @@ func TestAFullCatalogForgetsNoHostThatFailedItsReaders(t *testing.T) {
 
 // The host's next keeper needs up to a grace to reach a verdict, and status must not be silent meanwhile.
 func TestAComplaintThatAFullCatalogRefusedOutlivesItsKeeper(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) {

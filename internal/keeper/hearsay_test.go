@@ -47,6 +47,7 @@ func (s *swarm) complainOf(f file, index int, holder *node) func(stripe int64) {
 func (s *swarm) corrupt(h *node, conduct liar.Conduct) { s.putFrontOn(h).proxy.Behave(conduct) }
 
 func TestTheWordOfManyKeysCostsAnHonestHostNothing(t *testing.T) {
+	t.Parallel()
 	for name, finding := range map[string]api.Finding{"wrong": api.Wrong, "withheld": api.Withheld} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t)
@@ -68,6 +69,7 @@ func TestTheWordOfManyKeysCostsAnHonestHostNothing(t *testing.T) {
 }
 
 func TestTheWordOfManyKeysSavesNoHostThatFailsItsReaders(t *testing.T) {
+	t.Parallel()
 	for name, vice := range map[string]liar.Vice{"garbles": liar.Garble, "trickles": liar.Trickle, "spoils shares": liar.Sabotage} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t)
@@ -110,6 +112,7 @@ func TestALiarCannotHideBehindItsOwnComplaints(t *testing.T) {
 
 // With no host free, the holder is asked to repair the shelf in place, and it passes every proof.
 func TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders(t *testing.T) {
+	t.Parallel()
 	for name, vice := range map[string]liar.Vice{"garbles": liar.Garble, "trickles": liar.Trickle} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := startSwarmOf(t, 4, 4, quorumtest.Deadline, false)
@@ -133,6 +136,7 @@ func TestAProofAloneGivesNoSeatBackToAHostThatFailsItsReaders(t *testing.T) {
 }
 
 func TestAHostThatComesBackAndFailsItsReadersDoesNotEndItsLoss(t *testing.T) {
+	t.Parallel()
 	for name, vice := range map[string]liar.Vice{"garbles": liar.Garble, "trickles": liar.Trickle} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := startSwarmOf(t, 4, 4, quorumtest.Deadline, false)

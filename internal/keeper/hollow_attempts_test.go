@@ -138,6 +138,7 @@ func TestHoldingBackCatchesAHollowHostOnlyByFailingReaders(t *testing.T) {
 // A decoy is a file in the same group that no reader wants, so it can be held back for a whole grace. It is stored as an
 // operator's file is, which is the best that a keeper could do. The cheat has had time to read every file.
 func TestADecoyCatchesOnlyAHostThatCannotTellItFromAFile(t *testing.T) {
+	t.Parallel()
 	text := bytes.Repeat([]byte("a block of a public chain\n"), 4000)
 	for name, c := range map[string]struct {
 		keeps  func(data []byte) bool

@@ -54,6 +54,7 @@ func (s *swarm) addBoasters() []*node {
 }
 
 func TestTwiceAsManyNewKeysLoseNoFileOfADayOldSwarm(t *testing.T) {
+	t.Parallel()
 	for _, machines := range []int{7, 1} {
 		t.Run(fmt.Sprint("honest machines: ", machines), func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) { twiceAsManyNewKeys(t, machines) })

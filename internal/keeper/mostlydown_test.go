@@ -29,6 +29,7 @@ func TestAKeeperThatHasJustRestartedWarnsOfAHostThatHasLongBeenSilent(t *testing
 
 // The host passes its proofs, so nothing but its downtime shows the loss.
 func TestAMostlyDownHostThatAFullCatalogCouldNotRecordOutlivesItsKeeper(t *testing.T) {
+	t.Parallel()
 	const down, up = 270 * time.Second, 15 * time.Second
 	for _, emptyDisk := range []bool{false, true} {
 		simtest.RunNamed(t, fmt.Sprint("emptyDisk=", emptyDisk), func(t *testing.T) {
@@ -65,6 +66,7 @@ func TestAMostlyDownHostThatAFullCatalogCouldNotRecordOutlivesItsKeeper(t *testi
 
 // With every other host away, nobody can confirm its silences, so they add nothing to its downtime.
 func TestTheLossOfAMostlyDownHostIsDatedFromItsFirstSilence(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		simtest.RunNamed(t, fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)

@@ -166,6 +166,7 @@ func storeThroughBackup(t *testing.T, cutOff bool) (*swarm, file) {
 }
 
 func TestAKeeperDeniesNoFileThatItsBackupHasTaken(t *testing.T) {
+	t.Parallel()
 	for name, cutOff := range map[string]bool{"while it was cut off": true, "while it ran on": false} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, f := storeThroughBackup(t, cutOff)
@@ -188,6 +189,7 @@ func (s *swarm) startBackup(ip string) *swarm {
 
 // The first keeper goes by answers that are up to four beats old.
 func TestAKeeperDeniesNoFileThatItsBackupTakesAtOnce(t *testing.T) {
+	t.Parallel()
 	for name, cutOff := range map[string]bool{"it has just been cut off": true, "it runs on": false} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newPatientSwarm(t)
@@ -361,6 +363,7 @@ func TestEndWaitSaysSoWhenItDropsWitnesses(t *testing.T) {
 }
 
 func TestAMissIsNotFoundAgainAfterAThirdOfTheSeatsWereAway(t *testing.T) {
+	t.Parallel()
 	for name, back := range map[string]bool{"once they are back": true, "on the admin's word": false} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)

@@ -71,6 +71,7 @@ func (theft theft) store(t *testing.T) (lost error) {
 }
 
 func TestAKeepersKeyWithNHostsOfItsOwnCannotHaveAStoreAcknowledged(t *testing.T) {
+	t.Parallel()
 	for name, theft := range map[string]theft{"a keeper that is no member": {members: 1}, "one member of several": {members: 2, member: true}} {
 		t.Run(name, func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) {

@@ -54,6 +54,7 @@ func (s *swarm) keepsSeat(f file, h *node, span time.Duration) error {
 }
 
 func TestAHostWhoseLinkIsUpForHalfTheTimeKeepsItsSeat(t *testing.T) {
+	t.Parallel()
 	for _, down := range []time.Duration{time.Minute, 2 * time.Minute} {
 		simtest.RunNamed(t, down.String(), func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)
@@ -167,6 +168,7 @@ func (s *swarm) keepersOf(h *node) []identity.ID {
 }
 
 func TestAHostKeepsItsSeatWhenItsKeepersPathToItKeepsBreaking(t *testing.T) {
+	t.Parallel()
 	const down, up = 2 * time.Minute, 20 * time.Second
 	simtest.RunNamed(t, "another keeper reaches it", func(t *testing.T) {
 		s := newSwarmWith(t, settings.DefaultDeadline)
@@ -233,6 +235,7 @@ func TestAHostKeepsItsSeatIfItsNewKeeperIsCutOffFromItAtOnce(t *testing.T) {
 
 // The host ignores each keeper's pings in turn, for just long enough to be passed to the other.
 func TestAHostCannotEscapeAVerdictByChangingKeepers(t *testing.T) {
+	t.Parallel()
 	for name, misbehave := range map[string]func(front){
 		"it answers no challenge": func(f front) {
 			api.Prove.Handle(f.Server, func(ctx context.Context, _ rpc.Caller, _ api.Challenge) (api.Answer, error) {

@@ -58,6 +58,7 @@ func TestAStolenKeysTallyDoesNotOutrankThoseThatFollowItsRemoval(t *testing.T) {
 
 // The list has the true file, so nothing contradicts it. But no host would take a shelf that long.
 func TestARemovedKeysLongListDoesNotStopAGroupsRepair(t *testing.T) {
+	t.Parallel()
 	for name, offset := range map[string]int64{"beyond any shelf": 1 << 47, "too large for any host": 1 << 30} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)
@@ -106,6 +107,7 @@ func (s stored) leaveStrays(index int, code erasure.Code, withJunk bool) {
 
 // No handover can take such a stray away: it has no sound successor, or none that could keep its slot.
 func TestStraysThatARemovedKeyLeftOnEveryFreeHostDoNotHoldUpRepair(t *testing.T) {
+	t.Parallel()
 	for name, leave := range map[string]func(stored){
 		"of another code": func(s stored) {
 			code, _ := erasure.NewCode(erasure.ReedSolomon, 1, 2)
@@ -422,6 +424,7 @@ func (s stored) signAgain(key *identity.Self) {
 
 // The key stored the true file before it was stolen, so no shelf has any other signature. Its own host is heard first.
 func TestARemovedKeysFalseListOrCodeKeepsNoFileOfItsOwnFromRepair(t *testing.T) {
+	t.Parallel()
 	for name, k := range map[string]int{"a list": 2, "a list of another code": 1} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)

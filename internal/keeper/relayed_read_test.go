@@ -13,6 +13,7 @@ import (
 )
 
 func TestAHostBehindACutLinkThatHasFailedReadersIsSeatedIfItServesThem(t *testing.T) {
+	t.Parallel()
 	for name, serves := range map[string]bool{"it serves": true, "it still garbles": false} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)

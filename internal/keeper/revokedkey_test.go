@@ -40,6 +40,7 @@ func (s *swarm) checkRevocable(key identity.ID) error {
 }
 
 func TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		present int
 		tallied bool
@@ -64,6 +65,7 @@ func TestAKeyIsNotRevokedWhileALostCatalogHasSignsOfHostsThatAreAway(t *testing.
 
 // Both a restart and a removal replace the tally that the wait went by.
 func TestHostsThatALostCatalogAwaitsAreRememberedUntilTheyAreHeard(t *testing.T) {
+	t.Parallel()
 	for name, then := range map[string]func(s stored, key identity.ID){
 		"through a restart": func(s stored, _ identity.ID) {
 			s.keeper.stop()

@@ -43,6 +43,7 @@ func (s *swarm) forge(forger *identity.Self, f file, times int) {
 
 // Hosts stall on the false entries, so neither a keeper nor a reader gets far by trying those in turn.
 func TestAReaderWithOnlyTheIDTriesNoFalseEntry(t *testing.T) {
+	t.Parallel()
 	for name, before := range map[string]int{"the file comes last": 30, "the file comes first": 0} {
 		t.Run(name, func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) {

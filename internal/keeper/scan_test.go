@@ -24,6 +24,7 @@ func (s *swarm) shelvesOf(id group.ID, hosts []*node) (count int) {
 
 // The keeper loses its catalog while a file is down to k hosts, and something then prolongs the recovery scan.
 func TestRepairWaitsForARecoveryScanForOneGraceAtMost(t *testing.T) {
+	t.Parallel()
 	for name, prolong := range map[string]func(stored){
 		"hosts keep joining":       func(s stored) { s.addHost() },
 		"strangers show nothing":   func(s stored) { s.joinAndShowNothing() },
@@ -93,6 +94,7 @@ func TestAHolderThatIsHeardDuringTheScanKeepsItsSeatThoughItsGroupSeemedBelowK(t
 }
 
 func TestRepairGoesOnDuringAScanWhoeverDies(t *testing.T) {
+	t.Parallel()
 	for name, choose := range map[string]func(s stored, rebuilders []*node) []*node{
 		"the last holders":         func(s stored, _ []*node) []*node { return s.holders[len(s.most):] },
 		"the hosts of new shelves": func(_ stored, rebuilders []*node) []*node { return rebuilders },
@@ -112,6 +114,7 @@ func TestRepairGoesOnDuringAScanWhoeverDies(t *testing.T) {
 
 // The hosts that it has heard have meanwhile handed their shelves over.
 func TestAWaitEndsThoughTheKeeperRestartsDuringIt(t *testing.T) {
+	t.Parallel()
 	for name, fromBackup := range map[string]bool{"with its disk": false, "from a backup of that time": true} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)
@@ -131,6 +134,7 @@ func TestAWaitEndsThoughTheKeeperRestartsDuringIt(t *testing.T) {
 }
 
 func TestAScanEndsThoughNoKeeperRunsForTheWholeOfIt(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		life      time.Duration
 		strangers int

@@ -55,6 +55,7 @@ var badSpares = map[string]func(front){
 }
 
 func TestAHolderRebuildsItsShelfWhenTheOnlySpareHostDoesNot(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range badSpares {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)
@@ -74,6 +75,7 @@ func TestAHolderRebuildsItsShelfWhenTheOnlySpareHostDoesNot(t *testing.T) {
 
 // The honest host that is free shares a machine with another of the file's hosts.
 func TestASeatDoesNotWaitForTheBestPlacedHost(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range badSpares {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)
@@ -258,6 +260,7 @@ func TestAStallerThatIsMostlySilentIsReplacedInTime(t *testing.T) {
 // The holder deletes its shelf just after a proof, never answers another, and answers pings late. The
 // storm is another group's lost shelf, which is a long backlog for links as slow as these.
 func TestAStallerThatSeemsSlowInAStormIsReplacedInTime(t *testing.T) {
+	t.Parallel()
 	for name, storm := range map[string]bool{"with no storm": false, "in a storm": true} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)

@@ -123,6 +123,7 @@ func TestARemovedKeepersSessionIsEnded(t *testing.T) {
 
 // The first shelf to be heard has the false list, whose one file lies across the true one.
 func TestAFalseListDoesNotKeepAFileOutOfALostCatalog(t *testing.T) {
+	t.Parallel()
 	for name, removed := range map[string]bool{"of a removed key": true, "of a current key": false} {
 		t.Run(name, func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) {

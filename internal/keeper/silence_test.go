@@ -78,6 +78,7 @@ func TestASlowHostIsNotGoneWhenItsKeeperIsCutOffFromIt(t *testing.T) {
 // A ping that is refused must not make the wait for another count as downtime, nor one that is
 // lost look like a grace of silence.
 func TestASlowHostIsNotGoneWhenAFewOfItsPingsFail(t *testing.T) {
+	t.Parallel()
 	for name, fail := range map[string]func(context.Context){
 		"they are refused": func(context.Context) {},
 		"they are lost":    func(ctx context.Context) { <-ctx.Done() },
@@ -113,6 +114,7 @@ func TestASlowHostIsNotGoneWhenAFewOfItsPingsFail(t *testing.T) {
 }
 
 func TestHostsThatAreMostlyDownLoseTheirSeats(t *testing.T) {
+	t.Parallel()
 	const down, up = 270 * time.Second, 15 * time.Second
 	for name, outage := range map[string]func(*swarm, *node) func(){
 		"they crash": func(s *swarm, h *node) func() {
@@ -145,6 +147,7 @@ func TestHostsThatAreMostlyDownLoseTheirSeats(t *testing.T) {
 }
 
 func TestADeadHostLosesItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
+	t.Parallel()
 	for _, life := range []time.Duration{2 * time.Minute, 4 * time.Minute} {
 		simtest.RunNamed(t, life.String(), func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)
@@ -194,6 +197,7 @@ func (f front) onRead(allow func(context.Context, rpc.Caller) error) {
 // The host turns readers away until one has been trying for 270 s, and then serves for 15 s. So it
 // serves the last read of every check. It proves its shelf, and answers every ping.
 func TestAHostThatServesOnlyTheLastReadOfEachCheckLosesItsSeat(t *testing.T) {
+	t.Parallel()
 	const down, up = 270 * time.Second, 15 * time.Second
 	for name, c := range map[string]struct {
 		pingDelay time.Duration
@@ -241,6 +245,7 @@ func TestAHostThatServesOnlyTheLastReadOfEachCheckLosesItsSeat(t *testing.T) {
 // A host that holds each call until it is next awake is never later than an honest host that takes 270 s
 // over everything. So both keep their seats, and a reader that needs one must wait for it.
 func TestAHostThatKeepsItsSeatByAnsweringLateServesAReaderWithNoTimeout(t *testing.T) {
+	t.Parallel()
 	const down, up = 270 * time.Second, 15 * time.Second
 	for name, delay := range map[string]func(age time.Duration) time.Duration{
 		"it is always late":    func(time.Duration) time.Duration { return down },

@@ -70,6 +70,7 @@ func TestSlotsInTheTrashAreRead(t *testing.T) {
 }
 
 func TestAFileIsRebuiltFromTheTrash(t *testing.T) {
+	t.Parallel()
 	for name, catalogToo := range map[string]bool{"its holders are lost": false, "and the catalog": true} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)
@@ -151,6 +152,7 @@ func TestTheTrashIsKeptUntilAKeeperSaysThatItMayGo(t *testing.T) {
 
 // The thief is a keeper that every host knows of. It says that nothing is needed.
 func TestAThiefsWordDoesNotEmptyTheTrash(t *testing.T) {
+	t.Parallel()
 	for name, trouble := range map[string]func(honest *node){
 		"beside an honest keeper":      func(*node) {},
 		"beside one with no quorum":    func(k *node) { k.etcd.SetRunning(false) },
@@ -261,6 +263,7 @@ func (s stored) steal(key *identity.Self, id group.ID) {
 }
 
 func TestATheftHealsByItself(t *testing.T) {
+	t.Parallel()
 	for name, meanwhile := range map[string]func(stored){
 		"at once":                 func(stored) {},
 		"and the catalog is lost": func(s stored) { s.loseCatalog() },
@@ -341,6 +344,7 @@ func TestAHostIsToldWhenTheSwarmCountsOnItsTrash(t *testing.T) {
 
 // The file is lost but for one slot in the trash of a host that is off, so the repair leaves a hole in that seat.
 func TestTrashIsNeededForAHoleUntilItsHostSaysThatItLacksTheSlotToo(t *testing.T) {
+	t.Parallel()
 	for name, rotted := range map[string]bool{"it has the slot": false, "it has not": true} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := stored{swarm: newSwarm(t)}

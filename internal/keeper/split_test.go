@@ -16,6 +16,7 @@ import (
 )
 
 func TestOnlyOnePartOfSplitKeepersKeepsItsWork(t *testing.T) {
+	t.Parallel()
 	for _, size := range []int{1, 2} {
 		t.Run(fmt.Sprint("parts of ", size), func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) {

@@ -84,6 +84,7 @@ func TestHostsThatSpoilAStoreInTurnDoNotOutlastOneWithNoTimeout(t *testing.T) {
 }
 
 func TestHostsThatSpoilAStoreInTurnAreReplacedInOneCopy(t *testing.T) {
+	t.Parallel()
 	for size, most := range map[int]int64{ownGroup: 1, 1000: 3} {
 		t.Run(fmt.Sprint(size, " bytes"), func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) {

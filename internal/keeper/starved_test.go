@@ -12,6 +12,7 @@ import (
 // Fake time has no processor to take away. Here every message to or from the keeper waits, as it does
 // for a starved one: for a part of its session, and for longer than that.
 func TestAStarvedKeeperDoesNoHarm(t *testing.T) {
+	t.Parallel()
 	for name, share := range map[string]float64{"it is slow": 0.1, "it cannot keep a session": 1} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newSwarm(t)

@@ -85,6 +85,7 @@ func TestAPaddedSealDoesNotKeepAShelfFromBeingSignedAgain(t *testing.T) {
 
 // The first host to be heard has a label of a removed key, which gives the group two seats.
 func TestALabelOfAnotherCodeKeepsNoFileFromRepairAfterALostCatalog(t *testing.T) {
+	t.Parallel()
 	for name, withSeal := range map[string]bool{"with the true seal": true, "with no seal": false} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)

@@ -97,7 +97,7 @@ func startSwarm(t *testing.T, deadline settings.Deadline, inFolders bool) *swarm
 }
 
 // startSwarmOf starts a swarm that stores 2 of n.
-// startSwarmOf leaves a test on real time to run by itself. Beside those on fake time, which take every core, its keeper would starve.
+// A test on real time is left to run by itself. Beside those on fake time, which take every core, its keeper would starve.
 func startSwarmOf(t *testing.T, n, hosts int, deadline settings.Deadline, inFolders bool) *swarm {
 	code, _ := erasure.NewCode(erasure.ReedSolomon, 2, n)
 	s := &swarm{T: t, network: rpctest.NewNetwork(), code: code, inFolders: inFolders}

@@ -75,6 +75,7 @@ func TestAFileInTheTrashIsListedThoughABackupHasItsGroupEmpty(t *testing.T) {
 
 // The first host that returns has too little for the file to be listed, and must keep it until the second has.
 func TestAFileThatWasStruckOutIsListedAgainFromTheTrash(t *testing.T) {
+	t.Parallel()
 	for name, revoked := range map[string]bool{"the catalog was lost": false, "the second host was revoked": true} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := newStored(t)
@@ -178,6 +179,7 @@ func TestAFileInTheTrashThatOnlyARevokedKeySignedForIsReadAndWarnedOf(t *testing
 }
 
 func TestAFileInTheTrashIsFoundThoughABackupListsOnlyOthersOfItsGroup(t *testing.T) {
+	t.Parallel()
 	for _, signer := range []string{"nobody", "a removed key", "a revoked key"} {
 		simtest.RunNamed(t, "sealed by "+signer, func(t *testing.T) {
 			s := stored{swarm: newSwarm(t)}
@@ -305,6 +307,7 @@ func (s stored) wantGet(code client.Code) {
 }
 
 func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
+	t.Parallel()
 	for name, c := range map[string]struct {
 		sealed bool
 		fault  func(*swarm, ...*node) *atomic.Bool

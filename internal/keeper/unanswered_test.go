@@ -44,6 +44,7 @@ func (s *swarm) restartKeeperUntil(limit time.Duration, happened func() bool) bo
 }
 
 func TestAHostThatStallsLosesItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
+	t.Parallel()
 	for name, stall := range map[string]func(front){
 		"proofs": func(f front) { f.proxy.Behave(liar.Conduct{Vice: liar.Stall}) },
 		"reads": func(f front) {
@@ -86,6 +87,7 @@ func TestAHostThatStallsOnManyShelvesLosesThemAllWhileTheKeeperKeepsRestarting(t
 
 // The keeper never stays for the end of a check, nor for any answer of the slower host.
 func TestASlowHostKeepsItsSeatWhileTheKeeperKeepsRestarting(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{time.Minute, 210 * time.Second} {
 		simtest.RunNamed(t, delay.String(), func(t *testing.T) {
 			s := newSwarmWith(t, settings.DefaultDeadline)
@@ -141,6 +143,7 @@ func TestAHostThatIsMostlyDownStaysGoneAndItsLossKeepsItsDate(t *testing.T) {
 // The holder goes silent as it is challenged, and then takes some time over the answer. Its shelf
 // is rebuilt once the grace is over, and it keeps the seat if it answers soon enough after that.
 func TestAHolderThatAnswersBeforeItIsReplacedKeepsItsSeat(t *testing.T) {
+	t.Parallel()
 	const away = 280 * time.Second
 	for answerAfter, keeps := range map[time.Duration]bool{away + 2*time.Minute: true, away + 4*time.Minute: false} {
 		simtest.RunNamed(t, answerAfter.String(), func(t *testing.T) {
@@ -198,6 +201,7 @@ func TestAHostThatServesOnlyItsKeepersAddressLosesItsSeat(t *testing.T) {
 }
 
 func TestALostShelfIsRebuiltOnTheOnlyFreeHostThoughItAnswersLate(t *testing.T) {
+	t.Parallel()
 	for name, restarts := range map[string]bool{"the keeper runs on": false, "it keeps restarting": true} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s := startSwarmOf(t, 4, 5, settings.DefaultDeadline, false)

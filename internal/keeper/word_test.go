@@ -296,6 +296,7 @@ func TestAMissIsNotFoundWithNoAdminOnceALostCatalogHasHeardEveryHost(t *testing.
 
 // The keepers forget whom they wait for, so "every host that we know of has been heard" does not show that a store failed.
 func TestAnAcknowledgedFileIsNotPurgedOnceTheKeepersHaveForgottenThatItsHostsAreAway(t *testing.T) {
+	t.Parallel()
 	for name, forget := range map[string]func(*swarm){
 		"a restart":     func(s *swarm) { s.keeper.stop(); s.start(s.keeper) },
 		"a second loss": (*swarm).loseCatalog,

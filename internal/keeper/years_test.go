@@ -45,6 +45,7 @@ func TestTheFirstFilesOfATrickleShareAGroup(t *testing.T) {
 
 // Only a seal frees what was sent and never proved, and a trickle keeps a group open.
 func TestTheSlotsOfAVanishedClientAreFreedBesideATrickle(t *testing.T) {
+	t.Parallel()
 	for name, graces := range map[string]float64{"with pauses": 2, "steady": 0.5} {
 		t.Run(name, func(t *testing.T) {
 			simtest.Run(t, func(t *testing.T) {
