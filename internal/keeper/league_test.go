@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -102,6 +104,22 @@ func TestAStoreDoesNotCountOnACopyThatHostsAddedDuringAWait(t *testing.T) {
 	})
 }
 
+// withhold has the first k holders of a group refuse other hosts the file at an offset.
+func (s *swarm) withhold(holders []*node, offset int64) {
+	for _, h := range holders[:s.code.K] {
+		f := s.putFrontOn(h)
+		api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
+			byHost := slices.ContainsFunc(s.hosts, func(h *node) bool { return h.self.ID() == from.ID })
+			for i, span := range req.Spans {
+				if byHost && span.Offset == offset {
+					req.Spans[i].Root = [8]byte{} // so that the real host finds nothing
+				}
+			}
+			return f.read(ctx, from, req, w)
+		})
+	}
+}
+
 func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		const offset = 1 << 20
@@ -109,22 +127,52 @@ func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyWithhold(t *testing.T) {
 		honest := s.put(1000)
 		holders, junk := s.awaitWhole(honest), s.newFile(1000)
 		s.plant(junk, s.shelfOf(honest, 0).Group, offset, holders)
-		for _, h := range holders[:s.code.K] {
-			f := s.putFrontOn(h)
-			api.ReadShelf.Handle(f.Server, func(ctx context.Context, from rpc.Caller, req api.ReadRequest, w io.Writer) error {
-				byHost := slices.ContainsFunc(s.hosts, func(h *node) bool { return h.self.ID() == from.ID })
-				for i, span := range req.Spans {
-					if byHost && span.Offset == offset {
-						req.Spans[i].Root = [8]byte{} // so that the real host finds nothing
-					}
-				}
-				return f.read(ctx, from, req, w)
-			})
-		}
+		s.withhold(holders, offset)
 		s.awaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
 
 		s.wantSeatsKept(honest, holders)
 		s.awaitStatus("the holes to be counted", func(r api.SwarmReport) bool { return r.SlotsLost == 2 })
+	})
+}
+
+func TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const offset = 1 << 20
+		s := newSwarm(t)
+		honest := s.put(1000)
+		holders, id := s.awaitWhole(honest), s.shelfOf(honest, 0).Group
+		s.keeper.stop()
+		s.plant(s.newFile(1000), id, offset, holders)
+		s.withhold(holders, offset)
+		s.loseCatalog()
+		s.awaitStatus("the file to be listed", func(r api.SwarmReport) bool { return r.Files == 2 })
+
+		var robbed error
+		for end := time.Now().Add(5 * time.Duration(s.deadline)); robbed == nil && time.Now().Before(end); time.Sleep(s.deadline.Grace()) {
+			if !slices.Equal(s.awaitWhole(honest)[s.code.K:], holders[s.code.K:]) {
+				robbed = errors.New("an honest host has lost its seat")
+			}
+		}
+		knownbug.Shows(t, "B731", robbed)
+	})
+}
+
+func TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		never := s.newFile(1000)
+		s.claimEmptyCopy(never, s.holders[0], 1)
+		s.awaitNotFound() // of any other
+		var broken error
+		if s.denial(never) == nil {
+			broken = errors.New("the catalog is sure, but a file that was never stored is not denied")
+		}
+		knownbug.Shows(t, "B732", broken)
+
+		s.revoke(s.holders[0].self.ID())
+		if s.denial(never) == nil {
+			t.Fatal("nor is it denied once the host is revoked")
+		}
 	})
 }
 

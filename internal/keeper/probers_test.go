@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"context"
+	"errors"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/keeper/catalog/quorum/quorumtest"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -69,5 +71,25 @@ func TestKeysThatIgnoreTheirKeeperHoldUpNoRepair(t *testing.T) {
 		dead := s.awaitWhole(f)[0]
 		dead.stop()
 		s.awaitWhole(f, dead)
+	})
+}
+
+func TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		hidden := s.holders[:s.code.N-s.code.K]
+		for _, h := range hidden {
+			s.hideFromKeepers(h)
+		}
+		time.Sleep(2 * time.Duration(s.deadline))
+		var late error
+		if slices.Contains(s.swarm.holders(s.f), nil) {
+			late = errors.New("k slots are sound and hosts are free, but the others are not rebuilt in two deadlines")
+		}
+		knownbug.Shows(t, "B730", late)
+
+		s.awaitWarning("not been declared gone")
+		s.revoke(hidden[0].self.ID(), hidden[1].self.ID())
+		s.awaitWhole(s.f, hidden...)
 	})
 }

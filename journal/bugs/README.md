@@ -258,3 +258,6 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B700](b700-two-keepers-that-could-call-no-other-both-worked.md) | two keepers that could call no other both kept their work, and repair stopped | fixed |
 | [B701](b701-an-unfinished-repair-had-true-files-struck-out.md) | `purge --absent` struck out true files that a repair had yet to copy | fixed |
 | [B705](b705-old-trash-gives-way-after-a-failed-untrash.md) | old trash can give way while `untrash` waits to try again | **open** |
+| [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | **open** |
+| [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
+| [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |

@@ -1,0 +1,22 @@
+# B730: hosts with over a third of the seats can stop all repair
+
+Status: open.
+
+## How it showed
+Found by a reader of the documents. The threat model admitted it under [B36](b36-stallers.md), whose fix does not reach it.
+On fake time, at 2 of 4, two of a file's holders answered other hosts' pings and no other call. Two deadlines later their slots had not been rebuilt, though hosts were free (P4).
+It has not been run on real processes.
+
+## Cause
+A keeper that misses hosts with over a third of its seats, which other hosts reach, takes the fault for its own, and stops the clock by which it times hosts (`Reach.Blind` in `judge/clock.go`).
+It sees the same whether those hosts ignore it or its own network is broken.
+
+## What was tried
+Nothing new. Keepers once confirmed such a silence among themselves, and then declared most of a sound swarm gone whenever they were cut off together: see [the choice that was made](../when-all-keepers-are-cut-off.md).
+
+## Tests
+`TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced` in `internal/keeper` is an expected failure. It also shows the warning, and that revoking those hosts ends it.
+
+## Known issue
+If hosts with over a third of all seats answer other hosts and no keeper, the keepers take the fault for their own, and declare no host gone. Those hosts' slots are then neither proved nor rebuilt.
+`status` warns. Check the keepers' network, and if that is sound, revoke those hosts.

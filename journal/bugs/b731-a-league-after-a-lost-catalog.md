@@ -1,0 +1,22 @@
+# B731: after a lost catalog, k hosts can have honest hosts' seats moved
+
+Status: open.
+
+## How it showed
+Found by a reader of the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
+On fake time, at 2 of 4, two holders kept a file that nobody had stored, and the catalog was lost. The file was listed, the two refused it to rebuilders, and an honest holder lost its seat (P59).
+It has not been run on real processes.
+
+## Cause
+Shelves keep no tickets, so a lost catalog cannot tell a file that k shelves prove from one that was acknowledged. It is repaired in full, and a holder that does not fill its hole is replaced.
+
+## What was tried
+Nothing. Outside a recovery such a file is partial, and no seat moves for it. To treat it so here would let a lying holder keep a true file short of a slot,
+which `TestAFileThatIsListedInARecoveryLeavesAHolderThatWillNotRepairIt` forbids.
+
+## Tests
+`TestHostsCannotTakeSeatsFromOthersWithAFileThatTheyAddAfterALostCatalog` in `internal/keeper` is an expected failure.
+
+## Known issue
+After a lost catalog, k hostile hosts of one group can have a file of their own listed, and then withhold it from rebuilders. The group's honest hosts cannot fill those holes, and lose their seats.
+That costs repair traffic, and each seat is drawn anew, so it may go to another hostile host. A file stays readable while at most n−k of its hosts are hostile.

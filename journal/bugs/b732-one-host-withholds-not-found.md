@@ -1,0 +1,20 @@
+# B732: one host can make an ID that was never stored `unavailable`
+
+Status: open.
+
+## How it showed
+Found by a reader of the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
+On fake time, a holder said that its shelf kept an unlisted slot of a file that nobody had stored. For two deadlines that ID was not `not_found`, though another unknown one was (P17).
+It has not been run on real processes.
+
+## Cause
+What a host keeps beyond the lists is recorded on its word, and no keeper denies such a file (P36). It could be the last slot of a file that was acknowledged.
+
+## What was tried
+Nothing. To ask for a proof would not do, since a host can prove any slot that it has made itself.
+
+## Tests
+`TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound` in `internal/keeper` is an expected failure. It also shows that revoking the host ends it.
+
+## Known issue
+A hostile host with a seat can claim a slot of a content ID that was never stored. That ID is then `unavailable`, where `not_found` would be right. No stored file is harmed. Revoking the host ends it.
