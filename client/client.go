@@ -10,7 +10,7 @@
 // sooner once hosts have spoiled 18 tries (under the default code), each of which may leave a copy. Stores that
 // keep each other from the swarm, as many do on a slow uplink, go on one at a time. A fetch
 // waits for keepers that are down or unsure until that deadline, or for three seconds.
-// With a deadline, it also gives a grace to a slow host that it cannot do without.
+// It also gives a grace to a slow host that it cannot do without.
 package client
 
 import (

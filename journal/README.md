@@ -1,7 +1,8 @@
 # Journal
 
 There is one entry for each design decision. Each opens with the problem, the options, the choice and a figure. Then it gives every option that
-was tried, with its measurements, what failed, and our wrong guesses. [docs/results.md](../docs/results.md) has the figures that the system reaches now.
+was tried, with its measurements, what failed, and our wrong guesses. [docs/results.md](../docs/results.md) has the figures that were reached.
+Some commits that older entries name are not in this history.
 
 [Bugs have an index of their own](bugs/README.md).
 

@@ -14,14 +14,14 @@ the race detector on starved cores, and the drill's flood starved the drill's ow
 | `TestNewDamageBesideTheHoleOfALostFileIsALoss` | It demands a move. If the other three shelves had moved first, every free host kept a damaged slot of another index, and could take none | It adds a host |
 | `TestTheRunbook` | It waited for `gone`, which every report has in `gone_share`, so `stat` raced the loss | It waits for a host that is gone, and then for the repair |
 | `TestAFolderHasOneProcessWhateverBecomesOfItsData` | `RemoveAll` raced the running host's writes | It renames the folder |
-| `TestAStrayShelfThatARepairWaitsForCanBePurged` | It took the holders from one `stat`, in which a slot was not held | Tests wait until every slot is held |
+| `TestAStrayShelfThatNoSuccessorCanTakeHoldsUpNoRepairAndCanBePurged`, under an earlier name | It took the holders from one `stat`, in which a slot was not held | Tests wait until every slot is held |
 | `TestLoweringTheSpaceShedsJustEnough` | The product: [B111](b111-over-a-lowered-space.md) | See there |
 | `TestAskStopsAtAnAnswer` | A starved handshake took over 750 ms, so a second keeper was asked | It runs on fake time |
 | `TestAtTheQuotaOfEtcdLossesAreCountedAndTheQuotaIsBlamed` | A starved keeper lost its session, and at the quota gets no other: [B110](b110-no-new-session-at-the-quota.md) | It runs on fake time. The cure is still tested on real etcd |
 | `TestFindNeverMissesAFileThatIsBeingIndexed` | Its reader loops for ever once its writer has failed. It hung in a run where other tests' writes timed out | The loop ends with the failure |
 | `TestEveryShelfIsChallengedOnceAPeriodHoweverManyAHostHas` | It was committed before the fix that it tests | That fix |
 | `TestAnExtraRebuildKeepsNoFirstOneAway` | Its helpers demanded the class of a first rebuild of every read, so it failed if the extra rebuild read before the test ended | They demand of each rebuild its own class |
-| `TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` | The product: [B344](b344-two-hosts-wait-for-each-other.md) | Partly: see there. It still fails about once in 1,600 runs |
+| `TestWhatACurrentKeyInventsIsStruckOutAfterItsRemoval` | The product: [B344](b344-two-hosts-wait-for-each-other.md) | See there. It then passed 1,156 runs in a row, in a build that made more rings |
 | `TestARestartLiftsTheAlarmThatEtcdRaisesAtItsQuota` | It ran on real time beside hundreds of tests on fake time. Under the race detector its keeper said three times that it was paused, and one move did not end in two minutes. Starvation is inferred from that log | The package's four swarm tests on real time run by themselves, with the same limits. So it passed 36 runs of 36 under the race detector |
 | `TestAShelfWhoseStartIsOverwrittenIsRepairedWithNoHostToSpare` | It polled `status` for a loss that, since B205 was fixed, lasts for under a tenth of a second | It counts the deadline from the damage, and then has every slot proved |
 | `quorum` and `catalog` | Real etcd with the shortest timers elects no leader, or commits too late, on starved cores | `make race` runs them after the other packages |
