@@ -5,7 +5,7 @@ Status: open.
 ## How it showed
 Found by a reader of the documents. The threat model admitted it under [B36](b36-stallers.md), whose fix does not reach it.
 On fake time, at 2 of 4, two of a file's holders answered other hosts' pings and no other call. Two deadlines later their slots had not been rebuilt, though hosts were free (P4).
-It has not been run on real processes.
+Without the trigger the test finds nothing. It has not been run on real processes.
 
 ## Cause
 A keeper that misses hosts with over a third of its seats, which other hosts reach, takes the fault for its own, and stops the clock by which it times hosts (`Reach.Blind` in `judge/clock.go`).

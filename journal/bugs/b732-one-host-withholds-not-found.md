@@ -5,7 +5,7 @@ Status: open.
 ## How it showed
 Found by a reader of the documents. The threat model admitted it under [B49](b49-old-labels-in-a-recovery.md), whose fix does not reach it.
 On fake time, a holder said that its shelf kept an unlisted slot of a file that nobody had stored. For two deadlines that ID was not `not_found`, though another unknown one was (P17).
-It has not been run on real processes.
+Without the trigger the test finds nothing. It has not been run on real processes.
 
 ## Cause
 What a host keeps beyond the lists is recorded on its word, and no keeper denies such a file (P36). It could be the last slot of a file that was acknowledged.
