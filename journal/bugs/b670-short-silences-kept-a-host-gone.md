@@ -24,3 +24,5 @@ In the tester's case the host is now good within three pauses, and no slot count
 
 ## Attacked
 By its author, on real processes. A host that came back and was then paused for 4 s in every 5 stayed gone, with all its slots counted as lost. It was good 3 s after the pauses ended.
+
+By a tester who wrote none of the fix, on real processes. A returning host with 60 shelves lost 20 of them in a pause of 1.5 s, and in another run in a restart. `status` never counted too few lost slots, and all were rebuilt in 16 s, of a deadline of 30.

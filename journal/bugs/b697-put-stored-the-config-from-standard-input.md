@@ -18,4 +18,5 @@ A script that stored its config or its open list this way now fails. What comes 
 `TestTheConfigIsNotStoredFromStandardInput`, in `internal/app/bulk`. With real processes the same command now exits 2, and another file is still stored from standard input.
 
 ## Attacked
-Not yet.
+By a tester who wrote none of the fix, on real processes. The config, a hard and a symbolic link to it, its `.roots` file and the list were all refused as standard input. As `/dev/stdin` or `/dev/fd/3` the config was skipped.
+A copy of it, other files and `/dev/null` were stored. No fault was found.

@@ -20,4 +20,7 @@ Repair can wait for three graces. If one keeper of three rests, and another's po
 `TestOnlyOneOfTwoKeepersThatCanCallNoOtherKeepsItsWork` in `internal/keeper` fails without the fix. On real processes, with the cut made half a deadline earlier, the loss was repaired in 8 to 10 s in four runs.
 
 ## Attacked
-By nobody but its author. One case was read in the code and not run: a keeper with the lower key can call no other, and of the two others one rests for some other reason and goes on calling. Both of the rest may then keep their work.
+Its author read one case in the code: a keeper with the lower key can call no other, and of the two others one rests for some other reason and goes on calling. Both of the rest may then keep their work.
+
+A tester who wrote none of the fix ran that case on real processes. If the free host had joined before the cut, the loss was repaired in 13 s. If it joined during the cut, both keepers kept their work,
+and 13 of 18 files were still short of a slot after two deadlines (one run). They were repaired 3 s after the links were mended.

@@ -20,4 +20,5 @@ Such junk stays listed until an unrevoked holder of one of its group's seats ans
 `TestAShelfWithNoSeatIsNoSignThatAFileBeyondAnyShelfsEndWasPlanted` in `keeper` fails without the fix. On real processes nothing was struck out, and all seven files were read.
 
 ## Attacked
-By nobody but its author.
+By a tester who wrote none of the fix, on real processes. The revoked hosts were off for 40 s during the rebuild, and `purge --absent --yes` was then run 55 times. Nothing was struck out, and all seven files were read.
+That one run did not seat a host with holes, so that case is untried.
