@@ -13,7 +13,7 @@ A file that is past its first day gives way to any upload. That also held for on
 A file of purged slots is not removed, and does not count as free room, while its slots are being moved in either direction (`trashed.beginMove`).
 
 ## Cost
-A store that needs that room is refused, as it would be once the slot is back. A file whose move failed with an error may still give way before the next try.
+A store that needs that room is refused, as it would be once the slot is back.
 
 ## Tests
 `TestAPurgedSlotKeepsItsRoomWhileItIsMovedBack` in `host/shelf`. On real processes, the case that showed the bug refused the store and brought the slot back.

@@ -20,4 +20,4 @@ The copy is first tried alone (`mergeIn` in `shelf/purged.go`).
 
 ## Attacked
 By a tester who did not write it, on real processes. A whole copy replaced a slot with wrong bytes in its body, at its start, at its end or throughout, with zeros at its start, or on a shelf that was cut short. A damaged copy did not harm a whole slot.
-With the slot and its copy each damaged in a different page (four ways), the slot stayed damaged and the copy was deleted, though the two had every page between them. That takes a crash in a purge and two faults of the disk, and was left alone.
+With the slot and its copy each damaged in a different page (four ways), the slot stayed damaged and the copy was deleted, though the two had every page between them. That takes a crash in a purge and two faults of the disk, and the copy is now kept ([B712](b712-untrash-deleted-a-damaged-copy.md)).

@@ -1,6 +1,6 @@
 # B705: old trash can give way while `untrash` waits to try again
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Shown on real processes by a tester of B640's fix, whose entry names this as a cost. A host with `--space 28MiB` had a purged slot of 15 MiB, whose file was renamed to be two days old.
@@ -11,19 +11,14 @@ Without the stores, the host tried again and brought it back. P31 lets a file of
 `trashed.beginMove` guards a file only during one try. The host tries again about once a second, and meanwhile the file is ordinary old trash.
 
 ## Fix
-None was written, for lack of time to test it.
-
-*Left to try:* keep any file whose name says that it is in transit, until its week is over. On a full disk, or if its shelf is missing, that holds room which a repair may need.
+A file whose move has ended in an error keeps its room until its week is over (`trashed.awaitsMove`).
 
 ## Cost
-None.
+Such a file may hold room for up to a week that a store or a repair needs, even if no further try comes. The host forgets this at a restart, but then ends the move first, or fails at it again.
 
 ## Tests
-Expected failure: `TestAPurgedSlotKeepsItsRoomAfterItsMoveHasFailed` in `host/shelf`.
+`TestAPurgedSlotKeepsItsRoomAfterItsMoveHasFailed` in `host/shelf` fails without the fix, and `TestAPurgedSlotWhoseMoveHasFailedGoesAfterItsWeek` checks the limit.
+On real processes, the case that showed the bug brought the slot back.
 
 ## Attacked
-There is no fix to attack.
-
-## Known issue
-If a disk error interrupts `untrash` of a large slot that was purged over a day ago, a store that needs the room can delete that slot before the host's next try. A damaged part of it then stays on the shelf until a purge.
-It takes a nearly full host. Hold off stores until `untrash` is done, or store that file again.
+Not yet.

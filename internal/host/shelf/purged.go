@@ -100,7 +100,7 @@ func (s *Store) unpurge(purged *trashed) (restored bool, err error) {
 		return false, err
 	}
 	defer sh.Close()
-	defer purged.beginMove()()
+	defer purged.beginMove(&err)()
 	f, err := s.space.trash.openFile(purged)
 	if disk.IsMissing(err) {
 		return false, nil
@@ -116,7 +116,7 @@ func (s *Store) unpurge(purged *trashed) (restored bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	at := int64(purgedPlacesAt + len(places)*group.PlaceSize)
+	at, allBack := int64(purgedPlacesAt+len(places)*group.PlaceSize), len(usable) == len(places)
 	for _, p := range places {
 		if usable.Has(p) {
 			write := func(w *writer) error {
@@ -127,14 +127,18 @@ func (s *Store) unpurge(purged *trashed) (restored bool, err error) {
 				}
 				return w.copyIn(f, at)
 			}
-			if err := sh.putBack(p, write); err != nil {
+			if err := sh.putBack(p, write); errors.Is(err, errStillDamaged) {
+				allBack = false
+			} else if err != nil {
 				return false, err
+			} else {
+				restored = true
 			}
 		}
 		at += spanOf(p)
 	}
-	if err := sh.sync(); err != nil || len(usable) < len(places) {
-		return len(usable) > 0, err
+	if err := sh.sync(); err != nil || !allBack {
+		return restored, err
 	}
 	return true, s.space.trash.remove(purged)
 }
@@ -202,10 +206,13 @@ func (w *writer) mergeIn(from disk.File, at int64) error {
 			return err
 		}
 		holding(&s.order, func() { s.note(w.place.Offset, nil) })
-		break
+		return nil
 	}
-	return nil
+	return errStillDamaged
 }
+
+// errStillDamaged keeps a copy in the trash, since it may have pages that its slot lacks.
+var errStillDamaged = errors.New("neither a slot nor its copy is whole")
 
 // overlay is a purged slot, read at its position on the shelf. Where it has zeros, the bytes under it show.
 type overlay struct {

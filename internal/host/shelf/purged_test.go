@@ -2,7 +2,6 @@ package shelf
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -206,6 +204,7 @@ func TestAPurgedSlotKeepsItsRoomWhileItIsMovedBack(t *testing.T) {
 	})
 }
 
+// B705: the file gave way before the next try.
 func TestAPurgedSlotKeepsItsRoomAfterItsMoveHasFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, fsys, _, unlisted := newNearlyFull(t, 900_000)
@@ -220,12 +219,12 @@ func TestAPurgedSlotKeepsItsRoomAfterItsMoveHasFailed(t *testing.T) {
 		})
 		_, err := r.store.Untrash()
 		r.want(ErrFull, err)
-		_, _ = r.store.space.reserve(300_000, forUploads) // With a fix, it is refused.
-		var lost error
-		if len(trash.inTransit()) == 0 {
-			lost = errors.New("a half-moved slot gave way to an upload")
-		}
-		knownbug.Shows(t, "B705", lost)
+		_, err = r.store.space.reserve(300_000, forUploads)
+		r.want(ErrFull, err)
+		fsys.SetHook(nil)
+		must(r.store.Untrash())
+		r.wantSlots(0, 1)
+		wantFiles(t, fsys, 1)
 	})
 }
 
@@ -238,4 +237,38 @@ func TestAWholePurgedCopyReplacesASlotWithWrongBytes(t *testing.T) {
 	must(r.store.Untrash())
 	r.wantSlots(0, 1)
 	wantFiles(t, fsys, 1)
+}
+
+func TestAPurgedSlotWhoseMoveHasFailedGoesAfterItsWeek(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, fsys, _, unlisted := newNearlyFull(t, 900_000)
+		r.want(nil, r.shelf.Purge(unlisted, r.shelf.PurgeNonce(unlisted)))
+		fsys.SetHook(func(op disktest.Op) error {
+			if op == disktest.Name {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		r.want(ErrFull, errOf(r.store.Untrash()))
+		fsys.SetHook(nil)
+		time.Sleep(trashDays * day)
+		r.want(nil, r.store.EmptyTrash())
+		wantFiles(t, fsys, 1)
+	})
+}
+
+// B712: the copy was deleted, though the two had every page between them. The file's other slot still comes back.
+func TestADamagedCopyOfADamagedSlotStaysInTheTrash(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 300_000, 5000).putAll().prove(0, 1, 2)
+	purged := must(r.shelf.trashSlots(r.List(1, 2))) // A crash ends the purge here.
+	f := must(r.store.space.trash.openFile(purged))
+	defer f.Close()
+	junk := bytes.Repeat([]byte{1}, page)
+	must(f.WriteAt(junk, spanOf(r.Slots[1].Place)/2))
+	must(r.shelf.file.WriteAt(junk, r.bodyAt(1)))
+	r.rot(r.bodyAt(2))
+	must(r.store.Untrash())
+	r.want(nil, r.shelf.slotsIn(r.shelf.file).verify(r.Slots[2].Place))
+	wantFiles(t, fsys, 2)
 }

@@ -82,9 +82,9 @@ func (s *Store) settleAll() (err error) {
 
 // settle moves the rest of a slot to its file in the trash, or removes that file if the slot has its header on the shelf.
 // The caller holds s.store.transit and s.order.
-func (s *Shelf) settle(purged *trashed) error {
+func (s *Shelf) settle(purged *trashed) (err error) {
 	trash := s.store.space.trash
-	defer purged.beginMove()()
+	defer purged.beginMove(&err)()
 	f, err := trash.openFile(purged)
 	if disk.IsMissing(err) {
 		return trash.remove(purged)

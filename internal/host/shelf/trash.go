@@ -188,6 +188,7 @@ type trashed struct {
 	name   string
 	saved  time.Duration // the age in its name
 	moving atomic.Bool   // Its slots are being copied to or from their shelf. To remove it would leave one half moved.
+	failed atomic.Bool   // Such a copy has ended in an error, and may be tried again.
 }
 
 func trashName(id group.ShelfID, age time.Duration, suffix string) string {
@@ -201,10 +202,21 @@ func isTrashName(name string) bool {
 
 func (f *trashed) isShelf(id group.ShelfID) bool { return f.id == id && !f.purged }
 
-// beginMove keeps a file from giving up its room until end is called. The caller holds the store's transit lock.
-func (f *trashed) beginMove() (end func()) {
+// beginMove keeps a file from giving up its room until end is called, or if the move then
+// has an error, until its week is over. The caller holds the store's transit lock.
+func (f *trashed) beginMove(err *error) (end func()) {
 	f.moving.Store(true)
-	return func() { f.moving.Store(false) }
+	return func() {
+		if *err != nil {
+			f.failed.Store(true)
+		}
+		f.moving.Store(false)
+	}
+}
+
+// awaitsMove reports whether a file keeps its room for a move that is under way, or has failed.
+func (f *trashed) awaitsMove(day time.Duration) bool {
+	return f.moving.Load() || f.failed.Load() && time.Since(f.since) < trashDays*day
 }
 
 func (t *trash) isNeeded(f *trashed) bool { return !f.purged && t.needed(f.id) }
@@ -329,12 +341,13 @@ func (t *trash) giveWay(age time.Duration) (size int64, removed bool) {
 
 // removeOldest removes the oldest file that has reached an age, is neither needed nor moving, and can be removed.
 func (t *trash) removeOldest(age time.Duration, evenUseful bool) (size int64, removed bool) {
+	day := t.day()
 	t.changing.Lock()
 	defer t.changing.Unlock()
 	for _, f := range t.oldestFirst() {
 		if time.Since(f.since) < age {
 			break
-		} else if t.isNeeded(f) || f.moving.Load() || !evenUseful && !f.purged && t.useful(f.id) {
+		} else if t.isNeeded(f) || f.awaitsMove(day) || !evenUseful && !f.purged && t.useful(f.id) {
 			continue
 		} else if err := t.fs.Remove(f.name); err == nil || disk.IsMissing(err) {
 			t.forget(f)
@@ -381,7 +394,8 @@ type trashTotals struct {
 }
 
 func (t *trash) totals() (sum trashTotals) {
-	dayAgo := time.Now().Add(-t.day())
+	day := t.day()
+	dayAgo := time.Now().Add(-day)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, f := range t.files {
@@ -391,7 +405,7 @@ func (t *trash) totals() (sum trashTotals) {
 			}
 		} else if t.isNeeded(f) {
 			sum.overstayed++
-		} else if !f.moving.Load() {
+		} else if !f.awaitsMove(day) {
 			sum.reclaimable += f.size
 		}
 	}
