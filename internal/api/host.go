@@ -303,6 +303,8 @@ type InventoryRequest struct {
 	WithTrash bool           `cbor:"2,keyasint,omitempty"`
 	// Set is the keeper's, by which the host is to tell what is void. It may not have had the news yet.
 	Set identity.SignedSet `cbor:"3,keyasint,omitempty"`
+	// WithUnreadable asks also for the shelves that the host cannot open.
+	WithUnreadable bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Includes reports whether a shelf belongs on the page that r asks for, or on a later one.
@@ -322,6 +324,8 @@ type Holding struct {
 	Generation uint64    `cbor:"7,keyasint"` // from its label
 	// Trashed means that the shelf is in the trash. No other field but Shelf is then set.
 	Trashed bool `cbor:"8,keyasint,omitempty"`
+	// Unreadable means that an error of the disk or the system keeps the host from reading the shelf's head. No other field but Shelf is then set.
+	Unreadable bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Description is what a shelf says of itself.
@@ -337,6 +341,8 @@ type Description struct {
 	// EncodedList is the packing list as sealed, if that has more than Places can say. It is
 	// for a keeper of the later version that wrote it.
 	EncodedList []byte `cbor:"7,keyasint,omitempty"`
+	// Unreadable means that an error of the disk, which may pass, kept the host from naming all of the shelf's files.
+	Unreadable bool `cbor:"8,keyasint,omitempty"`
 }
 
 // RebuildOrder has a host make one shelf of a sealed group.

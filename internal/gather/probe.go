@@ -25,20 +25,36 @@ import (
 // A host is also [api.Wrong] if the complaint's evidence shows that it signed for a share that its block
 // does not give. That catches a host that lies only once.
 func (g *Gatherer) Probe(ctx context.Context, req api.ReadProbeRequest) api.Finding {
+	finding, _ := g.probe(ctx, req, false)
+	return finding
+}
+
+// ProbeStrictly is [Gatherer.Probe] with reads that break off at an error of the host's disk. It also reports whether
+// any read failed. If none did, the host has said that it lacks what was [api.Withheld].
+func (g *Gatherer) ProbeStrictly(ctx context.Context, req api.ReadProbeRequest) (_ api.Finding, failed bool) {
+	return g.probe(ctx, req, true)
+}
+
+func (g *Gatherer) probe(ctx context.Context, req api.ReadProbeRequest, strict bool) (_ api.Finding, failed bool) {
 	entry, index := req.Place.Entry, req.Source.Index
 	if entry.Validate() != nil || index < 0 || index >= entry.Code.N {
-		return api.Unreachable
+		return api.Unreachable, true
 	}
 	// Use a new gatherer, which sends no complaints and affects no other read's scores.
 	r, err := over(g.network, Options{}).newRun(req.Group, entry.Code, nil)
 	if err != nil {
-		return api.Unreachable
+		return api.Unreachable, true
 	}
+	r.strict = strict
 	t := &prober{run: r, ReadProbeRequest: req, file: newFile(req.Place)}
 	if t.headway, _ = ctx.Value(headwayKey{}).(*Headway); t.headway == nil {
 		t.headway = new(Headway)
 	}
 	t.readAll(ctx)
+	return t.finding(ctx), t.failed
+}
+
+func (t *prober) finding(ctx context.Context) api.Finding {
 	switch {
 	case t.wrong || t.isLiar(t.Source.Peer.ID):
 		return api.Wrong
@@ -81,6 +97,7 @@ type prober struct {
 	wrong, withheld bool
 	silent          bool // a read failed, and it may be our own doing or the network's
 	sharesLate      bool // that read was the rebuilder's
+	failed          bool // a read ended in any error but that of a missing shelf
 }
 
 func (t *prober) readAll(ctx context.Context) {
@@ -165,6 +182,7 @@ func (t *prober) ask(ctx context.Context, q query, stripes []stripe) (rows []*ro
 		err = t.read(ctx, d, stripes, take)
 	}
 	t.headway.current.Store(nil)
+	t.failed = t.failed || err != nil && rpc.CodeOf(err) != rpc.NotFound
 	_, refused := errors.AsType[*rpc.Error](err)
 	switch {
 	case errors.Is(err, errWrong):

@@ -78,7 +78,7 @@ func (q query) worth(s stripe, index int) int {
 
 // message returns the request for some stripes, by rising offset, of one shelf.
 func (r *run) message(q query, source api.Source, stripes []stripe) api.ReadRequest {
-	req := api.ReadRequest{Shelf: source.ShelfOf(r.group), Form: q.form}
+	req := api.ReadRequest{Shelf: source.ShelfOf(r.group), Form: q.form, Strict: r.strict}
 	if q.form == api.Shares {
 		req.Target = q.target
 	}

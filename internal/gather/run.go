@@ -35,6 +35,8 @@ type run struct {
 	mu       sync.Mutex
 	liars    map[identity.ID]bool // may serve only what can be checked
 	timedOut map[identity.ID]bool // not asked again in this run
+
+	strict bool // see [api.ReadRequest.Strict]
 }
 
 func (g *Gatherer) newRun(id group.ID, code erasure.Code, sources func() []api.Source) (*run, error) {

@@ -98,7 +98,8 @@ func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryReq
 		if len(holdings) == api.InventoryPage {
 			break
 		}
-		switch held, err := h.holding(id); {
+		held, err := h.holding(id)
+		switch {
 		case ctx.Err() != nil:
 			return nil, ctx.Err()
 		case err == nil:
@@ -111,6 +112,9 @@ func (h *Host) inventory(ctx context.Context, _ rpc.Caller, req api.InventoryReq
 			h.log.Warn("cannot read a shelf; repair or delete its file", "error", err)
 		default:
 			return nil, refusal(err)
+		}
+		if err != nil && !errors.Is(err, shelf.ErrMissing) && req.WithUnreadable && h.store.IsUnreadable(id) {
+			holdings = append(holdings, api.Holding{Shelf: id, Unreadable: true})
 		}
 	}
 	return holdings, nil
@@ -172,7 +176,7 @@ func (h *Host) describe(_ context.Context, _ rpc.Caller, id group.ShelfID) (api.
 	}
 	return api.Description{
 		Label: head.SignedLabel, Seal: head.SignedSeal, Places: places, EncodedList: encoded,
-		Unlisted: unlisted, PurgeNonce: sh.PurgeNonce(unlisted),
+		Unlisted: unlisted, PurgeNonce: sh.PurgeNonce(unlisted), Unreadable: sh.HidesFiles(places),
 	}, nil
 }
 

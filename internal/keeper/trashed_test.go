@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"math"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -14,6 +15,8 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/slot"
+	"github.com/ferrowood/holdfast/internal/host/shelf"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -279,6 +282,17 @@ func (s *swarm) failReads(hosts ...*node) (readable *atomic.Bool) {
 	return readable
 }
 
+// failReadsIn is [swarm.failReads] for one part of every file.
+func failReadsIn(from, to int64) func(*swarm, ...*node) *atomic.Bool {
+	return func(_ *swarm, hosts ...*node) *atomic.Bool {
+		readable := new(atomic.Bool)
+		for _, h := range hosts {
+			h.memory.files.SetBadSectors(func(at int64) bool { return from <= at && at < to && !readable.Load() })
+		}
+		return readable
+	}
+}
+
 // returnWithBadTrash is [forgetInTrash], after which the hosts come back with a fault.
 func returnWithBadTrash(t *testing.T, sealed bool, fault func(*swarm, ...*node) *atomic.Bool) (s stored, old []*node, shelf group.ShelfID, mended *atomic.Bool) {
 	s, _, old = forgetInTrash(t, func(s stored, _ *identity.Self) {
@@ -317,6 +331,9 @@ func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
 		"unsealed and read-only":   {false, (*swarm).refuseShelves},
 		"sealed and disk errors":   {true, (*swarm).failReads},
 		"unsealed and disk errors": {false, (*swarm).failReads},
+		"sealed and bad slots":     {true, failReadsIn(shelf.SlotsAt, math.MaxInt64)},
+		"unsealed and bad slots":   {false, failReadsIn(shelf.SlotsAt, math.MaxInt64)},
+		"sealed and only a head":   {true, failReadsIn(2*slot.Align, math.MaxInt64)},
 	} {
 		simtest.RunNamed(t, name, func(t *testing.T) {
 			s, old, shelf, mended := returnWithBadTrash(t, c.sealed, c.fault)
@@ -324,6 +341,45 @@ func TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan(t *testing.T) {
 			s.wantTrashNeeded(old[0], shelf)
 			s.awaitWarning("cannot show shelves in their trash")
 			mended.Store(true)
+			time.Sleep(time.Duration(s.deadline))
+			s.awaitFile(s.f)
+			if status := s.anyStatus(); warns(status, "cannot show") {
+				t.Errorf("the warnings are %q", status.Warnings)
+			}
+		})
+	}
+}
+
+// B711: a host left such a shelf out of its inventory, and so counted as heard.
+func TestShelvesThatReturningHostsCannotOpenWithholdNotFound(t *testing.T) {
+	t.Parallel()
+	for name, fault := range map[string]error{"no permission": syscall.EACCES, "disk errors": syscall.EIO} {
+		simtest.RunNamed(t, name, func(t *testing.T) {
+			s := stored{swarm: newSwarm(t)}
+			restore := s.backup(s.keeper)
+			s.f = s.put(ownGroup)
+			s.holders = s.awaitWhole(s.f)
+			stop(s.holders...)
+			stop(s.keeper)
+			restore()
+			s.keeper.restored = true
+			s.start(s.keeper)
+			time.Sleep(time.Duration(s.deadline))
+			s.endWait()
+			var readable atomic.Bool
+			for _, h := range s.holders[:s.code.K] {
+				s.start(h)
+				h.memory.files.SetHook(func(op disktest.Op) error {
+					if op == disktest.Read && !readable.Load() {
+						return fault
+					}
+					return nil
+				})
+			}
+			time.Sleep(time.Duration(s.deadline))
+			s.wantGet(client.Unavailable)
+			s.awaitWarning("cannot show shelves")
+			readable.Store(true)
 			time.Sleep(time.Duration(s.deadline))
 			s.awaitFile(s.f)
 			if status := s.anyStatus(); warns(status, "cannot show") {

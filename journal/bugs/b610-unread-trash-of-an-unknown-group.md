@@ -21,4 +21,4 @@ A passing error also puts a shelf on that record, until the host's next inventor
 ## Attacked
 By a tester who wrote none of it, on real processes. The file stayed `unavailable`, with the warning, after a catalog that was lost altogether. It also did when the hosts then went and the keeper was restarted.
 With read errors in place of missing permissions it was `not_found` ([B671](b671-read-errors-made-trash-count-as-lost.md)).
-It was also `not_found`, with no warning, when the shelves that the hosts could not open were not in the trash. A host leaves those out of its inventory, so the admin's word still covers them ([B55](b55-the-admins-word.md)). The file was read once they could be opened.
+It was also `not_found`, with no warning, when the shelves that the hosts could not open were not in the trash. A host left those out of its inventory ([B711](b711-unreadable-shelves-left-out-of-an-inventory.md)). The file was read once they could be opened.

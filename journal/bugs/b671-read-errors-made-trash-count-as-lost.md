@@ -25,3 +25,4 @@ A second reader read the changed test. It only gained two cases.
 By a tester who wrote none of the fix, on real processes. The setting was as above, with sealed trash. Errors on the whole file did no harm once they had passed. Errors that hit only the slots, for a host's first 8 s, did.
 In two runs of two the file was `not_found` after `end-wait`, `status` did not warn of the trash, both hosts were called safe to switch off, and with their folders deleted the file was lost.
 `ReadSpare` took a slot that could not be read for one that is not there. With errors on the packing list alone, or on the head of a shelf outside the trash, the file was `not_found` only while they lasted (one or two runs each).
+With errors in only the packing list, the file was read. With errors in only the slots, it was `not_found` ([B710](b710-unreadable-slots-in-the-trash.md)).

@@ -79,3 +79,15 @@ func (s *Shelf) checkedLog() (*placeLog, error) {
 	}
 	return l, nil
 }
+
+// HidesFiles reports whether an error of the disk keeps [Shelf.Describe] from naming more places than those that it gave.
+func (s *Shelf) HidesFiles(named group.List) bool {
+	r := &errorRecorder{file: s.file}
+	if head, _, err := readPlaces(r, s.ID); err != nil || head.Sealed() {
+		return err != nil && r.broken != nil
+	}
+	l, err := s.log()
+	return err == nil && slices.ContainsFunc(l.places().Without(named), func(p group.Place) bool {
+		return disk.IsBroken(s.slotsIn(s.file).verify(p))
+	})
+}

@@ -184,6 +184,18 @@ func (s *Store) Shelves() ([]group.ShelfID, error) {
 // Has reports whether a shelf was on the disk when the store last looked.
 func (s *Store) Has(id group.ShelfID) bool { return slices.Contains(s.space.shelvesOf(id.Group), id) }
 
+// IsUnreadable reports whether a shelf is there, and an error keeps its head from being read. Unlike damage, that may pass.
+func (s *Store) IsUnreadable(id group.ShelfID) bool {
+	f, err := s.fs.Open(fileName(id))
+	if err != nil {
+		return !disk.IsMissing(err)
+	}
+	defer f.Close()
+	r := &errorRecorder{file: f}
+	_, err = readHead(r, id)
+	return err != nil && (r.broken != nil || !errors.Is(err, ErrDamaged))
+}
+
 // Get opens a shelf, which the caller must close. One whose head is damaged
 // still opens, and serves its good slots. It is [ErrBusy] during a handover, and so
 // are the slots of a shelf that was opened before one.

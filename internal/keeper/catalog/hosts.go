@@ -37,7 +37,7 @@ type Host struct {
 	PassedMS    int64 `cbor:"24,keyasint,omitempty"` // when Keeper was set, in Unix time
 	// GivenUp means that it was away when the admin ended a wait, and has not been back. No store waits for it once it is gone.
 	GivenUp bool `cbor:"25,keyasint,omitempty"`
-	// UnreadTrash has the shelves in its trash that may keep files which the catalog has forgotten, and that it could not show.
+	// UnreadTrash has the shelves, in its trash or not, that may keep files which the catalog has forgotten, and that it could not show.
 	UnreadTrash []group.ShelfID `cbor:"26,keyasint,omitempty"`
 
 	Revision int64 `cbor:"-"` // at which the record was written; set by the catalog
@@ -47,7 +47,7 @@ type Host struct {
 // MaxUnreadTrash bounds what a host can add to its record by refusing to show its trash.
 const MaxUnreadTrash = 16
 
-// HasUnread reports whether a shelf in the host's trash has yet to be compared with its group's list.
+// HasUnread reports whether a shelf of the host's has yet to be compared with its group's list.
 // A full record stands for all of them.
 func (h Host) HasUnread(shelf group.ShelfID) bool {
 	return len(h.UnreadTrash) >= MaxUnreadTrash || slices.Contains(h.UnreadTrash, shelf)

@@ -41,7 +41,7 @@ func (s *Service) describe(ctx context.Context, call rpc.Call[group.ShelfID, api
 	if max(len(reply.Places), len(reply.Unlisted)) > group.MaxFiles {
 		return seats.Shown{}, ErrUnsound
 	}
-	d := seats.Shown{Places: validPlaces(reply.Places), Unlisted: validPlaces(reply.Unlisted)}
+	d := seats.Shown{Places: validPlaces(reply.Places), Unlisted: validPlaces(reply.Unlisted), Unreadable: reply.Unreadable}
 	trust := s.Self.Trust()
 	d.Label, d.SignerRemoved, err = reply.Label.OpenPast(trust)
 	revoked := errors.Is(err, identity.ErrRevoked)

@@ -161,6 +161,12 @@ func (s *Service) takeInventory(ctx context.Context, h catalog.Host) (findings [
 		if pageErr != nil {
 			return findings, nil, pageErr
 		}
+		page = slices.DeleteFunc(page, func(held api.Holding) bool {
+			if held.Unreadable {
+				s.noteUnreadable(compared, h, held)
+			}
+			return held.Unreadable
+		})
 		found, reconcileErr := s.reconcilePage(ctx, h, withoutTrash(page))
 		reconcileErr = cmp.Or(reconcileErr, s.findSpares(ctx, h, page, &spares, compared))
 		findings = append(findings, found[:min(len(found), maxFindings-len(findings))]...)
@@ -183,7 +189,7 @@ var errEndless = errors.New("the host's inventory does not end")
 // twice, since that would cost its seat's holder as many proofs. A host has a day for all its pages.
 func (s *Service) pagesOf(ctx context.Context, h catalog.Host) iter.Seq2[[]api.Holding, error] {
 	return func(yield func([]api.Holding, error) bool) {
-		req := api.InventoryRequest{WithTrash: true, Set: s.Self.Trust().SignedSet()}
+		req := api.InventoryRequest{WithTrash: true, WithUnreadable: true, Set: s.Self.Trust().SignedSet()}
 		for began := time.Now(); time.Since(began) < s.Deadline.Day(); {
 			page, err := node.Ask(ctx, s.Node, s.Deadline.SlowCallTimeout(), api.Inventory, h.Peer, req)
 			if err == nil {

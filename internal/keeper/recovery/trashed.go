@@ -24,7 +24,7 @@ func (s *Service) mayHaveMore(h catalog.Host, shelf group.ShelfID) bool {
 	return !known || s.isUnseen(h, shelf) || s.isStruck(shelf.Group) || s.Catalog.KeepsUnprotected(h.Num, shelf)
 }
 
-// isUnseen reports whether a host has yet to show a shelf in its trash to this generation.
+// isUnseen reports whether a host has yet to show a shelf to this generation.
 func (s *Service) isUnseen(h catalog.Host, shelf group.ShelfID) bool {
 	return !s.View().HasShown(h.Num) || s.isUnread(h, shelf)
 }
@@ -35,7 +35,14 @@ func (s *Service) isUnread(h catalog.Host, shelf group.ShelfID) bool {
 	return h.HasUnread(shelf)
 }
 
-// noteMissed notes a shelf in the trash whose files are unknown, if the catalog may have forgotten any. Callers that run at once hold c.mu.
+// noteUnreadable notes a shelf that its host cannot read in full, unless this generation has already seen its files.
+func (s *Service) noteUnreadable(c *comparison, h catalog.Host, held api.Holding) {
+	if held.Trashed || s.isUnseen(h, held.Shelf) {
+		s.noteMissed(c, held.Shelf)
+	}
+}
+
+// noteMissed notes a shelf whose files are unknown, if the catalog may have forgotten any. Callers that run at once hold c.mu.
 func (s *Service) noteMissed(c *comparison, shelf group.ShelfID) {
 	if s.Catalog.Generation().BehindMS != 0 || s.isStruck(shelf.Group) {
 		c.missed = with(c.missed, shelf)
@@ -74,32 +81,44 @@ func (s *Service) extrasInTrash(ctx context.Context, h catalog.Host, id group.Sh
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.Deadline.Grace())
 	defer cancel()
-	served, unanswered := s.ReadSpare(ctx, id.Group, api.Source{Index: id.Index, Peer: h.Peer}, d.Places.Without(list))
-	if len(unanswered) > 0 {
+	read := s.ReadSpare(ctx, id.Group, api.Source{Index: id.Index, Peer: h.Peer}, d.Places.Without(list))
+	if len(read.Unanswered) > 0 {
 		return extras{}, errors.New("the host did not answer a read of its trash")
 	}
-	shelf.Kept, shelf.Forgotten, shelf.Recovered = served, s.isForgotten(d.Label, served), len(list) == 0
+	shelf.Kept, shelf.Forgotten, shelf.Recovered = read.Served, s.isForgotten(d.Label, read.Served), len(list) == 0
+	shelf.Shown.Unreadable = len(read.Unreadable) > 0
 	if d.ListStands() && !s.isStruck(id.Group) {
-		shelf.Signed = served
+		shelf.Signed = read.Served
 	}
 	return shelf, nil
 }
 
-// ReadSpare returns the files of which a shelf serves a stripe, and those for which it gave no answer.
-func (s *Service) ReadSpare(ctx context.Context, id group.ID, source api.Source, files group.List) (served, unanswered group.List) {
+// SpareRead is what came of reading some files from a shelf. The shelf lacks those that are in none of the lists.
+type SpareRead struct {
+	Served     group.List
+	Unanswered group.List
+	Unreadable group.List // The host answered with an error, which may pass.
+}
+
+// ReadSpare reads a stripe of each of some files from a shelf.
+func (s *Service) ReadSpare(ctx context.Context, id group.ID, source api.Source, files group.List) (read SpareRead) {
 	var mu sync.Mutex
 	_ = task.EachOf(files, ShelvesAtOnce, func(p group.Place) error {
-		finding := s.gatherer.Probe(ctx, api.ReadProbeRequest{Source: source, Group: id, Place: p, Within: s.Deadline.CallTimeout()})
+		finding, failed := s.gatherer.ProbeStrictly(ctx, api.ReadProbeRequest{Source: source, Group: id, Place: p, Within: s.Deadline.CallTimeout()})
 		mu.Lock()
 		defer mu.Unlock()
-		if finding == api.Unreachable {
-			unanswered = append(unanswered, p)
-		} else if finding < api.Withheld {
-			served = append(served, p)
+		switch {
+		case finding == api.Unreachable:
+			read.Unanswered = append(read.Unanswered, p)
+		case finding < api.Withheld:
+			read.Served = append(read.Served, p)
+		case finding == api.Withheld && failed:
+			read.Unreadable = append(read.Unreadable, p)
 		}
 		return nil
 	})
-	slices.SortFunc(served, group.ByOffset)
-	slices.SortFunc(unanswered, group.ByOffset)
-	return served, unanswered
+	for _, list := range []group.List{read.Served, read.Unanswered, read.Unreadable} {
+		slices.SortFunc(list, group.ByOffset)
+	}
+	return read
 }

@@ -50,7 +50,7 @@ type comparison struct {
 	places   int                // in all of those
 	unread   []catalog.Unlisted // what is recorded of the shelves that could not be compared
 	err      error              // why the first of those could not
-	missed   []group.ShelfID    // the shelves in the trash that could not be compared, or brought back
+	missed   []group.ShelfID    // the shelves that their host could not show, or bring back from the trash
 	oldest   uint64             // the lowest generation of any shelf's label
 	growing  bool               // some places should join a list, and may not have yet
 	onRecord bool               // the catalog had room for all that is still unlisted
@@ -149,6 +149,9 @@ func (s *Service) compare(ctx context.Context, c *comparison, h catalog.Host, he
 		}
 		return fmt.Errorf("shelf %v: %w", held.Shelf, err)
 	}
+	if shelf.Shown.Unreadable {
+		s.noteUnreadable(c, h, held)
+	}
 	if c.places += len(shelf.Kept); len(shelf.Kept) > 0 {
 		c.extras = append(c.extras, shelf)
 	}
@@ -167,7 +170,7 @@ func (s *Service) extrasOf(ctx context.Context, h catalog.Host, id group.ShelfID
 	d, err := s.groups.Describe(ctx, h.Peer, id)
 	if errors.Is(err, groups.ErrRevoked) {
 		list, _ := s.Catalog.Places(id.Group)
-		return extras{Host: h.Num, Shown: seats.Shown{Label: d.Label}, Kept: d.Kept().Without(list), Revoked: true}, nil
+		return extras{Host: h.Num, Shown: seats.Shown{Label: d.Label, Unreadable: d.Unreadable}, Kept: d.Kept().Without(list), Revoked: true}, nil
 	} else if rpc.CodeOf(err) == rpc.NotFound {
 		return s.extrasInTrash(ctx, h, id)
 	} else if err != nil {

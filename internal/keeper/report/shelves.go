@@ -88,7 +88,7 @@ func (s *Service) reportUnreadTrash(v *view.View, r *api.SwarmReport) {
 		if len(h.Record.UnreadTrash) == 0 || h.Retired() && !awaited {
 			continue
 		}
-		warning := fmt.Sprintf("%d hosts, such as %v, cannot show shelves in their trash, which may keep files that the catalog has forgotten. "+
+		warning := fmt.Sprintf("%d hosts, such as %v, cannot show shelves in their trash or beside it, which may keep files that the catalog has forgotten. "+
 			"Have their disks and permissions checked", v.Unread, h.Record.Peer.ID)
 		if awaited {
 			r.AwaitsAdmin = true

@@ -17,6 +17,8 @@ type Shown struct {
 	Places group.List // if sealed, the true packing list; else the host's word
 	// Unlisted is what a sealed shelf keeps beyond its list, by the host's word.
 	Unlisted group.List
+	// Unreadable means that an error of the disk may hide more of its files.
+	Unreadable bool
 }
 
 // Kept returns all the slots that a shelf names, by rising offset. They may overlap.

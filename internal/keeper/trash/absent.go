@@ -99,7 +99,8 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		host, _ := s.Catalog.HostByID(source.Peer.ID)
 		seated[i] = source.Index < len(rec.Seats) && rec.Seats[source.Index].Host == host.Num
 		if len(held[i])+len(unanswered[i]) == 0 && slices.Contains(spares, catalog.Spare{Index: source.Index, Host: host.Num}) {
-			held[i], unanswered[i] = s.recovery.ReadSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
+			read := s.recovery.ReadSpare(asking, rec.ID, source, files) // Nothing in the trash is proved.
+			held[i], unanswered[i] = read.Served, slices.SortedFunc(slices.Values(slices.Concat(read.Unanswered, read.Unreadable)), group.ByOffset)
 		}
 		if revoked[i] = s.Self.Trust().Revoked(source.Peer.ID); revoked[i] {
 			unanswered[i] = nil // Otherwise a thief's hosts could keep its junk listed by leaving.

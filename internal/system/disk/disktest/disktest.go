@@ -37,6 +37,7 @@ type Hook func(op Op) error
 type FS struct {
 	*state
 	hook Hook
+	bad  func(offset int64) bool
 }
 
 type state struct {
@@ -60,6 +61,13 @@ func (d *FS) SetHook(hook Hook) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.hook = hook
+}
+
+// SetBadSectors has a read of any file fail with EIO if it begins at an offset that bad accepts. Nil is none.
+func (d *FS) SetBadSectors(bad func(offset int64) bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.bad = bad
 }
 
 // Unhooked returns the same folder without the hook, for an observer.

@@ -83,6 +83,9 @@ type file struct {
 
 func (f *file) ReadAt(p []byte, off int64) (n int, err error) {
 	err = f.fs.do(Read, func() error {
+		if f.fs.bad != nil && f.fs.bad(off) {
+			return syscall.EIO
+		}
 		for n < len(p) && off < f.now.size {
 			part := p[n:][:min(int64(len(p)-n), pageSize-off%pageSize, f.now.size-off)]
 			if pg := f.now.pages[off/pageSize]; pg != nil {

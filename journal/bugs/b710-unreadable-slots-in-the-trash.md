@@ -1,0 +1,29 @@
+# B710: read errors in only the slots of a trashed shelf made a file `not_found`
+
+Status: fixed.
+
+## How it showed
+A developer followed a lead from [B671](b671-read-errors-made-trash-count-as-lost.md), on real processes. The catalog was restored from a backup that lacked a file, and the admin ran `end-wait`.
+Then k hosts came back with the file's last slots in their trash. They could read each shelf's head and list, and every read of a slot failed with `EIO`. The file stayed `not_found` (P11, P16).
+A sealed shelf of a group that the backup lacked was spared, since its list brings the group back.
+
+## Cause
+A sealed shelf in the trash counts only for the files that it serves, and a host sent nothing for a piece that it could not read, as it does for one that it lacks.
+An unsealed shelf is brought back, and then names only the slots that its host can read.
+
+## Fix
+- Reads of the trash are strict, so they break off at an error of the disk (`ReadSpare` in `keeper/recovery`). `purge --absent` takes such a file as unanswered.
+- A host says in a shelf's description if an error of the disk hides some of its files (`Shelf.HidesFiles`).
+
+In both cases the keeper records the shelf as unread, as in [B470](b470-trash-that-was-unreadable-at-first.md). The files that the shelf does show still count.
+
+## Cost
+After a restore, a shelf with lasting bad sectors in a forgotten file's slot keeps its room in the trash, and its host from leaving, until the volunteer deletes it. k such hosts make the admin run `end-wait` once more.
+A description has a new field, which a host of an earlier version never sets, and takes one more read of the shelf's head and list.
+
+## Tests
+`TestTrashThatCouldNotBeReadAtFirstIsComparedOnceItCan` in `keeper` has three more cases. The two with bad slots were seen to fail without the fix.
+On real processes the file is now `unavailable`, with the warning, and is read once the errors have passed.
+
+## Attacked
+Not yet.
