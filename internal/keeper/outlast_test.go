@@ -336,10 +336,24 @@ func TestAShelfWithNoSeatIsNoSignThatAFileBeyondAnyShelfsEndWasPlanted(t *testin
 	})
 }
 
+// loseFarOut has the one unrevoked holder lose its slot.
+func (s stored) loseFarOut() {
+	s.overwrite(s.holders[0], shelf.Name(s.shelfOf(s.f, 0))+".shelf", shelf.SlotsAt+farOut, make([]byte, 2*slot.Align))
+}
+
+func TestNoFileIsTakenForPlantedWhileEveryKeeperIsTrusted(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStoredFarOut(t)
+		s.loseFarOut()
+		s.must(s.wouldStrike())
+	})
+}
+
 func TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStoredFarOut(t)
-		s.overwrite(s.holders[0], shelf.Name(s.shelfOf(s.f, 0))+".shelf", shelf.SlotsAt+farOut, make([]byte, 2*slot.Align))
+		s.remove(s.network.Keeper())
+		s.loseFarOut()
 		knownbug.Shows(t, "B630", s.wouldStrike())
 	})
 }

@@ -12,16 +12,23 @@ A revoked host's proof did not count for a file beyond the end of any shelf, and
 
 ## Fix
 Such proofs are passed over only if an unrevoked host of the group answers and lacks the file (`trash/absent.go`). A thief adds junk to a group whose honest shelves never had it, and a true file was on every shelf.
+They are also passed over only once the admin may have shut a keeper out: the signed set is not the first, or one of its keepers is revoked. Only a keeper's key can list such junk.
 
 ## What is left
 An unrevoked host may have lost its slot of a true file. The catalog and the shelves then show just what they would if the file had been planted, since nothing that the admin signs says how large shelves once were.
-B89's fix is kept: the junk stops the repair of a whole group and takes only a stolen key, and this takes a changed setting, revocations, a loss and the admin's order.
+B89's fix is kept: the junk stops the repair of a whole group and takes only a stolen key, and this takes a changed setting, a later set, revocations, a loss and the admin's order.
+
+## What was tried
+- To spare any file whose slots decode to its content ID. The junk in B89's test is a well-formed file, which its hosts prove and serve, so that would spare it too, and its group would stay unrepaired.
+- To go by who signed the revoked hosts' labels, or by a largest shelf size in the catalog. A stolen key can write to the catalog, and honest keepers sign the labels of its hosts anew if those have seats.
+
+Those were thought through, and not written. *Left to try:* keep such a file listed, and let a repair give the group's other files a new shelf without it. That changes how room is counted for every repair.
 
 ## Cost
 Such junk stays listed while no unrevoked host of its group answers, or if all that answer keep it too.
 
 ## Tests
-`TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` in `keeper`. Expected failure: `TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt`.
+`TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` and `TestNoFileIsTakenForPlantedWhileEveryKeeperIsTrusted` in `keeper`. Expected failure: `TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt`.
 
 ## Attacked
 In a rerun of the case on real processes nothing was struck out, and all seven files were read. A tester then ran the command while a new host was rebuilt into the group,
@@ -29,4 +36,4 @@ and two files were struck out: [B701](b701-an-unfinished-repair-had-true-files-s
 
 ## Known issue
 If `shelf_size` was once over 256 MiB and has been lowered, `purge --absent` may strike out a readable file that ends beyond 512 MiB of its shelves, if it needs revoked hosts and an unrevoked one has lost its slot.
-The file is then `not_found`. Put the old setting back before you run that command, or try to `get` each file that it shows.
+It also takes a keeper that has been revoked, or any change of the keepers, the code or the deadline since `init`. The file is then `not_found`. Put the old setting back before you run that command, or try to `get` each file that it shows.

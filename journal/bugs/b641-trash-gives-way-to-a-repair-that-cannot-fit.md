@@ -13,7 +13,8 @@ None. Two were thought through, and neither was written, since each puts trash t
 - Let the trash give way only if the worst case would fit, as before B441's fix. A repair that does fit would then fail for good.
 - Count the wrong pages in a first try, make exactly that room, and fail. The slot is then fetched twice, its host is backed off, and a store can take the room before the second try.
 
-*Left to try:* the second of those within one rebuild, with the room kept reserved.
+*Left to try:* the second of those within one rebuild, with the room kept reserved. That is no small change: `Restore` gets its bytes from a stream that the rebuild's slots share, and that cannot be read twice.
+Nor can the host count the wrong pages before it fetches them, since the tree that would show them may be as damaged as they are.
 
 ## Cost
 None.

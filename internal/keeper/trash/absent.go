@@ -24,7 +24,7 @@ import (
 // a seat may be vacant only because its host is away, so it then counts as one that does not answer.
 // A revoked host counts only if it answers. Nor does it count for a file that seems to have been planted: one that lies
 // beyond the end of any shelf, and that the unrevoked holder of a seat lacks. The place alone is no sign, as shelves may once have been larger.
-// Nor is a shelf with no seat, which a repair may not have finished.
+// Nor is a shelf with no seat, which a repair may not have finished. And nothing counts as planted until the admin may have shut a keeper out.
 
 // groupsAtOnce is how many groups are searched together. Each takes a call to every one of its shelves.
 const groupsAtOnce = 8
@@ -106,7 +106,7 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 			unanswered[i] = nil // Otherwise a thief's hosts could keep its junk listed by leaving.
 		}
 	})
-	forgotten := v.Forgotten(s.Self.Trust())
+	forgotten, afterTheft := v.Forgotten(s.Self.Trust()), mayHaveShutOutKeeper(s.Self.Trust())
 	for _, p := range files {
 		var exist, mayExist group.Indexes
 		var silent []identity.ID
@@ -118,7 +118,7 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		}
 		planted := false // Such junk makes the shelves too long for any other host.
 		for i := range sources {
-			planted = planted || s.recovery.IsBeyondAnyShelf(p) && seated[i] && !revoked[i] && !held[i].Has(p) && !unanswered[i].Has(p)
+			planted = planted || afterTheft && s.recovery.IsBeyondAnyShelf(p) && seated[i] && !revoked[i] && !held[i].Has(p) && !unanswered[i].Has(p)
 		}
 		for i, source := range sources {
 			if held[i].Has(p) && !(planted && revoked[i]) {
@@ -136,6 +136,12 @@ func (s *Service) absentAmong(ctx context.Context, rec *group.Record, files grou
 		}
 	}
 	return absent, unheard
+}
+
+// mayHaveShutOutKeeper reports whether the admin may have removed or revoked a keeper. A set does not say whom earlier ones named.
+func mayHaveShutOutKeeper(trust *identity.Trust) bool {
+	set := trust.Set()
+	return set.Number > 1 || slices.ContainsFunc(set.Keepers, trust.Revoked)
 }
 
 // servesOtherCopies reports whether a copy that has only so many slots must stay listed. Those slots may make up k
