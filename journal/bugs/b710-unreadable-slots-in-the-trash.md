@@ -5,7 +5,7 @@ Status: fixed.
 ## How it showed
 A developer followed a lead from [B671](b671-read-errors-made-trash-count-as-lost.md), on real processes. The catalog was restored from a backup that lacked a file, and the admin ran `end-wait`.
 Then k hosts came back with the file's last slots in their trash. They could read each shelf's head and list, and every read of a slot failed with `EIO`. The file stayed `not_found` (P11, P16).
-A sealed shelf of a group that the backup lacked was spared, since its list brings the group back.
+It stayed so after the errors had passed, and the hosts were called safe to switch off (P42). With a backup that lacked the whole group, the file was not denied. The unsealed case showed only in a test.
 
 ## Cause
 A sealed shelf in the trash counts only for the files that it serves, and a host sent nothing for a piece that it could not read, as it does for one that it lacks.
