@@ -592,3 +592,34 @@ func TestATimeoutDoesNotSayThatAFoundFileIsUnknown(t *testing.T) {
 		}
 	})
 }
+
+// B645: a keeper that is cut off from the hosts finds them silent.
+func TestStatTakesNoKeepersWordThatAReadableFileIsUnavailable(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 3, testN)
+		cid := s.mustPut(s.client(patient), randomFile(small))
+		entry := s.stored[cid][0].Place.Entry
+		var asked atomic.Int32
+		for _, k := range s.keepers {
+			report := func() (api.FileReport, error) {
+				r := api.FileReport{CID: cid, Root: entry.Root, Size: entry.Size, State: api.FileWhole}
+				if first := int32(slices.Index(s.keepers, k) + 1); asked.CompareAndSwap(0, first) || asked.Load() == first {
+					r.State = api.FileUnavailable
+				}
+				return r, nil
+			}
+			api.Stat.Handle(k.Server, func(context.Context, rpc.Caller, ContentID) (api.FileReport, error) { return report() })
+			api.StatRoot.Handle(k.Server, func(context.Context, rpc.Caller, api.RootRequest) (api.FileReport, error) { return report() })
+		}
+		c := s.client(patient)
+		if report, err := c.Stat(t.Context(), cid); err != nil || report.State != api.FileWhole {
+			t.Errorf("the first keeper is cut off, and stat gives %q, %v", report.State, err)
+		}
+		for _, h := range s.hosts {
+			h.Stop()
+		}
+		if report, err := c.Stat(t.Context(), cid); err != nil || report.State != api.FileUnavailable {
+			t.Errorf("the other keepers are behind, and stat gives %q, %v", report.State, err)
+		}
+	})
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/gather"
 	"github.com/ferrowood/holdfast/internal/rpc"
@@ -16,12 +17,11 @@ import (
 // may have, or if the file seems readable by a root that this client has neither stored nor read. Any
 // operator can store other bytes under a content ID.
 func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
-	report, err := ask(ctx, c, api.Stat, cid)
+	report, err := askForReport(ctx, c, api.Stat, cid)
 	if report.Genuine = nil; err != nil {
 		return report, err
 	}
-	readable := report.State == api.FileWhole || report.State == api.FileRepairing
-	if len(report.Roots) == 0 && (!readable || c.roots.has(digestOf(cid, report.Root, report.Size))) {
+	if len(report.Roots) == 0 && (!seemsReadable(report) || c.roots.has(digestOf(cid, report.Root, report.Size))) {
 		return report, nil
 	}
 	return c.authenticateReport(ctx, cid, report)
@@ -30,11 +30,54 @@ func (c *Client) Stat(ctx context.Context, cid ContentID) (FileReport, error) {
 // ReadAndStat reads the copies under a content ID in full until it finds the file's own,
 // and reports on that. So a file is whole only by a root that hashes to its ID.
 func (c *Client) ReadAndStat(ctx context.Context, cid ContentID) (FileReport, error) {
-	report, err := ask(ctx, c, api.Stat, cid)
+	report, err := askForReport(ctx, c, api.Stat, cid)
 	if err != nil {
 		return FileReport{}, err
 	}
 	return c.authenticateReport(ctx, cid, report)
+}
+
+func seemsReadable(report FileReport) bool {
+	return report.State == api.FileWhole || report.State == api.FileRepairing
+}
+
+// askForReport is [ask] for a report on a file. A keeper that calls it unavailable may itself be cut off from the
+// hosts, so several are then asked. One that disagrees may be behind, and is believed only if the file can be read.
+func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, FileReport], req Req) (FileReport, error) {
+	first, err := ask(ctx, c, call, req)
+	if err != nil || first.State != api.FileUnavailable || c.keepers.DenialsNeeded() == 1 {
+		return first, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.lookupTime())
+	defer cancel()
+	type reply struct {
+		FileReport
+		from identity.ID
+		err  error
+	}
+	keepers := firstKeepers(c.keepers.Ranked(nil))
+	replies := make(chan reply, len(keepers))
+	for _, keeper := range keepers {
+		go func() {
+			report, err := call.Do(ctx, c.rpc, keeper, req)
+			replies <- reply{report, keeper.ID, err}
+		}()
+	}
+	agreed := map[identity.ID]bool{}
+	for range keepers {
+		r := <-replies
+		if r.err != nil || r.Root != first.Root {
+			continue
+		} else if !seemsReadable(r.FileReport) {
+			if agreed[r.from] = true; len(agreed) < 2 {
+				continue
+			}
+		} else if _, err := c.FindStored(WithoutRetries(ctx), Stored{CID: first.CID, Root: first.Root}); err == nil {
+			return r.FileReport, nil
+		}
+		break
+	}
+	return first, nil
 }
 
 // authenticateReport turns a keeper's report on some roots into one on the file.
@@ -44,7 +87,7 @@ func (c *Client) authenticateReport(ctx context.Context, cid ContentID, report F
 	}
 	genuine, found := c.authenticateRoots(ctx, cid)
 	if found != (Root{}) {
-		if report, err = ask(ctx, c, api.StatRoot, api.RootRequest{CID: cid, Root: found}); err != nil {
+		if report, err = askForReport(ctx, c, api.StatRoot, api.RootRequest{CID: cid, Root: found}); err != nil {
 			return FileReport{}, err
 		}
 	}

@@ -12,23 +12,27 @@ A slot is `suspect` once its host's keeper finds that host silent, and all keepe
 ## Fix
 Before it calls a file unavailable, a keeper challenges the slots on silent hosts whose silence no prober has confirmed. One that passes is `held` (`slotStates` in `lookup/stat.go`).
 
+The keeper that is cut off fails those challenges too. So a client that is told `unavailable` asks several keepers at once, until two agree (`askForReport` in `client/stat.go`).
+If one finds the file readable, the client reads the file's end, and takes that keeper's report only if the read succeeds. So a keeper that is behind, or lies, cannot hide a file that is unreadable.
+
 ## What is left
-The keeper that is cut off fails those challenges too. It could refuse to answer, so that the client asks another. That was not done: when most hosts are truly down, no silence is confirmed,
+A lone keeper has nobody to contradict it, and the dashboard, which reads no files, still takes one keeper's word. That keeper could refuse to answer, so that the client asks another. That was not done: when most hosts are truly down, no silence is confirmed,
 so every keeper would refuse, and `stat` would name no slot just when that is most wanted.
 
-*Left to try:* have the client ask a second keeper before it prints `unavailable`.
-
 ## Cost
-`stat` of an unavailable file can take up to 7.5 s longer, while its hosts' silence is unconfirmed.
+`stat` of an unavailable file can take up to 7.5 s longer, while its hosts' silence is unconfirmed. Where there are several keepers it asks up to five of them again,
+which takes up to one look-up's time more (10 s at the default deadline). If they disagree it reads up to 1 MiB.
 
 ## Tests
-`TestAFileIsNotUnavailableForSilencesThatNobodyConfirms` in `keeper/lookup`. On real processes, in two runs, `whole` and `unavailable` now alternated during those seconds, as the client asked different keepers.
+`TestAFileIsNotUnavailableForSilencesThatNobodyConfirms` in `keeper/lookup`. `TestStatTakesNoKeepersWordThatAReadableFileIsUnavailable` in `client`.
+On real processes, with each of three keepers cut off in turn, 9 of 102 runs of `stat` said `unavailable` before the client's change, and none of 102 after it. With three hosts paused it still said so within a second.
 Expected failure: `TestAKeeperThatIsCutOffCallsNoFileUnavailable`.
 
 ## Attacked
 By a tester who did not write it, on real processes at 4 of 6, with each keeper cut off in turn: with a host dead, with one killed and one paused at the cut, and with three slots overwritten at the cut.
-No slot went back to `held` while it was dead or overwritten. `whole` was said only in the first second after a fault, as it is with no cut. With three hosts paused or killed, `stat` answered within two seconds. The false `unavailable` that is left showed for up to 3 s in a cut.
+No slot went back to `held` while it was dead or overwritten. `whole` was said only in the first second after a fault, as it is with no cut. With three hosts paused or killed, `stat` answered within two seconds. The false `unavailable` that was left showed for up to 3 s in a cut.
+The client's change came after that, and has not been attacked.
 
 ## Known issue
-A keeper that has just been cut off from its hosts may tell `stat` that a readable file is `unavailable`, until it gives those hosts up, after about an eighth of the deadline. It takes a narrow code, such as 4 of 6.
-Run `stat` again, or `verify`.
+A keeper that has just been cut off from its hosts may call a readable file `unavailable`, until it gives those hosts up, after about an eighth of the deadline. It takes a narrow code, such as 4 of 6.
+The dashboard shows that, and `stat` does if no other keeper answers. Ask again, or run `verify`.

@@ -99,7 +99,7 @@ func TestAFileIsNotUnavailableForSilencesThatNobodyConfirms(t *testing.T) {
 	}
 }
 
-// It should leave the answer to a keeper that can reach the hosts.
+// A client asks other keepers too, but the dashboard does not, and there may be no other.
 func TestAKeeperThatIsCutOffCallsNoFileUnavailable(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		c := keepertest.NewStray(t)
