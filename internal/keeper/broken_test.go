@@ -117,6 +117,20 @@ func TestStatusWarnsOfAKeeperWithoutASessionWhileOthersWork(t *testing.T) {
 	})
 }
 
+// B720: a session outlasts its quorum.
+func TestStatusSaysThatStoresAreRefusedAsSoonAsTheQuorumIsLost(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		s.put(10)
+		s.keeper.etcd.SetRunning(false)
+		if r, err := s.client.Status(t.Context()); err != nil || r.Storing || !warns(r, "quorum") {
+			t.Errorf("storing: %v, with warnings %q and error %v", r.Storing, r.Warnings, err)
+		}
+		s.keeper.etcd.SetRunning(true)
+		s.awaitStatus("stores to be taken", func(r api.SwarmReport) bool { return r.Storing && !warns(r, "quorum") })
+	})
+}
+
 func TestStatusWarnsOfAKeeperThatALostCatalogHasForgotten(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarm(t)

@@ -20,8 +20,20 @@ func (n *Node) CanWrite(v *view.View) bool {
 // that the catalog had before the call.
 func (n *Node) KnowsAll(ctx context.Context) bool {
 	v := n.View()
-	return v.Phase == view.Complete && n.isCurrent(v) && n.catchUp(ctx, v) &&
-		n.Catalog.Generation().Number == v.Generation.Number && n.Catalog.HasListsBut(v.Abandoned)
+	return n.isComplete(v) && n.catchUp(ctx, v) && n.hasAllOf(v)
+}
+
+// CatchUpAndKnowsAll is [Node.CatchUp] and [Node.KnowsAll], for one wait.
+func (n *Node) CatchUpAndKnowsAll(ctx context.Context) (caughtUp, knowsAll bool) {
+	v := n.View()
+	complete, caughtUp := n.isComplete(v), n.catchUp(ctx, v)
+	return caughtUp, complete && caughtUp && n.hasAllOf(v)
+}
+
+func (n *Node) isComplete(v *view.View) bool { return v.Phase == view.Complete && n.isCurrent(v) }
+
+func (n *Node) hasAllOf(v *view.View) bool {
+	return n.Catalog.Generation().Number == v.Generation.Number && n.Catalog.HasListsBut(v.Abandoned)
 }
 
 // CatchUp reports whether this keeper has a session, and every record that the catalog had before the call.

@@ -64,7 +64,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// overview refuses without a session, as [Service.status] does.
+// overview refuses without a session, so that the caller tries a keeper that knows more.
 func (s *Service) overview(ctx context.Context, from rpc.Caller, _ rpc.None) (api.SwarmOverview, error) {
 	if s.View().Session == 0 {
 		return api.SwarmOverview{}, node.ErrNoQuorum

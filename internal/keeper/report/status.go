@@ -28,20 +28,31 @@ type cachedReport struct {
 	keep   time.Time // in a great storm a report is slow to make, and outlives its view
 }
 
-// status refuses without a session, so that the caller tries a keeper that knows more.
-func (s *Service) status(ctx context.Context, from rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
-	if s.View().Session == 0 {
+// status refuses without a quorum, so that the caller tries a keeper that knows more.
+func (s *Service) status(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
+	caughtUp, complete := s.CatchUpAndKnowsAll(ctx)
+	if !caughtUp {
 		return api.SwarmReport{}, node.ErrNoQuorum
 	}
-	return s.lastStatus(ctx, from, rpc.None{})
+	return s.latestReport(complete)
 }
 
+// lastStatus answers without a quorum too. A session outlasts its quorum by up to a lease, but stores stop at once.
 func (s *Service) lastStatus(ctx context.Context, _ rpc.Caller, _ rpc.None) (api.SwarmReport, error) {
+	caughtUp, complete := s.CatchUpAndKnowsAll(ctx)
+	r, err := s.latestReport(complete)
+	if r.Storing = r.Storing && caughtUp; err == nil && !caughtUp && s.View().Session != 0 {
+		warning := fmt.Sprintf("keeper %s gets no answer from a quorum of the members, so it can store and repair nothing", s.Addr)
+		r.Warnings = slices.Concat([]string{warning}, r.Warnings)
+	}
+	return r, err
+}
+
+func (s *Service) latestReport(complete bool) (api.SwarmReport, error) {
 	v, c := s.View(), &s.report
 	if v.Counted == 0 {
 		return api.SwarmReport{}, rpc.Errorf(rpc.Unavailable, "it has had no session yet: %s", s.fitness.WhyNoSession())
 	}
-	complete := s.KnowsAll(ctx)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A view that is never replaced means that the keeper is stuck, and the ages must show that.
