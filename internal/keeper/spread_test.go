@@ -1,6 +1,7 @@
 package keeper_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"strings"
@@ -103,5 +104,23 @@ func TestStatusWarnsOfARegionThatCouldTakeAFileWithIt(t *testing.T) {
 		}
 		s.addHosts(9) // Three hosts of sixteen would now be given two seats.
 		s.awaitWarning("3 slots in one region, and would be lost with it")
+	})
+}
+
+// B721.
+func TestStatusDoesNotSayThatHostsWithNoLabelWouldBeLostTogether(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		unlabelled := s.awaitWhole(s.put(ownGroup))[:3]
+		s.addHosts(9)
+		for i, h := range s.hostsBut(unlabelled...) {
+			h.stop()
+			h.region = fmt.Sprint("region-", i)
+			s.start(h)
+		}
+		time.Sleep(s.deadline.Grace())
+		if r := s.awaitSure(); warns(r, "slots in one region") {
+			t.Errorf("status warns: %q", r.Warnings)
+		}
 	})
 }

@@ -29,4 +29,4 @@ A second reader checked that the older test of spreading only gained a check.
 ## Attacked
 By a tester who did not write it, on real processes at 2 of 6. Eighteen hosts on nine machines gave no such warning while `status` was polled through a restart of the keepers and of every node,
 a machine's death and return, four new hosts and a `host leave`. Six hosts on five machines were warned of once twelve others had been there for a day, and that warning ended when the slots had moved.
-Hosts with no `--region` count as one region, as they do for placement. So those six were also said to be "in one region, and would be lost with it", which may be untrue, and which no move ends. That was left as it is.
+Hosts with no `--region` count as one region, as they do for placement. So those six were also said to be "in one region, and would be lost with it", which may be untrue, and which no move ends. That is [B721](b721-hosts-with-no-label-were-called-a-region.md), now fixed.

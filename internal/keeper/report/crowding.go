@@ -33,8 +33,13 @@ func (s *Service) reportPlacement(v *view.View, r *api.SwarmReport) {
 	warn(s.crowdingBy(v, machine, func(string) int { return limits.PerMachine }), "on one machine",
 		"Keep it running until this warning ends; the slots move when other machines have room, which may take over a day")
 	// A repair that is late may exceed a region's share, and nothing undoes that. So only a region that could take a file with it counts.
-	warn(s.crowdingBy(v, region, func(name string) int { return max(spare, limits.PerRegion+limits.Extra[name]) }), "in one region",
-		"The slots move only when their hosts leave")
+	inRegion := func(name string) int {
+		if name == "" { // Nothing says that hosts with no label fail together.
+			return code.N
+		}
+		return max(spare, limits.PerRegion+limits.Extra[name])
+	}
+	warn(s.crowdingBy(v, region, inRegion), "in one region", "The slots move only when their hosts leave")
 }
 
 // crowding describes the groups that have too many seats on one machine, or in one region.
