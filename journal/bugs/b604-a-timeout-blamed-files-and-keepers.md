@@ -17,7 +17,7 @@ The same tester saw a data race in a build with the race detector: a search's go
 ## Cost
 A store whose keepers all failed in the last three seconds of its time is `busy`, not `unavailable`.
 
-`verify --json` still prints a line for every file that it had no time for, since its output serves as a list. That comes after the timeout, and took 25 s for 600,000 lines on a busy machine. The plain form stops on time.
+`verify --json` still prints a line for every file that it had no time for, since its output serves as a list. That comes after the timeout, and took 25 s for 600,000 lines on a busy machine. The plain form stops on time. See [B722](b722-verify-json-outlasts-its-timeout.md).
 
 ## Tests
 `TestAStoreThatRunsOutOfTimeBlamesNoKeeperThatHasJustAnswered` and `TestAVerifyThatRunsOutOfTimeBlamesNeitherFilesNorKeepers` in `client` fail without the fix. In the tester's cases, `put` now exits 5, and `verify` blames nothing.

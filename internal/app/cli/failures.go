@@ -46,6 +46,9 @@ func (f *failures) add(name string, err error) {
 	}
 	f.byCode[codeOf(err)]++
 	f.interrupted = f.interrupted || errors.Is(err, context.Canceled)
+	if len(f.worst) == maxNamed && rank(err) >= rank(f.worst[maxNamed-1].err) {
+		return
+	}
 	f.worst = append(f.worst, namedError{name, fmt.Errorf("%s: %w", name, err)})
 	slices.SortStableFunc(f.worst, func(a, b namedError) int { return rank(a.err) - rank(b.err) })
 	f.worst = f.worst[:min(len(f.worst), maxNamed)]

@@ -92,17 +92,19 @@ func verify(ctx context.Context, cmd *cobra.Command, c *client.Client, files bul
 	tellBadLines(cmd, files, &failed)
 	total, slots := int64(len(items))+files.Failed(), 0
 	for verdict := range c.Verify(ctx, stored, depth) {
-		path := items[0].Path
+		path, untried := items[0].Path, errors.Is(verdict.Err, client.ErrUnverified) && verdict.N == 0
 		if client.CodeOf(verdict.Err) == client.Denied {
 			return failed.stoppedBy(verdict.Err) // The same for every file.
 		} else if errors.Is(verdict.Err, context.Canceled) {
 			return failed.stoppedBy(fmt.Errorf("interrupted, with %d of %d files still to verify", len(items), total))
-		} else if untried := errors.Is(verdict.Err, client.ErrUnverified) && verdict.N == 0; (untried || errors.Is(verdict.Err, client.ErrNoKeeper)) && !wantsJSON(cmd) {
+		} else if (untried || errors.Is(verdict.Err, client.ErrNoKeeper)) && !wantsJSON(cmd) {
 			return failed.stoppedBy(fmt.Errorf("stopped, with %d of %d files still to verify: %w", len(items), total, verdict.Err))
 		} else if err := printVerdict(cmd, path, verdict); err != nil {
 			return failed.stoppedBy(err)
 		}
-		if items, slots = items[1:], slots+verdict.Proved; verdict.Err != nil {
+		if items, slots = items[1:], slots+verdict.Proved; untried {
+			failed.add(path, verdict.Err)
+		} else if verdict.Err != nil {
 			failed.tell(cmd.ErrOrStderr(), path, verdict.Err, total)
 		}
 	}
