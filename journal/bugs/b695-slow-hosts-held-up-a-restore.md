@@ -19,7 +19,7 @@ Both parts are in `bulk/fetchwindow.go`.
 | 100 healthy files behind ten on slow hosts | 121 s | 3.2 s (0.4 s with 3a3fd73) |
 | `thin-reader`, seed 63001 | all 20 files in 132 s | all 20 in 113 s |
 
-Sixteen or more such files still hold up the rest, as they always did: [B696](b696-sixteen-stuck-files-stop-a-restore.md).
+Sixteen or more files on slow hosts still hold up the rest, as they always did: [B696](b696-sixteen-stuck-files-stop-a-restore.md).
 
 ## Cost
 Up to one small request a second to a keeper, and one more method in the Go package, `Echo`. Each slow file can still delay the others by about a second.

@@ -1,6 +1,6 @@
 # B696: 16 files on silent or very slow hosts hold up the rest of a list
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 Found by the tester of [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, on real processes. A list had 60 files with three of their four hosts paused, under a code that needs two, and then 100 files on healthy hosts.
@@ -10,18 +10,26 @@ Found by the tester of [B431](b431-a-restore-crowds-a-slow-link.md)'s fix, on re
 A restore has at most 16 fetches in flight, and takes files in the order of the list. A host that a fetch cannot do without gets 20 seconds and then a grace, even in the first pass through the list.
 
 ## Fix
-None has been tried. [B695](b695-slow-hosts-held-up-a-restore.md)'s does not reach beyond 16 fetches, and a higher limit would only take a longer list.
-A fetch that brings nothing could give up its place and go to the end of the list. It would have to be told from one that waits on a full link, or [B76](b76-reads-gave-up-on-a-slow-link.md) would be back.
+If all 16 fetches have brought nothing for two seconds, while other files wait and a keeper answers within 250 ms, those that have yet to find their files give up their places
+and go to the end of the queue (`bulk/fetchwindow.go`). A file does so once in a pass, and then has its full time. The keeper's answer tells silent hosts from a full link, so [B76](b76-reads-gave-up-on-a-slow-link.md) stays fixed.
+All hosts may be merely late, so the two oldest fetches stay, and the two seconds grow by the longest that any file took to be found.
+
+On real processes, with the list above, none of the 100 healthy files came in 30 s before the fix, and all after it. With no timeout, and the hosts woken after 25 s, all 160 came. Each was run once.
+
+## What is left
+Hosts that trickle keep the link from being idle, so their fetches do not give way. Nor does one whose hosts fall silent in the middle of a large file. To end fetches that are making progress was not tried:
+if all hosts are slow, it would throw away the start of every file.
 
 ## Cost
-None.
+Each 14 files on silent hosts still delay the rest by two or three seconds, after about 14 s in which the restore widens. Such files are asked for twice in a pass.
 
 ## Tests
-`TestManyFilesOnSilentHostsStopNoOther`, in `internal/app/bulk`, is expected to fail.
+In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
+`TestManyFilesOnSlowHostsStopNoOther` is expected to fail.
 
 ## Attacked
-There is no fix to attack.
+Not yet.
 
 ## Known issue
-`get --list` fetches at most 16 files at once. If that many are waiting for hosts that are silent or very slow, the files after them wait too, and if `--timeout` ends first they are reported as failed though they could be read.
-Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
+`get --list` fetches at most 16 files at once. If that many are on very slow hosts, the files after them wait, and if `--timeout` ends first they are reported as failed though they could be read.
+Files on silent hosts give way within seconds, unless the keepers take over 250 ms to answer or the file had begun to arrive. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.

@@ -2,7 +2,10 @@ package bulk
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/system/pause"
@@ -21,7 +24,12 @@ const (
 	// longestHold is how long the fetches in flight may keep all others from starting.
 	// Slow hosts look like a slow link if the keepers are slow too.
 	longestHold = time.Minute
+	// stallTime is how long a full window may bring nothing, besides the longest that any file took to be found.
+	stallTime = 2 * time.Second
 )
+
+// errGaveWay ends a fetch that is to be tried again after the others.
+var errGaveWay = errors.New("its hosts are silent, and other files are waiting")
 
 // fetchWindow keeps as many fetches in flight as the link will bear. It goes by the bytes that
 // arrive, since the time that a fetch takes does not tell a slow link from silent hosts,
@@ -35,6 +43,11 @@ type fetchWindow struct {
 	quick    bool      // one has been quick since the last look at the link
 	prompt   bool      // a keeper has answered promptly since then
 	holdEnds time.Time // from when it holds back no fetch; zero for never
+
+	received    time.Time                  // when the link was last in use
+	longestFind time.Duration              // that succeeded
+	finding     []*context.CancelCauseFunc // of the fetches that may give way, oldest first
+	waiting     atomic.Int64               // files whose turn has yet to come
 }
 
 // newFetchWindow returns a window that is fully open for the second half of ctx's time,
@@ -74,14 +87,31 @@ func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) erro
 func (w *fetchWindow) holdsBack() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return w.width <= w.inFlight && w.inFlight < restoreWidth
+	return w.width <= w.inFlight && (w.inFlight < restoreWidth || w.stalledFor() > 0)
 }
 
-// observe sets the width by the bytes of the last second.
+// stalledFor returns how long files have waited behind a full window in which nothing began or arrived, beyond
+// what the slowest hosts so far have needed. The caller holds the lock.
+func (w *fetchWindow) stalledFor() time.Duration {
+	if w.inFlight < restoreWidth || w.waiting.Load() == 0 {
+		return 0
+	}
+	return min(time.Since(w.entered), time.Since(w.received)) - w.longestFind
+}
+
+// observe sets the width by the bytes of the last second. If the fetches have stalled though a keeper answers
+// promptly, their hosts are silent, and they give way. The oldest stay, in case all hosts are only slow to answer.
 func (w *fetchWindow) observe(bytes int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
+	if bytes >= idleLink {
+		w.received = time.Now()
+	} else if w.prompt && w.stalledFor() >= stallTime {
+		for _, cancel := range w.finding[min(narrowest, len(w.finding)):] {
+			(*cancel)(errGaveWay)
+		}
+	}
 	switch borne := int(min(bytes/fetchShare, restoreWidth)); {
 	case !w.holdEnds.IsZero() && !time.Now().Before(w.holdEnds):
 		w.width = restoreWidth
@@ -114,4 +144,26 @@ func (w *fetchWindow) through(fetch func() error) error {
 		w.width, w.quick = min(w.width+1, restoreWidth), true
 	}
 	return err
+}
+
+// findOrGiveWay runs find, which has a place in the window. It returns [errGaveWay] if that place is needed for another file.
+func (w *fetchWindow) findOrGiveWay(ctx context.Context, find func(context.Context) (File, error)) (File, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	began := time.Now()
+	w.mu.Lock()
+	w.finding = append(w.finding, &cancel)
+	w.mu.Unlock()
+
+	file, err := find(ctx)
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.finding = slices.DeleteFunc(w.finding, func(other *context.CancelCauseFunc) bool { return other == &cancel })
+	if err == nil {
+		w.longestFind = max(w.longestFind, time.Since(began))
+	} else if context.Cause(ctx) == errGaveWay {
+		err = errGaveWay
+	}
+	return file, err
 }

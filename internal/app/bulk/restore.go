@@ -47,6 +47,8 @@ type download struct {
 	had   bool
 	err   error // that makes it pointless to try, or that of the last try
 	tally *tally
+
+	gaveWay bool // in this round, in which it does so only once
 }
 
 // Run restores items under dir, and writes nothing outside it. Its error is
@@ -92,11 +94,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	for ; len(left) > 0; trying = client.WithoutRetries(ctx) {
 		began := time.Now()
 		r.unanswered.Store(0)
-		left = round(left, restoreWidth, func(d *download) bool {
-			earlier := d.err
-			if d.size, d.had, d.err = r.restore(trying, root, d); earlier != nil && errors.Is(d.err, context.Canceled) {
-				d.err = earlier // An interruption hides no worse failure.
-			}
+		left = r.round(trying, root, left, func(d *download) bool {
 			if waits && mayPassLater(d.err) {
 				return false
 			}
@@ -112,6 +110,46 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 		}
 	}
 	return nil
+}
+
+// round tries each file, and returns those that settle did not take as done. One that gives way goes to the end of the queue.
+func (r *Restore) round(ctx context.Context, root *os.Root, files []*download, settle func(*download) (done bool)) (later []*download) {
+	queue := make(chan *download, len(files))
+	for _, d := range files {
+		d.gaveWay = false
+		queue <- d
+	}
+	r.window.waiting.Store(int64(len(files)))
+	var mu sync.Mutex
+	each(files, restoreWidth, func(*download) { // Each call ends one file's try, so the queue is never empty here.
+		d := <-queue
+		for !r.try(ctx, root, d) {
+			queue <- d
+			d = <-queue
+		}
+		if !settle(d) {
+			mu.Lock()
+			defer mu.Unlock()
+			later = append(later, d)
+		}
+	})
+	return later
+}
+
+// try notes in d how a try at it ended. It reports false instead if the file gave way.
+func (r *Restore) try(ctx context.Context, root *os.Root, d *download) bool {
+	if !d.gaveWay {
+		r.window.waiting.Add(-1)
+	}
+	size, had, err := r.restore(ctx, root, d)
+	if err == errGaveWay {
+		d.gaveWay = true
+		return false
+	}
+	if d.size, d.had = size, had; d.err == nil || !errors.Is(err, context.Canceled) { // An interruption hides no worse failure.
+		d.err = err
+	}
+	return true
 }
 
 // plan gives each item its place, and drops those that repeat another.
@@ -169,7 +207,7 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 		}
 	}
 	err = r.window.through(func() error {
-		file, err := r.find(ctx, d.Item)
+		file, err := r.find(ctx, d)
 		if err != nil {
 			return err
 		}
@@ -184,11 +222,18 @@ func (r *Restore) restore(ctx context.Context, root *os.Root, d *download) (size
 
 // find gives up on the rest of the list once as many fetches as may be in flight
 // have waited for a keeper in vain.
-func (r *Restore) find(ctx context.Context, item Item) (File, error) {
+func (r *Restore) find(ctx context.Context, d *download) (file File, err error) {
 	if r.unanswered.Load() >= restoreWidth {
 		return nil, fmt.Errorf("%w, since %w", ErrNotTried, client.ErrNoKeeper)
 	}
-	file, err := r.Source.Find(ctx, client.Stored{CID: item.CID, Root: item.Root})
+	find := func(ctx context.Context) (File, error) {
+		return r.Source.Find(ctx, client.Stored{CID: d.CID, Root: d.Root})
+	}
+	if d.gaveWay {
+		file, err = find(ctx)
+	} else {
+		file, err = r.window.findOrGiveWay(ctx, find)
+	}
 	if errors.Is(err, client.ErrNoKeeper) {
 		r.unanswered.Add(1)
 	} else {

@@ -77,6 +77,46 @@ func TestARestoreStaysNarrowWhileTheKeepersAnswersQueue(t *testing.T) {
 
 func TestManyFilesOnSilentHostsStopNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownbug.Shows(t, "B696", stuckList{stuck: 60, timeout: 30 * time.Second}.restore(t, 30*time.Second))
+		check(t, stuckList{stuck: 60, echo: promptAnswer / 5, timeout: 30 * time.Second}.restore(t, 30*time.Second))
+	})
+}
+
+func TestManyFilesOnSlowHostsStopNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.Shows(t, "B696", stuckList{stuck: 60, link: thinLinkRate, echo: promptAnswer / 5, timeout: 30 * time.Second}.restore(t, 30*time.Second))
+	})
+}
+
+// A link that is full may stand idle while its connections back off, but then a keeper's answer is late too.
+func TestNoFetchGivesWayWhileTheKeepersAnswersQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if (stuckList{stuck: restoreWidth, echo: 2 * promptAnswer, timeout: time.Minute}).restore(t, time.Minute) == nil {
+			t.Error("a fetch gave way")
+		}
+	})
+}
+
+func TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const files, late = 20 * restoreWidth, 30 * time.Second
+		m, restored, began := &memory{}, 0, time.Now()
+		var items []Item
+		for i := range files {
+			items = append(items, Item{Path: fmt.Sprint(i), CID: m.add("content")})
+		}
+		job := &Restore{
+			Source: sourceFunc(func(ctx context.Context, file client.Stored) (File, error) {
+				if !pause.For(ctx, late) {
+					return nil, ctx.Err()
+				}
+				return m.Find(ctx, file)
+			}),
+			Echo:   func(context.Context) error { return nil },
+			Report: func(r Result) { check(t, r.Err); restored++ },
+		}
+		check(t, job.Run(t.Context(), items, t.TempDir()))
+		if took := time.Since(began); restored != files || took > (files/restoreWidth+2)*late {
+			t.Errorf("%d of %d files were restored, in %v", restored, files, took)
+		}
 	})
 }
