@@ -162,10 +162,23 @@ func TestUnusedTicketsOfAnOperatorWithNoQuotaKeepNobodyOut(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newSwarmOfSlowDisks(t)
 		s.byHand(s.network.Operator()).holdTickets()
-		var err error
-		if stored := s.byHand(s.operator).storeUpTo(10); stored < 10 {
-			err = fmt.Errorf("an empty swarm took %d files of another operator's", stored)
-		}
-		knownbug.Shows(t, "B651", err)
+		s.must(s.takesTenFiles())
 	})
+}
+
+func TestOneLargeUnusedTicketKeepsNobodyOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmOfSlowDisks(t)
+		if s.byHand(s.network.Operator()).beginStore(1800<<10) == nil {
+			t.Fatal("a file that fits got no ticket")
+		}
+		knownbug.Shows(t, "B651", s.takesTenFiles())
+	})
+}
+
+func (s *swarm) takesTenFiles() error {
+	if stored := s.byHand(s.operator).storeUpTo(10); stored < 10 {
+		return fmt.Errorf("an empty swarm took %d files of another operator's", stored)
+	}
+	return nil
 }

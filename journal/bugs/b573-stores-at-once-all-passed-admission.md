@@ -19,14 +19,14 @@ for ever, a file that fits. To close the gap, tickets would have to be written t
 
 ## Cost
 A nearly full swarm takes fewer stores at once, and tells the rest `busy`. An operator that holds tickets and sends nothing keeps from the others what it could have filled with files,
-within its quota. With no quota it can keep nearly all that is left, until the admin revokes it.
+within its quota. With no quota it can keep five eighths of what is left, or nearly all with a few very large files, until the admin revokes it.
 
 ## Tests
 `keeper`: `TestStoresUnderWayCountAgainstWhatTheSwarmCouldHeal`. `TestLargeFilesAtTwoKeepersAtOnceAreNotBothTakenIfOnlyOneFits` is expected to fail.
 
 ## Attacked
 By a tester who did not write it, on real processes. One operator's slow uploads kept another out of an empty swarm with three keepers. A quota counted once for each keeper
-([B650](b650-a-small-quota-kept-other-operators-out.md), fixed), and an operator with no quota can still do it ([B651](b651-unused-tickets-keep-other-operators-out.md), open).
+([B650](b650-a-small-quota-kept-other-operators-out.md), fixed), and an operator with no quota can still do it ([B651](b651-unused-tickets-keep-other-operators-out.md), partly fixed).
 With B650's fix the first case still holds: the swarm took one of the twelve files, and refused the rest.
 
 ## Known issue

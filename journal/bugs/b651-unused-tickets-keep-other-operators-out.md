@@ -1,6 +1,6 @@
 # B651: an operator with no quota can keep the others out with stores that it does not finish
 
-Status: open.
+Status: partly fixed.
 
 ## How it showed
 Found by a tester of the fix of [B573](b573-stores-at-once-all-passed-admission.md), which caused it, on real processes (P65). An empty swarm with three keepers was full at 56 MB.
@@ -11,18 +11,24 @@ Once the first operator was revoked, the second stored 52 MB more.
 Tickets count against what the swarm could heal for as long as they are renewed. The margin that is left to the other operators is used up by their first files.
 
 ## Fix
-None has been tried. A keeper cannot tell a slow store from one that will never end, so to let the others past its ticket brings B573 back. It would have to end old tickets
-when another operator needs their room, which can starve an honest large file. B573's fix stays, since a swarm that cannot heal in time is worse than one that refuses stores.
+Besides its largest store, one operator may have under way only five eighths of what the swarm could still take (`operatorShare` in `intake/admission.go`). In the same case, on real processes,
+the second operator stored 22 MB of 56, where it had stored 2. Each was run once. The share is the one that meets both B573's test, in which a lone operator gets 15 tickets of 25, and this bug's, in which
+another stores 10 files. Shares of 0.6 and two thirds each failed one of them.
+
+## What is left
+The tickets still keep their share from the others. And a single ticket may be for all that is left, or a file that fits could never be stored.
+A keeper cannot tell a slow store from one that will never end, so to let the others past its ticket brings B573 back. To end old tickets was not tried: it can starve an honest large file,
+and hosts would still take and keep the slots. B573's fix stays, since a swarm that cannot heal in time is worse than one that refuses stores.
 
 ## Cost
-None.
+In a nearly full swarm, an operator that stores many files at once is told `busy` sooner, until some of them end. It can still fill the swarm.
 
 ## Tests
-`TestUnusedTicketsOfAnOperatorWithNoQuotaKeepNobodyOut` in `keeper` is expected to fail.
+`TestUnusedTicketsOfAnOperatorWithNoQuotaKeepNobodyOut` in `keeper` fails without the fix. `TestOneLargeUnusedTicketKeepsNobodyOut` is expected to fail.
 
 ## Attacked
-There is no fix to attack.
+Not yet.
 
 ## Known issue
-Stores that are under way count as if they had ended. So an operator whose quota is as large as what the swarm could still take, or that has none, can have the others told `busy`
-by beginning stores and not finishing them. `status` does not show it. Nothing is lost. Give every operator a quota, and revoke one that does this.
+Stores that are under way count as if they had ended. So by beginning stores and not finishing them, an operator with a large quota, or none, can keep from the others five eighths of what the swarm could still take,
+or nearly all of it if a few files are that large. They are then told `busy`. `status` does not show it. Nothing is lost. Give every operator a quota, and revoke one that does this.

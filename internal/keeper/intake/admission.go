@@ -26,6 +26,10 @@ func (s *Service) Admit(v *view.View, span int64) error {
 	return nil
 }
 
+// operatorShare is how much of what the swarm could still take one operator may have under way, besides
+// its largest store. It may never finish them, and the rest is left to the others.
+const operatorShare = 5.0 / 8
+
 // admitTicket is [Service.Admit] for a ticket's files, on top of the stores that are under way. That is the
 // last chance to refuse: hosts keep what they have proved to a client, whatever becomes of the commit.
 func (s *Service) admitTicket(v *view.View, t *ticket) error {
@@ -44,10 +48,10 @@ func (s *Service) admitTicket(v *view.View, t *ticket) error {
 		}
 	}
 	// The view may lack the latest commits. A store is committed before it leaves the table, so one of the two shows it.
-	network, held, keepers := s.Settings, v.Holdings, max(1, len(v.Working))
+	network, held, keepers := s.Settings, v.Holdings, float64(max(1, len(v.Working)))
 	totals := s.Catalog.Totals()
 	held.Bytes, held.Slots = totals.SlotBytes, totals.Files*int64(network.Code.N)
-	if !planner.Admits(network, own.onTopOf(held, network.Code, keepers)) ||
+	if !planner.Admits(network, own.onTopOf(held, network.Code, keepers/operatorShare)) ||
 		!planner.HealsWithin(planner.UnderWayShare, network, all.onTopOf(held, network.Code, keepers)) {
 		t.admitted = 0
 		return s.busy("the swarm is nearly full: the stores that are under way may take all that it could heal in time")
@@ -64,12 +68,12 @@ func (u *underWay) add(t *ticket) {
 	}
 }
 
-// onTopOf returns some holdings with these stores. A keeper does not know the others' tickets, so it takes
-// each to have as much under way. But its largest counts once, or a file that fits could be refused for ever.
-func (u underWay) onTopOf(h planner.Holdings, code erasure.Code, keepers int) planner.Holdings {
-	n, others := int64(code.N), int64(keepers-1)
-	h.Bytes += n * (u.span + others*(u.span-u.largest))
-	h.Slots += n * (u.files + others*(u.files-u.files/max(1, u.tickets)))
+// onTopOf returns some holdings with these stores, counted several times: a keeper does not know the others' tickets, so it
+// takes each to have as much under way. But its largest counts once, or a file that fits could be refused for ever.
+func (u underWay) onTopOf(h planner.Holdings, code erasure.Code, times float64) planner.Holdings {
+	count := func(all, once int64) int64 { return int64(code.N) * (once + int64(times*float64(all-once))) }
+	h.Bytes += count(u.span, u.largest)
+	h.Slots += count(u.files, u.files/max(1, u.tickets))
 	return h
 }
 
