@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -301,6 +302,27 @@ func TestABackupStoresNothingUntilHalfOfTheSeatsHaveAnswered(t *testing.T) {
 		s.awaitWarning("1 of 4 seats")
 		s.wantNoStore()
 		s.start(s.holders[1])
+		s.put(10)
+	})
+}
+
+// No other keeper runs, and n hosts do. But this one cannot tell that from a partition.
+func TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		s.addHosts(2)
+		s.awaitTallies(int64(s.code.N))
+		stop(s.holders[1:]...)
+		s.loseCatalog()
+		s.awaitWarning("1 of 4 seats")
+		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(s.deadline))
+		defer cancel()
+		_, err := s.client.Put(ctx, bytes.NewReader(random(10)), 10)
+		if err != nil && !strings.Contains(err.Error(), "old keepers") {
+			t.Fatalf("the store failed for another reason: %v", err)
+		}
+		knownbug.Shows(t, "B21", err)
+		s.endWait()
 		s.put(10)
 	})
 }

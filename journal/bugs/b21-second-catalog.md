@@ -53,7 +53,7 @@ The same wait follows a catalog that is lost under the same keys. The check's `c
 ## Tests
 `internal/keeper/onecatalog_test.go`, `TestAChangeOfMembersSignsTheNextSet` in `app/admin`, and in `client` `TestNotFoundTakesTwoKeepersThatAreSure` and
 `TestAKeeperWithTwoAddressesCountsOnceTowardsNotFound`. Expected failures: `TestTheWordThatIsGivenWhileOldKeepersHaveMostSeatsDeniesNoFile` and
-`TestTheWordThatIsGivenWhileOldKeepersStillStoreDeniesNoFile`.
+`TestTheWordThatIsGivenWhileOldKeepersStillStoreDeniesNoFile`, and for the wait that broke P28, `TestALostCatalogTakesStoresWhileHostsWithMostSeatsAreAway`.
 
 ## Attacked
 A second reader changed and replaced members on real processes, with a host and a keeper down or paused, and got no wrong answer. On fake time a keeper denied
