@@ -242,7 +242,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B644](b644-a-group-at-k-slots-waited-for-the-grace.md) | in a storm, a group that was down to k slots got only one rebuild within the grace | fixed |
 | [B645](b645-stat-said-unavailable-for-a-keepers-link.md) | `stat` calls a readable file unavailable while a keeper is cut off from its hosts | **partly fixed** |
 | [B650](b650-a-small-quota-kept-other-operators-out.md) | an operator with a small quota could keep the others out of an empty swarm | fixed |
-| [B651](b651-unused-tickets-keep-other-operators-out.md) | an operator with no quota can keep the others out with stores that it does not finish | **open** |
+| [B651](b651-unused-tickets-keep-other-operators-out.md) | an operator with no quota can keep the others out with stores that it does not finish | **partly fixed** |
 | [B660](b660-a-relay-joined-a-stolen-key-to-any-service.md) | a relay joined a stolen keeper's key to any service, and went on after the key's removal | fixed |
 | [B661](b661-a-host-was-blamed-for-a-paused-relay.md) | a host was blamed for a paused relay | fixed |
 | [B662](b662-a-keeper-that-could-call-no-other-kept-its-groups.md) | a keeper that could call no other kept its groups, and did not repair them | fixed |
@@ -253,11 +253,17 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B691](b691-split-keepers-all-kept-their-work.md) | keepers that were split into parts all kept their work, and repair stopped | fixed |
 | [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md) | a host that had once failed readers got no seat from a keeper that could not reach it | fixed |
 | [B695](b695-slow-hosts-held-up-a-restore.md) | a few files on slow hosts held up the rest of a restore for minutes | fixed |
-| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **open** |
+| [B696](b696-sixteen-stuck-files-stop-a-restore.md) | 16 files on silent or very slow hosts hold up the rest of a list | **partly fixed** |
 | [B697](b697-put-stored-the-config-from-standard-input.md) | `put -` stored the config if standard input was redirected from it | fixed |
 | [B700](b700-two-keepers-that-could-call-no-other-both-worked.md) | two keepers that could call no other both kept their work, and repair stopped | fixed |
 | [B701](b701-an-unfinished-repair-had-true-files-struck-out.md) | `purge --absent` struck out true files that a repair had yet to copy | fixed |
-| [B705](b705-old-trash-gives-way-after-a-failed-untrash.md) | old trash can give way while `untrash` waits to try again | **open** |
+| [B705](b705-old-trash-gives-way-after-a-failed-untrash.md) | old trash can give way while `untrash` waits to try again | fixed |
+| [B710](b710-unreadable-slots-in-the-trash.md) | read errors in only the slots of a trashed shelf made a file `not_found` | fixed |
+| [B711](b711-unreadable-shelves-left-out-of-an-inventory.md) | hosts that could not open their shelves counted as heard | fixed |
+| [B712](b712-untrash-deleted-a-damaged-copy.md) | `untrash` deleted a damaged copy that had the pages which its slot lacked | fixed |
+| [B720](b720-status-said-that-stores-are-taken-with-no-quorum.md) | `status` said that stores are taken while the keepers had no quorum | fixed |
+| [B721](b721-hosts-with-no-label-were-called-a-region.md) | `status` said that files would be lost with the region of hosts that have no label | fixed |
+| [B722](b722-verify-json-outlasts-its-timeout.md) | `verify --json` of a very long list ends after its timeout | **partly fixed** |
 | [B730](b730-hosts-that-answer-only-probers.md) | hosts with over a third of the seats can stop all repair | **open** |
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
