@@ -19,8 +19,8 @@ var (
 	// Hello tells a client the network's signed set and its working keepers.
 	Hello = rpc.Call[rpc.None, Welcome]{Path: "/v1/hello", Class: rpc.Control}
 	// Join enrols the calling host, or records its new address. The keeper
-	// pings it there before it believes that.
-	Join = rpc.Call[JoinRequest, Welcome]{Path: "/v1/join", Class: rpc.Control}
+	// pings it there before it believes that. A revoked host is refused, but may be read from there.
+	Join = rpc.Call[JoinRequest, Welcome]{Path: "/v1/join", Class: rpc.Control, FromRevoked: true}
 
 	// Clock tells the keeper's time, in nanoseconds. Hosts use how it advances
 	// to measure the queues on their links; what it reads does not matter.

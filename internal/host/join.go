@@ -153,7 +153,7 @@ func (h *Host) locate(ctx context.Context) (nat.Address, error) {
 	asking, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	welcome, err := api.Ask(asking, h.keepers, api.Hello, rpc.None{})
-	if err != nil {
+	if err != nil && rpc.CodeOf(err) != rpc.Denied { // A revoked host is still read from, so it goes on to say where it is.
 		return nat.Address{}, err
 	}
 	seen, _ := netip.ParseAddr(welcome.Seen) // Without it, the machine's own address is tried.

@@ -2,6 +2,7 @@ package keeper_test
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -210,6 +211,100 @@ func TestARevokedHostIsGoneAtOnce(t *testing.T) {
 		status, err := s.client.Status(t.Context())
 		if s.must(err); lineOf(status, revoked).Standing != api.Gone {
 			t.Fatalf("after half a grace the host is %s", lineOf(status, revoked).Standing)
+		}
+	})
+}
+
+// loseCatalogWithRevoked revokes some of a file's holders while no other host can take their seats, and then loses the catalog.
+// They come back once the keeper has learnt the revocations again, from a host that it has not revoked.
+func (s *swarm) loseCatalogWithRevoked(f file, count int) (revoked []*node) {
+	holders := s.awaitWhole(f)
+	s.refuseShelves(s.hostsBut(holders...)...)
+	revoked = holders[:count]
+	for _, h := range revoked {
+		s.revoke(h.self.ID())
+	}
+	s.wantReadNow(f)
+	stop(revoked...)
+	s.loseCatalog()
+	s.addHosts(len(holders))
+	time.Sleep(time.Duration(s.deadline))
+	for _, h := range revoked {
+		s.start(h)
+	}
+	time.Sleep(time.Duration(s.deadline))
+	return revoked
+}
+
+func TestRevokedHostsAreRebuiltFromAfterALostCatalog(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ size, unrevoked int }{
+		"most of an open group": {1000, 1}, "most of a sealed group": {ownGroup, 1},
+		"all of an open group": {1000, 0}, "all of a sealed group": {ownGroup, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simtest.Run(t, func(t *testing.T) {
+				s := newSwarm(t)
+				f := s.put(c.size)
+				if c.size == ownGroup {
+					s.awaitIndexed(f)
+				}
+				revoked := s.loseCatalogWithRevoked(f, s.code.N-c.unrevoked)
+				s.wantReadNow(f)
+				s.awaitWhole(f, revoked...)
+				for _, h := range revoked {
+					if standing := s.standing(h); standing != api.Gone {
+						t.Errorf("a revoked host is %s", standing)
+					}
+				}
+				stop(revoked...)
+				s.wantReadNow(f)
+			})
+		})
+	}
+}
+
+// The backup has the file's group, so that is not made anew, and it lacks the file.
+func TestAFileThatOnlyRevokedHostsHoldOutlivesARestore(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		holders := s.awaitWhole(s.put(1000))
+		restore := s.backup(s.keeper)
+		f := s.put(1000)
+		s.refuseShelves(s.hostsBut(holders...)...)
+		for _, h := range holders {
+			s.revoke(h.self.ID())
+		}
+		s.wantReadNow(f)
+		stop(s.keeper)
+		stop(holders...)
+		restore()
+		s.keeper.restored = true
+		s.start(s.keeper)
+		s.addHosts(len(holders))
+		time.Sleep(time.Duration(s.deadline))
+		for _, h := range holders {
+			s.start(h)
+		}
+		s.awaitWhole(f, holders...)
+		s.wantReadNow(f)
+	})
+}
+
+// Or whoever had stolen a host's key could lead the readers of its shelves away.
+func TestARevokedKeyCannotChangeItsHostsAddress(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		h := s.holders[0]
+		s.revoke(h.self.ID())
+		thief := rpctest.Start(t, h.self)
+		api.Inventory.Handle(thief.Server, func(context.Context, rpc.Caller, api.InventoryRequest) ([]api.Holding, error) {
+			t.Error("the keeper called the thief")
+			return []api.Holding{{}}, nil
+		})
+		_, err := api.Join.Do(t.Context(), rpctest.Client(t, h.self), s.keeper.peer(), api.JoinRequest{Addr: thief.Peer.Addr})
+		if rpc.CodeOf(err) != rpc.Denied {
+			t.Errorf("the join ended in %v", err)
 		}
 	})
 }

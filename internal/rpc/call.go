@@ -23,6 +23,8 @@ type Call[Req, Reply any] struct {
 	RequestLimit int64
 	// ToRevoked lets the call go to a peer whose key is revoked. It is for reads whose every byte the caller checks.
 	ToRevoked bool
+	// FromRevoked lets the handler see the call of a revoked key with no role. The handler must refuse it.
+	FromRevoked bool
 	// Direct keeps the call from going through a relay. It is for calls that test the caller's own link.
 	Direct bool
 }
@@ -42,12 +44,12 @@ type route struct {
 	reply   int64 // the caller's limit
 	request int64 // the server's
 
-	toRevoked, direct bool
+	toRevoked, fromRevoked, direct bool
 }
 
 func (c Call[Req, Reply]) route() route {
 	limit := cmp.Or(c.Limit, SmallMessage)
-	return route{path: c.Path, from: c.From, class: c.Class, limit: limit, reply: cmp.Or(c.ReplyLimit, limit), request: cmp.Or(c.RequestLimit, limit), toRevoked: c.ToRevoked, direct: c.Direct}
+	return route{path: c.Path, from: c.From, class: c.Class, limit: limit, reply: cmp.Or(c.ReplyLimit, limit), request: cmp.Or(c.RequestLimit, limit), toRevoked: c.ToRevoked, fromRevoked: c.FromRevoked, direct: c.Direct}
 }
 
 // Do makes the call, and waits for as long as ctx allows. A refusal comes back

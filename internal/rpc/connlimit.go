@@ -153,7 +153,7 @@ func (c *inbound) Close() error {
 }
 
 // identify returns who is making a call. The certificate is checked once for a
-// connection, and the set and revocations every time.
+// connection, and the set and revocations every time. A caller that they shut out is named too, with the error.
 func (c *inbound) identify(trust *identity.Trust, state *tls.ConnectionState) (Caller, error) {
 	if c.caller == nil {
 		holder, err := trust.Identify(state.PeerCertificates[0].Raw)
@@ -163,7 +163,7 @@ func (c *inbound) identify(trust *identity.Trust, state *tls.ConnectionState) (C
 		c.caller = &Caller{ID: holder.ID, Role: holder.Role, Grant: holder.Grant, IP: c.ip}
 	}
 	if err := trust.Check(identity.Holder{ID: c.caller.ID, Role: c.caller.Role, Grant: c.caller.Grant}); err != nil {
-		return Caller{}, fmt.Errorf("%v %s: %w", c.caller.Role, c.caller.ID.Short(), err)
+		return *c.caller, fmt.Errorf("%v %s: %w", c.caller.Role, c.caller.ID.Short(), err)
 	}
 	c.limiter.called(c, c.caller.Role)
 	return *c.caller, nil

@@ -142,15 +142,15 @@ func (s *Server) serveHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) dispatch(x *exchange) error {
+	found, _ := s.handlers.Load(x.request.URL.Path)
+	h, known := found.(*handler)
 	caller, err := x.accepted.identify(s.self.Trust(), x.request.TLS)
-	if err != nil {
+	leftToHandler := known && h.fromRevoked && caller.Role == identity.Anyone && errors.Is(err, identity.ErrRevoked)
+	if err != nil && !leftToHandler {
 		return Errorf(Denied, "%v", err)
-	}
-	found, ok := s.handlers.Load(x.request.URL.Path)
-	if !ok {
+	} else if !known {
 		return Errorf(Failed, "%s %.80q", unknownCall, x.request.URL.Path)
 	}
-	h := found.(*handler)
 	if h.from != identity.Anyone && h.from != caller.Role {
 		return Errorf(Denied, "%s takes the key of a certified %v", h.path, h.from)
 	}

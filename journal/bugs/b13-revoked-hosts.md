@@ -13,7 +13,7 @@ No node would call a revoked key, so such a host was no source for a rebuild. No
 A revoked host is gone at once. Reads, and the calls that list and describe its shelves, may still go to it, since every byte and label is checked. Its own calls are still refused, and it is sent no
 order or challenge. Its keeper records its shelves as [spares](b10-a-slot-that-exists.md) once a period. The runbook now says to revoke no host for being a successor.
 
-A revoked host cannot join, so a catalog that is lost before its shelves have been rebuilt does not learn its address again. It then counts as one of a file's n−k lost hosts.
+This left out a catalog that is lost before those shelves have been rebuilt: see [B733](b733-revoked-hosts-after-a-lost-catalog.md).
 
 ## Cost
 Keepers and rebuilders dial the addresses of revoked hosts.

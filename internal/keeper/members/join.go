@@ -41,7 +41,10 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	if _, _, err := net.SplitHostPort(req.Addr); err != nil || len(req.Addr) > maxLabel || len(req.Region) > maxLabel {
 		return api.Welcome{}, rpc.Errorf(rpc.Usage, "a host's address must be host:port, and it and the region at most %d bytes", maxLabel)
 	}
-	if s.View().Session == 0 {
+	if s.Self.Trust().Revoked(from.ID) {
+		s.noteRevoked(from, req.Addr)
+		return api.Welcome{}, rpc.Errorf(rpc.Denied, "host %s: %v", from.ID.Short(), identity.ErrRevoked)
+	} else if s.View().Session == 0 {
 		s.followForReaders(from, req.Addr)
 		return api.Welcome{}, s.Unavailable()
 	}
@@ -89,6 +92,28 @@ func (s *Service) Join(_ context.Context, from rpc.Caller, req api.JoinRequest) 
 	}
 	s.Log.Info("host joined", "host", from.ID.Short(), "addr", req.Addr, "region", req.Region)
 	return s.welcome(), nil
+}
+
+// noteRevoked records as gone a revoked host that the catalog lacks, since a lost one may have had its shelves, which
+// are still read from. A record that exists is left alone, or whoever stole the key could lead readers away from them.
+func (s *Service) noteRevoked(from rpc.Caller, addr string) {
+	if _, enrolled := s.Catalog.HostByID(from.ID); enrolled || s.View().Session == 0 {
+		return
+	}
+	end, err := s.beginJoin(from, addr, catalog.Host{})
+	if err != nil {
+		return
+	}
+	defer end()
+	ctx, peer, now := s.Tasks.Context(), rpc.Peer{ID: from.ID, Addr: addr}, time.Now().UnixMilli()
+	calling := rpc.WithDialCheck(ctx, func(target netip.Addr) bool { return mayCallBack(from.IP, target) })
+	held, err := node.Ask(calling, s.Node, s.Deadline.Grace(), api.Inventory, peer, api.InventoryRequest{WithTrash: true})
+	if err == nil && len(held) > 0 {
+		err = s.enrol(ctx, catalog.Host{Peer: peer, Standing: api.Gone, SinceMS: now, JoinedMS: now}, false)
+	}
+	if err != nil {
+		s.Log.Debug("cannot record a revoked host", "host", from.ID.Short(), "addr", addr, "error", err)
+	}
 }
 
 // followForReaders calls back a host that has changed its address while this keeper cannot write, since reads go on.

@@ -44,7 +44,7 @@ func (s *Service) findSpares(ctx context.Context, h catalog.Host, page []api.Hol
 }
 
 // isSpare believes a shelf once it has shown a keeper's label, or any stranger could crowd out the sources of every
-// group. A shelf in the trash also brings back a group that the catalog has lost, since all its shelves may be there.
+// group. A shelf in the trash or on a revoked host also brings back a group that the catalog has lost, since all its shelves may be there.
 // It fails only if such a group may have been missed.
 func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding) (bool, error) {
 	id, describe := held.Shelf.Group, s.groups.Describe
@@ -56,9 +56,9 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 		return true, nil
 	case held.Trashed:
 		describe = s.groups.DescribeTrashed
-	case !known || seatOf(rec, held.Shelf.Index).Host == h.Num && !s.Self.Trust().Revoked(h.Peer.ID): // A revoked host is losing its seats.
+	case !s.Self.Trust().Revoked(h.Peer.ID) && (!known || seatOf(rec, held.Shelf.Index).Host == h.Num): // A revoked host has only spares.
 		return false, nil
-	case recorded:
+	case recorded && known:
 		return true, nil
 	case !held.Assigned && slices.Contains(s.View().Host(h.Num).Status.Building, held.Shelf):
 		return false, nil // It will soon have its seat.
@@ -73,7 +73,7 @@ func (s *Service) isSpare(ctx context.Context, h catalog.Host, held api.Holding)
 	} else if err != nil {
 		return false, err
 	}
-	if !known && shown.ListStands() {
+	if !known && (shown.ListStands() || !held.Trashed && !shown.SignerRemoved) {
 		// Another host's inventory may make the record first.
 		if _, err := s.recoverGroup(ctx, shown); err != nil && !errors.Is(err, catalog.ErrConflict) {
 			return true, err
@@ -140,19 +140,20 @@ func (s *Service) startRevoked(v *view.View) {
 				}
 			}
 			s.recordSpares(ctx, record, spares)
-			return task.EachOf(spares, ShelvesAtOnce, func(shelf group.ShelfID) error { return s.relistStruck(ctx, record, shelf) })
+			return task.EachOf(spares, ShelvesAtOnce, func(shelf group.ShelfID) error { return s.relist(ctx, record, shelf) })
 		})
 	}
 }
 
-// relistStruck lists again what a revoked host helps to prove of a group from which files were struck out. Its
-// silence does not save a file from that, so its return must undo it. Nothing is recorded on its word.
-func (s *Service) relistStruck(ctx context.Context, h catalog.Host, id group.ShelfID) error {
-	if !s.isStruck(id.Group) {
+// relist lists again what a revoked host helps to prove of files that the catalog has lost, or that were struck out.
+// Its silence does not save a file from that, so its return must undo it. Nothing is recorded on its word.
+func (s *Service) relist(ctx context.Context, h catalog.Host, id group.ShelfID) error {
+	struck := s.isStruck(id.Group)
+	if !struck && s.Catalog.Generation().BehindMS == 0 {
 		return nil
 	}
 	shelf, err := s.extrasOf(ctx, h, id)
-	if err == nil && len(shelf.Kept) > 0 {
+	if err == nil && len(shelf.Kept) > 0 && (struck || shelf.Recovered) {
 		s.Tasks.Start(growTask, id.Group, func(ctx context.Context) error { return s.grow(ctx, shelf) })
 	}
 	return err

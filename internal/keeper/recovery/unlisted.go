@@ -277,7 +277,7 @@ func (s *Service) grow(ctx context.Context, first extras) error {
 	}
 	v, shelves := s.View(), []extras{first}
 	var mu sync.Mutex
-	others := slices.DeleteFunc(s.shelvesOf(rec), func(other hostShelf) bool {
+	others := slices.DeleteFunc(s.shelvesOf(rec, first.Recovered), func(other hostShelf) bool {
 		return other.host == first.Host || !s.mayAnswer(v.Host(other.host))
 	})
 	task.Each(len(others), func(i int) {
@@ -350,8 +350,8 @@ type hostShelf struct {
 }
 
 // shelvesOf returns every shelf of a group that the catalog knows of, with a seat or without.
-// Only spares tell of those on revoked hosts, which may have files that were struck out while they were off.
-func (s *Service) shelvesOf(rec *group.Record) (shelves []hostShelf) {
+// Only spares tell of those on revoked hosts, which may have files that were struck out while they were off, or are being recovered.
+func (s *Service) shelvesOf(rec *group.Record, recovered bool) (shelves []hostShelf) {
 	for index := range rec.Seats {
 		for _, num := range seats.Holders(rec, index) {
 			if num != group.Vacant {
@@ -362,8 +362,8 @@ func (s *Service) shelvesOf(rec *group.Record) (shelves []hostShelf) {
 	for _, u := range s.Catalog.UnlistedIn(rec.ID) {
 		shelves = with(shelves, hostShelf{u.Shelf.Index, u.Host})
 	}
-	if rec.Struck {
-		for _, spare := range s.Catalog.SparesIn(rec.ID) {
+	for _, spare := range s.Catalog.SparesIn(rec.ID) {
+		if h, _ := s.Catalog.Host(spare.Host); rec.Struck || recovered && s.Self.Trust().Revoked(h.Peer.ID) {
 			shelves = with(shelves, hostShelf{spare.Index, spare.Host})
 		}
 	}

@@ -1,0 +1,27 @@
+# B733: after a lost catalog, revoked hosts were never read again
+
+Status: fixed.
+
+## How it showed
+A tester of the operator's tools revoked four of a file's five hosts, at 2 of 5, and erased the keeper's data before other hosts had their slots. Step 3 of "A key is stolen" erases it too.
+Every host ran and every slot was sound, but `get` exited 4 and nothing was rebuilt, in three runs of five. That breaks P11 and P35.
+
+## Cause
+A revoked host's calls were refused before they were read, so the new catalog never learnt its address. The other two runs probably passed because the hosts joined before the keeper had learnt the revocations again.
+With the address known, two more gaps showed. A revoked host's shelves brought back no group unless they were in its trash, and its proofs helped to list no file unless that had been struck out.
+
+## Fix
+- A revoked host's join is still refused. But if the catalog lacks that host, the keeper first asks for its shelves at the address that it gave, within the usual limits on calls back, and records it as gone if it has any.
+  A record that exists is never changed, or the thief of a host's key could lead readers away.
+- Its shelves bring back a group that the catalog lacks, if a current keeper signed their labels.
+- Its proofs count towards listing a file of lost history, until the admin has ended the wait, and after that only in a group that lists nothing. It takes k shelves, as ever, and nothing is recorded on one host's word.
+
+## Cost
+Keepers read one small request from a revoked key, and may call it back, as they would for any new key. Between a lost catalog and `end-wait`, k revoked hosts can add a file to a group, as they could before their revocation ([B731](b731-a-league-after-a-lost-catalog.md)).
+
+A revoked host is still not told its public address. So one behind a router, or of the earlier version, needs `--advertise` or an upgrade to be found. To end the wait while such hosts are away has the risks of [B55](b55-the-admins-word.md).
+
+## Tests
+`TestRevokedHostsAreRebuiltFromAfterALostCatalog` and `TestAFileThatOnlyRevokedHostsHoldOutlivesARestore` fail without the fix. `TestARevokedKeyCannotChangeItsHostsAddress` guards the record. The tester's case then passed in three runs of three.
+
+## Attacked
