@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -50,5 +51,20 @@ func TestAStoreThatRunsOutOfTimeBlamesNoKeeperThatHasJustAnswered(t *testing.T) 
 			cancel()
 			wantCode(t, err, try.want)
 		}
+	})
+}
+
+func TestAFetchThatHadNoTimeBlamesNoKeeper(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c := s.client(patient)
+		cid := s.mustPut(c, randomFile(small))
+		ctx, cancel := context.WithTimeout(t.Context(), 0) // as for the rest of a list, once its time is over
+		defer cancel()
+		_, err := c.Find(ctx, cid)
+		if wantCode(t, err, Unavailable); !errors.Is(err, ErrNoKeeper) {
+			err = nil
+		}
+		knownbug.Shows(t, "B786", err)
 	})
 }

@@ -31,8 +31,11 @@ Expected failure: `TestAKeeperThatIsCutOffCallsNoFileUnavailable`.
 ## Attacked
 By a tester who did not write it, on real processes at 4 of 6, with each keeper cut off in turn: with a host dead, with one killed and one paused at the cut, and with three slots overwritten at the cut.
 No slot went back to `held` while it was dead or overwritten. `whole` was said only in the first second after a fault, as it is with no cut. With three hosts paused or killed, `stat` answered within two seconds. The false `unavailable` that was left showed for up to 3 s in a cut.
-The client's change came after that, and has not been attacked.
+
+The client's change was attacked by another tester, on real processes at 4 of 6 and 5 of 6, with the earlier client beside it. With one keeper of three cut off it never said `unavailable`, where the earlier one did in 30 of 102 runs.
+Nor did it with a host paused as well, or with two keepers whose packets to the hosts were dropped. But two keepers whose connections are refused at once can agree before the third answers: 27 of 101 runs then said `unavailable` of a file that `get` read.
+With three hosts of six killed and a keeper paused it said `unavailable`, rightly, but took up to 36 s at the default deadline.
 
 ## Known issue
 A keeper that has just been cut off from its hosts may call a readable file `unavailable`, until it gives those hosts up, after about an eighth of the deadline. It takes a narrow code, such as 4 of 6.
-The dashboard shows that, and `stat` does if no other keeper answers. Ask again, or run `verify`.
+The dashboard shows that, and `stat` does if no other keeper answers, or if two are cut off at once. Ask again, or run `verify`.

@@ -27,8 +27,9 @@ In a nearly full swarm, an operator that stores many files at once is told `busy
 `TestUnusedTicketsOfAnOperatorWithNoQuotaKeepNobodyOut` in `keeper` fails without the fix. `TestOneLargeUnusedTicketKeepsNobodyOut` is expected to fail.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes, with three keepers and a swarm that was full at 50 MB. Beside one operator's 60 slow stores, another stored 20 MB. With those 60 split between two keys it stored nothing, in both of two runs.
+A lone operator still filled the swarm with plain `put`s of folders, as far as with 6c635dc. Of eight slow `put`s at once that all fitted, one ended as `busy`, and none with 6c635dc (one run each).
 
 ## Known issue
 Stores that are under way count as if they had ended. So by beginning stores and not finishing them, an operator with a large quota, or none, can keep from the others five eighths of what the swarm could still take,
-or nearly all of it if a few files are that large. They are then told `busy`. `status` does not show it. Nothing is lost. Give every operator a quota, and revoke one that does this.
+or nearly all of it if a few files are that large. Two such operators can keep all of it. The others are then told `busy`. `status` does not show it. Nothing is lost. Give every operator a quota, and revoke one that does this.

@@ -28,7 +28,8 @@ In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without th
 `TestManyFilesOnSlowHostsStopNoOther` is expected to fail.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes. Behind 60 files on paused hosts, all 600 healthy files came within 30 s, and none with 6c635dc. With all hosts 3.5 s late from the start it was as fast as 6c635dc,
+with or without two files on paused hosts. No host was called slow for a fetch that gave way. But after some fast files, two on silent hosts make all those on late hosts give way: that is [B785](b785-late-files-give-way-behind-two-silent-ones.md).
 
 ## Known issue
 `get --list` fetches at most 16 files at once. If that many are on very slow hosts, the files after them wait, and if `--timeout` ends first they are reported as failed though they could be read.

@@ -19,4 +19,6 @@ With no quorum, `status` takes three seconds more from the start, as it did once
 `TestStatusSaysThatStoresAreRefusedAsSoonAsTheQuorumIsLost` in `keeper`.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes at the default deadline. With each keeper of three paused or killed in turn, `status` never said that there was no quorum. With two paused, with all three cut apart,
+and with the syncs of two hanging, it said that stores are refused, and why. With two disks full it said so from the time when `put` began to fail. `/readyz` was 503 within four seconds of killing two.
+The cost is higher where keepers are silent and not dead: `status` took 16 s with the keepers cut apart, 23 s with two paused, and 21 s if it began just as one was paused.

@@ -19,4 +19,4 @@ Hosts with no label that do fail together get no such warning. Placement still t
 `TestStatusDoesNotSayThatHostsWithNoLabelWouldBeLostTogether` in `keeper`.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes at 2 of 6, with a file on six hosts and twelve others joining. With no label, or an empty one, the warning did not come. With one label on all six it still did.

@@ -22,8 +22,10 @@ None.
 `TestFilesThatVerifyHadNoTimeForAreListedAndOnlyCounted` in `internal/app/cli`. `TestVerifyInJSONEndsAtItsTimeout` is expected to fail.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes, with lists of up to 1.5 million files. Written to a file, the output had a line for each, and the exit status was 4.
+A pipe has only ten seconds after the timeout ([B372](b372-a-steady-pipe-outlasted-the-timeout.md)): through `cat`, all of 300,000 lines came, but only 1,452,410 of 1.5 million.
+The exit status is then 4 as well. Standard error says that a pipe was waited for, and nothing in the list shows that it is short.
 
 ## Known issue
 After its `--timeout`, `verify --json` still prints a line for each file that it had no time for, so that its output is a whole list. That takes about a second for each 100,000 files.
-It asks no host or keeper meanwhile. The plain form stops on time.
+It asks no host or keeper meanwhile. The plain form stops on time. Send that list to a file: a pipe gets only the lines that it takes within two to ten seconds.

@@ -120,3 +120,46 @@ func TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle(t *testing.
 		}
 	})
 }
+
+func TestTwoFilesOnSilentHostsStopNoneOnLateHosts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const fast, stuck, late, delay = 2 * restoreWidth, narrowest, 20 * restoreWidth, 5 * time.Second
+		m := &memory{}
+		var items []Item
+		for i := range fast + stuck + late {
+			items = append(items, Item{Path: fmt.Sprint(i), CID: m.add("content")})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 6*delay)
+		defer cancel()
+		var tried atomic.Int64
+		restored := 0
+		job := &Restore{
+			Source: sourceFunc(func(ctx context.Context, file client.Stored) (File, error) {
+				wait := delay
+				if n := tried.Add(1); n <= fast {
+					wait = time.Duration(n) * time.Millisecond // so that the later fetches begin one by one
+				} else if n <= fast+stuck {
+					wait = time.Hour
+				}
+				if !pause.For(ctx, wait) {
+					return nil, rpc.Errorf(rpc.Unavailable, "its hosts were too slow")
+				}
+				return m.Find(ctx, file)
+			}),
+			Echo: func(context.Context) error { return nil },
+			Report: func(r Result) {
+				if r.Err == nil {
+					restored++
+				}
+			},
+		}
+		check(t, job.Run(ctx, items, t.TempDir()))
+		var broken error
+		if restored < fast {
+			t.Fatalf("only %d files were restored", restored)
+		} else if restored < fast+restoreWidth {
+			broken = fmt.Errorf("%d files on late hosts were restored in %v", restored-fast, 6*delay)
+		}
+		knownbug.Shows(t, "B785", broken)
+	})
+}
