@@ -268,3 +268,5 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
+| [B785](b785-late-files-give-way-behind-two-silent-ones.md) | behind two files on silent hosts, a restore gets no file from hosts that answer late | **open** |
+| [B786](b786-a-restore-that-times-out-blames-the-keepers.md) | a restore that runs out of time says that no keeper could answer | **open** |
