@@ -3,6 +3,8 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -606,5 +608,43 @@ func TestAShelfOfALostGroupUnderARevokedLabelIsSupersededOnceItsFilesAreStoredAg
 
 		stop(s.awaitWhole(s.f, s.holders...)[1:]...)
 		wantSuperseded(0)
+	})
+}
+
+func TestAFileThatDiskErrorsHideOnItsSeatsIsNotStruckOut(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := stored{swarm: newSwarm(t)}
+		s.f = s.put(ownGroup)
+		s.holders, _, _ = s.awaitIndexed(s.f)
+		s.failReads(s.holders...)
+		time.Sleep(time.Duration(s.deadline))
+		plan, err := s.listAbsent()
+		if s.must(err); len(plan.Items) > 0 {
+			err = errors.New("a file whose slots are all intact is found absent")
+		}
+		knownbug.Shows(t, "B782", err)
+	})
+}
+
+func TestTrashWithAnUnreadableListIsNotBroughtBackForEver(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		var orders atomic.Int32
+		s, _, _, _ := returnWithBadTrash(t, true, func(s *swarm, hosts ...*node) *atomic.Bool {
+			front := s.putFrontOn(hosts[0])
+			api.OpenShelf.Handle(front.Server, func(ctx context.Context, _ rpc.Caller, label identity.Signed[group.Label]) (rpc.None, error) {
+				orders.Add(1)
+				return api.OpenShelf.Do(ctx, front.client, front.real, label)
+			})
+			return failReadsIn(2*slot.Align, shelf.SlotsAt)(s, hosts[0])
+		})
+		time.Sleep(2 * time.Duration(s.deadline))
+		s.awaitFile(s.f)
+		orders.Store(0)
+		time.Sleep(3 * time.Duration(s.deadline))
+		var looping error
+		if n := orders.Load(); n > 1 {
+			looping = fmt.Errorf("the shelf was ordered back %d more times", n)
+		}
+		knownbug.Shows(t, "B783", looping)
 	})
 }

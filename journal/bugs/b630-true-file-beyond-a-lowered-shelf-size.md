@@ -33,6 +33,8 @@ Such junk stays listed while no unrevoked host of its group answers, or if all t
 ## Attacked
 In a rerun of the case on real processes nothing was struck out, and all seven files were read. A tester then ran the command while a new host was rebuilt into the group,
 and two files were struck out: [B701](b701-an-unfinished-repair-had-true-files-struck-out.md), which is fixed.
+Another tester ran the case on real processes with the first set of keepers, a revoked holder, and an unrevoked one whose shelf was cut short. Nothing was struck out, and the last three files were read.
+In the code, a lost catalog cannot change that rule, since it goes by the signed set. A later set was not tried.
 
 ## Known issue
 If `shelf_size` was once over 256 MiB and has been lowered, `purge --absent` may strike out a readable file that ends beyond 512 MiB of its shelves, if it needs revoked hosts and an unrevoked one has lost its slot.

@@ -21,4 +21,6 @@ Such a file may hold room for up to a week that a store or a repair needs, even 
 On real processes, the case that showed the bug brought the slot back.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes. Writes, syncs or truncations failed with `EIO` in the middle of `untrash`, and three stores then needed the room. They were refused, and the slot came back at the next `untrash`,
+also if the host was killed and the errors kept it from ending the move. The host did not try again by itself ([B780](b780-a-passing-read-error-destroys-a-purged-slot.md)).
+If a restart left the whole slot in the trash, a store took its room (two runs of two), as P31 allows after a day. No half of a slot was left.

@@ -23,4 +23,6 @@ Once the catalog has gone back, such a host is unheard until the shelf can be re
 In the tester's case the file is now `unavailable`, with the warning, and is read once the shelves can be opened.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes. With `EIO` in the heads, or no permission, the file was `unavailable`, `host leave` did not end, and the file was read once the shelves could be.
+With hosts or a keeper of the previous release it was `not_found` until then, as the cost says. See also [B781](b781-an-unreadable-log-hides-a-forgotten-file.md).
+Lasting errors on one or on k hosts held up neither repairs nor stores. With k, a restart of the keeper made `not_found` and `purge` wait for the admin. Such a host could not leave until the shelf's file was deleted, which ended every wait and warning.

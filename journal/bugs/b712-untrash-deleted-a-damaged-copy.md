@@ -19,4 +19,5 @@ That file keeps its room for a day to a week. The slot is still not made whole f
 `TestADamagedCopyOfADamagedSlotStaysInTheTrash` in `host/shelf` fails without the fix. The case was not run again on real processes.
 
 ## Attacked
-Not yet.
+By a tester who did not write it, on real processes. With the slot and its copy each damaged in a different page (four ways), the copy stayed in the trash. A whole copy still repaired its slot.
+A sound copy is still deleted if a read of it fails while it goes to an empty place: [B780](b780-a-passing-read-error-destroys-a-purged-slot.md).

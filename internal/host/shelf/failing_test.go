@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/system/disk"
@@ -148,6 +149,14 @@ func TestAShelfIsNotCopiedAtTheCostOfTheTrashOrItself(t *testing.T) {
 	if r.open().wantSlots(0); fsys.Used() != used || r.store.Trashed() != 1 {
 		t.Errorf("%d bytes are used, not %d, and %d shelves are in the trash", fsys.Used(), used, r.store.Trashed())
 	}
+}
+
+func TestAShelfThatFillsMostOfItsDiskOutlastsAFailedSync(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 1200_000).putAll()
+	r.failSync(fsys)
+	fsys.SetCapacity(fsys.Used() * 3 / 2)
+	knownbug.Shows(t, "B784", r.store.Create(r.SignedLabel(2)))
 }
 
 // An older copy of the log's page still has the place of an upload that was given up.

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/system/disk/disktest"
 )
@@ -271,4 +272,28 @@ func TestADamagedCopyOfADamagedSlotStaysInTheTrash(t *testing.T) {
 	must(r.store.Untrash())
 	r.want(nil, r.shelf.slotsIn(r.shelf.file).verify(r.Slots[2].Place))
 	wantFiles(t, fsys, 2)
+}
+
+func TestAPassingReadErrorDestroysNoPurgedSlot(t *testing.T) {
+	for name, c := range map[string]struct{ purge, untrash bool }{"in the purge": {purge: true}, "in untrash": {untrash: true}} {
+		t.Run(name, func(t *testing.T) {
+			fsys := disktest.New()
+			r := newRig(t, fsys, Options{}, 5000, 900_000).putAll().prove(0, 1)
+			r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+			inSlot := func(start int64) func(int64) bool {
+				return func(at int64) bool { return start+2*page < at && at < start+spanOf(r.Slots[1].Place) }
+			}
+			if c.purge {
+				fsys.SetBadSectors(inSlot(SlotsAt + r.Slots[1].Offset))
+			}
+			_ = r.shelf.Purge(r.List(1), r.shelf.PurgeNonce(r.List(1))) // With a fix, it may fail.
+			if fsys.SetBadSectors(nil); c.untrash {
+				fsys.SetBadSectors(inSlot(loneSlotAt))
+			}
+			_, _ = r.store.Untrash()
+			fsys.SetBadSectors(nil)
+			must(r.store.Untrash())
+			knownbug.Shows(t, "B780", r.shelf.slotsIn(r.shelf.file).verify(r.Slots[1].Place))
+		})
+	}
 }

@@ -2,12 +2,14 @@ package shelf
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math/rand/v2"
 	"slices"
 	"syscall"
 	"testing"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/slot"
@@ -254,4 +256,21 @@ func TestAPurgeOfASlotForgedInsideAProvedOneFreesNothing(t *testing.T) {
 		_ = r.shelf.Purge(places, r.shelf.PurgeNonce(places))
 		r.want(nil, verifySlot(r.shelf.file, r.ID, r.Slots[0].Place))
 	}
+}
+
+// A restored catalog gives a shelf a list that omits its later files.
+func TestAnUnreadableLogHidesNoUnlistedSlot(t *testing.T) {
+	fsys := disktest.New()
+	r := newRig(t, fsys, Options{}, 5000, 5000).putAll().prove(0, 1)
+	r.want(nil, r.shelf.Seal(r.Seal(2, 0)))
+	if len(must(r.shelf.Unlisted())) != 1 {
+		t.Fatal("the second slot is not kept")
+	}
+	fsys.SetBadSectors(func(at int64) bool { return logAt <= at && at < listsAt })
+	r = r.restart(fsys, Options{})
+	var hidden error
+	if unlisted, err := r.shelf.Unlisted(); err == nil && len(unlisted) == 0 && !r.shelf.HidesFiles(r.List(0)) {
+		hidden = errors.New("the shelf says that it keeps nothing beyond its list")
+	}
+	knownbug.Shows(t, "B781", hidden)
 }
