@@ -268,5 +268,10 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
+| [B780](b780-a-passing-read-error-destroys-a-purged-slot.md) | a passing read error in `purge` or `untrash` destroys a sound slot | **open** |
+| [B781](b781-an-unreadable-log-hides-a-forgotten-file.md) | read errors in a shelf's log and list make a forgotten file `not_found` | **open** |
+| [B782](b782-read-errors-on-seats-have-a-file-struck-out.md) | `purge --absent` strikes out a file whose holders have passing read errors | **open** |
+| [B783](b783-an-unreadable-list-is-brought-back-for-ever.md) | trash with an unreadable packing list is brought back and dropped for ever | **open** |
+| [B784](b784-a-failed-sync-needs-room-for-a-whole-shelf.md) | after one failed sync, a shelf stays lost if its host has no room for a copy | **open** |
 | [B785](b785-late-files-give-way-behind-two-silent-ones.md) | behind two files on silent hosts, a restore gets no file from hosts that answer late | **open** |
 | [B786](b786-a-restore-that-times-out-blames-the-keepers.md) | a restore that runs out of time says that no keeper could answer | **open** |
