@@ -133,7 +133,7 @@ func (s *Service) pingHosts(v *view.View) {
 	defer t.mu.Unlock()
 	now := t.clock.Now()
 	var reach judge.Reach
-	var silent []catalog.Host
+	var silent, gone []catalog.Host
 	firstPings := min(maxFirstPings, max(load.MinPermits, s.load.Room()))
 	for _, w := range t.monitors {
 		h := t.hosts[w.num]
@@ -161,6 +161,7 @@ func (s *Service) pingHosts(v *view.View) {
 				s.startPatientProbe(v, w, h.record)
 			} else {
 				w.history.StillGone(now)
+				gone = append(gone, h.record)
 			}
 		}
 		if !t.blind {
@@ -169,6 +170,7 @@ func (s *Service) pingHosts(v *view.View) {
 	}
 	t.blind = reach.Blind() || v.Reach.Blind()
 	s.startPingProbes(v, silent, reach.Wide(), now)
+	s.startGoneProbes(v, gone)
 }
 
 // startPing sends one ping, with news for the host if there is any, and takes in the reply.

@@ -84,6 +84,38 @@ func (s *Service) startPatientProbe(v *view.View, w *Monitor, silent catalog.Hos
 	})
 }
 
+var goneProbeTask = &task.Kind{Name: "ping probes of gone hosts", Limit: 1}
+
+// startGoneProbes looks for gone hosts that have come back where this keeper cannot reach them. One that another keeper
+// reaches, and that stays silent here, is passed to that keeper. It is still gone, until it has proved its shelves there.
+func (s *Service) startGoneProbes(v *view.View, gone []catalog.Host) {
+	gone = slices.DeleteFunc(gone, func(h catalog.Host) bool {
+		_, dismissed := h.Offences.Dismissal(s.Deadline, time.Now())
+		return h.Standing != api.Gone || dismissed
+	})
+	if len(gone) == 0 || len(v.Working) < 2 {
+		return
+	}
+	s.Tasks.Start(goneProbeTask, nil, func(ctx context.Context) error {
+		began, batches := time.Now(), slices.Collect(slices.Chunk(gone, api.MaxPingProbe))
+		task.Each(len(batches), func(i int) {
+			_, reachedBy := s.askProbers(ctx, probe.Keepers(v, keeperProbers), batches[i])
+			if !pause.For(ctx, s.Deadline.PassOnAfter()) {
+				return
+			}
+			for j, seen := range batches[i] {
+				s.MonitorOf(seen.Num).locked(func(h *host, _ judge.Time) {
+					unchanged := h.record.Peer == seen.Peer && h.record.Standing == api.Gone && h.monitor.heardAt.Before(began)
+					if unchanged && len(reachedBy[j]) > 0 && s.mayPassOn(h.monitor, h.record) {
+						s.passToKeeper(h.record, reachedBy[j][0], h.monitor.history)
+					}
+				})
+			}
+		})
+		return nil
+	})
+}
+
 // reachInSwarm counts the silences of all keepers' hosts. When the keepers are cut off
 // together, one that has few hosts may by chance miss only one of them. A host that some
 // keeper reaches casts no doubt on the others, or one keeper's failure would stop them all.

@@ -26,7 +26,7 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 	case api.Good, api.Leaving:
 		w.returning, w.interrupted = false, false
 		w.audited = w.audited || len(record.Complaints) == 0 && w.history.Settled()
-		if to := w.betterKeeper(now); to != (identity.ID{}) && (w.audited || !s.passedHereLately(record)) {
+		if to := w.betterKeeper(now); to != (identity.ID{}) && s.mayPassOn(w, record) {
 			s.passToKeeper(record, to, w.history)
 		} else if w.history.Gone(now) {
 			since := h.status.SilentMS
@@ -100,10 +100,10 @@ func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 	s.changeHost(h, change, "host changed standing", "standing", to)
 }
 
-// passedHereLately reports whether the host was passed to this keeper within a deadline. It is then not passed on
-// until it has been audited here, or it could go from keeper to keeper and never be judged.
-func (s *Service) passedHereLately(h catalog.Host) bool {
-	return h.Keeper == s.ID() && time.Since(time.UnixMilli(h.PassedMS)).Abs() < time.Duration(s.Deadline)
+// mayPassOn reports whether a host may go to another keeper. One that was passed to this keeper within a deadline
+// must first be audited here, or it could go from keeper to keeper and never be judged.
+func (s *Service) mayPassOn(w *Monitor, h catalog.Host) bool {
+	return w.audited || h.Keeper != s.ID() || time.Since(time.UnixMilli(h.PassedMS)).Abs() >= time.Duration(s.Deadline)
 }
 
 // passToKeeper gives a host to another keeper, with its downtime.

@@ -1,0 +1,28 @@
+# B770: a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the core, on real processes with three keepers. A holder was off for over a grace. When it started again, its link to the keeper that looked after it was down. All other nodes reached it.
+It stayed `gone`. Where it had one of a file's last k slots, 11 and 4 of 18 files were unrepaired after two deadlines, and `stat` called them `lost`, though `get` returned them (P4, P25, P28, P38).
+With no spare host, all 18 files stayed short of a slot, and stores were refused.
+
+## Cause
+Only a good or leaving host was probed, and passed to a keeper that reaches it. A gone host that has seats is good again only when its own keeper has checked its proofs, and its join changes nothing.
+
+## Fix
+Every half grace, a keeper asks two other keepers to ping those of its gone hosts that are silent and still have seats (`startGoneProbes`, in `members/probes.go`). A host that they reach is passed on, if its own keeper
+does not hear from it in the next half grace. It stays gone until it has proved its shelves to the new keeper. The limit on changes of keeper is that of a good host ([B320](b320-cut-off-from-a-new-keeper.md)), and a dismissed host is not probed.
+
+The host's join is not used as the sign, since it may go to its own keeper if the link is broken in one direction only.
+
+## Cost
+Two more pings every half grace for each gone host, until its seats have moved. No message has changed. A keeper of the previous release answers these probes, but does not ask for them.
+
+Such a host is passed on within about a grace of its return, and counts as gone until then. It can take a deadline if it had just been passed to its keeper. The probe waits two beats, so it misses a host that is slower than that.
+
+## Tests
+`TestAGoneHostThatReturnsBehindABrokenLinkIsGoodAgain` in `internal/keeper` fails without the fix. REAL1
+
+## Attacked
+Not yet.
