@@ -49,3 +49,28 @@ func TestAGoneHostThatReturnsBehindABrokenLinkIsGoodAgain(t *testing.T) {
 		}
 	})
 }
+
+// addFileOf stores files until one is in a group that k looks after, and returns that one with its holders.
+func (s *swarm) addFileOf(k *node, others ...*node) (file, []*node) {
+	for {
+		f := s.put(ownGroup)
+		if id := s.shelfOf(f, 0).Group; s.firstOf(id[:], k, others...) {
+			holders, _, _ := s.awaitIndexed(f)
+			return f, holders
+		}
+	}
+}
+
+func TestAShelfIsRebuiltOnAHostWhoseKeeperIsOutOfReachToo(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s, siteIP := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false), keeperIP.Next()
+		k, atSite := s.addKeeperAt(keeperIP), s.addKeeperAt(siteIP)
+		f, holders := s.addFileOf(k, atSite)
+		s.addHostOf(atSite, k)
+		s.cutLink(keeperIP, siteIP)
+		s.cutLink(keeperIP, hostIP)
+		time.Sleep(s.deadline.Grace())
+		holders[0].stop()
+		s.must(s.refilledInTime(f, time.Now(), holders[0]))
+	})
+}

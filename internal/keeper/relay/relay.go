@@ -76,18 +76,23 @@ func (s *Service) Tick(v *view.View) {
 	}
 }
 
-// relaysFor returns the keepers through which a node may be called: any third one for a keeper,
-// and for a host its own keeper, while that hears it. So a host's own keeper judges it by direct calls alone.
+// relaysFor returns the keepers through which a node may be called: any third one for a keeper, and for a host its
+// own keeper, while that hears it. If that keeper needs a relay itself, any third one will do for its hosts too.
+// So a host's own keeper judges it by direct calls alone.
 func (s *Service) relaysFor(v *view.View, to rpc.Peer) []rpc.Peer {
 	others := v.Others()
 	if at := slices.Index(others, to); at >= 0 {
 		return slices.Delete(others, at, at+1)
 	}
 	record, _ := s.Catalog.HostByID(to.ID)
-	if h := v.Host(record.Num); record.Peer == to && h.Reachable() {
-		return slices.DeleteFunc(others, func(keeper rpc.Peer) bool { return keeper.ID != h.Keeper })
+	h := v.Host(record.Num)
+	at := slices.IndexFunc(others, func(keeper rpc.Peer) bool { return keeper.ID == h.Keeper })
+	if at < 0 || record.Peer != to || !h.Reachable() {
+		return nil
+	} else if s.Relays.Of(others[at]) != (rpc.Peer{}) {
+		return slices.Delete(others, at, at+1)
 	}
-	return nil
+	return others[at : at+1]
 }
 
 // choosePath takes the path by which a node answers first, and changes nothing if it answers by neither.
