@@ -1,7 +1,9 @@
 package keeper_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -101,4 +104,85 @@ func (p farSidePort) Accept() (net.Conn, error) {
 		}
 		conn.Close()
 	}
+}
+
+// keepersByKey starts keepers until there are count, and returns them with the lowest key first.
+func (s *swarm) keepersByKey(count int) []*node {
+	keepers := []*node{s.keeper}
+	for len(keepers) < count {
+		keepers = append(keepers, s.addKeeperAt(keeperIP))
+	}
+	slices.SortFunc(keepers, func(a, b *node) int {
+		x, y := a.self.ID(), b.self.ID()
+		return bytes.Compare(x[:], y[:])
+	})
+	return keepers
+}
+
+// refuseCalls restarts some keepers so that they cannot call some nodes, which can still call them.
+func (s *swarm) refuseCalls(from, to []*node) {
+	var refused []string
+	for _, n := range to {
+		refused = append(refused, n.addr)
+	}
+	for _, k := range from {
+		k.stop()
+		dial := s.dialFrom(netip.MustParseAddrPort(k.addr).Addr())
+		k.dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if slices.Contains(refused, addr) {
+				return nil, syscall.EHOSTUNREACH
+			}
+			return dial(ctx, network, addr)
+		}
+		s.start(k)
+	}
+}
+
+// makeRest fills a keeper's disk, so that it gives up its work.
+func (s *swarm) makeRest(k *node) {
+	k.memory.index.SetCapacity(1)
+	if time.Sleep(s.deadline.Grace()); s.isWorking(k) {
+		s.Fatal("a keeper with a full disk works")
+	}
+}
+
+// bothWork waits for split keepers to settle, and returns an error if then both parts work.
+func (s *swarm) bothWork(a, b []*node) error {
+	time.Sleep(3 * s.deadline.Grace())
+	for range 4 {
+		if slices.ContainsFunc(a, s.isWorking) && slices.ContainsFunc(b, s.isWorking) {
+			return errors.New("both parts work, and one knows nothing of the other's hosts")
+		}
+		time.Sleep(s.deadline.Grace() / 2)
+	}
+	return nil
+}
+
+func TestOnlyOneHalfOfKeepersThatAreSplitOneWayKeepsItsWork(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		k := s.keepersByKey(4)
+		s.refuseCalls(k[:2], k[2:])
+		s.must(s.bothWork(k[:2], k[2:]))
+	})
+}
+
+// The keeper that works is still called, by one that rests.
+func TestAKeeperThatCanCallNoOtherLeavesItsWorkToTheLastThatWorks(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		k := s.keepersByKey(3)
+		s.makeRest(k[2])
+		s.refuseCalls(k[:1], k[1:])
+		s.must(s.bothWork(k[:1], k[1:]))
+	})
+}
+
+func TestOnlyOnePartOfFiveKeepersThatAreSplitOneWayKeepsItsWork(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		k := s.keepersByKey(5)
+		s.refuseCalls(k[:3], k[3:])
+		knownbug.Shows(t, "B773", s.bothWork(k[:3], k[3:]))
+	})
 }

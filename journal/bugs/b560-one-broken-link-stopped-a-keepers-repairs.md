@@ -24,6 +24,7 @@ Two other ways were considered. If a keeper gave up its work for one link, one h
 A new call between keepers, `/v1/keepers/relay`. A keeper of the previous release refuses it, and the link is then as broken as before. Each relayed call makes two handshakes, and takes two calls
 from the relay's budget for that host. A link is found broken after about seven beats, and is tested again every half grace. A call that is refused at once before then still fails.
 
+A host whose keeper was out of reach too had no relay, which was [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md).
 Reads that a keeper makes under a new key were not relayed, which was [B692](b692-no-seat-behind-a-cut-link-after-a-failed-read.md).
 
 ## Tests

@@ -23,4 +23,4 @@ Repair can wait for three graces. If one keeper of three rests, and another's po
 Its author read one case in the code: a keeper with the lower key can call no other, and of the two others one rests for some other reason and goes on calling. Both of the rest may then keep their work.
 
 A tester who wrote none of the fix ran that case on real processes. If the free host had joined before the cut, the loss was repaired in 13 s. If it joined during the cut, both keepers kept their work,
-and 13 of 18 files were still short of a slot after two deadlines (one run). They were repaired 3 s after the links were mended.
+and 13 of 18 files were still short of a slot after two deadlines (one run). They were repaired 3 s after the links were mended. That is [B772](b772-keepers-split-one-way-into-halves.md).

@@ -18,16 +18,19 @@ func (s *Service) splitOff(v *view.View) bool {
 	// One keeper of two that is still called is not split off: the other's port may be closed. If there are more,
 	// the caller may be one that rests.
 	called := len(v.Keepers) == 2 && s.members.UnaskedFor() < s.Deadline.UnfitAfter()
-	if called || keepsWork(v, append(heard, v.Self), unheard) {
+	if called || s.keepsWork(v, append(heard, v.Self), unheard) {
 		s.unsplitAt = time.Now()
 	}
 	return time.Since(s.unsplitAt) > s.Deadline.Grace()
 }
 
 // keepsWork reports whether a part has more keepers than there are outside it, or as many and the lowest key.
-func keepsWork(v *view.View, part []identity.ID, outside int) bool {
-	if len(part) != outside {
-		return len(part) > outside
+// A half that the other half hears gives way whatever its keys, since those keepers see no split and go on working.
+func (s *Service) keepsWork(v *view.View, part, outside []identity.ID) bool {
+	if len(part) != len(outside) {
+		return len(part) > len(outside)
+	} else if !slices.ContainsFunc(outside, func(id identity.ID) bool { return !s.members.HearsUs(id, s.Deadline.UnfitAfter()) }) {
+		return false
 	}
 	lowest := slices.MinFunc(part, func(a, b identity.ID) int { return bytes.Compare(a[:], b[:]) })
 	return !slices.ContainsFunc(v.Keepers, func(keeper catalog.Keeper) bool {

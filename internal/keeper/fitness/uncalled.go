@@ -20,7 +20,7 @@ func (s *Service) uncalled(v *view.View) bool {
 		return false
 	}
 	heard, unheard := s.othersAtWork(v)
-	return unheard >= 2 || slices.ContainsFunc(v.Hosts, func(h view.Host) bool {
+	return len(unheard) >= 2 || slices.ContainsFunc(v.Hosts, func(h view.Host) bool {
 		return slices.Contains(heard, h.Keeper) && h.Reachable() && time.Since(h.StatusAt) < lately
 	})
 }
@@ -28,21 +28,21 @@ func (s *Service) uncalled(v *view.View) bool {
 // callsNoKeeper reports whether two or more other keepers are at work, and this one has heard none of them for a grace.
 // It could then use none of their hosts for its groups. If the fault is theirs, they have given up their work by then.
 func (s *Service) callsNoKeeper(v *view.View) bool {
-	if heard, unheard := s.othersAtWork(v); len(heard) > 0 || unheard < 2 {
+	if heard, unheard := s.othersAtWork(v); len(heard) > 0 || len(unheard) < 2 {
 		s.heardAnyAt = time.Now()
 	}
 	return time.Since(s.heardAnyAt) > s.Deadline.Grace()
 }
 
 // othersAtWork sorts the other keepers that do not rest by whether gossip has lately come from them.
-func (s *Service) othersAtWork(v *view.View) (heard []identity.ID, unheard int) {
+func (s *Service) othersAtWork(v *view.View) (heard, unheard []identity.ID) {
 	for _, keeper := range v.Keepers {
 		switch id := keeper.Peer.ID; {
 		case id == v.Self || RestingReason(keeper) != "":
 		case s.members.HeardWithin(id, s.Deadline.UnfitAfter()):
 			heard = append(heard, id)
 		default:
-			unheard++
+			unheard = append(unheard, id)
 		}
 	}
 	return heard, unheard

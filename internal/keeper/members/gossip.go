@@ -46,7 +46,8 @@ type gossip struct {
 
 // gossip leaves out the good hosts whose status has not changed. Each status changes every beat,
 // so a keeper that has missed some needs no other way to catch up.
-func (s *Service) gossip(_ context.Context, _ rpc.Caller, since time.Duration) (gossip, error) {
+func (s *Service) gossip(_ context.Context, from rpc.Caller, since time.Duration) (gossip, error) {
+	s.toldUpTo.Store(from.ID, since)
 	s.askedAt.Store(int64(time.Since(s.Started)))
 	v := s.View()
 	g := gossip{Generation: v.Generation.Number, AsOf: v.Counted, Now: s.SteadyTime(), ProofsChecked: s.Challenger.Checked(), ProofLag: s.load.Lag()}
@@ -128,6 +129,12 @@ func (s *Service) LastGossip(from identity.ID) (gossip, bool) {
 func (s *Service) HeardWithin(from identity.ID, d time.Duration) bool {
 	g, _ := s.LastGossip(from)
 	return s.SteadyTime()-g.heard < d
+}
+
+// HearsUs reports whether another keeper has lately taken in this one's gossip. Each request names the last that it took in.
+func (s *Service) HearsUs(keeper identity.ID, within time.Duration) bool {
+	since, ok := s.toldUpTo.Load(keeper)
+	return ok && (s.SteadyTime()-since.(time.Duration)).Abs() < within
 }
 
 // UnaskedFor returns the time since another keeper asked this one for gossip, or else since it started.

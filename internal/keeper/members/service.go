@@ -37,6 +37,7 @@ type Service struct {
 	silences silences
 	joins    *joinMeter
 	gossiped sync.Map     // by keeper; see [Service.LastGossip]
+	toldUpTo sync.Map     // by keeper; see [Service.HearsUs]
 	askedAt  atomic.Int64 // nanoseconds from the start; see [Service.UnaskedFor]
 
 	complaints savedComplaints

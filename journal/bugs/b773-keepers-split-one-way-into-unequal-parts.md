@@ -1,0 +1,23 @@
+# B773: five keepers that are split one way all keep their work, and repair can stop
+
+Status: open.
+
+## How it showed
+Found by the author of the fix of [B772](b772-keepers-split-one-way-into-halves.md), in a test on fake time. It has not been run on real processes. Three keepers of five cannot call the other two, which can call them. All five keep their work,
+and the three know nothing of the hosts of the two. In B772 that stopped repairs (P4, P50).
+
+## Cause
+The three are the larger part, so they work. The two hear everyone and see no split, and neither is uncalled, since each calls the other.
+
+## What was tried
+A keeper counted another as in its part only if each heard the other. That made the two rest. But a keeper with the lowest key that could make no call at all, to keepers or hosts, then made the one sound keeper rest, in four runs of four.
+That is worse, and takes a simpler fault, so the change was not kept.
+
+B772's rule could be applied to parts of any size, but one stolen key could then make all other keepers rest, by listening and not answering. That was not run.
+
+## Tests
+`TestOnlyOnePartOfFiveKeepersThatAreSplitOneWayKeepsItsWork` in `internal/keeper` is an expected failure.
+
+## Known issue
+If most of five or more keepers cannot call the rest, which can call them and each other, all keep their work. The larger part then cannot use the hosts of the smaller, and a repair that needs one of those waits.
+`status` does not name the links. Let every keeper reach every other keeper's port, or stop the keepers that cannot be called.
