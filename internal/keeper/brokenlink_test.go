@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -72,5 +73,19 @@ func TestAShelfIsRebuiltOnAHostWhoseKeeperIsOutOfReachToo(t *testing.T) {
 		time.Sleep(s.deadline.Grace())
 		holders[0].stop()
 		s.must(s.refilledInTime(f, time.Now(), holders[0]))
+	})
+}
+
+func TestAShelfIsRebuiltOnAHostThatOnlyARestingKeeperReaches(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 4, 4, settings.DefaultDeadline, false)
+		k := s.addKeeperAt(keeperIP)
+		f, holders := s.addFileOf(k)
+		s.addHostOf(k)
+		s.makeRest(s.keeper)
+		s.cutLink(keeperIP, hostIP)
+		time.Sleep(s.deadline.Grace())
+		holders[0].stop()
+		knownbug.Shows(t, "B774", s.refilledInTime(f, time.Now(), holders[0]))
 	})
 }
