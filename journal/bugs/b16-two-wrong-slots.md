@@ -45,6 +45,10 @@ A second reader's test tried 37,351 random stripes, under both kinds of code, wi
 With slots 9 and 13 wrong, no right slot was written off in 30 checks under each of three codes.
 The search of every choice was only read by a tester, who found no fault: `holdfast` refuses to store such a file, so it was not run on real processes.
 
+A tester of the operator's tools then stored files on unchanged nodes with a client that was altered to spoil slots and skip its check: ten files each under 2 of 6, 4 of 10 and 4 of 12, with 2, n−k−1 or n−k slots wrong, by noise or in one same bit.
+The holder of a slot that was wrong in all of them was killed. Every file was read right before and after, exactly the wrong slots were written off, and the sound files of the same group were repaired.
+In an earlier run that host left instead, so nothing had to be rebuilt. `stat` then still called the files `whole`, and `status` did not warn, some 35 s after they were stored.
+
 ## Known issue
 Under a code of 12 slots or more, a file that was stored with only k rightly encoded slots, or with over half of its spare slots wrong in the same bytes, may be unreadable and no longer repaired. Under any code the same goes for
 one with fewer wrong slots if hosts of its right ones are away when it is checked. `holdfast` refuses to store a file that it has encoded wrongly, so this takes a client that skips that check.

@@ -32,4 +32,7 @@ When the fault is the swarm's, stores that were under way together can take thre
 `TestStoresAtOnceAllPassOverASlowUplink` and `TestTurnsThatDoNotHelpEndTheLineAndNoLaterOne`, in `client`.
 
 ## Attacked
-Only by its author. A tester read the change and found no fault, but did not run it.
+At first only by its author. A tester read the change and found no fault, but did not run it.
+
+A tester of the operator's tools ran it once on real processes, at 250 kbit/s and a deadline of 30 minutes. Nine uploads of 100 kB began at once, two of them of the same file. Two callers hung up, after 100 and 200 s, and two more came at 200 and 300 s.
+All nine that waited were stored, the last after 634 s. Each read back right and passed `verify`, the repeated file was counted once, and a lone upload afterwards took 13 s.

@@ -16,7 +16,10 @@ The units restart a node whatever its status.
 A node with a bad flag is started again every five seconds, and logs its error each time. Units that are already installed must be copied again.
 
 ## Tests
-`TestAUnitStartsItsNodeAgainWhateverItsExitStatus` in `e2e` reads the units, and fails without the fix. Nothing runs them under systemd.
+`TestAUnitStartsItsNodeAgainWhateverItsExitStatus` in `e2e` reads the units, and fails without the fix. No test runs them under systemd.
 
 ## Attacked
 A tester who did not write it read the units, and `systemd-analyze verify` found no fault in their settings. They were not run under systemd.
+
+A tester of the operator's tools then ran the three units under systemd 252, with only their log and their limit on open files overridden. Each node got SIGQUIT, SIGKILL and SIGABRT twice, under stores and fetches, in each of two runs.
+SIGQUIT and SIGABRT end it with status 2. Every node was started again each time, and no file was lost. Stores, repair, `host status` and `host leave` worked within the units' restrictions.
