@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/config"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -135,4 +137,23 @@ func TestACopyOfTheFolderThatHasSignedItsOwnSetRevokesNoKeeperOfTheOther(t *test
 	if err := must(Open(copied)).Revoke(t.Context(), added); rpc.CodeOf(err) != rpc.Conflict {
 		t.Errorf("once it has overruled the other: %v", err)
 	}
+}
+
+func TestAChangeThatIsNotRecordedIsInNoInvitation(t *testing.T) {
+	dir := t.TempDir()
+	n := must(Init(dir, config.DefaultSettings, []string{"a", "b"}, 1))
+	record, aside := recordFile(dir), recordFile(t.TempDir())
+	must(0, os.Rename(record, aside))
+	must(0, os.Mkdir(record, 0o700)) // so that the change stops at its last write
+	if n.RemoveKeeper(1) == nil {
+		t.Fatal("the record was written")
+	}
+	must(0, os.Remove(record))
+	must(0, os.Rename(aside, record))
+
+	var unrecorded error
+	if !must(config.LoadInvitation(n.InvitationFile())).Set.Equal(must(Open(dir)).signedSet()) {
+		unrecorded = errors.New("the invitation has a set that the folder has no record of")
+	}
+	knownbug.Shows(t, "B791", unrecorded)
 }

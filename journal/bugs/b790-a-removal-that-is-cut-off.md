@@ -1,0 +1,26 @@
+# B790: a `keeper remove` that is cut off can leave the keeper at work
+
+Status: open.
+
+## How it showed
+Found by a tester of the operator's tools, on real processes. A member was paused, and `keeper remove` of it got SIGHUP after 4.5 s, as when a terminal closes. It had printed nothing.
+`keeper members` no longer listed that keeper, and a second run said that it was none of the network's, as it does after a removal that worked. But once resumed it went on working, and `status` gave no warning.
+`keeper announce` then removed it, which stopped all stores, and did not print the four steps. `put` failed until they were taken. That breaks P76 and P78, in two runs of two. No file was harmed.
+Left to end, the first run removed the keeper and printed the steps.
+
+`keeper members 3` that was cut off while it waited for a paused keeper stopped all stores, and a second run did not print the steps either, in two runs of two.
+
+## Cause
+The command writes the folder, and then waits up to three seconds for the removed keeper before it tells any other (`Announce` in `admin/set.go`). A second run looks for the keeper only in the present record.
+And `keeper announce` prints the steps only if that same run has signed the set, as [B384](b384-overrule-unconfirmed-prints-no-steps.md) noted.
+
+## What was tried
+No fix yet. To tell all the keepers at once would narrow the gap. To close it, a second run must announce the folder's set when the swarm has an older one.
+
+## Tests
+`TestARemovalThatWasCutOffIsFinishedByRunningItAgain` in `cli` is expected to fail.
+
+## Known issue
+If `keeper remove` is killed, or its terminal closes, before it has printed anything, the folder may have changed while the swarm still takes that keeper's key. A second run then says that there is no such keeper,
+and `status` does not warn. No file is harmed by that alone. Run `holdfast keeper announce`. If the keeper was a member, then take the four steps of the keepers' guide, which that command does not print.
+Nor does a second run of `keeper members`.
