@@ -246,6 +246,9 @@ func (h *Host) put(ctx context.Context, from rpc.Caller, up api.SlotUpload, body
 		_, err := io.Copy(io.Discard, body)
 		return rpc.None{}, err
 	}
+	if ticket.Places.Validate() != nil { // A thief's ticket may have no size. The real host must refuse it.
+		return api.PutSlot.Do(ctx, h.as(from), h.real, up, strings.NewReader(""), 0)
+	}
 	var size int64
 	for _, place := range ticket.Places {
 		size += place.Entry.Layout().Head() + place.Entry.Layout().Body()

@@ -48,6 +48,20 @@ func TestASwallowerRefusesJustWhatTheRealHostDoes(t *testing.T) {
 	}
 }
 
+func TestATicketWithNoCodeIsForTheRealHostToRefuse(t *testing.T) {
+	network := rpctest.NewNetwork()
+	self, operator := network.Anyone(), network.Operator()
+	real := rpctest.Start(t, self)
+	api.PutSlot.Handle(real.Server, func(context.Context, rpc.Caller, api.SlotUpload, io.Reader) (rpc.None, error) {
+		return rpc.None{}, rpc.Errorf(rpc.Usage, "no")
+	})
+	_, peer := start(t, Config{Self: self, Real: real.Peer.Addr, Callers: []*identity.Self{operator}})
+	up := api.SlotUpload{Ticket: identity.Sign(network.Keeper(), api.Ticket{Operator: operator.ID(), Places: group.List{{}}})}
+	if _, err := api.PutSlot.Do(t.Context(), rpctest.Client(t, operator), peer, up, bytes.NewReader(nil), 0); rpc.CodeOf(err) != rpc.Usage {
+		t.Errorf("the liar said %v", err)
+	}
+}
+
 func TestVices(t *testing.T) {
 	network := rpctest.NewNetwork()
 	self, keeper := network.Anyone(), network.Keeper()
