@@ -152,7 +152,7 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 		return seats.OwesAny(rec, index) && index >= 0 && index < len(rec.Seats)
 	}
 	if hasSeat(rec) {
-		if err := s.checkSecondShelves(ctx, rec, index); err != nil {
+		if err := s.checkSecondShelves(ctx, rec, index, new(group.Indexes)); err != nil {
 			return api.Drop{}, err
 		} else if err := s.confirmSeat(ctx, rec, index, stray.order()); err != nil {
 			return api.Drop{}, err
@@ -176,8 +176,10 @@ func (s *Service) PrepareDrop(ctx context.Context, stray Stray, rec *group.Recor
 }
 
 // checkSecondShelves fails if a seat's holder also has a stray of the group, whose own seat is not proved.
-// A handover to that host would leave the group's files on one host fewer.
-func (s *Service) checkSecondShelves(ctx context.Context, rec *group.Record, index int) error {
+// A handover to that host would leave the group's files on one host fewer. So it would if the holder
+// of that seat stood in for a third, and so on. checked gathers the seats that have been looked at.
+func (s *Service) checkSecondShelves(ctx context.Context, rec *group.Record, index int, checked *group.Indexes) error {
+	checked.Add(index)
 	holder, _ := s.Catalog.Host(rec.Seats[index].Host)
 	v, spares := s.View(), s.Catalog.SparesIn(rec.ID)
 	if !v.Host(holder.Num).Reachable() {
@@ -185,7 +187,7 @@ func (s *Service) checkSecondShelves(ctx context.Context, rec *group.Record, ind
 	}
 	for i := range rec.Seats {
 		recorded := slices.Contains(spares, catalog.Spare{Index: i, Host: holder.Num})
-		if i == index || !seats.OwesAny(rec, i) || !recorded && !v.CountsOn(holder.Num, rec, i) {
+		if checked.Has(i) || !seats.OwesAny(rec, i) || !recorded && !v.CountsOn(holder.Num, rec, i) {
 			continue
 		}
 		_, err := node.Ask(ctx, s.Node, s.Deadline.CallTimeout(), api.Describe, holder.Peer, group.ShelfID{Group: rec.ID, Index: i})
@@ -193,6 +195,8 @@ func (s *Service) checkSecondShelves(ctx context.Context, rec *group.Record, ind
 			continue
 		} else if err := s.proveSeat(ctx, rec, i); err != nil {
 			return fmt.Errorf("the successor may have the last shelf of seat %d: %w", i, err)
+		} else if err := s.checkSecondShelves(ctx, rec, i, checked); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -103,3 +103,27 @@ func TestNoShelfIsHandedOverToAHostThatStandsInForAnotherSeat(t *testing.T) {
 		})
 	}
 }
+
+// The successor has a stray of a seat that is proved. But that seat's holder has the last shelf of a third.
+func TestNoShelfIsHandedOverThroughAChainOfHostsThatStandIn(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		const handed, vacant = shelftest.Index + 1, shelftest.Index + 2
+		c := keepertest.NewStray(t)
+		successor, server := c.AddHost()
+		c.Give(server, successor, 3)
+		check(t, c.Base.Catalog.AddSpare(t.Context(), successor.Num, c.Shelf.ID))
+		c.Edit(func(rec *group.Record) { rec.Seats[handed].Host, rec.Seats[vacant] = successor.Num, group.Seat{} })
+		c.Recount()
+		c.EndScan()
+		s := serviceOn(c.Swarm)
+		rec, _ := s.Catalog.Group(c.Rec.ID)
+		for _, described := range []error{nil, rpc.Errorf(rpc.NotFound, "no such shelf")} {
+			api.Describe.Handle(c.Server, func(context.Context, rpc.Caller, group.ShelfID) (api.Description, error) {
+				return api.Description{}, described
+			})
+			if err := s.checkSecondShelves(t.Context(), rec, handed, new(group.Indexes)); (err == nil) != (described != nil) {
+				t.Errorf("the holder has the third shelf: %v; got %v", described == nil, err)
+			}
+		}
+	})
+}
