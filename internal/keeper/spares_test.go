@@ -16,6 +16,7 @@ import (
 	"github.com/ferrowood/holdfast/internal/drill/liar"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/keeper/judge"
 	"github.com/ferrowood/holdfast/internal/keeper/keepertest"
@@ -460,5 +461,26 @@ func TestARebuildUnderWayIsRead(t *testing.T) {
 		<-done
 		stop(s.holders[2:]...)
 		s.wantReadNow(s.f)
+	})
+}
+
+// With k holders left, rebuilds begin within the grace. The holders' return calls them off.
+func TestARebuildThatWasCalledOffIsRead(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		away, free := holders[:s.code.K], s.hostsBut(holders...)
+		stop(away...)
+		time.Sleep(s.deadline.Grace() * 3 / 4)
+		if !slices.ContainsFunc(free, func(h *node) bool { return len(s.shelvesOn(h)) > 0 }) {
+			t.Fatal("no rebuild has begun")
+		}
+		for _, h := range away {
+			s.start(h)
+		}
+		time.Sleep(s.deadline.Grace() / 5)
+		stop(holders[:s.code.N-1]...)
+		s.wantReadNow(f)
 	})
 }

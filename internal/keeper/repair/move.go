@@ -26,6 +26,7 @@ type move struct {
 	to         catalog.Host
 	labelOrder uint32        // the version of the group's record that the new label names
 	seated     *group.Record // the group's record after the swap; nil until then
+	calledOff  bool          // the seat no longer needed it, as when its holder came back
 	inRing     bool          // it is one of the moves that undo a ring, and not the planner's
 	// The packing list that was sent with the order. Files that join the list later are holes in the new
 	// shelf, so that a list that keeps growing cannot keep the other files from being repaired.
@@ -50,6 +51,7 @@ func (s *Service) move(ctx context.Context, mv *move) error {
 		return err
 	}
 	report, err := s.rebuildAndSeat(ctx, mv)
+	mv.calledOff = errors.Is(err, errCancelled)
 	s.Tasks.Go(func(ctx context.Context) { s.endRebuild(ctx, mv) })
 	if err != nil && s.groups.HasGrown(mv.Shelf.Group, mv.contents) {
 		return errCancelled // The longer list may be the cause, so back off neither the host nor the shelf.
@@ -95,13 +97,21 @@ func (s *Service) endRebuild(ctx context.Context, mv *move) {
 	}
 	if mv.seated != nil || s.View().Ours(mv.Shelf.Group) { // Otherwise the group's new keeper takes the rebuild over.
 		node.Ask(ctx, s.Node, s.Deadline.Grace(), api.EndRebuild, mv.to.Peer, mv.Shelf)
-	}
-	// A host that has yet to show its shelves may have this one in its trash, and its inventory would pass over a recorded spare.
-	if v := s.View(); mv.seated != nil && !mv.inPlace() && v.Host(mv.Holder).Reachable() && v.HasShown(mv.Holder) {
-		s.groups.NoteSpare(ctx, mv.Holder, mv.Shelf)
+		if mv.calledOff { // Until now readers were told of the shelf as a rebuild.
+			s.noteSeatless(ctx, mv, mv.To)
+		}
 	}
 	if mv.seated != nil {
+		s.noteSeatless(ctx, mv, mv.Holder)
 		s.members.MonitorOf(mv.Holder).RequestInventory()
+	}
+}
+
+// noteSeatless records as a spare the shelf that a move has left without the seat. A host that has yet to
+// show its shelves may have this one in its trash, and its inventory would pass over a recorded spare.
+func (s *Service) noteSeatless(ctx context.Context, mv *move, host group.HostNum) {
+	if v := s.View(); !mv.inPlace() && v.Host(host).Reachable() && v.HasShown(host) {
+		s.groups.NoteSpare(ctx, host, mv.Shelf)
 	}
 }
 
