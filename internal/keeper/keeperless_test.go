@@ -82,6 +82,27 @@ func TestHostsThatChangeTheirAddressesWithoutAQuorumAreReadFrom(t *testing.T) {
 	})
 }
 
+// A power cut can spoil the page of the index that was being written, with the older lists on it.
+func TestAKeeperWithoutAQuorumFillsItsDamagedIndexFromTheShelves(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t)
+		f := s.put(1000)
+		holders, _, _ := s.awaitIndexed(f)
+		stop(s.keeper, holders[0])
+		rows, err := s.keeper.memory.index.Open("rows")
+		s.must(err)
+		_, err = rows.WriteAt(random(4096), 0)
+		s.must(err)
+
+		member := s.keeper.etcd
+		s.keeper.etcd = nil // so that it stays down
+		s.start(s.keeper)
+		s.awaitFile(f)
+		member.SetRunning(true)
+		s.awaitWhole(f, holders[0])
+	})
+}
+
 func (s *swarm) restartAt(h *node, addr string) {
 	h.stop()
 	h.addr = addr

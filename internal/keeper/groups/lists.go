@@ -78,13 +78,14 @@ type listHolder struct {
 
 // listHolders returns all that are in reach, the good ones first. The others matter,
 // since a host that was gone is good again only after proofs that need the list.
+// A keeper with no session cannot tell who is in reach.
 func listHolders(v *view.View, rec *group.Record) []listHolder {
 	var good, others []listHolder
 	for _, i := range node.Rand.Perm(len(rec.Seats)) {
 		for _, num := range seats.Holders(rec, i) {
 			if h := v.Host(num); h.Standing() == api.Good {
 				good = append(good, listHolder{h.Record.Peer, i})
-			} else if h.Reachable() {
+			} else if h.Reachable() || v.Session == 0 && num != group.Vacant && !h.Retired() {
 				others = append(others, listHolder{h.Record.Peer, i})
 			}
 		}

@@ -33,6 +33,10 @@ var (
 // Tick moves our groups along: from open to sealed to indexed. inUse
 // reports whether one of our open groups is taking stores.
 func (s *Service) Tick(v *view.View, inUse func(group.ID) bool) {
+	// Reads need the lists, and go on without a quorum. But a keeper that is starting first learns which hosts answer.
+	if !s.Catalog.HasAllLists() && (v.Session != 0 || !s.Starting()) {
+		s.Tasks.Start(indexTask, nil, s.fetchLists)
+	}
 	if v.Session == 0 {
 		return
 	}
@@ -54,9 +58,6 @@ func (s *Service) Tick(v *view.View, inUse func(group.ID) bool) {
 		case rec.Stage == group.Sealed && v.Ours(id) && p.contents == rec.Contents:
 			s.sendLists(v, rec, p)
 		}
-	}
-	if !s.Catalog.HasAllLists() {
-		s.Tasks.Start(indexTask, nil, s.fetchLists)
 	}
 }
 
