@@ -122,6 +122,37 @@ func TestALostSlotIsNotRebuiltOnAHostThatIsMostlyDown(t *testing.T) {
 	})
 }
 
+// It has no shelf, so it is not watched once it is gone, and is good again as soon as it joins.
+func TestAFreeHostThatWasMostlyDownUnderAFullCatalogGetsNoSeat(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		free := s.hostsBut(holders...)
+		flaky := free[0]
+		stop(free[1:]...)
+		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+		s.standIn.SetFull(true)
+		for range 5 {
+			s.goAndCome(flaky)
+		}
+		stop(flaky, holders[0])
+		s.standIn.SetFull(false)
+		time.Sleep(s.deadline.Grace() * 3 / 4)
+		s.start(flaky)
+		time.Sleep(s.deadline.Grace() / 12)
+		for range 2 {
+			if s.goAndCome(flaky); slices.Contains(s.holders(f), flaky) {
+				t.Fatal("the host has a seat")
+			}
+		}
+		time.Sleep(2 * s.deadline.Grace())
+		if !slices.Contains(s.holders(f), flaky) {
+			t.Error("the host has stayed for two graces, and has no seat")
+		}
+	})
+}
+
 // goAndCome has a host be down for most of a grace, and then up for a moment.
 func (s *swarm) goAndCome(h *node) {
 	h.stop()

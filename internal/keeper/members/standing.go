@@ -33,7 +33,7 @@ func (s *Service) reviewStanding(h *host, now judge.Time) {
 			if !w.history.Silent(now) {
 				since = w.dateMS(now.Real - s.Deadline.Grace())
 			}
-			s.setStanding(record, api.Gone, min(since, w.dateMS(w.history.DownSince())))
+			s.declareGone(record, min(since, w.dateMS(w.history.DownSince())), w.history)
 		} else if record.GivenUp && w.history.Met() && !w.history.Silent(now) {
 			s.changeHost(record, func(h *catalog.Host) { h.GivenUp = false }, "a host that was given up is back")
 		} else {
@@ -98,6 +98,17 @@ func (s *Service) saveDowntime(seen catalog.Host, history *judge.Host, now judge
 func (s *Service) setStanding(h catalog.Host, to api.Standing, sinceMS int64) {
 	change := func(h *catalog.Host) { h.Standing, h.SinceMS, h.Share = to, sinceMS, s.ShareHeldBy(h.Num) }
 	s.changeHost(h, change, "host changed standing", "standing", to)
+}
+
+// declareGone saves a host's downtime with the verdict, as the catalog may have refused it until now.
+// A host that is gone and has no shelves is not watched, so nothing would save it later.
+func (s *Service) declareGone(h catalog.Host, sinceMS int64, history *judge.Host) {
+	downtime, downSinceMS := history.Downtime(), s.DateMS(history.DownSince())
+	change := func(h *catalog.Host) {
+		h.Standing, h.SinceMS, h.Share = api.Gone, sinceMS, s.ShareHeldBy(h.Num)
+		h.Downtime, h.DownSinceMS = downtime, downSinceMS
+	}
+	s.changeHost(h, change, "host changed standing", "standing", api.Gone)
 }
 
 // mayPassOn reports whether a host may go to another keeper. One that was passed to this keeper within a deadline
