@@ -3,6 +3,7 @@ package keeper_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"slices"
 	"testing"
@@ -10,8 +11,10 @@ import (
 
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/group"
 	"github.com/ferrowood/holdfast/internal/format/identity"
+	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/format/slot"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/rpc/rpctest"
@@ -250,6 +253,33 @@ func TestOfTwoFilesAtOneOffsetOneIsListedAndBothAreServed(t *testing.T) {
 		s.awaitFile(other)
 		s.putAgain(other)
 		s.awaitAllWell(one, other)
+	})
+}
+
+// Three shelves of six are too few to list a file in a recovery's first grace. So the group is sealed empty, and gives up its seats.
+func TestABriefSilenceCostsNoSeatInAGroupThatALostCatalogSealedEmpty(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := startSwarmOf(t, 6, 10, settings.DefaultDeadline, false)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		s.awaitTallies(int64(s.code.N))
+		stop(holders...)
+		s.loseCatalog()
+		time.Sleep(s.deadline.Grace() / 5) // so that these hosts' inventories do not fall just as the grace ends
+		for _, h := range holders[:3] {
+			s.start(h)
+		}
+		time.Sleep(s.deadline.Grace() * 7 / 10)
+		holders[0].stop()
+		time.Sleep(s.deadline.Grace() * 3 / 4)
+		s.start(holders[0])
+		time.Sleep(2 * s.deadline.Grace())
+
+		var robbed error
+		if s.awaitWhole(f, holders[3:]...)[0] != holders[0] {
+			robbed = errors.New("a host that was silent for three quarters of a grace has lost its seat")
+		}
+		knownbug.Shows(t, "B744", robbed)
 	})
 }
 
