@@ -34,12 +34,21 @@ func (h *history) noticeable(g gap, t record.Time) bool {
 		}
 		down := h.surelyDown(c.host)
 		i := slices.IndexFunc(down, record.Span{From: t, To: t}.Touches)
-		if i < 0 {
+		if i < 0 || h.onlyThiefKnows(c, t) {
 			return false
 		}
 		silence = max(silence, down[i].From)
 	}
 	return h.known(record.Span{From: silence, To: t}) > 2*h.grace
+}
+
+// onlyThiefKnows reports whether a slot came by a stolen key's order, and stat had not given its host that seat by t.
+// That host's silence tells the keepers nothing, so the loss waits for a challenge of the seat's holder.
+func (h *history) onlyThiefKnows(c *holding, t record.Time) bool {
+	inGroup := func(a ack) bool { return a.Copy.Group == c.group }
+	return h.struck(c.shelf, c.came, record.Misled) && !slices.ContainsFunc(h.Seats, func(s record.Seats) bool {
+		return s.From <= t && slices.Index(s.Hosts, c.host) == c.slot.Index && slices.ContainsFunc(h.acksOf[s.CID], inGroup)
+	})
 }
 
 // datedGaps returns the gaps as status must date them. A slot that a host rebuilt in its first return was whole, on a
