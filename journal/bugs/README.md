@@ -268,6 +268,11 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
+| [B740](b740-a-handover-through-a-chain-of-strays.md) | a handover through a chain of strays could put a file on one host fewer | fixed |
+| [B741](b741-a-called-off-rebuild-was-not-read.md) | readers were not told of a rebuilt shelf whose move had been called off | fixed |
+| [B742](b742-a-damaged-index-without-a-quorum.md) | a keeper without a quorum did not fill its damaged index | fixed |
+| [B743](b743-a-free-hosts-downtime-was-forgotten.md) | a free host's downtime was forgotten after a full catalog | fixed |
+| [B744](b744-a-brief-silence-after-a-lost-catalog.md) | after a lost catalog, a brief silence can cost a host a seat | **open** |
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
