@@ -306,6 +306,8 @@ func TestATrueFileBeyondAnyShelfsEndIsNotStruckOut(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStoredFarOut(t)
 		s.must(s.wouldStrike())
+		s.remove(s.network.Keeper()) // Until then no file is taken for planted.
+		s.must(s.wouldStrike())
 	})
 }
 
@@ -313,6 +315,7 @@ func TestATrueFileBeyondAnyShelfsEndIsNotStruckOut(t *testing.T) {
 func TestAShelfWithNoSeatIsNoSignThatAFileBeyondAnyShelfsEndWasPlanted(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStoredFarOut(t)
+		s.remove(s.network.Keeper())
 		h, key, unfinished := s.startHost(s.network.Anyone()), s.keeper.self, s.shelfOf(s.f, 1)
 		restartWith := func(space int64) {
 			stop(h)
