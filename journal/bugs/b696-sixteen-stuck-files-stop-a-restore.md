@@ -26,6 +26,8 @@ Each 14 files on silent hosts still delay the rest by two or three seconds, afte
 ## Tests
 In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
 `TestManyFilesOnSlowHostsStopNoOther` is expected to fail.
+A second reader found that the first test took any 61st fetch for the healthy file, and so passed if stuck files were tried again at once and no other began. It now goes by content ID, and fails then.
+The fix had also changed its keeper's delay from 0 to 50 ms. It now runs with both.
 
 ## Attacked
 By a tester who did not write it, on real processes. Behind 60 files on paused hosts, all 600 healthy files came within 30 s, and none with 6c635dc. With all hosts 3.5 s late from the start it was as fast as 6c635dc,

@@ -3,7 +3,7 @@ package bulk
 import (
 	"context"
 	"fmt"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +16,7 @@ import (
 
 // stuckList is a list whose first files do not come within its timeout, and whose last is on healthy hosts.
 type stuckList struct {
-	stuck   int64
+	stuck   int
 	link    int64 // the bytes a second that arrive
 	echo    time.Duration
 	timeout time.Duration
@@ -27,15 +27,25 @@ func (l stuckList) restore(t *testing.T, limit time.Duration) error {
 	m := &memory{}
 	var items []Item
 	for i := range l.stuck + 1 {
-		items = append(items, Item{Path: fmt.Sprint(i), CID: m.add("content")})
+		items = append(items, Item{Path: fmt.Sprint(i), CID: m.add(fmt.Sprint("content ", i))})
 	}
-	var tried atomic.Int64 // Files are first in the order of their fetches, which need not be the list's.
+	// Files are first in the order of their fetches, which need not be the list's. One that is tried again is still stuck.
+	var mu sync.Mutex
+	stuck := map[client.ContentID]bool{}
+	isStuck := func(cid client.ContentID) bool {
+		mu.Lock()
+		defer mu.Unlock()
+		if len(stuck) < l.stuck {
+			stuck[cid] = true
+		}
+		return stuck[cid]
+	}
 	ctx, cancel := context.WithTimeout(t.Context(), l.timeout)
 	defer cancel()
 	began, late := time.Now(), fmt.Errorf("%+v: the healthy file was not restored within %v", l, limit)
 	job := &Restore{
 		Source: sourceFunc(func(ctx context.Context, file client.Stored) (File, error) {
-			if tried.Add(1) > l.stuck && ctx.Err() == nil {
+			if !isStuck(file.CID) && ctx.Err() == nil {
 				return m.Find(ctx, file)
 			}
 			<-ctx.Done()
@@ -76,9 +86,11 @@ func TestARestoreStaysNarrowWhileTheKeepersAnswersQueue(t *testing.T) {
 }
 
 func TestManyFilesOnSilentHostsStopNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		check(t, stuckList{stuck: 60, echo: promptAnswer / 5, timeout: 30 * time.Second}.restore(t, 30*time.Second))
-	})
+	for _, echo := range []time.Duration{0, promptAnswer / 5} {
+		synctest.Test(t, func(t *testing.T) {
+			check(t, stuckList{stuck: 60, echo: echo, timeout: 30 * time.Second}.restore(t, 30*time.Second))
+		})
+	}
 }
 
 func TestManyFilesOnSlowHostsStopNoOther(t *testing.T) {
