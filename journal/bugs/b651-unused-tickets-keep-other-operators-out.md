@@ -25,6 +25,7 @@ In a nearly full swarm, an operator that stores many files at once is told `busy
 
 ## Tests
 `TestUnusedTicketsOfAnOperatorWithNoQuotaKeepNobodyOut` in `keeper` fails without the fix. `TestOneLargeUnusedTicketKeepsNobodyOut` is expected to fail.
+A second reader found the first as strict as when it was an expected failure, and saw it fail with a share of 1.
 
 ## Attacked
 By a tester who did not write it, on real processes, with three keepers and a swarm that was full at 50 MB. Beside one operator's 60 slow stores, another stored 20 MB. With those 60 split between two keys it stored nothing, in both of two runs.

@@ -19,6 +19,7 @@ Such a file may hold room for up to a week that a store or a repair needs, even 
 ## Tests
 `TestAPurgedSlotKeepsItsRoomAfterItsMoveHasFailed` in `host/shelf` fails without the fix, and `TestAPurgedSlotWhoseMoveHasFailedGoesAfterItsWeek` checks the limit.
 On real processes, the case that showed the bug brought the slot back.
+A second reader compared the first with the expected failure that it replaced. It has the same fault, and now also wants the upload refused and the slot back.
 
 ## Attacked
 By a tester who did not write it, on real processes. Writes, syncs or truncations failed with `EIO` in the middle of `untrash`, and three stores then needed the room. They were refused, and the slot came back at the next `untrash`,

@@ -15,6 +15,7 @@ Nothing. To ask for a proof would not do, since a host can prove any slot that i
 
 ## Tests
 `TestOneHostCannotKeepAFileThatWasNeverStoredFromBeingNotFound` in `internal/keeper` is an expected failure. It also shows that revoking the host ends it.
+A second reader saw it show the bug in five runs of five, and not without the false claim.
 
 ## Known issue
 A hostile host with a seat can claim a slot of a content ID that was never stored. That ID is then `unavailable`, where `not_found` would be right. No stored file is harmed. Revoking the host ends it.
