@@ -293,6 +293,13 @@ func newStoredFarOut(t *testing.T) stored {
 	return s
 }
 
+// removeAKeeper lets files be taken for planted, and waits until the hosts have shown their shelves again.
+func (s stored) removeAKeeper() {
+	s.remove(s.network.Keeper())
+	time.Sleep(s.deadline.Grace())
+	s.awaitComplete()
+}
+
 // wouldStrike returns an error if the admin is offered any file to strike out.
 func (s stored) wouldStrike() error {
 	plan, err := s.listAbsent()
@@ -306,7 +313,7 @@ func TestATrueFileBeyondAnyShelfsEndIsNotStruckOut(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStoredFarOut(t)
 		s.must(s.wouldStrike())
-		s.remove(s.network.Keeper()) // Until then no file is taken for planted.
+		s.removeAKeeper()
 		s.must(s.wouldStrike())
 	})
 }
@@ -315,7 +322,7 @@ func TestATrueFileBeyondAnyShelfsEndIsNotStruckOut(t *testing.T) {
 func TestAShelfWithNoSeatIsNoSignThatAFileBeyondAnyShelfsEndWasPlanted(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStoredFarOut(t)
-		s.remove(s.network.Keeper())
+		s.removeAKeeper()
 		h, key, unfinished := s.startHost(s.network.Anyone()), s.keeper.self, s.shelfOf(s.f, 1)
 		restartWith := func(space int64) {
 			stop(h)
@@ -355,7 +362,7 @@ func TestNoFileIsTakenForPlantedWhileEveryKeeperIsTrusted(t *testing.T) {
 func TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) {
 		s := newStoredFarOut(t)
-		s.remove(s.network.Keeper())
+		s.removeAKeeper()
 		s.loseFarOut()
 		knownbug.Shows(t, "B630", s.wouldStrike())
 	})
