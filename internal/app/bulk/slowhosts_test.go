@@ -176,3 +176,32 @@ func TestTwoFilesOnSilentHostsStopNoneOnLateHosts(t *testing.T) {
 		knownbug.Shows(t, "B785", broken)
 	})
 }
+
+// A file that failed is tried again only once every other file of its pass has ended.
+func TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m := &memory{}
+		items := []Item{{Path: "stuck", CID: m.add("stuck")}, {Path: "healthy", CID: m.add("healthy")}}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		back, broken := time.Now().Add(5*time.Second), fmt.Errorf("the healthy file was not restored, though the keepers were back")
+		job := &Restore{
+			Source: sourceFunc(func(ctx context.Context, file client.Stored) (File, error) {
+				if file.CID == items[0].CID {
+					<-ctx.Done()
+					return nil, rpc.Errorf(rpc.Unavailable, "its hosts were too slow")
+				} else if time.Now().Before(back) || ctx.Err() != nil {
+					return nil, rpc.Errorf(rpc.Unavailable, "no keeper answers")
+				}
+				return m.Find(ctx, file)
+			}),
+			Report: func(r Result) {
+				if r.Err == nil {
+					broken = nil
+				}
+			},
+		}
+		check(t, job.Run(ctx, items, t.TempDir()))
+		knownbug.Shows(t, "B696", broken)
+	})
+}
