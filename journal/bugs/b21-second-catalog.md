@@ -71,3 +71,4 @@ run, or the new ones start empty and meet only new hosts, a client that asks onl
 Whatever their share of the seats, old keepers that reach n hosts go on taking files, which the new ones deny after `end-wait`, until the network heals. Nothing is deleted.
 Make sure that a keeper is stopped before you replace it or start its backup.
 After a lost catalog too, stores are refused while hosts with over half of the seats are away, until they return or you run `end-wait`.
+And if hosts with a third of the seats die at once, an unknown ID is `unavailable` until you run it.

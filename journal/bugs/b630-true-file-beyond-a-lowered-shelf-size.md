@@ -30,7 +30,7 @@ Such junk stays listed while no unrevoked host of its group answers, or if all t
 ## Tests
 `TestATrueFileBeyondAnyShelfsEndIsNotStruckOut` and `TestNoFileIsTakenForPlantedWhileEveryKeeperIsTrusted` in `keeper`. Expected failure: `TestATrueFileBeyondAnyShelfsEndIsStruckOutIfAnUnrevokedHostHasLostIt`.
 A second reader accepted the change to the expected failure, whose old form is the second test, and fails without the rule on trusted keepers. But that rule let the first test, and B701's, pass with their own fixes undone.
-Both now remove a keeper, and fail again without those fixes.
+Both now remove a keeper and wait for the catalog, and fail again without those fixes.
 
 ## Attacked
 In a rerun of the case on real processes nothing was struck out, and all seven files were read. A tester then ran the command while a new host was rebuilt into the group,

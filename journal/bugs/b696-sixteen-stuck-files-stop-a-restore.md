@@ -20,12 +20,15 @@ On real processes, with the list above, none of the 100 healthy files came in 30
 Hosts that trickle keep the link from being idle, so their fetches do not give way. Nor does one whose hosts fall silent in the middle of a large file. To end fetches that are making progress was not tried:
 if all hosts are slow, it would throw away the start of every file.
 
+A file that failed is tried again only when every other file of its pass has ended, so one stuck file can keep it waiting until the timeout. A checker saw this in seed 110009 of the check's `catalog-away` (P18):
+the keepers were down for two seconds, and three restores ended 14 to 26 s later with errors from that outage. The cause was read from the code, and shown on fake time. Four scripts on real processes did not bring it about. No fix was tried.
+
 ## Cost
 Each 14 files on silent hosts still delay the rest by two or three seconds, after about 14 s in which the restore widens. Such files are asked for twice in a pass.
 
 ## Tests
 In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
-`TestManyFilesOnSlowHostsStopNoOther` is expected to fail.
+`TestManyFilesOnSlowHostsStopNoOther` and `TestOneFileOnSilentHostsKeepsNoOtherFromASecondTry` are expected to fail.
 A second reader found that the first test took any 61st fetch for the healthy file, and so passed if stuck files were tried again at once and no other began. It now goes by content ID, and fails then.
 The fix had also changed its keeper's delay from 0 to 50 ms. It now runs with both.
 
@@ -35,4 +38,4 @@ with or without two files on paused hosts. No host was called slow for a fetch t
 
 ## Known issue
 `get --list` fetches at most 16 files at once. If that many are on very slow hosts, the files after them wait, and if `--timeout` ends first they are reported as failed though they could be read.
-Files on silent hosts give way within seconds, unless the keepers take over 250 ms to answer or the file had begun to arrive. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
+Files on silent hosts give way within seconds, unless the keepers take over 250 ms to answer or the file had begun to arrive. One such file can also keep a file that failed once from a second try. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
