@@ -457,6 +457,12 @@ var cases = []struct {
 	{"a dead host's slot is not counted yet", "", func(s *story) { s.dies(49).status(29.9) }},
 	{"nor after two graces", "counted", func(s *story) { s.dies(49).status(30.1) }},
 	{"it is counted", "", func(s *story) { s.dies(49).status(30.1).Lost = 1 }},
+	{"it need not be yet, if a thief gave the host its slot", "", func(s *story) { s.givenByThief().dies(49).status(30.1) }},
+	{"but must after a period, and a grace and a half", "counted", func(s *story) { s.givenByThief().dies(49).status(47.6) }},
+	{"and after two graces, if stat gave it the seat", "counted", func(s *story) {
+		s.seats(15, "a", "b", "c")
+		s.givenByThief().dies(49).status(30.1)
+	}},
 	{"or status says that it is behind", "", func(s *story) { s.dies(49).warn(30.1) }},
 	{"but not if it only warns of a charge", "counted", func(s *story) { s.dies(49).warnOfCharges(30.1) }},
 	{"which covers a host that fails its readers", "repaired liars-caught", func(s *story) { s.trickles().warnOfCharges(60) }},
@@ -1327,4 +1333,11 @@ func TestAnEmptyRecordDoesNotPass(t *testing.T) {
 	if _, err := Judge(new(record.Record), 0); err == nil {
 		t.Error("judged a record with no run")
 	}
+}
+
+// givenByThief has a take a stolen key's order as it gains its slot.
+func (s *story) givenByThief() *story {
+	s.fault("a", 9, 10, record.Misled)
+	s.Faults[len(s.Faults)-1].Groups = []string{"g"}
+	return s
 }
