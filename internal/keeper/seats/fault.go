@@ -58,10 +58,10 @@ func Answered(rec *group.Record, index int) {
 	setFault(rec, t)
 }
 
-// Lose records that a shelf has failed. An earlier loss keeps its date.
+// Lose records that a shelf has failed. If it has holes too, the earlier of the two dates stands.
 func Lose(rec *group.Record, index int, unixMS int64) {
 	t := FaultOf(rec, index)
-	if t.Kind < group.Lost {
+	if t.Kind < group.Lost || unixMS < t.UnixMS {
 		t.UnixMS = unixMS
 	}
 	t.Kind, t.Seed, t.Unanswered, t.Overdue = group.Lost, slot.Seed{}, 0, 0

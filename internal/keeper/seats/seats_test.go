@@ -302,3 +302,14 @@ func TestAFileIsHeldInFullOnlyIfNoSeatIsInDoubtAboutIt(t *testing.T) {
 		}
 	}
 }
+
+// B750: a shelf is lost since it was last sound, though its list may have gained a file since.
+func TestANewHoleDoesNotHideTheAgeOfALoss(t *testing.T) {
+	rec := seatstest.Sealed(0)
+	MarkLate(rec, 0, slot.Seed{1})
+	AddHoles(rec, 0, []int64{0}, 9)
+	Lose(rec, 0, 5)
+	if got := Needs(rec, func(group.HostNum) Holder { return Holder{} })[0].SinceMS; got != 5 {
+		t.Errorf("the loss is dated %d", got)
+	}
+}
