@@ -172,6 +172,24 @@ func TestARepairTakesAWorsePlaceBeforeOneMoreNewcomer(t *testing.T) {
 	w.wantOneMoveTo(t, 25) // There is no older host.
 }
 
+// B751: a host that has earned a ban fails every shelf, and is backed off again as soon as it is asked for another.
+func TestARepairDoesNotWaitForAnOlderHostWhoseBanWaits(t *testing.T) {
+	for _, banWaits := range []bool{false, true} {
+		w := newWorld(26, 1)
+		for num := range w.hosts {
+			w.hosts[num].Newcomer = num >= 2 && num < 2+seatstest.Code.N-seatstest.Code.K || num == 26
+		}
+		w.hosts[25].Spare, w.hosts[25].BanWaits = 0, banWaits
+		healed := false
+		for began := w.now; !healed && w.now.Sub(began) < time.Duration(w.deadline)/2; w.wait(w.deadline.Beat()) {
+			healed = slices.ContainsFunc(w.dispatch(), func(mv *Move) bool { return mv.To == 26 })
+		}
+		if healed != banWaits {
+			t.Errorf("the older host's ban waits: %v; the newcomer was asked: %v", banWaits, healed)
+		}
+	}
+}
+
 // B411 shortened a holder's time for old holes. A slow one still has a turn, unless the deadline is just ahead.
 func TestASlowHolderOfOldHolesHasATurn(t *testing.T) {
 	for _, age := range []time.Duration{16 * time.Minute, 10 * time.Hour} {

@@ -181,13 +181,15 @@ func (s *search) drawNewHost(tried bool) (mv *Move, wait bool) {
 }
 
 // mayAddNewcomer reports whether the limit on newcomers may be loosened. They may all have one owner, so an
-// older host that fits is waited for. An extra move waits only if newcomers could else take the file away.
+// older host that fits is waited for, unless it has earned a ban. An extra move waits only if newcomers could
+// else take the file away.
 func (s *search) mayAddNewcomer(limits placement.Limits, fits func(placement.Host) bool) bool {
 	n := s.rec.Code.N
 	if limits.Newcomers >= n || s.extra && limits.Newcomers < n-s.rec.Code.K {
 		return true
 	}
-	return !s.exists(placement.Limits{PerMachine: max(s.Limits.PerMachine, placement.OneOwner(s.rec.Code)), PerRegion: n}, fits)
+	worthWaiting := func(h placement.Host) bool { return fits(h) && !s.host(h.Num).BanWaits }
+	return !s.exists(placement.Limits{PerMachine: max(s.Limits.PerMachine, placement.OneOwner(s.rec.Code)), PerRegion: n}, worthWaiting)
 }
 
 func (s *search) exists(limits placement.Limits, kind func(placement.Host) bool) bool {

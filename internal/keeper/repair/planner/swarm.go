@@ -33,6 +33,7 @@ type Host struct {
 	Reachable  bool    // whatever its standing, its shelves can be read
 	Slow       bool    // in its answers or its link; it rebuilds only what nobody else can
 	MostlyDown bool    // it may answer now, but will soon be gone again
+	BanWaits   bool    // it would be banned, but for the pause in bans
 	Orders     []Order // of the rebuilds that it has under way
 	ForLosses  int64   // bytes of its room that no shelf may take while that is only at risk
 
