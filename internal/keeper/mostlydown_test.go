@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -159,4 +160,38 @@ func (s *swarm) goAndCome(h *node) {
 	time.Sleep(s.deadline.Grace() * 9 / 10)
 	s.start(h)
 	time.Sleep(s.deadline.Grace() / 12)
+}
+
+// The host has no room at first. It gets a seat because the file is then down to k slots.
+func TestASlotThatIsRebuiltOnAMostlyDownHostKeepsTheDateOfItsLoss(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarmWith(t, settings.DefaultDeadline)
+		f := s.put(1000)
+		holders := s.awaitWhole(f)
+		time.Sleep(2 * s.deadline.Grace()) // for the group to be sealed
+		spare := s.hostsBut(holders...)
+		flaky, lost := spare[0], time.Now()
+		stop(append(spare, holders[0])...)
+		flaky.memory.files.SetCapacity(1)
+		s.start(flaky)
+		time.Sleep(2 * s.deadline.Grace())
+
+		holders[1].stop()
+		s.goAndCome(flaky)
+		s.goAndCome(flaky)
+		flaky.stop()
+		flaky.memory.files.SetCapacity(1 << 40)
+		s.start(flaky)
+		for time.Since(lost) < trueDeadline {
+			s.goAndCome(flaky)
+		}
+		if report, err := s.client.Stat(t.Context(), f.cid); err != nil || report.Slots[0].Host != flaky.self.ID() {
+			t.Fatalf("the host has not been given the older loss: %+v, %v", report, err)
+		}
+		var unwarned error
+		if r := s.anyStatus(); !warns(r, "oldest loss") {
+			unwarned = fmt.Errorf("%v after the loss, the oldest is %.0f s old", time.Since(lost), r.OldestLoss)
+		}
+		knownbug.Shows(t, "B753", unwarned)
+	})
 }

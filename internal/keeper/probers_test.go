@@ -93,3 +93,25 @@ func TestHostsWithOverAThirdOfTheSeatsThatAnswerOnlyProbersAreReplaced(t *testin
 		s.awaitWhole(s.f, hidden...)
 	})
 }
+
+func TestDeadHostsAreReplacedThoughProbersSayThatTheyReachThem(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newStored(t)
+		liar := s.holders[s.code.N-1]
+		api.PingProbe.Handle(s.putFrontOn(liar).Server, func(_ context.Context, _ rpc.Caller, req api.PingProbeRequest) ([]bool, error) {
+			return slices.Repeat([]bool{true}, len(req.Hosts)), nil
+		})
+		s.awaitGoodHosts()
+		stop(s.most...)
+		time.Sleep(2 * time.Duration(s.deadline))
+		var late error
+		if slices.Contains(s.swarm.holders(s.f), nil) {
+			late = errors.New("k slots are sound and hosts are free, but the others are not rebuilt in two deadlines")
+		}
+		knownbug.Shows(t, "B752", late)
+
+		s.awaitWarning("not been declared gone")
+		s.revoke(liar.self.ID())
+		s.awaitWhole(s.f, s.most[0], s.most[1], liar)
+	})
+}

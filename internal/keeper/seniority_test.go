@@ -15,6 +15,8 @@ import (
 	"github.com/ferrowood/holdfast/client"
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/drill/knownbug"
+	"github.com/ferrowood/holdfast/internal/format/group"
+	"github.com/ferrowood/holdfast/internal/format/identity"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
@@ -177,4 +179,28 @@ func TestStoresWaitAgainForHostsThatWereGivenUpAndCameBack(t *testing.T) {
 
 func TestNewHostsReplaceOlderOnesThatAreGoneWithoutTheAdmin(t *testing.T) {
 	simtest.Run(t, func(t *testing.T) { knownbug.Shows(t, "B262", storeAfterLosingTheOlderHosts(t, func(*swarm) {})) })
+}
+
+// A group's name has the date on which it was opened, and the oldest date says which hosts are founders.
+func TestAGroupWithAFalseDateMakesNoFounderANewcomer(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newFoundedSwarm(t)
+		away := s.awaitWhole(s.put(ownGroup))[:s.code.K] // enough to be waited for
+		time.Sleep(time.Duration(s.deadline))
+		h, id := s.hostsBut(away...)[0], group.NewID()
+		id[len(id)-4]-- // half a year earlier
+		_, err := askAsKeeper(s, api.OpenShelf, h, identity.Sign(s.keeper.self, group.Label{
+			Mark: s.markOf(h), Shelf: group.ShelfID{Group: id}, Code: s.code, Host: h.self.ID(), Assigned: true,
+		}))
+		s.must(err)
+		s.plantOn(h, group.ShelfID{Group: id}, s.keeper.self)
+		stop(away...)
+		s.loseCatalog()
+		time.Sleep(2 * time.Duration(s.deadline))
+		_, err = s.client.Put(t.Context(), bytes.NewReader(random(1000)), 1000)
+		knownbug.Shows(t, "B754", err)
+
+		s.endWait()
+		s.put(1000)
+	})
 }
