@@ -5,6 +5,7 @@ Status: partly fixed.
 ## How it showed
 Found by a tester of the stores, who wrote none of the code, on real processes. At 3 of 9, seven of nine hosts died and seven new ones joined. The file that was lost could not be stored again (P27, P28):
 `put` ended as `busy`, and would have for a day. Nothing that the admin could do changed that. It showed in three runs of three. With three older hosts left, the file was stored.
+The simulator showed it again at 6c635dc: seed 103340, where the catalog waited for older hosts that had left, and seed 101464, where one of the last k older hosts forged its proofs.
 
 ## Cause
 Since B44's fix, newcomers get at most n−k seats once k older hosts hold files. A host that is gone keeps its seats in a group that cannot be repaired, and so went on counting.
@@ -27,5 +28,5 @@ A tester who wrote none of the fix killed five of six hosts on real processes, s
 Another found that the word was dated by the wall clock, so if that was ahead, hosts that went later also counted as given up (B393).
 
 ## Known issue
-If fewer than k of a swarm's older hosts are left, and files were lost with the rest, stores are refused as `busy` until enough of the new hosts are a day old. That includes storing a lost file again.
+If fewer than k of a swarm's older hosts are left, and files were lost with the rest or the catalog is still waiting for them, stores are refused as `busy` until enough of the new hosts are a day old. That includes storing a lost file again.
 Operators keep their files, and `status` says why. If the older hosts will not be back and you know whose the new ones are, run `holdfast end-wait`.

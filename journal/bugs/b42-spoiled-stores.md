@@ -41,5 +41,6 @@ Four parts of the fix were taken out in turn, and a test failed for three. That 
 
 ## Known issue
 Hosts that pass a keeper's first proof and fail the client's can make one store of a small file leave three copies. More than n−k such hosts can make any store leave up to 18, under the default code.
+So can a single one, if the swarm has so few hosts, or so few older ones, that every group needs it.
 If a store fails for another reason before that, `put` may make it again, and the count then starts anew.
 The copies take space and are repaired like any other; no data is at risk. If `put` keeps ending as `busy` and names the same hosts, have the admin revoke those before storing the file again.

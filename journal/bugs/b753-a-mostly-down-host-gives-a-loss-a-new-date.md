@@ -1,0 +1,21 @@
+# B753: a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late
+
+Status: open.
+
+## How it showed
+Found by the simulator: seed 101279 at 6c635dc, traced by a developer who wrote none of the code at fault. A lost slot was rebuilt and proved on a host in the second of its brief returns.
+That host was down again within seconds. When the first loss was 29 minutes old, `status` did not warn of its age. It did count the slot as lost, and had other warnings.
+
+## Cause
+A group that is down to k slots takes any disk, even that of a host that is mostly down ([B273](b273-repair-onto-a-host-that-is-mostly-down.md)).
+The move ends the seat's fault, and its date with it. The loss is then dated from the new holder's first silence, which was six minutes later in the seed.
+
+## What was tried
+Nothing was built. To refuse such a host the seat would cost a file at k slots a copy. To keep the date, a seat with no fault would need a new field, and a rule for when that lapses.
+
+## Tests
+`TestASlotThatIsRebuiltOnAMostlyDownHostKeepsTheDateOfItsLoss` in `internal/keeper` is an expected failure. If the host takes no seat, `status` warns in time.
+
+## Known issue
+If a file is down to k slots and the only free host is mostly down, a lost slot is rebuilt there. `status` then dates the loss from that host's first silence, so the warning of a late repair can come late.
+It still counts the slot as lost once that host is declared gone. Add hosts that stay up.

@@ -1,0 +1,21 @@
+# B754: on a network's first day, a group with a false date makes every host a newcomer
+
+Status: open.
+
+## How it showed
+Found by the simulator: seed 103324 at 6c635dc, traced by a developer who wrote none of the code at fault. A stolen key had a host open a shelf of a group whose name was dated half a year back,
+and made the keeper think that its catalog had gone back in time. One host with seats was dead. New stores ended as `busy` for 57 minutes, until the admin ran `end-wait`.
+
+## Cause
+Founders are the hosts that had joined by the swarm's first store, and that is the oldest date in any group's name. With a false one, every host that is under a day old is a newcomer.
+While a catalog waits for hosts, newcomers get at most n−k seats of a group, so none could be opened. Once it has stopped waiting, a swarm of newcomers stores as a new network does, which is [B44](b44-free-keys-take-new-files.md).
+
+## What was tried
+Nothing was built. To count only groups that have files would not stop a key that can store one. To ignore old dates would make founders of strangers after a lost catalog, where the old dates are the true ones.
+
+## Tests
+`TestAGroupWithAFalseDateMakesNoFounderANewcomer` in `internal/keeper` is an expected failure. It also shows that `end-wait` ends it. With a true date the store is taken.
+
+## Known issue
+On a network's first day, whoever has a keeper's key can make all its hosts count as new. If the catalog is then waiting for hosts that are away, stores are refused as `busy`, and `status` says why.
+Bring those hosts back, or run `holdfast end-wait`. For the rest of that day the first hosts have no advantage over strangers, as in B44.
