@@ -457,8 +457,15 @@ var cases = []struct {
 	{"a dead host's slot is not counted yet", "", func(s *story) { s.dies(49).status(29.9) }},
 	{"nor after two graces", "counted", func(s *story) { s.dies(49).status(30.1) }},
 	{"it is counted", "", func(s *story) { s.dies(49).status(30.1).Lost = 1 }},
-	{"it need not be yet, if a thief gave the host its slot", "", func(s *story) { s.givenByThief().dies(49).status(30.1) }},
-	{"but must after a period, and a grace and a half", "counted", func(s *story) { s.givenByThief().dies(49).status(47.6) }},
+	{"it need not be yet, if a thief gave the host its slot and it has no seat", "", func(s *story) {
+		s.seats(15, "", "b", "c")
+		s.givenByThief().dies(49).status(30.1)
+	}},
+	{"but must if no report shows that", "counted", func(s *story) { s.givenByThief().dies(49).status(30.1) }},
+	{"and after a period, and a grace and a half", "counted", func(s *story) {
+		s.seats(15, "", "b", "c")
+		s.givenByThief().dies(49).status(47.6)
+	}},
 	{"and after two graces, if stat gave it the seat", "counted", func(s *story) {
 		s.seats(15, "a", "b", "c")
 		s.givenByThief().dies(49).status(30.1)
