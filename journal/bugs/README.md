@@ -273,6 +273,11 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B742](b742-a-damaged-index-without-a-quorum.md) | a keeper without a quorum did not fill its damaged index | fixed |
 | [B743](b743-a-free-hosts-downtime-was-forgotten.md) | a free host's downtime was forgotten after a full catalog | fixed |
 | [B744](b744-a-brief-silence-after-a-lost-catalog.md) | after a lost catalog, a brief silence can cost a host a seat | **open** |
+| [B750](b750-a-new-hole-hid-the-age-of-a-loss.md) | a new hole hid the age of a lost shelf, so `status` warned late | fixed |
+| [B751](b751-repair-waited-for-hosts-that-had-earned-a-ban.md) | a repair waited for older hosts that had earned a ban, while an honest host was free | fixed |
+| [B752](b752-probers-that-say-they-reach-dead-hosts.md) | after a large loss, hosts that say they reach the dead ones can delay or stop repair | **open** |
+| [B753](b753-a-mostly-down-host-gives-a-loss-a-new-date.md) | a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late | **open** |
+| [B754](b754-a-false-date-makes-founders-newcomers.md) | on a network's first day, a group with a false date makes every host a newcomer | **open** |
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
