@@ -14,7 +14,7 @@ were met by storms of 0.83 to 0.87, 0.91 and 1.14. `status` also says so when th
 
 ## Cost
 A swarm holds about 38% less. 40,000 hosts on 100 Mbit/s are let hold 1.5 PB, and not 2.4. The target's 2 PB needs 135 Mbit/s, or 53,000 hosts.
-A swarm that is near its limit refuses stores from a loss on, as it then has fewer links. No storm has yet been run on a swarm that was filled to the new limit.
+A swarm that is near its limit refuses stores from a loss on, as it then has fewer links. Storms at the new limit later took about the whole deadline: see [B734](b734-storms-heal-later-than-the-forecast.md).
 
 ## Tests
 `TestTheForecastIsForALossThatComesAllAtOnce` in `planner`, and `TestASwarmThatCouldNotHealInTimeRefusesStoresAndSaysSo` in `internal/keeper`.

@@ -1,10 +1,12 @@
 package planner
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
 
+	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/format/erasure"
 	"github.com/ferrowood/holdfast/internal/format/settings"
 	"github.com/ferrowood/holdfast/internal/keeper/seats/seatstest"
@@ -53,4 +55,18 @@ func TestTheForecastIsForALossThatComesAllAtOnce(t *testing.T) {
 			t.Errorf("a weight of %v healed in %v deadlines; the forecast is %.2f, and admits is %v", weight, measured, share, Admits(network, held))
 		}
 	}
+}
+
+// The storms are those of docs/results.md, "At the limit of admission". The fastest of three is taken.
+func TestTheForecastCoversTheStormsAtTheLimitOfAdmission(t *testing.T) {
+	const weight, measured, links, usable = 5, 0.99, 1e9, 0.9
+	code, _ := erasure.NewCode(erasure.Regenerating, 8, 24)
+	network := settings.Network{Code: code, Deadline: settings.DefaultDeadline}
+	deadline := time.Duration(network.Deadline).Seconds()
+	held := Holdings{Bytes: int64(weight * deadline * links), Links: usable * links, Disks: 1e15}
+	var hopeful error
+	if share := Forecast(network, held).Seconds() / deadline; share < measured-0.1 {
+		hopeful = fmt.Errorf("the forecast is %.2f of the deadline, and storms took %v or more", share, measured)
+	}
+	knownbug.Shows(t, "B734", hopeful)
 }

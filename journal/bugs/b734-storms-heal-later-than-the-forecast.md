@@ -1,0 +1,22 @@
+# B734: a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast
+
+Status: open.
+
+## How it showed
+A developer ran the storm that [B35](b35-admission-too-generous.md) still lacked: 60 hosts that hold about as much as admission allows, of which 5% leave at once.
+At aa941aa the last slot was back after 1.02, 0.99 and 1.01 of the deadline, so two runs of three broke P4. At f0f747d the same storm took 0.82, 0.84 and 0.85.
+No fetch failed, and no honest host lost a slot. [The figures](../../docs/results.md#at-the-limit-of-admission).
+
+## Cause
+Repair has become slower since f0f747d, and the forecast's allowance (`inefficiency` in `planner/forecast.go`) was measured before that.
+It now moves 2.36 bytes for each one lost, where it moved 2.16, and uses 0.58 of the hosts' uploads, where it used 0.63. Which fixes cost that was not traced. The extra rebuilds of B31 and B34 are the first to look at.
+
+## What was tried
+The allowance was raised from 1.4 to 1.7, which gives a forecast of 1.00 for this storm. A swarm then holds a fifth less, and `plan` admitted the brief's 2 PB on no link that was tried, up to 170 Mbit/s, since the allowance also covers disks.
+At least seven tests have figures that rest on the old one, some from long simulations that would have to be run again. It was not kept, and no storm was run with it. To raise it for links alone is the next thing to try.
+
+## Tests
+`TestTheForecastCoversTheStormsAtTheLimitOfAdmission` in `keeper/repair/planner` is an expected failure. It compares the forecast with the measured storms, and runs none. If repair is made faster, its figure must be measured again.
+
+## Known issue
+A swarm that holds nearly all that it will take heals a sudden loss of 5% of its hosts in about the whole deadline, or just over it, though `status` and `plan` forecast 0.85 of it. Nothing was lost in those runs. Add hosts once the forecast passes 0.7 of the deadline.
