@@ -268,6 +268,7 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B731](b731-a-league-after-a-lost-catalog.md) | after a lost catalog, k hosts can have honest hosts' seats moved | **open** |
 | [B732](b732-one-host-withholds-not-found.md) | one host can make an ID that was never stored `unavailable` | **open** |
 | [B733](b733-revoked-hosts-after-a-lost-catalog.md) | after a lost catalog, revoked hosts were never read again | fixed |
+| [B734](b734-storms-heal-later-than-the-forecast.md) | a swarm that is filled to its limit heals a sudden loss a fifth later than its forecast | **open** |
 | [B740](b740-a-handover-through-a-chain-of-strays.md) | a handover through a chain of strays could put a file on one host fewer | fixed |
 | [B741](b741-a-called-off-rebuild-was-not-read.md) | readers were not told of a rebuilt shelf whose move had been called off | fixed |
 | [B742](b742-a-damaged-index-without-a-quorum.md) | a keeper without a quorum did not fill its damaged index | fixed |
