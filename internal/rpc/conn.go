@@ -22,6 +22,7 @@ type conn struct {
 	secure *tls.Conn
 	limit  io.LimitedReader // between secure and in; tight while a head is read
 	in     *bufio.Reader
+	began  time.Time // of its latest call
 
 	// Guarded by the pool.
 	idleSince time.Time
@@ -38,6 +39,14 @@ func newConn(pool *pool, to Peer, socket *socket, secure *tls.Conn) *conn {
 // close ends any read or write. It skips TLS's close_notify, which could block.
 func (c *conn) close() { c.socket.Close() }
 
+// abandon closes a connection whose call is unfinished. If that call was long, a router may have dropped the
+// connection without a word, and the peer's idle ones with it. Each of those would keep another call waiting.
+func (c *conn) abandon() {
+	if c.close(); c.pool != nil && time.Since(c.began) >= suspectAfter {
+		c.pool.closeUnused(c.to, suspectAfter)
+	}
+}
+
 // Write sends p with one system call.
 func (c *conn) Write(p []byte) (n int, err error) {
 	err = c.socket.writeAtOnce(func() error {
@@ -50,11 +59,12 @@ func (c *conn) Write(p []byte) (n int, err error) {
 // roundTrip sends a request and reads the head of the reply. Afterwards the
 // connection is either closed or belongs to the response.
 func (c *conn) roundTrip(ctx context.Context, req *request) (*response, error) {
+	c.began = time.Now()
 	unwatch := context.AfterFunc(ctx, c.close)
 	head, err := c.sendAndReadHead(ctx, req)
 	if err != nil {
 		unwatch()
-		c.close()
+		c.abandon()
 		return nil, err
 	}
 	return &response{

@@ -20,6 +20,9 @@ const (
 	// keepAliveAfter keeps TCP from probing them meanwhile. At Go's 15 s, that took a
 	// fiftieth of a slow link in a storm.
 	keepAliveAfter = stallTimeout
+	// suspectAfter is how long an unfinished call must have lasted to cast doubt on its peer's idle connections.
+	// Reads that lose a race to other hosts end sooner, and should cost no handshakes.
+	suspectAfter = 4 * time.Second
 	// minSweepInterval lets one sweep close many connections.
 	minSweepInterval = time.Second
 )
@@ -98,6 +101,15 @@ func (p *pool) closeStale() {
 		p.remove(p.oldest()).close()
 	}
 	p.sweep = nil
+}
+
+// closeUnused closes the connections to a peer that have been waiting for some time.
+func (p *pool) closeUnused(to Peer, idle time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for len(p.byPeer[to]) > 0 && time.Since(p.byPeer[to][0].idleSince) >= idle {
+		p.remove(p.byPeer[to][0]).close()
+	}
 }
 
 // empty closes every connection that is waiting, and goes on taking others.

@@ -69,7 +69,7 @@ func (r *response) release(reusable bool) {
 	if r.unwatch() && reusable && r.conn.pool != nil {
 		r.conn.pool.put(r.conn)
 	} else {
-		r.conn.close()
+		r.conn.abandon()
 	}
 }
 

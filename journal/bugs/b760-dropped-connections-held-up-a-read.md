@@ -1,0 +1,23 @@
+# B760: after a router forgot a client's connections, a read waited six minutes and failed
+
+Status: fixed.
+
+## How it showed
+Found by a tester of the client, on real processes. A router silently dropped a gateway's open connections, and let new ones through.
+All 24 hosts were sound, yet a GET got 503 after 350 s, in two runs of two (P3, P9). A new process over the same link read the file at once.
+
+## Cause
+A call takes a kept connection, and dials only if that fails with an error. A dropped connection gives none. After 20 s of silence the search
+was repeated with a limit of five minutes, on the next kept connections, which were as dead.
+
+## Fix
+When a call is given up after 4 s or more, the connections to that peer that have been idle for as long are closed too (`conn.abandon` in `rpc/conn.go`). The next call dials.
+
+## Cost
+More handshakes with a peer that was only slow. The first calls after such a drop still wait for their time limits, so that read takes about half a minute.
+
+## Tests
+`TestAReadGetsPastKeptConnectionsThatARouterHasDropped` in `client` fails without the fix. On real processes the same GET passed in 32 to 34 s, in three runs of three.
+
+## Attacked
+Not yet. The tester also saw two stores take 310 s after a drop, once. Stores were not tried again.
