@@ -25,6 +25,9 @@ const (
 	verifyBatch = 4 * api.MaxLookup
 	// sampleWidth is how many stripes are read at once.
 	sampleWidth = 16
+	// lookupPart is how many files share a look-up that is repeated. Under the default code the
+	// answer has 25 kB, and those of three keepers at once take under 5 s at 140 kbit/s.
+	lookupPart = 16
 )
 
 // Stored names a file to find or to verify.
@@ -164,7 +167,7 @@ func (c *Client) takeLocation(ctx context.Context, cid ContentID, page *answer) 
 // locateAll returns each file's first page, and its verdict if none is tried.
 func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Verdict, pages []answer) {
 	for some := range slices.Chunk(cids, api.MaxLookup) {
-		found, err := c.lookUpAfresh(ctx, some)
+		found, err := c.lookUpMany(ctx, some)
 		for i, cid := range some {
 			a := answerAt(found, i, err)
 			if a.Never && c.keepers.DenialsNeeded() > 1 {
@@ -176,6 +179,22 @@ func (c *Client) locateAll(ctx context.Context, cids []ContentID) (verdicts []Ve
 		}
 	}
 	return verdicts, pages
+}
+
+// lookUpMany asks again in parts if no keeper answered, since the whole answer may be too long for our link.
+func (c *Client) lookUpMany(ctx context.Context, cids []ContentID) ([]api.Whereabouts, error) {
+	found, err := c.lookUpAfresh(ctx, cids)
+	if !errors.Is(err, ErrNoKeeper) || len(cids) <= lookupPart || ctx.Err() != nil {
+		return found, err
+	}
+	found = nil
+	for part := range slices.Chunk(cids, lookupPart) {
+		more, err := c.lookUpAfresh(ctx, part)
+		if found = append(found, more...); err != nil || len(more) != len(part) {
+			return found, err
+		}
+	}
+	return found, nil
 }
 
 // lookUpAfresh gives a keeper that is unsure of a miss a moment to become sure.
