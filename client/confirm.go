@@ -5,8 +5,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,33 +27,56 @@ import (
 // copiesAtOnce is how many groups' hosts one batch of duplicates challenges together.
 const copiesAtOnce = 4
 
+// maxConfirmRounds bounds how long hosts that answer slowly on purpose can hold up a challenge.
+const maxConfirmRounds = 3
+
 var errWrongProof = errors.New("its proof was wrong")
 
 // confirm challenges a copy's hosts, and returns the errors of those that failed,
 // by index. The caller has checked that the places have its own files' entries.
+//
+// The proofs of duplicates can fill our link. So if good ones came slowly, the hosts that ran out of
+// time are asked again before they are blamed. Each keeps its seed, so silence gains no second draw.
 func (s *store) confirm(ctx context.Context, c api.Copy, sample bool) map[int]error {
-	within := max(s.timing.limit, s.timing.slowHost)
-	if !sample {
-		within += checkTime(c.Places.Span())
+	asked := map[int]api.Confirmation{}
+	for i := range c.Hosts {
+		q := api.Confirmation{Shelf: group.ShelfID{Group: c.Group, Index: i}, Places: c.Places, Sample: sample}
+		rand.Read(q.Seed[:])
+		asked[i] = q
 	}
-	ctx, cancel := context.WithTimeout(ctx, within)
-	defer cancel()
 	failed := map[int]error{}
+	for range maxConfirmRounds {
+		if slow := s.confirmRound(ctx, c, sample, asked, failed); !slow || sample || ctx.Err() != nil {
+			break
+		}
+		maps.DeleteFunc(asked, func(i int, _ api.Confirmation) bool { return !errors.Is(failed[i], context.DeadlineExceeded) })
+	}
+	return failed
+}
+
+// confirmRound asks some of a copy's hosts, and brings failed up to date. It reports whether a good proof came slowly.
+func (s *store) confirmRound(ctx context.Context, c api.Copy, sample bool, asked map[int]api.Confirmation, failed map[int]error) (slow bool) {
+	began, reading := time.Now(), time.Duration(0)
+	if !sample {
+		reading = checkTime(c.Places.Span())
+	}
+	ctx, cancel := context.WithTimeout(ctx, max(s.timing.limit, s.timing.slowHost)+reading)
+	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
-	for i, host := range c.Hosts {
+	for i, q := range asked {
 		calls.Go(func() {
-			q := api.Confirmation{Shelf: group.ShelfID{Group: c.Group, Index: i}, Places: c.Places, Sample: sample}
-			rand.Read(q.Seed[:])
-			if err := s.client.confirmHost(ctx, host, q); err != nil {
-				mu.Lock()
-				defer mu.Unlock()
-				failed[i] = err
+			err := s.client.confirmHost(ctx, c.Hosts[i], q)
+			mu.Lock()
+			defer mu.Unlock()
+			if failed[i] = err; err == nil {
+				delete(failed, i)
+				slow = slow || time.Since(began) > s.timing.brief+reading
 			}
 		})
 	}
 	calls.Wait()
-	return failed
+	return slow
 }
 
 func (c *Client) confirmHost(ctx context.Context, host rpc.Peer, q api.Confirmation) error {
