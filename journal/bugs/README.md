@@ -279,6 +279,10 @@ since; some numbers were never used. What is still open is in the [known issues]
 | [B752](b752-probers-that-say-they-reach-dead-hosts.md) | after a large loss, hosts that say they reach the dead ones can delay or stop repair | **open** |
 | [B753](b753-a-mostly-down-host-gives-a-loss-a-new-date.md) | a slot that is rebuilt on a mostly-down host gets a new date, so `status` warns late | **open** |
 | [B754](b754-a-false-date-makes-founders-newcomers.md) | on a network's first day, a group with a false date makes every host a newcomer | **open** |
+| [B760](b760-dropped-connections-held-up-a-read.md) | after a router forgot a client's connections, a read waited six minutes and failed | fixed |
+| [B761](b761-a-long-list-could-not-be-looked-up-on-a-slow-link.md) | on a slow link, `verify` of a long list said that no keeper could answer | fixed |
+| [B762](b762-a-slow-link-had-duplicates-stored-again.md) | on a slow link, files that the swarm had were stored again | fixed |
+| [B763](b763-a-name-can-lead-a-keeper-to-a-private-address.md) | a host's name can lead a keeper to a private address | **open** |
 | [B770](b770-a-gone-host-returned-behind-a-broken-link.md) | a gone host that came back behind one broken link stayed gone, and `stat` called readable files lost | fixed |
 | [B771](b771-no-relay-to-a-host-whose-keeper-is-out-of-reach.md) | a keeper that was cut off from a host and from that host's keeper had no relay, and its repairs stopped | fixed |
 | [B772](b772-keepers-split-one-way-into-halves.md) | keepers that were split one way into halves all kept their work, and repair stopped | fixed |
