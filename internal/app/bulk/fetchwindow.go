@@ -19,8 +19,11 @@ const (
 	// fetchShare is the bytes a second that each fetch should have: a few packets for each of its k or more
 	// connections. With less, they lose packets to each other, and back off until the link stands idle.
 	fetchShare = 32 << 10
-	// promptAnswer is the time within which a keeper's answer cannot have queued on a slow link that is full.
+	// promptAnswer is the longest that a keeper's answer may take, and still show that our link is not full.
 	promptAnswer = 250 * time.Millisecond
+	// queueDelay is how much longer than on an idle link such an answer may take: one packet at 250 kbit/s.
+	// A router with a short queue delays nothing by promptAnswer, however full its link is.
+	queueDelay = 50 * time.Millisecond
 	// longestHold is how long the fetches in flight may keep all others from starting.
 	// Slow hosts look like a slow link if the keepers are slow too.
 	longestHold = time.Minute
@@ -42,7 +45,10 @@ type fetchWindow struct {
 	entered  time.Time // when a fetch last began
 	quick    bool      // one has been quick since the last look at the link
 	prompt   bool      // a keeper has answered promptly since then
-	holdEnds time.Time // from when it holds back no fetch; zero for never
+
+	halfTime time.Time     // of the timeout; zero if there is none
+	stuck    time.Duration // after that, it opens fully if no fetch has ended for this long
+	ended    time.Time     // when one last did
 
 	received    time.Time                  // when the link was last in use
 	longestFind time.Duration              // that succeeded
@@ -50,12 +56,13 @@ type fetchWindow struct {
 	waiting     atomic.Int64               // files whose turn has yet to come
 }
 
-// newFetchWindow returns a window that is fully open for the second half of ctx's time,
-// so that a wrong guess about the link keeps no file from being tried.
+// newFetchWindow returns a window that opens fully in the second half of ctx's time if its fetches are stuck,
+// so that a wrong guess about the link keeps no file from being tried. While they keep ending, more would only crowd them.
 func newFetchWindow(ctx context.Context) *fetchWindow {
 	w := &fetchWindow{width: narrowest}
 	if deadline, ok := ctx.Deadline(); ok {
-		w.holdEnds = deadline.Add(-time.Until(deadline) / 2)
+		timeout := time.Until(deadline)
+		w.halfTime, w.stuck = deadline.Add(-timeout/2), timeout/8
 	}
 	w.changed.L = &w.mu
 	return w
@@ -73,10 +80,27 @@ func (w *fetchWindow) follow(ctx context.Context, received func() int64) {
 	}
 }
 
+// promptLimit times a keeper's answer before any fetch has begun, and returns the time under which
+// later ones count as prompt. It takes a second at most, and an eighth of ctx's time.
+func promptLimit(ctx context.Context, echo func(context.Context) error) time.Duration {
+	patience := time.Second
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/8)
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if echo != nil && echo(ctx) == nil { // The first has a handshake to make.
+		if began := time.Now(); echo(ctx) == nil {
+			return min(time.Since(began)+queueDelay, promptAnswer)
+		}
+	}
+	return promptAnswer
+}
+
 // probe times a keeper's answer every second while the window holds fetches back, until ctx ends.
-func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) error) {
+func (w *fetchWindow) probe(ctx context.Context, echo func(context.Context) error, limit time.Duration) {
 	for echo != nil && pause.For(ctx, time.Second) {
-		if began := time.Now(); w.holdsBack() && echo(ctx) == nil && time.Since(began) < promptAnswer {
+		if began := time.Now(); w.holdsBack() && echo(ctx) == nil && time.Since(began) < limit {
 			w.mu.Lock()
 			w.prompt = true
 			w.mu.Unlock()
@@ -113,7 +137,7 @@ func (w *fetchWindow) observe(bytes int64) {
 		}
 	}
 	switch borne := int(min(bytes/fetchShare, restoreWidth)); {
-	case !w.holdEnds.IsZero() && !time.Now().Before(w.holdEnds):
+	case !w.halfTime.IsZero() && !time.Now().Before(w.halfTime) && time.Since(w.ended) >= w.stuck:
 		w.width = restoreWidth
 	case borne > w.width:
 		w.width = borne
@@ -140,6 +164,7 @@ func (w *fetchWindow) through(fetch func() error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer w.changed.Broadcast()
+	w.ended = time.Now()
 	if w.inFlight--; err == nil && time.Since(began) < quick {
 		w.width, w.quick = min(w.width+1, restoreWidth), true
 	}

@@ -68,7 +68,7 @@ func (r *Restore) Run(ctx context.Context, items []Item, dir string) error {
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	go r.window.follow(following, r.Received)
-	go r.window.probe(following, r.Echo)
+	go r.window.probe(following, r.Echo, promptLimit(ctx, r.Echo))
 
 	var reporting sync.Mutex
 	finish := func(d *download) {
