@@ -29,6 +29,8 @@ const (
 	longestHold = time.Minute
 	// stallTime is how long a full window may bring nothing, besides the longest that any file took to be found.
 	stallTime = 2 * time.Second
+	// trialTime is how long one more fetch stays while the others give way, to see whether their hosts are only late.
+	trialTime = 10 * time.Second
 )
 
 // errGaveWay ends a fetch that is to be tried again after the others.
@@ -50,10 +52,16 @@ type fetchWindow struct {
 	stuck    time.Duration // after that, it opens fully if no fetch has ended for this long
 	ended    time.Time     // when one last did
 
-	received    time.Time                  // when the link was last in use
-	longestFind time.Duration              // that succeeded
-	finding     []*context.CancelCauseFunc // of the fetches that may give way, oldest first
-	waiting     atomic.Int64               // files whose turn has yet to come
+	received    time.Time     // when the link was last in use
+	longestFind time.Duration // that succeeded
+	finding     []*finding    // of the fetches that may give way, oldest first
+	waiting     atomic.Int64  // files whose turn has yet to come
+}
+
+// finding is a fetch that has yet to find its file.
+type finding struct {
+	began  time.Time
+	cancel context.CancelCauseFunc
 }
 
 // newFetchWindow returns a window that opens fully in the second half of ctx's time if its fetches are stuck,
@@ -124,7 +132,7 @@ func (w *fetchWindow) stalledFor() time.Duration {
 }
 
 // observe sets the width by the bytes of the last second. If the fetches have stalled though a keeper answers
-// promptly, their hosts are silent, and they give way. The oldest stay, in case all hosts are only slow to answer.
+// promptly, their hosts are silent, and they give way.
 func (w *fetchWindow) observe(bytes int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -132,9 +140,7 @@ func (w *fetchWindow) observe(bytes int64) {
 	if bytes >= idleLink {
 		w.received = time.Now()
 	} else if w.prompt && w.stalledFor() >= stallTime {
-		for _, cancel := range w.finding[min(narrowest, len(w.finding)):] {
-			(*cancel)(errGaveWay)
-		}
+		w.giveWay()
 	}
 	switch borne := int(min(bytes/fetchShare, restoreWidth)); {
 	case !w.halfTime.IsZero() && !time.Now().Before(w.halfTime) && time.Since(w.ended) >= w.stuck:
@@ -147,6 +153,18 @@ func (w *fetchWindow) observe(bytes int64) {
 		w.width = max(w.width-1, narrowest)
 	}
 	w.quick, w.prompt = false, false
+}
+
+// giveWay ends the fetches that have not found their files. The oldest stay, in case all hosts are only slow to answer.
+// Theirs may be the only silent hosts, so one more stays, for [trialTime]. The caller holds the lock.
+func (w *fetchWindow) giveWay() {
+	others := w.finding[min(narrowest, len(w.finding)):]
+	onTrial := slices.IndexFunc(others, func(f *finding) bool { return time.Since(f.began) < trialTime })
+	for i, f := range others {
+		if i != onTrial {
+			f.cancel(errGaveWay)
+		}
+	}
 }
 
 // through runs fetch when there is room.
@@ -175,18 +193,18 @@ func (w *fetchWindow) through(fetch func() error) error {
 func (w *fetchWindow) findOrGiveWay(ctx context.Context, find func(context.Context) (File, error)) (File, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	began := time.Now()
+	f := &finding{time.Now(), cancel}
 	w.mu.Lock()
-	w.finding = append(w.finding, &cancel)
+	w.finding = append(w.finding, f)
 	w.mu.Unlock()
 
 	file, err := find(ctx)
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.finding = slices.DeleteFunc(w.finding, func(other *context.CancelCauseFunc) bool { return other == &cancel })
+	w.finding = slices.DeleteFunc(w.finding, func(other *finding) bool { return other == f })
 	if err == nil {
-		w.longestFind = max(w.longestFind, time.Since(began))
+		w.longestFind = max(w.longestFind, time.Since(f.began))
 	} else if context.Cause(ctx) == errGaveWay {
 		err = errGaveWay
 	}

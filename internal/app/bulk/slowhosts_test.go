@@ -167,13 +167,9 @@ func TestTwoFilesOnSilentHostsStopNoneOnLateHosts(t *testing.T) {
 			},
 		}
 		check(t, job.Run(ctx, items, t.TempDir()))
-		var broken error
-		if restored < fast {
-			t.Fatalf("only %d files were restored", restored)
-		} else if restored < fast+restoreWidth {
-			broken = fmt.Errorf("%d files on late hosts were restored in %v", restored-fast, 6*delay)
+		if restored < fast+restoreWidth {
+			t.Errorf("%d files on late hosts were restored in %v", restored-fast, 6*delay)
 		}
-		knownbug.Shows(t, "B785", broken)
 	})
 }
 
