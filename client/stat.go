@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
 	"github.com/ferrowood/holdfast/internal/format/identity"
@@ -57,9 +58,11 @@ func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, Fi
 	}
 	keepers := firstKeepers(c.keepers.Ranked(nil))
 	replies := make(chan reply, len(keepers))
+	asking, stopAsking := context.WithCancel(ctx)
+	defer stopAsking()
 	for _, keeper := range keepers {
 		go func() {
-			report, err := call.Do(ctx, c.rpc, keeper, req)
+			report, err := call.Do(asking, c.rpc, keeper, req)
 			replies <- reply{report, keeper.ID, err}
 		}()
 	}
@@ -69,9 +72,10 @@ func askForReport[Req any](ctx context.Context, c *Client, call rpc.Call[Req, Fi
 		if r.err != nil || r.Root != first.Root {
 			continue
 		} else if !seemsReadable(r.FileReport) {
-			if agreed[r.from] = true; len(agreed) < 2 {
-				continue
+			if agreed[r.from] = true; len(agreed) == 2 { // Both may be cut off, so the rest have a moment more.
+				defer time.AfterFunc(c.timing().brief, stopAsking).Stop()
 			}
+			continue
 		} else if _, err := c.FindStored(WithoutRetries(ctx), Stored{CID: first.CID, Root: first.Root}); err == nil {
 			return r.FileReport, nil
 		}
