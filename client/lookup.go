@@ -37,6 +37,23 @@ type lookups struct {
 	mu      sync.Mutex
 	queue   []question
 	batches int
+
+	heard        bool      // a keeper has answered a batch
+	waitingSince time.Time // the first question since one last did; zero if there has been none
+}
+
+// noteAnswer records that a keeper has answered a batch.
+func (l *lookups) noteAnswer() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.heard, l.waitingSince = true, time.Time{}
+}
+
+// overdue reports whether the keepers owe an answer, and have given none yet or none within patience.
+func (l *lookups) overdue(patience time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return !l.waitingSince.IsZero() && (!l.heard || time.Since(l.waitingSince) >= patience)
 }
 
 // lookUp asks any keeper where a file is.
@@ -61,6 +78,9 @@ func (l *lookups) add(q question) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.queue = append(l.queue, q)
+	if l.waitingSince.IsZero() {
+		l.waitingSince = time.Now()
+	}
 	if l.batches == maxBatches {
 		return false
 	}
@@ -105,6 +125,9 @@ func (c *Client) sendBatches() {
 		ctx, cancel := context.WithTimeout(c.life, c.lookupTime())
 		found, err := api.Ask(ctx, c.keepers, api.Lookup, req)
 		cancel()
+		if err == nil {
+			c.lookups.noteAnswer()
+		}
 		if err == nil && c.directory != nil {
 			c.background.start(1, func() { _, _ = c.welcome(c.life) }) // or a reader would never hear of new keepers
 		}

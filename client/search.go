@@ -93,7 +93,9 @@ func (s *search) run(ctx context.Context, read reader) error {
 	for repeats := 0; ; {
 		crowded := s.client.watchLink()
 		err := s.runOnce(ctx, read)
-		if err == nil || ctx.Err() != nil {
+		if ctx.Err() != nil && errors.Is(err, errNoAnswer) && !s.client.lookups.overdue(s.client.timing().brief) {
+			return interrupted(ctx, errUnfinished) // It was our time that ran out, not the keepers'.
+		} else if err == nil || ctx.Err() != nil {
 			return err
 		} else if retry == nil || s.advanced {
 			retry, repeats = unlessHurried(ctx, s.client.timing().forHosts(ctx)), 0

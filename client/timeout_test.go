@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/ferrowood/holdfast/internal/api"
-	"github.com/ferrowood/holdfast/internal/drill/knownbug"
 	"github.com/ferrowood/holdfast/internal/rpc"
 	"github.com/ferrowood/holdfast/internal/sim/simtest"
 )
@@ -62,9 +61,33 @@ func TestAFetchThatHadNoTimeBlamesNoKeeper(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 0) // as for the rest of a list, once its time is over
 		defer cancel()
 		_, err := c.Find(ctx, cid)
-		if wantCode(t, err, Unavailable); !errors.Is(err, ErrNoKeeper) {
-			err = nil
+		if wantCode(t, err, Unavailable); errors.Is(err, ErrNoKeeper) {
+			t.Errorf("got %v", err)
 		}
-		knownbug.Shows(t, "B786", err)
+	})
+}
+
+func TestAFetchBlamesKeepersOnlyOnceTheirAnswerIsOverdue(t *testing.T) {
+	simtest.Run(t, func(t *testing.T) {
+		s := newSwarm(t, 1, testN)
+		c := s.client(patient)
+		cid := s.mustPut(c, randomFile(small))
+		if _, err := c.Find(t.Context(), cid); err != nil {
+			t.Fatal(err)
+		}
+		api.Lookup.Handle(s.keepers[0].Server, hang[api.LookupRequest, []api.Whereabouts])
+		brief := c.timing().brief
+		for i, try := range []struct {
+			client *Client
+			limit  time.Duration
+			blames bool
+		}{{c, brief / 2, false}, {c, brief, true}, {c, 0, true}, {s.client(patient), brief / 2, true}} {
+			ctx, cancel := context.WithTimeout(t.Context(), try.limit)
+			_, err := try.client.Find(ctx, cid)
+			cancel()
+			if wantCode(t, err, Unavailable); errors.Is(err, ErrNoKeeper) != try.blames {
+				t.Errorf("try %d: got %v", i, err)
+			}
+		}
 	})
 }
