@@ -32,3 +32,4 @@ A slow link is crowded, as before B431's fix, in the second half of the timeout.
 ## Attacked
 By a tester who wrote none of the fix, on real processes. Twenty files of 150 kB were restored at 250 kbit/s, through a queue of 6 kB. With a timeout of 200 s only 9 and 11 came, and with 300 s all came, in 264 s (136 s with 24 hosts in place of 12).
 Before the fix all came in 117 to 120 s, in four runs. So the fix brought B431 back on such a link. Through a queue of 48 kB both versions took about 110 s.
+That is [B765](b765-a-restore-crowds-a-link-with-a-short-queue.md), whose fix narrows both of the rules above.

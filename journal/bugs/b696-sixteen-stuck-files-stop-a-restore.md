@@ -24,7 +24,7 @@ A file that failed is tried again only when every other file of its pass has end
 the keepers were down for two seconds, and three restores ended 14 to 26 s later with errors from that outage. The cause was read from the code, and shown on fake time. Four scripts on real processes did not bring it about. No fix was tried.
 
 ## Cost
-Each 14 files on silent hosts still delay the rest by two or three seconds, after about 14 s in which the restore widens. Such files are asked for twice in a pass.
+Each 13 files on silent hosts still delay the rest by two or three seconds, after about 14 s in which the restore widens. Such files are asked for twice in a pass.
 
 ## Tests
 In `internal/app/bulk`: `TestManyFilesOnSilentHostsStopNoOther` fails without the fix. `TestNoFetchGivesWayWhileTheKeepersAnswersQueue` and `TestFilesThatGaveWayAreRestoredAndHostsThatAreAllLateCostLittle` guard its limits.
@@ -38,4 +38,4 @@ with or without two files on paused hosts. No host was called slow for a fetch t
 
 ## Known issue
 `get --list` fetches at most 16 files at once. If that many are on very slow hosts, the files after them wait, and if `--timeout` ends first they are reported as failed though they could be read.
-Files on silent hosts give way within seconds, unless the keepers take over 250 ms to answer or the file had begun to arrive. One such file can also keep a file that failed once from a second try. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.
+Files on silent hosts give way within seconds, unless the keepers take over 250 ms to answer, or 50 ms longer than at the start, or the file had begun to arrive. One such file can also keep a file that failed once from a second try. Nothing is lost. Give a longer timeout, or run it again with those first files moved to the end of the list.

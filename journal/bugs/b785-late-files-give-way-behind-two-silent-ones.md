@@ -1,6 +1,6 @@
 # B785: behind two files on silent hosts, a restore gets no file from hosts that answer late
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by the tester of the fix of [B696](b696-sixteen-stuck-files-stop-a-restore.md), which caused it, on real processes (P15). A list had 100 files on fast hosts, two with three of their four hosts paused,
@@ -17,17 +17,17 @@ When all fetches stall, all but the two oldest give way, and only a file that is
 That lasts until the two fail, or every file has given way once.
 
 ## Fix
-None has been tried. A fetch could count among the two oldest only once, so that two others stay the next time. B696's fix stays, since without it 16 such files stop files on fast hosts too.
+One more fetch stays when the others give way: the oldest of them that began less than ten seconds ago (`giveWay` in `bulk/fetchwindow.go`). If it finds its file, the restore waits that much longer for all.
+If it does not, it gives way too, and another stays.
+
+In the tester's case, run once, 145 late files came in 50 s (165 with 6c635dc), and 110 with `--timeout 40s` (135). In B696's case all 100 healthy files still came within 30 s.
 
 ## Cost
-None.
+Files on silent hosts give way 13 at a time, not 14. Each further file on silent hosts that is the one to stay can delay those on late hosts by about ten seconds.
+Hosts that take well over ten seconds are still taken for silent, so their files come only after they have given way once.
 
 ## Tests
-`TestTwoFilesOnSilentHostsStopNoneOnLateHosts`, in `internal/app/bulk`, is expected to fail. It does not show the bug without B696's fix.
+`TestTwoFilesOnSilentHostsStopNoneOnLateHosts`, in `internal/app/bulk`, fails without the fix.
 
 ## Attacked
-There is no fix to attack.
-
-## Known issue
-If `get --list` is waiting for two files on silent hosts, and the hosts of the files after them take over three seconds to answer, it may restore none of those until the two have failed.
-That takes about 20 seconds with `--timeout`, and up to a grace more without. Nothing is lost. Give a longer timeout, or move the two files to the end of the list.
+Not yet.

@@ -1,6 +1,6 @@
 # B786: a restore that runs out of time says that no keeper could answer
 
-Status: open.
+Status: fixed.
 
 ## How it showed
 Found by a tester of the clients, on real processes, with no fault (P15). In each of six runs, `get --list --timeout 1s` of 100,000 files said of 49 to 227 of them that no keeper could answer in time.
@@ -10,16 +10,15 @@ Two runs ended with the advice to check the connection and the keepers. 6c635dc 
 That of [B604](b604-a-timeout-blamed-files-and-keepers.md), whose fix did not reach `get`. A look-up that the timeout cut short, or that never began, is reported as one that got no answer (`failure` in `client/search.go`).
 
 ## Fix
-None has been tried. As a store does, a search could blame the keepers only if none has lately answered the same client.
+A search that its caller's time ends blames the keepers only if they owe the client an answer to a look-up, and have either never given one or kept it waiting for three seconds (`overdue`, used in `client/search.go`).
+Otherwise it says that the file had not arrived yet. In the tester's case, none of six runs blamed a keeper.
 
 ## Cost
-None.
+If the keepers all fail in the last three seconds of the timeout, they are not blamed. The exit status is the same. At a short deadline the three seconds are as little as one.
+`verify` was not changed. It blamed no keeper in twelve runs with 100,000 lines, but was not run again with the longer lists.
 
 ## Tests
-`TestAFetchThatHadNoTimeBlamesNoKeeper`, in `client`, is expected to fail.
+`TestAFetchThatHadNoTimeBlamesNoKeeper` and `TestAFetchBlamesKeepersOnlyOnceTheirAnswerIsOverdue`, in `client`, fail without the fix. The second also checks that silent keepers are still blamed.
 
 ## Attacked
-There is no fix to attack.
-
-## Known issue
-When `--timeout` ends a `get --list`, the files that it had no time for are said to have failed because no keeper could answer, though the keepers are well. The exit status, 4, is right. Run it again, and it goes on from there.
+Not yet.
